@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -164,6 +165,31 @@ func (w *world) tapsThrough(payment signed) bool {
 	return err == nil
 }
 
+// followStatus asks after a payment again and again, and once more when over is closed. The function that it returns
+// gives the last answer. A leader that a thief has rebase in every block answers only in between, so any one
+// question may get unavailable, and that does not replace an earlier answer.
+func (w *world) followStatus(payment signed, over <-chan struct{}) func() answer {
+	shell := w.shell()
+	var last answer
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for ended := false; !ended && w.ctx.Err() == nil; {
+			select {
+			case <-over:
+				ended = true
+			case <-time.After(500 * time.Millisecond):
+			}
+			if _, said := shell.try("status %v", payment.id); said.Error.Code != protocol.Unavailable {
+				last = said
+			}
+		}
+	})
+	return func() answer {
+		asking.Wait()
+		return last
+	}
+}
+
 func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
 	w := newWorldForAThief(t)
 	confirmed := []signed{w.sign(protocol.KindPay, w.alice, w.metro, 1)}
@@ -173,11 +199,18 @@ func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
 	looks := 0
 	healthy := 0
 	named := 0
+	over := make(chan struct{})
+	lastAnswers := map[protocol.Hash]func() answer{}
 	for goal := w.tip().Height + 220; w.tip().Height < goal; {
 		payment := w.sign(protocol.KindPay, w.alice, w.metro, 1)
 		if w.tapsThrough(payment) {
 			confirmed = append(confirmed, payment)
 			continue
+		}
+		for _, fare := range []signed{confirmed[0], confirmed[len(confirmed)-1]} {
+			if lastAnswers[fare.id] == nil {
+				lastAnswers[fare.id] = w.followStatus(fare, over)
+			}
 		}
 		looks++
 		command := w.shell().command("status --check")
@@ -191,16 +224,14 @@ func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
 		}
 		time.Sleep(500 * time.Millisecond)
 	}
+	close(over)
 	for _, payment := range []signed{confirmed[0], confirmed[len(confirmed)-1]} {
-		// The thief has the leader rebase in every block, and it answers only in between.
-		var status int
-		var said answer
-		w.until("the operator to answer", func() bool {
-			status, said = w.shell().try("status %v", payment.id)
-			return said.Error.Code != protocol.Unavailable
-		})
-		if status != 0 || said.State != "final" && said.State != "dropped" {
-			t.Errorf("%d taps were confirmed, and some 220 blocks later status ends with %d and %+v for one", len(confirmed), status, said)
+		lastAnswer, followed := lastAnswers[payment.id]
+		if !followed {
+			lastAnswer = w.followStatus(payment, over)
+		}
+		if said := lastAnswer(); said.Error.Code != "" || said.State != "final" && said.State != "dropped" {
+			t.Errorf("%d taps were confirmed, and some 220 blocks later the last that status has said of one is %+v", len(confirmed), said)
 		}
 	}
 	if healthy > looks/4 || named == 0 {

@@ -33,5 +33,6 @@ No format changed. Every rebuild from empty disks fires the new alert for about 
 
 `TestAStolenSequencerKeyDoesNotGoUnnoticed` on real processes, `TestAFareThatAThiefKeepsOutIsNotCalledConfirmed`, and a case in `deploy/prometheus/alerts_test.yml`.
 Since N130 the first had passed without judging anything, for no tap was confirmed once its thief had begun. It now taps while he begins, and looks at `status` whatever was confirmed.
+It used to ask once, after 220 blocks, what became of a fare. A leader that is rebasing rightly says `unavailable`, so it now asks throughout, and judges the last answer that it has by then.
 
 `TestTheGatesOpenAgainAfterTheSequencerKeyIsStolen` is expected to fail.
