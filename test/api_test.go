@@ -22,6 +22,13 @@ import (
 // curl makes a call as curl would, over HTTP/1.1: a GET, or a POST of JSON.
 func (w *world) curl(address, path, body string, wantStatus int, wantText string) {
 	w.Helper()
+	if status, text := w.tryCurl(address, path, body); status != wantStatus || !strings.Contains(text, wantText) {
+		w.Errorf("%s%s: want %d with %q, got %d: %.300s", address, path, wantStatus, wantText, status, text)
+	}
+}
+
+func (w *world) tryCurl(address, path, body string) (int, string) {
+	w.Helper()
 	method := http.MethodGet
 	if body != "" {
 		method = http.MethodPost
@@ -34,9 +41,7 @@ func (w *world) curl(address, path, body string, wantStatus int, wantText string
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	w.must(err)
-	if response.StatusCode != wantStatus || !strings.Contains(string(text), wantText) {
-		w.Errorf("%s%s: want %d with %q, got %s: %.300s", address, path, wantStatus, wantText, response.Status, text)
-	}
+	return response.StatusCode, string(text)
 }
 
 func TestEveryNodeSpeaksEveryProtocol(t *testing.T) {

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,7 +12,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -47,19 +48,18 @@ func TestALossIsFoundThoughAReorgHasDroppedEveryBatch(t *testing.T) {
 	}
 }
 
-// wantCollect sends a collect, unchanged, until the answer is the sequencer's own.
-func (w *world) wantCollect(collect *kestrelv1.PayRequest, want protocol.Code) {
+// wantCollect sends a collect in JSON, unchanged, until the answer is the sequencer's own.
+func (w *world) wantCollect(request signed, fields string, wantStatus int, wantText string) {
 	w.Helper()
-	gateway := kestrelv1.NewGatewayServiceClient(http.DefaultClient, rpc.URL(w.net.File().Gateways[0]))
-	var err error
+	body := fmt.Sprintf(`{"request": %q%s}`, base64.StdEncoding.EncodeToString(request.bytes), fields)
+	var status int
+	var text string
 	w.until("the sequencer's answer", func() bool {
-		_, err = gateway.Pay(w.ctx, collect)
-		err = rpc.FromWire(err)
-		code := protocol.CodeOf(err)
-		return err == nil || code.Class() == protocol.Refused || code == protocol.TooEarly || strings.Contains(err.Error(), "has lost records")
+		status, text = w.tryCurl(w.net.File().Gateways[0], kestrelv1.GatewayServicePayProcedure, body)
+		return status == http.StatusOK || status == http.StatusBadRequest || strings.Contains(text, string(protocol.TooEarly)) || strings.Contains(text, "has lost records")
 	})
-	if protocol.CodeOf(err) != want {
-		w.Fatalf("a collect got %v, not %q", err, want)
+	if status != wantStatus || !strings.Contains(text, wantText) {
+		w.Fatalf("a collect got %d and %.300s, not %d and %q", status, text, wantStatus, wantText)
 	}
 }
 
@@ -67,17 +67,16 @@ func (w *world) wantCollect(collect *kestrelv1.PayRequest, want protocol.Code) {
 func TestOnlyASenderThatStillWaitsCanCollectAcrossLostDisks(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
-	fare := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
-	declined := &kestrelv1.PayRequest{Request: fare.bytes, Attempt: 7, Height: uint64(w.tip().Height)}
-	w.wantCollect(declined, protocol.InsufficientFunds)
+	declined := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
+	sameAttempt := fmt.Sprintf(`, "attempt": "7", "height": "%d"`, w.tip().Height)
+	w.wantCollect(declined, sameAttempt, http.StatusBadRequest, string(protocol.InsufficientFunds))
 
 	w.do("wipe", deploy.Sequencer)
 	w.do("start", deploy.Sequencer)
 	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1)) // the client raises its height by itself
-	w.wantCollect(declined, protocol.OutcomeUnknown)
+	w.wantCollect(declined, sameAttempt, http.StatusInternalServerError, "has lost records")
 	w.wantConfirmed(w.alice, startRollup+1)
 
-	drawnByGateway := &kestrelv1.PayRequest{Request: w.sign(protocol.KindPay, w.bob, w.metro, 1).bytes}
-	w.wantCollect(drawnByGateway, "")
-	w.wantCollect(&kestrelv1.PayRequest{Request: fare.bytes, Attempt: 8, Height: uint64(w.tip().Height)}, "")
+	w.wantCollect(w.sign(protocol.KindPay, w.bob, w.metro, 1), "", http.StatusOK, "TIER_CONFIRMED")
+	w.wantCollect(declined, fmt.Sprintf(`, "attempt": "8", "height": "%d"`, w.tip().Height), http.StatusOK, "TIER_CONFIRMED")
 }

@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/base64"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -169,7 +170,7 @@ func TestWatchAsksAgainAfterARestartForWhatNoBaseNodeHadARecordOf(t *testing.T) 
 func TestALongLivedPaymentIsTooEarlyAtAGateUntilTheQueueHasRunIt(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, 1, func(r *protocol.Request) { r.Expiry = 1 << 40 })
-	w.wantCollect(&kestrelv1.PayRequest{Request: payment.bytes}, protocol.TooEarly)
+	w.wantCollect(payment, "", http.StatusServiceUnavailable, string(protocol.TooEarly))
 
 	w.post(payment.bytes)
 	position := w.final(payment)[0].GetPosition()
