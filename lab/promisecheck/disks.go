@@ -140,7 +140,7 @@ func (in *injection) fullDisk() {
 	}
 	defer own(m)()
 	defer in.begin("%s", m.name)()
-	m.mayStop.Store(true)
+	m.mayFail.Store(true)
 	path := filepath.Join(m.disk.dir, "filler")
 	filler, err := os.Create(path)
 	must(err)
@@ -165,5 +165,5 @@ func (in *injection) fullDisk() {
 	if m.dead() {
 		in.start(m)
 	}
-	m.mayStop.Store(false)
+	m.mayFail.Store(false)
 }
