@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -184,6 +186,11 @@ func readBesideUnread(t *testing.T, procedure string, request proto.Message, cal
 		follower := kestrelv1.NewFollowerServiceClient(&http.Client{Transport: transport}, "http://"+address)
 		for from := 0; from < accounts; {
 			page, err := follower.ListAccounts(w.ctx, &kestrelv1.ListAccountsRequest{FromIndex: uint64(from)})
+			// A starved follower must refuse rather than be stale. That is a whole answer, and the page is still to be read.
+			if err = rpc.FromWire(err); errors.Is(err, protocol.Unavailable) && strings.Contains(err.Error(), "catching up") {
+				time.Sleep(pollEvery)
+				continue
+			}
 			if err != nil {
 				return err
 			}
