@@ -123,6 +123,23 @@ func withFalseProof(copied []byte) []byte {
 	return slices.Concat(copied, copied[protocol.RequestSize-len(protocol.Signature{}):])
 }
 
+// N300. No gateway can answer, so a forgery that gets its verdict was not sent, and can hold up no fare.
+func TestTheExampleGateKeepsForgeriesOffItsStream(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	gate := w.startExampleGate(w.buildExampleGate(), w.net.File().Gateways...)
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, gateFare)
+	forged := w.sign(protocol.KindPay, w.bob, w.metro, gateFare)
+	forged.Amount++
+	w.do("pause", deploy.Gateway)
+	for want, ticket := range map[string][]byte{"shut: bad_signature": forged.ticket(), gateBadProof: withFalseProof(fare.bytes)} {
+		if displayed := gate.show(ticket); displayed != want {
+			t.Errorf("the gate displays %q, want %q", displayed, want)
+		}
+	}
+	w.do("resume", deploy.Gateway)
+	gate.wantVerdict("the payer's own ticket", fare.ticket(), gateOpens)
+}
+
 func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	program := w.buildExampleGate()

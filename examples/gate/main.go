@@ -109,10 +109,16 @@ func (t *turnstile) decide(signed []byte) string {
 	if request.Kind != protocol.KindPay || request.To != t.vendor || request.Amount < t.fare {
 		return "shut: that is not the fare"
 	}
+	// A gateway would refuse a forgery too, but this gate's fares would wait behind it.
+	// And a stranger with a copy must not make the gate forget the attempt of its payer.
+	err = ticket.Verify(t.chain)
+	if err != nil {
+		return "shut: " + string(protocol.CodeOf(err))
+	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), t.timeout)
 	defer cancel()
-	current, resumed := t.takeTap(request.ID(t.chain))
+	current := t.takeTap(request.ID(t.chain))
 	_, err = t.gate.Admit(ctx, signed, current.attempt) // retries, and changes gateway, by itself
 	code := protocol.CodeOf(err)
 	switch {
@@ -120,9 +126,6 @@ func (t *turnstile) decide(signed []byte) string {
 		return "open"
 	case code == protocol.AlreadyUsed, code == protocol.Spent:
 		return "shut: that payment has been used"
-	case code == protocol.BadPayerProof && resumed:
-		t.keep(current) // this was somebody else, and the payer may still come back
-		return "shut: " + string(code)
 	case code.Class() == protocol.Refused:
 		return "shut: " + string(code)
 	default:
@@ -133,14 +136,14 @@ func (t *turnstile) decide(signed []byte) string {
 
 // takeTap resumes a payment's unanswered tap, or else begins a new one. The gate forgets it
 // unless it is kept again: an attempt that has opened the gate must never be sent a second time.
-func (t *turnstile) takeTap(id protocol.Hash) (current tap, resumed bool) {
+func (t *turnstile) takeTap(id protocol.Hash) tap {
 	i := slices.IndexFunc(t.unanswered, func(earlier tap) bool { return earlier.id == id })
 	if i < 0 {
-		return tap{id: id, attempt: client.NewAttempt()}, false
+		return tap{id: id, attempt: client.NewAttempt()}
 	}
 	earlier := t.unanswered[i]
 	t.unanswered = slices.Delete(t.unanswered, i, i+1)
-	return earlier, true
+	return earlier
 }
 
 // keep remembers a tap that got no verdict, for when its payment is shown again.

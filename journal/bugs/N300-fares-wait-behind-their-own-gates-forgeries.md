@@ -1,6 +1,6 @@
 # N300: honest fares wait behind forgeries on their own gate's stream
 
-This bug is open. It is what is left of C8.
+This is what is left of C8. It is gone for a gate that checks signatures, as the example now does. It stays open for one that does not.
 
 ## How it showed
 
@@ -14,13 +14,24 @@ so a stream that is mostly forgeries is never shed, and its fares grow old in it
 
 ## Fix
 
-None has been tried. A gateway cannot tell a fare from a forgery without checking it, so some rate of forgeries will always be too much. That rate could be raised by lending idle workers to such streams.
-A gate could also check signatures before it sends them. To count a forgery's time would turn the wait into `busy`, but would have a forger read faster wherever `--address-rate` is off.
+The gate checks both signatures of a ticket before it sends it. That is now part of the first rule in `docs/gates.md`, and `examples/gate` does it. Forgeries then never reach its stream, at any rate.
+A forged ticket also no longer touches the attempts that the example keeps, so it needs no case for `bad_payer_proof`. The gateway checks everything as before.
+
+`client.Gate` still sends whatever it is given. The load generator, the drills and `promisecheck` send forgeries through it to test the gateway's checks, and would stop testing them.
+
+## What is left, and why
+
+No gateway can do the same for a gate that does not check. Until it has checked a tap, a fare and a forgery look alike: a forger can copy the sender, payee, amount and nonce of any fare, and can put his forgeries before and after it.
+So if it can check c taps in 500 ms, and n forgeries come with one fare, then whichever c it picks, the fare is among them about c times in n. In the test below c is 500 and n is 1,000.
+To check the newest first would pass that test and fail its mirror image.
+
+Two things would move the limit, and were not built. Lending idle workers to such streams would at most double c, with the cores that C8 keeps for honest gates.
+Counting a forgery's time would turn the wait into `busy`, which opens no gate either, and would have a forger read faster wherever `--address-rate` is off.
 
 ## Cost
 
-None.
+A gate spends the time of two signatures on each tap, which on a server's core is about 80 µs (B6).
 
 ## Tests
 
-`TestAFareDoesNotGrowOldBehindForgeriesOnItsOwnStream`, in `internal/gateway`, is expected to fail.
+`TestTheExampleGateKeepsForgeriesOffItsStream`, in `test`. `TestAFareDoesNotGrowOldBehindForgeriesOnItsOwnStream`, in `internal/gateway`, is expected to fail.
