@@ -184,6 +184,20 @@ func (m *machine) agreedView(ctx context.Context) (*view, error) {
 	}
 }
 
+// newestAgreed returns the newest block of a view that this node has executed, and whose roots are agreed.
+// What it has made of later ones may be its own mistake, so it tells no client.
+func (m *machine) newestAgreed(v *view) protocol.Height {
+	return min(m.settler.progress.Load().newest().Height, v.fixed.Height, m.agreement.Load().roots.agreed)
+}
+
+// agreedResult returns the result of that block, or the one that the tip makes final if that is newer.
+func (m *machine) agreedResult(v *view) protocol.Commitment {
+	if result, err := m.settler.commitment(m.newestAgreed(v)); err == nil && result.Height > v.tip.Settled.Height {
+		return result
+	}
+	return v.tip.Settled
+}
+
 // awaitAgreement fails with the reason, which is an answer to a client, if it has to wait for long.
 func (m *machine) awaitAgreement(ctx context.Context, suffices func(*agreement) bool) error {
 	deadline := time.Now().Add(agreementTimeout)

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/raft"
@@ -217,6 +219,49 @@ func TestTwoMembersThatDifferStopAnsweringUntilTheThirdDecides(t *testing.T) {
 			n.repair()
 		})
 	}
+}
+
+// Clients call these final, so a node must not give its own before the others have had their say.
+func TestANodeServesNoResultThatItAloneHasComputed(t *testing.T) {
+	for alone, who := range []string{"one that differs", "one that is right"} {
+		t.Run(who, func(t *testing.T) { askOneThatIsAhead(t, alone) })
+	}
+}
+
+func askOneThatIsAhead(t *testing.T, alone int) {
+	n := startSplit(t, inTheRoots, time.Hour, alone)
+	n.base = n.client(n.apis[alone : alone+1])
+	posted := n.mine(inTheRoots.txs(n.network)...)[0].Height
+	tip := n.reach(posted + protocol.MaxReorgDepth - 1)
+	var held []*settler
+	for _, peer := range []int{1 - alone, 2} {
+		settler := n.inside(peer).settler
+		n.eventually("it has executed every fixed block", func() bool { return settler.progress.Load().newest().Height == posted-1 })
+		settler.changing.RLock()
+		held = append(held, settler)
+	}
+	release := sync.OnceFunc(func() {
+		for _, settler := range held {
+			settler.changing.RUnlock()
+		}
+	})
+	defer release()
+	own := n.inside(alone)
+	n.eventually("the block is fixed", func() bool { return own.view.Load().tip != tip || n.mineOn(&tip) })
+	n.eventually("it has executed that", func() bool { return own.settler.progress.Load().newest().Height == posted })
+
+	stub := n.stubs[alone]
+	if account, err := stub.GetRollupAccount(n.ctx, &kestrelv1.GetRollupAccountRequest{Key: alice.Key().String()}); err == nil {
+		t.Errorf("it gives its own balance after block %d", account.Height)
+	}
+	if found, err := stub.GetReceipts(n.ctx, &kestrelv1.GetReceiptsRequest{Positions: []uint64{0}}); err == nil && !proto.Equal(found.Receipts[0], &kestrelv1.BaseReceipt{}) {
+		t.Errorf("it gives its own receipt, with failure %q", found.Receipts[0].Failure)
+	}
+	if page, err := stub.GetBurnLog(n.ctx, &kestrelv1.GetBurnLogRequest{}); err == nil && len(page.Burns) > 0 {
+		t.Error("it gives its own burn")
+	}
+	release()
+	n.expectDiverged("most members have another result")
 }
 
 // The note in the directory only backs up the log, in which the group's word stands for ever.

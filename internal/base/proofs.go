@@ -174,6 +174,13 @@ func (s *service) GetRollupAccount(ctx context.Context, request *kestrelv1.GetRo
 		return nil, err
 	}
 	settled, account, open := s.settler.proveAccount(&key)
+	// Clients call this final, and the state of an earlier block is gone, so the answer waits for the votes.
+	if err := s.awaitAgreement(ctx, func(a *agreement) bool { return settled.Height <= a.roots.agreed }); err != nil {
+		return nil, err
+	}
+	if s.settler.await(ctx, settled.Height) != nil { // votes that came first are compared only now
+		return nil, errStopping
+	}
 	response := &kestrelv1.GetRollupAccountResponse{
 		Height:    uint64(settled.Height),
 		Clock:     uint64(settled.Clock),
@@ -217,8 +224,8 @@ func (s *settler) proveAccount(key *protocol.Key) (settled protocol.Commitment, 
 func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogRequest) (*kestrelv1.GetBurnLogResponse, error) {
 	from := protocol.BurnIndex(request.FromIndex)
 	limit := pageLimitFor(ctx, int(min(cmp.Or(request.Limit, maxBurnLogPage), maxBurnLogPage)), protocol.BurnSize)
-	// A burn that is settled here is settled everywhere, so only a short page needs a read index.
-	if size := s.burns.size(); from >= size || size-from < protocol.BurnIndex(limit) {
+	// A burn that is agreed here is agreed everywhere, so only a short page needs a read index.
+	if size := min(s.burns.size(), s.agreedResult(s.view.Load()).Burns); from >= size || size-from < protocol.BurnIndex(limit) {
 		if _, err := s.current(ctx); err != nil {
 			return nil, err
 		}
@@ -226,7 +233,10 @@ func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogR
 	if err := takeTurn(ctx); err != nil {
 		return nil, err
 	}
-	final := s.view.Load().tip.Settled.Burns
+	v := s.view.Load()
+	final := v.tip.Settled.Burns
+	agreed := s.agreedResult(v).Burns
+	limit = int(min(protocol.BurnIndex(limit), agreed-min(from, agreed)))
 	burns, err := s.burns.read(from, limit)
 	if err != nil {
 		return nil, err

@@ -194,7 +194,7 @@ func (s *service) GetReceipts(ctx context.Context, request *kestrelv1.GetReceipt
 	// In this order, all that the tip makes final has been executed. Settlement can be
 	// a block ahead of the view, which may then lack what its records point to.
 	v := s.view.Load()
-	executed, err := s.settler.commitment(min(s.settler.progress.Load().newest().Height, v.fixed.Height))
+	executed, err := s.settler.commitment(s.newestAgreed(v))
 	if err != nil || executed.Height < v.tip.Settled.Height {
 		return nil, protocol.Unavailable.With("this node is catching up")
 	}
