@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
@@ -159,6 +161,51 @@ func TestRunbookAVouchThatLosesFinalBlocks(t *testing.T) {
 	s.empty(operator...)
 	s.boot(operator...)
 	s.wantGatesToOpen()
+}
+
+// N333. The survivor lacks too few blocks to lose a final one, but some of those are now within 40 of its tip.
+func TestRunbookNoReorgReachesBehindAVouchOrARegrouping(t *testing.T) {
+	for name, goOn := range map[string]func(*site){
+		"a vouch": func(s *site) {
+			s.empty("base:0", "base:1")
+			s.vouchBeside("base:2", "base:0", "base:1")
+		},
+		"a regrouping": func(s *site) {
+			s.retireAllButBase2()
+			s.regroup("base:2")
+			s.boot("base:2", "base:3", "base:4")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.members("lead", "base:0")
+			s.waitBlocks(protocol.FinalityDepth)
+			had := s.tip()
+			s.until("base:2 to have that block", func() bool { return s.describe("base:2").GetHeight() >= uint64(had.Height) })
+			s.kill("base:2")
+			s.waitBlocks(protocol.FinalityDepth - 12)
+			s.kill("base:0", "base:1")
+			goOn(s)
+
+			office, err := deploy.Load(filepath.Join(s.office, "chain"))
+			s.must(err)
+			token, err := office.AdminToken(deploy.Base)
+			s.must(err)
+			survivor := client.NewBase([]string{s.api("base:2")}, client.WithToken(token))
+			defer survivor.Close()
+			// Orders come from the start, and go on until none can reach that block.
+			for refused := true; refused; time.Sleep(pollEvery) {
+				result, err := survivor.Reorg(s.ctx, client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: client.OrphansDrop})
+				refused = errors.Is(err, protocol.BadReorg)
+				if !refused {
+					s.must(err)
+					if first := result.OldTip.Height - protocol.MaxReorgDepth + 1; first <= had.Height {
+						t.Fatalf("a reorg replaced the blocks from %d, and the survivor had %d", first, had.Height)
+					}
+				}
+			}
+		})
+	}
 }
 
 // The retired machines come back, with a majority of the old group, and might be a thief's.

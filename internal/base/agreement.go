@@ -125,6 +125,9 @@ func (m *machine) publishAgreement(blocks, roots tally) {
 
 // attest counts a member's results, and fails if that decides against this node's.
 func (m *machine) attest(c attestCommand) error {
+	if c.fence {
+		m.fence = m.view.Load().tip.Height
+	}
 	if !slices.Contains(c.members, c.member) {
 		return nil
 	}

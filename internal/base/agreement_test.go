@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -383,6 +384,28 @@ func TestAReorgDoesNotGrowPastItsCeiling(t *testing.T) {
 }
 
 // The deepest reorg, with growth, fixes blocks before anyone can have attested to them.
+func TestAFenceHoldsOnEveryMemberAndThroughASnapshot(t *testing.T) {
+	g := newInlineGroup(t)
+	g.mine(20)
+	fence := g.attestation(1)
+	fence.fence = true
+	g.apply(fence)
+	g.mine(5)
+	var saved bytes.Buffer
+	restored := newInlineGroup(t)[2]
+	if err := cmp.Or(g[2].Snapshot()(&saved), restored.Restore(&saved)); err != nil {
+		t.Fatal(err)
+	}
+	for _, member := range []*Inline{g[2], restored} {
+		for _, depth := range []protocol.Height{6, 5} {
+			order := reorgCommand{id: protocol.Hash{byte(depth)}, order: chain.Reorg{Depth: depth}}
+			if answer := member.Apply(order.encode()).(reorgAnswer); (answer.refusal != "") != (depth == 6) {
+				t.Errorf("5 blocks above the fence, a reorg of %d got %q", depth, answer.refusal)
+			}
+		}
+	}
+}
+
 func TestBlocksThatAReorgFixesAreNotServedUntilTheyAreAgreed(t *testing.T) {
 	g := newInlineGroup(t)
 	g.mine(int(protocol.MaxReorgDepth))

@@ -29,6 +29,7 @@ type attester struct {
 	*machine
 	group *raft.Node
 	id    raft.ID
+	fence *fenceNote
 
 	freeBytes          func() (uint64, error)
 	snapshotAfterBytes int64
@@ -45,14 +46,20 @@ func (a *attester) run(ctx context.Context) error {
 		}
 		c := a.attestation(a.id, members)
 		c.shortage = a.measureDisk()
+		c.fence = a.fence.due.Load()
 		reported := a.disks.has(a.id, diskReport{shortage: c.shortage, height: tip.Height})
-		if len(c.blocks.hashes)+len(c.roots.hashes) > 0 || !reported {
+		if len(c.blocks.hashes)+len(c.roots.hashes) > 0 || !reported || c.fence {
 			proposing, cancel := context.WithTimeout(ctx, attestAgain)
 			_, err := a.group.Commit(proposing, c.encode())
 			cancel()
 			if err != nil {
 				await.Sleep(ctx, raftHeartbeat)
 				continue
+			}
+		}
+		if c.fence {
+			if err := a.fence.remove(); err != nil {
+				return err
 			}
 		}
 		a.awaitNews(ctx, tip, settled)

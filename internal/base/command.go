@@ -68,6 +68,7 @@ type attestCommand struct {
 	fork          uint64    // of its tip
 	blocks, roots hashRun
 	shortage      shortage // of its disk
+	fence         bool     // see fence.go
 }
 
 func (c submitCommand) encode() []byte {
@@ -115,6 +116,7 @@ func (c attestCommand) encode() []byte {
 		Member:   uint64(c.member),
 		TipFork:  c.fork,
 		Shortage: uint32(c.shortage),
+		Fence:    c.fence,
 		Blocks:   &basepb.HashRun{FirstHeight: uint64(c.blocks.first), Hashes: encodeHashes(c.blocks.hashes)},
 		Roots:    &basepb.HashRun{FirstHeight: uint64(c.roots.first), Hashes: encodeHashes(c.roots.hashes)},
 	}
@@ -187,6 +189,7 @@ func decodeAttest(message *basepb.Attest) (command, error) {
 		member:   raft.ID(message.Member),
 		fork:     message.TipFork,
 		shortage: short,
+		fence:    message.Fence,
 		blocks:   hashRun{first: protocol.Height(message.Blocks.GetFirstHeight()), hashes: blocks},
 		roots:    hashRun{first: protocol.Height(message.Roots.GetFirstHeight()), hashes: roots},
 	}

@@ -44,6 +44,7 @@
 //	reserve.go      keeps room on the disks for the way out
 //	mine.go         mines a block on demand, on a development chain
 //	reorg.go        carries out an administrator's reorg
+//	fence.go        keeps reorgs from the blocks of a disk that was vouched for
 //
 // # What becomes of a block
 //

@@ -51,6 +51,7 @@ type machine struct {
 	nextBlockTxs atomic.Int64 // about how many the mempool has for it; only the miner's timing depends on this
 	growth       growthDebt
 	disks        diskReports
+	fence        protocol.Height // no reorg may replace a block up to this one
 
 	// tipLock is held to change the chain's tip, and to read it from another
 	// goroutine. Blocks and headers need no lock: they are read from the view.
@@ -236,7 +237,7 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 	}
 	before := m.view.Load()
 	answer := reorgAnswer{id: c.id, oldTip: before.tip}
-	if err := cmp.Or(m.chain.CheckReorg(&c.order), m.growth.check(before.tip.Height, c.order.Growth)); err != nil {
+	if err := cmp.Or(m.chain.CheckReorg(&c.order), m.checkFence(before.tip.Height, c.order.Depth), m.growth.check(before.tip.Height, c.order.Growth)); err != nil {
 		answer.refusal = detailOf(err)
 		m.rememberReorg(answer)
 	} else if c.ceiling != 0 && before.tip.Height+c.order.Growth > c.ceiling {

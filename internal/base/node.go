@@ -74,7 +74,10 @@ func Regroup(dir string, chain protocol.Hash, id raft.ID, listed []raft.Member) 
 	if errors.Is(err, raft.ErrNoRegroup) {
 		return protocol.Forbidden.With("%v", err)
 	}
-	return err // as it is: it names the directory
+	if err != nil {
+		return err // as it is: it names the directory
+	}
+	return loadFenceNote(dir).write()
 }
 
 // Run serves until ctx ends, which returns nil, or until the node must halt.
@@ -121,11 +124,13 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	env.Gauge("kestrel_base_missing_receipts", "Old receipts that this node has yet to check, fetch or make again.",
 		func() float64 { return float64(m.receipts.missing()) })
 	s := newService(m, group, cmp.Or(cfg.shares, newShares(cfg.Workers)))
+	s.fenceNote = loadFenceNote(cfg.Dir)
 
 	attester := &attester{
 		machine:            m,
 		group:              group,
 		id:                 cfg.ID,
+		fence:              s.fenceNote,
 		freeBytes:          cfg.freeBytes,
 		snapshotAfterBytes: cmp.Or(cfg.SnapshotAfterBytes, raft.DefaultSnapshotAfterBytes),
 	}
@@ -203,7 +208,7 @@ func newServer(env *node.Env, s *service, exitPage http.Handler) *node.Server {
 	server.RestrictToAdmin(kestrelv1.BaseServiceHurryProcedure, handler)
 	records := connect.NewUnaryHandlerSimple(getRecordsProcedure, s.getRecords, node.Options(maxMessageSize))
 	server.HandleFunc(getRecordsProcedure, s.meter(records).ServeHTTP)
-	server.HandleAdmin(membership.Handler(s.group))
+	server.HandleAdmin(membership.Handler(s.group, s.fenceNote.write))
 	if exitPage != nil {
 		for _, pattern := range []string{"GET /{$}", "GET /exit", "GET /exit.html"} {
 			server.HandleFunc(pattern, s.meter(inPieces(exitPage)).ServeHTTP)

@@ -28,6 +28,9 @@ func (s *service) Reorg(ctx context.Context, request *kestrelv1.ReorgRequest) (*
 	if err := s.dropInjectedDuplicates(&c); err != nil {
 		return nil, err
 	}
+	if s.fenceNote.due.Load() {
+		return nil, errFenceDue
+	}
 	result, err := s.group.Commit(ctx, c.encode())
 	if err != nil {
 		return nil, membership.Err(err)

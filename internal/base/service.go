@@ -23,9 +23,10 @@ var errStopping = protocol.Unavailable.With("the node is stopping")
 // service implements kestrelv1.BaseServiceHandler.
 type service struct {
 	*machine
-	group    *raft.Node
-	intake   *intake
-	caughtUp atomic.Bool // at least once since the start
+	group     *raft.Node
+	intake    *intake
+	fenceNote *fenceNote  // nil in a simulation
+	caughtUp  atomic.Bool // at least once since the start
 
 	shares          *shares
 	sequencerShares *shares // for calls that show a new batch

@@ -44,6 +44,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		paid:       m.paid.Capture(),
 		writeChain: m.chain.Snapshot(),
 		repaidAt:   m.growth.repaidAt.Load(),
+		fence:      m.fence,
 		reorgs:     slices.Clone(m.reorgs),
 		retries:    m.retries.History(),
 		agreement:  m.agreement.Load(),
@@ -73,6 +74,7 @@ type capture struct {
 	paid       *nullifiers.Capture
 	writeChain func(*codec.Writer)
 	repaidAt   uint64
+	fence      protocol.Height
 	reorgs     []reorgAnswer
 	retries    []bounded.Write[uint64, uint64]
 	agreement  *agreement
@@ -83,6 +85,7 @@ func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-cha
 	head := &basepb.SnapshotHead{
 		Version:        snapshotVersion,
 		GrowthRepaidAt: c.repaidAt,
+		FenceHeight:    uint64(c.fence),
 		Blocks:         encodeTally(c.agreement.blocks),
 		Roots:          encodeTally(c.agreement.roots),
 	}
@@ -130,6 +133,7 @@ func (m *machine) Restore(in io.Reader) error {
 	m.chain = s.chain
 	m.notePosted(nil, s.chain.Recent())
 	m.reorgs = s.reorgs
+	m.fence = s.fence
 	m.retries = s.retries
 	m.tipLock.Unlock()
 	m.growth.repaidAt.Store(s.repaidAt)
@@ -146,6 +150,7 @@ type snapshot struct {
 	paid     *nullifiers.Set
 	settled  settled
 	repaidAt uint64
+	fence    protocol.Height
 	reorgs   []reorgAnswer
 	retries  bounded.Map[uint64, uint64]
 	blocks   tally
@@ -191,6 +196,7 @@ func (s *snapshot) decodeHead(encoded []byte) error {
 		return err // as it is: it names the message and what is wrong with it
 	}
 	s.repaidAt = head.GrowthRepaidAt
+	s.fence = protocol.Height(head.FenceHeight)
 	for _, message := range head.Reorgs {
 		answer, err := decodeReorgAnswer(message)
 		if err != nil {

@@ -281,7 +281,7 @@ func (s *sequencer) newServer() *node.Server {
 	server.HandleForRole("gateway", path, handler)
 	// What comes over this connection counts as checked.
 	server.HandleFunc("GET "+rpc.FramedOrderPath, node.RequireRole("gateway", http.HandlerFunc(service.serveGateway)).ServeHTTP)
-	server.HandleAdmin(membership.Handler(s.replica))
+	server.HandleAdmin(membership.Handler(s.replica, func() error { return nil }))
 	return server
 }
 

@@ -474,7 +474,9 @@ type Attest struct {
 	// For each of settlement's results, the hash of a header that has nothing else in it.
 	Roots *HashRun `protobuf:"bytes,5,opt,name=roots,proto3" json:"roots,omitempty"`
 	// How short of disk this member is, as in Mine. It changes nothing that is replicated.
-	Shortage      uint32 `protobuf:"varint,6,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage uint32 `protobuf:"varint,6,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// The group may have gone on from this member's disk, without its last blocks. No reorg may replace any that it has now.
+	Fence         bool `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *Attest) GetShortage() uint32 {
 		return x.Shortage
 	}
 	return 0
+}
+
+func (x *Attest) GetFence() bool {
+	if x != nil {
+		return x.Fence
+	}
+	return false
 }
 
 // HashRun is the hashes of consecutive heights.
@@ -643,14 +652,15 @@ const file_base_basepb_command_proto_rawDesc = "" +
 	"\x06inject\x18\b \x03(\fR\x06inject\x12%\n" +
 	"\x0echecked_height\x18\t \x01(\x04R\rcheckedHeight\x12\x18\n" +
 	"\aceiling\x18\n" +
-	" \x01(\x04R\aceiling\"\xdd\x01\n" +
+	" \x01(\x04R\aceiling\"\xf3\x01\n" +
 	"\x06Attest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\x04R\amembers\x12\x19\n" +
 	"\btip_fork\x18\x03 \x01(\x04R\atipFork\x125\n" +
 	"\x06blocks\x18\x04 \x01(\v2\x1d.kestrel.private.base.HashRunR\x06blocks\x123\n" +
 	"\x05roots\x18\x05 \x01(\v2\x1d.kestrel.private.base.HashRunR\x05roots\x12\x1a\n" +
-	"\bshortage\x18\x06 \x01(\rR\bshortage\"D\n" +
+	"\bshortage\x18\x06 \x01(\rR\bshortage\x12\x14\n" +
+	"\x05fence\x18\a \x01(\bR\x05fence\"D\n" +
 	"\aHashRun\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\fR\x06hashesB9Z7github.com/kestrel-transit/kestrel/internal/base/basepbb\x06proto3"

@@ -29,9 +29,11 @@ type SnapshotHead struct {
 	// The last block after which the interval is longer, to make up for reorgs' growth.
 	GrowthRepaidAt uint64 `protobuf:"varint,2,opt,name=growth_repaid_at,json=growthRepaidAt,proto3" json:"growth_repaid_at,omitempty"`
 	// Oldest first.
-	Reorgs        []*ReorgAnswer `protobuf:"bytes,3,rep,name=reorgs,proto3" json:"reorgs,omitempty"`
-	Blocks        *Tally         `protobuf:"bytes,4,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	Roots         *Tally         `protobuf:"bytes,5,opt,name=roots,proto3" json:"roots,omitempty"`
+	Reorgs []*ReorgAnswer `protobuf:"bytes,3,rep,name=reorgs,proto3" json:"reorgs,omitempty"`
+	Blocks *Tally         `protobuf:"bytes,4,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Roots  *Tally         `protobuf:"bytes,5,opt,name=roots,proto3" json:"roots,omitempty"`
+	// No reorg may replace a block up to this one. See ../fence.go.
+	FenceHeight   uint64 `protobuf:"varint,6,opt,name=fence_height,json=fenceHeight,proto3" json:"fence_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *SnapshotHead) GetRoots() *Tally {
 		return x.Roots
 	}
 	return nil
+}
+
+func (x *SnapshotHead) GetFenceHeight() uint64 {
+	if x != nil {
+		return x.FenceHeight
+	}
+	return 0
 }
 
 // Tally is what has come of the Attest commands, for the blocks or for the roots.
@@ -483,13 +492,14 @@ var File_base_basepb_snapshot_proto protoreflect.FileDescriptor
 
 const file_base_basepb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1abase/basepb/snapshot.proto\x12\x14kestrel.private.base\"\xf5\x01\n" +
+	"\x1abase/basepb/snapshot.proto\x12\x14kestrel.private.base\"\x98\x02\n" +
 	"\fSnapshotHead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x10growth_repaid_at\x18\x02 \x01(\x04R\x0egrowthRepaidAt\x129\n" +
 	"\x06reorgs\x18\x03 \x03(\v2!.kestrel.private.base.ReorgAnswerR\x06reorgs\x123\n" +
 	"\x06blocks\x18\x04 \x01(\v2\x1b.kestrel.private.base.TallyR\x06blocks\x121\n" +
-	"\x05roots\x18\x05 \x01(\v2\x1b.kestrel.private.base.TallyR\x05roots\"^\n" +
+	"\x05roots\x18\x05 \x01(\v2\x1b.kestrel.private.base.TallyR\x05roots\x12!\n" +
+	"\ffence_height\x18\x06 \x01(\x04R\vfenceHeight\"^\n" +
 	"\x05Tally\x12#\n" +
 	"\ragreed_height\x18\x01 \x01(\x04R\fagreedHeight\x120\n" +
 	"\x05votes\x18\x02 \x03(\v2\x1a.kestrel.private.base.VoteR\x05votes\"Y\n" +

@@ -51,11 +51,15 @@ func Err(err error) error {
 }
 
 // Handler returns MembershipService, which only an administrator may be allowed to call.
-func Handler(n *raft.Node) (string, http.Handler) {
-	return kestrelv1.NewMembershipServiceHandler(service{n}, node.Options(1<<10))
+// It calls vouched after each vouch that the node has taken.
+func Handler(n *raft.Node, vouched func() error) (string, http.Handler) {
+	return kestrelv1.NewMembershipServiceHandler(service{node: n, vouched: vouched}, node.Options(1<<10))
 }
 
-type service struct{ node *raft.Node }
+type service struct {
+	node    *raft.Node
+	vouched func() error
+}
 
 func (s service) AddMember(ctx context.Context, r *kestrelv1.AddMemberRequest) (*kestrelv1.AddMemberResponse, error) {
 	member := raft.Member{ID: raft.ID(r.GetMember().GetId()), Address: r.GetMember().GetAddress()}
@@ -78,5 +82,8 @@ func (s service) Excuse(_ context.Context, r *kestrelv1.ExcuseRequest) (*kestrel
 }
 
 func (s service) Vouch(context.Context, *kestrelv1.VouchRequest) (*kestrelv1.VouchResponse, error) {
-	return &kestrelv1.VouchResponse{}, Err(s.node.Vouch())
+	if err := s.node.Vouch(); err != nil {
+		return nil, Err(err)
+	}
+	return &kestrelv1.VouchResponse{}, s.vouched()
 }

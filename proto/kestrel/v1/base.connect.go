@@ -104,7 +104,8 @@ type BaseServiceClient interface {
 	// its latest exit, and a claim for each exit's burn that is not yet paid for good.
 	GetExit(context.Context, *GetExitRequest) (*GetExitResponse, error)
 	// GetRollupAccount returns a rollup account with a proof, as it was after the
-	// newest block that this node has executed. No reorg can reach that block.
+	// newest block that this node has executed. No reorg can reach that block, and
+	// most nodes have computed the same.
 	GetRollupAccount(context.Context, *GetRollupAccountRequest) (*GetRollupAccountResponse, error)
 	// GetReceipts says which request this node executed at a place in the rollup, and
 	// whether it took effect. Whoever names the place need not be believed: compare the
@@ -113,7 +114,7 @@ type BaseServiceClient interface {
 	// GetBurns pages through the final burns that pay a key and are not yet paid for
 	// good, those of its exits included, with a claim for each.
 	GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error)
-	// GetBurnLog pages through the whole burn log, as far as this node has executed.
+	// GetBurnLog pages through the whole burn log, as far as this node and most have executed.
 	GetBurnLog(context.Context, *GetBurnLogRequest) (*GetBurnLogResponse, error)
 	// Submit posts transactions, and answers once a block has taken or refused
 	// each. Sending a request, a claim or a batch that is less than 40 blocks deep
@@ -469,7 +470,8 @@ type BaseServiceHandler interface {
 	// its latest exit, and a claim for each exit's burn that is not yet paid for good.
 	GetExit(context.Context, *GetExitRequest) (*GetExitResponse, error)
 	// GetRollupAccount returns a rollup account with a proof, as it was after the
-	// newest block that this node has executed. No reorg can reach that block.
+	// newest block that this node has executed. No reorg can reach that block, and
+	// most nodes have computed the same.
 	GetRollupAccount(context.Context, *GetRollupAccountRequest) (*GetRollupAccountResponse, error)
 	// GetReceipts says which request this node executed at a place in the rollup, and
 	// whether it took effect. Whoever names the place need not be believed: compare the
@@ -478,7 +480,7 @@ type BaseServiceHandler interface {
 	// GetBurns pages through the final burns that pay a key and are not yet paid for
 	// good, those of its exits included, with a claim for each.
 	GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error)
-	// GetBurnLog pages through the whole burn log, as far as this node has executed.
+	// GetBurnLog pages through the whole burn log, as far as this node and most have executed.
 	GetBurnLog(context.Context, *GetBurnLogRequest) (*GetBurnLogResponse, error)
 	// Submit posts transactions, and answers once a block has taken or refused
 	// each. Sending a request, a claim or a batch that is less than 40 blocks deep

@@ -1505,7 +1505,8 @@ export const BaseService: GenService<{
   },
   /**
    * GetRollupAccount returns a rollup account with a proof, as it was after the
-   * newest block that this node has executed. No reorg can reach that block.
+   * newest block that this node has executed. No reorg can reach that block, and
+   * most nodes have computed the same.
    *
    * @generated from rpc kestrel.v1.BaseService.GetRollupAccount
    */
@@ -1538,7 +1539,7 @@ export const BaseService: GenService<{
     output: typeof GetBurnsResponseSchema;
   },
   /**
-   * GetBurnLog pages through the whole burn log, as far as this node has executed.
+   * GetBurnLog pages through the whole burn log, as far as this node and most have executed.
    *
    * @generated from rpc kestrel.v1.BaseService.GetBurnLog
    */

@@ -1,0 +1,58 @@
+package base
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// A disk that is vouched for, or regrouped from, may lack the last blocks. Some of those that it has were then
+// final, though they are within a reorg's reach of its tip. So its node has the group fence them off.
+
+// fenceFile says that a fence is due, until the log has it.
+const fenceFile = "fence"
+
+// fenceNote is that file.
+type fenceNote struct {
+	path string
+	due  atomic.Bool
+}
+
+func loadFenceNote(dir string) *fenceNote {
+	n := &fenceNote{path: filepath.Join(dir, fenceFile)}
+	_, err := os.Stat(n.path)
+	n.due.Store(!errors.Is(err, fs.ErrNotExist))
+	return n
+}
+
+func (n *fenceNote) write() error {
+	n.due.Store(true)
+	if err := disk.WriteFile(n.path, disk.Bytes(nil)); err != nil {
+		return fmt.Errorf("noting that no reorg may replace this disk's blocks: %w", err)
+	}
+	return nil
+}
+
+// remove is not synced, for a second fence does no harm.
+func (n *fenceNote) remove() error {
+	n.due.Store(false)
+	if err := os.Remove(n.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("noting that the log has the fence: %w", err)
+	}
+	return nil
+}
+
+var errFenceDue = protocol.Unavailable.With("this node has just been vouched for or regrouped, and has yet to fence off its blocks")
+
+func (m *machine) checkFence(tip, depth protocol.Height) error {
+	if tip.Minus(depth) < m.fence {
+		return protocol.BadReorg.With("the blocks up to %d may have been final before a vouch or a regrouping, so the depth is at most %d", m.fence, tip-m.fence)
+	}
+	return nil
+}
