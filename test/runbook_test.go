@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
@@ -193,4 +194,20 @@ func TestRunbookAGatewayHasPassedOnAForgery(t *testing.T) {
 	identity, err := s.net.File().Identity(pki.Name{Role: deploy.Gateway})
 	s.must(err)
 	s.check(s.orderVia(s.net.File().Dial(identity, rpc.DialTCP), s.api("sequencer:0")) != nil, "the stolen key still works")
+}
+
+// N339. A gateway is ready once it has a stream, so one whose taps a replica cannot read must get none.
+func TestAGatewayWithOlderTapsGetsNoStream(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	identity, err := w.net.File().Identity(pki.Name{Role: deploy.Gateway})
+	w.must(err)
+	transport := rpc.NewFramedTransport(w.net.File().Dial(identity, rpc.DialTCP))
+	dial := func(path string) error {
+		_, err := rpc.DialFramed(w.ctx, transport, "http://"+w.api("sequencer:0")+path, 1<<10)
+		return err
+	}
+	w.must(dial(rpc.FramedOrderPath))
+	if dial("/kestrel.v1.SequencerService/Order/line") == nil {
+		t.Error("a gateway of c93af6f gets a stream")
+	}
 }

@@ -22,8 +22,9 @@ import (
 const (
 	// FramedTapPath is where a gateway offers GatewayService.Tap as a FramedConn.
 	FramedTapPath = "/kestrel.v1.GatewayService/Tap/line"
-	// FramedOrderPath is where a sequencer replica takes a gateway's checked taps.
-	FramedOrderPath = "/kestrel.v1.SequencerService/Order/line"
+	// FramedOrderPath is where a sequencer replica takes a gateway's checked taps. Its number must rise whenever
+	// their encoding changes, so that nodes which cannot work together get no stream, and say so.
+	FramedOrderPath = "/kestrel.v1.SequencerService/Order/line/2"
 
 	framedProtocol = "kestrel-line/1"
 	// The buffers are small because a gateway has two for each of its gates.
