@@ -61,6 +61,7 @@ type nodeSetup struct {
 	access nodeAccess
 
 	file            *deploy.File // nil for a follower outside the cluster
+	baseIsListed    bool         // base is the cluster file's, and not a flag's
 	untunnelledBase []string     // base, as a client outside the cluster would write it
 	number          int
 	params          protocol.Params
@@ -188,7 +189,8 @@ func (n *nodeSetup) locate(dir string) (err error) {
 		n.peerListen = cmp.Or(n.peerListen, replicas[n.number].Peer)
 	}
 	if n.base == nil {
-		n.base = n.file.BaseAPIs()
+		n.base = n.file.ServingAPIs(deploy.Base)
+		n.baseIsListed = true
 	}
 	n.params, err = node.LoadParams(n.genesis)
 	if err == nil && n.params.Chain() != n.file.Chain {

@@ -69,21 +69,25 @@ func (a *app) adminCommand(command *cobra.Command, body func(context.Context, *r
 		if err := r.NeedBase(); err != nil {
 			return err // as it is: riderCommand turns it into a usage error
 		}
-		token, revoked, err := a.adminToken(*tokenFile)
+		token, file, err := a.adminToken(*tokenFile)
 		if err != nil {
 			return err
 		}
-		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), client.WithRevoked(revoked...), r.trust(deploy.Base))
+		addresses := file.WithoutRetired(deploy.Base, r.layout.BaseAPIs())
+		if len(addresses) == 0 {
+			return protocol.Forbidden.With("the cluster file lists that base node as revoked, so it gets no token")
+		}
+		base := client.NewBase(addresses, client.WithToken(token), client.WithRevoked(file.Revoked...), r.trust(deploy.Base))
 		defer base.Close()
 		return body(ctx, r, base, args)
 	})
 }
 
-// adminToken also returns the nodes that must not be given it, as far as a cluster file is at hand.
-func (a *app) adminToken(path string) (token string, revoked []string, err error) {
-	file, err := deploy.Load(a.dir)
-	if err == nil {
-		revoked = file.Revoked
+// adminToken also returns the cluster file, which says who must not be given it, or an empty one if none is at hand.
+func (a *app) adminToken(path string) (token string, file *deploy.File, err error) {
+	file, err = deploy.Load(a.dir)
+	if err != nil {
+		file = new(deploy.File)
 	}
 	switch {
 	case path != "":
@@ -93,5 +97,5 @@ func (a *app) adminToken(path string) (token string, revoked []string, err error
 	default:
 		token, err = file.AdminToken(deploy.Base)
 	}
-	return token, revoked, err // as it is: it names the flag or the file
+	return token, file, err // as it is: it names the flag or the file
 }

@@ -32,12 +32,8 @@ func (a *app) baseCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var peers []string
-		for number, address := range n.base {
-			if number != n.number {
-				peers = append(peers, address)
-			}
-		}
+		own := n.file.Tunnelled(n.file.BaseAPIs())[n.number]
+		peers := slices.DeleteFunc(slices.Clone(n.base), func(address string) bool { return address == own })
 		exitPage, err := pages.LoadFile(web.Pages(), pages.StandaloneExit)
 		if err != nil {
 			return fmt.Errorf("loading the exit page: %w", err)
@@ -119,7 +115,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 		return gateway.Run(ctx, n.env, gateway.Config{
 			Params:     n.params,
 			Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()),
-			Followers:  n.file.Tunnelled(n.file.Followers),
+			Followers:  n.file.Tunnelled(n.file.ServingAPIs(deploy.Follower)),
 			Workers:    n.workers,
 		})
 	})

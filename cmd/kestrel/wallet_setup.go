@@ -85,6 +85,7 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 func (r *rider) connect(useDir bool) error {
 	given := &r.layout
 	r.roots = map[string]*x509.CertPool{}
+	toCall := given.APIs
 	if useDir {
 		file, err := deploy.Load(r.dir)
 		if errors.Is(err, protocol.NotFound) {
@@ -99,6 +100,8 @@ func (r *rider) connect(useDir bool) error {
 		if given.Base == nil && given.Gateways == nil && given.Followers == nil { // or else the numbers are not the file's
 			r.retired = file.Revoked
 		}
+		named := *given
+		toCall = func(role string) []string { return orElse(named.APIs(role), file.ServingAPIs(role)) }
 		given.Base = orElse(given.Base, file.Base)
 		given.Gateways = orElse(given.Gateways, file.Gateways)
 		given.Followers = orElse(given.Followers, file.Followers)
@@ -106,14 +109,14 @@ func (r *rider) connect(useDir bool) error {
 	if err := r.readAuthorities(); err != nil {
 		return err
 	}
-	if len(given.Base) > 0 {
-		r.Base = client.NewBase(given.BaseAPIs(), r.trust(deploy.Base))
+	if addresses := toCall(deploy.Base); len(addresses) > 0 {
+		r.Base = client.NewBase(addresses, r.trust(deploy.Base))
 	}
-	if len(given.Gateways) > 0 {
-		r.Gate = client.NewGate(given.Gateways, r.trust(deploy.Gateway))
+	if addresses := toCall(deploy.Gateway); len(addresses) > 0 {
+		r.Gate = client.NewGate(addresses, r.trust(deploy.Gateway))
 	}
-	if len(given.Followers) > 0 {
-		r.Follower = client.NewFollower(given.Followers, r.trust(deploy.Follower))
+	if addresses := toCall(deploy.Follower); len(addresses) > 0 {
+		r.Follower = client.NewFollower(addresses, r.trust(deploy.Follower))
 	}
 	return nil
 }

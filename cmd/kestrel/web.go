@@ -45,7 +45,7 @@ func (p *webProxyFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Han
 	}
 	if n.file != nil {
 		if p.gateways == nil {
-			gateways.Addresses = n.file.Gateways
+			gateways.Addresses = n.file.ServingAPIs(deploy.Gateway)
 		}
 		gateways.Addresses = n.file.Tunnelled(gateways.Addresses)
 		gateways.Roots = n.file.Roots(deploy.Gateway)
@@ -56,9 +56,9 @@ func (p *webProxyFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Han
 			return nil, fmt.Errorf("loading --operator-ca: %w", err)
 		}
 	}
-	publicBase := p.publicBase
-	if publicBase == nil {
-		publicBase = n.untunnelledBase
+	publicBase := func() []string { return orElse(p.publicBase, n.untunnelledBase) }
+	if p.publicBase == nil && n.baseIsListed {
+		publicBase = n.file.Following(deploy.Base)
 	}
 	return webproxy.New(webproxy.Config{
 		Params:     n.params,

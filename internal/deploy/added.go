@@ -1,5 +1,10 @@
 package deploy
 
+import (
+	"sync"
+	"time"
+)
+
 // AddedNodes reads the cluster file again, and returns the nodes of a role that have
 // been appended to it since f was loaded, as Tunnelled gives them. This is how a
 // running node finds a machine that replaces another. It takes nothing else from
@@ -25,4 +30,23 @@ func (f *File) AddedNodes(role string) []string {
 		}
 	}
 	return f.Tunnelled(added)
+}
+
+// Following returns a function that gives ServingAPIs as the cluster file now has them, or as it last had them
+// if it cannot be read. Strangers may cause the calls, so it reads the file once a second at most.
+func (f *File) Following(role string) func() []string {
+	var mutex sync.Mutex
+	var read time.Time
+	serving := f.ServingAPIs(role)
+	return func() []string {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(read) >= time.Second {
+			read = time.Now()
+			if newer, err := Load(f.path); err == nil && newer.Chain == f.Chain {
+				serving = newer.ServingAPIs(role)
+			}
+		}
+		return serving
+	}
 }

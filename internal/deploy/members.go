@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
@@ -30,4 +31,33 @@ func (f *File) ServingMembers(role string) []raft.Member {
 	return slices.DeleteFunc(f.Members(role), func(member raft.Member) bool {
 		return slices.Contains(f.Revoked, pki.Name{Role: role, Number: MemberNumber(member.ID)}.String())
 	})
+}
+
+// ServingAPIs is APIs without the retired. Their machines may be silent, or a thief's. A public certificate
+// does not name its node, so only the address can tell.
+func (f *File) ServingAPIs(role string) []string {
+	var serving []string
+	for number, address := range f.APIs(role) {
+		if !slices.Contains(f.Revoked, pki.Name{Role: role, Number: number}.String()) {
+			serving = append(serving, address)
+		}
+	}
+	return serving
+}
+
+// WithoutRetired returns those of some addresses that are not only a retired node's.
+func (f *File) WithoutRetired(role string, addresses []string) []string {
+	listed := f.APIs(role)
+	serving := f.ServingAPIs(role)
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		same := func(other string) bool { return hostAndPort(other) == hostAndPort(address) }
+		return slices.ContainsFunc(listed, same) && !slices.ContainsFunc(serving, same)
+	})
+}
+
+func hostAndPort(address string) string {
+	if _, rest, found := strings.Cut(address, "://"); found {
+		address = rest
+	}
+	return strings.TrimSuffix(address, "/")
 }

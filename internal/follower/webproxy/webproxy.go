@@ -30,7 +30,7 @@ type Config struct {
 	Params         protocol.Params
 	Pages          fs.FS
 	Base, Gateways Nodes
-	PublicBase     []string // the addresses at which browsers reach base nodes
+	PublicBase     func() []string // the addresses at which browsers now reach base nodes; may be nil
 }
 
 // Settings is what a page has to know before its first call.
@@ -51,15 +51,12 @@ func SettingsOf(params protocol.Params, publicBase []string, operator bool) Sett
 	settings := Settings{
 		Chain:       params.Chain(),
 		Params:      params.Append(nil),
+		BaseNodes:   urls(publicBase),
 		BlockTimeMs: params.BlockTime.Milliseconds(),
 		Deadline:    params.Deadline,
 		Development: params.Development,
 		Operator:    operator,
 		Accounts:    map[string]string{},
-	}
-	settings.BaseNodes = make([]string, len(publicBase))
-	for i, address := range publicBase {
-		settings.BaseNodes[i] = rpc.URL(address)
 	}
 	if params.Development {
 		for _, name := range devkeys.Names {
@@ -68,6 +65,14 @@ func SettingsOf(params protocol.Params, publicBase []string, operator bool) Sett
 		}
 	}
 	return settings
+}
+
+func urls(addresses []string) []string {
+	listed := make([]string, len(addresses))
+	for i, address := range addresses {
+		listed[i] = rpc.URL(address)
+	}
+	return listed
 }
 
 // ServeHTTP writes the settings as JSON.
@@ -85,7 +90,14 @@ func New(config Config) (http.Handler, error) {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", site)
-	mux.Handle("GET "+ConfigPath, SettingsOf(config.Params, config.PublicBase, len(config.Gateways.Addresses) > 0))
+	settings := SettingsOf(config.Params, nil, len(config.Gateways.Addresses) > 0)
+	mux.HandleFunc("GET "+ConfigPath, func(w http.ResponseWriter, r *http.Request) {
+		current := settings
+		if config.PublicBase != nil {
+			current.BaseNodes = urls(config.PublicBase())
+		}
+		current.ServeHTTP(w, r)
+	})
 	relayBase(mux, config.Base, config.Params.BlockTime)
 	relayGateways(mux, config.Gateways)
 	return mux, nil
