@@ -56,6 +56,41 @@ func TestRunbookALostBaseDiskThatIsFoundBringsItsBlocksBack(t *testing.T) {
 	s.wantGatesToOpen()
 }
 
+// N338. The same step, after a regrouping for which the disk's machine was retired.
+func TestRunbookTheFoundDiskOfARetiredMachineBringsItsBlocksBack(t *testing.T) {
+	s := newSite(t)
+	others := s.named(deploy.Sequencer, deploy.Follower)
+	s.members("lead", "base:0")
+	s.waitBlocks(20)
+	s.kill("base:2")
+	s.run("pay dave dave 1 --wait=final")
+	final := s.tip()
+	s.waitBlocks(protocol.FinalityDepth + 5)
+	s.kill("base:0", "base:1")
+	s.retireAllButBase2()
+	s.stop(others...)
+	s.regroup("base:2")
+	s.addNewMachines()
+
+	s.stop("base:2", "base:3", "base:4")
+	s.empty("base:2", "base:3", "base:4")
+	s.unretire("base:0")
+	s.retire("base:2")
+	s.sendOut()
+	s.regroup("base:0")
+	s.boot("base:0", "base:3", "base:4")
+	for _, name := range []string{"base:3", "base:4"} {
+		s.members("add", name)
+		s.untilReady(name)
+	}
+	header, err := s.base.Header(s.ctx, final.Height)
+	s.must(err)
+	s.check(header == final, header)
+	s.boot(others...)
+	s.untilReady(others...)
+	s.run("pay dave dave 2 --wait=final")
+}
+
 // N258. The survivor lacks no final block, and one machine that was taken for lost was only frozen.
 func TestABaseNodeThatWakesAfterAVouchDoesNotServeTheAbandonedChain(t *testing.T) {
 	wakeAfterAVouch(t, 0)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,13 +69,12 @@ func retireTwoBaseMachines(t *testing.T) (*site, protocol.Header) {
 
 func TestRunbookTooManyBaseMachinesWereRetired(t *testing.T) {
 	s, tip := retireTwoBaseMachines(t)
-	s.entries["base:1"] = strings.TrimSuffix(s.entries["base:1"], "retired = true\n")
-	file := s.net.File()
-	file.Revoked = []string{"base:0"}
-	encoded, err := json.Marshal(file)
-	s.must(err)
-	s.must(os.WriteFile(filepath.Join(file.Dir(), deploy.FileName), encoded, 0o644))
+	s.boot("base:3", "base:4") // N337: these have read that base:1 is revoked
+	s.untilSays("base:3", "to answer the restart poll")
+	s.untilSays("base:4", "to answer the restart poll")
+	s.unretire("base:1")
 	s.sendOut()
+	s.stop("base:3", "base:4")
 
 	s.boot("base:1", "base:2", "base:3", "base:4") // the last is listed, and so awaited
 	for _, name := range []string{"base:1", "base:2", "base:3"} {
@@ -87,6 +87,15 @@ func TestRunbookTooManyBaseMachinesWereRetired(t *testing.T) {
 	s.members("vouch", "base:2")
 	s.members("replace", "base:0", "base:3")
 	s.until("the chain to grow on the new machine", func() bool { return s.describe("base:3").GetHeight() > uint64(tip.Height)+20 })
+}
+
+func (s *site) unretire(name string) {
+	s.entries[name] = strings.TrimSuffix(s.entries[name], "retired = true\n")
+	file := s.net.File()
+	file.Revoked = slices.DeleteFunc(file.Revoked, func(other string) bool { return other == name })
+	encoded, err := json.Marshal(file)
+	s.must(err)
+	s.must(os.WriteFile(filepath.Join(file.Dir(), deploy.FileName), encoded, 0o644))
 }
 
 // The addresses of the two lost machines are gone with them, so neither can come back under its number.
