@@ -18,7 +18,9 @@ type readRounds struct {
 	heartbeat uint64
 }
 
-type confirmedRound struct{ round, index uint64 }
+// confirmedRound waits for an index to be applied. A leader's commit index is of its own term, so an entry of
+// an earlier term there is of a history that the group has lost (journal/bugs/N313).
+type confirmedRound struct{ round, index, term uint64 }
 
 // ReadIndex returns a number that ReadIndexDone reaches once the state machine has
 // applied everything that was committed before this call.
@@ -77,10 +79,10 @@ func (c *Core) confirmRead(state raft.ReadState) {
 		return
 	}
 	r.confirmed = r.started
-	if last := len(r.applying) - 1; last >= 0 && r.applying[last].index == state.Index {
+	if last := len(r.applying) - 1; last >= 0 && r.applying[last].index == state.Index && r.applying[last].term == c.hard.Term {
 		r.applying[last].round = r.confirmed
 	} else {
-		r.applying = append(r.applying, confirmedRound{round: r.confirmed, index: state.Index})
+		r.applying = append(r.applying, confirmedRound{round: r.confirmed, index: state.Index, term: c.hard.Term})
 	}
 	c.finishReads()
 	c.startReadRound()
@@ -88,7 +90,7 @@ func (c *Core) confirmRead(state raft.ReadState) {
 
 func (c *Core) finishReads() {
 	r := &c.reads
-	for len(r.applying) > 0 && r.applying[0].index <= c.machine.applied.Index {
+	for len(r.applying) > 0 && r.applying[0].index <= c.machine.applied.Index && r.applying[0].term <= c.machine.applied.Term {
 		r.done = r.applying[0].round
 		r.applying = r.applying[1:]
 	}
