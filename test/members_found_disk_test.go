@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -182,7 +181,6 @@ func TestABackupOfALostHistoryDoesNotOutrankTheSequencer(t *testing.T) {
 
 // The group has cut its log since the vouch, so the old disk is sent a snapshot, which it has no block to compare with.
 func TestABaseDiskOfALostHistoryServesNoAbandonedBlock(t *testing.T) {
-	knownbug.Open(t, "N313")
 	s := newSite(t)
 	s.kill(s.named(deploy.Sequencer, deploy.Follower)...)
 	s.members("lead", "base:0")

@@ -70,6 +70,9 @@ func (b *backfiller) run(ctx context.Context) error {
 // backfill makes one pass over the archive. It fails only if the disk does, or holds another chain.
 func (b *backfiller) backfill(ctx context.Context) (filled, left int, err error) {
 	fixed := b.fixedView()
+	if err := b.history.linkSeams(fixed); err != nil {
+		return 0, 0, err
+	}
 	missing := 0
 	for height := range b.history.archive.Holes(fixed.fixed.Height) {
 		if b.lacks(fixed, height) {
@@ -162,7 +165,8 @@ func (b *backfiller) fill(ctx context.Context, v *view, run []oldBlock) (stored 
 			linked = append(linked, old.block)
 			want = old.block.Parent
 		}
-		if err := b.history.compare(batch[0].height-protocol.Height(len(linked)), want); err != nil {
+		top := min(batch[0].height, v.fixed.Height-1) // a seam at v's fixed block is a later snapshot's, and v cannot speak for it
+		if err := b.history.link(top, batch[0].height-protocol.Height(len(linked)), want); err != nil {
 			return stored, err
 		}
 		if err := b.history.archive.Put(linked...); err != nil {

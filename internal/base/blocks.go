@@ -155,6 +155,9 @@ func (s *service) nextPiece(d *download, v *view, height protocol.Height) (piece
 
 // readPiece returns up to limit bytes of the encoding of a block up to v's tip, and the size of the whole.
 func (s *service) readPiece(v *view, height protocol.Height, offset, limit int) (piece []byte, size int, err error) {
+	if err := s.history.checkLinked(height); err != nil {
+		return nil, 0, err
+	}
 	block := s.history.inMemory(v, height)
 	if block == nil {
 		piece, size, err = s.history.archive.Piece(height, offset, limit)

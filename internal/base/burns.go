@@ -23,7 +23,7 @@ var errBurnLogBehind = protocol.Unavailable.With("this node is still fetching ol
 // settlement has only its root, and that is what every burn here is checked against.
 //
 // Invariant: the first verified burns of the log lead to a root that settlement found, and
-// verified falls only when a damaged log is discarded.
+// verified falls only when a damaged log is discarded, or a snapshot brings another root.
 type burnKeeper struct {
 	burns *burnlog.Log
 	log   *slog.Logger
@@ -59,7 +59,18 @@ func newBurnKeeper(burns *burnlog.Log, grown chan<- struct{}, log *slog.Logger) 
 // size returns how many burns can be read and proved.
 func (k *burnKeeper) size() protocol.BurnIndex { return protocol.BurnIndex(k.verified.Load()) }
 
-// add takes the burns of a block that has just been settled, or none after a snapshot.
+// expect takes a snapshot's result. The burns that the log has are believed again once they have led to its root.
+func (k *burnKeeper) expect(settled *protocol.Commitment) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.verified.Store(0)
+	k.held = nil
+	k.want = burnMark{size: settled.Burns, root: settled.BurnRoot}
+	defer await.Wake(k.wake)
+	return k.tolerateDamage(k.join())
+}
+
+// add takes the burns of a block that has just been settled.
 func (k *burnKeeper) add(settled *protocol.Commitment, burns []protocol.Burn) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -54,6 +54,7 @@
 //	history.go      writes fixed blocks to the archive, and reads blocks of any age
 //	peers.go        the calls by which a node copies old blocks and receipts from one peer
 //	backfill.go     fetches from peers the blocks that the archive lacks
+//	seams.go        withholds the blocks from before a snapshot, until those that it skipped bear them out
 //	scrub.go        reads the archive and the receipts in the background, to find damage
 //	burns.go        keeps the burn log in step with settlement
 //	burnfetcher.go  closes gaps in the burn log

@@ -191,7 +191,7 @@ func (m *machine) injectedTooLongAgo(c *reorgCommand) bool {
 // findOldRequest looks in the blocks up to forgotten, and fails if it cannot be sure.
 func (m *machine) findOldRequest(id protocol.Hash, forgotten protocol.Height) (chain.Inclusion, bool, error) {
 	at, found, through, err := m.indexer.answers.FindRequest(id)
-	if err != nil || !found && through < forgotten {
+	if err != nil || !m.history.isLinked() || !found && through < forgotten {
 		return chain.Inclusion{}, false, errIndexBehind
 	}
 	return at, found, nil
@@ -200,7 +200,7 @@ func (m *machine) findOldRequest(id protocol.Hash, forgotten protocol.Height) (c
 // findOldPayout is findOldRequest for a burn that the nullifiers say is paid.
 func (m *machine) findOldPayout(burn protocol.BurnIndex, forgotten protocol.Height) (txindex.Payout, bool, error) {
 	payout, found, through, err := m.indexer.answers.FindPayout(burn)
-	if err != nil || !found && through < forgotten {
+	if err != nil || !m.history.isLinked() || !found && through < forgotten {
 		return txindex.Payout{}, false, errIndexBehind
 	}
 	return payout, found, nil

@@ -392,6 +392,13 @@ func (a *memoryArchive) Block(height protocol.Height) ([]byte, error) {
 	return nil, archive.ErrMissing
 }
 
+func (a *memoryArchive) Newest(top protocol.Height) protocol.Height {
+	for top > 0 && a.blocks[top] == nil {
+		top--
+	}
+	return top
+}
+
 func (a *memoryArchive) Put(blocks ...*protocol.Block) error {
 	for _, block := range blocks {
 		a.blocks[block.Height] = block

@@ -28,6 +28,7 @@ type Archive interface {
 	Piece(height protocol.Height, offset, limit int) (piece []byte, size int, err error)
 	Entries(height protocol.Height, offset, limit int) ([]byte, error)
 	Holes(top protocol.Height) iter.Seq[protocol.Height]
+	Newest(top protocol.Height) protocol.Height
 	Put(...*protocol.Block) error
 	Sync() error
 }
@@ -38,6 +39,7 @@ type history struct {
 	chain   protocol.Hash
 	origin  *protocol.Block // block 0, which follows from the genesis
 	archive Archive
+	seams   *seams
 	writes  chan write
 	room    *semaphore.Weighted // for the bytes of the unwritten blocks
 	damaged chan struct{}       // wakes the backfiller
@@ -58,6 +60,7 @@ func newHistory(chain protocol.Hash, origin protocol.Header, blocks Archive) *hi
 		chain:     chain,
 		origin:    &protocol.Block{Header: origin},
 		archive:   blocks,
+		seams:     &seams{},
 		room:      semaphore.NewWeighted(maxUnwrittenBytes),
 		writes:    make(chan write, maxUnwritten),
 		damaged:   make(chan struct{}, 1),
@@ -151,6 +154,9 @@ func (h *history) header(v *view, height protocol.Height) (protocol.Header, erro
 	if height == v.fixed.Height { // known even while the archive lacks the block
 		return v.fixed, nil
 	}
+	if err := h.checkLinked(height); err != nil {
+		return protocol.Header{}, err
+	}
 	if block := h.inMemory(v, height); block != nil {
 		return block.Header, nil
 	}
@@ -160,6 +166,9 @@ func (h *history) header(v *view, height protocol.Height) (protocol.Header, erro
 
 // block returns a block up to v's tip.
 func (h *history) block(v *view, height protocol.Height) (*protocol.Block, error) {
+	if err := h.checkLinked(height); err != nil {
+		return nil, err
+	}
 	if block := h.inMemory(v, height); block != nil {
 		return block, nil
 	}
@@ -177,25 +186,29 @@ func (h *history) whyNotReady() string {
 	if missing := h.missing.Load(); missing > 0 {
 		return fmt.Sprintf("fetching old blocks, %d to go", missing)
 	}
+	if !h.isLinked() {
+		return "checking its old blocks against the group's"
+	}
 	return ""
 }
 
 // compare fails if this node has fixed another block at a height than the group has. It can have, if a
 // reorg fixed the block as it made it, and a leader's snapshot then took the place of the votes on it.
-func (h *history) compare(height protocol.Height, group protocol.Hash) error {
+func (h *history) compare(height protocol.Height, group protocol.Hash) (held bool, err error) {
 	if height == 0 { // it follows from the genesis
-		return nil
+		return true, nil
 	}
+	block := h.inMemory(&view{fixed: protocol.Header{Height: height}}, height) // first, since it leaves memory for the archive
 	own, err := h.archive.Header(height)
-	if block := h.inMemory(&view{fixed: protocol.Header{Height: height}}, height); block != nil {
+	if block != nil {
 		own = block.Header
 	} else if err != nil {
-		return nil // it has no such block, and will fetch the group's
+		return false, nil // it has no such block, and will fetch the group's
 	}
 	if own.Hash() != group {
-		return fmt.Errorf("%w: the group's block %d is %v, and this node has fixed %v", ErrDiverged, height, group, own.Hash())
+		return true, fmt.Errorf("%w: the group's block %d is %v, and this node has fixed %v", ErrDiverged, height, group, own.Hash())
 	}
-	return nil
+	return true, nil
 }
 
 // asUnavailable sends the caller to another node, whatever is wrong with this one's archive.

@@ -91,10 +91,14 @@ func newMachine(running context.Context, halt context.CancelCauseFunc, genesis *
 	}
 	m.chain = chain.New(genesis, origin, m.paid)
 	m.history = newHistory(genesis.Chain, m.chain.Fixed(), disk.blocks)
+	if disk.seams != nil {
+		m.history.seams = disk.seams
+	}
 	m.indexer = newIndexer(m, disk.index)
 	if disk.burns != nil {
 		m.burns = newBurnKeeper(disk.burns, m.indexer.wake, log)
 		settler.keepBurns = m.burns.add
+		settler.expectBurns = m.burns.expect
 	}
 	if disk.receipts != nil {
 		m.receipts = disk.receipts

@@ -40,8 +40,9 @@ func (noArchive) Entries(protocol.Height, int, int) ([]byte, error) { return nil
 func (noArchive) Holes(protocol.Height) iter.Seq[protocol.Height] {
 	return func(func(protocol.Height) bool) {}
 }
-func (noArchive) Put(...*protocol.Block) error { return nil }
-func (noArchive) Sync() error                  { return nil }
+func (noArchive) Newest(top protocol.Height) protocol.Height { return top }
+func (noArchive) Put(...*protocol.Block) error               { return nil }
+func (noArchive) Sync() error                                { return nil }
 
 // fullLanes keeps every lane of a machine with real stores full. The machine checks no
 // request's signature itself, and is told that it has checked those in batches, so none is made.

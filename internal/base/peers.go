@@ -29,7 +29,7 @@ const (
 	pieceTimeout = 5 * time.Second
 )
 
-// getRecords needs no read index: only fixed blocks are executed, so a record is right for ever.
+// getRecords needs no read index once the node has joined: only fixed blocks are executed, so a record is right for ever.
 func (s *service) getRecords(ctx context.Context, request *basepb.GetRecordsRequest) (*basepb.GetRecordsResponse, error) {
 	if !bytes.Equal(request.Chain, s.genesis.Chain[:]) {
 		return nil, protocol.WrongChain.With("this node has the receipts of chain %v", s.genesis.Chain)
@@ -39,7 +39,15 @@ func (s *service) getRecords(ctx context.Context, request *basepb.GetRecordsRequ
 	if i < 0 {
 		return nil, protocol.NotFound.With("this node has no such table of receipts")
 	}
+	if !s.caughtUp.Load() {
+		if _, err := s.current(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.history.checkLinked(1); err != nil { // the records may be of any block
 		return nil, err
 	}
 	end := tables[i].End()

@@ -134,6 +134,9 @@ func (s *service) listBurns(ctx context.Context, list func() (txindex.Page, erro
 		if err != nil {
 			return nil, err
 		}
+		if !s.history.isLinked() {
+			return nil, errIndexBehind
+		}
 		if page.Reach.Height >= forgotten && page.Reach.Burns >= listed.tip.Settled.Burns {
 			listed.Burns = page.Burns[:len(listed.paid)]
 			return listed, nil
@@ -224,8 +227,9 @@ func (s *settler) proveAccount(key *protocol.Key) (settled protocol.Commitment, 
 func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogRequest) (*kestrelv1.GetBurnLogResponse, error) {
 	from := protocol.BurnIndex(request.FromIndex)
 	limit := pageLimitFor(ctx, int(min(cmp.Or(request.Limit, maxBurnLogPage), maxBurnLogPage)), protocol.BurnSize)
-	// A burn that is agreed here is agreed everywhere, so only a short page needs a read index.
-	if size := min(s.burns.size(), s.agreedResult(s.view.Load()).Burns); from >= size || size-from < protocol.BurnIndex(limit) {
+	// Once the node has joined, a burn that is agreed here is agreed everywhere, so only a short page needs a read index.
+	joined := s.caughtUp.Load()
+	if size := min(s.burns.size(), s.agreedResult(s.view.Load()).Burns); !joined || from >= size || size-from < protocol.BurnIndex(limit) {
 		if _, err := s.current(ctx); err != nil {
 			return nil, err
 		}

@@ -153,6 +153,9 @@ func (s *service) findQueueGrowth(v *view, after protocol.Header, to protocol.He
 
 // appendEntries appends count of the entries of a block up to v's tip, after skipping some.
 func (s *service) appendEntries(encoded []byte, v *view, height protocol.Height, skip, count int) ([]byte, error) {
+	if err := s.history.checkLinked(height); err != nil {
+		return nil, err
+	}
 	block := s.history.inMemory(v, height)
 	if block == nil {
 		entries, err := s.history.archive.Entries(height, skip*protocol.EntrySize, count*protocol.EntrySize)

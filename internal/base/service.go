@@ -64,9 +64,11 @@ func (s *service) current(ctx context.Context) (*view, error) {
 }
 
 // viewOf returns a view that is right about the blocks up to a height. A block
-// that is fixed here, and agreed, is fixed everywhere, so there is nobody to ask about it.
+// that is fixed here, and agreed, is fixed everywhere, so there is nobody to ask about it. But a node
+// that has yet to join may be on a disk of a history that the group has lost.
 func (s *service) viewOf(ctx context.Context, height protocol.Height) (*view, error) {
-	if v := s.view.Load(); height <= min(v.fixed.Height, s.agreement.Load().blocks.agreed) {
+	joined := s.caughtUp.Load()
+	if v := s.view.Load(); joined && height <= min(v.fixed.Height, s.agreement.Load().blocks.agreed) {
 		return v, nil
 	}
 	return s.current(ctx)

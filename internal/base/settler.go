@@ -48,8 +48,9 @@ type settler struct {
 	spent     atomic.Pointer[settlement.Checkpoint]             // a recent copy of the state, for its nonces
 	keepBurns func(*protocol.Commitment, []protocol.Burn) error // is given each block's, before its commitment is published
 
-	keepReceipts   func(*blockReceipts) // likewise
-	expectReceipts func(*rollup.State)  // is given a snapshot's state, before its commitment is published
+	keepReceipts   func(*blockReceipts)             // likewise
+	expectReceipts func(*rollup.State)              // is given a snapshot's state, before its commitment is published
+	expectBurns    func(*protocol.Commitment) error // likewise
 
 	// Each result is compared with the group's as soon as both are known, and comparing is held meanwhile.
 	comparing sync.Mutex
@@ -75,6 +76,7 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 		expected: map[protocol.Height]protocol.Hash{},
 	}
 	s.keepBurns = func(*protocol.Commitment, []protocol.Burn) error { return nil }
+	s.expectBurns = func(*protocol.Commitment) error { return nil }
 	s.keepReceipts = func(*blockReceipts) {}
 	s.expectReceipts = func(*rollup.State) {}
 	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
@@ -277,7 +279,7 @@ func (s *settler) restore(ctx context.Context, from settled) error {
 		if err := s.results.compare(from.find); err != nil {
 			return err
 		}
-		if err := s.keepBurns(&from.commitments[len(from.commitments)-1], nil); err != nil {
+		if err := s.expectBurns(&from.commitments[len(from.commitments)-1]); err != nil {
 			return err
 		}
 		s.expectReceipts(s.engine.State)

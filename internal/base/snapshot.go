@@ -118,8 +118,7 @@ func (m *machine) Restore(in io.Reader) error {
 	if err != nil {
 		return err
 	}
-	fixed := s.chain.Fixed()
-	if err := m.history.compare(fixed.Height, fixed.Hash()); err != nil {
+	if err := m.history.skipTo(&m.view.Load().fixed, new(s.chain.Fixed())); err != nil {
 		s.paid.Close()
 		return err
 	}

@@ -26,6 +26,7 @@ const (
 // gives only blocks, and gets nullifiers and an index in memory, and no burn log or receipts.
 type stores struct {
 	blocks     Archive
+	seams      *seams
 	nullifiers nullifiers.Config
 	index      *txindex.Index
 	burns      *burnlog.Log
@@ -36,6 +37,10 @@ func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, er
 	blocks, err := archive.Open(filepath.Join(dir, archiveDir))
 	if err != nil {
 		return stores{}, fmt.Errorf("opening the archive: %w", err)
+	}
+	seams, err := loadSeams(disk.Dir(dir))
+	if err != nil {
+		return stores{}, err
 	}
 	burns, err := openBurnLog(dir, log)
 	if err != nil {
@@ -52,6 +57,7 @@ func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, er
 	scratch := nullifiers.Config{Scratch: nullifiers.TempFiles(dir)}
 	return stores{
 		blocks:     blocks,
+		seams:      seams,
 		nullifiers: scratch,
 		index:      records,
 		burns:      burns,

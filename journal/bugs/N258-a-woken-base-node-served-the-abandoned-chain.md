@@ -15,7 +15,7 @@ The runbook says to move a lost machine's data aside before it runs again.
 
 ## Cost
 
-This needs the group to have the higher term, which [N311](N311-a-lost-history-outranked-the-group.md) sees to. Between the leader's first heartbeat and its first append, a read can still get the old tip.
+This needs the group to have the higher term, which [N311](N311-a-lost-history-outranked-the-group.md) sees to. Between the leader's first heartbeat and its first append, a read could still get the old tip, until [N313](N313-an-old-disk-serves-abandoned-blocks.md) was fixed.
 
 ## Tests
 

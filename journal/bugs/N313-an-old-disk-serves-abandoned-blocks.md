@@ -1,6 +1,4 @@
-# N313: a base disk of a lost history serves its abandoned blocks until it halts
-
-This is open.
+# N313: a base disk of a lost history served its abandoned blocks until it halted
 
 ## How it showed
 
@@ -9,13 +7,29 @@ It gave the group's tip and its own old blocks, and `kestrel status` through it 
 
 ## Cause
 
-A snapshot is compared only with the archive's block at its own height, which this archive lacks. The blocks below the gap are served though nothing links them to the tip, and the backfill reaches them last.
-A node also serves its fixed blocks before it has joined.
+A snapshot was compared only with the archive's block at its own height, which this archive lacked. The blocks below the gap were served though nothing linked them to the tip, and the backfill reaches them last.
+So were the index, the receipts and the burn log that had been made from them. A node also served its fixed blocks before it had joined.
 
 ## Fix
 
-None has been tried. A node could serve nothing below a gap, or after a start, until a peer has borne out the newest block there.
+- **Seams.** When a snapshot skips blocks, the node notes on its disk the height at which its own end. It answers `unavailable` for any block, queue entry or receipt up to there, and uses neither its index nor gives a peer its receipts.
+  The seam goes when the backfill, which follows hashes down from the fixed block, finds this node's block there. If it finds another, the node halts, as it did. No peer's word is taken.
+  Nodes cannot wait for each other for ever while each block is on some disk: whoever has the block above the group's highest seam has no seam above that, and serves it.
+- **Burns.** After a snapshot the burn log is believed only once it has led to that snapshot's root, as after a start.
+- **Before joining.** Until its first read index, a node answers no read of old blocks, burns or receipts without one.
+- **A read index** is over only once an entry of the leader's term has been applied. Before, a longer lost log satisfied it between the leader's first heartbeat and its first append, which [N258](N258-a-woken-base-node-served-the-abandoned-chain.md) had left. Sequencer replicas share this.
+- A snapshot whose fixed block is below the node's own halts it. Its index would have held blocks that the group had yet to fix.
+
+Exits and claims are still taken by a node with a seam, since they need no old block. It could not list a rider's burns before either, while its index was behind.
+
+## Cost
+
+A node that comes back from far behind serves nothing older than its absence until it has fetched what it missed, where it used to. If some of that is on no disk at all, it never does.
+A node that is started with no majority serves no old block until there is one, or it is vouched for.
+
+What is left: a node that has joined, and is then excused while it still runs, answers for its fixed blocks with no read index until it hears from the new leader. The runbook says to stop such a machine.
 
 ## Tests
 
-`TestABaseDiskOfALostHistoryServesNoAbandonedBlock`, in `test`, is expected to fail.
+`TestABaseDiskOfALostHistoryServesNoAbandonedBlock`, in `test`, is the review's. In `internal/base`, `seams_test.go` has the other reads, exits and claims, a restart, and two seams at once.
+`TestAMemberOfALostHistoryFinishesNoRead` is in `internal/raft/core`.

@@ -135,6 +135,13 @@ func (s *shelf) Holes(top protocol.Height) iter.Seq[protocol.Height] {
 	}
 }
 
+func (s *shelf) Newest(top protocol.Height) protocol.Height {
+	for top > 0 && s.blocks[top] == nil {
+		top--
+	}
+	return top
+}
+
 func (s *shelf) Put(blocks ...*protocol.Block) error {
 	for _, block := range blocks {
 		if held := s.blocks[block.Height]; held == nil {

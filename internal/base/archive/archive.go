@@ -164,6 +164,27 @@ func (a *Archive) erase(damaged *slot) error {
 // that are put meanwhile may or may not be yielded.
 func (a *Archive) Holes(top protocol.Height) iter.Seq[protocol.Height] {
 	return func(yield func(protocol.Height) bool) {
+		for height, held := range a.scan(top) {
+			if !held && !yield(height) {
+				return
+			}
+		}
+	}
+}
+
+// Newest returns the greatest height up to top whose slot can be read, or 0. It reads nothing below that one's segment.
+func (a *Archive) Newest(top protocol.Height) protocol.Height {
+	for height, held := range a.scan(top) {
+		if held {
+			return height
+		}
+	}
+	return 0
+}
+
+// scan yields each height from top down to 0, and whether its slot can be read.
+func (a *Archive) scan(top protocol.Height) iter.Seq2[protocol.Height, bool] {
+	return func(yield func(protocol.Height, bool) bool) {
 		var index []byte
 		for height := top; ; height-- {
 			if height == top || segmentOf(height) != segmentOf(height+1) {
@@ -173,7 +194,7 @@ func (a *Archive) Holes(top protocol.Height) iter.Seq[protocol.Height] {
 			if start := int(slotOffset(height)); start+slotSize <= len(index) {
 				_, err = decodeSlot(index[start:start+slotSize], height)
 			}
-			if err != nil && !yield(height) || height == 0 {
+			if !yield(height, err == nil) || height == 0 {
 				return
 			}
 		}
