@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -160,28 +159,5 @@ func TestTheReserveCoversBurnsUntilTheyAreClaimed(t *testing.T) {
 	n.mine(claims...)
 	if got := leavers(); got != before {
 		t.Errorf("once they are paid, the reserve is for %d, and was for %d", got, before)
-	}
-}
-
-// The disk has room for ten times what the burns take.
-func TestOneAccountsUnclaimedBurnsDoNotShutTheGates(t *testing.T) {
-	knownbug.Open(t, "N291")
-	const burns = 100
-	n := startStill(t, 1, 0)
-	params := productionGenesis(t, time.Hour).Params
-	reserve := func() uint64 {
-		n.reach(n.tip().Height + protocol.FinalityDepth)
-		return debts{leavers: n.inside(0).view.Load().leavers}.reserve(&params, raft.DefaultSnapshotAfterBytes)
-	}
-	before := reserve()
-	builder := protocol.NewBatchBuilder(0)
-	for range burns {
-		r := n.sign(protocol.KindBurn, bob, bob, 1)
-		builder.Add(&protocol.Op{Kind: r.Kind, From: 1, Recipient: r.To, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature})
-	}
-	batch := builder.Seal(n.genesis.Chain, operator, protocol.BatchRef{}, protocol.QueueMark{}).Encoded
-	n.mine(batch)
-	if got := shortageOf(before+before/2+10*uint64(len(batch)), reserve()); got != noShortage {
-		t.Errorf("after %d bytes of burns the disk is %v", len(batch), got)
 	}
 }

@@ -15,9 +15,15 @@ import (
 
 // worldWithFees is newWorld with the deadline and the fees of a production chain.
 func worldWithFees(t *testing.T) *world {
+	return worldWith(t, func(g *protocol.Genesis) {
+		g.Params.Fees = protocol.Fees{Account: protocol.NewSigner([32]byte{98}).Key(), Flat: 1, Opening: 100, GapBond: 100}
+	})
+}
+
+func worldWith(t *testing.T, adjust func(*protocol.Genesis)) *world {
 	w := newWorldWithDeadline(t, protocol.DefaultDeadline)
 	g := *w.genesis.Genesis
-	g.Params.Fees = protocol.Fees{Account: protocol.NewSigner([32]byte{98}).Key(), Flat: 1, Opening: 100, GapBond: 100}
+	adjust(&g)
 	g.Seal()
 	var err error
 	w.genesis, err = account.IndexGenesis(&g)

@@ -285,6 +285,8 @@ func explain(err error, r *Signed) error {
 		return code.With("the operator has forgotten whether it declined this tap before, and so takes only a request that is signed anew")
 	case protocol.TooEarly:
 		return code.With("it is valid up to block %d, and the operator takes it only in the last %d blocks of that; the base chain's queue takes it now", r.Expiry, protocol.MaxTapLifetime)
+	case protocol.QuotaExceeded:
+		return code.With("the account has made too many of this kind lately; try again in a minute")
 	case protocol.UnknownAccount:
 		return code.With("the sender has no rollup account; a deposit opens one, after %d blocks", protocol.FinalityDepth)
 	case protocol.UnknownPayee:

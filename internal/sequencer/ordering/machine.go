@@ -69,6 +69,7 @@ type Machine struct {
 	dropped     bounded.Map[protocol.Hash, drop]
 	declined    declines
 	traces      traces
+	allowances  allowances
 	losses      losses
 
 	syncState
@@ -202,9 +203,12 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		return Verdict{Failure: protocol.TooOld} // as are its copies, until it expires
 	}
 	var verdict Verdict
-	if tap.Purpose == Admit {
+	switch {
+	case tap.Purpose == Admit:
 		verdict = m.admit(tap, id, now)
-	} else {
+	case tap.Request.Kind == protocol.KindBurn:
+		verdict = m.collectBurn(&tap.Request, id, now)
+	default:
 		verdict = m.collect(&tap.Request, id, now)
 	}
 	if m.mustRemember(id, verdict.Failure) {
@@ -230,7 +234,7 @@ func (m *Machine) answerEarly(tap *Tap, id protocol.Hash) Verdict {
 // It names the exceptions, so that a new refusal is remembered unless someone shows that it need not be.
 func (m *Machine) mustRemember(id protocol.Hash, failure protocol.Code) bool {
 	switch failure {
-	case "":
+	case "", protocol.QuotaExceeded: // neither is a refusal
 		return false
 	case protocol.BadKey, protocol.ZeroAmount, protocol.Overflow:
 		return false // these follow from the bytes alone

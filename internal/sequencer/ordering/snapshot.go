@@ -28,6 +28,7 @@ type snapshot struct {
 	dropLimit   int
 	declined    func(*codec.Writer)
 	traces      func(*codec.Writer)
+	allowances  func(*codec.Writer)
 	losses      func(*codec.Writer)
 	staged      [][]byte
 	rebase      *rebase   // nil unless one is under way
@@ -52,6 +53,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		dropLimit:   m.dropped.Limit(),
 		declined:    m.declined.capture(),
 		traces:      m.traces.capture(),
+		allowances:  m.allowances.capture(),
 		losses:      m.losses.capture(),
 		staged:      m.staged,
 	}
@@ -106,6 +108,7 @@ func (s *snapshot) write(w *codec.Writer) {
 	}
 	s.declined(w)
 	s.traces(w)
+	s.allowances(w)
 	s.losses(w)
 	w.Len(len(s.staged))
 	for _, piece := range s.staged {
@@ -162,6 +165,7 @@ func (m *Machine) restore(r *codec.Reader) {
 	}
 	m.declined.read(r)
 	m.traces.read(r)
+	m.allowances = readAllowances(r)
 	m.losses.read(r)
 	for range r.Each {
 		m.staged = append(m.staged, r.Bytes())
