@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"math"
 	"testing"
 
@@ -103,8 +104,22 @@ func TestALateCopyOfATapRefusedForItsNonceIsRefusedAfterARebase(t *testing.T) {
 	}
 }
 
-// flood has many attempts of one request declined.
+// flood pushes out every refusal but the last few of each open account.
 func (w *world) flood(request *protocol.Request) {
+	taps := make([]ordering.Tap, 1<<16)
+	for i := range taps {
+		taps[i] = ordering.Tap{Request: *request, Attempt: 1}
+		stranger := &taps[i].Request.From
+		*stranger = w.riders[newcomer].Key()
+		stranger[0]++ // so that they share no trace with her
+		binary.BigEndian.PutUint32(stranger[2:], uint32(i))
+	}
+	w.deliverAll(taps)
+	w.floodAlone(request)
+}
+
+// floodAlone has many attempts of one request declined.
+func (w *world) floodAlone(request *protocol.Request) {
 	taps := make([]ordering.Tap, 1<<18)
 	for i := range taps {
 		taps[i] = ordering.Tap{Request: *request, Attempt: uint64(1 + i)}
@@ -208,7 +223,7 @@ func (w *world) floodBesideNewcomer() {
 	stranger.From[len(stranger.From)-1]++
 	stranger.Nonce = protocol.MaxNonce
 	for _, stranger.Expiry = range []protocol.Height{math.MaxUint64, w.tip().Height + protocol.MaxTapLifetime} {
-		w.flood(stranger)
+		w.floodAlone(stranger)
 	}
 	w.flood(w.request(pay, dave, bob, startingBalance+1))
 }
@@ -322,8 +337,39 @@ func TestALongLivedPaymentThatTheQueueRanIsConfirmedToACollect(t *testing.T) {
 	}
 }
 
-// Every later copy of a declined attempt is declined alike.
+// N314. Every later copy of a declined attempt is declined alike.
 func TestALateCopyKeepsItsReasonThroughAFlood(t *testing.T) {
+	w := newWorld(t)
+	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+	fare := w.request(pay, newcomer, bob, 275)
+	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
+	w.floodAlone(w.request(pay, dave, bob, startingBalance+1))
+	stranger := *fare
+	stranger.From[len(stranger.From)-1]++
+	stranger.Expiry--
+	w.floodAlone(&stranger)
+	w.run(100)
+	w.restart(w.snapshot())
+	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
+	w.wantAdmit(fare, secondGate, "")
+}
+
+func TestALateCopyOfATapRefusedForItsNonceKeepsItsReasonThroughAFlood(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	w.submit(w.request(pay, alice, carol, 1))
+	w.confirm(w.request(pay, alice, bob, startingBalance))
+	w.nonce--
+	refused := w.request(pay, alice, bob, 10)
+	w.wantAdmit(refused, firstGate, protocol.Spent)
+	w.floodAlone(w.request(pay, dave, bob, startingBalance+1))
+	w.mine(int(protocol.MinDeadline) + 1)
+	w.run(untilFinal)
+	w.wantAdmit(refused, firstGate, protocol.Spent)
+}
+
+// Keys cost nothing, so no bounded memory passes this for a flood of every size.
+func TestALateCopyKeepsItsReasonThroughAFloodOfKeys(t *testing.T) {
 	knownbug.Open(t, "N314")
 	w := newWorld(t)
 	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))

@@ -34,7 +34,7 @@ remembered too. That is true of a refusal, and so the answer is none.
 
 Up to 240 MB in each replica for the two lists, and 48 bytes for each account for traces. Once any trace exists, each tap takes one more lookup of its sender. The snapshot has all of it, within format 4.
 
-A forgotten refusal's copy gets `too_old`, and not the first code. A flood can get a sound tap refused too: one that a rider signed no later than, and with no higher nonce than, a request of hers that
+A forgotten refusal's copy gets `too_old`, and not the first code ([N314](N314-a-late-copy-gets-another-reason.md), which added a third list). A flood can get a sound tap refused too: one that a rider signed no later than, and with no higher nonce than, a request of hers that
 the flooder holds; or a new account's, if it was signed before the account opened or in the 40 blocks after, or with a shorter life than 43,200 blocks in its first day.
 A new signature with a wallet's life, or the forced queue, gets past all that.
 

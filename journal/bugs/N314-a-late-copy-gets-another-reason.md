@@ -1,20 +1,40 @@
 # N314: after a flood, a declined tap's copy is declined for another reason
 
-This is open. The promise check found it.
+The case that showed it is fixed. The rest is open, and cannot be fixed in bounded memory.
 
 ## How it showed
 
-One account had 262,144 attempts declined. Each of 40 late copies of taps that had been told `unknown_account` was told `too_old` once its account had opened, which breaks promises 24 and 28.
+The promise check had one account get 262,144 attempts declined. Each of 40 late copies of taps that had been told `unknown_account` was told `too_old` once its account had opened, which breaks promises 24 and 28.
 Nobody was charged, and each rider's next fare was confirmed.
 
 ## Cause
 
-B11's fix keeps only a trace of a decline that a flood has pushed out, and a trace has no reason.
+B11's fix kept each account's last four refusals, but left out `unknown_account`, `nonce_used` and `spent`. Anyone's flood pushed those out, and left only a trace, which has no reason.
 
 ## Fix
 
-None has been tried. A trace could note a reason, but bounded memory cannot keep every one. The tests of B11 expect `too_old` here, and would have to follow.
+Those three are now kept by sender too: the last four of each of 65,536 senders, in a list of their own, so that free keys push out no account's other refusals. A flood from one sender, or from thousands, costs nobody else her reason.
+
+## What is left, and why
+
+A copy still gets `too_old` once 262,144 other taps have been declined, and either four more of the kind in her name or those of 65,536 other senders (262,144 open accounts, for the other reasons).
+
+No bounded memory can do better than move those numbers. Take N keys with no account, each with one signed fare and an attempt, and present any subset of those taps. Each must be told `unknown_account`. Then open any one
+of the accounts, and present its tap. If it was in the subset, promise 28 demands `unknown_account`. If not, promise 24 demands a confirmation. So the sequencer must tell all 2^N subsets apart, which takes N bits, for as long as the fares
+live. Keys and refusals cost nothing, so only the rate of taps bounds N. The same holds of N attempts of one overdraft, followed by a top-up.
+
+That rate does make it finite: at 30,000 a second for a tap's life of a day, 2.6 billion refusals, and 8 bytes or more for each to tell random attempts apart. That is over 20 GB in each replica and each snapshot, which anyone could have filled for nothing.
+
+Two ways round it were considered, and not built:
+
+- **A reason in the trace.** A trace also covers some taps that were never declined. A rider with money would be told to top up, where `too_old` tells her phone to sign again. That keeps promise 28 by breaking 24 worse.
+- **No verdict once the memory is full.** It keeps both, but a stranger could then leave every declined rider with no answer for a day, and any copy of her tap could charge her after she had walked away.
+
+## Cost
+
+Up to 45 MB more in each replica, by arithmetic, and one more lookup for each tap. The snapshot has the list, within format 4.
 
 ## Tests
 
-`TestALateCopyKeepsItsReasonThroughAFlood`, in `internal/sequencer`, is expected to fail.
+`TestALateCopyKeepsItsReasonThroughAFlood` and `TestALateCopyOfATapRefusedForItsNonceKeepsItsReasonThroughAFlood`, in `internal/sequencer`. `TestALateCopyKeepsItsReasonThroughAFloodOfKeys` is expected to fail.
+The flood in B11's tests now has 65,536 keys as well, so that they still reach the traces. What they expect has not changed.

@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 
@@ -10,9 +11,10 @@ import (
 )
 
 const (
-	maxDeclined        = 1 << 18
-	maxDeclinedSenders = 1 << 18
-	declinesPerSender  = 4
+	maxDeclined          = 1 << 18
+	maxDeclinedSenders   = 1 << 18
+	maxDeclinedStrangers = 1 << 16
+	declinesPerSender    = 4
 )
 
 // attempt is one presentation of a request, however many copies retries make of it.
@@ -31,16 +33,23 @@ type refusal struct {
 
 type decline = bounded.Write[attempt, refusal]
 
-// declines remembers refused attempts: the newest of all, and the newest few of each account.
-// A refusal costs nothing, so anyone can push out the first kind. Only an account's own requests
-// replace the second, and to push it out takes the keys of maxDeclinedSenders open accounts.
+// declines remembers refused attempts: the newest of all, and the newest few of each sender.
+// A refusal costs nothing, so anyone can push out the first kind. Only requests in a sender's name
+// replace the second, and to push her out takes as many senders as the list holds.
 // What is in neither place any more becomes a trace.
 type declines struct {
 	newest   bounded.Map[attempt, refusal]
-	senders  *list.List // of *senderDeclines, by the age of their last, oldest first
-	bySender map[protocol.Key]*list.Element
+	accounts senderList // of the refusals that take the key of an open account
+	// strangers has those that anyone can get in any number of names, with new keys or with payments
+	// copied from blocks. They are apart so that they push out none of the others.
+	strangers senderList
+}
 
-	maxSenders int
+// senderList has the last few refusals of each of the senders that were declined most lately.
+type senderList struct {
+	byAge    *list.List // of *senderDeclines, by the age of their last, oldest first
+	bySender map[protocol.Key]*list.Element
+	limit    int
 }
 
 // senderDeclines never changes, so a snapshot may share it.
@@ -49,27 +58,34 @@ type senderDeclines struct {
 	last   []decline // oldest first
 }
 
-func newDeclines(maxNewest, maxSenders int) declines {
+func newDeclines(maxNewest, maxAccounts, maxStrangers int) declines {
 	return declines{
-		maxSenders: maxSenders,
-		newest:     bounded.NewMap[attempt, refusal](maxNewest),
-		senders:    list.New(),
-		bySender:   map[protocol.Key]*list.Element{},
+		newest:    bounded.NewMap[attempt, refusal](maxNewest),
+		accounts:  newSenderList(maxAccounts),
+		strangers: newSenderList(maxStrangers),
 	}
+}
+
+func newSenderList(limit int) senderList {
+	return senderList{byAge: list.New(), bySender: map[protocol.Key]*list.Element{}, limit: limit}
 }
 
 // get returns why an attempt was refused, if that is remembered.
 func (d *declines) get(sender *protocol.Key, of attempt) protocol.Code {
-	for _, earlier := range d.of(sender) {
+	return cmp.Or(d.accounts.get(sender, of), d.strangers.get(sender, of), d.newest.Get(of).failure)
+}
+
+func (l *senderList) get(sender *protocol.Key, of attempt) protocol.Code {
+	for _, earlier := range l.of(sender) {
 		if earlier.Key == of {
 			return earlier.Value.failure
 		}
 	}
-	return d.newest.Get(of).failure
+	return ""
 }
 
-func (d *declines) of(sender *protocol.Key) []decline {
-	element := d.bySender[*sender]
+func (l *senderList) of(sender *protocol.Key) []decline {
+	element := l.bySender[*sender]
 	if element == nil {
 		return nil
 	}
@@ -83,45 +99,54 @@ func (d *declines) add(of attempt, refused refusal) (forgotten []decline) {
 		evicted = append(evicted, all[0])
 	}
 	d.newest.Push(of, refused)
+	senders := &d.accounts
 	switch refused.failure {
 	case protocol.UnknownAccount, protocol.NonceUsed, protocol.Spent:
-		// Anyone can get these in any number of names, with new keys or with payments copied from blocks.
-	default:
-		earlier := d.of(&refused.sender)
-		surplus := max(0, len(earlier)+1-declinesPerSender)
-		last := slices.Concat(earlier[surplus:], []decline{{Key: of, Value: refused}})
-		evicted = append(evicted, earlier[:surplus]...)
-		evicted = append(evicted, d.push(&senderDeclines{sender: refused.sender, last: last})...)
+		senders = &d.strangers
 	}
+	earlier := senders.of(&refused.sender)
+	surplus := max(0, len(earlier)+1-declinesPerSender)
+	last := slices.Concat(earlier[surplus:], []decline{{Key: of, Value: refused}})
+	evicted = append(evicted, earlier[:surplus]...)
+	evicted = append(evicted, senders.push(&senderDeclines{sender: refused.sender, last: last})...)
 	return slices.DeleteFunc(evicted, func(old decline) bool { return d.get(&old.Value.sender, old.Key) != "" })
 }
 
 // push returns the declines of the sender that has to make room, if one does.
-func (d *declines) push(newest *senderDeclines) (evicted []decline) {
-	if element := d.bySender[newest.sender]; element != nil {
-		d.senders.Remove(element)
+func (l *senderList) push(newest *senderDeclines) (evicted []decline) {
+	if element := l.bySender[newest.sender]; element != nil {
+		l.byAge.Remove(element)
 	}
-	d.bySender[newest.sender] = d.senders.PushBack(newest)
-	if d.senders.Len() <= d.maxSenders {
+	l.bySender[newest.sender] = l.byAge.PushBack(newest)
+	if l.byAge.Len() <= l.limit {
 		return nil
 	}
-	oldest := d.senders.Remove(d.senders.Front()).(*senderDeclines)
-	delete(d.bySender, oldest.sender)
+	oldest := l.byAge.Remove(l.byAge.Front()).(*senderDeclines)
+	delete(l.bySender, oldest.sender)
 	return oldest.last
 }
 
 // clear forgets everything but the limits.
-func (d *declines) clear() { *d = newDeclines(d.newest.Limit(), d.maxSenders) }
+func (d *declines) clear() { *d = newDeclines(d.newest.Limit(), d.accounts.limit, d.strangers.limit) }
 
 // capture returns a function that writes the declines as they are now, from any goroutine.
 func (d *declines) capture() func(*codec.Writer) {
 	newest := d.newest.History()
-	senders := make([]*senderDeclines, 0, d.senders.Len())
-	for element := d.senders.Front(); element != nil; element = element.Next() {
+	accounts := d.accounts.capture()
+	strangers := d.strangers.capture()
+	return func(w *codec.Writer) {
+		writeDeclines(w, newest)
+		accounts(w)
+		strangers(w)
+	}
+}
+
+func (l *senderList) capture() func(*codec.Writer) {
+	senders := make([]*senderDeclines, 0, l.byAge.Len())
+	for element := l.byAge.Front(); element != nil; element = element.Next() {
 		senders = append(senders, element.Value.(*senderDeclines))
 	}
 	return func(w *codec.Writer) {
-		writeDeclines(w, newest)
 		w.Len(len(senders))
 		for _, s := range senders {
 			w.Fixed(s.sender[:])
@@ -135,8 +160,13 @@ func (d *declines) read(r *codec.Reader) {
 	for _, each := range readDeclines(r) {
 		d.newest.Push(each.Key, each.Value)
 	}
+	d.accounts.read(r)
+	d.strangers.read(r)
+}
+
+func (l *senderList) read(r *codec.Reader) {
 	for range r.Each {
-		d.push(&senderDeclines{sender: r.Key(), last: readDeclines(r)})
+		l.push(&senderDeclines{sender: r.Key(), last: readDeclines(r)})
 	}
 }
 

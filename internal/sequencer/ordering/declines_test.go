@@ -13,7 +13,7 @@ func TestDeclinesKeepAFewForEachOfTheLatestSenders(t *testing.T) {
 		binary.BigEndian.PutUint64(key[:], uint64(number))
 		return key
 	}
-	d := newDeclines(maxDeclined, maxDeclinedSenders)
+	d := newDeclines(maxDeclined, maxDeclinedSenders, maxDeclinedStrangers)
 	for sender := range maxDeclinedSenders {
 		d.add(attempt{}, refusal{failure: protocol.Expired, sender: *key(sender)})
 	}
@@ -22,10 +22,10 @@ func TestDeclinesKeepAFewForEachOfTheLatestSenders(t *testing.T) {
 	}
 	d.add(attempt{}, refusal{failure: protocol.Expired, sender: *key(maxDeclinedSenders)})
 	d.add(attempt{}, refusal{failure: protocol.Spent, sender: *key(maxDeclinedSenders + 1)})
-	if first := d.of(key(0)); len(first) != declinesPerSender || first[0].Key.number != declinesPerSender {
+	if first := d.accounts.of(key(0)); len(first) != declinesPerSender || first[0].Key.number != declinesPerSender {
 		t.Errorf("the sender that was declined again and again has %v", first)
 	}
-	if d.of(key(1)) != nil || d.of(key(2)) == nil || len(d.bySender) != maxDeclinedSenders {
-		t.Errorf("of %d senders, the two oldest have %v and %v", len(d.bySender), d.of(key(1)), d.of(key(2)))
+	if d.accounts.of(key(1)) != nil || d.accounts.of(key(2)) == nil || len(d.accounts.bySender) != maxDeclinedSenders {
+		t.Errorf("of %d senders, the two oldest have %v and %v", len(d.accounts.bySender), d.accounts.of(key(1)), d.accounts.of(key(2)))
 	}
 }

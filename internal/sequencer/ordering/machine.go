@@ -124,7 +124,7 @@ func countForcedBelow(entries []forced, position protocol.Position) int {
 func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runner, audit Audit) *Machine {
 	m := &Machine{genesis: genesis, signer: signer, urgent: urgent, finalized: &finalizedState{audit: audit}}
 	m.passages = passages{keep: keptPassages, largest: volumeSize}
-	m.declined = newDeclines(maxDeclined, maxDeclinedSenders)
+	m.declined = newDeclines(maxDeclined, maxDeclinedSenders, maxDeclinedStrangers)
 	m.forgetFailures()
 	m.startFrom(settlement.Genesis(genesis))
 	return m
