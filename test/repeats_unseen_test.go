@@ -45,8 +45,7 @@ func TestWhatAReorgDroppedUnseenIsNotChargedBesideItsRepeat(t *testing.T) {
 					_ = command.process.Wait()
 				}
 				s.reorg(deepReorg)
-				s.fails(1, "check_declined", "%s %s", line, base)
-				repeat := s.bytesOnChain(s.run("%s %s", line, base))
+				repeat := s.bytesOnChain(s.insist("%s %s", line, base))
 				s.check(s.nonceOf(repeat) == s.nonceOf(first.Request), "the repeat has a nonce of its own")
 				next := s.bytesOnChain(s.run("%s %s", line, base))
 				s.check(s.nonceOf(next) != s.nonceOf(repeat), "a further one has the repeat's nonce")

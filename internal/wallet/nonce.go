@@ -66,11 +66,11 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	chain := terms.Params.Chain()
 	payer := accountOf(chain, signer.Key(), order.Kind)
 	toBase := payer.onBase || order.Force
+	how := lookOptional
+	if toBase {
+		how = lookNeeded
+	}
 	if !order.NewNonce {
-		how := lookOptional
-		if toBase {
-			how = lookNeeded
-		}
 		if err := w.adoptForced(ctx, terms, payer, order, how); err != nil {
 			return false, err
 		}
@@ -91,14 +91,24 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	if err := w.makeRoom(ctx, terms, payer); err != nil {
 		return false, err
 	}
+	var comebacks map[protocol.Hash]comeback
+	if !order.NewNonce {
+		comebacks, err = w.findComebacks(ctx, payer, order, how)
+		if err != nil {
+			return false, err
+		}
+	}
 	fork := terms.fork
 	if toBase { // the terms are older than any wait for a passphrase, or for a forced request
 		if tip, err := w.timed(lookOptional).tip(ctx); err == nil {
 			fork = tip.Fork
 		}
 	}
-	var rival *outgoing
+	var stop error
 	err = w.Store.updateOutbox(func(box *outbox) error {
+		for _, item := range *box {
+			item.back = comebacks[item.id]
+		}
 		request.Nonce, err = w.Store.chooseNonce(*box, payer, order, reported)
 		if err != nil {
 			return err
@@ -109,10 +119,9 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 			// Paid bytes are confirmed as often as they are sent, so a second purchase would pass for paid.
 			return errRepeatMustWait(request.Nonce)
 		}
-		if !payer.onBase && (order.Force || order.SignOnly) { // no operator is about to refuse it
-			if rival = box.contest(slot{account: payer, nonce: request.Nonce}, order); rival != nil {
-				return nil
-			}
+		if rival := box.rivalOf(order, slot{account: payer, nonce: request.Nonce}, terms); rival != nil {
+			stop = w.stopFor(rival, order)
+			return nil
 		}
 		known = same != nil
 		item := &outgoing{Encoded: request.Encode(chain)}
@@ -124,13 +133,7 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	if err != nil {
 		return false, fmt.Errorf("nothing was sent: %w", err)
 	}
-	if rival != nil {
-		return false, CheckDeclined.With("this repeats a declined or reverted payment to the same payee, whose nonce %d then went to %s. "+
-			"So that you cannot be charged twice it needs that nonce too, and only one of them can be paid. Nothing was signed. "+
-			"Wait until a base node (--base) shows which used the nonce, some %d blocks after its batch. "+
-			"Only if you think that the other will never be paid, run the command once more now", request.Nonce, rival.describe(w.Names()), protocol.MaxReorgDepth)
-	}
-	return known, nil
+	return known, stop
 }
 
 // makeRoom forgets requests that can no longer be charged, if the outbox is full. It forgets no others, so it
@@ -172,9 +175,9 @@ func (w *Wallet) findDead(ctx context.Context, terms *Terms, payer account) func
 	}
 }
 
-// chooseNonce returns the nonce of the declined request that an order most likely replaces, or else a new one.
+// replacedBy returns the declined request that an order most likely replaces, or nil.
 // A nonce that is no longer open goes only to a repeat.
-func (s *Store) chooseNonce(box outbox, payer account, order *Order, reported protocol.Nonce) (protocol.Nonce, error) {
+func (box outbox) replacedBy(payer account, order *Order, reported protocol.Nonce) *outgoing {
 	const unrelated, samePayeeTaken, samePayeeOpen, sameAmountTaken, sameAmountOpen = 0, 1, 2, 3, 4
 	isOpen := func(item *outgoing) bool {
 		// On the base layer nothing shows whether a nonce below the next is in a gap.
@@ -195,8 +198,15 @@ func (s *Store) chooseNonce(box outbox, payer account, order *Order, reported pr
 	}
 	declined := box.declined(payer)
 	declined.remove(func(item *outgoing) bool { return !item.isRepeatedBy(order) && !isOpen(item) })
-	if len(declined) > 0 && !order.NewNonce {
-		replaced := slices.MaxFunc(declined, func(a, b *outgoing) int { return cmp.Compare(likeness(a), likeness(b)) })
+	if len(declined) == 0 || order.NewNonce {
+		return nil
+	}
+	return slices.MaxFunc(declined, func(a, b *outgoing) int { return cmp.Compare(likeness(a), likeness(b)) })
+}
+
+// chooseNonce returns the nonce of the request that an order replaces, or else a new one.
+func (s *Store) chooseNonce(box outbox, payer account, order *Order, reported protocol.Nonce) (protocol.Nonce, error) {
+	if replaced := box.replacedBy(payer, order, reported); replaced != nil {
 		return replaced.slot.nonce, nil
 	}
 	for { // the counter knows nothing of nonces that were chosen by hand

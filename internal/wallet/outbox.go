@@ -52,20 +52,20 @@ type outgoing struct {
 	// A forced payment or burn stays so until a base node shows that its run succeeded, or checkDeclined finds its nonce used.
 	Unfixed bool `json:"unfixed,omitempty"`
 	// Offered says that it was signed for the base chain or sent there, and that the wallet has not heard whether a block took it.
+	// It stays so if it is retracted only because there has been a reorg, since it may still be on its way.
 	Offered bool `json:"offered,omitempty"`
 	// OfferedOn is the base chain's fork before that. While the tip has it still, no reorg has dropped the request.
 	OfferedOn uint64 `json:"offered_on,omitempty"`
 	// Warned says that it was written off, and that checkDeclined has since found its nonce used, and said what there was to say.
 	// A failure that is shown after that is an old one.
 	Warned bool `json:"warned,omitempty"`
-	// Contested names the last order that stopped because this request has its nonce, until that order is signed.
-	Contested string `json:"contested,omitempty"`
 	// UsedBy is a block by which another request had used its nonce on the base layer.
 	UsedBy *blockRef `json:"used_by,omitempty"`
 
 	request protocol.Request
 	id      protocol.Hash
 	slot    slot
+	back    comeback // as the command that holds the outbox has just found it
 }
 
 // account is a key on one layer of one chain, which has nonces of its own.
@@ -132,24 +132,9 @@ func (box outbox) inSlot(s slot) outbox {
 }
 
 func (box outbox) isOpen(s slot) bool {
-	return !slices.ContainsFunc(box, func(item *outgoing) bool { return item.slot == s && !item.Declined })
-}
-
-// contest returns a request that was confirmed or queued in a slot, which a repeat is about to take. The confirmation
-// may be false, so the next call for the same order returns nil: a rider who has been told may go ahead, once.
-func (box outbox) contest(s slot, order *Order) *outgoing {
-	name := fmt.Sprintf("%s %v to %v, forced: %t", order.Kind, order.Amount, order.To, order.Force)
-	for _, item := range box.inSlot(s) {
-		if !item.isWrittenOff() && (item.Position != nil || item.Unfixed) {
-			if item.Contested != name {
-				item.Contested = name
-				return item
-			}
-			item.Contested = ""
-			return nil
-		}
-	}
-	return nil
+	return !slices.ContainsFunc(box, func(item *outgoing) bool {
+		return item.slot == s && (!item.Declined || item.Offered || item.back != notBack)
+	})
 }
 
 // offer notes that a block may take a request from now on, without the wallet's hearing of it.
@@ -391,12 +376,17 @@ func (s *Store) noteDeclined(failed ...protocol.Hash) error {
 	if len(failed) == 0 {
 		return nil
 	}
-	isNews := func(item *outgoing) bool { return !item.Declined && !item.Warned && slices.Contains(failed, item.id) }
+	isNews := func(item *outgoing) bool {
+		return (!item.Declined || item.Offered) && !item.Warned && slices.Contains(failed, item.id)
+	}
 	box, err := s.readOutbox()
 	if err == nil && slices.ContainsFunc(box, isNews) {
 		err = s.updateOutbox(func(box *outbox) error {
 			for _, item := range *box {
-				item.Declined = item.Declined || isNews(item)
+				if isNews(item) {
+					item.Declined = true
+					item.Offered = false
+				}
 			}
 			return nil
 		})

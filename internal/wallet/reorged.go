@@ -79,14 +79,19 @@ func (w *Wallet) AwaitForced(ctx context.Context, key protocol.Key, order Order)
 	return false
 }
 
-// checkBlocks looks on the base chain for the requests that an order may repeat. One that a reorg has
+// checkBlocks looks on the base chain for the requests that an order may repeat, and their rivals. One that a reorg has
 // dropped becomes declined, as does a forced one that has failed. On the base layer it also does what checkDeclined does on the rollup.
 // Unless the base chain is needed, its silence stops only a repeat that it leaves unguarded.
 func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, how lookKind) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(signer)
+	needed := map[slot]bool{}
+	for _, item := range declined {
+		needed[item.slot] = needed[item.slot] || item.isRepeatedBy(order)
+	}
 	box.remove(func(item *outgoing) bool {
-		inDoubt := (item.Unfixed || item.Offered || declined.mayComeBack(item.id)) && item.isRepeatedBy(order) || signer.onBase && len(declined.inSlot(item.slot)) > 0
+		matters := item.isRepeatedBy(order) || needed[item.slot]
+		inDoubt := (item.Unfixed || item.Offered) && matters || signer.onBase && len(declined.inSlot(item.slot)) > 0
 		return item.slot.account != signer || !inDoubt
 	})
 	if len(box) == 0 {
@@ -105,24 +110,8 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 		}
 	}
 	// What was answered is kept, so that the next look has less to ask.
-	var missing, back []string
 	err := w.Store.updateOutbox(func(box *outbox) error {
 		for _, seen := range sightings {
-			if item := box.find(seen.item.id); item != nil && item.mayStillBeOnItsWay(seen) {
-				if how == lookWaiting {
-					continue // it is left for Sign, which can say so
-				}
-				missing = append(missing, item.describe(name))
-			}
-			if seen.found && seen.run != runFailed && declined.mayComeBack(seen.item.id) {
-				if how == lookWaiting {
-					continue
-				}
-				back = append(back, seen.item.describe(name))
-				if item := box.find(seen.item.id); item != nil && item.Position == nil {
-					item.Retracted = false
-				}
-			}
 			box.noteSighting(seen)
 		}
 		return nil
@@ -133,13 +122,6 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 	if len(charged) > 0 {
 		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
 	}
-	if len(back) > 0 {
-		return CheckDeclined.With("a request that was missing or reverted has entered the queue after all: %s. %s", strings.Join(back, ", "), checkDeclinedRemedy)
-	}
-	if len(missing) > 0 {
-		return CheckDeclined.With("no block holds %s, and there has been a reorg since it was signed. Nothing was signed now. If it is still to be sent, wait until a block has it. "+
-			"To replace it, so that only one of the two can be charged, run the command once more", strings.Join(missing, ", "))
-	}
 	if unanswered != nil && how != lookOptional {
 		return Unanswered("the base chain", unanswered)
 	}
@@ -149,20 +131,6 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 		}
 	}
 	return w.refuseUnseen(box[len(sightings):])
-}
-
-// mayStillBeOnItsWay reports whether a sighting retracts a request that the wallet has never seen in a block. Another
-// command may be sending it, and then an order that silently took its nonce would pass for a second payment.
-func (o *outgoing) mayStillBeOnItsWay(seen sighting) bool {
-	unheardOf := o.Offered && !o.Unfixed && !o.isWrittenOff() && o.Position == nil
-	return unheardOf && !seen.found && !seen.lapsed && !seen.spent && seen.fork != o.OfferedOn
-}
-
-// mayComeBack reports whether a payment or burn was retracted without ever being confirmed or declined.
-// If the queue then has it, an order that silently took its nonce would pass for a second payment.
-func (box outbox) mayComeBack(id protocol.Hash) bool {
-	item := box.find(id)
-	return item != nil && !item.slot.onBase && item.Retracted && !item.Declined && item.Position == nil
 }
 
 // refuseUnseen fails if one of some forced requests, which no base node has answered for, may have failed without the wallet's knowing.
@@ -292,7 +260,7 @@ func (box *outbox) noteSighting(seen sighting) {
 		item.Unfixed = item.Unfixed || seen.found
 	case seen.fork != item.OfferedOn:
 		// A block may have had it. With no reorg it is only not there yet, like that of a command which runs beside this one.
-		item.Offered = false
+		item.Offered = !item.Unfixed && item.Position == nil
 		item.Retracted = item.Retracted || item.Position == nil
 	}
 	switch {

@@ -11,7 +11,7 @@ Only a request that the wallet had seen in a block counted as dropped when no bl
 
 ## Fix
 
-Every request for the base chain is noted as `offered` before its bytes leave the wallet, with the fork number of the tip. If no block holds it, and the tip has another number, it is retracted: a repeat stops once ([N270](N270-two-commands-passed-for-two-payments-after-a-reorg.md)) and then takes its nonce, and other requests go on.
+Every request for the base chain is noted as `offered` before its bytes leave the wallet, with the fork number of the tip. If no block holds it, and the tip has another number, it is retracted: a repeat stops ([N270](N270-two-commands-passed-for-two-payments-after-a-reorg.md)) until it is told to take its nonce, and other requests go on.
 
 Not being found is not enough by itself. That is also how the request of a command looks that runs at the same time, and the two would collide.
 

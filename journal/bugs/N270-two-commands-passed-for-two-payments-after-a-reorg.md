@@ -17,15 +17,14 @@ A retracted payment or burn was no longer looked for, and stayed retracted even 
 ## Fix
 
 The fork is asked for just before signing. And the wallet cannot tell a request that a reorg has dropped from one that is on its way, so it no longer chooses in silence:
-the command that retracts one stops with `check_declined`, and says to wait for the first, or to run it again to replace that.
+the command that retracts one stops with `check_declined`, and says to wait for the first, or to replace it with `--nonce`.
 
 A retracted payment or burn that was never confirmed is looked for before each repeat. If the queue has it, and it is not known to have failed, the command stops once to say so, as for a transfer, and the next gets a nonce of its own.
-Three commands at once can still collide: that is [N276](N276-a-third-command-takes-the-nonce-in-silence.md).
+At first the stop was made only once, and three commands could still collide. Both stops are now cases of the rule of [N276](N276-a-third-command-takes-the-nonce-in-silence.md).
 
 ## Cost
 
-One more call to a base node for each request that goes to the base chain. The repeat of an interrupted request that a reorg has dropped must be run twice.
-A script that runs the second again at once, before any block has the first, does replace the first.
+One more call to a base node for each request that goes to the base chain. The repeat of an interrupted request that a reorg has dropped needs `--nonce`.
 The repeat of a forced request that a feed showed as reverted, and that is still in the queue, now stops once and is then a payment of its own.
 
 ## Tests

@@ -11,14 +11,13 @@ A repeat takes the declined request's nonce even then, since the confirmation ma
 
 ## Fix
 
-If a request that is confirmed or in the queue has the nonce, such a command stops with `check_declined`, unsigned, and says to wait. Run again, it takes the nonce, so a false confirmation cannot keep a rider from forcing.
-Each signature needs a stop of its own, for that very order.
+The first fix stopped such a command once, if a request that was confirmed or in the queue had the nonce. It missed tickets, and a second run took the nonce in silence.
+The rule of [N276](N276-a-third-command-takes-the-nonce-in-silence.md) has replaced it: the command stops until it is given `--nonce`.
 
 ## Cost
 
-One more run of the command after a false confirmation. A script that runs it again at once still signs a request that will fail, and so can a command that runs beside the one that stopped ([N276](N276-a-third-command-takes-the-nonce-in-silence.md)).
-The outbox has a new optional field, `contested`, in its unreleased version 2.
+See that entry.
 
 ## Tests
 
-`TestARepeatThatNobodyWillRefuseStopsOnceIfItsNonceIsTaken` and `TestAForcedRepeatStopsOnceIfAnotherInTheQueueHasItsNonce` in `test`.
+`TestARepeatThatNobodyWillRefuseStopsIfItsNonceIsTaken` and `TestAForcedRepeatStopsOnceIfAnotherInTheQueueHasItsNonce` in `test`.

@@ -1,7 +1,5 @@
 # N277: a repeat does not stop if a ticket has taken its nonce
 
-This is open. It is what is left of N275.
-
 ## How it showed
 
 An internal review of the fix for N275 had a payment declined, and a ticket to somebody else confirmed at a gate with its nonce. `status` said so.
@@ -9,12 +7,16 @@ An internal review of the fix for N275 had a payment declined, and a ticket to s
 
 ## Cause
 
-The stop needs the wallet to have noted a position or a block for the rival, and it notes neither for a ticket.
+The stop needed the wallet to have noted a position or a block for the rival, and it noted neither for a ticket.
 
 ## Fix
 
-None has been tried. The stop could be made for any rival that is not written off.
+By the rule of [N276](N276-a-third-command-takes-the-nonce-in-silence.md), any unexpired request that is not written off is a rival, whether or not the wallet has heard that it was taken.
+
+## Cost
+
+See [N276](N276-a-third-command-takes-the-nonce-in-silence.md).
 
 ## Tests
 
-`TestARepeatStopsOnceIfAConfirmedTicketHasItsNonce`, in `test`, is expected to fail.
+`TestARepeatStopsOnceIfAConfirmedTicketHasItsNonce` and `TestAPaymentAtTheOperatorDoesNotVoidARivalInSilence` in `test`.
