@@ -149,6 +149,40 @@ func TestAConfirmedPaymentThatIsGoneIsNotChargedBesideItsRepeat(t *testing.T) {
 	}
 }
 
+// The ticket never reaches the honest operator before its repeat, as if that had dropped it.
+func TestATicketThatWasConfirmedAndIsGoneIsNotChargedBesideItsRepeat(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	saying := func(told http.Handler) string {
+		return "--gateway " + w.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmationProcedure: told})
+	}
+	honest := "--gateway " + w.net.File().Gateways[0]
+
+	t.Run("dropped", func(t *testing.T) {
+		s := w.laptop().within(t)
+		ticket := s.run("pay alice metro 20 --sign-only %s", honest)
+		s.run("pay alice metro 19 %s", saying(always(&kestrelv1.GetConfirmationResponse{Dropped: string(protocol.InsufficientFunds)})))
+		_, err := w.gate.Tap(w.ctx, ticket.Request)
+		s.wantCode("the payee's copy", err, protocol.NonceUsed)
+	})
+
+	t.Run("lost, after status has shown it", func(t *testing.T) {
+		s := w.laptop().within(t)
+		ticket := s.run("pay bob metro 20 --sign-only %s", honest)
+		s.run("status %s %s", ticket.ID, saying(always(&kestrelv1.GetConfirmationResponse{})))
+		s.run("pay bob metro 19 %s %s", honest, w.baseNodesFlag())
+		_, err := w.gate.Tap(w.ctx, ticket.Request)
+		s.wantCode("the payee's copy", err, protocol.NonceUsed)
+	})
+
+	t.Run("unspent", func(t *testing.T) {
+		s := w.laptop().within(t)
+		ticket := s.run("pay carol metro 20 --sign-only %s", honest)
+		s.run("pay carol metro 19 %s %s", honest, w.baseNodesFlag())
+		_, err := w.gate.Tap(w.ctx, ticket.Request)
+		s.must(err)
+	})
+}
+
 func TestSweepIsNotUndoneByAReorgThatAnOldBaseNodeHides(t *testing.T) {
 	s, _ := slowShell(t)
 	var unseen sync.RWMutex // the sweep sees nothing of what happens while this is locked

@@ -131,6 +131,8 @@ func (box outbox) inSlot(s slot) outbox {
 	return slices.DeleteFunc(slices.Clone(box), func(item *outgoing) bool { return item.slot != s })
 }
 
+func (box outbox) newest(count int) outbox { return box[max(0, len(box)-count):] }
+
 func (box outbox) isOpen(s slot) bool {
 	return !slices.ContainsFunc(box, func(item *outgoing) bool {
 		return item.slot == s && (!item.Declined || item.Offered || item.back != notBack)
@@ -334,6 +336,9 @@ func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 		o.Unfixed = true
 	case run.Tier != TierNone && !run.Unjudged:
 		o.Retracted = false
+		if run.Source == SourceOperator && !o.Unfixed && !o.Offered { // a ticket, of whose confirmation this is the first news
+			o.Position = cmp.Or(o.Position, run.Position)
+		}
 		if run.Tier == TierPosted && !o.slot.onBase {
 			o.PostedAt = max(o.PostedAt, cmp.Or(run.BatchHeight, run.Height))
 		} else if run.Tier == TierFinal {
@@ -343,7 +348,8 @@ func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 	if !o.Declined && !o.slot.onBase && run.Tier != TierFinal && run.State != StateReverted {
 		o.PostedAt = max(o.PostedAt, run.shownAt)
 	}
-	return o.Declined != before.Declined || o.Retracted != before.Retracted || o.Unfixed != before.Unfixed || o.PostedAt != before.PostedAt
+	return o.Declined != before.Declined || o.Retracted != before.Retracted || o.Unfixed != before.Unfixed || o.PostedAt != before.PostedAt ||
+		o.Position != before.Position
 }
 
 // voided returns a reverted line for each request that a feed of some accounts, or of all, takes back by voiding the blocks above one.

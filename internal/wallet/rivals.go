@@ -94,7 +94,7 @@ func (w *Wallet) findComebacks(ctx context.Context, payer account, order *Order,
 		asked[replaced.slot] = true
 		holders := box.inSlot(replaced.slot)
 		holders.remove(func(item *outgoing) bool { return !item.isWrittenOff() || item == replaced })
-		holders = append(holders[max(0, len(holders)-declinedPerNonce):], replaced)
+		holders = append(holders.newest(declinedPerNonce), replaced)
 		failures := make([]error, len(holders))
 		var questions sync.WaitGroup
 		for i, item := range holders {
