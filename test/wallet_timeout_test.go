@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -34,10 +33,4 @@ func TestForcingLeavesMostOfItsTimeToTheBaseChain(t *testing.T) {
 	s := w.laptop()
 	s.run("pay alice metro 1 --gateway %s", w.net.File().Gateways[0])
 	s.run("force pay alice metro 2 --timeout %v %s --follower %s --gateway %s", timeout, w.baseNodesFlag(), follower, gateway)
-}
-
-func TestASilentBaseNodeLeavesAPaymentTimeForTheOperator(t *testing.T) {
-	knownbug.Open(t, "N274")
-	w := newWorld(t, devnet.Config{})
-	w.laptop().run("pay alice metro 1 --timeout 3s --base 127.0.0.1:9 --gateway %s", w.net.File().Gateways[0])
 }

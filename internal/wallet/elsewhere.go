@@ -103,10 +103,7 @@ func isUnwatched(own *outgoing) bool {
 // followerWait is how long a payment waits for a follower, or a forced one for the operator, which it does not need.
 // Most of the command's time is left for the rest.
 func followerWait(ctx context.Context) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return min(optionalTimeout, time.Until(deadline)/4)
-	}
-	return optionalTimeout
+	return shareOfTime(ctx, 4)
 }
 
 // queued reads a request from the base chain's queue.

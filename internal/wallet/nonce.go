@@ -226,9 +226,7 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
 	if len(declined) == 0 || w.Base == nil || payer.onBase {
 		return nil
 	}
-	briefly, cancel := optional(ctx, true)
-	defer cancel()
-	nonces, err := w.Base.Nonces(briefly, payer.key)
+	nonces, err := askTimed(ctx, w.timed(lookOptional), w.Base.Nonces, payer.key)
 	if err != nil {
 		return nil // nothing is proved, so the nonces are used again
 	}
@@ -355,9 +353,7 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 // believeNonce bounds the operator's word on an account's next nonce. It asks a base node only of one that is far beyond any honest count.
 func (w *Wallet) believeNonce(ctx context.Context, key protocol.Key, reported protocol.Nonce) protocol.Nonce {
 	if reported > maxNonceLead && w.Base != nil {
-		briefly, cancel := optional(ctx, true)
-		defer cancel()
-		executed, err := w.Base.RollupAccount(briefly, key)
+		executed, err := askTimed(ctx, w.timed(lookOptional), w.Base.RollupAccount, key)
 		if err == nil {
 			return min(reported, executed.Leaf.NextNonce+maxNonceLead)
 		}

@@ -149,14 +149,20 @@ func (w *Wallet) refuseUnseen(forced outbox) error {
 type timedBase struct {
 	base    *client.Base
 	timeout time.Duration
+	// silent says that the base chain has let its head start pass, and that this look can do without it.
+	// Only then is it given less time for a short command, so no check is skipped for a node that is merely slow.
+	silent bool
 }
 
 func (w *Wallet) timed(how lookKind) timedBase {
 	timeouts := map[lookKind]time.Duration{lookOptional: optionalTimeout, lookWaiting: lookTimeout}
-	return timedBase{base: w.Base, timeout: timeouts[how]}
+	return timedBase{base: w.Base, timeout: timeouts[how], silent: how == lookOptional && !w.terms.fromBase}
 }
 
 func (b timedBase) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	if b.silent {
+		return context.WithTimeout(client.WithHedging(ctx), followerWait(ctx))
+	}
 	if b.timeout == 0 {
 		return context.WithCancel(ctx)
 	}

@@ -113,7 +113,8 @@ func (w *Wallet) askTerms(ctx context.Context) (Terms, error) {
 		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	headStart, endHeadStart := context.WithTimeout(ctx, optionalTimeout)
+	// Whatever needs the base chain asks it more than once, and could not finish with a node that takes half of the time.
+	headStart, endHeadStart := context.WithTimeout(ctx, shareOfTime(ctx, 2))
 	defer endHeadStart()
 	defer cancel() // first, so that the operator is not asked once the base chain has answered
 	answers := make(chan answer, 2)
@@ -235,6 +236,14 @@ func optional(ctx context.Context, dispensable bool) (context.Context, context.C
 		return context.WithTimeout(client.WithHedging(ctx), optionalTimeout)
 	}
 	return context.WithCancel(ctx)
+}
+
+// shareOfTime returns optionalTimeout, or one of some equal parts of the time that is left if that is less.
+func shareOfTime(ctx context.Context, parts time.Duration) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(optionalTimeout, time.Until(deadline)/parts)
+	}
+	return optionalTimeout
 }
 
 // Unanswered restates the failure of a question. Asking changes nothing, so its
