@@ -6,6 +6,7 @@
 
 import type { Key } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
+import { KestrelError } from "./errors";
 import { Exit } from "./exit";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
@@ -18,6 +19,8 @@ interface Look {
   moved: boolean;
   /** Whether the lost key had nothing to send on in the newest block that no reorg can reach. */
   emptyForGood: boolean;
+  /** Whether the base node is too old to say that. */
+  oldNode?: boolean;
   /** The burns below it that pay either key are paid for good. */
   oldestBurn: bigint;
 }
@@ -64,6 +67,7 @@ export class Move {
       return false;
     }
     if (!this.#isEmptyForGood(tip, look.value) || stage !== "done") return false;
+    if (look.value.oldNode) throw new KestrelError("old_base_node", "it cannot show that the money has moved for good");
     this.#exit.dismiss();
     this.#emptyAt.set(null);
     return true;
@@ -122,7 +126,9 @@ export class Move {
     const { flat, opening } = this.network.params.fees;
     const hasBaseAccount = to.opened || to.balance > 0n || to.nextNonce > 0n;
     const fee = hasBaseAccount ? flat : flat + opening;
-    if (from.balance <= fee) return { moved: false, emptyForGood: from.fixedBalance <= fee };
+    // An account that has spent exists, so such a node leaves out both fields. One that has not held no more before.
+    const oldNode = from.nextNonce > 0n && !from.exists;
+    if (from.balance <= fee) return { moved: false, emptyForGood: from.fixedBalance <= fee, oldNode };
     this.#emptyAt.set(null); // the answer may be lost
     await this.network.submit(this.#sign("transfer", from.balance - fee, from.nextNonce, tip));
     return { moved: true, emptyForGood: false };

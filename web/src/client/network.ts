@@ -133,7 +133,9 @@ export class Network {
   }
 
   /** `fixedBalance` is that after the newest block that no reorg can reach. */
-  async baseAccount(key: Key): Promise<{ balance: bigint; fixedBalance: bigint; nextNonce: bigint; opened: boolean }> {
+  async baseAccount(
+    key: Key,
+  ): Promise<{ balance: bigint; fixedBalance: bigint; nextNonce: bigint; opened: boolean; exists: boolean }> {
     return (await this.services.base.getBaseAccounts({ keys: [key] })).accounts[0]!;
   }
 

@@ -18,6 +18,7 @@ const reasons: Record<string, string> = {
   storage_failed: "Nothing was sent, because this browser’s storage is full or switched off. Reload to try again.",
   not_in_outbox: "Another tab has finished with this request.",
   follower_failed: "This site is not answering, so this page asks base nodes instead.",
+  old_base_node: "The money has moved, but this base node is too old to show that no reorg can give it back.",
   expired: "It was not sent in time.",
   too_old: "It was signed too long ago. Pay again.",
   too_early: "The operator is behind the base chain, and cannot take it yet.",
