@@ -22,8 +22,16 @@ origin's file system did not, since each is a file of its own. None of those was
 The key could have no copy in `localStorage`, so a full phone, or a broken IndexedDB, would leave every rider who has no lock with only her backup to exit by. That is worse than the bug.
 Nor does deleting a file erase a flash disk. Eviction itself was not provoked.
 
-Nothing has been tried for the shared key. A search must look at every number that a draw can give ([A8](A8-a-backup-could-miss-a-phone.md)), and it makes one call for each, to find the burns that pay it.
-So a draw from 1,000 first needs a base node that answers for many keys' burns at once. It would also hide new phones from the search in every backup file that is already saved.
+The shared key is not fixed. A backup file carries its own search, and those of the first release stop 20 past the last used phone. So a new phone must take one of those 20 keys, or a saved file
+misses its money ([A8](A8-a-backup-could-miss-a-phone.md)). Two phones that see the same chain and know nothing of each other choose by the same odds, and no odds over 20 keys agree less often than 1 time in 20.
+Choosing by the height or the clock only moves the collisions to other pairs of moments. That leaves a wider draw, or a mark on the chain that the second phone can see. Both were tried on a real cluster.
+
+- **A draw from 1,000.** The first release's search found 2 of 40 such phones, each of which held money. Money that looks lost is worse than the bug.
+- **A mark by the new phone.** The base chain refused a payment and a burn from an empty key with `unknown_account`, and a transfer and a deposit with `insufficient_funds`. An exit needs an account too.
+  That is by design: whatever an empty key could record for nothing, anybody could record without end.
+
+One of the seed's other phones could pay the opening fee for the new one, while the words are at hand. That was not built. It would spend from a phone that the rider has just said to leave alone,
+with a nonce that may void that phone's own requests, and a seed with no money could not do it. A first top-up is such a mark: once a phone has had one, no other draws its number.
 
 An internal review of that, in a real browser, found that a restore which was locked from the start left a lost phone's money alone until she unlocked the wallet. It now takes the first step before it locks,
 and the locked page says that the move is not over ("a restore that is locked from the start", in `web/test/backup.test.ts`). A lone key can be locked from the start too.
@@ -34,7 +42,8 @@ One more choice on two forms.
 
 ## Tests
 
-"a wallet that is locked from the start never has its key on the disk in the clear" is in `web/test/device.test.ts`. These are expected to fail:
+"a wallet that is locked from the start never has its key on the disk in the clear" is in `web/test/device.test.ts`.
+"a new phone is within reach of the search in a backup file that is already saved", in `web/test/backup.test.ts`, keeps the draw from being widened. These are expected to fail:
 
 - "two phones that are restored before either holds money hardly ever share a key", in `web/test/backup.test.ts`
 - "a wallet that is locked with a passkey does not have its key on the disk in the clear", in `web/test/device.test.ts`

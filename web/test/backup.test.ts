@@ -52,6 +52,14 @@ test("two phones that are restored before either holds money hardly ever share a
   assert(shared < pairs / 500, `${shared} of ${pairs} pairs share a key`);
 });
 
+test("a new phone is within reach of the search in a backup file that is already saved", async () => {
+  const savedSearchGap = 20;
+  const seed = await Seed.fromWords(newWords());
+  await cluster.console.faucet({ key: (await seed.phone(0)).key });
+  await eventually(async () => assert.deepEqual(await numbers(seed), [0]));
+  assert((await highestDraw(seed)) <= savedSearchGap);
+});
+
 test("the backup finds a phone, though a reorg took the only money of the phone before it", async () => {
   const seed = await Seed.fromWords(newWords());
   await cluster.console.faucet({ key: (await seed.phone(0)).key });
