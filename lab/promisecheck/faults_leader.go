@@ -65,6 +65,13 @@ func (in *injection) leaderOffChain() {
 	in.bear("%s, since its start", m.name)
 }
 
+// largePackets loses what a leader sends in packets of over 1,400 bytes, as a tunnel does whose ICMP is filtered.
+func (in *injection) largePackets() {
+	m := in.leader(pick(in.random, [][]*machine{in.base, in.sequencers}))
+	defer in.cut("ip saddr " + m.host + " ip length > 1400")()
+	in.bearFor(35*time.Second, "%s", m.name)
+}
+
 // hungArchive makes the base leader's newest archive file hang, and spares its log. A lease does that: it holds up every open.
 func (in *injection) hungArchive() {
 	m := in.leader(in.base)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
@@ -46,6 +48,48 @@ func TestALeaderThatHearsNobodyCostsHalfATimeoutMoreThanADeadOne(t *testing.T) {
 	}
 }
 
+// noEntries loses the appends that member 1 sends to these members.
+func noEntries(ids ...wire.ID) func(packet) bool {
+	return func(p packet) bool {
+		return p.From != 1 || !slices.Contains(ids, p.To) || p.Kind != wire.KindRaft || p.Raft.Type != uint8(raftpb.MsgApp)
+	}
+}
+
+// tickWithBrokenLanes is tickUnderLoad with no entries for some members. Their connections fail as often as the transport's would.
+func (w *world) tickWithBrokenLanes(tick int, ids ...wire.ID) {
+	w.tickUnderLoad(noEntries(ids...))
+	if tick%(4*electionTicks) == 4*electionTicks-1 {
+		for _, id := range ids {
+			w.nodes[0].Unreachable(id)
+		}
+	}
+}
+
+// N326.
+func TestALeaderWhoseEntriesAloneAreLostIsReplaced(t *testing.T) {
+	const limit = 11 * electionTicks
+	for size, lost := range map[int][]wire.ID{3: {2, 3}, 5: {2, 3, 4}} {
+		atEveryPhase(size, func(w *world, phase int) {
+			for tick := range limit {
+				w.tickWithBrokenLanes(tick, lost...)
+			}
+			successor := w.leader()
+			if successor == nil || successor.id == 1 {
+				t.Fatalf("%d members, phase %d: nobody has taken over", size, phase)
+			}
+			term := successor.Status().Term
+			for tick := range limit {
+				w.tickWithBrokenLanes(tick, lost...)
+			}
+			command := w.propose(successor)
+			w.run(1, noEntries(lost...))
+			if status := successor.Status(); status.Term != term || w.applied[command] == 0 {
+				t.Errorf("%d members, phase %d: the successor of term %d is at %+v", size, phase, term, status)
+			}
+		})
+	}
+}
+
 func TestNoElectionWhileTheLeaderCanStillLead(t *testing.T) {
 	// The longest trouble that the library's check of the quorum always lets pass.
 	const brief = electionTicks - core.TicksPerHeartbeat
@@ -61,6 +105,17 @@ func TestNoElectionWhileTheLeaderCanStillLead(t *testing.T) {
 		"it briefly hears nobody":         lose(brief, unheard(2, 3)),
 		"all messages are briefly lost":   lose(brief, among()),
 		"the same, with nothing proposed": func(w *world) { w.run(brief, among()) },
+		"one follower gets no entries": func(w *world) {
+			for tick := range 20 * electionTicks {
+				w.tickWithBrokenLanes(tick, 2)
+			}
+		},
+		"entries are long on their way, after one connection to each has failed": func(w *world) {
+			w.tickUnderLoad(noEntries(2, 3))
+			w.nodes[0].Unreachable(2)
+			w.nodes[0].Unreachable(3)
+			lose(20*electionTicks, noEntries(2, 3))(w)
+		},
 		"both followers briefly stall": func(w *world) {
 			for range brief {
 				w.propose(w.nodes[0])

@@ -242,6 +242,7 @@ func (c *Core) Receive(m *wire.Message) {
 func (c *Core) Unreachable(id wire.ID) {
 	if c.raft != nil {
 		c.raft.ReportUnreachable(uint64(id))
+		c.noteLostEntries(id)
 	}
 	// Raft repeats its own messages, but nothing repeats a forwarded proposal.
 	if id == c.leader {

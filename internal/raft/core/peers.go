@@ -44,6 +44,7 @@ type peer struct {
 	vouchedTo bool
 
 	withheld *wire.Message // the last heartbeat for this incarnation of it, if that was not sent
+	losses   losses
 }
 
 func (c *Core) peer(id wire.ID) *peer {
