@@ -285,3 +285,50 @@ func TestOnlyCallsWithListsMayBeLarge(t *testing.T) {
 	_, err := n.stub(0).GetExit(n.ctx, &kestrelv1.GetExitRequest{Key: strings.Repeat("k", 1<<20)})
 	expectCode(t, "a key of a mebibyte", err, protocol.TooLarge)
 }
+
+// The test holds the tip, as a command does while it finishes a block that it has announced (N380).
+func TestCallsThatWaitForTheTipKeepNobodyFromABlock(t *testing.T) {
+	key := alice.Key().String()
+	for name, waitsForTip := range map[string]func(*network, kestrelv1.BaseServiceClient) error{
+		"transactions": func(n *network, from kestrelv1.BaseServiceClient) error {
+			txs := slices.Repeat([][]byte{n.transfer(1)}, freeLookups+1)
+			_, err := from.Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: txs, NoWait: true})
+			return err
+		},
+		"accounts": func(n *network, from kestrelv1.BaseServiceClient) error {
+			_, err := from.GetBaseAccounts(n.ctx, &kestrelv1.GetBaseAccountsRequest{Keys: slices.Repeat([]string{key}, freeLookups+1)})
+			return err
+		},
+		"payouts": func(n *network, from kestrelv1.BaseServiceClient) error {
+			_, err := from.GetPayouts(n.ctx, &kestrelv1.GetPayoutsRequest{BurnIndexes: make([]uint64, partTxs+1)})
+			return err
+		},
+		"burns": func(n *network, from kestrelv1.BaseServiceClient) error {
+			_, err := from.GetBurns(n.ctx, &kestrelv1.GetBurnsRequest{Recipient: key, Limit: maxBurnsPage})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := startSharing(t, func(*shares) {})
+			tipLock := &n.inside(0).tipLock
+			tipLock.Lock()
+			release := sync.OnceFunc(tipLock.Unlock)
+			defer release()
+			attacker := n.caller(1)
+			answered := make(chan error, 1)
+			go func() { answered <- waitsForTip(n, attacker) }()
+
+			// Nothing shows when that call has reached the tip, so the subscriber comes for longer than it can take.
+			subscriber := n.caller(2)
+			for range 200 {
+				stream := must(subscriber.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{HeadersOnly: true}))(t)
+				if !stream.Receive() || stream.Msg().GetBlock() == nil {
+					t.Fatalf("a subscriber was not sent the tip: %v", stream.Err())
+				}
+				stream.Close()
+			}
+			release()
+			n.check(<-answered)
+		})
+	}
+}

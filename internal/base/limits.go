@@ -75,6 +75,11 @@ type shares struct {
 	// briefTurns is for calls as small as an exit's. A new address waits for one turn of every
 	// other new one, and if each of those read a block, that would outlast a rider's timeout.
 	briefTurns *fair.Scheduler
+	// tipTurns is for work that reads the tip, and so stands still while a command is applied. With full
+	// lanes that is most of the time, and in the other turns it would keep all else waiting, even the
+	// header of the block being finished. Whoever takes one must read the tip in it: that
+	// is what leaves the cores to a block (journal/bugs/N380).
+	tipTurns *fair.Scheduler
 	// Any call costs something. While there are more than the node should serve, their
 	// answers are held back by turns, which slows down whoever calls most.
 	answerRate *fair.Limiter
@@ -94,6 +99,7 @@ func newShares(workers int) *shares {
 	return &shares{
 		turns:         fair.NewScheduler(max(1, workers*2/3)),
 		briefTurns:    fair.NewScheduler(max(1, workers/3)),
+		tipTurns:      fair.NewScheduler(max(1, workers*2/3)),
 		answerRate:    fair.NewLimiter(float64(workers*callsPerWorker), workers*callsPerWorker),
 		emptyExits:    fair.NewLimiter(emptyExitsPerSecond, 1),
 		uploads:       fair.Quota{Limit: maxBytesInFlight, GracePeriod: tenure},
@@ -217,9 +223,18 @@ type meteredCall struct {
 // takes a turn or waits for a read index, so it covers the encoding of the answer too.
 func takeTurn(ctx context.Context) error {
 	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
-		return call.takeTurn(ctx)
+		return call.takeTurn(ctx, call.turns)
 	}
 	return nil
+}
+
+// takeTipTurn is takeTurn for work that calls readTip. A brief call stays among the brief ones.
+func takeTipTurn(ctx context.Context) error {
+	call, metered := ctx.Value(meteredKey{}).(*meteredCall)
+	if !metered || call.turns == call.shares.briefTurns {
+		return takeTurn(ctx)
+	}
+	return call.takeTurn(ctx, call.shares.tipTurns)
 }
 
 // markBrief has a call take its further turns among the brief ones.
@@ -245,9 +260,9 @@ func releaseRequest(ctx context.Context) {
 
 var errNoTurn = protocol.Busy.With("the call ended while it waited for its turn")
 
-func (c *meteredCall) takeTurn(ctx context.Context) error {
+func (c *meteredCall) takeTurn(ctx context.Context, turns *fair.Scheduler) error {
 	c.endTurn()
-	end, err := c.turns.Begin(ctx, c.caller.Source())
+	end, err := turns.Begin(ctx, c.caller.Source())
 	if err != nil {
 		return errNoTurn
 	}
@@ -280,7 +295,7 @@ func (c *meteredCall) receive() error {
 		case !errors.Is(err, io.EOF):
 			return err
 		case c.read > smallMessage:
-			return rpc.ToWire(c.takeTurn(c.ctx)) // Connect decodes it next
+			return rpc.ToWire(c.takeTurn(c.ctx, c.turns)) // Connect decodes it next
 		default:
 			return nil
 		}

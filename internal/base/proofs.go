@@ -110,7 +110,7 @@ type listing struct {
 func (s *service) listBurns(ctx context.Context, list func() (txindex.Page, error), read func(*bridge.Bridge)) (*listing, error) {
 	deadline := time.Now().Add(indexTimeout)
 	for {
-		if err := takeTurn(ctx); err != nil { // it lasts through the proofs that follow
+		if err := takeTipTurn(ctx); err != nil { // it lasts through the proofs that follow
 			return nil, err
 		}
 		moved := s.indexer.nextMove()

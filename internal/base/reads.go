@@ -23,38 +23,44 @@ const freeLookups = 16
 
 // lookUp runs a number of lookups against the current tip.
 func (s *service) lookUp(ctx context.Context, lookups int, read func(*bridge.Bridge)) error {
-	if err := s.admitLookups(ctx, lookups); err != nil {
+	if err := checkLookups(lookups); err != nil {
 		return err
-	}
-	return s.readTip(read)
-}
-
-// admitLookups returns once the node is up to date and the caller may have a core for so many lookups.
-func (s *service) admitLookups(ctx context.Context, lookups int) error {
-	if lookups > maxLookupsPerCall {
-		return protocol.TooLarge.With("a call asks about at most %d things, not %d", maxLookupsPerCall, lookups)
 	}
 	if _, err := s.current(ctx); err != nil {
 		return err
 	}
 	if lookups > freeLookups {
-		return takeTurn(ctx)
+		if err := takeTipTurn(ctx); err != nil {
+			return err
+		}
+	}
+	return s.readTip(read)
+}
+
+func checkLookups(lookups int) error {
+	if lookups > maxLookupsPerCall {
+		return protocol.TooLarge.With("a call asks about at most %d things, not %d", maxLookupsPerCall, lookups)
 	}
 	return nil
 }
 
 // GetBaseAccounts implements kestrelv1.BaseServiceHandler.
 func (s *service) GetBaseAccounts(ctx context.Context, request *kestrelv1.GetBaseAccountsRequest) (*kestrelv1.GetBaseAccountsResponse, error) {
-	// Checking the addresses costs more than looking them up, so it waits for the turn too.
-	if err := s.admitLookups(ctx, len(request.Keys)); err != nil {
+	if err := checkLookups(len(request.Keys)); err != nil {
 		return nil, err
+	}
+	// Checking the addresses costs more than looking them up, so it has a turn too.
+	if len(request.Keys) > freeLookups {
+		if err := takeTurn(ctx); err != nil {
+			return nil, err
+		}
 	}
 	keys, err := rpc.ParseEach(request.Keys, rpc.ParseKey)
 	if err != nil {
 		return nil, err // as it is: its text is the answer to the client
 	}
 	response := &kestrelv1.GetBaseAccountsResponse{}
-	return response, s.readTip(func(tip *bridge.Bridge) {
+	return response, s.lookUp(ctx, len(keys), func(tip *bridge.Bridge) {
 		response.Height = uint64(tip.Head().Height)
 		for i := range keys {
 			balance, next := tip.Account(&keys[i])

@@ -201,7 +201,7 @@ func (s *service) giveUp(call *submitCall, places []int, err error) {
 // call. If one is possible and the call is not yet fenced, it does nothing and returns nil.
 func (s *service) precheck(ctx context.Context, call *submitCall, all []*protocol.Tx, places []int, fenced bool) (*callPart, error) {
 	if len(all) > freeLookups { // not of the part: a caller can make every part small
-		if err := takeTurn(ctx); err != nil {
+		if err := takeTipTurn(ctx); err != nil {
 			return nil, err
 		}
 		defer endTurn(ctx)
