@@ -1,7 +1,10 @@
 package base
 
 import (
+	"bytes"
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -116,9 +119,11 @@ func (in *intake) run(ctx context.Context) error {
 		if len(parts) == 0 {
 			break
 		}
+		own := in.own.add(command)
 		// A result comes on the apply goroutine, before the next command. So the
 		// calls are among the waiters before any block can answer them.
-		in.group.Propose(command.encode(), func(result any, err error) {
+		in.group.Propose(own.encoded, func(result any, err error) {
+			in.own.remove(own)
 			<-underWay
 			outcomes, applied := result.([]outcome)
 			for _, p := range parts {
@@ -149,7 +154,45 @@ func (in *intake) gather(ctx context.Context) (parts []*callPart, command submit
 		size += p.size
 		parts = append(parts, p)
 		command = append(command, p.submission)
-		p.txs = nil // the command's encoding replaces them
+		p.txs = nil // the command has them
 	}
 	return parts, command
+}
+
+// ownProposals is the submitCommands that this node has under way, at most maxProposals. Decoding a claim
+// hashes its whole proof, and no block is made meanwhile, so the machine does not do that a second time
+// (journal/bugs/N381). The same bytes always decode to the same command, so no result depends on this.
+type ownProposals struct {
+	mutex    sync.Mutex
+	underWay []*ownProposal
+}
+
+type ownProposal struct {
+	command submitCommand
+	encoded []byte
+}
+
+func (o *ownProposals) add(command submitCommand) *ownProposal {
+	added := &ownProposal{command: command, encoded: command.encode()}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.underWay = append(o.underWay, added)
+	return added
+}
+
+func (o *ownProposals) remove(done *ownProposal) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.underWay = slices.DeleteFunc(o.underWay, func(p *ownProposal) bool { return p == done })
+}
+
+func (o *ownProposals) find(encoded []byte) (submitCommand, bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, p := range o.underWay {
+		if bytes.Equal(p.encoded, encoded) {
+			return p.command, true
+		}
+	}
+	return nil, false
 }

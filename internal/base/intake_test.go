@@ -25,6 +25,40 @@ func (n *network) exit(signer protocol.Signer) []byte {
 	return exit.Encode(n.genesis.Chain)
 }
 
+// Another member's command has to be decoded, and this one's has been already (N381).
+func TestANodeDoesNotDecodeItsOwnProposalAgain(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.reach(1)
+	m := n.inside(0)
+	in := newIntake(m.machine, m.group)
+	ctx, stop := context.WithCancel(n.ctx)
+	stopped := inBackground(func() { _ = in.run(ctx) })
+	tx := must(protocol.DecodeTx(n.genesis.Chain, n.transfer(1)))(t)
+	call := newSubmitCall(1, attempt{}, false)
+	n.check(in.offer(ctx, fair.Source{}, &callPart{submission: submission{txs: []*protocol.Tx{tx}}, call: call, places: []int{0}}))
+	m.waiters.finish(call)
+	<-call.done
+	stop()
+	<-stopped
+	n.reach(2)
+	if recent := m.view.Load().recent; !slices.Contains(recent[len(recent)-1].Txs, tx) {
+		t.Error("the block does not hold the very transaction that was proposed")
+	}
+	if _, kept := m.own.find(submitCommand{{txs: []*protocol.Tx{tx}}}.encode()); kept {
+		t.Error("a proposal that has had its outcome is still kept")
+	}
+}
+
+func TestAProposalStandsInOnlyForItsOwnBytes(t *testing.T) {
+	m := newLoneMachine(t)
+	txs := []*protocol.Tx{sampleTx(t, m.genesis.Chain)}
+	m.own.add(submitCommand{{attempt: attempt{series: 1, number: 1}, txs: txs}})
+	rival := submitCommand{{attempt: attempt{series: 1, number: 2}, txs: txs}}
+	if got := must(m.decode(rival.encode()))(t).(submitCommand); got[0].attempt != rival[0].attempt {
+		t.Errorf("attempt 2 was taken for %+v", got[0].attempt)
+	}
+}
+
 // Copies of one waiting transaction cost an attacker nothing, and each is held until the next block.
 func TestAnExitGetsItsAnswerWhileAnAttackerHoldsAllTheRoomForWaiting(t *testing.T) {
 	const calls, each = 4, 100

@@ -44,6 +44,7 @@ type machine struct {
 	burns    *burnKeeper    // nil in a simulation
 	receipts *receiptTables // nil in a simulation
 	waiters  waiters
+	own      ownProposals
 	view     atomic.Pointer[view]
 	// agreement is lowered before the view of a reorg is published, so whoever needs both loads the view first.
 	agreement atomic.Pointer[agreement]
@@ -118,7 +119,7 @@ func (m *machine) Apply(encoded []byte) any {
 		return nil
 	}
 	var result any
-	c, err := decodeCommand(encoded, m.genesis.Chain, m.workers)
+	c, err := m.decode(encoded)
 	if err == nil {
 		switch c := c.(type) {
 		case submitCommand:
@@ -140,6 +141,13 @@ func (m *machine) Apply(encoded []byte) any {
 	m.metrics.mempool.Set(float64(m.chain.Waiting()))
 	m.nextBlockTxs.Store(int64(m.chain.NextBlockTxs()))
 	return result
+}
+
+func (m *machine) decode(encoded []byte) (command, error) {
+	if c, own := m.own.find(encoded); own {
+		return c, nil
+	}
+	return decodeCommand(encoded, m.genesis.Chain, m.workers)
 }
 
 // outcome is the mempool's answer to a transaction.
@@ -219,7 +227,7 @@ func (m *machine) mine(c mineCommand) (bool, error) {
 	}
 	policy := c.shortage.limit(chain.Policy{BatchBytes: int(min(c.batchBytes, math.MaxInt32))})
 	update, err := m.grow(1, func(settled chain.Settled) (chain.Update, error) {
-		return m.chain.MineAndAnnounce(c.timeMs, policy, settled, announce)
+		return m.chain.MineAndAnnounce(c.timeMs, policy, settled, m.workers, announce)
 	})
 	if err != nil {
 		return false, err

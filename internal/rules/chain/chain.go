@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -173,7 +174,13 @@ func (c *Chain) Submit(tx *protocol.Tx) (result Result, waiting bool, evicted []
 // Mine makes the next block from the mempool, with at most batchBytes of batches, or with
 // all that the rules allow if that is 0. After an error the node must halt.
 func (c *Chain) Mine(timeMs uint64, batchBytes int, settled Settled) (Update, error) {
-	return c.MineAndAnnounce(timeMs, Policy{BatchBytes: batchBytes}, settled, func() {})
+	return c.MineAndAnnounce(timeMs, Policy{BatchBytes: batchBytes}, settled, inTurn, func() {})
+}
+
+func inTurn(n int, job func(int)) {
+	for i := range n {
+		job(i)
+	}
 }
 
 // Policy is how much less than the rules allow a producer puts in a block. Nothing holds back exits, fallbacks or claims.
@@ -185,7 +192,9 @@ type Policy struct {
 // MineAndAnnounce is Mine, and calls announce as soon as the block is the tip. With full lanes
 // nearly half the work comes after that, and nobody need wait for it (journal/decisions/073). During the
 // call, Fixed is one block behind and Recent one longer, and only those and Tip may be read.
-func (c *Chain) MineAndAnnounce(timeMs uint64, policy Policy, settled Settled, announce func()) (Update, error) {
+//
+// On one core, a block with full lanes leaves too little of its time for the next one's transactions (journal/bugs/N381).
+func (c *Chain) MineAndAnnounce(timeMs uint64, policy Policy, settled Settled, run parallel.Runner, announce func()) (Update, error) {
 	var update Update
 	head := c.tip.Head()
 	commitment, err := c.nextSettlement(settled)
@@ -199,13 +208,21 @@ func (c *Chain) MineAndAnnounce(timeMs uint64, policy Policy, settled Settled, a
 	if policy.Requests != nil {
 		draft.LimitRequests(*policy.Requests)
 	}
-	update.Results = c.mempool.drain(c, draft)
+	update.Results = c.mempool.drain(c, draft, run)
 	if err := c.extend(draft, &update); err != nil {
 		return update, err
 	}
 	announce()
-	update.Results = append(update.Results, c.mempool.tidy(c.tip)...)
-	return update, c.fix(&update)
+	update.Results = append(update.Results, c.mempool.expireAll(c.tip.Head().Height)...)
+	// A lane reads only itself and the tip's accounts, and fix changes neither.
+	run(1+len(c.mempool.lanes), func(job int) {
+		if job == 0 {
+			err = c.fix(&update)
+		} else {
+			c.mempool.lanes[job-1].tidy(c.tip)
+		}
+	})
+	return update, err
 }
 
 // nextSettlement returns the commitment that the block after the tip has to record.

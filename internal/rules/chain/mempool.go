@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -173,20 +174,18 @@ func (p *mempool) release(it *item) {
 	}
 }
 
-// drain fills a draft, and returns the results of all that leaves the mempool. The mempool needs tidying afterwards.
-func (p *mempool) drain(c *Chain, draft *bridge.Draft) (results []Result) {
+// drain fills a draft, and returns the results of all that leaves the mempool. Each lane needs tidying afterwards.
+func (p *mempool) drain(c *Chain, draft *bridge.Draft, run parallel.Runner) (results []Result) {
 	answer := p.answerInto(&results)
-	c.offer(p.choose(c, draft, answer), draft, answer)
+	c.offer(p.choose(c, draft, run, answer), draft, answer)
 	return results
 }
 
-// tidy readies the mempool for the block after the tip, and returns the results of what has expired.
-func (p *mempool) tidy(tip *bridge.Bridge) (results []Result) {
+// expireAll returns the results of what no block after this one can take. Each lane needs tidying afterwards.
+func (p *mempool) expireAll(height protocol.Height) (results []Result) {
 	answer := p.answerInto(&results)
 	for kind := range p.lanes {
-		lane := &p.lanes[kind]
-		p.expire(lane, tip.Head().Height, answer)
-		lane.tidy(tip)
+		p.expire(&p.lanes[kind], height, answer)
 	}
 	return results
 }
@@ -202,34 +201,53 @@ func (p *mempool) answerInto(results *[]Result) func(*item, Result) {
 // choose returns what a block is to be offered. Priority decides only who gets a place:
 // within the block, transactions keep the order in which they came. One that the block
 // would refuse is answered at once, so that it takes nobody's place.
-func (p *mempool) choose(c *Chain, draft *bridge.Draft, answer func(*item, Result)) (chosen []*item) {
-	for kind := range bridge.Lanes {
-		if kind == bridge.LaneBatches { // which of them fit depends on their parents
-			chosen = slices.AppendSeq(chosen, p.lanes[kind].all)
-			continue
-		}
-		perLine := math.MaxInt
-		if kind == bridge.LaneForced {
-			perLine = int(p.space.ForcedPerAccount)
-		}
-		room := draft.Room(kind)
-		for it := range p.lanes[kind].byPriority(perLine) {
-			if room == 0 {
-				break
-			}
-			result, waits := c.try(it, draft, draft.Precheck)
-			switch {
-			case waits:
-			case result.Err != nil:
-				answer(it, result)
-			default:
-				chosen = append(chosen, it)
-				room--
-			}
+func (p *mempool) choose(c *Chain, draft *bridge.Draft, run parallel.Runner, answer func(*item, Result)) (chosen []*item) {
+	var choices [bridge.Lanes]choice
+	run(len(choices), func(kind int) { choices[kind] = p.chooseFrom(bridge.Lane(kind), c, draft) })
+	for _, choice := range choices {
+		chosen = append(chosen, choice.chosen...)
+		for _, refused := range choice.refused {
+			answer(refused.item, refused.result)
 		}
 	}
 	slices.SortFunc(chosen, byArrival)
 	return chosen
+}
+
+// choice is what one lane offers a block, and what it has found on the way that the block would refuse.
+type choice struct {
+	chosen  []*item
+	refused []refusal
+}
+
+type refusal struct {
+	item   *item
+	result Result
+}
+
+// chooseFrom changes nothing, so the lanes may be gone through at the same time.
+func (p *mempool) chooseFrom(kind bridge.Lane, c *Chain, draft *bridge.Draft) (from choice) {
+	if kind == bridge.LaneBatches { // which of them fit depends on their parents
+		return choice{chosen: slices.Collect(p.lanes[kind].all)}
+	}
+	perLine := math.MaxInt
+	if kind == bridge.LaneForced {
+		perLine = int(p.space.ForcedPerAccount)
+	}
+	for it := range p.lanes[kind].byPriority(perLine) {
+		if len(from.chosen) == draft.Room(kind) {
+			break
+		}
+		result, waits := c.try(it, draft, draft.Precheck)
+		switch {
+		case waits:
+		case result.Err != nil:
+			from.refused = append(from.refused, refusal{item: it, result: result})
+		default:
+			from.chosen = append(from.chosen, it)
+		}
+	}
+	return from
 }
 
 // expire answers what no block after this one can take. Otherwise a lane could be

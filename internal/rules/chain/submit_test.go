@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -78,7 +79,7 @@ func TestABatchWaitsForItsParentAndForRoom(t *testing.T) {
 	c.Submit(parent)
 	for _, want := range []*protocol.Tx{parent, child} {
 		var announced protocol.Height
-		update, err := c.MineAndAnnounce(0, Policy{BatchBytes: len(want.Encoded)}, c.settled, func() { announced = c.height() })
+		update, err := c.MineAndAnnounce(0, Policy{BatchBytes: len(want.Encoded)}, c.settled, parallel.Serial, func() { announced = c.height() })
 		if err != nil || !slices.Equal(update.Added[0].Txs, []*protocol.Tx{want}) || announced != c.height() {
 			t.Fatalf("with room for one batch, block %d gives %+v and announces block %d: %v", c.height(), update.Results, announced, err)
 		}
@@ -119,5 +120,51 @@ func TestAReorgThatDropsAnExitGivesBackItsTurn(t *testing.T) {
 	}
 	if result, waiting, _ := c.Submit(exit); !waiting {
 		t.Errorf("the same exit gets %+v", result)
+	}
+}
+
+// Every lane overflows, and rivals for one nonce are refused as a block is made. Under the race detector
+// this also shows that the jobs share nothing (N381).
+func TestABlockIsTheSameHoweverItsWorkIsShared(t *testing.T) {
+	const accounts = 12
+	jobs := 0
+	backwards := func(n int, job func(int)) {
+		jobs += n
+		parallel.Serial(n, func(i int) { job(n - 1 - i) })
+	}
+	runners := []parallel.Runner{parallel.Serial, backwards, parallel.Workers(8)}
+	var chains []*testChain
+	for range runners {
+		chains = append(chains, newTestChain(t, accounts, shares(4)))
+	}
+	refused := 0
+	for round := range 2 * protocol.FinalityDepth {
+		var first Update
+		for i, c := range chains {
+			for from := range accounts {
+				nonce := protocol.Nonce(round)
+				expiry := c.height() + 1 + protocol.Height(from)
+				c.Submit(c.send(protocol.KindTransfer, from, nonce, expiry))
+				c.Submit(c.send(protocol.KindDeposit, from, nonce+1, far))
+				c.Submit(c.send(protocol.KindPay, from, nonce, expiry))
+				c.Submit(c.exit(from, c.height()))
+				c.Submit(c.claim(from, protocol.BurnIndex(int(round)*accounts+from), false, 0))
+			}
+			update, err := c.MineAndAnnounce(0, Policy{}, c.settled, runners[i], func() {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if i == 0 {
+				first = update
+			}
+			same := update.Added[0].Header == first.Added[0].Header && slices.Equal(update.Results, first.Results)
+			if !same || c.Fixed() != chains[0].Fixed() || c.Waiting() != chains[0].Waiting() {
+				t.Fatalf("runner %d differs in block %d", i, c.height())
+			}
+		}
+		refused += len(first.Results) - len(first.Added[0].Txs)
+	}
+	if jobs == 0 || refused == 0 {
+		t.Errorf("the runner had %d jobs, and %d transactions were refused", jobs, refused)
 	}
 }
