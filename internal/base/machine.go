@@ -54,6 +54,9 @@ type machine struct {
 	disks        diskReports
 	fence        protocol.Height // no reorg may replace a block up to this one
 
+	// making is held while a command makes blocks. It guards nothing: see behindBlocks.
+	making sync.RWMutex
+
 	// tipLock is held to change the chain's tip, and to read it from another
 	// goroutine. Blocks and headers need no lock: they are read from the view.
 	tipLock sync.RWMutex
@@ -298,6 +301,7 @@ func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain
 		return chain.Update{}, err
 	}
 	start := time.Now()
+	m.making.Lock()
 	m.tipLock.Lock()
 	update, err := change(m.settler.commitment)
 	err = cmp.Or(m.paid.Err(), err)
@@ -306,6 +310,7 @@ func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain
 	}
 	m.notePosted(*m.posted.Load(), update.Added)
 	m.tipLock.Unlock()
+	m.making.Unlock()
 	if err != nil {
 		return update, err
 	}

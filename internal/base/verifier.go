@@ -78,9 +78,22 @@ func (m *machine) verifyPosted() func(context.Context) error {
 				continue
 			}
 			blocksBehind := func() int { return int(m.view.Load().tip.Height.Minus(height)) }
-			v.verify(m.workers.Spread(m.genesis.Params.BlockTime, blocksBehind), height, batches)
+			v.verify(m.behindBlocks(m.workers.Spread(m.genesis.Params.BlockTime, blocksBehind)), height, batches)
 		}
 		return nil
+	}
+}
+
+// behindBlocks returns a Runner that begins no job while a block is being made. A block of forgeries
+// keeps every worker busy for seconds, and Go gives no priority to the next block, nor to the sending
+// of its header (journal/bugs/N382).
+func (m *machine) behindBlocks(run parallel.Runner) parallel.Runner {
+	return func(n int, job func(i int)) {
+		run(n, func(i int) {
+			m.making.RLock()
+			m.making.RUnlock() //lint:ignore SA2001 only the wait is wanted
+			job(i)
+		})
 	}
 }
 

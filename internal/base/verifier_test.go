@@ -2,6 +2,7 @@ package base
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,6 +60,37 @@ func TestABatchIsVerifiedWhenPostedAndOnlyOnce(t *testing.T) {
 	if verdictNow() != nil {
 		t.Error("the verdict of a settled batch is still kept")
 	}
+}
+
+// The test stops a block at the first work that it gives to the workers (N382).
+func TestNoBatchIsVerifiedWhileABlockIsBeingMade(t *testing.T) {
+	m := newLoneMachine(t)
+	batch := batchOf(m.genesis.Chain, protocol.BatchRef{}, fareOp(m.genesis.Chain, protocol.KindPay), 1<<10)
+	m.apply(submitCommand{{txs: []*protocol.Tx{batch}}})
+	m.mineTo(1)
+	begun := make(chan struct{})
+	resumed := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	m.machine.workers = func(n int, job func(int)) {
+		if !isClosed(begun) {
+			close(begun)
+			<-resumed
+		}
+		parallel.Serial(n, job)
+	}
+	mined := inBackground(func() { m.mineTo(2) })
+	<-begun
+	m.start(m.verifyPosted())
+	verified := inBackground(func() {
+		for m.running.Err() == nil && m.settler.verifier.backlog(m.view.Load()).unverified > 0 {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	stillWaiting(t, "the verifier", verified)
+	resume()
+	<-mined
+	<-verified
 }
 
 // Nothing verifies here, as on a node whose cores are all taken by forgeries.
