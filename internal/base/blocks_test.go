@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -202,4 +203,28 @@ func TestTheQueueComesInPagesOfOneFork(t *testing.T) {
 	n.fixedNow()
 	<-must(n.inside(0).history.mark(n.ctx))(t)
 	expectQueue(n.base, 0)
+}
+
+// The test holds a block's command, as the work that follows its announcement does (N383).
+func TestAHeartbeatDoesNotHoldUpAnAnnouncedBlock(t *testing.T) {
+	n := startStill(t, 1, 0)
+	tip := n.reach(1)
+	m := n.inside(0)
+	s := &service{machine: m.machine, group: m.group}
+	m.tipLock.Lock()
+	mined := inBackground(func() { _, _ = m.propose(n.ctx, &tip, time.Now()) })
+	defer func() { <-mined }()
+	defer m.tipLock.Unlock()
+	n.eventually("a read index waits for the block", func() bool {
+		ctx, cancel := context.WithTimeout(n.ctx, heartbeatEvery)
+		defer cancel()
+		return m.group.ReadIndex(ctx) != nil
+	})
+	// On a machine that stalls, the read index may time out before the announcement. Then the subscriber comes again.
+	n.eventually("a subscriber hears of a view that came during its heartbeat", func() bool {
+		replaced := make(chan struct{})
+		time.AfterFunc(heartbeatEvery*3/2, func() { close(replaced) })
+		_, err := s.awaitNewView(n.ctx, replaced)
+		return err == nil
+	})
 }

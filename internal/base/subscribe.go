@@ -98,9 +98,19 @@ func (s *service) awaitNewView(ctx context.Context, replaced <-chan struct{}) (s
 	case <-ctx.Done():
 		return false, whyEnded(ctx)
 	case <-time.After(heartbeatEvery):
-		_, err = s.current(ctx)
-		return err == nil, err
 	}
+	// A block that is being made is announced well before its command ends, which a read index waits for (journal/bugs/N383).
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		_, _ = receive(asking, replaced) // either way there is no more to ask
+		stop()
+	}()
+	_, err = s.current(asking)
+	if err != nil && isClosed(replaced) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (s *service) openCursor(ctx context.Context, request *kestrelv1.SubscribeRequest) (*cursor, error) {
