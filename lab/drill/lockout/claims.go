@@ -1,9 +1,11 @@
 package lockout
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/merkle"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -15,6 +17,8 @@ const (
 	claimsPerPage = 192
 	// burnsPerPage is the unit in which old burns are let go.
 	burnsPerPage = 1 << 10
+	// burnsPerRead is what a node gives in one answer.
+	burnsPerRead = 3 << 10
 	// replayBlocks covers the claims that a reorg drops, and those in the pool then.
 	replayBlocks = int(protocol.MaxReorgDepth) + poolBlocks
 )
@@ -58,24 +62,34 @@ func (c *claimer) follow(ctx context.Context) {
 	bases := w.clientsAt(observerAddresses(2))
 	for {
 		tip := w.headers.await(ctx, func(tip *protocol.Header) bool { return int(tip.Settled.Burns) > c.size })
-		var fresh []protocol.Burn
-		for missing := int(tip.Settled.Burns) - c.size; len(fresh) < missing; {
-			burns, err := bases.next().BurnLog(ctx, protocol.BurnIndex(c.size+len(fresh)), missing-len(fresh))
-			if err != nil {
-				if ctx.Err() == nil {
-					w.check("reading the burn log", err)
-				}
-				return
-			}
-			fresh = append(fresh, burns...)
-		}
+		fresh, err := readBurns(ctx, bases, c.size, int(tip.Settled.Burns))
 		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			w.check("reading the burn log", err)
 			return
 		}
 		if root := c.extend(fresh); root != tip.Settled.BurnRoot {
 			w.fail("the burn log that a base node serves does not have the root in header %d", tip.Height)
 		}
 	}
+}
+
+// readBurns reads a stretch of the log from all its addresses at once. One at a time, under
+// a flood, a block's burns take longer than a block to read, and their claims cannot fill the lane.
+func readBurns(ctx context.Context, bases *clients, from, to int) ([]protocol.Burn, error) {
+	burns := make([]protocol.Burn, max(0, to-from))
+	errs := make([]error, (len(burns)+burnsPerRead-1)/burnsPerRead)
+	parallel.Workers(len(bases.all)).Chunks(len(burns), burnsPerRead, func(next, end int) {
+		err := &errs[next/burnsPerRead]
+		for next < end && *err == nil {
+			var page []protocol.Burn
+			page, *err = bases.next().BurnLog(ctx, protocol.BurnIndex(from+next), end-next)
+			next += copy(burns[next:end], page)
+		}
+	})
+	return burns, cmp.Or(errs...)
 }
 
 func (c *claimer) burn(index int) *protocol.Burn {
