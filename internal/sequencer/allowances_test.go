@@ -16,7 +16,7 @@ func TestOneAccountsUnclaimedBurnsDoNotShutTheGates(t *testing.T) {
 	const rich = 3 * ordering.BurnBurst
 	w := worldWith(t, func(g *protocol.Genesis) { g.Balances[alice] = rich })
 	w.run(1)
-	taps := make([]ordering.Tap, 2*ordering.BurnBurst)
+	taps := make([]ordering.Tap, ordering.BurnBurst+100)
 	for i := range taps {
 		taps[i] = ordering.Tap{Request: *w.request(burn, alice, alice, 1), Attempt: firstGate}
 	}

@@ -11,8 +11,8 @@ import (
 // Base nodes keep room for the claim of every unpaid burn, and take no batch once that leaves them short. A burn costs
 // nothing, so each account has a token bucket for those that gates take, as it has for forced ones (journal/bugs/N291).
 const (
-	// BurnBurst is how many burns an account can have confirmed at full speed.
-	BurnBurst = 4096
+	// BurnBurst is how many burns an account can have confirmed at full speed. It is an hour of what soak-lanes asks of each.
+	BurnBurst = 32768
 	// BurnRefill is the blocks in which it earns one more.
 	BurnRefill protocol.Height = 16
 
