@@ -161,6 +161,7 @@ func (in *injection) fullDisk() {
 		}
 	}
 	must(os.Remove(path))
+	m.disk.sync()
 	time.Sleep(2 * time.Second)
 	if m.dead() {
 		in.start(m)
