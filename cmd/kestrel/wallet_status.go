@@ -250,8 +250,8 @@ func whatMoves(s *wallet.Status, name func(protocol.Key) string) string {
 		amount = "everything"
 	}
 	kind := cmp.Or(s.Kind, "request")
-	if s.From == s.To {
-		return fmt.Sprintf("%s %s for %s", kind, amount, name(s.From))
+	if s.From == s.To || s.From == (protocol.Key{}) { // a verified claim does not name its sender
+		return fmt.Sprintf("%s %s for %s", kind, amount, name(s.To))
 	}
 	return fmt.Sprintf("%s %s from %s to %s", kind, amount, name(s.From), name(s.To))
 }
