@@ -37,7 +37,11 @@ export interface Outgoing extends Request, Pick<SignedForBase, "fork" | "nonceSe
    * No later word from a gateway or a follower clears this.
    */
   replaceable?: boolean;
-  /** The base chain has shown that another request used its nonce. */
+  /** The operator lost it, so it was sent again, and no order to its payee has been stopped for that yet. */
+  missed?: boolean;
+  /** The confirmed request with its nonce that she has been warned of. */
+  contested?: Hash;
+  /** The base chain has shown that it can never run from now on: another request used its nonce, or it has expired. */
   cancelled?: boolean;
   /** It is out of the rider's sight, and kept only for its nonce. */
   dismissed?: boolean;

@@ -2,7 +2,8 @@
 //
 // A transfer is stored before it is sent, and from then on only those bytes are sent for it. It is kept until no
 // reorg can reach it, and sent again if one takes it. One that is declined is kept for as long as it could be charged,
-// and its repeat takes its nonce. Each is stored under a name of its own, for the same reason as in the outbox.
+// and its repeat takes its nonce. One that was sent again stops the next to its payee once, since she may have been told
+// meanwhile that nothing came. Each is stored under a name of its own, for the same reason as in the outbox.
 //
 // Some browsers lose what is stored. So a transfer's expiry is one of a few, and signing is deterministic: the same
 // order gives the same ID again, and a base node says whether a block has it (journal/bugs/N94-*.md).
@@ -34,8 +35,12 @@ export interface Transfer {
   state: "sending" | "sent" | "final" | "declined";
   /** The code, if it was declined. */
   failure?: string;
-  /** It was declined, and another request has used its nonce for good. */
+  /** It was declined, and has expired, or another request has used its nonce for good. */
   cancelled?: boolean;
+  /** At some time it was declined, or a reorg had taken it. */
+  setBack?: boolean;
+  /** She has seen that, and nothing has happened to it since. */
+  dismissed?: boolean;
 }
 
 interface StoredTransfer extends Transfer, SignedForBase {
@@ -43,6 +48,8 @@ interface StoredTransfer extends Transfer, SignedForBase {
   expiry: bigint;
   /** A later transfer has a higher one. */
   rank: number;
+  /** A reorg took it and it was sent again, and no order to its payee has been stopped for that yet. */
+  missed?: boolean;
 }
 
 /** A transfer that a block has, and of which this browser had no record. */
@@ -75,6 +82,12 @@ export class Transfers {
     return this.#read();
   }
 
+  /** Lets a transfer that had a setback leave her sight. It is kept for as long as it would have been. */
+  dismiss(id: Hash): void {
+    const transfer = this.#read().find((other) => other.id === id);
+    if (transfer) this.#record(transfer, { dismissed: true });
+  }
+
   /** What a transfer to a key costs on top of its amount, at most. */
   async feeTo(to: Key): Promise<bigint> {
     const { balance, nextNonce, opened } = await this.network.baseAccount(to);
@@ -101,6 +114,9 @@ export class Transfers {
     // A lost one that no block had by then has this very nonce.
     const lost = await this.#findLost(to, amount, nextNonce, tip);
     if (lost) throw lost;
+    // Her payee may have told her of a reorg that no poll has shown.
+    const unsettled = this.#read().filter((other) => other.to === to && other.state === "sent");
+    await Promise.all(unsettled.map((other) => this.#tend(other, tip)));
     const charged = await this.#reviewDeclined(tip);
     sender?.checkStillWanted();
     const earlier = this.#read();
@@ -112,9 +128,17 @@ export class Transfers {
 
     const wanted = { kind: "transfer", to, amount } as const;
     const late = repeatedBy(wanted, earlier).filter(({ id }) => charged.includes(id));
-    const replaceable = sender !== undefined && !sender.isWatching(); // so that she is warned again
-    for (const transfer of late) this.#record(transfer, { state: "sent", failure: undefined, replaceable });
+    const missed = earlier.filter((other) => other.to === to && other.missed);
+    if (missed.some(({ state }) => state === "sending")) {
+      throw new KestrelError("must_wait", "a transfer that a reorg took is being sent again");
+    }
+    const warnAgain = sender !== undefined && !sender.isWatching();
+    for (const transfer of late) {
+      this.#record(transfer, { state: "sent", failure: undefined, replaceable: warnAgain, dismissed: false });
+    }
+    for (const transfer of missed) this.#record(transfer, { missed: warnAgain, dismissed: false });
     if (late.length > 0) throw new KestrelError("check_declined", "a declined transfer has been charged after all");
+    if (missed.length > 0) throw new KestrelError("check_resent", "a transfer that a reorg took has been sent again");
 
     const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: expiryAt(tip.height) };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
@@ -127,7 +151,9 @@ export class Transfers {
     transfer.nonceSeenUsed = earlier.find((other) => other.id === id)?.nonceSeenUsed; // or its wait would begin again
 
     const others = earlier.filter((other) => other.id !== id);
-    const forgotten = others.filter((other) => !underWay.includes(other) && !other.replaceable).slice(maxTransfers);
+    const isGuarded = ({ replaceable, missed, expiry }: StoredTransfer) =>
+      replaceable || (missed && expiry >= tip.height);
+    const forgotten = others.filter((other) => !underWay.includes(other) && !isGuarded(other)).slice(maxTransfers);
     for (const other of forgotten) this.#remove(other.id);
     sender?.willSend(id);
     this.store.setItem(this.#prefix + id, toText(transfer));
@@ -136,7 +162,8 @@ export class Transfers {
 
   /** Brings each transfer up to date, and sends again any that no block has. Call it about once a block. */
   async tend(): Promise<void> {
-    const isOpen = ({ state, replaceable }: StoredTransfer) => state !== "final" || replaceable;
+    const isOpen = ({ state, replaceable, cancelled }: StoredTransfer) =>
+      (state !== "final" && !cancelled) || replaceable;
     if (!this.#read().some(isOpen)) return;
     const tip = await this.network.tip();
     await this.#reviewDeclined(tip);
@@ -210,12 +237,14 @@ export class Transfers {
     const height = await this.network.find(transfer.id);
     const expired = tip.height > transfer.expiry + deepestReorg;
     if (height !== undefined) {
+      if (transfer.state === "declined") this.#record(transfer, { dismissed: false });
       this.#record(transfer, { state: tip.height >= height + deepestReorg ? "final" : "sent", failure: undefined });
       if (expired) this.#record(transfer, { replaceable: false });
     } else if (transfer.state !== "declined") {
+      if (transfer.state === "sent") this.#record(transfer, { missed: true, setBack: true, dismissed: false });
       await this.#submit(transfer, tip);
     } else if (expired) {
-      this.#remove(transfer.id);
+      this.#record(transfer, { replaceable: false, cancelled: true }); // it stays listed: she may not have seen it yet
     }
   }
 
@@ -231,7 +260,8 @@ export class Transfers {
       return this.#record(transfer, { state: "sent", failure: undefined });
     } catch (error) {
       if (classOf(error) !== "refused") return this.#record(transfer, { state: "sending", failure: undefined });
-      return this.#record(transfer, { state: "declined", failure: codeOf(error), replaceable: true, fork });
+      const marks = { replaceable: true, missed: false, setBack: true, dismissed: false };
+      return this.#record(transfer, { state: "declined", failure: codeOf(error), fork, ...marks });
     }
   }
 

@@ -32,6 +32,8 @@ import { burns, idOf, lifetime, type Request, signRequest } from "./transactions
 const maxOutbox = 256;
 /** Every open wallet asks for this many burns at every poll, and a relay charges by the size of the page. */
 const burnsAtOnce = 8;
+/** How many of the newest confirmations to a payee are asked about again before she pays him once more. */
+const confirmationsChecked = 32;
 /** A sequencer's failover is over well within these pauses between tries. */
 const retryPausesMs = [200, 500, 1000];
 /** The states that tell a rider that a request did not go through. */
@@ -92,10 +94,32 @@ export class Wallet {
   async sendAgain(id: Hash, forced = false): Promise<Activity> {
     const item = this.#outbox.get(id);
     if (!item) throw new KestrelError("not_in_outbox", "another tab has finished with this request");
+    this.checkRivals(id, forced);
     const inDoubt = item.state === "sending";
     const attempt = inDoubt ? { resent: true } : { attempt: randomU64(), tries: 0n, resent: false };
     const renewed = { state: "sending", failure: undefined, replaceable: false } as const;
     return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }));
+  }
+
+  /** Throws if `sendAgain` would set a request against another with its nonce, of which she expects better. */
+  checkRivals(id: Hash, forced: boolean): void {
+    const item = this.#outbox.get(id);
+    if (!item || item.kind === "deposit") return; // the base chain refuses the second of two at once
+    const rivals = this.#holdersOf(item.nonce).filter((rival) => rival.id !== id);
+    // Of two that are both in doubt, she must be able to force one.
+    const isAhead = (rival: Outgoing) =>
+      isBoundForQueue(rival) || (rival.state === "sending" && item.state !== "sending");
+    if (rivals.some(isAhead)) throw new KestrelError("nonce_held", "a request that is on its way has this nonce");
+    // No operator is asked, so none can refuse it. But a false confirmation must not keep her from forcing.
+    const confirmed = rivals.find(({ state, replaceable }) => state === "confirmed" && !replaceable);
+    if (!confirmed || !(forced || item.forced) || item.contested === confirmed.id) return;
+    this.#outbox.update(item, { contested: confirmed.id });
+    throw new KestrelError("nonce_confirmed", "a confirmed request has this nonce");
+  }
+
+  /** The requests that have a nonce of the rollup account, and may still run. */
+  #holdersOf(nonce: bigint): Outgoing[] {
+    return this.#outbox.list().filter((item) => item.kind !== "deposit" && item.nonce === nonce && !item.cancelled);
   }
 
   /** Whether a request is still in the outbox. */
@@ -162,17 +186,19 @@ export class Wallet {
     const { key } = this.signer;
     const onBase = kind === "deposit";
     const wanted = { kind, to, amount };
-    const [tip, reported, nonces, hints] = await Promise.all([
+    const [tip, { reported, operatorAway }, nonces, hints] = await Promise.all([
       this.network.tip(),
       this.#reportedNonce(onBase),
-      onBase ? undefined : this.network.nonceWindow(key),
+      onBase ? undefined : this.network.nonceWindow(key).then((nonces) => this.#judgeConfirmed(wanted, nonces)),
       onBase ? [] : askForFailures(this.network, key, wanted),
     ]);
     if (nonces) await this.#adoptForced(wanted, hints, nonces, tip);
     if (nonces) await this.#releaseRepeated(wanted, nonces, tip);
-    if (nonces) await this.#judgeForced(wanted, tip);
+    await (onBase ? this.#judgeDeposits(wanted) : this.#judgeForced(wanted, tip));
     const charged = onBase ? await this.#reviewDeposits(tip) : [];
     sender?.checkStillWanted();
+    this.#guardMissed(wanted, sender);
+    this.#makeRoom(tip);
     const all = this.#outbox.list();
     if (all.length >= maxOutbox) throw new KestrelError("busy", "too many requests are not yet final");
     const items = all.filter((item) => (item.kind === "deposit") === onBase);
@@ -187,8 +213,15 @@ export class Wallet {
       );
     }
     // One that is back in the queue is on its way again, and no other order may take its place.
-    const signed = items.map((item) => (item.state === "queued" && nonces ? { ...item, replaceable: false } : item));
+    // Nor may one to another payee take the place of what an outage has kept back: she may have to force both.
+    const keepsNonce = (item: Outgoing) =>
+      item.state === "queued" || (item.state === "unsent" && operatorAway && !isAlike(item, wanted));
+    const signed = items.map((item) => (nonces && keepsNonce(item) ? { ...item, replaceable: false } : item));
     const nonce = nonces ? chooseNonce(wanted, signed, nonces, reported) : chooseBaseNonce(wanted, signed, reported);
+    // The operator refuses a repeat only if its rival has run. It would confirm this one, and the queue's would fail.
+    if (nonces && this.#holdersOf(nonce).some(isBoundForQueue)) {
+      throw new KestrelError("nonce_held", "a forced request has the nonce that this one must take");
+    }
 
     const request = { kind, from: key, to, amount, nonce, expiry: tip.height + lifetime };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
@@ -213,14 +246,47 @@ export class Wallet {
     return item;
   }
 
-  async #reportedNonce(onBase: boolean): Promise<bigint> {
+  async #reportedNonce(onBase: boolean): Promise<{ reported: bigint; operatorAway?: boolean }> {
     const { key } = this.signer;
-    if (onBase) return (await this.network.baseAccount(key)).nextNonce;
+    if (onBase) return { reported: (await this.network.baseAccount(key)).nextNonce };
     const { gateway, follower } = this.network.services;
     const confirmed = await gateway.getConfirmedAccount({ key }, briefly).catch(() => undefined);
-    if (confirmed) return confirmed.nextNonce;
+    if (confirmed) return { reported: confirmed.nextNonce };
     const account = await follower.getAccount({ key }, briefly).catch(() => undefined);
-    return account?.posted?.nextNonce ?? 0n;
+    return { reported: account?.posted?.nextNonce ?? 0n, operatorAway: true };
+  }
+
+  /** Asks again about the confirmations that `wanted` may repeat: her payee may know of a loss that no poll has shown. */
+  async #judgeConfirmed(wanted: Purpose, nonces: NonceWindow): Promise<NonceWindow> {
+    const confirmed = this.#outbox
+      .list()
+      .filter((item) => isAlike(item, wanted) && item.state === "confirmed" && !isUsed(nonces, item.nonce));
+    await Promise.all(confirmed.slice(0, confirmationsChecked).map((item) => this.#followOperator(item, false)));
+    return nonces;
+  }
+
+  /** Likewise looks for the deposits that `wanted` may repeat. */
+  async #judgeDeposits(wanted: Purpose): Promise<void> {
+    const queued = this.#outbox.list().filter((item) => isAlike(item, wanted) && item.state === "queued");
+    const entries = await Promise.all(queued.map(({ id }) => this.network.queueEntry(id)));
+    for (const item of queued.filter((_, i) => !entries[i])) this.#news(item, { state: "reverted" });
+  }
+
+  /** A request that the operator lost gives its nonce to a repeat. If it is back, it stops that once instead. */
+  #guardMissed(wanted: Purpose, sender?: Sender): void {
+    const missed = this.#outbox.list().filter((item) => isAlike(item, wanted) && item.missed && !item.cancelled);
+    const back = missed.filter(({ state }) => state === "confirmed" || state === "queued");
+    const warnAgain = sender !== undefined && !sender.isWatching();
+    for (const item of back) this.#outbox.update(item, { missed: warnAgain });
+    if (back.length > 0) throw new KestrelError("check_resent", "a request that the operator lost has been sent again");
+    for (const item of missed) this.#outbox.update(item, { missed: false, replaceable: true });
+  }
+
+  /** What has expired is kept only to be seen, and so must not keep her from paying. */
+  #makeRoom(tip: Header): void {
+    const all = this.#outbox.list();
+    const ended = all.filter(({ cancelled, expiry }) => cancelled && expiry < tip.height).reverse();
+    for (const { id } of ended.slice(0, Math.max(0, all.length + 1 - maxOutbox))) this.#outbox.remove(id);
   }
 
   /** Puts in the outbox the failed forced requests of the key's other devices, if `wanted` may repeat them. */
@@ -228,8 +294,7 @@ export class Wallet {
     const unknown = hints.filter(({ id }) => !this.#outbox.get(id));
     const { failures, unjudged } = await checkFailures(this.network, unknown, nonces, tip);
     for (const { id, request, encoded, failure } of failures) {
-      const isAlike = request.from === this.signer.key && request.kind === wanted.kind && request.to === wanted.to;
-      if (!isAlike || this.#outbox.get(id)) continue;
+      if (request.from !== this.signer.key || !isAlike(request, wanted) || this.#outbox.get(id)) continue;
       const sent = { timeMs: Date.now(), forced: true, attempt: randomU64(), tries: 0n, burnsFrom: 0n };
       this.#outbox.add({
         ...request,
@@ -264,14 +329,16 @@ export class Wallet {
   }
 
   /**
-   * Finds out how the forced requests that `wanted` may repeat have run. Her payee may have told her of a failure that
-   * no poll has shown, and their bytes are public. It throws if one may have run, on any fork, and no base node has
-   * executed that run: journal/bugs/N92-*.md.
+   * Finds out how the forced requests that `wanted` may repeat, or whose nonce it may need, have run. Her payee may have
+   * told her of a failure that no poll has shown, and their bytes are public. It throws if one that it may repeat may
+   * have run, on any fork, and no base node has executed that run: journal/bugs/N92-*.md.
    */
-  async #judgeForced({ kind, to }: Purpose, tip: Header): Promise<void> {
-    const queued = this.#outbox
-      .list()
-      .filter((item) => item.kind === kind && item.to === to && item.state === "queued");
+  async #judgeForced(wanted: Purpose, tip: Header): Promise<void> {
+    const items = this.#outbox.list().filter(({ kind }) => kind !== "deposit");
+    const needed = repeatedBy(wanted, items).map(({ nonce }) => nonce);
+    const queued = items.filter(
+      (item) => item.state === "queued" && (isAlike(item, wanted) || needed.includes(item.nonce)),
+    );
     if (queued.length === 0) return;
     for (const [item, evidence] of await this.#gather(queued, tip)) {
       const { entry, queueRun, nonceUsed } = evidence;
@@ -281,7 +348,7 @@ export class Wallet {
         continue; // that was before the queue came to it
       } else if (!entry) {
         this.#news(item, { state: "reverted" });
-      } else if (await this.network.mayHaveRun(entry, tip)) {
+      } else if (isAlike(item, wanted) && (await this.network.mayHaveRun(entry, tip))) {
         throw new KestrelError("must_wait", "a forced request to the same payee may have run, and failed");
       }
     }
@@ -414,6 +481,15 @@ export class Wallet {
     return summarize(this.#outbox.update(item, { state: "failed", failure: "nonce_used", cancelled: true }));
   }
 
+  /** Ends a request that has expired with no effect shown. It stays listed, since this poll may be the first in days. */
+  #expire(item: Outgoing, nonceUsed: boolean): Activity {
+    if (item.cancelled) return summarize(item);
+    const end = nonceUsed
+      ? ({ state: "unknown", failure: undefined } as const)
+      : ({ state: "failed", failure: "expired" } as const);
+    return summarize(this.#outbox.update(item, { ...end, cancelled: true, replaceable: false }));
+  }
+
   /** Goes by the best evidence there is: a base node's, then the follower's, then the operator's. */
   async #tend(item: Outgoing, evidence: Evidence, tip: Header): Promise<Activity> {
     const { execution, receipt, entry, nonceUsed, expired, missing } = evidence;
@@ -422,11 +498,14 @@ export class Wallet {
     if (execution && !execution.failure) return this.#followExecution(item, execution, tip);
 
     const waitsInQueue = entry !== undefined && !execution && !missing && !nonceUsed;
-    if (expired && !waitsInQueue) this.#outbox.remove(item.id);
-    if (item.cancelled) return summarize(item);
-    if (expired && !nonceUsed && !entry) return { ...summarize(item), state: "failed", failure: "expired" };
-
     const saidToHavePaid = receipt !== undefined && !receipt.failure;
+    if (expired && !waitsInQueue) {
+      const isUnchecked = item.kind === "deposit" ? entry !== undefined : nonceUsed && saidToHavePaid && missing;
+      if (item.dismissed || isUnchecked) this.#outbox.remove(item.id);
+      if (!isUnchecked) return this.#expire(item, nonceUsed);
+    }
+    if (item.cancelled) return summarize(item);
+
     const depth = depthOf(receipt?.batchHeight ?? tip.height, tip);
     const posted: Activity = { ...summarize(item), state: "posted", failure: undefined, depth };
     // The same bytes can fail in one place and take effect in another, so a failure counts only with the nonce unused.
@@ -469,6 +548,7 @@ export class Wallet {
   /** Takes up a request that is in doubt. It is not awaited, so that a silent operator holds up no news of the rest. */
   #resend(item: Outgoing): void {
     if (this.#sending.has(item.id) || this.#outbox.get(item.id)?.state !== "sending") return;
+    if (!item.forced && this.#holdersOf(item.nonce).some(isBoundForQueue)) return; // it would make that one fail
     void this.#send(this.#outbox.update(item, { resent: true }));
   }
 
@@ -482,7 +562,8 @@ export class Wallet {
     const settled = burns(item.kind) ? state === "claimed" && depth >= deepestReorg : state === "final";
     // One that was turned away is kept until the rider has been warned, or it has expired.
     // One that failed in the queue is kept after that too, or it would be adopted, and warned of, again.
-    const isKept = (item.replaceable || (item.forced && item.state === "failed")) && item.expiry >= tip.height;
+    const isKept =
+      (item.replaceable || item.missed || (item.forced && item.state === "failed")) && item.expiry >= tip.height;
     if (settled && !isKept) this.#outbox.remove(item.id);
     return activity;
   }
@@ -521,7 +602,7 @@ export class Wallet {
     if (answer) return summarize(this.#news(item, { state: "confirmed", position: answer.position }));
     // The operator has lost a confirmation (P7), and the payee was told that it holds. Send it again.
     const lost = item.state === "confirmed" && !nonceUsed;
-    return summarize(lost ? this.#news(item, { state: "sending", resent: true }) : item);
+    return summarize(lost ? this.#news(item, { state: "sending", resent: true, missed: true }) : item);
   }
 
   /** Records what was learnt about an item, unless it has been sent again while the question was out. */
@@ -533,6 +614,14 @@ export class Wallet {
     const replaceable = item.replaceable || setbacks.includes(state);
     return this.#outbox.update(now, { replaceable, ...news, failure });
   }
+}
+
+function isAlike(a: Purpose, b: Purpose): boolean {
+  return a.kind === b.kind && a.to === b.to;
+}
+
+function isBoundForQueue({ forced, state }: Outgoing): boolean {
+  return forced && (state === "queued" || state === "sending");
 }
 
 function tookEffect({ execution }: Evidence): boolean {

@@ -104,8 +104,10 @@ export function Remedies(props: { item: Activity; account: LiveAccount; dismissa
     props.account.show(answer);
     return answer;
   };
-  const sendAgain = (forced: boolean) =>
-    sendNoted(network.params.chain, props.item, () => sendAndShow(forced), isInSight);
+  const sendAgain = (forced: boolean) => {
+    wallet.checkRivals(id, forced); // before anything says that it is being sent
+    return sendNoted(network.params.chain, props.item, () => sendAndShow(forced), isInSight);
+  };
   const isInOutbox = props.item.forced !== undefined;
   const forceable: Activity["state"][] = isInOutbox ? ["unsent", "sending", "disputed"] : [];
   return (

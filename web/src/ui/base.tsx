@@ -1,6 +1,7 @@
 // A key's money on the base chain, and sending it on. None of it needs the operator or a follower.
 
 import { signal, useSignal } from "@preact/signals";
+import { Fragment } from "preact";
 import { useRef } from "preact/hooks";
 import { addressOf, deepestReorg, type Network, type Signer } from "../client";
 import { max } from "../client/bytes";
@@ -42,8 +43,14 @@ export class LiveBase {
 export function BaseAccount({ base, title, note }: { base: LiveBase; title: string; note: string }) {
   const sending = useSignal(false);
   const balance = base.balance.value;
-  // One that may still go through is never hidden, or she might send it twice.
-  const shown = base.recent.value.filter(({ state }, i) => i < transfersShown || state === "sending");
+  // One that is in doubt is never hidden, or she might send it twice. Nor is a setback, until she has dismissed it.
+  const shown = base.recent.value.filter(
+    (transfer, i) => i < transfersShown || transfer.state === "sending" || isNews(transfer),
+  );
+  function dismiss({ id }: Transfer) {
+    base.transfers.dismiss(id);
+    base.recent.value = base.transfers.list();
+  }
   return (
     <section class="card stack tight">
       <div class="line">
@@ -54,7 +61,14 @@ export function BaseAccount({ base, title, note }: { base: LiveBase; title: stri
       </div>
       <p class="small muted">{note}</p>
       {shown.map((transfer) => (
-        <TransferRow key={transfer.id} transfer={transfer} base={base} />
+        <Fragment key={transfer.id}>
+          <TransferRow transfer={transfer} base={base} />
+          {isNews(transfer) && base.recent.value.indexOf(transfer) >= transfersShown && (
+            <div class="row remedies">
+              <button onClick={() => dismiss(transfer)}>Dismiss</button>
+            </div>
+          )}
+        </Fragment>
       ))}
       {Boolean(balance) && <button onClick={() => (sending.value = true)}>Send base money</button>}
       {sending.value && (
@@ -64,6 +78,11 @@ export function BaseAccount({ base, title, note }: { base: LiveBase; title: stri
       )}
     </section>
   );
+}
+
+/** An earlier build did not mark those that it stored as declined. */
+function isNews({ state, setBack, dismissed }: Transfer): boolean {
+  return state !== "sending" && (setBack || state === "declined") && !dismissed;
 }
 
 const unlisted = {
@@ -87,7 +106,8 @@ function TransferRow({ transfer, base, isLost }: { transfer: Transfer; base: Liv
   );
 }
 
-function statusOf({ state, failure, cancelled }: Transfer, { params }: Network) {
+function statusOf({ state, failure, cancelled, setBack }: Transfer, { params }: Network) {
+  const late = setBack ? "It went through late, so its payee may have missed it. " : "";
   switch (state) {
     case "sending":
       return {
@@ -96,11 +116,11 @@ function statusOf({ state, failure, cancelled }: Transfer, { params }: Network) 
         next: "No answer yet. It may have gone through, so don’t send another.",
       };
     case "sent": {
-      const next = `It is in a block, and final within ${wait(deepestReorg, params.blockMs)}.`;
+      const next = `${late}It is in a block, and final within ${wait(deepestReorg, params.blockMs)}.`;
       return { label: "Sent", tone: "info", next };
     }
     case "final":
-      return { label: "Final", tone: "good", next: "" };
+      return { label: "Final", tone: "good", next: late };
     case "declined": {
       const advice = cancelled ? "" : adviceAfter(failure, params.blockMs);
       return { label: "Declined", tone: "bad", next: `${reason(failure)} No money has moved.${advice}` };
@@ -146,8 +166,11 @@ function SendAmount({ base, bill, fee }: { base: LiveBase; bill: Bill; fee: bigi
   async function send() {
     if (!cents) throw new Mistake("Enter an amount, such as 2.75.");
     if (cents > most) throw new Mistake(`You can send at most ${money(most)}.`);
-    sent.value = await order.send(cents, (sender) => base.transfers.send(to, cents, sender));
-    base.recent.value = base.transfers.list();
+    try {
+      sent.value = await order.send(cents, (sender) => base.transfers.send(to, cents, sender));
+    } finally {
+      base.recent.value = base.transfers.list(); // a stop tells her to look there
+    }
     base.poll.now();
   }
   if (sent.value) return <TransferReceipt sent={sent.value} live={find(sent.value.id)} base={base} />;

@@ -12,6 +12,15 @@ const reasons: Record<string, string> = {
   check_declined:
     "Nothing was sent. A payment that was turned away earlier may have been charged after all. " +
     "Look at your activity, and press again if you still want to send this.",
+  check_resent:
+    "Nothing was sent. An earlier payment to this address went missing, and this page has sent it again. " +
+    "Look for it on the page, and press again if you still want to send another.",
+  nonce_held:
+    "Nothing was sent. Another payment that is on its way has the number that this one needs, " +
+    "and only one of the two could go through. Pay again once that one is final, or has failed.",
+  nonce_confirmed:
+    "Nothing was sent. The operator has confirmed another payment with the same number, so this one would fail. " +
+    "Pay again once that one is final. If you doubt the operator’s word, press again.",
   must_wait:
     "Nothing was sent. So that you cannot be charged twice, this must wait until the base chain shows " +
     "what became of an earlier one to the same address. Try again in a minute or two.",
@@ -19,7 +28,7 @@ const reasons: Record<string, string> = {
   not_in_outbox: "Another tab has finished with this request.",
   follower_failed: "This site is not answering, so this page asks base nodes instead.",
   old_base_node: "The money has moved, but this base node is too old to show that no reorg can give it back.",
-  expired: "It was not sent in time.",
+  expired: "It did not go through in time.",
   too_old: "It was signed too long ago. Pay again.",
   too_early: "The operator is behind the base chain, and cannot take it yet.",
   below_fee: "A withdrawal to somebody else’s address must be at least the fee for opening an account.",
