@@ -46,8 +46,6 @@ type network struct {
 	epoch     int             // the connections of an earlier one are swallowed
 	charged   map[string]bool // by request
 	closed    bool
-
-	sequencerDelay time.Duration // on top of the usual
 }
 
 func (n *network) change(do func()) {
@@ -117,12 +115,8 @@ func (n *network) answer(conn net.Conn, address string, tap *kestrelv1.TapReques
 	case found == full:
 		failure = protocol.Busy
 	default:
-		delay := 5 * time.Millisecond
-		n.change(func() {
-			n.charged[string(tap.Request)] = true
-			delay += n.sequencerDelay
-		})
-		time.Sleep(delay)
+		n.change(func() { n.charged[string(tap.Request)] = true })
+		time.Sleep(5 * time.Millisecond)
 	}
 	time.Sleep(oneWay)
 	answer, _ := proto.Marshal(&kestrelv1.TapResponse{Tag: tap.Tag, Failure: rpc.Failure(failure)})

@@ -7,7 +7,7 @@ const (
 	// forgotten after quickestTime in case the way to the gateway has become longer.
 	slowBy       = 100 * time.Millisecond
 	quickestTime = 10 * time.Second
-	// A late verdict begins a strain. It ends when none has been slow for strainTime.
+	// A late verdict, or two slow ones within strainTime, begin a strain. It ends when none has been slow for as long.
 	strainTime = 2 * time.Second
 	// Under strain taps leave once in gatherTime, or as soon as they fill a packet.
 	gatherTime    = 300 * time.Millisecond
@@ -20,8 +20,7 @@ const (
 // also sent again and pinged after, so thousands of gates can keep a link full for good that
 // would otherwise have room. Taps that travel together take three packets between them.
 //
-// Under strain a failover takes over a second. So only a verdict that has itself taken
-// longer than a failover should begins one, and slow ones only prolong it (journal/bugs/N171).
+// One slow verdict is no strain: it may have been a failover, which is over.
 type pace struct {
 	quickest time.Duration
 	quick    time.Time // when that came
@@ -39,7 +38,8 @@ func (p *pace) noteVerdict(sentAt, now time.Time) {
 	if took < p.quickest+slowBy {
 		return
 	}
-	if p.strained(now) || took > p.quickest+lateAfter {
+	again := sentAt.After(p.slow) && now.Sub(p.slow) < strainTime // and not held up by the same thing
+	if again || took > p.quickest+lateAfter {
 		p.strain = now
 	}
 	p.slow = now

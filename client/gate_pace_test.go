@@ -38,11 +38,10 @@ func TestOnlyAStrainMakesTapsWaitForEachOther(t *testing.T) {
 	}{
 		"a failover":             {[]time.Duration{quick, slow}, false},
 		"a gate that is far":     {[]time.Duration{slow, slow, slow}, false},
-		"packets that are lost":  {[]time.Duration{quick, slow, quick, slow}, false},
-		"a link that stays full": {append([]time.Duration{quick, 2 * lateAfter}, slices.Repeat([]time.Duration{quick, slow}, 5)...), true},
+		"packets that are lost":  {[]time.Duration{quick, slow, quick, slow}, true},
 		"a way that grew longer": {append([]time.Duration{quick}, slices.Repeat([]time.Duration{slow}, 30)...), false},
 		"an outage":              {[]time.Duration{quick, 2 * lateAfter}, true},
-		"a strain that is over":  {[]time.Duration{quick, 2 * lateAfter, slow, quick, quick, quick, quick, quick, quick, quick}, false},
+		"a strain that is over":  {[]time.Duration{quick, slow, slow, quick, quick, quick, quick, quick, quick, quick}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var book pacedBook

@@ -1,29 +1,26 @@
-# N171: after a few slow verdicts, a gate took over a second to leave a paused gateway
+# N171: after a few slow verdicts, a gate takes over a second to leave a paused gateway
+
+This is open. The promise check found it.
 
 ## How it showed
 
-The promise check found it. With `-faults single` on a busy machine, a gateway was paused. Seven fares waited over 500 ms, one of them 1.1 s after the pause began, and all were answered before it ended. Promise 59 allows 500 ms.
-It showed once. The record does not name a tap's gate, so the cause is inferred from the times, and from the tests below.
+With `-faults single` on a busy machine, a gateway was paused. Seven fares waited over 500 ms, one of them 1.1 s after the pause began, and all were answered before it ended. Promise 59 allows 500 ms.
+It showed once. The record does not name a tap's gate, so the cause is inferred from the times, and from the test below.
 
 ## Cause
 
-Two verdicts that were 100 ms slow began a strain. The gate then gathered taps for 300 ms, and doubled twice the silence after which it leaves, from 250 ms to a second.
-Two answered pings, as when the sequencer is slow, doubled it alike. That spares gateways that are overloaded, but a paused one looks the same.
+Two verdicts that are 100 ms slow begin a strain. The gate then gathers taps for 300 ms, and doubles twice the silence after which it leaves, from 250 ms to a second.
+That spares gateways that are overloaded, but a paused one looks the same.
 
 ## Fix
 
-Signs that are themselves within 500 ms now buy only as much patience as 500 ms has room for. For 2 s after a slow verdict or an answered ping, the gate pings after 250 ms and leaves after 400, and gathers nothing.
-The rule of two slow verdicts is gone. A strain begins only with a verdict that is 600 ms late, and slow ones prolong it as before. Departures double the patience as before.
+One was tried, and undone. Slow verdicts and answered pings stretched the wait only to 400 ms, and a strain began only with a verdict that was 600 ms late. The test below then passed.
 
-So a failover can still take over 500 ms right after a late verdict or another departure. Those follow an overload or another fault, where `docs/gates.md` allows seconds.
+But a gate that waits the documented 500 ms never sees such a verdict, so it never gathered its taps. An internal review on a narrow link found [incident 037](../incidents/037-congested-shared-link.md) back:
+6,603 of 28,600 riders were charged and kept out, against 1,039 before. And at round trips of 110 to 140 ms one slow verdict made a failover take over 620 ms, where it had taken about 500. That is the worse bug.
 
-## Cost
-
-On a congested link, gates begin to share packets later. A gateway that is slow but alive is pinged up to four times a second, and not two and a half, and is left if a ping takes 150 ms, and not 600.
-This was not measured. The nearest rival in [incident 037](../incidents/037-congested-shared-link.md#what-was-tried), which was slow to ping and to leave but never gathered, had longest waits of 2.9, 3.9 and 6.3 s where the
-old rule had 2.9, 3.3 and 6.3. With neither they were up to 5.1, 9.2 and 10.5.
+With the rule of two slow verdicts put back, the first figure was 831, but the gathering alone then breaks the 500 ms. Left to try: to count a tap that runs out of time as a late verdict.
 
 ## Tests
 
-`TestAFewSlowVerdictsDoNotSpoilAFailover` and `TestASlowSequencerDoesNotSpoilAFailover`, in `client`. In `TestOnlyAStrainMakesTapsWaitForEachOther`, two slow verdicts used to demand
-gathering, and now forbid it. A new case there demands that slow verdicts prolong a strain.
+`TestAFewSlowVerdictsDoNotSpoilAFailover`, in `client`, is expected to fail. Its case with no slow verdicts passes.
