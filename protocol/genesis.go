@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	genesisMagic   = "kestrel genesis 2\n"
+	genesisMagic   = "kestrel genesis 3\n"
 	allocationSize = KeySize + 8 + 8
 
 	allocationsPerPiece = 1 << 7 // a base node holds a piece for each of thousands of downloads
@@ -119,7 +119,7 @@ const GenesisHeadSize = len(genesisMagic) + ParamsSize
 // those who have no use for the accounts.
 func DecodeGenesisParams(encoded []byte) (Params, error) {
 	if len(encoded) < GenesisHeadSize || !bytes.HasPrefix(encoded, []byte(genesisMagic)) {
-		return Params{}, Malformed.With("this is not a genesis file of protocol 2")
+		return Params{}, Malformed.With("this is not a genesis file of protocol 3")
 	}
 	return DecodeParams(encoded[len(genesisMagic):GenesisHeadSize])
 }

@@ -9,6 +9,9 @@ import (
 // KindAdvance is the kind of an [Op] that processes the queue.
 const KindAdvance Kind = 0
 
+// admittedPay is the first byte of a payment that has an [EncryptedAttempt]. Its Op has KindPay.
+const admittedPay = 10
+
 // MaxOpSize bounds an encoded Op: a burn with every number at its longest.
 const MaxOpSize = 1 + binary.MaxVarintLen32 + KeySize + 3*binary.MaxVarintLen64 + len(Signature{})
 
@@ -26,6 +29,8 @@ type Op struct {
 	Nonce     Nonce
 	Expiry    Height
 	Signature Signature
+
+	Attempt EncryptedAttempt // pay only, and no part of the request
 }
 
 // Advance returns the operation that moves the rollup's clock up to clock.
@@ -33,7 +38,11 @@ func Advance(clock Height) Op { return Op{Kind: KindAdvance, Clock: clock} }
 
 // Append appends the encoding of op.
 func (op *Op) Append(b []byte) []byte {
-	b = append(b, byte(op.Kind))
+	if op.Kind == KindPay && op.Attempt != 0 {
+		b = appendUint64(append(b, admittedPay), uint64(op.Attempt))
+	} else {
+		b = append(b, byte(op.Kind))
+	}
 	if op.Kind == KindAdvance {
 		return binary.AppendUvarint(b, uint64(op.Clock))
 	}
@@ -102,6 +111,11 @@ func (ops Ops) Shape() (Shape, error) {
 
 func (d *decoder) op(op *Op) {
 	*op = Op{Kind: Kind(d.Byte())}
+	if op.Kind == admittedPay {
+		op.Kind = KindPay
+		op.Attempt = EncryptedAttempt(d.uint64())
+		d.Require(op.Attempt != 0)
+	}
 	switch op.Kind {
 	case KindAdvance:
 		op.Clock = Height(d.Varint())

@@ -140,6 +140,7 @@ var feesAndExits = sync.OnceValue(func() *tale {
 		ops = append(ops, s.Op(sign(alice, pay, bob, 1, 3+2*i).Request))
 	}
 	ops = append(ops, s.Op(sign(alice, pay, bob, 500, 24).Request), s.Op(sign(alice, pay, bob, 1, 4).Request), s.Op(sign(alice, pay, bob, 1, 6).Request))
+	ops[1].Attempt = 1 << 63
 	s.block(67, s.Batch(protocol.BatchRef{}, s.Mark(3), ops...))
 	s.block(130, exit(dave, 129))
 	s.block(132, exit(dave, 1), exit(dave, 130), exit(bob, 0), s.Claim(0, 3, 1), s.Claim(1, 3, 1), s.Claim(2, 3, 1), sign(carol, transfer, grace, 1, 4))
@@ -235,6 +236,7 @@ func formVectors() (offers []offer) {
 		withOps(0, 0x80, 0), withOps(3), withOps(slices.Concat([]byte{1, 0x80, 0x80, 0x80, 0x80, 0x10}, make([]byte, 68))...),
 		withOps(0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 2), slices.Concat(batch[:209], []byte{0, 1}),
 		claim[:len(claim)-1], claim[:len(claim)-32], slices.Concat(claim, make([]byte, 64*32)),
+		withOps(slices.Concat([]byte{10}, make([]byte, 8+69))...),
 	} {
 		_, err := protocol.DecodeTx(testChain, encoded)
 		offers = append(offers, offer{hex.EncodeToString(encoded), protocol.CodeOf(err)})
@@ -255,6 +257,8 @@ func vectors() []byte {
 	}
 	tap := fare()
 	op := story().Op(&tap)
+	admitted := op
+	admitted.Attempt = scenario.Operator.EncryptAttempt(tap.ID(testChain), 7)
 	exit := protocol.NewExit(testChain, scenario.Alice, 7)
 	return append(must(json.MarshalIndent(object{
 		"keys": keys, "genesis": hex.EncodeToString(scenario.Genesis().Encode()), "chain_id": testChain,
@@ -262,6 +266,7 @@ func vectors() []byte {
 		"signatures": signatures, "trees": treeVectors(), "nonces": nonceVectors(), "undecodable": formVectors(), "chain": chainVectors(story()),
 		"exit": object{"request": hex.EncodeToString(exit.Encode(testChain)), "id": exit.ID(testChain)}, "chain_with_fees": chainVectors(feesAndExits()),
 		"addresses": addressVectors(), "seeds": seedVectors(), "tickets": ticketVectors(),
+		"admitted_payment": object{"attempt": 7, "operation": hex.EncodeToString(admitted.Append(nil))},
 	}, "", " ")), '\n')
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -45,6 +46,37 @@ func TestALossIsFoundThoughAReorgHasDroppedEveryBatch(t *testing.T) {
 	_, err := w.gate.Confirmation(w.ctx, fare.id)
 	if !errors.Is(err, client.ErrRecordsLost) {
 		t.Fatalf("of a payment that it confirmed, the operator says: %v", err)
+	}
+}
+
+// B10. One fare is inside the checkpoint that the sequencer starts from, so that only a follower has its attempt.
+func TestOnlyTheAttemptThatPaidOpensAfterLostDisks(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	admit := func() (passage, protocol.Position) {
+		fare := passage{signed: w.sign(protocol.KindPay, w.alice, w.metro, 1), attempt: client.NewAttempt()}
+		position, err := w.gate.Admit(w.ctx, fare.ticket(), fare.attempt)
+		w.must(err)
+		return fare, position
+	}
+	final, finalAt := admit()
+	w.final(final.signed)
+	posted, postedAt := admit()
+	w.untilPosted(posted.signed)
+	w.do("wipe", deploy.Sequencer)
+	w.do("start", deploy.Sequencer)
+
+	gateway := kestrelv1.NewGatewayServiceClient(http.DefaultClient, rpc.URL(w.net.File().Gateways[0]))
+	for want, fare := range map[protocol.Position]passage{finalAt: final, postedAt: posted} {
+		position, err := w.gate.Admit(w.ctx, fare.ticket(), fare.attempt)
+		if err != nil || position != want {
+			t.Fatalf("the attempt that paid at position %d got %d (%v)", want, position, err)
+		}
+		other := &kestrelv1.PayRequest{Request: fare.ticket(), Attempt: uint64(client.NewAttempt()), Purpose: kestrelv1.Purpose_PURPOSE_ADMIT}
+		w.until("an answer to another attempt", func() bool {
+			_, err = gateway.Pay(w.ctx, other)
+			return err == nil || protocol.CodeOf(rpc.FromWire(err)).Class() != protocol.TryAgain
+		})
+		w.wantCode("another attempt", rpc.FromWire(err), protocol.OutcomeUnknown)
 	}
 }
 

@@ -101,6 +101,7 @@ func newOpSet(batches []*protocol.Tx) *opSet {
 	for _, batch := range batches {
 		for _, op := range batch.Batch.Ops.All() {
 			if op.Kind != protocol.KindAdvance {
+				op.Attempt = 0 // as in asOp: a copy that is forced does not have it
 				encoded = op.Append(encoded[:0])
 				mark := fingerprint(encoded)
 				*s.slot(mark) = mark

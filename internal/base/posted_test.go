@@ -75,6 +75,15 @@ func TestACopyOfAPostedRequestIsTurnedAwayAtEveryDepth(t *testing.T) {
 	}
 }
 
+func TestACopyOfAnAdmittedFareIsTurnedAway(t *testing.T) {
+	m := newPostingMachine(t)
+	fare := m.payment(0, 1)
+	admitted := asOp(m.chain.Tip(), fare)
+	admitted.Attempt = operator.EncryptAttempt(fare.ID, 7)
+	m.post(admitted)
+	expectCode(t, "the copy", m.refusal(fare), protocol.Busy)
+}
+
 func TestABatchHoldsUpAForcedRequestOnlyByExecutingIt(t *testing.T) {
 	m := newPostingMachine(t)
 	altered := m.payment(0, 1)

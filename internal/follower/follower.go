@@ -46,7 +46,7 @@ import (
 
 const (
 	role       = "follower"
-	diskFormat = 2
+	diskFormat = 3
 	// pollInterval is how often the base chain is asked for its tip.
 	pollInterval = 250 * time.Millisecond
 	// Calls that wait for the tip have it asked sooner, but with pollGap between one answer and the next question.

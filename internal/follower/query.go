@@ -132,6 +132,7 @@ func (c *Core) status(id protocol.Hash, trace history.Trace, tip protocol.Height
 	switch {
 	case trace.Outcome != nil:
 		receipt := describe(&c.genesis.Params, &trace.Outcome.Record, trace.Outcome.Height, tip)
+		receipt.EncryptedAttempt = uint64(trace.Outcome.Record.Attempt)
 		if trace.Claim != nil {
 			receipt.Stage = kestrelv1.Stage_STAGE_CLAIMED
 			receipt.ClaimHeight = new(uint64(trace.Claim.Height))

@@ -109,6 +109,7 @@ func (c *Core) executed(poster protocol.Kind, receipt *rollup.Receipt) history.R
 		Poster:     poster,
 		Position:   receipt.Position,
 		Burn:       receipt.Burn,
+		Attempt:    receipt.Attempt,
 		Queued:     receipt.Queued,
 		QueueIndex: receipt.QueueIndex,
 		QueuedAt:   receipt.QueuedAt,

@@ -29,7 +29,8 @@ var errForgotten = protocol.OutcomeUnknown.With("its nonce is used, and no follo
 // was confirmed long ago, sent again, or a different one that must be refused.
 // The sequencer remembers only what is not yet final, which keeps its memory and
 // disk bounded; followers keep everything. It also asks about collects that have too
-// long to live for the sequencer to judge them, since the queue may have run those.
+// long to live for the sequencer to judge them, since the queue may have run those, and
+// about admits whose attempt the sequencer has lost with its disks.
 type duplicateLookup struct {
 	chain     protocol.Hash
 	followers *client.Follower
@@ -108,6 +109,8 @@ func (l *duplicateLookup) settle(ctx context.Context, suspects []suspect) {
 		switch {
 		case status == nil, s.tap.tooEarly && !tookEffectBelow(status.GetReceipts()[i], s.forgottenBelow):
 			s.tap.reply(0, noVerdictOn(s.tap))
+		case s.tap.confirmIfPostedWith != 0 && !isFinalWith(status.GetReceipts()[i], s.tap.confirmIfPostedWith):
+			s.tap.reply(0, protocol.OutcomeUnknown)
 		case tookEffect(status.GetReceipts()[i]):
 			s.tap.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
 		case protocol.Position(status.GetPostedPosition()) < s.forgottenBelow:
@@ -154,6 +157,10 @@ func (l *duplicateLookup) lookUp(ctx context.Context, ids ...protocol.Hash) *kes
 
 func tookEffect(r *kestrelv1.Receipt) bool {
 	return r.Position != nil && r.GetFailure() == "" && r.GetStage() != kestrelv1.Stage_STAGE_REVERTED
+}
+
+func isFinalWith(r *kestrelv1.Receipt, attempt protocol.EncryptedAttempt) bool {
+	return tookEffect(r) && r.GetStage() == kestrelv1.Stage_STAGE_FINAL && r.GetEncryptedAttempt() == uint64(attempt)
 }
 
 func tookEffectBelow(r *kestrelv1.Receipt, limit protocol.Position) bool {

@@ -107,6 +107,42 @@ func (emptyFollower) GetStatus(context.Context, *kestrelv1.GetStatusRequest) (*k
 	return &kestrelv1.GetStatusResponse{Receipts: []*kestrelv1.Receipt{{}}, PostedPosition: finalAt}, nil
 }
 
+// fixedFollower has one receipt for every request.
+type fixedFollower struct {
+	kestrelv1.UnimplementedFollowerServiceHandler
+	receipt *kestrelv1.Receipt
+}
+
+func (f fixedFollower) GetStatus(context.Context, *kestrelv1.GetStatusRequest) (*kestrelv1.GetStatusResponse, error) {
+	return &kestrelv1.GetStatusResponse{Receipts: []*kestrelv1.Receipt{f.receipt}, PostedPosition: finalAt + 1}, nil
+}
+
+// B10.
+func TestAnAdmitInDoubtIsConfirmedOnlyIfItIsFinalWithItsAttempt(t *testing.T) {
+	const own, final = 99, kestrelv1.Stage_STAGE_FINAL
+	at := new(uint64(finalAt))
+	for name, test := range map[string]struct {
+		receipt *kestrelv1.Receipt
+		want    protocol.Code
+	}{
+		"its own":   {&kestrelv1.Receipt{Stage: final, Position: at, EncryptedAttempt: own}, ""},
+		"another's": {&kestrelv1.Receipt{Stage: final, Position: at, EncryptedAttempt: own + 1}, protocol.OutcomeUnknown},
+		"collected": {&kestrelv1.Receipt{Stage: final, Position: at}, protocol.OutcomeUnknown},
+		"failed":    {&kestrelv1.Receipt{Stage: final, Position: at, EncryptedAttempt: own, Failure: "expired"}, protocol.OutcomeUnknown},
+		"not final": {&kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_POSTED, Position: at, EncryptedAttempt: own}, protocol.OutcomeUnknown},
+		"unknown":   {&kestrelv1.Receipt{}, protocol.OutcomeUnknown},
+	} {
+		lookup := startDuplicateLookup(t, []string{serveHandler(t, fixedFollower{receipt: test.receipt})}, nil)
+		verdict := make(chan error, 1)
+		sent := &tap{confirmIfPostedWith: own, reply: func(_ protocol.Position, err error) { verdict <- err }}
+		sent.Purpose = ordering.Admit
+		lookup.enqueue(sent, finalAt+1)
+		if err := <-verdict; protocol.CodeOf(err) != test.want {
+			t.Errorf("%s: the gate is told %v, not %q", name, err, test.want)
+		}
+	}
+}
+
 // B7. The sequencer sends an admit here if it is the attempt of a payment that may lie inside a checkpoint.
 func TestAnAdmitThatWasNotPaidIsSpentAndACollectHasItsNonceUsed(t *testing.T) {
 	a := startDuplicateLookup(t, []string{serveHandler(t, emptyFollower{})}, nil)

@@ -113,7 +113,7 @@ func TestAPaymentThatNoAdmitExecutedOpensNoGate(t *testing.T) {
 	}
 }
 
-func TestWithItsDisksLostTheSequencerAdmitsNoPostedPayment(t *testing.T) {
+func TestWithItsDisksLostTheSequencerAdmitsAPostedPaymentAtNoOtherGate(t *testing.T) {
 	w := newWorld(t)
 	payment := w.request(pay, alice, bob, 10)
 	w.wantAdmit(payment, firstGate, "")
@@ -121,7 +121,7 @@ func TestWithItsDisksLostTheSequencerAdmitsNoPostedPayment(t *testing.T) {
 	w.restart(nil)
 	w.round()
 	w.wantAdmit(payment, secondGate, protocol.OutcomeUnknown)
-	w.wantAdmit(payment, firstGate, protocol.OutcomeUnknown)
+	w.wantAdmit(payment, firstGate, "")
 }
 
 func TestADeclinedAttemptNeverOpensAndLeavesThePaymentToAnother(t *testing.T) {

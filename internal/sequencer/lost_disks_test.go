@@ -31,6 +31,43 @@ func (w *world) loseDisks(backup []byte) {
 	}
 }
 
+// postedAttempt returns what the chain holds beside a payment, or 0.
+func (w *world) postedAttempt(payment *protocol.Request) protocol.EncryptedAttempt {
+	for height := range w.tip().Height + 1 {
+		for _, tx := range w.block(height).Txs {
+			if tx.Batch == nil {
+				continue
+			}
+			for _, op := range tx.Batch.Ops.All() {
+				if op.Signature == payment.Signature {
+					return op.Attempt
+				}
+			}
+		}
+	}
+	return 0
+}
+
+// opensAfterLoss shows a posted payment at a gate, and goes to the chain where a gateway would go to a follower.
+func (w *world) opensAfterLoss(payment *protocol.Request, attempt uint64) bool {
+	w.t.Helper()
+	got := w.deliver(ordering.Tap{Request: *payment, Attempt: attempt, Purpose: ordering.Admit}).Each[0]
+	if got.Failure != "" && got.Failure != protocol.OutcomeUnknown {
+		w.t.Fatalf("after a loss, attempt %#x is refused: %+v", attempt, got)
+	}
+	return got.Failure == "" || got.ConfirmIfPostedWith != 0 && got.ConfirmIfPostedWith == w.postedAttempt(payment)
+}
+
+func (w *world) wantOnlyFirstGateAfterLoss(payment *protocol.Request) {
+	w.t.Helper()
+	if w.opensAfterLoss(payment, secondGate) {
+		w.t.Fatalf("P11: in block %d, a fare opens a second gate", w.tip().Height)
+	}
+	if !w.opensAfterLoss(payment, firstGate) {
+		w.t.Fatalf("in block %d, the attempt that paid gets no verdict", w.tip().Height)
+	}
+}
+
 // lasting returns a fare that a wallet of another make has given a long life.
 func (w *world) lasting(from int, life protocol.Height) *protocol.Request {
 	fare := w.request(pay, from, bob, 275)
@@ -72,7 +109,7 @@ func TestAfterLostDisksNoAnswerIsContradicted(t *testing.T) {
 				w.wantUnrecorded(lost.ID(w.genesis.Chain), protocol.RecordsLost)
 				w.wantAdmit(lost, secondGate, protocol.OutcomeUnknown)
 				w.wantAdmit(declined, firstGate, protocol.OutcomeUnknown)
-				w.wantAdmit(posted, firstGate, protocol.OutcomeUnknown) // it has paid, and must not be refused
+				w.wantOnlyFirstGateAfterLoss(posted)
 				if test.backup {
 					w.wantAdmit(saved, firstGate, "")
 				}
@@ -89,13 +126,13 @@ func TestAfterLostDisksNoAnswerIsContradicted(t *testing.T) {
 	}
 }
 
-func TestAPostedPaymentWhoseAttemptIsLostIsNotCalledAnothers(t *testing.T) {
+func TestAPostedPaymentIsNotCalledAnothersAfterLostDisks(t *testing.T) {
 	w := newWorld(t)
 	fare := w.lasting(alice, protocol.MaxTapLifetime)
 	w.wantAdmit(fare, firstGate, "")
 	w.run(3)
 	w.loseDisks(nil)
-	w.wantAdmit(fare, firstGate, protocol.OutcomeUnknown)
+	w.wantOnlyFirstGateAfterLoss(fare)
 	collected := w.request(pay, carol, bob, 275)
 	w.confirm(collected)
 	w.wantAdmit(collected, firstGate, protocol.AlreadyUsed)
@@ -190,15 +227,61 @@ func TestAReorgDoesNotHideALoss(t *testing.T) {
 	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
 }
 
-// Had the second gate's attempt paid, the chain would be the same, and this one would have to be refused. See journal/bugs/B10.
 func TestTheAttemptThatPaidIsConfirmedAgainAfterLostDisks(t *testing.T) {
-	knownbug.Open(t, "B10")
 	w := newWorld(t)
 	fare := w.request(pay, alice, bob, 275)
 	w.wantAdmit(fare, firstGate, "")
 	w.run(3)
 	w.loseDisks(nil)
 	w.wantAdmit(fare, firstGate, "")
+}
+
+func TestAtEveryDepthALossLeavesAFareOnlyItsOwnAttempt(t *testing.T) {
+	w := newWorld(t)
+	var fares []*protocol.Request
+	for range 2 * protocol.FinalityDepth {
+		fares = append(fares, w.request(pay, alice, bob, 1))
+		w.wantAdmit(fares[len(fares)-1], firstGate, "")
+		w.run(1)
+	}
+	collected := w.request(pay, carol, bob, 1)
+	w.deliver(ordering.Tap{Request: *collected, Attempt: firstGate})
+	w.run(2)
+	for range 2 {
+		w.loseDisks(nil)
+		w.restart(w.snapshot())
+		for _, fare := range fares {
+			w.wantOnlyFirstGateAfterLoss(fare)
+			w.deliver(ordering.Tap{Request: *fare, Attempt: firstGate}) // a collect with its number changes nothing
+			w.wantOnlyFirstGateAfterLoss(fare)
+		}
+		if w.opensAfterLoss(collected, firstGate) {
+			t.Fatal("P11: a payment that was collected opens a gate")
+		}
+	}
+}
+
+func TestAFareThatARebaseHasRunAgainKeepsItsAttemptThroughALoss(t *testing.T) {
+	w, _, rerun, _ := admitThenFallBehind(t)
+	w.run(5)
+	w.loseDisks(nil)
+	w.wantOnlyFirstGateAfterLoss(rerun)
+}
+
+// Every fare has the same attempt, as if a gate had a broken generator.
+func TestWhatIsPostedDoesNotShowAnAttempt(t *testing.T) {
+	w := newWorld(t)
+	seen := map[protocol.EncryptedAttempt]bool{0: true, firstGate: true}
+	for range 10 {
+		fare := w.request(pay, alice, bob, 1)
+		w.wantAdmit(fare, firstGate, "")
+		w.run(2)
+		posted := w.postedAttempt(fare)
+		if seen[posted] {
+			t.Fatalf("a fare is posted with %#x", posted)
+		}
+		seen[posted] = true
+	}
 }
 
 // In the tests that follow, the disks, the blocks and the question are the same as after a power cut. See journal/bugs/B10.

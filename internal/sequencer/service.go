@@ -142,6 +142,12 @@ func describeVerdicts(group uint64, verdicts ordering.Verdicts, err error) *kest
 			}
 			described.Failures[uint32(i)] = string(verdict.Failure)
 		}
+		if verdict.ConfirmIfPostedWith != 0 {
+			if described.ConfirmIfPostedWith == nil {
+				described.ConfirmIfPostedWith = map[uint32]uint64{}
+			}
+			described.ConfirmIfPostedWith[uint32(i)] = uint64(verdict.ConfirmIfPostedWith)
+		}
 	}
 	return described
 }

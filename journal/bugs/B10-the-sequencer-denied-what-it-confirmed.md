@@ -31,6 +31,20 @@ What wallets sign 41 blocks later expires after that, and the gates are shut for
 - A collect of such a payment, if its nonce is unused, gets `outcome_unknown` too, unless it names a height above H. Only a sender that still has no verdict names a later height, so a late copy cannot.
   `client.Gate` takes the height from that answer and sends again under a new tag, so that no refusal from before the loss can settle the tap. The web wallet names the last height that it has heard of.
 
+## The attempt that paid
+
+A rider whose fare was on the chain, and whose gate had had no verdict, had to pay again (promise 22). Whether gate A's attempt had paid or gate B's, the batch was the same, so neither could be confirmed.
+Now a batch holds the attempt beside each payment that an admit executed, in 8 bytes, encrypted under the sequencer's key (protocol 5 and 14.1). That makes protocol 3.
+
+- A sequencer that adopts a batch decrypts its attempts, and has them as if it had lost nothing. A rebase posts them again with the payments that it runs again.
+- A checkpoint has none. So if the payment may be final, the sequencer encrypts the attempt that is asking, and the gateway confirms it if a follower has the payment as final with the same 8 bytes.
+- Every other attempt still gets `outcome_unknown`. The gateway checks the payer's proof first, as ever, so what is posted opens no gate (B6).
+- A base node leaves the attempt out when it compares a forced request with what is posted. Otherwise copies of fares could fill the queue again (C5).
+
+Smaller things would not do. One digest for a batch cannot be opened without all of its attempts, which are what is lost. A hash of 4 bytes lets a second gate open once in 2^32 tries, and with
+one of 8 a payer can find two attempts that are both confirmed in 2^32 hashes. One of 16 exceeds the aim of 85 bytes a payment. Encryption maps attempts one to one, so none collide.
+The attempt in the clear would do that too, but would name any gate whose generator is weak. We argued these, and built only the last.
+
 ## A regression of the fix
 
 At first that answer was `outcome_unknown`, which a server also gives to any error that has no code, as when a call's deadline passes before its handler starts. So with no disk lost,
@@ -64,11 +78,11 @@ Two promises stay broken after a loss that the sequencer does know of, since its
 
 - **16, a lost confirmation is `dropped`.** Take a payment that was confirmed and never mined, or dropped by a rebase, and one that was never sent. Empty disks and the chain are the same for both,
   and the question is only an ID. To call the first `dropped` is to say so of every ID, final ones among them. It says `records_lost`. A drop that a backup has is still reported.
-- **22, the attempt that paid is confirmed again.** Let gate A's attempt pay in one history, and gate B's in another. The batch is the same. When A asks again, 22 demands a yes in the first, and P11 a no in the second.
-  It says `outcome_unknown`, unless a backup has the attempt. Only a new format of batch could help, with a hash of the attempt beside each payment, for ever, on the base chain. That was not built.
+- **22, where no batch has the attempt.** A fare that was admitted and never posted can be charged later by a collect, or through the queue, as can one that a rebase has moved there.
+  The chain is then the same whichever attempt paid, if any did. It says `outcome_unknown`, unless a backup has the attempt.
 
-So `promisecheck` still reports 16 and 22 as broken after `sequencer-disks`, and says when the operator has owned up to it.
-With `-rate 500 -faults sequencer-disks,off-chain -duration 40s` it broke 16 in 72 of 118 checks, each time with `records_lost`, and 22 in 10 of 649, each time with no verdict. It broke no other.
+So `promisecheck` still reports 16 as broken after `sequencer-disks`, and says when the operator has owned up to it. With `-rate 500 -faults sequencer-disks,off-chain -duration 40s`
+it broke 16 in 156 of 156 checks, each time with `records_lost`, and no other. 22 held in 436 checks. Before batches had attempts, such a run broke it in 10 of 649.
 `not_found` says only that there is no record, and names lost disks as a cause. It comes back after the day, when no such fare can be paid any more.
 
 ## Cost
@@ -78,18 +92,26 @@ The book can take 180 bytes for each payment of the largest rebase, and does not
 After a loss, a fare that was signed before it, or in the 40 blocks after, never gets a verdict at a gate, and the rider needs a new one. A phone that signs from an old height, or with
 a shorter life than 43,200 blocks, is kept out for up to that long. A batch posted with a stolen key has the same effect. For that day, no ID is `not_found` at the operator.
 
+A fare takes 8 bytes more on the base chain for ever, so 83.8 where 75.8 were measured, and 2.5 MB a second at the peak. Collects and burns take none. A full batch holds about 100,000 fares where it held 110,000,
+a block's 64 MiB about 800,000 where the peak needs 60,000, and the default backlog 6.4 million, or 213 s, where it held 7.1. The longest and shortest operations are as they were, and so are the bounds that rest on them.
+The chain now shows which payments were fares at a gate, though not at which. A replica computes one more SHA-256 for each admit. A follower's records are no larger, and its directory has format 3. Genesis files of protocol 2 are refused.
+
 The limit on a tap's life has its costs in B11. A tap is 8 bytes longer between a gateway and the sequencer, and in the log, within format 4. After a loss, a collect of an older request takes one more round trip,
 and a client that sends an attempt and never a height gets no verdict on it. A subscription to a base node can ask for up to 50 KB more after each reorg.
 
 ## Tests
 
 In `internal/sequencer`: `TestEveryDropOfALargeRebaseIsReported`, `TestACertainDropThatWasForcedLaterIsNotReportedAsDropped`, `TestACertainDropKeepsItsReasonPastACheckpointThatCannotHoldIt`,
-`TestAConfirmationLostWithTheDisksIsNotDenied`, and those of `lost_disks_test.go` and `lost_batches_test.go`. `TestWithItsDisksLostTheSequencerAdmitsNoPostedPayment` used to demand `already_used`.
+`TestAConfirmationLostWithTheDisksIsNotDenied`, and those of `lost_disks_test.go` and `lost_batches_test.go`. `TestWithItsDisksLostTheSequencerAdmitsAPostedPaymentAtNoOtherGate` used to demand `already_used`.
 `TestTheSequencerRebuildsFromTheBaseChain`, in `test`, asks a gateway, a relay and the command line. `test/lost_disks_test.go` has a reorg and a late collect with real processes.
 `client` has `TestATapWhoseHeightIsRaisedIgnoresAnswersToItsEarlierCopies`. The pages have "a confirmed payment is sent again if the operator has lost records", and "a payment that an operator with lost records doubts is sent again with the current height".
 
 The tests of `lost_disks_test.go` used to tap the machine in the block after a loss, which no gateway can since N130, and now wait until it takes taps.
 `TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks` needed such a fare to be admitted at once. It now tries lives on both sides of the limit, and counts the gates that open.
 
+For promise 22 there are `TestTheAttemptThatPaidIsConfirmedAgainAfterLostDisks`, `TestAtEveryDepthALossLeavesAFareOnlyItsOwnAttempt`, `TestAFareThatARebaseHasRunAgainKeepsItsAttemptThroughALoss`,
+`TestWhatIsPostedDoesNotShowAnAttempt`, the gateway's `TestAnAdmitInDoubtIsConfirmedOnlyIfItIsFinalWithItsAttempt`, the base node's `TestACopyOfAnAdmittedFareIsTurnedAway`, and with real processes `TestOnlyTheAttemptThatPaidOpensAfterLostDisks`.
+Three older tests demanded `outcome_unknown` for the attempt that paid. They now demand that it opens, and that no other does.
+
 These are expected to fail: `TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch`, `TestBackupsThatHaveEveryPostedBatchOpenNoSecondGate` and `TestALostBatchThatNoBlockHasHeldUndoesNoNewConfirmation`.
-So is `TestTheAttemptThatPaidIsConfirmedAgainAfterLostDisks`, for promise 22. `TestARestartAndAReorgAreNotTakenForALoss` demands the opposite answers after a power cut.
+`TestARestartAndAReorgAreNotTakenForALoss` demands the opposite answers after a power cut.

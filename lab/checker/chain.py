@@ -15,7 +15,8 @@ PAY, BURN, TRANSFER, DEPOSIT, BATCH, FALLBACK, LAST_CALL, CLAIM, EXIT = range(1,
 LEAF_BUDGET = 1_000_000
 SIGNATURE_BUDGET = 200
 
-MAGIC = b"kestrel genesis 2\n"
+ADMITTED_PAY = 10
+MAGIC = b"kestrel genesis 3\n"
 PARAMETERS = Struct(">32s?33sQQ44s33sQQQ32s")
 Parameters = namedtuple("Parameters", """salt development sequencer block_time deadline space
     fee_account fee opening_fee gap_bond allocations""")
@@ -203,6 +204,9 @@ class Chain:
 
     def run_tap(self, batch, at):
         kind, opened = batch[at], self.rollup.opened
+        if kind == ADMITTED_PAY:
+            self.rule(any(batch[at + 1:at + 9]), "chain.rules", "an encrypted attempt of 0")
+            kind, at = PAY, at + 8
         sender, at = read_varint(batch, at + 1)
         if kind == PAY:
             to, at = read_varint(batch, at)

@@ -33,6 +33,8 @@ type Record struct {
 	Position protocol.Position  // if Executed
 	Burn     protocol.BurnIndex // if Burned or Claimed
 
+	Attempt protocol.EncryptedAttempt // if Executed and not Queued. In a slot it has the place of the next two counters
+
 	Queued     bool // it came through the queue, and the next two are set
 	QueueIndex protocol.QueueIndex
 	QueuedAt   protocol.Height
@@ -78,6 +80,8 @@ const (
 	counterSize = 6
 	bodySize    = 5 + len(protocol.Hash{}) + 2*protocol.KeySize + 8 + 5*counterSize + 2*(4+counterSize)
 	slotSize    = bodySize + crc32.Size
+
+	attemptPadding = 2*counterSize - 8
 )
 
 const (
@@ -114,7 +118,13 @@ func (r *Record) appendSlot(b []byte) []byte {
 	b = append(b, byte(r.Step), byte(r.Kind), byte(r.Poster), byte(failure), flags)
 	b = append(append(append(b, r.ID[:]...), r.From[:]...), r.To[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(r.Amount))
-	b = appendCounter(appendCounter(appendCounter(appendCounter(b, r.Position), r.Burn), r.QueueIndex), r.QueuedAt)
+	b = appendCounter(appendCounter(b, r.Position), r.Burn)
+	if r.Queued {
+		b = appendCounter(appendCounter(b, r.QueueIndex), r.QueuedAt)
+	} else {
+		b = binary.BigEndian.AppendUint64(b, uint64(r.Attempt))
+		b = append(b, make([]byte, attemptPadding)...)
+	}
 	b = appendCounter(b, r.height)
 	for _, party := range r.Parties {
 		b = appendCounter(binary.BigEndian.AppendUint32(b, uint32(party.Account)), party.previous)
@@ -142,8 +152,13 @@ func decodeRecord(slot []byte) (Record, error) {
 	r.Amount = protocol.Amount(binary.BigEndian.Uint64(f.take(8)))
 	r.Position = protocol.Position(f.counter())
 	r.Burn = protocol.BurnIndex(f.counter())
-	r.QueueIndex = protocol.QueueIndex(f.counter())
-	r.QueuedAt = protocol.Height(f.counter())
+	if r.Queued {
+		r.QueueIndex = protocol.QueueIndex(f.counter())
+		r.QueuedAt = protocol.Height(f.counter())
+	} else {
+		r.Attempt = protocol.EncryptedAttempt(binary.BigEndian.Uint64(f.take(8)))
+		f.take(attemptPadding)
+	}
 	r.height = protocol.Height(f.counter())
 	r.Parties[0] = Party{Listed: flags&flagFirstParty != 0, Account: protocol.AccountIndex(f.uint32()), previous: address(f.counter())}
 	r.Parties[1] = Party{Listed: flags&flagSecondParty != 0, Account: protocol.AccountIndex(f.uint32()), previous: address(f.counter())}

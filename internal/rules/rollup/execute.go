@@ -18,6 +18,8 @@ type Receipt struct {
 	Sender protocol.AccountIndex // of a payment, burn or exit, unless that is an UnknownAccount
 	Payee  protocol.AccountIndex // of a payment or deposit that took effect
 
+	Attempt protocol.EncryptedAttempt // as its operation has it
+
 	Queued     bool // it came through the base chain's queue, and the next two are set
 	QueueIndex protocol.QueueIndex
 	QueuedAt   protocol.Height
@@ -46,7 +48,7 @@ func (s *State) Apply(op *protocol.Op, forged bool, observe Observer) {
 		s.Advance(op.Clock, observe)
 		return
 	}
-	receipt := Receipt{Position: s.position, Sender: op.From}
+	receipt := Receipt{Position: s.position, Sender: op.From, Attempt: op.Attempt}
 	s.position++
 	switch {
 	case !s.accounts.Has(op.From):

@@ -10,8 +10,8 @@ import "github.com/kestrel-transit/kestrel/protocol"
 //   - a rebase dropped it. It is in Machine.dropped, with the attempt;
 //   - it is final. Its nonce is used for ever, and only an attempt that Machine.passages still has is confirmed.
 //
-// The attempts are in the replicated log and in snapshots, and nowhere else: no batch or answer
-// holds one. Where they are lost, with the disks, no payment that may be that old opens a gate: see losses.
+// The attempts are in the replicated log and in snapshots, and in batches, encrypted. After a loss of the disks,
+// a payment that may be that old opens a gate only for the attempt that one of those has: see losses.
 // The reasons are in journal/decisions/075.
 
 // admit confirms a payment only to the attempt that executes it, or did.
@@ -50,12 +50,25 @@ func (m *Machine) admitAgain(id protocol.Hash, attempt uint64) Verdict {
 
 // admitInDoubt answers an admit whose payment may be older than a loss of the disks. That
 // may have opened another gate, or this attempt may have been declined, or have paid.
-func (m *Machine) admitInDoubt(id protocol.Hash, attempt uint64) Verdict {
-	position, found := m.passages.find(fingerprintOf(id, attempt))
-	if !found {
-		return Verdict{Failure: protocol.OutcomeUnknown}
+func (m *Machine) admitInDoubt(tap *Tap, id protocol.Hash) Verdict {
+	position, found := m.passages.find(fingerprintOf(id, tap.Attempt))
+	if found {
+		return Verdict{Position: position}
 	}
-	return Verdict{Position: position}
+	verdict := Verdict{Failure: protocol.OutcomeUnknown}
+	if m.mayBeFinal(&tap.Request, id) { // inside a checkpoint, which has no attempts
+		verdict.ConfirmIfPostedWith = m.signer.EncryptAttempt(id, tap.Attempt)
+	}
+	return verdict
+}
+
+func (m *Machine) mayBeFinal(request *protocol.Request, id protocol.Hash) bool {
+	account, open := m.unsafeState.Find(&request.From)
+	if !open || m.hasFreshNonce(account, request) {
+		return false
+	}
+	_, unfinalized := m.executed.find(id)
+	return !unfinalized
 }
 
 // earlierAdmission returns the attempt that admitted a request before a rebase

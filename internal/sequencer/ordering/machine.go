@@ -153,6 +153,9 @@ func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
 type Verdict struct {
 	Position protocol.Position
 	Failure  protocol.Code // empty if it is confirmed
+	// ConfirmIfPostedWith may come with protocol.OutcomeUnknown. The admit is
+	// the one that paid if its payment is final, and has this in its batch.
+	ConfirmIfPostedWith protocol.EncryptedAttempt
 }
 
 // Verdicts are the answers to a group of requests.
@@ -181,6 +184,8 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 	this := attempt{request: id, number: tap.Attempt}
 	declined := m.declined.get(&tap.Request.From, this)
 	switch {
+	case declined == protocol.NonceUsed && tap.Purpose == Admit && m.mayHaveLost(tap.Request.Expiry):
+		return m.admitInDoubt(tap, id) // a collect had this number
 	case declined == protocol.NonceUsed && tap.Purpose == Admit:
 		// A collect had this number. A gateway would take its answer to a follower, and confirm any final payment.
 		return m.admitAgain(id, tap.Attempt)
@@ -196,7 +201,7 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 	case tap.Request.Expiry > now+protocol.MaxTapLifetime:
 		return m.answerEarly(tap, id)
 	case tap.Purpose == Admit && m.mayHaveLost(tap.Request.Expiry):
-		return m.admitInDoubt(id, tap.Attempt)
+		return m.admitInDoubt(tap, id)
 	case tap.Purpose == Collect && m.mayHaveDeclined(tap):
 		return Verdict{Failure: protocol.OutcomeUnknown}
 	case m.matchesTrace(&tap.Request, this):
@@ -272,6 +277,9 @@ func (m *Machine) execute(request *protocol.Request, id protocol.Hash, admittedB
 	op, receipt := m.unsafeState.Offer(request, now)
 	if receipt.Failure == "" {
 		entry := m.remember(applied{id: id, position: receipt.Position, admittedBy: admittedBy})
+		if entry.admittedBy != noAttempt {
+			op.Attempt = m.signer.EncryptAttempt(id, entry.admittedBy)
+		}
 		m.add(&op)
 		return entry, ""
 	}
@@ -374,7 +382,11 @@ func (m *Machine) record(r rollup.Receipt) {
 		return
 	}
 	id := r.Request.ID(m.genesis.Chain)
-	m.remember(applied{id: id, position: r.Position, admittedBy: noAttempt})
+	entry := applied{id: id, position: r.Position, admittedBy: noAttempt}
+	if r.Attempt != 0 && m.rebase != nil { // the batch is being adopted. A snapshot has the attempts of its own
+		entry.admittedBy = m.signer.DecryptAttempt(id, r.Attempt)
+	}
+	m.remember(entry)
 	if r.Queued {
 		m.forced = append(m.forced, forced{id: id, position: r.Position, index: r.QueueIndex})
 	}

@@ -513,9 +513,11 @@ type Receipt struct {
 	ClaimHeight *uint64                `protobuf:"varint,16,opt,name=claim_height,json=claimHeight,proto3,oneof" json:"claim_height,omitempty"`
 	// With REVERTED, the stage that is taken back. The one before it still holds:
 	// without its batch a deposit is OBSERVED, and without its claim a burn is FINAL.
-	Reverts       Stage `protobuf:"varint,17,opt,name=reverts,proto3,enum=kestrel.v1.Stage" json:"reverts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reverts Stage `protobuf:"varint,17,opt,name=reverts,proto3,enum=kestrel.v1.Stage" json:"reverts,omitempty"`
+	// From GetStatus: what the batch holds beside a payment that was admitted at a gate. Only the operator can read it.
+	EncryptedAttempt uint64 `protobuf:"fixed64,18,opt,name=encrypted_attempt,json=encryptedAttempt,proto3" json:"encrypted_attempt,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -665,6 +667,13 @@ func (x *Receipt) GetReverts() Stage {
 		return x.Reverts
 	}
 	return Stage_STAGE_UNSPECIFIED
+}
+
+func (x *Receipt) GetEncryptedAttempt() uint64 {
+	if x != nil {
+		return x.EncryptedAttempt
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -1277,7 +1286,7 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x14ListAccountsResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\xf7\x04\n" +
+	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\xa4\x05\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x14\n" +
@@ -1298,7 +1307,8 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\n" +
 	"burn_index\x18\x0f \x01(\x04H\x05R\tburnIndex\x88\x01\x01\x12&\n" +
 	"\fclaim_height\x18\x10 \x01(\x04H\x06R\vclaimHeight\x88\x01\x01\x12+\n" +
-	"\areverts\x18\x11 \x01(\x0e2\x11.kestrel.v1.StageR\arevertsB\v\n" +
+	"\areverts\x18\x11 \x01(\x0e2\x11.kestrel.v1.StageR\areverts\x12+\n" +
+	"\x11encrypted_attempt\x18\x12 \x01(\x06R\x10encryptedAttemptB\v\n" +
 	"\t_positionB\x0f\n" +
 	"\r_batch_heightB\x0f\n" +
 	"\r_queue_heightB\x0e\n" +

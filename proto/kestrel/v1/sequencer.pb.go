@@ -173,8 +173,11 @@ type Verdicts struct {
 	// The sequencer no longer knows which requests had the positions below this.
 	// If it says nonce_used, the request may be one of those, sent again.
 	ForgottenBelow uint64 `protobuf:"varint,5,opt,name=forgotten_below,json=forgottenBelow,proto3" json:"forgotten_below,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By place, for admits that are outcome_unknown since their payment may have become final before a loss of
+	// the disks. Such an admit is confirmed if a follower has the payment as final, with this encrypted attempt.
+	ConfirmIfPostedWith map[uint32]uint64 `protobuf:"bytes,6,rep,name=confirm_if_posted_with,json=confirmIfPostedWith,proto3" json:"confirm_if_posted_with,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Verdicts) Reset() {
@@ -240,6 +243,13 @@ func (x *Verdicts) GetForgottenBelow() uint64 {
 		return x.ForgottenBelow
 	}
 	return 0
+}
+
+func (x *Verdicts) GetConfirmIfPostedWith() map[uint32]uint64 {
+	if x != nil {
+		return x.ConfirmIfPostedWith
+	}
+	return nil
 }
 
 type QueryRequest struct {
@@ -392,16 +402,20 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
 	"unheard_ms\x18\x05 \x01(\x04R\tunheardMs\x12\x17\n" +
-	"\arest_us\x18\x06 \x01(\x04R\x06restUs\"\xfe\x01\n" +
+	"\arest_us\x18\x06 \x01(\x04R\x06restUs\"\xaa\x03\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1c\n" +
 	"\tpositions\x18\x03 \x03(\x04R\tpositions\x12>\n" +
 	"\bfailures\x18\x04 \x03(\v2\".kestrel.v1.Verdicts.FailuresEntryR\bfailures\x12'\n" +
-	"\x0fforgotten_below\x18\x05 \x01(\x04R\x0eforgottenBelow\x1a;\n" +
+	"\x0fforgotten_below\x18\x05 \x01(\x04R\x0eforgottenBelow\x12b\n" +
+	"\x16confirm_if_posted_with\x18\x06 \x03(\v2-.kestrel.v1.Verdicts.ConfirmIfPostedWithEntryR\x13confirmIfPostedWith\x1a;\n" +
 	"\rFailuresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aF\n" +
+	"\x18ConfirmIfPostedWithEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa8\x01\n" +
 	"\fQueryRequest\x12B\n" +
 	"\aaccount\x18\x01 \x01(\v2&.kestrel.v1.GetConfirmedAccountRequestH\x00R\aaccount\x12H\n" +
 	"\fconfirmation\x18\x02 \x01(\v2\".kestrel.v1.GetConfirmationRequestH\x00R\fconfirmationB\n" +
@@ -425,7 +439,7 @@ func file_kestrel_v1_sequencer_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_sequencer_proto_rawDescData
 }
 
-var file_kestrel_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_kestrel_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_kestrel_v1_sequencer_proto_goTypes = []any{
 	(*OrderRequest)(nil),                // 0: kestrel.v1.OrderRequest
 	(*OrderResponse)(nil),               // 1: kestrel.v1.OrderResponse
@@ -433,25 +447,27 @@ var file_kestrel_v1_sequencer_proto_goTypes = []any{
 	(*QueryRequest)(nil),                // 3: kestrel.v1.QueryRequest
 	(*QueryResponse)(nil),               // 4: kestrel.v1.QueryResponse
 	nil,                                 // 5: kestrel.v1.Verdicts.FailuresEntry
-	(*GetConfirmedAccountRequest)(nil),  // 6: kestrel.v1.GetConfirmedAccountRequest
-	(*GetConfirmationRequest)(nil),      // 7: kestrel.v1.GetConfirmationRequest
-	(*GetConfirmedAccountResponse)(nil), // 8: kestrel.v1.GetConfirmedAccountResponse
-	(*GetConfirmationResponse)(nil),     // 9: kestrel.v1.GetConfirmationResponse
+	nil,                                 // 6: kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
+	(*GetConfirmedAccountRequest)(nil),  // 7: kestrel.v1.GetConfirmedAccountRequest
+	(*GetConfirmationRequest)(nil),      // 8: kestrel.v1.GetConfirmationRequest
+	(*GetConfirmedAccountResponse)(nil), // 9: kestrel.v1.GetConfirmedAccountResponse
+	(*GetConfirmationResponse)(nil),     // 10: kestrel.v1.GetConfirmationResponse
 }
 var file_kestrel_v1_sequencer_proto_depIdxs = []int32{
-	2, // 0: kestrel.v1.OrderResponse.verdicts:type_name -> kestrel.v1.Verdicts
-	5, // 1: kestrel.v1.Verdicts.failures:type_name -> kestrel.v1.Verdicts.FailuresEntry
-	6, // 2: kestrel.v1.QueryRequest.account:type_name -> kestrel.v1.GetConfirmedAccountRequest
-	7, // 3: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
-	8, // 4: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
-	9, // 5: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
-	3, // 6: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
-	4, // 7: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: kestrel.v1.OrderResponse.verdicts:type_name -> kestrel.v1.Verdicts
+	5,  // 1: kestrel.v1.Verdicts.failures:type_name -> kestrel.v1.Verdicts.FailuresEntry
+	6,  // 2: kestrel.v1.Verdicts.confirm_if_posted_with:type_name -> kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
+	7,  // 3: kestrel.v1.QueryRequest.account:type_name -> kestrel.v1.GetConfirmedAccountRequest
+	8,  // 4: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
+	9,  // 5: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
+	10, // 6: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
+	3,  // 7: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
+	4,  // 8: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
+	8,  // [8:9] is the sub-list for method output_type
+	7,  // [7:8] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_sequencer_proto_init() }
@@ -470,7 +486,7 @@ func file_kestrel_v1_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_sequencer_proto_rawDesc), len(file_kestrel_v1_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
