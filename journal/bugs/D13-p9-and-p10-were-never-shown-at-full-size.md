@@ -1,6 +1,6 @@
 # P9 and P10 have never been shown at full size
 
-This bug is open.
+This bug is open. Four causes of the lockout's misses are fixed. It now passes at 0.4 of the full size, and `soak-honest` at a half, on a machine that could hold no more. `soak-lanes` still fails.
 
 ## How it showed
 
@@ -10,14 +10,39 @@ In `drill lockout` all 10,000 riders were paid within the bounds, but 15 of 409 
 
 ## Cause
 
-It is not known.
+An internal review ran the drills with traces, heap profiles and the timing of each header. [Every run is listed](../../docs/drills.md#on-a-shared-machine).
+
+**The lockout.**
+
+- Calls that waited for the tip held every turn, which made headers late and left the lanes short: [N380](N380-calls-that-waited-for-the-tip-held-every-turn.md).
+- One goroutine had little time to spare: [N381](N381-one-goroutine-could-hardly-keep-up-with-full-lanes.md).
+- Forged batches took the cores from the next block: [N382](N382-forged-batches-took-the-cores-from-the-next-block.md).
+- A heartbeat held up a block that had been announced: [N383](N383-a-heartbeat-held-up-an-announced-block.md).
+- The botnet read the burn log a page at a time, and had no claims at all for many blocks.
+- Since [the reserve](../../docs/bounds.md#its-disk) was added, the drill needs far more disk than it writes. The reserve reached 60 GB by block 126. With 72 GB free, blocks took only 128 of each request from block 28.
+
+**`soak-honest`** was level when its load was steady from the start. Its earlier misses were in runs that shared the machine, and a base node's memory follows the size of its recent blocks.
+
+**`soak-lanes`** compares with five minutes in which the load is not yet whole. Claims fill their lane only after 140 s, and the botnet's second round of exits begins at about 280 s.
+After that its nonce gaps go on growing, and so do the claims' proofs, by a hash each time the burn log doubles. [The formula](../../docs/bounds.md#its-state) has all of these.
+At 0.4 of the full size, from the fifth minute to the fourteenth, gaps added 80 to 90 MB to the base node, the sequencer and the follower alike, and the bytes of transactions 189 MB to the base node. The profiles showed no leak.
 
 ## Fix
 
-None has been tried. The test needs `-full-size`, some hours and a quiet machine, so CI reports it as not run. It has not been run in this form.
+N380 to N383. The botnet reads the burn log from its 16 addresses at once, which only makes it harder. No limit, workload or judgement of a drill was changed.
+
+Left to try:
+
+- `lockout` and `soak-honest` at full size, on 32 quiet cores with 150 GB free. They have not been run so since these fixes.
+- For `soak-lanes`: keep the claims of recent blocks on disk, and pack the gaps of narrow windows. Neither was built.
+  Counting its five minutes from when the lanes are full would be a weaker test, and was not done.
+
+## Cost
+
+See the four entries.
 
 ## Tests
 
 These are expected to fail:
 
-- `TestTheLockoutAndTheSoaksPassAtFullSize`, in `lab/drill/full_size_test.go`
+- `TestTheLockoutAndTheSoaksPassAtFullSize`, in `lab/drill/full_size_test.go`. It needs `-full-size`, some hours and a quiet machine, so CI reports it as not run. It has not been run in this form.
