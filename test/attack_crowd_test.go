@@ -173,6 +173,10 @@ func readBesideUnread(t *testing.T, procedure string, request proto.Message, cal
 	const crowd, accounts = 480, 1 << 16
 	w := productionWorld(t, devnet.Config{Base: 1, Followers: 1}, time.Second, accounts, deploy.Base, deploy.Follower)
 	address := w.net.File().Followers[0]
+	refusalsLeft := 0
+	if devnettest.RaceDetector() { // which on a busy machine can starve the follower for a moment
+		refusalsLeft = 10
+	}
 	read := func() error {
 		slowly := func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := strangerDial(20_000)(ctx, address)
@@ -187,8 +191,9 @@ func readBesideUnread(t *testing.T, procedure string, request proto.Message, cal
 		for from := 0; from < accounts; {
 			page, err := follower.ListAccounts(w.ctx, &kestrelv1.ListAccountsRequest{FromIndex: uint64(from)})
 			// A starved follower must refuse rather than be stale. That is a whole answer, and the page is still to be read.
-			if err = rpc.FromWire(err); errors.Is(err, protocol.Unavailable) && strings.Contains(err.Error(), "catching up") {
-				time.Sleep(pollEvery)
+			if err = rpc.FromWire(err); errors.Is(err, protocol.Unavailable) && strings.Contains(err.Error(), "catching up") && refusalsLeft > 0 {
+				refusalsLeft--
+				time.Sleep(time.Second)
 				continue
 			}
 			if err != nil {

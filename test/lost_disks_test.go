@@ -81,17 +81,19 @@ func TestOnlyTheAttemptThatPaidOpensAfterLostDisks(t *testing.T) {
 }
 
 // wantCollect sends a collect in JSON, unchanged, until the answer is the sequencer's own.
-func (w *world) wantCollect(request signed, fields string, wantStatus int, wantText string) {
+func (w *world) wantCollect(request signed, fields string, wantStatus int, wantTexts ...string) {
 	w.Helper()
 	body := fmt.Sprintf(`{"request": %q%s}`, base64.StdEncoding.EncodeToString(request.bytes), fields)
 	var status int
 	var text string
 	w.until("the sequencer's answer", func() bool {
 		status, text = w.tryCurl(w.net.File().Gateways[0], kestrelv1.GatewayServicePayProcedure, body)
-		return status == http.StatusOK || status == http.StatusBadRequest || strings.Contains(text, string(protocol.TooEarly)) || strings.Contains(text, "has lost records")
+		return status < http.StatusInternalServerError || strings.Contains(text, string(protocol.TooEarly)) || strings.Contains(text, "has lost records")
 	})
-	if status != wantStatus || !strings.Contains(text, wantText) {
-		w.Fatalf("a collect got %d and %.300s, not %d and %q", status, text, wantStatus, wantText)
+	for _, wantText := range wantTexts {
+		if status != wantStatus || !strings.Contains(text, wantText) {
+			w.Fatalf("a collect got %d and %.300s, not %d and %q", status, text, wantStatus, wantText)
+		}
 	}
 }
 
@@ -106,7 +108,7 @@ func TestOnlyASenderThatStillWaitsCanCollectAcrossLostDisks(t *testing.T) {
 	w.do("wipe", deploy.Sequencer)
 	w.do("start", deploy.Sequencer)
 	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1)) // the client raises its height by itself
-	w.wantCollect(declined, sameAttempt, http.StatusInternalServerError, "has lost records")
+	w.wantCollect(declined, sameAttempt, http.StatusInternalServerError, string(protocol.OutcomeUnknown), "has lost records")
 	w.wantConfirmed(w.alice, startRollup+1)
 
 	w.wantCollect(w.sign(protocol.KindPay, w.bob, w.metro, 1), "", http.StatusOK, "TIER_CONFIRMED")

@@ -233,6 +233,16 @@ func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
 		if said := lastAnswer(); said.Error.Code != "" || said.State != "final" && said.State != "dropped" {
 			t.Errorf("%d taps were confirmed, and some 220 blocks later the last that status has said of one is %+v", len(confirmed), said)
 		}
+		// It must go on answering so, while the thief goes on.
+		var status int
+		var said answer
+		w.until("the operator to answer", func() bool {
+			status, said = w.shell().try("status %v", payment.id)
+			return said.Error.Code != protocol.Unavailable
+		})
+		if status != 0 || said.State != "final" && said.State != "dropped" {
+			t.Errorf("after that, status ends with %d and %+v", status, said)
+		}
 	}
 	if healthy > looks/4 || named == 0 {
 		t.Errorf("after %d taps that were turned away, status said healthy %d times, and named the key %d times", looks, healthy, named)
