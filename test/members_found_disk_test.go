@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -222,4 +223,38 @@ func TestABaseDiskOfALostHistoryServesNoAbandonedBlock(t *testing.T) {
 			return false
 		}
 	})
+}
+
+// It wakes while it cannot reach the group, and so has heard nothing of the vouch.
+func TestAFrozenBaseNodeOfALostHistoryServesNoAbandonedBlock(t *testing.T) {
+	knownbug.Open(t, "N313")
+	s := newSite(t)
+	s.kill(s.named(deploy.Sequencer, deploy.Follower)...)
+	s.members("lead", "base:0")
+	s.waitBlocks(10)
+	s.kill("base:2")
+	at := s.post(s.sign(protocol.KindTransfer, s.alice, s.bob, 100).bytes)
+	s.waitBlocks(protocol.FinalityDepth + 10)
+	s.signal(syscall.SIGSTOP, "base:0")
+	s.kill("base:1")
+	s.empty("base:1")
+	s.boot("base:1", "base:2")
+	s.untilSays("base:1", "restart poll")
+	s.untilSays("base:2", "restart poll")
+	s.members("excuse", "base:0")
+	s.untilSays("base:1", "vouch for it")
+	s.members("vouch", "base:2")
+	s.until("the group to pass that block", func() bool { return s.tip().Height > at })
+	truth, err := s.base.Header(s.ctx, at)
+	s.must(err)
+
+	s.kill("base:1", "base:2")
+	s.signal(syscall.SIGCONT, "base:0")
+	woken := client.NewBase([]string{s.api("base:0")})
+	defer woken.Close()
+	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+	defer cancel()
+	if header, err := woken.Header(ctx, at); err == nil && header != truth {
+		t.Errorf("it gives %v as block %d, and the group has %v", header.Hash(), at, truth.Hash())
+	}
 }

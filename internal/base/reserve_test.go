@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -159,5 +160,26 @@ func TestTheReserveCoversBurnsUntilTheyAreClaimed(t *testing.T) {
 	n.mine(claims...)
 	if got := leavers(); got != before {
 		t.Errorf("once they are paid, the reserve is for %d, and was for %d", got, before)
+	}
+}
+
+// N291. The advised disk is 100 GB.
+func TestOneAccountsAllowanceOfBurnsTakesUnderAHundredthOfTheDisk(t *testing.T) {
+	const burns = 100
+	n := startStill(t, 1, 0)
+	params := productionGenesis(t, time.Hour).Params
+	reserve := func() uint64 {
+		n.reach(n.tip().Height + protocol.FinalityDepth)
+		return debts{leavers: n.inside(0).view.Load().leavers}.reserve(&params, raft.DefaultSnapshotAfterBytes)
+	}
+	before := reserve()
+	builder := protocol.NewBatchBuilder(0)
+	for range burns {
+		r := n.sign(protocol.KindBurn, bob, bob, 1)
+		builder.Add(&protocol.Op{Kind: r.Kind, From: 1, Recipient: r.To, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature})
+	}
+	n.mine(builder.Seal(n.genesis.Chain, operator, protocol.BatchRef{}, protocol.QueueMark{}).Encoded)
+	if taken := (reserve() - before) * ordering.BurnBurst / burns; taken == 0 || taken > 1e9 {
+		t.Errorf("%d burns add %d bytes to the reserve", ordering.BurnBurst, taken)
 	}
 }

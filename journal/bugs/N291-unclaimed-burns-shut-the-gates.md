@@ -34,3 +34,4 @@ That is not the cheapest way. As C5 says, payments at a gate still fill disks fo
 ## Tests
 
 `TestOneAccountsUnclaimedBurnsDoNotShutTheGates` was in `internal/base`, where it posted the burns with the operator's key. It is now in `internal/sequencer`, and taps them. `TestNobodyUsesUpARidersBurnsWithCopies` is beside it.
+`TestOneAccountsAllowanceOfBurnsTakesUnderAHundredthOfTheDisk`, in `internal/base`, ties that allowance to the reserve.

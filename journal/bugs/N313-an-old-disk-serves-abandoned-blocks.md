@@ -28,8 +28,10 @@ A node that comes back from far behind serves nothing older than its absence unt
 A node that is started with no majority serves no old block until there is one, or it is vouched for.
 
 What is left: a node that has joined, and is then excused while it still runs, answers for its fixed blocks with no read index until it hears from the new leader. The runbook says to stop such a machine.
+An internal review showed that with a frozen one, and it is open. To that node nothing differs from being cut off from a sound group. The only fix is a read index for every old block,
+and then no node would give a final block while its group has no majority. That was not tried.
 
 ## Tests
 
 `TestABaseDiskOfALostHistoryServesNoAbandonedBlock`, in `test`, is the review's. In `internal/base`, `seams_test.go` has the other reads, exits and claims, a restart, and two seams at once.
-`TestAMemberOfALostHistoryFinishesNoRead` is in `internal/raft/core`.
+`TestAMemberOfALostHistoryFinishesNoRead` is in `internal/raft/core`. `TestAFrozenBaseNodeOfALostHistoryServesNoAbandonedBlock`, in `test`, is expected to fail.

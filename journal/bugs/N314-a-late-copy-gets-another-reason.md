@@ -1,6 +1,6 @@
 # N314: after a flood, a declined tap's copy is declined for another reason
 
-The case that showed it is fixed. The rest is open, and cannot be fixed in bounded memory.
+It is narrowed, and open: it cannot be fixed in bounded memory. An internal review reran the case that showed it. Riders with up to three later declines of their own now keep their reason, and 17 copies of others still got `too_old`.
 
 ## How it showed
 
