@@ -88,11 +88,50 @@ func (b *Base) Checkpoint(ctx context.Context) ([]byte, error) {
 	return downloadChunks(ctx, b.nodes, baseStub.GetCheckpoint, &kestrelv1.GetCheckpointRequest{}, (*kestrelv1.GetCheckpointResponse).GetChunk)
 }
 
+// AgreedCheckpoint is a checkpoint as one node sent it, with what it can be checked against.
+type AgreedCheckpoint struct {
+	Encoded        []byte
+	CommitmentHash protocol.Hash // of the commitment that most base nodes have for its block, by that node's word
+	Node           string        // the address that it came from
+}
+
 // CheckpointWithoutQueue is Checkpoint less the entries that wait in the queue, so that
 // its size depends only on the accounts. Those entries are the ones above its clock.
-func (b *Base) CheckpointWithoutQueue(ctx context.Context) ([]byte, error) {
-	request := &kestrelv1.GetCheckpointRequest{WithoutQueue: true}
-	return downloadChunks(ctx, b.nodes, baseStub.GetCheckpoint, request, (*kestrelv1.GetCheckpointResponse).GetChunk)
+// It asks one node after another, until accept returns nil or ctx ends.
+func (b *Base) CheckpointWithoutQueue(ctx context.Context, accept func(AgreedCheckpoint) error) error {
+	return b.nodes.retry(withSilenceLimit(ctx, longSilence), 0, func(ctx context.Context, stub baseStub) error {
+		checkpoint, err := downloadAgreedCheckpoint(ctx, stub)
+		if err != nil {
+			return err
+		}
+		if err := accept(checkpoint); err != nil {
+			return protocol.Unavailable.With("the checkpoint from %s is refused: %v", checkpoint.Node, err)
+		}
+		return nil
+	})
+}
+
+func downloadAgreedCheckpoint(ctx context.Context, stub baseStub) (AgreedCheckpoint, error) {
+	stream, err := stub.GetCheckpoint(ctx, &kestrelv1.GetCheckpointRequest{WithoutQueue: true})
+	if err != nil {
+		return AgreedCheckpoint{}, fmt.Errorf("asking for a checkpoint: %w", err)
+	}
+	defer stream.Close()
+	var chunks [][]byte
+	var hash string
+	for stream.Receive() {
+		chunks = append(chunks, stream.Msg().Chunk)
+		hash = stream.Msg().CommitmentHash
+	}
+	if err := stream.Err(); err != nil {
+		return AgreedCheckpoint{}, fmt.Errorf("reading a checkpoint: %w", err)
+	}
+	checkpoint := AgreedCheckpoint{Encoded: slices.Concat(chunks...)}
+	if conn, err := stream.Conn(); err == nil {
+		checkpoint.Node = conn.Peer().Addr
+	}
+	checkpoint.CommitmentHash, _ = protocol.ParseHash(hash) // an older release sends none, and no state has the hash zero
+	return checkpoint, nil
 }
 
 // downloadChunks joins the chunks of a stream, all from one node.

@@ -46,6 +46,11 @@ type Commitment struct {
 	Burned    Amount // the sum of all burns
 }
 
+// Hash covers all that a header will record of a commitment. It is the hash of a header that has nothing else.
+func (c *Commitment) Hash() Hash {
+	return (&Header{Settled: *c}).Hash()
+}
+
 // Hash names the block.
 func (h *Header) Hash() Hash {
 	return hashOf(h.Append(append(make([]byte, 0, 1+HeaderSize), tagHeader)))

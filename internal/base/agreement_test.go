@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
+	"github.com/kestrel-transit/kestrel/internal/base/receipts"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
@@ -260,6 +262,18 @@ func askOneThatIsAhead(t *testing.T, alone int) {
 	}
 	if page, err := stub.GetBurnLog(n.ctx, &kestrelv1.GetBurnLogRequest{}); err == nil && len(page.Burns) > 0 {
 		t.Error("it gives its own burn")
+	}
+	// N329.
+	if stream, err := stub.GetCheckpoint(n.ctx, &kestrelv1.GetCheckpointRequest{}); err == nil {
+		if stream.Receive() {
+			t.Error("it gives its own checkpoint")
+		}
+		stream.Close()
+	}
+	peers := &directPeers{chain: n.genesis.Chain, http: &http.Client{Transport: rpc.NewTransport(n.dialer(outside))}}
+	defer peers.http.CloseIdleConnections()
+	if records, _ := peers.records(n.ctx, n.apis[alone], receiptsFile, receipts.Range{To: 1}); len(records) > 0 {
+		t.Error("it gives a peer its own receipt")
 	}
 	release()
 	n.expectDiverged("most members have another result")

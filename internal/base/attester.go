@@ -101,10 +101,8 @@ func (m *machine) attestation(member raft.ID, members []raft.ID) attestCommand {
 	return c
 }
 
-// hashCommitment covers all that a header will record of a commitment.
-func hashCommitment(c *protocol.Commitment) protocol.Hash {
-	return (&protocol.Header{Settled: *c}).Hash()
-}
+// hashCommitment is what a member votes for.
+func hashCommitment(c *protocol.Commitment) protocol.Hash { return c.Hash() }
 
 // markDiverged keeps the node from starting again. Its log would usually halt it at the same place, but a
 // leader's snapshot could carry it past that, with the wrong burns, receipts or blocks still on its disk.

@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
-	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -41,11 +40,16 @@ func (s *service) GetCheckpoint(ctx context.Context, request *kestrelv1.GetCheck
 	if _, err := s.current(ctx); err != nil {
 		return err
 	}
-	checkpoint, err := s.checkpoints.acquire(func() (settlement.Checkpoint, error) { return s.settler.checkpoint(ctx) })
+	checkpoint, err := s.checkpoints.acquire(func() (settled, error) { return s.settler.checkpoint(ctx) })
 	if err != nil {
 		return whyEnded(ctx)
 	}
 	defer s.checkpoints.release(checkpoint)
+	// A node whose commitment differs has halted by the time that the block is agreed.
+	if err := s.awaitAgreement(ctx, func(a *agreement) bool { return checkpoint.Height <= a.roots.agreed }); err != nil {
+		return err
+	}
+	agreed := checkpoint.commitment.Hash().String()
 	start := time.Now()
 	sent := 0
 	out := &chunkWriter{ctx: ctx, send: func(chunk []byte) error {
@@ -53,7 +57,7 @@ func (s *service) GetCheckpoint(ctx context.Context, request *kestrelv1.GetCheck
 			return protocol.Busy.With("the download is slower than %d KiB a second, and others are waiting", minDownloadRate>>10)
 		}
 		sent += len(chunk)
-		return stream.Send(&kestrelv1.GetCheckpointResponse{Chunk: chunk})
+		return stream.Send(&kestrelv1.GetCheckpointResponse{Chunk: chunk, CommitmentHash: agreed})
 	}}
 	wanted := checkpoint.Checkpoint
 	if request.WithoutQueue {

@@ -98,7 +98,8 @@ func TestThoseWhoNeverReadACheckpointKeepNobodyFromOne(t *testing.T) {
 func TestACheckpointLeaseIsRevokedOnlyFromAReaderThatTrickles(t *testing.T) {
 	var copies checkpoints
 	acquire := func(height protocol.Height) *lease {
-		return must(copies.acquire(func() (settlement.Checkpoint, error) { return settlement.Checkpoint{Height: height}, nil }))(t)
+		taken := settled{checkpoint: settlement.Checkpoint{Height: height}, commitments: []protocol.Commitment{{Height: height}}}
+		return must(copies.acquire(func() (settled, error) { return taken, nil }))(t)
 	}
 	const day = 24 * time.Hour
 	oldest := acquire(1)

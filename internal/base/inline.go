@@ -130,9 +130,10 @@ func (in *Inline) Block(height protocol.Height) (*protocol.Block, error) {
 	return in.service.history.block(in.service.view.Load(), height)
 }
 
-// Checkpoint returns the rollup after the fixed block, as GetCheckpoint does without the queue.
-func (in *Inline) Checkpoint() []byte {
-	return codec.Encode(in.service.settler.engine.Checkpoint.Clone().WithoutQueue().Write)
+// Checkpoint returns the rollup after the fixed block, as GetCheckpoint does without the queue, and the hash of its commitment.
+func (in *Inline) Checkpoint() ([]byte, protocol.Hash) {
+	settler := in.service.settler
+	return codec.Encode(settler.engine.Checkpoint.Clone().WithoutQueue().Write), settler.committed.Hash()
 }
 
 // EndedForks returns what Subscribe would send of them.

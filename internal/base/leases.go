@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -28,23 +29,24 @@ type checkpoints struct {
 
 type lease struct {
 	settlement.Checkpoint
-	readers  int
-	inTheWay atomic.Bool // a caller had to share a copy for lack of this one's room
+	commitment protocol.Commitment // as it was computed when the block was settled
+	readers    int
+	inTheWay   atomic.Bool // a caller had to share a copy for lack of this one's room
 }
 
 // acquire returns a lease, which must be released. It calls take for a new copy.
-func (c *checkpoints) acquire(take func() (settlement.Checkpoint, error)) (*lease, error) {
+func (c *checkpoints) acquire(take func() (settled, error)) (*lease, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.leases) == maxCheckpoints {
 		c.leases[0].inTheWay.Store(true)
 	} else {
-		checkpoint, err := take()
+		taken, err := take()
 		if err != nil {
 			return nil, err
 		}
-		if len(c.leases) == 0 || c.leases[len(c.leases)-1].Height != checkpoint.Height {
-			c.leases = append(c.leases, &lease{Checkpoint: checkpoint})
+		if len(c.leases) == 0 || c.leases[len(c.leases)-1].Height != taken.checkpoint.Height {
+			c.leases = append(c.leases, &lease{Checkpoint: taken.checkpoint, commitment: taken.commitments[len(taken.commitments)-1]})
 		}
 	}
 	newest := c.leases[len(c.leases)-1]

@@ -29,7 +29,7 @@ const (
 	pieceTimeout = 5 * time.Second
 )
 
-// getRecords needs no read index once the node has joined: only fixed blocks are executed, so a record is right for ever.
+// getRecords needs no read index once the node has joined: it gives only the records of blocks that are fixed and agreed, which are right for ever.
 func (s *service) getRecords(ctx context.Context, request *basepb.GetRecordsRequest) (*basepb.GetRecordsResponse, error) {
 	if !bytes.Equal(request.Chain, s.genesis.Chain[:]) {
 		return nil, protocol.WrongChain.With("this node has the receipts of chain %v", s.genesis.Chain)
@@ -53,7 +53,9 @@ func (s *service) getRecords(ctx context.Context, request *basepb.GetRecordsRequ
 	end := tables[i].End()
 	first := min(request.First, end)
 	count := min(uint64(request.Count), uint64(pieceSizeFor(ctx)/receipts.RecordSize), end-first)
-	return &basepb.GetRecordsResponse{Records: tables[i].Read(receipts.Range{From: first, To: first + count})}, nil
+	agreed := s.newestAgreed(s.view.Load())
+	records := tables[i].Read(receipts.Range{From: first, To: first + count})
+	return &basepb.GetRecordsResponse{Records: receipts.UpToBlock(agreed, first, records)}, nil
 }
 
 // directPeers asks one base node at a time, and only once, for what it has of the past.

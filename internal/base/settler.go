@@ -39,7 +39,7 @@ type settler struct {
 	jobs     chan func() error                         // in the order of the log
 	later    func(context.Context, func() error) error // queues one of them
 	verifier *verifier
-	clones   chan chan settlement.Checkpoint
+	clones   chan chan settled
 	keys     atomic.Pointer[rollup.Keys] // of the newest block settled
 	progress atomic.Pointer[progress]
 
@@ -72,7 +72,7 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 		metrics:  metrics,
 		unpaced:  workers,
 		jobs:     make(chan func() error, maxSettlerJobs),
-		clones:   make(chan chan settlement.Checkpoint),
+		clones:   make(chan chan settled),
 		expected: map[protocol.Height]protocol.Hash{},
 	}
 	s.keepBurns = func(*protocol.Commitment, []protocol.Burn) error { return nil }
@@ -107,7 +107,7 @@ func (s *settler) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case reply := <-s.clones:
-			reply <- s.clone()
+			reply <- settled{s.clone(), s.progress.Load().commitments}
 		case job := <-s.jobs:
 			if err := job(); err != nil {
 				return err
@@ -246,10 +246,10 @@ func (s *settler) commitment(height protocol.Height) (protocol.Commitment, error
 }
 
 // checkpoint returns a copy of the rollup's state, without waiting for the queue.
-func (s *settler) checkpoint(ctx context.Context) (settlement.Checkpoint, error) {
-	reply := make(chan settlement.Checkpoint, 1)
+func (s *settler) checkpoint(ctx context.Context) (settled, error) {
+	reply := make(chan settled, 1)
 	if err := send(ctx, s.clones, reply); err != nil {
-		return settlement.Checkpoint{}, err
+		return settled{}, err
 	}
 	return <-reply, nil
 }

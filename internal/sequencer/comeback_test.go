@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -61,16 +62,16 @@ func TestADivergedSequencerComesBackFromAnOutageOfAnyLength(t *testing.T) {
 // pinnedBase serves one checkpoint again and again, as a base node does while two others are being downloaded.
 type pinnedBase struct {
 	*world
-	checkpoint []byte
+	checkpoint client.AgreedCheckpoint
 	served     int
 }
 
-func (b *pinnedBase) CheckpointWithoutQueue(context.Context) ([]byte, error) {
+func (b *pinnedBase) CheckpointWithoutQueue(_ context.Context, accept func(client.AgreedCheckpoint) error) error {
 	b.served++
 	if b.served > 50 {
-		return nil, context.DeadlineExceeded
+		return context.DeadlineExceeded
 	}
-	return b.checkpoint, nil
+	return accept(b.checkpoint)
 }
 
 // P8. Anyone can make a base node's checkpoint old, by downloading two slowly (internal/base/leases.go).
@@ -80,14 +81,13 @@ func TestAnOldCheckpointDoesNotKeepTheSequencerFromComingBack(t *testing.T) {
 	w.restart(nil)
 	w.run(100)
 	w.mine(50) // the outage begins
-	pinned, err := w.CheckpointWithoutQueue(t.Context())
-	w.must(err)
+	pinned := w.fetchCheckpoint()
 	w.force(600)
 	w.mine(int(protocol.MinDeadline) + untilFinal)
 
 	base := &pinnedBase{world: w, checkpoint: pinned}
 	w.batcher.base = base
-	err = w.tryRound()
+	err := w.tryRound()
 	if refusal := w.offer(w.request(pay, alice, bob, 1)); refusal != nil {
 		t.Fatalf("it began its rebase again from the same checkpoint %d times (%v), and a tap still gets %q", base.served-1, err, refusal)
 	}
@@ -125,8 +125,7 @@ func TestACheckpointFromBeforeTheLastBatchDoesNotKeepTheSequencerFromComingBack(
 	w.limits.CheckpointAfter = 100
 	w.restart(nil)
 	w.run(100)
-	pinned, err := w.CheckpointWithoutQueue(t.Context())
-	w.must(err)
+	pinned := w.fetchCheckpoint()
 	w.run(10)
 	w.force(600)
 	w.mine(int(protocol.MinDeadline) + untilFinal)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
@@ -157,17 +158,39 @@ func (b *batcher) lostOnEndedFork(view *ordering.View, tip *protocol.Header) (lo
 	return protocol.BatchRef{}, false
 }
 
-// fetchCheckpoint returns a base node's checkpoint, encoded and decoded.
+// fetchCheckpoint returns a base node's checkpoint, encoded and decoded, once one has the agreed roots.
 func (b *batcher) fetchCheckpoint(ctx context.Context) (encoded []byte, checkpoint settlement.Checkpoint, err error) {
-	encoded, err = b.base.CheckpointWithoutQueue(ctx)
+	err = b.base.CheckpointWithoutQueue(ctx, func(offered client.AgreedCheckpoint) error {
+		checked, err := b.checkCheckpoint(offered)
+		if err != nil {
+			b.env.Log.Error("refusing a base node's checkpoint, and asking another", "base_node", offered.Node, "error", err)
+			return err
+		}
+		encoded = offered.Encoded
+		checkpoint = checked
+		return nil
+	})
 	if err != nil {
 		return nil, checkpoint, fmt.Errorf("fetching a checkpoint: %w", err)
 	}
-	err = codec.Decode(encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, b.Genesis) })
-	if err != nil {
-		return nil, checkpoint, fmt.Errorf("decoding a checkpoint: %w", err)
-	}
 	return encoded, checkpoint, nil
+}
+
+// checkCheckpoint hashes every account. A base node hashes only those that change, so it may not
+// know that its memory is damaged, and a false state would halt every replica at its next audit.
+func (b *batcher) checkCheckpoint(offered client.AgreedCheckpoint) (checkpoint settlement.Checkpoint, err error) {
+	if offered.CommitmentHash == (protocol.Hash{}) {
+		return checkpoint, errors.New("it comes with no commitment, so the node needs an upgrade")
+	}
+	err = codec.Decode(offered.Encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, b.Genesis) })
+	if err != nil {
+		return checkpoint, fmt.Errorf("decoding it: %w", err)
+	}
+	found := settlement.NewEngine(checkpoint, parallel.Workers(b.Workers)).Commit()
+	if found.Hash() != offered.CommitmentHash {
+		return checkpoint, fmt.Errorf("its state after block %d is not the one that most base nodes have", checkpoint.Height)
+	}
+	return checkpoint, nil
 }
 
 // postedAfter returns the batches that follow one in the inbox, oldest first.

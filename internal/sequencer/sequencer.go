@@ -88,7 +88,7 @@ type Base interface {
 	SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle client.QueueHandler) error
 	Header(ctx context.Context, height protocol.Height) (protocol.Header, error)
 	Block(ctx context.Context, height protocol.Height) (*protocol.Block, error)
-	CheckpointWithoutQueue(ctx context.Context) ([]byte, error)
+	CheckpointWithoutQueue(ctx context.Context, accept func(client.AgreedCheckpoint) error) error
 	Post(ctx context.Context, txs ...[]byte) []client.Result
 }
 

@@ -285,10 +285,15 @@ func (w *world) Block(_ context.Context, height protocol.Height) (*protocol.Bloc
 	return protocol.DecodeBlock(w.genesis.Chain, w.block(height).Encode())
 }
 
-func (w *world) CheckpointWithoutQueue(context.Context) ([]byte, error) {
+func (w *world) CheckpointWithoutQueue(_ context.Context, accept func(client.AgreedCheckpoint) error) error {
+	return accept(w.fetchCheckpoint())
+}
+
+func (w *world) fetchCheckpoint() client.AgreedCheckpoint {
 	w.checkpoints++
 	w.unseenBelow = w.chain.Engine.State.Position()
-	return codec.Encode(w.chain.Engine.WithoutQueue().Write), nil
+	agreed := w.chain.Engine.Commit()
+	return client.AgreedCheckpoint{Encoded: codec.Encode(w.chain.Engine.WithoutQueue().Write), CommitmentHash: agreed.Hash()}
 }
 
 func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result) {

@@ -122,9 +122,16 @@ func (c *baseClient) SubscribeQueue(ctx context.Context, from protocol.Height, n
 	}
 }
 
-func (c *baseClient) CheckpointWithoutQueue(ctx context.Context) ([]byte, error) {
+func (c *baseClient) CheckpointWithoutQueue(ctx context.Context, accept func(client.AgreedCheckpoint) error) error {
 	c.reach("checkpoint fetched")
-	return read(ctx, c, current, func(n *baseNode) ([]byte, error) { return n.inline.Checkpoint(), nil })
+	offered, err := read(ctx, c, current, func(n *baseNode) (client.AgreedCheckpoint, error) {
+		encoded, hash := n.inline.Checkpoint()
+		return client.AgreedCheckpoint{Encoded: encoded, CommitmentHash: hash}, nil
+	})
+	if err != nil {
+		return err
+	}
+	return accept(offered)
 }
 
 // Post leaves out the check of signatures, since nobody here forges one on a base transaction.

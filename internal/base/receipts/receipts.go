@@ -62,6 +62,16 @@ func decode(encoded []byte, number uint64) (Record, bool) {
 	return record, true
 }
 
+// UpToBlock cuts some records with consecutive numbers before the first that is of a later block.
+func UpToBlock(height protocol.Height, first uint64, encoded []byte) []byte {
+	for i := range len(encoded) / RecordSize {
+		if record, sound := decode(encoded[i*RecordSize:], first+uint64(i)); sound && record.BatchHeight > height {
+			return encoded[:i*RecordSize]
+		}
+	}
+	return encoded
+}
+
 // soundRuns yields the runs of sound records among some with consecutive numbers.
 func soundRuns(first uint64, encoded []byte) iter.Seq[Range] {
 	return func(yield func(Range) bool) {

@@ -295,10 +295,13 @@ func (x *GetCheckpointRequest) GetWithoutQueue() bool {
 }
 
 type GetCheckpointResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chunk         []byte                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chunk []byte                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// The hash of the commitment that most base nodes have for the checkpoint's block. The node
+	// does not hash what it sends again, so the caller must. It comes with every chunk.
+	CommitmentHash string `protobuf:"bytes,2,opt,name=commitment_hash,json=commitmentHash,proto3" json:"commitment_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetCheckpointResponse) Reset() {
@@ -336,6 +339,13 @@ func (x *GetCheckpointResponse) GetChunk() []byte {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *GetCheckpointResponse) GetCommitmentHash() string {
+	if x != nil {
+		return x.CommitmentHash
+	}
+	return ""
 }
 
 type GetBlockRequest struct {
@@ -2771,9 +2781,10 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x12GetGenesisResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\";\n" +
 	"\x14GetCheckpointRequest\x12#\n" +
-	"\rwithout_queue\x18\x01 \x01(\bR\fwithoutQueue\"-\n" +
+	"\rwithout_queue\x18\x01 \x01(\bR\fwithoutQueue\"V\n" +
 	"\x15GetCheckpointResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"J\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12'\n" +
+	"\x0fcommitment_hash\x18\x02 \x01(\tR\x0ecommitmentHash\"J\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vheader_only\x18\x02 \x01(\bR\n" +

@@ -1,0 +1,70 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// damagedBase is two base nodes, of which the first to be asked has damaged memory.
+type damagedBase struct {
+	*world
+	damage func(*client.AgreedCheckpoint)
+}
+
+func (b damagedBase) CheckpointWithoutQueue(ctx context.Context, accept func(client.AgreedCheckpoint) error) error {
+	offered := b.fetchCheckpoint()
+	b.damage(&offered)
+	if accept(offered) == nil {
+		b.t.Error("the damaged checkpoint is accepted")
+		return nil
+	}
+	return b.world.CheckpointWithoutQueue(ctx, accept)
+}
+
+// flipBalance changes one bit of a checkpoint, so that it still decodes and an idle account has another balance.
+func (w *world) flipBalance(offered *client.AgreedCheckpoint) {
+	const idle = 3
+	for i := range offered.Encoded {
+		flipped := slices.Clone(offered.Encoded)
+		flipped[i] ^= 1
+		var read settlement.Checkpoint
+		err := codec.Decode(flipped, func(r *codec.Reader) { read = settlement.ReadCheckpoint(r, w.genesis) })
+		if err == nil && read.State.Accounts() > idle && read.State.Balance(idle) == startingBalance^1 {
+			offered.Encoded = flipped
+			return
+		}
+	}
+	w.t.Fatal("no bit changes the balance")
+}
+
+// N329.
+func TestARebuildingSequencerRefusesAFalseCheckpoint(t *testing.T) {
+	for name, damage := range map[string]func(*world, *client.AgreedCheckpoint){
+		"a false balance": (*world).flipBalance,
+		"cut short":       func(_ *world, c *client.AgreedCheckpoint) { c.Encoded = c.Encoded[:len(c.Encoded)-1] },
+		"no commitment":   func(_ *world, c *client.AgreedCheckpoint) { c.CommitmentHash = protocol.Hash{} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.run(2)
+			w.confirm(w.request(pay, alice, bob, 10))
+			w.run(untilFinal)
+
+			w.restart(nil)
+			w.batcher.base = damagedBase{world: w, damage: func(c *client.AgreedCheckpoint) { damage(w, c) }}
+			w.run(untilFinal)
+			id := w.confirm(w.request(pay, bob, alice, 1))
+			w.run(untilFinal)
+			w.wantFinal(id)
+			if w.checkpoints != 2 || w.auditErr != nil {
+				t.Fatalf("it fetched %d checkpoints, and the audit says %v", w.checkpoints, w.auditErr)
+			}
+		})
+	}
+}
