@@ -12,8 +12,10 @@ Heartbeats still arrive, so nobody campaigns. N326's rule counts only failed con
 
 ## Fix
 
-None yet. Left to try: a leader gives way when it hears a majority without itself, and what has long been on its own disk has not reached them.
-Followers would have to say what they have received, so that their slow disks move nothing. Silence is not enough, for the appends that are queued already put off the election.
+None yet. Tried: a leader tells a peer to campaign once entries on its own disk have for 22 election timeouts not reached a majority that it hears, and whose disks are not slow.
+Silence is not enough, for the appends that are queued already put off the election. On real processes the sequencer's longest stop was then 9.5 s in three faults.
+But in one of three the base leader still kept the lead, made 8 blocks in 35 s, and stopped batches for 24.9 s. By reading, each block got through within the limit.
+Left to try: count the share of time for which entries are overdue, without moving the lead under overload.
 
 ## Cost
 
