@@ -23,7 +23,11 @@ But if the excused member returns while another is down, nobody can take it back
 An internal review on real processes did so for a member that was only frozen. That one woke, still holding that the first was excused, and a backup of the third joined it alone. Final blocks were replaced.
 The same steps lose nothing today, so it is the worse bug.
 
-Left to try: the same rule with no such override, or with one that a woken member cannot bear out. No rule can help if the restart comes before the excuse is committed.
+It was then built with no override. A second review put one member on a backup from an abandoned history, in which the survivor had been excused. That member did not wait for the survivor, and final blocks were replaced.
+So a third version believed an excuse only from peers that run as recovered, and its model gained such disks. A third review had a backup of that kind hide two members that had been added since, with the same result.
+That flaw is older (N342), but the rule made it far easier to reach. The third version also lets a woken member of an abandoned history and one backup go on by themselves, which takes two bad disks and for which we saw no fix.
+
+Each loss needed a group that had once gone on from a survivor. Left to try: the third version on top of N342's fix, and another review. No rule can help if the restart comes before the excuse is committed.
 
 ## Tests
 
