@@ -1,6 +1,7 @@
 package base
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -133,7 +134,8 @@ func (s *service) checkGroup(encoded [][]byte, txs []*protocol.Tx, faults []erro
 	var group []*protocol.Tx
 	var places []int
 	for i := range encoded {
-		txs[i], faults[i] = protocol.DecodeTx(s.genesis.Chain, encoded[i])
+		// The mempool and the recent blocks keep these bytes, and JSON's decoder may have put them in a far larger buffer.
+		txs[i], faults[i] = protocol.DecodeTx(s.genesis.Chain, bytes.Clone(encoded[i]))
 		if faults[i] == nil {
 			group = append(group, txs[i])
 			places = append(places, i)
