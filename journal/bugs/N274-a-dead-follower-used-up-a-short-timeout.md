@@ -26,3 +26,4 @@ With a `--timeout` under 6 s the wallet takes the operator's word on the chain s
 
 `TestASilentFollowerLeavesMostOfACommandsTime` in `internal/wallet`, and `TestForcingLeavesMostOfItsTimeToTheBaseChain` in `test`.
 `TestASilentBaseNodeLeavesAPaymentTimeForTheOperator` has moved from `test` to `internal/wallet`, where its clock is simulated, since a busy machine cannot promise a real payment in 3 s.
+`TestAPaymentWaitsLittleForABaseNodeThatHasNotAnswered` in `test` runs real processes, and judges the wait that each call to the base chain announces. No call announces the head start, so only the simulated test has that.
