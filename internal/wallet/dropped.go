@@ -14,13 +14,13 @@ import (
 const confirmationsChecked = 32
 
 // checkConfirmed retracts the confirmed requests that an order may repeat, and that the operator has since dropped or lost.
-// A gate may have had a ticket confirmed without the wallet's hearing of it, so those are asked about too.
+// Whoever was given a request's bytes may have had it confirmed without the wallet's hearing of it, so those are asked about too.
 // The rider may have heard that from her payee, who has the bytes. Forcing must work without the operator,
 // so its silence retracts nothing (journal/bugs/N260-*.md).
 func (w *Wallet) checkConfirmed(ctx context.Context, terms *Terms, payer account, order *Order) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	box.remove(func(item *outgoing) bool {
-		forcedOnly := item.Position == nil && (item.Unfixed || item.Offered) // checkBlocks has judged it
+		forcedOnly := item.Position == nil && item.Unfixed // a block holds it, so checkBlocks has judged it
 		return item.slot.account != payer || !item.isRepeatedBy(order) || forcedOnly || item.isWrittenOff() || item.Warned || item.request.Expiry < terms.deadBelow()
 	})
 	if len(box) == 0 || w.Gate == nil || payer.onBase {

@@ -93,7 +93,7 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	}
 	var comebacks map[protocol.Hash]comeback
 	if !order.NewNonce {
-		comebacks, err = w.findComebacks(ctx, payer, order, how)
+		comebacks, err = w.findComebacks(ctx, payer, order, reported, how)
 		if err != nil {
 			return false, err
 		}
@@ -115,7 +115,12 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 		}
 		request.Sign(chain, signer)
 		same := box.find(request.ID(chain))
-		if same != nil && !same.isWrittenOff() {
+		for same != nil && same.isWrittenOff() && order.SignOnly && order.Expiry == nil {
+			request.Expiry-- // so that the outbox can tell the ticket from the request that it replaces
+			request.Sign(chain, signer)
+			same = box.find(request.ID(chain))
+		}
+		if same != nil && !same.isWrittenOff() && !same.SignedOnly {
 			// Paid bytes are confirmed as often as they are sent, so a second purchase would pass for paid.
 			return errRepeatMustWait(request.Nonce)
 		}
@@ -125,6 +130,9 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 		}
 		known = same != nil
 		item := &outgoing{Encoded: request.Encode(chain)}
+		if order.SignOnly {
+			item.handOut(known)
+		}
 		if toBase {
 			item.offer(fork) // whoever is given the bytes can submit them
 		}

@@ -56,6 +56,9 @@ type outgoing struct {
 	Offered bool `json:"offered,omitempty"`
 	// OfferedOn is the base chain's fork before that. While the tip has it still, no reorg has dropped the request.
 	OfferedOn uint64 `json:"offered_on,omitempty"`
+	// SignedOnly says that the rider was handed its bytes and has not been shown it as taken, and that no block was seen to hold it.
+	// She may know that she never used them, so it makes up for no declined request.
+	SignedOnly bool `json:"signed_only,omitempty"`
 	// Warned says that it was written off, and that checkDeclined has since found its nonce used, and said what there was to say.
 	// A failure that is shown after that is an old one.
 	Warned bool `json:"warned,omitempty"`
@@ -147,13 +150,19 @@ func (o *outgoing) offer(fork uint64) {
 	}
 }
 
+// handOut notes that a request is only signed. If its very bytes were written off, a repeat still needs their nonce.
+func (o *outgoing) handOut(writtenOff bool) {
+	o.SignedOnly = true
+	o.Retracted = writtenOff
+}
+
 // isWrittenOff reports whether the rider last heard that a request was declined or reverted.
 func (o *outgoing) isWrittenOff() bool { return o.Declined || o.Retracted }
 
 // awaitsRepeat reports whether a request was written off, and nothing that covers it has been taken in its slot.
 func (box outbox) awaitsRepeat(item *outgoing) bool {
 	return item.isWrittenOff() && !slices.ContainsFunc(box, func(other *outgoing) bool {
-		return !other.isWrittenOff() && other.slot == item.slot && other.covers(item)
+		return !other.isWrittenOff() && !other.SignedOnly && other.slot == item.slot && other.covers(item)
 	})
 }
 
@@ -336,6 +345,7 @@ func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 		o.Unfixed = true
 	case run.Tier != TierNone && !run.Unjudged:
 		o.Retracted = false
+		o.SignedOnly = false
 		if run.Source == SourceOperator && !o.Unfixed && !o.Offered { // a ticket, of whose confirmation this is the first news
 			o.Position = cmp.Or(o.Position, run.Position)
 		}
@@ -349,7 +359,7 @@ func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 		o.PostedAt = max(o.PostedAt, run.shownAt)
 	}
 	return o.Declined != before.Declined || o.Retracted != before.Retracted || o.Unfixed != before.Unfixed || o.PostedAt != before.PostedAt ||
-		o.Position != before.Position
+		o.Position != before.Position || o.SignedOnly != before.SignedOnly
 }
 
 // voided returns a reverted line for each request that a feed of some accounts, or of all, takes back by voiding the blocks above one.

@@ -256,6 +256,9 @@ func (box *outbox) noteSighting(seen sighting) {
 		box.forget(item.slot) // its nonce is used for good
 		return
 	}
+	if seen.found {
+		item.SignedOnly = false
+	}
 	if seen.forked {
 		item.UsedBy = nil
 	}

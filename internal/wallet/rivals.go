@@ -21,6 +21,7 @@ type comeback int
 
 const (
 	notBack     comeback = iota
+	backPassed           // the next nonce is said to be above its own, which it or another may have used
 	backTaken            // the operator says that it has confirmed it, or a batch has run it and no base node has judged that
 	backInQueue          // the queue has it, and nobody has said that it failed there
 )
@@ -28,7 +29,7 @@ const (
 // isRival reports whether a request may be paid, as far as the rider has been told or a look has shown.
 func (o *outgoing) isRival(terms *Terms) bool {
 	mayBePaid := !o.isWrittenOff() || o.Offered || o.back != notBack
-	return mayBePaid && o.request.Expiry >= terms.deadBelow()
+	return mayBePaid && o.request.Expiry >= terms.deadBelow() || o.back == backPassed
 }
 
 // bars reports whether an order with a rival's nonce will be refused, if the rival has truly been taken.
@@ -41,7 +42,7 @@ func (o *outgoing) bars(order *Order) bool {
 	case o.isWrittenOff():
 		return o.back == backTaken
 	}
-	return o.Position != nil
+	return o.Position != nil && !o.Unfixed && !o.Offered // it may have been forced because its confirmation was dropped
 }
 
 // isUnanswered reports whether an order's command ends well before anybody has checked its nonce.
@@ -69,6 +70,13 @@ func (w *Wallet) stopFor(rival *outgoing, order *Order) error {
 		return CheckDeclined.With("a request that was missing, declined or reverted has entered the queue after all: %s. %s", name, checkDeclinedRemedy)
 	}
 	replace := fmt.Sprintf("To sign this in its place, so that only one of the two can be paid, add --nonce %d", rival.slot.nonce)
+	if rival.SignedOnly {
+		replace = fmt.Sprintf("If it has been used, `kestrel status %v` can end the wait. %s", rival.id, replace)
+	}
+	if rival.back == backPassed {
+		return CheckDeclined.With("this repeats %s, and so that you cannot be charged twice it needs that one's nonce, which may have been used since. Nothing was signed. "+
+			"If it has, a base node (--base) shows that some %d blocks after it has run. %s", name, protocol.MaxReorgDepth, replace)
+	}
 	if rival.isWrittenOff() && rival.back == notBack {
 		return CheckDeclined.With("%s has not been seen in a block, and may still be on its way. Nothing was signed. If it is still to be sent, wait until a block has it. %s", name, replace)
 	}
@@ -79,7 +87,7 @@ func (w *Wallet) stopFor(rival *outgoing, order *Order) error {
 
 // findComebacks asks about the written-off payments and burns whose nonce an order would take. Anybody who has
 // their bytes may have sent them again. On the base layer checkBlocks has done so.
-func (w *Wallet) findComebacks(ctx context.Context, payer account, order *Order, how lookKind) (map[protocol.Hash]comeback, error) {
+func (w *Wallet) findComebacks(ctx context.Context, payer account, order *Order, reported protocol.Nonce, how lookKind) (map[protocol.Hash]comeback, error) {
 	if payer.onBase {
 		return nil, nil
 	}
@@ -105,6 +113,9 @@ func (w *Wallet) findComebacks(ctx context.Context, payer account, order *Order,
 			return nil, Unanswered("the base chain", err)
 		}
 		for _, item := range holders {
+			if order.isUnanswered() && item.slot.nonce < reported {
+				item.back = max(item.back, backPassed)
+			}
 			found[item.id] = item.back
 		}
 	}
@@ -157,7 +168,7 @@ func (w *Wallet) askIfQueued(ctx context.Context, item *outgoing, how lookKind) 
 
 // noteReplacement puts a request whose nonce the rider chose in the outbox, if it takes the place of one that is there.
 // It reports whether the very same bytes were there already.
-func (w *Wallet) noteReplacement(terms *Terms, encoded []byte, toBase bool) (known bool) {
+func (w *Wallet) noteReplacement(terms *Terms, order *Order, encoded []byte, toBase bool) (known bool) {
 	item := &outgoing{Encoded: encoded}
 	box, _ := w.Store.readOutbox() // --nonce must work whatever the disk does
 	if item.decode() != nil || len(box.inSlot(item.slot)) == 0 || len(box) >= outboxLimit {
@@ -167,8 +178,12 @@ func (w *Wallet) noteReplacement(terms *Terms, encoded []byte, toBase bool) (kno
 		item.offer(terms.fork)
 	}
 	_ = w.Store.updateOutbox(func(box *outbox) error {
-		if same := box.find(item.id); same != nil && !same.isWrittenOff() {
+		same := box.find(item.id)
+		if same != nil && !same.isWrittenOff() {
 			return nil
+		}
+		if order.SignOnly {
+			item.handOut(same != nil)
 		}
 		return box.put(item)
 	})

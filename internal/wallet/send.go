@@ -78,7 +78,7 @@ func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) 
 	var known bool
 	if order.Nonce != nil {
 		request.Sign(chain, signer)
-		known = w.noteReplacement(terms, request.Encode(chain), toBase)
+		known = w.noteReplacement(terms, &order, request.Encode(chain), toBase)
 	} else if known, err = w.signWithNextNonce(ctx, terms, signer, &order, &request); err != nil {
 		return nil, err
 	}
