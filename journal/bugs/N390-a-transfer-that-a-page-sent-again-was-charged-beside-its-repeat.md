@@ -18,7 +18,7 @@ If it is not back yet, a payment's repeat takes its nonce, and a transfer's wait
 ## Cost
 
 One more press for the next payment to that payee after such a setback, and a call to a base node for each transfer to him that is not final. Stored requests have new optional fields, and old ones are read as before.
-A transfer that somebody else put back before the page looked is not marked: the page has seen nothing but that it is paid.
+A transfer that somebody else put back before the page looked was not marked, until [N398](N398-dropped-base-money-was-still-charged-beside-its-repeat.md).
 
 ## Tests
 

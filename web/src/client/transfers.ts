@@ -13,6 +13,7 @@ import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import { classOf, codeOf, KestrelError } from "./errors";
 import type { Signer } from "./keys";
+import { type Missed, stopAt } from "./missed";
 import type { Network } from "./network";
 import { chooseBaseNonce, repeatedBy } from "./nonces";
 import type { Sender } from "./outbox";
@@ -43,13 +44,13 @@ export interface Transfer {
   dismissed?: boolean;
 }
 
-interface StoredTransfer extends Transfer, SignedForBase {
+interface StoredTransfer extends Transfer, Missed, SignedForBase {
   encoded: string;
   expiry: bigint;
   /** A later transfer has a higher one. */
   rank: number;
-  /** A reorg took it and it was sent again, and no order to its payee has been stopped for that yet. */
-  missed?: boolean;
+  /** Of the block that last had it. If another has it now, a reorg took it, whoever has put it back. */
+  height?: bigint;
 }
 
 /** A transfer that a block has, and of which this browser had no record. */
@@ -136,9 +137,10 @@ export class Transfers {
     for (const transfer of late) {
       this.#record(transfer, { state: "sent", failure: undefined, replaceable: warnAgain, dismissed: false });
     }
-    for (const transfer of missed) this.#record(transfer, { missed: warnAgain, dismissed: false });
     if (late.length > 0) throw new KestrelError("check_declined", "a declined transfer has been charged after all");
-    if (missed.length > 0) throw new KestrelError("check_resent", "a transfer that a reorg took has been sent again");
+    const stop = stopAt(amount, missed);
+    for (const [transfer, news] of stop) this.#record(transfer, { ...(warnAgain ? {} : news), dismissed: false });
+    if (stop.length > 0) throw new KestrelError("check_resent", "a transfer that a reorg took has been sent again");
 
     const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: expiryAt(tip.height) };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
@@ -195,7 +197,7 @@ export class Transfers {
         const { timeMs } = await this.network.header(height);
         if (isKnown()) continue; // it is another tab's
         const rank = Math.max(0, this.#read()[0]?.rank ?? 0) + 1;
-        const transfer: StoredTransfer = { ...request, id, encoded: toHex(encoded), state: "sent", rank };
+        const transfer: StoredTransfer = { ...request, id, encoded: toHex(encoded), state: "sent", rank, height };
         this.store.setItem(this.#prefix + id, toText(transfer));
         return new LostTransfer(id, timeMs);
       }
@@ -236,12 +238,15 @@ export class Transfers {
     // Whoever has seen a declined transfer can submit it later, so that too is looked for until it expires.
     const height = await this.network.find(transfer.id);
     const expired = tip.height > transfer.expiry + deepestReorg;
+    const missed = { missed: true, lets: undefined, setBack: true, dismissed: false };
     if (height !== undefined) {
+      if (height !== (transfer.height ?? height)) this.#record(transfer, missed);
       if (transfer.state === "declined") this.#record(transfer, { dismissed: false });
-      this.#record(transfer, { state: tip.height >= height + deepestReorg ? "final" : "sent", failure: undefined });
+      const state = tip.height >= height + deepestReorg ? "final" : "sent";
+      this.#record(transfer, { state, failure: undefined, height });
       if (expired) this.#record(transfer, { replaceable: false });
     } else if (transfer.state !== "declined") {
-      if (transfer.state === "sent") this.#record(transfer, { missed: true, setBack: true, dismissed: false });
+      if (transfer.state === "sent") this.#record(transfer, missed);
       await this.#submit(transfer, tip);
     } else if (expired) {
       this.#record(transfer, { replaceable: false, cancelled: true }); // it stays listed: she may not have seen it yet
@@ -256,11 +261,11 @@ export class Transfers {
       return this.#record(transfer, { state: "sending", failure: undefined });
     }
     try {
-      await this.network.submit(fromHex(transfer.encoded), { series: randomU64(), try: 0n });
-      return this.#record(transfer, { state: "sent", failure: undefined });
+      const height = await this.network.submit(fromHex(transfer.encoded), { series: randomU64(), try: 0n });
+      return this.#record(transfer, { state: "sent", failure: undefined, height });
     } catch (error) {
       if (classOf(error) !== "refused") return this.#record(transfer, { state: "sending", failure: undefined });
-      const marks = { replaceable: true, missed: false, setBack: true, dismissed: false };
+      const marks = { replaceable: true, missed: false, setBack: true, dismissed: false, height: undefined };
       return this.#record(transfer, { state: "declined", failure: codeOf(error), fork, ...marks });
     }
   }

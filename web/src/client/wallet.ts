@@ -12,6 +12,7 @@ import { areBorneOut, askForFailures, checkFailures, type Hint } from "./elsewhe
 import { classOf, codeOf, KestrelError, saysRecordsLost, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
+import { stopAt } from "./missed";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
 import {
   chooseBaseNonce,
@@ -97,7 +98,7 @@ export class Wallet {
     this.checkRivals(id, forced);
     const inDoubt = item.state === "sending";
     const attempt = inDoubt ? { resent: true } : { attempt: randomU64(), tries: 0n, resent: false };
-    const renewed = { state: "sending", failure: undefined, replaceable: false } as const;
+    const renewed = { state: "sending", failure: undefined, replaceable: false, maybeRepeated: false } as const;
     return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }));
   }
 
@@ -109,12 +110,13 @@ export class Wallet {
     // Of two that are both in doubt, she must be able to force one.
     const isAhead = (rival: Outgoing) =>
       isBoundForQueue(rival) || (rival.state === "sending" && item.state !== "sending");
-    if (rivals.some(isAhead)) throw new KestrelError("nonce_held", "a request that is on its way has this nonce");
+    checkNotHeld(item, rivals.filter(isAhead));
     // No operator is asked, so none can refuse it. But a false confirmation must not keep her from forcing.
     const confirmed = rivals.find(({ state, replaceable }) => state === "confirmed" && !replaceable);
     if (!confirmed || !(forced || item.forced) || item.contested === confirmed.id) return;
     this.#outbox.update(item, { contested: confirmed.id });
-    throw new KestrelError("nonce_confirmed", "a confirmed request has this nonce");
+    const code = isAlike(confirmed, item) ? "repeat_confirmed" : "nonce_confirmed";
+    throw new KestrelError(code, "a confirmed request has this nonce");
   }
 
   /** The requests that have a nonce of the rollup account, and may still run. */
@@ -186,10 +188,10 @@ export class Wallet {
     const { key } = this.signer;
     const onBase = kind === "deposit";
     const wanted = { kind, to, amount };
-    const [tip, { reported, operatorAway }, nonces, hints] = await Promise.all([
+    const [tip, { reported, operatorAway }, { nonces, unchecked }, hints] = await Promise.all([
       this.network.tip(),
       this.#reportedNonce(onBase),
-      onBase ? undefined : this.network.nonceWindow(key).then((nonces) => this.#judgeConfirmed(wanted, nonces)),
+      onBase ? { nonces: undefined, unchecked: [] } : this.#judgeConfirmed(wanted),
       onBase ? [] : askForFailures(this.network, key, wanted),
     ]);
     if (nonces) await this.#adoptForced(wanted, hints, nonces, tip);
@@ -219,9 +221,7 @@ export class Wallet {
     const signed = items.map((item) => (nonces && keepsNonce(item) ? { ...item, replaceable: false } : item));
     const nonce = nonces ? chooseNonce(wanted, signed, nonces, reported) : chooseBaseNonce(wanted, signed, reported);
     // The operator refuses a repeat only if its rival has run. It would confirm this one, and the queue's would fail.
-    if (nonces && this.#holdersOf(nonce).some(isBoundForQueue)) {
-      throw new KestrelError("nonce_held", "a forced request has the nonce that this one must take");
-    }
+    if (nonces) checkNotHeld(wanted, this.#holdersOf(nonce).filter(isBoundForQueue));
 
     const request = { kind, from: key, to, amount, nonce, expiry: tip.height + lifetime };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
@@ -242,6 +242,7 @@ export class Wallet {
     if (same && !setbacks.includes(same.state))
       throw new KestrelError("must_wait", "these bytes are an earlier order's");
     sender?.willSend(item.id);
+    for (const earlier of unchecked) this.#outbox.update(earlier, { maybeRepeated: true });
     this.#outbox.add(item);
     return item;
   }
@@ -257,12 +258,15 @@ export class Wallet {
   }
 
   /** Asks again about the confirmations that `wanted` may repeat: her payee may know of a loss that no poll has shown. */
-  async #judgeConfirmed(wanted: Purpose, nonces: NonceWindow): Promise<NonceWindow> {
+  async #judgeConfirmed(wanted: Purpose): Promise<{ nonces: NonceWindow; unchecked: Outgoing[] }> {
+    const nonces = await this.network.nonceWindow(this.signer.key);
     const confirmed = this.#outbox
       .list()
       .filter((item) => isAlike(item, wanted) && item.state === "confirmed" && !isUsed(nonces, item.nonce));
-    await Promise.all(confirmed.slice(0, confirmationsChecked).map((item) => this.#followOperator(item, false)));
-    return nonces;
+    const answers = await Promise.all(
+      confirmed.slice(0, confirmationsChecked).map((item) => this.#askOperator(item, false)),
+    );
+    return { nonces, unchecked: confirmed.filter((_, i) => !answers[i]) };
   }
 
   /** Likewise looks for the deposits that `wanted` may repeat. */
@@ -276,10 +280,11 @@ export class Wallet {
   #guardMissed(wanted: Purpose, sender?: Sender): void {
     const missed = this.#outbox.list().filter((item) => isAlike(item, wanted) && item.missed && !item.cancelled);
     const back = missed.filter(({ state }) => state === "confirmed" || state === "queued");
-    const warnAgain = sender !== undefined && !sender.isWatching();
-    for (const item of back) this.#outbox.update(item, { missed: warnAgain });
-    if (back.length > 0) throw new KestrelError("check_resent", "a request that the operator lost has been sent again");
-    for (const item of missed) this.#outbox.update(item, { missed: false, replaceable: true });
+    const stop = stopAt(wanted.amount, back);
+    if (sender?.isWatching() ?? true) for (const [item, news] of stop) this.#outbox.update(item, news);
+    if (stop.length > 0) throw new KestrelError("check_resent", "a request that the operator lost has been sent again");
+    const gone = missed.filter((item) => !back.includes(item));
+    for (const item of gone) this.#outbox.update(item, { missed: false, replaceable: true });
   }
 
   /** What has expired is kept only to be seen, and so must not keep her from paying. */
@@ -593,16 +598,23 @@ export class Wallet {
 
   async #followOperator(item: Outgoing, nonceUsed: boolean): Promise<Activity> {
     if (item.state !== "confirmed" && item.state !== "dropped" && !nonceUsed) return summarize(item);
+    return summarize((await this.#askOperator(item, nonceUsed)) ?? item);
+  }
+
+  /** Records what the operator now says of a request. Gives undefined if it is silent. */
+  async #askOperator(item: Outgoing, nonceUsed: boolean): Promise<Outgoing | undefined> {
     const question = this.network.services.gateway.getConfirmation({ id: item.id }, briefly);
     const answer = await unless("not_found", question).catch((error) =>
       saysRecordsLost(error) ? undefined : ("silence" as const),
     );
-    if (answer === "silence") return summarize(item);
-    if (answer?.dropped) return summarize(this.#news(item, { state: "dropped", failure: answer.dropped }));
-    if (answer) return summarize(this.#news(item, { state: "confirmed", position: answer.position }));
-    // The operator has lost a confirmation (P7), and the payee was told that it holds. Send it again.
-    const lost = item.state === "confirmed" && !nonceUsed;
-    return summarize(lost ? this.#news(item, { state: "sending", resent: true, missed: true }) : item);
+    if (answer === "silence") return undefined;
+    if (answer?.dropped) return this.#news(item, { state: "dropped", failure: answer.dropped });
+    if (answer) return this.#news(item, { state: "confirmed", position: answer.position });
+    if (item.state !== "confirmed" || nonceUsed) return item;
+    // The operator has lost a confirmation (P7), and the payee was told that it holds. Send it again, unless she may have.
+    if (this.#outbox.get(item.id)?.maybeRepeated)
+      return this.#news(item, { state: "unsent", failure: "maybe_repeated" });
+    return this.#news(item, { state: "sending", resent: true, missed: true, lets: undefined });
   }
 
   /** Records what was learnt about an item, unless it has been sent again while the question was out. */
@@ -618,6 +630,13 @@ export class Wallet {
 
 function isAlike(a: Purpose, b: Purpose): boolean {
   return a.kind === b.kind && a.to === b.to;
+}
+
+/** Throws if there are requests on their way with its nonce. One to the same payee may be paying the same bill. */
+function checkNotHeld(wanted: Purpose, holders: Outgoing[]): void {
+  if (holders.length === 0) return;
+  const code = holders.some((holder) => isAlike(holder, wanted)) ? "repeat_held" : "nonce_held";
+  throw new KestrelError(code, "a request that is on its way has this nonce");
 }
 
 function isBoundForQueue({ forced, state }: Outgoing): boolean {

@@ -4,10 +4,14 @@ import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useId, useLayoutEffect, useRef } from "preact/hooks";
 import { encode } from "uqr";
+import { codeOf } from "../client";
+import { awaitGlance } from "./guard";
 import { Icon } from "./icons";
 import { explain } from "./words";
 
 const copiedMs = 2000;
+/** The stops that the next press passes. That press must come after she has read them. */
+const passable = ["check_declined", "check_resent", "nonce_confirmed", "repeat_confirmed"];
 
 /** Something that a person got wrong, to be shown as it is. */
 export class Mistake extends Error {}
@@ -37,6 +41,7 @@ export function useAction() {
       await work();
     } catch (error) {
       fault.value = error instanceof Mistake ? error.message : explain(error);
+      if (passable.includes(codeOf(error))) awaitGlance();
     }
     busy.value = false;
   }

@@ -13,14 +13,23 @@ const reasons: Record<string, string> = {
     "Nothing was sent. A payment that was turned away earlier may have been charged after all. " +
     "Look at your activity, and press again if you still want to send this.",
   check_resent:
-    "Nothing was sent. An earlier payment to this address went missing, and this page has sent it again. " +
-    "Look for it on the page, and press again if you still want to send another.",
+    "Nothing was sent. An earlier payment to this address went missing, and has been sent again. There may be more. " +
+    "Look for them on the page, and press again if you still want to send another.",
   nonce_held:
     "Nothing was sent. Another payment that is on its way has the number that this one needs, " +
     "and only one of the two could go through. Pay again once that one is final, or has failed.",
   nonce_confirmed:
     "Nothing was sent. The operator has confirmed another payment with the same number, so this one would fail. " +
     "Pay again once that one is final. If you doubt the operator’s word, press again.",
+  repeat_held:
+    "Nothing was sent. Another payment to this address is on its way in place of this one. " +
+    "If both are for the same thing, do not pay again unless that one fails.",
+  repeat_confirmed:
+    "Nothing was sent. The operator has confirmed another payment to this address in place of this one. " +
+    "If both are for the same thing, do not pay again. If you doubt the operator’s word, press again.",
+  maybe_repeated:
+    "The operator confirmed this and then lost it, and you have paid this address again since. " +
+    "Send it again only if you owe both. Whoever has seen it could still have it charged.",
   must_wait:
     "Nothing was sent. So that you cannot be charged twice, this must wait until the base chain shows " +
     "what became of an earlier one to the same address. Try again in a minute or two.",

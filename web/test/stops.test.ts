@@ -1,0 +1,207 @@
+// What stands between a payment and its repeat holds against a double tap, several setbacks at once, an outage and a
+// stranger, and never tells her to pay a bill again (N395 to N399).
+
+import { create } from "@bufbuild/protobuf";
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import {
+  addressOf,
+  deepestReorg,
+  KestrelError,
+  memoryStore,
+  Network,
+  type Services,
+  Signer,
+  Transfers,
+  Wallet,
+} from "../src/client";
+import { PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
+import { explain } from "../src/ui/words";
+import { launch, Visitor } from "./browser";
+import { Cluster, eventually, named, testTimeoutMs } from "./harness";
+import { knownBug } from "./knownbug";
+
+const metro = named("metro").key;
+let cluster: Cluster;
+let honest: Services;
+
+before(async () => {
+  cluster = await Cluster.start();
+  honest = cluster.network.services;
+  await cluster.mine(45n);
+});
+after(() => cluster?.stop());
+
+const baseBalance = async (key: string) => (await eventually(() => cluster.network.baseAccount(key))).balance;
+const tend = (wallet: Wallet) => eventually(async () => wallet.tend(await cluster.network.tip()));
+const refuse = (code: string) => () => Promise.reject(new KestrelError(code));
+
+/** A gateway that confirms what it is sent, and then does as `fate.of` says when it is asked about that. */
+async function operator() {
+  const sent: Uint8Array[] = [];
+  const fate = { of: async (): Promise<any> => ({ position: 0n }), takes: true };
+  const gateway: Services["gateway"] = {
+    ...honest.gateway,
+    async pay({ request }) {
+      if (!fate.takes) throw new KestrelError("busy");
+      sent.push(request!);
+      return create(PayResponseSchema);
+    },
+    getConfirmation: () => fate.of(),
+  };
+  return { network: await eventually(() => Network.open({ ...honest, gateway })), sent, fate };
+}
+
+/** Returns once a reorg has dropped a transfer that is in a recent block, and all else that it can reach. */
+async function drop(id: string): Promise<void> {
+  await cluster.console.reorg({ depth: deepestReorg, drop: true }, { timeoutMs: testTimeoutMs });
+  await eventually(async () => assert.equal(await cluster.network.find(id), undefined));
+}
+
+function allSent(transfers: Transfers): Promise<void> {
+  return eventually(async () => {
+    await transfers.tend();
+    for (const { state } of transfers.list()) assert.match(state, /sent|final/);
+  });
+}
+
+test("the second of two quick taps does not pass the stop that the first one met (N395)", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const [shop, rider] = [new Signer().key, await Visitor.at(browser, cluster.report.web)];
+  await rider.restore(named("alice"));
+  async function fillIn() {
+    await rider.press("Send base money");
+    await rider.page.getByLabel("Their address or payment link").fill(addressOf(shop));
+    await rider.press("Continue");
+    await rider.page.locator("#amount").fill("20.00");
+  }
+  await fillIn();
+  await rider.press("Send $20.00");
+  await rider.page.locator("dialog").getByText("It is in a block").waitFor();
+  await rider.press("Done");
+  const names = await rider.page.evaluate<string[]>("Object.keys(localStorage)");
+  await rider.open("about:blank");
+  await drop(
+    names
+      .find((name) => name.startsWith("kestrel.transfers."))!
+      .split(".")
+      .pop()!,
+  );
+  await rider.open("/");
+  await rider.see("It went through late");
+  await fillIn();
+
+  // A tap bears the time at which it was made, however late a busy machine delivers it.
+  const devtools = await rider.context.newCDPSession(rider.page);
+  const firstMs = await rider.unlocked().then(Date.now);
+  await rider.press("Send $20.00");
+  await rider.see("went missing");
+  const box = (await rider.page.getByRole("button", { name: "Send $20.00" }).boundingBox())!;
+  const tap = { x: box.x + box.width / 2, y: box.y + box.height / 2, timestamp: (firstMs + 250) / 1000 };
+  for (const type of ["mousePressed", "mouseReleased"] as const) {
+    await devtools.send("Input.dispatchMouseEvent", { type, button: "left", clickCount: 1, ...tap });
+  }
+  await cluster.mine(3n);
+  await rider.sees("went missing");
+  assert.equal(await baseBalance(shop), 20_00n);
+
+  await rider.press("Send $20.00"); // she has read it, and does want to
+  await eventually(async () => assert.equal(await baseBalance(shop), 40_00n));
+});
+
+for (const [name, forced] of [
+  ["bob", true],
+  ["carol", false],
+] as const) {
+  test(`she is not told to pay again what her ${forced ? "forced" : "confirmed"} repeat is paying (N396)`, async () => {
+    const { network, fate } = await operator();
+    const wallet = new Wallet(network, named(name), memoryStore());
+    fate.takes = false;
+    const first = await wallet.pay(metro, 20_00n);
+    fate.takes = !forced;
+    const repeat = await wallet.pay(metro, 21_00n);
+    if (forced) await wallet.sendAgain(repeat.id, true);
+    const advice = await wallet.sendAgain(first.id, true).then(() => "it was sent", explain);
+    assert.match(advice, /do not pay again/);
+    assert.doesNotMatch(advice, /Pay again/);
+  });
+}
+
+/** She pays, pays again while the operator cannot be asked, and it then turns out to have lost the first. */
+async function repeatInOutage(name: string) {
+  const { network, sent, fate } = await operator();
+  const wallet = new Wallet(network, named(name), memoryStore());
+  const first = await wallet.pay(metro, 20_00n);
+  fate.of = refuse("unavailable");
+  await wallet.pay(metro, 21_00n);
+  fate.of = refuse("records_lost");
+  const copies = () => sent.filter((request) => Buffer.compare(request, sent[0]!) === 0).length;
+  return { wallet, first, sent, copies };
+}
+
+test("a lost payment that she may have repeated is sent again only if she asks (N397)", async () => {
+  const { wallet, first, copies } = await repeatInOutage("dave");
+  for (let polls = 0; polls < 3; polls++) {
+    assert.equal((await tend(wallet)).find(({ id }) => id === first.id)?.state, "unsent");
+  }
+  assert.equal(copies(), 1);
+  assert.equal((await wallet.sendAgain(first.id)).state, "confirmed");
+  assert.equal(copies(), 2);
+});
+
+test("nor can whoever has seen it have it charged beside that repeat (N399)", knownBug("N399"), async () => {
+  const balance = async () => (await honest.gateway.getConfirmedAccount({ key: named("frank").key })).balance;
+  const before = await eventually(balance);
+  for (const request of (await repeatInOutage("frank")).sent) {
+    await honest.gateway.pay({ request, attempt: 1n }).catch(({ code }) => assert.equal(code, "nonce_used"));
+  }
+  assert.equal(before - (await balance()), 20_00n);
+});
+
+test("each of two payments that the operator lost stops its own repeat (N398)", async () => {
+  const { network, fate } = await operator();
+  const wallet = new Wallet(network, named("erin"), memoryStore());
+  for (const amount of [20_00n, 15_00n]) await wallet.pay(metro, amount);
+  const remembers = fate.of;
+  fate.of = refuse("records_lost");
+  await tend(wallet);
+  fate.of = remembers;
+  await eventually(async () =>
+    assert.deepEqual(
+      (await tend(wallet)).map(({ state }) => state),
+      ["confirmed", "confirmed"],
+    ),
+  );
+  for (const amount of [20_00n, 15_00n]) await assert.rejects(wallet.pay(metro, amount), { code: "check_resent" });
+  assert.equal((await wallet.pay(metro, 15_00n)).state, "confirmed");
+});
+
+test("each of two transfers that a reorg dropped stops its own repeat, and no more (N398)", async () => {
+  const [shop, transfers] = [new Signer().key, new Transfers(cluster.network, named("dave"), memoryStore())];
+  const { id } = await transfers.send(shop, 20_00n);
+  await allSent(transfers);
+  await transfers.send(shop, 15_00n);
+  await allSent(transfers);
+  await drop(id);
+  await allSent(transfers);
+  for (const amount of [20_00n, 15_00n]) {
+    await assert.rejects(transfers.send(shop, amount), { code: "check_resent" });
+    await transfers.send(shop, amount);
+    await allSent(transfers);
+  }
+  assert.equal(await baseBalance(shop), 70_00n);
+});
+
+test("a dropped transfer that somebody else has put back stops its repeat (N398)", async () => {
+  const seen: Uint8Array[] = [];
+  const submit: Services["base"]["submit"] = (call) => (seen.push(...call.transactions!), honest.base.submit(call));
+  const network = await eventually(() => Network.open({ ...honest, base: { ...honest.base, submit } }));
+  const [shop, transfers] = [new Signer().key, new Transfers(network, named("erin"), memoryStore())];
+  const { id } = await transfers.send(shop, 20_00n);
+  await allSent(transfers);
+  await drop(id);
+  await eventually(() => cluster.network.submit(seen[0]!));
+  await assert.rejects(transfers.send(shop, 20_00n), { code: "check_resent" });
+  assert.equal(await baseBalance(shop), 20_00n);
+});
