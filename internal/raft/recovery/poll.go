@@ -69,7 +69,7 @@ func (r *Rule) Answered() (number uint64, from []wire.ID) {
 // receiveAgain takes a second answer to one round. Only a newer membership
 // is news, and the asking then begins afresh, since it is of other peers.
 func (r *Rule) receiveAgain(report wire.Report) Actions {
-	if !report.Recovered || report.Current.BootstrapID != r.membership.BootstrapID || report.Current.Index <= r.membership.Index {
+	if !report.Recovered || report.Current.BootstrapID != r.membership.BootstrapID || !r.isNewer(report) {
 		return Actions{}
 	}
 	defer r.explain()
@@ -141,12 +141,13 @@ func (r *Rule) learn(report wire.Report) {
 }
 
 func (r *Rule) learnMembers(report wire.Report) {
+	if r.isBetterWitness(report) {
+		r.witness = report
+	}
 	if report.Current.Index > r.membership.Index {
 		r.membership = report.Current
 	}
-	known := slices.ContainsFunc(r.proposed, func(m wire.Membership) bool {
-		return m.Index == report.Proposed.Index && slices.Equal(m.Members, report.Proposed.Members)
-	})
+	known := slices.ContainsFunc(r.proposed, func(m wire.Membership) bool { return same(m, report.Proposed) })
 	if !known {
 		r.proposed = with(r.proposed, report.Proposed)
 	}
@@ -156,12 +157,10 @@ func (r *Rule) learnMembers(report wire.Report) {
 // as members: for all we know that is committed, and one of them leads.
 func (r *Rule) electorate() []wire.Member {
 	var members []wire.Member
-	for _, proposed := range r.proposed {
-		if proposed.Index > r.membership.Index {
-			members = append(members, proposed.Members...)
-		}
+	for _, membership := range r.mayBeInForce() {
+		members = append(members, membership.Members...)
 	}
-	return append(members, r.membership.Members...)
+	return members
 }
 
 // absentFrom returns the peers who must answer and are not among answered.
@@ -178,18 +177,15 @@ func (r *Rule) absentFrom(answered []wire.ID) []wire.ID {
 // forgotten it. They may all have left the group since, so nothing says that only a minority of their disks is bad.
 func (r *Rule) membershipMayBeObsolete() bool {
 	mayHaveForgotten := func(id wire.ID) bool { return !slices.Contains(r.round.recovered, id) }
-	for _, proposed := range r.proposed {
-		if proposed.Index > r.membership.Index && most(proposed.Members, mayHaveForgotten) {
-			return true
-		}
-	}
-	return r.mostMembers(mayHaveForgotten)
+	return slices.ContainsFunc(r.mayBeInForce(), func(m wire.Membership) bool { return most(m.Members, mayHaveForgotten) })
 }
 
-// mayBeInForce returns the newest committed membership, and all that were proposed after it.
+// mayBeInForce returns the committed memberships, and all that were proposed after either.
 func (r *Rule) mayBeInForce() []wire.Membership {
-	later := slices.DeleteFunc(slices.Clone(r.proposed), func(m wire.Membership) bool { return m.Index <= r.membership.Index })
-	return append(later, r.membership)
+	committed := r.committed()
+	lowest := committed[len(committed)-1].Index
+	later := slices.DeleteFunc(slices.Clone(r.proposed), func(m wire.Membership) bool { return m.Index <= lowest })
+	return append(later, committed...)
 }
 
 func (r *Rule) silent(members []wire.Member, answered []wire.ID) []wire.ID {
@@ -289,7 +285,7 @@ func (r *Rule) needsVouch() bool {
 // the group hears of no leader, so a vouch for it never ends, and its disk is never used.
 func (r *Rule) survivorIsVouchedFor() bool {
 	return slices.ContainsFunc(r.round.vouched, func(id wire.ID) bool {
-		return r.membership.Has(id) && slices.Contains(r.round.nonEmpty, id)
+		return slices.ContainsFunc(r.committed(), func(m wire.Membership) bool { return m.Has(id) }) && slices.Contains(r.round.nonEmpty, id)
 	})
 }
 
@@ -312,7 +308,10 @@ func (r *Rule) mostDisksAreLost() bool {
 	})
 }
 
-func (r *Rule) mostMembers(counts func(wire.ID) bool) bool { return most(r.membership.Members, counts) }
+// mostMembers takes most of each committed membership.
+func (r *Rule) mostMembers(counts func(wire.ID) bool) bool {
+	return !slices.ContainsFunc(r.committed(), func(m wire.Membership) bool { return !most(m.Members, counts) })
+}
 
 func most(members []wire.Member, counts func(wire.ID) bool) bool {
 	count := 0

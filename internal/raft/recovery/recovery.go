@@ -39,6 +39,8 @@
 //  11. Unless most members answer that they are recovered, it joins in a term no lower than the time at which it
 //     or any of them started. So a group that goes on from old disks, knowingly or not, outranks the history that
 //     it has lost, if that should turn up. Nothing else rests on a clock.
+//  12. An index orders memberships only within one history. If the best log on any disk lacks the committed membership
+//     with the highest index, that log's own counts as well, for peers and for majorities, and is the one passed on.
 //
 // An administrator can override them: Excuse takes one peer out of 1 and 5, so long as most
 // members still answer, and Vouch ends 1, 3 and 5 for this member, and for its peers 6 and
@@ -109,13 +111,16 @@ type Rule struct {
 	joined  bool
 	// startedEmpty says that our disk is a lost one, whatever part of the log it has been sent since.
 	startedEmpty bool
+	// committedAtStart is the index of the committed membership that our disk held.
+	committedAtStart uint64
 
 	// What the reports add up to, our own included.
 	term        uint64            // the highest
 	startedMs   uint64            // the latest
 	minimum     wire.Position     // the best log; zero once we have joined and reached it
 	bestDurable wire.Position     // the best log that is on a disk, and not only passed on
-	membership  wire.Membership   // the newest committed
+	membership  wire.Membership   // the committed one with the highest index
+	witness     wire.Report       // the one with the best log on its disk; see history.go
 	proposed    []wire.Membership // all that are not known to be committed
 
 	round    round
@@ -145,6 +150,8 @@ func Start(config Config, durable wire.Position, local Local) (*Rule, Actions) {
 		startedEmpty: durable.Index == 0 || config.Refilling,
 		membership:   wire.Membership{Members: config.Members},
 		round:        round{number: config.Incarnation},
+
+		committedAtStart: local.Committed.Index,
 	}
 	r.learn(r.report(local))
 	actions := r.advance()
@@ -175,14 +182,22 @@ func (r *Rule) Reason() string { return r.reason }
 
 // Membership returns the newer of committed and the newest reported, and once we have recovered
 // committed alone (invariant 9). Before there is any, it holds the configured members.
+// It passes over one that the best log lacks (invariant 12).
 func (r *Rule) Membership(committed wire.Membership) wire.Membership {
 	if r.recovered() && committed.Index > 0 {
 		return committed
 	}
-	if r.membership.Index >= committed.Index {
-		return r.membership
+	newer := r.membership
+	if committed.Index > newer.Index {
+		newer = committed
 	}
-	return committed
+	switch {
+	case !r.isDisputed(newer):
+		return newer
+	case committed.Index > r.witness.Current.Index && committed.Index > r.committedAtStart:
+		return committed // a leader has told us, and the witness may have answered before that
+	}
+	return r.witness.Current
 }
 
 // Contacts returns everyone whom this member may speak to unasked. Where an ID

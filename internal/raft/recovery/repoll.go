@@ -91,6 +91,7 @@ func (r *Rule) forgetMembersUnknownTo(best wire.Report) {
 	if best.Recovered && r.membership.Index > max(best.Current.Index, best.Proposed.Index) {
 		r.membership = best.Current
 		r.proposed = []wire.Membership{best.Proposed}
+		r.witness = best
 	}
 }
 
@@ -103,8 +104,11 @@ func (r *Rule) enoughDisksWereKept() bool {
 	if r.mostDisksAreLost() {
 		return false
 	}
-	if members := r.membership.Members; len(members) == 2 {
-		return kept(members[0].ID) || kept(members[1].ID)
+	for _, m := range r.committed() {
+		oneOfTwo := len(m.Members) == 2 && (kept(m.Members[0].ID) || kept(m.Members[1].ID))
+		if !oneOfTwo && !most(m.Members, kept) {
+			return false
+		}
 	}
-	return r.mostMembers(kept)
+	return true
 }
