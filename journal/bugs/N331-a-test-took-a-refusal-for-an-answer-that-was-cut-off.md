@@ -10,7 +10,7 @@ The follower lacked a processor, fell five blocks behind, and said `unavailable`
 
 ## Fix
 
-Under `-race` the test asks for the page again a second after that refusal, ten times in all, and after no other error. Without `-race` it is as it was. It must still read the whole list five times, beside the same crowd, and one answer that is cut off fails it.
+Under `-race` the test asks for the page again a second after that refusal, ten times in all, and after no other error. Without `-race` it is as it was, and CI now runs it so as well. It must still read the whole list five times, beside the same crowd, and one answer that is cut off fails it.
 
 ## Cost
 
