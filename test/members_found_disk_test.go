@@ -193,7 +193,7 @@ func TestABaseDiskOfALostHistoryServesNoAbandonedBlock(t *testing.T) {
 	s.empty("base:1")
 	others := []string{"base:1", "base:2"}
 	for _, name := range others {
-		s.nodes[name] = s.launch(name, "base", "--dir", s.folder(name), "--snapshot-after-bytes=4000")
+		s.nodes[name] = s.launch(name, "base", "--dir", s.folder(name), "--snapshot-after-bytes=200000")
 	}
 	for _, name := range others {
 		s.untilSays(name, "restart poll")
@@ -202,7 +202,14 @@ func TestABaseDiskOfALostHistoryServesNoAbandonedBlock(t *testing.T) {
 	s.untilSays("base:1", "vouch for it")
 	s.members("vouch", "base:2")
 	s.untilReady(others...)
-	s.run("mine 12000 --timeout 100s")
+	s.waitBlocks(2) // so that no order reaches behind the vouch
+	office, err := deploy.Load(filepath.Join(s.office, "chain"))
+	s.must(err)
+	token, err := office.AdminToken(deploy.Base)
+	s.must(err)
+	s.base = client.NewBase([]string{s.api("base:1"), s.api("base:2")}, client.WithToken(token))
+	defer s.base.Close()
+	s.skipTo(s.tip().Height + 12_000) // a long gap, so that a node which serves blocks below it is seen to
 	s.waitBlocks(300)
 	truth, err := s.base.Header(s.ctx, at)
 	s.must(err)

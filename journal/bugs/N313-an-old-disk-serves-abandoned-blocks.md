@@ -33,5 +33,6 @@ and then no node would give a final block while its group has no majority. That 
 
 ## Tests
 
-`TestABaseDiskOfALostHistoryServesNoAbandonedBlock`, in `test`, is the review's. In `internal/base`, `seams_test.go` has the other reads, exits and claims, a restart, and two seams at once.
+`TestABaseDiskOfALostHistoryServesNoAbandonedBlock`, in `test`, is the review's. It gave `kestrel mine` 100 s for its gap of 12,000 blocks, which a busy machine missed under `-race`, before the case had begun.
+The same gap is now made eight blocks at a time, and the log is cut less often. In `internal/base`, `seams_test.go` has the other reads, exits and claims, a restart, and two seams at once.
 `TestAMemberOfALostHistoryFinishesNoRead` is in `internal/raft/core`. `TestAFrozenBaseNodeOfALostHistoryServesNoAbandonedBlock`, in `test`, is expected to fail.
