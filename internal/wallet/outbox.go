@@ -59,6 +59,8 @@ type outgoing struct {
 	// SignedOnly says that the rider was handed its bytes and has not been shown it as taken, and that no block was seen to hold it.
 	// She may know that she never used them, so it makes up for no declined request.
 	SignedOnly bool `json:"signed_only,omitempty"`
+	// Reissued says that it was written off, and that the rider was then handed its very bytes. So it awaits a repeat, and is a rival too.
+	Reissued bool `json:"reissued,omitempty"`
 	// Warned says that it was written off, and that checkDeclined has since found its nonce used, and said what there was to say.
 	// A failure that is shown after that is an old one.
 	Warned bool `json:"warned,omitempty"`
@@ -154,6 +156,7 @@ func (o *outgoing) offer(fork uint64) {
 func (o *outgoing) handOut(writtenOff bool) {
 	o.SignedOnly = true
 	o.Retracted = writtenOff
+	o.Reissued = writtenOff
 }
 
 // isWrittenOff reports whether the rider last heard that a request was declined or reverted.

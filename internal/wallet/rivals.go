@@ -28,7 +28,7 @@ const (
 
 // isRival reports whether a request may be paid, as far as the rider has been told or a look has shown.
 func (o *outgoing) isRival(terms *Terms) bool {
-	mayBePaid := !o.isWrittenOff() || o.Offered || o.back != notBack
+	mayBePaid := !o.isWrittenOff() || o.Offered || o.Reissued && !o.Declined || o.back != notBack
 	return mayBePaid && o.request.Expiry >= terms.deadBelow() || o.back == backPassed
 }
 
