@@ -102,7 +102,9 @@ func (m *machine) attestation(member raft.ID, members []raft.ID) attestCommand {
 }
 
 // hashCommitment is what a member votes for.
-func hashCommitment(c *protocol.Commitment) protocol.Hash { return c.Hash() }
+func hashCommitment(c *protocol.Commitment) protocol.Hash {
+	return c.Hash()
+}
 
 // markDiverged keeps the node from starting again. Its log would usually halt it at the same place, but a
 // leader's snapshot could carry it past that, with the wrong burns, receipts or blocks still on its disk.
