@@ -210,7 +210,6 @@ func rebuildAfterReplacements(seed uint64) (failure any) {
 	defer func() { failure = recover() }()
 	w := rebuildable()
 	w.random = rand.New(rand.NewPCG(seed, 1))
-	w.rebuilding = true
 	backups := map[wire.ID]*disktest.Disk{}
 	var retired []wire.ID
 	for range 1 + w.random.IntN(3) {

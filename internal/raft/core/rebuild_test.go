@@ -109,7 +109,6 @@ func (c *chaos) rebuild(seed uint64) (failure any) {
 	defer func() { failure = recover() }()
 	c.world = newWorld(seed, c.size)
 	c.bootstrapWhenAllEmpty = true
-	c.rebuilding = c.reshape
 	c.backups = map[wire.ID]*disktest.Disk{}
 	c.damaged = map[wire.ID]bool{}
 	steps := func(count int) {

@@ -25,7 +25,6 @@ type world struct {
 	network []packet
 
 	bootstrapWhenAllEmpty bool
-	rebuilding            bool // every disk has been emptied, so a discarded log takes its past with it
 
 	history  map[uint64]uint32 // the machine's state at each index, as first seen anywhere
 	furthest uint64            // the last index applied anywhere
@@ -133,9 +132,6 @@ func (w *world) collect(n *node) {
 	}
 	if work.Discard != "" {
 		w.discards++
-		if w.rebuilding { // it may have applied more of the lost log since the last disk was emptied
-			w.forgetThePast()
-		}
 		must(n.store.SetAside())
 		w.start(n)
 		return
