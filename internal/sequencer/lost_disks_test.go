@@ -23,7 +23,11 @@ func (w *world) wantUnrecorded(id protocol.Hash, want protocol.Code) {
 func (w *world) loseDisks(backup []byte) {
 	w.restart(backup)
 	w.run(1)
+	latest := w.tip().Height + protocol.MaxReorgDepth + 1
 	for errors.Is(w.batcher.pauseReason(), protocol.Unavailable) {
+		if w.tip().Height > latest {
+			w.t.Fatalf("in block %d taps are still told: %v", w.tip().Height, w.batcher.pauseReason())
+		}
 		w.round()
 		if w.batcher.pauseReason() != nil {
 			w.mine(1)
