@@ -216,7 +216,10 @@ func TestAFollowerCannotFoolTheCommandLine(t *testing.T) {
 			return receipt.Stage == kestrelv1.Stage_STAGE_FINAL
 		})
 		receipt.Failure = ""
-		got := s.answered("status %v --wait=final %s --follower %s --gateway %s", overdraft.id, base, s.lyingFollower(receipt), w.net.File().Gateways[0])
+		liar := s.lyingFollower(receipt)
+		got := s.answered("status %v --wait=final %s --follower %s", overdraft.id, base, liar)
+		s.check(got.Error.Code == protocol.OutcomeUnknown, got) // a gate could have taken it since
+		got = s.answered("status %v --wait=final %s --follower %s --gateway %s", overdraft.id, base, liar, w.net.File().Gateways[0])
 		s.check(got.Error.Code == protocol.InsufficientFunds, got)
 	})
 

@@ -219,8 +219,8 @@ func FuzzCommand(f *testing.F) {
 		if c, err := decodeCommand(encoded, identity, parallel.Serial); err == nil {
 			m := newLoneMachine(t)
 			m.mineTo(3)
-			// A majority that attests to another chain is meant to halt it.
-			if m.apply(c) == nil && !errors.Is(context.Cause(m.running), ErrDiverged) {
+			_, attests := c.(attestCommand) // a majority that attests to another chain is meant to halt it
+			if m.apply(c) == nil && !(attests && errors.Is(context.Cause(m.running), ErrDiverged)) {
 				t.Fatalf("a well-formed command halted the node: %v", context.Cause(m.running))
 			}
 		}

@@ -46,8 +46,10 @@ func TestAnotherFormatIsRefusedAsSuch(t *testing.T) {
 // Files and peers have versions of their own, and the next of each is refused.
 func TestTheNextVersionOfAFileIsRefused(t *testing.T) {
 	next := marshal(t, &wirepb.Identity{Version: FormatVersion + 1})
-	if _, err := ReadIdentity(framed(next)); !errors.Is(err, ErrVersion) {
-		t.Errorf("got %v", err)
+	_, identity := ReadIdentity(framed(next))
+	_, head := ReadSnapshotHead(framed(next))
+	if !errors.Is(identity, ErrVersion) || !errors.Is(head, ErrVersion) {
+		t.Errorf("got %v and %v", identity, head)
 	}
 }
 
