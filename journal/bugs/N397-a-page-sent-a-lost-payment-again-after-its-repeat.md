@@ -11,7 +11,7 @@ The repeat was signed while the operator was silent, and so got a new nonce. The
 ## Fix
 
 When a request is signed, each confirmed one to its payee that the operator gave no answer about is marked `maybeRepeated`. If such a one turns out to be lost, it is shown as not sent, with the reason,
-and only she can send it again. Her next payment takes its nonce. Until then somebody else can still submit it: [N399](N399-somebody-else-can-put-back-a-lost-payment.md).
+and only she can send it again. Her next payment takes its nonce. Until then somebody else can still submit it, so she is stopped once before she signs the second: [N399](N399-somebody-else-can-put-back-a-lost-payment.md).
 
 ## Cost
 

@@ -29,6 +29,10 @@ export interface Signed extends Purpose {
   cancelled?: boolean;
 }
 
+export function isAlike(a: Purpose, b: Purpose): boolean {
+  return a.kind === b.kind && a.to === b.to;
+}
+
 export function samePurpose(a: Purpose, b: Purpose): boolean {
   return a.kind === b.kind && a.to === b.to && a.amount === b.amount;
 }

@@ -7,14 +7,14 @@ import type { State } from "./activity";
 import type { SignedForBase } from "./basenonces";
 import type { Hash } from "./bytes";
 import { KestrelError } from "./errors";
-import type { Missed } from "./missed";
+import type { Late, Missed } from "./missed";
 import { forgiving, fromText, namesIn, type Store, toText } from "./store";
 import type { Request } from "./transactions";
 
 /** How long a tab waits for another, which may be frozen, to finish sending. */
 const lockTimeoutMs = 15_000;
 
-export interface Outgoing extends Request, Missed, Pick<SignedForBase, "fork" | "nonceSeenUsed"> {
+export interface Outgoing extends Request, Missed, Pick<Late, "letsBy">, Pick<SignedForBase, "fork" | "nonceSeenUsed"> {
   id: Hash;
   encoded: string;
   timeMs: number;
@@ -40,6 +40,10 @@ export interface Outgoing extends Request, Missed, Pick<SignedForBase, "fork" | 
   replaceable?: boolean;
   /** She paid its payee again while the operator could not be asked about it. If it is lost, only she may send it again. */
   maybeRepeated?: boolean;
+  /** It has stopped an order while the operator could not be asked about it. */
+  doubted?: boolean;
+  /** It was found elsewhere than where it was confirmed, and was marked as missed for that. */
+  moved?: boolean;
   /** The confirmed request with its nonce that she has been warned of. */
   contested?: Hash;
   /** The base chain has shown that it can never run from now on: another request used its nonce, or it has expired. */

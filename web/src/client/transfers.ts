@@ -13,7 +13,7 @@ import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import { classOf, codeOf, KestrelError } from "./errors";
 import type { Signer } from "./keys";
-import { type Missed, stopAt } from "./missed";
+import { type Late, type Missed, stopAt, stopAtLate } from "./missed";
 import type { Network } from "./network";
 import { chooseBaseNonce, repeatedBy } from "./nonces";
 import type { Sender } from "./outbox";
@@ -44,7 +44,7 @@ export interface Transfer {
   dismissed?: boolean;
 }
 
-interface StoredTransfer extends Transfer, Missed, SignedForBase {
+interface StoredTransfer extends Transfer, Missed, Pick<Late, "letsBy">, SignedForBase {
   encoded: string;
   expiry: bigint;
   /** A later transfer has a higher one. */
@@ -134,15 +134,17 @@ export class Transfers {
       throw new KestrelError("must_wait", "a transfer that a reorg took is being sent again");
     }
     const warnAgain = sender !== undefined && !sender.isWatching();
-    for (const transfer of late) {
-      this.#record(transfer, { state: "sent", failure: undefined, replaceable: warnAgain, dismissed: false });
+    const lateStop = stopAtLate(wanted, late);
+    for (const [transfer, news] of lateStop) {
+      this.#record(transfer, { ...(warnAgain ? {} : news), state: "sent", failure: undefined, dismissed: false });
     }
-    if (late.length > 0) throw new KestrelError("check_declined", "a declined transfer has been charged after all");
+    if (lateStop.length > 0) throw new KestrelError("check_declined", "a declined transfer has been charged after all");
     const stop = stopAt(amount, missed);
     for (const [transfer, news] of stop) this.#record(transfer, { ...(warnAgain ? {} : news), dismissed: false });
     if (stop.length > 0) throw new KestrelError("check_resent", "a transfer that a reorg took has been sent again");
 
-    const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: expiryAt(tip.height) };
+    const signed = earlier.map((other) => (late.includes(other) ? { ...other, replaceable: false } : other));
+    const request = { ...wanted, nonce: chooseBaseNonce(wanted, signed, nextNonce), expiry: expiryAt(tip.height) };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
     const id = idOf(encoded);
     if (earlier.some((other) => other.id === id && other.state !== "declined")) {

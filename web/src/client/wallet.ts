@@ -12,11 +12,12 @@ import { areBorneOut, askForFailures, checkFailures, type Hint } from "./elsewhe
 import { classOf, codeOf, KestrelError, saysRecordsLost, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
-import { stopAt } from "./missed";
+import { stopAt, stopAtLate, stopperOf } from "./missed";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
 import {
   chooseBaseNonce,
   chooseNonce,
+  isAlike,
   isUsed,
   type NonceWindow,
   type Purpose,
@@ -56,6 +57,8 @@ interface Evidence {
   queueRun?: Execution | "missing";
   /** Whether a base node had no record of a place where it may have run. */
   missing?: boolean;
+  /** Whether its nonce was used elsewhere than where the operator confirmed it. */
+  elsewhere?: boolean;
 }
 
 export class Wallet {
@@ -99,6 +102,7 @@ export class Wallet {
     const inDoubt = item.state === "sending";
     const attempt = inDoubt ? { resent: true } : { attempt: randomU64(), tries: 0n, resent: false };
     const renewed = { state: "sending", failure: undefined, replaceable: false, maybeRepeated: false } as const;
+    this.#outbox.update(item, { letsBy: undefined });
     return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }));
   }
 
@@ -188,14 +192,15 @@ export class Wallet {
     const { key } = this.signer;
     const onBase = kind === "deposit";
     const wanted = { kind, to, amount };
-    const [tip, { reported, operatorAway }, { nonces, unchecked }, hints] = await Promise.all([
+    const [tip, { reported, operatorAway }, { nonces, unchecked, unanswered }, hints] = await Promise.all([
       this.network.tip(),
       this.#reportedNonce(onBase),
-      onBase ? { nonces: undefined, unchecked: [] } : this.#judgeConfirmed(wanted),
+      onBase ? { nonces: undefined, unchecked: [], unanswered: [] } : this.#judgeConfirmed(wanted),
       onBase ? [] : askForFailures(this.network, key, wanted),
     ]);
     if (nonces) await this.#adoptForced(wanted, hints, nonces, tip);
     if (nonces) await this.#releaseRepeated(wanted, nonces, tip);
+    if (nonces) await this.#judgeExecuted(wanted, nonces);
     await (onBase ? this.#judgeDeposits(wanted) : this.#judgeForced(wanted, tip));
     const charged = onBase ? await this.#reviewDeposits(tip) : [];
     sender?.checkStillWanted();
@@ -207,18 +212,23 @@ export class Wallet {
     const repeated = repeatedBy(wanted, items);
     if (nonces) {
       const lostNonce = [...repeated, ...unreplaced(items)].filter(({ nonce }) => isUsed(nonces, nonce));
-      this.#warnOfLateCharges([...lostNonce, ...repeated.filter(({ state }) => state === "queued")], sender);
+      this.#warnOfLateCharges(wanted, [...lostNonce, ...repeated.filter(({ state }) => state === "queued")], sender);
     } else {
       this.#warnOfLateCharges(
+        wanted,
         repeated.filter(({ id }) => charged.includes(id)),
         sender,
       );
     }
+    this.#guardUnanswered(wanted, unanswered, sender);
     // One that is back in the queue is on its way again, and no other order may take its place.
     // Nor may one to another payee take the place of what an outage has kept back: she may have to force both.
     const keepsNonce = (item: Outgoing) =>
       item.state === "queued" || (item.state === "unsent" && operatorAway && !isAlike(item, wanted));
-    const signed = items.map((item) => (nonces && keepsNonce(item) ? { ...item, replaceable: false } : item));
+    const signed = items.map((item) => {
+      const isKept = nonces ? keepsNonce(item) : charged.includes(item.id);
+      return isKept ? { ...item, replaceable: false } : item;
+    });
     const nonce = nonces ? chooseNonce(wanted, signed, nonces, reported) : chooseBaseNonce(wanted, signed, reported);
     // The operator refuses a repeat only if its rival has run. It would confirm this one, and the queue's would fail.
     if (nonces) checkNotHeld(wanted, this.#holdersOf(nonce).filter(isBoundForQueue));
@@ -258,15 +268,70 @@ export class Wallet {
   }
 
   /** Asks again about the confirmations that `wanted` may repeat: her payee may know of a loss that no poll has shown. */
-  async #judgeConfirmed(wanted: Purpose): Promise<{ nonces: NonceWindow; unchecked: Outgoing[] }> {
+  async #judgeConfirmed(
+    wanted: Purpose,
+  ): Promise<{ nonces: NonceWindow; unchecked: Outgoing[]; unanswered: Outgoing[] }> {
     const nonces = await this.network.nonceWindow(this.signer.key);
     const confirmed = this.#outbox
       .list()
       .filter((item) => isAlike(item, wanted) && item.state === "confirmed" && !isUsed(nonces, item.nonce));
-    const answers = await Promise.all(
-      confirmed.slice(0, confirmationsChecked).map((item) => this.#askOperator(item, false)),
-    );
-    return { nonces, unchecked: confirmed.filter((_, i) => !answers[i]) };
+    const asked = confirmed.slice(0, confirmationsChecked);
+    const answers = await Promise.all(asked.map((item) => this.#askOperator(item, false)));
+    const unchecked = confirmed.filter((_, i) => !answers[i]);
+    const silent = asked.filter((item) => unchecked.includes(item));
+    return { nonces, unchecked, unanswered: await this.#askAgain(wanted, silent) };
+  }
+
+  /** Rather than stop her, looks for requests in a batch, and waits out a failover. Returns those with still no word. */
+  async #askAgain(wanted: Purpose, silent: Outgoing[]): Promise<Outgoing[]> {
+    for (const pauseMs of retryPausesMs) {
+      if (!stopperOf(wanted.amount, silent.filter(isDoubtful))) break;
+      await sleep(pauseMs);
+      const ids = silent.map(({ id }) => id);
+      const [answers, status] = await Promise.all([
+        Promise.all(silent.map((item) => this.#askOperator(item, false))),
+        this.network.services.follower.getStatus({ ids }, briefly).catch(() => undefined),
+      ]);
+      // One that is posted at another position may have been lost and put back, so that does not count.
+      const isPosted = ({ position }: Outgoing, receipt?: Receipt) =>
+        receipt !== undefined && isProcessed(receipt) && !receipt.failure && receipt.position === position;
+      silent = silent.filter((item, i) => !answers[i] && !isPosted(item, status?.receipts[i]));
+    }
+    return silent;
+  }
+
+  /** Checks that the confirmations that `wanted` may repeat, and whose nonce is used, ran where the operator said. */
+  async #judgeExecuted(wanted: Purpose, nonces: NonceWindow): Promise<void> {
+    const used = this.#outbox
+      .list()
+      .filter((item) => isAlike(item, wanted) && !item.cancelled && isUsed(nonces, item.nonce));
+    // A greater one that was turned away may have used the nonce instead, and has a stop of its own.
+    const isOutbid = (item: Outgoing) => used.some(({ nonce, amount }) => nonce === item.nonce && amount > item.amount);
+    const items = used.filter((item) => isReliedOn(item) && !item.moved && !isOutbid(item));
+    const executions = await this.network.executedAt(items.flatMap(({ position }) => position ?? []));
+    for (const item of items.filter((item) => ranElsewhere(item, executions))) this.#noteMoved(item);
+  }
+
+  /**
+   * A confirmed request that is found at another position may have been lost, and put back by somebody else.
+   * That marks it only once, or an operator that kept moving it could keep her from signing what she wants to force.
+   */
+  #noteMoved(item: Outgoing): Outgoing {
+    const now = this.#outbox.get(item.id) ?? item;
+    if (now.moved || now.position !== item.position || !isReliedOn(now)) return now;
+    return this.#outbox.update(now, { moved: true, missed: true, lets: undefined });
+  }
+
+  /** A confirmation that the operator is silent about may be lost, and its bytes stay valid. So each stops one order. */
+  #guardUnanswered(wanted: Purpose, unanswered: Outgoing[], sender?: Sender): void {
+    const doubtful = unanswered.flatMap(({ id }) => this.#outbox.get(id) ?? []).filter(isDoubtful);
+    const stopper = stopperOf(wanted.amount, doubtful);
+    if (!stopper) return;
+    if (sender?.isWatching() ?? true) {
+      for (const item of doubtful)
+        this.#outbox.update(item, item === stopper ? { doubted: true } : { lets: wanted.amount });
+    }
+    throw new KestrelError("check_unanswered", "the operator is silent about an earlier payment to this payee");
   }
 
   /** Likewise looks for the deposits that `wanted` may repeat. */
@@ -378,10 +443,11 @@ export class Wallet {
   }
 
   /** Throws, until she has seen it, if there are requests that were turned away, and that a new one could no longer cancel. */
-  #warnOfLateCharges(late: Outgoing[], sender?: Sender): void {
-    if (late.length === 0) return;
-    const replaceable = sender !== undefined && !sender.isWatching();
-    for (const item of late) this.#outbox.update(item, { replaceable, dismissed: false });
+  #warnOfLateCharges(wanted: Purpose, late: Outgoing[], sender?: Sender): void {
+    const stop = stopAtLate(wanted, late);
+    if (stop.length === 0) return;
+    const isSeen = sender?.isWatching() ?? true;
+    for (const [item, news] of stop) this.#outbox.update(item, { ...(isSeen ? news : {}), dismissed: false });
     throw new KestrelError("check_declined", "a request that was turned away may have been charged after all");
   }
 
@@ -471,6 +537,7 @@ export class Wallet {
       const success = [queued, ...found].map(own).find((execution) => execution && !execution.failure);
       known.queueRun = queued === "missing" ? queued : own(queued);
       known.missing = [queued, ...found].includes("missing");
+      known.elsewhere = known.nonceUsed && ranElsewhere(item, atPosition);
       // A failure at the operator does not decide a request that has since been forced.
       known.execution = success ?? (item.forced ? own(queued) : found.map(own).find(Boolean));
       // The window was read first, and may be a block older than this.
@@ -500,6 +567,7 @@ export class Wallet {
     const { execution, receipt, entry, nonceUsed, expired, missing } = evidence;
     // If its payee had it charged after it failed, it must not end before she has been warned.
     if (nonceUsed && evidence.queueRun !== "missing") item = this.#noteQueueRun(item, evidence);
+    if (evidence.elsewhere && tookEffect(evidence)) item = this.#noteMoved(item);
     if (execution && !execution.failure) return this.#followExecution(item, execution, tip);
 
     const waitsInQueue = entry !== undefined && !execution && !missing && !nonceUsed;
@@ -609,6 +677,7 @@ export class Wallet {
     );
     if (answer === "silence") return undefined;
     if (answer?.dropped) return this.#news(item, { state: "dropped", failure: answer.dropped });
+    if (answer && answer.position !== (item.position ?? answer.position)) this.#noteMoved(item);
     if (answer) return this.#news(item, { state: "confirmed", position: answer.position });
     if (item.state !== "confirmed" || nonceUsed) return item;
     // The operator has lost a confirmation (P7), and the payee was told that it holds. Send it again, unless she may have.
@@ -628,8 +697,21 @@ export class Wallet {
   }
 }
 
-function isAlike(a: Purpose, b: Purpose): boolean {
-  return a.kind === b.kind && a.to === b.to;
+/** Whether she goes by the operator's word that a request has paid somebody else. A withdrawal to herself pays nobody. */
+function isReliedOn({ state, replaceable, cancelled, from, to }: Outgoing): boolean {
+  return state === "confirmed" && !replaceable && !cancelled && to !== from;
+}
+
+/** Whether the operator's silence about a request has yet to stop an order. */
+function isDoubtful(item: Outgoing): boolean {
+  return isReliedOn(item) && !item.doubted;
+}
+
+/** Whether a base node shows that a request whose nonce is used did not take effect where it was confirmed. */
+function ranElsewhere({ id, position }: Outgoing, executions: Map<bigint, Execution | "missing">): boolean {
+  if (position === undefined) return false;
+  const there = executions.get(position);
+  return there !== "missing" && (there?.id !== id || Boolean(there.failure));
 }
 
 /** Throws if there are requests on their way with its nonce. One to the same payee may be paying the same bill. */

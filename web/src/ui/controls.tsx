@@ -11,7 +11,7 @@ import { explain } from "./words";
 
 const copiedMs = 2000;
 /** The stops that the next press passes. That press must come after she has read them. */
-const passable = ["check_declined", "check_resent", "nonce_confirmed", "repeat_confirmed"];
+const passable = ["check_declined", "check_resent", "check_unanswered", "nonce_confirmed", "repeat_confirmed"];
 
 /** Something that a person got wrong, to be shown as it is. */
 export class Mistake extends Error {}

@@ -13,8 +13,11 @@ const reasons: Record<string, string> = {
     "Nothing was sent. A payment that was turned away earlier may have been charged after all. " +
     "Look at your activity, and press again if you still want to send this.",
   check_resent:
-    "Nothing was sent. An earlier payment to this address went missing, and has been sent again. There may be more. " +
-    "Look for them on the page, and press again if you still want to send another.",
+    "Nothing was sent. An earlier payment to this address went missing or was moved, and has been sent again. " +
+    "There may be more. Look for them on the page, and press again if you still want to send another.",
+  check_unanswered:
+    "Nothing was sent. The operator is not answering about an earlier payment to this address, which can still be " +
+    "charged even if it has not arrived. If this is for the same thing, do not pay again. Otherwise, press again.",
   nonce_held:
     "Nothing was sent. Another payment that is on its way has the number that this one needs, " +
     "and only one of the two could go through. Pay again once that one is final, or has failed.",
