@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -234,7 +233,6 @@ func TestABaseDiskOfALostHistoryServesNoAbandonedBlock(t *testing.T) {
 
 // It wakes while it cannot reach the group, and so has heard nothing of the vouch.
 func TestAFrozenBaseNodeOfALostHistoryServesNoAbandonedBlock(t *testing.T) {
-	knownbug.Open(t, "N313")
 	s := newSite(t)
 	s.kill(s.named(deploy.Sequencer, deploy.Follower)...)
 	s.members("lead", "base:0")

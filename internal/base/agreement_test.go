@@ -204,6 +204,7 @@ func TestTwoMembersThatDifferStopAnsweringUntilTheThirdDecides(t *testing.T) {
 				if _, err := n.stubs[i].GetChain(n.ctx, &kestrelv1.GetChainRequest{}); err == nil {
 					t.Errorf("node %d still answers", i)
 				}
+				must(n.only(i).Header(n.ctx, 0))(t) // what is fixed is not in dispute
 			}
 			_, err := n.stubs[leader].Reorg(n.ctx, &kestrelv1.ReorgRequest{Depth: 1})
 			expectCode(t, "a reorg", err, protocol.Unavailable)

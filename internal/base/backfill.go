@@ -220,7 +220,7 @@ func (b *backfiller) fetchAll(ctx context.Context, batch []oldBlock) {
 func (b *backfiller) fetch(ctx context.Context, height protocol.Height, sharing int) *protocol.Block {
 	fetching, cancel := context.WithTimeout(ctx, time.Duration(sharing)*fetchTimeout)
 	defer cancel()
-	block, err := b.peers.Block(fetching, height)
+	block, err := b.peers.Block(checkingHashes(fetching), height)
 	if err != nil && ctx.Err() == nil {
 		b.log.Warn("cannot fetch an old block", "height", height, "error", err)
 	}

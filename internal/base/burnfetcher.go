@@ -86,7 +86,7 @@ func (f *burnFetcher) fetch(ctx context.Context, from, to protocol.BurnIndex) (f
 	if f.rejected == maxRejected {
 		return false, nil
 	}
-	fetching, cancel := context.WithTimeout(ctx, burnFetchTimeout)
+	fetching, cancel := context.WithTimeout(checkingHashes(ctx), burnFetchTimeout)
 	defer cancel()
 	count := int(min(to-from, burnsPerFetch))
 	burns, err := f.peers.BurnLog(fetching, from, count)

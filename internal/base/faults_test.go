@@ -215,7 +215,9 @@ func TestANodeThatIsCutOffGivesNoStaleAnswer(t *testing.T) {
 	expectCode(t, "P8: a balance", err, protocol.Unavailable)
 	_, err = stub.GetBlock(n.ctx, &kestrelv1.GetBlockRequest{Height: 50})
 	expectCode(t, "P8: an orphaned block", err, protocol.Unavailable)
-	must(stub.GetBlock(n.ctx, &kestrelv1.GetBlockRequest{Height: 10}))(t) // fixed, so it cannot be stale
+	_, err = stub.GetBlock(n.ctx, &kestrelv1.GetBlockRequest{Height: 10})
+	expectCode(t, "N313: a fixed block, which may be of a lost history", err, protocol.Unavailable)
+	must(stub.GetBlock(checkingHashes(n.ctx), &kestrelv1.GetBlockRequest{Height: 10}))(t)
 	if n.describe(cut).NotReady == "" {
 		t.Error("it calls itself ready")
 	}

@@ -27,9 +27,25 @@ const (
 	recordsPerPiece = pieceSize / receipts.RecordSize
 	// pieceTimeout is how long a peer has to send a piece, before the next is asked.
 	pieceTimeout = 5 * time.Second
+	// checksHashesHeader marks the calls of a base node that copies blocks or burns. It is no part of the public
+	// API either, and needs no proof: a stranger who sends it can mislead only himself.
+	checksHashesHeader = "Kestrel-Checks-Hashes"
 )
 
-// getRecords needs no read index once the node has joined: it gives only the records of blocks that are fixed and agreed, which are right for ever.
+// checkingHashes is for calls, one at a time, whose answers will be checked against a hash that this node has from its group.
+func checkingHashes(ctx context.Context) context.Context {
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(checksHashesHeader, "1")
+	return ctx
+}
+
+// checksHashes reports whether a handler's call was made under checkingHashes.
+func checksHashes(ctx context.Context) bool {
+	call, found := connect.CallInfoForHandlerContext(ctx)
+	return found && call.RequestHeader().Get(checksHashesHeader) != ""
+}
+
+// getRecords gives only the records of blocks that are fixed and agreed. The peer cannot check them, so they need a read index.
 func (s *service) getRecords(ctx context.Context, request *basepb.GetRecordsRequest) (*basepb.GetRecordsResponse, error) {
 	if !bytes.Equal(request.Chain, s.genesis.Chain[:]) {
 		return nil, protocol.WrongChain.With("this node has the receipts of chain %v", s.genesis.Chain)
@@ -39,10 +55,8 @@ func (s *service) getRecords(ctx context.Context, request *basepb.GetRecordsRequ
 	if i < 0 {
 		return nil, protocol.NotFound.With("this node has no such table of receipts")
 	}
-	if !s.caughtUp.Load() {
-		if _, err := s.current(ctx); err != nil {
-			return nil, err
-		}
+	if _, err := s.currentOr(ctx, func(*view) bool { return true }); err != nil {
+		return nil, err
 	}
 	if err := takeTurn(ctx); err != nil {
 		return nil, err
@@ -106,7 +120,7 @@ func (p *directPeers) preview(ctx context.Context, blocks []oldBlock) {
 	var calls sync.WaitGroup
 	for i := range blocks {
 		calls.Go(func() {
-			piece, err := stub.GetBlock(ctx, &kestrelv1.GetBlockRequest{Height: uint64(blocks[i].height)})
+			piece, err := stub.GetBlock(checkingHashes(ctx), &kestrelv1.GetBlockRequest{Height: uint64(blocks[i].height)})
 			if err != nil {
 				return
 			}

@@ -227,12 +227,12 @@ func (s *settler) proveAccount(key *protocol.Key) (settled protocol.Commitment, 
 func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogRequest) (*kestrelv1.GetBurnLogResponse, error) {
 	from := protocol.BurnIndex(request.FromIndex)
 	limit := pageLimitFor(ctx, int(min(cmp.Or(request.Limit, maxBurnLogPage), maxBurnLogPage)), protocol.BurnSize)
-	// Once the node has joined, a burn that is agreed here is agreed everywhere, so only a short page needs a read index.
-	joined := s.caughtUp.Load()
-	if size := min(s.burns.size(), s.agreedResult(s.view.Load()).Burns); !joined || from >= size || size-from < protocol.BurnIndex(limit) {
-		if _, err := s.current(ctx); err != nil {
-			return nil, err
-		}
+	hasFullPage := func(v *view) bool {
+		size := min(s.burns.size(), s.agreedResult(v).Burns)
+		return from < size && size-from >= protocol.BurnIndex(limit)
+	}
+	if _, err := s.viewOfPast(ctx, hasFullPage); err != nil {
+		return nil, err
 	}
 	if err := takeTurn(ctx); err != nil {
 		return nil, err

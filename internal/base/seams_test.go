@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ import (
 // noPeers leaves a node its snapshots, and no old block, burn or receipt.
 var noPeers = []string{"127.0.1.9:1"}
 
-// oldReads returns the errors of the reads that a node answers from its disk, with no read index.
+// oldReads returns the errors of the reads that a node answers from its disk.
 func (n *network) oldReads(i int) map[string]error {
 	n.eventually("the node is up", func() bool { return n.describe(i) != nil })
 	transport := rpc.NewTransport(n.dialer(outside))
@@ -121,12 +122,45 @@ func TestANodeServesNothingOldUntilItHasJoined(t *testing.T) {
 	}
 	p.isolate(0, false)
 	p.expectRecovery(0)
+	p.eventually("once it has joined, it answers them all", func() bool {
+		return errors.Join(slices.Collect(maps.Values(p.oldReads(0)))...) == nil
+	})
+}
+
+// N313. To a node that is cut off, a group that has gone on from another disk looks like any other.
+func TestANodeWithNoMajorityGivesItsPastOnlyToThoseWhoCheckIt(t *testing.T) {
+	p := startPast(t, 3, 0)
+	p.expectRecovery(0)
+	node := p.only(0)
+	want := must(node.Block(p.ctx, 2))(t).Hash()
 	p.isolate(0, true)
 	for what, err := range p.oldReads(0) {
-		if err != nil {
-			t.Errorf("once it has joined, %s: %v", what, err)
-		}
+		expectCode(t, what, err, protocol.Unavailable)
 	}
+	streamBlock := func(ctx context.Context) error {
+		stream := must(p.stub(0).StreamBlock(ctx, &kestrelv1.StreamBlockRequest{Height: 2}))(t)
+		defer stream.Close()
+		stream.Receive()
+		return stream.Err()
+	}
+	expectCode(t, "a block in pieces", streamBlock(p.ctx), protocol.Unavailable)
+
+	p.check(streamBlock(checkingHashes(p.ctx)))
+	peer := p.inside(1).machine
+	if block := (&backfiller{machine: peer, peers: node}).fetch(p.ctx, 2, 1); block == nil || block.Hash() != want {
+		t.Error("a peer cannot fetch a block")
+	}
+	transport := rpc.NewTransport(p.dialer(outside))
+	defer transport.CloseIdleConnections()
+	direct := &directPeers{chain: p.genesis.Chain, http: &http.Client{Transport: transport}, addresses: func() []string { return p.apis[:1] }}
+	previews := []oldBlock{{height: 1}, {height: 2}}
+	p.eventually("a peer has a preview", func() bool {
+		direct.preview(p.ctx, previews)
+		return previews[1].block != nil
+	})
+	p.eventually("a peer has fetched a burn", func() bool {
+		return must((&burnFetcher{machine: peer, peers: node}).fetch(p.ctx, 0, 1))(t)
+	})
 }
 
 func snapshotOf(t *testing.T, m *loneMachine) *bytes.Buffer {

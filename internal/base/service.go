@@ -48,6 +48,11 @@ func newService(m *machine, group *raft.Node, shares *shares) *service {
 
 // current returns a view that has everything committed before the call (P8), and whose fixed blocks are the group's.
 func (s *service) current(ctx context.Context) (*view, error) {
+	return s.currentOr(ctx, func(*view) bool { return false })
+}
+
+// currentOr is current, but does not wait for the members to agree if they have on all that the caller wants of the view.
+func (s *service) currentOr(ctx context.Context, suffices func(*view) bool) (*view, error) {
 	endTurn(ctx)
 	ctx, cancel := context.WithTimeout(ctx, readIndexTimeout)
 	defer cancel()
@@ -60,18 +65,27 @@ func (s *service) current(ctx context.Context) (*view, error) {
 	case err != nil:
 		return nil, protocol.Unavailable.With("this node cannot make sure that it is up to date")
 	}
+	if v := s.view.Load(); suffices(v) {
+		return v, nil
+	}
 	return s.agreedView(ctx)
 }
 
-// viewOf returns a view that is right about the blocks up to a height. A block
-// that is fixed here, and agreed, is fixed everywhere, so there is nobody to ask about it. But a node
-// that has yet to join may be on a disk of a history that the group has lost.
-func (s *service) viewOf(ctx context.Context, height protocol.Height) (*view, error) {
-	joined := s.caughtUp.Load()
-	if v := s.view.Load(); joined && height <= min(v.fixed.Height, s.agreement.Load().blocks.agreed) {
-		return v, nil
+// viewOfPast is currentOr for blocks and burns. Even what is fixed here needs a read index, since the group may
+// have gone on from another disk while this node was frozen or cut off (journal/bugs/N313). Only a caller
+// that checks it by its hash can do without, so that peers go on copying it while there is no majority.
+func (s *service) viewOfPast(ctx context.Context, suffices func(*view) bool) (*view, error) {
+	if s.caughtUp.Load() && checksHashes(ctx) {
+		if v := s.view.Load(); suffices(v) {
+			return v, nil
+		}
 	}
-	return s.current(ctx)
+	return s.currentOr(ctx, suffices)
+}
+
+// viewOf returns a view that is right about the blocks up to a height.
+func (s *service) viewOf(ctx context.Context, height protocol.Height) (*view, error) {
+	return s.viewOfPast(ctx, func(v *view) bool { return height <= min(v.fixed.Height, s.agreement.Load().blocks.agreed) })
 }
 
 // viewInTurn is viewOf for a read that takes work. It returns in the caller's turn.

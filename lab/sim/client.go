@@ -47,7 +47,7 @@ func ask[T any](ctx context.Context, c *baseClient, serve func(*baseNode) (T, er
 	}
 }
 
-// read asks about the blocks up to a height. As in a base node's service, it takes a read index unless they are fixed.
+// read asks about the blocks up to a height. It takes a read index unless they are fixed, as a base node does for a peer.
 func read[T any](ctx context.Context, c *baseClient, height protocol.Height, serve func(*baseNode) (T, error)) (T, error) {
 	return ask(ctx, c, func(n *baseNode) (answer T, err error) {
 		if height > n.inline.Fixed() {
