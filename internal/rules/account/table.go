@@ -112,6 +112,9 @@ func (t *Table) Nonces(i protocol.AccountIndex) protocol.Nonces {
 	return nonces
 }
 
+// Next returns the lowest nonce of account i above all used ones.
+func (t *Table) Next(i protocol.AccountIndex) protocol.Nonce { return t.window(i).Next }
+
 // Unused reports whether account i can still use nonce.
 func (t *Table) Unused(i protocol.AccountIndex, nonce protocol.Nonce) bool {
 	return t.window(i).Unused(nonce)

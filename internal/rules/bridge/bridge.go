@@ -79,7 +79,7 @@ func (b *Bridge) Account(key *protocol.Key) (protocol.Amount, protocol.Nonce) {
 	if !found {
 		return 0, 0
 	}
-	return b.funds.Balance(i), b.funds.Nonces(i).Next
+	return b.funds.Balance(i), b.funds.Next(i)
 }
 
 // HasAccount reports whether key has a base account, though that may be empty.

@@ -115,3 +115,23 @@ func BenchmarkBlockOfAThousandDeposits(b *testing.B) {
 		}
 	}
 }
+
+// N460. One call asks for 16,384 accounts, and no block is made meanwhile.
+func TestAWideNonceWindowCostsALookupNothing(t *testing.T) {
+	w := scenario.NewWorld(scenario.Genesis())
+	const gaps = protocol.FreeGaps
+	for gap := range protocol.Nonce(gaps) {
+		w.Chain.Submit(deposit(w, 2*gap+1))
+	}
+	if _, err := w.Mine(); err != nil {
+		t.Fatal(err)
+	}
+	tip := w.Bridge()
+	key := scenario.Carol.Key()
+	if _, next := tip.Account(&key); next != 2*gaps {
+		t.Fatalf("her next nonce is %d, want %d", next, 2*gaps)
+	}
+	if copies := testing.AllocsPerRun(1000, func() { tip.Account(&key) }); copies > 0 {
+		t.Errorf("a lookup allocates %v times", copies)
+	}
+}

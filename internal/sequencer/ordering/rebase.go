@@ -187,8 +187,7 @@ func hasUsedNonce(state *rollup.State, d drop) bool {
 	if int(d.sender) >= state.Accounts() {
 		return false
 	}
-	_, fresh := state.Nonces(d.sender).Spend(d.nonce)
-	return !fresh
+	return !state.Unused(d.sender, d.nonce)
 }
 
 func (m *Machine) isProvisional(d drop) bool { return d.instead > m.final.Number }

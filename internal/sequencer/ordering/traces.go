@@ -96,8 +96,7 @@ func (m *Machine) matchesTrace(request *protocol.Request, of attempt) bool {
 }
 
 func (m *Machine) hasFreshNonce(account protocol.AccountIndex, request *protocol.Request) bool {
-	_, fresh := m.unsafeState.Nonces(account).Spend(min(request.Nonce, protocol.MaxNonce))
-	return fresh
+	return m.unsafeState.Unused(account, min(request.Nonce, protocol.MaxNonce))
 }
 
 // traceTable has nil for a page with no trace. A page never changes, so a snapshot may share it.
