@@ -12,7 +12,7 @@ import (
 
 // FormatVersion numbers the encoding of commands and snapshots, and so of a data directory.
 // It also rises when the same command would give another result, or replicas of two releases could differ.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // An entry in the replicated log is FormatVersion, one of these kinds, and then its body.
 // See journal/decisions/089.

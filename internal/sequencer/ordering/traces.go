@@ -24,7 +24,7 @@ const (
 // protocol.MaxTapLifetime to live, so no flood shuts out what a wallet signs a little later.
 type traces struct {
 	own       traceTable // by account
-	unopened  traceTable // of senders that have no account, by the first two bytes of their keys
+	unopened  traceTable // of senders that have no account, by two bytes of their keys
 	inherited traceTable // by account: what unopened had for its key when it was opened
 }
 
@@ -48,7 +48,8 @@ func (t trace) covers(other trace) bool {
 	return other.bits&^t.bits == 0 && other.nonce <= t.nonce && other.expiry <= t.expiry
 }
 
-func bucketOf(key *protocol.Key) int { return int(binary.BigEndian.Uint16(key[:])) }
+// bucketOf leaves out a key's first byte, which is its scheme, and so the same for everybody.
+func bucketOf(key *protocol.Key) int { return int(binary.BigEndian.Uint16(key[1:])) }
 
 // leaveTrace takes a refusal that is no longer remembered.
 func (m *Machine) leaveTrace(forgotten decline) {

@@ -2,9 +2,12 @@ package ordering_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/lab/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -45,6 +48,40 @@ func TestNoCopyOfARefusedTapIsExecutedHoweverLittleIsRemembered(t *testing.T) {
 	}
 	if tooOld == 0 {
 		t.Fatal("no copy met a trace")
+	}
+}
+
+// N461. Strangers' refusals are spread over 65,536 traces, so ten thousand of them hardly touch a new rider.
+func TestStrangersRefusalsDoNotTurnAwayNewRiders(t *testing.T) {
+	const strangers, riders, now = 10_000, 200, protocol.Height(100)
+	genesis := scenario.Genesis(scenario.Crowd(3))
+	audit := ordering.Audit{Later: ordering.AtOnce, Run: parallel.Serial, Report: func(protocol.Commitment, error) {}}
+	m := ordering.New(genesis, scenario.Operator, parallel.Serial, audit)
+	m.Shrink()
+	random := rand.NewChaCha8([32]byte{1})
+	for range strangers {
+		request := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[0], To: genesis.Keys[0], Amount: 1, Nonce: protocol.MaxNonce, Expiry: now + protocol.MaxTapLifetime}
+		_, _ = random.Read(request.From[1:]) // it never fails
+		m.Apply(ordering.Order([]ordering.Tap{{Request: request, Attempt: random.Uint64()}}, now))
+	}
+
+	step := &ordering.Step{Through: 36, Clock: 36}
+	var fares []ordering.Tap
+	for i := range riders {
+		rider := scenario.Signer(fmt.Sprint("new rider ", i))
+		deposit := protocol.Request{Kind: protocol.KindDeposit, From: genesis.Keys[0], To: rider.Key(), Amount: 1000, Nonce: protocol.Nonce(i), Expiry: 1000}
+		step.Entries = append(step.Entries, protocol.Entry{Height: 36, Request: deposit})
+		fare := protocol.Request{Kind: protocol.KindPay, To: genesis.Keys[0], Amount: 275, Expiry: now + protocol.DefaultLifetime}
+		fare.Sign(genesis.Chain, rider)
+		fares = append(fares, ordering.Tap{Request: fare, Attempt: random.Uint64(), Purpose: ordering.Admit})
+	}
+	if err, _ := m.Apply(ordering.Encode(m.View().Revision, ordering.Tip{Height: now}, step)).(error); err != nil {
+		t.Fatal(err)
+	}
+	for i, verdict := range m.Apply(ordering.Order(fares, now)).(ordering.Verdicts).Each {
+		if verdict.Failure != "" {
+			t.Fatalf("new rider %d is told %s", i, verdict.Failure)
+		}
 	}
 }
 
