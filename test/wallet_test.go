@@ -527,3 +527,23 @@ func TestTheWalletStopsWaitingForADroppedTransferThoughAFollowerIsDown(t *testin
 		t.Errorf("no block holds it, and only --timeout ends the wait: %.100s", last.Error.Detail)
 	}
 }
+
+// N420.
+func TestAClaimAndAnExitMentionTheOpeningFee(t *testing.T) {
+	genesis := testGenesis()
+	genesis.Params.Fees = protocol.Fees{Account: unlisted(0).Key(), Flat: 1, Opening: 1_00}
+	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
+	s.run("key new first")
+	s.run("key new second")
+	s.run("withdraw bob 5 --to first")
+	s.run("withdraw bob 5 --to second")
+	s.run("withdraw bob 5 --to alice --wait=final")
+	const fee = "the opening fee of 1.00 came out of it"
+	s.says("claim first", fee, "first now has 4.00 on the base chain")
+	s.says("exit second", fee, "it now has 4.00 on the base chain")
+	for _, line := range []string{"claim alice", "exit first"} { // she has an account, and it has nothing to take out
+		output, err := s.command("%s", line).Output()
+		s.must(err)
+		s.check(!strings.Contains(string(output), "opening fee"), string(output))
+	}
+}

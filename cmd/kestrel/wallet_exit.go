@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/internal/wallet/exit"
@@ -53,7 +54,7 @@ func (a *app) exitCommand() *cobra.Command {
 		if err != nil {
 			return err // as it is: it tells the rider how the exit stands, and what to do
 		}
-		return a.printExit(result)
+		return a.printExit(result, terms.Params.Fees.Opening)
 	})
 }
 
@@ -99,13 +100,21 @@ func (a *app) printStep(event exit.Event, progress *countdown) {
 	}
 }
 
-func (a *app) printExit(result exit.Result) error {
+// mentionOpeningFee is for a key with no rollup account, whose base account a claim may have opened. No base
+// node says which transaction opened an account, and the claim may be an earlier command's or anyone else's.
+func mentionOpeningFee(fee protocol.Amount) string {
+	return fmt.Sprintf("If this money opened the base account, the opening fee of %v came out of it.", fee)
+}
+
+func (a *app) printExit(result exit.Result, openingFee protocol.Amount) error {
 	text := fmt.Sprintf("Took out %v, for good.", result.Claimed)
 	if len(result.Payouts) == 0 {
 		text = "There is nothing to take out."
 		if !result.Complete {
 			text = "Nothing was taken out."
 		}
+	} else if openingFee > 0 && !result.Opened {
+		text += " " + mentionOpeningFee(openingFee)
 	}
 	if result.Complete {
 		text += fmt.Sprintf(" At block %d this key had nothing on the rollup, and it now has %v on the base chain.", result.AsOf, result.BaseBalance)
@@ -174,17 +183,19 @@ func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier)
 	// This has its own time, so that a wait which was cut short still says what was claimed.
 	promptly, cancel = r.promptly(context.WithoutCancel(ctx))
 	defer cancel()
-	if markErr := r.MarkReturned(promptly, payouts); markErr != nil {
+	account, markErr := r.MarkReturned(promptly, payouts)
+	if markErr != nil {
 		return protocol.OutcomeUnknown.With("the claim was paid, but no base node says whether to its recipient (%v); see `kestrel balance`", wallet.Cause(markErr))
 	}
 	if slices.ContainsFunc(payouts, func(payout wallet.Payout) bool { return payout.Returned }) {
 		err = cmp.Or(err, protocol.AccountLimit.With("the chain has no room for the recipient's account, so the money went back to the base account of whoever withdrew it"))
 	}
-	printErr := r.printPayouts(payouts)
+	terms, _ := r.Terms(promptly) // known by now
+	printErr := r.printPayouts(payouts, account, terms.Params.Fees.Opening)
 	return cmp.Or(err, unreported(printErr, "the claim was paid"))
 }
 
-func (r *rider) printPayouts(payouts []wallet.Payout) error {
+func (r *rider) printPayouts(payouts []wallet.Payout, account client.BaseAccount, openingFee protocol.Amount) error {
 	var lines []string
 	var total protocol.Amount
 	name := r.Names()
@@ -196,7 +207,10 @@ func (r *rider) printPayouts(payouts []wallet.Payout) error {
 		total += p.Amount
 		lines = append(lines, fmt.Sprintf("claimed %v for %s in block %d (%s): burn %v", p.Amount, name(p.Recipient), p.Height, p.Tier, p.Burn))
 	}
-	return r.Print(map[string]any{"claimed": total, "payouts": payouts}, "%s", strings.Join(lines, "\n"))
+	if total > 0 && openingFee > 0 && !account.Opened {
+		lines = append(lines, mentionOpeningFee(openingFee), fmt.Sprintf("%s now has %v on the base chain.", name(payouts[0].Recipient), account.Balance))
+	}
+	return r.Print(map[string]any{"claimed": total, "payouts": payouts, "base_balance": account.Balance}, "%s", strings.Join(lines, "\n"))
 }
 
 func (a *app) fallbackCommand() *cobra.Command {

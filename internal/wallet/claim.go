@@ -125,8 +125,8 @@ func (w *Wallet) Claim(ctx context.Context, claims []protocol.Claim) ([]Payout, 
 }
 
 // MarkReturned finds out whether some payouts, all for one recipient, went back to their senders (protocol.md, 10.6).
-// They did if they are paid, and the recipient has no base account.
-func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) error {
+// They did if they are paid, and the recipient has no base account. It returns what it read of that account.
+func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) (client.BaseAccount, error) {
 	indexes := make([]protocol.BurnIndex, len(payouts))
 	for i := range payouts {
 		indexes[i] = payouts[i].Index
@@ -134,22 +134,22 @@ func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) error {
 	for {
 		_, before, err := w.Base.Chain(ctx)
 		if err != nil {
-			return fmt.Errorf("asking for the tip: %w", err)
+			return client.BaseAccount{}, fmt.Errorf("asking for the tip: %w", err)
 		}
 		heights, err := w.Base.Payouts(ctx, indexes...)
 		if err != nil {
-			return fmt.Errorf("asking which burns are paid: %w", err)
+			return client.BaseAccount{}, fmt.Errorf("asking which burns are paid: %w", err)
 		}
 		accounts, err := w.Base.Accounts(ctx, payouts[0].Recipient)
 		if err != nil {
-			return fmt.Errorf("asking for the recipient's account: %w", err)
+			return client.BaseAccount{}, fmt.Errorf("asking for the recipient's account: %w", err)
 		}
 		if accounts[0].Exists || hasBeenUsed(accounts[0]) { // an older base node gives only the signs of use
-			return nil
+			return accounts[0], nil
 		}
 		_, after, err := w.Base.Chain(ctx)
 		if err != nil {
-			return fmt.Errorf("asking for the tip: %w", err)
+			return client.BaseAccount{}, fmt.Errorf("asking for the tip: %w", err)
 		}
 		if after.Fork != before.Fork { // a reorg may have taken the account away again
 			continue
@@ -157,7 +157,7 @@ func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) error {
 		for i := range payouts {
 			payouts[i].Returned = heights[i] != 0
 		}
-		return nil
+		return accounts[0], nil
 	}
 }
 

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { Signer } from "../src/client";
+import { memoryStore, newWords, Seed, Signer, Wallet } from "../src/client";
 import { lifetime, signRequest } from "../src/client/transactions";
 import { explain } from "../src/ui/words";
 import { launch, Visitor } from "./browser";
@@ -48,4 +48,22 @@ test("a burn to another key of less than the opening fee is refused, in plain wo
   const burn = { kind: "burn", to: new Signer().key, amount: 99n, nonce: 0n, expiry: lifetime } as const;
   const refusal = await services.gateway.pay({ request: signRequest(params.chain, named("bob"), burn) }).catch(explain);
   assert.match(`${refusal}`, /at least the fee for opening an account/);
+});
+
+test("the exit page says that the opening fee comes out of a withdrawal to a new key (N420)", async () => {
+  const words = newWords();
+  const phone = await (await Seed.fromWords(words)).phone(0);
+  const payer = new Wallet(cluster.network, named("carol"), memoryStore());
+  assert.equal((await payer.withdraw(5_00n, phone.key)).state, "confirmed");
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.burnsFor(phone.key, 0n)).burns.length, 1));
+  const rider = await Visitor.at(browser, `http://${cluster.report.base[0]!.api}`);
+  await rider.open("/");
+  await rider.page.getByLabel("Or type your words").fill(words);
+  await rider.press("Find my money");
+  const fee = "the opening fee of $1.00 comes out of it";
+  await rider.see(fee);
+  await rider.press("Get my money out");
+  await cluster.mineUntil(() => rider.sees("Your money is out"));
+  await rider.see(fee);
+  assert.equal((await cluster.network.baseAccount(phone.key)).balance, 4_00n);
 });

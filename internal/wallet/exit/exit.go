@@ -57,6 +57,8 @@ type Result struct {
 	AsOf protocol.Height `json:"as_of"`
 	// MoreBurns says that more of others' withdrawals may pay this key than one run claims.
 	MoreBurns bool `json:"more_burns"`
+	// Opened says that the key has a rollup account, or a queued deposit that opens one.
+	Opened bool `json:"-"`
 }
 
 type run struct {
@@ -382,6 +384,7 @@ func (r *run) result(complete bool, account *client.RollupAccount) *Result {
 		Left:        account.Leaf.Balance,
 		AsOf:        account.Height,
 		MoreBurns:   r.moreBurns,
+		Opened:      r.status.Opened,
 	}
 	for _, payout := range result.Payouts {
 		result.Claimed += payout.Amount

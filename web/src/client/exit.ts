@@ -169,10 +169,11 @@ export class Exit {
     return balance;
   }
 
-  /** Notes how her earlier exits stand, for a press that no base node answers in time. */
-  async look(): Promise<void> {
+  /** Notes how her earlier exits stand, for a press that no base node answers in time, and returns that. */
+  async look(): Promise<ExitStatus> {
     const status = await this.network.exitStatus(this.signer.key);
     if (isOver(status)) this.#seenOver = status.exitHeight;
+    return status;
   }
 
   /** Does what the chain lacks. Call it about once a block until the stage is "done", whatever it throws. */

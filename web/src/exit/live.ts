@@ -47,6 +47,12 @@ export class LiveExit {
     return sum(this.#keys.value.map(({ unclaimed }) => unclaimed.value));
   }
 
+  /** Whether the opening fee may come out of the money. No base node says which transaction opened an account. */
+  get mayPayOpeningFee(): boolean {
+    const isPaid = (key: KeyExit) => key.unclaimed.value > 0n || (key.progress.value?.amount ?? 0n) > 0n;
+    return this.network.params.fees.opening > 0n && this.#keys.value.some((key) => !key.opened.value && isPaid(key));
+  }
+
   /** Once every exit is done and it has looked again: what the keys still have to take out. */
   get left(): bigint | undefined {
     return this.#checked.value ? (this.balance ?? 0n) + this.unclaimed : undefined;
@@ -113,6 +119,8 @@ class KeyExit {
   readonly progress = signal<ExitProgress | undefined>(undefined);
   readonly balance = signal<bigint | undefined>(undefined);
   readonly unclaimed = signal(0n);
+  /** Whether it has a rollup account. If not, a claim may be what opens its base account. */
+  readonly opened = signal(true);
   /** Whether any burn that pays it is unpaid, or has a payout that a reorg could undo. */
   unsettled = false;
   readonly poll: Poll;
@@ -135,7 +143,7 @@ class KeyExit {
 
   /** Reads what the key has to take out. */
   async look(): Promise<void> {
-    await this.exit.look();
+    this.opened.value = (await this.exit.look()).opened;
     this.balance.value = await this.exit.estimate();
     const { tip, burns } = await this.network.burnsFor(this.signer.key, 0n);
     const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n);

@@ -27,6 +27,11 @@ export function ExitPanel({ exit }: { exit: LiveExit }) {
     <>
       <Trouble poll={poll} />
       <Summary exit={exit} />
+      {exit.mayPayOpeningFee && (
+        <p class="notice">
+          If this money is the first in a base account, the opening fee of {money(params.fees.opening)} comes out of it.
+        </p>
+      )}
       <Timeline exit={exit} />
       {(!progress || done) && (
         <>
@@ -37,7 +42,8 @@ export function ExitPanel({ exit }: { exit: LiveExit }) {
           )}
           <p class="small muted">
             {done ? "Press again for any money that has come since. " : ""}
-            It takes {time(shortest)} to {time(longest)}, costs nothing, and cannot be called off.
+            It takes {time(shortest)} to {time(longest)}, {exit.mayPayOpeningFee ? "has no other fee" : "costs nothing"}
+            , and cannot be called off.
           </p>
           <button class="primary large" onClick={() => exit.begin()}>
             Get my money out
