@@ -46,6 +46,8 @@ func (p *webProxyFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Han
 	if n.file != nil {
 		if p.gateways == nil {
 			gateways.Addresses = n.file.ServingAPIs(deploy.Gateway)
+			serving := n.file.Following(deploy.Gateway)
+			gateways.Serving = func() []string { return n.file.Tunnelled(serving()) }
 		}
 		gateways.Addresses = n.file.Tunnelled(gateways.Addresses)
 		gateways.Roots = n.file.Roots(deploy.Gateway)

@@ -24,6 +24,7 @@ const maxAnswer = 1 << 20
 type Nodes struct {
 	Addresses  []string
 	AddedNodes func() []string // those that joined later; asked when all of Addresses fail; may be nil
+	Serving    func() []string // those that have not been retired since; no other is called; may be nil
 	Dial       rpc.Dial
 	Roots      *x509.CertPool // nil for the system's
 }
@@ -89,6 +90,9 @@ func relay[Stub, Request, Response any](mux *http.ServeMux, u *upstream[Stub], p
 func (u *upstream[Stub]) each(ctx context.Context, policy callPolicy, call func(context.Context, Stub) error) error {
 	err := protocol.Unavailable.With("this follower knows of no %s", u.name)
 	for address := range u.inOrder {
+		if u.Serving != nil && !slices.Contains(u.Serving(), address) {
+			continue // it may be a thief's, who would never fail and so keep every call
+		}
 		attempt, cancel := context.WithTimeout(ctx, policy.timeout)
 		err = u.explain(call(attempt, u.stubFor(address)), policy)
 		cancel()
