@@ -85,7 +85,14 @@ func checkSettings(role string, table settings.Table) error {
 	if err := command.ParseFlags(nil); err != nil { // takes in the global flags
 		return fmt.Errorf("preparing the flags of the role %s: %w", role, err)
 	}
-	return cmp.Or(applyTable(command.Flags(), table), command.ValidateFlagGroups())
+	flags := command.Flags()
+	if err := cmp.Or(applyTable(flags, table), command.ValidateFlagGroups()); err != nil {
+		return err
+	}
+	if workers, err := flags.GetInt("workers"); err == nil && workers < 1 {
+		return fmt.Errorf("workers must be at least 1, and not %d", workers)
+	}
+	return nil
 }
 
 func (a *app) showSettings(flags *pflag.FlagSet) error {

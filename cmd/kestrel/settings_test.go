@@ -99,3 +99,14 @@ func TestInitRefusesSettingsThatANodeWould(t *testing.T) {
 		}
 	}
 }
+
+// N445.
+func TestATopologyCannotGiveANodeNoWorkers(t *testing.T) {
+	for _, role := range []string{"base", "sequencer", "gateway", "follower"} {
+		for workers, valid := range map[int64]bool{-1: false, 0: false, 1: true} {
+			if err := checkSettings(role, map[string]any{"workers": workers}); (err == nil) != valid {
+				t.Errorf("a %s with %d workers: %v", role, workers, err)
+			}
+		}
+	}
+}

@@ -115,6 +115,8 @@ func (f *File) Certify(name pki.Name, hosts ...string) error {
 	if rpc.IsLoopback(addresses[name.Number]) {
 		hosts = append(hosts, "localhost")
 	}
+	slices.Sort(hosts)
+	hosts = slices.Compact(hosts)
 	authority, err := pki.ReadAuthority(f.secretPath(name.Role, authorityKeyFile))
 	if err != nil {
 		return fmt.Errorf("reading the authority that signs %v: %w", name, err)

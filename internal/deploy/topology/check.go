@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -39,6 +40,9 @@ func (n *Node) checkForm() error {
 		return fmt.Errorf("a %s has no peers, and so no peer-port", n.Name.Role)
 	case n.Settings["node"] != nil:
 		return errors.New("a node's number is its place in the list, and cannot be set")
+	}
+	if err := pki.CheckHosts(n.Name, append([]string{n.Host}, n.PublicNames...)...); err != nil {
+		return fmt.Errorf("its host or public-names cannot go into a certificate: %w", err)
 	}
 	return nil
 }

@@ -123,6 +123,8 @@ func TestWhatIsUnsafeIsRefusedWithItsReason(t *testing.T) {
 		{`fee = "0.01"`, `fee = "0.001"`, protocol.Malformed, "fee: "},
 		{`fee = "0.01"`, `fee-account = "metro"`, protocol.BadKey, "everyone knows"},
 		{"exits-per-block = 40_960", "exits-per-block = 0", protocol.Malformed, "can be 0"},
+		{`"gates.example.org"`, `"gätes.example.org"`, protocol.Malformed, "public-names"},
+		{`"gates.example.org"`, `"base.kestrel.internal"`, protocol.Malformed, "stands for a role"},
 		{"workers = 8", "node = 1", protocol.Malformed, "its place in the list"},
 	} {
 		dir := t.TempDir()

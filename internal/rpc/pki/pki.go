@@ -17,8 +17,12 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -142,4 +146,34 @@ func sign(issuer *pair, lifetime time.Duration, template *x509.Certificate) (pai
 		return pair{}, fmt.Errorf("reading back a new certificate: %w", err)
 	}
 	return pair{certificate: certificate, key: key}, nil
+}
+
+// HostsOf returns the hosts that name's certificate in a file is good for, expired or not.
+// It returns none if the file is missing, or holds no certificate of that node.
+func HostsOf(path string, name Name) (hosts []string, err error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading the certificate of %v: %w", name, err)
+	}
+	for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil || certificate.Subject.CommonName != name.String() {
+			continue
+		}
+		hosts = append(hosts, certificate.DNSNames...)
+		for _, ip := range certificate.IPAddresses {
+			hosts = append(hosts, ip.String())
+		}
+	}
+	return slices.DeleteFunc(hosts, func(host string) bool { return strings.Contains(host, roleDomain) }), nil
+}
+
+// CheckHosts says why no certificate could be issued for some hosts. It tries with a throwaway authority.
+func CheckHosts(name Name, hosts ...string) error {
+	authority, err := NewAuthority("a trial")
+	if err != nil {
+		return err
+	}
+	_, err = authority.Issue(name, hosts...)
+	return err
 }
