@@ -113,7 +113,26 @@ func (r *Report) outages() (problems []string) {
 			problems = append(problems, fmt.Sprintf("gates get no confirmations, for %s says: %s", node.Name, node.notConfirming))
 		}
 	}
+	if leader := r.leaderLeftBehind(); leader != nil {
+		problems = append(problems, fmt.Sprintf("gates get no confirmations, for %s leads and is %d blocks behind: fares that are signed now are %s",
+			leader.Name, r.Chain.Height.Minus(leader.Height), protocol.TooEarly))
+	}
 	return problems
+}
+
+// leaderLeftBehind returns the sequencer's leader if it is so far behind that a wallet's fare has too long
+// to live for it, which it cannot know itself. Of two that claim to lead, it goes by the higher.
+func (r *Report) leaderLeftBehind() *Node {
+	var leader *Node
+	for i := range r.Nodes {
+		if node := &r.Nodes[i]; node.role == deploy.Sequencer && node.State == Leading && (leader == nil || node.Height > leader.Height) {
+			leader = node
+		}
+	}
+	if leader == nil || r.Chain == nil || r.Chain.Height.Minus(leader.Height) <= protocol.MaxTapLifetime-protocol.DefaultLifetime {
+		return nil
+	}
+	return leader
 }
 
 // disagreements compares the nodes that happen to be at the same final block.

@@ -42,6 +42,15 @@ func TestAssess(t *testing.T) {
 		{func(o *Report) { o.Chain = nil }, Failing, "no base node"},
 		{func(o *Report) { o.Nodes[gateway].State = Waiting }, Failing, "no gateway"},
 		{func(o *Report) { o.Nodes[sequencer].notConfirming = "it waits" }, Failing, "sequencer:0 says: it waits"},
+		{func(o *Report) { o.Nodes[sequencer].Height = 960 }, Degraded, "sequencer:0 is 40 blocks behind"},
+		{func(o *Report) { o.Nodes[sequencer].Height = 959 }, Failing, "sequencer:0 leads and is 41 blocks behind"},
+		{func(o *Report) {
+			o.Chain.BlockTimeMs = 100
+			o.Nodes[sequencer].Height = 959
+		}, Failing, "too_early"},
+		{func(o *Report) {
+			o.Nodes = append(o.Nodes, Node{Name: "sequencer:1", role: deploy.Sequencer, State: Leading, Height: 900})
+		}, Degraded, "sequencer:1 is 100 blocks behind"},
 		{func(o *Report) { o.Nodes[base].StateRoot = "b" }, Failing, "different roots for block 936"},
 	} {
 		o := &Report{Chain: &Chain{BlockTimeMs: 2000, Height: 1000}, Nodes: []Node{

@@ -116,6 +116,12 @@ func Check(ctx context.Context, c Cluster) *Report {
 			r.Chain = node.chain
 		}
 	}
+	// It may only have answered before the base nodes did, which on a quick chain is many blocks.
+	if leader := r.leaderLeftBehind(); leader != nil {
+		if said, err := client.Describe(ctx, leader.Address, c.Trust(leader.role)); err == nil {
+			leader.Height = protocol.Height(said.Height)
+		}
+	}
 	r.assess()
 	return r
 }
