@@ -68,6 +68,7 @@ var (
 	// Lead transfers leadership to a node.
 	Lead = Change{
 		Name:   "lead",
+		check:  checkAnswers,
 		sendTo: theLeader,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.TransferLeadership(ctx, &kestrelv1.TransferLeadershipRequest{Id: m.Id})
@@ -102,6 +103,30 @@ func checkGone(nodes []Status, subject int) error {
 		return protocol.Forbidden.With("%s still answers, so it is not gone; `kestrel members list` says whom each node waits for", node.Name)
 	}
 	return nil
+}
+
+// checkAnswers refuses to hand the lead to a node that may be dead, since the leader takes no proposal while it tries.
+func checkAnswers(nodes []Status, subject int) error {
+	if node := nodes[subject]; !node.Up {
+		return protocol.Unavailable.With("%s does not answer, or is retired, so it cannot take the lead", node.Name)
+	}
+	return nil
+}
+
+// removeFor is Remove, as a step of a replacement. It refuses if the newcomer is a member beside the
+// subject, which no earlier try can have brought about: the group would only shrink.
+func removeFor(newcomer string) Change {
+	change := Remove
+	change.check = func(nodes []Status, subject int) error {
+		_, number, _ := strings.Cut(newcomer, ":")
+		for _, node := range nodes {
+			if node.Leads && slices.Contains(node.Members, number) && slices.Contains(node.Members, strconv.Itoa(subject)) {
+				return protocol.Forbidden.With("%s is a member already: name a new node or, if you mean the group to shrink, remove %s", newcomer, nodes[subject].Name)
+			}
+		}
+		return Remove.check(nodes, subject)
+	}
+	return change
 }
 
 // checkAdd refuses a newcomer that could harm the group, or that it may have to wait for.
@@ -279,7 +304,7 @@ func Replace(ctx context.Context, file *deploy.File, dead, replacement string) e
 	if _, err := Apply(ctx, file, Excuse, dead); err != nil {
 		return fmt.Errorf("excusing %s: %w", dead, err)
 	}
-	if _, err := Apply(ctx, file, Remove, dead); err != nil {
+	if _, err := Apply(ctx, file, removeFor(replacement), dead); err != nil {
 		return fmt.Errorf("removing %s: %w", dead, err)
 	}
 	if _, err := Apply(ctx, file, Add, replacement); err != nil {
