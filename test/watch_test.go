@@ -207,3 +207,34 @@ func TestAFollowerCannotVoidAClaimThatIsSafe(t *testing.T) {
 		t.Errorf("one claim, 200 blocks deep, was shown as final %d times", shown)
 	}
 }
+
+// A long message is checked in several calls, and a block can come between them.
+func TestAFinalEventDoesNotOvertakeOneThatAFeedWaitsFor(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	first := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	second := w.sign(protocol.KindPay, w.bob, w.metro, 2_75)
+	early := w.tip()
+	w.tap(first)
+	w.tap(second)
+	paid := w.final(first, second)
+	w.until("the base chain to have settled both", func() bool { return uint64(w.tip().Settled.Position) > paid[1].GetPosition() })
+
+	honest := w.net.File().Base[0].API
+	node := kestrelv1.NewBaseServiceClient(&http.Client{Transport: rpc.NewTransport(nil)}, rpc.URL(honest))
+	var caughtUp atomic.Bool
+	receipts := func(ctx context.Context, request *kestrelv1.GetReceiptsRequest) (*kestrelv1.GetReceiptsResponse, error) {
+		response, err := node.GetReceipts(ctx, request)
+		if err == nil && !caughtUp.Swap(true) {
+			response.Tip = rpc.Header(&early)
+		}
+		return response, err
+	}
+	base := w.liar(honest, lies{kestrelv1.BaseServiceGetReceiptsProcedure: connect.NewUnaryHandlerSimple(kestrelv1.BaseServiceGetReceiptsProcedure, receipts)})
+	const inOneCall = 256
+	events := append(slices.Repeat(paid[:1], inOneCall), paid[1])
+	follower := w.followerSaying(&kestrelv1.WatchResponse{Events: events})
+	count, last := w.laptop().start("watch metro --cursor start --base %s --follower %s", base, follower).finalsUntilEnd()
+	if count != 2 {
+		t.Errorf("%d of 2 fares were shown as final, and it ended with %+v", count, last.Error)
+	}
+}

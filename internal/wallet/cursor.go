@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -30,11 +31,31 @@ type cursor struct {
 	// claims is the lowest block whose claims a feed may still show. No reorg can reach it.
 	claims protocol.Height
 	// claimed holds the claims that a feed has shown, and not taken back, of the blocks from claims on.
-	claimed map[protocol.Hash]protocol.Height
+	claimed map[protocol.Hash]shownClaim
 	// completeFrom is the lowest block of which claimed lacks none. It is 0 unless an earlier cursor had no room for some.
 	completeFrom protocol.Height
 	// unrecorded are the positions that a feed has passed while no base node had a record of them.
 	unrecorded []protocol.Position
+}
+
+type shownClaim struct {
+	Paid protocol.Height
+	Safe bool // it was shown as out of a reorg's reach
+}
+
+// isFixed reports whether a claim stands, whatever a follower says.
+func (c *cursor) isFixed(claim shownClaim) bool { return claim.Safe || claim.Paid <= c.claims }
+
+// forgetOldClaims goes by how far the stream has got, and not by a base node's tip: a stream that lags
+// may be on an orphaned fork, with a reorg's depth of claims still to take back and tell again (journal/bugs/N430-*.md).
+func (c *cursor) forgetOldClaims() {
+	for _, claim := range c.claimed {
+		c.claims = max(c.claims, claim.Paid.Minus(protocol.MaxReorgDepth))
+	}
+	maps.DeleteFunc(c.claimed, func(_ protocol.Hash, claim shownClaim) bool { return claim.Paid < c.claims })
+	if c.completeFrom <= c.claims {
+		c.completeFrom = 0
+	}
 }
 
 var (
@@ -55,12 +76,13 @@ type listsHead struct {
 type listedClaim struct {
 	ID   protocol.Hash
 	Paid protocol.Height
+	Safe bool
 }
 
 func (c cursor) String() string {
 	var claims []listedClaim
-	for id, paid := range c.claimed {
-		claims = append(claims, listedClaim{ID: id, Paid: paid})
+	for id, claim := range c.claimed {
+		claims = append(claims, listedClaim{ID: id, Paid: claim.Paid, Safe: claim.Safe})
 	}
 	slices.SortFunc(claims, func(a, b listedClaim) int {
 		return cmp.Or(cmp.Compare(b.Paid, a.Paid), bytes.Compare(a.ID[:], b.ID[:]))
@@ -82,7 +104,7 @@ func (c cursor) String() string {
 
 // parseCursor also reads a follower's own cursor, as earlier versions printed it. That leaves the rest as it is in start.
 func parseCursor(text string, start cursor) (cursor, error) {
-	start.claimed = map[protocol.Hash]protocol.Height{}
+	start.claimed = map[protocol.Hash]shownClaim{}
 	if followerCursor.MatchString(text) {
 		start.follower = text
 		return start, nil
@@ -116,7 +138,7 @@ func (c *cursor) readLists(text string) bool {
 	}
 	c.completeFrom = head.CompleteFrom
 	for _, claim := range claims {
-		c.claimed[claim.ID] = claim.Paid
+		c.claimed[claim.ID] = shownClaim{Paid: claim.Paid, Safe: claim.Safe}
 	}
 	return reader.Len() == 0
 }

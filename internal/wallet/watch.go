@@ -127,6 +127,10 @@ func (f *feed) relay(ctx context.Context, message *kestrelv1.WatchResponse) erro
 		}
 		var again, shown []*Status
 		for i, event := range events {
+			if len(again) > 0 && (event.State == StateFinal || event.unprovable) {
+				again = append(again, &reported[i]) // or its position would rule out those that wait
+				continue
+			}
 			// A base node executes a request before it is final, so a follower can be early.
 			waits := event.unchecked || event.Source == SourceBase && event.Tier != TierFinal
 			if waits {
@@ -140,7 +144,7 @@ func (f *feed) relay(ctx context.Context, message *kestrelv1.WatchResponse) erro
 			f.at.follower = message.Cursor
 		}
 		if first || len(shown) > 0 {
-			if err := f.deliver(ctx, update, shown); err != nil || len(again) == 0 {
+			if err := f.deliver(ctx, update, shown, len(again) == 0); err != nil || len(again) == 0 {
 				return err
 			}
 		}
@@ -157,15 +161,15 @@ func (f *feed) isOfStranger(event *Status) bool {
 	return event.Source == SourceBase && len(f.keys) > 0 && !slices.Contains(f.keys, event.From) && !slices.Contains(f.keys, event.To)
 }
 
-func (f *feed) deliver(ctx context.Context, update Update, events []*Status) error {
+// deliver hands over some events of a message. Until the last, a restart would bring the whole message again.
+func (f *feed) deliver(ctx context.Context, update Update, events []*Status, last bool) error {
 	var voided []*Status
 	if update.VoidAbove != nil {
 		box, _ := f.Store.readOutbox() // nothing is signed while it cannot be read
 		voided = box.voided(protocol.Height(*update.VoidAbove), f.keys)
-		// No reorg reaches the claims up to at.claims, whatever a follower says.
-		reach := max(protocol.Height(*update.VoidAbove), f.at.claims)
-		maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return paid > reach })
-		f.at.completeFrom = min(f.at.completeFrom, reach+1)
+		maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, claim shownClaim) bool {
+			return claim.Paid > protocol.Height(*update.VoidAbove) && !f.at.isFixed(claim)
+		})
 	}
 	update.Events = f.recorded(ctx)
 	for _, event := range events {
@@ -174,9 +178,8 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status) err
 			update.Events = append(update.Events, event)
 		}
 	}
-	maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return paid < f.at.claims })
-	if f.at.completeFrom <= f.at.claims {
-		f.at.completeFrom = 0
+	if last {
+		f.at.forgetOldClaims()
 	}
 	update.Cursor = f.at.String()
 	f.stopped = f.Store.noteRuns(append(voided, update.Events...))
@@ -191,12 +194,12 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status) err
 func (f *feed) admit(event *Status) bool {
 	switch {
 	case event.Reverts == StateClaimed:
-		if paid := f.at.claimed[event.ID]; paid != 0 && paid <= f.at.claims {
+		if claim, shown := f.at.claimed[event.ID]; shown && f.at.isFixed(claim) {
 			return false
 		}
 		delete(f.at.claimed, event.ID)
 	case event.State == StateClaimed:
-		if event.ClaimHeight < f.at.claims || f.at.claimed[event.ID] != 0 {
+		if _, shown := f.at.claimed[event.ID]; shown || event.ClaimHeight < f.at.claims {
 			return false
 		}
 		if event.ClaimHeight < f.at.completeFrom {
@@ -206,9 +209,8 @@ func (f *feed) admit(event *Status) bool {
 			event.Next = fmt.Sprintf("it is paid, but an earlier run may have shown that already: kestrel status %v", event.ID)
 			return true
 		}
-		f.at.claimed[event.ID] = event.ClaimHeight
-		fixed := event.Height.Minus(protocol.MaxReorgDepth) // by a base node's tip
-		f.at.claims = max(f.at.claims, min(event.ClaimHeight, fixed))
+		safe := event.ClaimHeight+protocol.MaxReorgDepth <= event.Height // by a base node's tip
+		f.at.claimed[event.ID] = shownClaim{Paid: event.ClaimHeight, Safe: safe}
 	case event.State == StateFinal || event.unprovable:
 		if *event.Position < f.at.position {
 			return false
