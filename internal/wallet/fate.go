@@ -54,14 +54,17 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 	return status.advise(), nil
 }
 
-// doubtDenial fails if those who were asked about one of this wallet's payments or burns would know nothing of it
-// though it had been made. Only the operator knows of it until it is posted, and it forgets what is final. A base node
+// doubtDenial fails if those who were asked about one of this wallet's requests would know nothing of it
+// though it had been made. Only the operator knows of a payment or burn until it is posted, and it forgets what is final. A base node
 // finds it 40 blocks after its batch, and only if it is still where it was confirmed.
 func (w *Wallet) doubtDenial(ctx context.Context, id protocol.Hash) error {
 	box, _ := w.Store.readOutbox() // without it, the request is like another wallet's
 	item := box.find(id)
 	if item == nil && w.Follower == nil && w.Store.mayHaveForgotten() {
 		return protocol.OutcomeUnknown.With("%v was not found, but it may be an old payment that this wallet no longer remembers. Before you pay again, ask with --follower", id)
+	}
+	if w.Base == nil && (item != nil && item.slot.onBase || item == nil && w.Store.mayHaveForgotten()) {
+		return protocol.OutcomeUnknown.With("%v was not found, but only a base node can deny a transfer or a deposit. Before you pay again, ask with --base", id)
 	}
 	if item == nil || item.slot.onBase || w.Gate != nil && w.Follower != nil {
 		return nil

@@ -86,6 +86,10 @@ func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, t
 		return nil, client.ErrRecordsLost
 	case slices.Contains(failures, errContradicted):
 		return nil, protocol.NotFound.With("a follower says that it knows %v, but the base chain contradicts it; nobody else knows of it", id)
+	case w.Base == nil && w.Follower == nil:
+		return nil, protocol.NotFound.With("%v was not found, but it takes a follower (--follower) to find another wallet's final payment, and a base node (--base) to find a transfer", id)
+	case w.Base == nil:
+		return nil, protocol.NotFound.With("%v was not found, but it takes a base node (--base) to find another wallet's transfer", id)
 	case w.Follower == nil:
 		return nil, protocol.NotFound.With("%v was not found, but it takes a follower (--follower) to find another wallet's final payment", id)
 	}
