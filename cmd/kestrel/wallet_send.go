@@ -57,7 +57,7 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 	command.Args = cobra.ExactArgs(names + 1)
 	command.ValidArgsFunction = completeNames(names)
 	nonce := flags.Uint64("nonce", 0, "use this nonce (default: the next one)")
-	expiry := flags.Uint64("expiry", 0, "the last block at which it is valid (default: 43200 blocks ahead; the operator takes it only in its last 43240)")
+	expiry := flags.Uint64("expiry", 0, "the last block at which it is valid (default: up to 43200 blocks ahead; the operator takes it only in its last 43240)")
 	// It lets something else deliver the request, such as a gate. It is off because nothing is then sent. Turn it on
 	// to play a phone, or to hand the bytes to another program. Nothing was measured, and there is no journal entry.
 	signOnly := flags.Bool("sign-only", false, "print the signed bytes in base64, for a gate, curl or \"kestrel send\", and send nothing")

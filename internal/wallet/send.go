@@ -19,7 +19,7 @@ type Order struct {
 	Force  bool // a payment or burn goes to the base chain's queue, not to the operator
 
 	Nonce  *protocol.Nonce  // nil: the next one
-	Expiry *protocol.Height // nil: a day of 2 s blocks ahead
+	Expiry *protocol.Height // nil: about a day of 2 s blocks ahead
 	// NewNonce is for an order that may be charged beside any earlier one, and so must not wait for their nonces.
 	NewNonce bool
 	// SignOnly says that the wallet will not send it, and so will hear of no refusal.
@@ -72,6 +72,9 @@ func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) 
 	}
 	chain := terms.Params.Chain()
 	request.Expiry = terms.Height + protocol.DefaultLifetime
+	if !order.Kind.OnRollup() {
+		request.Expiry -= w.Store.expiryOffset()
+	}
 	if order.Expiry != nil {
 		request.Expiry = *order.Expiry
 	}

@@ -9,6 +9,7 @@ import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { statusOf } from "../src/ui/words";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
 
 const metro = named("metro").key;
 const fareLink = `/#pay=${addressOf(metro)}&amount=2.75&name=Metro`;
@@ -50,6 +51,18 @@ test("nor is a second transfer", async () => {
   assert.equal((await transfers.send(metro, 100_000_00n)).state, "declined");
   assert.equal((await transfers.send(metro, 2_75n)).state, "sent");
   await assert.rejects(transfers.send(metro, 2_75n), { code: "must_wait" });
+});
+
+test("two browsers are not both told that one transfer is theirs", knownBug("N432"), async () => {
+  const network = await withinOneBlock();
+  const carol = named("carol");
+  const account = await network.baseAccount(carol.key);
+  const baseAccount = async () => account; // neither has seen the other's
+  Object.assign(network, { baseAccount });
+  const first = await new Transfers(network, carol, memoryStore()).send(metro, 1_00n);
+  const second = await new Transfers(network, carol, memoryStore()).send(metro, 1_00n);
+  assert.equal(first.state, "sent");
+  assert.equal(second.state, "declined");
 });
 
 test("a payment that is shown as disputed is not charged beside its repeat", async () => {

@@ -1,0 +1,39 @@
+# N432: two machines with one key both reported success for one payment
+
+It is narrowed for the command line's transfers and deposits, and open for the rest.
+
+## How it showed
+
+An internal review of the clients found it, with no fault. Two wallets with one key ran `kestrel transfer carol dave 10`, half a second apart. Both ended with 0 and printed one ID, and dave got 10.00: 4 tries of 4.
+`pay`, started at the same instant, did it in 3 of 4. No money is lost, but one bill is unpaid.
+
+## Cause
+
+Both take the network's next nonce and the same expiry, and signing is deterministic. So they sign the same bytes, and the second is answered as a resend. N90's guard knows only its own outbox.
+For a request that goes to the base chain the window is a whole block.
+
+## Fix
+
+The command line shortens the life of a transfer or a deposit by up to 4,095 blocks, by a checksum of the host's name and the wallet's path. The two then differ, and one fails with `nonce_used`.
+The offset is the same for all that one wallet signs, so the guards that compare its bytes are as they were.
+
+## What is still open
+
+The same bytes must be answered alike however often they are sent, or a lost answer could not be asked for again. So two orders must differ in their bytes, and a request has no field to spare.
+The only ones that a wallet may choose are the nonce and the expiry. Each way to vary them was considered, and none of these was built:
+
+- A random nonce would slide the window past the other machine's requests, and a repeat from another device would no longer share a nonce with the request that it repeats.
+- A payment or burn has no room in its expiry. A shorter life keeps it out for longer after lost disks (B10) or a flood (B11), and the 40 blocks above are the margin for a sequencer that lags. A forced one can be taken to a gate too.
+- The pages' transfers have one of a few expiries on purpose, so that a lost one can be found (N94). An offset for each browser would be lost with the record. Their window is a block, as is that of their top-ups, which were left alone.
+
+Two command lines still collide 1 time in 4,096, and always if their hosts' names and their paths are the same, or with the same `--expiry`.
+A fix for all of these takes a random field in the signed request, which is a new format for the chain, and more posted bytes for every payment.
+
+## Cost
+
+A transfer or a deposit from the command line is valid for 39,105 to 43,200 blocks.
+
+## Tests
+
+`TestMachinesThatGiveOneOrderInOneBlockSignDifferentBaseRequests` in `test`. Expected to fail: `TestTwoMachinesAreNotBothToldThatOnePaymentIsTheirs` there, and
+"two browsers are not both told that one transfer is theirs" in `web/test/once.test.ts`.
