@@ -72,6 +72,24 @@ func (in *injection) largePackets() {
 	in.bearFor(35*time.Second, "%s", m.name)
 }
 
+// jumboFault needs other links than the rest, so a mix has it only by name.
+const jumboFault = "jumbo-frames"
+
+// raiseMTU must come before any node starts, since a connection keeps the packet size that it began with.
+func (c *cluster) raiseMTU() {
+	for i, m := range c.all {
+		must(shell("ip", "link", "set", fmt.Sprint("v", i+1), "mtu", "9000"))
+		m.do(func() { must(shell("ip", "link", "set", "eth0", "mtu", "9000")) })
+	}
+}
+
+// jumboFrames is one hop towards the base leader that takes smaller packets than the rest. Handshakes still pass, and batches do not.
+func (in *injection) jumboFrames() {
+	m := in.leader(in.base)
+	defer in.cut("ip daddr " + m.host + " ip length > 8500")()
+	in.bearFor(28*time.Second, "%s", m.name)
+}
+
 // hungArchive makes the base leader's newest archive file hang, and spares its log. A lease does that: it holds up every open.
 func (in *injection) hungArchive() {
 	m := in.leader(in.base)
