@@ -56,7 +56,7 @@ func (c *Core) SetCondition(condition Condition) { c.ability.condition = conditi
 func (c *Core) unable() bool { return c.ability.condition.Obstacle != "" || c.ability.fault != "" }
 
 func (c *Core) reportAbility() wire.Ability {
-	return wire.Ability{Progress: c.ability.condition.Progress, Unable: c.unable(), Reached: c.ability.condition.Reached}
+	return wire.Ability{Progress: c.ability.condition.Progress, Unable: c.unable(), Reached: c.ability.condition.Reached, CutOff: c.cutOff()}
 }
 
 func (c *Core) tickAbility() {
@@ -68,6 +68,7 @@ func (c *Core) tickAbility() {
 		return
 	}
 	c.noteFault()
+	c.tickForwarding()
 	c.giveWayIfOutdone()
 	f.applied = c.machine.applied.Index
 	f.progress = f.condition.Progress
@@ -115,7 +116,7 @@ func (c *Core) whyOutdoneBy(other *peer) string {
 	case !own.Reached && other.ability.Reached:
 		return cmp.Or(own.Obstacle, "clients reach a peer, and not this member")
 	}
-	return cmp.Or(own.Obstacle, c.whyStuckBehind(other))
+	return cmp.Or(own.Obstacle, c.whyStuckBehind(other), c.whyPeersCannotForward())
 }
 
 // wouldKeepLead reports whether a peer that led would not be outdone by this member.
@@ -150,12 +151,20 @@ func (c *Core) giveWayIfOutdone() {
 		return
 	}
 	f.outdoneTicks += TicksPerHeartbeat
-	if len(targets) == 0 || f.outdoneTicks < outdoneTimeouts*f.transfers.tolerance(c) {
+	timeouts := outdoneTimeouts
+	if c.whyPeersCannotForward() != "" {
+		timeouts = 1 // the peers have waited already, each for a connection to time out
+	}
+	if len(targets) == 0 || f.outdoneTicks < timeouts*f.transfers.tolerance(c) {
 		return
 	}
 	target := c.nextInCircle(targets)
 	f.outdoneTicks = 0
-	c.giveWay(target, c.whyOutdoneBy(c.peer(target)), &f.transfers)
+	why := c.whyOutdoneBy(c.peer(target))
+	if why == whyCutOff {
+		c.forwarding.gaveWayIn = c.hard.Term
+	}
+	c.giveWay(target, why, &f.transfers)
 }
 
 // nextInCircle returns the one of some peers that follows this member in the circle of IDs.

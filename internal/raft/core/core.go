@@ -113,6 +113,8 @@ type Core struct {
 	proposals proposals
 	reads     readRounds
 
+	forwarding forwarding
+
 	// membership is the one that Raft is using.
 	membership wire.Membership
 }
@@ -243,6 +245,7 @@ func (c *Core) Unreachable(id wire.ID) {
 	if c.raft != nil {
 		c.raft.ReportUnreachable(uint64(id))
 		c.noteLostEntries(id)
+		c.noteLostForwards(id)
 	}
 	// Raft repeats its own messages, but nothing repeats a forwarded proposal.
 	if id == c.leader {

@@ -48,6 +48,7 @@ type proposal struct {
 	number   uint64
 	index    uint64 // where it was last seen in our log, or 0
 	cost     int64
+	made     uint64 // the tick
 	deadline uint64
 	done     Done
 }
@@ -92,7 +93,7 @@ func (c *Core) propose(entry wire.Entry, forward bool, done Done) {
 	busy := ps.cost >= MaxBacklogBytes
 	ps.cost += cost(entry.Size)
 	deadline := c.now + uint64(c.config.ElectionTicks)*uint64(proposalTimeouts+ps.cost/timeoutBytes)
-	ps.waiting = append(ps.waiting, &proposal{number: ps.last, cost: cost(entry.Size), deadline: deadline, done: done})
+	ps.waiting = append(ps.waiting, &proposal{number: ps.last, cost: cost(entry.Size), made: c.now, deadline: deadline, done: done})
 
 	switch {
 	case c.role == raft.StateLeader:

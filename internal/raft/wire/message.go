@@ -61,6 +61,7 @@ type Ability struct {
 	Progress uint64 // with its work outside the log
 	Unable   bool
 	Reached  bool // by some client
+	CutOff   bool // from its leader: it hears that one, but the connection for its proposals has lately stalled and failed
 }
 
 // Report answers the poll of a member that has just started.
@@ -90,6 +91,7 @@ func WriteMessage(w io.Writer, m *Message) error {
 	header = appendName(appendBool(header, m.Raft.Reject), m.Raft.Context)
 	header = appendNumbers(header, m.Ability.Progress)
 	header = appendBool(appendBool(header, m.Ability.Unable), m.Ability.Reached)
+	header = appendBool(header, m.Ability.CutOff)
 	switch m.Kind {
 	case KindSnapshot:
 		header = AppendSnapshot(header, m.Snapshot)
@@ -155,7 +157,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	m.Raft.Hint = d.number()
 	m.Raft.Reject = d.Bool()
 	m.Raft.Context = d.name()
-	m.Ability = Ability{Progress: d.number(), Unable: d.Bool(), Reached: d.Bool()}
+	m.Ability = Ability{Progress: d.number(), Unable: d.Bool(), Reached: d.Bool(), CutOff: d.Bool()}
 	d.Require(m.Kind < kindCount && entries <= MaxMessageEntries)
 	switch m.Kind {
 	case KindSnapshot:

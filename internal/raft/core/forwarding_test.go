@@ -1,0 +1,107 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// redialTimeouts is how many election timeouts the transport takes to give up a connection.
+const redialTimeouts = 4
+
+// loseForwards runs under load for some election timeouts. Proposals are lost on the paths that are
+// broken, and the connection for them fails once in every so many timeouts.
+func (w *world) loseForwards(timeouts, every int, broken func(from, to wire.ID) bool) {
+	for tick := range timeouts * electionTicks {
+		for _, n := range w.up() {
+			if tick%electionTicks == 0 {
+				w.propose(n)
+			}
+			if leader := n.Status().Leader; (tick+1)%(every*electionTicks) == 0 && leader != n.id && broken(n.id, leader) {
+				n.Unreachable(leader)
+			}
+		}
+		w.run(1, func(p packet) bool { return p.Kind != wire.KindForward || !broken(p.From, p.To) })
+	}
+}
+
+// toFirstFrom breaks the paths from these members to member 1.
+func toFirstFrom(ids ...wire.ID) func(from, to wire.ID) bool {
+	return func(from, to wire.ID) bool { return to == 1 && slices.Contains(ids, from) }
+}
+
+func everyPath(_, _ wire.ID) bool { return true }
+func noPath(_, _ wire.ID) bool    { return false }
+
+// N450.
+func TestALeaderThatCannotBeSentProposalsGivesWay(t *testing.T) {
+	for size, broken := range map[int][]wire.ID{3: {2, 3}, 5: {2, 3, 4}} {
+		for _, every := range []int{redialTimeouts, 4 * redialTimeouts} {
+			w := ledByFirst(size)
+			term := w.nodes[0].Status().Term
+			w.loseForwards(every+2, every, toFirstFrom(broken...))
+			slowWorld{world: w}.wantLeader(t, 1, term+1)
+
+			w.loseForwards(100, every, toFirstFrom(broken...))
+			slowWorld{world: w}.wantLeader(t, 1, term+1)
+			command := w.propose(w.nodes[2])
+			w.run(1, everything)
+			if w.applied[command] == 0 {
+				t.Errorf("%d members: a follower's proposal was not applied", size)
+			}
+		}
+	}
+}
+
+func TestALeaderKeepsTheLeadThoughSomeProposalsAreLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		size    int
+		trouble func(*world)
+	}{
+		"one of three is cut off": {3, func(w *world) { w.loseForwards(60, redialTimeouts, toFirstFrom(2)) }},
+		"two of five are cut off": {5, func(w *world) { w.loseForwards(60, redialTimeouts, toFirstFrom(2, 3)) }},
+		"connections seldom fail": {3, func(w *world) {
+			for _, id := range []wire.ID{2, 3, 2, 3} {
+				w.loseForwards(redialTimeouts, redialTimeouts, toFirstFrom(id))
+				w.loseForwards(20, redialTimeouts, noPath)
+			}
+		}},
+		"connections are reset, and never stall": {3, func(w *world) {
+			for range 20 * electionTicks {
+				for _, n := range w.nodes[1:] {
+					w.propose(n)
+					n.Unreachable(1)
+				}
+				w.run(1, everything)
+			}
+		}},
+		"proposals are long on their way, and no connection fails": {3, func(w *world) { w.loseForwards(60, 61, everyPath) }},
+		"one is cut off, and the other was until it died": {3, func(w *world) {
+			w.loseForwards(redialTimeouts+1, redialTimeouts, toFirstFrom(3))
+			w.crash(w.nodes[2])
+			w.loseForwards(60, redialTimeouts, everyPath)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := ledByFirst(test.size)
+			term := w.nodes[0].Status().Term
+			test.trouble(w)
+			slowWorld{world: w}.wantLeader(t, 0, term)
+		})
+	}
+}
+
+func TestTheLeadGoesRoundOnceIfNobodyCanBeSentProposals(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		w := ledByFirst(size)
+		term := w.nodes[0].Status().Term + uint64(size)
+		w.loseForwards(500, redialTimeouts, everyPath)
+		slowWorld{world: w}.wantLeader(t, 0, term)
+
+		// Once that is over, a fault of its own moves the lead again.
+		w.loseForwards(70, redialTimeouts, noPath)
+		w.loseForwards(20, redialTimeouts, toFirstFrom(2, 3, 4))
+		slowWorld{world: w}.wantLeader(t, 1, term+1)
+	}
+}
