@@ -12,7 +12,6 @@ import (
 // In these tests a payee has said that nothing came, and somebody else then has the payment charged.
 
 func TestAPaymentThatTheOperatorIsSilentAboutIsNotChargedBesideItsRepeat(t *testing.T) {
-	knownbug.Open(t, "N400")
 	w := newWorld(t, devnet.Config{})
 	s := w.laptop()
 	lost := s.payLiar("pay alice metro 20")
@@ -37,7 +36,6 @@ func TestALostPaymentThatSomebodyHasPutBackStopsItsRepeat(t *testing.T) {
 }
 
 func TestEachOfTwoPaymentsThatWereDroppedAndThenChargedStopsItsRepeat(t *testing.T) {
-	knownbug.Open(t, "N400")
 	w := newWorld(t, devnet.Config{})
 	s := w.laptop()
 	gateway := w.net.File().Gateways[0]
@@ -57,5 +55,53 @@ func TestEachOfTwoPaymentsThatWereDroppedAndThenChargedStopsItsRepeat(t *testing
 	for _, amount := range []int{20, 15} {
 		stop := s.fails(1, "check_declined", "pay alice metro %d --gateway %s %s", amount, gateway, w.baseNodesFlag())
 		t.Log(stop.Error.Detail)
+	}
+}
+
+// The operator has never had the first payment, so no base node executes it, however slow the test is.
+func TestSilenceAboutAPaymentStopsOneOrderAndNoWithdrawal(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	s.payLiar("pay alice metro 20").answer(nil, 0)
+	s.payLiar("withdraw alice 5").answer(nil, 0)
+	silent := w.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmationProcedure: refuses(protocol.Malformed)})
+	s.run("withdraw alice 5 --gateway %s", silent)
+	s.run("pay alice bob 1 --gateway %s", silent)
+	s.fails(1, "check_unanswered", "pay alice metro 19 --gateway %s", silent)
+	s.run("pay alice metro 19 --gateway %s", silent)
+}
+
+func TestAForcedPaymentIsNotChargedBesideOneThatTheOperatorIsSilentAbout(t *testing.T) {
+	knownbug.Open(t, "N400")
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	lost := s.payLiar("pay alice metro 20")
+	lost.answer(nil, 0)
+	silent := w.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmationProcedure: refuses(protocol.Unavailable)})
+	status, repeat := s.try("force pay alice metro 19 --gateway %s %s", silent, w.baseNodesFlag())
+	s.check(status != 0 || s.nonceOf(s.bytesOnChain(repeat)) == s.nonceOf(lost.bytes), "both can be charged")
+}
+
+func TestEachOfTwoTransfersThatCameBackStopsItsRepeat(t *testing.T) {
+	for name, depth := range map[string]protocol.Height{"lately": 0, "for good": protocol.MaxReorgDepth} {
+		t.Run(name, func(t *testing.T) {
+			s, base := slowShell(t)
+			sent := []answer{s.run("transfer alice bob 20 %s", base), s.run("transfer alice bob 15 %s", base)}
+			copies := [][]byte{s.bytesOnChain(sent[0]), s.bytesOnChain(sent[1])}
+			s.reorg(deepReorg)
+			for _, gone := range sent {
+				s.fails(1, protocol.NotFound, "status %s %s", gone.ID, base)
+			}
+			for _, copied := range copies {
+				s.must(s.base.Submit(s.ctx, copied)[0].Err)
+			}
+			s.skipTo(s.tip().Height + depth + 1)
+			s.fails(1, "check_declined", "transfer alice carol 1 %s", base)
+			s.run("transfer alice carol 1 %s", base)
+			for _, amount := range []int{20, 15} {
+				s.fails(1, "check_declined", "transfer alice bob %d %s", amount, base)
+				s.run("transfer alice bob %d %s", amount, base)
+			}
+		})
 	}
 }

@@ -70,6 +70,7 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	if toBase {
 		how = lookNeeded
 	}
+	var found findings
 	if !order.NewNonce {
 		if err := w.adoptForced(ctx, terms, payer, order, how); err != nil {
 			return false, err
@@ -77,16 +78,24 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 		if err := w.checkBlocks(ctx, payer, order, how); err != nil {
 			return false, err
 		}
-		if err := w.checkConfirmed(ctx, terms, payer, order); err != nil {
+		if found, err = w.checkConfirmed(ctx, terms, payer, order); err != nil {
 			return false, err
 		}
-		if err := w.checkDeclined(ctx, payer); err != nil {
+		if err := w.checkDeclined(ctx, payer, order); err != nil {
+			return false, err
+		}
+		if err := w.checkMissed(payer, order); err != nil {
 			return false, err
 		}
 	}
 	reported, err := w.reportedNonce(ctx, payer.key, order)
 	if err != nil {
 		return false, explain(err, &Signed{Request: *request})
+	}
+	if !order.Force {
+		if err := w.checkUnanswered(ctx, payer, order, found); err != nil {
+			return false, err
+		}
 	}
 	if err := w.makeRoom(ctx, terms, payer); err != nil {
 		return false, err
@@ -179,7 +188,7 @@ func (w *Wallet) findDead(ctx context.Context, terms *Terms, payer account) func
 			return false
 		}
 		unjudged := item.Unfixed || item.Offered // it may have failed in the queue, and been charged since
-		return item.request.Expiry < terms.deadBelow() || item.slot.account == payer && !isFresh(nonces, item.slot.nonce) && !unjudged
+		return item.request.Expiry < terms.deadBelow() || item.slot.account == payer && !isFresh(nonces, item.slot.nonce) && !unjudged && !item.Missed
 	}
 }
 
@@ -228,7 +237,8 @@ func (s *Store) chooseNonce(box outbox, payer account, order *Order, reported pr
 // checkDeclined lets go of the declined nonces of the rollup that a base node shows to be used. Each may
 // have been used by the very payment that the rider is about to replace, so it then fails, once,
 // unless a base node also shows that it was used by a payment which she was told was taken.
-func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
+// Those that this order does not stand for keep a stop for a later one.
+func (w *Wallet) checkDeclined(ctx context.Context, payer account, order *Order) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(payer)
 	if len(declined) == 0 || w.Base == nil || payer.onBase {
@@ -267,6 +277,10 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
 				item.Offered = false
 				item.Warned = true
 			}
+		}
+		if warning != nil {
+			box.noteMissed(declined)
+			box.spendStop(payer, order)
 		}
 		return nil
 	})

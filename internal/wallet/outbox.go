@@ -64,6 +64,12 @@ type outgoing struct {
 	// Warned says that it was written off, and that checkDeclined has since found its nonce used, and said what there was to say.
 	// A failure that is shown after that is an old one.
 	Warned bool `json:"warned,omitempty"`
+	// Missed says that it was written off, may have been charged since, and has yet to stop an order to its payee.
+	Missed bool `json:"missed,omitempty"`
+	// Doubted says that the operator's silence about it has stopped an order.
+	Doubted bool `json:"doubted,omitempty"`
+	// Lets is the amount of the last order that was stopped while this one kept its stop. It lets that order by.
+	Lets protocol.Amount `json:"lets,omitempty"`
 	// UsedBy is a block by which another request had used its nonce on the base layer.
 	UsedBy *blockRef `json:"used_by,omitempty"`
 

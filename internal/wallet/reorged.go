@@ -103,14 +103,20 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 	sightings, unanswered := lookFor(ctx, w.timed(how), box)
 
 	var charged []string
+	var missed outbox
 	name := w.Names()
 	for _, seen := range sightings {
 		if signer.onBase && seen.found && declined.find(seen.item.id) != nil {
 			charged = append(charged, seen.item.describe(name))
+			missed = append(missed, seen.item)
 		}
 	}
 	// What was answered is kept, so that the next look has less to ask.
 	err := w.Store.updateOutbox(func(box *outbox) error {
+		if len(missed) > 0 {
+			box.noteMissed(missed)
+			box.spendStop(signer, order)
+		}
 		for _, seen := range sightings {
 			box.noteSighting(seen)
 		}
@@ -253,8 +259,12 @@ func (box *outbox) noteSighting(seen sighting) {
 		return
 	}
 	if item.slot.onBase && (seen.fixed || seen.spent) {
-		box.forget(item.slot) // its nonce is used for good
-		return
+		// Its nonce is used for good, and only the stop of the request that used it is worth keeping.
+		kept := seen.fixed && item.Missed
+		box.remove(func(other *outgoing) bool { return other.slot == item.slot && (other != item || !kept) })
+		if !kept {
+			return
+		}
 	}
 	if seen.found {
 		item.SignedOnly = false

@@ -30,6 +30,8 @@ const (
 	NoEffect protocol.Code = "no_effect"
 	// CheckDeclined stops one payment, because an earlier one that was declined may have been charged.
 	CheckDeclined protocol.Code = "check_declined"
+	// CheckUnanswered stops one payment, because the operator is silent about an earlier one that it confirmed.
+	CheckUnanswered protocol.Code = "check_unanswered"
 )
 
 // optionalTimeout is how long a party gets to answer when the wallet can do without it.

@@ -1,4 +1,4 @@
-# N400: the command line does not stop three kinds of repeat (open)
+# N400: the command line does not stop three kinds of repeat (open in part)
 
 ## How it showed
 
@@ -10,16 +10,37 @@ An internal review of the command line, for the three cases of [N399](N399-someb
 
 ## Cause
 
-`checkConfirmed` passes over a silent operator ([N260](N260-a-dropped-payment-was-charged-beside-its-repeat.md)), and does not compare positions. `checkDeclined` clears the marks of every used nonce at one stop.
+`checkConfirmed` passed over a silent operator ([N260](N260-a-dropped-payment-was-charged-beside-its-repeat.md)), and does not compare positions. `checkDeclined` cleared the marks of every used nonce at one stop,
+and so did `checkBlocks` for transfers and deposits.
 
 ## Fix
 
-None has been tried. Left to try: the page's three stops. The first two would end `pay` and `force` with status 1 after a slow answer or a rebase, so every script and fault test that pays one payee twice must be checked with them.
+Case 1 is fixed for `pay`. Once the operator has given a nonce, and so shown that it is there, the wallet asks again about the confirmations that it was silent about.
+Each that still has no answer stops one order to its payee, with `check_unanswered`.
+
+Case 3 is fixed. Each request that was charged late keeps a mark until it has stopped an order to its own payee (`internal/wallet/missed.go`). As in the page, those with one nonce share a stop,
+and the others let the stopped order by when it is run again.
+
+Burns and payments to oneself get neither stop, and an exit does not pass through this code. The stop for silence never applies to `force`, and a late charge gives its stop once.
+
+## Tried, and taken out
+
+**Case 1 for `force`.** With the same stop there, `TestForcingLeavesMostOfItsTimeToTheBaseChain` failed. It forces a payment to a payee who has just been paid, while the operator is of no use,
+and wants status 0 at the first try. It got `check_unanswered`, and also a wait of more than a quarter of the time. A shorter wait would not change the status.
+
+**Case 2.** The wallet compared the position that it had with the operator's answer, and with a base node's receipt once the nonce was used. A payment that had moved stopped one order.
+The marked test passed, and so did one with `force` and no operator. But an honest rebase moves payments too, and the wallet cannot tell the two apart. A trial forced one payment, paid another payee,
+paused the sequencers for 6 s, and paid that payee again. In its second round that ended with `check_declined`. `TestTheWalletRemembersAFailedPaymentThroughManyOthers` and `TestCommandsAtOnceNeverCollide`
+also pay one payee repeatedly beside a forced payment, and want status 0. They passed, but would depend on the machine's never stalling the operator.
+`TestATicketMakesUpForADeclinedPaymentOnlyOnceItIsTaken` failed, because its scripted gateway names position 0.
+
+Left to try: a confirmation that tells a rebase from a second submission, which changes the protocol and might also serve [N401](N401-a-lost-payment-can-come-back-at-its-own-position.md).
 
 ## Cost
 
-None.
+One more run of the command for each such request. If the rider does run it again, both can be charged, as the stop says. While the operator answers other questions but not this one, a `pay` to a recent payee
+takes up to 15 s longer. The outbox has three new optional fields, which an older program drops.
 
 ## Tests
 
-Those in `test/repeats_putback_test.go`, which are expected to fail.
+Those in `test/repeats_putback_test.go`. Two are expected to fail: `TestALostPaymentThatSomebodyHasPutBackStopsItsRepeat` and `TestAForcedPaymentIsNotChargedBesideOneThatTheOperatorIsSilentAbout`.

@@ -1,0 +1,80 @@
+package wallet
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// The rider may have heard from her payee of each request that went missing and came back, so each stops one order
+// to him. No stop comes twice for one request, or an operator could keep her from forcing (journal/bugs/N400-*.md).
+
+// canStop reports whether a request may stop an order in this way. Nothing is to hold up a withdrawal.
+func (o *outgoing) canStop() bool {
+	toHerself := o.request.Kind == protocol.KindPay && o.request.To == o.request.From
+	return o.request.Kind != protocol.KindBurn && !toHerself
+}
+
+// noteMissed has some requests stop one order each.
+func (box outbox) noteMissed(missed outbox) {
+	for _, item := range box {
+		if item.canStop() && missed.find(item.id) != nil {
+			item.Missed = true
+			item.Lets = 0
+		}
+	}
+}
+
+// stopperOf returns the one of some requests to a payee that is to stop an order, or nil. The others then
+// let that order by if it is run again, and so keep their stops for their own repeats.
+func (box outbox) stopperOf(order *Order) *outgoing {
+	i := slices.IndexFunc(box, func(item *outgoing) bool { return item.request.Amount == order.Amount })
+	if i < 0 {
+		i = slices.IndexFunc(box, func(item *outgoing) bool { return item.Lets != order.Amount })
+	}
+	if i < 0 {
+		return nil
+	}
+	for _, item := range box {
+		item.Lets = order.Amount
+	}
+	return box[i]
+}
+
+// spendStop returns the missed request that stops an order, or nil. Those with one nonce share a stop, since only one ran.
+func (box outbox) spendStop(payer account, order *Order) *outgoing {
+	missed := slices.DeleteFunc(slices.Clone(box), func(item *outgoing) bool {
+		return item.slot.account != payer || !item.Missed || !item.isRepeatedBy(order)
+	})
+	stopper := missed.stopperOf(order)
+	if stopper == nil {
+		return nil
+	}
+	for _, item := range box.inSlot(stopper.slot) {
+		if item.isRepeatedBy(order) {
+			item.Missed = false
+		}
+	}
+	return stopper
+}
+
+// checkMissed fails if a missed request stops an order.
+func (w *Wallet) checkMissed(payer account, order *Order) error {
+	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
+	if box.spendStop(payer, order) == nil {
+		return nil
+	}
+	var stopper *outgoing
+	err := w.Store.updateOutbox(func(box *outbox) error {
+		stopper = box.spendStop(payer, order)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	if stopper == nil {
+		return nil
+	}
+	return CheckDeclined.With("%s was declined or reverted, and may have been charged since; see `kestrel history`. %s", stopper.describe(w.Names()), checkDeclinedRemedy)
+}
