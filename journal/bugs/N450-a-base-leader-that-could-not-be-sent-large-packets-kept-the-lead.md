@@ -24,7 +24,7 @@ A first attempt waited for two failures at each follower, and then for A3's eigh
 
 ## Cost
 
-Peers' messages are one byte longer. Their version stays 3, which has not been released.
+Peers' messages are one byte longer. Their version is now 4, so the members of a group must be upgraded together.
 If both followers lose that connection within 10 s for reasons of their own, the lead moves once for nothing.
 A member that gets the lead back before it has seen 20 s of calm keeps it while the trouble lasts, even if by then the fault is only its own. Stopping it ends that.
 The sequencer's lead can still move for nothing while its batches get no answer.

@@ -18,7 +18,7 @@ const FormatVersion = 2
 
 // PeerVersion begins every connection. It rises with FormatVersion, and by itself when only
 // the messages change, so that such a release can still read its directory.
-const PeerVersion = 3
+const PeerVersion = 4
 
 // ErrVersion means that data is in a format that this release does not read.
 var ErrVersion = errors.New("written by a release with another format")
