@@ -105,3 +105,23 @@ func TestEachOfTwoTransfersThatCameBackStopsItsRepeat(t *testing.T) {
 		})
 	}
 }
+
+// N402. The second keeps its stop while the first one's repeat passes, though both repeats are for one amount.
+func TestTwoRepeatsOfOneAmountAreEachStopped(t *testing.T) {
+	s, base := slowShell(t)
+	sent := []answer{s.run("transfer alice bob 20 %s", base), s.run("transfer alice bob 15 %s", base)}
+	copies := [][]byte{s.bytesOnChain(sent[0]), s.bytesOnChain(sent[1])}
+	s.reorg(deepReorg)
+	for _, gone := range sent {
+		s.fails(1, protocol.NotFound, "status %s %s", gone.ID, base)
+	}
+	for _, copied := range copies {
+		s.must(s.base.Submit(s.ctx, copied)[0].Err)
+	}
+	s.skipTo(s.tip().Height + 1)
+	for range sent {
+		s.fails(1, "check_declined", "transfer alice bob 21 %s", base)
+		s.run("transfer alice bob 21 %s", base)
+	}
+	s.run("transfer alice bob 21 %s", base)
+}

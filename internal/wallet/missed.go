@@ -42,6 +42,15 @@ func (box outbox) stopperOf(order *Order) *outgoing {
 	return box[i]
 }
 
+// noteLetBy follows the signing of an order. The next one of that amount is another, and is not let by.
+func (box outbox) noteLetBy(payer account, order *Order) {
+	for _, item := range box {
+		if item.slot.account == payer && item.isRepeatedBy(order) && item.Lets == order.Amount {
+			item.Lets = 0
+		}
+	}
+}
+
 // spendStop returns the missed request that stops an order, or nil. Those with one nonce share a stop, since only one ran.
 func (box outbox) spendStop(payer account, order *Order) *outgoing {
 	missed := slices.DeleteFunc(slices.Clone(box), func(item *outgoing) bool {

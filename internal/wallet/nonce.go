@@ -137,6 +137,7 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 			stop = w.stopFor(rival, order)
 			return nil
 		}
+		box.noteLetBy(payer, order)
 		known = same != nil
 		item := &outgoing{Encoded: request.Encode(chain)}
 		if order.SignOnly {
