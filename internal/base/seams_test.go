@@ -42,6 +42,16 @@ func (n *network) oldReads(i int) map[string]error {
 	return errs
 }
 
+// oldReadsOfAPeer returns the errors of those that need no read index from a caller that checks hashes.
+func (n *network) oldReadsOfAPeer(i int) map[string]error {
+	stub := n.stub(i)
+	errs := map[string]error{}
+	_, errs["a peer's header"] = stub.GetBlock(checkingHashes(n.ctx), &kestrelv1.GetBlockRequest{Height: 1, HeaderOnly: true})
+	_, errs["a peer's block"] = stub.GetBlock(checkingHashes(n.ctx), &kestrelv1.GetBlockRequest{Height: 2})
+	_, errs["a peer's burn log"] = stub.GetBurnLog(checkingHashes(n.ctx), &kestrelv1.GetBurnLogRequest{Limit: 1})
+	return errs
+}
+
 // stopAfterASnapshot stops a node once it has a snapshot of all the blocks that there are now.
 func (n *network) stopAfterASnapshot(i int) {
 	must(n.only(i).Header(n.ctx, n.tip().Height))(n)
@@ -120,10 +130,15 @@ func TestANodeServesNothingOldUntilItHasJoined(t *testing.T) {
 	for what, err := range p.oldReads(0) {
 		expectCode(t, what, err, protocol.Unavailable)
 	}
+	for what, err := range p.oldReadsOfAPeer(0) {
+		expectCode(t, what, err, protocol.Unavailable)
+	}
 	p.isolate(0, false)
 	p.expectRecovery(0)
 	p.eventually("once it has joined, it answers them all", func() bool {
-		return errors.Join(slices.Collect(maps.Values(p.oldReads(0)))...) == nil
+		errs := p.oldReads(0)
+		maps.Copy(errs, p.oldReadsOfAPeer(0))
+		return errors.Join(slices.Collect(maps.Values(errs))...) == nil
 	})
 }
 
