@@ -96,10 +96,11 @@ func TestThoseWhoNeverReadKeepNobodyFromALargeBlock(t *testing.T) {
 			dial := n.throttled(host)
 			var dials atomic.Int32
 			honest := client.NewBase(n.apis, client.WithDial(func(ctx context.Context, address string) (net.Conn, error) {
-				if dials.Add(1) > 1 {
+				conn, err := dial(ctx, address)
+				if err == nil && dials.Add(1) > 1 { // a dial that timed out left the node nothing to hang up on
 					cancel()
 				}
-				return dial(ctx, address)
+				return conn, err
 			}))
 			defer honest.Close()
 			block, err := download(ctx, honest, want.Height)
