@@ -114,3 +114,23 @@ func TestOnlyASenderThatStillWaitsCanCollectAcrossLostDisks(t *testing.T) {
 	w.wantCollect(w.sign(protocol.KindPay, w.bob, w.metro, 1), "", http.StatusOK, "TIER_CONFIRMED")
 	w.wantCollect(declined, fmt.Sprintf(`, "attempt": "8", "height": "%d"`, w.tip().Height), http.StatusOK, "TIER_CONFIRMED")
 }
+
+// N410. The batch that shuts out the lost ones is beyond a reorg, and not yet final, when the base chain stops.
+func TestAFailoverInABaseOutageSoonAfterLostDisksKeepsTheGatesOpen(t *testing.T) {
+	genesis := testGenesis()
+	genesis.Params.BlockTime = 300 * time.Millisecond
+	w := newWorld(t, devnet.Config{Genesis: genesis})
+	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
+	w.do("wipe", deploy.Sequencer)
+	w.do("start", deploy.Sequencer)
+	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
+	heard := uint64(w.tip().Height) + 8
+	for _, name := range []string{"sequencer:0", "sequencer:1", "sequencer:2"} {
+		w.until("each replica to hear some more blocks", func() bool { return w.describe(name).GetHeight() >= heard })
+	}
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 1)
+	w.do("kill", "base:1")
+	w.do("kill", "base:2")
+	w.do("kill", "sequencer:leader")
+	w.tap(fare)
+}

@@ -142,25 +142,10 @@ func (b *batcher) round(ctx context.Context, term uint64, tip *protocol.Header) 
 	b.setAccepting(term, b.caughtUp(term, tip))
 	err = b.post(ctx, tip)
 	if err == nil {
-		err = b.watchFence(ctx, tip)
+		err = b.checkFence(ctx, tip)
 	}
 	view = b.view()
 	return again || b.holdsForgery(&view), err
-}
-
-// watchFence finds the newest batch that no reorg can reach, while taps wait for that. All the tip's batches must be the machine's.
-func (b *batcher) watchFence(ctx context.Context, tip *protocol.Header) error {
-	progress, _ := b.progress.get()
-	if b.fixedBatch.Load() >= progress.Fence || tip.Inbox.Batch.Number < progress.Fence {
-		return nil
-	}
-	height := tip.Height.Minus(b.params.Depths.Reorg)
-	fixed, err := b.base.Header(ctx, height)
-	if err != nil {
-		return fmt.Errorf("fetching header %d: %w", height, err)
-	}
-	b.fixedBatch.Store(fixed.Inbox.Batch.Number)
-	return nil
 }
 
 // caughtUp reports whether taps may be confirmed, as far as the queue goes. To begin in a term, or

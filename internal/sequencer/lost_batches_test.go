@@ -80,6 +80,26 @@ func TestAConfirmationGivenAfterLostDisksSurvivesAReorg(t *testing.T) {
 	}
 }
 
+// N410. A standby checks the fence whether or not the chain's batches are its machine's.
+func TestALostBatchThatIsBeyondAReorgIsNotTakenForTheFence(t *testing.T) {
+	w := newWorld(t)
+	w.confirm(w.request(pay, dave, bob, 1))
+	w.run(200)
+	lost := w.loseBatchInFlight()
+	w.run(1)
+	w.reorg(chain.Reorg{Depth: 1, Orphans: chain.Drop, Inject: []*protocol.Tx{lost}})
+	w.mine(int(protocol.MaxReorgDepth) + 1)
+	tip := w.tip()
+	if progress, _ := w.batcher.progress.get(); tip.Inbox.Batch != lost.BatchRef() || progress.Fence != tip.Inbox.Batch.Number {
+		t.Fatalf("the fence is batch %d, and the chain ends with %v, not with its rival", progress.Fence, tip.Inbox.Batch)
+	}
+	w.batcher.tip.set(&tip)
+	w.must(w.batcher.checkFence(t.Context(), &tip))
+	if reason := w.batcher.pauseReason(); reason != errLostBatches {
+		t.Fatalf("its reason to pause is %v", reason)
+	}
+}
+
 // A sequencer that has lost nothing neither waits nor doubts.
 func TestARestartAndAReorgAreNotTakenForALoss(t *testing.T) {
 	w := newWorld(t)

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/lab/basetest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -113,4 +115,29 @@ func TestNoReorgMakesTheQueueLookLost(t *testing.T) {
 			w.reorg(chain.Reorg{Depth: 40, Orphans: chain.Shuffle, Seed: uint64(i)})
 		}
 	}
+}
+
+// unreadableHeaders is a base chain that has lost its majority since it showed its last tip.
+type unreadableHeaders struct{ *world }
+
+func (unreadableHeaders) Header(context.Context, protocol.Height) (protocol.Header, error) {
+	return protocol.Header{}, protocol.Unavailable
+}
+
+// The replica has heard every block since its start, and the outage begins before it has replayed its log.
+func TestAReplicaThatStartedJustBeforeABaseOutageConfirms(t *testing.T) {
+	knownbug.Open(t, "N411")
+	w := newWorld(t)
+	w.run(100)
+	w.submit(w.request(protocol.KindDeposit, alice, alice, 1))
+	w.run(2)
+	w.restart(w.snapshot())
+	w.batcher.queueUnchecked.Store(true)
+	w.round()
+	w.batcher.checkFinality(t.Context())
+
+	w.batcher.base = unreadableHeaders{w}
+	w.batcher.replayed.Store(true)
+	w.batcher.checkFinality(t.Context())
+	w.must(w.offer(w.request(pay, alice, bob, 1)))
 }

@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -30,6 +33,39 @@ func (s *sequencer) pauseReason() error {
 		return errReorgHold
 	case s.fixedBatch.Load() < progress.Fence:
 		return errLostBatches
+	}
+	return nil
+}
+
+// watchFence checks the fence on standbys too, since one that is elected while the base chain has no majority can read no header.
+func (s *sequencer) watchFence(ctx context.Context) {
+	for ctx.Err() == nil {
+		tip, tipChanged := s.tip.get()
+		if tip != nil {
+			checking, cancel := context.WithTimeout(ctx, headerTimeout)
+			_ = s.checkFence(checking, tip) // the next tip brings another try, and a leader's batcher reports its own failures
+			cancel()
+		}
+		s.await(ctx, tipChanged)
+	}
+}
+
+// checkFence finds the newest batch that no reorg can reach, while taps wait for that.
+func (s *sequencer) checkFence(ctx context.Context, tip *protocol.Header) error {
+	progress, _ := s.progress.get()
+	if s.fixedBatch.Load() >= progress.Fence || tip.Inbox.Batch.Number < progress.Fence {
+		return nil
+	}
+	height := tip.Height.Minus(s.params.Depths.Reorg)
+	fixed, err := s.base.Header(ctx, height)
+	if err != nil {
+		return fmt.Errorf("fetching header %d: %w", height, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// The batch of that number may be a lost one, which the machine has yet to adopt.
+	if view := s.machine.View(); view.Holds(fixed.Inbox.Batch) {
+		s.fixedBatch.Store(max(s.fixedBatch.Load(), fixed.Inbox.Batch.Number))
 	}
 	return nil
 }

@@ -190,6 +190,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error { return s.watchBase(ctx) })
 	tasks.Go(func() error { s.watchFinality(ctx); return nil })
+	tasks.Go(func() error { s.watchFence(ctx); return nil })
 	tasks.Go(func() error { s.watchQueue(ctx); return nil })
 	tasks.Go(func() error { s.probePosting(ctx); return nil })
 	tasks.Go(func() error { s.awaitReplay(ctx); return nil })

@@ -21,7 +21,7 @@ A loss that the sequencer does not learn of has no fence. That is what is left o
 ## Cost
 
 After most of the sequencer's disks are lost, gates get no confirmation for about 41 blocks more, which is 82 s, and for longer if reorgs keep dropping the fence. A batch that is posted with a stolen key has the same effect.
-The leader reads one header a block meanwhile. Snapshots have one more number, within format 4.
+The leader reads one header a block meanwhile, and since N410 so does each replica. Snapshots have one more number, within format 4.
 
 ## Tests
 
