@@ -24,7 +24,7 @@ A request gives each of the first two stops once only, so an operator cannot use
 
 ## Cost
 
-One more press for each such request. A rebase that only moves a payment costs one too. If she presses again, both can be charged, as the stop says.
+One more press for each such request. A rebase that only moves a payment costs one too. If she presses again, both can be charged, as the stop says: [N471](N471-a-repeat-that-she-insists-on-in-an-outage-can-be-charged-too.md).
 The further questions take 1.7 s, or up to 11 s if they time out. A payment to a payee whose last one is executed but not yet final can take one more call to a base node. Stored requests have new optional fields.
 
 Only the newest 32 confirmations to a payee are asked about. A payment that comes back at the very same position is [N401](N401-a-lost-payment-can-come-back-at-its-own-position.md), and the command line is [N400](N400-the-command-line-does-not-stop-three-kinds-of-repeat.md).

@@ -19,6 +19,7 @@ import { PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
 import { explain } from "../src/ui/words";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named, testTimeoutMs } from "./harness";
+import { knownBug } from "./knownbug";
 
 const metro = named("metro").key;
 let cluster: Cluster;
@@ -159,6 +160,15 @@ test("nor can whoever has seen it have it charged beside a repeat of one press (
   fate.of = refuse("unavailable");
   await wallet.pay(metro, 21_00n).catch(({ code }) => assert.equal(code, "check_unanswered"));
   for (const request of sent) {
+    await honest.gateway.pay({ request, attempt: 1n }).catch(({ code }) => assert.equal(code, "nonce_used"));
+  }
+  assert.equal(before - (await balance()), 20_00n);
+});
+
+test("nor beside a repeat that she insisted on (N471)", knownBug("N471"), async () => {
+  const balance = async () => (await honest.gateway.getConfirmedAccount({ key: named("frank").key })).balance;
+  const before = await eventually(balance);
+  for (const request of (await repeatInOutage("frank")).sent) {
     await honest.gateway.pay({ request, attempt: 1n }).catch(({ code }) => assert.equal(code, "nonce_used"));
   }
   assert.equal(before - (await balance()), 20_00n);
