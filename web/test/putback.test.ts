@@ -1,5 +1,5 @@
 // Whoever has seen a payment can have it charged after its payee has said that nothing came. The page stops her
-// before she repeats it, once for each such payment (N399).
+// before she repeats it, once for each such payment (N399, N470).
 
 import { create } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
@@ -174,6 +174,44 @@ test("and a payment to somebody else does not use up their stops", async () => {
   await stopsEachOnce([20_00n, 15_00n], "check_declined", (amount) => wallet.pay(metro, amount));
 });
 
+test("two late charges stop two repeats of one amount, and nothing else a second time (N470)", async () => {
+  const wallet = await dropAndCharge(named("carol"));
+  await stopsEachOnce([21_00n], "check_declined", (amount) => wallet.pay(metro, amount));
+  await wallet.pay(kiosk, 21_00n);
+  await wallet.withdraw(21_00n);
+  await stopsEachOnce([21_00n], "check_declined", (amount) => wallet.pay(metro, amount));
+  await wallet.pay(metro, 21_00n);
+});
+
+test("so do two payments that have moved (N470)", async () => {
+  const { wallet, fate } = await forgetful(named("alice"));
+  for (const amount of [20_00n, 15_00n]) await wallet.pay(metro, amount);
+  fate.of = saying({ position: lostPosition + 1n });
+  await tend(wallet);
+  await assert.rejects(wallet.pay(metro, 21_00n), { code: "check_resent" });
+  const { id } = await wallet.pay(metro, 21_00n);
+  wallet.forget(id); // or it would have moved too
+  await assert.rejects(wallet.pay(metro, 21_00n), { code: "check_resent" });
+  await wallet.pay(metro, 21_00n);
+});
+
+test("and two that the operator is silent about (N470)", async () => {
+  const { wallet, fate } = await forgetful(named("alice"));
+  const ids = [(await wallet.pay(metro, 20_00n)).id, (await wallet.pay(metro, 15_00n)).id];
+  const answers = fate.of;
+  fate.of = (call) => (ids.includes(call.id!) ? refuse("unavailable")() : answers(call));
+  await stopsEachOnce([21_00n, 21_00n], "check_unanswered", (amount) => wallet.pay(metro, amount));
+  await wallet.pay(metro, 21_00n);
+});
+
+test("if she gives up at a stop, a second payment of that very amount still stops its own repeat", async () => {
+  const { wallet, fate } = await forgetful(named("alice"));
+  for (const amount of [2_75n, 2_75n]) await wallet.pay(metro, amount);
+  fate.of = saying({ position: lostPosition + 1n });
+  await assert.rejects(wallet.pay(metro, 2_75n), { code: "check_resent" });
+  await stopsEachOnce([2_75n], "check_resent", (amount) => wallet.pay(metro, amount));
+});
+
 /** A base node that keeps what it is sent, and refuses it while `node.refuses`. */
 async function watched() {
   const node = { seen: [] as Uint8Array[], refuses: false };
@@ -228,4 +266,19 @@ test("and each of two transfers", async () => {
   await eventually(() => transfers.tend());
   await stopsEachOnce([20_00n, 15_00n], "check_declined", send);
   await eventually(async () => (await transfers.tend(), assert.equal(await baseBalance(shop), 70_00n)));
+});
+
+test("two transfers that were declined and then charged stop two repeats of one amount (N470)", async () => {
+  await cluster.mine(deepestReorg + 1n); // so the reorg takes nothing of an earlier test's
+  const { node, network } = await watched();
+  const [shop, transfers] = [new Signer().key, new Transfers(network, named("dave"), memoryStore())];
+  const send = async (amount: bigint) => (await transfers.send(shop, amount)).id;
+  const ids = [await send(20_00n), await send(15_00n)];
+  const states = () => transfers.tend().then(() => transfers.list());
+  await drop(ids, states, () => (node.refuses = true));
+  node.refuses = false;
+  await submitAgain(node.seen, ids);
+  await eventually(() => transfers.tend());
+  await stopsEachOnce([21_00n, 21_00n], "check_declined", send);
+  await send(21_00n);
 });

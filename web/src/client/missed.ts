@@ -5,7 +5,7 @@ import { isAlike, type Purpose, type Signed } from "./nonces";
 export interface Missed extends Pick<Purpose, "amount"> {
   /** It went missing, and has not yet stopped an order to its payee. */
   missed?: boolean;
-  /** The amount of an order that another has stopped. This one lets that through, and keeps its stop for its own repeat. */
+  /** The amount of an order that another has stopped. This one lets that through once, and keeps its stop for its own repeat. */
   lets?: bigint;
 }
 
@@ -22,7 +22,7 @@ export function stopAt<Item extends Missed>(amount: bigint, missed: Item[]): [It
 }
 
 export interface Late extends Signed {
-  /** As `lets`, of one that was turned away and may have been charged since. It is 0 after a stop of another payee's order. */
+  /** As `lets`, of one that was turned away and may have been charged since. It is 0 if she has been told of it, and it lets nothing through. */
   letsBy?: bigint;
 }
 
@@ -44,4 +44,14 @@ export function stopAtLate<Item extends Late>(wanted: Purpose, late: Item[]): [I
       item.nonce === stopper?.nonce ? { replaceable: false, letsBy: undefined } : { letsBy: wanted.amount },
     ];
   });
+}
+
+/** What to record once an order is signed. The requests that let it through stop the next, whatever its amount. */
+export function rearmAfter<Item extends Missed & Late>(
+  order: Purpose,
+  items: Item[],
+): [Item, Partial<Missed & Late>][] {
+  const lenient = items.filter((item) => isAlike(item, order) && (item.lets || item.letsBy));
+  // With no `letsBy` it would be news again, and stop orders to others too.
+  return lenient.map((item) => [item, { lets: undefined, letsBy: item.letsBy === undefined ? undefined : 0n }]);
 }

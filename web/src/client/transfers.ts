@@ -13,7 +13,7 @@ import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import { classOf, codeOf, KestrelError } from "./errors";
 import type { Signer } from "./keys";
-import { type Late, type Missed, stopAt, stopAtLate } from "./missed";
+import { type Late, type Missed, rearmAfter, stopAt, stopAtLate } from "./missed";
 import type { Network } from "./network";
 import { chooseBaseNonce, repeatedBy } from "./nonces";
 import type { Sender } from "./outbox";
@@ -155,6 +155,7 @@ export class Transfers {
     transfer.nonceSeenUsed = earlier.find((other) => other.id === id)?.nonceSeenUsed; // or its wait would begin again
 
     const others = earlier.filter((other) => other.id !== id);
+    for (const [other, news] of rearmAfter(wanted, others)) this.#record(other, news);
     const isGuarded = ({ replaceable, missed, expiry }: StoredTransfer) =>
       replaceable || (missed && expiry >= tip.height);
     const forgotten = others.filter((other) => !underWay.includes(other) && !isGuarded(other)).slice(maxTransfers);

@@ -12,7 +12,7 @@ import { areBorneOut, askForFailures, checkFailures, type Hint } from "./elsewhe
 import { classOf, codeOf, KestrelError, saysRecordsLost, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
-import { stopAt, stopAtLate, stopperOf } from "./missed";
+import { rearmAfter, stopAt, stopAtLate, stopperOf } from "./missed";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
 import {
   chooseBaseNonce,
@@ -253,6 +253,8 @@ export class Wallet {
       throw new KestrelError("must_wait", "these bytes are an earlier order's");
     sender?.willSend(item.id);
     for (const earlier of unchecked) this.#outbox.update(earlier, { maybeRepeated: true });
+    const isOwnWithdrawal = kind === "burn" && to === key;
+    if (!isOwnWithdrawal) for (const [earlier, news] of rearmAfter(wanted, items)) this.#outbox.update(earlier, news);
     this.#outbox.add(item);
     return item;
   }
