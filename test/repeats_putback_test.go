@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -124,4 +125,45 @@ func TestTwoRepeatsOfOneAmountAreEachStopped(t *testing.T) {
 		s.run("transfer alice bob 21 %s", base)
 	}
 	s.run("transfer alice bob 21 %s", base)
+}
+
+// N403. The stop that is spent is Bob's, though the news is of Carol's.
+func TestAStopNamesTheRequestThatItIsSpentOn(t *testing.T) {
+	s, base := slowShell(t)
+	chargeLate := func(order string) answer {
+		sent := s.run("transfer alice %s %s", order, base)
+		copied := s.bytesOnChain(sent)
+		s.reorg(deepReorg)
+		s.fails(1, protocol.NotFound, "status %s %s", sent.ID, base)
+		s.must(s.base.Submit(s.ctx, copied)[0].Err)
+		s.skipTo(s.tip().Height + protocol.MaxReorgDepth + 2)
+		return sent
+	}
+	first := chargeLate("bob 20")
+	s.fails(1, "check_declined", "transfer alice metro 1 %s", base)
+	chargeLate("carol 5")
+	stop := s.fails(1, "check_declined", "transfer alice bob 20 %s", base)
+	s.check(strings.Contains(stop.Error.Detail, first.ID), stop.Error.Detail)
+}
+
+// N403. With no follower, nobody can show which of the two were charged.
+func TestAStopWithNoFollowerNamesThePaymentToThisPayee(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := w.net.File().Gateways[0]
+	dropping := w.liar(gateway, lies{
+		kestrelv1.GatewayServiceGetConfirmationProcedure: always(&kestrelv1.GetConfirmationResponse{Dropped: string(protocol.InsufficientFunds)}),
+	})
+	tickets := []answer{s.run("pay alice metro 20 --sign-only --gateway %s", gateway), s.run("pay alice bob 5 --sign-only --gateway %s", gateway)}
+	for _, ticket := range tickets {
+		s.try("status %s --gateway %s", ticket.ID, dropping)
+		_, err := w.gate.Tap(w.ctx, ticket.Request)
+		w.must(err)
+	}
+	w.until("a base node to show both nonces as used", func() bool {
+		account, err := w.base.RollupAccount(w.ctx, w.alice.Key())
+		return err == nil && account.Leaf.NextNonce >= 2
+	})
+	stop := s.fails(1, "check_declined", "pay alice metro 20 --gateway %s %s", dropping, w.baseNodesFlag())
+	s.check(strings.Contains(stop.Error.Detail, tickets[0].ID), stop.Error.Detail)
 }

@@ -264,10 +264,11 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account, order *Order)
 			declined.forget(s)
 		}
 	}
-	var warning error
+	var news string
 	if len(declined) > 0 {
-		warning = w.warnOf(ctx, declined)
+		news = w.newsOf(ctx, declined)
 	}
+	var stopper *outgoing
 	// They stay in the outbox, or `status` would take them for another wallet's, and deny them, and adoptForced would find a forced one again.
 	err = w.Store.updateOutbox(func(box *outbox) error {
 		for _, item := range *box {
@@ -279,16 +280,19 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account, order *Order)
 				item.Warned = true
 			}
 		}
-		if warning != nil {
+		if news != "" {
 			box.noteMissed(declined)
-			box.spendStop(payer, order)
+			stopper = box.spendStop(payer, order)
 		}
 		return nil
 	})
-	if err != nil && warning != nil {
-		return fmt.Errorf("%w (and the outbox cannot be written: %v)", warning, err)
+	switch {
+	case news == "":
+		return err
+	case err != nil:
+		return fmt.Errorf("%w (and the outbox cannot be written: %v)", w.warnOf(news, stopper), err)
 	}
-	return cmp.Or(warning, err)
+	return w.warnOf(news, stopper)
 }
 
 // charged describes those of some requests that a base node shows to have taken effect.
@@ -310,16 +314,23 @@ func (w *Wallet) charged(ctx context.Context, requests outbox) []string {
 
 const checkDeclinedRemedy = "Nothing was signed. If this is a new payment, and not the same one again, run the command once more"
 
-// warnOf says which of some declined requests, whose nonces are used, were charged.
-func (w *Wallet) warnOf(ctx context.Context, declined outbox) error {
+// warnOf stops an order for some news. It names the request whose stop that spends, if any, though the news is of others.
+func (w *Wallet) warnOf(news string, stopper *outgoing) error {
+	if stopper != nil && !strings.Contains(news, stopper.id.String()) {
+		return CheckDeclined.With("%s was declined or reverted, and may have been charged since. Also, %s. %s", stopper.describe(w.Names()), news, checkDeclinedRemedy)
+	}
+	return CheckDeclined.With("%s. %s", news, checkDeclinedRemedy)
+}
+
+// newsOf says which of some declined requests, whose nonces are used, were charged.
+func (w *Wallet) newsOf(ctx context.Context, declined outbox) string {
 	name := w.Names()
 	charged := w.charged(ctx, declined)
 	if len(charged) > 0 {
-		return CheckDeclined.With("a request that was declined, or failed in the queue, has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
+		return "a request that was declined, or failed in the queue, has been charged after all: " + strings.Join(charged, ", ")
 	}
 	last := declined[len(declined)-1]
-	return CheckDeclined.With("%s was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`. %s",
-		last.describe(name), checkDeclinedRemedy)
+	return last.describe(name) + " was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`"
 }
 
 // reportedNonce returns the lowest nonce above all that the network knows to be used.

@@ -111,11 +111,12 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 			missed = append(missed, seen.item)
 		}
 	}
+	var stopper *outgoing
 	// What was answered is kept, so that the next look has less to ask.
 	err := w.Store.updateOutbox(func(box *outbox) error {
 		if len(missed) > 0 {
 			box.noteMissed(missed)
-			box.spendStop(signer, order)
+			stopper = box.spendStop(signer, order)
 		}
 		for _, seen := range sightings {
 			box.noteSighting(seen)
@@ -126,7 +127,7 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	if len(charged) > 0 {
-		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
+		return w.warnOf("a request that was declined or reverted has been charged after all: "+strings.Join(charged, ", "), stopper)
 	}
 	if unanswered != nil && how != lookOptional {
 		return Unanswered("the base chain", unanswered)
