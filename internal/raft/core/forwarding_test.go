@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // redialTimeouts is how many election timeouts the transport takes to give up a connection.
@@ -103,5 +104,23 @@ func TestTheLeadGoesRoundOnceIfNobodyCanBeSentProposals(t *testing.T) {
 		w.loseForwards(70, redialTimeouts, noPath)
 		w.loseForwards(20, redialTimeouts, toFirstFrom(2, 3, 4))
 		slowWorld{world: w}.wantLeader(t, 1, term+1)
+	}
+}
+
+// The leader does not hear member 3, which cannot dial it again either. Members 2 and 3 reach each other.
+func TestALeaderThatHearsOnlyAMemberThatIsCutOffGivesWay(t *testing.T) {
+	knownbug.Open(t, "N451")
+	w := ledByFirst(3)
+	for tick := range 60 * electionTicks {
+		if tick%electionTicks == 0 {
+			w.propose(w.nodes[1])
+		}
+		if (tick+1)%(redialTimeouts*electionTicks) == 0 {
+			w.nodes[1].Unreachable(1)
+		}
+		w.run(1, func(p packet) bool { return p.To != 1 || p.From != 3 && p.Kind != wire.KindForward })
+	}
+	if w.nodes[1].Status().Leader == 1 {
+		t.Fatal("member 1 still leads, and nobody can forward a proposal to it")
 	}
 }
