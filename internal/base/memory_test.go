@@ -185,10 +185,16 @@ func (f *fullLanes) liveBytes() uint64 {
 	for moved := f.indexer.nextMove(); f.indexer.answers.Reach().Height < fixed; moved = f.indexer.nextMove() {
 		must(receive(f.running, moved))(f.t)
 	}
-	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return stats.HeapAlloc
+	// For a second or two the index's compactions, and the pools that they draw on, hold up to 2 MB more (journal/bugs/N463).
+	least := uint64(math.MaxUint64)
+	for range 16 {
+		time.Sleep(250 * time.Millisecond)
+		runtime.GC()
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		least = min(least, stats.HeapAlloc)
+	}
+	return least
 }
 
 // emptyTileCache has the burn log forget the tiles of its proofs, as it does when it is cut short.
