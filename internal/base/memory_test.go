@@ -185,14 +185,19 @@ func (f *fullLanes) liveBytes() uint64 {
 	for moved := f.indexer.nextMove(); f.indexer.answers.Reach().Height < fixed; moved = f.indexer.nextMove() {
 		must(receive(f.running, moved))(f.t)
 	}
-	// For a second or two the index's compactions, and the pools that they draw on, hold up to 2 MB more (journal/bugs/N463).
-	least := uint64(math.MaxUint64)
-	for range 16 {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+// settledBytes is liveBytes without the index's compactions and their pools, which hold
+// up to 2 MB more for a second or two (journal/bugs/N463).
+func (f *fullLanes) settledBytes() uint64 {
+	least := f.liveBytes()
+	for range 15 {
 		time.Sleep(250 * time.Millisecond)
-		runtime.GC()
-		var stats runtime.MemStats
-		runtime.ReadMemStats(&stats)
-		least = min(least, stats.HeapAlloc)
+		least = min(least, f.liveBytes())
 	}
 	return least
 }
@@ -218,7 +223,7 @@ func TestFullLanesLeaveNothingInMemory(t *testing.T) {
 		f.mine()
 	}
 	f.emptyTileCache()
-	before := f.liveBytes()
+	before := f.settledBytes()
 	space := &f.genesis.Params.Space
 	full := int(space.Transfers + space.Deposits + space.Forced + space.Exits + space.Claims)
 	for range blocks {
@@ -227,7 +232,7 @@ func TestFullLanesLeaveNothingInMemory(t *testing.T) {
 		}
 	}
 	f.emptyTileCache()
-	after := f.liveBytes()
+	after := f.settledBytes()
 	t.Logf("the heap went from %d bytes to %d, in %d transactions", before, after, blocks*full)
 	if after > before+uint64(blocks*full*maxBytesPerTx) {
 		t.Error("the heap grows with the chain")
