@@ -1,0 +1,30 @@
+# N462: in two rare cases the simulation asks for more than is promised
+
+## How it showed
+
+Among the new seeds of [the last check](../../docs/audit.md), these failed. Each repeats with `go test ./lab/sim -run Seeds -seed N`.
+
+- **41004016:** "P5: some money is still locked in". With a longer limit, the last 0.75 was claimed 8 blocks later, and the run passed.
+- **41005529:** "P9: block 119 passes over a rider's claim for an account that is new, or has gone ahead of her before".
+
+## Cause
+
+Both were traced block by block. Neither breaks a bound of [P9](../../docs/protocol.md).
+
+In the first, the operator was gone and nobody posted fallbacks, so each entry waited its whole D. A rider's exit was queued at block 783, and a payment to her just behind it. She could exit again only once the first was final.
+Her two exits each took D + 64 blocks, and she looked only every 16. The simulation allows 2D + 64 and two minutes for all that.
+
+In the second, partitions kept the claim of her exit from the base chain for 18 blocks. In the last of them the claim of an ordinary withdrawal of hers was paid, which used her turn, as the rules say.
+P9's bound is for a rider whose sends arrive at every block. The observer skips the blocks that they miss, but does not allow for her turn being used in one.
+
+## Fix
+
+None. No limit or rule of the simulation was changed, so these seeds still fail. They are not among the 400 that CI runs.
+
+## Cost
+
+None.
+
+## Tests
+
+Those seeds.
