@@ -167,3 +167,27 @@ func TestAStopWithNoFollowerNamesThePaymentToThisPayee(t *testing.T) {
 	stop := s.fails(1, "check_declined", "pay alice metro 20 --gateway %s %s", dropping, w.baseNodesFlag())
 	s.check(strings.Contains(stop.Error.Detail, tickets[0].ID), stop.Error.Detail)
 }
+
+// N404. A withdrawal has no stop of its own, so the one stop must name it, though nobody can show that it was charged.
+func TestAStopNamesEveryRequestThatItLetsGoOf(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := w.net.File().Gateways[0]
+	dropping := w.liar(gateway, lies{
+		kestrelv1.GatewayServiceGetConfirmationProcedure: always(&kestrelv1.GetConfirmationResponse{Dropped: string(protocol.InsufficientFunds)}),
+	})
+	tickets := []answer{s.run("withdraw alice 20 --to carol --sign-only --gateway %s", gateway), s.run("pay alice bob 5 --sign-only --gateway %s", gateway)}
+	for _, ticket := range tickets {
+		s.try("status %s --gateway %s", ticket.ID, dropping)
+		_, err := w.gate.Tap(w.ctx, ticket.Request)
+		w.must(err)
+	}
+	w.until("a base node to show both nonces as used", func() bool {
+		account, err := w.base.RollupAccount(w.ctx, w.alice.Key())
+		return err == nil && account.Leaf.NextNonce >= 2
+	})
+	stop := s.fails(1, "check_declined", "withdraw alice 20 --to carol --gateway %s %s", dropping, w.baseNodesFlag())
+	for _, ticket := range tickets {
+		s.check(strings.Contains(stop.Error.Detail, ticket.ID), stop.Error.Detail)
+	}
+}

@@ -322,15 +322,25 @@ func (w *Wallet) warnOf(news string, stopper *outgoing) error {
 	return CheckDeclined.With("%s. %s", news, checkDeclinedRemedy)
 }
 
-// newsOf says which of some declined requests, whose nonces are used, were charged.
+// newsOf says which of some declined requests, whose nonces are used, were charged, and which may have been.
 func (w *Wallet) newsOf(ctx context.Context, declined outbox) string {
-	name := w.Names()
-	charged := w.charged(ctx, declined)
-	if len(charged) > 0 {
-		return "a request that was declined, or failed in the queue, has been charged after all: " + strings.Join(charged, ", ")
+	var news []string
+	charged := strings.Join(w.charged(ctx, declined), ", ")
+	if charged != "" {
+		news = append(news, "a request that was declined, or failed in the queue, has been charged after all: "+charged)
 	}
-	last := declined[len(declined)-1]
-	return last.describe(name) + " was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`"
+	isCharged := func(item *outgoing) bool { return strings.Contains(charged, item.id.String()) }
+	name := w.Names()
+	var unproved []string
+	for _, item := range declined {
+		if !slices.ContainsFunc(declined.inSlot(item.slot), isCharged) {
+			unproved = append(unproved, item.describe(name))
+		}
+	}
+	if len(unproved) > 0 {
+		news = append(news, strings.Join(unproved, ", and ")+" was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`")
+	}
+	return strings.Join(news, ". Also, ")
 }
 
 // reportedNonce returns the lowest nonce above all that the network knows to be used.
