@@ -185,3 +185,42 @@ func TestAForgeryDoesNotMakeAnOutageLookLikeAnOverload(t *testing.T) {
 		t.Errorf("no sequencer has answered anything, and a tap that was kept back ended with %v", kept.failure)
 	}
 }
+
+func TestATapThatWasShedEndsAsBusyUnlessAnOutageHasShownSince(t *testing.T) {
+	type event struct {
+		sentAt, answeredAt time.Duration // since the tap that was shed was added
+		answer             error
+	}
+	const second = time.Second
+	for _, c := range []struct {
+		name   string
+		events []event
+		want   protocol.Code
+	}{
+		{"only an overload", []event{{second, second, protocol.Busy}}, protocol.Busy},
+		{"an outage before it", []event{{-second, -second, protocol.Unavailable}}, protocol.Busy},
+		{"an outage", []event{{second, second, protocol.Unavailable}}, protocol.Unavailable},
+		{"a gateway that does not know", []event{{second, second, protocol.Unavailable}, {2 * second, 2 * second, protocol.Busy}}, protocol.Unavailable},
+		{"a verdict from before the outage", []event{{second, second, protocol.Unavailable}, {0, 2 * second, nil}}, protocol.Unavailable},
+		{"a forgery", []event{{second, second, protocol.Unavailable}, {2 * second, 2 * second, protocol.BadSignature}}, protocol.Unavailable},
+		{"an outage that is over", []event{{second, second, protocol.Unavailable}, {2 * second, 2 * second, nil}}, protocol.Busy},
+	} {
+		var book tapBook
+		shed := &tap{deadline: time.Now().Add(time.Hour)}
+		book.add(shed)
+		shed.lastTry = shed.added // it is not sent again
+		book.takeOutbox(nil)
+		book.answer(shed.tag, protocol.Busy, shed.added)
+		for _, e := range c.events {
+			other := &tap{deadline: shed.deadline}
+			book.add(other)
+			book.takeOutbox(nil)
+			other.sentAt = shed.added.Add(e.sentAt)
+			book.answer(other.tag, e.answer, shed.added.Add(e.answeredAt))
+		}
+		book.expire(shed.deadline, false)
+		if protocol.CodeOf(shed.failure) != c.want {
+			t.Errorf("after %s, the tap ended with %v, and not %v", c.name, shed.failure, c.want)
+		}
+	}
+}

@@ -26,6 +26,7 @@ type tap struct {
 	attempt  Attempt
 	height   protocol.Height // as in TapRequest
 	request  []byte
+	added    time.Time
 	deadline time.Time
 	lastTry  time.Time
 	done     func(protocol.Position, error)
@@ -50,6 +51,8 @@ type tapBook struct {
 	window  window
 	pace    pace
 	worked  time.Time // when the gateway last passed on a verdict, or said that it was busy
+	// outage is when a gateway last said "unavailable". It is zero once a tap that was sent after that has a verdict.
+	outage time.Time
 
 	parked  []*tap
 	pauses  backoff
@@ -68,7 +71,8 @@ func (b *tapBook) add(t *tap) {
 	if len(b.pending) == 0 || t.deadline.Before(b.firstDeadline) {
 		b.firstDeadline = t.deadline
 	}
-	t.lastTry = t.deadline.Add(-min(answerTime, time.Until(t.deadline)/3))
+	t.added = time.Now()
+	t.lastTry = t.deadline.Add(-min(answerTime, t.deadline.Sub(t.added)/3))
 	b.lastTag++
 	t.tag = b.lastTag
 	b.pending[t.tag] = t
@@ -137,10 +141,16 @@ func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 	if tag != 0 && isSequencersVerdict(err) || protocol.CodeOf(err) == protocol.Busy {
 		b.worked = now
 	}
+	if protocol.CodeOf(err) == protocol.Unavailable {
+		b.outage = now
+	}
 	t := b.pending[tag]
 	switch {
 	case t == nil || !t.sent:
 	case isVerdict(err):
+		if isSequencersVerdict(err) && t.sentAt.After(b.outage) {
+			b.outage = time.Time{}
+		}
 		b.window.answered(t.sentAt, now)
 		b.pace.noteVerdict(t.sentAt, now)
 	default:
@@ -231,6 +241,7 @@ var (
 	errNoAnswer  = protocol.OutcomeUnknown.With("a gateway took the request and did not answer")
 	errKeptBack  = protocol.Busy.With("the gateway was too far behind to be sent it")
 	errNoService = protocol.Unavailable.With("no gateway was confirming payments, so it was not sent")
+	errOutage    = protocol.Unavailable.With("a gateway had no room for it, and one has been out of service since")
 	errNoGateway = protocol.Unavailable.With("no gateway could be reached")
 )
 
@@ -264,6 +275,10 @@ func (b *tapBook) expire(now time.Time, all bool) []*tap {
 			t.failure = cmp.Or(t.failure, b.whyKeptBack(now))
 		}
 		t.failure = cmp.Or(t.failure, errNoGateway)
+		// A gateway says "busy" until it has learnt of an outage, and few of the taps that it shed are sent again.
+		if protocol.CodeOf(t.failure) == protocol.Busy && b.outage.After(t.added) {
+			t.failure = errOutage
+		}
 		delete(b.pending, tag)
 		expired = append(expired, t)
 	}

@@ -56,3 +56,34 @@ func TestAForgeryDoesNotMakeAnOutageLookLikeOverload(t *testing.T) {
 		t.Errorf("with every replica dead, %d taps were told busy at a gate that was shown one forgery, and %d at one that was not", with, without)
 	}
 }
+
+// A gateway takes a moment to learn of an outage, and sheds a burst meanwhile as `busy`. Most of those taps are never sent again.
+func TestABurstAtTheStartOfAnOutageDoesNotEndAsBusy(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	w.tap(w.sign(protocol.KindPay, w.alice, w.metro, 1))
+	fares := make([][]byte, 5000)
+	for i := range fares {
+		fares[i] = w.sign(protocol.KindPay, w.alice, w.metro, 1).ticket()
+	}
+	gate := client.NewGate(w.net.File().Gateways[:1])
+	defer gate.Close()
+	w.must(gate.Connect(w.ctx))
+
+	w.do("kill", "sequencer:0")
+	w.do("kill", "sequencer:1")
+	var busy atomic.Int64
+	var taps sync.WaitGroup
+	for _, fare := range fares {
+		taps.Add(1)
+		gate.SendAdmit(fare, client.NewAttempt(), time.Now().Add(10*time.Second), func(_ protocol.Position, err error) {
+			if protocol.CodeOf(err) == protocol.Busy {
+				busy.Add(1)
+			}
+			taps.Done()
+		})
+	}
+	taps.Wait()
+	if busy.Load() > 0 {
+		t.Errorf("after 10 s with no majority of the replicas, %d taps of %d were told busy", busy.Load(), len(fares))
+	}
+}
