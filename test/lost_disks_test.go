@@ -134,3 +134,27 @@ func TestAFailoverInABaseOutageSoonAfterLostDisksKeepsTheGatesOpen(t *testing.T)
 	w.do("kill", "sequencer:leader")
 	w.tap(fare)
 }
+
+// A follower says `reverted` for ever of a payment whose batch it saw, though nobody is left to post it again.
+func TestStatusPromisesNoRepostOfAPaymentThatTheOperatorHasLost(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	id := protocol.Hash{1}
+	follower := w.lyingFollower(&kestrelv1.Receipt{
+		Id: id.String(), Kind: protocol.KindPay.String(), Amount: 1,
+		Stage: kestrelv1.Stage_STAGE_REVERTED, Reverts: kestrelv1.Stage_STAGE_POSTED,
+	})
+	sh := w.laptop()
+	status := fmt.Sprintf("status %v --follower %s --gateway %s --base %s", id, follower, w.net.File().Gateways[0], w.api("base:0"))
+	if got := sh.run("%s", status); got.State != "reverted" || !strings.Contains(got.Next, "the operator has no record of it") {
+		t.Errorf("the operator knows nothing of it, and status says %+v", got)
+	}
+
+	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
+	w.do("wipe", deploy.Sequencer)
+	w.do("start", deploy.Sequencer)
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
+	got := sh.fails(4, protocol.OutcomeUnknown, "%s", status)
+	if !strings.Contains(got.Error.Detail, "lost records") {
+		t.Errorf("the operator has lost its records, and status says %+v", got)
+	}
+}

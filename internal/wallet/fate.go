@@ -46,7 +46,7 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 		// It has expired unused, so no run can ever succeed.
 	case w.Gate == nil:
 		status.doubt(doubtUnasked)
-	case status.operatorSilent:
+	case status.operatorError != nil && !isDenial(status.operatorError):
 		status.doubt(doubtOperator)
 	default:
 		status.Provisional = true

@@ -113,14 +113,14 @@ type Status struct {
 	Poster      string             `json:"poster,omitempty"`
 	ClaimHeight protocol.Height    `json:"claim_height,omitempty"`
 
-	nonce          protocol.Nonce      // known if the Source is the base chain
-	expiry         protocol.Height     // so is this
-	operatorSilent bool                // it was asked whether it has confirmed the request, and did not say
-	doubted        doubt               // why a RunFailure is not the request's Failure
-	burnIndex      *protocol.BurnIndex // where a follower says that its burn is
-	unprovable     bool                // the base nodes have no record of its position
-	unchecked      bool                // no base node answered when it was to be verified
-	shownAt        protocol.Height     // the latest block that a feed names in showing it
+	nonce         protocol.Nonce      // known if the Source is the base chain
+	expiry        protocol.Height     // so is this
+	operatorError error               // its denial or its silence, if it was asked whether it has confirmed the request
+	doubted       doubt               // why a RunFailure is not the request's Failure
+	burnIndex     *protocol.BurnIndex // where a follower says that its burn is
+	unprovable    bool                // the base nodes have no record of its position
+	unchecked     bool                // no base node answered when it was to be verified
+	shownAt       protocol.Height     // the latest block that a feed names in showing it
 }
 
 func describe(id protocol.Hash, r *protocol.Request) *Status {
@@ -196,6 +196,11 @@ func (s *Status) burns() bool { return s.is(protocol.KindBurn) || s.is(protocol.
 // hasNonce reports whether the request is one that can run more than once, until it uses its nonce.
 func (s *Status) hasNonce() bool { return s.is(protocol.KindPay) || s.is(protocol.KindBurn) }
 
+// awaitsRepost reports whether a reorg has taken the batch of a payment or burn. If it is in the queue, the base chain's report outranks this one.
+func (s *Status) awaitsRepost() bool {
+	return s.State == StateReverted && s.Reverts == StatePosted && s.hasNonce()
+}
+
 // includedAt records the block that took a transfer, a deposit or a forced request.
 func (s *Status) includedAt(at client.Inclusion, params *protocol.Params) {
 	if s.is(protocol.KindTransfer) {
@@ -259,6 +264,9 @@ func (s *Status) advise() *Status {
 		s.Next = "a reorg took its block; unless it is mined again, it has had no effect"
 		if s.Reverts == StatePosted {
 			s.Next = "a reorg took its batch; what was confirmed or queued is posted again, so ask again before you send another"
+		}
+		if s.awaitsRepost() && isDenial(s.operatorError) {
+			s.Next = "a reorg took its batch, and the operator has no record of it; send the same bytes again, and no others"
 		}
 		if s.Reverts == StateClaimed {
 			s.Next = "a reorg took its claim; unless that is mined again, claim it again"

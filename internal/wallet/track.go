@@ -17,6 +17,9 @@ import (
 // the best answer. It says protocol.NotFound only if all answered.
 func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) {
 	status, err := w.fate(ctx, id, nil, false)
+	if err == nil && status.awaitsRepost() && errors.Is(status.operatorError, client.ErrRecordsLost) {
+		err = client.ErrRecordsLost
+	}
 	if errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) {
 		if doubt := w.doubtDenial(ctx, id); doubt != nil {
 			return nil, doubt
@@ -53,11 +56,11 @@ func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, t
 	for _, follower := range w.followers() {
 		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askFollower(ctx, follower, id) })
 	}
-	var operatorSilent bool
+	var operatorError error
 	if w.Gate != nil && (known == nil || known.Kind.OnRollup()) { // anyone can take a forced request to a gate
 		questions = append(questions, func(ctx context.Context) (*Status, error) {
 			report, err := w.askOperator(ctx, id, known)
-			operatorSilent = err != nil && !isDenial(err)
+			operatorError = err
 			return report, err
 		})
 	}
@@ -73,7 +76,7 @@ func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, t
 	})
 	if len(reports) > 0 {
 		chosen := best(reports)
-		chosen.operatorSilent = operatorSilent
+		chosen.operatorError = operatorError
 		return chosen.advise(), nil
 	}
 	silent := slices.IndexFunc(failures, func(err error) bool { return !isDenial(err) })
