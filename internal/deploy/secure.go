@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -58,7 +60,7 @@ func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) err
 	peers := env.APIListener
 	peers.TLS = identity.PeerConfig()
 	peers.Plaintext = nil
-	peers.Check = checkPeerIdentity
+	peers.Check = peerCheck(env.Log)
 	peers.Limits = listener.PeerLimits()
 	env.APIListener.TLS = identity.APIConfig(public)
 	env.PeerListener = &peers
@@ -133,6 +135,21 @@ func isHostAndPort(address string) bool {
 		return false
 	}
 	return !strings.ContainsFunc(address, func(r rune) bool { return r > unicode.MaxASCII })
+}
+
+// peerCheck is checkPeerIdentity, and says once of each member if it runs another release. That member would only look dead.
+func peerCheck(log *slog.Logger) func(listener.Caller, io.Reader) error {
+	var warned sync.Map // by the name on the caller's certificate
+	return func(caller listener.Caller, conn io.Reader) error {
+		err := checkPeerIdentity(caller, conn)
+		if !errors.Is(err, wire.ErrVersion) {
+			return err
+		}
+		if _, again := warned.LoadOrStore(caller.Node.String(), true); !again {
+			log.Warn("a member runs a release that cannot work with this one; see \"Upgrade\" in the runbook", "member", caller.Node.String(), "error", err)
+		}
+		return err
+	}
 }
 
 // checkPeerIdentity holds a peer to the member that its certificate names. Its
