@@ -44,6 +44,9 @@ func (s *sequencer) checkFinality(ctx context.Context) {
 		s.haltIfFinalityIsLost(ctx) // or this replica has yet to hear of the newest blocks
 		return
 	}
+	if !replayed && view.Processed != tip.Queue {
+		s.fetchRecentHeaders(ctx, tip)
+	}
 	if s.queueMatches(ctx, tip, &view) && replayed && view.Clock == view.Known.Through {
 		s.queueUnchecked.Store(false)
 	}
@@ -63,7 +66,10 @@ func (s *sequencer) queueMatches(ctx context.Context, tip *protocol.Header, view
 	defer cancel()
 	header, err := s.base.Header(ctx, view.Clock)
 	if err != nil {
-		return false
+		// A refusal or a newer tip is no outage, and the chain may since have lost the tip that would be the proof.
+		newest, _ := s.tip.get()
+		outage := protocol.CodeOf(err).Class() != protocol.Refused && newest == tip
+		return outage && s.tipProvesQueue(tip, view)
 	}
 	if header.Queue != view.Processed {
 		s.haltBecause(fmt.Errorf("the base chain has lost final blocks: its queue up to block %d is not the one that this replica has processed", view.Clock))

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/lab/basetest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -126,7 +125,6 @@ func (unreadableHeaders) Header(context.Context, protocol.Height) (protocol.Head
 
 // The replica has heard every block since its start, and the outage begins before it has replayed its log.
 func TestAReplicaThatStartedJustBeforeABaseOutageConfirms(t *testing.T) {
-	knownbug.Open(t, "N411")
 	w := newWorld(t)
 	w.run(100)
 	w.submit(w.request(protocol.KindDeposit, alice, alice, 1))

@@ -146,6 +146,7 @@ type sequencer struct {
 
 	// queueUnchecked holds taps from a start until the entries in its log have been found on the chain.
 	queueUnchecked atomic.Bool
+	headers        recentHeaders
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -292,6 +293,9 @@ func (s *sequencer) watchBase(ctx context.Context) error {
 	err := s.base.Subscribe(ctx, client.Subscription{FromTip: true, HeadersOnly: true, WithEndedForks: true}, func(event client.Event) error {
 		if len(event.EndedForks) > 0 {
 			s.endedForks.Store(&event.EndedForks)
+		}
+		if event.Block != nil {
+			s.headers.add(&event.Block.Header)
 		}
 		// After a break the blocks that were missed come first. To have caught up with one of those means nothing.
 		if event.Block == nil || event.Block.Height+s.params.Depths.Growth < event.Tip {

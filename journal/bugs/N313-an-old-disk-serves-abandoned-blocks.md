@@ -35,7 +35,7 @@ Exits and claims are still taken by a node with a seam, since they need no old b
 A node that comes back from far behind serves nothing older than its absence until it has fetched what it missed, where it used to. If some of that is on no disk at all, it never does.
 A node that cannot reach a majority gives clients no block, queue entry or burn. It gave them no tip, proof or checkpoint before either, and no subscription, so no exit, claim, replay or follower could begin with it.
 But a sequencer replica that was already running did read two kinds of fixed header from it, and waits for them before it confirms. One was [N410](N410-a-new-leader-could-not-see-the-fence-in-a-base-outage.md), which is fixed.
-The other is open, as [N411](N411-a-replica-cannot-check-its-queue-in-a-base-outage.md): a replica that started just before the outage can confirm nothing until it is over.
+So is the other, [N411](N411-a-replica-cannot-check-its-queue-in-a-base-outage.md): a replica that started just before the outage could confirm nothing until it was over.
 
 Each such read costs a round among the members, which calls share. Replaying 1,000 empty blocks from three nodes on one overloaded machine, five times each way in turn, took 243 to 306 ms before and 261 to 481 ms after from the leader
 (medians 290 and 299), and 273 to 392 ms before and 298 to 429 ms after from another member (339 and 382). It was not measured over a real network, or at peak, when a read index also waits for the block that is being made.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The internal review that found [N410](N410-a-new-leader-could-not-see-the-fence-in-a-base-outage.md) saw it by reading, and the test below shows it. It was not run with real processes. Nothing is lost, and no answer is wrong.
+The internal review that found [N410](N410-a-new-leader-could-not-see-the-fence-in-a-base-outage.md) saw it by reading, and the tests below show it. On real processes a tap had no confirmation in 45 s. Nothing is lost, and no answer is wrong.
 
 ## Cause
 
@@ -12,15 +12,24 @@ One that starts during an outage hears no tip, and never did confirm.
 
 ## Fix
 
-None. The header is older than any that the replica has heard, and it has no hash to check one against. To take a lone node's word would undo the check: a node of a lost history would vouch for the lost entries.
-What is left to try is to follow parent hashes down from the tip, as a base node's backfill does, which takes 64 headers or more and a way for clients to ask for them.
+While it replays its log, a replica reads the 64 headers below its tip, and it keeps the headers that it hears. If the check's own read then fails, it follows parent hashes
+from its tip down to its clock's block, and compares the queue there. The tip came with a read index, and the check already took its word when the queue had not grown. No lone node is believed, and no base node has changed.
 
-Bringing base nodes back ends it. A replica that has run for longer is not affected.
+The read still comes first, and a header that differs still halts the replica. Kept headers count for nothing if the read was refused, or a newer tip came meanwhile.
+Those of a lost history are not ancestors of a tip of the new one, so they prove nothing once the replica has heard such a tip.
+
+## What is not covered
+
+An outage that begins before those 64 headers are read, one round trip each, finds the replica waiting, like one that starts in the outage.
+
+A replica that hears nothing more cannot tell an outage from a chain that has gone on without it, or will lose final blocks when it is back. It confirms on the last tip that it heard,
+as one that has run for longer does, and halts when it hears of the loss. No fix for this bug could avoid that.
 
 ## Cost
 
-None, as nothing has changed.
+Up to 64 more reads of a header at a start, and 128 headers in memory. The gates open only when the reads have timed out, some 10 s after the replay.
 
 ## Tests
 
-`TestAReplicaThatStartedJustBeforeABaseOutageConfirms`, in `internal/sequencer`, is expected to fail.
+`TestAReplicaThatReplaysItsLogInABaseOutageConfirms`, in `test`, is the case on real processes. In `internal/sequencer`, `TestAReplicaThatStartedJustBeforeABaseOutageConfirms` and
+`TestAReplicaWhoseClockMovesInABaseOutageConfirms` fail without the fix. `TestKeptHeadersDoNotVouchForALostQueue` and `TestKeptHeadersCountOnlyInAnOutage` fail if it believes too much.
