@@ -36,6 +36,7 @@ type Gate struct {
 	taps   tapBook
 	active *line // nil if none is open
 	watch  watch
+	away   absence
 	// The timer runs only while taps are pending, so an idle gate costs nothing.
 	timer *time.Timer
 }
