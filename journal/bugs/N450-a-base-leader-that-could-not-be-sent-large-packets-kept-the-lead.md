@@ -26,7 +26,7 @@ A first attempt waited for two failures at each follower, and then for A3's eigh
 
 Peers' messages are one byte longer. Their version is now 4, so the members of a group must be upgraded together.
 If both followers lose that connection within 10 s for reasons of their own, the lead moves once for nothing.
-A member that gets the lead back before it has seen 20 s of calm keeps it while the trouble lasts, even if by then the fault is only its own. Stopping it ends that.
+A member that got the lead back before it had seen 20 s of calm kept it while the trouble lasted, even if by then the fault was only its own. [N451](N451-a-leader-that-could-not-be-sent-proposals-could-still-stay.md) changed that.
 The sequencer's lead can still move for nothing while its batches get no answer.
 
 ## Tests

@@ -56,7 +56,13 @@ func (c *Core) SetCondition(condition Condition) { c.ability.condition = conditi
 func (c *Core) unable() bool { return c.ability.condition.Obstacle != "" || c.ability.fault != "" }
 
 func (c *Core) reportAbility() wire.Ability {
-	return wire.Ability{Progress: c.ability.condition.Progress, Unable: c.unable(), Reached: c.ability.condition.Reached, CutOff: c.cutOff()}
+	return wire.Ability{
+		Progress:    c.ability.condition.Progress,
+		Unable:      c.unable(),
+		Reached:     c.ability.condition.Reached,
+		CutOff:      c.cutOff(),
+		ReachesMost: c.reachesMost(),
+	}
 }
 
 func (c *Core) tickAbility() {
@@ -116,7 +122,7 @@ func (c *Core) whyOutdoneBy(other *peer) string {
 	case !own.Reached && other.ability.Reached:
 		return cmp.Or(own.Obstacle, "clients reach a peer, and not this member")
 	}
-	return cmp.Or(own.Obstacle, c.whyStuckBehind(other), c.whyPeersCannotForward())
+	return cmp.Or(c.whyPeersCannotForward(other), own.Obstacle, c.whyStuckBehind(other)) // the first, so that its transfers are counted
 }
 
 // wouldKeepLead reports whether a peer that led would not be outdone by this member.
@@ -129,6 +135,7 @@ func (c *Core) wouldKeepLead(other *peer) bool {
 func (c *Core) giveWayIfOutdone() {
 	f := &c.ability
 	outdone := false
+	timeouts := outdoneTimeouts
 	var targets []wire.ID
 	if c.role == raft.StateLeader {
 		c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -140,6 +147,9 @@ func (c *Core) giveWayIfOutdone() {
 				return
 			}
 			outdone = true
+			if c.whyPeersCannotForward(other) != "" {
+				timeouts = 1 // the peers have waited already, each for a connection to time out
+			}
 			// Under load no peer is ever level with its leader, so it need only be where this one lately was.
 			if min(progress.Match, other.applied) >= f.marks[0] {
 				targets = append(targets, wire.ID(id))
@@ -151,10 +161,6 @@ func (c *Core) giveWayIfOutdone() {
 		return
 	}
 	f.outdoneTicks += TicksPerHeartbeat
-	timeouts := outdoneTimeouts
-	if c.whyPeersCannotForward() != "" {
-		timeouts = 1 // the peers have waited already, each for a connection to time out
-	}
 	if len(targets) == 0 || f.outdoneTicks < timeouts*f.transfers.tolerance(c) {
 		return
 	}
@@ -162,7 +168,7 @@ func (c *Core) giveWayIfOutdone() {
 	f.outdoneTicks = 0
 	why := c.whyOutdoneBy(c.peer(target))
 	if why == whyCutOff {
-		c.forwarding.gaveWayIn = c.hard.Term
+		c.noteCutOffTransfer()
 	}
 	c.giveWay(target, why, &f.transfers)
 }

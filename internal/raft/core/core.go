@@ -232,6 +232,7 @@ func (c *Core) Receive(m *wire.Message) {
 	case m.Kind == wire.KindForward:
 		c.receiveForward(m)
 	case m.Kind == wire.KindNotLeader:
+		c.noteRefusal(m.From)
 		c.failProposal(m.Number, ErrNotLeader)
 	case m.Kind == wire.KindBusy:
 		c.failProposal(m.Number, ErrBusy)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // redialTimeouts is how many election timeouts the transport takes to give up a connection.
@@ -109,7 +108,6 @@ func TestTheLeadGoesRoundOnceIfNobodyCanBeSentProposals(t *testing.T) {
 
 // The leader does not hear member 3, which cannot dial it again either. Members 2 and 3 reach each other.
 func TestALeaderThatHearsOnlyAMemberThatIsCutOffGivesWay(t *testing.T) {
-	knownbug.Open(t, "N451")
 	w := ledByFirst(3)
 	for tick := range 60 * electionTicks {
 		if tick%electionTicks == 0 {
@@ -122,5 +120,123 @@ func TestALeaderThatHearsOnlyAMemberThatIsCutOffGivesWay(t *testing.T) {
 	}
 	if w.nodes[1].Status().Leader == 1 {
 		t.Fatal("member 1 still leads, and nobody can forward a proposal to it")
+	}
+}
+
+// largeBytes is more than any message of these tests holds, other than a probe.
+const largeBytes = 9000
+
+func isLarge(p packet) bool {
+	return slices.ContainsFunc(p.Entries, func(entry wire.Entry) bool { return entry.Size > largeBytes })
+}
+
+// cutOffSecond runs while member 2 cannot forward to member 1, and the network also loses what lost selects.
+func (w *world) cutOffSecond(timeouts int, lost func(packet) bool) {
+	for tick := range timeouts * electionTicks {
+		if tick%electionTicks == 0 {
+			w.propose(w.nodes[1])
+		}
+		if (tick+1)%(redialTimeouts*electionTicks) == 0 {
+			w.nodes[1].Unreachable(1)
+		}
+		w.run(1, func(p packet) bool { return !lost(p) && (p.To != 1 || p.From != 2 || p.Kind != wire.KindForward) })
+	}
+}
+
+// apartFromFirst selects all that passes between member 1 and these members.
+func apartFromFirst(ids ...wire.ID) func(packet) bool {
+	return func(p packet) bool { return toFirstFrom(ids...)(p.From, p.To) || toFirstFrom(ids...)(p.To, p.From) }
+}
+
+// N451.
+func TestALeaderCountsTheMembersThatHaveLostTouchWithIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		size int
+		lost func(packet) bool
+	}{
+		"neither hears the other":             {3, apartFromFirst(3)},
+		"the leader hears only its campaigns": {3, func(p packet) bool { return p.From == 1 && p.To == 3 }},
+		"two of five":                         {5, apartFromFirst(4, 5)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := ledByFirst(test.size)
+			term := w.nodes[0].Status().Term
+			w.cutOffSecond(redialTimeouts+2, test.lost)
+			slowWorld{world: w}.wantLeader(t, 1, term+1)
+
+			w.cutOffSecond(100, test.lost)
+			slowWorld{world: w}.wantLeader(t, 1, term+1)
+			command := w.propose(w.nodes[2])
+			w.run(1, func(p packet) bool { return !test.lost(p) })
+			if w.applied[command] == 0 {
+				t.Error("a follower's proposal was not applied")
+			}
+		})
+	}
+}
+
+// Member 2 could commit nothing if it led, and member 1 still can.
+func TestALeaderDoesNotGiveWayToAMemberThatReachesNoMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		size int
+		lost func(packet) bool
+	}{
+		"its own large packets are lost": {3, func(p packet) bool { return apartFromFirst(3)(p) || p.From == 2 && isLarge(p) }},
+		"two of five are dead":           {5, func(p packet) bool { return p.From > 3 || p.To > 3 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := ledByFirst(test.size)
+			term := w.nodes[0].Status().Term
+			w.cutOffSecond(60, test.lost)
+			slowWorld{world: w}.wantLeader(t, 0, term)
+		})
+	}
+}
+
+func TestAProbeThatWasAnsweredDoesNotOutliveTheMember(t *testing.T) {
+	for delay := range electionTicks {
+		w := ledByFirst(3)
+		term := w.nodes[0].Status().Term
+		w.cutOffSecond(2*redialTimeouts, apartFromFirst())
+		w.run(delay, everything)
+		w.crash(w.nodes[2])
+		w.cutOffSecond(2*redialTimeouts, apartFromFirst())
+		slowWorld{world: w}.wantLeader(t, 0, term)
+	}
+}
+
+// N451.
+func TestALeaderGivesWayAgainIfItsFaultSoonComesBack(t *testing.T) {
+	w := ledByFirst(3)
+	term := w.nodes[0].Status().Term
+	for range 3 {
+		w.loseForwards(3*redialTimeouts, redialTimeouts, toFirstFrom(2, 3))
+		slowWorld{world: w}.wantLeader(t, 1, term+1)
+
+		w.nodes[1].TransferLeadership(1)
+		w.run(electionTicks, everything)
+		term += 2
+		slowWorld{world: w}.wantLeader(t, 0, term)
+	}
+}
+
+// N451.
+func TestTheLeadMovesOnWhenAFaultThatAllHadIsLeftToTheLeader(t *testing.T) {
+	w := ledByFirst(3)
+	term := w.nodes[0].Status().Term + 3
+	w.loseForwards(60, redialTimeouts, everyPath)
+	slowWorld{world: w}.wantLeader(t, 0, term)
+
+	w.loseForwards(redialTimeouts, redialTimeouts, toFirstFrom(2, 3))
+	slowWorld{world: w}.wantLeader(t, 1, term+1)
+}
+
+// Every probe gets through here, and so promises a better leader each time.
+func TestTheLeadComesToRestIfTheFaultFollowsIt(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		w := ledByFirst(size)
+		term := w.nodes[0].Status().Term + 3*uint64(size)
+		w.loseForwards(500, redialTimeouts, func(_, to wire.ID) bool { return w.nodes[to-1].Status().Leader == to })
+		slowWorld{world: w}.wantLeader(t, 0, term)
 	}
 }

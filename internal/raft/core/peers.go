@@ -38,6 +38,8 @@ type peer struct {
 	heard        uint64       // the tick of its last message
 	applied      uint64       // how far it last said that its machine had got; only the choice of a transfer target rests on it
 	ability      wire.Ability // likewise
+	followed     uint64       // the tick of its last answer to a heartbeat
+	reachedUntil uint64       // the tick until which our probes count as reaching it
 
 	// vouchedTo says that this incarnation of it ran when our disk was vouched for. A
 	// later one may have lost what was committed since, of which the vouch says nothing.

@@ -76,6 +76,9 @@ func (c *Core) receiveRaft(m *wire.Message) {
 	}
 	c.peer(m.From).applied = m.Number
 	c.peer(m.From).ability = m.Ability
+	if kind == raftpb.MsgHeartbeatResp {
+		c.peer(m.From).followed = c.now
+	}
 	var offered offer
 	switch {
 	case m.Kind == wire.KindSnapshot:

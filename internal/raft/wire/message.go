@@ -21,7 +21,7 @@ const (
 	KindPing                           // nothing but the session nonce that every message carries
 	KindPoll                           // Number names the round
 	KindAnswer                         // Number repeats the poll's; Report
-	KindForward                        // one of Entries, for the leader of Raft.Term
+	KindForward                        // one of Entries, for the leader of Raft.Term; in term 0 it is a probe, which all refuse
 	KindNotLeader                      // Number names a forwarded proposal that was refused
 	KindBusy                           // likewise
 	KindTransferLeadership             // Number is the member who should lead
@@ -62,6 +62,8 @@ type Ability struct {
 	Unable   bool
 	Reached  bool // by some client
 	CutOff   bool // from its leader: it hears that one, but the connection for its proposals has lately stalled and failed
+	// ReachesMost says that it is cut off, and that its large messages reach a majority which leaves the leader out.
+	ReachesMost bool
 }
 
 // Report answers the poll of a member that has just started.
@@ -91,7 +93,7 @@ func WriteMessage(w io.Writer, m *Message) error {
 	header = appendName(appendBool(header, m.Raft.Reject), m.Raft.Context)
 	header = appendNumbers(header, m.Ability.Progress)
 	header = appendBool(appendBool(header, m.Ability.Unable), m.Ability.Reached)
-	header = appendBool(header, m.Ability.CutOff)
+	header = appendBool(appendBool(header, m.Ability.CutOff), m.Ability.ReachesMost)
 	switch m.Kind {
 	case KindSnapshot:
 		header = AppendSnapshot(header, m.Snapshot)
@@ -157,7 +159,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	m.Raft.Hint = d.number()
 	m.Raft.Reject = d.Bool()
 	m.Raft.Context = d.name()
-	m.Ability = Ability{Progress: d.number(), Unable: d.Bool(), Reached: d.Bool(), CutOff: d.Bool()}
+	m.Ability = Ability{Progress: d.number(), Unable: d.Bool(), Reached: d.Bool(), CutOff: d.Bool(), ReachesMost: d.Bool()}
 	d.Require(m.Kind < kindCount && entries <= MaxMessageEntries)
 	switch m.Kind {
 	case KindSnapshot:

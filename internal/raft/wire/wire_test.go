@@ -18,6 +18,7 @@ var (
 		{Kind: KindRaft, Ability: Ability{Progress: 9, Unable: true}},
 		{Kind: KindRaft, Ability: Ability{Reached: true}},
 		{Kind: KindRaft, Ability: Ability{CutOff: true}},
+		{Kind: KindRaft, Ability: Ability{ReachesMost: true}},
 		{Kind: KindSnapshot, Snapshot: snapshot},
 		{Kind: KindAnswer, Number: 5, Report: Report{Term: 3, Log: Position{2, 9}, Durable: Position{1, 7}, Current: members}},
 		{Kind: KindAnswer, Report: Report{Refilling: true}},
