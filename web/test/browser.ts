@@ -21,7 +21,7 @@ export const phone = { width: 390, height: 844 };
 export const desktop = { width: 1180, height: 780 };
 
 /** Finds the browser: KESTREL_CHROMIUM, or else one on the PATH, or else the one that npm has installed. */
-async function findChromium(): Promise<string> {
+export async function findChromium(): Promise<string> {
   const wanted = process.env.KESTREL_CHROMIUM;
   if (wanted && wanted !== "packaged") return wanted;
   const names = wanted ? [] : ["chromium", "chromium-browser", "google-chrome"];
