@@ -31,6 +31,9 @@ So a member that gets the lead back a third time, never with 20 s of calm, keeps
 
 If the other follower is dead, the lead stays, since a successor could commit nothing. One that restarts during the fault may be unable to poll the leader, and then waits as in D3.
 
+A second review found one case that is worse, and it takes three faults. One follower's large packets to the leader are lost, and the other is silent for 3 s, so the lead moves to the first. If the second then dies,
+blocks stop until that path is mended: for all 25 s in four runs, where the old leader would have gone on. They always did if the first already led. With five members, it saw the fix cut a stop from 22.7 s to 0.8.
+
 ## Tests
 
 In `internal/raft/core`, these fail without the fix: `TestALeaderThatHearsOnlyAMemberThatIsCutOffGivesWay`, `TestALeaderCountsTheMembersThatHaveLostTouchWithIt`,
