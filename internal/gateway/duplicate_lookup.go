@@ -25,12 +25,15 @@ const (
 // errForgotten is not "try again": the request may well have taken effect.
 var errForgotten = protocol.OutcomeUnknown.With("its nonce is used, and no follower could say whether by this request or another")
 
+// errOutOfDate is not "try again" either.
+var errOutOfDate = protocol.OutcomeUnknown.With("the sequencer cannot take it, and has not heard from the base chain for so long that the queue may have paid it")
+
 // duplicateLookup asks followers about requests whose nonce is used. Each is either one that
 // was confirmed long ago, sent again, or a different one that must be refused.
 // The sequencer remembers only what is not yet final, which keeps its memory and
 // disk bounded; followers keep everything. It also asks about collects that have too
-// long to live for the sequencer to judge them, since the queue may have run those, and
-// about admits whose attempt the sequencer has lost with its disks.
+// long to live for the sequencer to judge them, or that a sequencer which is out of date cannot confirm,
+// since the queue may have run those, and about admits whose attempt the sequencer has lost with its disks.
 type duplicateLookup struct {
 	chain     protocol.Hash
 	followers *client.Follower
@@ -72,8 +75,11 @@ func (l *duplicateLookup) enqueue(t *tap, forgottenBelow protocol.Position) {
 }
 
 func noVerdictOn(t *tap) error {
-	if t.tooEarly {
+	switch {
+	case t.tooEarly:
 		return protocol.TooEarly
+	case t.outOfDate:
+		return errOutOfDate
 	}
 	return errForgotten
 }
@@ -109,6 +115,8 @@ func (l *duplicateLookup) settle(ctx context.Context, suspects []suspect) {
 		switch {
 		case status == nil, s.tap.tooEarly && !tookEffectBelow(status.GetReceipts()[i], s.forgottenBelow):
 			s.tap.reply(0, noVerdictOn(s.tap))
+		case s.tap.outOfDate && !isFinal(status.GetReceipts()[i]):
+			s.tap.reply(0, errOutOfDate)
 		case s.tap.confirmIfPostedWith != 0 && !isFinalWith(status.GetReceipts()[i], s.tap.confirmIfPostedWith):
 			s.tap.reply(0, protocol.OutcomeUnknown)
 		case tookEffect(status.GetReceipts()[i]):
@@ -159,8 +167,12 @@ func tookEffect(r *kestrelv1.Receipt) bool {
 	return r.Position != nil && r.GetFailure() == "" && r.GetStage() != kestrelv1.Stage_STAGE_REVERTED
 }
 
+func isFinal(r *kestrelv1.Receipt) bool {
+	return tookEffect(r) && r.GetStage() == kestrelv1.Stage_STAGE_FINAL
+}
+
 func isFinalWith(r *kestrelv1.Receipt, attempt protocol.EncryptedAttempt) bool {
-	return tookEffect(r) && r.GetStage() == kestrelv1.Stage_STAGE_FINAL && r.GetEncryptedAttempt() == uint64(attempt)
+	return isFinal(r) && r.GetEncryptedAttempt() == uint64(attempt)
 }
 
 func tookEffectBelow(r *kestrelv1.Receipt, limit protocol.Position) bool {

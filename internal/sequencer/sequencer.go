@@ -72,6 +72,8 @@ type Config struct {
 	MaxBacklog         int        // bytes confirmed and never posted, beyond which taps are asked to try again; 0 for the default
 	FaultHooks         FaultHooks // nil for an honest sequencer
 
+	Now func() time.Time // nil for time.Now. It times the base chain's silence, and a simulation has its own
+
 	// Tests lower these two, so that a short queue takes the paths of a long one. Each is 0 for the default.
 	StepEntries     int    // the most queue entries in one command, and about the most work
 	CheckpointAfter uint64 // a rebase starts from a checkpoint once fallbacks have made more entries than this final
@@ -132,6 +134,7 @@ type sequencer struct {
 	posted  protocol.BatchRef // the machine's newest batch that this replica has seen on any fork
 
 	tip          watched[*protocol.Header]  // nil until the base chain has been heard from
+	tipRoseAt    atomic.Pointer[time.Time]  // never newer than tip; nil before the first
 	caughtUpTerm watched[uint64]            // the term in which this replica has caught up with it, or 0
 	sealed       watched[protocol.BatchRef] // the newest batch
 	progress     watched[ordering.Progress]
@@ -301,10 +304,7 @@ func (s *sequencer) watchBase(ctx context.Context) error {
 		if event.Block == nil || event.Block.Height+s.params.Depths.Growth < event.Tip {
 			return nil
 		}
-		// A reorg's blocks come one by one, and those below the old tip were never a tip.
-		if old, _ := s.tip.get(); old == nil || event.Block.Height >= old.Height {
-			s.tip.set(&event.Block.Header)
-		}
+		s.hear(&event.Block.Header)
 		return nil
 	})
 	if ctx.Err() != nil || err == nil {
@@ -465,7 +465,11 @@ func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, erro
 	proposed := time.Now()
 	count := int64(len(taps))
 	s.unanswered.Add(count)
-	s.group.Propose(ordering.Order(taps, s.height()), func(result any, err error) {
+	encode := ordering.Order
+	if s.unlessOverruled(s.whyOutOfDate()) != nil {
+		encode = ordering.OrderOutOfDate
+	}
+	s.group.Propose(encode(taps, s.height()), func(result any, err error) {
 		s.unanswered.Add(-count)
 		s.metrics.commit.Observe(time.Since(proposed).Seconds())
 		verdicts, _ := result.(ordering.Verdicts)

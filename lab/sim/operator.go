@@ -40,6 +40,7 @@ func (n *sequencerNode) begin() raft.Machine {
 	config := sequencer.Config{
 		Genesis: n.genesis, Signer: n.signer, FaultHooks: n.censor,
 		StepEntries: pick(n.world, 2, 8, 0), CheckpointAfter: pick[uint64](n.world, 1, 0),
+		Now: func() time.Time { return time.Time{}.Add(n.now) },
 	}
 	nap := func() { n.sleep(retryPause) }
 	n.inline = sequencer.NewInline(config, n.member, n.newClient(), slog.New(rebaseLog{silent.Handler(), n}), nap, func(err error) {

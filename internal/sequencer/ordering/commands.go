@@ -43,8 +43,8 @@ func (m *Machine) Apply(entry []byte) any {
 	}
 	kind := entry[1]
 	switch kind {
-	case kindTaps:
-		return m.applyTaps(entry[prefixSize:])
+	case kindTaps, kindTapsOutOfDate:
+		return m.applyTaps(entry[prefixSize:], kind == kindTapsOutOfDate)
 	case kindCommand:
 		return m.applyCommand(entry[prefixSize:])
 	}
@@ -58,7 +58,7 @@ func (m *Machine) halt(cause error) error {
 	return m.halted
 }
 
-func (m *Machine) applyTaps(body []byte) any {
+func (m *Machine) applyTaps(body []byte, outOfDate bool) any {
 	taps, now, err := decodeOrder(m.taps[:0], body)
 	if err != nil {
 		return m.halt(err)
@@ -67,7 +67,7 @@ func (m *Machine) applyTaps(body []byte) any {
 	if m.rebase != nil {
 		return errRebasing
 	}
-	return m.order(taps, now)
+	return m.order(taps, now, outOfDate)
 }
 
 func (m *Machine) applyCommand(body []byte) error {

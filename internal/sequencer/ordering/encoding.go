@@ -12,7 +12,7 @@ import (
 
 // FormatVersion numbers the encoding of commands and snapshots, and so of a data directory.
 // It also rises when the same command would give another result, or replicas of two releases could differ.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // An entry in the replicated log is FormatVersion, one of these kinds, and then its body.
 // See journal/decisions/089.
@@ -21,15 +21,25 @@ const (
 	kindTaps byte = 1
 	// kindCommand has an orderingpb.Command.
 	kindCommand byte = 2
+	// kindTapsOutOfDate has the same body as kindTaps. See OrderOutOfDate.
+	kindTapsOutOfDate byte = 3
 
 	prefixSize = 2
 	heightSize = 8
 )
 
 // Order returns the log entry that executes taps, at base height now.
-func Order(taps []Tap, now protocol.Height) []byte {
+func Order(taps []Tap, now protocol.Height) []byte { return encodeOrder(kindTaps, taps, now) }
+
+// OrderOutOfDate is Order for a leader that cannot rule out that a fallback has run entries which the machine
+// has not. Those may have paid any request, so a collect that cannot be confirmed gets protocol.Unavailable.
+func OrderOutOfDate(taps []Tap, now protocol.Height) []byte {
+	return encodeOrder(kindTapsOutOfDate, taps, now)
+}
+
+func encodeOrder(kind byte, taps []Tap, now protocol.Height) []byte {
 	entry := make([]byte, 0, prefixSize+heightSize+len(taps)*TapSize)
-	entry = append(entry, FormatVersion, kindTaps)
+	entry = append(entry, FormatVersion, kind)
 	entry = binary.BigEndian.AppendUint64(entry, uint64(now))
 	for i := range taps {
 		entry = taps[i].Append(entry)

@@ -167,19 +167,20 @@ type Verdicts struct {
 }
 
 // order executes requests, and keeps those that succeed for posting.
-func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
+func (m *Machine) order(taps []Tap, now protocol.Height, outOfDate bool) Verdicts {
 	verdicts := make([]Verdict, len(taps))
 	for i := range taps {
 		if i%tapsPerWarming == 0 {
 			m.warm(taps[i:min(i+tapsPerWarming, len(taps))])
 		}
-		verdicts[i] = m.decide(&taps[i], now)
+		verdicts[i] = m.decide(&taps[i], now, outOfDate)
 	}
 	return Verdicts{Each: verdicts, ForgottenBelow: m.forgotten}
 }
 
 // decide answers one tap, and gives a copy of a declined one the same answer.
-func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
+func (m *Machine) decide(tap *Tap, now protocol.Height, outOfDate bool) Verdict {
+	mayBePaid := outOfDate && tap.Purpose == Collect // by a fallback (journal/bugs/N473)
 	id := tap.Request.ID(m.genesis.Chain)
 	this := attempt{request: id, number: tap.Attempt}
 	declined := m.declined.get(&tap.Request.From, this)
@@ -205,6 +206,9 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 	case tap.Purpose == Collect && m.mayHaveDeclined(tap):
 		return Verdict{Failure: protocol.OutcomeUnknown}
 	case m.matchesTrace(&tap.Request, this):
+		if mayBePaid {
+			return Verdict{Failure: protocol.Unavailable}
+		}
 		return Verdict{Failure: protocol.TooOld} // as are its copies, until it expires
 	}
 	var verdict Verdict
@@ -217,6 +221,9 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		verdict = m.collect(&tap.Request, id, now)
 	}
 	if m.mustRemember(id, verdict.Failure) {
+		if mayBePaid {
+			return Verdict{Failure: protocol.Unavailable} // it is no verdict, so its copies are judged afresh
+		}
 		refused := refusal{failure: verdict.Failure, sender: tap.Request.From, nonce: tap.Request.Nonce, expiry: tap.Request.Expiry}
 		for _, forgotten := range m.declined.add(this, refused) {
 			m.leaveTrace(forgotten)
