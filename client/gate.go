@@ -36,7 +36,6 @@ type Gate struct {
 	taps   tapBook
 	active *line // nil if none is open
 	watch  watch
-	away   absence
 	// The timer runs only while taps are pending, so an idle gate costs nothing.
 	timer *time.Timer
 }

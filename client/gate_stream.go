@@ -38,8 +38,6 @@ type line struct {
 	unsentPings int
 	// trial is the copy of a confirmed tap that asks whether the gate can come back, until it is answered.
 	trial *tap
-	// audition is nil unless the line was opened only for a trial, and has not passed it.
-	audition *audition
 }
 
 // newLines deals out the addresses, so that no two lines lead to one gateway. With a standby the first
@@ -62,16 +60,13 @@ func (g *Gate) openLines() {
 	}
 }
 
-// keepOpen opens one stream after another until the gate is closed, or l is not one of its lines.
+// keepOpen opens one stream after another until the gate is closed.
 func (g *Gate) keepOpen(l *line) {
 	var pauses backoff
 	for attempt := 0; g.life.Err() == nil; attempt++ {
 		opened := g.runStream(l, l.addresses[attempt%len(l.addresses)])
 		needed := g.closed(l, opened)
 		g.failPings(l)
-		if !g.hasLine(l) {
-			return
-		}
 		switch {
 		case opened:
 			pauses = backoff{}
@@ -90,12 +85,6 @@ func (g *Gate) keepOpen(l *line) {
 	}
 }
 
-func (g *Gate) hasLine(l *line) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return slices.Contains(g.lines, l)
-}
-
 // runStream serves taps over one stream until it fails, and reports whether it opened.
 func (g *Gate) runStream(l *line, address string) bool {
 	ctx, hangUp := context.WithCancel(g.life)
@@ -108,7 +97,6 @@ func (g *Gate) runStream(l *line, address string) bool {
 		return false
 	}
 	g.guessDistance(l, url, time.Since(began))
-	g.noteAddress(l, address)
 	g.opened(l, hangUp)
 	received := make(chan struct{})
 	go func() {
@@ -128,10 +116,6 @@ func (g *Gate) opened(l *line, hangUp context.CancelFunc) {
 	l.hangUp = hangUp
 	l.departures = 0
 	l.tried = true
-	if l.audition != nil {
-		g.beginAudition(l)
-		return
-	}
 	// Going back to the first line keeps the gates spread as they were configured.
 	if g.active == nil || g.watch.seeking || l == g.lines[0] && len(g.taps.pending) == 0 {
 		g.use(l)
@@ -276,8 +260,6 @@ func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap
 	}
 	if settled != nil && failure == nil && len(g.lines) > 1 {
 		g.askToReturn(settled, now)
-	} else if settled != nil && failure == nil {
-		g.auditionFirst(settled, now)
 	}
 	g.taps.raiseHeight(tag, protocol.Height(answer.GetHeight()))
 	if settled != nil && isSequencersVerdict(failure) {

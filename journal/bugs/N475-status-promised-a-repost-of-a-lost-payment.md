@@ -12,7 +12,7 @@ A follower reports `reverted` for ever. The wallet looked at the operator's deni
 ## Fix
 
 If the best report is that a reorg took the batch of a payment or burn, and the operator has lost its records, `status` says so and ends with `outcome_unknown`.
-If the operator merely knows nothing of it, as it does a day later, the state stays `reverted`, and the advice is to send the same bytes again. A wait gives that advice in both cases.
+If the operator merely knows nothing of it, as it does a day later, the state stays `reverted`, and the advice is to send the same bytes again. A wait that has already begun gives that advice in both cases.
 
 A line of `watch` or `history` asks no operator, and is as it was. The wallet's page already sends such a payment again.
 
