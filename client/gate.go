@@ -36,6 +36,8 @@ type Gate struct {
 	taps   tapBook
 	active *line // nil if none is open
 	watch  watch
+	// allowances keep the gate from going back to a gateway that is too far for its riders.
+	allowances allowances
 	// The timer runs only while taps are pending, so an idle gate costs nothing.
 	timer *time.Timer
 }

@@ -39,6 +39,7 @@ func distanceOf(url string, opening time.Duration) distance {
 func (g *Gate) guessDistance(l *line, url string, opening time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	l.opening = opening
 	l.distance = distanceOf(url, opening)
 	if l.distance.roundTrip < slowBy {
 		return

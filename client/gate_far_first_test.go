@@ -6,13 +6,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // The first gateway is full for a while. Its answers come just after a rider has given up, and the second's in half the time.
 func TestAGateWithAStandbyDoesNotGoBackToAGatewayThatIsTooFar(t *testing.T) {
-	knownbug.Open(t, "N412")
 	synctest.Test(t, func(t *testing.T) {
 		h := &history{T: t, every: 200 * time.Millisecond, patience: 500 * time.Millisecond}
 		h.roundTrip = 250 * time.Millisecond

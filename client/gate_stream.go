@@ -30,6 +30,7 @@ type line struct {
 	// The gate's lock guards these.
 	hangUp   context.CancelFunc // nil while it is not open
 	tried    bool
+	opening  time.Duration // how long its last handshake took
 	distance distance
 	// departures counts the times that the gate has left this stream since it last had a verdict on any.
 	departures int
@@ -116,9 +117,10 @@ func (g *Gate) opened(l *line, hangUp context.CancelFunc) {
 	l.hangUp = hangUp
 	l.departures = 0
 	l.tried = true
-	// Going back to the first line keeps the gates spread as they were configured.
-	if g.active == nil || g.watch.seeking || l == g.lines[0] && len(g.taps.pending) == 0 {
+	if g.active == nil || g.watch.seeking {
 		g.use(l)
+	} else if l == g.lines[0] {
+		g.returnIfIdle(l) // that keeps the gates spread as they were configured
 	}
 	g.noteConnected()
 }
@@ -257,6 +259,9 @@ func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap
 			g.measure(l, took, false, now)
 		}
 		g.watch.noteVerdict(took - l.distance.roundTrip)
+	}
+	if settled != nil && failure == nil {
+		g.allowances.note(settled)
 	}
 	if settled != nil && failure == nil && len(g.lines) > 1 {
 		g.askToReturn(settled, now)
