@@ -1,0 +1,27 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+)
+
+// P8. This is one history of TestAGateOpensAgainOnceAnyGatewayIsWell. The first gateway is well, the connection to it is dead,
+// and the others are full. The gate's own random pauses decide how long it stays shut, so the history is played many times.
+func TestAGateWhoseOtherGatewaysAreFullGivesUpADeadConnectionToItsFirst(t *testing.T) {
+	knownbug.Open(t, "N413")
+	for range 200 {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHistory(t, 1534)
+			defer h.end()
+			h.suffer()
+			h.change(func() {
+				h.ailments[h.addresses[0]] = well
+				h.epoch++
+			})
+			h.wantRecovery(2 * time.Minute)
+		})
+	}
+}
