@@ -4,14 +4,11 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // P8. This is one history of TestAGateOpensAgainOnceAnyGatewayIsWell. The first gateway is well, the connection to it is dead,
 // and the others are full. The gate's own random pauses decide how long it stays shut, so the history is played many times.
 func TestAGateWhoseOtherGatewaysAreFullGivesUpADeadConnectionToItsFirst(t *testing.T) {
-	knownbug.Open(t, "N413")
 	for range 200 {
 		synctest.Test(t, func(t *testing.T) {
 			h := newHistory(t, 1534)

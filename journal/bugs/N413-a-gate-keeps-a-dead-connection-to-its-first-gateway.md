@@ -1,7 +1,5 @@
 # N413: a gate whose other gateways are full keeps a dead connection to its first
 
-This is open.
-
 ## How it showed
 
 The gate's histories were run with 2,000 seeds for the fix of [N412](N412-a-gate-goes-back-to-a-gateway-that-is-too-far.md), and `TestAGateOpensAgainOnceAnyGatewayIsWell` failed with seed 1534. That failed
@@ -16,8 +14,12 @@ After five doublings a gate pings at 64 ticks or later, but leaves at `uselessTi
 
 ## Fix
 
-None was tried, as it would change failover. Left to try: to ping a line on leaving it, if it has been silent throughout and has no ping on its way.
+From the third time that a gate leaves a line with no verdict in between, it pings that line as it goes, unless it hangs up. If that ping is still unanswered the next time, it hangs up as it always did.
+
+## Cost
+
+One ping for each such departure.
 
 ## Tests
 
-`TestAGateWhoseOtherGatewaysAreFullGivesUpADeadConnectionToItsFirst`, in `client`, is expected to fail.
+`TestAGateWhoseOtherGatewaysAreFullGivesUpADeadConnectionToItsFirst`, in `client`.
