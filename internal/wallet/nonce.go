@@ -118,6 +118,10 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 		for _, item := range *box {
 			item.back = comebacks[item.id]
 		}
+		if first, second := box.twinsOf(payer, order, terms); first != nil {
+			stop = w.stopForTwins(first, second)
+			return nil
+		}
 		request.Nonce, err = w.Store.chooseNonce(*box, payer, order, reported)
 		if err != nil {
 			return err
