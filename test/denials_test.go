@@ -23,3 +23,19 @@ func TestStatusDoesNotDenyBaseMoneyWithNoBaseNode(t *testing.T) {
 	}
 	s.run("transfer alice dave 1 %s", w.baseNodesFlag())
 }
+
+// N486. The second request to a payee makes the wallet forget the first, which no reorg can reach.
+func TestStatusDoesNotDenyForgottenBaseMoneyWithNoBaseNode(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	gateway := "--gateway " + w.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmationProcedure: refuses(protocol.NotFound)})
+	follower := "--follower " + w.lyingFollower(&kestrelv1.Receipt{})
+	for _, order := range []string{"transfer alice bob", "deposit alice"} {
+		s := w.laptop()
+		first := s.run("%s 1 %s", order, w.baseNodesFlag())
+		s.skipTo(s.tip().Height + protocol.MaxReorgDepth + 1)
+		s.run("%s 2 %s", order, w.baseNodesFlag())
+		for _, nodes := range []string{gateway, follower, gateway + " " + follower} {
+			s.fails(4, protocol.OutcomeUnknown, "status %s %s", first.ID, nodes)
+		}
+	}
+}

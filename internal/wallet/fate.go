@@ -60,10 +60,11 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 func (w *Wallet) doubtDenial(ctx context.Context, id protocol.Hash) error {
 	box, _ := w.Store.readOutbox() // without it, the request is like another wallet's
 	item := box.find(id)
-	if item == nil && w.Follower == nil && w.Store.mayHaveForgotten() {
+	if item == nil && w.Follower == nil && w.Store.mayHaveForgotten(anyRequests) {
 		return protocol.OutcomeUnknown.With("%v was not found, but it may be an old payment that this wallet no longer remembers. Before you pay again, ask with --follower", id)
 	}
-	if w.Base == nil && (item != nil && item.slot.onBase || item == nil && w.Store.mayHaveForgotten()) {
+	forgetful := w.Store.mayHaveForgotten(anyRequests) || w.Store.mayHaveForgotten(baseRequests)
+	if w.Base == nil && (item != nil && item.slot.onBase || item == nil && forgetful) {
 		return protocol.OutcomeUnknown.With("%v was not found, but only a base node can deny a transfer or a deposit. Before you pay again, ask with --base", id)
 	}
 	if item == nil || item.slot.onBase || w.Gate != nil && w.Follower != nil {

@@ -169,7 +169,7 @@ func (w *Wallet) makeRoom(ctx context.Context, terms *Terms, payer account) erro
 	if len(box) < outboxSize || !terms.fromBase {
 		return nil
 	}
-	if w.Store.noteForgetting() != nil {
+	if w.Store.noteForgetting(anyRequests) != nil {
 		return nil // which only makes the outbox longer
 	}
 	isDead := w.findDead(ctx, terms, payer)

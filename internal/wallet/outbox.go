@@ -237,20 +237,31 @@ type outboxFile struct {
 
 func (s *Store) outboxPath() string { return filepath.Join(s.Dir, "outbox", "requests.json") }
 
-func (s *Store) forgottenPath() string { return filepath.Join(s.Dir, "outbox", "forgotten") }
+// forgetting is a kind of request that the outbox may no longer hold all of. It names the empty file that says so.
+type forgetting string
 
-// noteForgetting records, before any is forgotten, that the outbox may no longer hold all of the wallet's requests.
-func (s *Store) noteForgetting() error {
-	if _, err := os.Stat(s.forgottenPath()); err == nil {
+const (
+	anyRequests  forgetting = "forgotten"
+	baseRequests forgetting = "forgotten-base" // transfers and deposits
+)
+
+func (s *Store) forgottenPath(what forgetting) string {
+	return filepath.Join(s.Dir, "outbox", string(what))
+}
+
+// noteForgetting records, before any is forgotten, that the outbox may no longer hold all of some requests.
+func (s *Store) noteForgetting(what forgetting) error {
+	path := s.forgottenPath(what)
+	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
-	return locked(filepath.Dir(s.forgottenPath()), func() error {
-		return disk.WriteFile(s.forgottenPath(), func(io.Writer) error { return nil })
+	return locked(filepath.Dir(path), func() error {
+		return disk.WriteFile(path, func(io.Writer) error { return nil })
 	})
 }
 
-func (s *Store) mayHaveForgotten() bool {
-	_, err := os.Stat(s.forgottenPath())
+func (s *Store) mayHaveForgotten(what forgetting) bool {
+	_, err := os.Stat(s.forgottenPath(what))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,6 +46,9 @@ type sighting struct {
 	fork   uint64 // of the tip
 	run    forcedRun
 }
+
+// endsSlot reports whether the nonce of a transfer or deposit is used for good, so that the outbox can forget it.
+func (s sighting) endsSlot() bool { return s.item.slot.onBase && (s.fixed || s.spent) }
 
 // forcedRun is what is known of a payment's or a burn's run from the queue. Its bytes are public, and stay valid
 // if it fails. The rider may hear of that from her payee. So from the moment that it may have run, on any fork, nothing
@@ -101,6 +105,11 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 		return w.refuseUnseen(box)
 	}
 	sightings, unanswered := lookFor(ctx, w.timed(how), box)
+	if slices.ContainsFunc(sightings, sighting.endsSlot) {
+		if err := w.Store.noteForgetting(baseRequests); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+	}
 
 	var charged []string
 	var missed outbox
@@ -259,7 +268,7 @@ func (box *outbox) noteSighting(seen sighting) {
 	if item == nil {
 		return
 	}
-	if item.slot.onBase && (seen.fixed || seen.spent) {
+	if seen.endsSlot() {
 		// Its nonce is used for good, and only the stop of the request that used it is worth keeping.
 		kept := seen.fixed && item.Missed
 		box.remove(func(other *outgoing) bool { return other.slot == item.slot && (other != item || !kept) })
