@@ -191,3 +191,31 @@ func TestAStopNamesEveryRequestThatItLetsGoOf(t *testing.T) {
 		s.check(strings.Contains(stop.Error.Detail, ticket.ID), stop.Error.Detail)
 	}
 }
+
+// N487. With no follower, nobody can show which of the requests with one nonce used it.
+func TestAStopSaysThatAtMostOneRequestWithANonceWasCharged(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := w.net.File().Gateways[0]
+	dropping := w.liar(gateway, lies{
+		kestrelv1.GatewayServiceGetConfirmationProcedure: always(&kestrelv1.GetConfirmationResponse{Dropped: string(protocol.InsufficientFunds)}),
+	})
+	var tickets []answer
+	for _, payee := range []string{"metro", "bob"} {
+		ticket := s.run("pay alice %s 5 --sign-only --gateway %s", payee, gateway)
+		s.try("status %s --gateway %s", ticket.ID, dropping)
+		tickets = append(tickets, ticket)
+	}
+	s.check(s.nonceOf(tickets[0].Request) == s.nonceOf(tickets[1].Request), "they do not share a nonce")
+	_, err := w.gate.Tap(w.ctx, tickets[0].Request)
+	w.must(err)
+	w.until("a base node to show the nonce as used", func() bool {
+		account, err := w.base.RollupAccount(w.ctx, w.alice.Key())
+		return err == nil && account.Leaf.NextNonce >= 1
+	})
+	detail := s.fails(1, "check_declined", "pay alice bob 5 --gateway %s %s", dropping, w.baseNodesFlag()).Error.Detail
+	s.check(strings.Contains(detail, "At most one of them") && !strings.Contains(detail, "it was charged"), detail)
+	for _, ticket := range tickets {
+		s.check(strings.Count(detail, ticket.ID) == 1, detail)
+	}
+}

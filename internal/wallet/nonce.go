@@ -335,14 +335,20 @@ func (w *Wallet) newsOf(ctx context.Context, declined outbox) string {
 	}
 	isCharged := func(item *outgoing) bool { return strings.Contains(charged, item.id.String()) }
 	name := w.Names()
-	var unproved []string
 	for _, item := range declined {
-		if !slices.ContainsFunc(declined.inSlot(item.slot), isCharged) {
-			unproved = append(unproved, item.describe(name))
+		sharers := declined.inSlot(item.slot)
+		if item != sharers[0] || slices.ContainsFunc(sharers, isCharged) {
+			continue
 		}
-	}
-	if len(unproved) > 0 {
-		news = append(news, strings.Join(unproved, ", and ")+" was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`")
+		var names []string
+		for _, sharer := range sharers {
+			names = append(names, sharer.describe(name))
+		}
+		sentence := "%s was declined, but its nonce has been used. Unless that was by another request, as from another device with this key, it was charged after all; see `kestrel balance`"
+		if len(sharers) > 1 {
+			sentence = "%s were declined, but the nonce that they share has been used. At most one of them was charged after all; `kestrel history` shows which, with a follower (--follower)"
+		}
+		news = append(news, fmt.Sprintf(sentence, strings.Join(names, ", and ")))
 	}
 	return strings.Join(news, ". Also, ")
 }
