@@ -219,3 +219,21 @@ func TestAStopSaysThatAtMostOneRequestWithANonceWasCharged(t *testing.T) {
 		s.check(strings.Count(detail, ticket.ID) == 1, detail)
 	}
 }
+
+// N488. A history lists neither of these.
+func TestAStopForBaseMoneyNamesACommandThatShowsIt(t *testing.T) {
+	for _, order := range []string{"transfer alice bob 20", "deposit alice 20 --to bob"} {
+		t.Run(order, func(t *testing.T) {
+			s, base := slowShell(t)
+			sent := s.run("%s %s", order, base)
+			copied := s.bytesOnChain(sent)
+			s.reorg(deepReorg)
+			s.fails(1, protocol.NotFound, "status %s %s", sent.ID, base)
+			s.must(s.base.Submit(s.ctx, copied)[0].Err)
+			s.fails(1, "check_declined", "transfer alice carol 1 %s", base)
+			detail := s.fails(1, "check_declined", "%s %s", order, base).Error.Detail
+			s.check(strings.Contains(detail, "`kestrel status "+sent.ID+"`"), detail)
+			s.run("status %s %s", sent.ID, base)
+		})
+	}
+}

@@ -85,5 +85,9 @@ func (w *Wallet) checkMissed(payer account, order *Order) error {
 	if stopper == nil {
 		return nil
 	}
-	return CheckDeclined.With("%s was declined or reverted, and may have been charged since; see `kestrel history`. %s", stopper.describe(w.Names()), checkDeclinedRemedy)
+	command := "history" // which also shows another that shares its nonce, and so its stop
+	if stopper.slot.onBase {
+		command = fmt.Sprintf("status %v", stopper.id) // a history has no transfers, and no deposits for others
+	}
+	return CheckDeclined.With("%s was declined or reverted, and may have been charged since; see `kestrel %s`. %s", stopper.describe(w.Names()), command, checkDeclinedRemedy)
 }
