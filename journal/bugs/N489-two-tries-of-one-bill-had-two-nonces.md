@@ -14,12 +14,14 @@ The larger transfer made up for the first try only while it stood. Once it was g
 No choice of one nonce cancels both. So an order stops with `check_declined` if two unexpired requests of its kind, payee and amount await a repeat under different nonces, and one shares its nonce with a larger one.
 It stops every time, and the message names both nonces and how to use them up. The rule is the same on both layers. A withdrawal or payment to oneself, and a sweep, are not stopped.
 
+The pages had the same mistake, but took the newer nonce. They stop too, with `repeat_of_two`.
+
 Two equal requests with no larger one are two bills, as when a reorg drops two fares. Each still gets a repeat with no stop.
 
 ## Cost
 
-In that state the rider must first repeat the larger request, or give `--nonce`.
+In that state the rider must first repeat the larger request, or give `--nonce`. The pages have no such flag: there she waits until another request has used one of the nonces for good, or the tries expire.
 
 ## Tests
 
-`TestARepeatOfTwoTriesWithDifferentNoncesIsStopped` in `test`, and `TestWhichOrdersTwinsStop` in `internal/wallet`.
+`TestARepeatOfTwoTriesWithDifferentNoncesIsStopped` in `test`, and `TestWhichOrdersTwinsStop` in `internal/wallet`. Three tests in `web/test/stops.test.ts` name N489.

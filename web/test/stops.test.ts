@@ -220,3 +220,46 @@ test("a dropped transfer that somebody else has put back stops its repeat (N398)
   await assert.rejects(transfers.send(shop, 20_00n), { code: "check_resent" });
   assert.equal(await baseBalance(shop), 20_00n);
 });
+
+test("a transfer is not sent while two tries of it are open under two nonces (N489)", async () => {
+  const [shop, rider] = [new Signer().key, new Signer()];
+  const transfers = new Transfers(cluster.network, rider, memoryStore());
+  async function fund(name: string, amount: bigint) {
+    const funder = new Transfers(cluster.network, named(name), memoryStore());
+    await funder.send(rider.key, amount);
+    await allSent(funder);
+  }
+  const fee = await transfers.feeTo(shop);
+  await fund("bob", 1_00n);
+  await cluster.mine(45n);
+  assert.equal((await transfers.send(shop, 5_00n)).state, "declined");
+  await fund("bob", 6_00n + fee);
+  const larger = await transfers.send(shop, 6_00n);
+  assert.equal(larger.state, "sent");
+  assert.equal((await transfers.send(shop, 5_00n)).state, "declined");
+  await drop(larger.id);
+  await eventually(async () => {
+    await transfers.tend();
+    for (const { state } of transfers.list()) assert.equal(state, "declined");
+  });
+  await fund("carol", 20_00n);
+  for (let i = 0; i < 2; i++) await assert.rejects(transfers.send(shop, 5_00n), { code: "repeat_of_two" });
+  for (const amount of [6_00n, 5_00n]) assert.equal((await transfers.send(shop, amount)).state, "sent");
+  assert.equal(await baseBalance(shop), 11_00n);
+});
+
+for (const kind of ["payment", "withdrawal"]) {
+  test(`two tries under two nonces stop a payment, and no withdrawal: a ${kind} (N489)`, async () => {
+    const { network, fate } = await operator();
+    const wallet = new Wallet(network, named("alice"), memoryStore());
+    const order = (amount: bigint) => (kind === "payment" ? wallet.pay(metro, amount) : wallet.withdraw(amount));
+    for (const amount of [5_00n, 6_00n, 5_00n]) {
+      fate.takes = amount === 6_00n;
+      await order(amount);
+    }
+    fate.takes = true;
+    fate.of = async () => ({ dropped: "insufficient_funds" });
+    if (kind === "payment") await assert.rejects(order(5_00n), { code: "repeat_of_two" });
+    else assert.equal((await order(5_00n)).state, "confirmed");
+  });
+}

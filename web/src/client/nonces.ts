@@ -4,6 +4,7 @@
 // therefore takes the same nonce, so that at most one of them is charged. Only the base chain can release that nonce.
 
 import { max } from "./bytes";
+import { KestrelError } from "./errors";
 import type { Request } from "./transactions";
 
 /**
@@ -64,6 +65,19 @@ export function repeatedBy<Item extends Signed>(wanted: Purpose, items: Item[]):
     alike.some((other) => !other.replaceable && other.nonce === nonce && other.amount >= amount);
   const open = alike.filter((item) => !isReplaced(item));
   return [...open.filter((item) => samePurpose(item, wanted)), ...open.filter((item) => !samePurpose(item, wanted))];
+}
+
+/**
+ * Throws if one bill may be open under two nonces, of which `wanted` could take only one: a larger request made up for
+ * the first try, so the second got a new nonce, and the larger one was then lost (journal/bugs/N489-*.md).
+ */
+export function checkNoTwins(wanted: Purpose, items: Signed[]): void {
+  const open = repeatedBy(wanted, items);
+  const tries = open.filter((item) => samePurpose(item, wanted));
+  const wasOutbid = (item: Signed) => open.some(({ nonce, amount }) => nonce === item.nonce && amount > item.amount);
+  if (new Set(tries.map(({ nonce }) => nonce)).size > 1 && tries.some(wasOutbid)) {
+    throw new KestrelError("repeat_of_two", "two earlier tries of this have different nonces");
+  }
 }
 
 /**

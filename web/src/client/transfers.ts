@@ -15,7 +15,7 @@ import { classOf, codeOf, KestrelError } from "./errors";
 import type { Signer } from "./keys";
 import { type Late, type Missed, rearmAfter, stopAt, stopAtLate } from "./missed";
 import type { Network } from "./network";
-import { chooseBaseNonce, repeatedBy } from "./nonces";
+import { checkNoTwins, chooseBaseNonce, repeatedBy } from "./nonces";
 import type { Sender } from "./outbox";
 import { fromText, namesIn, Saved, type Store, toText } from "./store";
 import { idOf, lifetime, signRequest } from "./transactions";
@@ -144,6 +144,7 @@ export class Transfers {
     if (stop.length > 0) throw new KestrelError("check_resent", "a transfer that a reorg took has been sent again");
 
     const signed = earlier.map((other) => (late.includes(other) ? { ...other, replaceable: false } : other));
+    checkNoTwins(wanted, signed);
     const request = { ...wanted, nonce: chooseBaseNonce(wanted, signed, nextNonce), expiry: expiryAt(tip.height) };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
     const id = idOf(encoded);

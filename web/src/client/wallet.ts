@@ -15,6 +15,7 @@ import type { Signer } from "./keys";
 import { rearmAfter, stopAt, stopAtLate, stopperOf } from "./missed";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
 import {
+  checkNoTwins,
   chooseBaseNonce,
   chooseNonce,
   isAlike,
@@ -229,6 +230,8 @@ export class Wallet {
       const isKept = nonces ? keepsNonce(item) : charged.includes(item.id);
       return isKept ? { ...item, replaceable: false } : item;
     });
+    const mayRun = signed.filter((item) => !nonces || !isUsed(nonces, item.nonce));
+    if (onBase || to !== key) checkNoTwins(wanted, mayRun); // nothing is to hold up a withdrawal to herself
     const nonce = nonces ? chooseNonce(wanted, signed, nonces, reported) : chooseBaseNonce(wanted, signed, reported);
     // The operator refuses a repeat only if its rival has run. It would confirm this one, and the queue's would fail.
     if (nonces) checkNotHeld(wanted, this.#holdersOf(nonce).filter(isBoundForQueue));

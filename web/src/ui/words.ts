@@ -30,6 +30,10 @@ const reasons: Record<string, string> = {
   repeat_confirmed:
     "Nothing was sent. The operator has confirmed another payment to this address in place of this one. " +
     "If both are for the same thing, do not pay again. If you doubt the operator’s word, press again.",
+  repeat_of_two:
+    "Nothing was sent. Two earlier tries of this can still be charged, and this would cancel only one of them. " +
+    "A larger one to the same address did not go through either. If you still owe that, pay it first. " +
+    "If not, this must wait until you have paid somebody else in the same way, or until those tries expire.",
   maybe_repeated:
     "The operator confirmed this and then lost it, and you have paid this address again since. " +
     "Send it again only if you owe both. Whoever has seen it could still have it charged.",
