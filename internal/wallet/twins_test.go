@@ -8,7 +8,8 @@ import (
 )
 
 func TestWhichOrdersTwinsStop(t *testing.T) {
-	rider, payee := devkeys.Numbered(0).Key(), devkeys.Numbered(1).Key()
+	rider := devkeys.Numbered(0).Key()
+	payee := devkeys.Numbered(1).Key()
 	for _, c := range []struct {
 		name    string
 		order   Order
