@@ -66,7 +66,7 @@ func (b *batcher) backlogIsLong(view *ordering.View, tip *protocol.Header) bool 
 
 // rewind abandons the batches that are not posted, and adopts the posted ones that the machine lacks.
 func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.SyncStatus, tip *protocol.Header) error {
-	rewind := ordering.Rewind{Keep: tip.Inbox.Batch, Queued: tip.Queue.Length}
+	rewind := ordering.Rewind{Keep: tip.Inbox.Batch, Queued: tip.Queue.Length, Settled: tip.Settled.Batch}
 	if why == ordering.Diverged {
 		err := b.recordLoss(ctx, view, tip)
 		if err != nil {

@@ -7,7 +7,7 @@ import "github.com/kestrel-transit/kestrel/protocol"
 //
 //   - it is in Machine.executed, with the attempt;
 //   - a rebase has undone it and not yet reached it. It is in rebase.before, and no tap is answered;
-//   - a rebase dropped it. It is in Machine.dropped, with the attempt;
+//   - a rebase dropped it, or left it out as in doubt. It is in Machine.dropped, with the attempt;
 //   - it is final. Its nonce is used for ever, and only an attempt that Machine.passages still has is confirmed.
 //
 // The attempts are in the replicated log and in snapshots, and in batches, encrypted. After a loss of the disks,

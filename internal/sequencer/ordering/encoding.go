@@ -152,6 +152,7 @@ func (c *Rewind) encode(into *orderingpb.Command) {
 		ToCheckpoint: c.ToCheckpoint,
 		Queued:       uint64(c.Queued),
 		Forged:       c.Forged,
+		Settled:      encodeBatchRef(c.Settled),
 	}}
 }
 
@@ -160,11 +161,16 @@ func decodeRewind(message *orderingpb.Rewind) (*Rewind, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decoding the batch that a rewind keeps: %w", err)
 	}
+	settled, err := decodeBatchRef(message.GetSettled())
+	if err != nil {
+		return nil, fmt.Errorf("decoding the final batch that a rewind names: %w", err)
+	}
 	return &Rewind{
 		Keep:         keep,
 		ToCheckpoint: message.GetToCheckpoint(),
 		Queued:       protocol.QueueIndex(message.GetQueued()),
 		Forged:       message.GetForged(),
+		Settled:      settled,
 	}, nil
 }
 

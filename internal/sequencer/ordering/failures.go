@@ -8,7 +8,7 @@ import (
 const maxDropped = 1 << 20
 
 // drop is why a confirmed request failed when a rebase ran it again (P7). With
-// no failure, it has since succeeded after all.
+// no failure, it has since succeeded after all, or was in doubt and was not run again.
 type drop struct {
 	failure protocol.Code
 	instead uint64 // it is provisional until the batch of this number is final

@@ -78,8 +78,24 @@ func (m *Machine) mayHaveDeclined(tap *Tap) bool {
 	if !m.mayHaveLost(tap.Request.Expiry) || tap.Height > m.losses.lastExpiry-protocol.MaxTapLifetime {
 		return false
 	}
-	account, open := m.unsafeState.Find(&tap.Request.From)
-	return open && m.hasFreshNonce(account, &tap.Request)
+	return m.isUnpaid(&tap.Request)
+}
+
+// isUnpaid reports whether a request's sender has an account, and has yet to use its nonce.
+func (m *Machine) isUnpaid(request *protocol.Request) bool {
+	account, open := m.unsafeState.Find(&request.From)
+	return open && m.hasFreshNonce(account, request)
+}
+
+// mayHaveDroppedForCertain reports whether lost disks may have said that of a request which the machine has yet
+// to post, given the last final batch. It takes the first batch of a rebase to be final, so that is one which
+// the machine never held, or else the disks were copied after that rebase had sealed it (journal/bugs/N472).
+func (m *Machine) mayHaveDroppedForCertain(settled protocol.BatchRef) bool {
+	if m.NeverHeld(settled) {
+		return true
+	}
+	r := m.rebase
+	return m.fence() > 0 && r != nil && r.rerunning && r.instead <= settled.Number
 }
 
 // capture returns a function that writes the losses as they are now, from any goroutine.

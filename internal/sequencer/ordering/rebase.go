@@ -22,7 +22,8 @@ import (
 //	Rerun …   the confirmed requests that are not in that order
 //
 // All of it is replicated, so a new leader or a restarted replica carries on from any
-// command. A further Rewind may come at any point, and loses nothing that was confirmed.
+// command. A further Rewind may come at any point, and loses nothing that was confirmed,
+// unless it shows that the disks are old: see mayHaveDroppedForCertain.
 // The reasons are in journal/decisions/053.
 type rebase struct {
 	abandoned []abandoned     // what has yet to be run again, oldest first
@@ -38,6 +39,8 @@ type rebase struct {
 type abandoned struct {
 	ops    protocol.Ops
 	failed []int // as in batch
+	// inDoubt says that lost disks may have dropped these for certain, so none may take effect now.
+	inDoubt bool
 }
 
 var errOutOfTurn = errors.New("the command does not fit this stage of a rebase")
@@ -64,7 +67,8 @@ type Rewind struct {
 	ToCheckpoint bool
 	Queued       protocol.QueueIndex // the length of the queue at the tip
 	// Forged says that the batch after Keep, which need not be posted then, holds a forgery. No leader has sent that batch.
-	Forged bool
+	Forged  bool
+	Settled protocol.BatchRef // the last batch that is final at the tip
 }
 
 func (c *Rewind) apply(m *Machine) error {
@@ -89,7 +93,13 @@ func (c *Rewind) apply(m *Machine) error {
 		// A rebase must not make a sequencer that cannot post look as if it could.
 		m.inheritedPostBy = m.unfinalized[keep].postBy
 	}
+	inDoubt := m.mayHaveDroppedForCertain(c.Settled)
 	m.abandonAfter(keep)
+	if inDoubt {
+		for i := range m.rebase.abandoned {
+			m.rebase.abandoned[i].inDoubt = true
+		}
+	}
 	m.rebase.verifying = m.rebase.verifying || c.Forged
 	if c.ToCheckpoint {
 		m.rewindToCheckpoint(checkpoint)
@@ -296,6 +306,7 @@ type rerun struct {
 	*Machine
 	names rollup.Keys
 
+	inDoubt  bool            // as in the batch that ops are from
 	ops      []protocol.Op   // waiting to be offered
 	requests []Tap           // room for what they stand for,
 	ids      []protocol.Hash // and for the IDs of those
@@ -303,6 +314,7 @@ type rerun struct {
 
 // runAgain offers those of a batch's requests that had taken effect, and returns how many it holds in all.
 func (r *rerun) runAgain(old abandoned) int {
+	r.inDoubt = old.inDoubt
 	place := 0
 	for _, op := range old.ops.All() {
 		if op.Kind == protocol.KindAdvance {
@@ -345,6 +357,10 @@ func (r *rerun) flush() {
 	for i := range taps {
 		if i%tapsPerWarming == 0 {
 			r.warm(taps[i:min(i+tapsPerWarming, len(taps))])
+		}
+		if r.inDoubt && r.isUnpaid(&taps[i].Request) {
+			r.markDropped(ids[i], r.dropped.Get(ids[i])) // only to keep its attempt, since its payee may collect it
+			continue
 		}
 		verdict := Verdict{Failure: protocol.BadSignature}
 		if !forged[i] {

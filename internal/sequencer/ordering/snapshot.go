@@ -230,6 +230,11 @@ func (b *rebase) write(w *codec.Writer) {
 		for _, place := range old.failed {
 			w.Len(place)
 		}
+		var inDoubt uint64
+		if old.inDoubt {
+			inDoubt = 1
+		}
+		w.Uint(inDoubt)
 	}
 	w.Len(len(b.undone))
 	for i := range b.undone { // their positions no longer mean anything
@@ -245,6 +250,7 @@ func readRebase(r *codec.Reader, head *orderingpb.Rebase) *rebase {
 		for range r.Each {
 			old.failed = append(old.failed, int(r.Uint()))
 		}
+		old.inDoubt = r.Uint() != 0
 		b.abandoned = append(b.abandoned, old)
 	}
 	for range r.Each {

@@ -431,6 +431,7 @@ type Rewind struct {
 	ToCheckpoint  bool                   `protobuf:"varint,2,opt,name=to_checkpoint,json=toCheckpoint,proto3" json:"to_checkpoint,omitempty"`
 	Queued        uint64                 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
 	Forged        bool                   `protobuf:"varint,4,opt,name=forged,proto3" json:"forged,omitempty"`
+	Settled       *BatchRef              `protobuf:"bytes,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +492,13 @@ func (x *Rewind) GetForged() bool {
 		return x.Forged
 	}
 	return false
+}
+
+func (x *Rewind) GetSettled() *BatchRef {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
 }
 
 // Adopt takes a batch from the base chain.
@@ -794,12 +802,13 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\borphaned\x18\a \x01(\v2\".kestrel.private.ordering.BatchRefR\borphaned\"3\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12\x14\n" +
-	"\x05piece\x18\x02 \x01(\fR\x05piece\"\x95\x01\n" +
+	"\x05piece\x18\x02 \x01(\fR\x05piece\"\xd3\x01\n" +
 	"\x06Rewind\x126\n" +
 	"\x04keep\x18\x01 \x01(\v2\".kestrel.private.ordering.BatchRefR\x04keep\x12#\n" +
 	"\rto_checkpoint\x18\x02 \x01(\bR\ftoCheckpoint\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\x04R\x06queued\x12\x16\n" +
-	"\x06forged\x18\x04 \x01(\bR\x06forged\"5\n" +
+	"\x06forged\x18\x04 \x01(\bR\x06forged\x12<\n" +
+	"\asettled\x18\x05 \x01(\v2\".kestrel.private.ordering.BatchRefR\asettled\"5\n" +
 	"\x05Adopt\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x16\n" +
 	"\x06forged\x18\x02 \x03(\x04R\x06forged\"\x1d\n" +
@@ -857,13 +866,14 @@ var file_sequencer_ordering_orderingpb_ordering_proto_depIdxs = []int32{
 	2,  // 6: kestrel.private.ordering.Step.posted:type_name -> kestrel.private.ordering.BatchRef
 	2,  // 7: kestrel.private.ordering.Step.orphaned:type_name -> kestrel.private.ordering.BatchRef
 	2,  // 8: kestrel.private.ordering.Rewind.keep:type_name -> kestrel.private.ordering.BatchRef
-	1,  // 9: kestrel.private.ordering.SnapshotHead.seen:type_name -> kestrel.private.ordering.Tip
-	9,  // 10: kestrel.private.ordering.SnapshotHead.rebase:type_name -> kestrel.private.ordering.Rebase
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 9: kestrel.private.ordering.Rewind.settled:type_name -> kestrel.private.ordering.BatchRef
+	1,  // 10: kestrel.private.ordering.SnapshotHead.seen:type_name -> kestrel.private.ordering.Tip
+	9,  // 11: kestrel.private.ordering.SnapshotHead.rebase:type_name -> kestrel.private.ordering.Rebase
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_sequencer_ordering_orderingpb_ordering_proto_init() }
