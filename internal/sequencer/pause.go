@@ -22,12 +22,17 @@ var (
 func (s *sequencer) pauseReason() error {
 	tip, _ := s.tip.get()
 	progress, _ := s.progress.get()
+	if tip == nil {
+		return errCatchingUp
+	}
+	known := *tip
+	known.Height = max(tip.Height, protocol.Height(s.unreadTip.Load()))
 	switch {
-	case tip == nil:
+	case tip.Height < s.params.Eligible(known.Height).Minus(s.params.Depths.Finality):
+		return errCatchingUp // a block that has not been read may hold an entry
+	case s.farBehind(progress, &known):
 		return errCatchingUp
-	case s.farBehind(progress, tip):
-		return errCatchingUp
-	case progress.PostBy != 0 && tip.Height >= progress.PostBy:
+	case progress.PostBy != 0 && known.Height >= progress.PostBy:
 		return errNotPosting
 	case tip.Height < progress.HeldUntil:
 		return errReorgHold

@@ -134,6 +134,7 @@ type sequencer struct {
 	posted  protocol.BatchRef // the machine's newest batch that this replica has seen on any fork
 
 	tip          watched[*protocol.Header]  // nil until the base chain has been heard from
+	unreadTip    atomic.Uint64              // the chain's height, by the last of the missed blocks that came after a break
 	tipRoseAt    atomic.Pointer[time.Time]  // never newer than tip; nil before the first
 	caughtUpTerm watched[uint64]            // the term in which this replica has caught up with it, or 0
 	sealed       watched[protocol.BatchRef] // the newest batch
@@ -294,17 +295,7 @@ func (s *sequencer) newServer() *node.Server {
 // has nothing to ask the base chain before it confirms.
 func (s *sequencer) watchBase(ctx context.Context) error {
 	err := s.base.Subscribe(ctx, client.Subscription{FromTip: true, HeadersOnly: true, WithEndedForks: true}, func(event client.Event) error {
-		if len(event.EndedForks) > 0 {
-			s.endedForks.Store(&event.EndedForks)
-		}
-		if event.Block != nil {
-			s.headers.add(&event.Block.Header)
-		}
-		// After a break the blocks that were missed come first. To have caught up with one of those means nothing.
-		if event.Block == nil || event.Block.Height+s.params.Depths.Growth < event.Tip {
-			return nil
-		}
-		s.hear(&event.Block.Header)
+		s.takeEvent(event)
 		return nil
 	})
 	if ctx.Err() != nil || err == nil {
@@ -314,6 +305,22 @@ func (s *sequencer) watchBase(ctx context.Context) error {
 		s.haltIfFinalityIsLost(ctx)
 	}
 	return fmt.Errorf("following the base chain's headers: %w", err)
+}
+
+func (s *sequencer) takeEvent(event client.Event) {
+	if len(event.EndedForks) > 0 {
+		s.endedForks.Store(&event.EndedForks)
+	}
+	if event.Block == nil {
+		return
+	}
+	s.headers.add(&event.Block.Header)
+	// After a break the blocks that were missed come first. To have caught up with one of those means nothing.
+	if event.Block.Height+s.params.Depths.Growth < event.Tip {
+		s.unreadTip.Store(uint64(event.Tip))
+		return
+	}
+	s.hear(&event.Block.Header)
 }
 
 // awaitReplay keeps a replica that could not take over yet from looking ready,

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -97,4 +98,21 @@ func TestCollectsAreDeclinedUntilShortlyBeforeAFallbackCouldRun(t *testing.T) {
 	w.batcher.hear(new(w.tip()))
 	w.run(2)
 	w.wantFromLeader(overdrawn, ordering.Collect, 2, protocol.InsufficientFunds)
+}
+
+// P7. On a slow link the missed headers take seconds, and the first of them already says how far the chain has got.
+func TestALeaderConfirmsNothingWhileItReadsManyMissedHeaders(t *testing.T) {
+	for _, missed := range []int{20, 200} {
+		w := cutOff(t)
+		w.mine(1)
+		first := w.tip()
+		w.mine(missed)
+		w.batcher.takeEvent(client.Event{Block: &protocol.Block{Header: first}, Tip: w.tip().Height})
+		if reason := w.batcher.pauseReason(); (reason != nil) != (missed > 128) {
+			t.Errorf("with %d headers to read, taps are told: %v", missed, reason)
+		}
+		w.batcher.takeEvent(client.Event{Block: &protocol.Block{Header: w.tip()}, Tip: w.tip().Height})
+		w.run(2)
+		w.wantFromLeader(w.request(pay, alice, bob, 1), ordering.Admit, firstGate, "")
+	}
 }
