@@ -2,8 +2,12 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
+	"slices"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -40,5 +44,29 @@ func TestACollectThatAFallbackMayHavePaidIsConfirmedIfItIsFinalAndNeverRefused(t
 				t.Errorf("%s, and it got %v, not %q", name, err, test.want)
 			}
 		}
+	}
+}
+
+// A follower that has lost the base chain refuses a call if any request in it is not final.
+func TestCollectsThatMayBeUnpaidDoNotSpoilTheLookupOfAResend(t *testing.T) {
+	knownbug.Open(t, "N482")
+	unpaid := protocol.Request{Kind: protocol.KindPay, Nonce: 1}
+	follower := serveFollower(t, func(_ context.Context, ids []string) error {
+		if slices.Contains(ids, unpaid.ID(protocol.Hash{}).String()) {
+			return protocol.Unavailable
+		}
+		return nil
+	})
+	lookup := newDuplicateLookup(node.NewEnv("", slog.New(slog.DiscardHandler)), protocol.Hash{}, []string{follower})
+	doubted := &tap{outOfDate: true, reply: func(protocol.Position, error) {}}
+	doubted.Request = unpaid
+	lookup.enqueue(doubted, finalAt+1)
+	verdict := make(chan error, 1)
+	resent := &tap{outOfDate: true, reply: func(_ protocol.Position, err error) { verdict <- err }}
+	resent.Request = protocol.Request{Kind: protocol.KindPay}
+	lookup.enqueue(resent, finalAt+1)
+	go lookup.run(t.Context()) // only now, so that it finds both waiting
+	if err := <-verdict; err != nil {
+		t.Errorf("the resend of a final payment got %v", err)
 	}
 }

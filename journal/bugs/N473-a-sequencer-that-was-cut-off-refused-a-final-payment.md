@@ -24,6 +24,9 @@ The choice has to be in the log. If the leader only reworded its answers, the ma
 The sequencer's format is 6, so its replicas are upgraded together, and older directories are refused ([runbook](../../docs/runbook.md#upgrade)). A gateway of the last release passes `unavailable` on, and asks no follower.
 
 A base chain that has stopped looks the same. So from 26 minutes into its outage, by default, an overdrawn collect or `kestrel pay` has no verdict until the outage ends or the money is there. Each try takes a call to a follower, of up to 3 s.
+Such a `kestrel pay` ends with status 4 and keeps its nonce. So one who signs another against its warning can be charged for both, where the decline used to free the nonce.
+
+Those calls also crowd out resends of final payments, which is [N482](N482-unpaid-collects-spoil-the-lookup-of-resends.md).
 
 ## What is left
 
