@@ -1,21 +1,27 @@
-# N462: in two rare cases the simulation asks for more than is promised
+# N462: in three rare cases the simulation asks for more than is promised
 
 ## How it showed
 
-Among the new seeds of [the last check](../../docs/audit.md), these failed. Each repeats with `go test ./lab/sim -run Seeds -seed N`.
+Among the new seeds of [the last check](../../docs/audit.md), five failed. Each repeats with `go test ./lab/sim -run Seeds -seed N`: the first two at `161837a`, and the others at `3a7b6c3`.
 
 - **41004016:** "P5: some money is still locked in". With a longer limit, the last 0.75 was claimed 8 blocks later, and the run passed.
 - **41005529:** "P9: block 119 passes over a rider's claim for an account that is new, or has gone ahead of her before".
+- **41019616:** as 41004016. With 32 blocks more it passed.
+- **41016377:** as 41005529. Her claim was not offered to blocks 55 to 79, and that of her withdrawal was paid in block 66.
+- **41013012:** "P7: sequencer1 confirms a tap while a batch has gone 12 blocks without being posted".
 
 ## Cause
 
-Both were traced block by block. Neither breaks a bound of [P9](../../docs/protocol.md).
+The first two were traced block by block. Neither breaks a bound of [P9](../../docs/protocol.md).
 
 In the first, the operator was gone and nobody posted fallbacks, so each entry waited its whole D. A rider's exit was queued at block 783, and a payment to her just behind it. She could exit again only once the first was final.
 Her two exits each took D + 64 blocks, and she looked only every 16. The simulation allows 2D + 64 and two minutes for all that.
 
 In the second, partitions kept the claim of her exit from the base chain for 18 blocks. In the last of them the claim of an ordinary withdrawal of hers was paid, which used her turn, as the rules say.
 P9's bound is for a rider whose sends arrive at every block. The observer skips the blocks that they miss, but does not allow for her turn being used in one.
+
+In the last, every replica lost its disk, and the empty ones sealed at block 11 the very bytes that the lost ones had sealed at block 2. The observer knows a batch by its ID, and so counted from block 2, of which no replica could know.
+Only the first seed's cause has been checked by a second person.
 
 ## Fix
 
