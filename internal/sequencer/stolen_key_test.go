@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -28,6 +29,24 @@ func (w *world) askAbout(id protocol.Hash) *kestrelv1.GetConfirmationResponse {
 	answer, err := (&service{sequencer: w.batcher.sequencer}).Query(w.t.Context(), &kestrelv1.QueryRequest{Question: question})
 	w.must(err)
 	return answer.GetConfirmation()
+}
+
+// P7. No disk is lost.
+func TestAFareOutlivesAThiefWhoPostsWhileTheSequencerIsAway(t *testing.T) {
+	knownbug.Open(t, "N476")
+	w := newWorld(t)
+	w.run(100)
+	fare := w.confirm(w.request(pay, alice, bob, 1))
+	w.mine(1)
+	tip := w.tip()
+	clock := w.genesis.Params.Eligible(tip.Height + 1)
+	builder := protocol.NewBatchBuilder(0)
+	builder.Add(new(protocol.Advance(clock)))
+	w.must(w.Post(t.Context(), builder.Seal(w.genesis.Chain, w.signer, tip.Inbox.Batch, w.block(clock).Queue).Encoded)[0].Err)
+	w.mine(untilFinal)
+	w.restart(w.snapshot())
+	w.run(2 * untilFinal)
+	w.wantFinal(fare)
 }
 
 // C16.

@@ -26,7 +26,7 @@ To doubt after every known loss would be simpler. But a batch that is posted wit
 A backup no longer saves its unposted payments once a batch that it lacks is final. P7 allows that, and their payees can collect them. One that would have failed again is now `records_lost`, where it was `dropped`.
 
 One history with no lost disk pays too: a thief posts with the sequencer's key, and the sequencer does not rebase until that batch is final, 64 blocks later. The disks and the chain are then those of a backup
-that has been put back, so no rule can run the payments again in the one case and not in the other. Reorgs, outages, failovers and the machine's own abandoned batches show neither sign.
+that has been put back, so no rule can run the payments again in the one case and not in the other. That is [N476](N476-a-thiefs-final-batch-looks-like-a-backup.md). Reorgs, outages, failovers and the machine's own abandoned batches show neither sign.
 
 A `Rewind` has one more field, and a snapshot one more byte for each abandoned batch, within format 6.
 
