@@ -21,6 +21,7 @@ Two equal requests with no larger one are two bills, as when a reorg drops two f
 ## Cost
 
 In that state the rider must first repeat the larger request, or give `--nonce`. The pages have no such flag: there she waits until another request has used one of the nonces for good, or the tries expire.
+It can come about with no fault: two equal tickets that `status` has shown as not found, and then a larger payment that is declined. Without `--nonce` it ends some 40 blocks after another request has taken one of the nonces.
 
 ## Tests
 
