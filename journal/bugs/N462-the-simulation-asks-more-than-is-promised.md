@@ -2,13 +2,14 @@
 
 ## How it showed
 
-Among the new seeds of [the last check](../../docs/audit.md), five failed. Each repeats with `go test ./lab/sim -run Seeds -seed N`: the first two at `161837a`, and the others at `3a7b6c3`.
+Among the new seeds of [the last check](../../docs/audit.md), six failed. Each repeats with `go test ./lab/sim -run Seeds -seed N`: the first two at `161837a`, the next three at `3a7b6c3`, and the last at `ceeafe7`.
 
 - **41004016:** "P5: some money is still locked in". With a longer limit, the last 0.75 was claimed 8 blocks later, and the run passed.
 - **41005529:** "P9: block 119 passes over a rider's claim for an account that is new, or has gone ahead of her before".
 - **41019616:** as 41004016. With 32 blocks more it passed.
 - **41016377:** as 41005529. Her claim was not offered to blocks 55 to 79, and that of her withdrawal was paid in block 66.
 - **41013012:** "P7: sequencer1 confirms a tap while a batch has gone 12 blocks without being posted".
+- **41026761:** as 41005529. Her claim was not offered to blocks 71 to 102, and that of her withdrawal was paid in block 101.
 
 ## Cause
 
@@ -20,7 +21,7 @@ Her two exits each took D + 64 blocks, and she looked only every 16. The simulat
 In the second, partitions kept the claim of her exit from the base chain for 18 blocks. In the last of them the claim of an ordinary withdrawal of hers was paid, which used her turn, as the rules say.
 P9's bound is for a rider whose sends arrive at every block. The observer skips the blocks that they miss, but does not allow for her turn being used in one.
 
-In the last, every replica lost its disk, and the empty ones sealed at block 11 the very bytes that the lost ones had sealed at block 2. The observer knows a batch by its ID, and so counted from block 2, of which no replica could know.
+In 41013012, every replica lost its disk, and the empty ones sealed at block 11 the very bytes that the lost ones had sealed at block 2. The observer knows a batch by its ID, and so counted from block 2, of which no replica could know.
 Only the first seed's cause has been checked by a second person.
 
 ## Fix
