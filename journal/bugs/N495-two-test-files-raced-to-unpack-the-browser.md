@@ -10,7 +10,7 @@ The browser that npm installs unpacks itself on first use, and skips that if its
 
 ## Fix
 
-`npm test` unpacks it first, in `test/unpack.ts`. No test changed.
+`npm test` unpacks it first, in `test/unpack.ts`. No test changed. A first attempt made that a `pretest` script, which `.npmrc` turns off, and the next run failed alike.
 
 ## Cost
 
