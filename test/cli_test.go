@@ -162,13 +162,17 @@ func (s stream) step(name string) answer {
 	return s.next("the step "+name, func(line answer) bool { return line.Step == name })
 }
 
-func (s stream) event(id, state string) {
+// event waits for a request to be shown in some states, in order. One line can hold several of them.
+func (s stream) event(id string, states ...string) {
 	s.Helper()
-	s.next("the event "+state, func(line answer) bool {
-		return slices.ContainsFunc(line.Events, func(raw json.RawMessage) bool {
+	s.next("the events "+strings.Join(states, ", "), func(line answer) bool {
+		for _, raw := range line.Events {
 			var event answer
-			return json.Unmarshal(raw, &event) == nil && event.ID == id && event.State == state
-		})
+			if len(states) > 0 && json.Unmarshal(raw, &event) == nil && event.ID == id && event.State == states[0] {
+				states = states[1:]
+			}
+		}
+		return len(states) == 0
 	})
 }
 

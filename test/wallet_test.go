@@ -367,8 +367,7 @@ func TestTheWalletPaysOnAfterAReorgThatWatchHasSeen(t *testing.T) {
 	paid := s.run("pay alice metro 2.75")
 	watch.event(paid.ID, "posted")
 	s.reorg(deepReorg)
-	watch.event(paid.ID, "reverted")
-	watch.event(paid.ID, "posted")
+	watch.event(paid.ID, "reverted", "posted")
 
 	if status, got := s.try("pay alice bob 1"); status != 0 {
 		t.Errorf("after a reorg that lost nothing: status %d, %+v", status, got.Error)

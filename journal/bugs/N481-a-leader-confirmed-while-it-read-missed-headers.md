@@ -16,6 +16,7 @@ It notes that height, and the 64 blocks of P7 are counted up to it. A block that
 ## Cost
 
 After a cut of over 64 blocks, the gates can shut while the missed headers are read. If the base chain is lost again meanwhile, they stay shut until it is back.
+That also goes for a standby that was caught so and is then elected, though its machine is current, as a second review showed.
 
 ## Tests
 
