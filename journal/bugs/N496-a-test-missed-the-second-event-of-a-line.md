@@ -6,7 +6,7 @@ In one full run of CI, `TestTheWalletPaysOnAfterAReorgThatWatchHasSeen` saw a pa
 
 ## Cause
 
-A follower that is a little late puts both events in one page, and so in one line. The test's wait for the first used up that line. The run did not keep the line, so this is an inference.
+A follower that is a little late puts both events in one page, and so in one line. The test's wait for the first used up that line. With the followers paused over the reorg, the old test hung and the new one passed. A second person checked that it is as strict.
 
 ## Fix
 
