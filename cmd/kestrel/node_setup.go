@@ -103,6 +103,9 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			announceCrypto(n.env)
 			n.turns().Apply()
 			node.ApplyMemoryLimit(n.env.Log, memlimit.FromCgroup)
+			if n.role == deploy.Base || n.role == deploy.Sequencer || n.role == deploy.Follower {
+				node.ReserveForAccounts(n.genesis)
+			}
 			return markHalt(serve(command.Context(), n))
 		},
 	}

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/huge"
 )
 
 // heapShare is the part of a memory limit that the Go runtime is told to keep within. The
@@ -24,4 +26,14 @@ func ApplyMemoryLimit(log *slog.Logger, hardLimit func() (uint64, error)) {
 	soft := int64(heapShare * float64(limit))
 	debug.SetMemoryLimit(soft)
 	log.Info("keeping within the memory limit", "limit_mib", limit>>20, "heap_mib", soft>>20)
+}
+
+// heapPerGenesisByte is about what a node holds for good of keys, states and their tree, with the collector's room.
+const heapPerGenesisByte = 4
+
+// ReserveForAccounts has all that lie in huge pages. It is called once, before the genesis is loaded.
+func ReserveForAccounts(genesisPath string) {
+	if file, err := os.Stat(genesisPath); err == nil { // loading it reports any failure
+		huge.Reserve(heapPerGenesisByte * file.Size())
+	}
 }

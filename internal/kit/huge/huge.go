@@ -1,0 +1,29 @@
+// Package huge gives a part of Go's heap huge pages, where the kernel has them only for those who ask.
+// Among millions of accounts most of a miss in the cache is the walk of the page tables, which they
+// shorten, and they are touched for the first time with one fault for 512 (journal/decisions/244).
+package huge
+
+import "runtime/debug"
+
+// pieceSize is small enough that no kernel refuses it as more than it could ever back.
+const pieceSize = 64 << 20
+
+// Reserve has the next so many bytes of the heap lie in huge pages, now and whenever they are used again.
+// It takes no memory itself. But the kernel may fill in what the runtime gives back of them, so ask for
+// no more than the process will hold for good. It never asks for more than half of the runtime's memory limit.
+//
+// The runtime has no such option, and forgets any advice on addresses that it has yet to map. So this
+// has it map them, advises the kernel, and frees them untouched. The allocator prefers the lowest addresses.
+func Reserve(bytes int64) {
+	pieces := make([][]byte, min(bytes, debug.SetMemoryLimit(-1)/2)/pieceSize)
+	if len(pieces) == 0 || !onRequest() {
+		return
+	}
+	defer debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceSize)
+		advise(pieces[i])
+	}
+	clear(pieces)
+}

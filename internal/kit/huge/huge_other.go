@@ -1,0 +1,6 @@
+//go:build !linux
+
+package huge
+
+func onRequest() bool { return false }
+func advise([]byte)   {}
