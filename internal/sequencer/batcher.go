@@ -312,13 +312,22 @@ func (b *batcher) post(ctx context.Context, tip *protocol.Header) error {
 		if oldest { // later batches do not count, or one a block would keep a lost one from being sent again
 			b.movedAt = b.height()
 		}
-		// A long backlog takes many blocks to send. If the rest can no longer land, the
-		// next round should know at once, and the new tip is what starts it.
-		if now, _ := b.tip.get(); now != nil && (now.Fork != tip.Fork || view.SyncStatus(b.params, now) == ordering.Stale) {
+		if b.hasNews(&view, tip) {
 			return nil
 		}
 	}
 	return nil
+}
+
+// hasNews reports whether a header has come since tip, by which the batches that are left to send are in blocks already,
+// or can no longer land. They may take many blocks to send, so the next round should know at once, and that header starts it.
+func (b *batcher) hasNews(view *ordering.View, tip *protocol.Header) bool {
+	now, _ := b.tip.get()
+	if now == nil {
+		return false
+	}
+	alreadyPosted := view.Holds(now.Inbox.Batch) && now.Inbox.Batch.Number > b.sent.Number
+	return alreadyPosted || now.Fork != tip.Fork || view.SyncStatus(b.params, now) == ordering.Stale
 }
 
 // loadFirst returns the first batch, and as many more as fit in limit bytes.
