@@ -35,16 +35,17 @@ func (t *Table) WritePacked(w *codec.Writer) {
 }
 
 func (p *page) appendRows(packed []byte) []byte {
-	for i, r := range p.rows {
-		record := p.shelves.record(protocol.AccountIndex(i))
-		head := uint64(len(record))*recordUnit + min(uint64(r.next), 1)*hasNext + min(uint64(r.orders), 1)*hasOrders
+	for i, orders := range p.orders {
+		next := p.next(protocol.AccountIndex(i))
+		record := p.shelf.record(protocol.AccountIndex(i))
+		head := uint64(len(record))*recordUnit + min(uint64(next), 1)*hasNext + min(uint64(orders), 1)*hasOrders
 		packed = binary.AppendUvarint(packed, head)
-		packed = binary.AppendUvarint(packed, uint64(r.balance))
-		if r.next != 0 {
-			packed = binary.AppendUvarint(packed, uint64(r.next))
+		packed = binary.AppendUvarint(packed, uint64(p.balances[i]))
+		if next != 0 {
+			packed = binary.AppendUvarint(packed, uint64(next))
 		}
-		if r.orders != 0 {
-			packed = binary.AppendUvarint(packed, uint64(r.orders))
+		if orders != 0 {
+			packed = binary.AppendUvarint(packed, uint64(orders))
 		}
 		packed = append(packed, record...)
 	}
@@ -64,13 +65,14 @@ func ReadPackedTable(r *codec.Reader) Table {
 	var t Table
 	var total protocol.Amount
 	for left := r.Uint(); left > 0 && r.OK(); left -= min(left, PageSize) {
-		p := page{rows: make([]row, min(left, PageSize))}
+		accounts := int(min(left, PageSize))
+		p := newPage(accounts, accounts)
 		r.Fail(p.fillRows(r.Bytes(), &total))
 		p.plain.read(r)
 		p.wideOrders.read(r)
 		t.pages = append(t.pages, p)
 		t.owned = append(t.owned, true)
-		t.length += len(p.rows)
+		t.length += len(p.balances)
 	}
 	t.changed = make([]uint64, (t.length+63)/64)
 	return t
@@ -79,39 +81,29 @@ func ReadPackedTable(r *codec.Reader) Table {
 // fillRows adds the balances to total.
 func (p *page) fillRows(packed []byte, total *protocol.Amount) error {
 	d := fields.NewDecoder(packed)
-	records := make(shelf, shelfHead)
-	for first := 0; first < len(p.rows); first += shelfSize {
-		records = records[:shelfHead]
-		for n := range shelfSize {
-			if first+n < len(p.rows) {
-				records = append(records, p.rows[first+n].fill(&d, total)...)
-			}
-			binary.LittleEndian.PutUint16(records[2*n:], uint16(len(records)-shelfHead))
-		}
-		if len(records) == shelfHead {
-			continue
-		}
-		if p.shelves == nil {
-			p.shelves = new(shelves)
-		}
-		p.shelves.all[first/shelfSize] = slices.Clone(records)
+	records := make([]byte, 0, len(packed))
+	for n := range p.balances {
+		record := p.fillRow(n, &d, total)
+		p.shelf.places[n] = placeOf(len(records), len(record))
+		records = append(records, record...)
 	}
+	p.shelf.records = append(p.shelf.records, records...)
 	if d.Failed() || d.More() {
 		return errBadPage
 	}
 	return nil
 }
 
-func (r *row) fill(d *fields.Decoder, total *protocol.Amount) (record []byte) {
+func (p *page) fillRow(n int, d *fields.Decoder, total *protocol.Amount) (record []byte) {
 	head := d.Varint()
-	r.balance = protocol.Amount(d.Varint())
+	p.balances[n] = protocol.Amount(d.Varint())
 	if head&hasNext != 0 {
-		r.next = protocol.Nonce(d.Varint())
+		p.setNext(protocol.AccountIndex(n), protocol.Nonce(d.Varint()))
 	}
 	if head&hasOrders != 0 {
-		r.orders = orderMark(d.Varint())
+		p.orders[n] = orderMark(d.Varint())
 	}
-	sum, fits := total.Plus(r.balance)
+	sum, fits := total.Plus(p.balances[n])
 	*total = sum
 	d.Require(fits && head/recordUnit <= maxRecord)
 	return d.Bytes(head / recordUnit)

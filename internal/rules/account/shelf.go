@@ -8,80 +8,88 @@ import (
 )
 
 const (
-	// shelfSize is how many neighbouring accounts have their gaps of orders packed together.
-	shelfSize = 32
-	shelfHead = 2 * shelfSize
-	// maxRecord bounds the packed gaps of one account. A shelf of such records can be indexed in 16 bits.
+	// maxRecord bounds the packed gaps of one account.
 	maxRecord = wideWindow * 2 * (binary.MaxVarintLen64 + 1)
-	_         = uint16(shelfSize * maxRecord)
+	sizeBits  = 9
+	_         = uint(1<<sizeBits - 1 - maxRecord)
+
+	// A shelf is copied with room for one part in so many more than it holds, and again if that much of it is holes.
+	slackShare = 32
 )
 
-// shelf holds a record for each of shelfSize accounts: where each ends, in two bytes, and then
-// the records. Nearly every rider has gaps among her orders, so a slice for each would give
-// the garbage collector millions of pointers to follow (journal/decisions/102).
-//
-// That of accounts which have never had a gap is nil.
-type shelf []byte
-
-func (s shelf) bounds(n int) (from, to int) {
-	if n > 0 {
-		from = int(binary.LittleEndian.Uint16(s[2*n-2:]))
-	}
-	return shelfHead + from, shelfHead + int(binary.LittleEndian.Uint16(s[2*n:]))
+// shelf holds a record for each account of a page, in any order, with holes where some have been replaced.
+// Nearly every rider has gaps among her orders, so a slice for each, or for each few, would give
+// the garbage collector millions of pointers to follow (journal/decisions/102 and 244).
+type shelf struct {
+	places  []place
+	records []byte
+	holes   int32 // their bytes
+	// shared says that another page can see it. Few fares change a gap, so a page that is copied goes on sharing its shelf until one does.
+	shared bool
 }
 
-func (s shelf) record(n int) []byte {
-	if s == nil {
-		return nil
-	}
-	from, to := s.bounds(n)
-	return s[from:to]
+// place is where a record starts, above its size.
+type place uint32
+
+func placeOf(start, size int) place { return place(start<<sizeBits | size) }
+
+func (p place) start() int { return int(p >> sizeBits) }
+func (p place) size() int  { return int(p % (1 << sizeBits)) }
+
+func (s *shelf) record(i protocol.AccountIndex) []byte {
+	at := s.places[i%PageSize]
+	return s.records[at.start():][:at.size()]
 }
 
-// shelves are those of a page. Few fares change a gap, so a page that is copied goes on sharing each until it does.
-type shelves struct {
-	all     [PageSize / shelfSize]shelf
-	private [PageSize / shelfSize]bool // whether no other page can see it
+// open adds an account, whose record is empty.
+func (s *shelf) open() {
+	s.unshare()
+	s.places = append(s.places, 0)
 }
 
-func (s *shelves) clone() *shelves {
-	if s == nil {
-		return nil
+// put replaces the record of account i. It seldom copies the shelf: with a copy for each
+// payment, a block of payments that skip orders would outlast a block's time (P9).
+func (s *shelf) put(i protocol.AccountIndex, record []byte) {
+	s.unshare()
+	at := &s.places[i%PageSize]
+	if len(record) <= at.size() {
+		s.holes += int32(at.size() - len(record))
+		*at = placeOf(at.start(), copy(s.records[at.start():], record))
+	} else {
+		if len(record) > cap(s.records)-len(s.records) {
+			s.moveRecords()
+		}
+		s.holes += int32(at.size())
+		*at = placeOf(len(s.records), len(record))
+		s.records = append(s.records, record...)
 	}
-	return &shelves{all: s.all}
+	if int(s.holes) > len(s.records)/slackShare+maxRecord {
+		s.moveRecords()
+	}
 }
 
-func (s *shelves) record(i protocol.AccountIndex) []byte {
-	if s == nil {
-		return nil
+func (s *shelf) unshare() {
+	if s.shared {
+		s.shared = false
+		s.places = slices.Clone(s.places)
+		s.moveRecords()
 	}
-	return s.all[i%PageSize/shelfSize].record(int(i % shelfSize))
 }
 
-// put replaces the record of account i, in place if it can: with a new shelf for each payment, a block
-// of payments that skip orders would outlast a block's time (P9).
-func (s *shelves) put(i protocol.AccountIndex, record []byte) {
-	which := i % PageSize / shelfSize
-	n := int(i % shelfSize)
-	old := s.all[which]
-	if old == nil {
-		old = make(shelf, shelfHead)
+// moveRecords leaves out the holes, and makes room for any one record.
+func (s *shelf) moveRecords() {
+	old := s.records
+	size := len(old) - int(s.holes)
+	s.records = slices.Grow([]byte(nil), size+size/slackShare+maxRecord)
+	if s.holes == 0 {
+		s.records = append(s.records, old...)
+		return
 	}
-	from, to := old.bounds(n)
-	growth := len(record) - (to - from)
-	size := len(old) + growth
-	changed := old
-	if !s.private[which] || size > cap(old) || size+size/4+maxRecord < cap(old) {
-		changed = append(slices.Grow(shelf(nil), size), old[:from]...)
+	for n, at := range s.places {
+		s.places[n] = placeOf(len(s.records), at.size())
+		s.records = append(s.records, old[at.start():][:at.size()]...)
 	}
-	changed = changed[:size]
-	copy(changed[to+growth:], old[to:])
-	copy(changed[from:], record)
-	for ; n < shelfSize; n++ {
-		binary.LittleEndian.PutUint16(changed[2*n:], binary.LittleEndian.Uint16(changed[2*n:])+uint16(growth))
-	}
-	s.all[which] = changed
-	s.private[which] = true
+	s.holes = 0
 }
 
 // anchor returns where a record is measured from: a round number at or a little above the window's

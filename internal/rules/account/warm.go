@@ -7,8 +7,6 @@ import (
 // WarmAtOnce is how many accounts it pays to warm together.
 const WarmAtOnce = 64
 
-const cacheLine = 64
-
 // Warm brings into the processor's cache what finding some keys, and then moving
 // money between their accounts, will read. It changes nothing, and t may be nil.
 //
@@ -39,43 +37,58 @@ func Warm(d *Directory, t *Table, keys []*protocol.Key) (read uint64) {
 		key := &x.keys[i]
 		read += uint64(key[0]) + uint64(key[len(key)-1])
 		if t != nil {
-			read += uint64(t.Balance(protocol.AccountIndex(i)))
+			read += t.pages[i/PageSize].touchAccount(int(i % PageSize))
 		}
 	}
 	return read
 }
 
-// Touch is Warm for operations. It follows the way to the shelf of each sender whose order will change a gap.
+// Touch is Warm for operations. It follows the way to the record of each sender whose order will change a gap.
 //
 //go:noinline
 func (t *Table) Touch(ops []protocol.Op) (read uint64) {
 	for first := 0; first < len(ops); first += WarmAtOnce { // slices.Chunk would move the operations to the heap
 		some := ops[first:min(first+WarmAtOnce, len(ops))]
 		for i := range some {
-			for _, account := range [...]protocol.AccountIndex{some[i].From, some[i].To} {
-				if t.Has(account) {
-					r := t.row(account)
-					read += uint64(r.balance) + uint64(r.orders) + t.changed[account/64]
-				}
+			if from := some[i].From; t.Has(from) {
+				read += t.pages[from/PageSize].touch() + t.changed[from/64]
 			}
 		}
-		var needed [WarmAtOnce]shelf
+		for i := range some {
+			if from := some[i].From; t.Has(from) {
+				read += t.pages[from/PageSize].touchAccount(int(from % PageSize))
+			}
+		}
+		for i := range some {
+			if to := some[i].To; t.Has(to) {
+				read += uint64(t.Balance(to)) + t.changed[to/64]
+			}
+		}
 		for i := range some {
 			op := &some[i]
-			if !op.Nonce.IsTry() || !t.Has(op.From) || op.Nonce.Order() == t.row(op.From).orders.next().Order() {
-				continue
-			}
-			if s := t.pages[op.From/PageSize].shelves; s != nil {
-				needed[i] = s.all[op.From%PageSize/shelfSize]
-			}
-		}
-		for _, s := range needed[:len(some)] {
-			for at := 0; at < len(s); at += cacheLine {
-				read += uint64(s[at])
+			if op.Nonce.IsTry() && t.Has(op.From) && op.Nonce.Order() != t.mark(op.From).next().Order() {
+				s := &t.pages[op.From/PageSize].shelf
+				read += s.touch(s.places[op.From%PageSize].start()) + s.touch(len(s.records)-1)
 			}
 		}
 	}
 	return read
+}
+
+// touch reads each cache line of the page itself.
+func (p *page) touch() uint64 {
+	return uint64(len(p.balances)+len(p.shelf.places)) + uint64(p.shelf.holes)
+}
+
+func (p *page) touchAccount(n int) uint64 {
+	return uint64(p.balances[n]) + uint64(p.orders[n]) + uint64(p.next(protocol.AccountIndex(n))) + uint64(p.shelf.places[n])
+}
+
+func (s *shelf) touch(at int) uint64 {
+	if uint(at) < uint(len(s.records)) {
+		return uint64(s.records[at])
+	}
+	return 0
 }
 
 // Hint is one more than the index of an account that is open at genesis, and so in every state, or else 0.
@@ -108,25 +121,12 @@ func (g *Genesis) Hints(keys []*protocol.Key) (hints [WarmAtOnce]Hint) {
 //
 //go:noinline
 func (t *Table) TouchLeaves(accounts []int) (read uint64) {
-	var needed [WarmAtOnce]shelf
-	for n, i := range accounts {
-		read += uint64(t.row(protocol.AccountIndex(i)).balance)
-		if s := t.pages[i/PageSize].shelves; s != nil {
-			needed[n] = s.all[i%PageSize/shelfSize]
-		}
+	for _, i := range accounts {
+		read += t.pages[uint(i)/PageSize].touchAccount(int(uint(i) % PageSize))
 	}
-	for _, s := range needed[:len(accounts)] {
-		if len(s) > 0 {
-			read += uint64(s[0] + s[shelfHead-1] + s[len(s)-1])
-		}
-	}
-	for n, i := range accounts {
-		needed[n] = needed[n].record(i % shelfSize)
-	}
-	for _, record := range needed[:len(accounts)] {
-		if len(record) > 0 {
-			read += uint64(record[0] + record[len(record)-1])
-		}
+	for _, i := range accounts {
+		s := &t.pages[uint(i)/PageSize].shelf
+		read += s.touch(s.places[uint(i)%PageSize].start())
 	}
 	return read
 }

@@ -14,13 +14,17 @@ const wideWindow = 16
 // gapScratch has room to unpack a window that is not wide, and to add a gap to it.
 type gapScratch [wideWindow + 1]protocol.Gap
 
-// orderMark is what a row holds of the window of orders: its Next, whose top bit is always set.
+// orderMark is what a column holds of the window of orders: its Next, whose top bit is always set.
 // So here that bit says instead whether the window has more than protocol.FreeGaps.
 type orderMark uint64
 
 const crowded = orderMark(protocol.FirstTry)
 
 func (m orderMark) next() protocol.Nonce { return protocol.Nonce(m) | protocol.FirstTry }
+
+func (t *Table) mark(i protocol.AccountIndex) orderMark {
+	return t.pages[i/PageSize].orders[i%PageSize]
+}
 
 func markOf(window protocol.Orders) orderMark {
 	if len(window.Gaps) > protocol.FreeGaps {
@@ -46,7 +50,7 @@ func (t *Table) listed(i protocol.AccountIndex, gaps []protocol.Gap) protocol.No
 }
 
 // Next returns the lowest plain nonce of account i above all used ones.
-func (t *Table) Next(i protocol.AccountIndex) protocol.Nonce { return t.row(i).next }
+func (t *Table) Next(i protocol.AccountIndex) protocol.Nonce { return t.pages[i/PageSize].next(i) }
 
 // Unused reports whether account i can still use nonce.
 func (t *Table) Unused(i protocol.AccountIndex, nonce protocol.Nonce) bool {
@@ -60,7 +64,7 @@ func (t *Table) CheckNonce(i protocol.AccountIndex, nonce protocol.Nonce) protoc
 		if !t.plain(i).Unused(nonce) {
 			return protocol.NonceUsed
 		}
-	case nonce < t.row(i).orders.next():
+	case nonce < t.mark(i).next():
 		var scratch gapScratch
 		return t.orders(i, &scratch).Check(nonce)
 	}
@@ -73,7 +77,7 @@ func (t *Table) CheckNonce(i protocol.AccountIndex, nonce protocol.Nonce) protoc
 func (t *Table) GapsAround(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, fees *protocol.Fees) (beside [2]protocol.Gap, atRisk []protocol.Gap) {
 	var scratch gapScratch
 	var window protocol.Nonces
-	switch mark := t.row(i).orders; {
+	switch mark := t.mark(i); {
 	case !nonce.IsTry():
 		window = t.plain(i)
 	case mark&crowded != 0 || nonce.Order() != mark.next().Order():
@@ -159,11 +163,11 @@ func (t *Table) Empty(i protocol.AccountIndex, fees *protocol.Fees) { t.lower(i,
 // at all times, and the money that there is bounds all gaps (P10).
 func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, fees *protocol.Fees) {
 	p := t.writable(i)
-	p.rows[i%PageSize].balance = balance
+	p.balances[i%PageSize] = balance
 	if plain := t.plain(i); len(plain.Gaps) > protocol.FreeGaps {
 		p.plain.set(i, plain.Narrow(fees.Window(balance)).Gaps)
 	}
-	if t.row(i).orders&crowded != 0 {
+	if t.mark(i)&crowded != 0 {
 		var scratch gapScratch
 		if window, width := t.orders(i, &scratch), fees.Window(balance); len(window.Gaps) > width {
 			window.Gaps = window.Gaps[len(window.Gaps)-width:]
@@ -174,7 +178,7 @@ func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, fees *pr
 
 // plain returns the window of plain nonces of account i, whose gaps the next write may change.
 func (t *Table) plain(i protocol.AccountIndex) protocol.Nonces {
-	return protocol.Nonces{Next: t.row(i).next, Gaps: t.pages[i/PageSize].plain.gaps[i]}
+	return protocol.Nonces{Next: t.pages[i/PageSize].next(i), Gaps: t.pages[i/PageSize].plain.gaps[i]}
 }
 
 func (t *Table) usePlain(i protocol.AccountIndex, nonce protocol.Nonce, width int) {
@@ -187,7 +191,7 @@ func (t *Table) usePlain(i protocol.AccountIndex, nonce protocol.Nonce, width in
 		window.SpendInPlace(nonce)
 		window.Gaps = narrowInPlace(window.Gaps, width)
 	}
-	p.rows[i%PageSize].next = window.Next
+	p.setNext(i, window.Next)
 	p.plain.set(i, window.Gaps)
 }
 
@@ -199,20 +203,20 @@ func narrowInPlace(gaps []protocol.Gap, width int) []protocol.Gap {
 // then the caller must not change them, and the next write may.
 func (t *Table) orders(i protocol.AccountIndex, scratch *gapScratch) protocol.Orders {
 	p := &t.pages[i/PageSize]
-	mark := p.rows[i%PageSize].orders
+	mark := p.orders[i%PageSize]
 	window := protocol.Orders{Next: mark.next()}
 	if mark&crowded != 0 {
 		window.Gaps = p.wideOrders.gaps[i]
 	}
 	if window.Gaps == nil {
-		window.Gaps = unpack(scratch[:], p.shelves.record(i), window.Next)
+		window.Gaps = unpack(scratch[:], p.shelf.record(i), window.Next)
 	}
 	return window
 }
 
 func (t *Table) useTry(i protocol.AccountIndex, try protocol.Nonce, paid bool, time protocol.Height, width int) {
 	p := t.writable(i)
-	mark := &p.rows[i%PageSize].orders
+	mark := &p.orders[i%PageSize]
 	if next := mark.next(); try.Order() == next.Order() { // a wallet that counts changes no gap, so none is read
 		if after := (protocol.Orders{Next: next}).Use(try, paid, time); anchor(after.Next) == anchor(next) {
 			*mark = markOf(after) | *mark&crowded
@@ -239,7 +243,7 @@ func (t *Table) useTry(i protocol.AccountIndex, try protocol.Nonce, paid bool, t
 // setOrders stores a copy of a window: on its shelf, unless it is wide.
 func (t *Table) setOrders(i protocol.AccountIndex, window protocol.Orders) {
 	p := t.writable(i)
-	p.rows[i%PageSize].orders = markOf(window)
+	p.orders[i%PageSize] = markOf(window)
 	record := make([]byte, 0, maxRecord)
 	var wide []protocol.Gap
 	if len(window.Gaps) < wideWindow {
@@ -248,13 +252,9 @@ func (t *Table) setOrders(i protocol.AccountIndex, window protocol.Orders) {
 		wide = append(wide, window.Gaps...)
 	}
 	p.wideOrders.set(i, wide)
-	if slices.Equal(record, p.shelves.record(i)) {
-		return
+	if !slices.Equal(record, p.shelf.record(i)) {
+		p.shelf.put(i, record)
 	}
-	if p.shelves == nil {
-		p.shelves = new(shelves)
-	}
-	p.shelves.put(i, record)
 }
 
 // gapLists holds a list of gaps for the few accounts of a page that have one.

@@ -101,7 +101,7 @@ func BenchmarkBlocksOfFares(b *testing.B) {
 func BenchmarkTheDearestOrders(b *testing.B) {
 	for name, gaps := range map[string]protocol.Amount{"widest that is packed": 15, "narrowest that is not": 16, "widest": protocol.MaxGaps} {
 		b.Run(name, func(b *testing.B) {
-			const riders = 32
+			const riders = account.PageSize
 			state := rollup.New(bondedCrowd(riders, (gaps-protocol.FreeGaps)*1_00+50))
 			state.Advance(protocol.OrderLife, nil)
 			pay := func(from protocol.AccountIndex, nonce protocol.Nonce) {
