@@ -130,13 +130,13 @@ func (a *AccountLeaf) appendTagged(b []byte) []byte {
 // HashLeaves is a faster [AccountLeaf.Hash] for many. It sets one of the hashes for each leaf.
 func HashLeaves(hashes []Hash, leaves []AccountLeaf) {
 	var room [hashedAtOnce * leafSize]byte
-	for some := range slices.Chunk(leaves, hashedAtOnce) {
+	for first := 0; first < len(leaves); first += hashedAtOnce { // slices.Chunk would move the leaves to the heap
+		some := leaves[first:min(first+hashedAtOnce, len(leaves))]
 		messages := room[:0]
 		for i := range some {
 			messages = some[i].appendTagged(messages)
 		}
-		lanes.Sum256(hashes[:len(some)], messages)
-		hashes = hashes[len(some):]
+		lanes.Sum256(hashes[first:][:len(some)], messages)
 	}
 }
 

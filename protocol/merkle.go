@@ -18,14 +18,14 @@ const (
 // NodeHash joins two subtrees.
 func NodeHash(left, right *Hash) Hash {
 	var b [nodeSize]byte
-	putNode(&b, left, right)
+	putNode(&b, *left, *right)
 	return hashOf(b[:])
 }
 
-func putNode(b *[nodeSize]byte, left, right *Hash) {
+func putNode(b *[nodeSize]byte, left, right Hash) {
 	b[0] = tagNode
-	*(*Hash)(b[1:]) = *left
-	*(*Hash)(b[1+len(left):]) = *right
+	*(*Hash)(b[1:]) = left
+	*(*Hash)(b[1+len(left):]) = right
 }
 
 // JoinPairs is a faster NodeHash for many. It returns the parent of each two children, written over the first half of them.
@@ -35,7 +35,7 @@ func JoinPairs(children []Hash) (parents []Hash) {
 	for some := range slices.Chunk(children, 2*hashedAtOnce) {
 		pairs := len(some) / 2
 		for i := range pairs {
-			putNode((*[nodeSize]byte)(messages[i*nodeSize:]), &some[2*i], &some[2*i+1])
+			putNode((*[nodeSize]byte)(messages[i*nodeSize:]), some[2*i], some[2*i+1])
 		}
 		lanes.Sum256(children[done:done+pairs], messages[:pairs*nodeSize])
 		done += pairs

@@ -12,7 +12,9 @@ import (
 
 const (
 	// hashesPerJob makes a job long enough to be worth handing to another core.
-	hashesPerJob = 2048
+	hashesPerJob = 1024
+	// levelsPerJob is how far a job climbs, so that a node is still in the cache when its parent wants it.
+	levelsPerJob = 11
 	// fetchedTogether is how many nodes have their children fetched before any is
 	// hashed. In a large tree each fetch misses the cache, and this way they overlap.
 	fetchedTogether = 64
@@ -62,37 +64,60 @@ func (t *Tree) UpdateInGroups(size int, changed []int, leaves Leaves, run parall
 	}
 	t.size = size
 	t.leaves = leaves
-	for n := 0; len(stale) > 0; n++ {
+	for n := 0; has>>n > 0; n++ {
 		if n == len(t.levels) {
 			t.levels = append(t.levels, nil)
 		}
 		t.levels[n].grow(has >> n)
-		run.Chunks(len(stale), hashesPerJob, func(from, to int) { t.refresh(n, stale[from:to]) })
-		stale = ancestors(stale[:0], stale, 1, has>>(n+1))
+	}
+	for n := 0; len(stale) > 0; n += levelsPerJob {
+		jobs := cutBetweenSubtrees(stale)
+		run(len(jobs), func(i int) { jobs[i] = t.climb(n, jobs[i]) })
+		stale = stale[:0]
+		for _, above := range jobs {
+			stale = append(stale, above...)
+		}
 	}
 }
 
-// refresh hashes again some nodes of the nth stored level.
-func (t *Tree) refresh(n int, nodes []int) {
+// cutBetweenSubtrees cuts ascending nodes into jobs, no two of which share a node levelsPerJob higher.
+func cutBetweenSubtrees(nodes []int) (jobs [][]int) {
+	for len(nodes) > 0 {
+		end := min(hashesPerJob, len(nodes))
+		for end < len(nodes) && nodes[end]>>levelsPerJob == nodes[end-1]>>levelsPerJob {
+			end++
+		}
+		jobs = append(jobs, nodes[:end])
+		nodes = nodes[end:]
+	}
+	return jobs
+}
+
+// climb hashes again some nodes of the nth stored level, and their ancestors, through levelsPerJob
+// levels. It returns the stale nodes of the next level, written over the first of those given.
+func (t *Tree) climb(n int, nodes []int) []int {
 	var hashes []protocol.Hash
 	var indexes []int
-	for chunk := range slices.Chunk(nodes, fetchedTogether) {
-		if n == 0 {
-			indexes = appendLeavesBelow(indexes[:0], t.Unstored, chunk...)
-			hashes = t.fromLeaves(hashes, t.Unstored, indexes)
-		} else {
-			t.levels[n-1].touch(chunk, 1)
-			hashes = slices.Grow(hashes[:0], 2*len(chunk))
-			for _, i := range chunk {
-				hashes = append(hashes, *t.levels[n-1].at(2 * i), *t.levels[n-1].at(2*i + 1))
+	for top := n + levelsPerJob; n < top; n++ {
+		for chunk := range slices.Chunk(nodes, fetchedTogether) {
+			if n == 0 {
+				indexes = appendLeavesBelow(indexes[:0], t.Unstored, chunk...)
+				hashes = t.fromLeaves(hashes, t.Unstored, indexes)
+			} else {
+				hashes = slices.Grow(hashes[:0], 2*len(chunk))[:2*len(chunk)]
+				for j, i := range chunk {
+					*(*pair)(hashes[2*j:]) = t.levels[n-1].below(i)
+				}
+				hashes = protocol.JoinPairs(hashes)
 			}
-			hashes = protocol.JoinPairs(hashes)
+			t.levels[n].touch(chunk)
+			for j, i := range chunk {
+				*t.levels[n].at(i) = hashes[j]
+			}
 		}
-		t.levels[n].touch(chunk, 0)
-		for j, i := range chunk {
-			*t.levels[n].at(i) = hashes[j]
-		}
+		nodes = ancestors(nodes[:0], nodes, 1, t.size>>t.Unstored>>(n+1))
 	}
+	return nodes
 }
 
 // appendLeavesBelow appends the indexes of all the leaves of some nodes of level k.
@@ -173,15 +198,20 @@ func (t *Tree) Prove(index, size int) protocol.Proof {
 // level is the nodes of one height, in pages.
 type level [][]protocol.Hash
 
-func (l level) at(i int) *protocol.Hash { return &l[i/pageSize][i%pageSize] }
+func (l level) at(i int) *protocol.Hash { return &l[uint(i)/pageSize][uint(i)%pageSize] }
 
-// touch reads the first of the level's nodes below each of some that lie so many levels higher. In a loop
-// that does nothing else the misses overlap. The result only keeps the compiler from leaving out the reads.
+type pair = [2]protocol.Hash
+
+// below returns the children of node i of the next level.
+func (l level) below(i int) pair { return pair(l[uint(2*i)/pageSize][uint(2*i)%pageSize:]) }
+
+// touch reads some nodes. In a loop that does nothing else the misses
+// overlap. The result only keeps the compiler from leaving out the reads.
 //
 //go:noinline
-func (l level) touch(nodes []int, higher int) (read byte) {
+func (l level) touch(nodes []int) (read byte) {
 	for _, i := range nodes {
-		read += l.at(i << higher)[0]
+		read += l.at(i)[0]
 	}
 	return read
 }

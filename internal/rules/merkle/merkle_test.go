@@ -108,3 +108,23 @@ func TestUpdatesAgreeWithTheModel(t *testing.T) {
 		}
 	})
 }
+
+// These trees are large enough to be cut into many jobs, and too high for one to reach the root.
+func TestLargeUpdatesAgreeWithTheModel(t *testing.T) {
+	tree := merkle.Tree{Unstored: 1}
+	var leaves []protocol.Hash
+	for round, step := range []struct{ size, stride int }{{4095, 1}, {4097, 4000}, {16_384, 3}, {16_384, 5000}, {21_003, 7}, {21_003, 11}} {
+		var changed []int
+		for i := round; i < len(leaves); i += step.stride {
+			leaves[i][0]++
+			changed = append(changed, i)
+		}
+		for len(leaves) < step.size {
+			leaves = append(leaves, leaf(len(leaves)))
+		}
+		tree.Update(step.size, changed, func(i int) protocol.Hash { return leaves[i] }, parallel.Workers(3))
+		if tree.Root(step.size) != oracle.Root(leaves) {
+			t.Fatalf("the root after round %d is not the model's", round)
+		}
+	}
+}

@@ -1,8 +1,6 @@
 package rollup
 
 import (
-	"slices"
-
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -11,13 +9,13 @@ import (
 func (s *State) HashLeaves(hashes []protocol.Hash, accounts []int) {
 	var leaves [account.WarmAtOnce]protocol.AccountLeaf
 	keys := s.Keys()
-	for some := range slices.Chunk(accounts, len(leaves)) {
+	for first := 0; first < len(accounts); first += len(leaves) {
+		some := accounts[first:min(first+len(leaves), len(accounts))]
 		keys.touchAccounts(some)
 		s.accounts.TouchLeaves(some)
 		for n, i := range some {
 			leaves[n] = s.Leaf(protocol.AccountIndex(i))
 		}
-		protocol.HashLeaves(hashes, leaves[:len(some)])
-		hashes = hashes[len(some):]
+		protocol.HashLeaves(hashes[first:], leaves[:len(some)])
 	}
 }
