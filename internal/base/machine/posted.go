@@ -102,14 +102,19 @@ func newOpSet(batches []*protocol.Tx) *opSet {
 	}
 	s := &opSet{slots: make([]uint64, requests+requests/2+1)}
 	var encoded []byte
+	var marks []uint64
 	for _, batch := range batches {
+		marks = marks[:0]
 		for _, op := range batch.Batch.Ops.All() {
 			if op.Kind != protocol.KindAdvance {
 				op.Attempt = 0 // as in asOp: a copy that is forced does not have it
 				encoded = op.Append(encoded[:0])
-				if mark := fingerprint(encoded); !s.has(mark) { // or a batch of copies would make one long run
-					s.slots.Put(uint32(mark), mark)
-				}
+				marks = append(marks, fingerprint(encoded))
+			}
+		}
+		for _, mark := range marks { // in a loop of their own, the misses overlap
+			if !s.has(mark) { // or a batch of copies would make one long run
+				s.slots.Put(uint32(mark), mark)
 			}
 		}
 	}

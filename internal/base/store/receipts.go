@@ -145,8 +145,9 @@ func (t *ReceiptTables) close() error {
 
 // BlockReceipts gathers the records of one block as it is executed.
 type BlockReceipts struct {
-	height  protocol.Height
-	batches []locatedOps
+	height   protocol.Height
+	batches  []locatedOps
+	requests int // in those
 
 	all           []receipts.Record
 	firstPosition protocol.Position
@@ -168,6 +169,7 @@ func NewBlockReceipts(block *protocol.Block) *BlockReceipts {
 		end += txPrefixSize + len(tx.Encoded)
 		if tx.Batch != nil {
 			b.batches = append(b.batches, locatedOps{ops: tx.Batch.Ops, offset: end - len(tx.Batch.Ops)})
+			b.requests += tx.Batch.Shape.Requests
 		}
 	}
 	return b
@@ -177,6 +179,7 @@ func NewBlockReceipts(block *protocol.Block) *BlockReceipts {
 func (b *BlockReceipts) Observe(_ *protocol.Tx, receipt rollup.Receipt) {
 	if len(b.all) == 0 {
 		b.firstPosition = receipt.Position
+		b.all = make([]receipts.Record, 0, b.requests)
 	}
 	record := receipts.Record{Failure: receipt.Failure, BatchHeight: b.height}
 	if receipt.Queued {
