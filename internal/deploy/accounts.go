@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/sheet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -22,24 +23,18 @@ const sampleAddress = "kes1umxge9sy347p7y4g89tm99hn7ap8zcfvwx2rawq688qtvmf6uc9qf
 func ReadAccounts(r io.Reader) (*protocol.Genesis, error) {
 	var opened, unopened protocol.Genesis
 	lines := map[protocol.Key]int{}
-	err := sheet.Read(r, []string{"account", "rollup", "base"}, func(line int, row []string) error {
-		key, keyErr := sheet.Account(row[0])
-		rollup, rollupErr := sheet.Amount(cmp.Or(row[1], "0"))
-		base, baseErr := sheet.Amount(cmp.Or(row[2], "0"))
-		if err := cmp.Or(keyErr, rollupErr, baseErr); err != nil {
-			return err
-		}
-		if first, listed := lines[key]; listed {
+	err := sheet.Parse(r, []string{"account", "rollup", "base"}, parallel.EveryCore(), parseAllocation, func(line int, row allocation) error {
+		if first, listed := lines[row.key]; listed {
 			return protocol.Malformed.With("this account is on line %d too", first)
 		}
-		lines[key] = line
+		lines[row.key] = line
 		list := &unopened
-		if row[1] != "" {
+		if row.open {
 			list = &opened
-			opened.Balances = append(opened.Balances, rollup)
+			opened.Balances = append(opened.Balances, row.rollup)
 		}
-		list.Keys = append(list.Keys, key)
-		list.BaseBalances = append(list.BaseBalances, base)
+		list.Keys = append(list.Keys, row.key)
+		list.BaseBalances = append(list.BaseBalances, row.base)
 		return nil
 	})
 	if err != nil {
@@ -48,6 +43,20 @@ func ReadAccounts(r io.Reader) (*protocol.Genesis, error) {
 	opened.Keys = append(opened.Keys, unopened.Keys...)
 	opened.BaseBalances = append(opened.BaseBalances, unopened.BaseBalances...)
 	return &opened, nil
+}
+
+// allocation is one row of the accounts.
+type allocation struct {
+	key          protocol.Key
+	open         bool
+	rollup, base protocol.Amount
+}
+
+func parseAllocation(cells []string) (allocation, error) {
+	key, keyErr := sheet.Account(cells[0])
+	rollup, rollupErr := sheet.Amount(cmp.Or(cells[1], "0"))
+	base, baseErr := sheet.Amount(cmp.Or(cells[2], "0"))
+	return allocation{key: key, open: cells[1] != "", rollup: rollup, base: base}, cmp.Or(keyErr, rollupErr, baseErr)
 }
 
 // CheckMoney refuses accounts with which a chain could never hold any.

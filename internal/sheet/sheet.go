@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/textfile"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -22,42 +23,84 @@ const (
 	maxHeaderSize = 64 << 10
 	// maxFaults is how many bad rows are named before the reading stops.
 	maxFaults = 1000
+	// So many rows are read before any is visited, and parsed in jobs that are worth handing to another core.
+	rowsAtOnce = 8192
+	rowsPerJob = 128
 )
 
 // Read calls visit for each row that is not empty, with its cells of the named columns, trimmed and in that order.
 // If any row is bad, or visit refuses it, the error names each such line, and has the code of the first.
 func Read(saved io.Reader, columns []string, visit func(line int, cells []string) error) error {
+	return Parse(saved, columns, parallel.Serial, func(cells []string) ([]string, error) { return cells, nil }, visit)
+}
+
+// Parse is Read for millions of rows. It has run call parse for many at once, and then visits in order those that parse accepts.
+func Parse[T any](saved io.Reader, columns []string, run parallel.Runner, parse func(cells []string) (T, error), visit func(line int, parsed T) error) error {
 	text := bufio.NewReaderSize(textfile.Reader(saved), maxHeaderSize)
 	head, err := findHeader(text, columns)
 	if err != nil {
 		return err
 	}
-	rows := newRows(text, head.separator)
-	cells := make([]string, len(columns))
+	from := newRows(text, head.separator)
+	var rows []row
 	var faults []error
-	for len(faults) < maxFaults {
-		row, err := rows.Read()
-		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
-			faults = append(faults, protocol.Malformed.With("line %d: %v", head.line+broken.StartLine, broken.Err))
-			continue
-		} else if errors.Is(err, io.EOF) {
-			return errors.Join(faults...)
-		} else if err != nil {
-			return fmt.Errorf("reading the rows: %w", err)
-		}
-		if filled(row) == 0 {
-			continue
-		}
-		line, _ := rows.FieldPos(0)
-		err = head.pick(row, cells)
-		if err == nil {
-			err = visit(head.line+line, cells)
-		}
-		if err != nil {
-			faults = append(faults, fmt.Errorf("line %d: %w", head.line+line, err))
+	parsed := make([]T, rowsAtOnce)
+	for err == nil {
+		rows, err = head.readSome(from, rows[:0])
+		run.Chunks(len(rows), rowsPerJob, func(first, end int) {
+			for i := first; i < end; i++ {
+				if rows[i].fault == nil {
+					parsed[i], rows[i].fault = parse(rows[i].cells)
+				}
+			}
+		})
+		for i, r := range rows {
+			if r.fault == nil {
+				r.fault = visit(r.line, parsed[i])
+			}
+			if r.fault != nil {
+				faults = append(faults, r.describeFault())
+			}
+			if len(faults) == maxFaults {
+				return errors.Join(append(faults, fmt.Errorf("after %d bad rows, the rest was not read", maxFaults))...)
+			}
 		}
 	}
-	return errors.Join(append(faults, fmt.Errorf("after %d bad rows, the rest was not read", maxFaults))...)
+	if !errors.Is(err, io.EOF) {
+		return fmt.Errorf("reading the rows: %w", err)
+	}
+	return errors.Join(faults...)
+}
+
+// row is the wanted cells of a line, or why it is bad.
+type row struct {
+	line  int
+	cells []string
+	fault error
+}
+
+func (r *row) describeFault() error {
+	if broken, ok := errors.AsType[*csv.ParseError](r.fault); ok {
+		return protocol.Malformed.With("line %d: %v", r.line, broken.Err)
+	}
+	return fmt.Errorf("line %d: %w", r.line, r.fault)
+}
+
+// readSome appends rowsAtOnce rows that are not empty, or fewer and says why.
+func (h *header) readSome(from *csv.Reader, rows []row) ([]row, error) {
+	for len(rows) < rowsAtOnce {
+		all, err := from.Read()
+		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
+			rows = append(rows, row{line: h.line + broken.StartLine, fault: broken})
+		} else if err != nil {
+			return rows, err // as it is: the caller says what it was reading
+		} else if filled(all) > 0 {
+			line, _ := from.FieldPos(0)
+			cells := make([]string, len(h.places))
+			rows = append(rows, row{line: h.line + line, cells: cells, fault: h.pick(all, cells)})
+		}
+	}
+	return rows, nil
 }
 
 func newRows(text io.Reader, separator rune) *csv.Reader {
