@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/follower/followerpb"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
@@ -120,7 +121,7 @@ func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, er
 func ReadCheckpoint(file io.ReaderAt, size int64, genesis *account.Genesis) (*Checkpoint, error) {
 	return readCheckpoint(file, size, checkpointVersion, func(c *Checkpoint, r *codec.Reader) {
 		c.History = history.ReadSnapshot(r)
-		c.final = settlement.ReadPackedCheckpoint(r, genesis)
+		c.final = settlement.ReadPackedCheckpoint(r, genesis, parallel.EveryCore())
 		var first protocol.Height // of the history
 		if c.syncedFrom != nil {
 			first = c.syncedFrom.Height

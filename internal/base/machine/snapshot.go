@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
@@ -323,11 +324,12 @@ func (s *settled) write(w *codec.Writer, at level.Level) {
 }
 
 func readSettled(r *codec.Reader, genesis *account.Genesis, at level.Level) settled {
-	read := settlement.ReadPackedCheckpoint
+	var s settled
 	if at == level.Released {
-		read = settlement.ReadCheckpoint
+		s.checkpoint = settlement.ReadCheckpoint(r, genesis)
+	} else {
+		s.checkpoint = settlement.ReadPackedCheckpoint(r, genesis, parallel.EveryCore())
 	}
-	s := settled{checkpoint: read(r, genesis)}
 	var message basepb.Commitments
 	r.Fail(versioned.Unmarshal(r.Bytes(), &message, snapshotVersion))
 	if len(message.Commitments) == 0 {

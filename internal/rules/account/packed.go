@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/fields"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -17,6 +18,9 @@ const (
 	hasOrders
 	recordUnit
 )
+
+// pagesPerRound are read while as many before them are unpacked.
+const pagesPerRound = 128
 
 var errBadPage = errors.New("a packed page of accounts is malformed")
 
@@ -61,21 +65,62 @@ func (l *gapLists) write(w *codec.Writer) {
 }
 
 // ReadPackedTable reads what WritePacked wrote. No account counts as changed.
-func ReadPackedTable(r *codec.Reader) Table {
+func ReadPackedTable(r *codec.Reader, run parallel.Runner) Table {
 	var t Table
 	var total protocol.Amount
-	for left := r.Uint(); left > 0 && r.OK(); left -= min(left, PageSize) {
-		accounts := int(min(left, PageSize))
-		p := newPage(accounts, accounts)
-		r.Fail(p.fillRows(r.Bytes(), &total))
-		p.plain.read(r)
-		p.wideOrders.read(r)
-		t.pages = append(t.pages, p)
-		t.owned = append(t.owned, true)
-		t.length += len(p.balances)
+	var due []packedPage
+	for left := r.Uint(); (left > 0 || len(due) > 0) && r.OK(); {
+		var next []packedPage
+		run(1+len(due), func(job int) {
+			if job > 0 {
+				due[job-1].unpack()
+				return
+			}
+			for ; left > 0 && len(next) < pagesPerRound && r.OK(); left -= min(left, PageSize) {
+				next = append(next, readPackedPage(r, int(min(left, PageSize))))
+			}
+		})
+		for _, p := range due {
+			sum, fits := total.Plus(p.total)
+			if !fits {
+				r.Fail(errBadPage)
+			}
+			r.Fail(p.err)
+			total = sum
+			t.pages = append(t.pages, p.page)
+			t.owned = append(t.owned, true)
+			t.length += p.size
+		}
+		due = next
 	}
 	t.changed = make([]uint64, (t.length+63)/64)
 	return t
+}
+
+// packedPage is a page whose rows any core can unpack.
+type packedPage struct {
+	page
+	size   int
+	packed []byte
+	total  protocol.Amount // of its balances
+	err    error
+}
+
+func readPackedPage(r *codec.Reader, size int) packedPage {
+	p := packedPage{size: size, packed: r.Bytes()}
+	p.plain.read(r)
+	p.wideOrders.read(r)
+	return p
+}
+
+func (p *packedPage) unpack() {
+	filled := newPage(p.size, p.size)
+	filled.plain = p.plain
+	filled.wideOrders = p.wideOrders
+	var total protocol.Amount // apart from the next page's, which another core is adding to
+	p.err = filled.fillRows(p.packed, &total)
+	p.page = filled
+	p.total = total
 }
 
 // fillRows adds the balances to total.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -19,7 +20,7 @@ func richTable(accounts int) account.Table {
 }
 
 func readPacked(packed []byte) (table account.Table, err error) {
-	err = codec.Decode(packed, func(r *codec.Reader) { table = account.ReadPackedTable(r) })
+	err = codec.Decode(packed, func(r *codec.Reader) { table = account.ReadPackedTable(r, parallel.Workers(3)) })
 	return table, err
 }
 
@@ -81,5 +82,23 @@ func BenchmarkEncodings(b *testing.B) {
 		})
 	}
 	run("listed", table.Write, account.ReadTable)
-	run("packed", table.WritePacked, account.ReadPackedTable)
+	run("packed", table.WritePacked, func(r *codec.Reader) account.Table { return account.ReadPackedTable(r, parallel.Serial) })
+}
+
+func TestAPackedTableOfManyRoundsIsWholeAndItsMoneyFits(t *testing.T) {
+	const accounts = 260*account.PageSize + 1
+	table := richTable(accounts)
+	for i := protocol.AccountIndex(0); i < accounts; i += account.PageSize {
+		table.SetBalance(i, protocol.Amount(i))
+	}
+	packed := codec.Encode(table.WritePacked)
+	twin, err := readPacked(packed)
+	if err != nil || !bytes.Equal(codec.Encode(twin.WritePacked), packed) {
+		t.Fatalf("the tables differ: %v", err)
+	}
+	table.SetBalance(0, 1<<63)
+	table.SetBalance(accounts-1, 1<<63)
+	if _, err := readPacked(codec.Encode(table.WritePacked)); err == nil {
+		t.Fatal("it takes pages whose money overflows only together")
+	}
 }

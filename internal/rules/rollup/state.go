@@ -11,6 +11,7 @@ import (
 	"iter"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/merkle"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -181,7 +182,7 @@ func (s *State) Clone() *State {
 }
 
 // Unshare does now the copying that a Clone left to later changes.
-func (s *State) Unshare() { s.accounts.Unshare() }
+func (s *State) Unshare(run parallel.Runner) { s.accounts.Unshare(run) }
 
 // ordersMarker is a clock that no state has. In a clock's place it says that an appointment has
 // turned orders on, and that their height and the real clock follow. So a state without
@@ -215,8 +216,8 @@ func Read(r *codec.Reader, genesis *account.Genesis) *State {
 }
 
 // ReadPacked reads what WritePacked wrote.
-func ReadPacked(r *codec.Reader, genesis *account.Genesis) *State {
-	return read(r, genesis, account.ReadPackedTable)
+func ReadPacked(r *codec.Reader, genesis *account.Genesis, run parallel.Runner) *State {
+	return read(r, genesis, func(r *codec.Reader) account.Table { return account.ReadPackedTable(r, run) })
 }
 
 func read(r *codec.Reader, genesis *account.Genesis, readAccounts func(*codec.Reader) account.Table) *State {

@@ -62,8 +62,8 @@ func (c Checkpoint) WritePacked(w *codec.Writer) {
 }
 
 // ReadPackedCheckpoint reads what WritePacked wrote.
-func ReadPackedCheckpoint(r *codec.Reader, genesis *account.Genesis) Checkpoint {
-	return Checkpoint{Height: r.Height(), Batch: r.BatchRef(), State: rollup.ReadPacked(r, genesis)}
+func ReadPackedCheckpoint(r *codec.Reader, genesis *account.Genesis, run parallel.Runner) Checkpoint {
+	return Checkpoint{Height: r.Height(), Batch: r.BatchRef(), State: rollup.ReadPacked(r, genesis, run)}
 }
 
 // CheckMandate compares the one thing in a checkpoint that no header commits to, the height from which orders

@@ -53,6 +53,7 @@ func (m *Machine) encodeEffects(from, to protocol.Position) []byte {
 // loaded is a batch that has been read back, and what it adds to the machine's tables.
 type loaded struct {
 	ops      []protocol.Op
+	paid     []bool // which of those took effect
 	executed []applied
 	forced   []forced
 	err      error
@@ -70,6 +71,10 @@ func (l *loaded) decode(ops protocol.Ops, effects []byte, failed failures, names
 			requests++
 		}
 		l.ops = append(l.ops, *op)
+	}
+	l.paid = make([]bool, len(l.ops))
+	for _, place := range paid {
+		l.paid[place] = true
 	}
 	touched := 0
 	l.executed = l.executed[:0]
@@ -112,7 +117,7 @@ func (l *loaded) load(b *batch, names *rollup.Keys) error {
 	return l.decode(ops, effects, b.failed, names)
 }
 
-// reload makes the batches that a snapshot names the unfinalized ones. One core only moves balances.
+// reload makes the batches that a snapshot names the unfinalized ones.
 func (m *Machine) reload(batches []batch) error {
 	m.unfinalized = batches
 	names := m.unsafeState.Keys() // the finalized state has numbered all that the queue is known to hold
@@ -120,14 +125,11 @@ func (m *Machine) reload(batches []batch) error {
 	ready := make([]loaded, batchesPerRound)
 	var due []batch
 	for _, next := range append(slices.Collect(slices.Chunk(batches, batchesPerRound)), nil) {
+		var err error
 		m.urgent(2+len(next), func(job int) {
 			switch job {
 			case 0:
-				for i := range due {
-					due[i].start = m.queuePlace()
-					settlement.ExecuteDecoded(m.unsafeState, ready[i].ops, due[i].forged)
-					due[i].end = m.unsafeState.Position()
-				}
+				err = m.redo(due, ready)
 			case 1:
 				for i := range due {
 					m.index(&ready[i])
@@ -137,14 +139,30 @@ func (m *Machine) reload(batches []batch) error {
 			}
 		})
 		for i := range next {
-			if loading[i].err != nil {
-				return loading[i].err
-			}
+			err = cmp.Or(err, loading[i].err)
+		}
+		if err != nil {
+			return err
 		}
 		ready, loading = loading, ready
 		due = next
 	}
 	m.openedAt = m.queuePlace()
+	return nil
+}
+
+// redo executes batches that have been read back, and notes where each begins and ends.
+func (m *Machine) redo(batches []batch, read []loaded) error {
+	for i := range batches {
+		b := &batches[i]
+		b.start = m.queuePlace()
+		if b.forged != nil {
+			settlement.ExecuteDecoded(m.unsafeState, read[i].ops, b.forged)
+		} else if !m.unsafeState.Redo(read[i].ops, read[i].paid, m.urgent) {
+			return errBadEffects
+		}
+		b.end = m.unsafeState.Position()
+	}
 	return nil
 }
 

@@ -47,8 +47,8 @@ func (f *finalizedState) hash() {
 	f.audit.Later(func() { f.engine.Commit() })
 }
 
-// awaitJobs returns once all that the state has been given is done.
-func (f *finalizedState) awaitJobs() { f.audit.Later(func() {})() }
+// jobsSoFar returns a function that waits until all that the state has been given by now is done.
+func (f *finalizedState) jobsSoFar() (wait func()) { return f.audit.Later(func() {}) }
 
 func (f *finalizedState) enqueue(entries []protocol.Entry) {
 	f.audit.Later(func() { f.engine.State.Enqueue(entries) })

@@ -182,7 +182,8 @@ func (m *Machine) readBooks(r *codec.Reader) {
 
 // Restore replaces the machine by a snapshot. After an error it must not be used.
 func (m *Machine) Restore(in io.Reader) error {
-	m.finalized.awaitJobs() // the batches that they read are about to be deleted
+	awaitJobs := m.finalized.jobsSoFar()
+	defer awaitJobs() // the batches that they read are deleted once this returns
 	blobs, in, err := blob.Detach(in)
 	if err != nil {
 		return fmt.Errorf("detaching batches and passages: %w", err)
@@ -218,7 +219,7 @@ func (m *Machine) restore(r *namedReader) (rest named) {
 		m.restoreReleased(r.Reader, head)
 		return rest
 	}
-	finalized := settlement.ReadPackedCheckpoint(r.Reader, m.genesis)
+	finalized := settlement.ReadPackedCheckpoint(r.Reader, m.genesis, m.urgent)
 	if !r.OK() {
 		return rest
 	}

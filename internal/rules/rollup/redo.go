@@ -1,0 +1,97 @@
+package rollup
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// shards is how many cores can redo payments at once. Each has every so manyth page of accounts.
+	shards = 8
+	// Fewer payments than leastShared take less time than other cores take to wake.
+	leastShared = 256
+)
+
+// Redo is Apply for operations that hold no forgery, and have been applied to this very state before. paid says which
+// of them took effect then. If a payment is now judged otherwise it reports false, and the state is of no use.
+//
+// A payment is judged by its sender's account alone, and all that its payee's needs is the outcome. So once outcomes
+// are known, each account can go through its own history without waiting for any other (journal/decisions/252).
+func (s *State) Redo(ops []protocol.Op, paid []bool, run parallel.Runner) (same bool) {
+	for len(ops) > 0 {
+		count := 0
+		for count < len(ops) && s.paysOpenAccount(&ops[count]) {
+			count++
+		}
+		if count == 0 {
+			s.Apply(&ops[0], false, nil)
+			count = 1
+		} else if !s.redoPayments(ops[:count], paid[:count], run) {
+			return false
+		}
+		ops = ops[count:]
+		paid = paid[count:]
+	}
+	return true
+}
+
+func (s *State) paysOpenAccount(op *protocol.Op) bool {
+	return op.Kind == protocol.KindPay && s.accounts.Has(op.From) && s.accounts.Has(op.To)
+}
+
+func shardOf(i protocol.AccountIndex) int { return int(i / account.PageSize % shards) }
+
+func (s *State) redoPayments(ops []protocol.Op, paid []bool, run parallel.Runner) (same bool) {
+	if len(ops) < leastShared {
+		run = parallel.Serial
+	}
+	var differs [shards]bool
+	run(shards, func(shard int) { differs[shard] = !s.redoShard(shard, ops, paid) })
+	s.position += protocol.Position(len(ops))
+	return !slices.Contains(differs[:], true)
+}
+
+// redoShard reads and writes only the pages of one shard.
+func (s *State) redoShard(shard int, ops []protocol.Op, paid []bool) (same bool) {
+	touched := 0
+	for i := range ops {
+		if i == touched {
+			touched += s.touchSenders(shard, ops[i:])
+		}
+		op := &ops[i]
+		if shardOf(op.From) == shard && s.charge(op) != paid[i] {
+			return false
+		}
+		if shardOf(op.To) == shard && paid[i] {
+			s.accounts.Credit(op.To, op.Amount)
+		}
+	}
+	return true
+}
+
+// touchSenders fetches a shard's next senders from memory together, and returns how many operations that covers.
+func (s *State) touchSenders(shard int, ops []protocol.Op) (count int) {
+	senders := make([]protocol.Op, 0, account.WarmAtOnce)
+	for ; count < len(ops) && len(senders) < cap(senders); count++ {
+		if from := ops[count].From; shardOf(from) == shard {
+			senders = append(senders, protocol.Op{From: from, To: from, Nonce: ops[count].Nonce}) // the payee may be another shard's
+		}
+	}
+	s.accounts.Touch(senders)
+	return count
+}
+
+// charge is the sender's half of a payment, and reports whether that takes effect.
+func (s *State) charge(op *protocol.Op) (paid bool) {
+	var receipt Receipt
+	s.judge(op, s.clock, op.Expiry < s.clock, &receipt)
+	if receipt.Failure != "" {
+		s.carryOut(op, s.clock, &receipt)
+		return false
+	}
+	s.accounts.Spend(op.From, op.Nonce, op.Amount, s.clock, s.fees)
+	return true
+}
