@@ -91,7 +91,7 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 		}
 		return forged
 	}
-	receipts := recorder{draft: draft, build: c.executed}
+	receipts := recorder{draft: draft, chain: c.genesis.Chain, build: c.executed}
 	defer receipts.finish()
 	c.declined = 0
 	c.posted.Enqueue(kept.entries)
@@ -127,13 +127,12 @@ func (c *Core) partiesOf(receipt *rollup.Receipt) (parties [2]history.Party) {
 	return parties
 }
 
-// executed makes the record of a receipt. It reads nothing that execution changes.
+// executed makes the record of a receipt, but for its ID. It reads nothing that execution changes.
 func (c *Core) executed(p *pending, record *history.Record) {
 	receipt := &p.receipt
 	r := &receipt.Request
 	*record = history.Record{
 		Step:       history.Executed,
-		ID:         r.ID(c.genesis.Chain),
 		Kind:       r.Kind,
 		From:       r.From,
 		To:         r.To,

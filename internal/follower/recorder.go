@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -26,7 +27,8 @@ var spareRounds = sync.Pool{New: func() any { return new(round) }}
 // those each have a goroutine, unless the block has less than a round (journal/decisions/199).
 type recorder struct {
 	draft *history.Draft
-	build func(*pending, *history.Record)
+	chain protocol.Hash
+	build func(*pending, *history.Record) // all but the ID
 
 	filling  *round
 	executed chan *round // nil until the other goroutines run
@@ -72,6 +74,8 @@ func (r *recorder) buildAll(some *round) {
 	for i := range some.receipts {
 		r.build(&some.receipts[i], &some.records[i])
 	}
+	request := func(i int) *protocol.Request { return &some.receipts[i].receipt.Request }
+	protocol.RequestIDs(r.chain, len(some.receipts), request, func(i int, id protocol.Hash) { some.records[i].ID = id })
 }
 
 func (r *recorder) link(some *round) {

@@ -200,7 +200,7 @@ func TestSHA512OfEveryLengthInAnyCompany(t *testing.T) {
 
 func TestSum256OfEveryLengthAndCount(t *testing.T) {
 	f := newForge(7, 0)
-	for length := range 130 {
+	for length := range 260 {
 		for count := range 3*Hashes + 1 {
 			messages := f.draw(count * length)
 			digests := make([][sha256.Size]byte, count)

@@ -68,24 +68,25 @@ const (
 )
 
 // Sum256 sets each digest to the SHA-256 of its message. The messages have one length, and lie end to end.
-// Those of 56 to 119 bytes, which fill two blocks, are hashed in lanes.
+// Those of up to 247 bytes, which fill four blocks, are hashed in lanes.
 func Sum256[Digest ~[sha256.Size]byte](digests []Digest, messages []byte) {
 	if len(digests) == 0 {
 		return
 	}
 	length := len(messages) / len(digests)
-	if chosen().hashes && length >= 56 && length <= 119 && len(digests) >= fewestHashes {
-		var padded [Hashes][2 * sha256.BlockSize]byte
+	if chosen().hashes && length <= 247 && len(digests) >= fewestHashes {
+		var padded [Hashes][4 * sha256.BlockSize]byte
 		var sums [Hashes][sha256.Size]byte
+		blocks := 0
 		for lane := range padded {
-			appendPadding(padded[lane][:length], length, sha256.BlockSize)
+			blocks = len(appendPadding(padded[lane][:length], length, sha256.BlockSize)) / sha256.BlockSize
 		}
 		for len(digests) >= fewestHashes {
 			count := min(Hashes, len(digests))
 			for lane := range count {
 				copy(padded[lane][:length], messages[lane*length:])
 			}
-			twoBlocksSHA256(&sums, &padded)
+			blocksSHA256(&sums, &padded, blocks)
 			for lane := range count {
 				digests[lane] = sums[lane]
 			}

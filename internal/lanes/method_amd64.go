@@ -55,5 +55,7 @@ func startSHA512(state *[8][width]uint64)
 //go:noescape
 func blockSHA512(state *[8][width]uint64, blocks *[width]*[128]byte)
 
+// blocksSHA256 hashes the first 1 to 4 blocks of each lane.
+//
 //go:noescape
-func twoBlocksSHA256(digests *[Hashes][32]byte, padded *[Hashes][128]byte)
+func blocksSHA256(digests *[Hashes][32]byte, padded *[Hashes][256]byte, blocks int)

@@ -49,18 +49,16 @@ func sha512Kernel() {
 }
 
 func sha256Kernel() {
-	const blockSize, blocks, digestSize = 64, 2, 32
-	parameters := begin("twoBlocksSHA256", []string{"digests", "padded"})
+	const blockSize, mostBlocks, digestSize = 64, 4, 32
+	parameters := begin("blocksSHA256", []string{"digests", "padded"}, "blocks")
 	swap := table("swap32", slices.Repeat([]uint64{0x0405060700010203, 0x0c0d0e0f08090a0b}, 4)...)
 	state := asm.AllocLocal(8 * zmm.size)
 	for i := range 8 {
 		zmm.move(sha256.constant(initialValues(), i), state.Offset(i*zmm.size))
 	}
-	left := asm.GP64()
-	asm.MOVQ(operand.U32(blocks), left)
 	asm.Label("block")
-	sha256.compress(state, swap, func(lane int) operand.Mem { return at(parameters[1], lane*blocks*blockSize) })
-	loop("block", left, parameters[1:], blockSize)
+	sha256.compress(state, swap, func(lane int) operand.Mem { return at(parameters[1], lane*mostBlocks*blockSize) })
+	loop("block", parameters[2], parameters[1:2], blockSize)
 	for piece := range digestSize / pieceSize {
 		var words []reg.VecVirtual
 		for i := range 4 {

@@ -55,10 +55,11 @@ func (p *Prepared) Fill(genesis *account.Genesis, signer *protocol.Signer, entry
 	if signer != nil {
 		p.key = signer.Key()
 	}
+	request := func(i int) *protocol.Request { return &p.taps[i].Request }
+	protocol.RequestIDs(genesis.Chain, len(p.taps), request, func(i int, id protocol.Hash) { p.facts[i].id = id })
 	for i := range p.taps {
 		f := &p.facts[i]
-		f.request = &p.taps[i].Request
-		f.id = f.request.ID(genesis.Chain)
+		f.request = request(i)
 		if p.taps[i].Purpose == Admit && signer != nil {
 			f.attempt = p.taps[i].Attempt
 			f.fingerprint = fingerprintOf(f.id, f.attempt)
