@@ -24,6 +24,9 @@ var (
 // Amount reads money as people write it, such as 3, $2.75, 2,75 or 1,234.50.
 func Amount(text string) (protocol.Amount, error) {
 	number := strings.TrimSpace(strings.TrimPrefix(strings.TrimSpace(text), "$"))
+	if plain, err := protocol.ParseAmount(number); err == nil { // as the first form would read it, only sooner
+		return plain, nil
+	}
 	for _, form := range amountForms {
 		if parts := form.FindStringSubmatch(number); parts != nil {
 			return protocol.ParseAmount("0" + digitsOf(parts[1]) + "." + parts[2])
