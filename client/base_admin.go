@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -103,6 +104,12 @@ func parseReorg(response *kestrelv1.ReorgResponse) (ReorgResult, error) {
 // Mine makes a development chain's next block now, if that is the one at height,
 // and returns the height of the tip. It needs [WithToken].
 func (b *Base) Mine(ctx context.Context, height protocol.Height) (protocol.Height, error) {
-	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.Hurry, &kestrelv1.HurryRequest{Height: uint64(height)})
+	return b.MineRun(ctx, height, height)
+}
+
+// MineRun is [Base.Mine], and goes on towards the block at last for as long as a node will in one call.
+func (b *Base) MineRun(ctx context.Context, height, last protocol.Height) (protocol.Height, error) {
+	request := &kestrelv1.HurryRequest{Height: uint64(height), More: uint32(min(last.Minus(height), math.MaxUint32))}
+	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.Hurry, request)
 	return protocol.Height(response.GetTipHeight()), err
 }

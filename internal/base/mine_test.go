@@ -34,3 +34,20 @@ func TestARealChainMinesNothingOnDemand(t *testing.T) {
 		t.Errorf("mining gave %v, and the tip is %d", err, n.tip().Height)
 	}
 }
+
+func TestARunOfBlocksIsMinedOnceAndHasALimit(t *testing.T) {
+	t.Parallel()
+	genesis := testGenesis(t, time.Hour).Genesis
+	genesis.Params.Development = true
+	n := startChain(t, index(t, genesis), 1, 0)
+	for _, step := range []struct{ first, last, want protocol.Height }{
+		{first: 1, last: 5, want: 5},
+		{first: 1, last: 9, want: 5},
+		{first: 6, last: 0, want: 6},
+		{first: 7, last: protocol.Never, want: 22},
+	} {
+		if tip := must(n.base.MineRun(n.ctx, step.first, step.last))(t); tip != step.want {
+			t.Fatalf("%+v left the tip at %d", step, tip)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/base/receipts"
@@ -34,6 +35,7 @@ type machineView interface {
 	ReadTip(func(machine.TipState)) error
 	Precheck(txs []*protocol.Tx, note func(outcomes []waiters.Outcome, admissible []bool)) (checked protocol.Height, err error)
 	DropInjectedDuplicates(*machine.ReorgCommand) error
+	NextBlock(tip *protocol.Header, now time.Time) machine.MineCommand
 	GroupShortage() machine.Shortage
 	CountEmptyExits([]*protocol.Tx) (int, error)
 

@@ -2811,7 +2811,9 @@ type HurryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block to make. Unless it is the very next one, nothing happens, so a
 	// call that is repeated makes no second block.
-	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// How many to make after it, all in one round of replication. A node makes at most 15, and an older one none.
+	More          uint32 `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2849,6 +2851,13 @@ func (*HurryRequest) Descriptor() ([]byte, []int) {
 func (x *HurryRequest) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *HurryRequest) GetMore() uint32 {
+	if x != nil {
+		return x.More
 	}
 	return 0
 }
@@ -3107,9 +3116,10 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\anew_tip\x18\x02 \x01(\v2\x12.kestrel.v1.HeaderR\x06newTip\x12\x1a\n" +
 	"\borphaned\x18\x03 \x01(\x04R\borphaned\x12\x14\n" +
 	"\x05mined\x18\x04 \x01(\x04R\x05mined\x12,\n" +
-	"\aremoved\x18\x05 \x03(\v2\x12.kestrel.v1.HeaderR\aremoved\"&\n" +
+	"\aremoved\x18\x05 \x03(\v2\x12.kestrel.v1.HeaderR\aremoved\":\n" +
 	"\fHurryRequest\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\".\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\rR\x04more\".\n" +
 	"\rHurryResponse\x12\x1d\n" +
 	"\n" +
 	"tip_height\x18\x01 \x01(\x04R\ttipHeight*]\n" +
