@@ -58,8 +58,12 @@ type Config struct {
 	// Cores, if set, is how many cores all the nodes have to share. macOS cannot enforce
 	// that, so there it only limits the threads of each.
 	Cores int
+	// Threads, if set, is how many cores each node is told it has.
+	Threads int
 	// MemoryLimits gives the nodes of some roles a GOMEMLIMIT, in bytes.
 	MemoryLimits map[string]uint64
+	// Flags are added to the command lines of some roles.
+	Flags map[string][]string
 	// TapsFirst leaves base nodes and followers only the processor time that the
 	// rest do not want. In a real network they are on other people's machines.
 	TapsFirst bool

@@ -52,7 +52,7 @@ func (m *machine) describe() Node {
 // coresPerNode is the share of this machine that each node is told it has. A node
 // that believed it had all of it would collect its garbage on every core at once,
 // and stall the taps in nine other processes.
-func (c *Config) coresPerNode() int { return cmp.Or(c.Cores, max(2, machineCores/4)) }
+func (c *Config) coresPerNode() int { return cmp.Or(c.Threads, c.Cores, max(2, machineCores/4)) }
 
 // machineCores is read at the start, since the load generator gives up most of its own while it runs.
 var machineCores = runtime.GOMAXPROCS(0)
@@ -82,6 +82,7 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if n.config.NoFallbacks && m.role == deploy.Follower {
 		args = append(args, "--no-fallbacks")
 	}
+	args = append(args, n.config.Flags[m.role]...)
 	var env []string
 	if limit, limited := n.config.MemoryLimits[m.role]; limited {
 		env = append(env, fmt.Sprint("GOMEMLIMIT=", limit))

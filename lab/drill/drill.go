@@ -55,6 +55,7 @@ var All = []Drill{
 	{Name: "soak-lanes", Summary: "the lanes of requests and claims are full for 20 minutes, and no node may grow", script: soakLanesScript},
 	{Name: "soak-honest", Summary: "50 million honest top-ups and withdrawals, and no node may grow", script: soakHonestScript},
 	{Name: "outage-backlog", Summary: "the operator returns to 10 million forced requests, and then a 40-block reorg", script: backlogScript},
+	{Name: "years", Summary: "a million blocks with pruning, new keys and new machines, and then the exit of a rider from block 0", script: yearsScript},
 }
 
 // Drill is one disaster.

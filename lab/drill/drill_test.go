@@ -32,6 +32,9 @@ func TestEveryDrillKeepsItsPromises(t *testing.T) {
 				config.Production.Duration = 10 * time.Second
 				config.IdleBlocks = 21_600
 			}
+			if drill.Name == "years" { // its 5,000 blocks would take minutes with the race detector in ten nodes
+				config.Local.Binary = devnettest.ShippedBinary(t)
+			}
 			if slices.Contains(onProduction, drill.Name) {
 				t.Parallel() // they mostly wait for blocks, which cannot be fast-forwarded
 				config = tiny(t)
