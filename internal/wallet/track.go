@@ -274,7 +274,7 @@ func (w *Wallet) followIncluded(ctx context.Context, params *protocol.Params, ti
 		return status, nil
 	}
 	receipt, err := w.Base.QueueReceipt(ctx, at.QueueIndex)
-	if err != nil {
+	if err != nil && !errors.Is(err, protocol.Pruned) {
 		return nil, fmt.Errorf("asking for the receipt of queue entry %d: %w", at.QueueIndex, err)
 	}
 	if receipt.ID == id {

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
@@ -41,7 +42,7 @@ func (s *Service) GetQueue(ctx context.Context, request *kestrelv1.GetQueueReque
 			return nil, err
 		}
 	}
-	page, err := readQueue(v, queueRange{
+	page, err := s.readQueueOfAnyAge(ctx, v, queueRange{
 		from:      from,
 		to:        min(to, v.Tip.Height),
 		fromIndex: protocol.QueueIndex(request.Resume.GetNextIndex()),
@@ -94,6 +95,32 @@ func (p *QueuePage) count() int { return len(p.entries) / protocol.EntrySize }
 
 func (p *QueuePage) next() protocol.QueueIndex { return p.first + protocol.QueueIndex(p.count()) }
 
+// prunedBlock is the error of a page whose first entries have gone to the archives.
+type prunedBlock struct {
+	error
+	height protocol.Height
+}
+
+func (p prunedBlock) Unwrap() error { return p.error }
+
+// readQueueOfAnyAge is readQueue, but reads a pruned block back from an archive, and then ends the page with it.
+// An operator needs that after an outage of any length. Nobody's turn waits for the archive.
+func (s *Service) readQueueOfAnyAge(ctx context.Context, v *machine.View, r queueRange) (*QueuePage, error) {
+	for {
+		page, err := readQueue(v, r)
+		pruned, found := errors.AsType[prunedBlock](err)
+		if !found {
+			return page, err
+		}
+		endTurn(ctx)
+		if err := s.thaw(ctx, pruned.height); err != nil {
+			return nil, err
+		}
+		v = s.machine.View() // a wait must not pin a view's blocks, and all views have the same old ones
+		r.to = pruned.height
+	}
+}
+
 // readQueue costs what it returns: it reads no other transactions, and few headers.
 func readQueue(v *machine.View, r queueRange) (*QueuePage, error) {
 	last, err := v.Header(r.from.Minus(1))
@@ -112,7 +139,13 @@ func readQueue(v *machine.View, r queueRange) (*QueuePage, error) {
 		}
 		count := min(int(last.Queue.Length-page.next()), r.room-page.count())
 		page.entries, err = v.AppendEntries(page.entries, last.Height, int(page.next()-start), count)
-		if err != nil {
+		switch pruned := errors.Is(err, protocol.Pruned); {
+		case pruned && page.count() > 0:
+			page.Through = last.Height - 1
+			return page, nil
+		case pruned:
+			return nil, prunedBlock{error: err, height: last.Height}
+		case err != nil:
 			return nil, err // as it is: its text is the answer to the client
 		}
 		if page.next() < last.Queue.Length {

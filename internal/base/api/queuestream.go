@@ -53,11 +53,11 @@ func (s *Service) sendQueue(
 		return 0, 0, err
 	}
 	room := queueRoomFor(ctx)
-	page, err := readQueue(v, queueRange{from: from, to: v.Fixed.Height, fromIndex: fromIndex, enough: room, room: room})
+	page, err := s.readQueueOfAnyAge(ctx, v, queueRange{from: from, to: v.Fixed.Height, fromIndex: fromIndex, enough: room, room: room})
 	if err != nil {
 		return 0, 0, err
 	}
-	return page.Through, page.next(), stream.Send(page.Message(v))
+	return page.Through, page.next(), stream.Send(page.Message(s.machine.View()))
 }
 
 // Message tells of orders only once the block that turned them on is fixed, and has been sent.

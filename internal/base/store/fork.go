@@ -98,7 +98,7 @@ func (v *Fork) ReadPiece(height protocol.Height, offset, limit int) (piece []byt
 	}
 	block := v.InMemory(height)
 	if block == nil {
-		if whole := v.history.thawed.find(height); whole != nil {
+		if whole := v.history.thawed.find(height).encoded; whole != nil {
 			rest := whole[min(offset, len(whole)):]
 			return bytes.Clone(rest[:min(limit, len(rest))]), len(whole), nil
 		}
@@ -121,6 +121,9 @@ func (v *Fork) AppendEntries(encoded []byte, height protocol.Height, skip, count
 	}
 	block := v.InMemory(height)
 	if block == nil {
+		if whole := v.history.thawed.find(height); whole.encoded != nil {
+			return append(encoded, whole.entries[skip*protocol.EntrySize:][:count*protocol.EntrySize]...), nil
+		}
 		entries, err := v.history.Archive.Entries(height, skip*protocol.EntrySize, count*protocol.EntrySize)
 		return append(encoded, entries...), v.history.asUnavailable(height, err)
 	}

@@ -31,43 +31,46 @@ type thawed struct {
 
 type thawedBlock struct {
 	height  protocol.Height
-	encoded []byte
+	encoded []byte // nil if there is no such block
+	entries []byte
 }
 
-func (t *thawed) find(height protocol.Height) []byte {
+func (b *thawedBlock) size() int { return len(b.encoded) + len(b.entries) }
+
+func (t *thawed) find(height protocol.Height) thawedBlock {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, block := range t.blocks {
 		if block.height == height {
-			return block.encoded
+			return block
 		}
 	}
-	return nil
+	return thawedBlock{}
 }
 
 func (t *thawed) add(block thawedBlock) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.bytes += len(block.encoded)
+	t.bytes += block.size()
 	for len(t.blocks) > 0 && (len(t.blocks) == maxThawed || t.bytes > maxThawedBytes) {
-		t.bytes -= len(t.blocks[0].encoded)
+		t.bytes -= t.blocks[0].size()
 		t.blocks = slices.Delete(t.blocks, 0, 1)
 	}
 	t.blocks = append(t.blocks, block)
 }
 
-// Thaw reads a pruned block back from an archive, so that ReadPiece has it for a while. It may wait for long.
+// Thaw reads a pruned block back from an archive, so that ReadPiece and AppendEntries have it for a while. It may wait for long.
 func (h *History) Thaw(ctx context.Context, height protocol.Height) error {
 	if await.Send(ctx, h.thawed.reading, struct{}{}) != nil {
 		return protocol.Busy.With("others are reading the archive")
 	}
 	defer func() { <-h.thawed.reading }()
-	if h.thawed.find(height) != nil {
+	if h.thawed.find(height).encoded != nil {
 		return nil
 	}
 	block, err := h.coldBlock(height)
 	if err == nil {
-		h.thawed.add(thawedBlock{height: height, encoded: block.Encode()})
+		h.thawed.add(thawedBlock{height: height, encoded: block.Encode(), entries: archive.EncodeEntries(block)})
 	}
 	return err
 }

@@ -82,7 +82,7 @@ export function dialBaseNodes(chain: Hash, urls: string[], firstTimeoutMs = call
           if (!lacksRecords(response.message)) return response;
           incomplete = response;
         } catch (error) {
-          if (classOf(error) === "refused") throw error;
+          if (classOf(error) === "refused" && codeOf(error) !== "pruned") throw error; // another may keep more
           tryLast(node);
           // A slow node may still act on it, and only the caller can number its tries so that a late one has no effect.
           if (submits && classOf(error) === "unknown") throw error;

@@ -42,6 +42,7 @@ const refused = [
   "insolvent",
   "bad_reorg",
   "not_found",
+  "pruned",
   "records_lost",
   "forbidden",
   "wrong_genesis",

@@ -213,6 +213,17 @@ export class Network {
     return this.#executed("queueIndexes", indexes);
   }
 
+  /** A node refuses a whole call for one place that it has pruned. Those are the first of these, and at least one. */
+  async #countPruned(by: "positions" | "queueIndexes", ascending: bigint[]): Promise<number> {
+    let [low, high] = [1, ascending.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if (await unless("pruned", this.services.base.getReceipts({ [by]: [ascending[middle]!] }))) high = middle;
+      else low = middle + 1;
+    }
+    return low;
+  }
+
   async #executed(by: "positions" | "queueIndexes", places: bigint[]): Promise<Executions> {
     const known = this.#executions[by];
     const found: Executions = new Map();
@@ -222,9 +233,16 @@ export class Network {
       if (execution) found.set(place, execution);
       else unknown.push(place);
     }
-    for (const some of inCalls(unknown)) {
-      const { receipts } = await this.services.base.getReceipts({ [by]: some });
-      for (const [i, { request, failure, batchHeight, missing }] of receipts.entries()) {
+    const calls = [...inCalls(unknown.sort((a, b) => Number(a - b)))];
+    for (const some of calls) {
+      const answer = await unless("pruned", this.services.base.getReceipts({ [by]: some }));
+      if (!answer) {
+        const pruned = await this.#countPruned(by, some);
+        for (const place of some.slice(0, pruned)) found.set(place, "missing");
+        if (pruned < some.length) calls.push(some.slice(pruned));
+        continue;
+      }
+      for (const [i, { request, failure, batchHeight, missing }] of answer.receipts.entries()) {
         if (missing) found.set(some[i]!, "missing");
         if (request.length === 0) continue;
         const decoded = decodeRequest(this.params.chain, request);

@@ -1,0 +1,59 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestAnOperatorAndAWatcherComeBackAfterLongerThanBaseNodesKeep(t *testing.T) {
+	const keep = time.Duration(protocol.MinDeadline+2*protocol.FinalityDepth) * testBlockTime
+	w := newWorld(t, devnet.Config{
+		Base:               1,
+		Sequencers:         1,
+		Gateways:           1,
+		Followers:          1,
+		SnapshotAfterBytes: 8 << 10,
+		Flags:              map[string][]string{deploy.Base: {fmt.Sprint("--keep=", keep), "--archive", t.TempDir(), "--archive", t.TempDir()}},
+	})
+	s := w.shell()
+	old := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	w.tap(old)
+	w.final(old)
+	unposted := w.sign(protocol.KindPay, w.alice, w.metro, 1_00)
+	w.tap(unposted)
+	w.do("kill", "operator")
+	deposit := w.sign(protocol.KindDeposit, w.bob, w.bob, 5_00)
+	burn := w.sign(protocol.KindBurn, w.bob, w.bob, 2_00)
+	first := w.post(deposit.bytes)
+	last := w.post(burn.bytes)
+	w.until("those blocks to be pruned", func() bool {
+		_, err := w.base.Reorg(w.ctx, client.Reorg{Depth: 1, Growth: 8})
+		w.must(err)
+		_, err = w.base.QueueReceipt(w.ctx, 1)
+		return errors.Is(err, protocol.Pruned)
+	})
+
+	entries, through, err := w.base.Queue(w.ctx, first+1, last, 0)
+	if err != nil || through != last || !slices.Equal(entries, []protocol.Entry{{Height: last, Request: burn.Request}}) {
+		t.Errorf("the queue of a pruned block is %v through block %d: %v", entries, through, err)
+	}
+	w.do("start", "operator")
+	fresh := w.sign(protocol.KindPay, w.carol, w.metro, 3_00)
+	w.tap(fresh)
+	w.final(unposted, fresh)
+	w.wantConfirmed(w.bob, startRollup+3_00)
+
+	s.start("watch metro --from 2000-01-01").next("the fare that follows a pruned one", func(line answer) bool {
+		return slices.ContainsFunc(finals(line), func(event answer) bool { return event.ID == fresh.id.String() })
+	})
+	status := w.laptop().run("status %v %s", burn.id, w.baseNodesFlag())
+	s.check(status.State == "final", status)
+}
