@@ -65,10 +65,13 @@ func (t *Table) Forget(below uint64) error {
 }
 
 // Forgot reports whether a record has been given up.
-func (t *Table) Forgot(number uint64) bool {
+func (t *Table) Forgot(number uint64) bool { return number < t.Floor() }
+
+// Floor returns the number of the first record that has not been given up.
+func (t *Table) Floor() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return number < t.floor
+	return t.floor
 }
 
 // End returns the number after the last record that should be there.
@@ -186,20 +189,23 @@ func (t *Table) Fill(first uint64, encoded []byte) error {
 	return nil
 }
 
-// Check reads a range, and brings the gaps into line with what is there. It reports whether all of it is.
+// Check reads a range, and brings the gaps into line with what is there. It reports whether all of it is, or has been given up.
 func (t *Table) Check(r Range) (whole bool) {
-	whole = true
+	var lacksBelow uint64
 	next := r.From
 	for run := range soundRuns(r.From, t.Read(r)) {
 		if next < run.From {
 			t.doubt(Range{next, run.From})
-			whole = false
+			lacksBelow = run.From
 		}
 		t.vouch(run)
 		next = run.To
 	}
-	t.doubt(Range{next, r.To})
-	return whole && next == r.To
+	if next < r.To {
+		t.doubt(Range{next, r.To})
+		lacksBelow = r.To
+	}
+	return lacksBelow <= t.Floor() // which may have risen during the read
 }
 
 // Sync makes every record that has been put survive a power cut, and saves the note. If the

@@ -125,3 +125,17 @@ func TestNoRecordIsLostUnnoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatHasBeenGivenUpIsNotDamaged(t *testing.T) {
+	table := open(t, new(disktest.Disk))
+	if err := errors.Join(table.Put(20, numbered(Range{20, 30})), table.Forget(19)); err != nil {
+		t.Fatal(err)
+	}
+	if table.Check(Range{0, 30}) || !table.Check(Range{0, 19}) {
+		t.Error("only record 19 is lacking")
+	}
+	expectGaps(t, "after a check", table, Range{19, 20})
+	if err := table.Forget(20); err != nil || !table.Check(Range{0, 30}) {
+		t.Errorf("it is not whole without what it has given up: %v", err)
+	}
+}

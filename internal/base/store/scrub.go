@@ -32,11 +32,12 @@ func (s *Store) scrub(ctx context.Context) error {
 		first := rand.N(blocks)
 		for i := protocol.Height(0); i < blocks && await.Sleep(ctx, blockTime/scrubsPerBlock); i++ {
 			height := (first + i) % blocks
+			refilling := s.History.missing.Load() > MaxBackfillBlocks // so a hole is no news, and no sign of a bad disk
 			err := s.History.inspect(height)
 			if errors.Is(err, protocol.Pruned) {
 				err = s.pruner.scrub(ctx, height)
 			}
-			if err != nil {
+			if err != nil && !refilling {
 				s.log.Warn("the archive has no sound copy of a block", "height", height, "error", err)
 			}
 		}
@@ -49,11 +50,12 @@ func (s *Store) scrubReceipts(ctx context.Context) error {
 	blockTime := s.genesis.Params.BlockTime
 	for await.Sleep(ctx, scrubRest*blockTime) {
 		for _, table := range s.Receipts.tables() {
-			end := table.End()
-			pieces := (end + RecordsPerPiece - 1) / RecordsPerPiece
+			floor := table.Floor()
+			end := max(table.End(), floor)
+			pieces := (end - floor + RecordsPerPiece - 1) / RecordsPerPiece
 			first := rand.N(max(pieces, 1))
 			for i := uint64(0); i < pieces && await.Sleep(ctx, blockTime/receiptScrubsPerBlock); i++ {
-				from := (first + i) % pieces * RecordsPerPiece
+				from := floor + (first+i)%pieces*RecordsPerPiece
 				piece := receipts.Range{From: from, To: min(from+RecordsPerPiece, end)}
 				if !table.Lacks(piece) && !table.Check(piece) {
 					s.log.Warn("some receipts are damaged, and will be fetched again", "table", table.Name(), "from", piece.From, "to", piece.To)
