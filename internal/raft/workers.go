@@ -195,27 +195,26 @@ func (n *Node) restore(snapshot wire.Snapshot) error {
 
 func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error) error {
 	start := time.Now()
-	written := false
-	counted := &countingWriter{}
+	out := &snapshotWriter{node: n, to: io.Discard}
 	err := n.store.SaveSnapshot(snapshot, func(w io.Writer) error {
-		written = true
+		out.to = w
 		return write(struct {
 			io.Writer
 			blob.Namer
-		}{untilStopped{n, io.MultiWriter(w, counted)}, w.(blob.Namer)})
+		}{out, w.(blob.Namer)})
 	})
 	if err != nil {
 		err = diskError(n.config.Dir, fmt.Sprintf("saving snapshot %d", snapshot.Index), err)
 		n.stop(err)
-		if !written {
-			write(untilStopped{n, io.Discard}) // the machine may hold resources until this has run
+		if out.to == io.Discard {
+			write(out) // the machine may hold resources until this has run
 		}
 		return err
 	}
 	n.replay.lastSave.Store(int64(time.Since(start)))
 	n.metrics.snapshotSeconds.Observe(time.Since(start).Seconds())
-	n.config.Log.Info("saved a snapshot", "index", snapshot.Index, "bytes", counted.bytes, "took", time.Since(start))
-	size := counted.bytes
+	n.config.Log.Info("saved a snapshot", "index", snapshot.Index, "bytes", out.bytes, "took", time.Since(start))
+	size := out.bytes
 	if n.config.Namer != nil {
 		size += n.config.Namer.NamedBytes()
 	}
@@ -228,23 +227,18 @@ func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error)
 	return nil
 }
 
-type countingWriter struct{ bytes int64 }
-
-func (w *countingWriter) Write(data []byte) (int, error) {
-	w.bytes += int64(len(data))
-	return len(data), nil
+// snapshotWriter counts a snapshot's bytes, and lets a node stop without finishing it.
+type snapshotWriter struct {
+	node  *Node
+	to    io.Writer
+	bytes int64
 }
 
-// untilStopped lets a node stop without finishing a snapshot.
-type untilStopped struct {
-	node *Node
-	to   io.Writer
-}
-
-func (w untilStopped) Write(data []byte) (int, error) {
+func (w *snapshotWriter) Write(data []byte) (int, error) {
 	if w.node.ctx.Err() != nil {
 		return 0, ErrStopped
 	}
+	w.bytes += int64(len(data))
 	return w.to.Write(data)
 }
 

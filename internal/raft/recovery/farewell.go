@@ -55,7 +55,7 @@ func (r *Rule) mayResume() bool {
 	}
 	sameMembers := r.membership.Index == said.Membership && len(r.mayBeInForce()) == 1
 	return sameMembers && r.mostMembers(func(id wire.ID) bool {
-		return id == r.config.ID || slices.Contains(r.round.recovered, id) && slices.Contains(r.round.kept, id)
+		return id == r.config.ID || r.round.recovered(id) && r.round.kept(id)
 	})
 }
 

@@ -1,10 +1,6 @@
 package recovery
 
-import (
-	"slices"
-
-	"github.com/kestrel-transit/kestrel/internal/raft/wire"
-)
+import "github.com/kestrel-transit/kestrel/internal/raft/wire"
 
 // repoll is one more round of the poll, for a member below its minimum that no leader
 // comes for (invariant 5).
@@ -99,7 +95,7 @@ func (r *Rule) forgetMembersUnknownTo(best wire.Report) {
 // It takes most of them, or one of two, since a group of two commits nothing without both.
 func (r *Rule) enoughDisksWereKept() bool {
 	kept := func(id wire.ID) bool {
-		return slices.Contains(r.round.kept, id) || id == r.config.ID && !r.startedEmpty
+		return r.round.kept(id) || id == r.config.ID && !r.startedEmpty
 	}
 	if r.mostDisksAreLost() {
 		return false

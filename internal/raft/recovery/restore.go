@@ -56,7 +56,7 @@ func (r *Rule) isInDoubt() bool { return r.config.Copied && !r.recovered() || r.
 // mayFormGroup reports whether empty disks need nobody's word, or have it. Our own owner
 // may be unable to tell, so the word of most members will do: no group can have gone on without all of them.
 func (r *Rule) mayFormGroup() bool {
-	saysSo := func(id wire.ID) bool { return slices.Contains(r.round.newGroup, id) }
+	saysSo := func(id wire.ID) bool { return r.round.said(id).NewGroup }
 	return !r.config.ReportsLoss || r.restore.isNew || r.restore.permitted || r.mostMembers(saysSo)
 }
 
@@ -69,7 +69,7 @@ func (r *Rule) mayLackEntries() bool {
 		if id == r.config.ID {
 			return r.startedEmpty || r.config.Copied
 		}
-		return !slices.Contains(r.round.kept, id)
+		return !r.round.kept(id)
 	}
 	return slices.ContainsFunc(r.committed(), func(m wire.Membership) bool { return wire.Most(m.Members, lost) })
 }
