@@ -164,6 +164,41 @@ func TestMembersThatAreEquallySlowKeepTheirLeader(t *testing.T) {
 	}
 }
 
+// shortOfCores stops the chosen processes as one that shares a core with three others is: often for a moment,
+// and now and then for half an election timeout. That is a quarter of the time in all, if rarity is 1.
+func shortOfCores(rarity int, chosen func(*node) bool) func(*node, part) int {
+	random := rand.New(rand.NewPCG(1, 2))
+	return func(n *node, p part) int {
+		if p != process || !chosen(n) || random.IntN(6*rarity) > 0 {
+			return 0
+		}
+		if random.IntN(9) > 0 {
+			return 1
+		}
+		return electionTicks / 2
+	}
+}
+
+func TestALeaderThatIsShortOfCoresIsReplacedOnlyIfThatHelps(t *testing.T) {
+	for name, c := range map[string]struct {
+		rarity    int
+		upTo      wire.ID
+		timeouts  int
+		elections int
+	}{
+		"the leader alone":              {1, 1, 40, 1},
+		"the leader, a fifth as often":  {5, 1, 150, 0},
+		"the leader and another member": {1, 2, 150, 0},
+		"every member":                  {1, 3, 150, 0},
+	} {
+		w := halting(3, shortOfCores(c.rarity, func(n *node) bool { return n.id <= c.upTo }))
+		elections := w.run(c.timeouts*electionTicks, 8)
+		if later := w.run(40*electionTicks, 8); elections != c.elections || later > 0 {
+			t.Errorf("%s: there were %d elections, and then %d", name, elections, later)
+		}
+	}
+}
+
 // As under an overload of the work that only a leader has. Nobody can know that without trying.
 func TestTheLeadComesToRestIfWhoeverLeadsIsSlow(t *testing.T) {
 	for slow, most := range map[part]int{process: 1, disk: 6, machine: 6, uplink: 6} {

@@ -9,8 +9,11 @@ import (
 const (
 	// probeBytes fills the largest packets of any Ethernet.
 	probeBytes = 16 << 10
-	// missWeight is what a tick that a witness misses takes off its wait. One that misses a fifth of them never complains.
-	missWeight = 8
+	// overdueWeight is how many ticks on time make up for one in which a heartbeat is overdue. A sound leader's
+	// hardly ever is, and that of one with a quarter of a core is for a sixth of the time (journal entry 254).
+	overdueWeight = 12
+	// missWeight is what a tick that a witness misses takes off its wait. So it complains only of a leader that is four times worse.
+	missWeight = 4 * overdueWeight
 )
 
 // witness is a follower's part in judging its leader. It sees the lateness that the leader cannot:
@@ -18,7 +21,7 @@ const (
 type witness struct {
 	// stalled is true from when a forwarded command is overdue, until a probe has reached the leader.
 	stalled bool
-	// waited gains two for each tick in which a heartbeat is overdue, and loses one for any other.
+	// waited gains overdueWeight for each tick in which a heartbeat is overdue, and loses one for any other.
 	waited      int
 	heartbeatAt uint64 // appends do not count: a starved leader sends them whenever it runs
 	probeAt     uint64 // the tick from which the next probes are due
@@ -26,8 +29,11 @@ type witness struct {
 
 // keptWaiting is this follower's word against its leader.
 func (c *Core) keptWaiting() bool {
-	return c.witness.stalled || c.witness.waited >= 2*c.config.ElectionTicks
+	return c.witness.stalled || c.witness.waited >= c.patience()
 }
+
+// patience is two election timeouts of waiting, so that a few stalls in a row are no reason for an election.
+func (c *Core) patience() int { return 2 * c.config.ElectionTicks * overdueWeight }
 
 // Missed reports ticks that the driver has dropped. A follower that is short of processor time itself
 // cannot hold that against its leader, and a leader that keeps a peer waiting gains no time by it.
@@ -50,7 +56,7 @@ func (c *Core) tickWitness() {
 	w.stalled = !c.reaches(c.leader) && (w.stalled || slices.ContainsFunc(c.proposals.waiting, overdue))
 	// If this member was lately no better as the leader, the cause is the load.
 	if c.now-w.heartbeatAt > TicksPerHeartbeat+1 && c.judge.recentGiveWays == 0 {
-		w.waited = min(w.waited+2, 3*c.config.ElectionTicks)
+		w.waited = min(w.waited+overdueWeight, c.patience()+c.config.ElectionTicks)
 	} else {
 		w.waited = max(w.waited-1, 0)
 	}
