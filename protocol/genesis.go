@@ -57,7 +57,10 @@ func (g *Genesis) Locked() Amount {
 // Validate checks everything but that the keys are distinct, which shows when
 // they are indexed. Since all money ever is here and its sum fits in an Amount,
 // no balance can overflow later.
-func (g *Genesis) Validate() error {
+func (g *Genesis) Validate() error { return g.validate(g.Keys) }
+
+// validate is Validate for a caller that has checked all keys but some.
+func (g *Genesis) validate(unchecked []Key) error {
 	if err := g.Params.Validate(); err != nil {
 		return err
 	}
@@ -68,10 +71,8 @@ func (g *Genesis) Validate() error {
 		return Malformed.With("the genesis has %d keys, %d base balances and %d rollup balances, and room for %d accounts",
 			len(g.Keys), len(g.BaseBalances), len(g.Balances), g.Params.Space.Accounts)
 	}
-	for _, key := range g.Keys {
-		if !key.Usable() {
-			return BadKey.With("genesis key %v is not usable", key)
-		}
+	if err := checkUsable(unchecked); err != nil {
+		return err
 	}
 	var total Amount
 	for _, column := range [][]Amount{g.BaseBalances, g.Balances} {
@@ -80,6 +81,15 @@ func (g *Genesis) Validate() error {
 			if total, ok = total.Plus(balance); !ok {
 				return Overflow.With("the genesis balances add up to 2^64 cents or more")
 			}
+		}
+	}
+	return nil
+}
+
+func checkUsable(keys []Key) error {
+	for _, key := range keys {
+		if !key.Usable() {
+			return BadKey.With("genesis key %v is not usable", key)
 		}
 	}
 	return nil
@@ -202,7 +212,7 @@ func DecodeGenesisOn(encoded []byte, run func(n int, job func(int))) (*Genesis, 
 	if err := cmp.Or(faults...); err != nil {
 		return nil, err
 	}
-	return g, g.Validate()
+	return g, g.validate(nil)
 }
 
 var errDamagedGenesis = Malformed.With("the genesis accounts are damaged")
@@ -217,10 +227,11 @@ func checkAllocations(encoded []byte, want Hash) error {
 	return nil
 }
 
-// decodeAllocations does one job's share of all the allocations.
+// decodeAllocations does one job's share of all the allocations, and checks their keys.
 func (g *Genesis) decodeAllocations(all []byte, first int) error {
 	d := newDecoder(all[first*allocationSize:])
-	for i := first; i < min(len(g.Keys), first+allocationsPerJob); i++ {
+	end := min(len(g.Keys), first+allocationsPerJob)
+	for i := first; i < end; i++ {
 		g.Keys[i] = d.key()
 		g.BaseBalances[i] = d.amount()
 		if balance := d.amount(); i < len(g.Balances) {
@@ -229,5 +240,5 @@ func (g *Genesis) decodeAllocations(all []byte, first int) error {
 			return Malformed.With("genesis account %d has a rollup balance but is not open", i)
 		}
 	}
-	return nil
+	return checkUsable(g.Keys[first:end])
 }

@@ -71,9 +71,18 @@ func Check(genesis *protocol.Genesis) error {
 	for number := range uint64(checkedNumbers) {
 		known[Numbered(number).Key()] = fmt.Sprint("a workload's account ", number)
 	}
+	// Two bytes rule out most of millions of keys, far more quickly than the map.
+	var begins [256][256]bool
+	for key := range known {
+		begins[key[1]][key[2]] = true
+	}
 	for _, keys := range [][]protocol.Key{{genesis.Params.Sequencer, genesis.Params.Fees.Account, genesis.Owner}, genesis.Keys} {
-		for _, key := range keys {
-			if name, found := known[key]; found {
+		for i := range keys {
+			key := &keys[i]
+			if !begins[key[1]][key[2]] {
+				continue
+			}
+			if name, found := known[*key]; found {
 				return protocol.BadKey.With("everyone knows the key of %s, so only a development chain may use it", name)
 			}
 		}

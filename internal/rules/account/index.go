@@ -85,20 +85,50 @@ func (x *index) rebuild(run parallel.Runner) (twice *protocol.Key) {
 // fill places the keys whose homes are in a range of slots, and touches no other
 // slot. It returns those that ran off the range's end, or met a copy of themselves.
 func (x *index) fill(homes []int, from, to int) (left []int) {
-	for i, at := range homes {
-		if at < from || at >= to {
-			continue
+	var some [WarmAtOnce]int
+	for next := 0; next < len(homes); {
+		count := 0
+		for ; next < len(homes) && count < len(some); next++ {
+			some[count] = next // with no branch that could be mispredicted
+			if uint(homes[next]-from) < uint(to-from) {
+				count++
+			}
 		}
-		for at < to && x.slots[at] != 0 && x.keys[x.slots[at]-1] != x.keys[i] {
-			at++
-		}
-		if at < to && x.slots[at] == 0 {
-			x.slots[at] = uint32(i + 1)
-		} else {
-			left = append(left, i)
+		x.touch(homes, some[:count], to)
+		for _, i := range some[:count] {
+			if !x.place(i, homes[i], to) {
+				left = append(left, i)
+			}
 		}
 	}
 	return left
+}
+
+// touch is Warm for some keys that are about to be placed below a slot.
+//
+//go:noinline
+func (x *index) touch(homes, some []int, end int) (read uint64) {
+	var met [2 * WarmAtOnce]uint32
+	for n, i := range some {
+		met[2*n] = x.slots[homes[i]]
+		met[2*n+1] = x.slots[min(homes[i]+1, end-1)]
+	}
+	for _, slot := range met[:2*len(some)] {
+		read += uint64(x.keys[max(slot, 1)-1][0])
+	}
+	return read
+}
+
+// place puts key i in the first free slot from at up to end, and reports whether it could.
+func (x *index) place(i, at, end int) bool {
+	for at < end && x.slots[at] != 0 && x.keys[x.slots[at]-1] != x.keys[i] {
+		at++
+	}
+	if at == end || x.slots[at] != 0 {
+		return false
+	}
+	x.slots[at] = uint32(i + 1)
+	return true
 }
 
 func inTurn(n int, job func(int)) {
