@@ -1,0 +1,19 @@
+# Deploying, connecting a gate and upgrading, tried as a new user would
+
+An internal review followed the README, the changelog, `docs/` and the samples that they link to, at `3ea9b2c2`, before reading any code.
+Both chains were production chains of twelve processes on loopback addresses, with 400 ms blocks.
+
+| Step | Result |
+| --- | --- |
+| Deploy three sites, and kill the one with both leaders | A payment was confirmed, `status` named the site, and it rejoined |
+| Add an office with `--update`, enrol a gate, show one code twice | `open`, then `already_used`. The books showed one fare of 2.75 as paid |
+| Upgrade from `a67a205`, with the appointment made in two parts | The old program paid a cent 70 times meanwhile. None failed, and the payee gained 0.70 |
+
+The manual was silent in three places, which are mended:
+
+- A node does not start with the sample topology until the files in `tls-cert` and `tls-key` exist.
+- Nothing said how to rehearse on one machine.
+- Away from the office, `kestrel ride` needs `--dir` as well as `--agency`.
+
+Left as they are: `status` labels the cold key `owner`, and `init` prints no memory or disk for an office.
+Loopback nodes use plain HTTP, so certificates were not tried. Nor were systemd, `rsync`, or parties that keep their secrets apart.
