@@ -17,3 +17,11 @@ The manual was silent in three places, which are mended:
 
 Left as they are: `status` labels the cold key `owner`, and `init` prints no memory or disk for an office.
 Loopback nodes use plain HTTP, so certificates were not tried. Nor were systemd, `rsync`, or parties that keep their secrets apart.
+
+## A short day as a vendor
+
+Under `kestrel up`, a kiosk made four sales through the installed package, the command and the page. It refunded two, asking twice for each, and paid two rows of a UTF-16 file with a title and semicolons.
+Three reorgs dropped their orphans, and the payout and then the whole cluster were killed.
+
+100.00 + 4.10 + 7.05 + 2 × 3.20 − 4.10 − 3.20 − 12.50 is 97.75, as the page, the statement and the proved balance all said. The other row took 20.00 of base money, once.
+The page's CSV writes UTC as `+00:00` where the command's has `Z`, and gives the opening balance no block.
