@@ -76,7 +76,7 @@ func (l *loaded) decode(ops protocol.Ops, effects []byte, failed failures, names
 	for _, place := range paid {
 		l.paid[place] = true
 	}
-	touched := 0
+	unnamed := make([]int, 0, len(paid)) // the places of their entries in executed
 	l.executed = l.executed[:0]
 	l.forced = nil
 	d := fields.NewDecoder(effects)
@@ -86,26 +86,33 @@ func (l *loaded) decode(ops protocol.Ops, effects []byte, failed failures, names
 		if head&hasAttempt != 0 {
 			entry.admittedBy = binary.BigEndian.Uint64(d.Fixed(8))
 		}
-		switch {
-		case head&isForced != 0:
+		if head&isForced != 0 {
 			entry.id = protocol.Hash(d.Fixed(len(entry.id)))
 			l.forced = append(l.forced, forced{id: entry.id, position: entry.position, index: protocol.QueueIndex(d.Varint())})
-		case len(paid) == 0:
-			return errBadEffects
-		default:
-			if next := int(paid[0]); next >= touched {
-				touched = min(next+tapsPerWarming, len(l.ops))
-				names.Touch(l.ops[next:touched])
-			}
-			request := names.Request(&l.ops[paid[0]])
-			entry.id = request.ID(names.Chain)
-			paid = paid[1:]
+		} else {
+			unnamed = append(unnamed, len(l.executed))
 		}
 	}
-	if d.Failed() || len(paid) > 0 {
+	if d.Failed() || len(unnamed) != len(paid) {
 		return errBadEffects
 	}
+	l.hash(paid, names, func(i int, id protocol.Hash) { l.executed[unnamed[i]].id = id })
 	return nil
+}
+
+// hash finds the IDs of the requests at some places in ops.
+func (l *loaded) hash(places []int32, names *rollup.Keys, found func(i int, id protocol.Hash)) {
+	var request protocol.Request
+	touched := 0
+	protocol.RequestIDs(names.Chain, len(places), func(i int) *protocol.Request {
+		place := int(places[i])
+		if place >= touched {
+			touched = min(place+tapsPerWarming, len(l.ops))
+			names.Touch(l.ops[place:touched])
+		}
+		request = names.Request(&l.ops[place])
+		return &request
+	}, found)
 }
 
 func (l *loaded) load(b *batch, names *rollup.Keys) error {
