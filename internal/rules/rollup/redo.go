@@ -45,11 +45,16 @@ func (s *State) paysOpenAccount(op *protocol.Op) bool {
 func shardOf(i protocol.AccountIndex) int { return int(i / account.PageSize % shards) }
 
 func (s *State) redoPayments(ops []protocol.Op, paid []bool, run parallel.Runner) (same bool) {
+	perJob := 1
 	if len(ops) < leastShared {
-		run = parallel.Serial
+		perJob = shards
 	}
 	var differs [shards]bool
-	run(shards, func(shard int) { differs[shard] = !s.redoShard(shard, ops, paid) })
+	run.Chunks(shards, perJob, func(from, to int) {
+		for shard := from; shard < to; shard++ {
+			differs[shard] = !s.redoShard(shard, ops, paid)
+		}
+	})
 	s.position += protocol.Position(len(ops))
 	return !slices.Contains(differs[:], true)
 }
