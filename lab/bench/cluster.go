@@ -172,7 +172,7 @@ func (r *run) connectGates(ctx context.Context) error {
 	r.standby = 2*int(w.Gates/max(r.Share.Of, 1)) <= roomForLines()
 	fleet, err := gates.NewFleet(gates.Config{
 		Roots:    r.File.Roots(deploy.Gateway),
-		Readers:  (len(r.signatures) + 1) / 2, // reading an answer is half the work of sending a tap
+		Loops:    len(r.signatures),
 		Standby:  r.standby,
 		MaxLines: roomForLines(),
 	})

@@ -23,16 +23,16 @@ const (
 	// timerSlack is how late Go's timers can be when the process is idle: the
 	// runtime then sleeps in whole milliseconds.
 	timerSlack = 2 * time.Millisecond
+	// sentPerRead keeps a loop that is behind reading. Or its gates would take their answers for late, and send copies.
+	sentPerRead = 32
 	// longestOutage is the most that a tap is held for a fault to be healed.
 	longestOutage = 10 * time.Minute
 
 	// Runs with fewer rows or shorter blocks than these are not about speed.
 	timedLeastRows      = 1000
 	timedLeastBlockTime = time.Second
-	// leastGeneratorCores leaves room for the audit beside 120,000 taps a second.
+	// leastGeneratorCores leaves room for the audit beside one shard.
 	leastGeneratorCores = 8
-	// coresPerShard is added for each further shard. On a busy machine a thread often waits for a core.
-	coresPerShard = 2
 	// garbageRoom makes for a collection in every two million taps or so.
 	garbageRoom = 3 << 30
 )
@@ -52,7 +52,7 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 	if cores <= leastGeneratorCores {
 		return func() {}
 	}
-	runtime.GOMAXPROCS(min(max(cores/4, leastGeneratorCores)+coresPerShard*(len(r.signatures)-1), cores))
+	runtime.GOMAXPROCS(min(leastGeneratorCores+len(r.signatures)-1, cores))
 	return func() {
 		runtime.GOMAXPROCS(cores)
 	}
@@ -74,21 +74,70 @@ func (r *run) dispatch(ctx context.Context) {
 	defer r.keepOutOfTheWay()()
 	r.timing.Store(r.Workers == 0)
 	defer r.timing.Store(false)
-	var shards sync.WaitGroup
-	for _, signed := range r.signatures {
-		shards.Go(func() { r.dispatchShard(ctx, signed) })
+	if r.fleet == nil { // a coordinator sends no taps, and so has one shard
+		r.dispatchShard(ctx, r.signatures[0], r.awaitTime)
+	} else {
+		r.dispatchFromLoops(ctx)
 	}
-	shards.Wait()
 	r.awaitTime(ctx, r.workload.Span()) // other load generators may have later rows
 }
 
-func (r *run) dispatchShard(ctx context.Context, signed *signatures) {
+// dispatchFromLoops has each shard sent by the loop that reads its gates' answers.
+func (r *run) dispatchFromLoops(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	var waker, shards sync.WaitGroup
+	defer waker.Wait()
+	defer stop()
+	waker.Go(func() {
+		defer r.fleet.Wake()
+		for ctx.Err() == nil {
+			setting := r.clock.current.Load()
+			r.fleet.Wake()
+			setting.sleep(ctx, time.Hour)
+		}
+	})
+	for i, signed := range r.signatures {
+		sender := &sender{run: r, loop: r.fleet.Loop(i)}
+		shards.Go(func() {
+			sender.loop.Do(func() { r.dispatchShard(ctx, signed, sender.awaitTime) })
+		})
+	}
+	shards.Wait()
+}
+
+// sender is a loop that sends a shard.
+type sender struct {
+	run  *run
+	loop *gates.Loop
+	sent int // since it last read
+}
+
+// awaitTime is like the run's, and reads answers meanwhile.
+func (s *sender) awaitTime(ctx context.Context, at time.Duration) (late time.Duration, ok bool) {
+	for ; ctx.Err() == nil; s.sent = 0 {
+		setting := s.run.clock.current.Load()
+		switch left := at - setting.read(time.Since(s.run.Start)); {
+		case at >= setting.limit():
+			s.loop.Idle(time.Hour)
+		case left > 0:
+			s.loop.Idle(left)
+		case s.sent == sentPerRead:
+			s.loop.Read()
+		default:
+			s.sent++
+			return -left, true
+		}
+	}
+	return 0, false
+}
+
+func (r *run) dispatchShard(ctx context.Context, signed *signatures, awaitTime func(context.Context, time.Duration) (time.Duration, bool)) {
 	w := r.workload
 	deadlines := tapDeadlines{faults: w.Faults, timeout: cmp.Or(r.TapTimeout, r.Timeout)}
 	for chunk := range signed.ready {
 		for _, next := range chunk {
 			at := w.Rows[next.row].At()
-			late, ok := r.awaitTime(ctx, at)
+			late, ok := awaitTime(ctx, at)
 			if !ok {
 				return
 			}
@@ -139,7 +188,7 @@ func (r *run) awaitTime(ctx context.Context, at time.Duration) (late time.Durati
 		case left > timerSlack:
 			setting.sleep(ctx, left-timerSlack)
 		default:
-			await.Nap(max(left, gates.Rest))
+			await.Nap(left)
 		}
 	}
 	return 0, false

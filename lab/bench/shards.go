@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// tapsPerShard is what one goroutine is given to send in a second. That is about half a core,
+	// tapsPerShard is what one goroutine is given to send, and read the answers to, in a second. That is about half a core,
 	// so it soon catches up after it has had to wait for one.
-	tapsPerShard = 25_000
-	maxShards    = 12
+	tapsPerShard = 20_000
+	maxShards    = 16
 )
 
 // shard is the rows of a share that one goroutine sends, in their order. Gates are dealt

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,8 +38,15 @@ func (k *kernel) change(descriptor int, from, to interest) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(k.descriptor, operation, descriptor, &event))
 }
 
-func (k *kernel) wait(ready []int) ([]int, error) {
-	n, err := unix.EpollWait(k.descriptor, k.events[:], -1)
+func (k *kernel) wait(ready []int, limit time.Duration) ([]int, error) {
+	if limit > 0 { // epoll_wait counts in whole milliseconds
+		self := []unix.PollFd{{Fd: int32(k.descriptor), Events: unix.POLLIN}}
+		if n, err := unix.Ppoll(self, new(unix.NsecToTimespec(limit.Nanoseconds())), nil); n <= 0 {
+			return ready, os.NewSyscallError("ppoll", err)
+		}
+		limit = 0
+	}
+	n, err := unix.EpollWait(k.descriptor, k.events[:], int(limit.Milliseconds()))
 	for i := range n {
 		ready = append(ready, int(k.events[i].Fd))
 	}

@@ -5,6 +5,7 @@ package poll
 import (
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -39,14 +40,17 @@ func (k *kernel) change(descriptor int, _, to interest) error {
 	return nil
 }
 
-func (k *kernel) wait(ready []int) ([]int, error) {
+func (k *kernel) wait(ready []int, limit time.Duration) ([]int, error) {
 	var all []unix.PollFd
 	k.mu.Lock()
 	for descriptor, events := range k.watched {
 		all = append(all, unix.PollFd{Fd: int32(descriptor), Events: events})
 	}
 	k.mu.Unlock()
-	_, err := unix.Poll(all, -1)
+	if limit > 0 {
+		limit = max(limit, time.Millisecond)
+	}
+	_, err := unix.Poll(all, int(limit.Milliseconds()))
 	for _, one := range all {
 		if one.Revents != 0 {
 			ready = append(ready, int(one.Fd))

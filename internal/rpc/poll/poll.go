@@ -29,6 +29,9 @@ import (
 // fallen behind, and alone it would stay so: the longer it takes, the more the next one finds.
 const socketsPerJob = 48
 
+// noLimit is -1 in milliseconds, as the kernel has it.
+const noLimit = -time.Millisecond
+
 // interest is what a socket is waiting for.
 type interest int
 
@@ -99,8 +102,11 @@ func (p *Poller) Watch(conn net.Conn, handler Handler) (*Socket, error) {
 
 // Poll waits until some socket has input or Wake is called, and serves all that are
 // ready. If they are many, it shares them among the cores.
-func (p *Poller) Poll() (err error) {
-	p.ready, err = p.kernel.wait(p.ready[:0])
+func (p *Poller) Poll() error { return p.PollWithin(noLimit) }
+
+// PollWithin is Poll, but waits no longer than a limit, which may be 0.
+func (p *Poller) PollWithin(limit time.Duration) (err error) {
+	p.ready, err = p.kernel.wait(p.ready[:0], limit)
 	if errors.Is(err, unix.EINTR) {
 		return nil
 	}

@@ -2,7 +2,7 @@
 // of its own, as a client.Gate is, so it sends the same messages at the same times.
 //
 // A client.Gate has two goroutines for each line, and waking those costs more than all else that a
-// tap needs. Here whoever sends a tap writes it, and a few goroutines read for all. See journal entry 203.
+// tap needs. Here whoever sends a tap writes it, and a few goroutines read for all. See journal entries 203 and 240.
 package gates
 
 import (
@@ -17,24 +17,18 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/flow"
 	"github.com/kestrel-transit/kestrel/internal/flow/wire"
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
 )
 
-const (
-	// Rest is the shortest sleep of a goroutine that sends or reads. A sleep costs as much
-	// as two taps do, so each should find several. The time counts towards their waits.
-	Rest = 150 * time.Microsecond
-	// stallTime is long, since it is for the machine to say when a line is dead.
-	stallTime = time.Hour
-)
+// stallTime is long, since it is for the machine to say when a line is dead.
+const stallTime = time.Hour
 
 // Config describes a fleet.
 type Config struct {
 	Roots    *x509.CertPool // that gateways' certificates come from
-	Readers  int
+	Loops    int
 	Standby  bool // each gate keeps a line to a second gateway
 	MaxLines int  // of all gates together; a dial beyond that fails
 }
@@ -45,8 +39,8 @@ type Fleet struct {
 	epoch   time.Time // of the machines' clock
 	life    context.Context
 	stop    context.CancelFunc
-	pollers []*poll.Poller
-	readers sync.WaitGroup
+	loops   []*Loop
+	running sync.WaitGroup
 	lines   atomic.Int64
 	gates   []*Gate
 }
@@ -55,20 +49,27 @@ type Fleet struct {
 func NewFleet(config Config) (*Fleet, error) {
 	f := &Fleet{config: config, epoch: time.Now().Add(-time.Second)}
 	f.life, f.stop = context.WithCancel(context.Background())
-	for range config.Readers {
+	for range config.Loops {
 		poller, err := poll.New(stallTime)
 		if err != nil {
 			f.Close()
 			return nil, fmt.Errorf("making a poller: %w", err)
 		}
-		f.pollers = append(f.pollers, poller)
-		f.readers.Go(func() {
-			for f.life.Err() == nil && poller.Poll() == nil {
-				await.Nap(Rest)
-			}
-		})
+		loop := &Loop{poller: poller, jobs: make(chan func(), 1), turn: time.Duration(config.Loops) * turnPerLoop}
+		f.loops = append(f.loops, loop)
+		f.running.Go(func() { loop.run(f.life) })
 	}
 	return f, nil
+}
+
+// Loop returns the loop of the nth gate that is added. They are dealt out in turn.
+func (f *Fleet) Loop(n int) *Loop { return f.loops[n%len(f.loops)] }
+
+// Wake ends each loop's wait, or else its next.
+func (f *Fleet) Wake() {
+	for _, loop := range f.loops {
+		loop.poller.Wake()
+	}
 }
 
 // Close ends every gate. Taps that are still pending fail.
@@ -77,12 +78,10 @@ func (f *Fleet) Close() {
 		gate.close()
 	}
 	f.stop()
-	for _, poller := range f.pollers {
-		poller.Wake()
-	}
-	f.readers.Wait()
-	for _, poller := range f.pollers {
-		_ = poller.Close() // nothing more is wanted of its sockets
+	f.Wake()
+	f.running.Wait()
+	for _, loop := range f.loops {
+		_ = loop.poller.Close() // nothing more is wanted of its sockets
 	}
 }
 

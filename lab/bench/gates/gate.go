@@ -47,7 +47,7 @@ func (f *Fleet) Add(urls []string) *Gate {
 	}
 	g := &Gate{
 		fleet:     f,
-		poller:    f.pollers[len(f.gates)%len(f.pollers)],
+		poller:    f.Loop(len(f.gates)).poller,
 		connected: make(chan struct{}),
 		machine:   flow.New(urls, keep, rand.Float64),
 	}

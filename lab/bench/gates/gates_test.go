@@ -34,7 +34,7 @@ func gateway(t *testing.T, messages int) string {
 }
 
 func newFleet(t *testing.T, maxLines int) *Fleet {
-	fleet, err := NewFleet(Config{Readers: 1, MaxLines: maxLines})
+	fleet, err := NewFleet(Config{Loops: 1, MaxLines: maxLines})
 	if err != nil {
 		t.Fatal(err)
 	}
