@@ -3,6 +3,7 @@ package poll
 import (
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -54,3 +55,22 @@ func (k *kernel) wait(ready []int, limit time.Duration) ([]int, error) {
 }
 
 func (k *kernel) close() error { return unix.Close(k.descriptor) }
+
+func receive(descriptor int, p []byte) (int, error) {
+	return transfer(unix.SYS_RECVFROM, descriptor, p)
+}
+
+func transmit(descriptor int, p []byte) (int, error) {
+	return transfer(unix.SYS_SENDTO, descriptor, p)
+}
+
+// transfer never waits, so Go's scheduler is not told of it, and does not wake another thread to take
+// this one's place. Unlike read and write, these calls skip the kernel's checks on files (journal/decisions/240).
+func transfer(call uintptr, descriptor int, p []byte) (int, error) {
+	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+	n, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return -1, errno
+	}
+	return int(n), nil
+}

@@ -60,3 +60,6 @@ func (k *kernel) wait(ready []int, limit time.Duration) ([]int, error) {
 }
 
 func (k *kernel) close() error { return nil }
+
+func receive(descriptor int, p []byte) (int, error)  { return unix.Read(descriptor, p) }
+func transmit(descriptor int, p []byte) (int, error) { return unix.Write(descriptor, p) }

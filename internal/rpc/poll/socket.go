@@ -183,7 +183,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, ErrNoInput
 	}
-	n, err := unix.Read(s.descriptor, p)
+	n, err := receive(s.descriptor, p)
 	s.spent = n == s.share
 	s.share -= n
 	if n < len(p) {
@@ -226,7 +226,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 
 // send leaves in unsent what the kernel will not take of p.
 func (s *Socket) send(p []byte) error {
-	n, err := unix.Write(s.descriptor, p)
+	n, err := transmit(s.descriptor, p)
 	if err == unix.EAGAIN || err == unix.EINTR {
 		n = 0
 		err = nil
