@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
@@ -18,12 +20,19 @@ const (
 	wrappingSize = 52
 	// A flush is a system call, so a crowd of them is shared among the cores.
 	flushesPerCore = 16
+	// A line has its buffers after one exchange, and they seldom move.
+	firstSurvey     = 2
+	sweepsPerSurvey = 4096
 )
 
 // line is a gate's stream over an rpc.FramedConn. It has no goroutine of its own: the
 // gateway's sweep reads it, and whoever has an answer writes it. Only when a line
 // has to be held up is it muted and given a goroutine, to do the waiting on.
 type line struct {
+	// What an answer touches, as it is queued and as it is flushed. They are nil at first.
+	answering, flushing atomic.Pointer[warm.Footprint]
+	sweeps              uint // in which it was read
+
 	stream
 	wire    *rpc.FramedConn
 	socket  *poll.Socket
@@ -67,6 +76,10 @@ func (g *gateway) tapLine(life context.Context, from listener.Caller, w http.Res
 func (l *line) Readable() {
 	l.cork()
 	defer l.uncork()
+	l.sweeps++
+	if l.sweeps%sweepsPerSurvey == firstSurvey {
+		l.survey()
+	}
 	for plain := l.unexplained == 0; plain && l.unhindered(); {
 		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
 			if l.unexplained > 0 || l.socket.Spent() {
@@ -82,6 +95,22 @@ func (l *line) Readable() {
 	}
 	l.socket.Mute(true)
 	go l.readAside()
+}
+
+// survey finds out where the line's memory lies.
+func (l *line) survey() {
+	var reading, answering, flushing warm.Footprint
+	reading.Add(l, l.tokens, l.ctx, l.ctx.Done(), l.open)
+	answering.Add(l, l.tokens, l.open)
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	l.wire.AddReceiving(&reading)
+	l.wire.AddSending(&answering)
+	flushing.Add(&l.sending, &l.corked)
+	l.wire.AddFlushing(&flushing)
+	l.socket.Footprint.Store(&reading)
+	l.answering.Store(&answering)
+	l.flushing.Store(&flushing)
 }
 
 // readAside reads a muted line, waiting wherever it must, and hands it back to the sweep.
@@ -168,12 +197,12 @@ func (l *line) uncork() {
 // So a backlog costs less for each tap than the rush hour does, and drains.
 func together(taps []*tap, reply func(int, *tap)) {
 	corked := make([]*line, 0, len(taps))
-	for i, t := range taps {
+	warm.Each(taps, (*tap).footprint, func(i int, t *tap) {
 		if t.line != nil && t.line.cork() {
 			corked = append(corked, t.line)
 		}
 		reply(i, t)
-	}
+	})
 	for ; len(corked) > flushesPerCore; corked = corked[flushesPerCore:] {
 		go uncorkAll(corked[:flushesPerCore])
 	}
@@ -181,7 +210,12 @@ func together(taps []*tap, reply func(int, *tap)) {
 }
 
 func uncorkAll(lines []*line) {
-	for _, l := range lines {
-		l.uncork()
+	warm.Each(lines, func(l *line) *warm.Footprint { return l.flushing.Load() }, func(_ int, l *line) { l.uncork() })
+}
+
+func (t *tap) footprint() *warm.Footprint {
+	if t.line == nil {
+		return nil
 	}
+	return t.line.answering.Load()
 }

@@ -135,11 +135,16 @@ func (r *run) dispatchShard(ctx context.Context, signed *signatures, awaitTime f
 	w := r.workload
 	deadlines := tapDeadlines{faults: w.Faults, timeout: cmp.Or(r.TapTimeout, r.Timeout)}
 	for chunk := range signed.ready {
-		for _, next := range chunk {
+		for i, next := range chunk {
 			at := w.Rows[next.row].At()
 			late, ok := awaitTime(ctx, at)
 			if !ok {
 				return
+			}
+			if i+1 < len(chunk) {
+				if row := &w.Rows[chunk[i+1].row]; row.Kind.AtGate() {
+					r.gates[row.Gate].Expect()
+				}
 			}
 			r.History.Answers[next.row] = audit.Answer{Reply: audit.Unknown, LateUs: uint32(min(late.Microseconds(), math.MaxUint32))}
 			r.sent.Add(1)

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rpc/layers"
 )
 
@@ -50,6 +51,7 @@ type Poller struct {
 	wakePipe  [2]int // a byte in it ends a Poll that waits
 	woken     atomic.Bool
 	ready     []int
+	found     []*Socket
 	unsent    atomic.Int64 // the bytes that all sockets keep
 	maxUnsent int64
 
@@ -110,23 +112,31 @@ func (p *Poller) PollWithin(limit time.Duration) (err error) {
 	if errors.Is(err, unix.EINTR) {
 		return nil
 	}
-	p.run.Chunks(len(p.ready), socketsPerJob, func(from, to int) { p.serve(p.ready[from:to]) })
+	p.findReady()
+	p.run.Chunks(len(p.found), socketsPerJob, func(from, to int) {
+		warm.Each(p.found[from:to], func(s *Socket) *warm.Footprint { return s.Footprint.Load() }, serve)
+	})
+	clear(p.found)
 	return err
 }
 
-func (p *Poller) serve(ready []int) {
-	for _, descriptor := range ready {
+func (p *Poller) findReady() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.found = p.found[:0]
+	for _, descriptor := range p.ready {
 		if descriptor == p.wakePipe[0] {
 			_, _ = unix.Read(descriptor, make([]byte, 1)) // it is there
 			p.woken.Store(false)
-			continue
+		} else if s := p.sockets[descriptor]; s != nil {
+			p.found = append(p.found, s)
 		}
-		p.mu.Lock()
-		s := p.sockets[descriptor]
-		p.mu.Unlock()
-		if s != nil && s.handleReady() {
-			s.handler.Readable()
-		}
+	}
+}
+
+func serve(_ int, s *Socket) {
+	if s.handleReady() {
+		s.handler.Readable()
 	}
 }
 

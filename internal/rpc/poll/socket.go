@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 )
 
 const (
@@ -52,7 +54,9 @@ type Socket struct {
 	net.Conn
 	// Dialled marks the end that asks. It is read whatever it keeps, or both ends could wait for each other.
 	Dialled bool
-	watched atomic.Bool
+	// Footprint is what its handler touches in Readable. The poller fetches it ahead.
+	Footprint atomic.Pointer[warm.Footprint]
+	watched   atomic.Bool
 
 	mu         sync.Mutex
 	poller     *Poller

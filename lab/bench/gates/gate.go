@@ -4,20 +4,27 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/flow"
 	"github.com/kestrel-transit/kestrel/internal/flow/wire"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// answersPerSurvey is large, since a line has its buffers after one answer, and they seldom move.
+const answersPerSurvey = 4096
+
 // Gate is one gate of a fleet. It is safe for use by many goroutines.
 type Gate struct {
+	sending   atomic.Pointer[warm.Footprint] // what Send touches, if it takes the line that was last surveyed
 	fleet     *Fleet
 	poller    *poll.Poller
 	connected chan struct{}
@@ -35,6 +42,8 @@ type line struct {
 	gate     *Gate
 	hangUp   context.CancelFunc
 	conn     *rpc.FramedConn
+	socket   *poll.Socket
+	answers  uint
 	pings    []func(error) // that await their answers, oldest first; the machine's own are nil
 	response kestrelv1.TapResponse
 }
@@ -78,6 +87,9 @@ func (g *Gate) Send(t *flow.Tap, deadline time.Time) {
 		t.Done(0, protocol.Unavailable.With("the gate is closed, or has too many taps pending"))
 	}
 }
+
+// Expect says that the gate is about to be sent a tap.
+func (g *Gate) Expect() { g.sending.Load().Fetch() }
 
 // Ping makes a round trip to the gateway that taps now go to. It never calls done if the line ends first.
 func (g *Gate) Ping(done func(error)) {
@@ -171,6 +183,7 @@ func (l *line) open(ctx context.Context) {
 	}
 	g.step(l, func(now flow.Time) {
 		l.conn = conn
+		l.socket = socket
 		g.machine.Opened(l.Line, wire.RoundTrip(l.Line, now-began), now)
 	})
 	socket.Mute(false)
@@ -216,11 +229,29 @@ func (l *line) receive(now flow.Time) {
 			l.hangUp()
 			return
 		case l.response.GetTag() != 0:
+			l.answers++
+			if l.answers%answersPerSurvey == 1 {
+				l.survey()
+			}
 			l.gate.machine.Answered(l.Line, wire.Answer(&l.response), now)
 		case len(l.pings) > 0:
 			l.echo(now)
 		}
 	}
+}
+
+// survey finds out where the memory of the line and its gate lies.
+func (l *line) survey() {
+	g := l.gate
+	var sending warm.Footprint
+	sending.Add(g, g.lines, g.timer, l)
+	sending.AddDeep(reflect.ValueOf(l.Line), 2)
+	sending.AddDeep(reflect.ValueOf(g.machine), 3)
+	receiving := sending
+	l.conn.AddFlushing(&sending)
+	l.conn.AddReceiving(&receiving)
+	g.sending.Store(&sending)
+	l.socket.Footprint.Store(&receiving)
 }
 
 // echo ends the oldest ping.

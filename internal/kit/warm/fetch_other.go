@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package warm
+
+func fetch(address, size uintptr) {}
