@@ -250,6 +250,7 @@ func (r *run) load() (err error) {
 	if err != nil {
 		return fmt.Errorf("loading the workload: %w", err)
 	}
+	r.reserveHeap()
 	r.Timeout = cmp.Or(r.Timeout, baseTimeout+timeoutPerAccount*time.Duration(r.workload.Slots()))
 	return r.checkOptions()
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/flow"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/huge"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/lab/bench/gates"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
@@ -35,6 +37,10 @@ const (
 	leastGeneratorCores = 8
 	// garbageRoom makes for a collection in every two million taps or so.
 	garbageRoom = 3 << 30
+	// From largeRows on the heap is worth preparing. It holds about so much besides its garbage.
+	largeRows      = 1 << 19
+	heapPerAccount = 300
+	heapPerRow     = 64
 )
 
 func (r *run) aboutSpeed() bool {
@@ -65,8 +71,35 @@ func (r *run) boundGarbage() {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	if r.aboutSpeed() && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(int(min(max(100*garbageRoom/memory.HeapAlloc, 10), 400)))
+		percent := min(max(100*garbageRoom/memory.HeapAlloc, 10), 400)
+		debug.SetGCPercent(int(percent))
+		if r.large() {
+			touchHeap(int(memory.HeapAlloc * percent / 100))
+		}
 	}
+}
+
+func (r *run) large() bool { return r.aboutSpeed() && len(r.workload.Rows) >= largeRows }
+
+// reserveHeap must come before the tables and the gates are made.
+func (r *run) reserveHeap() {
+	if w := r.workload; r.large() {
+		huge.Reserve(heapPerAccount*int64(w.Slots()) + heapPerRow*int64(len(w.Rows)) + garbageRoom)
+	}
+}
+
+// touchHeap has the kernel find so many bytes for garbage now. In a virtual machine the first touch of a page can take milliseconds.
+func touchHeap(bytes int) {
+	const pieceSize = 4 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	parallel.EveryCore()(bytes/pieceSize, func(int) {
+		piece := make([]byte, pieceSize)
+		for i := 0; i < pieceSize; i += os.Getpagesize() {
+			piece[i] = 1
+		}
+		runtime.KeepAlive(piece)
+	})
+	runtime.GC()
 }
 
 // dispatch sends each row of the share at its time.

@@ -80,3 +80,31 @@ func TestAGateWithNoRoomForALineFailsItsTapsOnClosing(t *testing.T) {
 		t.Errorf("the tap ended with %v", err)
 	}
 }
+
+func TestALoopsJobHearsAnswersAndCanBeWoken(t *testing.T) {
+	fleet := newFleet(t, 1)
+	defer fleet.Close()
+	gate := fleet.Add([]string{gateway(t, 1<<30)})
+	if err := gate.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	ended := make(chan error, 2)
+	send := func() {
+		gate.Send(&flow.Tap{Done: func(_ protocol.Position, err error) { ended <- err }}, time.Now().Add(5*time.Minute))
+	}
+	loop := fleet.Loop(0)
+	loop.Do(func() {
+		send()
+		for len(ended) == 0 {
+			loop.Idle(time.Hour)
+		}
+		fleet.Wake()
+		loop.Idle(time.Hour)
+		send() // which the loop reads by itself
+	})
+	for range 2 {
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	}
+}
