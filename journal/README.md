@@ -183,6 +183,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [226](decisions/226-where-a-taps-wait-goes.md) | Where does a tap's wait go? |
 | [227](decisions/227-misses-in-the-state-tree.md) | What does settling cost among 30 million accounts? |
 | [207](decisions/207-the-rush-hour-with-ifma.md) | Does one machine with IFMA carry the national rush hour? |
+| [240](decisions/240-what-the-edge-costs.md) | What must a tap cost between a gate and its gateway? |
+| [241](decisions/241-cold-connections.md) | What can be done about connections that are never in the cache? |
 | [235](decisions/235-what-belongs-in-the-manual.md) | What belongs in the manual? |
 | [232](decisions/232-a-national-rush-hour-at-three-sites.md) | Does a national rush hour survive the loss of a site? |
 
