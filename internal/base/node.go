@@ -139,6 +139,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		Genesis:    cfg.Genesis,
 		Store:      kept,
 		Workers:    workers,
+		Turn:       parallel.TurnOf(uint64(cfg.ID), cfg.Genesis.Params.BlockTime),
 		Log:        env.Log,
 		Metrics:    env.Metrics,
 		Dir:        cfg.Dir,

@@ -276,6 +276,7 @@ func (s *sequencer) startAudit() (audit ordering.Audit, stop func()) {
 			job()
 		}
 	})
+	turn := parallel.TurnOf(uint64(s.ID), s.Genesis.Params.BlockTime)
 	audit = ordering.Audit{
 		Later: func(job func()) (wait func()) {
 			done := make(chan struct{})
@@ -285,7 +286,8 @@ func (s *sequencer) startAudit() (audit ordering.Audit, stop func()) {
 			}
 			return func() { <-done }
 		},
-		Run: parallel.Workers(s.Workers).Paced(func() int { return len(jobs) }),
+		Run:    parallel.Workers(s.Workers).Paced(func() int { return len(jobs) }),
+		InTurn: func(work func()) { turn.Take(func() bool { return len(jobs) > 0 }, work) },
 		Report: func(state protocol.Commitment, err error) {
 			if err != nil {
 				s.haltBecause(fmt.Errorf("the audit failed: %w", err))

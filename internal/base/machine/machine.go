@@ -95,6 +95,7 @@ type Config struct {
 	Log     *slog.Logger
 
 	// A simulation has none of these.
+	Turn       parallel.Turn // to verify each block, and to settle it
 	Metrics    prometheus.Registerer
 	Dir        string       // the node's directory
 	MarkNewest func() error // marks it, durably, as of the newest level
@@ -116,6 +117,8 @@ func New(running context.Context, halt context.CancelCauseFunc, cfg Config) *Mac
 	}
 	settler, origin := newSettler(m.genesis, m.store, m.workers, m.metrics)
 	m.settler = settler
+	settler.turn = cfg.Turn
+	settler.verifier.turn = cfg.Turn
 	if cfg.Dir != "" {
 		settler.verified = loadVerified(filepath.Join(cfg.Dir, verifiedFile))
 	}

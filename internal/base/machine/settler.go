@@ -32,6 +32,7 @@ const (
 type settler struct {
 	engine   *settlement.Engine // only run changes it, and holds changing meanwhile
 	verified verifiedRange      // only run touches it
+	turn     parallel.Turn      // likewise
 	store    *store.Store
 	metrics  *metrics
 	// Signatures are checked evenly and the rest is done at a pace, but a node that is
@@ -131,17 +132,22 @@ func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 	receipts := store.NewBlockReceipts(block)
 	block = executablePart(block)
 	verify := s.verifier.fix(block, s.spread)
-	return s.later(ctx, func() error {
-		start := time.Now()
-		commitment, err := s.settle(block, verify, receipts)
-		if err != nil {
-			return fmt.Errorf("settling block %d: %w", block.Height, err)
-		}
-		s.keys.Store(new(s.engine.State.Keys()))
-		s.verifier.settled(block.Height)
-		s.metrics.settleSeconds.Observe(time.Since(start).Seconds())
-		return s.publishNext(&commitment)
+	return s.later(ctx, func() (err error) {
+		s.turn.Take(func() bool { return len(s.jobs) > 0 || ctx.Err() != nil }, func() { err = s.settleNext(block, verify, receipts) })
+		return err
 	})
+}
+
+func (s *settler) settleNext(block *protocol.Block, verify settlement.SignatureVerifier, receipts *store.BlockReceipts) error {
+	start := time.Now()
+	commitment, err := s.settle(block, verify, receipts)
+	if err != nil {
+		return fmt.Errorf("settling block %d: %w", block.Height, err)
+	}
+	s.keys.Store(new(s.engine.State.Keys()))
+	s.verifier.settled(block.Height)
+	s.metrics.settleSeconds.Observe(time.Since(start).Seconds())
+	return s.publishNext(&commitment)
 }
 
 // publishNext publishes the next result, unless the group has agreed on another.

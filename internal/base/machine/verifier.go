@@ -40,6 +40,7 @@ const (
 // index beyond them may get either verdict: execution refuses it before it asks.
 type verifier struct {
 	keys func() rollup.Keys // of the newest settled block
+	turn parallel.Turn      // only verifyPosted touches it
 
 	mutex    sync.Mutex
 	fixed    []*protocol.Block // those that are not yet settled, oldest first
@@ -76,7 +77,8 @@ func (m *Machine) verifyPosted() func(context.Context) error {
 				continue
 			}
 			blocksBehind := func() int { return int(m.view.Load().Tip.Height.Minus(height)) }
-			v.verify(m.behindBlocks(m.workers.Spread(m.genesis.Params.BlockTime, blocksBehind)), height, batches)
+			run := m.behindBlocks(m.workers.Spread(m.genesis.Params.BlockTime, blocksBehind))
+			v.turn.Take(func() bool { return blocksBehind() > 0 || ctx.Err() != nil }, func() { v.verify(run, height, batches) })
 		}
 		return nil
 	}

@@ -15,9 +15,19 @@ type Audit struct {
 	// The function that it returns waits until this job has.
 	Later func(job func()) (wait func())
 	Run   parallel.Runner
+	// InTurn is called from a job with the work of one block, and may wait before it runs that. It may be nil.
+	InTurn func(work func())
 	// Report is called from a job, with a state that matches settlement's, or
 	// with an error, on which the node must halt.
 	Report func(protocol.Commitment, error)
+}
+
+func (a *Audit) laterInTurn(work func()) {
+	if a.InTurn == nil {
+		a.Later(work)
+		return
+	}
+	a.Later(func() { a.InTurn(work) })
 }
 
 // AtOnce is an Audit.Later that runs each job before it returns.
@@ -62,7 +72,7 @@ func (f *finalizedState) startOrders(from protocol.Height) {
 // settlement's. They differ only by a bug or a bad machine, since the leader posts
 // no forgery. Then what this sequencer confirms can no longer be believed.
 func (f *finalizedState) finalize(batches []batch, settled protocol.Commitment) {
-	f.audit.Later(func() {
+	f.audit.laterInTurn(func() {
 		engine := f.engine
 		if f.failure == nil {
 			f.failure = executeBatches(engine.State, batches)
