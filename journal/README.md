@@ -187,6 +187,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [241](decisions/241-cold-connections.md) | What can be done about connections that are never in the cache? |
 | [235](decisions/235-what-belongs-in-the-manual.md) | What belongs in the manual? |
 | [232](decisions/232-a-national-rush-hour-at-three-sites.md) | Does a national rush hour survive the loss of a site? |
+| [244](decisions/244-what-stalls-the-national-rush-hour.md) | What stalls one machine in the national rush hour? |
+| [245](decisions/245-taking-turns-at-each-block.md) | When in a block's time should a node do that block's work? |
 
 ## Incidents
 
