@@ -34,6 +34,6 @@ const heapPerGenesisByte = 4
 // ReserveForAccounts has all that lie in huge pages. It is called once, before the genesis is loaded.
 func ReserveForAccounts(genesisPath string) {
 	if file, err := os.Stat(genesisPath); err == nil { // loading it reports any failure
-		huge.Reserve(heapPerGenesisByte * file.Size())
+		go huge.Reserve(heapPerGenesisByte * file.Size()).Back()
 	}
 }

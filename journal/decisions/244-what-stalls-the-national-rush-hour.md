@@ -38,6 +38,8 @@ Times are the processor's. They differ by a tenth or more between sittings, so c
 - **2** first failed the test of a rider's memory, at 60 bytes against 52, since the allocator rounds a 40 kB shelf up to whole pages. With less spare room, and no column for plain nonces until a page uses one, it is 45, where it was 49.
   A page that does use one takes 53. `BenchmarkTheDearestOrders` takes as long as it did, 1.2 µs against 1.1, but now makes 250 bytes of garbage a payment.
 - **4** shows no gain in time. It stays for the 8 bytes an account and the 90 of garbage a fare.
+- **Having the kernel back that memory at the start** took the p99 of each of the first five seconds from 10-16 ms to 7-10, and that of a 14 s run from 13.2 to 10.8. That is one pair, with 6M accounts at 50,000 a second on 16 cores.
+  A node then held 53-84 MiB more, so the bench's growth of memory for each payment is less by as much.
 - **IDs in lanes:** 124, 179 and 241 ns against 292, 328 and 458 (`BenchmarkAHundredIDs`), on each replica and follower.
 - **Varints a word at a time** gained nothing that the noise let us see: 40-51 ns an operation against 53-79 for fares, and no better with short numbers. Left out.
 - A base node sizes a block's receipts once, and overlaps the misses of its fingerprints. Those were 0.2 µs a fare in the profile, and were not timed again.

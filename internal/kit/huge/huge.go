@@ -3,7 +3,11 @@
 // shorten, and they are touched for the first time with one fault for 512 (journal/decisions/244).
 package huge
 
-import "runtime/debug"
+import (
+	"runtime/debug"
+	"slices"
+	"unsafe"
+)
 
 // pieceSize is small enough that no kernel refuses it as more than it could ever back.
 const pieceSize = 64 << 20
@@ -14,16 +18,29 @@ const pieceSize = 64 << 20
 //
 // The runtime has no such option, and forgets any advice on addresses that it has yet to map. So this
 // has it map them, advises the kernel, and frees them untouched. The allocator prefers the lowest addresses.
-func Reserve(bytes int64) {
+func Reserve(bytes int64) (reserved Reserved) {
 	pieces := make([][]byte, min(bytes, debug.SetMemoryLimit(-1)/2)/pieceSize)
 	if len(pieces) == 0 || !onRequest() {
-		return
+		return reserved
 	}
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceSize)
 		advise(pieces[i])
+		reserved.pieces = append(reserved.pieces, uintptr(unsafe.Pointer(&pieces[i][0])))
 	}
 	clear(pieces)
+	return reserved
+}
+
+// Reserved is a part of the heap. The runtime never unmaps it.
+type Reserved struct{ pieces []uintptr }
+
+// Back has the kernel find memory for all of it now, so that no tap waits for that later: in a virtual machine a
+// fresh megabyte can take 2 ms. It changes no byte, and may run beside anything. It begins where the allocator comes last.
+func (r Reserved) Back() {
+	for _, piece := range slices.Backward(r.pieces) {
+		back(piece, pieceSize)
+	}
 }

@@ -16,3 +16,11 @@ func onRequest() bool {
 func advise(memory []byte) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // small pages are only slower
 }
+
+// back takes a huge page at a time, since the heap cannot grow during a call. Linux before 5.14 refuses, which is only slower.
+func back(address, size uintptr) {
+	const step = 2 << 20
+	for at := address; at < address+size; at += step {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, step, unix.MADV_POPULATE_WRITE)
+	}
+}

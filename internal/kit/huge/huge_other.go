@@ -2,5 +2,6 @@
 
 package huge
 
-func onRequest() bool { return false }
-func advise([]byte)   {}
+func onRequest() bool   { return false }
+func advise([]byte)     {}
+func back(_, _ uintptr) {}

@@ -1,0 +1,73 @@
+package huge
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// isAdvised reads the kernel's flags for the mapping that holds a byte.
+func isAdvised(t *testing.T, b *byte) bool {
+	t.Helper()
+	maps, err := os.ReadFile("/proc/self/smaps")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := uintptr(unsafe.Pointer(b))
+	inside := false
+	for line := range strings.Lines(string(maps)) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x", &from, &to); err == nil {
+			inside = from <= address && address < to
+		} else if inside && strings.HasPrefix(line, "VmFlags:") {
+			return slices.Contains(strings.Fields(line), "hg")
+		}
+	}
+	t.Fatal("no mapping holds it")
+	return false
+}
+
+// allocateWithin fills the heap's free memory until it comes to a piece.
+func allocateWithin(t *testing.T, piece uintptr) []byte {
+	t.Helper()
+	const size = 1 << 20
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	held := make([][]byte, heap.HeapIdle/size)
+	for i := range held {
+		held[i] = make([]byte, size)
+		if uintptr(unsafe.Pointer(&held[i][0]))-piece <= pieceSize-size {
+			return held[i]
+		}
+	}
+	t.Fatal("the heap grew, and left what was reserved unused")
+	return nil
+}
+
+func TestReservedMemoryIsUsedAdvisedAndBacked(t *testing.T) {
+	if !onRequest() {
+		t.Skip("this kernel takes no such advice")
+	}
+	reserved := Reserve(pieceSize)
+	next := allocateWithin(t, reserved.pieces[0])
+	if !isAdvised(t, &next[len(next)/2]) {
+		t.Error("it is not advised")
+	}
+	page := os.Getpagesize()
+	if unix.Madvise(next[:page], unix.MADV_POPULATE_WRITE) != nil {
+		t.Skip("this kernel backs nothing ahead")
+	}
+	next[len(next)/4] = 7
+	reserved.Back()
+	var resident byte
+	_, _, failure := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&next[len(next)/2])), 1, uintptr(unsafe.Pointer(&resident)))
+	if failure != 0 || resident&1 == 0 || next[len(next)/4] != 7 {
+		t.Errorf("an untouched page has the flags %b (%v), and a 7 has become %d", resident, failure, next[len(next)/4])
+	}
+}
