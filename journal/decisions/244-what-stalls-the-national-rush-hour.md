@@ -8,7 +8,7 @@ Its p99 was 347 ms, and that of the worst 5 s was 903. Each bad second was laid 
 | Seconds | p99, ms | What the samples show |
 | --- | --- | --- |
 | 180-190, the burst | 315-562 | No core to spare. The generator took 8.8 and sent up to 500 ms late; gateways took 6.5, replicas 5.6, base nodes 3.7 and followers 2.3. This kernel left 4 of the 32 idle with 50 threads runnable |
-| 205-214 | 115-1,234 | The disk. Replicas stood idle while 450-570 MB a second were written. The burst's bytes had made five nodes' snapshots due together |
+| 205-214 | 115-1,234 | The disk. Replicas stood idle while 450-570 MB a second were written. The burst's bytes had made five nodes' snapshots due together. The three worst seconds are when each base node synced 215 MB of receipts at once |
 | Many, from 140 on | 50-145 | For 0.7 s of each block, nodes settle and verify on 12 cores at once ([245](245-taking-turns-at-each-block.md)). The worst are when a replica also collects garbage, for 1.5 core-seconds on 3 to 5 cores |
 | 162-163 | 87-107 | The same, while the host took up to 5 cores away |
 | 11 | 195 | All three replicas touched fresh memory at once |
@@ -45,6 +45,11 @@ Times are the processor's. They differ by a tenth or more between sittings, so c
 - A base node sizes a block's receipts once, and overlaps the misses of its fingerprints. Those were 0.2 µs a fare in the profile, and were not timed again.
 
 In a cluster with 8M accounts at 50,000 to 100,000 a second, a replica's collector then took 0.01 of a core. In the profile above it took 0.1 to 0.3.
+
+**Receipts now go to the disk in pieces, as they are written.** We first blamed the snapshots' own bytes, and found the receipts by the falls in the kernel's count of dirty pages. A test counts what a sync can find; it was not timed.
+
+A run on 16 cores with all else here and in 245, and with 6M accounts, had a p99 of 20 to 89 ms in each second of a burst from 40,000 to 80,000 a second, and 6 to 17 in most others.
+**Its whole p99 was 6.5 s all the same.** Three times the replicas waited for the disk, which other programs shared. The longest was while the kernel wrote out 5 GB of dirty pages. The other two were not traced.
 
 ## What is left
 

@@ -139,7 +139,7 @@ func (t *Table) write(first uint64, encoded []byte) error {
 		return nil
 	}
 	written := Range{first, first + uint64(len(encoded)/RecordSize)}
-	_, err := t.file.WriteAt(encoded, int64(first)*RecordSize)
+	err := t.writeInPieces(encoded, int64(first)*RecordSize)
 	if err != nil {
 		t.Expect(written.To)
 		t.doubt(written)
@@ -147,6 +147,35 @@ func (t *Table) write(first uint64, encoded []byte) error {
 	}
 	t.vouch(written)
 	return nil
+}
+
+// writeInPieces sends each piece that it completes to the disk. Otherwise a Sync would find all the receipts since
+// the last snapshot, and hold up every log on that disk while it wrote them (journal/decisions/244).
+func (t *Table) writeInPieces(encoded []byte, offset int64) error {
+	for len(encoded) > 0 {
+		size := min(int64(len(encoded)), disk.BytesPerSync-offset%disk.BytesPerSync)
+		_, err := t.file.WriteAt(encoded[:size], offset)
+		encoded = encoded[size:]
+		offset += size
+		if err == nil && offset%disk.BytesPerSync == 0 {
+			t.syncing.Lock() // the kernel may report a failure to this call in place of the next Sync
+			err = t.doubtAllAfter(t.file.StartWriteback(offset))
+			t.syncing.Unlock()
+		}
+		if err != nil {
+			return err // as it is: the caller says what it was writing
+		}
+	}
+	return nil
+}
+
+// doubtAllAfter takes the disk's answer to a sync, and returns it. The caller holds syncing.
+func (t *Table) doubtAllAfter(refusal error) error {
+	if refusal != nil {
+		t.file.Evict() // or a check would read from memory what never reached the disk
+		t.doubt(Range{0, maxNumber})
+	}
+	return refusal
 }
 
 // Get returns a record, or false if the table has no sound copy of it. If there should
@@ -215,9 +244,7 @@ func (t *Table) Sync() error {
 	defer t.syncing.Unlock()
 	t.checkSize()
 	synced := t.current()
-	if err := t.file.Sync(); err != nil {
-		t.file.Evict() // or a check would read from memory what never reached the disk
-		t.doubt(Range{0, maxNumber})
+	if err := t.doubtAllAfter(t.file.Sync()); err != nil {
 		return fmt.Errorf("syncing the receipts: %w", err)
 	}
 	_, err := t.noteFile.WriteAt(synced.encode(), 0)
