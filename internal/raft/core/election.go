@@ -20,10 +20,19 @@ func (c *Core) resetElection() {
 	c.election.due = c.now + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2 + c.stagger()
 }
 
+// takeTurn is for when a candidate's log is shorter than ours. It cannot have our vote, so we do not wait for it to fail.
+func (c *Core) takeTurn() {
+	if first := c.election.since + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2; c.role == raft.StateFollower && c.fitToLead() {
+		c.election.due = min(c.election.due, first)
+	}
+}
+
+func (c *Core) fitToLead() bool { return c.owner.fault == "" && !c.givingWay() }
+
 // stagger spaces out the members who may succeed the leader, so that they do not split the vote.
 // Those that could not do the job come last.
 func (c *Core) stagger() (ticks uint64) {
-	if c.owner.fault != "" || c.givingWay() {
+	if !c.fitToLead() {
 		ticks = 2 * TicksPerHeartbeat * uint64(len(c.membership.Members))
 	}
 	for _, member := range c.membership.Members {

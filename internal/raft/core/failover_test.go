@@ -92,3 +92,18 @@ func TestAFollowerFarBehindIsSentSmallEntriesAFewAtATime(t *testing.T) {
 		w.hop(hops)
 	}
 }
+
+// Under load the leader's last entries often reach only one survivor, and the other may be the first to ask for votes.
+func TestASurvivorWithTheLongerLogDoesNotWaitForItsTurn(t *testing.T) {
+	var ticks []int
+	for _, behind := range []int{2, 3} {
+		w := busy()
+		w.propose(w.nodes[0])
+		w.settle(func(p packet) bool { return int(p.To) != behind })
+		w.crash(w.nodes[0])
+		ticks = append(ticks, w.unanswered(100))
+	}
+	if ticks[0] > ticks[1]+1 {
+		t.Errorf("a failover took %d ticks with the first survivor behind, and %d with the second", ticks[0], ticks[1])
+	}
+}

@@ -112,6 +112,9 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		return
 	}
 	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored
+	if kind == raftpb.MsgPreVote && (wire.Position{Term: fields.LogTerm, Index: fields.Index}).Before(c.log.last()) {
+		c.takeTurn()
+	}
 	if m.From == c.leader && fields.Term == c.hard.Term {
 		c.resetElection()
 		if kind == raftpb.MsgHeartbeat {
