@@ -189,6 +189,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [232](decisions/232-a-national-rush-hour-at-three-sites.md) | Does a national rush hour survive the loss of a site? |
 | [244](decisions/244-what-stalls-the-national-rush-hour.md) | What stalls one machine in the national rush hour? |
 | [245](decisions/245-taking-turns-at-each-block.md) | When in a block's time should a node do that block's work? |
+| [248](decisions/248-what-a-lost-site-adds.md) | What does the loss of a site add, and how much of it is needed? |
 
 ## Incidents
 

@@ -89,8 +89,10 @@ func (m *Machine) Output(now Time) Output {
 	m.out.Wake = Never
 	m.tendLines(now)
 	m.dispatch(now)
+	covered := false
 	for _, l := range m.lines {
-		m.probe(l, now)
+		m.probe(l, covered, now)
+		covered = covered || l.well(now) && len(l.copies) > 0
 	}
 	m.search(now)
 	if len(m.timers) > 0 {

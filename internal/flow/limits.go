@@ -55,6 +55,7 @@ type budget struct {
 	passes int
 }
 
+func (b *budget) tokenAt() Time     { return b.fullAt - (burst-1)*tokenTime }
 func (b *budget) overdraftAt() Time { return b.fullAt - (2*burst-1)*tokenTime }
 func (b *budget) spend(now Time)    { b.fullAt = min(max(b.fullAt, now)+tokenTime, now+2*burst*tokenTime) }
 

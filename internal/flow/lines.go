@@ -45,9 +45,10 @@ type connection struct {
 // record is how a line has done since its last useful verdict.
 type record struct {
 	servedAt              Time
-	firstFault, lastFault Time // answers that were late, or no verdict; 0 if there was none
+	firstFault, lastFault Time // answers that came too late, or were no verdict; 0 if there was none
 	cutOff                bool // it failed its last ping
 	probePause            Time
+	trustedUntil          Time // a ping or a slow verdict has shown that it is only waiting, so until then its taps stay
 }
 
 func (l *Line) isOpen() bool { return l.state == open }
@@ -80,7 +81,7 @@ func (l *Line) lostAt() Time {
 	return Never
 }
 
-func (l *Line) well(now Time) bool { return l.lastFault == 0 && now < l.lostAt() }
+func (l *Line) well(now Time) bool { return now < min(cmp.Or(l.firstFault, Never), l.lostAt()) }
 
 // Choose returns the line for t's next copy, or nil. That is the first that is well, unless it would use up over half of
 // the time that the nearest leaves a rider. Failing that the others take turns: the lost only if all are.
@@ -121,8 +122,8 @@ func (m *Machine) write(l *Line, t *Tap, now Time) (tag uint64) {
 }
 
 // probe pings a line that is silent, to tell a lost gateway from a slow sequencer. While a tap
-// waits it does so after two timeouts, and then ever less often.
-func (m *Machine) probe(l *Line, now Time) {
+// waits, and no line before it is well and in use, it does so after two timeouts, and then ever less often.
+func (m *Machine) probe(l *Line, covered bool, now Time) {
 	at := l.quietSince + answerTime
 	switch {
 	case l.state != open || l.pinged > 0:
@@ -133,8 +134,8 @@ func (m *Machine) probe(l *Line, now Time) {
 		at = l.roundTrip.sampled + deadTime
 	case l.idle():
 		return
-	case len(l.copies) > 0 && now < l.lostAt():
-		at = min(at, max(l.quietSince+max(2*l.roundTrip.timeout(), l.probePause), m.budget.overdraftAt(), m.strain.until))
+	case len(l.copies) > 0 && now < l.lostAt() && !covered:
+		at = min(at, max(l.quietSince+max(2*l.roundTrip.timeout(), l.probePause), l.trustedUntil, m.budget.overdraftAt(), m.strain.until))
 	}
 	if !m.due(at, now) {
 		return
@@ -155,13 +156,15 @@ func (m *Machine) Echoed(l *Line, err error, now Time) {
 	l.pinged = 0
 	l.hear(now)
 	l.cutOff = err != nil
-	if len(l.copies) > 0 {
-		l.probePause = min(max(2*l.probePause, mostSlack/2), 2*mostSlack)
-	}
 	if err == nil && now >= m.window.busyUntil {
 		m.window.answered(l, sentAt, now)
 	} else if protocol.CodeOf(err) == protocol.Unavailable {
 		m.outage = now
+	}
+	if err == nil && len(l.copies) > 0 {
+		l.probePause = min(max(2*l.probePause, 4*l.roundTrip.timeout(), mostSlack/2), answerTime)
+		l.trustedUntil = now + l.probePause
+		sentAt = min(sentAt, now-l.roundTrip.smoothed) // it has not been to the sequencer, and must not make verdicts seem late
 	}
 	if l.roundTrip.sample(sentAt, now) {
 		m.budget.fullAt -= tokenTime // the link and the gateway had room for it

@@ -43,6 +43,7 @@ type world struct {
 	gates    []*simGate
 
 	oneWay, jitter time.Duration
+	toLeader       map[string]time.Duration // what a gateway's way to the sequencer adds to a verdict
 	loss           float64
 	stalledUntil   Time            // the sequencer is failing over
 	lostDisksAt    protocol.Height // it has forgotten the refusals that it gave before this
@@ -73,6 +74,7 @@ func (e *events) Pop() any {
 // newWorld has a gateway at each of the sites that are named.
 func newWorld(t *testing.T, seed uint64, sites ...string) *world {
 	w := &world{T: t, random: rand.New(rand.NewPCG(seed, 1)), now: 1, ailments: map[string]ailment{}, oneWay: ms / 2}
+	w.toLeader = map[string]time.Duration{}
 	for i, site := range sites {
 		w.gateways = append(w.gateways, Gateway{URL: fmt.Sprint("https://", i), Site: site})
 	}
@@ -271,6 +273,11 @@ func (g *simGate) dial(l *Line) {
 }
 
 func (c *simConn) send(message Message) {
+	if c.forgotten && message.Tap == nil {
+		c.lostPings++
+	} else if c.forgotten {
+		c.lostCopies++
+	}
 	if message.Tap == nil {
 		c.pings++
 		c.toGateway(func() { c.echo(message.List) })
@@ -292,7 +299,7 @@ func (c *simConn) send(message Message) {
 		}
 		switch c.ailments[c.line.URL] {
 		case well:
-			c.at(max(c.now, c.stalledUntil)+2*ms, func() { reply(c.execute(f, message.Height)) })
+			c.at(max(c.now, c.stalledUntil)+2*ms+c.toLeader[c.line.URL], func() { reply(c.execute(f, message.Height)) })
 		case cutOff:
 			c.at(c.now+2*time.Second, func() { reply(Answer{Err: protocol.Unavailable}) })
 		case unheard:
@@ -368,13 +375,18 @@ func waits(fares []*fare) (waits []time.Duration) {
 	return waits
 }
 
-type traffic struct{ copies, pings, dials, handshakes int }
+type traffic struct {
+	copies, pings, dials, handshakes int
+	lostCopies, lostPings            int // of those, to a gateway that is dark
+}
 
 // takeTraffic returns what all the gates have sent since it was last called.
 func (w *world) takeTraffic() (sum traffic) {
 	for _, g := range w.gates {
 		sum.copies += g.copies
 		sum.pings += g.pings
+		sum.lostCopies += g.lostCopies
+		sum.lostPings += g.lostPings
 		sum.dials += g.dials
 		sum.handshakes += g.handshakes
 		g.traffic = traffic{}

@@ -72,16 +72,16 @@ func (m *Machine) Add(t *Tap, now Time) bool {
 	return true
 }
 
-// overdue ends a tap whose time is up, and queues any other to be sent again.
+// overdue ends a tap whose time is up, and decides whether any other is to be sent again.
 func (m *Machine) overdue(t *Tap, now Time) {
-	for l, tag := range t.copies {
-		if l.stalled(Time(tag), now) {
-			l.suspect(now)
-		}
-	}
 	if now >= t.Deadline {
+		t.blame(uint64(now), now)
 		m.end(t, m.whyUnsettled(t, now))
 		return
+	}
+	var trustedUntil Time
+	for l := range t.copies {
+		trustedUntil = max(trustedUntil, l.trustedUntil)
 	}
 	m.setTimer(t, Never)
 	switch {
@@ -89,17 +89,48 @@ func (m *Machine) overdue(t *Tap, now Time) {
 		m.fresh.push(t)
 	case t.early:
 		m.early.push(t)
+	case now < trustedUntil:
+		m.setTimer(t, trustedUntil)
 	case slices.ContainsFunc(m.lines, func(l *Line) bool { return l.overtook(t, now) }):
 		m.overtaken.push(t)
+	case len(t.copies) > 0 && (now < m.budget.tokenAt() || m.racing(t, now)):
+		m.setTimer(t, now+max(leastSlack, (now-t.added)/8)) // by then its line may be lost
 	default:
 		m.again.push(t)
 	}
 }
 
-// overtook reports whether l has served since t was last sent, while each line that has t is late, and silent or lost.
+// racing reports whether two lines have taps, and t is on one that is well. The first
+// verdict will show which is better. In an election neither is, and more copies would only swell the backlog.
+func (m *Machine) racing(t *Tap, now Time) bool {
+	lines := 0
+	entered := false
+	for _, l := range m.lines {
+		lines += min(len(l.copies), 1)
+		entered = entered || l.well(now) && t.copies[l] != 0
+	}
+	return entered && lines > 1
+}
+
+// blame suspects the lines that are late with a copy from before a tag, once a later copy has won or the rider has left.
+// Until then lateness is no fault: in an election every line is late, and a gate that left its own might turn to a dead one.
+// Nor do all backlogs drain at one instant, so a line that is trusted has a last timeout in which to give a verdict.
+func (t *Tap) blame(before uint64, now Time) {
+	for l, tag := range t.copies {
+		if tag < before && l.stalled(Time(tag), now) {
+			l.trustedUntil = min(l.trustedUntil, now+l.roundTrip.timeout())
+			l.suspect(max(l.trustedUntil, now))
+			l.owes = true
+		}
+	}
+}
+
+// overtook reports whether each line that has t is late, and either lost while l is not, or silent while l has served.
 func (l *Line) overtook(t *Tap, now Time) bool {
 	for other, tag := range t.copies {
-		if sentAt := Time(tag); l.servedAt <= sentAt || !other.stalled(sentAt, now) || !other.owes && now < other.lostAt() {
+		lost := now >= other.lostAt()
+		outdone := lost && now < l.lostAt() || (lost || other.owes) && l.servedAt > Time(tag)
+		if !outdone || !other.stalled(max(Time(tag), other.servedAt), now) {
 			return false
 		}
 	}
@@ -115,9 +146,8 @@ func (m *Machine) served(l *Line, now Time) {
 			continue
 		}
 		for _, tag := range slices.Sorted(maps.Keys(other.copies)) {
-			if t := other.copies[tag]; l.overtook(t, now) {
-				m.setTimer(t, Never)
-				m.overtaken.push(t)
+			if t := other.copies[tag]; l.overtook(t, now) && now < t.Deadline {
+				m.overdue(t, now)
 			}
 		}
 	}
@@ -295,8 +325,17 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 	if prompt && now >= max(m.window.busyUntil, m.strain.until) {
 		m.budget.fullAt -= tokenTime / verdictsPerToken
 	}
-	if prompt || t != nil {
+	if t != nil {
+		t.blame(a.Tag, now)
+	}
+	if prompt && t != nil && a.Tag == t.firstTag {
+		m.budget.passes++ // there is room again for a tap that was shed
+	}
+	if prompt || t != nil || l.well(now) {
 		m.served(l, now)
+	}
+	if !prompt && l.well(now) {
+		l.trustedUntil = now + min(now-sentAt, mostSlack)
 	}
 }
 

@@ -179,7 +179,12 @@ func TestATapThatAnEarlierCopySettledIsNotSentAgain(t *testing.T) {
 	s := newScript("first", "second")
 	s.budget.fullAt = s.now + burst*tokenTime
 	sent := s.offer(3)
-	s.wait(tokenTime / 2)
+	for range tokenTime / 2 / ms { // its pings pass, or the copies would need no token
+		s.wait(ms)
+		if s.lines[0].pinged > 0 {
+			s.Echoed(s.lines[0], nil, s.now)
+		}
+	}
 	s.answer(nil, sent[0])
 	s.answer(protocol.InsufficientFunds, sent[1])
 	s.answer(nil, sent[1])
@@ -390,9 +395,10 @@ func TestATapOnASilentLineFollowsAVerdictThatCameBeforeItWasLate(t *testing.T) {
 	s.wait(30 * ms)
 	s.take()
 	s.budget.fullAt = s.now + 2*burst*tokenTime
+	s.lines[0].suspect(s.now)
 	second := s.offer(1)
 	if len(second) != 1 || second[0].Line.URL != "dead" {
-		t.Fatalf("after a late verdict it sent %+v", second)
+		t.Fatalf("after a fault on the first it sent %+v", second)
 	}
 	s.lines[1].quietSince = s.now // as a ping would have it
 	s.wait(4 * ms)

@@ -1,0 +1,82 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// N860. The national rush hour at a twentieth of its gates. Two gateways are beside the leader, and the others take twice as long.
+func TestALostSiteAddsLittleAtTheSitesThatAreLeft(t *testing.T) {
+	const election, every, patience = 240 * ms, 180 * ms, 30 * time.Second
+	w := newWorld(t, 1, "a", "b", "c", "a", "b", "c")
+	lead := func(site string) {
+		for _, g := range w.gateways {
+			w.toLeader[g.URL] = 35 * ms
+			if g.Site == site {
+				w.toLeader[g.URL] = 19 * ms
+			}
+		}
+	}
+	lead("a")
+	w.jitter = ms
+	w.addGates(900, 6, 2)
+	w.ride(3*time.Second, every, patience, nil)
+	w.takeTraffic()
+
+	w.afflict(dark, 0, 3)
+	lead("b")
+	w.stalledUntil = w.now + election
+	fares := w.ride(400*ms, every, patience, nil)
+	sent := w.takeTraffic()
+	w.run(time.Second)
+	added := sent.copies - sent.lostCopies + sent.pings - sent.lostPings - len(fares)
+	longest := slices.Max(waits(fares))
+	t.Logf("for %d taps the gates sent %+v", len(fares), sent)
+	if added > len(fares)/2 || sent.dials > 0 || longest > election+50*ms {
+		t.Errorf("the sites that are left got %d more messages, and the longest wait is %v", added, longest)
+	}
+}
+
+// N861.
+func TestATapThatWasShedFollowsThePromptVerdictOnAnother(t *testing.T) {
+	s := newScript("only")
+	s.budget.fullAt = s.now + 2*burst*tokenTime
+	shed := s.offer(1)
+	s.answer(protocol.Busy, shed...)
+	s.wait(100 * ms)
+	s.answer(nil, s.offer(1)...)
+	if again := s.take(); len(again) != 1 || again[0].Tap != shed[0].Tap {
+		t.Errorf("it sent %+v", again)
+	}
+}
+
+// N861. The gate has no token and no other tap, and its only other line has been at fault.
+func TestATapLeavesALostLineWithoutAToken(t *testing.T) {
+	s := newScript("dead", "ill")
+	s.lines[1].suspect(s.now)
+	s.budget.fullAt = s.now + (burst+1)*tokenTime
+	s.offer(1)
+	s.wait(120 * ms)
+	if again := s.take(); len(again) != 1 {
+		t.Errorf("it sent %+v", again)
+	}
+}
+
+// N861. The gateway's last verdict was on its way when it died.
+func TestATapLeavesASilentLineThatHasGivenAVerdictSince(t *testing.T) {
+	s := newScript("dead", "standby")
+	s.budget.fullAt = s.now + 2*burst*tokenTime
+	sent := s.offer(2)
+	s.wait(ms)
+	s.answer(nil, sent[0])
+	s.offer(1)
+	s.wait(30 * ms)
+	s.lines[0].suspect(s.now)
+	s.answer(nil, s.offer(1)...)
+	if again := s.take(); !slices.ContainsFunc(again, func(m Message) bool { return m.Tap == sent[1].Tap }) {
+		t.Errorf("it sent %+v", again)
+	}
+}
