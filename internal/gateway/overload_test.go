@@ -144,14 +144,32 @@ func TestAFailoverIsNotTakenForAnOverload(t *testing.T) {
 func TestANewLeaderIsOfferedTheWholeBacklogAtOnce(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := &rig{sharedGateway: newSharedGateway(), gate: caller{ctx: t.Context(), tokens: newTokenBucket()}, checks: 32}
-		r.uplink.backlog = r.waiting
 		r.run(300*time.Millisecond, 16, kestrelv1.Purpose_PURPOSE_ADMIT)
-		before := r.waiting()
+		before := r.waiting() + len(r.uplink.waiting)
 		r.uplink.links = []*link{{}}
 		r.uplink.heard(r.uplink.links[0], &kestrelv1.OrderResponse{Term: 2, Accepting: true})
 		r.run(150*time.Millisecond, 0, kestrelv1.Purpose_PURPOSE_ADMIT)
-		if before < 4000 || r.waiting() > 0 || r.uplink.shed.Load() > 0 {
-			t.Errorf("of %d taps, %d still wait and %d were shed", before, r.waiting(), r.uplink.shed.Load())
+		if left := r.waiting() + len(r.uplink.waiting); before < 4000 || left > 0 || r.uplink.shed.Load() > 0 {
+			t.Errorf("of %d taps, %d still wait and %d were shed", before, left, r.uplink.shed.Load())
+		}
+	})
+}
+
+// N861. The way to the new leader has been idle, so at first it answers no faster than taps come.
+func TestABacklogThatDrainsSlowlyIsNotShed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const admit = kestrelv1.Purpose_PURPOSE_ADMIT
+		r := &rig{sharedGateway: newSharedGateway(), gate: caller{ctx: t.Context(), tokens: newTokenBucket()}, checks: 30}
+		held := r.run(240*time.Millisecond, 8, admit)
+		r.uplink.links = []*link{{}}
+		r.uplink.heard(r.uplink.links[0], &kestrelv1.OrderResponse{Term: 1, Accepting: true})
+		r.groups = nil
+		r.verdicts = 8
+		held = append(held, r.run(300*time.Millisecond, 8, admit)...)
+		r.verdicts = 24
+		r.run(300*time.Millisecond, 8, admit)
+		if served := countOutcomes(held, "", 500*time.Millisecond); served != len(held) {
+			t.Errorf("%d of the %d taps were served in time", served, len(held))
 		}
 	})
 }

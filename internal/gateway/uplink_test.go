@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,20 +125,22 @@ func TestATapThatASequencerWasSentIsNeverToldToTryAgain(t *testing.T) {
 			u.heard(second, full)
 		},
 	} {
-		first := &link{}
-		second := &link{}
-		u := &uplink{links: []*link{first, second}, sent: map[uint64][]*tap{}}
-		u.heard(first, accepting(1))
-		var told []protocol.Code
-		reply := func(_ protocol.Position, err error) { told = append(told, protocol.CodeOf(err)) }
-		u.send([]*tap{{caller: caller{ctx: t.Context()}, arrived: time.Now(), deadline: time.Now().Add(holdTime), reply: reply}})
-		u.nextGroup(first, new(kestrelv1.OrderRequest))
+		bubble.Test(t, func(t *testing.T) {
+			first := &link{}
+			second := &link{}
+			u := &uplink{links: []*link{first, second}, sent: map[uint64][]*tap{}}
+			u.heard(first, accepting(1))
+			var told []protocol.Code
+			reply := func(_ protocol.Position, err error) { told = append(told, protocol.CodeOf(err)) }
+			u.send([]*tap{{caller: caller{ctx: t.Context()}, arrived: time.Now(), deadline: time.Now().Add(holdTime), reply: reply}})
+			u.nextGroup(first, new(kestrelv1.OrderRequest))
 
-		then(u, first, second)
-		u.expire(time.Now().Add(2 * holdTime))
-		if len(told) != 1 || told[0] != protocol.OutcomeUnknown {
-			t.Errorf("%s, and it is told %q", name, told)
-		}
+			then(u, first, second)
+			u.expire(time.Now().Add(2 * holdTime))
+			if len(told) != 1 || told[0] != protocol.OutcomeUnknown {
+				t.Errorf("%s, and it is told %q", name, told)
+			}
+		})
 	}
 }
 
@@ -161,5 +164,21 @@ func TestAGatewayGivesItsLeadersHeight(t *testing.T) {
 		if _, height := u.current(); height != c.want {
 			t.Errorf("told %d in term %d, it gives %d and not %d", c.height, c.term, height, c.want)
 		}
+	}
+}
+
+func TestABacklogKeepsEachGatesTapsTogetherAndInOrder(t *testing.T) {
+	bulk := new(line)
+	turnstile := new(line)
+	var taps []*tap
+	for _, from := range slices.Concat([]*line{bulk, turnstile}, slices.Repeat([]*line{bulk}, answersPerPacket), []*line{turnstile}) {
+		taps = append(taps, &tap{caller: caller{line: from}})
+	}
+	var order []int
+	for _, each := range byGate(taps) {
+		order = append(order, slices.Index(taps, each))
+	}
+	if !slices.Equal(order, []int{0, 2, 3, 4, 5, 6, 7, 8, 1, 10, 9}) {
+		t.Errorf("the order is %v", order)
 	}
 }
