@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -54,12 +55,19 @@ type link struct {
 func newLink(env *node.Env, u *uplink, address string) *link {
 	queries := rpc.NewTransport(env.Dial)
 	queries.MaxConnsPerHost = 1 // or each question that finds no connection begins a handshake of its own
+	lines := rpc.NewFramedTransport(env.Dial)
+	dial := lines.DialContext
+	lines.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		rpc.ExpectBursts(conn)
+		return conn, err // as it is: DialFramed names the replica
+	}
 	return &link{
 		uplink:    u,
 		log:       env.Log.With("sequencer", address),
 		wake:      make(chan struct{}, 1),
 		url:       rpc.URL(address) + rpc.FramedOrderPath,
-		lines:     rpc.NewFramedTransport(env.Dial),
+		lines:     lines,
 		queries:   queries,
 		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: queries}, rpc.URL(address)),
 

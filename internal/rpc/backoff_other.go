@@ -3,3 +3,5 @@
 package rpc
 
 func boundBackoff(uintptr) {}
+
+func expectBursts(uintptr) {}

@@ -94,6 +94,10 @@ func AcceptFramed(w http.ResponseWriter, r *http.Request, maxSize int) (*FramedC
 // a lost packet again, and doubles that for each further loss, up to two minutes. See journal entry 154.
 func BoundBackoff(conn net.Conn) { controlSocket(conn, boundBackoff) }
 
+// ExpectBursts is for both ends of a connection between nodes, which may be idle
+// until a failover sends it megabytes that riders wait for. See journal entry 248.
+func ExpectBursts(conn net.Conn) { controlSocket(conn, expectBursts) }
+
 // controlSocket calls f on the socket under conn, if the layers in between let it be seen.
 func controlSocket(conn net.Conn, f func(fd uintptr)) {
 	if tcp, found := layers.Find[*net.TCPConn](conn); found {

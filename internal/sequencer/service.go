@@ -40,6 +40,7 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
+	rpc.ExpectBursts(conn.NetConn())
 	s.gateways.Add(1)
 	defer s.gateways.Add(-1)
 	ctx, stop := context.WithCancel(r.Context())

@@ -61,6 +61,7 @@ func (t *Transport) serve(conn net.Conn) error {
 		t.replyLast(conn, replyRefused)
 		return fmt.Errorf("refused member %d of %q, who wanted member %d", hello.From.ID, hello.Group, hello.To)
 	}
+	rpc.ExpectBursts(conn)
 	helpers.Go(func() {
 		for await.Sleep(ctx, t.config.Timeout/4) {
 			if _, err := conn.Write([]byte{replyAlive}); err != nil {

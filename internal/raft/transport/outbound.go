@@ -131,6 +131,7 @@ func (t *Transport) call(parent context.Context, peer wire.Member, use func(*cal
 		return fmt.Errorf("connecting to member %d: %w", peer.ID, err)
 	}
 	rpc.BoundBackoff(conn)
+	rpc.ExpectBursts(conn)
 	ctx, end := context.WithCancelCause(parent)
 	c := &call{ctx: ctx, conn: conn, buffer: bufio.NewWriterSize(conn, bufferBytes)}
 	wire.WriteHello(c.buffer, wire.Hello{Group: t.config.Group, From: t.config.Self, To: peer.ID}) // only buffered
