@@ -174,6 +174,19 @@ func TestABacklogThatDrainsSlowlyIsNotShed(t *testing.T) {
 	})
 }
 
+func TestASilentLeaderDoesNotLetAFloodPastTheQueue(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const collect = kestrelv1.Purpose_PURPOSE_COLLECT
+		r := &rig{sharedGateway: newSharedGateway(), gate: caller{ctx: t.Context(), tokens: newTokenBucket()}, checks: 30, verdicts: 2}
+		r.run(time.Second, 10, collect)
+		r.verdicts = 0
+		r.run(400*time.Millisecond, 10, collect)
+		if r.uplink.held > leastHeld+r.checks {
+			t.Errorf("%d taps are past the queue", r.uplink.held)
+		}
+	})
+}
+
 // N300. A check takes a millisecond here. Until then a fare looks like a forgery, so it may be shed with them, and is sent again.
 func TestAFareDoesNotGrowOldBehindForgeriesOnItsOwnStream(t *testing.T) {
 	for _, place := range []int{0, 500, 1000} {
