@@ -185,6 +185,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [207](decisions/207-the-rush-hour-with-ifma.md) | Does one machine with IFMA carry the national rush hour? |
 | [240](decisions/240-what-the-edge-costs.md) | What must a tap cost between a gate and its gateway? |
 | [241](decisions/241-cold-connections.md) | What can be done about connections that are never in the cache? |
+| [252](decisions/252-where-a-restart-goes.md) | Where does a replica's restart go, and its memory? |
+| [253](decisions/253-what-the-extra-lines-of-raft-buy.md) | Can `raft` be smaller than it was at a67a205? |
+| [254](decisions/254-a-leader-that-is-short-of-cores.md) | Can the judge catch a leader that is short of cores? |
 | [235](decisions/235-what-belongs-in-the-manual.md) | What belongs in the manual? |
 | [232](decisions/232-a-national-rush-hour-at-three-sites.md) | Does a national rush hour survive the loss of a site? |
 | [244](decisions/244-what-stalls-the-national-rush-hour.md) | What stalls one machine in the national rush hour? |
