@@ -67,5 +67,5 @@ Each would be new cryptography to trust, so neither was built.
 
 **The goal of 2,000,000 is missed.** A payment takes 4.0 µs, of which 2.8 are its signature and 0.9 the tree. So eight cores would only just meet it if none were ever idle.
 
-`kestrel init` spent three fifths of its time parsing addresses and amounts, and now does that on every core. Two million accounts took 3.5 and 4.1 s on 16 cores.
+`kestrel init` spent three fifths of its time parsing addresses and amounts, and now does that on every core. Two million accounts took 3.5 and 4.1 s on 16 cores. Thirty million took 106 s, once, at a load average of 200, where they had taken five minutes.
 What stays on one core is mostly the map that finds an account which is listed twice.
