@@ -177,6 +177,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [203](decisions/203-how-the-load-generator-stays-out-of-the-way.md) | How does the load generator stay out of what it measures? |
 | [196](decisions/196-moving-old-blocks-away.md) | How do old blocks leave a base node? |
 | [260](decisions/260-ageing-a-cluster.md) | How is a cluster aged by a million blocks in half an hour? |
+| [261](decisions/261-an-archive-in-a-bucket.md) | How does an archive live in an S3 bucket? |
 | [204](decisions/204-what-stops-a-national-run.md) | What stops a run of 30 million accounts on one machine? |
 | [205](decisions/205-how-near-is-the-national-rush-hour.md) | How near is the national rush hour? |
 | [221](decisions/221-where-a-failovers-time-goes.md) | Where does a failover's time go? |

@@ -77,7 +77,7 @@ func (a *app) baseCommand() *cobra.Command {
 	// It keeps a node's disk from growing with the fares, by 104 bytes each. It is off because it needs two more file
 	// systems. Turn it on before the disk runs short (journal/decisions/196).
 	command.Flags().DurationVar(&keep, "keep", 0, "move blocks that are older than this to the archives, and give up their receipts (default: keep all)")
-	command.Flags().StringSliceVar(&archives, "archive", nil, "the `directories` for old blocks: two or more, each on a file system of its own")
+	command.Flags().StringSliceVar(&archives, "archive", nil, "two or more independent `places` for old blocks: directories, or S3 buckets as https://HOST/BUCKET/FOLDER?keys=FILE&region=REGION")
 	// It lets a rehearsal or a test run on a small disk. It is off because with too little kept free, a full disk can
 	// stop the exits. Set it only where the money is not real. Nothing was measured (journal/decisions/135).
 	command.Flags().Int32Var(&reserveMiB, diskReserveFlag, -1, "the `MiB` of disk to keep free for exits; -1 for as much as every rider's would take")

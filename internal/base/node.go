@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/base/api"
+	"github.com/kestrel-transit/kestrel/internal/base/cold"
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
 	"github.com/kestrel-transit/kestrel/internal/base/txindex"
@@ -45,7 +46,7 @@ type Config struct {
 	SnapshotAfterBytes int64         // 0 means the default
 	DiskReserve        *uint64       // the bytes to keep free for exits; nil means what every rider's would take
 	Keep               time.Duration // how much of the chain stays on the node; 0 means all
-	Archives           []string      // the directories to which older blocks go
+	Archives           []string      // the directories and buckets to which older blocks go
 
 	Inspect   func(*Insides)         // nil, but a test may want to look inside. It is called before anything runs
 	shares    *api.Shares            // nil, but a test may want small ones
@@ -112,14 +113,10 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if err := checkRoomToBegin(&cfg); err != nil {
 		return err
 	}
-	blockTime := cfg.Genesis.Params.BlockTime
-	retention := store.Retention{
-		Keep:     protocol.Height((max(cfg.Keep, 0) + blockTime - 1) / blockTime),
-		Archives: cfg.Archives,
-		Dir:      cfg.Dir,
-		Writer:   fmt.Sprintf("%v-%d", cfg.Genesis.Chain, cfg.ID),
-	}
-	if err := retention.Check(&cfg.Genesis.Params); err != nil {
+	running, halt := context.WithCancelCause(ctx)
+	defer halt(nil)
+	retention, err := cfg.retention(running)
+	if err != nil {
 		return protocol.Forbidden.With("%v", err)
 	}
 	files, err := store.OpenFiles(cfg.Dir, txindex.DefaultCacheBytes, env.Log)
@@ -128,8 +125,6 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	}
 	defer files.Close(env.Log)
 	files.Retention = retention
-	running, halt := context.WithCancelCause(ctx)
-	defer halt(nil)
 	kept := store.New(files, cfg.Genesis, env.Log, env.Metrics)
 	env.Gauge("kestrel_base_missing_receipts", "Old receipts that this node has yet to check, fetch or make again.",
 		func() float64 { return float64(kept.Receipts.Missing()) })
@@ -198,6 +193,23 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		return cause
 	}
 	return nil
+}
+
+func (c *Config) retention(ctx context.Context) (store.Retention, error) {
+	params := &c.Genesis.Params
+	r := store.Retention{Keep: protocol.Height((max(c.Keep, 0) + params.BlockTime - 1) / params.BlockTime), Dir: c.Dir}
+	for _, location := range c.Archives {
+		if !cold.IsBucket(location) {
+			r.Archives = append(r.Archives, cold.Directory{Files: disk.Dir(location), Writer: fmt.Sprintf("%v-%d", c.Genesis.Chain, c.ID)})
+			continue
+		}
+		bucket, err := cold.OpenBucket(ctx, location)
+		if err != nil {
+			return r, fmt.Errorf("opening an archive: %w", err)
+		}
+		r.Archives = append(r.Archives, bucket)
+	}
+	return r, r.Check(params)
 }
 
 func openGroup(env *node.Env, cfg Config, m *machine.Machine) (*raft.Node, error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/replay"
+	"github.com/kestrel-transit/kestrel/lab/s3test"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -76,4 +77,33 @@ func TestOldBlocksMoveToTheArchivesAndTheOldestBurnOutlivesThem(t *testing.T) {
 	expectCode(t, "an old block, with the archives gone", err, protocol.Pruned)
 	p.mine(must(p.only(1).Exit(p.ctx, bob.Key()))(t).Burns[0].Claim.Encode(p.genesis.Chain))
 	p.expectBalance(p.only(1), bob, 2*funds+5)
+}
+
+func TestOldBlocksMoveToABucketAndAreServedFromItAlone(t *testing.T) {
+	t.Parallel()
+	const keep = protocol.MinDeadline + 2*protocol.FinalityDepth
+	g := testGenesis(t, time.Hour).Genesis
+	g.Params.Deadline = protocol.MinDeadline
+	g.Params.Development = true
+	server := s3test.Start(t)
+	archives := []string{t.TempDir(), server.Archive("blocks")}
+	p := makePast(t, startChain(t, index(t, g), 1, smallLog/4, func(c *Config) {
+		c.Keep = time.Duration(keep) * time.Hour
+		c.Archives = archives
+	}))
+	p.raiseLevel()
+	p.reach(archive.SegmentBlocks + keep + protocol.MaxReorgDepth)
+	p.awaitSnapshots(0)
+	p.awaitSnapshots(0)
+	p.eventually("it has tried with no such bucket", func() bool { return p.gaugeOf(0, "kestrel_base_unpruned_blocks") > 0 })
+	if p.isPruned(0) {
+		t.Fatal("it has deleted blocks of which there is no second copy")
+	}
+	p.stop(0) // or its pause between tries would grow for as long as the server takes
+	server.MakeBucket("blocks")
+	p.start(0)
+	p.eventually("it has pruned", func() bool { return p.isPruned(0) })
+
+	p.check(os.RemoveAll(archives[0]))
+	must((&replay.Audit{Base: p.only(0), To: math.MaxUint64, Workers: 1}).Run(p.ctx))(t)
 }

@@ -28,7 +28,7 @@ The scrub goes on over pruned blocks, in every archive, and writes a damaged fil
 
 ## Not done
 
-- Object storage. A segment is one immutable file that is read by ranges, so it would fit.
+- Object storage. A segment is one immutable file that is read by ranges, so it would fit. It came with [261](261-an-archive-in-a-bucket.md).
 - Two file systems on one machine or one server count as independent. A node cannot tell.
 - With every archive gone, an emptied node serves exits and claims but never becomes ready, and no follower can be made anew.
 - Nothing was measured at a high rate, or over many segments.

@@ -1,10 +1,10 @@
-// Package cold keeps old segments of the chain away from the nodes, in a directory that they may share.
+// Package cold keeps old segments of the chain away from the nodes, in archives that they may share.
 //
 // A segment is one file that never changes: its blocks' encodings, and then the offset at which each begins
 // and the last ends, as big-endian u64. Its name has the hash of its last block, so every node writes the same
 // bytes under the same name, and a chain or a history never takes another's.
 //
-// A directory is trusted for nothing, and so needs no checksum: a block is read only against its header.
+// An archive is trusted for nothing, and so needs no checksum: a block is read only against its header.
 package cold
 
 import (
@@ -27,14 +27,25 @@ const (
 	maxBlockSize = 1 << 30
 )
 
-// ErrMissing means that a directory has no sound copy of a block.
+// ErrMissing means that an archive has no sound copy of a block. Any other failure may pass.
 var ErrMissing = errors.New("the archive has no sound copy")
 
-// Segment is one segment's file in one directory.
+// Archive is a [Directory] or a [Bucket]. A file that is absent, or too short for a read, is ErrMissing or gives fewer bytes.
+type Archive interface {
+	fmt.Stringer
+	// put makes or replaces a file, durably and in one step.
+	put(name string, write func(io.Writer) error) error
+	// settle makes a file durable, since another node may have written it, and drops it from this machine's cache.
+	settle(name string) error
+	tail(name string, length int64) ([]byte, error)
+	section(name string, offset, length int64) (io.ReadCloser, error)
+}
+
+// Segment is one segment's file in one archive.
 type Segment struct {
-	Dir   disk.FS
-	Chain protocol.Hash
-	Last  protocol.Header
+	Archive Archive
+	Chain   protocol.Hash
+	Last    protocol.Header
 }
 
 // First returns the height of its first block.
@@ -42,10 +53,9 @@ func (s *Segment) First() protocol.Height { return s.Last.Height + 1 - archive.S
 
 func (s *Segment) name() string { return fmt.Sprintf("%012d-%v.blocks", s.First(), s.Last.Hash()) }
 
-// Write makes or replaces the file, durably and in one step. Each who may write at once has a name of its own.
-func (s *Segment) Write(writer string, blockAt func(protocol.Height) (*protocol.Block, error)) error {
-	own := "writing-" + writer
-	err := disk.Replace(s.Dir, own, disk.Throttle{WritebackOnly: true, Evict: true}, func(file io.Writer) error {
+// Write makes or replaces the file.
+func (s *Segment) Write(blockAt func(protocol.Height) (*protocol.Block, error)) error {
+	err := s.Archive.put(s.name(), func(file io.Writer) error {
 		out := bufio.NewWriterSize(file, disk.BytesPerSync)
 		table := make([]byte, offsetSize, tableSize)
 		var end uint64
@@ -63,71 +73,86 @@ func (s *Segment) Write(writer string, blockAt func(protocol.Height) (*protocol.
 		}
 		return cmp.Or(disk.Bytes(table)(out), out.Flush())
 	})
-	if err == nil {
-		err = s.Dir.Rename(own, s.name())
-	}
 	if err != nil {
 		return fmt.Errorf("writing %s: %w", s.name(), err)
 	}
-	return s.Dir.Sync()
+	return nil
 }
 
 // Block returns the block that has a header.
 func (s *Segment) Block(header *protocol.Header) (*protocol.Block, error) {
-	file, err := s.Dir.Open(s.name())
+	blocks, err := s.open(header.Height, header.Height)
 	if err != nil {
-		return nil, blame(err)
+		return nil, err
 	}
-	defer file.Close()
-	return s.read(file, header)
+	defer blocks.Close()
+	return blocks.next(header)
 }
 
-// Check makes the file durable, since another node may have written it, and reads every block back from the disk.
+// Check makes the file durable, and reads every block back from where it is kept.
 func (s *Segment) Check(headerAt func(protocol.Height) (protocol.Header, error)) error {
-	file, err := s.Dir.Open(s.name())
+	if err := s.Archive.settle(s.name()); err != nil {
+		return err
+	}
+	blocks, err := s.open(s.First(), s.Last.Height)
 	if err != nil {
-		return blame(err)
+		return err
 	}
-	defer file.Close()
-	if err := errors.Join(file.Sync(), s.Dir.Sync()); err != nil {
-		return fmt.Errorf("syncing %s: %w", s.name(), err)
-	}
-	file.Evict()
-	defer file.Evict()
+	defer blocks.Close()
 	for height := s.First(); height <= s.Last.Height; height++ {
 		header, err := headerAt(height)
 		if err != nil {
 			return err
 		}
-		if _, err := s.read(file, &header); err != nil {
+		if _, err := blocks.next(&header); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.Archive.settle(s.name()) // nobody will want it soon
 }
 
-func (s *Segment) read(file disk.File, header *protocol.Header) (*protocol.Block, error) {
-	wrong := fmt.Errorf("%w of block %d", ErrMissing, header.Height)
-	size, err := file.Size()
-	if err != nil || size < tableSize {
-		return nil, cmp.Or(err, wrong)
+// reader yields some consecutive blocks of a file.
+type reader struct {
+	io.ReadCloser
+	chain protocol.Hash
+	sizes []uint64 // of those that are left
+}
+
+// open costs two requests, however many blocks are to be read.
+func (s *Segment) open(from, to protocol.Height) (*reader, error) {
+	badTable := fmt.Errorf("%w of the table in %s", ErrMissing, s.name())
+	table, err := s.Archive.tail(s.name(), tableSize)
+	if err != nil || len(table) != tableSize {
+		return nil, cmp.Or(err, badTable)
 	}
-	var bounds [2 * offsetSize]byte
-	if n, err := file.ReadAt(bounds[:], size-tableSize+int64(header.Height-s.First())*offsetSize); n < len(bounds) {
-		return nil, blame(err)
+	offsetOf := func(height protocol.Height) uint64 {
+		return binary.BigEndian.Uint64(table[(height-s.First())*offsetSize:])
 	}
-	from := binary.BigEndian.Uint64(bounds[:])
-	to := binary.BigEndian.Uint64(bounds[offsetSize:])
-	if from > to || to > uint64(size) || to-from > maxBlockSize {
-		return nil, wrong
+	r := &reader{chain: s.Chain}
+	for height := from; height <= to; height++ {
+		size := offsetOf(height+1) - offsetOf(height)
+		if size == 0 || size > maxBlockSize || offsetOf(height) > archive.SegmentBlocks*maxBlockSize {
+			return nil, badTable
+		}
+		r.sizes = append(r.sizes, size)
 	}
-	encoded := make([]byte, to-from)
-	if n, err := file.ReadAt(encoded, int64(from)); n < len(encoded) {
-		return nil, blame(err)
+	r.ReadCloser, err = s.Archive.section(s.name(), int64(offsetOf(from)), int64(offsetOf(to+1)-offsetOf(from)))
+	return r, err
+}
+
+func (r *reader) next(header *protocol.Header) (*protocol.Block, error) {
+	size := r.sizes[0]
+	r.sizes = r.sizes[1:]
+	encoded, err := io.ReadAll(io.LimitReader(r, int64(size)))
+	if !errors.Is(err, io.ErrUnexpectedEOF) { // which is a broken connection, since a short file just ends
+		err = blame(err)
 	}
-	block, err := protocol.DecodeBlock(s.Chain, encoded)
-	if err != nil || block.Header != *header {
-		return nil, wrong
+	if err != nil {
+		return nil, fmt.Errorf("reading block %d: %w", header.Height, err)
+	}
+	block, err := protocol.DecodeBlock(r.chain, encoded)
+	if err != nil || block.Header != *header || uint64(len(encoded)) != size {
+		return nil, fmt.Errorf("%w of block %d", ErrMissing, header.Height)
 	}
 	return block, nil
 }

@@ -23,9 +23,9 @@ func headerAt(height protocol.Height) (protocol.Header, error) {
 	return block.Header, err
 }
 
-func secondSegment(dir disk.FS) *Segment {
+func secondSegment(in Archive) *Segment {
 	last, _ := headerAt(2*archive.SegmentBlocks - 1)
-	return &Segment{Dir: dir, Last: last}
+	return &Segment{Archive: in, Last: last}
 }
 
 // The disk fails at each change in turn: once, as a sync may, or for good, as when it is full or the power goes.
@@ -41,16 +41,16 @@ func TestACopyThatHasPassedItsCheckSurvivesAFailureAtEachWrite(t *testing.T) {
 				}
 				return nil
 			}}
-			s := secondSegment(dir)
-			_ = s.Write("1", blockAt) // only the check counts
+			s := secondSegment(Directory{Files: dir, Writer: "1"})
+			_ = s.Write(blockAt) // only the check counts
 			passed := s.Check(headerAt) == nil
-			_ = s.Write("2", blockAt) // another node must not spoil it
+			_ = secondSegment(Directory{Files: dir, Writer: "2"}).Write(blockAt) // another node must not spoil it
 
-			s = secondSegment(dir.AfterPowerCut(random))
+			s = secondSegment(Directory{Files: dir.AfterPowerCut(random), Writer: "1"})
 			if err := s.Check(headerAt); passed && err != nil {
 				t.Fatalf("a failure at change %d lost the copy: %v", failAt, err)
 			}
-			if err := errors.Join(s.Write("1", blockAt), s.Check(headerAt)); err != nil {
+			if err := errors.Join(s.Write(blockAt), s.Check(headerAt)); err != nil {
 				t.Fatalf("after a failure at change %d, it cannot be written again: %v", failAt, err)
 			}
 		}
@@ -58,17 +58,21 @@ func TestACopyThatHasPassedItsCheckSurvivesAFailureAtEachWrite(t *testing.T) {
 }
 
 func TestDamageIsFoundAndNeverServed(t *testing.T) {
-	s := secondSegment(new(disktest.Disk))
-	err := s.Write("1", blockAt)
-	sound, readErr := disk.ReadFile(s.Dir, s.name())
-	if err := errors.Join(err, readErr); err != nil {
+	expectDamageFound(t, Directory{Files: new(disktest.Disk)})
+}
+
+func expectDamageFound(t *testing.T, in Archive) {
+	s := secondSegment(in)
+	err := s.Write(blockAt)
+	sound, readErr := in.tail(s.name(), maxBlockSize)
+	if err := errors.Join(err, readErr, s.Check(headerAt)); err != nil {
 		t.Fatal(err)
 	}
 	for _, at := range []int{0, protocol.HeaderSize + 40, len(sound) / 2, len(sound) - tableSize, len(sound) - 5, len(sound) - 1} {
 		flipped := slices.Clone(sound)
 		flipped[at] ^= 1
 		for _, damaged := range [][]byte{flipped, sound[:at]} {
-			err := disk.Replace(s.Dir, s.name(), disk.Throttle{}, disk.Bytes(damaged))
+			err := in.put(s.name(), disk.Bytes(damaged))
 			if err := errors.Join(err, s.Check(headerAt)); !errors.Is(err, ErrMissing) {
 				t.Errorf("damage at byte %d gives %v", at, err)
 			}

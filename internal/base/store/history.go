@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
+	"github.com/kestrel-transit/kestrel/internal/base/cold"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -47,10 +48,11 @@ type History struct {
 	doubted atomic.Bool          // the archive may have a hole that no search has found
 	missing atomic.Int64         // the blocks that the backfiller has found to be lacking, and has yet to fetch
 
-	archives []string // where pruned blocks are
-	thawed   thawed
-	layouts  blockMemo[layout]
-	queued   blockMemo[[]int32]
+	archives  []cold.Archive // where pruned blocks are
+	answering atomic.Int64   // the one that last gave a block, so that a silent one costs one wait
+	thawed    thawed
+	layouts   blockMemo[layout]
+	queued    blockMemo[[]int32]
 
 	mutex     sync.Mutex
 	unwritten map[protocol.Height]*protocol.Block

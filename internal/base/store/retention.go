@@ -30,9 +30,8 @@ const (
 // Retention says where old blocks go. The zero value keeps them all on the node. journal/decisions/196 has the argument.
 type Retention struct {
 	Keep     protocol.Height // the fixed blocks that stay on the node; 0 for all
-	Archives []string        // directories, which must exist
-	Dir      string          // the node's own
-	Writer   string          // this node's name among those that share the archives
+	Archives []cold.Archive
+	Dir      string // the node's own
 }
 
 // Check fails unless it is safe to prune a chain like this.
@@ -50,12 +49,34 @@ func (r *Retention) Check(params *protocol.Params) error {
 	case len(r.Archives) < minCopies:
 		return fmt.Errorf("a node deletes no block unless it is given %d archives", minCopies)
 	}
+	return r.checkBucketsApart(params.Development)
+}
+
+func (r *Retention) checkBucketsApart(development bool) error {
+	var seen []*cold.Bucket
+	for _, each := range r.Archives {
+		bucket, isBucket := each.(*cold.Bucket)
+		if !isBucket {
+			continue
+		}
+		for _, other := range seen {
+			if bucket.String() == other.String() || !development && bucket.Host() == other.Host() {
+				return fmt.Errorf("%v and %v are at the same host, and so are not independent copies", other, bucket)
+			}
+		}
+		seen = append(seen, bucket)
+	}
 	return nil
 }
 
 // checkIndependent comes before each write, since the folder of a volume that is not mounted is on another's disk.
 func (r *Retention) checkIndependent(development bool) error {
-	paths := append([]string{r.Dir}, r.Archives...)
+	paths := []string{r.Dir}
+	for _, each := range r.Archives {
+		if directory, isDirectory := each.(cold.Directory); isDirectory {
+			paths = append(paths, directory.String())
+		}
+	}
 	var seen []os.FileInfo
 	for _, path := range paths {
 		info, err := os.Stat(path)
@@ -178,13 +199,13 @@ func (p *pruner) secure(ctx context.Context, height protocol.Height) error {
 		return err
 	}
 	headerAt := untilDone(ctx, blocks.Header)
-	for i, each := range copies {
+	for _, each := range copies {
 		err := each.Check(headerAt)
 		if errors.Is(err, cold.ErrMissing) {
-			err = cmp.Or(each.Write(p.Writer, untilDone(ctx, blocks.Block)), each.Check(headerAt))
+			err = cmp.Or(each.Write(untilDone(ctx, blocks.Block)), each.Check(headerAt))
 		}
 		if err != nil {
-			return fmt.Errorf("in %s: %w", p.Archives[i], err)
+			return fmt.Errorf("in %s: %w", each.Archive, err)
 		}
 	}
 	return nil

@@ -5,16 +5,25 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/base/cold"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/lab/basefixture"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestRetentionThatCouldLoseBlocksIsRefused(t *testing.T) {
 	params := &basefixture.ProductionGenesis(t, protocol.DefaultBlockTime).Params
-	two := []string{t.TempDir(), t.TempDir()}
+	directory := func(path string) cold.Archive { return cold.Directory{Files: disk.Dir(path)} }
+	keys := filepath.Join(t.TempDir(), "keys")
+	must(0, os.WriteFile(keys, []byte("access secret"), 0o600))(t)
+	bucket := func(name string) cold.Archive { // which is never called
+		return must(cold.OpenBucket(t.Context(), "https://127.0.0.1/"+name+"?keys="+keys))(t)
+	}
+	two := []cold.Archive{directory(t.TempDir()), directory(t.TempDir())}
 	for name, r := range map[string]Retention{
 		"no archive":  {Keep: 1 << 20},
 		"one archive": {Keep: 1 << 20, Archives: two[:1]},
+		"one host":    {Keep: 1 << 20, Archives: []cold.Archive{bucket("first"), bucket("second")}},
 		"an hour":     {Keep: 1800, Archives: two},
 	} {
 		if r.Check(params) == nil {
@@ -24,9 +33,9 @@ func TestRetentionThatCouldLoseBlocksIsRefused(t *testing.T) {
 	if (&Retention{Dir: t.TempDir(), Archives: two}).checkIndependent(false) == nil {
 		t.Error("two folders of one disk count as two copies")
 	}
-	link := filepath.Join(two[1], "link")
-	must(0, os.Symlink(two[0], link))(t)
-	if (&Retention{Dir: t.TempDir(), Archives: []string{two[0], link}}).checkIndependent(true) == nil {
+	link := filepath.Join(two[1].String(), "link")
+	must(0, os.Symlink(two[0].String(), link))(t)
+	if (&Retention{Dir: t.TempDir(), Archives: []cold.Archive{two[0], directory(link)}}).checkIndependent(true) == nil {
 		t.Error("two names of one folder count as two copies")
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/base/cold"
-	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -75,7 +74,7 @@ func (h *History) Thaw(ctx context.Context, height protocol.Height) error {
 	return err
 }
 
-// coldBlock returns a pruned block from the first archive whose copy has this node's header.
+// coldBlock returns a pruned block from any archive whose copy has this node's header.
 func (h *History) coldBlock(height protocol.Height) (*protocol.Block, error) {
 	header, headerErr := h.Archive.Header(height)
 	copies, err := h.copiesOf(height)
@@ -83,9 +82,12 @@ func (h *History) coldBlock(height protocol.Height) (*protocol.Block, error) {
 		return nil, err
 	}
 	failure := archive.ErrPruned
-	for _, each := range copies {
-		block, err := each.Block(&header)
+	first := int(h.answering.Load())
+	for i := range copies {
+		place := (first + i) % len(copies)
+		block, err := copies[place].Block(&header)
 		if err == nil {
+			h.answering.Store(int64(place))
 			return block, nil
 		}
 		if !errors.Is(err, cold.ErrMissing) {
@@ -99,8 +101,8 @@ func (h *History) coldBlock(height protocol.Height) (*protocol.Block, error) {
 func (h *History) copiesOf(height protocol.Height) (copies []*cold.Segment, err error) {
 	end := height - height%archive.SegmentBlocks + archive.SegmentBlocks - 1
 	last, err := h.Archive.Header(end)
-	for _, path := range h.archives {
-		copies = append(copies, &cold.Segment{Dir: disk.Dir(path), Chain: h.chain, Last: last})
+	for _, each := range h.archives {
+		copies = append(copies, &cold.Segment{Archive: each, Chain: h.chain, Last: last})
 	}
 	return copies, h.asUnavailable(end, err)
 }
