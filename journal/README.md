@@ -178,6 +178,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [196](decisions/196-moving-old-blocks-away.md) | How do old blocks leave a base node? |
 | [260](decisions/260-ageing-a-cluster.md) | How is a cluster aged by a million blocks in half an hour? |
 | [261](decisions/261-an-archive-in-a-bucket.md) | How does an archive live in an S3 bucket? |
+| [262](decisions/262-packing-plain-gaps.md) | Would smaller nonce gaps let `soak-lanes` pass? |
 | [204](decisions/204-what-stops-a-national-run.md) | What stops a run of 30 million accounts on one machine? |
 | [205](decisions/205-how-near-is-the-national-rush-hour.md) | How near is the national rush hour? |
 | [221](decisions/221-where-a-failovers-time-goes.md) | Where does a failover's time go? |

@@ -45,7 +45,7 @@ func (t *Table) GapsHash(i protocol.AccountIndex) protocol.Hash {
 // listed returns both windows of account i, with their gaps appended to an empty slice.
 func (t *Table) listed(i protocol.AccountIndex, gaps []protocol.Gap) protocol.Nonces {
 	var scratch gapScratch
-	plain := t.plain(i)
+	plain := t.plain(i, gaps)
 	return protocol.Nonces{Next: plain.Next, Gaps: t.orders(i, &scratch).AppendListed(append(gaps, plain.Gaps...))}
 }
 
@@ -61,7 +61,7 @@ func (t *Table) Unused(i protocol.AccountIndex, nonce protocol.Nonce) bool {
 func (t *Table) CheckNonce(i protocol.AccountIndex, nonce protocol.Nonce) protocol.Code {
 	switch {
 	case !nonce.IsTry():
-		if !t.plain(i).Unused(nonce) {
+		if nonce < t.Next(i) && !t.plain(i, new(gapScratch)[:]).Unused(nonce) {
 			return protocol.NonceUsed
 		}
 	case nonce < t.mark(i).next():
@@ -79,7 +79,7 @@ func (t *Table) GapsAround(i protocol.AccountIndex, nonce protocol.Nonce, amount
 	var window protocol.Nonces
 	switch mark := t.mark(i); {
 	case !nonce.IsTry():
-		window = t.plain(i)
+		window = t.plain(i, scratch[:])
 	case mark&crowded != 0 || nonce.Order() != mark.next().Order():
 		window = protocol.Nonces(t.orders(i, &scratch))
 	default: // a wallet that counts
@@ -164,8 +164,8 @@ func (t *Table) Empty(i protocol.AccountIndex, fees *protocol.Fees) { t.lower(i,
 func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, fees *protocol.Fees) {
 	p := t.writable(i)
 	p.balances[i%PageSize] = balance
-	if plain := t.plain(i); len(plain.Gaps) > protocol.FreeGaps {
-		p.plain.set(i, plain.Narrow(fees.Window(balance)).Gaps)
+	if count := p.plain.count(i); count > protocol.FreeGaps && count > fees.Window(balance) {
+		p.plain.set(i, t.plain(i, nil).Narrow(fees.Window(balance)).Gaps)
 	}
 	if t.mark(i)&crowded != 0 {
 		var scratch gapScratch
@@ -176,23 +176,15 @@ func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, fees *pr
 	}
 }
 
-// plain returns the window of plain nonces of account i, whose gaps the next write may change.
-func (t *Table) plain(i protocol.AccountIndex) protocol.Nonces {
-	return protocol.Nonces{Next: t.pages[i/PageSize].next(i), Gaps: t.pages[i/PageSize].plain.gaps[i]}
+// plain returns the window of plain nonces of account i, with its gaps as plainGaps.get gives them.
+func (t *Table) plain(i protocol.AccountIndex, scratch []protocol.Gap) protocol.Nonces {
+	p := &t.pages[i/PageSize]
+	return protocol.Nonces{Next: p.next(i), Gaps: p.plain.get(i, scratch)}
 }
 
 func (t *Table) usePlain(i protocol.AccountIndex, nonce protocol.Nonce, width int) {
 	p := t.writable(i)
-	window := t.plain(i)
-	if len(window.Gaps) < wideWindow {
-		window, _ = window.Spend(nonce)
-	} else {
-		window.Gaps = p.plain.edit(i)
-		window.SpendInPlace(nonce)
-		window.Gaps = narrowInPlace(window.Gaps, width)
-	}
-	p.setNext(i, window.Next)
-	p.plain.set(i, window.Gaps)
+	p.setNext(i, p.plain.use(i, p.next(i), nonce, width))
 }
 
 func narrowInPlace(gaps []protocol.Gap, width int) []protocol.Gap {
