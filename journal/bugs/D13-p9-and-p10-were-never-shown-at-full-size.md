@@ -34,8 +34,16 @@ N380 to N383. The botnet reads the burn log from its 16 addresses at once, which
 Left to try:
 
 - `lockout` and `soak-honest` at full size, on 32 quiet cores with 150 GB free. They have not been run so since these fixes.
-- For `soak-lanes`: keep the claims of recent blocks on disk, and pack the gaps of narrow windows. Neither was built.
+- For `soak-lanes`: keep the claims of recent blocks on disk, which was not built. The gaps of narrow windows [are now packed](../decisions/262-packing-plain-gaps.md), which helped every role but the base node.
   Counting its five minutes from when the lanes are full would be a weaker test, and was not done.
+
+What each needs at full size, with `--replicas 1 --cores 20`. The soaks' figures are ten times those of [runs at a tenth](../runs/drills.md#at-a-tenth), and the lockout's are from its earlier runs.
+
+| | Time | Cores | Memory of the nodes | Disk |
+| --- | --- | --- | --- | --- |
+| `lockout` | 15 minutes | 32, and quiet, since it judges waits | 16 GiB | writes under 40 GB; 150 GB free, for the reserve |
+| `soak-lanes` | 23 minutes | 10 for the nodes, and more for the botnet | 42 GiB, less what their limits squeeze out | writes some 100 GB, and the reserve |
+| `soak-honest --block-time 500ms` | 14 minutes, and four times that with 2 s blocks | 8 for the nodes, and more for the riders | 16 GiB | writes up to 44 GB, and the reserve |
 
 ## Cost
 

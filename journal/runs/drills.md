@@ -2,6 +2,15 @@
 
 [The drills](../../lab/drill/README.md) are described elsewhere.
 
+## At a tenth
+
+With `--scale 0.1 --replicas 1`, once each, on 16 cores whose load average was from 20 to 490. The nodes' files were in memory. No limit of a drill was changed.
+
+| Run | Result | The nodes' processor time |
+| --- | --- | --- |
+| `soak-honest --block-time 500ms` | Passed, with 5 million requests. The most growth was 6.2%, in the base node's live heap | 648 s |
+| `soak-lanes` | **Failed,** before and after [its gaps were packed](../decisions/262-packing-plain-gaps.md) | 1,524 and 1,314 s |
+
 ## Results with protocol 3
 
 At full size on one 32-core machine, with `--seed 14`, at commit `161837a`, once each. **Every promise held.** `exodus` shared the machine with five runs of `promisecheck`. Misses are in bold.
