@@ -80,6 +80,9 @@ func New(stallTime time.Duration) (_ *Poller, err error) {
 	return p, nil
 }
 
+// ServeAlone keeps Poll to its caller's goroutine, for a process that has a poller for each busy core. It must come before the first Poll.
+func (p *Poller) ServeAlone() { p.run = parallel.Serial }
+
 // Handler is told what happens to a socket.
 type Handler interface {
 	// Readable is called by Poll, so every other socket waits for it to return.

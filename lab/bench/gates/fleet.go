@@ -55,7 +55,8 @@ func NewFleet(config Config) (*Fleet, error) {
 			f.Close()
 			return nil, fmt.Errorf("making a poller: %w", err)
 		}
-		loop := &Loop{poller: poller, jobs: make(chan func(), 1), turn: time.Duration(config.Loops) * turnPerLoop}
+		poller.ServeAlone()
+		loop := &Loop{poller: poller, now: f.now, jobs: make(chan func(), 1), turn: time.Duration(config.Loops) * turnPerLoop}
 		f.loops = append(f.loops, loop)
 		f.running.Go(func() { loop.run(f.life) })
 	}

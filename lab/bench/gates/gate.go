@@ -26,13 +26,13 @@ const answersPerSurvey = 4096
 type Gate struct {
 	sending   atomic.Pointer[warm.Footprint] // what Send touches, if it takes the line that was last surveyed
 	fleet     *Fleet
-	poller    *poll.Poller
+	loop      *Loop
+	place     int // in the loop
 	connected chan struct{}
 
 	mu                   sync.Mutex
 	machine              *flow.Machine
 	lines                []*line
-	timer                *time.Timer
 	hasConnected, closed bool
 }
 
@@ -56,11 +56,11 @@ func (f *Fleet) Add(urls []string) *Gate {
 	}
 	g := &Gate{
 		fleet:     f,
-		poller:    f.Loop(len(f.gates)).poller,
+		loop:      f.Loop(len(f.gates)),
 		connected: make(chan struct{}),
 		machine:   flow.New(urls, keep, rand.Float64),
 	}
-	g.timer = time.AfterFunc(time.Hour, func() { g.step(nil, g.machine.Tick) })
+	g.place = g.loop.add(g)
 	f.gates = append(f.gates, g)
 	return g
 }
@@ -109,7 +109,6 @@ func (g *Gate) close() {
 		g.closed = true
 		g.machine.Stop(now)
 	})
-	g.timer.Stop()
 }
 
 // step tells the machine of an event, and does what it decides.
@@ -139,11 +138,7 @@ func (g *Gate) step(from *line, event func(now flow.Time)) {
 			l.flush()
 		}
 	}
-	if out.Wake == flow.Never {
-		g.timer.Stop()
-	} else {
-		g.timer.Reset(out.Wake - now)
-	}
+	g.loop.setTimer(g.place, out.Wake)
 	if !g.hasConnected && g.machine.Connected() {
 		g.hasConnected = true
 		close(g.connected)
@@ -175,7 +170,7 @@ func (l *line) open(ctx context.Context) {
 	began := g.fleet.now()
 	conn, socket, err := g.fleet.dial(ctx, l.URL)
 	if err == nil {
-		_, err = g.poller.Watch(socket, l)
+		_, err = g.loop.poller.Watch(socket, l)
 	}
 	if err != nil {
 		l.hangUp()
@@ -244,7 +239,7 @@ func (l *line) receive(now flow.Time) {
 func (l *line) survey() {
 	g := l.gate
 	var sending warm.Footprint
-	sending.Add(g, g.lines, g.timer, l)
+	sending.Add(g, g.lines, l)
 	sending.AddDeep(reflect.ValueOf(l.Line), 2)
 	sending.AddDeep(reflect.ValueOf(g.machine), 3)
 	receiving := sending

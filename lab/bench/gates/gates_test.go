@@ -108,3 +108,14 @@ func TestALoopsJobHearsAnswersAndCanBeWoken(t *testing.T) {
 		}
 	}
 }
+
+func TestASleepingLoopEndsATapAtItsDeadline(t *testing.T) {
+	fleet := newFleet(t, 0)
+	defer fleet.Close()
+	ended := make(chan error, 1)
+	tap := &flow.Tap{Done: func(_ protocol.Position, err error) { ended <- err }}
+	fleet.Add([]string{gateway(t, 1)}).Send(tap, time.Now().Add(50*time.Millisecond))
+	if err := <-ended; protocol.CodeOf(err) != protocol.Unavailable {
+		t.Errorf("the tap ended with %v", err)
+	}
+}
