@@ -45,13 +45,18 @@ The runs were stopped when the load ended, **so they have no audit and no settle
 | `sendto` and `recvfrom`, unknown to Go's scheduler | 37.5 | 41.5 | 3.34 | 13 | 63 |
 | Prefetching, on a commit with huge pages in the other nodes | 33.3 | 38.9 | 3.43 | 16 | 107 |
 | The generator touches its garbage room beforehand | 33.4 | 39.6 | 3.44 | 16 | 111 |
-| Huge pages for both, twice | 32.1, 33.8 | 39.6, 40.2 | 3.37, 3.56 | 10, 28 | 54, 143 |
+| Huge pages for both, three times | 32.1, 33.8, 31.9 | 39.6, 40.2, 39.5 | 3.37, 3.56, 3.37 | 10, 28, 10 | 54, 143, 121 |
+| The loop keeps its gates' timers, and gateways have small pages again, twice | 30.4, 30.9 | 40.7, 41.3 | 3.37, 3.38 | 12, 10 | 158, 89 |
+| The loop shares its reading with no other core, twice | 29.5, 36.0 | 41.0, 39.8 | 3.33, 3.95 | 12, 111 | 68, 300 |
 
+In the last run the cluster fell behind from second 4, before the generator did. Why is not known.
 Touching takes the generator's page faults from 0.28 a tap to 0.01, and they had been 0.9 µs of a profile. Huge pages are within the noise at a million accounts.
 The generator keeps them for its audit, which settles as a node does (entry 244). The gateways do without.
 
-## What failed
+## What failed, or was left out
 
+- **Four loops for six,** with 30,000 taps to a shard, gave the best run: 26.8 µs, a p50 of 8.5 ms, and no second with a p99 over 49. But it is one run. And with it `TestEveryRowOfSeveralShardsIsJudged`, which then has two loops
+  for three, sent 6 s late at a load average of 400. It should be tried at full size.
 - **Twice as many loops.** At each block the other nodes take the cores, and a loop that needs half of one gets less. We guessed that smaller loops would keep up. The generator then took 38-50 µs, and the p50 was 26-130 ms, in four runs.
 - **A link that hands every flush to other goroutines,** 32 at a time: 38.4 and 40.0 µs, against 40.4 and 40.1.
 

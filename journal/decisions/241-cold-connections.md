@@ -10,8 +10,8 @@ A gate sends five to eleven taps a second, so nothing of its connection is still
 | | |
 | --- | --- |
 | One flat record for each connection, with TLS records of our own | Not built. It would be home-made cryptography |
-| Huge pages | Nothing measurable in a gateway: 39.6 µs with and without |
-| **Note where a connection's objects lie, and prefetch them all while the one before is served** | The generator from 37.5 to 33.3 µs, and the gateways from 41.5 to 38.9, in one run each |
+| Huge pages | At most 1 µs in a gateway: 39.5-40.2 with, and 38.9-41.3 without |
+| **Note where a connection's objects lie, and prefetch them all while the one before is served** | The generator from 37.5 to 33.3 µs, and the gateways from 41.5 to 38.9, in one run each. The gateways' later runs took up to 41.3, so their gain is 1-2 µs at best |
 
 ## The choice
 
