@@ -1,0 +1,33 @@
+package rpc
+
+import (
+	"net"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAConnectionThatExpectsBurstsHasRoomAndNoBBR(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	option := func(name int) (value int) {
+		controlSocket(conn, func(fd uintptr) { value, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, name) })
+		return value
+	}
+	before := option(unix.SO_RCVBUF)
+	ExpectBursts(conn)
+	var control string
+	controlSocket(conn, func(fd uintptr) { control, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
+	if option(unix.SO_RCVBUF) <= before || option(unix.SO_RCVLOWAT) != 1 || strings.HasPrefix(control, "bbr") {
+		t.Errorf("its buffer went from %d to %d, it wakes at %d bytes, and it uses %q", before, option(unix.SO_RCVBUF), option(unix.SO_RCVLOWAT), control)
+	}
+}
