@@ -202,11 +202,13 @@ func (c *copier) copyRange(name string, source io.ReaderAt, from, to int64) erro
 	if err != nil {
 		return err // as it is: it names the operation and the path
 	}
-	out := disk.NewWriter(target, from, disk.Throttle{WritebackOnly: true, Evict: true})
-	err = target.Truncate(from)
-	for ; from < to && err == nil; from += piece {
-		_, err = io.Copy(out, io.NewSectionReader(source, from, min(piece, to-from)))
-		err = cmp.Or(err, c.ctx.Err())
-	}
+	err = disk.Stream(target, from, disk.Throttle{WritebackOnly: true}, func(out io.Writer) error {
+		err := target.Truncate(from)
+		for ; from < to && err == nil; from += piece {
+			_, err = io.Copy(out, io.NewSectionReader(source, from, min(piece, to-from)))
+			err = cmp.Or(err, c.ctx.Err())
+		}
+		return err // as it is: it names the operation and the path
+	})
 	return errors.Join(err, target.Sync(), target.Close())
 }

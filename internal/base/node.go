@@ -229,6 +229,7 @@ func openGroup(env *node.Env, cfg Config, m *machine.Machine) (*raft.Node, error
 		Level:              m.Level,
 		Namer:              m,
 		Forward:            true,
+		Append:             true, // no tap waits for this log
 		Heartbeat:          machine.Heartbeat,
 		ElectionTimeout:    machine.ElectionTimeout,
 		RoundTrip:          env.RoundTrip,

@@ -49,15 +49,10 @@ func TestAWriterSyncsAsItGoesAndRestsAsItsSpeedSays(t *testing.T) {
 			created, err := dir.Create("file")
 			check(t, err)
 			file := &slowFile{File: created}
-			content := bytes.Repeat([]byte("abcde"), disk.BytesPerSync/2)
+			content := bytes.Repeat([]byte("abcdefg"), disk.BytesPerSync/2)
 			began := time.Now()
-			w := disk.NewWriter(file, 0, throttle)
-			for piece := range slices.Chunk(content, 300_000) {
-				_, err := w.Write(piece)
-				check(t, err)
-			}
-			check(t, errors.Join(w.Flush(), w.Flush()))
-			if !slices.Equal(file.syncedAt, []int64{disk.BytesPerSync, 2 * disk.BytesPerSync, int64(len(content))}) {
+			check(t, disk.Stream(file, 0, throttle, disk.Bytes(slices.Collect(slices.Chunk(content, 300_000))...)))
+			if !slices.Equal(file.syncedAt, []int64{disk.BytesPerSync, 2 * disk.BytesPerSync, 3 * disk.BytesPerSync}) {
 				t.Errorf("%+v synced at %v", throttle, file.syncedAt)
 			}
 			if took := time.Since(began); took != 3*perSync {

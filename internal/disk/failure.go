@@ -46,7 +46,7 @@ func forgetCached(dir string) error {
 		if err != nil {
 			return err // as it is: it names the operation and the path
 		}
-		file := osFile{opened}
+		file := &osFile{File: opened}
 		err = file.finishWriteback() // a page that is waiting to be written cannot be evicted
 		file.Evict()
 		return errors.Join(err, file.Close())

@@ -1,5 +1,5 @@
 // Package disk is how a node reaches its files. It has the one file-system interface
-// ([FS]), the one throttled writer ([Writer]), atomic replacement of a file ([Replace]),
+// ([FS]), the one throttled writer ([Stream]), atomic replacement of a file ([Replace]),
 // and the lock on a data directory ([Lock]).
 //
 // Package disktest implements FS in memory, with power cuts. journal/decisions/086 says
@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 )
 
@@ -98,7 +99,7 @@ func (d Dir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err // as it is: it names the operation and the path
 	}
-	return osFile{opened}, nil
+	return &osFile{File: opened}, nil
 }
 
 func (d Dir) List() ([]string, error) {
@@ -154,7 +155,7 @@ func TempFile(dir string) (File, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(fmt.Errorf("unlinking a scratch file: %w", err), file.Close())
 	}
-	return osFile{file}, nil
+	return &osFile{File: file}, nil
 }
 
 // ReadFile returns the whole of a file.
@@ -176,9 +177,21 @@ func ReadFile(dir FS, name string) ([]byte, error) {
 }
 
 // osFile has the rest of its methods in fs_linux.go and fs_other.go.
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	reopening sync.Once
+	direct    *os.File // see directFile
+}
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Close() error {
+	f.reopening.Do(func() {})
+	if f.direct != nil {
+		return errors.Join(f.direct.Close(), f.File.Close())
+	}
+	return f.File.Close()
+}
+
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err // as it is: it names the operation and the path

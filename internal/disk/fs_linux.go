@@ -11,7 +11,7 @@ import (
 )
 
 // Sync uses fdatasync, which skips the file system's journal when only data has changed.
-func (f osFile) Sync() error {
+func (f *osFile) Sync() error {
 	for {
 		err := unix.Fdatasync(int(f.Fd()))
 		if err == nil {
@@ -24,18 +24,18 @@ func (f osFile) Sync() error {
 }
 
 // StartWriteback waits for the previous one, which bounds how much can be on its way.
-func (f osFile) StartWriteback(size int64) error {
+func (f *osFile) StartWriteback(size int64) error {
 	return f.writeBack(size, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
 }
 
 // finishWriteback hands the whole file to the disk. Unlike Sync, it costs nothing if there is nothing to write.
-func (f osFile) finishWriteback() error {
+func (f *osFile) finishWriteback() error {
 	return f.writeBack(0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 }
 
 // writeBack trusts sync_file_range only on ext4. Some file systems take the
 // call and do nothing, and some kernels lack it, so elsewhere this is a whole Sync.
-func (f osFile) writeBack(size int64, flags int) error {
+func (f *osFile) writeBack(size int64, flags int) error {
 	fd := int(f.Fd())
 	var system unix.Statfs_t
 	if err := unix.Fstatfs(fd, &system); err != nil || system.Type != unix.EXT4_SUPER_MAGIC {
@@ -51,16 +51,31 @@ func (f osFile) writeBack(size int64, flags int) error {
 	return nil
 }
 
-func (f osFile) Evict()            { f.advise(unix.FADV_DONTNEED) }
-func (f osFile) DisableReadahead() { f.advise(unix.FADV_RANDOM) }
+func (f *osFile) Evict()            { f.advise(unix.FADV_DONTNEED) }
+func (f *osFile) DisableReadahead() { f.advise(unix.FADV_RANDOM) }
 
 // advise may fail unnoticed, as on a file that was closed meanwhile.
-func (f osFile) advise(advice int) {
+func (f *osFile) advise(advice int) {
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return
 	}
 	_ = conn.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, advice) })
+}
+
+// reopenDirect does not go by the file's name, which may have changed. It returns nil if it fails.
+func reopenDirect(file *os.File) (direct *os.File) {
+	conn, err := file.SyscallConn()
+	if err != nil {
+		return nil
+	}
+	_ = conn.Control(func(fd uintptr) {
+		again, err := unix.Open(fmt.Sprint("/proc/self/fd/", fd), unix.O_RDWR|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+		if err == nil {
+			direct = os.NewFile(uintptr(again), file.Name())
+		}
+	})
+	return direct
 }
 
 // birthOf returns when a file was created, or nothing if that is unknown. No system call can set it.
@@ -78,7 +93,7 @@ func blockBytes(system *syscall.Statfs_t) uint64 { return uint64(cmp.Or(system.F
 
 // Punch frees the room of a real file's first bytes, which then read as zeros. It does nothing where that cannot be done.
 func Punch(file File, size int64) error {
-	f, isReal := file.(osFile)
+	f, isReal := file.(*osFile)
 	if !isReal || size == 0 {
 		return nil
 	}

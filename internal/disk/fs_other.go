@@ -7,10 +7,12 @@ import (
 	"syscall"
 )
 
-func (f osFile) StartWriteback(int64) error { return f.Sync() }
-func (f osFile) finishWriteback() error     { return nil } // Evict does nothing here
-func (f osFile) Evict()                     {}
-func (f osFile) DisableReadahead()          {}
+func (f *osFile) StartWriteback(int64) error { return f.Sync() }
+func (f *osFile) finishWriteback() error     { return nil } // Evict does nothing here
+func (f *osFile) Evict()                     {}
+func (f *osFile) DisableReadahead()          {}
+
+func reopenDirect(*os.File) *os.File { return nil }
 
 // birthOf says nothing here, where a copy may be given the time of its original.
 func birthOf(string) string { return "" }

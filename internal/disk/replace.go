@@ -16,7 +16,7 @@ func Replace(dir FS, name string, throttle Throttle, write func(io.Writer) error
 	if err != nil {
 		return fmt.Errorf("writing %s: %w", name, err)
 	}
-	err = write(NewWriter(file, 0, throttle))
+	err = Stream(file, 0, throttle, write)
 	if err == nil {
 		err = file.Sync()
 	}
@@ -32,10 +32,14 @@ func Replace(dir FS, name string, throttle Throttle, write func(io.Writer) error
 }
 
 // Bytes returns a write function for content that is in memory.
-func Bytes(content []byte) func(io.Writer) error {
+func Bytes(content ...[]byte) func(io.Writer) error {
 	return func(w io.Writer) error {
-		_, err := w.Write(content)
-		return err // as it is: it names the operation and the path
+		for _, part := range content {
+			if _, err := w.Write(part); err != nil {
+				return err // as it is: it names the operation and the path
+			}
+		}
+		return nil
 	}
 }
 

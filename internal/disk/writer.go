@@ -2,6 +2,8 @@ package disk
 
 import (
 	"fmt"
+	"io"
+	"sync"
 	"time"
 )
 
@@ -13,86 +15,99 @@ const (
 	maxRest = 20 * time.Millisecond
 )
 
-// Speed says how long a [Writer] rests after each sync.
+// Speed says how long [Stream] rests after each sync.
 type Speed int
 
 const (
 	// FullSpeed never rests.
 	FullSpeed Speed = iota
-	// HalfSpeed rests for as long as the sync took, which leaves others half of the disk's time.
+	// HalfSpeed rests for as long as the disk took, which leaves others half of its time.
 	HalfSpeed
 	// QuarterSpeed rests three times as long as it took to produce, write and sync the
 	// bytes. So the caller gets about a quarter of a core, and of the disk's time.
 	QuarterSpeed
 )
 
-// Throttle says how a [Writer] shares the disk. The zero value syncs as it goes, at full speed.
+// Throttle says how [Stream] shares the disk. The zero value syncs as it goes, at full speed.
 type Throttle struct {
 	Speed Speed
 	// Unthrottle, once closed, ends all resting. It may be nil.
 	Unthrottle <-chan struct{}
-	// WritebackOnly starts each piece's writeback in place of syncing it. The caller must Sync the file at the end.
+	// WritebackOnly starts each piece's writeback in place of syncing it.
 	WritebackOnly bool
-	// Evict keeps the file out of the kernel's cache. Gigabytes that are cached and then
-	// freed at once stall a virtual machine, while its host takes the memory back.
-	Evict bool
+	// Cached leaves the bytes in the kernel's cache, for a file that will soon have many small reads.
+	Cached bool
 }
 
-// Writer writes a large file, and syncs it as it goes. A file system makes one file's sync
-// wait for what others have written, so this bounds what a log on the same disk finds ahead of it.
-type Writer struct {
+// pieces begin on a page, as all of Go's large allocations do.
+var pieces = sync.Pool{New: func() any { return new([BytesPerSync]byte) }}
+
+// Stream puts what write produces in a file, from an offset on. The caller syncs the end of it.
+//
+// It goes to the disk a piece at a time. A file system makes one file's sync wait for
+// what others have written, so this bounds what a log on the same disk finds ahead of it.
+func Stream(file File, offset int64, throttle Throttle, write func(io.Writer) error) error {
+	piece := pieces.Get().(*[BytesPerSync]byte)
+	defer pieces.Put(piece)
+	w := &writer{file: file, throttle: throttle, offset: offset, held: piece[:0], resumed: time.Now()}
+	if err := write(w); err != nil {
+		return err // as it is: whoever supplied write knows best what it was doing
+	}
+	return w.flush()
+}
+
+type writer struct {
 	file     File
 	throttle Throttle
-	offset   int64
-	unsynced int       // 0 <= unsynced < BytesPerSync between calls that succeed
+	offset   int64     // of held
+	held     []byte    // never reaches past a multiple of BytesPerSync in the file
 	resumed  time.Time // when the last rest ended
+	err      error     // the first
 }
 
-// NewWriter returns a Writer that starts at an offset in file.
-func NewWriter(file File, offset int64, throttle Throttle) *Writer {
-	return &Writer{file: file, throttle: throttle, offset: offset, resumed: time.Now()}
-}
-
-func (w *Writer) Write(data []byte) (written int, err error) {
-	for written < len(data) {
-		end := min(len(data), written+BytesPerSync-w.unsynced)
-		n, err := w.file.WriteAt(data[written:end], w.offset)
-		written += n
-		w.offset += int64(n)
-		w.unsynced += n
-		if err != nil {
-			return written, fmt.Errorf("at byte %d: %w", w.offset, err)
-		}
-		if w.unsynced < BytesPerSync {
-			continue
-		}
-		if err := w.Flush(); err != nil {
-			return written, err
+func (w *writer) Write(data []byte) (written int, err error) {
+	for written < len(data) && w.err == nil {
+		room := BytesPerSync - int(w.offset%BytesPerSync) - len(w.held)
+		taken := min(room, len(data)-written)
+		w.held = append(w.held, data[written:written+taken]...)
+		written += taken
+		if taken == room {
+			w.err = w.finishPiece()
 		}
 	}
-	return written, nil
+	return written, w.err
 }
 
-// Flush syncs what has been written since the last sync, if anything has, and then rests.
-func (w *Writer) Flush() error {
-	if w.unsynced == 0 {
-		return nil
+func (w *writer) flush() error {
+	if w.err != nil || len(w.held) == 0 {
+		return w.err
 	}
-	w.unsynced = 0
-	return w.syncAndRest()
+	to := Direct(w.file)
+	if w.throttle.Cached {
+		to = w.file
+	}
+	if _, err := to.WriteAt(w.held, w.offset); err != nil {
+		return fmt.Errorf("at byte %d: %w", w.offset, err)
+	}
+	w.offset += int64(len(w.held))
+	w.held = w.held[:0]
+	return nil
 }
 
 // SyncAndRest is Sync at [HalfSpeed], for bulk work that writes nothing, such as shrinking a file.
 func SyncAndRest(file File) error {
-	return NewWriter(file, 0, Throttle{Speed: HalfSpeed}).syncAndRest()
+	return (&writer{file: file, throttle: Throttle{Speed: HalfSpeed}}).finishPiece()
 }
 
-func (w *Writer) syncAndRest() error {
+func (w *writer) finishPiece() error {
 	began := time.Now()
-	var err error
-	if w.throttle.WritebackOnly {
+	err := w.flush()
+	switch {
+	case err != nil:
+		return err
+	case w.throttle.WritebackOnly:
 		err = w.file.StartWriteback(w.offset)
-	} else {
+	default:
 		err = w.file.Sync()
 	}
 	if err != nil {
@@ -104,13 +119,10 @@ func (w *Writer) syncAndRest() error {
 	case QuarterSpeed:
 		w.rest(3 * time.Since(w.resumed))
 	}
-	if w.throttle.Evict {
-		w.file.Evict()
-	}
 	return nil
 }
 
-func (w *Writer) rest(wanted time.Duration) {
+func (w *writer) rest(wanted time.Duration) {
 	select {
 	case <-time.After(min(wanted, maxRest)):
 	case <-w.throttle.Unthrottle:

@@ -156,6 +156,9 @@ type Config struct {
 	// SnapshotAfterWork, unless it is 0, brings a snapshot forward once applying the log since the last has taken so long,
 	// since a restart would take as long again. It counts as at least twice what saving the last one took.
 	SnapshotAfterWork time.Duration
+	// Append lets the log grow its files. Otherwise they are filled with zeros first, which halves
+	// the time of a small sync, and writes the log twice until it has segments to reuse.
+	Append bool
 	// Prepare, unless it is nil, is shown a command ahead of its turn, and may start on it. It must be quick, and may be called from any goroutine,
 	// or twice for one command. What it returns is called at most once, in the place of the machine's Apply.
 	Prepare func(command []byte) (apply func() any)

@@ -56,7 +56,7 @@ func (n *Node) writeLog() error {
 		n.metrics.writeSeconds.Observe(time.Since(start).Seconds())
 		n.metrics.writeEntries.Observe(float64(len(batch.Entries)))
 		n.step(func(c *core.Core) { c.Written(segment) })
-		if n.store.WantsSpare() {
+		if !n.config.Append && n.store.WantsSpare() {
 			await.Wake(n.spareWanted)
 		}
 		return nil

@@ -339,21 +339,23 @@ func appendBodies(file disk.File, blocks []*protocol.Block) ([]slot, error) {
 		return nil, fmt.Errorf("finding the end of the bodies: %w", err)
 	}
 	slots := make([]slot, len(blocks))
-	out := disk.NewWriter(file, end, disk.Throttle{})
-	for i, block := range blocks {
-		body := block.Encode()[protocol.HeaderSize:]
-		entries := EncodeEntries(block)
-		s := slot{header: block.Header, offset: end, size: uint32(len(body)), entriesSize: uint32(len(entries))}
-		if err := s.body().write(out, body); err != nil {
-			return nil, err
+	err = disk.Stream(file, end, disk.Throttle{}, func(out io.Writer) error {
+		for i, block := range blocks {
+			body := block.Encode()[protocol.HeaderSize:]
+			entries := EncodeEntries(block)
+			s := slot{header: block.Header, offset: end, size: uint32(len(body)), entriesSize: uint32(len(entries))}
+			if err := cmp.Or(s.body().write(out, body), s.entries().write(out, entries)); err != nil {
+				return err
+			}
+			slots[i] = s
+			end = s.entries().end()
 		}
-		if err := s.entries().write(out, entries); err != nil {
-			return nil, err
-		}
-		slots[i] = s
-		end = s.entries().end()
+		return nil
+	})
+	if err != nil || len(blocks) == 0 {
+		return nil, err // as it is: it says which part of a block, or which byte
 	}
-	return slots, out.Flush()
+	return slots, file.Sync()
 }
 
 // Sync makes every block that has been put survive a power cut.

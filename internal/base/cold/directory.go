@@ -18,7 +18,7 @@ func (d Directory) String() string { return fmt.Sprint(d.Files) }
 
 func (d Directory) put(name string, write func(io.Writer) error) error {
 	own := "writing-" + d.Writer
-	err := disk.Replace(d.Files, own, disk.Throttle{WritebackOnly: true, Evict: true}, write)
+	err := disk.Replace(d.Files, own, disk.Throttle{WritebackOnly: true}, write)
 	if err == nil {
 		err = d.Files.Rename(own, name)
 	}

@@ -103,7 +103,6 @@ func (s *Store) failBlobs(err error) error {
 type blobWriter struct {
 	store *Store
 	file  disk.File // nil between files
-	out   *disk.Writer
 	end   blobPlace
 }
 
@@ -114,12 +113,11 @@ func (w *blobWriter) add(b *storedBlob) error {
 		}
 	}
 	at := w.end
-	for _, part := range [][]byte{b.data, blockSums(b.data, at)} {
-		if _, err := w.out.Write(part); err != nil {
-			return fmt.Errorf("appending to %s: %w", fileName(blobsPrefix, at.file), err)
-		}
-		w.end.offset += int64(len(part))
+	sums := blockSums(b.data, at)
+	if err := disk.Stream(w.file, at.offset, disk.Throttle{WritebackOnly: true}, disk.Bytes(b.data, sums)); err != nil {
+		return fmt.Errorf("appending to %s: %w", fileName(blobsPrefix, at.file), err)
 	}
+	w.end.offset += int64(len(b.data) + len(sums))
 	w.store.mutex.Lock()
 	b.at = at
 	b.data = nil
@@ -142,7 +140,6 @@ func (w *blobWriter) begin() error {
 		return fmt.Errorf("starting a file of blobs: %w", err)
 	}
 	w.file = file
-	w.out = disk.NewWriter(file, 0, disk.Throttle{WritebackOnly: true})
 	return nil
 }
 
@@ -210,7 +207,7 @@ func (b *storedBlob) readBlocks(at blobPlace, from, to int) ([]byte, error) {
 	data := make([]byte, to-from)
 	sums := make([]byte, blocksIn(len(data))*sumBytes)
 	first := blobPlace{file: at.file, offset: at.offset + int64(from)}
-	if _, err := file.ReadAt(data, first.offset); err != nil {
+	if _, err := disk.Direct(file).ReadAt(data, first.offset); err != nil {
 		return nil, fmt.Errorf("reading %d bytes: %w", len(data), err)
 	}
 	if _, err := file.ReadAt(sums, at.offset+int64(b.size+from/blockBytes*sumBytes)); err != nil {

@@ -106,7 +106,7 @@ func TestEveryDamageToABlobIsCorruption(t *testing.T) {
 
 // Linux reports a lost write to one sync, and the next one succeeds.
 func TestNoSnapshotNamesABlobWhoseWriteOrSyncHasFailed(t *testing.T) {
-	const operations = 5 // creating the file, two writes, its sync and the directory's
+	const operations = 4 // creating the file, the write, its sync and the directory's
 	for failing := range operations {
 		s, files, _ := withBlobs(t)
 		blobs := []blob.Blob{s.Keep(content(100))}

@@ -1,10 +1,8 @@
 package wal
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
-	"io"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
@@ -17,14 +15,16 @@ type segment struct {
 
 // tail is the segment being written. Only Write's caller touches it.
 type tail struct {
-	file   disk.File
-	end    wire.Place // of the next record
-	room   int64      // how much of the file had been written in advance
-	salt   uint64
-	stale  bool  // the file is reused, and none of it was in memory
-	batch  int64 // where the current batch began
-	buffer *bufio.Writer
-	head   []byte // reused for the fixed part of each record
+	file  disk.File
+	end   wire.Place // of the next record
+	room  int64      // how much of the file had been written in advance
+	salt  uint64
+	batch int64 // where the current batch began
+	// The log is written in whole pages, past the kernel's cache. pages begins on one, and ends
+	// at end. Between batches it is the part of the last page that is in use.
+	pages []byte
+	err   error  // of a write
+	head  []byte // reused for the fixed part of each record
 }
 
 // Write makes a batch durable with one sync, sets the Place of its entries, and
@@ -53,7 +53,7 @@ func (s *Store) Write(batch *wire.Batch) (segment uint64, err error) {
 }
 
 func (t *tail) write(batch *wire.Batch) error {
-	t.start()
+	t.batch = t.end.Offset
 	if batch.Install != nil {
 		t.record(recordInstall, wire.AppendSnapshot(nil, *batch.Install), nil)
 	}
@@ -72,41 +72,30 @@ func (t *tail) write(batch *wire.Batch) error {
 	return nil
 }
 
-func (t *tail) start() {
-	if t.buffer == nil {
-		t.buffer = bufio.NewWriterSize(nil, pieceBytes)
-	}
-	t.buffer.Reset(lastPageApart{io.NewOffsetWriter(t.file, t.end.Offset), t.stale})
-	t.batch = t.end.Offset
-}
-
-// lastPageApart keeps the kernel from caching the end of a long write in one large page, all of which the next batch would dirty.
-type lastPageApart struct {
-	to    io.Writer
-	stale bool
-}
-
-func (w lastPageApart) Write(data []byte) (written int, err error) {
-	if w.stale && len(data) > 2*pageBytes {
-		written, err = w.to.Write(data[:len(data)-pageBytes])
-		if err != nil {
-			return written, err // as it is: a writer passes on the error of the one below it
+func (t *tail) add(data []byte) {
+	for len(data) > 0 {
+		taken := min(len(data), pieceBytes-len(t.pages))
+		t.pages = append(t.pages, data[:taken]...)
+		t.end.Offset += int64(taken)
+		data = data[taken:]
+		if len(t.pages) == pieceBytes {
+			t.flush()
 		}
 	}
-	more, err := w.to.Write(data[written:])
-	return written + more, err // as it is: likewise
 }
 
-// flush fills up a stale page that the batch has begun, which the kernel would otherwise read from the disk first.
+// flush fills up the last page with zeros. After an error it writes nothing, and returns that again.
 func (t *tail) flush() error {
-	used := t.end.Offset % pageBytes
-	if t.stale && used > 0 && t.end.Offset-used >= t.batch {
-		t.buffer.Write(zeroPage[used:])
+	used := len(t.pages)
+	t.pages = append(t.pages, zeroPage[:disk.WholePages(used)-used]...)
+	if t.err == nil && used > 0 {
+		_, t.err = disk.Direct(t.file).WriteAt(t.pages, t.end.Offset-int64(used))
 	}
-	return t.buffer.Flush()
+	t.pages = append(t.pages[:0], t.pages[used-used%disk.PageBytes:used]...)
+	return t.err
 }
 
-// record buffers one record. The buffer keeps any error for Flush.
+// record leaves any error for flush.
 func (t *tail) record(kind recordKind, head, data []byte) {
 	header := recordHeader{
 		kind:   kind,
@@ -117,9 +106,8 @@ func (t *tail) record(kind recordKind, head, data []byte) {
 	encoded := header.encode(t.end, t.salt)
 	var padding [recordAlignment]byte
 	for _, part := range [][]byte{encoded[:], head, data, padding[:header.span()-recordHeaderBytes-header.length]} {
-		t.buffer.Write(part)
+		t.add(part)
 	}
-	t.end.Offset += header.span()
 }
 
 // rollIfFull moves on to the spare segment. While there is none, a full segment
@@ -130,7 +118,7 @@ func (s *Store) rollIfFull() error {
 	}
 	switch spare := s.takeSpare(); {
 	case spare != nil:
-		return s.roll(spare, s.segmentBytes)
+		return s.roll(spare)
 	case s.tail.end.Offset >= 2*s.segmentBytes:
 		return s.rollWithoutSpare()
 	}
@@ -138,32 +126,22 @@ func (s *Store) rollIfFull() error {
 }
 
 func (s *Store) rollWithoutSpare() error {
-	room := min(s.segmentBytes, pieceBytes)
-	file, err := s.zeros(room)
+	file, err := s.zeros(min(s.segmentBytes, pieceBytes))
 	if err != nil {
 		return err
 	}
-	return s.roll(file, room)
+	return s.roll(file)
 }
 
-func (s *Store) roll(file *partial, room int64) error {
+func (s *Store) roll(file *partial) error {
 	t := &s.tail
 	previous := t.end
-	full := t.file
-	t.file = file
-	t.room = room
-	t.stale = file.stale
-	t.salt = 0
 	salt := s.salt.Load()
-	t.end = wire.Place{Segment: previous.Segment + 1}
+	*t = tail{file: file.File, room: file.room, end: wire.Place{Segment: previous.Segment + 1}, pages: t.pages[:0]}
 	s.mutex.Lock()
 	s.segments[t.end.Segment] = &segment{file, salt}
-	if full != nil {
-		s.full = append(s.full, full)
-	}
 	s.mutex.Unlock()
 
-	t.start()
 	opening := binary.LittleEndian.AppendUint64(nil, uint64(previous.Offset))
 	if salt != 0 {
 		opening = binary.LittleEndian.AppendUint64(opening, salt)

@@ -30,14 +30,15 @@ func (s *Store) writeSnapshot(prefix string, snapshot wire.Snapshot, write func(
 	if err != nil {
 		return err
 	}
-	if err := s.fillSnapshot(file, snapshot, write); err != nil {
+	err = disk.Stream(file.File, 0, disk.Throttle{Speed: disk.HalfSpeed}, func(to io.Writer) error { return s.fillSnapshot(to, snapshot, write) })
+	if err != nil {
 		return errors.Join(err, s.discard(file))
 	}
 	return errors.Join(s.publish(file, fileName(prefix, snapshot.Index)), file.Close())
 }
 
-func (s *Store) fillSnapshot(file disk.File, snapshot wire.Snapshot, write func(io.Writer) error) error {
-	out := &summingWriter{to: disk.NewWriter(file, 0, disk.Throttle{Speed: disk.HalfSpeed, Evict: true})}
+func (s *Store) fillSnapshot(to io.Writer, snapshot wire.Snapshot, write func(io.Writer) error) error {
+	out := &summingWriter{to: to}
 	buffer := bufio.NewWriterSize(out, pieceBytes)
 	if err := wire.WriteSnapshotHead(buffer, snapshot); err != nil {
 		return fmt.Errorf("writing the head: %w", err)

@@ -2,18 +2,16 @@ package wal
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
-const (
-	pageBytes = 4 << 10
-	// maxSpares is more than one snapshot frees, unless the state is very large. They are
-	// used up before the next, so they add nothing to the most room that the log takes.
-	maxSpares = 24
-)
+// maxSpares is more than one snapshot frees, unless the state is very large. They are
+// used up before the next, so they add nothing to the most room that the log takes.
+const maxSpares = 24
 
-var zeroPage [pageBytes]byte
+var zeroPage [disk.PageBytes]byte
 
 // ReuseSegments has later segments written over pruned ones, in place of zeros. The released program
 // cannot read those. The salt must be random and not 0, and only the first call counts.
@@ -24,8 +22,8 @@ func (s *Store) reuse(file *partial, size int64) bool {
 	if s.salt.Load() == 0 || size < s.segmentBytes || size > 3*s.segmentBytes {
 		return false
 	}
-	file.Evict() // reading it may have left large pages: see zeros
-	file.stale = true
+	file.Evict()                                                              // or each write would have to drop what reading it has cached
+	file.room = max(1, (size-disk.PageBytes)/s.segmentBytes) * s.segmentBytes // twice, if it grew for want of a spare
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.spares) >= maxSpares {
@@ -50,7 +48,7 @@ func (s *Store) takeSpare() *partial {
 func (s *Store) WantsSpare() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.tail.end.Offset >= s.tail.room/2 && (len(s.spares) == 0 || len(s.full) > 0)
+	return s.tail.end.Offset >= s.tail.room/2 && len(s.spares) == 0
 }
 
 // PrepareSpare fills the next segment with zeros, unless there is a spare already.
@@ -58,13 +56,8 @@ func (s *Store) WantsSpare() bool {
 // for the file system's journal. It has one caller at a time.
 func (s *Store) PrepareSpare() error {
 	s.mutex.Lock()
-	full := s.full
-	s.full = nil
 	ready := len(s.spares) > 0
 	s.mutex.Unlock()
-	for _, segment := range full {
-		segment.Evict() // so that the spare takes over its memory
-	}
 	if ready {
 		return nil
 	}
@@ -83,12 +76,9 @@ func (s *Store) zeros(size int64) (*partial, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Small writes, because the kernel may cache a large one as one large page,
-	// all of which it would write out again for each small change.
-	out := disk.NewWriter(file, 0, disk.Throttle{Speed: disk.HalfSpeed})
-	for written := int64(0); written < size && err == nil; written += pageBytes {
-		_, err = out.Write(zeroPage[:])
-	}
+	file.room = size
+	pages := slices.Repeat([][]byte{zeroPage[:]}, disk.WholePages(int(size))/disk.PageBytes)
+	err = disk.Stream(file.File, 0, disk.Throttle{Speed: disk.HalfSpeed}, disk.Bytes(pages...))
 	if err == nil {
 		err = file.Sync()
 	}

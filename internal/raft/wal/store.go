@@ -75,8 +75,7 @@ type Store struct {
 
 	mutex    sync.Mutex
 	segments map[uint64]*segment
-	spares   []*partial  // files that are ready to be segments
-	full     []disk.File // the segments that were ended since the last spare was prepared
+	spares   []*partial // files that are ready to be segments
 }
 
 // Open checks every record in the directory and returns what it holds. An empty
@@ -172,8 +171,8 @@ func (s *Store) markRefilling(refilling bool) error {
 // partial is a file under construction.
 type partial struct {
 	disk.File
-	name  string
-	stale bool // it has been a segment
+	name string
+	room int64 // as in tail, if it is a spare
 }
 
 func (s *Store) begin() (*partial, error) {

@@ -216,7 +216,7 @@ func (r *run) all() source {
 // writeRun writes the sources' pairs.
 func (x *Index) writeRun(l label, sources []source, speed disk.Speed) (*run, error) {
 	l.homes = l.homesNeeded()
-	throttle := disk.Throttle{Speed: speed, Unthrottle: x.closing, WritebackOnly: true}
+	throttle := disk.Throttle{Speed: speed, Unthrottle: x.closing, WritebackOnly: true, Cached: true}
 	err := disk.Replace(x.dir, l.String(), throttle, func(file io.Writer) error {
 		out := bufio.NewWriterSize(untilClosed{out: file, closing: x.closing}, int(min(l.homes, pagesPerAccess))*pageSize)
 		return errors.Join(writePages(out, &l, merged(sources)), out.Flush())
