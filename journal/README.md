@@ -194,6 +194,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [232](decisions/232-a-national-rush-hour-at-three-sites.md) | Does a national rush hour survive the loss of a site? |
 | [244](decisions/244-what-stalls-the-national-rush-hour.md) | What stalls one machine in the national rush hour? |
 | [245](decisions/245-taking-turns-at-each-block.md) | When in a block's time should a node do that block's work? |
+| [256](decisions/256-writing-past-the-cache.md) | Should bulk writes go through the kernel's cache? |
+| [257](decisions/257-where-a-payments-bytes-go.md) | Where do a payment's bytes go, and how few could they be? |
 | [248](decisions/248-what-a-lost-site-adds.md) | What does the loss of a site add, and how much of it is needed? |
 
 ## Incidents
