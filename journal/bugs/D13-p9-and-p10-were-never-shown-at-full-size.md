@@ -36,6 +36,7 @@ Left to try:
 - `lockout` and `soak-honest` at full size, on 32 quiet cores with 150 GB free. They have not been run so since these fixes.
 - For `soak-lanes`: keep the claims of recent blocks on disk, which was not built. The gaps of narrow windows [are now packed](../decisions/262-packing-plain-gaps.md), which helped every role but the base node.
   Counting its five minutes from when the lanes are full would be a weaker test, and was not done.
+- For `years`, which [missed four limits on growth](../decisions/260-ageing-a-cluster.md#the-million) in its one full run: profile the heap of a base node that has been refilled.
 
 What each needs at full size, with `--replicas 1 --cores 20`. The soaks' figures are ten times those of [runs at a tenth](../runs/drills.md#at-a-tenth), and the lockout's are from its earlier runs.
 

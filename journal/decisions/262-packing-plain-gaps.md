@@ -15,6 +15,7 @@ Each row is one run of `drill soak-lanes --scale 0.1 --replicas 1`, on cores tha
 | --- | --- | --- | --- |
 | 16 bytes a gap | **21.2%, 26.9%** | **12.2%, 21.3%** | **11.2%, 13.5%** |
 | Packed below 32 gaps | **22.1%, 21.0%** | 7.0%, **12.1%** | 6.2%, 8.9% |
+| Packed below 16, for only 10 minutes, and with later changes to the nodes | **19.6%, 39.3%** | 7.5%, **16.9%** | 3.3%, 8.7% |
 
 Packing has a price, which an attacker can raise with nonces that are far apart. These are two runs each of 300,000 such payments, in processor time:
 
@@ -30,4 +31,4 @@ Packing has a price, which an attacker can raise with nonces that are far apart.
 ## What is left
 
 We had guessed that gaps were half of a base node's growth too. Packing them made no difference to it that these runs could show.
-Its heap steps up by 7 to 11% in the sixth minute alone, when the blocks that it holds are first all full. That leaves almost nothing for the next quarter of an hour.
+Its heap steps up by 7 to 12% in the sixth minute alone, when the blocks that it holds are first all full. That leaves almost nothing for the next quarter of an hour.
