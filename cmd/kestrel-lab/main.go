@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
+	"github.com/kestrel-transit/kestrel/lab/drill/offline"
 )
 
 // app is what every command shares: the global flags, and where output goes.
@@ -37,6 +38,7 @@ func (a *app) root() *cobra.Command {
 }
 
 func main() {
+	offline.ServeIfDistrict()
 	cli.Main(run)
 }
 

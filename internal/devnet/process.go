@@ -198,6 +198,9 @@ func receive[T any](ctx context.Context, p *process, from <-chan T) (value T, er
 	return value, err
 }
 
+// UsageOf returns what any running process has consumed so far. Except on Linux, that is nothing.
+func UsageOf(pid int) Usage { return currentUsage(pid) }
+
 // measure returns what the process has consumed so far.
 func (p *process) measure() Usage {
 	if p.ended() {

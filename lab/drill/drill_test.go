@@ -10,8 +10,14 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
+	"github.com/kestrel-transit/kestrel/lab/drill/offline"
 	"github.com/kestrel-transit/kestrel/lab/drill/report"
 )
+
+func TestMain(m *testing.M) {
+	offline.ServeIfDistrict()
+	m.Run()
+}
 
 func small(t *testing.T) Config {
 	return Config{Seed: 1, Scale: 0.002, BlockTime: 250 * time.Millisecond, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}}

@@ -134,9 +134,6 @@ func (o *outcome) judgeOfflineSpeed(r *offline.Result) {
 		nodes += used.CPU
 	}
 	o.figure("Processor time of the nodes", fmt.Sprintf("%.0f s", nodes.Seconds()))
-	if r.FewFiles {
-		o.figure("For want of open files", "no gate had a standby")
-	}
 }
 
 func offlinePlots(r *offline.Result) []report.Plot {

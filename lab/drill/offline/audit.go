@@ -13,13 +13,14 @@ import (
 // audit hurries the chain on until the books have caught up, and then reads every final balance.
 func (c *city) audit(ctx context.Context) error {
 	r := &c.result
-	c.tally.mu.Lock()
-	r.Honest = c.tally.honest
-	for _, second := range c.tally.seconds {
-		r.Seconds = append(r.Seconds, *second)
+	c.mu.Lock()
+	r.Honest = c.news.Honest
+	for at := range slices.Max(slices.Collect(maps.Keys(c.news.Seconds))) + 1 {
+		r.Seconds = append(r.Seconds, *c.news.second(at))
 	}
-	c.tally.mu.Unlock()
-	r.PowerCuts = int(c.tally.powerCuts.Load())
+	r.PowerCuts = c.news.PowerCuts
+	c.mu.Unlock()
+	rides := askAll[[]int32](c, "Rides", struct{}{})
 
 	err := c.until(ctx, "the books have caught up", patience+c.Outage, func() bool {
 		if state, err := c.base.State(ctx); err == nil {
@@ -34,13 +35,14 @@ func (c *city) audit(ctx context.Context) error {
 	if err != nil {
 		c.Progress(err.Error()) // the judge will say what is amiss
 	}
+	c.Progress(fmt.Sprintf("the books have %d fares as paid, for %d honest rides and %d of cheats", r.Books.Paid.Count, r.Honest.Rides, r.Cheats.Paid))
 	account := 0
 	r.WrongBalances = c.Riders
 	err = c.follower.ListAccounts(ctx, func(key protocol.Key, balance protocol.Amount) {
-		if account < c.Riders && balance == startBalance-Fare*protocol.Amount(c.phones[account].rides.Load()) {
+		if account < c.Riders && balance == startBalance-Fare*protocol.Amount(rides[account%len(rides)][account/len(rides)]) {
 			r.WrongBalances--
 		}
-		if key == c.payee {
+		if key == agencyKey.Key() {
 			r.Takings = balance - startBalance
 		}
 		account++
@@ -64,6 +66,6 @@ func (c *city) paidByCheats(ctx context.Context) (paid int) {
 
 // allIsFinal reports whether no fare is on its way that the books have yet to count.
 func (c *city) allIsFinal(ctx context.Context) bool {
-	confirmed, _, err := c.askers[0].Account(ctx, c.payee)
+	confirmed, _, err := c.operator.Account(ctx, agencyKey.Key())
 	return err == nil && confirmed == startBalance+protocol.Amount(c.result.Books.Paid.Amount)
 }

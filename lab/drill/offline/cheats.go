@@ -23,7 +23,11 @@ const (
 	gangSize
 )
 
-const sharedBalance = 2 * Fare
+const (
+	sharedBalance = 2 * Fare
+	// From firstStranger on, numbers stand for keys that have no account, and show an honest rider's pass.
+	firstStranger = 1 << 41
+)
 
 // Cheats is what the gangs got.
 type Cheats struct {
@@ -63,7 +67,7 @@ func (c *city) cheat(ctx context.Context) error {
 			return c.rideUntilBarred(ctx, account)
 		})
 		gangs.Go(func() error {
-			c.tryTricks(ctx, gang)
+			c.tryTricks(gang)
 			return nil
 		})
 	}
@@ -72,11 +76,12 @@ func (c *city) cheat(ctx context.Context) error {
 
 func (c *city) rideUntilBarred(ctx context.Context, account int) error {
 	random := rand.New(rand.NewPCG(c.Seed, uint64(account)))
-	p := &c.phones[account]
+	var tickets uint32
 	began := time.Now()
 	err := c.until(ctx, "a cheat has lost her standing", patience, func() bool {
-		barred := !c.bulletin.InGoodStanding(protocol.AccountIndex(account))
-		c.try(ctx, trick{account: account, phone: p, gate: random.IntN(c.Gates), ticket: c.ticket(p, p.tickets.Add(1), 0), forbidden: barred})
+		barred := c.allBar(account)
+		tickets++
+		c.try(Trick{Account: account, Gate: random.IntN(c.Gates), Ticket: tickets, Forbidden: barred})
 		return barred
 	})
 	cheats := &c.result.Cheats
@@ -86,54 +91,71 @@ func (c *city) rideUntilBarred(ctx context.Context, account int) error {
 	return err
 }
 
-func (c *city) tryTricks(ctx context.Context, gang int) {
-	by := func(kind int, number uint32, try int) trick {
-		account := c.member(gang, kind)
-		return trick{account: account, phone: &c.phones[account], ticket: c.ticket(&c.phones[account], number, try)}
+func (c *city) allBar(account int) bool {
+	for district := range c.districts {
+		if !ask[bool](c, (account+district)%len(c.districts), "Bars", account) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *city) tryTricks(gang int) {
+	by := func(kind int, ticket uint32, try int) Trick {
+		return Trick{Account: c.member(gang, kind), Ticket: ticket, Try: try}
 	}
 	empty := by(pauper, 1, 0)
-	empty.forbidden = true
+	empty.Forbidden = true
 	copied := by(copier, 1, 0)
 	photograph := by(copier, 2, 0)
-	photograph.age = time.Minute
-	photograph.forbidden = true
-	stranger := &phone{signer: newQuickKey(seedOf(uint64(1<<41 + gang))), pass: c.phones[0].pass}
-	unknown := trick{account: -1, phone: stranger, ticket: c.ticket(stranger, 1, 0), forbidden: true}
-	for i, t := range []trick{empty, unknown, copied, copied, copied, photograph, by(closer, 1, 0), by(closer, 1, 1)} {
-		t.gate = (7*gang + i) % c.Gates
-		c.try(ctx, t)
+	photograph.Age = time.Minute
+	photograph.Forbidden = true
+	unknown := Trick{Account: firstStranger + gang, Ticket: 1, Forbidden: true}
+	for i, t := range []Trick{empty, unknown, copied, copied, copied, photograph, by(closer, 1, 0), by(closer, 1, 1)} {
+		t.Gate = (7*gang + i) % c.Gates
+		c.try(t)
 	}
 }
 
-// trick is one tap of a cheat's.
-type trick struct {
-	account, gate int
-	phone         *phone
-	ticket        protocol.Ticket
-	age           time.Duration
-	forbidden     bool
+// Trick is one tap of a cheat's.
+type Trick struct {
+	Account, Gate int
+	Ticket        uint32
+	Try           int
+	Age           time.Duration
+	Forbidden     bool
+	Verdict       gate.Verdict // once it has been played
 }
 
-func (c *city) try(ctx context.Context, t trick) {
-	verdict, _, _ := c.posts[t.gate].show(ctx, c.screen(t.phone, t.ticket, t.age))
-	c.result.Cheats.note(t, verdict)
+// Play returns a trick with its verdict. Any is forbidden at a gate that knows its account to have no standing.
+func (d *District) Play(t Trick, played *Trick) error {
+	p := &phone{signer: newQuickKey(seedOf(uint64(t.Account))), pass: d.phones[0].pass}
+	if t.Account < firstStranger {
+		p.pass = d.passOf(p.signer.key, t.Account)
+		t.Forbidden = t.Forbidden || !d.bulletin.InGoodStanding(p.pass.Account)
+	}
+	t.Verdict, _, _ = d.posts[t.Gate/d.Districts].show(d.screen(p, d.ticket(p, t.Ticket, t.Try), t.Age))
+	*played = t
+	return nil
 }
 
-func (c *Cheats) note(t trick, verdict gate.Verdict) {
+func (c *city) try(t Trick) { c.result.Cheats.note(ask[Trick](c, t.Gate%len(c.districts), "Play", t)) }
+
+func (c *Cheats) note(t Trick) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.Taps++
-	if !verdict.Open {
+	if !t.Verdict.Open {
 		return
 	}
 	c.Rides++
-	if t.forbidden {
+	if t.Forbidden {
 		c.Forbidden++
 	}
-	c.tickets[verdict.ID] = true
+	c.tickets[t.Verdict.ID] = true
 	c.Tickets = len(c.tickets)
-	c.rides[[2]int{t.account, t.gate}]++
-	c.rides[[2]int{t.account, -1}]++
-	c.MostAtGate = max(c.MostAtGate, c.rides[[2]int{t.account, t.gate}])
-	c.MostOfKey = max(c.MostOfKey, c.rides[[2]int{t.account, -1}])
+	c.rides[[2]int{t.Account, t.Gate}]++
+	c.rides[[2]int{t.Account, -1}]++
+	c.MostAtGate = max(c.MostAtGate, c.rides[[2]int{t.Account, t.Gate}])
+	c.MostOfKey = max(c.MostOfKey, c.rides[[2]int{t.Account, -1}])
 }

@@ -11,13 +11,15 @@ import (
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
-	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-var agencySeed = protocol.Hash(seedOf(1 << 42))
+var (
+	agencySeed = protocol.Hash(seedOf(1 << 42))
+	agencyKey  = protocol.NewSigner(agencySeed) // it is the payee too
+)
 
 func (c *city) startOffice(ctx context.Context) error {
 	addresses, err := c.net.SpareAddresses(1)
@@ -39,30 +41,18 @@ func (c *city) startOffice(ctx context.Context) error {
 		return err
 	}
 
-	var signed []byte
 	asker := gate.NewOfficeClient(func() *gate.Agency { return c.office.Agency })
-	err = c.until(ctx, "it has signed its file", patience, func() bool {
-		signed, _ = asker.File(ctx) // it may not be listening yet
-		return signed != nil
+	return c.until(ctx, "it has signed its file", patience, func() bool {
+		c.agencyFile, _ = asker.File(ctx) // it may not be listening yet
+		return c.agencyFile != nil
 	})
-	if err != nil {
-		return err
-	}
-	c.bulletin, err = gate.OpenBulletin(gate.BulletinConfig{Dir: newFlash(), File: signed})
-	if err != nil {
-		return fmt.Errorf("reading its file: %w", err)
-	}
-	c.tasks.Go(func() { c.bulletin.Run(ctx) })
-	return c.until(ctx, "it has published the standing", patience, func() bool { return c.bulletin.InGoodStanding(0) })
 }
 
 // writeOfficeFiles does what `kestrel init` and an administrator would, and returns the path of a cluster file that has the office.
 func (c *city) writeOfficeFiles(file *deploy.File) (string, error) {
 	var enrolled []byte
 	for number := range c.Gates {
-		p := &post{city: c, number: number, key: devkeys.Numbered(uint64(1<<40 + number))}
-		c.posts = append(c.posts, p)
-		enrolled = fmt.Appendf(enrolled, "gate %d,%v\n", number, p.key.Key())
+		enrolled = fmt.Appendf(enrolled, "gate %d,%v\n", number, gateKey(number).Key())
 	}
 	path := filepath.Join(file.Dir(), "office-cluster.json")
 	encoded, err := json.Marshal(file)
@@ -87,6 +77,7 @@ func (c *city) runOffice(ctx context.Context, clusterPath string) error {
 	if err := errors.Join(err, command.Start()); err != nil {
 		return fmt.Errorf("running it: %w", err)
 	}
+	c.children[deploy.Office] = []int{command.Process.Pid}
 	c.tasks.Go(func() { c.fail(errors.Join(errors.New("the office has ended"), command.Wait())) })
 	return nil
 }

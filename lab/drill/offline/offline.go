@@ -1,5 +1,5 @@
 // Package offline takes a city's gates through an outage of the operator. The gates are the real ones,
-// in this process, and the office and the cluster are real processes. It records, and package drill judges.
+// some hundreds to a process, beside the office and a cluster. It records, and package drill judges.
 package offline
 
 import (
@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -58,16 +59,12 @@ type Result struct {
 	WrongBalances int             // honest riders who have not paid just one fare a ride
 
 	Usage map[string]devnet.Usage
-	// FewFiles says that this process may not open four connections a gate. Gates then have no standby, and share those for questions.
-	FewFiles bool
 }
 
-// Run plays the drill.
+// Run plays the drill. It starts this program again for each district: see [ServeIfDistrict].
 func Run(ctx context.Context, config Config) (*Result, error) {
 	ctx, fail := context.WithCancelCause(ctx)
-	c := &city{Config: config, fail: fail}
-	await.LowLatencyScheduling.Apply() // real gates have processors of their own
-	c.tasks.Go(func() { c.collectGarbage(ctx) })
+	c := &city{Config: config, fail: fail, over: ctx.Done(), children: map[string][]int{}}
 	err := c.build(ctx)
 	if err == nil {
 		err = c.play(ctx)
@@ -80,12 +77,18 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 func (c *city) play(ctx context.Context) error {
 	r := &c.result
 	c.began = time.Now()
-	c.tasks.Go(func() { c.sample(ctx) })
-	stop := c.startRush(ctx)
-	defer func() { stop() }()
+	c.tasks.Go(func() {
+		for await.Sleep(ctx, sampleInterval) {
+			c.sample()
+		}
+	})
+	c.tasks.Go(func() { c.narrate(ctx) })
+	start := func() { askAll[struct{}](c, "StartRush", c.began) }
+	stop := func() { askAll[struct{}](c, "StopRush", struct{}{}) }
+	start()
 	await.Sleep(ctx, calmBlocks*c.BlockTime)
 
-	c.Progress("the operator is killed")
+	c.Progress("the operator is killed; until now: " + c.waitsSince(0))
 	r.Killed = time.Since(c.began)
 	if _, err := c.net.Do(ctx, "kill", "operator"); err != nil {
 		return fmt.Errorf("killing the operator: %w", err)
@@ -93,13 +96,14 @@ func (c *city) play(ctx context.Context) error {
 	if err := c.cheat(ctx); err != nil {
 		return err
 	}
+	c.Progress(fmt.Sprintf("the cheats are barred, after %d rides, of which %d were forbidden", r.Cheats.Rides, r.Cheats.Forbidden))
 	if c.Idle > 0 {
 		await.Sleep(ctx, r.Killed+c.Outage/2-time.Since(c.began))
 		stop()
 		if err := c.idle(ctx); err != nil {
 			return err
 		}
-		stop = c.startRush(ctx)
+		start()
 	}
 	await.Sleep(ctx, r.Killed+r.Idled+c.Outage-time.Since(c.began))
 
@@ -111,8 +115,9 @@ func (c *city) play(ctx context.Context) error {
 		return err
 	}
 	r.Back = time.Since(c.began)
+	c.sample()
 	r.Backlog = c.backlog()
-	c.Progress(fmt.Sprintf("the operator is back, to %d fares", r.Backlog))
+	c.Progress(fmt.Sprintf("the operator is back after %.0f s, to %d fares; in the outage: %s", (r.Back - r.Killed).Seconds(), r.Backlog, c.waitsSince(r.Killed)))
 	err := c.until(ctx, "the backlog has drained", patience+3*c.Outage, func() bool {
 		if time.Since(c.began) > r.Back+max(patience, c.Outage+time.Minute) {
 			stop() // the target is missed, and more riders would only fill the machine before the audit
@@ -124,7 +129,8 @@ func (c *city) play(ctx context.Context) error {
 	}
 	r.Drained = time.Since(c.began)
 	stop()
-	c.Progress("the backlog has drained")
+	c.sample()
+	c.Progress(fmt.Sprintf("the backlog has drained in %.0f s; meanwhile: %s", (r.Drained - r.Back).Seconds(), c.waitsSince(r.Back)))
 	return c.audit(ctx)
 }
 
@@ -143,7 +149,9 @@ func (c *city) idle(ctx context.Context) error {
 			return fmt.Errorf("mining: %w", err)
 		}
 	}
-	err = c.until(ctx, "the gates know the height", patience, func() bool { return c.bulletin.Height(time.Now()) >= goal })
+	err = c.until(ctx, "the gates know the height", patience, func() bool {
+		return slices.Min(askAll[protocol.Height](c, "Height", struct{}{})) >= goal
+	})
 	c.result.Idled = time.Since(began)
 	return err
 }
@@ -151,7 +159,7 @@ func (c *city) idle(ctx context.Context) error {
 func (c *city) operatorAnswers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, _, err := c.askers[0].Account(ctx, c.payee)
+	_, _, err := c.operator.Account(ctx, agencyKey.Key())
 	return err == nil
 }
 

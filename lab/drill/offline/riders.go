@@ -25,48 +25,54 @@ type phone struct {
 	rides   atomic.Int32
 }
 
-func (c *city) ticket(p *phone, number uint32, try int) protocol.Ticket {
+func (d *District) ticket(p *phone, number uint32, try int) protocol.Ticket {
 	payment := protocol.Request{
 		Kind:   protocol.KindPay,
 		From:   p.signer.key,
-		To:     c.payee,
+		To:     agencyKey.Key(),
 		Amount: Fare,
 		Nonce:  protocol.NewOrder(0, number).Try(try),
-		Expiry: c.bulletin.Height(time.Now()) + protocol.ExitLifetime - lowGuess,
+		Expiry: d.bulletin.Height(time.Now()) + protocol.ExitLifetime - lowGuess,
 	}
-	payment.Signature = p.signer.sign("", payment.Encode(c.chain)[:protocol.RequestSize-len(payment.Signature)])
-	id := payment.ID(c.chain)
+	payment.Signature = p.signer.sign("", payment.Encode(d.cluster.Chain)[:protocol.RequestSize-len(payment.Signature)])
+	id := payment.ID(d.cluster.Chain)
 	return protocol.Ticket{Request: payment, PayerProof: p.signer.sign("kestrel admit ", id[:])}
 }
 
 // screen returns what a phone shows whenever it is looked at, if its clock is behind by so much.
-func (c *city) screen(p *phone, ticket protocol.Ticket, age time.Duration) func() string {
+func (d *District) screen(p *phone, ticket protocol.Ticket, age time.Duration) func() string {
 	return func() string {
 		code := gate.RideCode{Ticket: ticket, Time: time.Now().Add(-age), Pass: &p.pass}
-		digest := sha256.Sum256(binary.BigEndian.AppendUint64(ticket.Encode(c.chain), uint64(code.Time.UnixMilli())))
+		digest := sha256.Sum256(binary.BigEndian.AppendUint64(ticket.Encode(d.cluster.Chain), uint64(code.Time.UnixMilli())))
 		code.Signature = p.signer.sign(string(protocol.TopicRide), digest[:])
-		return code.Text(c.chain)
+		return code.Text(d.cluster.Chain)
 	}
 }
 
-// startRush has honest riders come, and gates lose power, until stop has waited for the last rider.
-func (c *city) startRush(session context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(session)
-	c.rushes++
-	arrivals := rand.New(rand.NewPCG(c.Seed, 2*c.rushes))
-	cuts := rand.New(rand.NewPCG(c.Seed, 2*c.rushes+1))
+// StartRush has honest riders come, and gates lose power. The drill's first tap was due at began.
+// Every district draws the arrivals and the power cuts of the whole city, and plays those that are its own.
+func (d *District) StartRush(began time.Time, _ *struct{}) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	d.rushes++
+	arrivals := rand.New(rand.NewPCG(d.Seed, 2*d.rushes))
+	cuts := rand.New(rand.NewPCG(d.Seed, 2*d.rushes+1))
+	standIns := rand.New(rand.NewPCG(d.Seed, d.rushes<<32+uint64(d.Number)))
 	var rush sync.WaitGroup
 	rush.Go(func() {
 		idle := make(chan func()) // a goroutine takes many riders, since growing a new stack costs a tenth of a tap
 		defer close(idle)
-		room := 1000 + c.Rate // for more of them. On a starved machine their stacks would fill its memory
+		room := 1000 + d.Rate/d.Districts // for more of them. On a starved machine their stacks would fill its memory
 		// Riders come when they are due, however slow the gates are, and their waits count from then.
 		for due := time.Now(); ctx.Err() == nil; {
-			due = due.Add(time.Duration(arrivals.ExpFloat64() * float64(time.Second) / float64(c.Rate)))
+			due = due.Add(time.Duration(arrivals.ExpFloat64() * float64(time.Second) / float64(d.Rate)))
+			account := arrivals.IntN(1 + arrivals.IntN(d.Riders)) // the low ones ride most
+			if account%d.Districts != d.Number {
+				continue
+			}
 			time.Sleep(time.Until(due))
-			account := c.nextRider(arrivals)
+			rider := d.withinLimit(account/d.Districts, standIns)
 			at := due
-			ride := func() { c.ride(session, account, at) }
+			ride := func() { d.ride(rider, began, at) }
 			select {
 			case idle <- ride:
 			default:
@@ -85,42 +91,50 @@ func (c *city) startRush(session context.Context) (stop func()) {
 	})
 	rush.Go(func() {
 		const stepsOfATap = 6
-		for await.Sleep(ctx, c.Outage/time.Duration(c.PowerCuts)) {
-			c.posts[cuts.IntN(c.Gates)].life.Load().disk.light(1 + cuts.IntN(stepsOfATap))
+		for await.Sleep(ctx, d.BetweenCuts) {
+			number := cuts.IntN(d.Gates)
+			fuse := 1 + cuts.IntN(stepsOfATap)
+			if number%d.Districts == d.Number {
+				d.posts[number/d.Districts].life.Load().disk.light(fuse)
+			}
 		}
 	})
-	return func() {
+	d.stopRush = func() {
 		cancel()
 		rush.Wait()
 	}
+	return nil
 }
 
-// nextRider favours the low accounts, and passes over a rider who may be at her limit.
-func (c *city) nextRider(random *rand.Rand) int {
-	account := random.IntN(1 + random.IntN(c.Riders))
+// StopRush waits for the last rider.
+func (d *District) StopRush(struct{}, *struct{}) error {
+	d.stopRush()
+	return nil
+}
+
+// withinLimit returns a rider, or another if she may be at her limit.
+func (d *District) withinLimit(rider int, random *rand.Rand) int {
 	for range 1000 {
-		if int(c.phones[account].atRisk.Load()) < gate.DefaultLimits.Key {
+		if int(d.phones[rider].atRisk.Load()) < gate.DefaultLimits.Key {
 			break
 		}
-		account = random.IntN(c.Riders)
+		rider = random.IntN(len(d.phones))
 	}
-	c.phones[account].atRisk.Add(1)
-	return account
+	d.phones[rider].atRisk.Add(1)
+	return rider
 }
 
-func (c *city) ride(ctx context.Context, account int, due time.Time) {
-	p := &c.phones[account]
+func (d *District) ride(rider int, began, due time.Time) {
+	p := &d.phones[rider]
 	number := p.tickets.Add(1)
-	home := uint64(account) * 0x9e3779b97f4a7c15 >> 32
-	at := c.posts[(home+uint64(number))%uint64(c.Gates)] // so she is within her limit at each gate
-	verdict, when, interrupted := at.show(ctx, c.screen(p, c.ticket(p, number, 0), 0))
+	home := uint64(rider) * 0x9e3779b97f4a7c15 >> 32
+	at := d.posts[(home+uint64(number))%uint64(len(d.posts))] // so she is within her limit at each gate
+	verdict, when, interrupted := at.show(d.screen(p, d.ticket(p, number, 0), 0))
 	if verdict.Open {
 		p.rides.Add(1)
 	}
 	if !verdict.AtRisk && !interrupted {
 		p.atRisk.Add(-1)
 	}
-	if ctx.Err() == nil {
-		c.tally.add(due.Sub(c.began), when.Sub(due), verdict, interrupted)
-	}
+	d.tally.add(due.Sub(began), when.Sub(due), verdict, interrupted)
 }

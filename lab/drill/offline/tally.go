@@ -1,15 +1,11 @@
 package offline
 
 import (
-	"context"
-	"fmt"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -57,64 +53,86 @@ type Honest struct {
 	Refused       map[protocol.Code]int
 }
 
-type tally struct {
-	powerCuts atomic.Int64
-
-	mu      sync.Mutex
-	seconds []*Second
-	honest  Honest
+// News is what has happened in some time, in a district or in the whole city.
+type News struct {
+	Seconds   map[int]*Second
+	Honest    Honest
+	PowerCuts int
+	Backlog   int // at its end
 }
 
-func (t *tally) second(at time.Duration) *Second {
-	for len(t.seconds) <= int(at.Seconds()) {
-		t.seconds = append(t.seconds, new(Second))
+func (n *News) second(at int) *Second {
+	if n.Seconds == nil {
+		n.Seconds = map[int]*Second{}
 	}
-	return t.seconds[int(at.Seconds())]
+	if n.Seconds[at] == nil {
+		n.Seconds[at] = new(Second)
+	}
+	return n.Seconds[at]
+}
+
+func (n *News) add(more *News) {
+	for at, second := range more.Seconds {
+		n.second(at).All.Add(&second.All)
+		n.second(at).Live.Add(&second.Live)
+	}
+	n.Honest.Rides += more.Honest.Rides
+	n.Honest.AtRisk += more.Honest.AtRisk
+	n.Honest.Interrupted += more.Honest.Interrupted
+	for code, riders := range more.Honest.Refused {
+		n.Honest.refuse(code, riders)
+	}
+	n.PowerCuts += more.PowerCuts
+	n.Backlog += more.Backlog
+}
+
+func (h *Honest) refuse(code protocol.Code, riders int) {
+	if h.Refused == nil {
+		h.Refused = map[protocol.Code]int{}
+	}
+	h.Refused[code] += riders
+}
+
+// tally is a district's news, until the city takes it.
+type tally struct {
+	mu   sync.Mutex
+	news News
+}
+
+func (t *tally) take() News {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	news := t.news
+	t.news = News{}
+	return news
+}
+
+func (t *tally) addPowerCut() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.news.PowerCuts++
 }
 
 func (t *tally) add(at, wait time.Duration, verdict gate.Verdict, interrupted bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	honest := &t.news.Honest
 	if verdict.Open {
-		t.honest.Rides++
+		honest.Rides++
 	} else {
-		if t.honest.Refused == nil {
-			t.honest.Refused = map[protocol.Code]int{}
-		}
-		t.honest.Refused[verdict.Code]++
+		honest.refuse(verdict.Code, 1)
 	}
 	if verdict.AtRisk {
-		t.honest.AtRisk++
+		honest.AtRisk++
 	}
 	if interrupted {
-		t.honest.Interrupted++
+		honest.Interrupted++
 		return
 	}
-	second := t.second(at)
+	second := t.news.second(int(at.Seconds()))
 	ms := min(int(wait.Milliseconds())+1, len(Waits{})-1)
 	second.All[ms]++
 	if !verdict.AtRisk || wait >= gate.DefaultPatience {
 		second.Live[ms]++
-	}
-}
-
-// sample notes the backlog, and now and then says how things stand.
-func (c *city) sample(ctx context.Context) {
-	for turn := 1; await.Sleep(ctx, time.Second/2); turn++ {
-		backlog := c.backlog()
-		now := time.Since(c.began)
-		c.tally.mu.Lock()
-		c.tally.second(now).Backlog = backlog
-		recent := new(Waits)
-		for _, second := range c.tally.seconds[max(0, len(c.tally.seconds)-10):] {
-			recent.Add(&second.All)
-		}
-		honest := c.tally.honest
-		c.tally.mu.Unlock()
-		if turn%20 == 0 {
-			books := c.books(ctx)
-			c.Progress(fmt.Sprintf("%d rides, %d at risk, %d to settle, %d in the books, %d paid; p50 %.0f ms, p99 %.0f, worst %.0f",
-				honest.Rides, honest.AtRisk, backlog, books.Taps, books.Paid.Count, recent.Quantile(0.5), recent.Quantile(0.99), recent.Quantile(1)))
-		}
 	}
 }
