@@ -17,6 +17,7 @@ const (
 )
 
 // check reads a code, and makes the checks that every code must pass. It returns why it fails, if it does.
+// It drops a pass that is not the payer's. Among the others that signature costs little, and a rider who has waited is spared it.
 func check(agency *Agency, text string, now time.Time) (RideCode, protocol.Code) {
 	code, err := ParseRideCode(agency.Chain, text)
 	payment := &code.Ticket.Request
@@ -30,11 +31,17 @@ func check(agency *Agency, text string, now time.Time) (RideCode, protocol.Code)
 	case payment.Amount != agency.Fare:
 		return code, WrongFare
 	}
-	verifier := protocol.NewVerifier(3)
+	verifier := protocol.NewVerifier(4)
 	verifier.AddRequest(agency.Chain, payment)
 	verifier.AddPayerProof(agency.Chain, payment, &code.Ticket.PayerProof)
 	verifier.AddStatement(payment.From, protocol.TopicRide, code.statement(agency.Chain), code.Signature)
+	if code.Pass != nil {
+		verifier.AddStatement(agency.Key, protocol.TopicPass, passStatement(agency.Chain, payment.From, code.Pass.Account), code.Pass.Signature)
+	}
 	valid := verifier.Verify()
+	if code.Pass != nil && !valid[3] {
+		code.Pass = nil
+	}
 	switch {
 	case !valid[0]:
 		return code, protocol.BadSignature

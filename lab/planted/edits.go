@@ -52,7 +52,7 @@ var edits = []edit{
 	},
 	{
 		promise: 108, bug: "another's pass will do", test: "gate TestWhoMayRideAtRisk",
-		file: "gate/tap.go", from: " && t.pass.Verify(t.agency.Chain, t.agency.Key, t.Payment.From)", to: "",
+		file: "gate/decide.go", from: "code.Pass != nil && !valid[3]", to: "false",
 	},
 	{
 		promise: 108, bug: "a short ticket will do", test: "gate TestWhoMayRideAtRisk",
