@@ -66,13 +66,8 @@ func (b *books) summary() totals {
 // read returns the fare of each ID, which is zero if the books have none.
 func (b *books) read(ids []fareKey) ([]fare, error) {
 	fares := make([]fare, len(ids))
-	return fares, inParallel(len(ids), func(i int) error {
-		encoded, err := b.store.get(tableFares.key(ids[i].encode()))
-		if encoded == nil {
-			return err
-		}
-		return storeFailure(fares[i].decode(encoded))
-	})
+	keyAt := func(i int) []byte { return tableFares.key(ids[i].encode()) }
+	return fares, b.store.getEach(len(ids), keyAt, func(i int, encoded []byte) error { return fares[i].decode(encoded) })
 }
 
 // update lets edit change some fares, and stores them with whatever else it has changed. An ID that is given twice is one fare.
@@ -235,19 +230,24 @@ func (b *books) heardFrom(gates map[protocol.Key]string) map[string]protocol.Hei
 // maxWorkers is enough for the peak, and leaves a large machine's other cores free to answer gates.
 const maxWorkers = 6
 
-// inParallel shares n jobs among the cores, in runs.
+// inParallel shares n jobs among the cores.
 func inParallel(n int, job func(i int) error) error {
+	return inRuns(n, func(from, to int) error {
+		for i := from; i < to; i++ {
+			if err := job(i); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// inRuns gives each core a run of n jobs.
+func inRuns(n int, jobs func(from, to int) error) error {
 	var workers errgroup.Group
 	run := 1 + n/min(maxWorkers, runtime.GOMAXPROCS(0))
 	for first := 0; first < n; first += run {
-		workers.Go(func() error {
-			for i := first; i < min(n, first+run); i++ {
-				if err := job(i); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		workers.Go(func() error { return jobs(first, min(n, first+run)) })
 	}
 	return workers.Wait()
 }

@@ -23,6 +23,9 @@ func (o *Office) collect(ctx context.Context, tasks []task, now moment, mayForce
 	if len(tasks) == 0 {
 		return nil
 	}
+	if !mayForce && !o.config.Operator.InService() { // to wait for it would hold up all the fares behind these
+		return protocol.Unavailable.With("collecting %d fares: no gateway is in service", len(tasks))
+	}
 	verdicts := map[protocol.Hash]protocol.Code{}
 	var unreached error
 	for batch := range slices.Chunk(tasks, collectBatch) {

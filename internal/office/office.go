@@ -107,6 +107,7 @@ func (o *Office) Close() error { return errors.Join(o.store.close(), o.lock.Clos
 
 // Run does the office's work until ctx ends, or its disk fails.
 func (o *Office) Run(ctx context.Context) error {
+	o.config.Operator.InService() // which begins to dial
 	tasks, ctx := errgroup.WithContext(ctx)
 	for name, task := range map[string]func(context.Context) error{
 		"signing the agency's file": func(context.Context) error { return o.signTerms() },

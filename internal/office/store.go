@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -108,6 +109,24 @@ func (s *store) get(key []byte) ([]byte, error) {
 	}
 	defer release.Close()
 	return slices.Clone(value), nil
+}
+
+// getEach visits the values of those of n keys that have one, on several goroutines. A nil key is passed over,
+// and visit must not keep the value. It is far cheaper than get, above all if the keys are in order.
+func (s *store) getEach(n int, keyAt func(i int) []byte, visit func(i int, value []byte) error) error {
+	return storeFailure(inRuns(n, func(from, to int) error {
+		rows, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		if err != nil {
+			return fmt.Errorf("beginning to read: %w", err)
+		}
+		for i := from; i < to && err == nil; i++ {
+			if key := keyAt(i); key != nil && rows.SeekPrefixGE(key) {
+				err = visit(i, rows.Value())
+			}
+			err = cmp.Or(err, rows.Error()) // the next seek would forget it
+		}
+		return errors.Join(err, rows.Close())
+	}))
 }
 
 // getNumber returns 0 if there is no such key.

@@ -196,6 +196,8 @@ func (w *world) Upload(ctx context.Context, signed []byte) ([]byte, error) {
 	return w.office.Upload(ctx, signed)
 }
 
+func (w *world) InService() bool { return w.down == 0 }
+
 func (w *world) execute(payment protocol.Request) protocol.Code {
 	id := payment.ID(w.terms.Chain)
 	if _, found := w.ran[id]; !found {
