@@ -51,6 +51,7 @@ type District struct {
 
 	cluster  *deploy.File
 	bulletin *gate.Bulletin
+	refusals refusals
 	rushes   uint64
 	stopRush func()
 	tally    tally
