@@ -229,6 +229,7 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [133](incidents/133-review-of-sites-and-gates.md) | A review of sites and gates found a refund that could be had again and again |
 | [134](incidents/134-review-of-storage-and-the-verifier.md) | A review of the new storage and the verifier found its bugs elsewhere |
 | [172](incidents/172-the-offline-drill-at-full-size.md) | The offline drill outgrew its machine, and then its open files |
+| [264](incidents/264-the-offline-drill-in-districts.md) | The offline drill was split into districts, and starved of cores |
 | [138](incidents/138-a-day-as-a-vendor.md) | A day as a vendor matched the chain, and found a payout that was paid twice |
 | [268](incidents/268-the-manual-tried-as-a-new-user-would.md) | Deploying, connecting a gate and upgrading, tried as a new user would |
 | [236](incidents/236-review-of-the-promises-with-tests-of-their-own.md) | Faults that were planted in gates and the office showed eight gaps in their tests |
