@@ -35,6 +35,8 @@ None of these has been run at full width.
 
 At those rates a second of the drain brings the books 1.2 s of work, and larger books will be slower. So the office will trail, and it sets the length of the audit.
 
+**Unexplained:** of five runs of the drill's test after these changes, four passed in about 80 s and one timed out at 200 s. It logged nothing, so its phase is not known. The test now logs its progress.
+
 ## Not tried
 
 - The office spends a fifth of its time flushing and compacting, a tenth finding accounts by key, and 8% inserting under the books' lock. It checks an upload's signature twice.

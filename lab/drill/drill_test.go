@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/bench"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	"github.com/kestrel-transit/kestrel/lab/drill/offline"
 	"github.com/kestrel-transit/kestrel/lab/drill/report"
@@ -37,6 +38,7 @@ func TestEveryDrillKeepsItsPromises(t *testing.T) {
 				config.Local = devnet.Config{Binary: devnettest.ShippedBinary(t), Base: 1}
 				config.Production.Duration = 10 * time.Second
 				config.IdleBlocks = 21_600
+				config.Progress = func(p bench.Progress) { t.Log(p.Elapsed, p.Phase) }
 			}
 			if drill.Name == "years" { // its 5,000 blocks would take minutes with the race detector in ten nodes
 				config.Local.Binary = devnettest.ShippedBinary(t)
