@@ -43,7 +43,8 @@ test("the next try of a declined refund keeps its expiry (N771)", async () => {
 test("a bill that two keys paid is shown, is refunded once, and the day closes on the chain's balance", async () => {
   const { network } = cluster;
   const kiosk = named("kiosk");
-  const till = await Visitor.at(browser, cluster.report.web, { timezoneId: zoneAtNoon() });
+  const timezoneId = zoneAtNoon();
+  const till = await Visitor.at(browser, cluster.report.web, { timezoneId });
   await till.restore(kiosk);
   const page = await till.open("/vendor.html");
   await page.getByLabel("Price").fill("3.20");
@@ -88,7 +89,9 @@ test("a bill that two keys paid is shown, is refunded once, and the day closes o
   await till.see("a second time: 1");
   await till.check("till-day");
   const day = await till.download("Save the day as CSV");
-  assert.match(day, new RegExp(`[+-]\\d\\d:00,\\d+,refund,.*,-3.20,103.20,\\w+,${id},`));
+  const offset = timezoneId === "Etc/GMT+0" ? "Z" : "[+-]\\d\\d:00";
+  assert.match(day, /gift\r\n,0,opening balance,,,,100.00,,,\r\n/);
+  assert.match(day, new RegExp(`${offset},\\d+,refund,.*,-3.20,103.20,\\w+,${id},`));
   assert.match(day, /\r\n,,left out as not yet final: 0 posted so far,+\r\n,\d+,closing balance,,,,103.20,,,\r\n$/);
 });
 

@@ -13,6 +13,8 @@ const kinds = ["payment", "refund", "top-up", "gift", "withdrawal", "exit"];
 export interface Statement {
   /** The last block whose batches it covers. */
   height: bigint;
+  /** The block before its first, and the balance after that block. */
+  openingHeight: bigint;
   opening: bigint;
   entries: number;
   closing: bigint;
@@ -71,7 +73,7 @@ export async function readStatement(
   }
   const newer = await withRetries(() => follower.getStatement({ key, fromHeight: height + 1n, limit: 1000 }));
   const pending = Math.min(newer.lines.length + (newer.period?.pending ?? 0), 1000);
-  return { height, opening, entries, closing, pending, fromZero };
+  return { height, openingHeight, opening, entries, closing, pending, fromZero };
 }
 
 function isPlain({ kind, id, counterparty, order, refundOf, timeMs }: StatementLine): boolean {
