@@ -37,6 +37,14 @@ func (f *parsedFlag[T]) Set(text string) (err error) {
 	return err
 }
 
+func parseFare(text string) (protocol.Amount, error) {
+	return parsePurchaseAmount(text, protocol.KindPay)
+}
+
+func parsePayee(text string) (protocol.Key, error) {
+	return protocol.ParseKey(strings.TrimSpace(text))
+}
+
 func (a *app) officeCommand() *cobra.Command {
 	terms := gate.Agency{Limits: gate.DefaultLimits}
 	var gates string
@@ -64,8 +72,8 @@ func (a *app) officeCommand() *cobra.Command {
 	flags := command.Flags()
 	limits := &terms.Limits
 	flags.StringVar(&terms.Name, "name", "", "what riders call the agency")
-	flags.Var(&parsedFlag[protocol.Amount]{value: &terms.Fare, parse: protocol.ParseAmount}, "fare", "the `amount` of one ride")
-	flags.Var(&parsedFlag[protocol.Key]{value: &terms.Payee, parse: protocol.ParseKey}, "payee", "the `address` that fares are paid to (default: the agency's key, which is on this machine)")
+	flags.Var(&parsedFlag[protocol.Amount]{value: &terms.Fare, parse: parseFare}, "fare", "the `amount` of one ride")
+	flags.Var(&parsedFlag[protocol.Key]{value: &terms.Payee, parse: parsePayee}, "payee", "the `address` that fares are paid to (default: the agency's key, which is on this machine)")
 	flags.StringVar(&gates, "gates", "", "the `file` with a line name,address for each gate (default: "+office.GatesFileName+" beside the cluster file)")
 	flags.IntVar(&limits.Key, "key-limit", limits.Key, "the most unsettled `fares` of one key, at all gates")
 	flags.IntVar(&limits.KeyAtGate, "key-limit-at-gate", limits.KeyAtGate, "the most unsettled `fares` of one key at one gate")
