@@ -13,11 +13,27 @@ TESTFLAGS ?=
 ONLY ?=
 FUZZTIME ?= 10s
 
-.PHONY: build quick check-deploy web test lint lint-go lint-web lint-scripts typecheck generate fuzz planted known-bugs
+# What `make release` builds for.
+PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+
+.PHONY: build release quick check-deploy web test lint lint-go lint-web lint-scripts typecheck generate fuzz planted known-bugs
 
 # Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/decisions/059).
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./cmd/kestrel-lab
+
+# Writes an archive for each platform into bin/release, named by the tag or commit. SHA256SUMS comes last, once all are whole.
+release:
+	rm -rf bin/release
+	set -e; version=$$(git describe --tags --match 'v*' --always --dirty); \
+	for platform in $(PLATFORMS); do \
+		name=kestrel-$$version-$$platform; \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o bin/release/$$name/ ./cmd/kestrel; \
+		git archive HEAD LICENSE README.md CHANGELOG.md SECURITY.md docs deploy | tar -xf - -C bin/release/$$name; \
+		tar -czf bin/release/$$name.tar.gz -C bin/release $$name; \
+		rm -r bin/release/$$name; \
+	done
+	cd bin/release && $$(command -v sha256sum || echo shasum -a 256) *.tar.gz >SHA256SUMS
 
 # The built pages are committed. Run this after changing anything under web/src.
 web: $(WEB_TOOLS)
