@@ -24,4 +24,18 @@ Under `kestrel up`, a kiosk made four sales through the installed package, the c
 Three reorgs dropped their orphans, and the payout and then the whole cluster were killed.
 
 100.00 + 4.10 + 7.05 + 2 × 3.20 − 4.10 − 3.20 − 12.50 is 97.75, as the page, the statement and the proved balance all said. The other row took 20.00 of base money, once.
-The page's CSV writes UTC as `+00:00` where the command's has `Z`, and gives the opening balance no block.
+The page's CSV of the day wrote UTC as `+00:00` where the command's has `Z`, and gave the opening balance no block. They agree now.
+
+## Files and networks, tried again at `be927711`
+
+A file for `init` and one for `payout` were each saved in 61 other ways. None was misread.
+
+| | Same result | Refused | Another result, rightly |
+| --- | --- | --- | --- |
+| `init --development` | 45 | 14 | an emptied cell; no rows |
+| `payout` | 47 | 14 | |
+
+Of the refused forms, Macintosh line ends, exponents and a bare `2,000` or `2.000` are ordinary, and refused on purpose. The rest have no amount or address where one belongs.
+
+All twelve scripts from the review of networks and hosts gave their right result, once each. Replicas that are 200 ms apart still elect nobody unless `round-trip` is set, and `status` says so.
+Reading the commands found that the office's `--fare` and `--payee` refused `$2.75` and a pasted space. They take them now.
