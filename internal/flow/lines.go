@@ -81,6 +81,24 @@ func (l *Line) lostAt() Time {
 	return Never
 }
 
+// silent reports whether a line is late with a ping. That is worse than any record, which may be old, or one rider's doing (journal/bugs/N920).
+func (l *Line) silent(now Time) bool {
+	return l.pinged > 0 && now >= l.quietSince+l.roundTrip.timeout()
+}
+
+// failedAt is when a line last failed. One that is silent has not stopped.
+func (l *Line) failedAt(now Time) Time {
+	if l.silent(now) {
+		return Never
+	}
+	return l.lastFault
+}
+
+// outlives reports whether l is worth trying in the place of a line that is lost.
+func (l *Line) outlives(lost *Line, now Time) bool {
+	return now < l.lostAt() || lost.silent(now) && l.isOpen() && !l.cutOff && !l.silent(now)
+}
+
 func (l *Line) well(now Time) bool { return now < min(cmp.Or(l.firstFault, Never), l.lostAt()) }
 
 // Choose returns the line for t's next copy, or nil. That is the first that is well, unless it would use up over half of
@@ -100,7 +118,7 @@ func (m *Machine) Choose(t *Tap, now Time) (best *Line) {
 		case l.state != open, l.roundTrip.smoothed > left, t.copies[l] != 0, now >= l.lostAt() && !allLost:
 		case l.well(now) && l.roundTrip.smoothed-nearest <= max(min(left, stallTime)-nearest, leastSlack)/2:
 			return l
-		case !l.well(now) && (best == nil || l.lastFault < best.lastFault):
+		case !l.well(now) && (best == nil || l.failedAt(now) < best.failedAt(now)):
 			best = l
 		}
 	}
@@ -134,7 +152,7 @@ func (m *Machine) probe(l *Line, covered bool, now Time) {
 		at = l.roundTrip.sampled + deadTime
 	case l.idle():
 		return
-	case len(l.copies) > 0 && now < l.lostAt() && !covered:
+	case len(l.copies) > 0 && !covered:
 		at = min(at, max(l.quietSince+max(2*l.roundTrip.timeout(), l.probePause), l.trustedUntil, m.budget.overdraftAt(), m.strain.until))
 	}
 	if !m.due(at, now) {

@@ -113,6 +113,7 @@ func (w *world) afflict(with ailment, gateways ...int) {
 // fare is a tap, with what the sequencer knows of it.
 type fare struct {
 	Tap
+	putOff     error // what the sequencer tells each of its copies, in place of a verdict
 	fundedAt   Time
 	declinedAt protocol.Height // above lostDisksAt while the refusal is remembered
 	charged    bool
@@ -329,6 +330,8 @@ func (c *simConn) echo(list bool) {
 // execute is the sequencer of protocol 14.1, with a loss of the disks that takes its refusals.
 func (w *world) execute(f *fare, height protocol.Height) Answer {
 	switch {
+	case f.putOff != nil:
+		return Answer{Err: f.putOff}
 	case f.charged:
 	case f.declinedAt > w.lostDisksAt:
 		return Answer{Err: protocol.InsufficientFunds}

@@ -129,7 +129,7 @@ func (t *Tap) blame(before uint64, now Time) {
 func (l *Line) overtook(t *Tap, now Time) bool {
 	for other, tag := range t.copies {
 		lost := now >= other.lostAt()
-		outdone := lost && now < l.lostAt() || (lost || other.owes) && l.servedAt > Time(tag)
+		outdone := lost && l.outlives(other, now) || (lost || other.owes) && l.servedAt > Time(tag)
 		if !outdone || !other.stalled(max(Time(tag), other.servedAt), now) {
 			return false
 		}
