@@ -2,7 +2,7 @@
 
 ## How it showed
 
-At 100,000 taps a second, the loss of a site brought 87,000 further copies and as many pings. The gateways that were left sent three times their usual packets, and their interfaces dropped 70,000 ([248](../decisions/248-what-a-lost-site-adds.md)).
+At 100,000 taps a second, the loss of a site brought 87,000 further copies and as many pings. The gateways that were left sent three times their usual packets, and their interfaces dropped 68,000 ([248](../decisions/248-what-a-lost-site-adds.md)).
 
 ## Cause
 
