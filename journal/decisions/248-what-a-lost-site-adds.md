@@ -44,6 +44,7 @@ In run 11, 49, 20, 817 and 0 taps waited over 500 ms. In run 10 a starved replic
 
 **Runs 12 and 13 were slow before any fault,** with a median second's p99 of 264 and 361 ms. In run 12, 98% of the slow taps that were traced were at gates that used its two starved gateways.
 We infer that the hosts are the difference from run 11. But the code differs too, by 77d7e290 among others, and the two were not run in turn.
+Every run from the second also had [N920](../bugs/N920-a-gate-preferred-a-dead-gateway-to-its-standby.md), which the change to the gate made worse. Its part in these waits is not known, and no run had its fix.
 After run 12's power cut one unfunded fare was told `spent`, and moved no money. The followers were killed in it, but their disks lost nothing.
 
 ## What was counted
