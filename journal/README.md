@@ -233,5 +233,6 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [138](incidents/138-a-day-as-a-vendor.md) | A day as a vendor matched the chain, and found a payout that was paid twice |
 | [268](incidents/268-the-manual-tried-as-a-new-user-would.md) | Deploying, connecting a gate and upgrading, tried as a new user would |
 | [236](incidents/236-review-of-the-promises-with-tests-of-their-own.md) | Faults that were planted in gates and the office showed eight gaps in their tests |
+| [271](incidents/271-review-of-direct-writes-and-a-lost-site.md) | An old seed showed that a quicker failover had made gates stay with a dead gateway |
 | [210](incidents/210-the-go-tests-failed-now-and-then.md) | The Go tests failed now and then, and three times the product was at fault |
 | [214](incidents/214-the-pages-tests-failed-now-and-then.md) | The pages' tests failed now and then, and one was right: a second tab was told it had paid |

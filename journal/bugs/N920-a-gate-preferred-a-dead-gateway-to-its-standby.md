@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`promisecheck -faults sites -seed 564205` at `6cd7528d` broke promise 101 in 4 faults of 17. Some 1,200 fares waited over 450 ms, and a few got no verdict in 3 s, though the three elections that we read took 80 to 175 ms.
+`promisecheck -faults sites -seed 564205` at `6cd7528d` broke promise 101 in 4 faults of 17. Some 1,200 fares waited over 450 ms, and a few got no verdict in 3 s, though the three elections that we read took 172 to 180 ms.
 The cause was found in `internal/flow`'s simulation, which gave such waits. The real gates' messages were not traced.
 
 ## Cause
@@ -28,4 +28,4 @@ A gateway that is full, and then silent for two timeouts, may get a ping that it
 
 ## Test
 
-`TestRidersWhoArePutOffKeepNoFareAtALostSite` in `internal/flow`, which made the table.
+`TestRidersWhoArePutOffKeepNoFareAtALostSite` in `internal/flow`, which made the table. There "no verdict" means none within 3 s, or by the end of the round.
