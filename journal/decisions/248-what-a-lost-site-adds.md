@@ -47,6 +47,12 @@ We infer that the hosts are the difference from run 11. But the code differs too
 Every run from the second also had [N920](../bugs/N920-a-gate-preferred-a-dead-gateway-to-its-standby.md), which the change to the gate made worse. Its part in these waits is not known, and no run had its fix.
 After run 12's power cut one unfunded fare was told `spent`, and moved no money. The followers were killed in it, but their disks lost nothing.
 
+## A second question: the hosts, or a regression?
+
+Did the hosts make runs 12 and 13 slow, or did the code since ffabbf2e: the closed window, logs that pass the kernel's cache, huge pages, or the generator's new loops and timers? And what does a loss cost with N920's fix?
+
+One machine cannot say, for the reasons above. Run 11's 31 machines are the fewest that compare with it: with six gateways, dropped packets alone cost a second.
+
 ## What was counted
 
 For the 5 s from a loss, in thousands:
