@@ -10,19 +10,19 @@ One machine cannot say. Its cores are full at that rate before any fault, and it
 
 ## The answer
 
-- **The target is still missed.** At 30 million accounts, one loss of twelve cost no tap 500 ms.
-- **While every gateway had its cores,** the longest wait was 0.41 to 0.58 s. That took twelve gateways. With six, the changes took it from 4.0-4.8 s to 0.9-1.0.
-- **A gateway that its host starves still costs seconds, up to 17.** Both runs of the last commit had one, so that commit has no clean figure.
-- **No confirmation was lost** in the three runs that were audited, of 62 million taps.
+- **The target is still missed, narrowly.** At 30 million accounts, the last code's six losses cost 0.39 to 0.53 s, and four cost no tap 500 ms. Of the twelve before, one met the target.
+- **While no gateway was starved,** the longest wait at that size was 0.39 to 0.58 s. That took twelve gateways. With six, the changes took it from 4.0-4.8 s to 0.9-1.0.
+- **A gateway that its host starves has cost seconds, up to 17.** Both runs of 6cd7528d had one. The last code has not met one.
+- **No confirmation was lost** in the four runs that were audited, of 89 million taps.
 - **A power cut of every server** stopped confirmations for 30 s, of which 6 were before the restart. Taps were quick again after 60 s.
 
 ## Every run
 
-Virtual machines with IFMA on shared hosts, 152 cores in all, for 191 core-hours. 100,000 taps a second from 18,000 gates, with 15 ms between sites.
+Virtual machines with IFMA on shared hosts, 152 cores in all, for 227 core-hours. 100,000 taps a second from 18,000 gates, with 15 ms between sites.
 Traffic goes through tunnels that use the machines' cores, carry about 100,000 packets a second, queue 2,000, and have packets of up to 60,000 bytes. So speeds are not a real network's.
-Runs 1 to 6 had six gateways and six load generators of 8 cores, and the others twelve and twelve of 4. A scratch build of the generator counted messages and traced slow taps.
+Runs 1 to 6 had six gateways and six load generators of 8 cores, and the others twelve and twelve of 4. Until run 13, a scratch build of the generator counted messages and traced slow taps.
 
-Runs 1 to 10 had a million accounts, cut a site off for 6 s, and **were not audited.** Runs 11 to 13 had 30 million and cut it for 12 s. *Taken* is the most cores that a host took from a gateway or replica, on average over the run.
+Runs 1 to 10 had a million accounts, cut a site off for 6 s, and **were not audited.** Runs 11 to 14 had 30 million and cut it for 12 s. *Taken* is the most cores that a host took from a gateway or replica, on average over the run.
 
 | Run | Code | Longest wait at each loss, s | Gateways' drops, thousands | Taken |
 | --- | --- | --- | --- | --- |
@@ -39,12 +39,13 @@ Runs 1 to 10 had a million accounts, cut a site off for 6 s, and **were not audi
 | 11 | the same | 0.54, 0.52, 0.58, 0.41 | 0.7 in one | 1.5 |
 | 12 | 6cd7528d | 5.3, 1.1, 2.2, 5.5 | up to 12 | 1.7 of a gateway's 4 |
 | 13 | 6cd7528d | 16.8, 6.8, 0.66, 1.02 | up to 30 | 2.0 of a gateway's 4 |
+| 14 | 8e4ca261, with N920's fix | 0.505, 0.39, 0.48, 0.41, 0.53, 0.42 | 0.3 in one | 1.0, and 0.7 of a gateway's 4 |
 
 In run 11, 49, 20, 817 and 0 taps waited over 500 ms. In run 10 a starved replica cost 2.3 s between two losses. Eight starved machines were replaced between runs, and others were starved next.
 
 **Runs 12 and 13 were slow before any fault,** with a median second's p99 of 264 and 361 ms. In run 12, 98% of the slow taps that were traced were at gates that used its two starved gateways.
 We infer that the hosts are the difference from run 11. But the code differs too, by 77d7e290 among others, and the two were not run in turn.
-Every run from the second also had [N920](../bugs/N920-a-gate-preferred-a-dead-gateway-to-its-standby.md), which the change to the gate made worse. Its part in these waits is not known, and no run had its fix.
+Runs 2 to 13 also had [N920](../bugs/N920-a-gate-preferred-a-dead-gateway-to-its-standby.md), which the change to the gate made worse. Its part in these waits is not known.
 After run 12's power cut one unfunded fare was told `spent`, and moved no money. The followers were killed in it, but their disks lost nothing.
 
 ## A second question: the hosts, or a regression?
@@ -52,6 +53,30 @@ After run 12's power cut one unfunded fare was told `spent`, and moved no money.
 Did the hosts make runs 12 and 13 slow, or did the code since ffabbf2e: the closed window, logs that pass the kernel's cache, huge pages, or the generator's new loops and timers? And what does a loss cost with N920's fix?
 
 One machine cannot say, for the reasons above. Run 11's 31 machines are the fewest that compare with it: with six gateways, dropped packets alone cost a second.
+
+**Run 14 shows no regression in what a loss costs.** It has all of those changes, and its waits are run 11's or a little less.
+So we infer that the seconds needed the starved hosts. It cannot tell their part from N920's, since both went at once, nor whether the newer code bears starvation worse. The old and the new were not run in turn.
+
+It had run 11's layout on new machines, the ordinary generator, seed 2501 and 270 s of load, for 36 core-hours. Every 35 s both leaders were brought to the next site, which was cut off 6 s later.
+All 26,995,624 taps were answered, and the audit was `ok`, with level lags. Over the whole run the p50 was 43 ms and the p99 109, and 156 taps waited over 500 ms.
+
+| Second | New sequencer leads, ms after the order to cut | Longest wait, ms | Over 500 ms | Most cores taken from a gateway; a replica | Gateways' drops |
+| --- | --- | --- | --- | --- | --- |
+| 10-60, quiet | | 372 | 0 | 1.0; 2.1 | 0 |
+| 67 | 370 | **505** | 1 | 1.3; 0.8 | 0 |
+| 102 | 270 | 393 | 0 | 1.3; 2.9 | 0 |
+| 137 | 310 | 481 | 0 | 0.9; 1.2 | 0 |
+| 172 | 350 | 412 | 0 | 1.4; 1.2 | 270 |
+| 207 | 340 | **525** | 155 | 1.4; 1.2 | 0 |
+| 242 | 340 | 417 | 0 | 0.6; 0.5 | 0 |
+
+A loss's figures are for the 4 s around it, and the order's time is known to 50 ms. The generators' interfaces dropped 617 packets in all. No site's return cost a tap 400 ms.
+
+- **Run 13 agrees, by the same measure.** Its losses of 16.8 and 6.8 s came while a host took 2.7 of a gateway's 4 cores. At 1.6, the same processes cost 0.66 and 0.68 s, and then 1.02 later in that cut.
+- **The quiet p99 still misses 50 ms.** It was 91 in the median second, with a p50 of 46, while the leader's host took 2.1 of its 8 cores. Over the whole run that median was 71. The bare echo's p99 was 76 at the slowest generator.
+
+Before it came a rehearsal of 20 s on 300,000 accounts, with no fault or audit. Eleven generators' logs were kept, with p99s of 71 to 92 ms and a longest wait of 157.
+A gateway and a generator that lost 1.4 and 1.3 cores in it were replaced. There was no other run.
 
 ## What was counted
 
@@ -89,6 +114,6 @@ What is left: the first answers come 290 to 450 ms after the oldest tap, and the
 
 - **A starved gateway keeps its gates.** Its timeout grows with its slowness, and a first gateway within some 300 ms of the nearest counts as near enough, which `client`'s tests require.
   Trusting a line after a slow verdict may make gates stay longer still. That was not compared with the old gate, nor were the lossy and overload cases of `lab/stress` run again.
-- **The quiet p99 misses 50 ms:** 82 in run 11's median second, on busier hosts than 232's. Nothing was changed for it.
-- **Dials.** A gate draws its standby anew once it learns the sites, so 18,000 gates make 51,700 dials for 36,000 lines. That may be 232's storm, since the load's start brought none. A loss of over 8 s brings thousands more.
+- **The quiet p99 misses 50 ms:** 82 in run 11's median second and 91 in run 14's, on busier hosts than 232's. Nothing was changed for it.
+- **Dials.** A gate draws its standby anew once it learns the sites, so 18,000 gates make 51,700 dials for 36,000 lines. That may be 232's storm, since the load's start brought none. A loss of over 8 s brings thousands more: in run 14, some 4,000 during each, and 22,000 at each return.
 - `site-2gw-drift` and `gateway-pause` were not run again. N861's third cause fits the latter's wait of a second.
