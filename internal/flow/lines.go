@@ -181,7 +181,7 @@ func (m *Machine) Echoed(l *Line, err error, now Time) {
 	}
 	if err == nil && len(l.copies) > 0 {
 		l.probePause = min(max(2*l.probePause, 4*l.roundTrip.timeout(), mostSlack/2), answerTime)
-		l.trustedUntil = now + l.probePause
+		l.trustedUntil = now + min(l.probePause, mostSlack)
 		sentAt = min(sentAt, now-l.roundTrip.smoothed) // it has not been to the sequencer, and must not make verdicts seem late
 	}
 	if l.roundTrip.sample(sentAt, now) {

@@ -80,3 +80,31 @@ func TestATapLeavesASilentLineThatHasGivenAVerdictSince(t *testing.T) {
 		t.Errorf("it sent %+v", again)
 	}
 }
+
+// N940. One tap is slow wherever it is sent, as when a follower must be asked, and its gateway dies just after a ping.
+func TestTrustInAGatewayEndsWithinARidersWait(t *testing.T) {
+	s := newScript("dead", "standby")
+	s.offer(1)
+	echo := func(l *Line) (pinged bool) {
+		pinged = l.pinged > 0
+		if pinged {
+			s.Echoed(l, nil, s.now)
+			s.act()
+		}
+		return pinged
+	}
+	for pings := 0; pings < 5; s.wait(ms) {
+		echo(s.lines[1])
+		if echo(s.lines[0]) {
+			pings++
+		}
+	}
+	fare := s.add(time.Hour)
+	for range 300 {
+		s.wait(ms)
+		echo(s.lines[1])
+	}
+	if !slices.ContainsFunc(s.take(), func(m Message) bool { return m.Tap == fare && m.Line == s.lines[1] }) {
+		t.Error("the standby has not been sent the fare")
+	}
+}

@@ -100,13 +100,15 @@ func (m *Machine) overdue(t *Tap, now Time) {
 	}
 }
 
-// racing reports whether two lines have taps, and t is on one that is well. The first
+// racing reports whether two lines have lately been sent taps, and t is on one that is well. The first
 // verdict will show which is better. In an election neither is, and more copies would only swell the backlog.
 func (m *Machine) racing(t *Tap, now Time) bool {
 	lines := 0
 	entered := false
 	for _, l := range m.lines {
-		lines += min(len(l.copies), 1)
+		if len(l.copies) > 0 && now < l.usedAt+mostSlack {
+			lines++
+		}
 		entered = entered || l.well(now) && t.copies[l] != 0
 	}
 	return entered && lines > 1
