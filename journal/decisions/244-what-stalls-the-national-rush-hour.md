@@ -2,7 +2,7 @@
 
 ## The problem
 
-Outside its burst, one second in six had a p99 over 50 ms ([207](207-the-national-rush-hour-with-ifma.md)). So that run was made again at 3ea9b2c2, for 270 s with seed 3, under `perf record -a -g`.
+Outside its burst, one second in six had a p99 over 50 ms ([207](207-the-rush-hour-with-ifma.md)). So that run was made again at 3ea9b2c2, for 270 s with seed 3, under `perf record -a -g`.
 Its p99 was 347 ms, and that of the worst 5 s was 903. Each bad second was laid beside the samples of its tenths.
 
 | Seconds | p99, ms | What the samples show |
