@@ -197,6 +197,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [256](decisions/256-writing-past-the-cache.md) | Should bulk writes go through the kernel's cache? |
 | [257](decisions/257-where-a-payments-bytes-go.md) | Where do a payment's bytes go, and how few could they be? |
 | [248](decisions/248-what-a-lost-site-adds.md) | What does the loss of a site add, and how much of it is needed? |
+| [274](decisions/274-the-rush-hour-without-its-stalls.md) | Does one machine carry the national rush hour, now that its stalls are gone? |
 
 ## Incidents
 
@@ -234,5 +235,6 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [268](incidents/268-the-manual-tried-as-a-new-user-would.md) | Deploying, connecting a gate and upgrading, tried as a new user would |
 | [236](incidents/236-review-of-the-promises-with-tests-of-their-own.md) | Faults that were planted in gates and the office showed eight gaps in their tests |
 | [271](incidents/271-review-of-direct-writes-and-a-lost-site.md) | An old seed showed that a quicker failover had made gates stay with a dead gateway |
+| [275](incidents/275-a-slow-drill-and-a-starved-test.md) | The offline drill's test seemed to hang, and the search for it starved another |
 | [210](incidents/210-the-go-tests-failed-now-and-then.md) | The Go tests failed now and then, and three times the product was at fault |
 | [214](incidents/214-the-pages-tests-failed-now-and-then.md) | The pages' tests failed now and then, and one was right: a second tab was told it had paid |
