@@ -42,3 +42,17 @@ At those rates a second of the drain brings the books 1.2 s of work, and larger 
 - The office spends a fifth of its time flushing and compacting, a tenth finding accounts by key, and 8% inserting under the books' lock. It checks an upload's signature twice.
 - A follower's 50 µs for each receipt.
 - A gate learns that an outage is over by a question, which needs a third handshake just when all gates make theirs. A ping on its line would not.
+
+## At full size, on an idle machine
+
+One run of `drill offline` at 1e115ef7 had all 32 cores, with IFMA. It was stopped after 1,330 s for want of time, **so it has no audit.** By then it took 46 GB of memory and 53 GB of disk.
+
+| | Target | Measured |
+| --- | --- | --- |
+| The outage's 603 s | Nobody over 500 ms | None of 18 million. The p99 was 2 ms, and the longest 494 |
+| Afterwards | The same | 3, and the longest 509 ms |
+| The drain of 18,095,430 fares | 603 s | Missed: 94,452 were left after 680 s |
+| Live taps meanwhile | A p99 of 50 ms | Missed: 68 to 138 in each 10 s, and 100 in the median one |
+
+In the drain the gates took 11 to 12 cores, the office 3 to 5, the gateways 4 to 5 and the replicas 3.5. The median tap took about 20 ms, and from 15 ms settling yields ([170](../decisions/170-settling-behind-live-taps.md)).
+So we infer that the machine's cores set both misses. A whole run should need some 28 minutes.
