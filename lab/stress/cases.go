@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/lab/hosts"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -50,7 +51,7 @@ var cases = []stressCase{
 	{name: "gate-loss-5", about: "or 5%", duration: 43 * second, run: lossyGates(5)},
 	{name: "all-restart", about: "every node is killed 40 s before the end, and started 4 s later", duration: 70 * second, run: allRestart},
 	{name: "capacity", about: "the nodes share four cores, and the rate rises every 6 s", steps: ramp, leastCores: 2 * fewCores, run: crowded},
-	{name: "overload", about: "the same cores get half of -capacity, three times it for 15 s, and half again", steps: surge, patience: gate.DefaultPatience, leastCores: 2 * fewCores, run: crowded},
+	{name: "overload", about: "the same cores get half of -capacity, three times it for 15 s, and half again", steps: surge, patience: gate.DefaultPatience, leastCores: 2 * fewCores, run: overload},
 }
 
 func quiet(s *script) {
@@ -136,7 +137,7 @@ func restartAfterSiteLost(role string) func(*script) {
 		n := s.where(func(n *node) bool { return n.role == role && n.site != firstSite && n != leader })[0]
 		s.event("stop %v", n)
 		restart(s, n)
-		s.noteReady(n)
+		s.addFigure("ready", s.noteReady(n).Seconds)
 		s.noteStatus()
 	}
 }
@@ -237,6 +238,10 @@ func lossyGates(percent int) func(*script) {
 		gates := []string{hosts.Own}
 		rules := []string{hosts.From(gates, gateways), hosts.From(gateways, gates)}
 		lasting(s, func() func() { return s.cut(sometimes(rules, percent)...) })
+		s.addFigure("over500%", func() float64 {
+			f := s.figures(s.from, s.to)
+			return 100 * float64(f.tooLong) / float64(f.taps)
+		})
 	}
 }
 
@@ -258,6 +263,8 @@ func allRestart(s *script) {
 	s.halt()
 	s.at(at + 4*second)
 	s.event("start all")
+	started := s.stage.Now()
+	s.addFigure("slow_for", func() float64 { return s.slowFor(started, s.end).Seconds() })
 	s.check(s.start(s.nodes...))
 	s.noteReady(s.group(deploy.Base)...)
 	s.noteReady(s.group(deploy.Gateway)...)
@@ -289,4 +296,20 @@ func crowded(s *script) {
 		}
 		at += step.duration
 	}
+}
+
+func overload(s *script) {
+	from := s.steps[0].duration
+	to := from + s.steps[1].duration
+	s.addFigure("served%", func() float64 {
+		f := s.figures(from, to)
+		return 100 * float64(f.taps-f.tooLong) / (s.capacity * (to - from).Seconds())
+	})
+	s.addFigure("busy%", func() float64 {
+		f := s.figures(from, to)
+		untold := f.tooLong - f.failures[string(protocol.Busy)]
+		return 100 - 100*float64(untold)/float64(max(f.tooLong, 1))
+	})
+	s.addFigure("slow_for", func() float64 { return s.slowFor(to, s.end).Seconds() })
+	crowded(s)
 }

@@ -36,6 +36,9 @@ type options struct {
 
 func main() {
 	log.SetFlags(0)
+	if len(os.Args) > 1 && os.Args[1] == "table" {
+		exit(runTable(interruptible(), os.Args[2:]))
+	}
 	hosts.Enter()
 	var o options
 	flag.Uint64Var(&o.traffic.Seed, "seed", uint64(time.Now().Unix()), "decides the load")
@@ -60,19 +63,33 @@ func main() {
 		usage()
 		os.Exit(2)
 	}
-	report, err := run(&o, &cases[chosen])
+	report, err := run(interruptible(), &o, &cases[chosen])
 	if err != nil {
-		log.Print("stress: ", err)
-		os.Exit(2)
+		exit(false, err)
 	}
 	report.print(os.Stdout)
-	if len(report.violations) > 0 {
+	exit(len(report.violations) == 0, nil)
+}
+
+func interruptible() context.Context {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal does not wait
+	return ctx
+}
+
+func exit(ok bool, err error) {
+	switch {
+	case err != nil:
+		log.Print("stress: ", err)
+		os.Exit(2)
+	case !ok:
 		os.Exit(1)
 	}
+	os.Exit(0)
 }
 
 func usage() {
-	log.Print("usage: stress [flags] CASE\n\n")
+	log.Print("usage: stress [flags] CASE, or stress table [flags] for every case that has a target\n\n")
 	for _, c := range cases {
 		log.Printf("  %-17s %s", c.name, c.about)
 	}
@@ -80,9 +97,8 @@ func usage() {
 	flag.PrintDefaults()
 }
 
-func run(o *options, c *stressCase) (*report, error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+func run(ctx context.Context, o *options, c *stressCase) (*report, error) {
+	began := time.Now()
 	dir, err := os.MkdirTemp("", "stress")
 	if err != nil {
 		return nil, fmt.Errorf("making a directory: %w", err)
@@ -113,6 +129,7 @@ func run(o *options, c *stressCase) (*report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("playing the workload: %w", err)
 	}
+	s.note("seed %d: %.0f s to set up, and %.0f s to audit", o.traffic.Seed, result.Start.Sub(began).Seconds(), (time.Since(result.Start) - s.end).Seconds())
 	s.taps = tapsOf(result.History)
 	s.late = result.Report.Late.Max
 	s.violations = result.Report.Violations

@@ -65,8 +65,19 @@ type report struct {
 	taps       []tap         // by when they were due
 	events     []event
 	notes      []string
+	own        []ownFigure
 	late       bench.Ms // the most that the load generator was
 	violations []string
+}
+
+// ownFigure is one that only some cases have. It is worked out once every tap has ended.
+type ownFigure struct {
+	name  string
+	value func() float64
+}
+
+func (r *report) addFigure(name string, value func() float64) {
+	r.own = append(r.own, ownFigure{name, value})
 }
 
 func (r *report) measure(from, to time.Duration) {
@@ -145,5 +156,9 @@ func (r *report) print(out io.Writer) {
 	for _, line := range slices.Concat(r.notes, r.violations) {
 		fmt.Fprintln(out, line)
 	}
-	fmt.Fprintf(out, "%s: %v late=%.0f ok=%t\n", r.name, r.figures(r.from, r.to), r.late, len(r.violations) == 0)
+	fmt.Fprintf(out, "%s: %v", r.name, r.figures(r.from, r.to))
+	for _, figure := range r.own {
+		fmt.Fprintf(out, " %s=%.6g", figure.name, figure.value())
+	}
+	fmt.Fprintf(out, " late=%.0f ok=%t\n", r.late, len(r.violations) == 0)
 }

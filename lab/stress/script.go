@@ -72,9 +72,11 @@ func (s *script) noteStatus() {
 }
 
 // noteReady waits for nodes, and notes how long after the last event they were ready.
-func (s *script) noteReady(nodes ...*node) {
+func (s *script) noteReady(nodes ...*node) time.Duration {
 	s.check(s.awaitReady(s.ctx, nodes...))
-	s.note("ready after %.1f s: %v", (s.stage.Now() - s.events[len(s.events)-1].at).Seconds(), nodes)
+	took := s.stage.Now() - s.events[len(s.events)-1].at
+	s.note("ready after %.1f s: %v", took.Seconds(), nodes)
+	return took.Round(time.Millisecond)
 }
 
 func (s *script) metric(n *node, series string) float64 {

@@ -52,3 +52,23 @@ case: taps=300 p50=2.0 p99=2.0 longest=700.0 over500=3 unserved=map[busy:2] late
 		t.Errorf("got\n%swant\n%s", &out, want)
 	}
 }
+
+func TestARowIsMetOnlyIfEveryRunMeetsEveryTarget(t *testing.T) {
+	r := row{"case", []target{most("p99", 40), least("served%", 80)}}
+	const good = "case: p99=40.0 served%=80 late=3 ok=true"
+	for line, want := range map[string]string{
+		"case: p99=9.5 served%=91 late=1 ok=true":   "40.0, 9.5; 80, 91 | 3, 1 | met |",
+		"case: p99=40.1 served%=91 late=1 ok=true":  "40.0, 40.1; 80, 91 | 3, 1 | missed |",
+		"case: p99=inf served%=91 late=1 ok=true":   "40.0, inf; 80, 91 | 3, 1 | missed |",
+		"case: p99=9.5 served%=79.9 late=1 ok=true": "40.0, 9.5; 80, 79.9 | 3, 1 | missed |",
+		"case: p99=9.5 served%=91 late=1 ok=false":  "40.0, 9.5; 80, 91 | 3, 1 | NOT OK |",
+		"stress: gateway:0 is not ready":            "40.0, ?; 80, ? | 3, ? | missed |",
+	} {
+		if got := r.judge([]string{good, line}); got != "| `case` | p99 ≤ 40; served% ≥ 80 | "+want {
+			t.Errorf("%q gives %q", line, got)
+		}
+	}
+	if got := r.judge(nil); !strings.HasSuffix(got, "| not run |") {
+		t.Errorf("no runs give %q", got)
+	}
+}

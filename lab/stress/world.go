@@ -106,15 +106,23 @@ func (w *world) stage(ctx context.Context, c *stressCase) (err error) {
 	return nil
 }
 
-func (w *world) findCores(c *stressCase) error {
+func allowedCores() (cores []string, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return fmt.Errorf("finding the cores: %w", err)
+		return nil, fmt.Errorf("finding the cores: %w", err)
 	}
-	for core := 0; len(w.cores) < allowed.Count(); core++ {
+	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
-			w.cores = append(w.cores, strconv.Itoa(core))
+			cores = append(cores, strconv.Itoa(core))
 		}
+	}
+	return cores, nil
+}
+
+func (w *world) findCores(c *stressCase) (err error) {
+	w.cores, err = allowedCores()
+	if err != nil {
+		return err
 	}
 	if len(w.cores) < c.leastCores {
 		return fmt.Errorf("%s needs %d cores", c.name, c.leastCores)
