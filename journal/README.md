@@ -196,6 +196,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [245](decisions/245-taking-turns-at-each-block.md) | When in a block's time should a node do that block's work? |
 | [256](decisions/256-writing-past-the-cache.md) | Should bulk writes go through the kernel's cache? |
 | [257](decisions/257-where-a-payments-bytes-go.md) | Where do a payment's bytes go, and how few could they be? |
+| [296](decisions/296-which-attempts-a-replica-keeps.md) | Which attempts should a replica keep, once their payments are final? |
 | [248](decisions/248-what-a-lost-site-adds.md) | What does the loss of a site add, and how much of it is needed? |
 | [274](decisions/274-the-rush-hour-without-its-stalls.md) | Does one machine carry the national rush hour, now that its stalls are gone? |
 

@@ -150,7 +150,7 @@ func (s *service) describeVerdicts(group uint64, verdicts ordering.Verdicts, err
 			if described.Failures == nil {
 				described.Failures = map[uint32]string{}
 			}
-			described.Failures[uint32(i)] = string(verdict.Failure)
+			described.Failures[uint32(i)] = string(verdict.FailureWith(s.keys.all))
 		}
 		if verdict.UnlessFinal != "" {
 			if described.UnlessFinal == nil {

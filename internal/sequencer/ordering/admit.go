@@ -1,6 +1,11 @@
 package ordering
 
-import "github.com/kestrel-transit/kestrel/protocol"
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/level"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
 
 // Of all the admits of one payment, at most one attempt is confirmed (P11). From the time that
 // a payment first takes effect, one of these holds, and each says which attempt that is:
@@ -8,7 +13,7 @@ import "github.com/kestrel-transit/kestrel/protocol"
 //   - it is in Machine.executed, with the attempt;
 //   - a rebase has undone it and not yet reached it. It is in rebase.before, and no tap is answered;
 //   - a rebase dropped it, or left it out as in doubt. It is in Machine.dropped, with the attempt;
-//   - it is final. Its nonce is used for ever, and the attempt is in Machine.passages, or else only in its posted batch.
+//   - it is final. Its nonce is used for ever, and the attempt is in its posted batch, or in Machine.attempts, or both.
 //
 // The attempts are in the replicated log and in snapshots, and in batches, encrypted. After a loss of the disks,
 // a payment that may be that old opens a gate only for the attempt that one of those has: see losses.
@@ -35,7 +40,7 @@ func (m *Machine) admit(tap *Tap, id protocol.Hash, now protocol.Height) Verdict
 
 // admitAgain answers an admit whose nonce is used, by a request that may be final.
 func (m *Machine) admitAgain(tap *Tap, id protocol.Hash) Verdict {
-	position, found := m.passages.find(fingerprintOf(id, tap.Attempt))
+	position, found := m.findPassage(tap, id)
 	if found {
 		return Verdict{Position: position}
 	}
@@ -47,10 +52,18 @@ func (m *Machine) admitAgain(tap *Tap, id protocol.Hash) Verdict {
 	return m.spent(tap, id)
 }
 
-// spent answers an admit that has no passage. While its ticket lives, one that is old enough to have had a
-// forgotten passage is looked for in the posted batches. So the count of passages limits no promise.
+// findPassage returns where a payment took effect, if the machine knows that this attempt admitted it.
+func (m *Machine) findPassage(tap *Tap, id protocol.Hash) (protocol.Position, bool) {
+	if entry, found := m.executed.find(id); found && entry.admittedBy == tap.Attempt && m.level > level.Released {
+		return entry.position, true
+	}
+	return m.attempts.find(fingerprintOf(id, tap.Attempt))
+}
+
+// spent answers an admit that has no passage. One that may have had a forgotten
+// passage is looked for in the posted batches, so the count of passages limits no promise.
 func (m *Machine) spent(tap *Tap, id protocol.Hash) Verdict {
-	if expiry := tap.Request.Expiry; expiry < m.highest || !m.passages.mayHaveForgotten(expiry) {
+	if expiry := tap.Request.Expiry; !mayBeAskedFor(expiry, m.highest) || !m.attempts.mayHaveForgotten(expiry) {
 		return Verdict{Failure: protocol.Spent}
 	}
 	return m.unlessPosted(protocol.Spent, tap, id)
@@ -67,13 +80,18 @@ func (m *Machine) unlessPosted(failure protocol.Code, tap *Tap, id protocol.Hash
 	if signer == nil {
 		return Verdict{Failure: protocol.OutcomeUnknown}
 	}
-	return Verdict{Failure: failure, ConfirmIfPostedWith: signer.EncryptAttempt(id, tap.Attempt), doubted: attempt{request: id, number: tap.Attempt}}
+	return Verdict{
+		Failure:             failure,
+		ConfirmIfPostedWith: signer.EncryptAttempt(id, tap.Attempt),
+		doubted:             attempt{request: id, number: tap.Attempt},
+		formerKeys:          m.attempts.formerKeysOf(tap.Request.Expiry),
+	}
 }
 
 // admitInDoubt answers an admit whose payment may be older than a loss of the disks. That
 // may have opened another gate, or this attempt may have been declined, or have paid.
 func (m *Machine) admitInDoubt(tap *Tap, id protocol.Hash) Verdict {
-	position, found := m.passages.find(fingerprintOf(id, tap.Attempt))
+	position, found := m.findPassage(tap, id)
 	if found {
 		return Verdict{Position: position}
 	}
@@ -93,6 +111,17 @@ func (v Verdict) OrPostedWith(keyring Keyring) []protocol.EncryptedAttempt {
 		}
 	}
 	return others
+}
+
+// FailureWith returns Failure as a replica with some keys may give it. Without one under
+// which the attempt may have been posted, it cannot tell that another used the payment.
+func (v Verdict) FailureWith(keyring Keyring) protocol.Code {
+	for key := range slices.Chunk([]byte(v.formerKeys), len(protocol.Key{})) {
+		if keyring.Find(protocol.Key(key)) == nil {
+			return protocol.OutcomeUnknown
+		}
+	}
+	return v.Failure
 }
 
 func (m *Machine) mayBeFinal(request *protocol.Request, id protocol.Hash) bool {

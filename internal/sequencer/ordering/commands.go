@@ -89,8 +89,8 @@ func (m *Machine) ApplyPrepared(p *Prepared) any {
 		return err
 	}
 	verdicts := m.order(p)
-	if m.passages.failure != nil {
-		return m.failToRead(m.passages.failure)
+	if m.attempts.failure() != nil {
+		return m.failToRead(m.attempts.failure())
 	}
 	return verdicts
 }
@@ -115,7 +115,7 @@ func (m *Machine) applyCommand(body []byte) error {
 		return err
 	}
 	m.inheritTraces(accountsBefore)
-	m.passages.tend(m.lastExpiry())
+	m.attempts.tend(m.lastExpiry())
 	m.revision++
 	return nil
 }

@@ -15,7 +15,8 @@ type Verdict struct {
 	// UnlessFinal may come with protocol.Unavailable. It is the answer to a collect that a follower does not have as final.
 	UnlessFinal protocol.Code
 
-	doubted attempt // the admit, if it has a ConfirmIfPostedWith
+	doubted    attempt // the admit, if it has a ConfirmIfPostedWith
+	formerKeys string  // under which it may have been posted
 }
 
 // Verdicts are the answers to a group of requests.
@@ -30,7 +31,7 @@ type Verdicts struct {
 func (m *Machine) order(p *Prepared) Verdicts {
 	if m.level > level.Released {
 		m.highest = max(m.highest, p.now)
-		m.passages.tend(m.lastExpiry())
+		m.attempts.tend(m.lastExpiry())
 	}
 	verdicts := make([]Verdict, len(p.taps))
 	m.withEach(p.facts, func(i int) { verdicts[i] = m.decide(&p.taps[i], p.facts[i].id, p.now, p.kind) })
@@ -163,6 +164,7 @@ func (m *Machine) execute(request *protocol.Request, id protocol.Hash, admittedB
 		if entry.admittedBy != noAttempt {
 			op.Attempt = m.encryptAttempt(id, entry.admittedBy)
 		}
+		m.notePassage(entry, op.Attempt != 0)
 		m.add(&op)
 		return entry, ""
 	}

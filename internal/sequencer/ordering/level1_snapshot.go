@@ -31,9 +31,9 @@ func (s *snapshot) writeReleased(w *codec.Writer, finalized settlement.Checkpoin
 	}
 	w.Bytes(s.open.ops)
 	writeAttempts(w, s.executed)
-	w.Len(len(s.passages.volumes))
+	w.Len(len(s.attempts.unposted.volumes))
 	var previous protocol.Position
-	for _, v := range s.passages.volumes {
+	for _, v := range s.attempts.unposted.volumes {
 		v.write(w, previous)
 		previous = v.last()
 	}
@@ -74,7 +74,7 @@ func (m *Machine) restoreReleased(r *codec.Reader, head *orderingpb.SnapshotHead
 			r.Fail(errors.New("a volume has no passages"))
 			return
 		}
-		m.passages.volumes = append(m.passages.volumes, v)
+		m.attempts.unposted.volumes = append(m.attempts.unposted.volumes, v)
 		previous = v.last()
 	}
 	m.readBooks(r)

@@ -47,7 +47,7 @@ func (s *snapshot) writeNaming(w *namingWriter) {
 	w.Bytes(s.open.ops)
 	w.Bytes(s.open.effects)
 	s.open.failed.write(w.Writer)
-	s.passages.write(w)
+	s.attempts.write(w)
 	if s.rebase == nil {
 		return
 	}
@@ -78,7 +78,7 @@ func (m *Machine) readNaming(r *namedReader, head *orderingpb.SnapshotHead) (n n
 		})
 	}
 	n.open = openBatch{ops: r.Bytes(), effects: r.Bytes(), failed: readFailures(r.Reader)}
-	m.passages.read(r)
+	m.attempts.read(r)
 	if head.GetRebase() == nil {
 		return n
 	}
@@ -100,7 +100,7 @@ func (m *Machine) load(rest *named) error {
 			batchesErr = m.reload(rest.batches)
 			return
 		}
-		tablesErr = m.passages.open()
+		tablesErr = m.attempts.open()
 		if m.rebase != nil && tablesErr == nil {
 			tablesErr = m.rebase.before.load(rest.admissions)
 		}

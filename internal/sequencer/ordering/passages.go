@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// keptPassages lasts 769 s at 30,000 admits a second: the 128 s until a payment is final, and over ten minutes more.
-	// It is a count and not a number of blocks, so an outage uses none of it up.
+	// keptPassages lasts 769 s at 30,000 admits a second, even if all are kept, as at the released
+	// level: the 128 s until a payment is final, and over ten minutes more.
 	keptPassages = 22 << 20
 
 	// Volumes are larger than generations, since an admit that is spent has to search them all.
 	volumeSize = 1 << 20
 )
 
-// passages is the newest payments that have taken effect and have an attempt, final or not. Each is added
+// passages is the newest of some payments that have taken effect and have an attempt, final or not. Each is added
 // as it is executed, and a Rewind cuts off those that it undoes. So finality, which may come to
 // millions at once, has nothing to do here. Like positions, it never moves an entry or grows a table.
 // Where its volumes begin decides what is forgotten, so that is part of a snapshot.
@@ -33,7 +33,7 @@ type passages struct {
 	pool    pool[indexed[passage]]
 
 	// The rest is zero at the released level.
-	storage         *Storage
+	storage         *Storage        // nil if full volumes stay in memory
 	lastExpiry      protocol.Height // the highest that a payment can have which is added now
 	forgottenExpiry protocol.Height // the same for those that are forgotten
 	failure         error           // of a read. It makes every result since then void
@@ -96,26 +96,27 @@ func (p *passages) forgetOldest() {
 	for i := len(p.volumes) - 1; i > 0; i-- {
 		count += p.volumes[i].size
 		if count >= p.keep {
-			for _, v := range p.volumes[:i] {
-				p.forgottenExpiry = max(p.forgottenExpiry, v.lastExpiry)
-			}
-			p.volumes = slices.Delete(p.volumes, 0, i)
+			p.forget(i)
 			return
 		}
 	}
 }
 
-// mayHaveForgotten reports whether a payment with some expiry may have had a passage that is no longer kept.
-func (p *passages) mayHaveForgotten(expiry protocol.Height) bool {
-	return p.forgottenExpiry > 0 && expiry <= p.forgottenExpiry
+// forget lets go of the first few volumes.
+func (p *passages) forget(count int) {
+	for _, v := range p.volumes[:count] {
+		p.forgottenExpiry = max(p.forgottenExpiry, v.lastExpiry)
+	}
+	p.volumes = slices.Delete(p.volumes, 0, count)
 }
 
-// tend takes the highest expiry that can be admitted by now, and frees the volumes that have been filed.
+// tend takes the highest expiry that can be admitted by now. It forgets the volumes whose
+// tickets have all expired, and frees those that have been filed.
 func (p *passages) tend(lastExpiry protocol.Height) {
-	if p.storage == nil {
-		return
-	}
 	p.lastExpiry = max(p.lastExpiry, lastExpiry)
+	for len(p.volumes) > 0 && p.volumes[0].lastExpiry < p.lastExpiry.Minus(protocol.MaxTapLifetime) {
+		p.forget(1)
+	}
 	for i := range p.volumes {
 		p.volumes[i].collect(false)
 	}

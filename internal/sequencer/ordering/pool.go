@@ -27,7 +27,7 @@ func (m *Machine) Preallocate(preallocator Preallocator) {
 		touch(g.slots)
 		return g
 	})
-	m.passages.pool.takeReady = preallocator(func() any {
+	m.attempts.unposted.pool.takeReady = preallocator(func() any {
 		v := newVolume(volumeSize)
 		touch(v.entries)
 		touch(v.slots)

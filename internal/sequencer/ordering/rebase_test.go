@@ -174,7 +174,7 @@ type steered struct {
 }
 
 func steer(t *testing.T, genesis *account.Genesis) steered {
-	return steered{t, ordering.New(genesis, ordering.Holding(scenario.Operator), parallel.Serial, ordering.Audit{Later: ordering.AtOnce, Run: parallel.Serial})}
+	return steered{t, ordering.New(genesis, ordering.Holding(scenario.Operator, scenario.Successor), parallel.Serial, ordering.Audit{Later: ordering.AtOnce, Run: parallel.Serial})}
 }
 
 // plan describes a rebase that keeps no batch.

@@ -12,7 +12,7 @@ func (m *Machine) Recall(taps []Tap) Verdicts {
 	verdicts := make([]Verdict, len(taps))
 	for i := range taps {
 		verdicts[i] = m.recall(&taps[i])
-		if m.passages.failure != nil {
+		if m.attempts.failure() != nil {
 			verdicts[i] = Verdict{Failure: protocol.OutcomeUnknown}
 		}
 	}

@@ -26,7 +26,7 @@ type snapshot struct {
 	finalized   func() (settlement.Checkpoint, error)
 	unfinalized []batch
 	open        openBatch
-	passages    passages
+	attempts    attempts
 	dropped     bounded.History[protocol.Hash, drop]
 	dropLimit   int
 	declined    func(*codec.Writer)
@@ -62,7 +62,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		finalized:   m.finalized.clone(),
 		unfinalized: slices.Clone(m.unfinalized),
 		open:        openBatch{ops: m.open.Ops(), failed: m.openFailed},
-		passages:    m.passages.capture(),
+		attempts:    m.attempts.capture(),
 		dropped:     m.dropped.History(),
 		dropLimit:   m.dropped.Limit(),
 		declined:    m.declined.capture(),
@@ -213,7 +213,7 @@ func (m *Machine) restore(r *namedReader) (rest named) {
 	m.syncState = decodeSyncState(head)
 	m.rebase = nil
 	m.staged = nil
-	m.passages = passages{keep: m.passages.keep, largest: m.passages.largest, pool: m.passages.pool}
+	m.attempts.clear()
 	m.forgetFailures()
 	if m.level == level.Released {
 		m.restoreReleased(r.Reader, head)
@@ -224,7 +224,7 @@ func (m *Machine) restore(r *namedReader) (rest named) {
 		return rest
 	}
 	m.startFrom(finalized)
-	m.passages.storage = &m.storage
+	m.attempts.unposted.storage = &m.storage
 	m.readBooks(r.Reader)
 	m.withheld.read(r.Reader)
 	m.liveGaps.read(r.Reader)

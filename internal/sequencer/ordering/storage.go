@@ -56,8 +56,8 @@ func (m *Machine) moveToStorage() {
 		}
 		r.before.store(&m.storage)
 	}
-	m.passages.startFiling(&m.storage, m.lastExpiry()+m.genesis.Params.Deadline) // no leader confirms that far ahead of its last Step
-	m.passages.tend(m.lastExpiry())
+	m.attempts.unposted.startFiling(&m.storage, m.lastExpiry()+m.genesis.Params.Deadline) // no leader confirms that far ahead of its last Step
+	m.attempts.tend(m.lastExpiry())
 }
 
 // failToRead stops a machine whose storage has failed it. Other replicas go on, so the error is no refusal.

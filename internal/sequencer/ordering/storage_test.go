@@ -171,7 +171,10 @@ func TestTheAttemptThatPaidIsNeverSimplySpentWhileItsTicketLives(t *testing.T) {
 				t.Fatalf("a follower is asked about payment %d, which is newer than all that are forgotten", i/2)
 			}
 		}
-		expired := admit(0, 1, protocol.MaxTapLifetime+1)
+		if late := admit(0, 1, protocol.MaxTapLifetime+1); late.Failure != "" && late.ConfirmIfPostedWith != posted[0] {
+			t.Fatalf("a ticket that has just expired gets %+v", late)
+		}
+		expired := admit(0, 1, 2*protocol.MaxTapLifetime+1)
 		if m.Level() != level.Newest || lookups < count || expired != (ordering.Verdict{Failure: protocol.Spent}) {
 			t.Fatalf("%d were looked up, and an expired ticket gets %+v", lookups, expired)
 		}
