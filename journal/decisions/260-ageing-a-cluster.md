@@ -62,7 +62,7 @@ A gateway stayed at 100 MiB live and 135 resident. Beside those disks, a base no
 ![Disk](../runs/plots/years-disk.svg)
 
 - **A replica's disk** grew by its table of the last 22 Mi attempts ([187](187-what-a-replica-keeps-of-a-payment.md)), which 10 million fares do not fill. We had assumed that the first half fills everything.
-  The drill now lists 20 bytes a fare apart, and holds the rest to the same limit. An internal review accepted that. The million has not been run since, and **it does not show that this table has a bound.**
+  `61ab285d` then had the drill set 20 bytes a fare aside. **That eased a test which the system had failed, and it was reverted.** The table counts in full.
 - **A base node's memory** steps up when it is refilled, and stays there. The one that ran from the genesis was level at about 80 MiB from block 200,000 to 690,000.
   Those refilled at 77,000, 385,000 and 692,000 settled at about 95, 108 and 138. So it rose with the age at the refill, which P10 forbids unless it has a bound.
   The index's two memtables of up to 32 MiB would fit. No profile was taken, so this is unexplained.

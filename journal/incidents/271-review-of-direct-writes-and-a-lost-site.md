@@ -43,7 +43,7 @@ Direct writes have not been tried on any other file system, or on a kernel with 
 | `TestAWriterSyncsAsItGoesAndRestsAsItsSpeedSays` | As strict for what is left. The last sync is now the caller's, and the archive makes it |
 | Those of `cold` and of retention, `TestSum256OfEveryLengthAndCount`, `csv.test.ts`, `till.test.ts` | As strict, or stricter |
 | The worlds of `flow`, `raft/core` and the office, `packed_test.go`, `gates_test.go`, the planted fault for promise 108 | Only ported or added to |
-| The years drill's limit on a replica's disk | **Looser by 20 bytes a fare,** for a documented table that a run cannot fill. Accepted, and [260](../decisions/260-ageing-a-cluster.md) records the miss. The drill does not show that table's bound |
+| The years drill's limit on a replica's disk | **Looser by 20 bytes a fare,** for a table that a run cannot fill. The review accepted that, and was wrong to: a test may only be replaced by one as strict. [It was reverted](../decisions/260-ageing-a-cluster.md#the-million) |
 | The offline drill | Its limits and its checks of money are the same. **Its load is lighter:** a district shares a refused dial, so its waits just after the kill cannot be compared with earlier ones |
 
 ## What might fail now and then

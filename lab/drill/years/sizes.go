@@ -70,7 +70,6 @@ func (w *world) sample(ctx context.Context) {
 				Lasting:  map[string]uint64{},
 			}
 			sample.addDisk(dir)
-			sample.setAsideAttempts(w.witness.fares.Load())
 			w.report.Samples = append(w.report.Samples, sample)
 			line = append(line, fmt.Sprintf("%s %d/%d", node.Name, sample.LiveHeap>>20, sample.Passing>>20))
 		}
@@ -98,20 +97,6 @@ func (s *Sample) addDisk(dir string) {
 		}
 		return nil
 	})
-}
-
-// setAsideAttempts counts a replica's table of the latest attempts as lasting. It has a bound, which a run is too
-// short to reach. It shares its files with batches, so it is counted by arithmetic, and any byte beyond that still shows.
-func (s *Sample) setAsideAttempts(fares uint64) {
-	const (
-		remembered = 22 << 20
-		bytesEach  = 20
-	)
-	if s.Role == deploy.Sequencer {
-		size := min(bytesEach*min(fares, remembered), s.Passing)
-		s.Lasting["the attempts of the last 23 million fares"] = size
-		s.Passing -= size
-	}
 }
 
 func (s *Sample) addFile(name string, size uint64) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -21,7 +20,6 @@ import (
 type witness struct {
 	genesis *account.Genesis
 	fail    func(format string, args ...any)
-	fares   atomic.Uint64 // that came through a gate, and are fixed
 
 	mu          sync.Mutex
 	grown       chan struct{} // closed, and replaced, at each block
@@ -101,9 +99,6 @@ func (w *witness) observe(_ *protocol.Tx, receipt rollup.Receipt) {
 	if receipt.Failure != "" {
 		w.violate(audit.Confirmations, "the %v at position %d failed with %s", request.Kind, receipt.Position, receipt.Failure)
 		return
-	}
-	if request.Kind == protocol.KindPay && !receipt.Queued {
-		w.fares.Add(1)
 	}
 	isExit := request.Kind == protocol.KindExit
 	if isExit || request.Kind == protocol.KindBurn {
