@@ -65,7 +65,10 @@ type Index struct {
 
 	damaged atomic.Bool
 	full    atomic.Pointer[error] // set once a flush or a compaction has found the disk full
-	reach   atomic.Pointer[Reach] // never ahead of db
+	reach   atomic.Pointer[Reach] // ahead of db only by blocks that changed nothing
+
+	committing sync.Mutex // held to move reach, or to record it
+	recorded   Reach      // as db has it
 
 	mutex sync.RWMutex // held for reading to use db, and for writing to replace it
 	db    *pebble.DB
@@ -98,6 +101,7 @@ func (x *Index) open() error {
 		return errors.Join(err, db.Close())
 	}
 	x.db = db
+	x.recorded = reach
 	x.reach.Store(&reach)
 	return nil
 }
@@ -223,7 +227,7 @@ func (x *Index) Reset() error {
 // Flush starts to make all that has been added survive a crash, and does not wait.
 func (x *Index) Flush() error {
 	return x.use(func(db *pebble.DB) error {
-		_, err := db.AsyncFlush()
+		_, err := x.startFlush(db)
 		if err != nil {
 			return fmt.Errorf("starting a flush: %w", err)
 		}
@@ -231,11 +235,22 @@ func (x *Index) Flush() error {
 	})
 }
 
+func (x *Index) startFlush(db *pebble.DB) (flushed <-chan struct{}, err error) {
+	x.committing.Lock()
+	defer x.committing.Unlock()
+	if reach := x.Reach(); reach != x.recorded {
+		if err := x.record(db, nil, reach); err != nil {
+			return nil, err
+		}
+	}
+	return db.AsyncFlush()
+}
+
 // Sync is Flush, but waits.
 func (x *Index) Sync(ctx context.Context) error {
 	var flushed <-chan struct{}
 	err := x.write(func(db *pebble.DB) (err error) {
-		flushed, err = db.AsyncFlush()
+		flushed, err = x.startFlush(db)
 		return err // as it is: it is wrapped below
 	})
 	if err == nil {
@@ -256,7 +271,7 @@ func (x *Index) Close() error {
 	}
 	db := x.db
 	x.db = nil
-	flushed, err := db.AsyncFlush()
+	flushed, err := x.startFlush(db)
 	if err == nil && x.full.Load() == nil {
 		awaitFlush(flushed)
 	}

@@ -276,3 +276,26 @@ func TestAFullDiskIsAnErrorAndNotAWait(t *testing.T) {
 		t.Errorf("adding a block gave %v", err)
 	}
 }
+
+// A refilled node indexes the whole chain at once, and keeps whatever memory that takes.
+func TestBlocksThatChangeNothingTakeNoMemoryAndAreNotIndexedAgain(t *testing.T) {
+	const blocks = 20_000
+	fs := vfs.NewMem()
+	x := open(t, fs, "index")
+	before := x.db.Metrics().MemTable.Size
+	for height := range protocol.Height(blocks) {
+		check(t, x.AddBlock(&Block{Height: height + 1}))
+	}
+	if after := x.db.Metrics().MemTable.Size; after > before {
+		t.Errorf("the memtables grew from %d bytes to %d", before, after)
+	}
+	check(t, x.Sync(t.Context()))
+	if synced, err := readReach(x.db); err != nil || synced.Height != blocks {
+		t.Errorf("a sync recorded %+v, %v", synced, err)
+	}
+	check(t, x.AddBlock(&Block{Height: blocks + 1}))
+	check(t, x.Close())
+	if reach := open(t, fs, "index").Reach(); reach.Height != blocks+1 {
+		t.Errorf("opened again, it reaches %+v", reach)
+	}
+}

@@ -93,8 +93,22 @@ func nearlySorted(changes []change) []uint64 {
 	return order
 }
 
-// commit writes changes together with the reach that they lead to, so that no crash parts them.
+// commit leaves a reach that comes with no change for the next flush to record. Pebble keeps every version of a record
+// until then, and never makes its memtables smaller, so indexing old blocks would take memory by their number (journal/decisions/300).
 func (x *Index) commit(db *pebble.DB, changes []change, reach Reach) error {
+	x.committing.Lock()
+	defer x.committing.Unlock()
+	if len(changes) > 0 {
+		if err := x.record(db, changes, reach); err != nil {
+			return err
+		}
+	}
+	x.reach.Store(&reach)
+	return nil
+}
+
+// record writes changes together with the reach that they lead to, so that no crash parts them.
+func (x *Index) record(db *pebble.DB, changes []change, reach Reach) error {
 	batch := db.NewBatch()
 	defer batch.Close()
 	reachKey := newKey(prefixReach)
@@ -118,6 +132,6 @@ func (x *Index) commit(db *pebble.DB, changes []change, reach Reach) error {
 	if err != nil {
 		return fmt.Errorf("writing to the index: %w", err)
 	}
-	x.reach.Store(&reach)
+	x.recorded = reach
 	return nil
 }
