@@ -22,7 +22,7 @@ func checkKeep(params *protocol.Params, keep time.Duration) error {
 // prune gives up some of the receipts that are older than keep, both by their times and by the blocks that have
 // followed. So neither a wrong clock nor a chain that has stood still prunes early. After an error the Core can only be closed.
 func (c *Core) prune(keep time.Duration) error {
-	if keep == 0 || c.syncedFrom != nil || c.Progress().Replaying {
+	if keep == 0 || c.Progress().Replaying {
 		return nil
 	}
 	upTo := c.finalHeader.Height.Minus(1 + protocol.Height(keep/c.genesis.Params.BlockTime))

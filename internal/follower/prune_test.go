@@ -32,9 +32,7 @@ func TestAPrunedFollowerAnswersAsAWholeOneWouldOrSaysPruned(t *testing.T) {
 			pruned.past.SetFloor(must(pruned.past.Prune(pruned.finalHeader.Height.Minus(3), math.MaxUint64)))
 			cursors = append(cursors, must(whole.Events("", nil, 1)).Cursor)
 		}
-		pruned.save()
-		check(pruned.past.Drop(pruned.past.Snapshot()))
-		pruned.boot(pruned.disk.Synced())
+		pruned.dropAndBoot()
 		pruned.feed(w, math.MaxInt)
 
 		auditClaims(t, w, pruned.Core)
@@ -55,6 +53,70 @@ func TestAPrunedFollowerAnswersAsAWholeOneWouldOrSaysPruned(t *testing.T) {
 	if refusals == 0 {
 		t.Error("nothing was pruned")
 	}
+}
+
+// dropAndBoot writes the zeros that a real disk would give for what has been freed.
+func (m *machine) dropAndBoot() {
+	m.save()
+	check(m.past.Drop(m.past.Snapshot()))
+	freed, _ := m.past.LogBytes()
+	log := must(must(m.disk.Sub("blocks")).Open("00000000"))
+	must(log.WriteAt(make([]byte, freed), 0))
+	check(errors.Join(log.Sync(), log.Close()))
+	m.boot(m.disk.Synced())
+}
+
+func TestAPrunedProvisionalCoreAnswersAsAWholeOneWouldOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		w := scenario.NewWorld(scenario.Genesis(scenario.Scaled(3, 1)))
+		whole := newMachine(w.Genesis)
+		defer whole.stop()
+		for range 25 {
+			drawBlocks(t, w)
+		}
+		provisional := must(provisionalFrom(w, syncSourceAt(w, w.Chain.Fixed().Height)))
+		defer provisional.stop()
+		var cursors []string
+		floor := provisional.syncedFrom.Height + protocol.Height(rapid.IntRange(0, 8).Draw(t, "pruned blocks"))
+		for provisional.finalHeader.Height <= floor {
+			drawBlocks(t, w)
+			must(w.Mine())
+			whole.feed(w, math.MaxInt)
+			provisional.feed(w, math.MaxInt)
+			cursors = append(cursors, must(whole.Events("", nil, 1)).Cursor)
+		}
+		provisional.past.SetFloor(must(provisional.past.Prune(floor, math.MaxUint64)))
+		provisional.dropAndBoot()
+		provisional.feed(w, math.MaxInt)
+		if got := provisional.past.Floor().Height; got != floor {
+			t.Fatalf("it has pruned up to block %d, not %d", got, floor)
+		}
+
+		tw := twins{t: t, whole: whole, provisional: provisional, answered: new(int), refused: new(int)}
+		auditClaims(t, w, provisional.Core)
+		for _, frame := range w.Fork {
+			for _, r := range frame.Receipts {
+				ids := []protocol.Hash{r.Request.ID(w.Genesis.Chain)}
+				same(tw, frame.Block.Height <= floor || r.Failure != "", func(c *Core) (*kestrelv1.GetStatusResponse, error) { return c.Status(ids, "") })
+				same(tw, false, func(c *Core) (*kestrelv1.GetClaimsResponse, error) { return c.Claims(ids) })
+			}
+		}
+		for _, rider := range scenario.Riders {
+			if floor > provisional.syncedFrom.Height {
+				auditStatement(t, w, provisional.Core, rider.Key(), floor+1)
+			}
+		}
+		for _, cursor := range cursors {
+			got, err := provisional.Events(cursor, nil, maxEvents)
+			if (errors.Is(err, protocol.Pruned) || errors.Is(err, protocol.Unavailable)) && cursor != cursors[len(cursors)-1] {
+				continue
+			}
+			if want := must(whole.Events(cursor, nil, maxEvents)); err != nil || !proto.Equal(got.WatchResponse, want.WatchResponse) {
+				t.Fatalf("its events are %v, %v\nand not %v", got, err, want)
+			}
+		}
+	})
 }
 
 func comparePrunedStatuses(t *rapid.T, w *scenario.World, whole, pruned *Core) {

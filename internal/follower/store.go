@@ -18,6 +18,10 @@ const (
 	checkpointFile = "state"
 	// checkpointInterval bounds the work that a crash loses.
 	checkpointInterval = 30 * time.Second
+	// What is pruned stays on the disk until a checkpoint, and a replay can prune a day's blocks in one interval.
+	// So one is also due once that is an eighth of what is kept, and worth some syncs (journal/decisions/300).
+	keptPerPruned = 8
+	leastPruned   = 1 << 20
 )
 
 // store keeps a Core in a directory.
@@ -27,7 +31,8 @@ type store struct {
 	dir     disk.FS
 	log     *slog.Logger
 
-	savedCurrent bool // a save has begun while the Core was current
+	savedCurrent bool  // a save has begun while the Core was current
+	savedPruned  int64 // the bytes of the log that had been pruned when the last one began
 
 	saved      time.Time
 	unthrottle chan struct{} // closed to make the save in progress finish at full speed
@@ -94,14 +99,20 @@ func (s *store) saveIfDue(now time.Time, current bool) error {
 		return err
 	default:
 	}
-	if s.saving == nil && (now.Sub(s.saved) >= checkpointInterval || current && !s.savedCurrent) {
+	if s.saving == nil && (now.Sub(s.saved) >= checkpointInterval || current && !s.savedCurrent || s.holdsMuchPruned()) {
 		s.savedCurrent = s.savedCurrent || current
 		s.startSaving()
 	}
 	return nil
 }
 
+func (s *store) holdsMuchPruned() bool {
+	pruned, kept := s.history.LogBytes()
+	return pruned-s.savedPruned >= max(kept/keptPerPruned, leastPruned)
+}
+
 func (s *store) startSaving() {
+	s.savedPruned, _ = s.history.LogBytes()
 	checkpoint := s.core.Checkpoint()
 	unthrottle := make(chan struct{})
 	done := make(chan error, 1)

@@ -30,13 +30,20 @@ func (h *History) Floor() Floor { return h.floor }
 // SetFloor takes what Prune returned. Nobody may be reading.
 func (h *History) SetFloor(floor Floor) { h.floor = floor }
 
+// LogBytes returns how much of the log has ever been pruned, and how much is above the floor. Only whoever adds blocks may call it.
+func (h *History) LogBytes() (pruned, kept int64) {
+	pruned = h.floor.trailer.page() * pageSize
+	return pruned, h.tail.end - pruned
+}
+
 // Prune returns a floor that is nearer to a height, which must have been finalized. It stops at
 // a block that is not before a time. Whoever adds blocks may call it between two, beside readers.
 func (h *History) Prune(upTo protocol.Height, beforeMs uint64) (Floor, error) {
 	floor := h.floor
 	r := h.reader()
-	for pages := int64(0); floor.Height < upTo && pages < pagesPerPrune; {
-		next, err := h.reachedSpan(floor.Height + 1)
+	var pages int64
+	for height := max(floor.Height+1, h.base); height <= upTo && pages < pagesPerPrune; height++ {
+		next, err := h.reachedSpan(height)
 		if err != nil {
 			return h.floor, err
 		}
@@ -47,7 +54,7 @@ func (h *History) Prune(upTo protocol.Height, beforeMs uint64) (Floor, error) {
 			return h.floor, err
 		}
 		pages += 1 + next.trailer.page() - next.first.page()
-		floor = Floor{Height: floor.Height + 1, Position: next.position, TimeMs: next.timeMs, trailer: next.trailer}
+		floor = Floor{Height: height, Position: next.position, TimeMs: next.timeMs, trailer: next.trailer}
 	}
 	return floor, nil
 }
@@ -97,7 +104,7 @@ func (h *History) traceCarried(id *protocol.Hash, trace *Trace) error {
 	})
 }
 
-// Drop deletes the files that a snapshot does not need. Every older snapshot must be
+// Drop deletes what a snapshot does not need. Every older snapshot must be
 // gone for good. It may run beside anything but Close.
 func (h *History) Drop(stored *Snapshot) error {
 	floor := stored.floor.trailer
@@ -112,5 +119,5 @@ func (h *History) Drop(stored *Snapshot) error {
 			return h.checked(err)
 		}
 	}
-	return h.log.dropBefore(floor.page() * pageSize)
+	return h.log.free(floor.page() * pageSize)
 }

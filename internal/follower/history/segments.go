@@ -149,6 +149,21 @@ func (s *segments) read(page []byte, offset int64) (int, error) {
 	return n, nil
 }
 
+// free gives back the room of all that lies before an offset in the log. Nobody may be reading it.
+func (s *segments) free(offset int64) error {
+	if err := s.dropBefore(offset); err != nil {
+		return err
+	}
+	oldest, err := s.use(offset/s.size, s.dir.Open)
+	if disk.IsDamage(err) { // whoever reads it will say so
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer s.release(oldest)
+	return disk.Punch(oldest.File, offset%s.size)
+}
+
 // dropBefore deletes the segments before that of an offset. Nobody may be reading them.
 func (s *segments) dropBefore(offset int64) error {
 	names, err := s.dir.List()
