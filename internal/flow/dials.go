@@ -2,7 +2,6 @@ package flow
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -121,7 +120,7 @@ func (m *Machine) hangUp(l *Line, now Time) {
 func (m *Machine) Opened(l *Line, guess time.Duration, now Time) {
 	m.opened = now
 	l.down = false
-	l.connection = connection{state: open, roundTrip: roundTrip{smoothed: guess}, usedAt: now, copies: map[uint64]*Tap{}}
+	l.connection = connection{state: open, roundTrip: roundTrip{smoothed: guess}, usedAt: now}
 	if !l.Secure() && guess <= leastSlack { // any other is pinged now: it may have been only the handshake that was slow
 		l.checkAt = now + checkInterval
 	}
@@ -130,8 +129,8 @@ func (m *Machine) Opened(l *Line, guess time.Duration, now Time) {
 
 // Closed says that a dial has failed, or a connection has ended. A tap that it leaves with no copy is sent afresh.
 func (m *Machine) Closed(l *Line, now Time) {
-	for _, tag := range slices.Sorted(maps.Keys(l.copies)) {
-		t := l.copies[tag]
+	for len(l.copies) > 0 {
+		t := l.copies[0].tap
 		m.dropCopy(t, l)
 		t.Err = errNoAnswer
 		if len(t.copies) == 0 {

@@ -34,12 +34,12 @@ type connection struct {
 	state     state
 	roundTrip roundTrip
 	record
-	copies     map[uint64]*Tap // of pending taps, unanswered, by tag
-	usedAt     Time            // when it opened, or was last sent a tap
-	checkAt    Time            // its first verdict after this is followed by a ping, which asks for the list of gateways
-	owes       bool            // something has been written since anything was heard
-	quietSince Time            // its silence counts from here
-	pinged     Time            // when its unanswered ping was sent, or 0
+	copies     copies // of pending taps
+	usedAt     Time   // when it opened, or was last sent a tap
+	checkAt    Time   // its first verdict after this is followed by a ping, which asks for the list of gateways
+	owes       bool   // something has been written since anything was heard
+	quietSince Time   // its silence counts from here
+	pinged     Time   // when its unanswered ping was sent, or 0
 }
 
 // record is how a line has done since its last useful verdict.
@@ -109,13 +109,13 @@ func (m *Machine) Choose(t *Tap, now Time) (best *Line) {
 	allLost := true
 	for _, l := range m.lines {
 		allLost = allLost && now >= l.lostAt()
-		if l.well(now) && t.copies[l] == 0 {
+		if l.well(now) && t.copies.tagOn(l) == 0 {
 			nearest = min(nearest, l.roundTrip.smoothed)
 		}
 	}
 	for _, l := range m.lines {
 		switch {
-		case l.state != open, l.roundTrip.smoothed > left, t.copies[l] != 0, now >= l.lostAt() && !allLost:
+		case l.state != open, l.roundTrip.smoothed > left, t.copies.tagOn(l) != 0, now >= l.lostAt() && !allLost:
 		case l.well(now) && l.roundTrip.smoothed-nearest <= max(min(left, stallTime)-nearest, leastSlack)/2:
 			return l
 		case !l.well(now) && (best == nil || l.failedAt(now) < best.failedAt(now)):

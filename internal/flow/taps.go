@@ -2,8 +2,6 @@ package flow
 
 import (
 	"cmp"
-	"container/list"
-	"maps"
 	"slices"
 	"time"
 
@@ -38,17 +36,17 @@ type Tap struct {
 	Err      error
 
 	added    Time
-	height   protocol.Height  // as in TapRequest
-	raised   uint64           // the last tag that was drawn before the height was raised
-	copies   map[*Line]uint64 // the tags of those that are unanswered
-	firstTag uint64           // of the copy that needed no budget; 0 if the next needs none
+	height   protocol.Height // as in TapRequest
+	raised   uint64          // the last tag that was drawn before the height was raised
+	copies   copies
+	room     [1]tapCopy // for those, while there is only one
+	firstTag uint64     // of the copy that needed no budget; 0 if the next needs none
 	retries  int
 	early    bool // it was told too_early since it was last sent, so a copy that is unanswered takes no room in the window
 
-	wake    Time
-	index   int // in the heap
-	list    *list.List
-	element *list.Element
+	wake  Time
+	index int // in the heap
+	links
 }
 
 // inDoubt reports whether some copy may have taken effect, or may yet.
@@ -65,7 +63,7 @@ func (m *Machine) Add(t *Tap, now Time) bool {
 	}
 	t.added = now
 	t.wake = t.Deadline
-	t.copies = map[*Line]uint64{}
+	t.copies = t.room[:0]
 	m.timers.Add(t)
 	m.fresh.push(t)
 	m.strain.hold(t, now)
@@ -80,8 +78,8 @@ func (m *Machine) overdue(t *Tap, now Time) {
 		return
 	}
 	var trustedUntil Time
-	for l := range t.copies {
-		trustedUntil = max(trustedUntil, l.trustedUntil)
+	for _, c := range t.copies {
+		trustedUntil = max(trustedUntil, c.line.trustedUntil)
 	}
 	m.setTimer(t, Never)
 	switch {
@@ -109,7 +107,7 @@ func (m *Machine) racing(t *Tap, now Time) bool {
 		if len(l.copies) > 0 && now < l.usedAt+mostSlack {
 			lines++
 		}
-		entered = entered || l.well(now) && t.copies[l] != 0
+		entered = entered || l.well(now) && t.copies.tagOn(l) != 0
 	}
 	return entered && lines > 1
 }
@@ -118,8 +116,8 @@ func (m *Machine) racing(t *Tap, now Time) bool {
 // Until then lateness is no fault: in an election every line is late, and a gate that left its own might turn to a dead one.
 // Nor do all backlogs drain at one instant, so a line that is trusted has a last timeout in which to give a verdict.
 func (t *Tap) blame(before uint64, now Time) {
-	for l, tag := range t.copies {
-		if tag < before && l.stalled(Time(tag), now) {
+	for _, c := range t.copies {
+		if l := c.line; c.tag < before && l.stalled(Time(c.tag), now) {
 			l.trustedUntil = min(l.trustedUntil, now+l.roundTrip.timeout())
 			l.suspect(max(l.trustedUntil, now))
 			l.owes = true
@@ -129,10 +127,11 @@ func (t *Tap) blame(before uint64, now Time) {
 
 // overtook reports whether each line that has t is late, and either lost while l is not, or silent while l has served.
 func (l *Line) overtook(t *Tap, now Time) bool {
-	for other, tag := range t.copies {
+	for _, c := range t.copies {
+		other := c.line
 		lost := now >= other.lostAt()
-		outdone := lost && l.outlives(other, now) || (lost || other.owes) && l.servedAt > Time(tag)
-		if !outdone || !other.stalled(max(Time(tag), other.servedAt), now) {
+		outdone := lost && l.outlives(other, now) || (lost || other.owes) && l.servedAt > Time(c.tag)
+		if !outdone || !other.stalled(max(Time(c.tag), other.servedAt), now) {
 			return false
 		}
 	}
@@ -147,8 +146,8 @@ func (m *Machine) served(l *Line, now Time) {
 		if other.usedAt < last || !other.stalled(other.servedAt, now) {
 			continue
 		}
-		for _, tag := range slices.Sorted(maps.Keys(other.copies)) {
-			if t := other.copies[tag]; l.overtook(t, now) && now < t.Deadline {
+		for _, c := range other.copies {
+			if t := c.tap; l.overtook(t, now) && now < t.Deadline {
 				m.overdue(t, now)
 			}
 		}
@@ -222,16 +221,18 @@ func (m *Machine) send(t *Tap, now Time) bool {
 	t.early = false
 	tag := m.write(l, t, now)
 	t.firstTag = cmp.Or(t.firstTag, tag)
-	t.copies[l] = tag
-	l.copies[tag] = t
+	sent := tapCopy{tap: t, line: l, tag: tag}
+	t.copies = append(t.copies, sent)
+	l.copies = append(l.copies, sent)
 	m.setTimer(t, Time(tag)+l.roundTrip.timeout())
 	return true
 }
 
 // dropCopy stops waiting for the answer to t's copy on a line.
 func (m *Machine) dropCopy(t *Tap, l *Line) {
-	delete(l.copies, t.copies[l])
-	delete(t.copies, l)
+	tag := t.copies.tagOn(l)
+	l.copies = l.copies.without(tag)
+	t.copies = t.copies.without(tag)
 	if len(t.copies) == 0 && !t.early {
 		m.window.flying--
 	}
@@ -250,7 +251,7 @@ type Answer struct {
 func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	l.hear(now)
 	m.judge(l, a, now)
-	t := l.copies[a.Tag]
+	t := l.copies.tapWith(a.Tag)
 	if t == nil {
 		return
 	}
@@ -315,7 +316,7 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 		m.outage = 0
 	}
 	m.window.answered(l, sentAt, now)
-	t := l.copies[a.Tag]
+	t := l.copies.tapWith(a.Tag)
 	if t != nil && !a.LookedUp {
 		since := Time(t.firstTag)
 		if t.Err != nil && protocol.CodeOf(t.Err).Class() == protocol.TryAgain { // the pause that it was asked for is not the link's
@@ -342,8 +343,8 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 }
 
 func (m *Machine) end(t *Tap, err error) {
-	for l := range t.copies {
-		m.dropCopy(t, l)
+	for len(t.copies) > 0 {
+		m.dropCopy(t, t.copies[0].line)
 	}
 	t.Err = err
 	t.unqueue()
