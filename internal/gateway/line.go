@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,11 +19,10 @@ import (
 const (
 	// wrappingSize is the most that Protocol Buffers and a TLS record add to a request.
 	wrappingSize = 52
-	// A flush is a system call, so a crowd of them is shared among the cores.
-	flushesPerCore = 16
-	// A line has its buffers after one exchange, and they seldom move.
-	firstSurvey     = 2
-	sweepsPerSurvey = 4096
+	// A flush is a system call, so a crowd of them is shared among the cores. Waking one costs as much as
+	// several flushes. Whoever has the answers does only a few itself, since the next answers wait for it.
+	flushesPerCore = 64
+	fewFlushes     = 32
 )
 
 // line is a gate's stream over an rpc.FramedConn. It has no goroutine of its own: the
@@ -76,10 +76,10 @@ func (g *gateway) tapLine(life context.Context, from listener.Caller, w http.Res
 func (l *line) Readable() {
 	l.cork()
 	defer l.uncork()
-	l.sweeps++
-	if l.sweeps%sweepsPerSurvey == firstSurvey {
+	if warm.SurveyDue(l.sweeps) {
 		l.survey()
 	}
+	l.sweeps++
 	for plain := l.unexplained == 0; plain && l.unhindered(); {
 		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
 			if l.unexplained > 0 || l.socket.Spent() {
@@ -100,7 +100,7 @@ func (l *line) Readable() {
 // survey finds out where the line's memory lies.
 func (l *line) survey() {
 	var reading, answering, flushing warm.Footprint
-	reading.Add(l, l.tokens, l.ctx, l.ctx.Done(), l.open)
+	reading.Add(l, l.tokens, l.open)
 	answering.Add(l, l.tokens, l.open)
 	l.sending.Lock()
 	defer l.sending.Unlock()
@@ -203,10 +203,13 @@ func together(taps []*tap, reply func(int, *tap)) {
 		}
 		reply(i, t)
 	})
-	for ; len(corked) > flushesPerCore; corked = corked[flushesPerCore:] {
-		go uncorkAll(corked[:flushesPerCore])
+	if len(corked) <= fewFlushes {
+		uncorkAll(corked)
+		return
 	}
-	uncorkAll(corked)
+	for lines := range slices.Chunk(corked, flushesPerCore) {
+		go uncorkAll(lines)
+	}
 }
 
 func uncorkAll(lines []*line) {

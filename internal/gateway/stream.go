@@ -65,9 +65,7 @@ func (s *stream) unhindered() bool { return !s.tokens.mustPause() && len(s.open)
 
 // take acts on one message. Unless the stream is unhindered, that may take a while.
 func (s *stream) take(message *kestrelv1.TapRequest) {
-	select {
-	case s.open <- struct{}{}:
-	case <-s.ctx.Done():
+	if !s.awaitRoom() {
 		return
 	}
 	tag := message.GetTag()
@@ -82,8 +80,27 @@ func (s *stream) take(message *kestrelv1.TapRequest) {
 	}
 	s.gateway.accept(s.caller, message, func(a answer) {
 		a.tag = tag
-		s.deliver(a)
+		if s.line != nil {
+			s.line.send(a) // as deliver would, after a miss in the cache
+		} else {
+			s.deliver(a)
+		}
 	})
+}
+
+// awaitRoom counts one more request as unanswered, unless the stream ends while it waits.
+func (s *stream) awaitRoom() bool {
+	select {
+	case s.open <- struct{}{}: // alone, this costs a third of what follows
+		return true
+	default:
+	}
+	select {
+	case s.open <- struct{}{}:
+		return true
+	case <-s.ctx.Done():
+		return false
+	}
 }
 
 func (s *stream) answerPing(listGateways bool) {
@@ -104,9 +121,7 @@ func (s *stream) takeAside(message *kestrelv1.TapRequest) {
 // awaitAnswers returns true once every request has had its answer. Nothing can be taken afterwards.
 func (s *stream) awaitAnswers() bool {
 	for range maxOpenTaps {
-		select {
-		case s.open <- struct{}{}:
-		case <-s.ctx.Done():
+		if !s.awaitRoom() {
 			return false
 		}
 	}

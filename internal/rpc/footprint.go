@@ -22,7 +22,10 @@ func (c *FramedConn) AddSending(to *warm.Footprint) { to.Add(c, c.out) }
 // AddFlushing does so for Flush. It is for whoever receives, since that may change the keys, and nobody may be sending.
 func (c *FramedConn) AddFlushing(to *warm.Footprint) {
 	c.AddSending(to)
-	addLayers(to, reflect.ValueOf(c.conn), func(tls reflect.Value) { addKeys(to, tls.FieldByName("out")) })
+	addLayers(to, reflect.ValueOf(c.conn), func(tls reflect.Value) {
+		addKeys(to, tls.FieldByName("out"))
+		to.AddDeep(tls.FieldByName("config"), 1)
+	})
 }
 
 // addKeys goes by the names of crypto/tls's fields. Should those change, a test fails and taps take a microsecond more.

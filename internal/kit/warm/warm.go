@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxParts    = 24
+	maxParts    = 31
 	maxPartSize = 1 << 10
 	// Only so much of a slice is fetched, which is more than a tap takes of a buffer.
 	sliceSize = 320
@@ -26,7 +26,17 @@ type Footprint struct {
 	parts [maxParts]part
 }
 
-type part struct{ address, size uintptr }
+// part is an address and a size in one word, so that a footprint itself takes only four cache lines.
+type part uint64
+
+const sizeBits = 16
+
+func (p part) address() uintptr { return uintptr(p >> sizeBits) }
+func (p part) size() uintptr    { return uintptr(p % (1 << sizeBits)) }
+
+// SurveyDue reports whether a footprint should be made anew after so many uses. A connection
+// has its buffers after the first, and they grow, and so move, ever more seldom.
+func SurveyDue(uses uint) bool { return uses == 32 || uses == 256 || uses%4096 == 1 }
 
 // Add adds what pointers point to, and the beginnings of slices.
 func (f *Footprint) Add(values ...any) {
@@ -66,7 +76,7 @@ func (f *Footprint) add(address, size uintptr) bool {
 	if address == 0 || size == 0 || f.count == maxParts || f.Holds(address) && f.Holds(address+size-1) {
 		return false
 	}
-	f.parts[f.count] = part{address, min(size, maxPartSize)}
+	f.parts[f.count] = part(address)<<sizeBits | part(min(size, maxPartSize))
 	f.count++
 	return true
 }
@@ -74,7 +84,7 @@ func (f *Footprint) add(address, size uintptr) bool {
 // Holds reports whether Fetch asks for an address.
 func (f *Footprint) Holds(address uintptr) bool {
 	for _, p := range f.parts[:f.count] {
-		if address-p.address < p.size {
+		if address-p.address() < p.size() {
 			return true
 		}
 	}
@@ -85,17 +95,27 @@ func (f *Footprint) Holds(address uintptr) bool {
 func (f *Footprint) Fetch() {
 	if f != nil {
 		for _, p := range f.parts[:f.count] {
-			fetch(p.address, p.size)
+			fetch(p.address(), p.size())
 		}
 	}
+}
+
+// Object asks for what a pointer points to, and does not wait. The pointer may be nil.
+func Object[T any](pointer *T) {
+	if pointer != nil {
+		fetch(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+	}
+}
+
+// Bytes does so for the beginning of a slice.
+func Bytes(slice []byte) {
+	fetch(uintptr(unsafe.Pointer(unsafe.SliceData(slice))), uintptr(min(len(slice), sliceSize)))
 }
 
 // Each does the work for each item in turn, while the next one's footprint is on its way. A footprint may be nil.
 func Each[T any](items []T, footprint func(T) *Footprint, work func(int, T)) {
 	for _, item := range items {
-		if f := footprint(item); f != nil {
-			fetch(uintptr(unsafe.Pointer(f)), unsafe.Sizeof(*f))
-		}
+		Object(footprint(item))
 	}
 	for i, item := range items {
 		if i == 0 {

@@ -28,7 +28,7 @@ import (
 
 // socketsPerJob is how many ready sockets one goroutine serves. A poll that finds more has
 // fallen behind, and alone it would stay so: the longer it takes, the more the next one finds.
-const socketsPerJob = 48
+const socketsPerJob = 160
 
 // noLimit is -1 in milliseconds, as the kernel has it.
 const noLimit = -time.Millisecond
@@ -56,7 +56,7 @@ type Poller struct {
 	maxUnsent int64
 
 	mu      sync.Mutex
-	sockets map[int]*Socket // nil once closed
+	sockets []*Socket // by descriptor, with gaps; nil once closed
 }
 
 // New returns a Poller that gives up on a connection which takes no bytes for stallTime.
@@ -65,7 +65,7 @@ func New(stallTime time.Duration) (_ *Poller, err error) {
 		stallTime: stallTime,
 		maxUnsent: maxUnsent,
 		run:       parallel.EveryCore(),
-		sockets:   map[int]*Socket{},
+		sockets:   []*Socket{},
 	}
 	if err := unix.Pipe(p.wakePipe[:]); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
@@ -116,8 +116,10 @@ func (p *Poller) PollWithin(limit time.Duration) (err error) {
 		return nil
 	}
 	p.findReady()
-	p.run.Chunks(len(p.found), socketsPerJob, func(from, to int) {
-		warm.Each(p.found[from:to], func(s *Socket) *warm.Footprint { return s.Footprint.Load() }, serve)
+	jobs := (len(p.found) + socketsPerJob - 1) / socketsPerJob
+	p.run(jobs, func(job int) {
+		share := p.found[job*len(p.found)/jobs : (job+1)*len(p.found)/jobs]
+		warm.Each(share, func(s *Socket) *warm.Footprint { return s.Footprint.Load() }, serve)
 	})
 	clear(p.found)
 	return err
@@ -132,6 +134,7 @@ func (p *Poller) findReady() {
 			_, _ = unix.Read(descriptor, make([]byte, 1)) // it is there
 			p.woken.Store(false)
 		} else if s := p.sockets[descriptor]; s != nil {
+			warm.Object(s)
 			p.found = append(p.found, s)
 		}
 	}
@@ -162,7 +165,9 @@ func (p *Poller) Close() error {
 	p.sockets = nil
 	p.mu.Unlock()
 	for _, s := range sockets {
-		_ = s.Close() // its owner may have been first
+		if s != nil {
+			_ = s.Close() // its owner may have been first
+		}
 	}
 	return errors.Join(p.kernel.close(), unix.Close(p.wakePipe[0]), unix.Close(p.wakePipe[1]))
 }
@@ -173,6 +178,9 @@ func (p *Poller) add(s *Socket) error {
 	if p.sockets == nil {
 		return net.ErrClosed
 	}
+	for len(p.sockets) <= s.descriptor {
+		p.sockets = append(p.sockets, nil)
+	}
 	p.sockets[s.descriptor] = s
 	return nil
 }
@@ -180,5 +188,7 @@ func (p *Poller) add(s *Socket) error {
 func (p *Poller) remove(s *Socket) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.sockets, s.descriptor)
+	if p.sockets != nil {
+		p.sockets[s.descriptor] = nil
+	}
 }
