@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/huge"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/lab/bench/gates"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
@@ -27,6 +29,8 @@ const (
 	timerSlack = 2 * time.Millisecond
 	// sentPerRead keeps a loop that is behind reading. Or its gates would take their answers for late, and send copies.
 	sentPerRead = 32
+	// rowsPerFetch is how many rows have their gates looked up together, so that the misses overlap.
+	rowsPerFetch = 32
 	// longestOutage is the most that a tap is held for a fault to be healed.
 	longestOutage = 10 * time.Minute
 
@@ -167,25 +171,46 @@ func (s *sender) awaitTime(ctx context.Context, at time.Duration) (late time.Dur
 func (r *run) dispatchShard(ctx context.Context, signed *signatures, awaitTime func(context.Context, time.Duration) (time.Duration, bool)) {
 	w := r.workload
 	deadlines := tapDeadlines{faults: w.Faults, timeout: cmp.Or(r.TapTimeout, r.Timeout)}
+	footprint := func(next readyRow) *warm.Footprint {
+		if row := &w.Rows[next.row]; row.Kind.AtGate() {
+			return r.gates[row.Gate].Sending()
+		}
+		return nil
+	}
+	sendInTime := func(_ int, next readyRow) {
+		at := w.Rows[next.row].At()
+		late, ok := awaitTime(ctx, at)
+		if !ok {
+			return
+		}
+		r.History.Answers[next.row] = audit.Answer{Reply: audit.Unknown, LateUs: uint32(min(late.Microseconds(), math.MaxUint32))}
+		r.sent.Add(1)
+		r.send(next.row, next.encoded, r.wallTime(deadlines.of(at)))
+	}
 	for chunk := range signed.ready {
-		for i, next := range chunk {
-			at := w.Rows[next.row].At()
-			late, ok := awaitTime(ctx, at)
-			if !ok {
-				return
-			}
-			if i+1 < len(chunk) {
-				if row := &w.Rows[chunk[i+1].row]; row.Kind.AtGate() {
-					r.gates[row.Gate].Expect()
-				}
-			}
-			r.History.Answers[next.row] = audit.Answer{Reply: audit.Unknown, LateUs: uint32(min(late.Microseconds(), math.MaxUint32))}
-			r.sent.Add(1)
-			r.send(next.row, next.encoded, r.wallTime(deadlines.of(at)))
+		for rows := range slices.Chunk(chunk, rowsPerFetch) {
+			r.fetchGates(rows)
+			warm.Each(rows, footprint, sendInTime)
+		}
+		if ctx.Err() != nil {
+			return
 		}
 	}
 	if signed.err != nil && r.Auditor != nil { // a worker's coordinator finds the rows unsent
 		r.Auditor.Violate(audit.Run, "reading signatures back: %v", signed.err)
+	}
+}
+
+// fetchGates asks for some rows, and then for their gates.
+func (r *run) fetchGates(rows []readyRow) {
+	for _, next := range rows {
+		warm.Object(&r.workload.Rows[next.row])
+	}
+	for _, next := range rows {
+		warm.Bytes(next.encoded)
+		if row := &r.workload.Rows[next.row]; row.Kind.AtGate() {
+			warm.Object(r.gates[row.Gate])
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 const (
 	// tapsPerShard is what one goroutine is given to send, and read the answers to, in a second. That is about half a core,
 	// so it soon catches up after it has had to wait for one.
-	tapsPerShard = 20_000
+	tapsPerShard = 25_000
 	maxShards    = 16
 )
 

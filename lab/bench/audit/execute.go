@@ -78,6 +78,9 @@ func (e *execution) verifySignatures(state *rollup.State, tx *protocol.Tx) []boo
 	forged := make([]bool, requests)
 	e.engine.Run.Chunks(requests, requestsPerJob, func(from, to int) {
 		for i := from; i < to; i++ {
+			if (i-from)%requestsPerFetch == 0 {
+				e.fetchAuthors(ops[i:min(i+requestsPerFetch, to)])
+			}
 			request := state.Request(&ops[i])
 			e.authors[i] = e.identify(&request)
 			forged[i] = e.authors[i].forged
@@ -112,6 +115,7 @@ func (e *execution) observe(batch *protocol.Tx, receipt rollup.Receipt) {
 	} else {
 		by = e.authors[0]
 		e.authors = e.authors[1:]
+		e.fetchForReceipt()
 	}
 
 	if !by.known {

@@ -19,9 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// answersPerSurvey is large, since a line has its buffers after one answer, and they seldom move.
-const answersPerSurvey = 4096
-
 // Gate is one gate of a fleet. It is safe for use by many goroutines.
 type Gate struct {
 	sending   atomic.Pointer[warm.Footprint] // what Send touches, if it takes the line that was last surveyed
@@ -88,8 +85,8 @@ func (g *Gate) Send(t *flow.Tap, deadline time.Time) {
 	}
 }
 
-// Expect says that the gate is about to be sent a tap.
-func (g *Gate) Expect() { g.sending.Load().Fetch() }
+// Sending returns the memory that Send is likely to touch, or nil.
+func (g *Gate) Sending() *warm.Footprint { return g.sending.Load() }
 
 // Ping makes a round trip to the gateway that taps now go to. It never calls done if the line ends first.
 func (g *Gate) Ping(done func(error)) {
@@ -225,7 +222,7 @@ func (l *line) receive(now flow.Time) {
 			return
 		case l.response.GetTag() != 0:
 			l.answers++
-			if l.answers%answersPerSurvey == 1 {
+			if warm.SurveyDue(l.answers) {
 				l.survey()
 			}
 			l.gate.machine.Answered(l.Line, wire.Answer(&l.response), now)
@@ -239,7 +236,7 @@ func (l *line) receive(now flow.Time) {
 func (l *line) survey() {
 	g := l.gate
 	var sending warm.Footprint
-	sending.Add(g, g.lines, l)
+	sending.Add(g, g.lines, l, g.loop.timerAt(g.place))
 	sending.AddDeep(reflect.ValueOf(l.Line), 2)
 	sending.AddDeep(reflect.ValueOf(g.machine), 3)
 	receiving := sending

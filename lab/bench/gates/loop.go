@@ -39,6 +39,13 @@ func (l *Loop) add(g *Gate) int {
 	return len(l.gates) - 1
 }
 
+// timerAt returns where a gate's timer lies, for its footprint.
+func (l *Loop) timerAt(place int) *flow.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &l.timers[place]
+}
+
 func (l *Loop) setTimer(place int, at flow.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
