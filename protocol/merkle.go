@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"slices"
-
-	"github.com/kestrel-transit/kestrel/internal/lanes"
-)
+import "github.com/kestrel-transit/kestrel/internal/lanes"
 
 // MaxPathLength bounds a Merkle path: one hash for each bit of an index.
 const MaxPathLength = 64
@@ -17,31 +13,14 @@ const (
 
 // NodeHash joins two subtrees.
 func NodeHash(left, right *Hash) Hash {
-	var b [nodeSize]byte
-	putNode(&b, *left, *right)
+	b := [nodeSize]byte{tagNode}
+	*(*Hash)(b[1:]) = *left
+	*(*Hash)(b[1+len(left):]) = *right
 	return hashOf(b[:])
 }
 
-func putNode(b *[nodeSize]byte, left, right Hash) {
-	b[0] = tagNode
-	*(*Hash)(b[1:]) = left
-	*(*Hash)(b[1+len(left):]) = right
-}
-
 // JoinPairs is a faster NodeHash for many. It returns the parent of each two children, written over the first half of them.
-func JoinPairs(children []Hash) (parents []Hash) {
-	var messages [hashedAtOnce * nodeSize]byte
-	done := 0
-	for some := range slices.Chunk(children, 2*hashedAtOnce) {
-		pairs := len(some) / 2
-		for i := range pairs {
-			putNode((*[nodeSize]byte)(messages[i*nodeSize:]), some[2*i], some[2*i+1])
-		}
-		lanes.Sum256(children[done:done+pairs], messages[:pairs*nodeSize])
-		done += pairs
-	}
-	return children[:done]
-}
+func JoinPairs(children []Hash) (parents []Hash) { return lanes.SumPairs(tagNode, children) }
 
 // Proof places a leaf in a Merkle tree. Both the state tree and the burn log
 // pair their nodes from the left, level by level, and an odd node at the end of

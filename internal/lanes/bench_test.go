@@ -46,7 +46,7 @@ func BenchmarkVerify(b *testing.B) {
 			}
 		}
 		for _, m := range methods {
-			for _, size := range []int{1, 2, 4, 8, 16, 32, 64, 256, 2048, 8192} {
+			for _, size := range []int{1, 2, 4, 8, 16, 32, 64, 256, 2048, 5600, 8192} {
 				perSignature(b, kind+"/"+m.name, cases[:size], func(w *work) bool {
 					return slices.Equal(w.verify(m, kind != "each"), want[:size])
 				})
@@ -57,7 +57,7 @@ func BenchmarkVerify(b *testing.B) {
 
 // BenchmarkStage times the parts of a verdict. Each includes copying the signatures in.
 func BenchmarkStage(b *testing.B) {
-	cases := fares(2048, false)
+	cases := fares(5600, false) // a full batch
 	perSignature(b, "copy", cases, func(*work) bool { return true })
 	perSignature(b, "equation", cases, func(w *work) bool {
 		_, ok := w.equation(&byteWindow.bias)
@@ -73,8 +73,8 @@ func BenchmarkStage(b *testing.B) {
 			continue
 		}
 		perSignature(b, "decode/"+m.name, cases, func(w *work) bool { return w.curveOf(m).decodeAll(terms) })
-		for _, size := range []int{96, 128, 192, 2048} {
-			for _, window := range []*window{&nibbleWindow, &byteWindow} {
+		for _, size := range []int{64, 96, 128, 256, 384, 1024, 2048, 5600} {
+			for _, window := range windows {
 				perSignature(b, fmt.Sprintf("window%d/%s", window.bits, m.name), cases[:size], func(w *work) bool {
 					w.hash(m)
 					return w.holdsInLanes(m, window)
@@ -101,5 +101,25 @@ func BenchmarkSum256(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func BenchmarkKernel(b *testing.B) {
+	for _, m := range methods {
+		if m.kernels == nil {
+			continue
+		}
+		c := new(work).curveOf(m)
+		run := func(name string, kernel func()) {
+			b.Run(name+"/"+m.name, func(b *testing.B) {
+				for b.Loop() {
+					kernel()
+				}
+			})
+		}
+		run("squares", func() { c.square(&c.decoding.c[0], &c.decoding.c[0], stride) })
+		run("addAffine", func() { c.addAffine(&c.total, &c.total, &c.addend) })
+		run("addPoints", func() { c.addPoints(&c.total, &c.total, &c.running) })
+		run("double", func() { c.double(&c.total, &c.total) })
 	}
 }

@@ -83,9 +83,9 @@ func (d *differential) compareGroup() error {
 		}
 		w := d.ours.load(cases)
 		w.hash(m)
-		window := &nibbleWindow
-		if (len(cases) >= byteWindowFrom) != (d.IntN(16) == 0) {
-			window = &byteWindow
+		window := windowFor(len(cases))
+		if d.IntN(8) == 0 {
+			window = windows[d.IntN(len(windows))]
 		}
 		if holds := w.together(m, window)[0]; holds != allValid {
 			return fmt.Errorf("%s says %v of %d signatures together, with %d-bit digits", m.name, holds, len(cases), window.bits)

@@ -18,9 +18,10 @@
 //
 //	method.go    which instructions are used, chosen at run time
 //	group.go     the interface, and the way to a verdict
-//	equation.go  the coefficients; all scalar arithmetic is filippo.io/edwards25519's
+//	equation.go  a group's coefficients, with the arithmetic of scalar.go, which window.go cuts into digits
 //	sum.go       a whole group's equation, with a digit of a coefficient in each lane
-//	each.go      single equations, with a signature in each lane
+//	sorted.go    the same for the largest groups, with a bucket in each lane
+//	each.go      single equations, with a signature in each lane, and filippo.io/edwards25519's scalars
 //	decode.go    points from bytes
 //	kernels.go   the data, and what the assembly does to it; gen/ writes that assembly
 //	hash.go      SHA-512 for k, and SHA-256 for the state tree

@@ -31,7 +31,8 @@ func (c *curve) verifyEach(signatures []signature) (valid uint8) {
 			valid |= 1 << lane
 			minusS[lane] = [longSize]byte(s.Negate(s).Bytes())
 		}
-		terms[lane] = term{sig.key, [longSize]byte(sig.k.Bytes())}
+		k, _ := new(edwards25519.Scalar).SetUniformBytes(sig.digest[:]) // which fails only for another length
+		terms[lane] = term{sig.key, [longSize]byte(k.Bytes())}
 		terms[width+lane].point = sig.r()
 	}
 	c.points = c.points[:0]

@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"slices"
 
 	"filippo.io/edwards25519"
@@ -23,7 +24,7 @@ type term struct {
 }
 
 // bias is what is added to short coefficients, and to long ones, to suit whatever sums the terms.
-type bias struct{ short, long edwards25519.Scalar }
+type bias struct{ short, long scalar256 }
 
 var basePoint = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
 
@@ -32,7 +33,7 @@ var basePoint = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
 //	Σ[z]R + Σ[zk]A - [Σzs]B
 //
 // in that order, so the short coefficients come first, one for each signature. Each z is 128
-// random bits less the bias. Neighbours with one key, as in a ticket, share a term for it.
+// random bits less as many of the bias. Neighbours with one key, as in a ticket, share a term for it.
 // Reducing a coefficient changes the sum only by a point of small order, which the rule ignores.
 // It fails if an s is out of range.
 func (w *work) equation(b *bias) (terms []term, ok bool) {
@@ -41,25 +42,48 @@ func (w *work) equation(b *bias) (terms []term, ok bool) {
 	rand.Read(w.random)
 	w.terms = resize(w.terms, count)
 
-	var s, z, ofKey, ofBase edwards25519.Scalar
+	ofKey := scalar512{low: b.long}
+	ofBase := ofKey
 	for i := range w.signatures {
 		sig := &w.signatures[i]
-		if _, err := s.SetCanonicalBytes(sig.s()); err != nil {
+		s := readScalar((*[longSize]byte)(sig.s()))
+		if _, inRange := s.minus(orderWords); !inRange {
 			return nil, false
 		}
-		w.terms[i] = term{point: sig.r()}
-		copy(w.terms[i].biased[:shortSize], w.random[i*shortSize:])
-		z.SetCanonicalBytes(w.terms[i].biased[:]) // which is too short to be out of range
-		z.Subtract(&z, &b.short)
-		ofBase.MultiplyAdd(&z, &s, &ofBase)
-		ofKey.MultiplyAdd(&z, &sig.k, &ofKey)
+		biased := b.short
+		biased.w0 = binary.LittleEndian.Uint64(w.random[i*shortSize:])
+		biased.w1 = binary.LittleEndian.Uint64(w.random[i*shortSize+8:])
+		w.terms[i].point = sig.r()
+		biased.write(&w.terms[i].biased)
+
+		// The sums are of zk and of -zs. They take z's magnitude, so one of k and s takes a sign.
+		k := sig.k()
+		z, negative := biased.minus(b.short)
+		if negative {
+			z, _ = b.short.minus(biased)
+			k, _ = orderWords.minus(k)
+		} else {
+			s, _ = orderWords.minus(s)
+		}
+		ofKey.addProduct(&k, z)
+		ofBase.addProduct(&s, z)
 		if i == count-1 || w.signatures[i+1].key != sig.key {
-			w.terms = append(w.terms, term{sig.key, [longSize]byte(ofKey.Add(&b.long, &ofKey).Bytes())})
-			ofKey = edwards25519.Scalar{}
+			w.appendTerm(&sig.key, &ofKey)
+			ofKey = scalar512{low: b.long}
 		}
 	}
-	w.terms = append(w.terms, term{basePoint, [longSize]byte(ofBase.Subtract(&b.long, &ofBase).Bytes())})
+	w.appendTerm(&basePoint, &ofBase)
 	return w.terms, true
+}
+
+func (w *work) appendTerm(point *[32]byte, biased *scalar512) {
+	w.terms = append(w.terms, term{point: *point})
+	biased.reduced().write(&w.terms[len(w.terms)-1].biased)
+}
+
+func (s *signature) k() scalar256 {
+	whole := scalar512{readScalar((*[longSize]byte)(s.digest[:])), readScalar((*[longSize]byte)(s.digest[longSize:]))}
+	return whole.reduced()
 }
 
 // librarySum adds up terms with the library's curve, and keeps its memory for the next.

@@ -69,8 +69,6 @@ func fromLittleEndian(b []byte) *big.Int {
 }
 
 var (
-	order, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
-
 	torsion = func() (points [8]*edwards25519.Point) {
 		for i, p := range voi.EIGHT_TORSION {
 			points[i] = must(new(edwards25519.Point).SetBytes(must(p.MarshalBinary())))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -32,7 +31,7 @@ type signature struct {
 	bytes [64]byte
 	// Its part of the text runs from start to end, and the padding from there to padded.
 	start, end, padded int
-	k                  edwards25519.Scalar
+	digest             [sha512.Size]byte
 }
 
 func (s *signature) r() [32]byte { return [32]byte(s.bytes[:32]) }
@@ -123,13 +122,10 @@ func (w *work) search(m *method) []bool {
 }
 
 func (w *work) holds(m *method) bool {
-	switch count := len(w.signatures); {
-	case !m.inLanes(count):
+	if !m.inLanes(len(w.signatures)) {
 		return w.holdsOnLibraryCurve()
-	case count < byteWindowFrom:
-		return w.holdsInLanes(m, &nibbleWindow)
 	}
-	return w.holdsInLanes(m, &byteWindow)
+	return w.holdsInLanes(m, windowFor(len(w.signatures)))
 }
 
 func (w *work) verifyEach(m *method) []bool {

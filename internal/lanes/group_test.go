@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-
-	"filippo.io/edwards25519"
 )
+
+var windows = []*window{&nibbleWindow, &sixBitWindow, &byteWindow, &sortedWindow}
 
 // checkEveryWay takes cases down every path of every method, whatever their number.
 func checkEveryWay(t *testing.T, w *work, cases []signed, want []bool) {
@@ -31,7 +31,7 @@ func checkEveryWay(t *testing.T, w *work, cases []signed, want []bool) {
 		}
 		w.hash(m)
 		forged := slices.Contains(want, false)
-		if got := w.together(m, &nibbleWindow, &byteWindow); slices.Contains(got, forged) {
+		if got := w.together(m, windows...); slices.Contains(got, forged) {
 			t.Fatalf("%s, together: %v, where each is %v: %x", m.name, got, want, cases)
 		}
 		if m.kernels != nil {
@@ -52,7 +52,7 @@ func TestGroupsOfEverySmallSizeAndAtEachThreshold(t *testing.T) {
 	}
 	f := newForge(2, 0)
 	var w work
-	sizes := []int{63, 64, 65, byteWindowFrom - 1, byteWindowFrom, 1000}
+	sizes := []int{63, 64, 65, sixBitWindowFrom - 1, sixBitWindowFrom, byteWindowFrom - 1, byteWindowFrom, 1000, sortedWindowFrom}
 	for size := range 34 {
 		sizes = append(sizes, size+1)
 	}
@@ -175,7 +175,7 @@ func TestForcingTheLibrary(t *testing.T) {
 	if slices.Contains(g.Verify(), false) || before == "library" || Method() != "library" {
 		t.Errorf("the method went from %s to %s, or refused a signature", before, Method())
 	}
-	if signatures[0].k.Equal(edwards25519.NewScalar()) == 0 {
+	if signatures[0].digest != [sha512.Size]byte{} {
 		t.Error("this package hashed a signature all the same")
 	}
 }
@@ -191,7 +191,7 @@ func TestSHA512OfEveryLengthInAnyCompany(t *testing.T) {
 		w.hash(m)
 		for i, c := range cases {
 			digest := sha512.Sum512(slices.Concat(c.signature[:32], c.key[:], c.message))
-			if want := new(big.Int).Mod(fromLittleEndian(digest[:]), order); [32]byte(w.signatures[i].k.Bytes()) != littleEndian(want) {
+			if want := new(big.Int).Mod(fromLittleEndian(digest[:]), order); w.signatures[i].digest != digest || w.signatures[i].k().big().Cmp(want) != 0 {
 				t.Fatalf("%s: a message of %d bytes", m.name, len(c.message))
 			}
 		}
@@ -210,6 +210,23 @@ func TestSum256OfEveryLengthAndCount(t *testing.T) {
 					t.Fatalf("number %d of %d messages of %d bytes", i, count, length)
 				}
 			}
+		}
+	}
+}
+
+func TestSumPairsOfEveryCount(t *testing.T) {
+	f := newForge(11, 0)
+	for count := range 6*Hashes + 2 {
+		digests := make([][sha256.Size]byte, count)
+		for i := range digests {
+			f.bytes.Read(digests[i][:])
+		}
+		want := slices.Clone(digests)
+		for i := range count / 2 {
+			want[i] = sha256.Sum256(slices.Concat([]byte{byte(count)}, digests[2*i][:], digests[2*i+1][:]))
+		}
+		if sums := SumPairs(byte(count), digests); !slices.Equal(sums, want[:count/2]) || !slices.Equal(digests, want) {
+			t.Fatalf("%d digests", count)
 		}
 	}
 }

@@ -13,8 +13,9 @@ const width = 8
 type element [5][width]uint64
 
 const (
-	limbMask = 1<<51 - 1
-	maxLimb  = 1<<51 + 1<<44
+	limbMask   = 1<<51 - 1
+	maxLimb    = 1<<51 + 1<<44
+	maxNegated = 2 * limbMask
 )
 
 // point holds a point in each lane, in extended coordinates: it is (x/z, y/z), and t = xy/z.
@@ -24,6 +25,7 @@ type point struct{ x, y, z, t element }
 type single struct{ x, y, z, t [5]uint64 }
 
 // affine holds a point in each lane, in the form that is cheapest to add.
+// The limbs of xy2d alone may be as large as maxNegated, so that it can be negated with no carry.
 type affine struct{ yPlusX, yMinusX, xy2d element }
 
 // decoded is an affine that can be negated by choosing among its elements.
@@ -41,10 +43,16 @@ type kernels struct {
 	addPoints func(out, p, q *point)
 	addAffine func(out, p *point, q *affine)
 	double    func(out, p *point)
+	// extend changes the form of a point.
+	extend func(out *point, q *affine)
 	// gather fills each lane of p from a single, and scatter does the reverse.
 	gather, scatter func(p *point, singles *[width]*single)
 	// spread copies the point in one lane to all, and negates it in a set of lanes.
 	spread func(out *affine, from *decoded, lane, negate int)
+	// file makes a record of each lane. pick fills each lane from the record that now chooses, and only prefetches those of soon.
+	// To negate one it swaps yPlusX and yMinusX, and takes each limb of xy2d from twice that of p.
+	file func(records *[width]record, from *affine)
+	pick func(out *affine, records *record, now, soon *step)
 }
 
 var (
@@ -115,15 +123,19 @@ type curve struct {
 	*scratch
 	singles [width]*single
 	points  []decoded
+	sorting
 }
+
+// maxRows is how many buckets a lane has with the widest windows.
+const maxRows = 128
 
 // scratch has no pointers, so that the allocator aligns it to a cache line.
 type scratch struct {
-	total, running, gathered point
-	addend                   affine
-	decoding                 decoding
+	total, plain, running, gathered point
+	addend                          affine
+	decoding                        decoding
 	// table has the buckets of a sum, or the multiples of eight keys.
-	table [maxBuckets + 1][width]single
+	table [maxRows + 1][width]single
 }
 
 // row returns a row of the table, to gather or scatter.

@@ -61,6 +61,7 @@ func TestKernelsComputeTheirFormulasAtTheLimits(t *testing.T) {
 				"addPoints": func() { c.addPoints(as[point](out), as[point](a), as[point](b)) },
 				"addAffine": func() { c.addAffine(as[point](out), as[point](a), as[affine](b)) },
 				"double":    func() { c.double(as[point](out), as[point](a)) },
+				"extend":    func() { c.extend(as[point](out), as[affine](a)) },
 			}
 			for _, claim := range claims {
 				calls[claim.kernel]()
@@ -117,6 +118,48 @@ func TestWordsAreMovedToTheRightLanes(t *testing.T) {
 				c.spread(&c.addend, in, lane, negate)
 				if c.addend != want || c.decoding.x[0] != zero {
 					t.Fatalf("spread of lane %d, negating %08b", lane, negate)
+				}
+			}
+		}
+	})
+}
+
+func TestRecordsArePickedWithEitherSign(t *testing.T) {
+	eachKernels(t, func(t *testing.T, c *curve, f *forge) {
+		for negate := range 1 << width {
+			from := f.extremes()
+			for n := 0; negate%2 == 1 && n < 3*5*width; n++ { // words that all differ
+				from[n/5/width][n/width%5][n%width] = f.Uint64N(maxLimb)
+			}
+			var records [3 * width]record
+			c.file((*[width]record)(records[width:]), as[affine](from))
+			if [width]record(records[:]) != [width]record{} || [width]record(records[2*width:]) != [width]record{} {
+				t.Fatal("file wrote out of bounds")
+			}
+			var now step
+			var got, want [4]element
+			for lane, source := range f.Perm(width) {
+				negated := negate >> lane & 1
+				now[lane] = choice(width+source) | choice(negated)<<31
+				for i, twiceP := range [5]uint64{2 * (limbMask - 18), maxNegated, maxNegated, maxNegated, maxNegated} {
+					want[0][i][lane] = from[negated][i][source]
+					want[1][i][lane] = from[1-negated][i][source]
+					want[2][i][lane] = [2]uint64{from[2][i][source], twiceP - from[2][i][source]}[negated]
+				}
+			}
+			c.pick(as[affine](&got), &records[0], &now, new(step))
+			if got != want {
+				t.Fatalf("picking %x gave %x, and not %x", now, got, want)
+			}
+			// Only these limbs are ever as large as maxNegated.
+			p := f.extremes()
+			c.addAffine(as[point](&got), as[point](p), as[affine](&want))
+			for lane := range width {
+				first := numbers{p[0].number(lane), p[1].number(lane), p[2].number(lane), p[3].number(lane)}
+				for n, sum := range addition(first, want[0].number(lane), want[1].number(lane), want[2].number(lane), big.NewInt(1)) {
+					if got[n].number(lane).Cmp(residue(sum)) != 0 {
+						t.Fatalf("adding %x to %x", want, *p)
+					}
 				}
 			}
 		}

@@ -17,14 +17,14 @@ func vectorMethods() (found []*method) {
 
 var ifma = kernels{
 	add: addIFMA, subtract: subtractIFMA, multiply: multiplyIFMA, square: squareIFMA,
-	addPoints: addPointsIFMA, addAffine: addAffineIFMA, double: doubleIFMA,
-	gather: gatherIFMA, scatter: scatterIFMA, spread: spreadIFMA,
+	addPoints: addPointsIFMA, addAffine: addAffineIFMA, double: doubleIFMA, extend: extendIFMA,
+	gather: gatherIFMA, scatter: scatterIFMA, spread: spreadIFMA, file: fileIFMA, pick: pickIFMA,
 }
 
 var avx2 = kernels{
 	add: addAVX2, subtract: subtractAVX2, multiply: multiplyAVX2, square: squareAVX2,
-	addPoints: addPointsAVX2, addAffine: addAffineAVX2, double: doubleAVX2,
-	gather: gatherAVX2, scatter: scatterAVX2, spread: spreadAVX2,
+	addPoints: addPointsAVX2, addAffine: addAffineAVX2, double: doubleAVX2, extend: extendAVX2,
+	gather: gatherAVX2, scatter: scatterAVX2, spread: spreadAVX2, file: fileAVX2, pick: pickAVX2,
 }
 
 func addIFMA(out, a, b *element, n int)
@@ -34,6 +34,9 @@ func squareIFMA(out, a *element, n int)
 func addPointsIFMA(out, p, q *point)
 func addAffineIFMA(out, p *point, q *affine)
 func doubleIFMA(out, p *point)
+func extendIFMA(out *point, q *affine)
+func fileIFMA(records *[width]record, from *affine)
+func pickIFMA(out *affine, records *record, now, soon *step)
 func gatherIFMA(p *point, singles *[width]*single)
 func scatterIFMA(p *point, singles *[width]*single)
 func spreadIFMA(out *affine, from *decoded, lane, negate int)
@@ -45,6 +48,9 @@ func squareAVX2(out, a *element, n int)
 func addPointsAVX2(out, p, q *point)
 func addAffineAVX2(out, p *point, q *affine)
 func doubleAVX2(out, p *point)
+func extendAVX2(out *point, q *affine)
+func fileAVX2(records *[width]record, from *affine)
+func pickAVX2(out *affine, records *record, now, soon *step)
 func gatherAVX2(p *point, singles *[width]*single)
 func scatterAVX2(p *point, singles *[width]*single)
 func spreadAVX2(out *affine, from *decoded, lane, negate int)
@@ -55,7 +61,8 @@ func startSHA512(state *[8][width]uint64)
 //go:noescape
 func blockSHA512(state *[8][width]uint64, blocks *[width]*[128]byte)
 
-// blocksSHA256 hashes the first 1 to 4 blocks of each lane.
+// sumSHA256 hashes 1 to 16 messages that lie end to end, each in the first blocks of a frame, after so many leading bytes of that.
+// It reads them all before it writes any digest.
 //
 //go:noescape
-func blocksSHA256(digests *[Hashes][32]byte, padded *[Hashes][256]byte, blocks int)
+func sumSHA256(digests, messages *byte, frame *frame, blocks, lead, length, count int)

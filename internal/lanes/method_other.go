@@ -6,6 +6,6 @@ func vectorMethods() []*method { return nil }
 
 const noAssembly = "lanes: no method hashes in lanes on this platform"
 
-func startSHA512(*[8][width]uint64)                           { panic(noAssembly) }
-func blockSHA512(*[8][width]uint64, *[width]*[128]byte)       { panic(noAssembly) }
-func blocksSHA256(*[Hashes][32]byte, *[Hashes][256]byte, int) { panic(noAssembly) }
+func startSHA512(*[8][width]uint64)                     { panic(noAssembly) }
+func blockSHA512(*[8][width]uint64, *[width]*[128]byte) { panic(noAssembly) }
+func sumSHA256(_, _ *byte, _ *frame, _, _, _, _ int)    { panic(noAssembly) }

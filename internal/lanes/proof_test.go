@@ -16,7 +16,7 @@ type numbers = []*big.Int
 type claim struct {
 	kernel  string
 	inputs  []string
-	sizes   []int // of the inputs, in elements. The output has the size of the first
+	sizes   []int // of the inputs, in elements
 	formula func(a, b numbers) numbers
 }
 
@@ -31,8 +31,29 @@ var claims = []claim{
 	{"addPoints", []string{"p", "q"}, []int{4, 4}, func(p, q numbers) numbers {
 		return addition(p, plus(q[1], q[0]), minus(q[1], q[0]), times(plus(bigD, bigD), q[3]), q[2])
 	}},
-	{"addAffine", []string{"p", "q"}, []int{4, 3}, func(p, q numbers) numbers { return addition(p, q[0], q[1], q[2], big.NewInt(1)) }},
+	{"addAffine", []string{"p", "q"}, []int{4, affineSize}, func(p, q numbers) numbers { return addition(p, q[0], q[1], q[2], big.NewInt(1)) }},
 	{"double", []string{"p"}, []int{4}, doubling},
+	{"extend", []string{"q"}, []int{affineSize}, func(q, _ numbers) numbers {
+		return numbers{minus(q[0], q[1]), plus(q[0], q[1]), big.NewInt(2), times(q[2], new(big.Int).ModInverse(bigD, prime))}
+	}},
+}
+
+const affineSize = 3
+
+// outSize is that of the first input, or of a point if that is an affine.
+func (c claim) outSize() int {
+	if c.sizes[0] == affineSize {
+		return 4
+	}
+	return c.sizes[0]
+}
+
+// boundOf returns the bound on the limbs of an input's nth element.
+func boundOf(size, n int, bound uint64) uint64 {
+	if size == affineSize && n == 2 {
+		return max(bound, maxNegated)
+	}
+	return bound
 }
 
 var bigD = residue(times(big.NewInt(-121665), new(big.Int).ModInverse(big.NewInt(121666), prime)))
@@ -81,11 +102,11 @@ func (c claim) prove(source, suffix string, bound uint64, places [3]int, frame i
 	}()
 	m.scalars["n"] = repeats
 	m.scalars["out"] = places[0] << 20
-	m.allowWrites(m.scalars["out"], c.sizes[0]*elementSize)
-	for i, name := range c.inputs {
+	m.allowWrites(m.scalars["out"], c.outSize()*elementSize)
+	for i, name := range slices.Backward(c.inputs) { // so that what is both a point and an affine has a point's bounds
 		m.scalars[name] = places[1+i] << 20
 		for offset := 0; offset < c.sizes[i]*elementSize; offset += 8 {
-			m.memory[m.scalars[name]+offset] = unknown(bound)
+			m.memory[m.scalars[name]+offset] = unknown(boundOf(c.sizes[i], offset/elementSize, bound))
 		}
 	}
 	var inputs [width][2]numbers
@@ -96,7 +117,7 @@ func (c claim) prove(source, suffix string, bound uint64, places [3]int, frame i
 	}
 	m.call(c.kernel+suffix, frame)
 	for lane, in := range inputs {
-		got := m.numbersAt(m.scalars["out"], c.sizes[0], lane, maxLimb)
+		got := m.numbersAt(m.scalars["out"], c.outSize(), lane, maxLimb)
 		for i, want := range c.formula(in[0], in[1]) {
 			insist(residue(minus(got[i], want)).Sign() == 0, "element %d of lane %d is not what the formula gives", i, lane)
 		}
@@ -110,7 +131,7 @@ func (m *machine) numbersAt(address, count, lane int, bound uint64) (all numbers
 		sum := new(big.Int)
 		for i := range 5 {
 			limb, set := m.memory[address+n*elementSize+8*(i*width+lane)]
-			insist(set && limb.most.Uint64() <= bound, "limb %d of element %d is unset, or may be as much as %#x", i, n, limb.most)
+			insist(set && limb.most.Uint64() <= boundOf(count, n, bound), "limb %d of element %d is unset, or may be as much as %#x", i, n, limb.most)
 			sum.Add(sum, new(big.Int).Lsh(limb.shadow, uint(51*i)))
 		}
 		all = append(all, sum)
@@ -133,7 +154,7 @@ func assembly(t *testing.T, suffix string) string {
 func TestEveryKernelKeepsItsBoundsAndComputesItsFormula(t *testing.T) {
 	for _, suffix := range suffixes {
 		source := assembly(t, suffix)
-		const movers = 3 // gather, scatter and spread, which compute nothing
+		const movers = 5 // gather, scatter, spread, file and pick, which take each word alone
 		if count := strings.Count(source, "\nTEXT "); count != len(claims)+movers {
 			t.Errorf("%s has %d kernels, and there are claims for %d", suffix, count-movers, len(claims))
 		}

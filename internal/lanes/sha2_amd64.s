@@ -60,93 +60,93 @@ TEXT ·blockSHA512(SB), $0-16
 	VINSERTI32X4    $0x03, (CX), Z1, Z1
 	VPUNPCKLQDQ     Z1, Z0, Z2
 	VPUNPCKHQDQ     Z1, Z0, Z0
-	VPSHUFB         swap64<>+0(SB), Z2, Z1
-	VPSHUFB         swap64<>+0(SB), Z0, Z0
-	VBROADCASTI32X4 16(DX), Z2
-	VINSERTI32X4    $0x01, 16(SI), Z2, Z2
-	VINSERTI32X4    $0x02, 16(R8), Z2, Z2
-	VINSERTI32X4    $0x03, 16(R10), Z2, Z2
+	VBROADCASTI32X4 16(DX), Z1
+	VINSERTI32X4    $0x01, 16(SI), Z1, Z1
+	VINSERTI32X4    $0x02, 16(R8), Z1, Z1
+	VINSERTI32X4    $0x03, 16(R10), Z1, Z1
 	VBROADCASTI32X4 16(BX), Z3
 	VINSERTI32X4    $0x01, 16(DI), Z3, Z3
 	VINSERTI32X4    $0x02, 16(R9), Z3, Z3
 	VINSERTI32X4    $0x03, 16(CX), Z3, Z3
-	VPUNPCKLQDQ     Z3, Z2, Z4
-	VPUNPCKHQDQ     Z3, Z2, Z2
-	VPSHUFB         swap64<>+0(SB), Z4, Z3
-	VPSHUFB         swap64<>+0(SB), Z2, Z2
-	VBROADCASTI32X4 32(DX), Z4
-	VINSERTI32X4    $0x01, 32(SI), Z4, Z4
-	VINSERTI32X4    $0x02, 32(R8), Z4, Z4
-	VINSERTI32X4    $0x03, 32(R10), Z4, Z4
+	VPUNPCKLQDQ     Z3, Z1, Z4
+	VPUNPCKHQDQ     Z3, Z1, Z1
+	VBROADCASTI32X4 32(DX), Z3
+	VINSERTI32X4    $0x01, 32(SI), Z3, Z3
+	VINSERTI32X4    $0x02, 32(R8), Z3, Z3
+	VINSERTI32X4    $0x03, 32(R10), Z3, Z3
 	VBROADCASTI32X4 32(BX), Z5
 	VINSERTI32X4    $0x01, 32(DI), Z5, Z5
 	VINSERTI32X4    $0x02, 32(R9), Z5, Z5
 	VINSERTI32X4    $0x03, 32(CX), Z5, Z5
-	VPUNPCKLQDQ     Z5, Z4, Z6
-	VPUNPCKHQDQ     Z5, Z4, Z4
-	VPSHUFB         swap64<>+0(SB), Z6, Z5
-	VPSHUFB         swap64<>+0(SB), Z4, Z4
-	VBROADCASTI32X4 48(DX), Z6
-	VINSERTI32X4    $0x01, 48(SI), Z6, Z6
-	VINSERTI32X4    $0x02, 48(R8), Z6, Z6
-	VINSERTI32X4    $0x03, 48(R10), Z6, Z6
+	VPUNPCKLQDQ     Z5, Z3, Z6
+	VPUNPCKHQDQ     Z5, Z3, Z3
+	VBROADCASTI32X4 48(DX), Z5
+	VINSERTI32X4    $0x01, 48(SI), Z5, Z5
+	VINSERTI32X4    $0x02, 48(R8), Z5, Z5
+	VINSERTI32X4    $0x03, 48(R10), Z5, Z5
 	VBROADCASTI32X4 48(BX), Z7
 	VINSERTI32X4    $0x01, 48(DI), Z7, Z7
 	VINSERTI32X4    $0x02, 48(R9), Z7, Z7
 	VINSERTI32X4    $0x03, 48(CX), Z7, Z7
-	VPUNPCKLQDQ     Z7, Z6, Z8
-	VPUNPCKHQDQ     Z7, Z6, Z6
-	VPSHUFB         swap64<>+0(SB), Z8, Z7
-	VPSHUFB         swap64<>+0(SB), Z6, Z6
-	VBROADCASTI32X4 64(DX), Z8
-	VINSERTI32X4    $0x01, 64(SI), Z8, Z8
-	VINSERTI32X4    $0x02, 64(R8), Z8, Z8
-	VINSERTI32X4    $0x03, 64(R10), Z8, Z8
+	VPUNPCKLQDQ     Z7, Z5, Z8
+	VPUNPCKHQDQ     Z7, Z5, Z5
+	VBROADCASTI32X4 64(DX), Z7
+	VINSERTI32X4    $0x01, 64(SI), Z7, Z7
+	VINSERTI32X4    $0x02, 64(R8), Z7, Z7
+	VINSERTI32X4    $0x03, 64(R10), Z7, Z7
 	VBROADCASTI32X4 64(BX), Z9
 	VINSERTI32X4    $0x01, 64(DI), Z9, Z9
 	VINSERTI32X4    $0x02, 64(R9), Z9, Z9
 	VINSERTI32X4    $0x03, 64(CX), Z9, Z9
-	VPUNPCKLQDQ     Z9, Z8, Z10
-	VPUNPCKHQDQ     Z9, Z8, Z8
-	VPSHUFB         swap64<>+0(SB), Z10, Z9
-	VPSHUFB         swap64<>+0(SB), Z8, Z8
-	VBROADCASTI32X4 80(DX), Z10
-	VINSERTI32X4    $0x01, 80(SI), Z10, Z10
-	VINSERTI32X4    $0x02, 80(R8), Z10, Z10
-	VINSERTI32X4    $0x03, 80(R10), Z10, Z10
+	VPUNPCKLQDQ     Z9, Z7, Z10
+	VPUNPCKHQDQ     Z9, Z7, Z7
+	VBROADCASTI32X4 80(DX), Z9
+	VINSERTI32X4    $0x01, 80(SI), Z9, Z9
+	VINSERTI32X4    $0x02, 80(R8), Z9, Z9
+	VINSERTI32X4    $0x03, 80(R10), Z9, Z9
 	VBROADCASTI32X4 80(BX), Z11
 	VINSERTI32X4    $0x01, 80(DI), Z11, Z11
 	VINSERTI32X4    $0x02, 80(R9), Z11, Z11
 	VINSERTI32X4    $0x03, 80(CX), Z11, Z11
-	VPUNPCKLQDQ     Z11, Z10, Z12
-	VPUNPCKHQDQ     Z11, Z10, Z10
-	VPSHUFB         swap64<>+0(SB), Z12, Z11
-	VPSHUFB         swap64<>+0(SB), Z10, Z10
-	VBROADCASTI32X4 96(DX), Z12
-	VINSERTI32X4    $0x01, 96(SI), Z12, Z12
-	VINSERTI32X4    $0x02, 96(R8), Z12, Z12
-	VINSERTI32X4    $0x03, 96(R10), Z12, Z12
+	VPUNPCKLQDQ     Z11, Z9, Z12
+	VPUNPCKHQDQ     Z11, Z9, Z9
+	VBROADCASTI32X4 96(DX), Z11
+	VINSERTI32X4    $0x01, 96(SI), Z11, Z11
+	VINSERTI32X4    $0x02, 96(R8), Z11, Z11
+	VINSERTI32X4    $0x03, 96(R10), Z11, Z11
 	VBROADCASTI32X4 96(BX), Z13
 	VINSERTI32X4    $0x01, 96(DI), Z13, Z13
 	VINSERTI32X4    $0x02, 96(R9), Z13, Z13
 	VINSERTI32X4    $0x03, 96(CX), Z13, Z13
-	VPUNPCKLQDQ     Z13, Z12, Z14
-	VPUNPCKHQDQ     Z13, Z12, Z12
-	VPSHUFB         swap64<>+0(SB), Z14, Z13
-	VPSHUFB         swap64<>+0(SB), Z12, Z12
-	VBROADCASTI32X4 112(DX), Z14
-	VINSERTI32X4    $0x01, 112(SI), Z14, Z14
-	VINSERTI32X4    $0x02, 112(R8), Z14, Z14
-	VINSERTI32X4    $0x03, 112(R10), Z14, Z14
+	VPUNPCKLQDQ     Z13, Z11, Z14
+	VPUNPCKHQDQ     Z13, Z11, Z11
+	VBROADCASTI32X4 112(DX), Z13
+	VINSERTI32X4    $0x01, 112(SI), Z13, Z13
+	VINSERTI32X4    $0x02, 112(R8), Z13, Z13
+	VINSERTI32X4    $0x03, 112(R10), Z13, Z13
 	VBROADCASTI32X4 112(BX), Z15
 	VINSERTI32X4    $0x01, 112(DI), Z15, Z15
 	VINSERTI32X4    $0x02, 112(R9), Z15, Z15
 	VINSERTI32X4    $0x03, 112(CX), Z15, Z15
-	VPUNPCKLQDQ     Z15, Z14, Z16
-	VPUNPCKHQDQ     Z15, Z14, Z14
-	VPSHUFB         swap64<>+0(SB), Z16, Z15
+	VPUNPCKLQDQ     Z15, Z13, Z16
+	VPUNPCKHQDQ     Z15, Z13, Z13
+	VPSHUFB         swap64<>+0(SB), Z2, Z2
+	VPSHUFB         swap64<>+0(SB), Z0, Z0
+	VPSHUFB         swap64<>+0(SB), Z4, Z4
+	VPSHUFB         swap64<>+0(SB), Z1, Z1
+	VPSHUFB         swap64<>+0(SB), Z6, Z6
+	VPSHUFB         swap64<>+0(SB), Z3, Z3
+	VPSHUFB         swap64<>+0(SB), Z8, Z8
+	VPSHUFB         swap64<>+0(SB), Z5, Z5
+	VPSHUFB         swap64<>+0(SB), Z10, Z10
+	VPSHUFB         swap64<>+0(SB), Z7, Z7
+	VPSHUFB         swap64<>+0(SB), Z12, Z12
+	VPSHUFB         swap64<>+0(SB), Z9, Z9
 	VPSHUFB         swap64<>+0(SB), Z14, Z14
-	VMOVDQU64       (AX), Z16
+	VPSHUFB         swap64<>+0(SB), Z11, Z11
+	VPSHUFB         swap64<>+0(SB), Z16, Z16
+	VPSHUFB         swap64<>+0(SB), Z13, Z13
+	VMOVDQU64       (AX), Z15
 	VMOVDQU64       64(AX), Z17
 	VMOVDQU64       128(AX), Z18
 	VMOVDQU64       192(AX), Z19
@@ -156,7 +156,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VMOVDQU64       448(AX), Z23
 	VPBROADCASTQ    roundConstants<>+0(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z1, Z23, Z23
+	VPADDQ          Z2, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -166,12 +166,12 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPBROADCASTQ    roundConstants<>+8(SB), Z24
@@ -187,7 +187,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
@@ -196,7 +196,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPBROADCASTQ    roundConstants<>+16(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z3, Z21, Z21
+	VPADDQ          Z4, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -207,7 +207,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
@@ -216,7 +216,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPBROADCASTQ    roundConstants<>+24(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z2, Z20, Z20
+	VPADDQ          Z1, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -225,7 +225,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -236,13 +236,13 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z20, Z20
 	VPBROADCASTQ    roundConstants<>+32(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z6, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -256,9 +256,9 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z19, Z19
 	VPBROADCASTQ    roundConstants<>+40(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z4, Z18, Z18
+	VPADDQ          Z3, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -276,9 +276,9 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z18, Z18
 	VPBROADCASTQ    roundConstants<>+48(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z7, Z17, Z17
+	VPADDQ          Z8, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -295,28 +295,28 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPBROADCASTQ    roundConstants<>+56(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z6, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z5, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPBROADCASTQ    roundConstants<>+64(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z9, Z23, Z23
+	VPADDQ          Z10, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -326,17 +326,17 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPBROADCASTQ    roundConstants<>+72(SB), Z24
 	VPADDQ          Z24, Z22, Z22
-	VPADDQ          Z8, Z22, Z22
+	VPADDQ          Z7, Z22, Z22
 	VMOVDQU64       Z19, Z24
 	VPTERNLOGQ      $0xca, Z21, Z20, Z24
 	VPADDQ          Z24, Z22, Z22
@@ -347,7 +347,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
@@ -356,7 +356,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPBROADCASTQ    roundConstants<>+80(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z11, Z21, Z21
+	VPADDQ          Z12, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -367,7 +367,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
@@ -376,7 +376,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPBROADCASTQ    roundConstants<>+88(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z10, Z20, Z20
+	VPADDQ          Z9, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -385,7 +385,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -396,13 +396,13 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z20, Z20
 	VPBROADCASTQ    roundConstants<>+96(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z14, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -416,9 +416,9 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z19, Z19
 	VPBROADCASTQ    roundConstants<>+104(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z12, Z18, Z18
+	VPADDQ          Z11, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -436,9 +436,9 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z18, Z18
 	VPBROADCASTQ    roundConstants<>+112(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z15, Z17, Z17
+	VPADDQ          Z16, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -455,39 +455,39 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPBROADCASTQ    roundConstants<>+120(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z14, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z13, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x01, Z0, Z24
 	VPRORQ          $0x08, Z0, Z25
 	VPSRLQ          $0x07, Z0, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z1, Z1
-	VPADDQ          Z8, Z1, Z1
-	VPRORQ          $0x13, Z15, Z24
-	VPRORQ          $0x3d, Z15, Z25
-	VPSRLQ          $0x06, Z15, Z26
+	VPADDQ          Z24, Z2, Z2
+	VPADDQ          Z7, Z2, Z2
+	VPRORQ          $0x13, Z16, Z24
+	VPRORQ          $0x3d, Z16, Z25
+	VPSRLQ          $0x06, Z16, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z1, Z1
+	VPADDQ          Z24, Z2, Z2
 	VPBROADCASTQ    roundConstants<>+128(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z1, Z23, Z23
+	VPADDQ          Z2, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -497,23 +497,23 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x01, Z3, Z24
-	VPRORQ          $0x08, Z3, Z25
-	VPSRLQ          $0x07, Z3, Z26
+	VPRORQ          $0x01, Z4, Z24
+	VPRORQ          $0x08, Z4, Z25
+	VPSRLQ          $0x07, Z4, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z0, Z0
-	VPADDQ          Z11, Z0, Z0
-	VPRORQ          $0x13, Z14, Z24
-	VPRORQ          $0x3d, Z14, Z25
-	VPSRLQ          $0x06, Z14, Z26
+	VPADDQ          Z12, Z0, Z0
+	VPRORQ          $0x13, Z13, Z24
+	VPRORQ          $0x3d, Z13, Z25
+	VPSRLQ          $0x06, Z13, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z0, Z0
 	VPBROADCASTQ    roundConstants<>+136(SB), Z24
@@ -529,27 +529,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
 	VPRORQ          $0x27, Z23, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z22, Z22
-	VPRORQ          $0x01, Z2, Z24
-	VPRORQ          $0x08, Z2, Z25
-	VPSRLQ          $0x07, Z2, Z26
+	VPRORQ          $0x01, Z1, Z24
+	VPRORQ          $0x08, Z1, Z25
+	VPSRLQ          $0x07, Z1, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z3, Z3
-	VPADDQ          Z10, Z3, Z3
-	VPRORQ          $0x13, Z1, Z24
-	VPRORQ          $0x3d, Z1, Z25
-	VPSRLQ          $0x06, Z1, Z26
+	VPADDQ          Z24, Z4, Z4
+	VPADDQ          Z9, Z4, Z4
+	VPRORQ          $0x13, Z2, Z24
+	VPRORQ          $0x3d, Z2, Z25
+	VPSRLQ          $0x06, Z2, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z3, Z3
+	VPADDQ          Z24, Z4, Z4
 	VPBROADCASTQ    roundConstants<>+144(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z3, Z21, Z21
+	VPADDQ          Z4, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -560,27 +560,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
 	VPRORQ          $0x27, Z22, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z21, Z21
-	VPRORQ          $0x01, Z5, Z24
-	VPRORQ          $0x08, Z5, Z25
-	VPSRLQ          $0x07, Z5, Z26
+	VPRORQ          $0x01, Z6, Z24
+	VPRORQ          $0x08, Z6, Z25
+	VPSRLQ          $0x07, Z6, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z2, Z2
-	VPADDQ          Z13, Z2, Z2
+	VPADDQ          Z24, Z1, Z1
+	VPADDQ          Z14, Z1, Z1
 	VPRORQ          $0x13, Z0, Z24
 	VPRORQ          $0x3d, Z0, Z25
 	VPSRLQ          $0x06, Z0, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z2, Z2
+	VPADDQ          Z24, Z1, Z1
 	VPBROADCASTQ    roundConstants<>+152(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z2, Z20, Z20
+	VPADDQ          Z1, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -589,7 +589,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -598,26 +598,26 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPRORQ          $0x01, Z4, Z24
-	VPRORQ          $0x08, Z4, Z25
-	VPSRLQ          $0x07, Z4, Z26
+	VPRORQ          $0x01, Z3, Z24
+	VPRORQ          $0x08, Z3, Z25
+	VPSRLQ          $0x07, Z3, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z5, Z5
-	VPADDQ          Z12, Z5, Z5
-	VPRORQ          $0x13, Z3, Z24
-	VPRORQ          $0x3d, Z3, Z25
-	VPSRLQ          $0x06, Z3, Z26
+	VPADDQ          Z24, Z6, Z6
+	VPADDQ          Z11, Z6, Z6
+	VPRORQ          $0x13, Z4, Z24
+	VPRORQ          $0x3d, Z4, Z25
+	VPSRLQ          $0x06, Z4, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z5, Z5
+	VPADDQ          Z24, Z6, Z6
 	VPBROADCASTQ    roundConstants<>+160(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z6, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -629,22 +629,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z20, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x01, Z7, Z24
-	VPRORQ          $0x08, Z7, Z25
-	VPSRLQ          $0x07, Z7, Z26
+	VPRORQ          $0x01, Z8, Z24
+	VPRORQ          $0x08, Z8, Z25
+	VPSRLQ          $0x07, Z8, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z4, Z4
-	VPADDQ          Z15, Z4, Z4
-	VPRORQ          $0x13, Z2, Z24
-	VPRORQ          $0x3d, Z2, Z25
-	VPSRLQ          $0x06, Z2, Z26
+	VPADDQ          Z24, Z3, Z3
+	VPADDQ          Z16, Z3, Z3
+	VPRORQ          $0x13, Z1, Z24
+	VPRORQ          $0x3d, Z1, Z25
+	VPSRLQ          $0x06, Z1, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z4, Z4
+	VPADDQ          Z24, Z3, Z3
 	VPBROADCASTQ    roundConstants<>+168(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z4, Z18, Z18
+	VPADDQ          Z3, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -660,22 +660,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z19, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z18, Z18
-	VPRORQ          $0x01, Z6, Z24
-	VPRORQ          $0x08, Z6, Z25
-	VPSRLQ          $0x07, Z6, Z26
+	VPRORQ          $0x01, Z5, Z24
+	VPRORQ          $0x08, Z5, Z25
+	VPSRLQ          $0x07, Z5, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z7, Z7
-	VPADDQ          Z14, Z7, Z7
-	VPRORQ          $0x13, Z5, Z24
-	VPRORQ          $0x3d, Z5, Z25
-	VPSRLQ          $0x06, Z5, Z26
+	VPADDQ          Z24, Z8, Z8
+	VPADDQ          Z13, Z8, Z8
+	VPRORQ          $0x13, Z6, Z24
+	VPRORQ          $0x3d, Z6, Z25
+	VPSRLQ          $0x06, Z6, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z7, Z7
+	VPADDQ          Z24, Z8, Z8
 	VPBROADCASTQ    roundConstants<>+176(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z7, Z17, Z17
+	VPADDQ          Z8, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -691,51 +691,51 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z18, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
-	VPRORQ          $0x01, Z9, Z24
-	VPRORQ          $0x08, Z9, Z25
-	VPSRLQ          $0x07, Z9, Z26
+	VPRORQ          $0x01, Z10, Z24
+	VPRORQ          $0x08, Z10, Z25
+	VPSRLQ          $0x07, Z10, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z6, Z6
-	VPADDQ          Z1, Z6, Z6
-	VPRORQ          $0x13, Z4, Z24
-	VPRORQ          $0x3d, Z4, Z25
-	VPSRLQ          $0x06, Z4, Z26
+	VPADDQ          Z24, Z5, Z5
+	VPADDQ          Z2, Z5, Z5
+	VPRORQ          $0x13, Z3, Z24
+	VPRORQ          $0x3d, Z3, Z25
+	VPSRLQ          $0x06, Z3, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z6, Z6
+	VPADDQ          Z24, Z5, Z5
 	VPBROADCASTQ    roundConstants<>+184(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z6, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z5, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPRORQ          $0x01, Z8, Z24
-	VPRORQ          $0x08, Z8, Z25
-	VPSRLQ          $0x07, Z8, Z26
+	VPADDQ          Z24, Z15, Z15
+	VPRORQ          $0x01, Z7, Z24
+	VPRORQ          $0x08, Z7, Z25
+	VPSRLQ          $0x07, Z7, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z9, Z9
-	VPADDQ          Z0, Z9, Z9
-	VPRORQ          $0x13, Z7, Z24
-	VPRORQ          $0x3d, Z7, Z25
-	VPSRLQ          $0x06, Z7, Z26
+	VPADDQ          Z24, Z10, Z10
+	VPADDQ          Z0, Z10, Z10
+	VPRORQ          $0x13, Z8, Z24
+	VPRORQ          $0x3d, Z8, Z25
+	VPSRLQ          $0x06, Z8, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z9, Z9
+	VPADDQ          Z24, Z10, Z10
 	VPBROADCASTQ    roundConstants<>+192(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z9, Z23, Z23
+	VPADDQ          Z10, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -745,28 +745,28 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x01, Z11, Z24
-	VPRORQ          $0x08, Z11, Z25
-	VPSRLQ          $0x07, Z11, Z26
+	VPRORQ          $0x01, Z12, Z24
+	VPRORQ          $0x08, Z12, Z25
+	VPSRLQ          $0x07, Z12, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z8, Z8
-	VPADDQ          Z3, Z8, Z8
-	VPRORQ          $0x13, Z6, Z24
-	VPRORQ          $0x3d, Z6, Z25
-	VPSRLQ          $0x06, Z6, Z26
+	VPADDQ          Z24, Z7, Z7
+	VPADDQ          Z4, Z7, Z7
+	VPRORQ          $0x13, Z5, Z24
+	VPRORQ          $0x3d, Z5, Z25
+	VPSRLQ          $0x06, Z5, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z8, Z8
+	VPADDQ          Z24, Z7, Z7
 	VPBROADCASTQ    roundConstants<>+200(SB), Z24
 	VPADDQ          Z24, Z22, Z22
-	VPADDQ          Z8, Z22, Z22
+	VPADDQ          Z7, Z22, Z22
 	VMOVDQU64       Z19, Z24
 	VPTERNLOGQ      $0xca, Z21, Z20, Z24
 	VPADDQ          Z24, Z22, Z22
@@ -777,27 +777,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
 	VPRORQ          $0x27, Z23, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z22, Z22
-	VPRORQ          $0x01, Z10, Z24
-	VPRORQ          $0x08, Z10, Z25
-	VPSRLQ          $0x07, Z10, Z26
+	VPRORQ          $0x01, Z9, Z24
+	VPRORQ          $0x08, Z9, Z25
+	VPSRLQ          $0x07, Z9, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z11, Z11
-	VPADDQ          Z2, Z11, Z11
-	VPRORQ          $0x13, Z9, Z24
-	VPRORQ          $0x3d, Z9, Z25
-	VPSRLQ          $0x06, Z9, Z26
+	VPADDQ          Z24, Z12, Z12
+	VPADDQ          Z1, Z12, Z12
+	VPRORQ          $0x13, Z10, Z24
+	VPRORQ          $0x3d, Z10, Z25
+	VPSRLQ          $0x06, Z10, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z11, Z11
+	VPADDQ          Z24, Z12, Z12
 	VPBROADCASTQ    roundConstants<>+208(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z11, Z21, Z21
+	VPADDQ          Z12, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -808,27 +808,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
 	VPRORQ          $0x27, Z22, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z21, Z21
-	VPRORQ          $0x01, Z13, Z24
-	VPRORQ          $0x08, Z13, Z25
-	VPSRLQ          $0x07, Z13, Z26
+	VPRORQ          $0x01, Z14, Z24
+	VPRORQ          $0x08, Z14, Z25
+	VPSRLQ          $0x07, Z14, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z10, Z10
-	VPADDQ          Z5, Z10, Z10
-	VPRORQ          $0x13, Z8, Z24
-	VPRORQ          $0x3d, Z8, Z25
-	VPSRLQ          $0x06, Z8, Z26
+	VPADDQ          Z24, Z9, Z9
+	VPADDQ          Z6, Z9, Z9
+	VPRORQ          $0x13, Z7, Z24
+	VPRORQ          $0x3d, Z7, Z25
+	VPSRLQ          $0x06, Z7, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z10, Z10
+	VPADDQ          Z24, Z9, Z9
 	VPBROADCASTQ    roundConstants<>+216(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z10, Z20, Z20
+	VPADDQ          Z9, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -837,7 +837,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -846,26 +846,26 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPRORQ          $0x01, Z12, Z24
-	VPRORQ          $0x08, Z12, Z25
-	VPSRLQ          $0x07, Z12, Z26
+	VPRORQ          $0x01, Z11, Z24
+	VPRORQ          $0x08, Z11, Z25
+	VPSRLQ          $0x07, Z11, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z13, Z13
-	VPADDQ          Z4, Z13, Z13
-	VPRORQ          $0x13, Z11, Z24
-	VPRORQ          $0x3d, Z11, Z25
-	VPSRLQ          $0x06, Z11, Z26
+	VPADDQ          Z24, Z14, Z14
+	VPADDQ          Z3, Z14, Z14
+	VPRORQ          $0x13, Z12, Z24
+	VPRORQ          $0x3d, Z12, Z25
+	VPSRLQ          $0x06, Z12, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z13, Z13
+	VPADDQ          Z24, Z14, Z14
 	VPBROADCASTQ    roundConstants<>+224(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z14, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -877,22 +877,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z20, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x01, Z15, Z24
-	VPRORQ          $0x08, Z15, Z25
-	VPSRLQ          $0x07, Z15, Z26
+	VPRORQ          $0x01, Z16, Z24
+	VPRORQ          $0x08, Z16, Z25
+	VPSRLQ          $0x07, Z16, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z12, Z12
-	VPADDQ          Z7, Z12, Z12
-	VPRORQ          $0x13, Z10, Z24
-	VPRORQ          $0x3d, Z10, Z25
-	VPSRLQ          $0x06, Z10, Z26
+	VPADDQ          Z24, Z11, Z11
+	VPADDQ          Z8, Z11, Z11
+	VPRORQ          $0x13, Z9, Z24
+	VPRORQ          $0x3d, Z9, Z25
+	VPSRLQ          $0x06, Z9, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z12, Z12
+	VPADDQ          Z24, Z11, Z11
 	VPBROADCASTQ    roundConstants<>+232(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z12, Z18, Z18
+	VPADDQ          Z11, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -908,22 +908,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z19, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z18, Z18
-	VPRORQ          $0x01, Z14, Z24
-	VPRORQ          $0x08, Z14, Z25
-	VPSRLQ          $0x07, Z14, Z26
+	VPRORQ          $0x01, Z13, Z24
+	VPRORQ          $0x08, Z13, Z25
+	VPSRLQ          $0x07, Z13, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z15, Z15
-	VPADDQ          Z6, Z15, Z15
-	VPRORQ          $0x13, Z13, Z24
-	VPRORQ          $0x3d, Z13, Z25
-	VPSRLQ          $0x06, Z13, Z26
+	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z5, Z16, Z16
+	VPRORQ          $0x13, Z14, Z24
+	VPRORQ          $0x3d, Z14, Z25
+	VPSRLQ          $0x06, Z14, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z24, Z16, Z16
 	VPBROADCASTQ    roundConstants<>+240(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z15, Z17, Z17
+	VPADDQ          Z16, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -939,51 +939,51 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z18, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
-	VPRORQ          $0x01, Z1, Z24
-	VPRORQ          $0x08, Z1, Z25
-	VPSRLQ          $0x07, Z1, Z26
+	VPRORQ          $0x01, Z2, Z24
+	VPRORQ          $0x08, Z2, Z25
+	VPSRLQ          $0x07, Z2, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z14, Z14
-	VPADDQ          Z9, Z14, Z14
-	VPRORQ          $0x13, Z12, Z24
-	VPRORQ          $0x3d, Z12, Z25
-	VPSRLQ          $0x06, Z12, Z26
+	VPADDQ          Z24, Z13, Z13
+	VPADDQ          Z10, Z13, Z13
+	VPRORQ          $0x13, Z11, Z24
+	VPRORQ          $0x3d, Z11, Z25
+	VPSRLQ          $0x06, Z11, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z14, Z14
+	VPADDQ          Z24, Z13, Z13
 	VPBROADCASTQ    roundConstants<>+248(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z14, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z13, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x01, Z0, Z24
 	VPRORQ          $0x08, Z0, Z25
 	VPSRLQ          $0x07, Z0, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z1, Z1
-	VPADDQ          Z8, Z1, Z1
-	VPRORQ          $0x13, Z15, Z24
-	VPRORQ          $0x3d, Z15, Z25
-	VPSRLQ          $0x06, Z15, Z26
+	VPADDQ          Z24, Z2, Z2
+	VPADDQ          Z7, Z2, Z2
+	VPRORQ          $0x13, Z16, Z24
+	VPRORQ          $0x3d, Z16, Z25
+	VPSRLQ          $0x06, Z16, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z1, Z1
+	VPADDQ          Z24, Z2, Z2
 	VPBROADCASTQ    roundConstants<>+256(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z1, Z23, Z23
+	VPADDQ          Z2, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -993,23 +993,23 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x01, Z3, Z24
-	VPRORQ          $0x08, Z3, Z25
-	VPSRLQ          $0x07, Z3, Z26
+	VPRORQ          $0x01, Z4, Z24
+	VPRORQ          $0x08, Z4, Z25
+	VPSRLQ          $0x07, Z4, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z0, Z0
-	VPADDQ          Z11, Z0, Z0
-	VPRORQ          $0x13, Z14, Z24
-	VPRORQ          $0x3d, Z14, Z25
-	VPSRLQ          $0x06, Z14, Z26
+	VPADDQ          Z12, Z0, Z0
+	VPRORQ          $0x13, Z13, Z24
+	VPRORQ          $0x3d, Z13, Z25
+	VPSRLQ          $0x06, Z13, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z0, Z0
 	VPBROADCASTQ    roundConstants<>+264(SB), Z24
@@ -1025,27 +1025,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
 	VPRORQ          $0x27, Z23, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z22, Z22
-	VPRORQ          $0x01, Z2, Z24
-	VPRORQ          $0x08, Z2, Z25
-	VPSRLQ          $0x07, Z2, Z26
+	VPRORQ          $0x01, Z1, Z24
+	VPRORQ          $0x08, Z1, Z25
+	VPSRLQ          $0x07, Z1, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z3, Z3
-	VPADDQ          Z10, Z3, Z3
-	VPRORQ          $0x13, Z1, Z24
-	VPRORQ          $0x3d, Z1, Z25
-	VPSRLQ          $0x06, Z1, Z26
+	VPADDQ          Z24, Z4, Z4
+	VPADDQ          Z9, Z4, Z4
+	VPRORQ          $0x13, Z2, Z24
+	VPRORQ          $0x3d, Z2, Z25
+	VPSRLQ          $0x06, Z2, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z3, Z3
+	VPADDQ          Z24, Z4, Z4
 	VPBROADCASTQ    roundConstants<>+272(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z3, Z21, Z21
+	VPADDQ          Z4, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -1056,27 +1056,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
 	VPRORQ          $0x27, Z22, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z21, Z21
-	VPRORQ          $0x01, Z5, Z24
-	VPRORQ          $0x08, Z5, Z25
-	VPSRLQ          $0x07, Z5, Z26
+	VPRORQ          $0x01, Z6, Z24
+	VPRORQ          $0x08, Z6, Z25
+	VPSRLQ          $0x07, Z6, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z2, Z2
-	VPADDQ          Z13, Z2, Z2
+	VPADDQ          Z24, Z1, Z1
+	VPADDQ          Z14, Z1, Z1
 	VPRORQ          $0x13, Z0, Z24
 	VPRORQ          $0x3d, Z0, Z25
 	VPSRLQ          $0x06, Z0, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z2, Z2
+	VPADDQ          Z24, Z1, Z1
 	VPBROADCASTQ    roundConstants<>+280(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z2, Z20, Z20
+	VPADDQ          Z1, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -1085,7 +1085,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -1094,26 +1094,26 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPRORQ          $0x01, Z4, Z24
-	VPRORQ          $0x08, Z4, Z25
-	VPSRLQ          $0x07, Z4, Z26
+	VPRORQ          $0x01, Z3, Z24
+	VPRORQ          $0x08, Z3, Z25
+	VPSRLQ          $0x07, Z3, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z5, Z5
-	VPADDQ          Z12, Z5, Z5
-	VPRORQ          $0x13, Z3, Z24
-	VPRORQ          $0x3d, Z3, Z25
-	VPSRLQ          $0x06, Z3, Z26
+	VPADDQ          Z24, Z6, Z6
+	VPADDQ          Z11, Z6, Z6
+	VPRORQ          $0x13, Z4, Z24
+	VPRORQ          $0x3d, Z4, Z25
+	VPSRLQ          $0x06, Z4, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z5, Z5
+	VPADDQ          Z24, Z6, Z6
 	VPBROADCASTQ    roundConstants<>+288(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z6, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -1125,22 +1125,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z20, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x01, Z7, Z24
-	VPRORQ          $0x08, Z7, Z25
-	VPSRLQ          $0x07, Z7, Z26
+	VPRORQ          $0x01, Z8, Z24
+	VPRORQ          $0x08, Z8, Z25
+	VPSRLQ          $0x07, Z8, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z4, Z4
-	VPADDQ          Z15, Z4, Z4
-	VPRORQ          $0x13, Z2, Z24
-	VPRORQ          $0x3d, Z2, Z25
-	VPSRLQ          $0x06, Z2, Z26
+	VPADDQ          Z24, Z3, Z3
+	VPADDQ          Z16, Z3, Z3
+	VPRORQ          $0x13, Z1, Z24
+	VPRORQ          $0x3d, Z1, Z25
+	VPSRLQ          $0x06, Z1, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z4, Z4
+	VPADDQ          Z24, Z3, Z3
 	VPBROADCASTQ    roundConstants<>+296(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z4, Z18, Z18
+	VPADDQ          Z3, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -1156,22 +1156,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z19, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z18, Z18
-	VPRORQ          $0x01, Z6, Z24
-	VPRORQ          $0x08, Z6, Z25
-	VPSRLQ          $0x07, Z6, Z26
+	VPRORQ          $0x01, Z5, Z24
+	VPRORQ          $0x08, Z5, Z25
+	VPSRLQ          $0x07, Z5, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z7, Z7
-	VPADDQ          Z14, Z7, Z7
-	VPRORQ          $0x13, Z5, Z24
-	VPRORQ          $0x3d, Z5, Z25
-	VPSRLQ          $0x06, Z5, Z26
+	VPADDQ          Z24, Z8, Z8
+	VPADDQ          Z13, Z8, Z8
+	VPRORQ          $0x13, Z6, Z24
+	VPRORQ          $0x3d, Z6, Z25
+	VPSRLQ          $0x06, Z6, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z7, Z7
+	VPADDQ          Z24, Z8, Z8
 	VPBROADCASTQ    roundConstants<>+304(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z7, Z17, Z17
+	VPADDQ          Z8, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -1187,51 +1187,51 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z18, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
-	VPRORQ          $0x01, Z9, Z24
-	VPRORQ          $0x08, Z9, Z25
-	VPSRLQ          $0x07, Z9, Z26
+	VPRORQ          $0x01, Z10, Z24
+	VPRORQ          $0x08, Z10, Z25
+	VPSRLQ          $0x07, Z10, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z6, Z6
-	VPADDQ          Z1, Z6, Z6
-	VPRORQ          $0x13, Z4, Z24
-	VPRORQ          $0x3d, Z4, Z25
-	VPSRLQ          $0x06, Z4, Z26
+	VPADDQ          Z24, Z5, Z5
+	VPADDQ          Z2, Z5, Z5
+	VPRORQ          $0x13, Z3, Z24
+	VPRORQ          $0x3d, Z3, Z25
+	VPSRLQ          $0x06, Z3, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z6, Z6
+	VPADDQ          Z24, Z5, Z5
 	VPBROADCASTQ    roundConstants<>+312(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z6, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z5, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPRORQ          $0x01, Z8, Z24
-	VPRORQ          $0x08, Z8, Z25
-	VPSRLQ          $0x07, Z8, Z26
+	VPADDQ          Z24, Z15, Z15
+	VPRORQ          $0x01, Z7, Z24
+	VPRORQ          $0x08, Z7, Z25
+	VPSRLQ          $0x07, Z7, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z9, Z9
-	VPADDQ          Z0, Z9, Z9
-	VPRORQ          $0x13, Z7, Z24
-	VPRORQ          $0x3d, Z7, Z25
-	VPSRLQ          $0x06, Z7, Z26
+	VPADDQ          Z24, Z10, Z10
+	VPADDQ          Z0, Z10, Z10
+	VPRORQ          $0x13, Z8, Z24
+	VPRORQ          $0x3d, Z8, Z25
+	VPSRLQ          $0x06, Z8, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z9, Z9
+	VPADDQ          Z24, Z10, Z10
 	VPBROADCASTQ    roundConstants<>+320(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z9, Z23, Z23
+	VPADDQ          Z10, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -1241,28 +1241,28 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x01, Z11, Z24
-	VPRORQ          $0x08, Z11, Z25
-	VPSRLQ          $0x07, Z11, Z26
+	VPRORQ          $0x01, Z12, Z24
+	VPRORQ          $0x08, Z12, Z25
+	VPSRLQ          $0x07, Z12, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z8, Z8
-	VPADDQ          Z3, Z8, Z8
-	VPRORQ          $0x13, Z6, Z24
-	VPRORQ          $0x3d, Z6, Z25
-	VPSRLQ          $0x06, Z6, Z26
+	VPADDQ          Z24, Z7, Z7
+	VPADDQ          Z4, Z7, Z7
+	VPRORQ          $0x13, Z5, Z24
+	VPRORQ          $0x3d, Z5, Z25
+	VPSRLQ          $0x06, Z5, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z8, Z8
+	VPADDQ          Z24, Z7, Z7
 	VPBROADCASTQ    roundConstants<>+328(SB), Z24
 	VPADDQ          Z24, Z22, Z22
-	VPADDQ          Z8, Z22, Z22
+	VPADDQ          Z7, Z22, Z22
 	VMOVDQU64       Z19, Z24
 	VPTERNLOGQ      $0xca, Z21, Z20, Z24
 	VPADDQ          Z24, Z22, Z22
@@ -1273,27 +1273,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
 	VPRORQ          $0x27, Z23, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z22, Z22
-	VPRORQ          $0x01, Z10, Z24
-	VPRORQ          $0x08, Z10, Z25
-	VPSRLQ          $0x07, Z10, Z26
+	VPRORQ          $0x01, Z9, Z24
+	VPRORQ          $0x08, Z9, Z25
+	VPSRLQ          $0x07, Z9, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z11, Z11
-	VPADDQ          Z2, Z11, Z11
-	VPRORQ          $0x13, Z9, Z24
-	VPRORQ          $0x3d, Z9, Z25
-	VPSRLQ          $0x06, Z9, Z26
+	VPADDQ          Z24, Z12, Z12
+	VPADDQ          Z1, Z12, Z12
+	VPRORQ          $0x13, Z10, Z24
+	VPRORQ          $0x3d, Z10, Z25
+	VPSRLQ          $0x06, Z10, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z11, Z11
+	VPADDQ          Z24, Z12, Z12
 	VPBROADCASTQ    roundConstants<>+336(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z11, Z21, Z21
+	VPADDQ          Z12, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -1304,27 +1304,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
 	VPRORQ          $0x27, Z22, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z21, Z21
-	VPRORQ          $0x01, Z13, Z24
-	VPRORQ          $0x08, Z13, Z25
-	VPSRLQ          $0x07, Z13, Z26
+	VPRORQ          $0x01, Z14, Z24
+	VPRORQ          $0x08, Z14, Z25
+	VPSRLQ          $0x07, Z14, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z10, Z10
-	VPADDQ          Z5, Z10, Z10
-	VPRORQ          $0x13, Z8, Z24
-	VPRORQ          $0x3d, Z8, Z25
-	VPSRLQ          $0x06, Z8, Z26
+	VPADDQ          Z24, Z9, Z9
+	VPADDQ          Z6, Z9, Z9
+	VPRORQ          $0x13, Z7, Z24
+	VPRORQ          $0x3d, Z7, Z25
+	VPSRLQ          $0x06, Z7, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z10, Z10
+	VPADDQ          Z24, Z9, Z9
 	VPBROADCASTQ    roundConstants<>+344(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z10, Z20, Z20
+	VPADDQ          Z9, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -1333,7 +1333,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -1342,26 +1342,26 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPRORQ          $0x01, Z12, Z24
-	VPRORQ          $0x08, Z12, Z25
-	VPSRLQ          $0x07, Z12, Z26
+	VPRORQ          $0x01, Z11, Z24
+	VPRORQ          $0x08, Z11, Z25
+	VPSRLQ          $0x07, Z11, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z13, Z13
-	VPADDQ          Z4, Z13, Z13
-	VPRORQ          $0x13, Z11, Z24
-	VPRORQ          $0x3d, Z11, Z25
-	VPSRLQ          $0x06, Z11, Z26
+	VPADDQ          Z24, Z14, Z14
+	VPADDQ          Z3, Z14, Z14
+	VPRORQ          $0x13, Z12, Z24
+	VPRORQ          $0x3d, Z12, Z25
+	VPSRLQ          $0x06, Z12, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z13, Z13
+	VPADDQ          Z24, Z14, Z14
 	VPBROADCASTQ    roundConstants<>+352(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z14, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -1373,22 +1373,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z20, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x01, Z15, Z24
-	VPRORQ          $0x08, Z15, Z25
-	VPSRLQ          $0x07, Z15, Z26
+	VPRORQ          $0x01, Z16, Z24
+	VPRORQ          $0x08, Z16, Z25
+	VPSRLQ          $0x07, Z16, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z12, Z12
-	VPADDQ          Z7, Z12, Z12
-	VPRORQ          $0x13, Z10, Z24
-	VPRORQ          $0x3d, Z10, Z25
-	VPSRLQ          $0x06, Z10, Z26
+	VPADDQ          Z24, Z11, Z11
+	VPADDQ          Z8, Z11, Z11
+	VPRORQ          $0x13, Z9, Z24
+	VPRORQ          $0x3d, Z9, Z25
+	VPSRLQ          $0x06, Z9, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z12, Z12
+	VPADDQ          Z24, Z11, Z11
 	VPBROADCASTQ    roundConstants<>+360(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z12, Z18, Z18
+	VPADDQ          Z11, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -1404,22 +1404,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z19, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z18, Z18
-	VPRORQ          $0x01, Z14, Z24
-	VPRORQ          $0x08, Z14, Z25
-	VPSRLQ          $0x07, Z14, Z26
+	VPRORQ          $0x01, Z13, Z24
+	VPRORQ          $0x08, Z13, Z25
+	VPSRLQ          $0x07, Z13, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z15, Z15
-	VPADDQ          Z6, Z15, Z15
-	VPRORQ          $0x13, Z13, Z24
-	VPRORQ          $0x3d, Z13, Z25
-	VPSRLQ          $0x06, Z13, Z26
+	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z5, Z16, Z16
+	VPRORQ          $0x13, Z14, Z24
+	VPRORQ          $0x3d, Z14, Z25
+	VPSRLQ          $0x06, Z14, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z24, Z16, Z16
 	VPBROADCASTQ    roundConstants<>+368(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z15, Z17, Z17
+	VPADDQ          Z16, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -1435,51 +1435,51 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z18, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
-	VPRORQ          $0x01, Z1, Z24
-	VPRORQ          $0x08, Z1, Z25
-	VPSRLQ          $0x07, Z1, Z26
+	VPRORQ          $0x01, Z2, Z24
+	VPRORQ          $0x08, Z2, Z25
+	VPSRLQ          $0x07, Z2, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z14, Z14
-	VPADDQ          Z9, Z14, Z14
-	VPRORQ          $0x13, Z12, Z24
-	VPRORQ          $0x3d, Z12, Z25
-	VPSRLQ          $0x06, Z12, Z26
+	VPADDQ          Z24, Z13, Z13
+	VPADDQ          Z10, Z13, Z13
+	VPRORQ          $0x13, Z11, Z24
+	VPRORQ          $0x3d, Z11, Z25
+	VPSRLQ          $0x06, Z11, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z14, Z14
+	VPADDQ          Z24, Z13, Z13
 	VPBROADCASTQ    roundConstants<>+376(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z14, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z13, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x01, Z0, Z24
 	VPRORQ          $0x08, Z0, Z25
 	VPSRLQ          $0x07, Z0, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z1, Z1
-	VPADDQ          Z8, Z1, Z1
-	VPRORQ          $0x13, Z15, Z24
-	VPRORQ          $0x3d, Z15, Z25
-	VPSRLQ          $0x06, Z15, Z26
+	VPADDQ          Z24, Z2, Z2
+	VPADDQ          Z7, Z2, Z2
+	VPRORQ          $0x13, Z16, Z24
+	VPRORQ          $0x3d, Z16, Z25
+	VPSRLQ          $0x06, Z16, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z1, Z1
+	VPADDQ          Z24, Z2, Z2
 	VPBROADCASTQ    roundConstants<>+384(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z1, Z23, Z23
+	VPADDQ          Z2, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -1489,23 +1489,23 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x01, Z3, Z24
-	VPRORQ          $0x08, Z3, Z25
-	VPSRLQ          $0x07, Z3, Z26
+	VPRORQ          $0x01, Z4, Z24
+	VPRORQ          $0x08, Z4, Z25
+	VPSRLQ          $0x07, Z4, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z0, Z0
-	VPADDQ          Z11, Z0, Z0
-	VPRORQ          $0x13, Z14, Z24
-	VPRORQ          $0x3d, Z14, Z25
-	VPSRLQ          $0x06, Z14, Z26
+	VPADDQ          Z12, Z0, Z0
+	VPRORQ          $0x13, Z13, Z24
+	VPRORQ          $0x3d, Z13, Z25
+	VPSRLQ          $0x06, Z13, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z0, Z0
 	VPBROADCASTQ    roundConstants<>+392(SB), Z24
@@ -1521,27 +1521,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
 	VPRORQ          $0x27, Z23, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z22, Z22
-	VPRORQ          $0x01, Z2, Z24
-	VPRORQ          $0x08, Z2, Z25
-	VPSRLQ          $0x07, Z2, Z26
+	VPRORQ          $0x01, Z1, Z24
+	VPRORQ          $0x08, Z1, Z25
+	VPSRLQ          $0x07, Z1, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z3, Z3
-	VPADDQ          Z10, Z3, Z3
-	VPRORQ          $0x13, Z1, Z24
-	VPRORQ          $0x3d, Z1, Z25
-	VPSRLQ          $0x06, Z1, Z26
+	VPADDQ          Z24, Z4, Z4
+	VPADDQ          Z9, Z4, Z4
+	VPRORQ          $0x13, Z2, Z24
+	VPRORQ          $0x3d, Z2, Z25
+	VPSRLQ          $0x06, Z2, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z3, Z3
+	VPADDQ          Z24, Z4, Z4
 	VPBROADCASTQ    roundConstants<>+400(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z3, Z21, Z21
+	VPADDQ          Z4, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -1552,27 +1552,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
 	VPRORQ          $0x27, Z22, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z21, Z21
-	VPRORQ          $0x01, Z5, Z24
-	VPRORQ          $0x08, Z5, Z25
-	VPSRLQ          $0x07, Z5, Z26
+	VPRORQ          $0x01, Z6, Z24
+	VPRORQ          $0x08, Z6, Z25
+	VPSRLQ          $0x07, Z6, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z2, Z2
-	VPADDQ          Z13, Z2, Z2
+	VPADDQ          Z24, Z1, Z1
+	VPADDQ          Z14, Z1, Z1
 	VPRORQ          $0x13, Z0, Z24
 	VPRORQ          $0x3d, Z0, Z25
 	VPSRLQ          $0x06, Z0, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z2, Z2
+	VPADDQ          Z24, Z1, Z1
 	VPBROADCASTQ    roundConstants<>+408(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z2, Z20, Z20
+	VPADDQ          Z1, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -1581,7 +1581,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -1590,26 +1590,26 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPRORQ          $0x01, Z4, Z24
-	VPRORQ          $0x08, Z4, Z25
-	VPSRLQ          $0x07, Z4, Z26
+	VPRORQ          $0x01, Z3, Z24
+	VPRORQ          $0x08, Z3, Z25
+	VPSRLQ          $0x07, Z3, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z5, Z5
-	VPADDQ          Z12, Z5, Z5
-	VPRORQ          $0x13, Z3, Z24
-	VPRORQ          $0x3d, Z3, Z25
-	VPSRLQ          $0x06, Z3, Z26
+	VPADDQ          Z24, Z6, Z6
+	VPADDQ          Z11, Z6, Z6
+	VPRORQ          $0x13, Z4, Z24
+	VPRORQ          $0x3d, Z4, Z25
+	VPSRLQ          $0x06, Z4, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z5, Z5
+	VPADDQ          Z24, Z6, Z6
 	VPBROADCASTQ    roundConstants<>+416(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z6, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -1621,22 +1621,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z20, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x01, Z7, Z24
-	VPRORQ          $0x08, Z7, Z25
-	VPSRLQ          $0x07, Z7, Z26
+	VPRORQ          $0x01, Z8, Z24
+	VPRORQ          $0x08, Z8, Z25
+	VPSRLQ          $0x07, Z8, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z4, Z4
-	VPADDQ          Z15, Z4, Z4
-	VPRORQ          $0x13, Z2, Z24
-	VPRORQ          $0x3d, Z2, Z25
-	VPSRLQ          $0x06, Z2, Z26
+	VPADDQ          Z24, Z3, Z3
+	VPADDQ          Z16, Z3, Z3
+	VPRORQ          $0x13, Z1, Z24
+	VPRORQ          $0x3d, Z1, Z25
+	VPSRLQ          $0x06, Z1, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z4, Z4
+	VPADDQ          Z24, Z3, Z3
 	VPBROADCASTQ    roundConstants<>+424(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z4, Z18, Z18
+	VPADDQ          Z3, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -1652,22 +1652,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z19, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z18, Z18
-	VPRORQ          $0x01, Z6, Z24
-	VPRORQ          $0x08, Z6, Z25
-	VPSRLQ          $0x07, Z6, Z26
+	VPRORQ          $0x01, Z5, Z24
+	VPRORQ          $0x08, Z5, Z25
+	VPSRLQ          $0x07, Z5, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z7, Z7
-	VPADDQ          Z14, Z7, Z7
-	VPRORQ          $0x13, Z5, Z24
-	VPRORQ          $0x3d, Z5, Z25
-	VPSRLQ          $0x06, Z5, Z26
+	VPADDQ          Z24, Z8, Z8
+	VPADDQ          Z13, Z8, Z8
+	VPRORQ          $0x13, Z6, Z24
+	VPRORQ          $0x3d, Z6, Z25
+	VPSRLQ          $0x06, Z6, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z7, Z7
+	VPADDQ          Z24, Z8, Z8
 	VPBROADCASTQ    roundConstants<>+432(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z7, Z17, Z17
+	VPADDQ          Z8, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -1683,51 +1683,51 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z18, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
-	VPRORQ          $0x01, Z9, Z24
-	VPRORQ          $0x08, Z9, Z25
-	VPSRLQ          $0x07, Z9, Z26
+	VPRORQ          $0x01, Z10, Z24
+	VPRORQ          $0x08, Z10, Z25
+	VPSRLQ          $0x07, Z10, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z6, Z6
-	VPADDQ          Z1, Z6, Z6
-	VPRORQ          $0x13, Z4, Z24
-	VPRORQ          $0x3d, Z4, Z25
-	VPSRLQ          $0x06, Z4, Z26
+	VPADDQ          Z24, Z5, Z5
+	VPADDQ          Z2, Z5, Z5
+	VPRORQ          $0x13, Z3, Z24
+	VPRORQ          $0x3d, Z3, Z25
+	VPSRLQ          $0x06, Z3, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z6, Z6
+	VPADDQ          Z24, Z5, Z5
 	VPBROADCASTQ    roundConstants<>+440(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z6, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z5, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPRORQ          $0x01, Z8, Z24
-	VPRORQ          $0x08, Z8, Z25
-	VPSRLQ          $0x07, Z8, Z26
+	VPADDQ          Z24, Z15, Z15
+	VPRORQ          $0x01, Z7, Z24
+	VPRORQ          $0x08, Z7, Z25
+	VPSRLQ          $0x07, Z7, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z9, Z9
-	VPADDQ          Z0, Z9, Z9
-	VPRORQ          $0x13, Z7, Z24
-	VPRORQ          $0x3d, Z7, Z25
-	VPSRLQ          $0x06, Z7, Z26
+	VPADDQ          Z24, Z10, Z10
+	VPADDQ          Z0, Z10, Z10
+	VPRORQ          $0x13, Z8, Z24
+	VPRORQ          $0x3d, Z8, Z25
+	VPSRLQ          $0x06, Z8, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z9, Z9
+	VPADDQ          Z24, Z10, Z10
 	VPBROADCASTQ    roundConstants<>+448(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z9, Z23, Z23
+	VPADDQ          Z10, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -1737,28 +1737,28 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x01, Z11, Z24
-	VPRORQ          $0x08, Z11, Z25
-	VPSRLQ          $0x07, Z11, Z26
+	VPRORQ          $0x01, Z12, Z24
+	VPRORQ          $0x08, Z12, Z25
+	VPSRLQ          $0x07, Z12, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z8, Z8
-	VPADDQ          Z3, Z8, Z8
-	VPRORQ          $0x13, Z6, Z24
-	VPRORQ          $0x3d, Z6, Z25
-	VPSRLQ          $0x06, Z6, Z26
+	VPADDQ          Z24, Z7, Z7
+	VPADDQ          Z4, Z7, Z7
+	VPRORQ          $0x13, Z5, Z24
+	VPRORQ          $0x3d, Z5, Z25
+	VPSRLQ          $0x06, Z5, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z8, Z8
+	VPADDQ          Z24, Z7, Z7
 	VPBROADCASTQ    roundConstants<>+456(SB), Z24
 	VPADDQ          Z24, Z22, Z22
-	VPADDQ          Z8, Z22, Z22
+	VPADDQ          Z7, Z22, Z22
 	VMOVDQU64       Z19, Z24
 	VPTERNLOGQ      $0xca, Z21, Z20, Z24
 	VPADDQ          Z24, Z22, Z22
@@ -1769,27 +1769,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
 	VPRORQ          $0x27, Z23, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z22, Z22
-	VPRORQ          $0x01, Z10, Z24
-	VPRORQ          $0x08, Z10, Z25
-	VPSRLQ          $0x07, Z10, Z26
+	VPRORQ          $0x01, Z9, Z24
+	VPRORQ          $0x08, Z9, Z25
+	VPSRLQ          $0x07, Z9, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z11, Z11
-	VPADDQ          Z2, Z11, Z11
-	VPRORQ          $0x13, Z9, Z24
-	VPRORQ          $0x3d, Z9, Z25
-	VPSRLQ          $0x06, Z9, Z26
+	VPADDQ          Z24, Z12, Z12
+	VPADDQ          Z1, Z12, Z12
+	VPRORQ          $0x13, Z10, Z24
+	VPRORQ          $0x3d, Z10, Z25
+	VPSRLQ          $0x06, Z10, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z11, Z11
+	VPADDQ          Z24, Z12, Z12
 	VPBROADCASTQ    roundConstants<>+464(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z11, Z21, Z21
+	VPADDQ          Z12, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -1800,27 +1800,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
 	VPRORQ          $0x27, Z22, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z21, Z21
-	VPRORQ          $0x01, Z13, Z24
-	VPRORQ          $0x08, Z13, Z25
-	VPSRLQ          $0x07, Z13, Z26
+	VPRORQ          $0x01, Z14, Z24
+	VPRORQ          $0x08, Z14, Z25
+	VPSRLQ          $0x07, Z14, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z10, Z10
-	VPADDQ          Z5, Z10, Z10
-	VPRORQ          $0x13, Z8, Z24
-	VPRORQ          $0x3d, Z8, Z25
-	VPSRLQ          $0x06, Z8, Z26
+	VPADDQ          Z24, Z9, Z9
+	VPADDQ          Z6, Z9, Z9
+	VPRORQ          $0x13, Z7, Z24
+	VPRORQ          $0x3d, Z7, Z25
+	VPSRLQ          $0x06, Z7, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z10, Z10
+	VPADDQ          Z24, Z9, Z9
 	VPBROADCASTQ    roundConstants<>+472(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z10, Z20, Z20
+	VPADDQ          Z9, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -1829,7 +1829,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -1838,26 +1838,26 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPRORQ          $0x01, Z12, Z24
-	VPRORQ          $0x08, Z12, Z25
-	VPSRLQ          $0x07, Z12, Z26
+	VPRORQ          $0x01, Z11, Z24
+	VPRORQ          $0x08, Z11, Z25
+	VPSRLQ          $0x07, Z11, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z13, Z13
-	VPADDQ          Z4, Z13, Z13
-	VPRORQ          $0x13, Z11, Z24
-	VPRORQ          $0x3d, Z11, Z25
-	VPSRLQ          $0x06, Z11, Z26
+	VPADDQ          Z24, Z14, Z14
+	VPADDQ          Z3, Z14, Z14
+	VPRORQ          $0x13, Z12, Z24
+	VPRORQ          $0x3d, Z12, Z25
+	VPSRLQ          $0x06, Z12, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z13, Z13
+	VPADDQ          Z24, Z14, Z14
 	VPBROADCASTQ    roundConstants<>+480(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z14, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -1869,22 +1869,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z20, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x01, Z15, Z24
-	VPRORQ          $0x08, Z15, Z25
-	VPSRLQ          $0x07, Z15, Z26
+	VPRORQ          $0x01, Z16, Z24
+	VPRORQ          $0x08, Z16, Z25
+	VPSRLQ          $0x07, Z16, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z12, Z12
-	VPADDQ          Z7, Z12, Z12
-	VPRORQ          $0x13, Z10, Z24
-	VPRORQ          $0x3d, Z10, Z25
-	VPSRLQ          $0x06, Z10, Z26
+	VPADDQ          Z24, Z11, Z11
+	VPADDQ          Z8, Z11, Z11
+	VPRORQ          $0x13, Z9, Z24
+	VPRORQ          $0x3d, Z9, Z25
+	VPSRLQ          $0x06, Z9, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z12, Z12
+	VPADDQ          Z24, Z11, Z11
 	VPBROADCASTQ    roundConstants<>+488(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z12, Z18, Z18
+	VPADDQ          Z11, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -1900,22 +1900,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z19, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z18, Z18
-	VPRORQ          $0x01, Z14, Z24
-	VPRORQ          $0x08, Z14, Z25
-	VPSRLQ          $0x07, Z14, Z26
+	VPRORQ          $0x01, Z13, Z24
+	VPRORQ          $0x08, Z13, Z25
+	VPSRLQ          $0x07, Z13, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z15, Z15
-	VPADDQ          Z6, Z15, Z15
-	VPRORQ          $0x13, Z13, Z24
-	VPRORQ          $0x3d, Z13, Z25
-	VPSRLQ          $0x06, Z13, Z26
+	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z5, Z16, Z16
+	VPRORQ          $0x13, Z14, Z24
+	VPRORQ          $0x3d, Z14, Z25
+	VPSRLQ          $0x06, Z14, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z24, Z16, Z16
 	VPBROADCASTQ    roundConstants<>+496(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z15, Z17, Z17
+	VPADDQ          Z16, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -1931,51 +1931,51 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z18, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
-	VPRORQ          $0x01, Z1, Z24
-	VPRORQ          $0x08, Z1, Z25
-	VPSRLQ          $0x07, Z1, Z26
+	VPRORQ          $0x01, Z2, Z24
+	VPRORQ          $0x08, Z2, Z25
+	VPSRLQ          $0x07, Z2, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z14, Z14
-	VPADDQ          Z9, Z14, Z14
-	VPRORQ          $0x13, Z12, Z24
-	VPRORQ          $0x3d, Z12, Z25
-	VPSRLQ          $0x06, Z12, Z26
+	VPADDQ          Z24, Z13, Z13
+	VPADDQ          Z10, Z13, Z13
+	VPRORQ          $0x13, Z11, Z24
+	VPRORQ          $0x3d, Z11, Z25
+	VPSRLQ          $0x06, Z11, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z14, Z14
+	VPADDQ          Z24, Z13, Z13
 	VPBROADCASTQ    roundConstants<>+504(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z14, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z13, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x01, Z0, Z24
 	VPRORQ          $0x08, Z0, Z25
 	VPSRLQ          $0x07, Z0, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z1, Z1
-	VPADDQ          Z8, Z1, Z1
-	VPRORQ          $0x13, Z15, Z24
-	VPRORQ          $0x3d, Z15, Z25
-	VPSRLQ          $0x06, Z15, Z26
+	VPADDQ          Z24, Z2, Z2
+	VPADDQ          Z7, Z2, Z2
+	VPRORQ          $0x13, Z16, Z24
+	VPRORQ          $0x3d, Z16, Z25
+	VPSRLQ          $0x06, Z16, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z1, Z1
+	VPADDQ          Z24, Z2, Z2
 	VPBROADCASTQ    roundConstants<>+512(SB), Z24
 	VPADDQ          Z24, Z23, Z23
-	VPADDQ          Z1, Z23, Z23
+	VPADDQ          Z2, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -1985,23 +1985,23 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x01, Z3, Z24
-	VPRORQ          $0x08, Z3, Z25
-	VPSRLQ          $0x07, Z3, Z26
+	VPRORQ          $0x01, Z4, Z24
+	VPRORQ          $0x08, Z4, Z25
+	VPSRLQ          $0x07, Z4, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z0, Z0
-	VPADDQ          Z11, Z0, Z0
-	VPRORQ          $0x13, Z14, Z24
-	VPRORQ          $0x3d, Z14, Z25
-	VPSRLQ          $0x06, Z14, Z26
+	VPADDQ          Z12, Z0, Z0
+	VPRORQ          $0x13, Z13, Z24
+	VPRORQ          $0x3d, Z13, Z25
+	VPSRLQ          $0x06, Z13, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z0, Z0
 	VPBROADCASTQ    roundConstants<>+520(SB), Z24
@@ -2017,27 +2017,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
 	VPRORQ          $0x27, Z23, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z22, Z22
-	VPRORQ          $0x01, Z2, Z24
-	VPRORQ          $0x08, Z2, Z25
-	VPSRLQ          $0x07, Z2, Z26
+	VPRORQ          $0x01, Z1, Z24
+	VPRORQ          $0x08, Z1, Z25
+	VPSRLQ          $0x07, Z1, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z3, Z3
-	VPADDQ          Z10, Z3, Z3
-	VPRORQ          $0x13, Z1, Z24
-	VPRORQ          $0x3d, Z1, Z25
-	VPSRLQ          $0x06, Z1, Z26
+	VPADDQ          Z24, Z4, Z4
+	VPADDQ          Z9, Z4, Z4
+	VPRORQ          $0x13, Z2, Z24
+	VPRORQ          $0x3d, Z2, Z25
+	VPSRLQ          $0x06, Z2, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z3, Z3
+	VPADDQ          Z24, Z4, Z4
 	VPBROADCASTQ    roundConstants<>+528(SB), Z24
 	VPADDQ          Z24, Z21, Z21
-	VPADDQ          Z3, Z21, Z21
+	VPADDQ          Z4, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -2048,27 +2048,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
 	VPRORQ          $0x27, Z22, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z21, Z21
-	VPRORQ          $0x01, Z5, Z24
-	VPRORQ          $0x08, Z5, Z25
-	VPSRLQ          $0x07, Z5, Z26
+	VPRORQ          $0x01, Z6, Z24
+	VPRORQ          $0x08, Z6, Z25
+	VPSRLQ          $0x07, Z6, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z2, Z2
-	VPADDQ          Z13, Z2, Z2
+	VPADDQ          Z24, Z1, Z1
+	VPADDQ          Z14, Z1, Z1
 	VPRORQ          $0x13, Z0, Z24
 	VPRORQ          $0x3d, Z0, Z25
 	VPSRLQ          $0x06, Z0, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z2, Z2
+	VPADDQ          Z24, Z1, Z1
 	VPBROADCASTQ    roundConstants<>+536(SB), Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z2, Z20, Z20
+	VPADDQ          Z1, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -2077,7 +2077,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -2086,26 +2086,26 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPRORQ          $0x01, Z4, Z24
-	VPRORQ          $0x08, Z4, Z25
-	VPSRLQ          $0x07, Z4, Z26
+	VPRORQ          $0x01, Z3, Z24
+	VPRORQ          $0x08, Z3, Z25
+	VPSRLQ          $0x07, Z3, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z5, Z5
-	VPADDQ          Z12, Z5, Z5
-	VPRORQ          $0x13, Z3, Z24
-	VPRORQ          $0x3d, Z3, Z25
-	VPSRLQ          $0x06, Z3, Z26
+	VPADDQ          Z24, Z6, Z6
+	VPADDQ          Z11, Z6, Z6
+	VPRORQ          $0x13, Z4, Z24
+	VPRORQ          $0x3d, Z4, Z25
+	VPSRLQ          $0x06, Z4, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z5, Z5
+	VPADDQ          Z24, Z6, Z6
 	VPBROADCASTQ    roundConstants<>+544(SB), Z24
 	VPADDQ          Z24, Z19, Z19
-	VPADDQ          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z6, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -2117,22 +2117,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z20, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x01, Z7, Z24
-	VPRORQ          $0x08, Z7, Z25
-	VPSRLQ          $0x07, Z7, Z26
+	VPRORQ          $0x01, Z8, Z24
+	VPRORQ          $0x08, Z8, Z25
+	VPSRLQ          $0x07, Z8, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z4, Z4
-	VPADDQ          Z15, Z4, Z4
-	VPRORQ          $0x13, Z2, Z24
-	VPRORQ          $0x3d, Z2, Z25
-	VPSRLQ          $0x06, Z2, Z26
+	VPADDQ          Z24, Z3, Z3
+	VPADDQ          Z16, Z3, Z3
+	VPRORQ          $0x13, Z1, Z24
+	VPRORQ          $0x3d, Z1, Z25
+	VPSRLQ          $0x06, Z1, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z4, Z4
+	VPADDQ          Z24, Z3, Z3
 	VPBROADCASTQ    roundConstants<>+552(SB), Z24
 	VPADDQ          Z24, Z18, Z18
-	VPADDQ          Z4, Z18, Z18
+	VPADDQ          Z3, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -2148,22 +2148,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z19, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z18, Z18
-	VPRORQ          $0x01, Z6, Z24
-	VPRORQ          $0x08, Z6, Z25
-	VPSRLQ          $0x07, Z6, Z26
+	VPRORQ          $0x01, Z5, Z24
+	VPRORQ          $0x08, Z5, Z25
+	VPSRLQ          $0x07, Z5, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z7, Z7
-	VPADDQ          Z14, Z7, Z7
-	VPRORQ          $0x13, Z5, Z24
-	VPRORQ          $0x3d, Z5, Z25
-	VPSRLQ          $0x06, Z5, Z26
+	VPADDQ          Z24, Z8, Z8
+	VPADDQ          Z13, Z8, Z8
+	VPRORQ          $0x13, Z6, Z24
+	VPRORQ          $0x3d, Z6, Z25
+	VPSRLQ          $0x06, Z6, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z7, Z7
+	VPADDQ          Z24, Z8, Z8
 	VPBROADCASTQ    roundConstants<>+560(SB), Z24
 	VPADDQ          Z24, Z17, Z17
-	VPADDQ          Z7, Z17, Z17
+	VPADDQ          Z8, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -2179,51 +2179,51 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z18, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
-	VPRORQ          $0x01, Z9, Z24
-	VPRORQ          $0x08, Z9, Z25
-	VPSRLQ          $0x07, Z9, Z26
+	VPRORQ          $0x01, Z10, Z24
+	VPRORQ          $0x08, Z10, Z25
+	VPSRLQ          $0x07, Z10, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z6, Z6
-	VPADDQ          Z1, Z6, Z6
-	VPRORQ          $0x13, Z4, Z24
-	VPRORQ          $0x3d, Z4, Z25
-	VPSRLQ          $0x06, Z4, Z26
+	VPADDQ          Z24, Z5, Z5
+	VPADDQ          Z2, Z5, Z5
+	VPRORQ          $0x13, Z3, Z24
+	VPRORQ          $0x3d, Z3, Z25
+	VPSRLQ          $0x06, Z3, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z6, Z6
+	VPADDQ          Z24, Z5, Z5
 	VPBROADCASTQ    roundConstants<>+568(SB), Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z6, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z5, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPRORQ          $0x01, Z8, Z24
-	VPRORQ          $0x08, Z8, Z25
-	VPSRLQ          $0x07, Z8, Z26
+	VPADDQ          Z24, Z15, Z15
+	VPRORQ          $0x01, Z7, Z24
+	VPRORQ          $0x08, Z7, Z25
+	VPSRLQ          $0x07, Z7, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z9, Z9
-	VPADDQ          Z0, Z9, Z9
-	VPRORQ          $0x13, Z7, Z24
-	VPRORQ          $0x3d, Z7, Z25
-	VPSRLQ          $0x06, Z7, Z26
+	VPADDQ          Z24, Z10, Z10
+	VPADDQ          Z0, Z10, Z10
+	VPRORQ          $0x13, Z8, Z24
+	VPRORQ          $0x3d, Z8, Z25
+	VPSRLQ          $0x06, Z8, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z9, Z9
+	VPADDQ          Z24, Z10, Z10
 	VPBROADCASTQ    roundConstants<>+576(SB), Z0
 	VPADDQ          Z0, Z23, Z23
-	VPADDQ          Z9, Z23, Z23
+	VPADDQ          Z10, Z23, Z23
 	VMOVDQU64       Z20, Z24
 	VPTERNLOGQ      $0xca, Z22, Z21, Z24
 	VPADDQ          Z24, Z23, Z23
@@ -2233,28 +2233,28 @@ TEXT ·blockSHA512(SB), $0-16
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
 	VPADDQ          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x1c, Z16, Z24
-	VPRORQ          $0x22, Z16, Z25
-	VPRORQ          $0x27, Z16, Z26
+	VPRORQ          $0x1c, Z15, Z24
+	VPRORQ          $0x22, Z15, Z25
+	VPRORQ          $0x27, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z23, Z23
-	VPRORQ          $0x01, Z11, Z24
-	VPRORQ          $0x08, Z11, Z25
-	VPSRLQ          $0x07, Z11, Z26
+	VPRORQ          $0x01, Z12, Z24
+	VPRORQ          $0x08, Z12, Z25
+	VPSRLQ          $0x07, Z12, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z8, Z8
-	VPADDQ          Z3, Z8, Z8
-	VPRORQ          $0x13, Z6, Z24
-	VPRORQ          $0x3d, Z6, Z25
-	VPSRLQ          $0x06, Z6, Z26
+	VPADDQ          Z24, Z7, Z7
+	VPADDQ          Z4, Z7, Z7
+	VPRORQ          $0x13, Z5, Z24
+	VPRORQ          $0x3d, Z5, Z25
+	VPSRLQ          $0x06, Z5, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z8, Z8
+	VPADDQ          Z24, Z7, Z7
 	VPBROADCASTQ    roundConstants<>+584(SB), Z0
 	VPADDQ          Z0, Z22, Z22
-	VPADDQ          Z8, Z22, Z22
+	VPADDQ          Z7, Z22, Z22
 	VMOVDQU64       Z19, Z24
 	VPTERNLOGQ      $0xca, Z21, Z20, Z24
 	VPADDQ          Z24, Z22, Z22
@@ -2265,27 +2265,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z22, Z22
 	VPADDQ          Z22, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
+	VPTERNLOGQ      $0xe8, Z17, Z15, Z24
 	VPADDQ          Z24, Z22, Z22
 	VPRORQ          $0x1c, Z23, Z24
 	VPRORQ          $0x22, Z23, Z25
 	VPRORQ          $0x27, Z23, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z22, Z22
-	VPRORQ          $0x01, Z10, Z24
-	VPRORQ          $0x08, Z10, Z25
-	VPSRLQ          $0x07, Z10, Z26
+	VPRORQ          $0x01, Z9, Z24
+	VPRORQ          $0x08, Z9, Z25
+	VPSRLQ          $0x07, Z9, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z11, Z11
-	VPADDQ          Z2, Z11, Z11
-	VPRORQ          $0x13, Z9, Z24
-	VPRORQ          $0x3d, Z9, Z25
-	VPSRLQ          $0x06, Z9, Z26
+	VPADDQ          Z24, Z12, Z12
+	VPADDQ          Z1, Z12, Z12
+	VPRORQ          $0x13, Z10, Z24
+	VPRORQ          $0x3d, Z10, Z25
+	VPSRLQ          $0x06, Z10, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z11, Z11
+	VPADDQ          Z24, Z12, Z12
 	VPBROADCASTQ    roundConstants<>+592(SB), Z0
 	VPADDQ          Z0, Z21, Z21
-	VPADDQ          Z11, Z21, Z21
+	VPADDQ          Z12, Z21, Z21
 	VMOVDQU64       Z18, Z24
 	VPTERNLOGQ      $0xca, Z20, Z19, Z24
 	VPADDQ          Z24, Z21, Z21
@@ -2296,27 +2296,27 @@ TEXT ·blockSHA512(SB), $0-16
 	VPADDQ          Z24, Z21, Z21
 	VPADDQ          Z21, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
+	VPTERNLOGQ      $0xe8, Z15, Z23, Z24
 	VPADDQ          Z24, Z21, Z21
 	VPRORQ          $0x1c, Z22, Z24
 	VPRORQ          $0x22, Z22, Z25
 	VPRORQ          $0x27, Z22, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z21, Z21
-	VPRORQ          $0x01, Z13, Z24
-	VPRORQ          $0x08, Z13, Z25
-	VPSRLQ          $0x07, Z13, Z26
+	VPRORQ          $0x01, Z14, Z24
+	VPRORQ          $0x08, Z14, Z25
+	VPSRLQ          $0x07, Z14, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z10, Z10
-	VPADDQ          Z5, Z10, Z10
-	VPRORQ          $0x13, Z8, Z24
-	VPRORQ          $0x3d, Z8, Z25
-	VPSRLQ          $0x06, Z8, Z26
+	VPADDQ          Z24, Z9, Z9
+	VPADDQ          Z6, Z9, Z9
+	VPRORQ          $0x13, Z7, Z24
+	VPRORQ          $0x3d, Z7, Z25
+	VPSRLQ          $0x06, Z7, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z10, Z10
+	VPADDQ          Z24, Z9, Z9
 	VPBROADCASTQ    roundConstants<>+600(SB), Z0
 	VPADDQ          Z0, Z20, Z20
-	VPADDQ          Z10, Z20, Z20
+	VPADDQ          Z9, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xca, Z19, Z18, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -2325,7 +2325,7 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x29, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPADDQ          Z20, Z16, Z16
+	VPADDQ          Z20, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
 	VPADDQ          Z24, Z20, Z20
@@ -2334,26 +2334,26 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z20, Z20
-	VPRORQ          $0x01, Z12, Z24
-	VPRORQ          $0x08, Z12, Z25
-	VPSRLQ          $0x07, Z12, Z26
+	VPRORQ          $0x01, Z11, Z24
+	VPRORQ          $0x08, Z11, Z25
+	VPSRLQ          $0x07, Z11, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z13, Z13
-	VPADDQ          Z4, Z13, Z13
-	VPRORQ          $0x13, Z11, Z24
-	VPRORQ          $0x3d, Z11, Z25
-	VPSRLQ          $0x06, Z11, Z26
+	VPADDQ          Z24, Z14, Z14
+	VPADDQ          Z3, Z14, Z14
+	VPRORQ          $0x13, Z12, Z24
+	VPRORQ          $0x3d, Z12, Z25
+	VPSRLQ          $0x06, Z12, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z13, Z13
+	VPADDQ          Z24, Z14, Z14
 	VPBROADCASTQ    roundConstants<>+608(SB), Z0
 	VPADDQ          Z0, Z19, Z19
-	VPADDQ          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
+	VPADDQ          Z14, Z19, Z19
+	VMOVDQU64       Z15, Z24
 	VPTERNLOGQ      $0xca, Z18, Z17, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x0e, Z16, Z24
-	VPRORQ          $0x12, Z16, Z25
-	VPRORQ          $0x29, Z16, Z26
+	VPRORQ          $0x0e, Z15, Z24
+	VPRORQ          $0x12, Z15, Z25
+	VPRORQ          $0x29, Z15, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
 	VPADDQ          Z19, Z23, Z23
@@ -2365,22 +2365,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z20, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z19, Z19
-	VPRORQ          $0x01, Z15, Z24
-	VPRORQ          $0x08, Z15, Z25
-	VPSRLQ          $0x07, Z15, Z26
+	VPRORQ          $0x01, Z16, Z24
+	VPRORQ          $0x08, Z16, Z25
+	VPSRLQ          $0x07, Z16, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z12, Z12
-	VPADDQ          Z7, Z12, Z12
-	VPRORQ          $0x13, Z10, Z24
-	VPRORQ          $0x3d, Z10, Z25
-	VPSRLQ          $0x06, Z10, Z26
+	VPADDQ          Z24, Z11, Z11
+	VPADDQ          Z8, Z11, Z11
+	VPRORQ          $0x13, Z9, Z24
+	VPRORQ          $0x3d, Z9, Z25
+	VPSRLQ          $0x06, Z9, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z12, Z12
+	VPADDQ          Z24, Z11, Z11
 	VPBROADCASTQ    roundConstants<>+616(SB), Z0
 	VPADDQ          Z0, Z18, Z18
-	VPADDQ          Z12, Z18, Z18
+	VPADDQ          Z11, Z18, Z18
 	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
+	VPTERNLOGQ      $0xca, Z17, Z15, Z24
 	VPADDQ          Z24, Z18, Z18
 	VPRORQ          $0x0e, Z23, Z24
 	VPRORQ          $0x12, Z23, Z25
@@ -2396,22 +2396,22 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z19, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z18, Z18
-	VPRORQ          $0x01, Z14, Z24
-	VPRORQ          $0x08, Z14, Z25
-	VPSRLQ          $0x07, Z14, Z26
+	VPRORQ          $0x01, Z13, Z24
+	VPRORQ          $0x08, Z13, Z25
+	VPSRLQ          $0x07, Z13, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z15, Z15
-	VPADDQ          Z6, Z15, Z15
-	VPRORQ          $0x13, Z13, Z24
-	VPRORQ          $0x3d, Z13, Z25
-	VPSRLQ          $0x06, Z13, Z26
+	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z5, Z16, Z16
+	VPRORQ          $0x13, Z14, Z24
+	VPRORQ          $0x3d, Z14, Z25
+	VPSRLQ          $0x06, Z14, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z24, Z16, Z16
 	VPBROADCASTQ    roundConstants<>+624(SB), Z0
 	VPADDQ          Z0, Z17, Z17
-	VPADDQ          Z15, Z17, Z17
+	VPADDQ          Z16, Z17, Z17
 	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
+	VPTERNLOGQ      $0xca, Z15, Z23, Z24
 	VPADDQ          Z24, Z17, Z17
 	VPRORQ          $0x0e, Z22, Z24
 	VPRORQ          $0x12, Z22, Z25
@@ -2427,39 +2427,39 @@ TEXT ·blockSHA512(SB), $0-16
 	VPRORQ          $0x27, Z18, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
 	VPADDQ          Z24, Z17, Z17
-	VPRORQ          $0x01, Z1, Z24
-	VPRORQ          $0x08, Z1, Z25
-	VPSRLQ          $0x07, Z1, Z26
+	VPRORQ          $0x01, Z2, Z24
+	VPRORQ          $0x08, Z2, Z25
+	VPSRLQ          $0x07, Z2, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z14, Z14
-	VPADDQ          Z9, Z14, Z14
-	VPRORQ          $0x13, Z12, Z24
-	VPRORQ          $0x3d, Z12, Z25
-	VPSRLQ          $0x06, Z12, Z26
+	VPADDQ          Z24, Z13, Z13
+	VPADDQ          Z10, Z13, Z13
+	VPRORQ          $0x13, Z11, Z24
+	VPRORQ          $0x3d, Z11, Z25
+	VPSRLQ          $0x06, Z11, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z14, Z14
+	VPADDQ          Z24, Z13, Z13
 	VPBROADCASTQ    roundConstants<>+632(SB), Z0
-	VPADDQ          Z0, Z16, Z16
-	VPADDQ          Z14, Z16, Z16
+	VPADDQ          Z0, Z15, Z15
+	VPADDQ          Z13, Z15, Z15
 	VMOVDQU64       Z21, Z24
 	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x0e, Z21, Z24
 	VPRORQ          $0x12, Z21, Z25
 	VPRORQ          $0x29, Z21, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          Z16, Z20, Z20
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          Z15, Z20, Z20
 	VMOVDQU64       Z17, Z24
 	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDQ          Z24, Z16, Z16
+	VPADDQ          Z24, Z15, Z15
 	VPRORQ          $0x1c, Z17, Z24
 	VPRORQ          $0x22, Z17, Z25
 	VPRORQ          $0x27, Z17, Z26
 	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDQ          Z24, Z16, Z16
-	VPADDQ          (AX), Z16, Z16
-	VMOVDQU64       Z16, (AX)
+	VPADDQ          Z24, Z15, Z15
+	VPADDQ          (AX), Z15, Z15
+	VMOVDQU64       Z15, (AX)
 	VPADDQ          64(AX), Z17, Z17
 	VMOVDQU64       Z17, 64(AX)
 	VPADDQ          128(AX), Z18, Z18
@@ -2569,12 +2569,16 @@ DATA roundConstants<>+624(SB)/8, $0x5fcb6fab3ad6faec
 DATA roundConstants<>+632(SB)/8, $0x6c44198c4a475817
 GLOBL roundConstants<>(SB), RODATA|NOPTR, $640
 
-// func blocksSHA256(digests *byte, padded *byte, blocks int)
-// Requires: AVX, AVX512BW, AVX512F, AVX512VL
-TEXT ·blocksSHA256(SB), $512-24
+// func sumSHA256(digests *byte, messages *byte, frame *byte, blocks int, lead int, length int, count int)
+// Requires: AVX, AVX512BW, AVX512F, CMOV
+TEXT ·sumSHA256(SB), $512-56
 	MOVQ         digests+0(FP), AX
-	MOVQ         padded+8(FP), CX
-	MOVQ         blocks+16(FP), DX
+	MOVQ         messages+8(FP), CX
+	MOVQ         frame+16(FP), DX
+	MOVQ         blocks+24(FP), BX
+	MOVQ         lead+32(FP), SI
+	MOVQ         length+40(FP), DI
+	MOVQ         count+48(FP), R8
 	VPBROADCASTD initialValues<>+4(SB), Z0
 	VMOVDQU64    Z0, (SP)
 	VPBROADCASTD initialValues<>+12(SB), Z0
@@ -2591,2019 +2595,2117 @@ TEXT ·blocksSHA256(SB), $512-24
 	VMOVDQU64    Z0, 384(SP)
 	VPBROADCASTD initialValues<>+60(SB), Z0
 	VMOVDQU64    Z0, 448(SP)
+	SUBQ         SI, CX
 
 block:
-	VBROADCASTI32X4 (CX), Z0
-	VINSERTI32X4    $0x01, 1024(CX), Z0, Z0
-	VINSERTI32X4    $0x02, 2048(CX), Z0, Z0
-	VINSERTI32X4    $0x03, 3072(CX), Z0, Z0
-	VBROADCASTI32X4 256(CX), Z1
-	VINSERTI32X4    $0x01, 1280(CX), Z1, Z1
-	VINSERTI32X4    $0x02, 2304(CX), Z1, Z1
-	VINSERTI32X4    $0x03, 3328(CX), Z1, Z1
-	VBROADCASTI32X4 512(CX), Z2
-	VINSERTI32X4    $0x01, 1536(CX), Z2, Z2
-	VINSERTI32X4    $0x02, 2560(CX), Z2, Z2
-	VINSERTI32X4    $0x03, 3584(CX), Z2, Z2
-	VBROADCASTI32X4 768(CX), Z3
-	VINSERTI32X4    $0x01, 1792(CX), Z3, Z3
-	VINSERTI32X4    $0x02, 2816(CX), Z3, Z3
-	VINSERTI32X4    $0x03, 3840(CX), Z3, Z3
-	VPUNPCKLDQ      Z2, Z0, Z4
-	VPUNPCKHDQ      Z2, Z0, Z0
-	VPUNPCKLDQ      Z3, Z1, Z2
-	VPUNPCKHDQ      Z3, Z1, Z1
-	VPUNPCKLDQ      Z2, Z4, Z3
-	VPUNPCKHDQ      Z2, Z4, Z2
-	VPUNPCKLDQ      Z1, Z0, Z4
-	VPUNPCKHDQ      Z1, Z0, Z0
-	VPSHUFB         swap32<>+0(SB), Z3, Z1
-	VPSHUFB         swap32<>+0(SB), Z2, Z2
-	VPSHUFB         swap32<>+0(SB), Z4, Z3
-	VPSHUFB         swap32<>+0(SB), Z0, Z0
-	VBROADCASTI32X4 16(CX), Z4
-	VINSERTI32X4    $0x01, 1040(CX), Z4, Z4
-	VINSERTI32X4    $0x02, 2064(CX), Z4, Z4
-	VINSERTI32X4    $0x03, 3088(CX), Z4, Z4
-	VBROADCASTI32X4 272(CX), Z5
-	VINSERTI32X4    $0x01, 1296(CX), Z5, Z5
-	VINSERTI32X4    $0x02, 2320(CX), Z5, Z5
-	VINSERTI32X4    $0x03, 3344(CX), Z5, Z5
-	VBROADCASTI32X4 528(CX), Z6
-	VINSERTI32X4    $0x01, 1552(CX), Z6, Z6
-	VINSERTI32X4    $0x02, 2576(CX), Z6, Z6
-	VINSERTI32X4    $0x03, 3600(CX), Z6, Z6
-	VBROADCASTI32X4 784(CX), Z7
-	VINSERTI32X4    $0x01, 1808(CX), Z7, Z7
-	VINSERTI32X4    $0x02, 2832(CX), Z7, Z7
-	VINSERTI32X4    $0x03, 3856(CX), Z7, Z7
-	VPUNPCKLDQ      Z6, Z4, Z8
-	VPUNPCKHDQ      Z6, Z4, Z4
-	VPUNPCKLDQ      Z7, Z5, Z6
-	VPUNPCKHDQ      Z7, Z5, Z5
-	VPUNPCKLDQ      Z6, Z8, Z7
-	VPUNPCKHDQ      Z6, Z8, Z6
-	VPUNPCKLDQ      Z5, Z4, Z8
-	VPUNPCKHDQ      Z5, Z4, Z4
-	VPSHUFB         swap32<>+0(SB), Z7, Z5
-	VPSHUFB         swap32<>+0(SB), Z6, Z6
-	VPSHUFB         swap32<>+0(SB), Z8, Z7
-	VPSHUFB         swap32<>+0(SB), Z4, Z4
-	VBROADCASTI32X4 32(CX), Z8
-	VINSERTI32X4    $0x01, 1056(CX), Z8, Z8
-	VINSERTI32X4    $0x02, 2080(CX), Z8, Z8
-	VINSERTI32X4    $0x03, 3104(CX), Z8, Z8
-	VBROADCASTI32X4 288(CX), Z9
-	VINSERTI32X4    $0x01, 1312(CX), Z9, Z9
-	VINSERTI32X4    $0x02, 2336(CX), Z9, Z9
-	VINSERTI32X4    $0x03, 3360(CX), Z9, Z9
-	VBROADCASTI32X4 544(CX), Z10
-	VINSERTI32X4    $0x01, 1568(CX), Z10, Z10
-	VINSERTI32X4    $0x02, 2592(CX), Z10, Z10
-	VINSERTI32X4    $0x03, 3616(CX), Z10, Z10
-	VBROADCASTI32X4 800(CX), Z11
-	VINSERTI32X4    $0x01, 1824(CX), Z11, Z11
-	VINSERTI32X4    $0x02, 2848(CX), Z11, Z11
-	VINSERTI32X4    $0x03, 3872(CX), Z11, Z11
-	VPUNPCKLDQ      Z10, Z8, Z12
-	VPUNPCKHDQ      Z10, Z8, Z8
-	VPUNPCKLDQ      Z11, Z9, Z10
-	VPUNPCKHDQ      Z11, Z9, Z9
-	VPUNPCKLDQ      Z10, Z12, Z11
-	VPUNPCKHDQ      Z10, Z12, Z10
-	VPUNPCKLDQ      Z9, Z8, Z12
-	VPUNPCKHDQ      Z9, Z8, Z8
-	VPSHUFB         swap32<>+0(SB), Z11, Z9
-	VPSHUFB         swap32<>+0(SB), Z10, Z10
-	VPSHUFB         swap32<>+0(SB), Z12, Z11
-	VPSHUFB         swap32<>+0(SB), Z8, Z8
-	VBROADCASTI32X4 48(CX), Z12
-	VINSERTI32X4    $0x01, 1072(CX), Z12, Z12
-	VINSERTI32X4    $0x02, 2096(CX), Z12, Z12
-	VINSERTI32X4    $0x03, 3120(CX), Z12, Z12
-	VBROADCASTI32X4 304(CX), Z13
-	VINSERTI32X4    $0x01, 1328(CX), Z13, Z13
-	VINSERTI32X4    $0x02, 2352(CX), Z13, Z13
-	VINSERTI32X4    $0x03, 3376(CX), Z13, Z13
-	VBROADCASTI32X4 560(CX), Z14
-	VINSERTI32X4    $0x01, 1584(CX), Z14, Z14
-	VINSERTI32X4    $0x02, 2608(CX), Z14, Z14
-	VINSERTI32X4    $0x03, 3632(CX), Z14, Z14
-	VBROADCASTI32X4 816(CX), Z15
-	VINSERTI32X4    $0x01, 1840(CX), Z15, Z15
-	VINSERTI32X4    $0x02, 2864(CX), Z15, Z15
-	VINSERTI32X4    $0x03, 3888(CX), Z15, Z15
-	VPUNPCKLDQ      Z14, Z12, Z16
-	VPUNPCKHDQ      Z14, Z12, Z12
-	VPUNPCKLDQ      Z15, Z13, Z14
-	VPUNPCKHDQ      Z15, Z13, Z13
-	VPUNPCKLDQ      Z14, Z16, Z15
-	VPUNPCKHDQ      Z14, Z16, Z14
-	VPUNPCKLDQ      Z13, Z12, Z16
-	VPUNPCKHDQ      Z13, Z12, Z12
-	VPSHUFB         swap32<>+0(SB), Z15, Z13
-	VPSHUFB         swap32<>+0(SB), Z14, Z14
-	VPSHUFB         swap32<>+0(SB), Z16, Z15
-	VPSHUFB         swap32<>+0(SB), Z12, Z12
-	VMOVDQU64       (SP), Z16
-	VMOVDQU64       64(SP), Z17
-	VMOVDQU64       128(SP), Z18
-	VMOVDQU64       192(SP), Z19
-	VMOVDQU64       256(SP), Z20
-	VMOVDQU64       320(SP), Z21
-	VMOVDQU64       384(SP), Z22
-	VMOVDQU64       448(SP), Z23
-	VPBROADCASTD    roundConstants<>+4(SB), Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z1, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xca, Z22, Z21, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x06, Z20, Z24
-	VPRORD          $0x0b, Z20, Z25
-	VPRORD          $0x19, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x02, Z16, Z24
-	VPRORD          $0x0d, Z16, Z25
-	VPRORD          $0x16, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPBROADCASTD    roundConstants<>+12(SB), Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z2, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xca, Z21, Z20, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x06, Z19, Z24
-	VPRORD          $0x0b, Z19, Z25
-	VPRORD          $0x19, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z22, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x02, Z23, Z24
-	VPRORD          $0x0d, Z23, Z25
-	VPRORD          $0x16, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPBROADCASTD    roundConstants<>+20(SB), Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z3, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xca, Z20, Z19, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x06, Z18, Z24
-	VPRORD          $0x0b, Z18, Z25
-	VPRORD          $0x19, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z21, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x02, Z22, Z24
-	VPRORD          $0x0d, Z22, Z25
-	VPRORD          $0x16, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPBROADCASTD    roundConstants<>+28(SB), Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z0, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xca, Z19, Z18, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x06, Z17, Z24
-	VPRORD          $0x0b, Z17, Z25
-	VPRORD          $0x19, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z20, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x02, Z21, Z24
-	VPRORD          $0x0d, Z21, Z25
-	VPRORD          $0x16, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPBROADCASTD    roundConstants<>+36(SB), Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xca, Z18, Z17, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x06, Z16, Z24
-	VPRORD          $0x0b, Z16, Z25
-	VPRORD          $0x19, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z19, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xe8, Z22, Z21, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x02, Z20, Z24
-	VPRORD          $0x0d, Z20, Z25
-	VPRORD          $0x16, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPBROADCASTD    roundConstants<>+44(SB), Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z6, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x06, Z23, Z24
-	VPRORD          $0x0b, Z23, Z25
-	VPRORD          $0x19, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z18, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xe8, Z21, Z20, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x02, Z19, Z24
-	VPRORD          $0x0d, Z19, Z25
-	VPRORD          $0x16, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPBROADCASTD    roundConstants<>+52(SB), Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z7, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x06, Z22, Z24
-	VPRORD          $0x0b, Z22, Z25
-	VPRORD          $0x19, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z17, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xe8, Z20, Z19, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x02, Z18, Z24
-	VPRORD          $0x0d, Z18, Z25
-	VPRORD          $0x16, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPBROADCASTD    roundConstants<>+60(SB), Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z4, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x06, Z21, Z24
-	VPRORD          $0x0b, Z21, Z25
-	VPRORD          $0x19, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z16, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x02, Z17, Z24
-	VPRORD          $0x0d, Z17, Z25
-	VPRORD          $0x16, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPBROADCASTD    roundConstants<>+68(SB), Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z9, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xca, Z22, Z21, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x06, Z20, Z24
-	VPRORD          $0x0b, Z20, Z25
-	VPRORD          $0x19, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x02, Z16, Z24
-	VPRORD          $0x0d, Z16, Z25
-	VPRORD          $0x16, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPBROADCASTD    roundConstants<>+76(SB), Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z10, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xca, Z21, Z20, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x06, Z19, Z24
-	VPRORD          $0x0b, Z19, Z25
-	VPRORD          $0x19, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z22, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x02, Z23, Z24
-	VPRORD          $0x0d, Z23, Z25
-	VPRORD          $0x16, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPBROADCASTD    roundConstants<>+84(SB), Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z11, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xca, Z20, Z19, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x06, Z18, Z24
-	VPRORD          $0x0b, Z18, Z25
-	VPRORD          $0x19, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z21, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x02, Z22, Z24
-	VPRORD          $0x0d, Z22, Z25
-	VPRORD          $0x16, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPBROADCASTD    roundConstants<>+92(SB), Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z8, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xca, Z19, Z18, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x06, Z17, Z24
-	VPRORD          $0x0b, Z17, Z25
-	VPRORD          $0x19, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z20, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x02, Z21, Z24
-	VPRORD          $0x0d, Z21, Z25
-	VPRORD          $0x16, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPBROADCASTD    roundConstants<>+100(SB), Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xca, Z18, Z17, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x06, Z16, Z24
-	VPRORD          $0x0b, Z16, Z25
-	VPRORD          $0x19, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z19, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xe8, Z22, Z21, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x02, Z20, Z24
-	VPRORD          $0x0d, Z20, Z25
-	VPRORD          $0x16, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPBROADCASTD    roundConstants<>+108(SB), Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z14, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x06, Z23, Z24
-	VPRORD          $0x0b, Z23, Z25
-	VPRORD          $0x19, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z18, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xe8, Z21, Z20, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x02, Z19, Z24
-	VPRORD          $0x0d, Z19, Z25
-	VPRORD          $0x16, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPBROADCASTD    roundConstants<>+116(SB), Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z15, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x06, Z22, Z24
-	VPRORD          $0x0b, Z22, Z25
-	VPRORD          $0x19, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z17, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xe8, Z20, Z19, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x02, Z18, Z24
-	VPRORD          $0x0d, Z18, Z25
-	VPRORD          $0x16, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPBROADCASTD    roundConstants<>+124(SB), Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z12, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x06, Z21, Z24
-	VPRORD          $0x0b, Z21, Z25
-	VPRORD          $0x19, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z16, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x02, Z17, Z24
-	VPRORD          $0x0d, Z17, Z25
-	VPRORD          $0x16, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x07, Z2, Z24
-	VPRORD          $0x12, Z2, Z25
-	VPSRLD          $0x03, Z2, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z1, Z1
-	VPADDD          Z10, Z1, Z1
-	VPRORD          $0x11, Z15, Z24
-	VPRORD          $0x13, Z15, Z25
-	VPSRLD          $0x0a, Z15, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z1, Z1
-	VPBROADCASTD    roundConstants<>+132(SB), Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z1, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xca, Z22, Z21, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x06, Z20, Z24
-	VPRORD          $0x0b, Z20, Z25
-	VPRORD          $0x19, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x02, Z16, Z24
-	VPRORD          $0x0d, Z16, Z25
-	VPRORD          $0x16, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x07, Z3, Z24
-	VPRORD          $0x12, Z3, Z25
-	VPSRLD          $0x03, Z3, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z2, Z2
-	VPADDD          Z11, Z2, Z2
-	VPRORD          $0x11, Z12, Z24
-	VPRORD          $0x13, Z12, Z25
-	VPSRLD          $0x0a, Z12, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z2, Z2
-	VPBROADCASTD    roundConstants<>+140(SB), Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z2, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xca, Z21, Z20, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x06, Z19, Z24
-	VPRORD          $0x0b, Z19, Z25
-	VPRORD          $0x19, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z22, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x02, Z23, Z24
-	VPRORD          $0x0d, Z23, Z25
-	VPRORD          $0x16, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x07, Z0, Z24
-	VPRORD          $0x12, Z0, Z25
-	VPSRLD          $0x03, Z0, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z3, Z3
-	VPADDD          Z8, Z3, Z3
-	VPRORD          $0x11, Z1, Z24
-	VPRORD          $0x13, Z1, Z25
-	VPSRLD          $0x0a, Z1, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z3, Z3
-	VPBROADCASTD    roundConstants<>+148(SB), Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z3, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xca, Z20, Z19, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x06, Z18, Z24
-	VPRORD          $0x0b, Z18, Z25
-	VPRORD          $0x19, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z21, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x02, Z22, Z24
-	VPRORD          $0x0d, Z22, Z25
-	VPRORD          $0x16, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x07, Z5, Z24
-	VPRORD          $0x12, Z5, Z25
-	VPSRLD          $0x03, Z5, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z0, Z0
-	VPADDD          Z13, Z0, Z0
-	VPRORD          $0x11, Z2, Z24
-	VPRORD          $0x13, Z2, Z25
-	VPSRLD          $0x0a, Z2, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z0, Z0
-	VPBROADCASTD    roundConstants<>+156(SB), Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z0, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xca, Z19, Z18, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x06, Z17, Z24
-	VPRORD          $0x0b, Z17, Z25
-	VPRORD          $0x19, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z20, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x02, Z21, Z24
-	VPRORD          $0x0d, Z21, Z25
-	VPRORD          $0x16, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x07, Z6, Z24
-	VPRORD          $0x12, Z6, Z25
-	VPSRLD          $0x03, Z6, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z5, Z5
-	VPADDD          Z14, Z5, Z5
-	VPRORD          $0x11, Z3, Z24
-	VPRORD          $0x13, Z3, Z25
-	VPSRLD          $0x0a, Z3, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z5, Z5
-	VPBROADCASTD    roundConstants<>+164(SB), Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xca, Z18, Z17, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x06, Z16, Z24
-	VPRORD          $0x0b, Z16, Z25
-	VPRORD          $0x19, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z19, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xe8, Z22, Z21, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x02, Z20, Z24
-	VPRORD          $0x0d, Z20, Z25
-	VPRORD          $0x16, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x07, Z7, Z24
-	VPRORD          $0x12, Z7, Z25
-	VPSRLD          $0x03, Z7, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z6, Z6
-	VPADDD          Z15, Z6, Z6
-	VPRORD          $0x11, Z0, Z24
-	VPRORD          $0x13, Z0, Z25
-	VPSRLD          $0x0a, Z0, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z6, Z6
-	VPBROADCASTD    roundConstants<>+172(SB), Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z6, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x06, Z23, Z24
-	VPRORD          $0x0b, Z23, Z25
-	VPRORD          $0x19, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z18, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xe8, Z21, Z20, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x02, Z19, Z24
-	VPRORD          $0x0d, Z19, Z25
-	VPRORD          $0x16, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x07, Z4, Z24
-	VPRORD          $0x12, Z4, Z25
-	VPSRLD          $0x03, Z4, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z7, Z7
-	VPADDD          Z12, Z7, Z7
-	VPRORD          $0x11, Z5, Z24
-	VPRORD          $0x13, Z5, Z25
-	VPSRLD          $0x0a, Z5, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z7, Z7
-	VPBROADCASTD    roundConstants<>+180(SB), Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z7, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x06, Z22, Z24
-	VPRORD          $0x0b, Z22, Z25
-	VPRORD          $0x19, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z17, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xe8, Z20, Z19, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x02, Z18, Z24
-	VPRORD          $0x0d, Z18, Z25
-	VPRORD          $0x16, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x07, Z9, Z24
-	VPRORD          $0x12, Z9, Z25
-	VPSRLD          $0x03, Z9, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z4, Z4
-	VPADDD          Z1, Z4, Z4
-	VPRORD          $0x11, Z6, Z24
-	VPRORD          $0x13, Z6, Z25
-	VPSRLD          $0x0a, Z6, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z4, Z4
-	VPBROADCASTD    roundConstants<>+188(SB), Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z4, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x06, Z21, Z24
-	VPRORD          $0x0b, Z21, Z25
-	VPRORD          $0x19, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z16, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x02, Z17, Z24
-	VPRORD          $0x0d, Z17, Z25
-	VPRORD          $0x16, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x07, Z10, Z24
-	VPRORD          $0x12, Z10, Z25
-	VPSRLD          $0x03, Z10, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z9, Z9
-	VPADDD          Z2, Z9, Z9
-	VPRORD          $0x11, Z7, Z24
-	VPRORD          $0x13, Z7, Z25
-	VPSRLD          $0x0a, Z7, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z9, Z9
-	VPBROADCASTD    roundConstants<>+196(SB), Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z9, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xca, Z22, Z21, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x06, Z20, Z24
-	VPRORD          $0x0b, Z20, Z25
-	VPRORD          $0x19, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x02, Z16, Z24
-	VPRORD          $0x0d, Z16, Z25
-	VPRORD          $0x16, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x07, Z11, Z24
-	VPRORD          $0x12, Z11, Z25
-	VPSRLD          $0x03, Z11, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z10, Z10
-	VPADDD          Z3, Z10, Z10
-	VPRORD          $0x11, Z4, Z24
-	VPRORD          $0x13, Z4, Z25
-	VPSRLD          $0x0a, Z4, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z10, Z10
-	VPBROADCASTD    roundConstants<>+204(SB), Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z10, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xca, Z21, Z20, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x06, Z19, Z24
-	VPRORD          $0x0b, Z19, Z25
-	VPRORD          $0x19, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z22, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x02, Z23, Z24
-	VPRORD          $0x0d, Z23, Z25
-	VPRORD          $0x16, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x07, Z8, Z24
-	VPRORD          $0x12, Z8, Z25
-	VPSRLD          $0x03, Z8, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z11, Z11
-	VPADDD          Z0, Z11, Z11
-	VPRORD          $0x11, Z9, Z24
-	VPRORD          $0x13, Z9, Z25
-	VPSRLD          $0x0a, Z9, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z11, Z11
-	VPBROADCASTD    roundConstants<>+212(SB), Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z11, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xca, Z20, Z19, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x06, Z18, Z24
-	VPRORD          $0x0b, Z18, Z25
-	VPRORD          $0x19, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z21, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x02, Z22, Z24
-	VPRORD          $0x0d, Z22, Z25
-	VPRORD          $0x16, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x07, Z13, Z24
-	VPRORD          $0x12, Z13, Z25
-	VPSRLD          $0x03, Z13, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z8, Z8
-	VPADDD          Z5, Z8, Z8
-	VPRORD          $0x11, Z10, Z24
-	VPRORD          $0x13, Z10, Z25
-	VPSRLD          $0x0a, Z10, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z8, Z8
-	VPBROADCASTD    roundConstants<>+220(SB), Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z8, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xca, Z19, Z18, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x06, Z17, Z24
-	VPRORD          $0x0b, Z17, Z25
-	VPRORD          $0x19, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z20, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x02, Z21, Z24
-	VPRORD          $0x0d, Z21, Z25
-	VPRORD          $0x16, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x07, Z14, Z24
-	VPRORD          $0x12, Z14, Z25
-	VPSRLD          $0x03, Z14, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z13, Z13
-	VPADDD          Z6, Z13, Z13
-	VPRORD          $0x11, Z11, Z24
-	VPRORD          $0x13, Z11, Z25
-	VPSRLD          $0x0a, Z11, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z13, Z13
-	VPBROADCASTD    roundConstants<>+228(SB), Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xca, Z18, Z17, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x06, Z16, Z24
-	VPRORD          $0x0b, Z16, Z25
-	VPRORD          $0x19, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z19, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xe8, Z22, Z21, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x02, Z20, Z24
-	VPRORD          $0x0d, Z20, Z25
-	VPRORD          $0x16, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x07, Z15, Z24
-	VPRORD          $0x12, Z15, Z25
-	VPSRLD          $0x03, Z15, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z14, Z14
-	VPADDD          Z7, Z14, Z14
-	VPRORD          $0x11, Z8, Z24
-	VPRORD          $0x13, Z8, Z25
-	VPSRLD          $0x0a, Z8, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z14, Z14
-	VPBROADCASTD    roundConstants<>+236(SB), Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z14, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x06, Z23, Z24
-	VPRORD          $0x0b, Z23, Z25
-	VPRORD          $0x19, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z18, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xe8, Z21, Z20, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x02, Z19, Z24
-	VPRORD          $0x0d, Z19, Z25
-	VPRORD          $0x16, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x07, Z12, Z24
-	VPRORD          $0x12, Z12, Z25
-	VPSRLD          $0x03, Z12, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z15, Z15
-	VPADDD          Z4, Z15, Z15
-	VPRORD          $0x11, Z13, Z24
-	VPRORD          $0x13, Z13, Z25
-	VPSRLD          $0x0a, Z13, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z15, Z15
-	VPBROADCASTD    roundConstants<>+244(SB), Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z15, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x06, Z22, Z24
-	VPRORD          $0x0b, Z22, Z25
-	VPRORD          $0x19, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z17, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xe8, Z20, Z19, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x02, Z18, Z24
-	VPRORD          $0x0d, Z18, Z25
-	VPRORD          $0x16, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x07, Z1, Z24
-	VPRORD          $0x12, Z1, Z25
-	VPSRLD          $0x03, Z1, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z12, Z12
-	VPADDD          Z9, Z12, Z12
-	VPRORD          $0x11, Z14, Z24
-	VPRORD          $0x13, Z14, Z25
-	VPSRLD          $0x0a, Z14, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z12, Z12
-	VPBROADCASTD    roundConstants<>+252(SB), Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z12, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x06, Z21, Z24
-	VPRORD          $0x0b, Z21, Z25
-	VPRORD          $0x19, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z16, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x02, Z17, Z24
-	VPRORD          $0x0d, Z17, Z25
-	VPRORD          $0x16, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x07, Z2, Z24
-	VPRORD          $0x12, Z2, Z25
-	VPSRLD          $0x03, Z2, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z1, Z1
-	VPADDD          Z10, Z1, Z1
-	VPRORD          $0x11, Z15, Z24
-	VPRORD          $0x13, Z15, Z25
-	VPSRLD          $0x0a, Z15, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z1, Z1
-	VPBROADCASTD    roundConstants<>+260(SB), Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z1, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xca, Z22, Z21, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x06, Z20, Z24
-	VPRORD          $0x0b, Z20, Z25
-	VPRORD          $0x19, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x02, Z16, Z24
-	VPRORD          $0x0d, Z16, Z25
-	VPRORD          $0x16, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x07, Z3, Z24
-	VPRORD          $0x12, Z3, Z25
-	VPSRLD          $0x03, Z3, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z2, Z2
-	VPADDD          Z11, Z2, Z2
-	VPRORD          $0x11, Z12, Z24
-	VPRORD          $0x13, Z12, Z25
-	VPSRLD          $0x0a, Z12, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z2, Z2
-	VPBROADCASTD    roundConstants<>+268(SB), Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z2, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xca, Z21, Z20, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x06, Z19, Z24
-	VPRORD          $0x0b, Z19, Z25
-	VPRORD          $0x19, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z22, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x02, Z23, Z24
-	VPRORD          $0x0d, Z23, Z25
-	VPRORD          $0x16, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x07, Z0, Z24
-	VPRORD          $0x12, Z0, Z25
-	VPSRLD          $0x03, Z0, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z3, Z3
-	VPADDD          Z8, Z3, Z3
-	VPRORD          $0x11, Z1, Z24
-	VPRORD          $0x13, Z1, Z25
-	VPSRLD          $0x0a, Z1, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z3, Z3
-	VPBROADCASTD    roundConstants<>+276(SB), Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z3, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xca, Z20, Z19, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x06, Z18, Z24
-	VPRORD          $0x0b, Z18, Z25
-	VPRORD          $0x19, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z21, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x02, Z22, Z24
-	VPRORD          $0x0d, Z22, Z25
-	VPRORD          $0x16, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x07, Z5, Z24
-	VPRORD          $0x12, Z5, Z25
-	VPSRLD          $0x03, Z5, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z0, Z0
-	VPADDD          Z13, Z0, Z0
-	VPRORD          $0x11, Z2, Z24
-	VPRORD          $0x13, Z2, Z25
-	VPSRLD          $0x0a, Z2, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z0, Z0
-	VPBROADCASTD    roundConstants<>+284(SB), Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z0, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xca, Z19, Z18, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x06, Z17, Z24
-	VPRORD          $0x0b, Z17, Z25
-	VPRORD          $0x19, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z20, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x02, Z21, Z24
-	VPRORD          $0x0d, Z21, Z25
-	VPRORD          $0x16, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x07, Z6, Z24
-	VPRORD          $0x12, Z6, Z25
-	VPSRLD          $0x03, Z6, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z5, Z5
-	VPADDD          Z14, Z5, Z5
-	VPRORD          $0x11, Z3, Z24
-	VPRORD          $0x13, Z3, Z25
-	VPSRLD          $0x0a, Z3, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z5, Z5
-	VPBROADCASTD    roundConstants<>+292(SB), Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xca, Z18, Z17, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x06, Z16, Z24
-	VPRORD          $0x0b, Z16, Z25
-	VPRORD          $0x19, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z19, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xe8, Z22, Z21, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x02, Z20, Z24
-	VPRORD          $0x0d, Z20, Z25
-	VPRORD          $0x16, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x07, Z7, Z24
-	VPRORD          $0x12, Z7, Z25
-	VPSRLD          $0x03, Z7, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z6, Z6
-	VPADDD          Z15, Z6, Z6
-	VPRORD          $0x11, Z0, Z24
-	VPRORD          $0x13, Z0, Z25
-	VPSRLD          $0x0a, Z0, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z6, Z6
-	VPBROADCASTD    roundConstants<>+300(SB), Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z6, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x06, Z23, Z24
-	VPRORD          $0x0b, Z23, Z25
-	VPRORD          $0x19, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z18, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xe8, Z21, Z20, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x02, Z19, Z24
-	VPRORD          $0x0d, Z19, Z25
-	VPRORD          $0x16, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x07, Z4, Z24
-	VPRORD          $0x12, Z4, Z25
-	VPSRLD          $0x03, Z4, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z7, Z7
-	VPADDD          Z12, Z7, Z7
-	VPRORD          $0x11, Z5, Z24
-	VPRORD          $0x13, Z5, Z25
-	VPSRLD          $0x0a, Z5, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z7, Z7
-	VPBROADCASTD    roundConstants<>+308(SB), Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z7, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x06, Z22, Z24
-	VPRORD          $0x0b, Z22, Z25
-	VPRORD          $0x19, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z17, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xe8, Z20, Z19, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x02, Z18, Z24
-	VPRORD          $0x0d, Z18, Z25
-	VPRORD          $0x16, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x07, Z9, Z24
-	VPRORD          $0x12, Z9, Z25
-	VPSRLD          $0x03, Z9, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z4, Z4
-	VPADDD          Z1, Z4, Z4
-	VPRORD          $0x11, Z6, Z24
-	VPRORD          $0x13, Z6, Z25
-	VPSRLD          $0x0a, Z6, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z4, Z4
-	VPBROADCASTD    roundConstants<>+316(SB), Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z4, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x06, Z21, Z24
-	VPRORD          $0x0b, Z21, Z25
-	VPRORD          $0x19, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z16, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x02, Z17, Z24
-	VPRORD          $0x0d, Z17, Z25
-	VPRORD          $0x16, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x07, Z10, Z24
-	VPRORD          $0x12, Z10, Z25
-	VPSRLD          $0x03, Z10, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z9, Z9
-	VPADDD          Z2, Z9, Z9
-	VPRORD          $0x11, Z7, Z24
-	VPRORD          $0x13, Z7, Z25
-	VPSRLD          $0x0a, Z7, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z9, Z9
-	VPBROADCASTD    roundConstants<>+324(SB), Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z9, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xca, Z22, Z21, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x06, Z20, Z24
-	VPRORD          $0x0b, Z20, Z25
-	VPRORD          $0x19, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x02, Z16, Z24
-	VPRORD          $0x0d, Z16, Z25
-	VPRORD          $0x16, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x07, Z11, Z24
-	VPRORD          $0x12, Z11, Z25
-	VPSRLD          $0x03, Z11, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z10, Z10
-	VPADDD          Z3, Z10, Z10
-	VPRORD          $0x11, Z4, Z24
-	VPRORD          $0x13, Z4, Z25
-	VPSRLD          $0x0a, Z4, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z10, Z10
-	VPBROADCASTD    roundConstants<>+332(SB), Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z10, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xca, Z21, Z20, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x06, Z19, Z24
-	VPRORD          $0x0b, Z19, Z25
-	VPRORD          $0x19, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z22, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x02, Z23, Z24
-	VPRORD          $0x0d, Z23, Z25
-	VPRORD          $0x16, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x07, Z8, Z24
-	VPRORD          $0x12, Z8, Z25
-	VPSRLD          $0x03, Z8, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z11, Z11
-	VPADDD          Z0, Z11, Z11
-	VPRORD          $0x11, Z9, Z24
-	VPRORD          $0x13, Z9, Z25
-	VPSRLD          $0x0a, Z9, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z11, Z11
-	VPBROADCASTD    roundConstants<>+340(SB), Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z11, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xca, Z20, Z19, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x06, Z18, Z24
-	VPRORD          $0x0b, Z18, Z25
-	VPRORD          $0x19, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z21, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x02, Z22, Z24
-	VPRORD          $0x0d, Z22, Z25
-	VPRORD          $0x16, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x07, Z13, Z24
-	VPRORD          $0x12, Z13, Z25
-	VPSRLD          $0x03, Z13, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z8, Z8
-	VPADDD          Z5, Z8, Z8
-	VPRORD          $0x11, Z10, Z24
-	VPRORD          $0x13, Z10, Z25
-	VPSRLD          $0x0a, Z10, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z8, Z8
-	VPBROADCASTD    roundConstants<>+348(SB), Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z8, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xca, Z19, Z18, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x06, Z17, Z24
-	VPRORD          $0x0b, Z17, Z25
-	VPRORD          $0x19, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z20, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x02, Z21, Z24
-	VPRORD          $0x0d, Z21, Z25
-	VPRORD          $0x16, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x07, Z14, Z24
-	VPRORD          $0x12, Z14, Z25
-	VPSRLD          $0x03, Z14, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z13, Z13
-	VPADDD          Z6, Z13, Z13
-	VPRORD          $0x11, Z11, Z24
-	VPRORD          $0x13, Z11, Z25
-	VPSRLD          $0x0a, Z11, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z13, Z13
-	VPBROADCASTD    roundConstants<>+356(SB), Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xca, Z18, Z17, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x06, Z16, Z24
-	VPRORD          $0x0b, Z16, Z25
-	VPRORD          $0x19, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z19, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xe8, Z22, Z21, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x02, Z20, Z24
-	VPRORD          $0x0d, Z20, Z25
-	VPRORD          $0x16, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x07, Z15, Z24
-	VPRORD          $0x12, Z15, Z25
-	VPSRLD          $0x03, Z15, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z14, Z14
-	VPADDD          Z7, Z14, Z14
-	VPRORD          $0x11, Z8, Z24
-	VPRORD          $0x13, Z8, Z25
-	VPSRLD          $0x0a, Z8, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z14, Z14
-	VPBROADCASTD    roundConstants<>+364(SB), Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z14, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x06, Z23, Z24
-	VPRORD          $0x0b, Z23, Z25
-	VPRORD          $0x19, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z18, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xe8, Z21, Z20, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x02, Z19, Z24
-	VPRORD          $0x0d, Z19, Z25
-	VPRORD          $0x16, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x07, Z12, Z24
-	VPRORD          $0x12, Z12, Z25
-	VPSRLD          $0x03, Z12, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z15, Z15
-	VPADDD          Z4, Z15, Z15
-	VPRORD          $0x11, Z13, Z24
-	VPRORD          $0x13, Z13, Z25
-	VPSRLD          $0x0a, Z13, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z15, Z15
-	VPBROADCASTD    roundConstants<>+372(SB), Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z15, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x06, Z22, Z24
-	VPRORD          $0x0b, Z22, Z25
-	VPRORD          $0x19, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z17, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xe8, Z20, Z19, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x02, Z18, Z24
-	VPRORD          $0x0d, Z18, Z25
-	VPRORD          $0x16, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x07, Z1, Z24
-	VPRORD          $0x12, Z1, Z25
-	VPSRLD          $0x03, Z1, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z12, Z12
-	VPADDD          Z9, Z12, Z12
-	VPRORD          $0x11, Z14, Z24
-	VPRORD          $0x13, Z14, Z25
-	VPSRLD          $0x0a, Z14, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z12, Z12
-	VPBROADCASTD    roundConstants<>+380(SB), Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z12, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x06, Z21, Z24
-	VPRORD          $0x0b, Z21, Z25
-	VPRORD          $0x19, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z16, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x02, Z17, Z24
-	VPRORD          $0x0d, Z17, Z25
-	VPRORD          $0x16, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x07, Z2, Z24
-	VPRORD          $0x12, Z2, Z25
-	VPSRLD          $0x03, Z2, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z1, Z1
-	VPADDD          Z10, Z1, Z1
-	VPRORD          $0x11, Z15, Z24
-	VPRORD          $0x13, Z15, Z25
-	VPSRLD          $0x0a, Z15, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z1, Z1
-	VPBROADCASTD    roundConstants<>+388(SB), Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z1, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xca, Z22, Z21, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x06, Z20, Z24
-	VPRORD          $0x0b, Z20, Z25
-	VPRORD          $0x19, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x02, Z16, Z24
-	VPRORD          $0x0d, Z16, Z25
-	VPRORD          $0x16, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x07, Z3, Z24
-	VPRORD          $0x12, Z3, Z25
-	VPSRLD          $0x03, Z3, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z2, Z2
-	VPADDD          Z11, Z2, Z2
-	VPRORD          $0x11, Z12, Z24
-	VPRORD          $0x13, Z12, Z25
-	VPSRLD          $0x0a, Z12, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z2, Z2
-	VPBROADCASTD    roundConstants<>+396(SB), Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z2, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xca, Z21, Z20, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x06, Z19, Z24
-	VPRORD          $0x0b, Z19, Z25
-	VPRORD          $0x19, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z22, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x02, Z23, Z24
-	VPRORD          $0x0d, Z23, Z25
-	VPRORD          $0x16, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x07, Z0, Z24
-	VPRORD          $0x12, Z0, Z25
-	VPSRLD          $0x03, Z0, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z3, Z3
-	VPADDD          Z8, Z3, Z3
-	VPRORD          $0x11, Z1, Z24
-	VPRORD          $0x13, Z1, Z25
-	VPSRLD          $0x0a, Z1, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z3, Z3
-	VPBROADCASTD    roundConstants<>+404(SB), Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z3, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xca, Z20, Z19, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x06, Z18, Z24
-	VPRORD          $0x0b, Z18, Z25
-	VPRORD          $0x19, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z21, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x02, Z22, Z24
-	VPRORD          $0x0d, Z22, Z25
-	VPRORD          $0x16, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x07, Z5, Z24
-	VPRORD          $0x12, Z5, Z25
-	VPSRLD          $0x03, Z5, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z0, Z0
-	VPADDD          Z13, Z0, Z0
-	VPRORD          $0x11, Z2, Z24
-	VPRORD          $0x13, Z2, Z25
-	VPSRLD          $0x0a, Z2, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z0, Z0
-	VPBROADCASTD    roundConstants<>+412(SB), Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z0, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xca, Z19, Z18, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x06, Z17, Z24
-	VPRORD          $0x0b, Z17, Z25
-	VPRORD          $0x19, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z20, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x02, Z21, Z24
-	VPRORD          $0x0d, Z21, Z25
-	VPRORD          $0x16, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x07, Z6, Z24
-	VPRORD          $0x12, Z6, Z25
-	VPSRLD          $0x03, Z6, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z5, Z5
-	VPADDD          Z14, Z5, Z5
-	VPRORD          $0x11, Z3, Z24
-	VPRORD          $0x13, Z3, Z25
-	VPSRLD          $0x0a, Z3, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z5, Z5
-	VPBROADCASTD    roundConstants<>+420(SB), Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z5, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xca, Z18, Z17, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x06, Z16, Z24
-	VPRORD          $0x0b, Z16, Z25
-	VPRORD          $0x19, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z19, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xe8, Z22, Z21, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x02, Z20, Z24
-	VPRORD          $0x0d, Z20, Z25
-	VPRORD          $0x16, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x07, Z7, Z24
-	VPRORD          $0x12, Z7, Z25
-	VPSRLD          $0x03, Z7, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z6, Z6
-	VPADDD          Z15, Z6, Z6
-	VPRORD          $0x11, Z0, Z24
-	VPRORD          $0x13, Z0, Z25
-	VPSRLD          $0x0a, Z0, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z6, Z6
-	VPBROADCASTD    roundConstants<>+428(SB), Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z6, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x06, Z23, Z24
-	VPRORD          $0x0b, Z23, Z25
-	VPRORD          $0x19, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z18, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xe8, Z21, Z20, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x02, Z19, Z24
-	VPRORD          $0x0d, Z19, Z25
-	VPRORD          $0x16, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x07, Z4, Z24
-	VPRORD          $0x12, Z4, Z25
-	VPSRLD          $0x03, Z4, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z7, Z7
-	VPADDD          Z12, Z7, Z7
-	VPRORD          $0x11, Z5, Z24
-	VPRORD          $0x13, Z5, Z25
-	VPSRLD          $0x0a, Z5, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z7, Z7
-	VPBROADCASTD    roundConstants<>+436(SB), Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z7, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x06, Z22, Z24
-	VPRORD          $0x0b, Z22, Z25
-	VPRORD          $0x19, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z17, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xe8, Z20, Z19, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x02, Z18, Z24
-	VPRORD          $0x0d, Z18, Z25
-	VPRORD          $0x16, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x07, Z9, Z24
-	VPRORD          $0x12, Z9, Z25
-	VPSRLD          $0x03, Z9, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z4, Z4
-	VPADDD          Z1, Z4, Z4
-	VPRORD          $0x11, Z6, Z24
-	VPRORD          $0x13, Z6, Z25
-	VPSRLD          $0x0a, Z6, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z4, Z4
-	VPBROADCASTD    roundConstants<>+444(SB), Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z4, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x06, Z21, Z24
-	VPRORD          $0x0b, Z21, Z25
-	VPRORD          $0x19, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z16, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x02, Z17, Z24
-	VPRORD          $0x0d, Z17, Z25
-	VPRORD          $0x16, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x07, Z10, Z24
-	VPRORD          $0x12, Z10, Z25
-	VPSRLD          $0x03, Z10, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z9, Z9
-	VPADDD          Z2, Z9, Z9
-	VPRORD          $0x11, Z7, Z24
-	VPRORD          $0x13, Z7, Z25
-	VPSRLD          $0x0a, Z7, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z9, Z9
-	VPBROADCASTD    roundConstants<>+452(SB), Z2
-	VPADDD          Z2, Z23, Z23
-	VPADDD          Z9, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xca, Z22, Z21, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x06, Z20, Z24
-	VPRORD          $0x0b, Z20, Z25
-	VPRORD          $0x19, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPADDD          Z23, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xe8, Z18, Z17, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x02, Z16, Z24
-	VPRORD          $0x0d, Z16, Z25
-	VPRORD          $0x16, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z23, Z23
-	VPRORD          $0x07, Z11, Z24
-	VPRORD          $0x12, Z11, Z25
-	VPSRLD          $0x03, Z11, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z10, Z10
-	VPADDD          Z3, Z10, Z10
-	VPRORD          $0x11, Z4, Z24
-	VPRORD          $0x13, Z4, Z25
-	VPSRLD          $0x0a, Z4, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z10, Z10
-	VPBROADCASTD    roundConstants<>+460(SB), Z2
-	VPADDD          Z2, Z22, Z22
-	VPADDD          Z10, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xca, Z21, Z20, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x06, Z19, Z24
-	VPRORD          $0x0b, Z19, Z25
-	VPRORD          $0x19, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPADDD          Z22, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xe8, Z17, Z16, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x02, Z23, Z24
-	VPRORD          $0x0d, Z23, Z25
-	VPRORD          $0x16, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z22, Z22
-	VPRORD          $0x07, Z8, Z24
-	VPRORD          $0x12, Z8, Z25
-	VPSRLD          $0x03, Z8, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z11, Z11
-	VPADDD          Z0, Z11, Z11
-	VPRORD          $0x11, Z9, Z24
-	VPRORD          $0x13, Z9, Z25
-	VPSRLD          $0x0a, Z9, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z11, Z11
-	VPBROADCASTD    roundConstants<>+468(SB), Z0
-	VPADDD          Z0, Z21, Z21
-	VPADDD          Z11, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xca, Z20, Z19, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x06, Z18, Z24
-	VPRORD          $0x0b, Z18, Z25
-	VPRORD          $0x19, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPADDD          Z21, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xe8, Z16, Z23, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x02, Z22, Z24
-	VPRORD          $0x0d, Z22, Z25
-	VPRORD          $0x16, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z21, Z21
-	VPRORD          $0x07, Z13, Z24
-	VPRORD          $0x12, Z13, Z25
-	VPSRLD          $0x03, Z13, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z8, Z8
-	VPADDD          Z5, Z8, Z8
-	VPRORD          $0x11, Z10, Z24
-	VPRORD          $0x13, Z10, Z25
-	VPSRLD          $0x0a, Z10, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z8, Z8
-	VPBROADCASTD    roundConstants<>+476(SB), Z0
-	VPADDD          Z0, Z20, Z20
-	VPADDD          Z8, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xca, Z19, Z18, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x06, Z17, Z24
-	VPRORD          $0x0b, Z17, Z25
-	VPRORD          $0x19, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPADDD          Z20, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xe8, Z23, Z22, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x02, Z21, Z24
-	VPRORD          $0x0d, Z21, Z25
-	VPRORD          $0x16, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z20, Z20
-	VPRORD          $0x07, Z14, Z24
-	VPRORD          $0x12, Z14, Z25
-	VPSRLD          $0x03, Z14, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z13, Z13
-	VPADDD          Z6, Z13, Z13
-	VPRORD          $0x11, Z11, Z24
-	VPRORD          $0x13, Z11, Z25
-	VPSRLD          $0x0a, Z11, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z13, Z13
-	VPBROADCASTD    roundConstants<>+484(SB), Z0
-	VPADDD          Z0, Z19, Z19
-	VPADDD          Z13, Z19, Z19
-	VMOVDQU64       Z16, Z24
-	VPTERNLOGQ      $0xca, Z18, Z17, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x06, Z16, Z24
-	VPRORD          $0x0b, Z16, Z25
-	VPRORD          $0x19, Z16, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPADDD          Z19, Z23, Z23
-	VMOVDQU64       Z20, Z24
-	VPTERNLOGQ      $0xe8, Z22, Z21, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x02, Z20, Z24
-	VPRORD          $0x0d, Z20, Z25
-	VPRORD          $0x16, Z20, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z19, Z19
-	VPRORD          $0x07, Z15, Z24
-	VPRORD          $0x12, Z15, Z25
-	VPSRLD          $0x03, Z15, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z14, Z14
-	VPADDD          Z7, Z14, Z14
-	VPRORD          $0x11, Z8, Z24
-	VPRORD          $0x13, Z8, Z25
-	VPSRLD          $0x0a, Z8, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z14, Z14
-	VPBROADCASTD    roundConstants<>+492(SB), Z0
-	VPADDD          Z0, Z18, Z18
-	VPADDD          Z14, Z18, Z18
-	VMOVDQU64       Z23, Z24
-	VPTERNLOGQ      $0xca, Z17, Z16, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x06, Z23, Z24
-	VPRORD          $0x0b, Z23, Z25
-	VPRORD          $0x19, Z23, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPADDD          Z18, Z22, Z22
-	VMOVDQU64       Z19, Z24
-	VPTERNLOGQ      $0xe8, Z21, Z20, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x02, Z19, Z24
-	VPRORD          $0x0d, Z19, Z25
-	VPRORD          $0x16, Z19, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z18, Z18
-	VPRORD          $0x07, Z12, Z24
-	VPRORD          $0x12, Z12, Z25
-	VPSRLD          $0x03, Z12, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z15, Z15
-	VPADDD          Z4, Z15, Z15
-	VPRORD          $0x11, Z13, Z24
-	VPRORD          $0x13, Z13, Z25
-	VPSRLD          $0x0a, Z13, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z15, Z15
-	VPBROADCASTD    roundConstants<>+500(SB), Z0
-	VPADDD          Z0, Z17, Z17
-	VPADDD          Z15, Z17, Z17
-	VMOVDQU64       Z22, Z24
-	VPTERNLOGQ      $0xca, Z16, Z23, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x06, Z22, Z24
-	VPRORD          $0x0b, Z22, Z25
-	VPRORD          $0x19, Z22, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPADDD          Z17, Z21, Z21
-	VMOVDQU64       Z18, Z24
-	VPTERNLOGQ      $0xe8, Z20, Z19, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x02, Z18, Z24
-	VPRORD          $0x0d, Z18, Z25
-	VPRORD          $0x16, Z18, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z17, Z17
-	VPRORD          $0x07, Z1, Z24
-	VPRORD          $0x12, Z1, Z25
-	VPSRLD          $0x03, Z1, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z12, Z12
-	VPADDD          Z9, Z12, Z12
-	VPRORD          $0x11, Z14, Z24
-	VPRORD          $0x13, Z14, Z25
-	VPSRLD          $0x0a, Z14, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z12, Z12
-	VPBROADCASTD    roundConstants<>+508(SB), Z0
-	VPADDD          Z0, Z16, Z16
-	VPADDD          Z12, Z16, Z16
-	VMOVDQU64       Z21, Z24
-	VPTERNLOGQ      $0xca, Z23, Z22, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x06, Z21, Z24
-	VPRORD          $0x0b, Z21, Z25
-	VPRORD          $0x19, Z21, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          Z16, Z20, Z20
-	VMOVDQU64       Z17, Z24
-	VPTERNLOGQ      $0xe8, Z19, Z18, Z24
-	VPADDD          Z24, Z16, Z16
-	VPRORD          $0x02, Z17, Z24
-	VPRORD          $0x0d, Z17, Z25
-	VPRORD          $0x16, Z17, Z26
-	VPTERNLOGQ      $0x96, Z26, Z25, Z24
-	VPADDD          Z24, Z16, Z16
-	VPADDD          (SP), Z16, Z16
-	VMOVDQU64       Z16, (SP)
-	VPADDD          64(SP), Z17, Z17
-	VMOVDQU64       Z17, 64(SP)
-	VPADDD          128(SP), Z18, Z18
-	VMOVDQU64       Z18, 128(SP)
-	VPADDD          192(SP), Z19, Z19
-	VMOVDQU64       Z19, 192(SP)
-	VPADDD          256(SP), Z20, Z20
-	VMOVDQU64       Z20, 256(SP)
-	VPADDD          320(SP), Z21, Z21
-	VMOVDQU64       Z21, 320(SP)
-	VPADDD          384(SP), Z22, Z22
-	VMOVDQU64       Z22, 384(SP)
-	VPADDD          448(SP), Z23, Z23
-	VMOVDQU64       Z23, 448(SP)
-	ADDQ            $0x00000040, CX
-	DECQ            DX
-	JNZ             block
-	VMOVDQU64       (SP), Z0
-	VPSHUFB         swap32<>+0(SB), Z0, Z0
-	VMOVDQU64       64(SP), Z1
-	VPSHUFB         swap32<>+0(SB), Z1, Z1
-	VMOVDQU64       128(SP), Z2
-	VPSHUFB         swap32<>+0(SB), Z2, Z2
-	VMOVDQU64       192(SP), Z3
-	VPSHUFB         swap32<>+0(SB), Z3, Z3
-	VPUNPCKLDQ      Z2, Z0, Z4
-	VPUNPCKHDQ      Z2, Z0, Z0
-	VPUNPCKLDQ      Z3, Z1, Z2
-	VPUNPCKHDQ      Z3, Z1, Z1
-	VPUNPCKLDQ      Z2, Z4, Z3
-	VPUNPCKHDQ      Z2, Z4, Z2
-	VPUNPCKLDQ      Z1, Z0, Z4
-	VPUNPCKHDQ      Z1, Z0, Z0
-	VMOVDQU64       X3, (AX)
-	VEXTRACTI32X4   $0x01, Z3, 128(AX)
-	VEXTRACTI32X4   $0x02, Z3, 256(AX)
-	VEXTRACTI32X4   $0x03, Z3, 384(AX)
-	VMOVDQU64       X2, 32(AX)
-	VEXTRACTI32X4   $0x01, Z2, 160(AX)
-	VEXTRACTI32X4   $0x02, Z2, 288(AX)
-	VEXTRACTI32X4   $0x03, Z2, 416(AX)
-	VMOVDQU64       X4, 64(AX)
-	VEXTRACTI32X4   $0x01, Z4, 192(AX)
-	VEXTRACTI32X4   $0x02, Z4, 320(AX)
-	VEXTRACTI32X4   $0x03, Z4, 448(AX)
-	VMOVDQU64       X0, 96(AX)
-	VEXTRACTI32X4   $0x01, Z0, 224(AX)
-	VEXTRACTI32X4   $0x02, Z0, 352(AX)
-	VEXTRACTI32X4   $0x03, Z0, 480(AX)
-	VMOVDQU64       256(SP), Z0
-	VPSHUFB         swap32<>+0(SB), Z0, Z0
-	VMOVDQU64       320(SP), Z1
-	VPSHUFB         swap32<>+0(SB), Z1, Z1
-	VMOVDQU64       384(SP), Z2
-	VPSHUFB         swap32<>+0(SB), Z2, Z2
-	VMOVDQU64       448(SP), Z3
-	VPSHUFB         swap32<>+0(SB), Z3, Z3
-	VPUNPCKLDQ      Z2, Z0, Z4
-	VPUNPCKHDQ      Z2, Z0, Z0
-	VPUNPCKLDQ      Z3, Z1, Z2
-	VPUNPCKHDQ      Z3, Z1, Z1
-	VPUNPCKLDQ      Z2, Z4, Z3
-	VPUNPCKHDQ      Z2, Z4, Z2
-	VPUNPCKLDQ      Z1, Z0, Z4
-	VPUNPCKHDQ      Z1, Z0, Z0
-	VMOVDQU64       X3, 16(AX)
-	VEXTRACTI32X4   $0x01, Z3, 144(AX)
-	VEXTRACTI32X4   $0x02, Z3, 272(AX)
-	VEXTRACTI32X4   $0x03, Z3, 400(AX)
-	VMOVDQU64       X2, 48(AX)
-	VEXTRACTI32X4   $0x01, Z2, 176(AX)
-	VEXTRACTI32X4   $0x02, Z2, 304(AX)
-	VEXTRACTI32X4   $0x03, Z2, 432(AX)
-	VMOVDQU64       X4, 80(AX)
-	VEXTRACTI32X4   $0x01, Z4, 208(AX)
-	VEXTRACTI32X4   $0x02, Z4, 336(AX)
-	VEXTRACTI32X4   $0x03, Z4, 464(AX)
-	VMOVDQU64       X0, 112(AX)
-	VEXTRACTI32X4   $0x01, Z0, 240(AX)
-	VEXTRACTI32X4   $0x02, Z0, 368(AX)
-	VEXTRACTI32X4   $0x03, Z0, 496(AX)
+	VMOVDQU64     (DX), Z0
+	KMOVQ         64(DX), K1
+	MOVQ          CX, SI
+	MOVQ          CX, R9
+	VMOVDQU64     Z0, Z1
+	VMOVDQU8      (SI), K1, Z1
+	ADDQ          DI, R9
+	CMPQ          R8, $0x01
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z2
+	VMOVDQU8      (SI), K1, Z2
+	ADDQ          DI, R9
+	CMPQ          R8, $0x02
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z3
+	VMOVDQU8      (SI), K1, Z3
+	ADDQ          DI, R9
+	CMPQ          R8, $0x03
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z4
+	VMOVDQU8      (SI), K1, Z4
+	ADDQ          DI, R9
+	CMPQ          R8, $0x04
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z5
+	VMOVDQU8      (SI), K1, Z5
+	ADDQ          DI, R9
+	CMPQ          R8, $0x05
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z6
+	VMOVDQU8      (SI), K1, Z6
+	ADDQ          DI, R9
+	CMPQ          R8, $0x06
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z7
+	VMOVDQU8      (SI), K1, Z7
+	ADDQ          DI, R9
+	CMPQ          R8, $0x07
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z8
+	VMOVDQU8      (SI), K1, Z8
+	ADDQ          DI, R9
+	CMPQ          R8, $0x08
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z9
+	VMOVDQU8      (SI), K1, Z9
+	ADDQ          DI, R9
+	CMPQ          R8, $0x09
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z10
+	VMOVDQU8      (SI), K1, Z10
+	ADDQ          DI, R9
+	CMPQ          R8, $0x0a
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z11
+	VMOVDQU8      (SI), K1, Z11
+	ADDQ          DI, R9
+	CMPQ          R8, $0x0b
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z12
+	VMOVDQU8      (SI), K1, Z12
+	ADDQ          DI, R9
+	CMPQ          R8, $0x0c
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z13
+	VMOVDQU8      (SI), K1, Z13
+	ADDQ          DI, R9
+	CMPQ          R8, $0x0d
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z14
+	VMOVDQU8      (SI), K1, Z14
+	ADDQ          DI, R9
+	CMPQ          R8, $0x0e
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z15
+	VMOVDQU8      (SI), K1, Z15
+	ADDQ          DI, R9
+	CMPQ          R8, $0x0f
+	CMOVQGT       R9, SI
+	VMOVDQU64     Z0, Z0
+	VMOVDQU8      (SI), K1, Z0
+	VSHUFI32X4    $0x88, Z5, Z1, Z16
+	VSHUFI32X4    $0x88, Z13, Z9, Z17
+	VSHUFI32X4    $0xdd, Z5, Z1, Z1
+	VSHUFI32X4    $0xdd, Z13, Z9, Z5
+	VSHUFI32X4    $0x88, Z17, Z16, Z9
+	VSHUFI32X4    $0x88, Z5, Z1, Z13
+	VSHUFI32X4    $0xdd, Z17, Z16, Z16
+	VSHUFI32X4    $0xdd, Z5, Z1, Z1
+	VSHUFI32X4    $0x88, Z6, Z2, Z5
+	VSHUFI32X4    $0x88, Z14, Z10, Z17
+	VSHUFI32X4    $0xdd, Z6, Z2, Z2
+	VSHUFI32X4    $0xdd, Z14, Z10, Z6
+	VSHUFI32X4    $0x88, Z17, Z5, Z10
+	VSHUFI32X4    $0x88, Z6, Z2, Z14
+	VSHUFI32X4    $0xdd, Z17, Z5, Z5
+	VSHUFI32X4    $0xdd, Z6, Z2, Z2
+	VSHUFI32X4    $0x88, Z7, Z3, Z6
+	VSHUFI32X4    $0x88, Z15, Z11, Z17
+	VSHUFI32X4    $0xdd, Z7, Z3, Z3
+	VSHUFI32X4    $0xdd, Z15, Z11, Z7
+	VSHUFI32X4    $0x88, Z17, Z6, Z11
+	VSHUFI32X4    $0x88, Z7, Z3, Z15
+	VSHUFI32X4    $0xdd, Z17, Z6, Z6
+	VSHUFI32X4    $0xdd, Z7, Z3, Z3
+	VSHUFI32X4    $0x88, Z8, Z4, Z7
+	VSHUFI32X4    $0x88, Z0, Z12, Z17
+	VSHUFI32X4    $0xdd, Z8, Z4, Z4
+	VSHUFI32X4    $0xdd, Z0, Z12, Z0
+	VSHUFI32X4    $0x88, Z17, Z7, Z8
+	VSHUFI32X4    $0x88, Z0, Z4, Z12
+	VSHUFI32X4    $0xdd, Z17, Z7, Z7
+	VSHUFI32X4    $0xdd, Z0, Z4, Z0
+	VPUNPCKLDQ    Z11, Z9, Z4
+	VPUNPCKHDQ    Z11, Z9, Z9
+	VPUNPCKLDQ    Z8, Z10, Z11
+	VPUNPCKHDQ    Z8, Z10, Z8
+	VPUNPCKLDQ    Z11, Z4, Z10
+	VPUNPCKHDQ    Z11, Z4, Z4
+	VPUNPCKLDQ    Z8, Z9, Z11
+	VPUNPCKHDQ    Z8, Z9, Z8
+	VPUNPCKLDQ    Z15, Z13, Z9
+	VPUNPCKHDQ    Z15, Z13, Z13
+	VPUNPCKLDQ    Z12, Z14, Z15
+	VPUNPCKHDQ    Z12, Z14, Z12
+	VPUNPCKLDQ    Z15, Z9, Z14
+	VPUNPCKHDQ    Z15, Z9, Z9
+	VPUNPCKLDQ    Z12, Z13, Z15
+	VPUNPCKHDQ    Z12, Z13, Z12
+	VPUNPCKLDQ    Z6, Z16, Z13
+	VPUNPCKHDQ    Z6, Z16, Z6
+	VPUNPCKLDQ    Z7, Z5, Z16
+	VPUNPCKHDQ    Z7, Z5, Z5
+	VPUNPCKLDQ    Z16, Z13, Z7
+	VPUNPCKHDQ    Z16, Z13, Z13
+	VPUNPCKLDQ    Z5, Z6, Z16
+	VPUNPCKHDQ    Z5, Z6, Z5
+	VPUNPCKLDQ    Z3, Z1, Z6
+	VPUNPCKHDQ    Z3, Z1, Z1
+	VPUNPCKLDQ    Z0, Z2, Z3
+	VPUNPCKHDQ    Z0, Z2, Z0
+	VPUNPCKLDQ    Z3, Z6, Z2
+	VPUNPCKHDQ    Z3, Z6, Z3
+	VPUNPCKLDQ    Z0, Z1, Z6
+	VPUNPCKHDQ    Z0, Z1, Z0
+	VPSHUFB       swap32<>+0(SB), Z10, Z10
+	VPSHUFB       swap32<>+0(SB), Z4, Z4
+	VPSHUFB       swap32<>+0(SB), Z11, Z11
+	VPSHUFB       swap32<>+0(SB), Z8, Z8
+	VPSHUFB       swap32<>+0(SB), Z14, Z14
+	VPSHUFB       swap32<>+0(SB), Z9, Z9
+	VPSHUFB       swap32<>+0(SB), Z15, Z15
+	VPSHUFB       swap32<>+0(SB), Z12, Z12
+	VPSHUFB       swap32<>+0(SB), Z7, Z7
+	VPSHUFB       swap32<>+0(SB), Z13, Z13
+	VPSHUFB       swap32<>+0(SB), Z16, Z16
+	VPSHUFB       swap32<>+0(SB), Z5, Z5
+	VPSHUFB       swap32<>+0(SB), Z2, Z2
+	VPSHUFB       swap32<>+0(SB), Z3, Z3
+	VPSHUFB       swap32<>+0(SB), Z6, Z6
+	VPSHUFB       swap32<>+0(SB), Z0, Z0
+	VMOVDQU64     (SP), Z1
+	VMOVDQU64     64(SP), Z17
+	VMOVDQU64     128(SP), Z18
+	VMOVDQU64     192(SP), Z19
+	VMOVDQU64     256(SP), Z20
+	VMOVDQU64     320(SP), Z21
+	VMOVDQU64     384(SP), Z22
+	VMOVDQU64     448(SP), Z23
+	VPBROADCASTD  roundConstants<>+4(SB), Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z10, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xca, Z22, Z21, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x06, Z20, Z24
+	VPRORD        $0x0b, Z20, Z25
+	VPRORD        $0x19, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z23, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xe8, Z18, Z17, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x02, Z1, Z24
+	VPRORD        $0x0d, Z1, Z25
+	VPRORD        $0x16, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPBROADCASTD  roundConstants<>+12(SB), Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z4, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xca, Z21, Z20, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x06, Z19, Z24
+	VPRORD        $0x0b, Z19, Z25
+	VPRORD        $0x19, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z22, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xe8, Z17, Z1, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x02, Z23, Z24
+	VPRORD        $0x0d, Z23, Z25
+	VPRORD        $0x16, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPBROADCASTD  roundConstants<>+20(SB), Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z11, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xca, Z20, Z19, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x06, Z18, Z24
+	VPRORD        $0x0b, Z18, Z25
+	VPRORD        $0x19, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z21, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xe8, Z1, Z23, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x02, Z22, Z24
+	VPRORD        $0x0d, Z22, Z25
+	VPRORD        $0x16, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPBROADCASTD  roundConstants<>+28(SB), Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z8, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xca, Z19, Z18, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x06, Z17, Z24
+	VPRORD        $0x0b, Z17, Z25
+	VPRORD        $0x19, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z20, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xe8, Z23, Z22, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x02, Z21, Z24
+	VPRORD        $0x0d, Z21, Z25
+	VPRORD        $0x16, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPBROADCASTD  roundConstants<>+36(SB), Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z14, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xca, Z18, Z17, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x06, Z1, Z24
+	VPRORD        $0x0b, Z1, Z25
+	VPRORD        $0x19, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z19, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xe8, Z22, Z21, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x02, Z20, Z24
+	VPRORD        $0x0d, Z20, Z25
+	VPRORD        $0x16, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPBROADCASTD  roundConstants<>+44(SB), Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z9, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xca, Z17, Z1, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x06, Z23, Z24
+	VPRORD        $0x0b, Z23, Z25
+	VPRORD        $0x19, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z18, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xe8, Z21, Z20, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x02, Z19, Z24
+	VPRORD        $0x0d, Z19, Z25
+	VPRORD        $0x16, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPBROADCASTD  roundConstants<>+52(SB), Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z15, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xca, Z1, Z23, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x06, Z22, Z24
+	VPRORD        $0x0b, Z22, Z25
+	VPRORD        $0x19, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z17, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xe8, Z20, Z19, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x02, Z18, Z24
+	VPRORD        $0x0d, Z18, Z25
+	VPRORD        $0x16, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPBROADCASTD  roundConstants<>+60(SB), Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z12, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xca, Z23, Z22, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x06, Z21, Z24
+	VPRORD        $0x0b, Z21, Z25
+	VPRORD        $0x19, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z1, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xe8, Z19, Z18, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x02, Z17, Z24
+	VPRORD        $0x0d, Z17, Z25
+	VPRORD        $0x16, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPBROADCASTD  roundConstants<>+68(SB), Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z7, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xca, Z22, Z21, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x06, Z20, Z24
+	VPRORD        $0x0b, Z20, Z25
+	VPRORD        $0x19, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z23, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xe8, Z18, Z17, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x02, Z1, Z24
+	VPRORD        $0x0d, Z1, Z25
+	VPRORD        $0x16, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPBROADCASTD  roundConstants<>+76(SB), Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z13, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xca, Z21, Z20, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x06, Z19, Z24
+	VPRORD        $0x0b, Z19, Z25
+	VPRORD        $0x19, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z22, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xe8, Z17, Z1, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x02, Z23, Z24
+	VPRORD        $0x0d, Z23, Z25
+	VPRORD        $0x16, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPBROADCASTD  roundConstants<>+84(SB), Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z16, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xca, Z20, Z19, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x06, Z18, Z24
+	VPRORD        $0x0b, Z18, Z25
+	VPRORD        $0x19, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z21, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xe8, Z1, Z23, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x02, Z22, Z24
+	VPRORD        $0x0d, Z22, Z25
+	VPRORD        $0x16, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPBROADCASTD  roundConstants<>+92(SB), Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z5, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xca, Z19, Z18, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x06, Z17, Z24
+	VPRORD        $0x0b, Z17, Z25
+	VPRORD        $0x19, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z20, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xe8, Z23, Z22, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x02, Z21, Z24
+	VPRORD        $0x0d, Z21, Z25
+	VPRORD        $0x16, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPBROADCASTD  roundConstants<>+100(SB), Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z2, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xca, Z18, Z17, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x06, Z1, Z24
+	VPRORD        $0x0b, Z1, Z25
+	VPRORD        $0x19, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z19, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xe8, Z22, Z21, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x02, Z20, Z24
+	VPRORD        $0x0d, Z20, Z25
+	VPRORD        $0x16, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPBROADCASTD  roundConstants<>+108(SB), Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z3, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xca, Z17, Z1, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x06, Z23, Z24
+	VPRORD        $0x0b, Z23, Z25
+	VPRORD        $0x19, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z18, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xe8, Z21, Z20, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x02, Z19, Z24
+	VPRORD        $0x0d, Z19, Z25
+	VPRORD        $0x16, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPBROADCASTD  roundConstants<>+116(SB), Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z6, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xca, Z1, Z23, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x06, Z22, Z24
+	VPRORD        $0x0b, Z22, Z25
+	VPRORD        $0x19, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z17, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xe8, Z20, Z19, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x02, Z18, Z24
+	VPRORD        $0x0d, Z18, Z25
+	VPRORD        $0x16, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPBROADCASTD  roundConstants<>+124(SB), Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z0, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xca, Z23, Z22, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x06, Z21, Z24
+	VPRORD        $0x0b, Z21, Z25
+	VPRORD        $0x19, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z1, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xe8, Z19, Z18, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x02, Z17, Z24
+	VPRORD        $0x0d, Z17, Z25
+	VPRORD        $0x16, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x07, Z4, Z24
+	VPRORD        $0x12, Z4, Z25
+	VPSRLD        $0x03, Z4, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z10, Z10
+	VPADDD        Z13, Z10, Z10
+	VPRORD        $0x11, Z6, Z24
+	VPRORD        $0x13, Z6, Z25
+	VPSRLD        $0x0a, Z6, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z10, Z10
+	VPBROADCASTD  roundConstants<>+132(SB), Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z10, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xca, Z22, Z21, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x06, Z20, Z24
+	VPRORD        $0x0b, Z20, Z25
+	VPRORD        $0x19, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z23, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xe8, Z18, Z17, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x02, Z1, Z24
+	VPRORD        $0x0d, Z1, Z25
+	VPRORD        $0x16, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x07, Z11, Z24
+	VPRORD        $0x12, Z11, Z25
+	VPSRLD        $0x03, Z11, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z4, Z4
+	VPADDD        Z16, Z4, Z4
+	VPRORD        $0x11, Z0, Z24
+	VPRORD        $0x13, Z0, Z25
+	VPSRLD        $0x0a, Z0, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z4, Z4
+	VPBROADCASTD  roundConstants<>+140(SB), Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z4, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xca, Z21, Z20, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x06, Z19, Z24
+	VPRORD        $0x0b, Z19, Z25
+	VPRORD        $0x19, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z22, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xe8, Z17, Z1, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x02, Z23, Z24
+	VPRORD        $0x0d, Z23, Z25
+	VPRORD        $0x16, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x07, Z8, Z24
+	VPRORD        $0x12, Z8, Z25
+	VPSRLD        $0x03, Z8, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z11, Z11
+	VPADDD        Z5, Z11, Z11
+	VPRORD        $0x11, Z10, Z24
+	VPRORD        $0x13, Z10, Z25
+	VPSRLD        $0x0a, Z10, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z11, Z11
+	VPBROADCASTD  roundConstants<>+148(SB), Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z11, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xca, Z20, Z19, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x06, Z18, Z24
+	VPRORD        $0x0b, Z18, Z25
+	VPRORD        $0x19, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z21, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xe8, Z1, Z23, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x02, Z22, Z24
+	VPRORD        $0x0d, Z22, Z25
+	VPRORD        $0x16, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x07, Z14, Z24
+	VPRORD        $0x12, Z14, Z25
+	VPSRLD        $0x03, Z14, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z8, Z8
+	VPADDD        Z2, Z8, Z8
+	VPRORD        $0x11, Z4, Z24
+	VPRORD        $0x13, Z4, Z25
+	VPSRLD        $0x0a, Z4, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z8, Z8
+	VPBROADCASTD  roundConstants<>+156(SB), Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z8, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xca, Z19, Z18, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x06, Z17, Z24
+	VPRORD        $0x0b, Z17, Z25
+	VPRORD        $0x19, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z20, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xe8, Z23, Z22, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x02, Z21, Z24
+	VPRORD        $0x0d, Z21, Z25
+	VPRORD        $0x16, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x07, Z9, Z24
+	VPRORD        $0x12, Z9, Z25
+	VPSRLD        $0x03, Z9, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z14, Z14
+	VPADDD        Z3, Z14, Z14
+	VPRORD        $0x11, Z11, Z24
+	VPRORD        $0x13, Z11, Z25
+	VPSRLD        $0x0a, Z11, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z14, Z14
+	VPBROADCASTD  roundConstants<>+164(SB), Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z14, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xca, Z18, Z17, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x06, Z1, Z24
+	VPRORD        $0x0b, Z1, Z25
+	VPRORD        $0x19, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z19, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xe8, Z22, Z21, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x02, Z20, Z24
+	VPRORD        $0x0d, Z20, Z25
+	VPRORD        $0x16, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x07, Z15, Z24
+	VPRORD        $0x12, Z15, Z25
+	VPSRLD        $0x03, Z15, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z9, Z9
+	VPADDD        Z6, Z9, Z9
+	VPRORD        $0x11, Z8, Z24
+	VPRORD        $0x13, Z8, Z25
+	VPSRLD        $0x0a, Z8, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z9, Z9
+	VPBROADCASTD  roundConstants<>+172(SB), Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z9, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xca, Z17, Z1, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x06, Z23, Z24
+	VPRORD        $0x0b, Z23, Z25
+	VPRORD        $0x19, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z18, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xe8, Z21, Z20, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x02, Z19, Z24
+	VPRORD        $0x0d, Z19, Z25
+	VPRORD        $0x16, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x07, Z12, Z24
+	VPRORD        $0x12, Z12, Z25
+	VPSRLD        $0x03, Z12, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z15, Z15
+	VPADDD        Z0, Z15, Z15
+	VPRORD        $0x11, Z14, Z24
+	VPRORD        $0x13, Z14, Z25
+	VPSRLD        $0x0a, Z14, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z15, Z15
+	VPBROADCASTD  roundConstants<>+180(SB), Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z15, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xca, Z1, Z23, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x06, Z22, Z24
+	VPRORD        $0x0b, Z22, Z25
+	VPRORD        $0x19, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z17, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xe8, Z20, Z19, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x02, Z18, Z24
+	VPRORD        $0x0d, Z18, Z25
+	VPRORD        $0x16, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x07, Z7, Z24
+	VPRORD        $0x12, Z7, Z25
+	VPSRLD        $0x03, Z7, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z12, Z12
+	VPADDD        Z10, Z12, Z12
+	VPRORD        $0x11, Z9, Z24
+	VPRORD        $0x13, Z9, Z25
+	VPSRLD        $0x0a, Z9, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z12, Z12
+	VPBROADCASTD  roundConstants<>+188(SB), Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z12, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xca, Z23, Z22, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x06, Z21, Z24
+	VPRORD        $0x0b, Z21, Z25
+	VPRORD        $0x19, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z1, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xe8, Z19, Z18, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x02, Z17, Z24
+	VPRORD        $0x0d, Z17, Z25
+	VPRORD        $0x16, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x07, Z13, Z24
+	VPRORD        $0x12, Z13, Z25
+	VPSRLD        $0x03, Z13, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z7, Z7
+	VPADDD        Z4, Z7, Z7
+	VPRORD        $0x11, Z15, Z24
+	VPRORD        $0x13, Z15, Z25
+	VPSRLD        $0x0a, Z15, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z7, Z7
+	VPBROADCASTD  roundConstants<>+196(SB), Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z7, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xca, Z22, Z21, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x06, Z20, Z24
+	VPRORD        $0x0b, Z20, Z25
+	VPRORD        $0x19, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z23, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xe8, Z18, Z17, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x02, Z1, Z24
+	VPRORD        $0x0d, Z1, Z25
+	VPRORD        $0x16, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x07, Z16, Z24
+	VPRORD        $0x12, Z16, Z25
+	VPSRLD        $0x03, Z16, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z13, Z13
+	VPADDD        Z11, Z13, Z13
+	VPRORD        $0x11, Z12, Z24
+	VPRORD        $0x13, Z12, Z25
+	VPSRLD        $0x0a, Z12, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z13, Z13
+	VPBROADCASTD  roundConstants<>+204(SB), Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z13, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xca, Z21, Z20, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x06, Z19, Z24
+	VPRORD        $0x0b, Z19, Z25
+	VPRORD        $0x19, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z22, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xe8, Z17, Z1, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x02, Z23, Z24
+	VPRORD        $0x0d, Z23, Z25
+	VPRORD        $0x16, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x07, Z5, Z24
+	VPRORD        $0x12, Z5, Z25
+	VPSRLD        $0x03, Z5, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z16, Z16
+	VPADDD        Z8, Z16, Z16
+	VPRORD        $0x11, Z7, Z24
+	VPRORD        $0x13, Z7, Z25
+	VPSRLD        $0x0a, Z7, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z16, Z16
+	VPBROADCASTD  roundConstants<>+212(SB), Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z16, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xca, Z20, Z19, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x06, Z18, Z24
+	VPRORD        $0x0b, Z18, Z25
+	VPRORD        $0x19, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z21, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xe8, Z1, Z23, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x02, Z22, Z24
+	VPRORD        $0x0d, Z22, Z25
+	VPRORD        $0x16, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x07, Z2, Z24
+	VPRORD        $0x12, Z2, Z25
+	VPSRLD        $0x03, Z2, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z5, Z5
+	VPADDD        Z14, Z5, Z5
+	VPRORD        $0x11, Z13, Z24
+	VPRORD        $0x13, Z13, Z25
+	VPSRLD        $0x0a, Z13, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z5, Z5
+	VPBROADCASTD  roundConstants<>+220(SB), Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z5, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xca, Z19, Z18, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x06, Z17, Z24
+	VPRORD        $0x0b, Z17, Z25
+	VPRORD        $0x19, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z20, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xe8, Z23, Z22, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x02, Z21, Z24
+	VPRORD        $0x0d, Z21, Z25
+	VPRORD        $0x16, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x07, Z3, Z24
+	VPRORD        $0x12, Z3, Z25
+	VPSRLD        $0x03, Z3, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z2, Z2
+	VPADDD        Z9, Z2, Z2
+	VPRORD        $0x11, Z16, Z24
+	VPRORD        $0x13, Z16, Z25
+	VPSRLD        $0x0a, Z16, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z2, Z2
+	VPBROADCASTD  roundConstants<>+228(SB), Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z2, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xca, Z18, Z17, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x06, Z1, Z24
+	VPRORD        $0x0b, Z1, Z25
+	VPRORD        $0x19, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z19, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xe8, Z22, Z21, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x02, Z20, Z24
+	VPRORD        $0x0d, Z20, Z25
+	VPRORD        $0x16, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x07, Z6, Z24
+	VPRORD        $0x12, Z6, Z25
+	VPSRLD        $0x03, Z6, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z3, Z3
+	VPADDD        Z15, Z3, Z3
+	VPRORD        $0x11, Z5, Z24
+	VPRORD        $0x13, Z5, Z25
+	VPSRLD        $0x0a, Z5, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z3, Z3
+	VPBROADCASTD  roundConstants<>+236(SB), Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z3, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xca, Z17, Z1, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x06, Z23, Z24
+	VPRORD        $0x0b, Z23, Z25
+	VPRORD        $0x19, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z18, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xe8, Z21, Z20, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x02, Z19, Z24
+	VPRORD        $0x0d, Z19, Z25
+	VPRORD        $0x16, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x07, Z0, Z24
+	VPRORD        $0x12, Z0, Z25
+	VPSRLD        $0x03, Z0, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z6, Z6
+	VPADDD        Z12, Z6, Z6
+	VPRORD        $0x11, Z2, Z24
+	VPRORD        $0x13, Z2, Z25
+	VPSRLD        $0x0a, Z2, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z6, Z6
+	VPBROADCASTD  roundConstants<>+244(SB), Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z6, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xca, Z1, Z23, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x06, Z22, Z24
+	VPRORD        $0x0b, Z22, Z25
+	VPRORD        $0x19, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z17, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xe8, Z20, Z19, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x02, Z18, Z24
+	VPRORD        $0x0d, Z18, Z25
+	VPRORD        $0x16, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x07, Z10, Z24
+	VPRORD        $0x12, Z10, Z25
+	VPSRLD        $0x03, Z10, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z0, Z0
+	VPADDD        Z7, Z0, Z0
+	VPRORD        $0x11, Z3, Z24
+	VPRORD        $0x13, Z3, Z25
+	VPSRLD        $0x0a, Z3, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z0, Z0
+	VPBROADCASTD  roundConstants<>+252(SB), Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z0, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xca, Z23, Z22, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x06, Z21, Z24
+	VPRORD        $0x0b, Z21, Z25
+	VPRORD        $0x19, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z1, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xe8, Z19, Z18, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x02, Z17, Z24
+	VPRORD        $0x0d, Z17, Z25
+	VPRORD        $0x16, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x07, Z4, Z24
+	VPRORD        $0x12, Z4, Z25
+	VPSRLD        $0x03, Z4, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z10, Z10
+	VPADDD        Z13, Z10, Z10
+	VPRORD        $0x11, Z6, Z24
+	VPRORD        $0x13, Z6, Z25
+	VPSRLD        $0x0a, Z6, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z10, Z10
+	VPBROADCASTD  roundConstants<>+260(SB), Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z10, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xca, Z22, Z21, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x06, Z20, Z24
+	VPRORD        $0x0b, Z20, Z25
+	VPRORD        $0x19, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z23, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xe8, Z18, Z17, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x02, Z1, Z24
+	VPRORD        $0x0d, Z1, Z25
+	VPRORD        $0x16, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x07, Z11, Z24
+	VPRORD        $0x12, Z11, Z25
+	VPSRLD        $0x03, Z11, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z4, Z4
+	VPADDD        Z16, Z4, Z4
+	VPRORD        $0x11, Z0, Z24
+	VPRORD        $0x13, Z0, Z25
+	VPSRLD        $0x0a, Z0, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z4, Z4
+	VPBROADCASTD  roundConstants<>+268(SB), Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z4, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xca, Z21, Z20, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x06, Z19, Z24
+	VPRORD        $0x0b, Z19, Z25
+	VPRORD        $0x19, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z22, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xe8, Z17, Z1, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x02, Z23, Z24
+	VPRORD        $0x0d, Z23, Z25
+	VPRORD        $0x16, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x07, Z8, Z24
+	VPRORD        $0x12, Z8, Z25
+	VPSRLD        $0x03, Z8, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z11, Z11
+	VPADDD        Z5, Z11, Z11
+	VPRORD        $0x11, Z10, Z24
+	VPRORD        $0x13, Z10, Z25
+	VPSRLD        $0x0a, Z10, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z11, Z11
+	VPBROADCASTD  roundConstants<>+276(SB), Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z11, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xca, Z20, Z19, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x06, Z18, Z24
+	VPRORD        $0x0b, Z18, Z25
+	VPRORD        $0x19, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z21, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xe8, Z1, Z23, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x02, Z22, Z24
+	VPRORD        $0x0d, Z22, Z25
+	VPRORD        $0x16, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x07, Z14, Z24
+	VPRORD        $0x12, Z14, Z25
+	VPSRLD        $0x03, Z14, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z8, Z8
+	VPADDD        Z2, Z8, Z8
+	VPRORD        $0x11, Z4, Z24
+	VPRORD        $0x13, Z4, Z25
+	VPSRLD        $0x0a, Z4, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z8, Z8
+	VPBROADCASTD  roundConstants<>+284(SB), Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z8, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xca, Z19, Z18, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x06, Z17, Z24
+	VPRORD        $0x0b, Z17, Z25
+	VPRORD        $0x19, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z20, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xe8, Z23, Z22, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x02, Z21, Z24
+	VPRORD        $0x0d, Z21, Z25
+	VPRORD        $0x16, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x07, Z9, Z24
+	VPRORD        $0x12, Z9, Z25
+	VPSRLD        $0x03, Z9, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z14, Z14
+	VPADDD        Z3, Z14, Z14
+	VPRORD        $0x11, Z11, Z24
+	VPRORD        $0x13, Z11, Z25
+	VPSRLD        $0x0a, Z11, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z14, Z14
+	VPBROADCASTD  roundConstants<>+292(SB), Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z14, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xca, Z18, Z17, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x06, Z1, Z24
+	VPRORD        $0x0b, Z1, Z25
+	VPRORD        $0x19, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z19, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xe8, Z22, Z21, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x02, Z20, Z24
+	VPRORD        $0x0d, Z20, Z25
+	VPRORD        $0x16, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x07, Z15, Z24
+	VPRORD        $0x12, Z15, Z25
+	VPSRLD        $0x03, Z15, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z9, Z9
+	VPADDD        Z6, Z9, Z9
+	VPRORD        $0x11, Z8, Z24
+	VPRORD        $0x13, Z8, Z25
+	VPSRLD        $0x0a, Z8, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z9, Z9
+	VPBROADCASTD  roundConstants<>+300(SB), Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z9, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xca, Z17, Z1, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x06, Z23, Z24
+	VPRORD        $0x0b, Z23, Z25
+	VPRORD        $0x19, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z18, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xe8, Z21, Z20, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x02, Z19, Z24
+	VPRORD        $0x0d, Z19, Z25
+	VPRORD        $0x16, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x07, Z12, Z24
+	VPRORD        $0x12, Z12, Z25
+	VPSRLD        $0x03, Z12, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z15, Z15
+	VPADDD        Z0, Z15, Z15
+	VPRORD        $0x11, Z14, Z24
+	VPRORD        $0x13, Z14, Z25
+	VPSRLD        $0x0a, Z14, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z15, Z15
+	VPBROADCASTD  roundConstants<>+308(SB), Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z15, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xca, Z1, Z23, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x06, Z22, Z24
+	VPRORD        $0x0b, Z22, Z25
+	VPRORD        $0x19, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z17, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xe8, Z20, Z19, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x02, Z18, Z24
+	VPRORD        $0x0d, Z18, Z25
+	VPRORD        $0x16, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x07, Z7, Z24
+	VPRORD        $0x12, Z7, Z25
+	VPSRLD        $0x03, Z7, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z12, Z12
+	VPADDD        Z10, Z12, Z12
+	VPRORD        $0x11, Z9, Z24
+	VPRORD        $0x13, Z9, Z25
+	VPSRLD        $0x0a, Z9, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z12, Z12
+	VPBROADCASTD  roundConstants<>+316(SB), Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z12, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xca, Z23, Z22, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x06, Z21, Z24
+	VPRORD        $0x0b, Z21, Z25
+	VPRORD        $0x19, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z1, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xe8, Z19, Z18, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x02, Z17, Z24
+	VPRORD        $0x0d, Z17, Z25
+	VPRORD        $0x16, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x07, Z13, Z24
+	VPRORD        $0x12, Z13, Z25
+	VPSRLD        $0x03, Z13, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z7, Z7
+	VPADDD        Z4, Z7, Z7
+	VPRORD        $0x11, Z15, Z24
+	VPRORD        $0x13, Z15, Z25
+	VPSRLD        $0x0a, Z15, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z7, Z7
+	VPBROADCASTD  roundConstants<>+324(SB), Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z7, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xca, Z22, Z21, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x06, Z20, Z24
+	VPRORD        $0x0b, Z20, Z25
+	VPRORD        $0x19, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z23, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xe8, Z18, Z17, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x02, Z1, Z24
+	VPRORD        $0x0d, Z1, Z25
+	VPRORD        $0x16, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x07, Z16, Z24
+	VPRORD        $0x12, Z16, Z25
+	VPSRLD        $0x03, Z16, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z13, Z13
+	VPADDD        Z11, Z13, Z13
+	VPRORD        $0x11, Z12, Z24
+	VPRORD        $0x13, Z12, Z25
+	VPSRLD        $0x0a, Z12, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z13, Z13
+	VPBROADCASTD  roundConstants<>+332(SB), Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z13, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xca, Z21, Z20, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x06, Z19, Z24
+	VPRORD        $0x0b, Z19, Z25
+	VPRORD        $0x19, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z22, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xe8, Z17, Z1, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x02, Z23, Z24
+	VPRORD        $0x0d, Z23, Z25
+	VPRORD        $0x16, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x07, Z5, Z24
+	VPRORD        $0x12, Z5, Z25
+	VPSRLD        $0x03, Z5, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z16, Z16
+	VPADDD        Z8, Z16, Z16
+	VPRORD        $0x11, Z7, Z24
+	VPRORD        $0x13, Z7, Z25
+	VPSRLD        $0x0a, Z7, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z16, Z16
+	VPBROADCASTD  roundConstants<>+340(SB), Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z16, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xca, Z20, Z19, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x06, Z18, Z24
+	VPRORD        $0x0b, Z18, Z25
+	VPRORD        $0x19, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z21, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xe8, Z1, Z23, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x02, Z22, Z24
+	VPRORD        $0x0d, Z22, Z25
+	VPRORD        $0x16, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x07, Z2, Z24
+	VPRORD        $0x12, Z2, Z25
+	VPSRLD        $0x03, Z2, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z5, Z5
+	VPADDD        Z14, Z5, Z5
+	VPRORD        $0x11, Z13, Z24
+	VPRORD        $0x13, Z13, Z25
+	VPSRLD        $0x0a, Z13, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z5, Z5
+	VPBROADCASTD  roundConstants<>+348(SB), Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z5, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xca, Z19, Z18, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x06, Z17, Z24
+	VPRORD        $0x0b, Z17, Z25
+	VPRORD        $0x19, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z20, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xe8, Z23, Z22, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x02, Z21, Z24
+	VPRORD        $0x0d, Z21, Z25
+	VPRORD        $0x16, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x07, Z3, Z24
+	VPRORD        $0x12, Z3, Z25
+	VPSRLD        $0x03, Z3, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z2, Z2
+	VPADDD        Z9, Z2, Z2
+	VPRORD        $0x11, Z16, Z24
+	VPRORD        $0x13, Z16, Z25
+	VPSRLD        $0x0a, Z16, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z2, Z2
+	VPBROADCASTD  roundConstants<>+356(SB), Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z2, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xca, Z18, Z17, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x06, Z1, Z24
+	VPRORD        $0x0b, Z1, Z25
+	VPRORD        $0x19, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z19, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xe8, Z22, Z21, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x02, Z20, Z24
+	VPRORD        $0x0d, Z20, Z25
+	VPRORD        $0x16, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x07, Z6, Z24
+	VPRORD        $0x12, Z6, Z25
+	VPSRLD        $0x03, Z6, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z3, Z3
+	VPADDD        Z15, Z3, Z3
+	VPRORD        $0x11, Z5, Z24
+	VPRORD        $0x13, Z5, Z25
+	VPSRLD        $0x0a, Z5, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z3, Z3
+	VPBROADCASTD  roundConstants<>+364(SB), Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z3, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xca, Z17, Z1, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x06, Z23, Z24
+	VPRORD        $0x0b, Z23, Z25
+	VPRORD        $0x19, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z18, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xe8, Z21, Z20, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x02, Z19, Z24
+	VPRORD        $0x0d, Z19, Z25
+	VPRORD        $0x16, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x07, Z0, Z24
+	VPRORD        $0x12, Z0, Z25
+	VPSRLD        $0x03, Z0, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z6, Z6
+	VPADDD        Z12, Z6, Z6
+	VPRORD        $0x11, Z2, Z24
+	VPRORD        $0x13, Z2, Z25
+	VPSRLD        $0x0a, Z2, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z6, Z6
+	VPBROADCASTD  roundConstants<>+372(SB), Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z6, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xca, Z1, Z23, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x06, Z22, Z24
+	VPRORD        $0x0b, Z22, Z25
+	VPRORD        $0x19, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z17, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xe8, Z20, Z19, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x02, Z18, Z24
+	VPRORD        $0x0d, Z18, Z25
+	VPRORD        $0x16, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x07, Z10, Z24
+	VPRORD        $0x12, Z10, Z25
+	VPSRLD        $0x03, Z10, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z0, Z0
+	VPADDD        Z7, Z0, Z0
+	VPRORD        $0x11, Z3, Z24
+	VPRORD        $0x13, Z3, Z25
+	VPSRLD        $0x0a, Z3, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z0, Z0
+	VPBROADCASTD  roundConstants<>+380(SB), Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z0, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xca, Z23, Z22, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x06, Z21, Z24
+	VPRORD        $0x0b, Z21, Z25
+	VPRORD        $0x19, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z1, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xe8, Z19, Z18, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x02, Z17, Z24
+	VPRORD        $0x0d, Z17, Z25
+	VPRORD        $0x16, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x07, Z4, Z24
+	VPRORD        $0x12, Z4, Z25
+	VPSRLD        $0x03, Z4, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z10, Z10
+	VPADDD        Z13, Z10, Z10
+	VPRORD        $0x11, Z6, Z24
+	VPRORD        $0x13, Z6, Z25
+	VPSRLD        $0x0a, Z6, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z10, Z10
+	VPBROADCASTD  roundConstants<>+388(SB), Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z10, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xca, Z22, Z21, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x06, Z20, Z24
+	VPRORD        $0x0b, Z20, Z25
+	VPRORD        $0x19, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z23, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xe8, Z18, Z17, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x02, Z1, Z24
+	VPRORD        $0x0d, Z1, Z25
+	VPRORD        $0x16, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x07, Z11, Z24
+	VPRORD        $0x12, Z11, Z25
+	VPSRLD        $0x03, Z11, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z4, Z4
+	VPADDD        Z16, Z4, Z4
+	VPRORD        $0x11, Z0, Z24
+	VPRORD        $0x13, Z0, Z25
+	VPSRLD        $0x0a, Z0, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z4, Z4
+	VPBROADCASTD  roundConstants<>+396(SB), Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z4, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xca, Z21, Z20, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x06, Z19, Z24
+	VPRORD        $0x0b, Z19, Z25
+	VPRORD        $0x19, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z22, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xe8, Z17, Z1, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x02, Z23, Z24
+	VPRORD        $0x0d, Z23, Z25
+	VPRORD        $0x16, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x07, Z8, Z24
+	VPRORD        $0x12, Z8, Z25
+	VPSRLD        $0x03, Z8, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z11, Z11
+	VPADDD        Z5, Z11, Z11
+	VPRORD        $0x11, Z10, Z24
+	VPRORD        $0x13, Z10, Z25
+	VPSRLD        $0x0a, Z10, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z11, Z11
+	VPBROADCASTD  roundConstants<>+404(SB), Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z11, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xca, Z20, Z19, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x06, Z18, Z24
+	VPRORD        $0x0b, Z18, Z25
+	VPRORD        $0x19, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z21, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xe8, Z1, Z23, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x02, Z22, Z24
+	VPRORD        $0x0d, Z22, Z25
+	VPRORD        $0x16, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x07, Z14, Z24
+	VPRORD        $0x12, Z14, Z25
+	VPSRLD        $0x03, Z14, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z8, Z8
+	VPADDD        Z2, Z8, Z8
+	VPRORD        $0x11, Z4, Z24
+	VPRORD        $0x13, Z4, Z25
+	VPSRLD        $0x0a, Z4, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z8, Z8
+	VPBROADCASTD  roundConstants<>+412(SB), Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z8, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xca, Z19, Z18, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x06, Z17, Z24
+	VPRORD        $0x0b, Z17, Z25
+	VPRORD        $0x19, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z20, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xe8, Z23, Z22, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x02, Z21, Z24
+	VPRORD        $0x0d, Z21, Z25
+	VPRORD        $0x16, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x07, Z9, Z24
+	VPRORD        $0x12, Z9, Z25
+	VPSRLD        $0x03, Z9, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z14, Z14
+	VPADDD        Z3, Z14, Z14
+	VPRORD        $0x11, Z11, Z24
+	VPRORD        $0x13, Z11, Z25
+	VPSRLD        $0x0a, Z11, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z14, Z14
+	VPBROADCASTD  roundConstants<>+420(SB), Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z14, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xca, Z18, Z17, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x06, Z1, Z24
+	VPRORD        $0x0b, Z1, Z25
+	VPRORD        $0x19, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z19, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xe8, Z22, Z21, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x02, Z20, Z24
+	VPRORD        $0x0d, Z20, Z25
+	VPRORD        $0x16, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x07, Z15, Z24
+	VPRORD        $0x12, Z15, Z25
+	VPSRLD        $0x03, Z15, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z9, Z9
+	VPADDD        Z6, Z9, Z9
+	VPRORD        $0x11, Z8, Z24
+	VPRORD        $0x13, Z8, Z25
+	VPSRLD        $0x0a, Z8, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z9, Z9
+	VPBROADCASTD  roundConstants<>+428(SB), Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z9, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xca, Z17, Z1, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x06, Z23, Z24
+	VPRORD        $0x0b, Z23, Z25
+	VPRORD        $0x19, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z18, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xe8, Z21, Z20, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x02, Z19, Z24
+	VPRORD        $0x0d, Z19, Z25
+	VPRORD        $0x16, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x07, Z12, Z24
+	VPRORD        $0x12, Z12, Z25
+	VPSRLD        $0x03, Z12, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z15, Z15
+	VPADDD        Z0, Z15, Z15
+	VPRORD        $0x11, Z14, Z24
+	VPRORD        $0x13, Z14, Z25
+	VPSRLD        $0x0a, Z14, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z15, Z15
+	VPBROADCASTD  roundConstants<>+436(SB), Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z15, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xca, Z1, Z23, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x06, Z22, Z24
+	VPRORD        $0x0b, Z22, Z25
+	VPRORD        $0x19, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z17, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xe8, Z20, Z19, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x02, Z18, Z24
+	VPRORD        $0x0d, Z18, Z25
+	VPRORD        $0x16, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x07, Z7, Z24
+	VPRORD        $0x12, Z7, Z25
+	VPSRLD        $0x03, Z7, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z12, Z12
+	VPADDD        Z10, Z12, Z12
+	VPRORD        $0x11, Z9, Z24
+	VPRORD        $0x13, Z9, Z25
+	VPSRLD        $0x0a, Z9, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z12, Z12
+	VPBROADCASTD  roundConstants<>+444(SB), Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z12, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xca, Z23, Z22, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x06, Z21, Z24
+	VPRORD        $0x0b, Z21, Z25
+	VPRORD        $0x19, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z1, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xe8, Z19, Z18, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x02, Z17, Z24
+	VPRORD        $0x0d, Z17, Z25
+	VPRORD        $0x16, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x07, Z13, Z24
+	VPRORD        $0x12, Z13, Z25
+	VPSRLD        $0x03, Z13, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z7, Z7
+	VPADDD        Z4, Z7, Z7
+	VPRORD        $0x11, Z15, Z24
+	VPRORD        $0x13, Z15, Z25
+	VPSRLD        $0x0a, Z15, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z7, Z7
+	VPBROADCASTD  roundConstants<>+452(SB), Z4
+	VPADDD        Z4, Z23, Z23
+	VPADDD        Z7, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xca, Z22, Z21, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x06, Z20, Z24
+	VPRORD        $0x0b, Z20, Z25
+	VPRORD        $0x19, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPADDD        Z23, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xe8, Z18, Z17, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x02, Z1, Z24
+	VPRORD        $0x0d, Z1, Z25
+	VPRORD        $0x16, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z23, Z23
+	VPRORD        $0x07, Z16, Z24
+	VPRORD        $0x12, Z16, Z25
+	VPSRLD        $0x03, Z16, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z13, Z13
+	VPADDD        Z11, Z13, Z13
+	VPRORD        $0x11, Z12, Z24
+	VPRORD        $0x13, Z12, Z25
+	VPSRLD        $0x0a, Z12, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z13, Z13
+	VPBROADCASTD  roundConstants<>+460(SB), Z4
+	VPADDD        Z4, Z22, Z22
+	VPADDD        Z13, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xca, Z21, Z20, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x06, Z19, Z24
+	VPRORD        $0x0b, Z19, Z25
+	VPRORD        $0x19, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPADDD        Z22, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xe8, Z17, Z1, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x02, Z23, Z24
+	VPRORD        $0x0d, Z23, Z25
+	VPRORD        $0x16, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z22, Z22
+	VPRORD        $0x07, Z5, Z24
+	VPRORD        $0x12, Z5, Z25
+	VPSRLD        $0x03, Z5, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z16, Z16
+	VPADDD        Z8, Z16, Z16
+	VPRORD        $0x11, Z7, Z24
+	VPRORD        $0x13, Z7, Z25
+	VPSRLD        $0x0a, Z7, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z16, Z16
+	VPBROADCASTD  roundConstants<>+468(SB), Z4
+	VPADDD        Z4, Z21, Z21
+	VPADDD        Z16, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xca, Z20, Z19, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x06, Z18, Z24
+	VPRORD        $0x0b, Z18, Z25
+	VPRORD        $0x19, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPADDD        Z21, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xe8, Z1, Z23, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x02, Z22, Z24
+	VPRORD        $0x0d, Z22, Z25
+	VPRORD        $0x16, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z21, Z21
+	VPRORD        $0x07, Z2, Z24
+	VPRORD        $0x12, Z2, Z25
+	VPSRLD        $0x03, Z2, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z5, Z5
+	VPADDD        Z14, Z5, Z5
+	VPRORD        $0x11, Z13, Z24
+	VPRORD        $0x13, Z13, Z25
+	VPSRLD        $0x0a, Z13, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z5, Z5
+	VPBROADCASTD  roundConstants<>+476(SB), Z4
+	VPADDD        Z4, Z20, Z20
+	VPADDD        Z5, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xca, Z19, Z18, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x06, Z17, Z24
+	VPRORD        $0x0b, Z17, Z25
+	VPRORD        $0x19, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPADDD        Z20, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xe8, Z23, Z22, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x02, Z21, Z24
+	VPRORD        $0x0d, Z21, Z25
+	VPRORD        $0x16, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z20, Z20
+	VPRORD        $0x07, Z3, Z24
+	VPRORD        $0x12, Z3, Z25
+	VPSRLD        $0x03, Z3, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z2, Z2
+	VPADDD        Z9, Z2, Z2
+	VPRORD        $0x11, Z16, Z24
+	VPRORD        $0x13, Z16, Z25
+	VPSRLD        $0x0a, Z16, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z2, Z2
+	VPBROADCASTD  roundConstants<>+484(SB), Z4
+	VPADDD        Z4, Z19, Z19
+	VPADDD        Z2, Z19, Z19
+	VMOVDQU64     Z1, Z24
+	VPTERNLOGQ    $0xca, Z18, Z17, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x06, Z1, Z24
+	VPRORD        $0x0b, Z1, Z25
+	VPRORD        $0x19, Z1, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPADDD        Z19, Z23, Z23
+	VMOVDQU64     Z20, Z24
+	VPTERNLOGQ    $0xe8, Z22, Z21, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x02, Z20, Z24
+	VPRORD        $0x0d, Z20, Z25
+	VPRORD        $0x16, Z20, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z19, Z19
+	VPRORD        $0x07, Z6, Z24
+	VPRORD        $0x12, Z6, Z25
+	VPSRLD        $0x03, Z6, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z3, Z3
+	VPADDD        Z15, Z3, Z3
+	VPRORD        $0x11, Z5, Z24
+	VPRORD        $0x13, Z5, Z25
+	VPSRLD        $0x0a, Z5, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z3, Z3
+	VPBROADCASTD  roundConstants<>+492(SB), Z4
+	VPADDD        Z4, Z18, Z18
+	VPADDD        Z3, Z18, Z18
+	VMOVDQU64     Z23, Z24
+	VPTERNLOGQ    $0xca, Z17, Z1, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x06, Z23, Z24
+	VPRORD        $0x0b, Z23, Z25
+	VPRORD        $0x19, Z23, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPADDD        Z18, Z22, Z22
+	VMOVDQU64     Z19, Z24
+	VPTERNLOGQ    $0xe8, Z21, Z20, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x02, Z19, Z24
+	VPRORD        $0x0d, Z19, Z25
+	VPRORD        $0x16, Z19, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z18, Z18
+	VPRORD        $0x07, Z0, Z24
+	VPRORD        $0x12, Z0, Z25
+	VPSRLD        $0x03, Z0, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z6, Z6
+	VPADDD        Z12, Z6, Z6
+	VPRORD        $0x11, Z2, Z24
+	VPRORD        $0x13, Z2, Z25
+	VPSRLD        $0x0a, Z2, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z6, Z6
+	VPBROADCASTD  roundConstants<>+500(SB), Z2
+	VPADDD        Z2, Z17, Z17
+	VPADDD        Z6, Z17, Z17
+	VMOVDQU64     Z22, Z24
+	VPTERNLOGQ    $0xca, Z1, Z23, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x06, Z22, Z24
+	VPRORD        $0x0b, Z22, Z25
+	VPRORD        $0x19, Z22, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPADDD        Z17, Z21, Z21
+	VMOVDQU64     Z18, Z24
+	VPTERNLOGQ    $0xe8, Z20, Z19, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x02, Z18, Z24
+	VPRORD        $0x0d, Z18, Z25
+	VPRORD        $0x16, Z18, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z17, Z17
+	VPRORD        $0x07, Z10, Z24
+	VPRORD        $0x12, Z10, Z25
+	VPSRLD        $0x03, Z10, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z0, Z0
+	VPADDD        Z7, Z0, Z0
+	VPRORD        $0x11, Z3, Z24
+	VPRORD        $0x13, Z3, Z25
+	VPSRLD        $0x0a, Z3, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z0, Z0
+	VPBROADCASTD  roundConstants<>+508(SB), Z2
+	VPADDD        Z2, Z1, Z1
+	VPADDD        Z0, Z1, Z1
+	VMOVDQU64     Z21, Z24
+	VPTERNLOGQ    $0xca, Z23, Z22, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x06, Z21, Z24
+	VPRORD        $0x0b, Z21, Z25
+	VPRORD        $0x19, Z21, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        Z1, Z20, Z20
+	VMOVDQU64     Z17, Z24
+	VPTERNLOGQ    $0xe8, Z19, Z18, Z24
+	VPADDD        Z24, Z1, Z1
+	VPRORD        $0x02, Z17, Z24
+	VPRORD        $0x0d, Z17, Z25
+	VPRORD        $0x16, Z17, Z26
+	VPTERNLOGQ    $0x96, Z26, Z25, Z24
+	VPADDD        Z24, Z1, Z1
+	VPADDD        (SP), Z1, Z1
+	VMOVDQU64     Z1, (SP)
+	VPADDD        64(SP), Z17, Z17
+	VMOVDQU64     Z17, 64(SP)
+	VPADDD        128(SP), Z18, Z18
+	VMOVDQU64     Z18, 128(SP)
+	VPADDD        192(SP), Z19, Z19
+	VMOVDQU64     Z19, 192(SP)
+	VPADDD        256(SP), Z20, Z20
+	VMOVDQU64     Z20, 256(SP)
+	VPADDD        320(SP), Z21, Z21
+	VMOVDQU64     Z21, 320(SP)
+	VPADDD        384(SP), Z22, Z22
+	VMOVDQU64     Z22, 384(SP)
+	VPADDD        448(SP), Z23, Z23
+	VMOVDQU64     Z23, 448(SP)
+	ADDQ          $0x00000080, DX
+	ADDQ          $0x00000040, CX
+	DECQ          BX
+	JNZ           block
+	VMOVDQU64     (SP), Z0
+	VPSHUFB       swap32<>+0(SB), Z0, Z0
+	VMOVDQU64     64(SP), Z1
+	VPSHUFB       swap32<>+0(SB), Z1, Z1
+	VMOVDQU64     128(SP), Z2
+	VPSHUFB       swap32<>+0(SB), Z2, Z2
+	VMOVDQU64     192(SP), Z3
+	VPSHUFB       swap32<>+0(SB), Z3, Z3
+	VPUNPCKLDQ    Z2, Z0, Z4
+	VPUNPCKHDQ    Z2, Z0, Z0
+	VPUNPCKLDQ    Z3, Z1, Z2
+	VPUNPCKHDQ    Z3, Z1, Z1
+	VPUNPCKLDQ    Z2, Z4, Z3
+	VPUNPCKHDQ    Z2, Z4, Z2
+	VPUNPCKLDQ    Z1, Z0, Z4
+	VPUNPCKHDQ    Z1, Z0, Z0
+	VMOVDQU64     256(SP), Z1
+	VPSHUFB       swap32<>+0(SB), Z1, Z1
+	VMOVDQU64     320(SP), Z5
+	VPSHUFB       swap32<>+0(SB), Z5, Z5
+	VMOVDQU64     384(SP), Z6
+	VPSHUFB       swap32<>+0(SB), Z6, Z6
+	VMOVDQU64     448(SP), Z7
+	VPSHUFB       swap32<>+0(SB), Z7, Z7
+	VPUNPCKLDQ    Z6, Z1, Z8
+	VPUNPCKHDQ    Z6, Z1, Z1
+	VPUNPCKLDQ    Z7, Z5, Z6
+	VPUNPCKHDQ    Z7, Z5, Z5
+	VPUNPCKLDQ    Z6, Z8, Z7
+	VPUNPCKHDQ    Z6, Z8, Z6
+	VPUNPCKLDQ    Z5, Z1, Z8
+	VPUNPCKHDQ    Z5, Z1, Z1
+	MOVQ          $0x00000020, DI
+	MOVQ          AX, CX
+	VEXTRACTI32X4 $0x00, Z3, (CX)
+	VEXTRACTI32X4 $0x00, Z7, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x01
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x00, Z2, (CX)
+	VEXTRACTI32X4 $0x00, Z6, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x02
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x00, Z4, (CX)
+	VEXTRACTI32X4 $0x00, Z8, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x03
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x00, Z0, (CX)
+	VEXTRACTI32X4 $0x00, Z1, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x04
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x01, Z3, (CX)
+	VEXTRACTI32X4 $0x01, Z7, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x05
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x01, Z2, (CX)
+	VEXTRACTI32X4 $0x01, Z6, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x06
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x01, Z4, (CX)
+	VEXTRACTI32X4 $0x01, Z8, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x07
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x01, Z0, (CX)
+	VEXTRACTI32X4 $0x01, Z1, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x08
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x02, Z3, (CX)
+	VEXTRACTI32X4 $0x02, Z7, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x09
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x02, Z2, (CX)
+	VEXTRACTI32X4 $0x02, Z6, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x0a
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x02, Z4, (CX)
+	VEXTRACTI32X4 $0x02, Z8, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x0b
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x02, Z0, (CX)
+	VEXTRACTI32X4 $0x02, Z1, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x0c
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x03, Z3, (CX)
+	VEXTRACTI32X4 $0x03, Z7, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x0d
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x03, Z2, (CX)
+	VEXTRACTI32X4 $0x03, Z6, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x0e
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x03, Z4, (CX)
+	VEXTRACTI32X4 $0x03, Z8, 16(CX)
+	ADDQ          DI, AX
+	CMPQ          R8, $0x0f
+	CMOVQGT       AX, CX
+	VEXTRACTI32X4 $0x03, Z0, (CX)
+	VEXTRACTI32X4 $0x03, Z1, 16(CX)
 	VZEROUPPER
 	RET
 

@@ -298,7 +298,7 @@ var edits = []edit{
 	},
 	{
 		promise: 126, bug: "an s that is out of range passes", test: "internal/lanes TestWycheproofCases",
-		file: "internal/lanes/equation.go", from: "\t\t\treturn nil, false\n\t\t}\n\t\tw.terms[i] =", to: "\t\t\ts.SetUniformBytes(append(slices.Clone(sig.s()), make([]byte, 32)...))\n\t\t}\n\t\tw.terms[i] =",
+		file: "internal/lanes/equation.go", from: "; !inRange {", to: "; !inRange && false {",
 	},
 	{
 		promise: 126, bug: "a lane gets its neighbour's verdict", test: "internal/lanes TestDifferential",
@@ -306,7 +306,7 @@ var edits = []edit{
 	},
 	{
 		promise: 126, bug: "a short message is hashed as two blocks", test: "internal/lanes TestSum256OfEveryLengthAndCount",
-		file: "internal/lanes/hash.go", from: "length >= 56", to: "length >= 55",
+		file: "internal/lanes/hash.go", from: "(end + 8)", to: "(end + 9)",
 	},
 
 	{

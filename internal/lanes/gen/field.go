@@ -24,6 +24,9 @@ type element struct {
 // carried is the excess after a carry, and of every element in memory.
 const carried = 1.01
 
+// negated stands for an excess just below 2.
+const negated = 1.999
+
 // radix is a way to cut elements into limbs, and to multiply them.
 type radix interface {
 	widths() []int
@@ -107,7 +110,11 @@ func (f *field) multiply(a, b *element) *element {
 			a, b = b, a
 		}
 		if f.radix.fits(a.excess, b.excess) {
-			return f.radix.multiply(f.program, a.limbs, b.limbs)
+			product := f.radix.multiply(f.program, a.limbs, b.limbs)
+			if a.excess > carried && product.excess > carried {
+				product.excess *= a.excess
+			}
+			return product
 		}
 		f.carry(a)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math/big"
 	"slices"
 
 	asm "github.com/mmcloughlin/avo/build"
@@ -25,6 +26,7 @@ var formulas = []formula{
 	{name: "addPoints", inputs: []string{"p", "q"}, body: addPoints},
 	{name: "addAffine", inputs: []string{"p", "q"}, body: addAffine},
 	{name: "double", inputs: []string{"p"}, body: double},
+	{name: "extend", inputs: []string{"q"}, body: extend},
 }
 
 // The places of the elements in a lanes.point, and in a lanes.affine.
@@ -59,7 +61,7 @@ func addPoints(f *field, out reg.Register, in []reg.Register) {
 
 // addAffine is addPoints where Z2 is 1, and what depends only on the second point is ready.
 func addAffine(f *field, out reg.Register, in []reg.Register) {
-	c := f.multiply(f.load(in[0], t), f.load(in[1], xy2d))
+	c := f.multiply(f.load(in[0], t), loadXY2d(f, in[1]))
 	x1 := f.load(in[0], x)
 	y1 := f.load(in[0], y)
 	a := f.multiply(f.subtract(y1, x1), f.load(in[1], yMinusX))
@@ -83,6 +85,27 @@ func double(f *field, out reg.Register, in []reg.Register) {
 	h := f.add(a, b)
 	g := f.subtract(a, b)
 	storeProducts(f, out, f.subtract(h, sum), f.add(f.add(zz, zz), g), g, h)
+}
+
+// extend gives an affine point's extended coordinates, each twice over.
+func extend(f *field, out reg.Register, in []reg.Register) {
+	sum := f.load(in[0], yPlusX)
+	difference := f.load(in[0], yMinusX)
+	twiceX := f.subtract(sum, difference)
+	twiceY := f.add(sum, difference)
+	overD := new(big.Int).ModInverse(twiceD(), prime)
+	overD.Mod(overD.Lsh(overD, 1), prime)
+	f.store(out, t, f.multiply(loadXY2d(f, in[0]), f.constant(overD)))
+	f.store(out, x, twiceX)
+	f.store(out, y, twiceY)
+	f.store(out, z, f.constant(big.NewInt(2)))
+}
+
+// loadXY2d allows for an element that pick has negated.
+func loadXY2d(f *field, affine reg.Register) *element {
+	e := f.load(affine, xy2d)
+	e.excess = negated
+	return e
 }
 
 func storeProducts(in *field, out reg.Register, e, f, g, h *element) {

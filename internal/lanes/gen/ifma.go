@@ -75,8 +75,8 @@ func (c *columns) fold() *element {
 	p := c.program
 	product := &element{excess: 255}
 	for k := range 5 {
-		upper := c.sums[k+5] // 19 = 1 + 2 + 16, which is quicker than VPMULLQ (journal/decisions/181)
-		product.limbs = append(product.limbs, p.add(p.add(c.sums[k], upper), p.add(p.add(upper, upper), p.shiftLeft(upper, 4))))
+		// On an EPYC, VPMULLQ is quicker than shifts and additions (journal/decisions/284).
+		product.limbs = append(product.limbs, p.add(c.sums[k], p.commutative(asm.VPMULLQ, c.sums[k+5], p.constant(19))))
 	}
 	return product
 }

@@ -45,6 +45,8 @@ func curveKernels(suffix string, v vectors, r radix) {
 	gatherKernel(suffix, v)
 	scatterKernel(suffix, v)
 	spreadKernel(suffix, v)
+	fileKernel(suffix, v)
+	pickKernel(suffix, v)
 }
 
 // begin starts a function whose parameters are pointers and then integers, and loads them all.

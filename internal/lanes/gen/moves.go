@@ -10,8 +10,9 @@ import (
 // vectors, which have one word of every lane. It does so a piece at a time.
 const pieceSize = 16
 
-// loadPiece reads a piece of each lane's record, and returns a vector for each of its 2 or 4 words.
-func loadPiece(v vectors, words int, address func(lane int) operand.Mem) []reg.VecVirtual {
+// loadPiece reads a piece of each lane's record, and returns a vector for each of its two words.
+func loadPiece(v vectors, address func(lane int) operand.Mem) []reg.VecVirtual {
+	const words = 2
 	in := make([]reg.VecVirtual, words)
 	for i := range in {
 		in[i] = apply(v, v.repeat, address(i))
@@ -73,7 +74,7 @@ func eachPiece(name string, v vectors, visit func(inPoint [2]operand.Mem, inSing
 
 func gatherKernel(suffix string, v vectors) {
 	eachPiece("gather"+suffix, v, func(inPoint [2]operand.Mem, inSingle func(int) operand.Mem) {
-		for i, row := range loadPiece(v, 2, inSingle) {
+		for i, row := range loadPiece(v, inSingle) {
 			v.move(row, inPoint[i])
 		}
 	})
@@ -126,5 +127,82 @@ func chooser(v vectors, bits reg.Register, offset int) instruction {
 	asm.VMOVQ(bits, word)
 	signs := apply(v, asm.VPBROADCASTQ, word)
 	asm.VPSLLVQ(table("toSignBit", 63, 62, 61, 60, 59, 58, 57, 56).Offset(offset), signs, signs)
-	return func(o ...operand.Op) { asm.VBLENDVPD(signs, o[0], o[1], o[2]) }
+	return signChooser(v, signs)
+}
+
+// A lanes.record has the 15 words of an affine's lane, and one that is spare.
+const (
+	recordWords = 3 * rows
+	recordShift = 7
+)
+
+func fileKernel(suffix string, v vectors) {
+	parameters := begin("file"+suffix, []string{"records", "from"})
+	for offset := 0; offset < rowSize; offset += v.size {
+		row := func(n int) reg.VecVirtual {
+			return apply(v, v.move, at(parameters[1], min(n, recordWords-1)*rowSize+offset))
+		}
+		for n := 0; n < recordWords; n += 2 {
+			storePiece(v, []reg.VecVirtual{row(n), row(n + 1)}, func(lane int) operand.Mem { return at(parameters[0], (offset/8+lane)<<recordShift+8*n) })
+		}
+	}
+	end()
+}
+
+func pickKernel(suffix string, v vectors) {
+	parameters := begin("pick"+suffix, []string{"out", "records", "now", "soon"})
+	const out, records, now, soon = 0, 1, 2, 3
+	chosen := func(step, lane int) reg.Register {
+		record := asm.GP64()
+		asm.MOVL(at(parameters[step], 4*lane), record.As32())
+		asm.ANDL(operand.U32(1<<31-1), record.As32())
+		asm.SHLQ(operand.U8(recordShift), record)
+		asm.ADDQ(parameters[records], record)
+		return record
+	}
+	for lane := range lanes {
+		record := chosen(soon, lane)
+		asm.PREFETCHT0(at(record, 0))
+		asm.PREFETCHT0(at(record, 64))
+	}
+	twiceP := table("twiceP", 1<<52-38, 1<<52-2)
+	for offset := 0; offset < rowSize; offset += v.size {
+		var from []reg.Register
+		for lane := range v.size / 8 {
+			from = append(from, chosen(now, offset/8+lane))
+		}
+		choose := signChooser(v, apply(v, asm.VPMOVSXDQ, at(parameters[now], offset/2)))
+		var words [recordWords + 1]reg.VecVirtual
+		word := func(element, row int) reg.VecVirtual {
+			n := element*rows + row
+			if words[n] == nil {
+				copy(words[n&^1:], loadPiece(v, func(lane int) operand.Mem { return at(from[lane], 8*(n&^1)) }))
+			}
+			return words[n]
+		}
+		store := func(element, row int, ifNegated reg.VecVirtual) {
+			v.move(apply(v, choose, ifNegated, word(element, row)), at(parameters[out], element*elementSize+row*rowSize+offset))
+		}
+		for row := range rows {
+			store(xy2d, row, apply(v, asm.VPSUBQ, word(xy2d, row), apply(v, asm.VPBROADCASTQ, twiceP.Offset(8*min(row, 1)))))
+		}
+		for row := range rows {
+			store(yPlusX, row, word(yMinusX, row))
+			store(yMinusX, row, word(yPlusX, row))
+		}
+	}
+	end()
+}
+
+// signChooser is chooser for the lanes in which a word is negative.
+func signChooser(v vectors, signs reg.VecVirtual) instruction {
+	if v.size < rowSize {
+		return func(o ...operand.Op) { asm.VBLENDVPD(signs, o[0], o[1], o[2]) }
+	}
+	mask := asm.K()
+	asm.VPMOVQ2M(signs, mask)
+	return func(o ...operand.Op) {
+		v.move(o[1], o[2])
+		v.move(o[0], mask, o[2])
+	}
 }

@@ -44,38 +44,104 @@ func sha512Kernel() {
 	parameters := begin("blockSHA512", []string{"state", "blocks"})
 	blocks := loadPointers(parameters[1], 0, 8)
 	swap := table("swap64", slices.Repeat([]uint64{0x0001020304050607, 0x08090a0b0c0d0e0f}, 4)...)
-	sha512.compress(at(parameters[0], 0), swap, func(lane int) operand.Mem { return at(blocks[lane], 0) })
+	var words []reg.VecVirtual
+	for offset := 0; len(words) < 16; offset += pieceSize {
+		words = append(words, loadPiece(zmm, func(lane int) operand.Mem { return at(blocks[lane], offset) })...)
+	}
+	sha512.compress(at(parameters[0], 0), swap, words)
 	end()
 }
 
+// The layout of a lanes.frame.
+const (
+	blockSize = 64
+	openBytes = blockSize     // where a block's mask is
+	frameStep = 2 * blockSize // from one block to the next
+)
+
 func sha256Kernel() {
-	const blockSize, mostBlocks, digestSize = 64, 4, 32
-	parameters := begin("blocksSHA256", []string{"digests", "padded"}, "blocks")
+	const digestSize = 32
+	parameters := begin("sumSHA256", []string{"digests", "messages", "frame"}, "blocks", "lead", "length", "count")
+	const digests, messages, frame, blocks, lead, length, count = 0, 1, 2, 3, 4, 5, 6
 	swap := table("swap32", slices.Repeat([]uint64{0x0405060700010203, 0x0c0d0e0f08090a0b}, 4)...)
 	state := asm.AllocLocal(8 * zmm.size)
 	for i := range 8 {
 		zmm.move(sha256.constant(initialValues(), i), state.Offset(i*zmm.size))
 	}
+	asm.SUBQ(parameters[lead], parameters[messages])
+
 	asm.Label("block")
-	sha256.compress(state, swap, func(lane int) operand.Mem { return at(parameters[1], lane*mostBlocks*blockSize) })
-	loop("block", parameters[2], parameters[1:2], blockSize)
-	for piece := range digestSize / pieceSize {
-		var words []reg.VecVirtual
-		for i := range 4 {
-			words = append(words, apply(zmm, asm.VPSHUFB, swap, apply(zmm, zmm.move, state.Offset((4*piece+i)*zmm.size))))
-		}
-		storePiece(zmm, words, func(lane int) operand.Mem { return at(parameters[0], lane*digestSize+piece*pieceSize) })
+	fixed := apply(zmm, zmm.move, at(parameters[frame], 0))
+	open := asm.K()
+	asm.KMOVQ(at(parameters[frame], openBytes), open)
+	var rows []reg.VecVirtual
+	eachLane(parameters[messages], parameters[length], parameters[count], func(_ int, message operand.Mem) {
+		row := apply(zmm, zmm.move, fixed)
+		asm.VMOVDQU8(message, open, row) // which reads no byte outside the mask
+		rows = append(rows, row)
+	})
+	var words [16]reg.VecVirtual
+	for piece, ofAll := range transposePieces(rows) {
+		copy(words[4*piece:], transpose(zmm, ofAll))
 	}
+	sha256.compress(state, swap, words[:])
+	asm.ADDQ(operand.U32(frameStep), parameters[frame])
+	loop("block", parameters[blocks], parameters[messages:][:1], blockSize)
+
+	var halves [2][]reg.VecVirtual
+	for half := range halves {
+		for i := range 4 {
+			halves[half] = append(halves[half], apply(zmm, asm.VPSHUFB, swap, apply(zmm, zmm.move, state.Offset((4*half+i)*zmm.size))))
+		}
+		halves[half] = transpose(zmm, halves[half])
+	}
+	asm.MOVQ(operand.U32(digestSize), parameters[length])
+	eachLane(parameters[digests], parameters[length], parameters[count], func(lane int, digest operand.Mem) {
+		for half := range halves {
+			zmm.extract(operand.U8(lane/4), halves[half][lane%4], digest.Offset(half*pieceSize))
+		}
+	})
 	end()
 }
 
-// compress takes a block of each lane into the state, as sections 6.2.2 and 6.4.2 say.
-func (s sha2) compress(state, swap operand.Mem, block func(lane int) operand.Mem) {
-	var w []reg.VecVirtual
-	for offset := 0; len(w) < 16; offset += pieceSize {
-		for _, word := range loadPiece(zmm, pieceSize/s.wordSize, func(lane int) operand.Mem { return block(lane).Offset(offset) }) {
-			w = append(w, apply(zmm, asm.VPSHUFB, swap, word))
+// eachLane visits 16 places that are a stride apart. Lanes from count on have the last place again, so they repeat its work.
+func eachLane(first, stride, count reg.Register, visit func(lane int, place operand.Mem)) {
+	place := asm.GP64()
+	next := asm.GP64()
+	asm.MOVQ(first, place)
+	asm.MOVQ(first, next)
+	for lane := range 16 {
+		if lane > 0 {
+			asm.ADDQ(stride, next)
+			asm.CMPQ(count, operand.U8(lane))
+			asm.CMOVQGT(next, place)
 		}
+		visit(lane, at(place, 0))
+	}
+}
+
+// transposePieces takes a block in each of 16 vectors. Part p of out[piece][i] is that piece of block 4p+i.
+func transposePieces(blocks []reg.VecVirtual) (out [4][]reg.VecVirtual) {
+	const even, odd = operand.U8(0x88), operand.U8(0xdd)
+	for i := range 4 {
+		in := []reg.VecVirtual{blocks[i], blocks[4+i], blocks[8+i], blocks[12+i]}
+		for range 2 {
+			in = []reg.VecVirtual{
+				apply(zmm, asm.VSHUFI32X4, even, in[1], in[0]), apply(zmm, asm.VSHUFI32X4, even, in[3], in[2]),
+				apply(zmm, asm.VSHUFI32X4, odd, in[1], in[0]), apply(zmm, asm.VSHUFI32X4, odd, in[3], in[2]),
+			}
+		}
+		for piece := range out {
+			out[piece] = append(out[piece], in[piece])
+		}
+	}
+	return out
+}
+
+// compress takes a block of each lane into the state, as sections 6.2.2 and 6.4.2 say. Its words are as memory had them.
+func (s sha2) compress(state, swap operand.Mem, w []reg.VecVirtual) {
+	for _, word := range w {
+		asm.VPSHUFB(swap, word, word)
 	}
 	const a, b, c, d, e, f, g, h = 0, 1, 2, 3, 4, 5, 6, 7
 	var v [8]reg.VecVirtual

@@ -8,10 +8,10 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// GroupSize is the most signatures of a batch that are verified together. It is
+// GroupSize is the most signatures of a batch that are verified together, which is all of an honest sequencer's. It is
 // larger than a gateway's groups, and cheaper: only the sequencer can put
 // a forgery here, and so spoil a group.
-const GroupSize = 2048
+const GroupSize = 6400
 
 // SignatureVerifier says which payments and burns of a sequencer batch are forged, with one
 // element for each, or nil for none. The keys behind a batch's indexes were
