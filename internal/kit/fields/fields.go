@@ -3,7 +3,10 @@
 // adds its own types and byte order. Streams that do not fit in memory use package codec.
 package fields
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // MaxFixed is the longest field of a fixed size: a signature.
 const MaxFixed = 64
@@ -73,13 +76,32 @@ func (d *Decoder) Bool() bool {
 }
 
 // Varint reads a LEB128 number, and accepts only its shortest form.
+// It takes eight bytes at once: a loop would mispredict the length of most indexes and amounts.
 func (d *Decoder) Varint() uint64 {
-	value, size := binary.Uvarint(d.rest)
-	padded := size > 1 && d.rest[size-1] == 0
-	if d.failed || size <= 0 || padded {
+	var short [binary.MaxVarintLen64]byte
+	front := &short
+	if len(d.rest) < len(short) {
+		copy(short[:], d.rest) // so one that is cut short ends in a zero, like one that is padded
+	} else {
+		front = (*[len(short)]byte)(d.rest)
+	}
+	const more = 0x8080808080808080
+	word := binary.LittleEndian.Uint64(front[:])
+	ends := more &^ word
+	last := bits.TrailingZeros64(ends) / 8 // which is 8 if none of them ends it
+	value := word & (ends ^ (ends - 1))
+	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
+	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
+	value = value&0x000000000fffffff | value&0x0fffffff00000000>>4
+	if last == 8 {
+		value |= uint64(front[8]) << 56 // its top bit is the one that a tenth byte must hold
+		last += int(front[8] >> 7)
+		d.Require(last == 8 || front[9] == 1)
+	}
+	if d.failed || last >= len(d.rest) || front[last] == 0 && last > 0 {
 		d.failed = true
 		return 0
 	}
-	d.rest = d.rest[size:]
+	d.rest = d.rest[last+1:]
 	return value
 }

@@ -2,7 +2,9 @@ package fields
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -34,6 +36,31 @@ func TestAfterAFailureEveryFieldIsZero(t *testing.T) {
 		d.Require(true)
 		if !d.Failed() || d.More() || d.Byte() != 0 || d.Varint() != 0 || d.Bytes(1) != nil {
 			t.Errorf("%s: the decoder goes on", name)
+		}
+	}
+}
+
+func TestVarintsAreTheShortestOfThoseThatTheLibraryReads(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for continued := range 12 {
+		for end := range 256 {
+			var message [14]byte
+			for i := range message {
+				message[i] = []byte{0, 0x7f, byte(random.Uint32())}[random.IntN(3)]
+				if i < continued {
+					message[i] |= 0x80
+				}
+			}
+			message[continued] = byte(end)
+			for length := range len(message) + 1 {
+				want, size := binary.Uvarint(message[:length])
+				valid := size == len(binary.AppendUvarint(nil, want))
+				d := NewDecoder(message[:length])
+				got := d.Varint()
+				if d.Failed() == valid || valid && (got != want || len(d.Rest()) != length-size) || !valid && got != 0 {
+					t.Fatalf("%x is read as %d, with %d bytes left, and failing is %v", message[:length], got, len(d.Rest()), d.Failed())
+				}
+			}
 		}
 	}
 }
