@@ -102,11 +102,58 @@ func (n Nonces) GapsHash() Hash {
 	if len(n.Gaps) == 0 {
 		return Hash{}
 	}
-	b := append(slices.Grow(make([]byte, 0, 1+16*2*FreeGaps), 1+16*len(n.Gaps)), tagGaps) // on the stack, for most
-	for _, gap := range n.Gaps {
+	return hashOf(appendGaps(slices.Grow(make([]byte, 0, 1+2*FreeGaps*gapSize), 1+len(n.Gaps)*gapSize), n.Gaps)) // on the stack, for most
+}
+
+const gapSize = 16
+
+func appendGaps(b []byte, gaps []Gap) []byte {
+	b = append(b, tagGaps)
+	for _, gap := range gaps {
 		b = appendUint64(appendUint64(b, gap.From), gap.To)
 	}
-	return hashOf(b)
+	return b
+}
+
+// HashGaps is a faster [Nonces.GapsHash] for many. It sets the GapsHash of each leaf, and has done
+// with the gaps of one before it asks for those of the next.
+func HashGaps(leaves []AccountLeaf, gapsOf func(i int) []Gap) {
+	// Messages that are hashed together have one length, so each count of gaps has a queue.
+	var queues [FreeGaps + 1]gapsQueue
+	for i := range leaves {
+		gaps := gapsOf(i)
+		if len(gaps) == 0 || len(gaps) > len(queues) {
+			leaves[i].GapsHash = Nonces{Gaps: gaps}.GapsHash()
+			continue
+		}
+		q := &queues[len(gaps)-1]
+		q.size = len(appendGaps(q.messages[:q.size], gaps))
+		q.leaves[q.count] = i
+		q.count++
+		if q.count == len(q.leaves) {
+			q.flush(leaves)
+		}
+	}
+	for n := range queues {
+		queues[n].flush(leaves)
+	}
+}
+
+// gapsQueue is messages of one length, and the places of their leaves.
+type gapsQueue struct {
+	count, size int
+	leaves      [lanes.Hashes]int
+	messages    [lanes.Hashes * (1 + (FreeGaps+1)*gapSize)]byte
+}
+
+func (q *gapsQueue) flush(leaves []AccountLeaf) {
+	var hashes [lanes.Hashes]Hash
+	lanes.Sum256(hashes[:q.count], q.messages[:q.size])
+	for n, i := range q.leaves[:q.count] {
+		leaves[i].GapsHash = hashes[n]
+	}
+	q.count = 0
+	q.size = 0
 }
 
 // AccountLeaf is what the state tree holds about one account.

@@ -27,7 +27,8 @@ var harmless = []string{
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
 	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
 	module + "internal/sequencer/ordering/orderingpb",
-	module + "internal/lanes", // like the library, it draws random numbers that change no verdict
+	module + "internal/kit/warm", // it only asks for memory ahead
+	module + "internal/lanes",    // like the library, it draws random numbers that change no verdict
 }
 
 // encoders are pure too, and they alone may import what is in encoding.
@@ -44,6 +45,7 @@ var partlyHarmless = map[string][]string{
 	"time":     {"Duration", "Millisecond", "Second", "Minute", "Hour"},
 	"fmt":      {"Errorf", "Sprintf"},
 	"parallel": {"Runner"},
+	"warm":     {"Value", "Due"},
 }
 
 func TestPurePackagesHaveNoClockRandomnessGoroutinesOrIO(t *testing.T) {

@@ -85,10 +85,17 @@ func (s *shelf) moveRecords() {
 		s.records = append(s.records, old...)
 		return
 	}
+	var from, to int // of a run of records that lie together, as most still do since the last move
 	for n, at := range s.places {
-		s.places[n] = placeOf(len(s.records), at.size())
-		s.records = append(s.records, old[at.start():][:at.size()]...)
+		if at.start() != to {
+			s.records = append(s.records, old[from:to]...)
+			from = at.start()
+			to = from
+		}
+		s.places[n] = placeOf(len(s.records)+to-from, at.size())
+		to += at.size()
 	}
+	s.records = append(s.records, old[from:to]...)
 	s.holes = 0
 }
 

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -43,52 +44,78 @@ func Warm(d *Directory, t *Table, keys []*protocol.Key) (read uint64) {
 	return read
 }
 
-// Touch is Warm for operations. It follows the way to the record of each sender whose order will change a gap.
-//
-//go:noinline
-func (t *Table) Touch(ops []protocol.Op) (read uint64) {
-	for first := 0; first < len(ops); first += WarmAtOnce { // slices.Chunk would move the operations to the heap
-		some := ops[first:min(first+WarmAtOnce, len(ops))]
-		for i := range some {
-			if from := some[i].From; t.Has(from) {
-				read += t.pages[from/PageSize].touch() + t.changed[from/64]
-			}
+// Lead is how many payments take as long to execute as memory takes to answer.
+const Lead = 6
+
+// Prefetch is called before ops[now] is executed, and asks for what later ones will need. It follows
+// the way to the record of each sender whose order will change a gap, a step every Lead operations.
+func (t *Table) Prefetch(ops []protocol.Op, now int) {
+	due := warm.Due(ops, now, 3*Lead)
+	for i := range due {
+		if from := due[i].From; t.Has(from) {
+			t.pages[from/PageSize].prefetch()
+			warm.Value(&t.changed[from/64])
 		}
-		for i := range some {
-			if from := some[i].From; t.Has(from) {
-				read += t.pages[from/PageSize].touchAccount(int(from % PageSize))
-			}
+	}
+	due = warm.Due(ops, now, 2*Lead)
+	for i := range due {
+		if from := due[i].From; t.Has(from) {
+			t.pages[from/PageSize].prefetchAccount(uint(from % PageSize))
 		}
-		for i := range some {
-			if to := some[i].To; t.Has(to) {
-				read += uint64(t.Balance(to)) + t.changed[to/64]
-			}
+		if to := due[i].To; t.Has(to) {
+			warm.Value(&t.pages[to/PageSize].balances[to%PageSize])
 		}
-		for i := range some {
-			op := &some[i]
-			if op.Nonce.IsTry() && t.Has(op.From) && op.Nonce.Order() != t.mark(op.From).next().Order() {
-				s := &t.pages[op.From/PageSize].shelf
-				read += s.touch(s.places[op.From%PageSize].start()) + s.touch(len(s.records)-1)
+	}
+	due = warm.Due(ops, now, Lead)
+	for i := range due {
+		op := &due[i]
+		if op.Nonce.IsTry() && t.Has(op.From) && op.Nonce.Order() != t.mark(op.From).next().Order() {
+			s := &t.pages[op.From/PageSize].shelf
+			s.prefetchRecord(uint(op.From % PageSize))
+			if len(s.records) < cap(s.records) {
+				warm.Value(&s.records[:cap(s.records)][len(s.records)])
 			}
 		}
 	}
-	return read
 }
 
-// touch reads each cache line of the page itself.
-func (p *page) touch() uint64 {
-	return uint64(len(p.balances)+len(p.shelf.places)) + uint64(p.shelf.holes)
+// prefetchLeaves is Prefetch for all that the state tree holds of some accounts. They come in pairs, and take less time.
+func (t *Table) prefetchLeaves(accounts []int, now int, d *Directory) {
+	for _, i := range warm.Due(accounts, now, 6*Lead) {
+		warm.Value(d.Key(protocol.AccountIndex(i)))
+		if i%2 == 0 {
+			t.pages[uint(i)/PageSize].prefetchAccount(uint(i) % PageSize)
+		}
+	}
+	for _, i := range warm.Due(accounts, now, 3*Lead) {
+		t.pages[uint(i)/PageSize].shelf.prefetchRecord(uint(i) % PageSize)
+	}
+}
+
+// prefetch asks for the page itself, which spans up to four cache lines.
+func (p *page) prefetch() {
+	warm.Value(p)
+	warm.Value(&p.nexts)
+	warm.Value(&p.shelf.records)
+}
+
+func (p *page) prefetchAccount(n uint) {
+	warm.Value(&p.balances[n])
+	warm.Value(&p.orders[n])
+	warm.Value(&p.shelf.places[n])
+	if p.nexts != nil {
+		warm.Value(&p.nexts[n])
+	}
+}
+
+func (s *shelf) prefetchRecord(n uint) {
+	if at := s.places[n]; at.size() > 0 {
+		warm.Value(&s.records[at.start()])
+	}
 }
 
 func (p *page) touchAccount(n int) uint64 {
 	return uint64(p.balances[n]) + uint64(p.orders[n]) + uint64(p.next(protocol.AccountIndex(n))) + uint64(p.shelf.places[n])
-}
-
-func (s *shelf) touch(at int) uint64 {
-	if uint(at) < uint(len(s.records)) {
-		return uint64(s.records[at])
-	}
-	return 0
 }
 
 // Hint is one more than the index of an account that is open at genesis, and so in every state, or else 0.
@@ -115,18 +142,4 @@ func (g *Genesis) Hints(keys []*protocol.Key) (hints [WarmAtOnce]Hint) {
 		}
 	}
 	return hints
-}
-
-// TouchLeaves is Touch for all that the state tree holds of up to WarmAtOnce accounts, but for their keys.
-//
-//go:noinline
-func (t *Table) TouchLeaves(accounts []int) (read uint64) {
-	for _, i := range accounts {
-		read += t.pages[uint(i)/PageSize].touchAccount(int(uint(i) % PageSize))
-	}
-	for _, i := range accounts {
-		s := &t.pages[uint(i)/PageSize].shelf
-		read += s.touch(s.places[uint(i)%PageSize].start())
-	}
-	return read
 }

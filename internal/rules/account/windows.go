@@ -42,6 +42,20 @@ func (t *Table) GapsHash(i protocol.AccountIndex) protocol.Hash {
 	return t.listed(i, scratch[:0]).GapsHash()
 }
 
+// Leaves sets a leaf for each of some accounts, whose keys are in d.
+func (t *Table) Leaves(leaves []protocol.AccountLeaf, accounts []int, d *Directory) {
+	var scratch gapScratch
+	protocol.HashGaps(leaves[:len(accounts)], func(n int) []protocol.Gap {
+		t.prefetchLeaves(accounts, n, d)
+		i := protocol.AccountIndex(accounts[n])
+		key := *d.Key(i) // so that the compiler sees no overlap, and makes no call to copy it
+		leaves[n].Key = key
+		leaves[n].Balance = t.Balance(i)
+		leaves[n].NextNonce = t.Next(i)
+		return t.listed(i, scratch[:0]).Gaps
+	})
+}
+
 // listed returns both windows of account i, with their gaps appended to an empty slice.
 func (t *Table) listed(i protocol.AccountIndex, gaps []protocol.Gap) protocol.Nonces {
 	var scratch gapScratch

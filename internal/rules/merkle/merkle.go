@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -15,9 +16,10 @@ const (
 	hashesPerJob = 1024
 	// levelsPerJob is how far a job climbs, so that a node is still in the cache when its parent wants it.
 	levelsPerJob = 11
-	// fetchedTogether is how many nodes have their children fetched before any is
-	// hashed. In a large tree each fetch misses the cache, and this way they overlap.
-	fetchedTogether = 64
+	// In a large tree each node misses the cache, so its place is fetched while it is hashed, with so many others.
+	// Those of the lowest level go in larger groups, which their leaves are cheaper in.
+	nodesTogether  = 32
+	lowestTogether = 128
 	// pageSize is the nodes in one allocation. A level in one piece would be copied
 	// as it grew, which cannot be interrupted, and so stops the whole process at
 	// the next garbage collection.
@@ -99,7 +101,14 @@ func (t *Tree) climb(n int, nodes []int) []int {
 	var hashes []protocol.Hash
 	var indexes []int
 	for top := n + levelsPerJob; n < top; n++ {
-		for chunk := range slices.Chunk(nodes, fetchedTogether) {
+		together := nodesTogether
+		if n == 0 {
+			together = lowestTogether
+		}
+		for chunk := range slices.Chunk(nodes, together) {
+			for _, i := range chunk {
+				warm.Value(t.levels[n].at(i))
+			}
 			if n == 0 {
 				indexes = appendLeavesBelow(indexes[:0], t.Unstored, chunk...)
 				hashes = t.fromLeaves(hashes, t.Unstored, indexes)
@@ -110,9 +119,9 @@ func (t *Tree) climb(n int, nodes []int) []int {
 				}
 				hashes = protocol.JoinPairs(hashes)
 			}
-			t.levels[n].touch(chunk)
 			for j, i := range chunk {
-				*t.levels[n].at(i) = hashes[j]
+				hash := hashes[j] // so that the compiler sees no overlap, and makes no call to copy it
+				*t.levels[n].at(i) = hash
 			}
 		}
 		nodes = ancestors(nodes[:0], nodes, 1, t.size>>t.Unstored>>(n+1))
@@ -204,17 +213,6 @@ type pair = [2]protocol.Hash
 
 // below returns the children of node i of the next level.
 func (l level) below(i int) pair { return pair(l[uint(2*i)/pageSize][uint(2*i)%pageSize:]) }
-
-// touch reads some nodes. In a loop that does nothing else the misses
-// overlap. The result only keeps the compiler from leaving out the reads.
-//
-//go:noinline
-func (l level) touch(nodes []int) (read byte) {
-	for _, i := range nodes {
-		read += l.at(i)[0]
-	}
-	return read
-}
 
 func (l *level) grow(size int) {
 	for n := max(0, len(*l)-1); n*pageSize < size; n++ {

@@ -1,6 +1,10 @@
 package rollup
 
-import "github.com/kestrel-transit/kestrel/protocol"
+import (
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
 
 // Keys is as much of a state as it takes to check signatures: the key behind each
 // index. It costs nothing to take, and may be read while the state moves on.
@@ -52,33 +56,26 @@ func (k *Keys) Key(i protocol.AccountIndex) *protocol.Key {
 	return nil
 }
 
-// Touch reads the keys that some operations name. Among millions of accounts each
-// is a cache miss, which costs more than executing a payment. In a loop that does
-// nothing else the misses overlap, and the keys are then at hand for Request.
-// The result means nothing: it keeps the compiler from leaving out the reads.
-//
-//go:noinline
-func (k *Keys) Touch(ops []protocol.Op) (read byte) {
-	for i := range ops {
-		for _, account := range [...]protocol.AccountIndex{ops[i].From, ops[i].To} {
-			if key := k.Key(account); key != nil {
-				read += key[0] + key[len(key)-1]
-			}
+// Prefetch is called before Request is given ops[now], and asks for the keys that later
+// ones name. Among millions of accounts each is a cache miss, which costs more than executing a payment.
+func (k *Keys) Prefetch(ops []protocol.Op, now int) {
+	due := warm.Due(ops, now, 3*account.Lead)
+	for i := range due {
+		if key := k.Key(due[i].From); key != nil {
+			warm.Value(key)
+		}
+		if key := k.Key(due[i].To); key != nil {
+			warm.Value(key)
 		}
 	}
-	return read
 }
 
-// touchAccounts is Touch for accounts that are open.
-//
-//go:noinline
-func (k *Keys) touchAccounts(accounts []int) (read byte) {
-	for _, i := range accounts {
-		key := k.Key(protocol.AccountIndex(i))
-		read += key[0] + key[len(key)-1]
+// Touch is Prefetch for all of a few operations at once.
+func (k *Keys) Touch(ops []protocol.Op) {
+	for now := range ops {
+		k.Prefetch(ops, now)
 	}
-	return read
 }
 
-// Touch does for balances and nonces what [Keys.Touch] does for keys.
-func (s *State) Touch(ops []protocol.Op) { s.accounts.Touch(ops) }
+// Prefetch does for balances and nonces what [Keys.Prefetch] does for keys.
+func (s *State) Prefetch(ops []protocol.Op, now int) { s.accounts.Prefetch(ops, now) }

@@ -1,21 +1,16 @@
 package rollup
 
-import (
-	"github.com/kestrel-transit/kestrel/internal/rules/account"
-	"github.com/kestrel-transit/kestrel/protocol"
-)
+import "github.com/kestrel-transit/kestrel/protocol"
+
+// leavesAtOnce is enough to fill the lanes with gaps of each usual count.
+const leavesAtOnce = 256
 
 // HashLeaves is the state tree's merkle.Leaves.
 func (s *State) HashLeaves(hashes []protocol.Hash, accounts []int) {
-	var leaves [account.WarmAtOnce]protocol.AccountLeaf
-	keys := s.Keys()
+	var leaves [leavesAtOnce]protocol.AccountLeaf
 	for first := 0; first < len(accounts); first += len(leaves) {
 		some := accounts[first:min(first+len(leaves), len(accounts))]
-		keys.touchAccounts(some)
-		s.accounts.TouchLeaves(some)
-		for n, i := range some {
-			leaves[n] = s.Leaf(protocol.AccountIndex(i))
-		}
+		s.accounts.Leaves(leaves[:], some, &s.keys)
 		protocol.HashLeaves(hashes[first:], leaves[:len(some)])
 	}
 }

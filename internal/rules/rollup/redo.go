@@ -61,14 +61,20 @@ func (s *State) redoPayments(ops []protocol.Op, paid []bool, run parallel.Runner
 
 // redoShard reads and writes only the pages of one shard.
 func (s *State) redoShard(shard int, ops []protocol.Op, paid []bool) (same bool) {
-	touched := 0
+	senders := make([]protocol.Op, 0, 2*account.WarmAtOnce)
+	now := 0 // in senders
 	for i := range ops {
-		if i == touched {
-			touched += s.touchSenders(shard, ops[i:])
-		}
 		op := &ops[i]
-		if shardOf(op.From) == shard && s.charge(op) != paid[i] {
-			return false
+		if shardOf(op.From) == shard {
+			if now == len(senders) {
+				senders = appendSenders(senders[:0], shard, ops[i:])
+				now = 0
+			}
+			s.accounts.Prefetch(senders, now)
+			now++
+			if s.charge(op) != paid[i] {
+				return false
+			}
 		}
 		if shardOf(op.To) == shard && paid[i] {
 			s.accounts.Credit(op.To, op.Amount)
@@ -77,16 +83,14 @@ func (s *State) redoShard(shard int, ops []protocol.Op, paid []bool) (same bool)
 	return true
 }
 
-// touchSenders fetches a shard's next senders from memory together, and returns how many operations that covers.
-func (s *State) touchSenders(shard int, ops []protocol.Op) (count int) {
-	senders := make([]protocol.Op, 0, account.WarmAtOnce)
-	for ; count < len(ops) && len(senders) < cap(senders); count++ {
-		if from := ops[count].From; shardOf(from) == shard {
-			senders = append(senders, protocol.Op{From: from, To: from, Nonce: ops[count].Nonce}) // the payee may be another shard's
+// appendSenders fills a slice with what a shard's next senders need from memory.
+func appendSenders(senders []protocol.Op, shard int, ops []protocol.Op) []protocol.Op {
+	for i := 0; i < len(ops) && len(senders) < cap(senders); i++ {
+		if from := ops[i].From; shardOf(from) == shard {
+			senders = append(senders, protocol.Op{From: from, To: from, Nonce: ops[i].Nonce}) // the payee may be another shard's
 		}
 	}
-	s.accounts.Touch(senders)
-	return count
+	return senders
 }
 
 // charge is the sender's half of a payment, and reports whether that takes effect.

@@ -45,12 +45,12 @@ func ExecuteDecoded(state *rollup.State, ops []protocol.Op, forged []bool) {
 
 // executeChunk returns the verdicts on the requests that follow.
 func executeChunk(state *rollup.State, chunk []protocol.Op, forged []bool, observe rollup.Observer) []bool {
-	state.Touch(chunk)
-	if observe != nil {
-		keys := state.Keys()
-		keys.Touch(chunk)
-	}
+	keys := state.Keys()
 	for i := range chunk {
+		state.Prefetch(chunk, i)
+		if observe != nil {
+			keys.Prefetch(chunk, i)
+		}
 		op := &chunk[i]
 		if op.Kind == protocol.KindAdvance {
 			state.Advance(op.Clock, observe)
@@ -62,11 +62,11 @@ func executeChunk(state *rollup.State, chunk []protocol.Op, forged []bool, obser
 	return forged
 }
 
-// chunkSize operations have their accounts fetched from memory together.
-const chunkSize = 64
+// chunkSize operations are decoded together. Only the first few of them wait for memory.
+const chunkSize = 256
 
 func inChunks(ops protocol.Ops, visit func([]protocol.Op)) {
-	var chunk []protocol.Op
+	chunk := make([]protocol.Op, 0, min(chunkSize, len(ops)/len(protocol.Signature{})))
 	for _, op := range ops.All() {
 		chunk = append(chunk, *op)
 		if len(chunk) == chunkSize {

@@ -99,8 +99,8 @@ func cut(ops protocol.Ops, forged []bool) (groups []group) {
 func (g group) verify(keys *rollup.Keys, oneByOne bool) {
 	var verifier protocol.Verifier
 	inChunks(g.ops, func(chunk []protocol.Op) {
-		keys.Touch(chunk)
 		for i := range chunk {
+			keys.Prefetch(chunk, i)
 			if chunk[i].Kind != protocol.KindAdvance {
 				request := keys.Request(&chunk[i])
 				verifier.AddRequest(keys.Chain, &request)

@@ -3,13 +3,17 @@ package ordering
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const tapsPerWarming = account.WarmAtOnce / 2
+const (
+	tapsPerWarming = account.WarmAtOnce / 2
+	mostUpcoming   = 512
+)
 
 // Prepared is a log entry of taps, with all that can be worked out from it without the machine. That is a third
 // of the work, and any core can do it while the entry is synced (journal/decisions/188). It may be filled again and again.
@@ -104,28 +108,39 @@ func (m *Machine) encryptAttempt(id protocol.Hash, attempt uint64) protocol.Encr
 }
 
 // withEach calls execute for each request, with its facts at hand. It fetches the accounts of the next few
-// together: waiting for memory is most of what executing costs, and one goroutine executes everything.
+// meanwhile: waiting for memory would be most of what executing costs, and one goroutine executes everything.
 func (m *Machine) withEach(all []facts, execute func(i int)) {
 	for i := range all {
 		if i%tapsPerWarming == 0 {
 			m.warm(all[i:min(i+tapsPerWarming, len(all))])
 		}
+		if i%mostUpcoming == 0 {
+			m.listUpcoming(all[i:min(i+mostUpcoming, len(all))])
+		}
+		m.unsafeState.Prefetch(m.upcoming, i%mostUpcoming)
 		m.facts = all[i]
 		execute(i)
 	}
 	m.facts = facts{}
 }
 
+// listUpcoming sets as much of each operation as prefetching reads. Account 0 stands in for one that has no hint.
+func (m *Machine) listUpcoming(some []facts) {
+	m.upcoming = slices.Grow(m.upcoming[:0], len(some))[:len(some)]
+	for i := range some {
+		m.upcoming[i].From = max(some[i].parties.From, 1).Index()
+		m.upcoming[i].To = max(some[i].parties.To, 1).Index()
+		m.upcoming[i].Nonce = some[i].request.Nonce
+	}
+}
+
+// warm is for the requests whose accounts have to be looked for.
 func (m *Machine) warm(some []facts) {
 	keys := make([]*protocol.Key, 0, account.WarmAtOnce)
-	ops := make([]protocol.Op, 0, tapsPerWarming)
 	for i := range some {
 		if f := &some[i]; f.parties.From == 0 || f.parties.To == 0 {
 			keys = append(keys, &f.request.From, &f.request.To)
-		} else {
-			ops = append(ops, protocol.Op{From: f.parties.From.Index(), To: f.parties.To.Index(), Nonce: f.request.Nonce})
 		}
 	}
 	m.unsafeState.Warm(keys)
-	m.unsafeState.Touch(ops)
 }

@@ -1,0 +1,6 @@
+package warm
+
+import "unsafe"
+
+//go:noescape
+func fetchEnds(value unsafe.Pointer, size uintptr)
