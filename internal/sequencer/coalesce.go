@@ -13,11 +13,11 @@ const (
 	// messages and wake-ups whatever its size, and without this any time that was saved
 	// elsewhere would go on more of them (journal/decisions/166).
 	coalesceTime = time.Millisecond
-	// A large command is followed by a longer time. Up to 160,000 taps a second each is
+	// A large command is followed by a longer time. Up to 50,000 taps a second each is
 	// then smaller than the last, and it comes to nothing. Beyond that cores are scarcer
-	// than milliseconds, and the time grows to its longest.
-	coalesceTimePerTap  = time.Second / 160_000
-	longestCoalesceTime = 2 * time.Millisecond
+	// than milliseconds, and the time grows to its longest (journal/decisions/286).
+	coalesceTimePerTap  = time.Second / 50_000
+	longestCoalesceTime = 4 * time.Millisecond
 )
 
 // coalescer joins the groups of all gateways into commands. A group goes at

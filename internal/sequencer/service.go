@@ -25,6 +25,7 @@ const (
 	// restPerGateway has all gateways together send some 8,000 groups a second at most. Each
 	// costs the leader a packet and a wake-up, and more would only wait to be coalesced.
 	restPerGateway = 125 * time.Microsecond
+	longestRest    = 2 * time.Millisecond
 )
 
 // service is what gateways talk to.
@@ -68,7 +69,7 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 		progress, _ := s.progress.get()
 		response.Orders = progress.Orders
 		response.UnheardMs = uint64(heard.since().Milliseconds())
-		response.RestUs = uint64(min(time.Duration(s.gateways.Load())*restPerGateway, longestCoalesceTime).Microseconds())
+		response.RestUs = uint64(min(time.Duration(s.gateways.Load())*restPerGateway, longestRest).Microseconds())
 		if s.Level() > level.Released {
 			response.ClockMs = time.Since(heard.opened).Milliseconds()
 		}
