@@ -93,6 +93,7 @@ func (s *settler) startFrom(checkpoint settlement.Checkpoint) protocol.Commitmen
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	s.engine = settlement.NewEngine(checkpoint, s.unpaced)
+	s.engine.State.OmitRequests() // a stored receipt points into its block
 	commitment := s.engine.Commit()
 	s.committed = commitment
 	s.engine.Run = s.paced

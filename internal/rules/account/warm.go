@@ -53,7 +53,7 @@ func (t *Table) Prefetch(ops []protocol.Op, now int) {
 	due := warm.Due(ops, now, 3*Lead)
 	for i := range due {
 		if from := due[i].From; t.Has(from) {
-			t.pages[from/PageSize].prefetch()
+			t.prefetchPage(int(from / PageSize))
 			warm.Value(&t.changed[from/64])
 		}
 	}
@@ -92,11 +92,11 @@ func (t *Table) prefetchLeaves(accounts []int, now int, d *Directory) {
 	}
 }
 
-// prefetch asks for the page itself, which spans up to four cache lines.
-func (p *page) prefetch() {
-	warm.Value(p)
-	warm.Value(&p.nexts)
-	warm.Value(&p.shelf.records)
+// prefetchPage asks for a page's own fields, which span up to four cache lines. A check of a pointer to it would wait for the first.
+func (t *Table) prefetchPage(n int) {
+	warm.Value(&t.pages[n])
+	warm.Value(&t.pages[n].nexts)
+	warm.Value(&t.pages[n].shelf.records)
 }
 
 func (p *page) prefetchAccount(n uint) {

@@ -77,5 +77,11 @@ func (k *Keys) Touch(ops []protocol.Op) {
 	}
 }
 
-// Prefetch does for balances and nonces what [Keys.Prefetch] does for keys.
-func (s *State) Prefetch(ops []protocol.Op, now int) { s.accounts.Prefetch(ops, now) }
+// Prefetch does for Apply, with the same observer, what [Keys.Prefetch] does for Request.
+func (s *State) Prefetch(ops []protocol.Op, now int, observe Observer) {
+	s.accounts.Prefetch(ops, now)
+	if observe != nil && !s.omitsRequests {
+		keys := s.Keys()
+		keys.Prefetch(ops, now)
+	}
+}

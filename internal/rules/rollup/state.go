@@ -42,6 +42,8 @@ type State struct {
 	burns  merkle.Frontier
 	burned protocol.Amount
 	onBurn func(protocol.Burn)
+
+	omitsRequests bool
 }
 
 // New returns the state at genesis.
@@ -167,6 +169,9 @@ func (s *State) BurnRoot() protocol.Hash { return s.burns.Root() }
 // OnBurn has each burn from now on handed to keep, which may be nil. Clones do not inherit it.
 func (s *State) OnBurn(keep func(protocol.Burn)) { s.onBurn = keep }
 
+// OmitRequests leaves the Request out of the receipt of each operation from now on, which spares it two keys from memory. Clones do not inherit it.
+func (s *State) OmitRequests() { s.omitsRequests = true }
+
 // Burned returns the sum of all burns.
 func (s *State) Burned() protocol.Amount { return s.burned }
 
@@ -178,6 +183,7 @@ func (s *State) Clone() *State {
 	clone.accounts = s.accounts.Clone()
 	clone.waiting = s.waiting.clone()
 	clone.onBurn = nil
+	clone.omitsRequests = false
 	return &clone
 }
 

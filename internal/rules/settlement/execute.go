@@ -45,12 +45,8 @@ func ExecuteDecoded(state *rollup.State, ops []protocol.Op, forged []bool) {
 
 // executeChunk returns the verdicts on the requests that follow.
 func executeChunk(state *rollup.State, chunk []protocol.Op, forged []bool, observe rollup.Observer) []bool {
-	keys := state.Keys()
 	for i := range chunk {
-		state.Prefetch(chunk, i)
-		if observe != nil {
-			keys.Prefetch(chunk, i)
-		}
+		state.Prefetch(chunk, i, observe)
 		op := &chunk[i]
 		if op.Kind == protocol.KindAdvance {
 			state.Advance(op.Clock, observe)

@@ -77,7 +77,10 @@ type group struct {
 
 // cut makes as few groups as it can, all of about one size.
 func cut(ops protocol.Ops, forged []bool) (groups []group) {
-	count := max(1, (len(forged)+GroupSize-1)/GroupSize)
+	if len(forged) <= GroupSize {
+		return []group{{ops: ops, forged: forged}}
+	}
+	count := (len(forged) + GroupSize - 1) / GroupSize
 	size := (len(forged) + count - 1) / count
 	start := 0
 	requests := 0

@@ -117,7 +117,7 @@ func (m *Machine) withEach(all []facts, execute func(i int)) {
 		if i%mostUpcoming == 0 {
 			m.listUpcoming(all[i:min(i+mostUpcoming, len(all))])
 		}
-		m.unsafeState.Prefetch(m.upcoming, i%mostUpcoming)
+		m.unsafeState.Prefetch(m.upcoming, i%mostUpcoming, nil)
 		m.facts = all[i]
 		execute(i)
 	}
