@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -59,6 +60,8 @@ type Config struct {
 
 	Now func() time.Time // nil for the system's time
 	Log *slog.Logger     // nil for none
+
+	files vfs.FS // of the books; nil for the system's
 }
 
 // Office implements [gate.Office]. It is safe for concurrent use.
@@ -88,7 +91,7 @@ func Open(config Config) (_ *Office, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the office's directory: %w", err)
 	}
-	o.store, err = openStore(config.Dir, config.Log)
+	o.store, err = openStore(config.files, config.Dir, config.Log)
 	if err != nil {
 		return nil, errors.Join(err, o.lock.Close())
 	}

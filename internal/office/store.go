@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -59,8 +60,9 @@ type store struct {
 	closed bool
 }
 
-func openStore(dir string, log *slog.Logger) (*store, error) {
+func openStore(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 	options := &pebble.Options{
+		FS:                 files,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{log},
 		CacheSize:          512 << 20,

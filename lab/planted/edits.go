@@ -3,6 +3,35 @@ package main
 // edits are bugs for the promises of lab/promisecheck/PROMISES.md that have tests of their own.
 var edits = []edit{
 	{
+		promise: 93, bug: "anyone may post the first appointment", test: "test TestEveryNodeLearnsOfOrdersFromAnAppointmentThatOnlyTheAdministratorCanPost",
+		file: "internal/base/api/submit.go", from: "tx.Appointment.Epoch != 1", to: "tx.Appointment.Epoch != 0",
+	},
+
+	{
+		promise: 98, bug: "a base node does not wait for the upgrade to be finalized", test: "test TestAClusterOfTheLastReleaseUpgradesUnderLoad",
+		file: "internal/base/machine/level1.go", from: "genesis.Mandate().Epoch == 0", to: "false",
+	},
+	{
+		promise: 98, bug: "the last release is sent a farewell", test: "internal/raft TestNoFarewellIsSaidAtTheReleasedLevel",
+		file: "internal/raft/farewell.go", from: "n.config.Level() != level.Newest", to: "n.config.Level() > level.Newest",
+	},
+
+	{
+		promise: 99, bug: "a node of the last release is no obstacle", test: "internal/deploy/health TestWhatStandsInTheWayOfAnUpgradeAndWhatIsNext",
+		file: "internal/deploy/health/upgrade.go", from: "} else if node.MaxLevel < level.Newest {", to: "} else if false {",
+	},
+
+	{
+		promise: 102, bug: "no farewell is kept", test: "internal/raft/core TestABareMajorityRestartsCleanlyAgainAndAgain",
+		file: "internal/raft/core/farewell.go", from: "if now >= k.until {", to: "if true {",
+	},
+
+	{
+		promise: 103, bug: "a farewell fits any log", test: "internal/raft/core TestAFarewellLetsNoOldOrEmptyDiskIn",
+		file: "internal/raft/recovery/farewell.go", from: " || said.Log != r.durable", to: "",
+	},
+
+	{
 		promise: 104, bug: "any payee will do", test: "gate TestAGateChecksACodeBeforeItCharges",
 		file: "gate/decide.go", from: "payment.To != agency.Payee", to: "false",
 	},
@@ -161,6 +190,14 @@ var edits = []edit{
 	},
 
 	{
+		promise: 114, bug: "the office answers before it has synced", test: "internal/office TestAJournalThatWasAnsweredSurvivesAPowerCut",
+		file: "internal/office/intake.go", from: "o.store.sync()", to: "error(nil)",
+	},
+	{
+		promise: 114, bug: "the office names a fare before it has synced", test: "internal/office TestAFileThatWasServedSurvivesAPowerCut",
+		file: "internal/office/terms.go", from: "o.store.sync()", to: "error(nil)",
+	},
+	{
 		promise: 114, bug: "a journal goes before the office has it", test: "gate TestAJournalIsDeletedOnlyOnceTheOfficeHasIt",
 		file: "gate/report.go", from: "\t\t\tif err == nil {\n\t\t\t\terr = r.prune()", to: "\t\t\tfor _, s := range g.journal.list() {\n\t\t\t\tr.have[s.name] = s.size\n\t\t\t\terr = r.prune()",
 	},
@@ -253,6 +290,10 @@ var edits = []edit{
 	},
 
 	{
+		promise: 122, bug: "a copy that has just been written is not read back", test: "internal/base/store TestACopyThatHasJustBeenWrittenCountsOnlyOnceItIsReadBack",
+		file: "internal/base/store/retention.go", from: ", each.Check(headerAt))", to: ")",
+	},
+	{
 		promise: 122, bug: "one archive is enough", test: "internal/base/store TestRetentionThatCouldLoseBlocksIsRefused",
 		file: "internal/base/store/retention.go", from: "minCopies = 2", to: "minCopies = 1",
 	},
@@ -283,6 +324,10 @@ var edits = []edit{
 		file: "internal/follower/prune.go", from: "case height < c.history.Floor().Height:", to: "case false:",
 	},
 
+	{
+		promise: 125, bug: "a backup lacks the burn log", test: "internal/base TestABackupHasEveryFileOfItsNode",
+		file: "internal/base/backup.go", from: "\t{pattern: store.BurnLogDir + \"/tier-*\", grows: true},\n", to: "",
+	},
 	{
 		promise: 125, bug: "a backup lacks the blocks", test: "internal/base TestABackupOfARunningNodeIsWhole",
 		file: "internal/base/backup.go", from: "\t{pattern: store.ArchiveDir + \"/*.bodies\", grows: true},\n", to: "",
@@ -319,7 +364,46 @@ var edits = []edit{
 	},
 
 	{
+		promise: 129, bug: "some fares are paid and missing from the books", test: "lab/drill TestEveryDrillKeepsItsPromises/offline",
+		file: "internal/office/fare.go", from: "\t\tf.paid = true\n", to: "\t\tf.paid = f.payment.From[0] > 8\n",
+	},
+
+	{
+		promise: 130, bug: "a gate keeps its tickets in memory", test: "gate TestTheFullestGateFitsIn128MiB",
+		file: "gate/memory.go", from: "type unsettledFare struct {\n", to: "type unsettledFare struct {\n\tticket entry\n",
+	},
+
+	{
 		promise: 131, bug: "a dropped payment is shown", test: "internal/sequencer TestABillsPaymentThatIsDroppedIsNoLongerShown",
 		file: "internal/sequencer/bills.go", from: ` && found.Dropped == ""`, to: "",
+	},
+
+	{
+		promise: 132, bug: "the office collects a ticket that opened no gate", test: "internal/office TestTheOfficeCollectsNoTicketThatOpenedNoGate",
+		file: "internal/office/fare.go", from: "case f.openings > 0 && !f.paid && f.refusal == \"\":", to: "case !f.paid && f.refusal == \"\":",
+	},
+
+	{
+		promise: 133, bug: "a follower deletes nothing", test: "internal/follower/history TestAPrunedHistoryStopsGrowing",
+		file: "internal/follower/history/prune.go", from: "if floor == 0 {", to: "if true {",
+	},
+	{
+		promise: 133, bug: "a base node deletes nothing", test: "internal/base/archive TestAPruneThatIsCutShortLeavesNoHole",
+		file: "internal/base/archive/prune.go", from: "return a.dir.RemoveAll(s.bodiesName())", to: "return nil",
+	},
+
+	{
+		promise: 134, bug: "a converted directory keeps its old mark", test: "internal/disk TestAnOlderProgramOpensADirectoryUntilItsFormatIsRaised",
+		file: "internal/disk/lock.go", from: "if format <= l.format {", to: "if l.format > 0 {",
+	},
+
+	{
+		promise: 135, bug: "one site may hold a majority", test: "internal/deploy/topology TestALayoutThatOneSiteCouldStopIsRefused",
+		file: "internal/deploy/topology/sites.go", from: "crowded != \"\"", to: "crowded == \"?\"",
+	},
+
+	{
+		promise: 136, bug: "a gate ignores the list of gateways", test: "test TestARunningGatewayTellsGatesOfOneThatAnUpdateAdded",
+		file: "internal/flow/wire/wire.go", from: "len(listed) > 0 &&", to: "false &&",
 	},
 }
