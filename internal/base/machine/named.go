@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
+	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -51,34 +53,56 @@ func (m *Machine) writeBlocks(w *codec.Writer, blocks []*protocol.Block) error {
 	return stager.Sync()
 }
 
-// readBlocks reads the start of the list, and returns its length and its blocks, which end at the first error.
-func (m *Machine) readBlocks(r *codec.Reader) (count uint64, blocks iter.Seq[*protocol.Block]) {
+// blockLoader reads one of a snapshot's blocks from wherever it is, and decodes it. Any goroutine may call it.
+type blockLoader func() (*protocol.Block, error)
+
+// listBlocks reads the start of the list, and returns its length and its elements, which end at the first error.
+func (m *Machine) listBlocks(r *codec.Reader) (count uint64, loaders iter.Seq[blockLoader]) {
 	form := r.Uint()
 	if form > blocksNamed {
 		r.Fail(fmt.Errorf("%d is not a form of blocks", form))
 	}
 	count = r.Uint()
-	return count, func(yield func(*protocol.Block) bool) {
+	return count, func(yield func(blockLoader) bool) {
 		for range count {
-			block, err := m.readBlock(r, form)
-			r.Fail(err)
-			if !r.OK() || !yield(block) {
+			load := m.nextBlock(r, form)
+			if !r.OK() || !yield(load) {
 				return
 			}
 		}
 	}
 }
 
-func (m *Machine) readBlock(r *codec.Reader, form uint64) (*protocol.Block, error) {
+func (m *Machine) nextBlock(r *codec.Reader, form uint64) blockLoader {
 	if form == blocksEnclosed {
-		return protocol.DecodeBlock(m.genesis.Chain, r.Bytes())
+		encoded := r.Bytes()
+		return func() (*protocol.Block, error) { return protocol.DecodeBlock(m.genesis.Chain, encoded) }
 	}
 	header := r.Header()
 	place := archive.Place{Offset: int64(r.Uint()), Size: uint32(r.Uint()), EntriesSize: uint32(r.Uint())}
-	if !r.OK() {
-		return nil, io.ErrUnexpectedEOF
+	return func() (*protocol.Block, error) { return m.store.Recall(m.running, header, place) }
+}
+
+// readBlocks loads the whole list on every worker, since after a power cut taps wait for it. It begins no block once one has failed.
+func (m *Machine) readBlocks(r *codec.Reader) []*protocol.Block {
+	_, listed := m.listBlocks(r)
+	loaders := slices.Collect(listed)
+	blocks := make([]*protocol.Block, len(loaders))
+	var failure atomic.Pointer[error]
+	m.workers(len(loaders), func(i int) {
+		if !r.OK() || failure.Load() != nil {
+			return
+		}
+		block, err := loaders[i]()
+		if err != nil {
+			failure.CompareAndSwap(nil, &err)
+		}
+		blocks[i] = block
+	})
+	if err := failure.Load(); err != nil {
+		r.Fail(*err)
 	}
-	return m.store.Recall(m.running, header, place)
+	return blocks
 }
 
 // Export implements raft.Namer.
@@ -91,17 +115,26 @@ func (m *Machine) Export(stored io.Reader, to io.Writer) error {
 			r.Fail(s.decodeHead(head))
 			w.Bytes(head)
 			if s.level == level.Newest {
-				count, blocks := m.readBlocks(r)
-				w.Uint(blocksEnclosed)
-				w.Uint(count)
-				for block := range blocks {
-					w.Bytes(block.Encode())
-				}
+				m.encloseBlocks(r, w)
 			}
 			r.CopyRest(w)
 		})
 	})
 	return cmp.Or(reading, writing)
+}
+
+// encloseBlocks copies the list in the form that a peer is sent, a block at a time.
+func (m *Machine) encloseBlocks(r *codec.Reader, w *codec.Writer) {
+	count, loaders := m.listBlocks(r)
+	w.Uint(blocksEnclosed)
+	w.Uint(count)
+	for load := range loaders {
+		block, err := load()
+		r.Fail(err)
+		if r.OK() {
+			w.Bytes(block.Encode())
+		}
+	}
 }
 
 // NamedBytes implements raft.Namer.

@@ -57,7 +57,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	} else {
 		recent := slices.Clone(m.chain.Recent())
 		c.writeBlocks = func(w *codec.Writer) error { return m.writeBlocks(w, recent) }
-		c.writeChain = m.chain.SnapshotWithoutBlocks()
+		c.writeChain = m.chain.SnapshotPacked()
 	}
 	m.store.Covered(m.snapshotted) // Raft asks for a snapshot only once the last is durable
 	m.noteSnapshot()
@@ -195,14 +195,17 @@ func (m *Machine) readSnapshot(in io.Reader) (snapshot, error) {
 		r.Fail(s.decodeHead(r.Bytes()))
 		var recent []*protocol.Block
 		if s.level == level.Newest {
-			_, blocks := m.readBlocks(r)
-			recent = slices.Collect(blocks)
+			recent = m.readBlocks(r)
 		}
 		if !r.OK() {
 			return
 		}
 		s.paid = nullifiers.Read(r, m.store.Scratch)
-		s.chain = chain.Read(r, m.genesis, s.paid, recent...)
+		if s.level == level.Newest {
+			s.chain = chain.ReadPacked(r, m.genesis, s.paid, recent, m.workers)
+		} else {
+			s.chain = chain.Read(r, m.genesis, s.paid)
+		}
 		s.settled = readSettled(r, m.genesis, s.level)
 		s.retries = bounded.NewMap[uint64, uint64](rememberedRetries)
 		for range r.Each {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -14,10 +15,15 @@ import (
 const mandateMarker = math.MaxUint64
 
 // Write writes everything that the genesis does not already say, but for the nullifiers.
-func (b *Bridge) Write(w *codec.Writer) {
+func (b *Bridge) Write(w *codec.Writer) { b.write(w, b.funds.Write) }
+
+// WritePacked is Write for a node's own files and its Raft group only. Many cores can read it.
+func (b *Bridge) WritePacked(w *codec.Writer) { b.write(w, b.funds.WritePacked) }
+
+func (b *Bridge) write(w *codec.Writer, writeFunds func(*codec.Writer)) {
 	w.Header(&b.head)
 	b.keys.Write(w)
-	b.funds.Write(w)
+	writeFunds(w)
 	b.opened.Write(w)
 	b.activities.write(w)
 	if b.mandate().Height > 0 {
@@ -42,6 +48,15 @@ func (b *Bridge) Write(w *codec.Writer) {
 
 // Read reads what Write wrote, given the nullifiers as they were then.
 func Read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers) *Bridge {
+	return read(r, genesis, paid, account.ReadTable)
+}
+
+// ReadPacked reads what WritePacked wrote.
+func ReadPacked(r *codec.Reader, genesis *account.Genesis, paid Nullifiers, run parallel.Runner) *Bridge {
+	return read(r, genesis, paid, func(r *codec.Reader) account.Table { return account.ReadPackedTable(r, run) })
+}
+
+func read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers, readFunds func(*codec.Reader) account.Table) *Bridge {
 	b := &Bridge{
 		params: &genesis.Params,
 		chain:  genesis.Chain,
@@ -52,7 +67,7 @@ func Read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers) *Bridge {
 		paid:   paid,
 	}
 	b.keys.Read(r)
-	b.funds = account.ReadTable(r)
+	b.funds = readFunds(r)
 	b.opened.Read(r)
 	b.activities = readActivities(r, b.opened.Len())
 	b.paidBurns = r.Uint()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -33,17 +34,21 @@ func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 // Snapshot captures the chain, all but its nullifiers, and counts as a change to it.
 // The function that it returns may be called once, later, from any goroutine. It lets go
 // of each block as it writes it, so that a slow disk does not hold 40 more of them in memory.
-func (c *Chain) Snapshot() func(*codec.Writer) { return c.snapshot(slices.Clone(c.recent)) }
+func (c *Chain) Snapshot() func(*codec.Writer) {
+	return c.snapshot((*bridge.Bridge).Write, slices.Clone(c.recent))
+}
 
-// SnapshotWithoutBlocks is Snapshot for a caller who keeps the Recent blocks elsewhere, and gives them back to Read.
-func (c *Chain) SnapshotWithoutBlocks() func(*codec.Writer) { return c.snapshot(nil) }
+// SnapshotPacked is Snapshot for a node, which keeps the Recent blocks elsewhere, and gives them back to ReadPacked.
+func (c *Chain) SnapshotPacked() func(*codec.Writer) {
+	return c.snapshot((*bridge.Bridge).WritePacked, nil)
+}
 
-func (c *Chain) snapshot(recent []*protocol.Block) func(*codec.Writer) {
+func (c *Chain) snapshot(writeBridge func(*bridge.Bridge, *codec.Writer), recent []*protocol.Block) func(*codec.Writer) {
 	fixed := c.fixed.Clone(nil)
 	digests := c.index.digestsThrough(c.Fixed().Height)
 	waiting := c.mempool.items()
 	return func(w *codec.Writer) {
-		fixed.Write(w)
+		writeBridge(fixed, w)
 		w.Len(len(digests))
 		for i := range digests {
 			digests[i].write(w)
@@ -65,10 +70,18 @@ func (c *Chain) snapshot(recent []*protocol.Block) func(*codec.Writer) {
 	}
 }
 
-// Read reads what a Snapshot wrote, given the nullifiers as they were then, and any blocks that it left out.
-// The tip is not stored: it is replayed.
-func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers, recent ...*protocol.Block) *Chain {
-	c := &Chain{recent: slices.Clip(recent), params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), mempool: newMempool(&genesis.Params.Space)}
+// Read reads what a Snapshot wrote, given the nullifiers as they were then. The tip is not stored: it is replayed.
+func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Chain {
+	return readRest(r, genesis, paid, bridge.Read(r, genesis, paid), nil)
+}
+
+// ReadPacked reads what SnapshotPacked wrote, given the blocks that it left out.
+func ReadPacked(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers, recent []*protocol.Block, run parallel.Runner) *Chain {
+	return readRest(r, genesis, paid, bridge.ReadPacked(r, genesis, paid, run), recent)
+}
+
+func readRest(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers, fixed *bridge.Bridge, recent []*protocol.Block) *Chain {
+	c := &Chain{recent: slices.Clip(recent), params: &genesis.Params, fixed: fixed, mempool: newMempool(&genesis.Params.Space)}
 	for range r.Each {
 		c.index.remember(readDigest(r))
 	}
