@@ -5,12 +5,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const accountsFile = "accounts.csv"
+const (
+	accountsFile = "accounts.csv"
+	// Addresses are slow to spell, so every core takes a share of each round.
+	addressesPerRound, addressesPerJob = 1 << 16, 1 << 10
+)
 
 // Prepare writes a workload's accounts into out, and returns the arguments with
 // which `kestrel init` makes a cluster that the workload can be played against.
@@ -24,13 +30,9 @@ func Prepare(dir, out string) (arguments string, err error) {
 	}
 	genesis := w.Genesis(parallel.EveryCore())
 	err = writeCSV(out, accountsFile, "account,rollup,base", func(out *bufio.Writer) {
-		for slot, key := range genesis.Keys {
-			rollup := "" // not open at genesis
-			if slot < len(genesis.Balances) {
-				rollup = w.Balance.String()
-			}
-			fmt.Fprintf(out, "%v,%s,%v\n", key, rollup, w.BaseBalance)
-		}
+		opened := len(genesis.Balances)
+		writeAddresses(out, genesis.Keys[:opened], fmt.Sprintf(",%v,%v\n", w.Balance, w.BaseBalance))
+		writeAddresses(out, genesis.Keys[opened:], fmt.Sprintf(",,%v\n", w.BaseBalance))
 	})
 	arguments = fmt.Sprintf("--development --accounts %s --block-time %v --deadline %d", filepath.Join(out, accountsFile), w.BlockTime(), w.Deadline)
 	if w.Peak != 0 {
@@ -40,4 +42,19 @@ func Prepare(dir, out string) (arguments string, err error) {
 		arguments += fmt.Sprintf(" --fee %v --opening-fee %v --fee-account %v", fees.Flat, fees.Opening, fees.Account)
 	}
 	return arguments, err
+}
+
+// writeAddresses writes a line for each key, which ends with rest.
+func writeAddresses(out *bufio.Writer, keys []protocol.Key, rest string) {
+	for round := range slices.Chunk(keys, addressesPerRound) {
+		lines := make([]string, len(round))
+		parallel.EveryCore().Chunks(len(round), addressesPerJob, func(from, to int) {
+			for i := from; i < to; i++ {
+				lines[i] = round[i].String() + rest
+			}
+		})
+		for _, line := range lines {
+			out.WriteString(line)
+		}
+	}
 }

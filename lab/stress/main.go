@@ -17,10 +17,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-transit/kestrel/lab/bench"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/lab/hosts"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 type options struct {
@@ -110,16 +111,13 @@ func run(ctx context.Context, o *options, c *stressCase) (*report, error) {
 	if c.steps != nil {
 		steps = c.steps(o)
 	}
-	if err := workload.Write(dir, o.traffic.Spec(protocol.DefaultBlockTime), paced(o.traffic, steps)); err != nil {
-		return nil, fmt.Errorf("writing the workload: %w", err)
-	}
-	if _, err := bench.Prepare(dir, dir); err != nil {
-		return nil, fmt.Errorf("writing the accounts: %w", err)
-	}
 	w := &world{options: o, dir: dir, steps: steps}
 	defer w.halt()
-	if err := w.stage(ctx, c); err != nil {
-		return nil, err
+	var setUp errgroup.Group
+	setUp.Go(func() error { return workload.Write(dir, w.spec(), paced(o.traffic, steps)) })
+	setUp.Go(func() error { return w.stage(ctx, c) })
+	if err := setUp.Wait(); err != nil {
+		return nil, fmt.Errorf("setting up: %w", err)
 	}
 	s := &script{world: w, report: report{name: c.name}}
 	result, err := bench.Run(ctx, bench.Options{

@@ -22,8 +22,11 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/lab/bench"
+	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/lab/hosts"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -81,7 +84,9 @@ func (w *world) stage(ctx context.Context, c *stressCase) (err error) {
 	if err := w.findCores(c); err != nil {
 		return err
 	}
-	if err := w.layOut(c); err != nil {
+	accounts := make(chan error, 1)
+	go func() { accounts <- w.writeAccounts() }()
+	if err := errors.Join(w.layOut(c), <-accounts); err != nil {
 		return err
 	}
 	topology := filepath.Join(w.dir, "topology.toml")
@@ -102,6 +107,20 @@ func (w *world) stage(ctx context.Context, c *stressCase) (err error) {
 		if _, err := w.command(ctx, "members", "lead", w.group(role)[0].String()); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (w *world) spec() workload.Spec { return w.traffic.Spec(protocol.DefaultBlockTime) }
+
+// writeAccounts goes by a workload with no fares, and so need not wait for the real one.
+func (w *world) writeAccounts() error {
+	empty := filepath.Join(w.dir, "no-fares")
+	if err := workload.Write(empty, w.spec(), paced(w.traffic, nil)); err != nil {
+		return fmt.Errorf("describing the accounts: %w", err)
+	}
+	if _, err := bench.Prepare(empty, w.dir); err != nil {
+		return fmt.Errorf("writing the accounts: %w", err)
 	}
 	return nil
 }
