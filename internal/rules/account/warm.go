@@ -44,20 +44,17 @@ func Warm(d *Directory, t *Table, keys []*protocol.Key) (read uint64) {
 	return read
 }
 
-// Lead is how many payments take as long to execute as memory takes to answer.
-const Lead = 6
-
 // Prefetch is called before ops[now] is executed, and asks for what later ones will need. It follows
-// the way to the record of each sender whose order will change a gap, a step every Lead operations.
+// the way to the record of each sender whose order will change a gap, a step at a time.
 func (t *Table) Prefetch(ops []protocol.Op, now int) {
-	due := warm.Due(ops, now, 3*Lead)
+	due := warm.Due(ops, now, 3)
 	for i := range due {
 		if from := due[i].From; t.Has(from) {
 			t.prefetchPage(int(from / PageSize))
 			warm.Value(&t.changed[from/64])
 		}
 	}
-	due = warm.Due(ops, now, 2*Lead)
+	due = warm.Due(ops, now, 2)
 	for i := range due {
 		if from := due[i].From; t.Has(from) {
 			t.pages[from/PageSize].prefetchAccount(uint(from % PageSize))
@@ -66,7 +63,7 @@ func (t *Table) Prefetch(ops []protocol.Op, now int) {
 			warm.Value(&t.pages[to/PageSize].balances[to%PageSize])
 		}
 	}
-	due = warm.Due(ops, now, Lead)
+	due = warm.Due(ops, now, 1)
 	for i := range due {
 		op := &due[i]
 		if op.Nonce.IsTry() && t.Has(op.From) && op.Nonce.Order() != t.mark(op.From).next().Order() {
@@ -81,13 +78,13 @@ func (t *Table) Prefetch(ops []protocol.Op, now int) {
 
 // prefetchLeaves is Prefetch for all that the state tree holds of some accounts. They come in pairs, and take less time.
 func (t *Table) prefetchLeaves(accounts []int, now int, d *Directory) {
-	for _, i := range warm.Due(accounts, now, 6*Lead) {
+	for _, i := range warm.Due(accounts, now, 2) {
 		warm.Value(d.Key(protocol.AccountIndex(i)))
 		if i%2 == 0 {
 			t.pages[uint(i)/PageSize].prefetchAccount(uint(i) % PageSize)
 		}
 	}
-	for _, i := range warm.Due(accounts, now, 3*Lead) {
+	for _, i := range warm.Due(accounts, now, 1) {
 		t.pages[uint(i)/PageSize].shelf.prefetchRecord(uint(i) % PageSize)
 	}
 }

@@ -2,7 +2,6 @@ package rollup
 
 import (
 	"github.com/kestrel-transit/kestrel/internal/kit/warm"
-	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -59,7 +58,7 @@ func (k *Keys) Key(i protocol.AccountIndex) *protocol.Key {
 // Prefetch is called before Request is given ops[now], and asks for the keys that later
 // ones name. Among millions of accounts each is a cache miss, which costs more than executing a payment.
 func (k *Keys) Prefetch(ops []protocol.Op, now int) {
-	due := warm.Due(ops, now, 3*account.Lead)
+	due := warm.Due(ops, now, 1)
 	for i := range due {
 		if key := k.Key(due[i].From); key != nil {
 			warm.Value(key)
