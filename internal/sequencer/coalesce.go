@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,10 +14,9 @@ const (
 	// messages and wake-ups whatever its size, and without this any time that was saved
 	// elsewhere would go on more of them (journal/decisions/166).
 	coalesceTime = time.Millisecond
-	// A large command is followed by a longer time. Up to 50,000 taps a second each is
-	// then smaller than the last, and it comes to nothing. Beyond that cores are scarcer
-	// than milliseconds, and the time grows to its longest (journal/decisions/286).
-	coalesceTimePerTap  = time.Second / 50_000
+	// A command of more taps than this is followed by a longer time, by the square root of its size. So beyond 64,000 taps a second
+	// the time settles in proportion to the rate, as cores grow scarcer than milliseconds (journal/decisions/286).
+	usualCommandTaps    = 64
 	longestCoalesceTime = 4 * time.Millisecond
 )
 
@@ -70,7 +70,7 @@ func (c *coalescer) pass(change func()) {
 		c.taps = c.spare[:0]
 		c.spare = taps
 		c.groups = nil
-		pause := max(time.Duration(len(taps))*coalesceTimePerTap, coalesceTime)
+		pause := time.Duration(float64(coalesceTime) * math.Sqrt(max(float64(len(taps))/usualCommandTaps, 1)))
 		c.rested = time.Now().Add(min(pause, longestCoalesceTime))
 		c.passing = true
 		c.mu.Unlock()

@@ -74,7 +74,7 @@ func TestALargeCommandIsFollowedByALongerTime(t *testing.T) {
 			order(make([]ordering.Tap, taps), func(ordering.Verdicts, error) {})
 			return <-went
 		}
-		for taps, want := range map[int]time.Duration{30: coalesceTime, 75: 1500 * time.Microsecond, 10_000: longestCoalesceTime} {
+		for taps, want := range map[int]time.Duration{30: coalesceTime, 144: 1500 * time.Microsecond, 10_000: longestCoalesceTime} {
 			if first := send(taps); send(1).Sub(first) != want {
 				t.Errorf("after %d taps the next waited %v, not %v", taps, time.Since(first), want)
 			}
