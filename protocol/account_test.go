@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -63,6 +64,27 @@ func TestGapsAreAlwaysHashedInTheSameOrder(t *testing.T) {
 	for range 20 {
 		if nonces.GapsHash() != first {
 			t.Fatal("one window has two hashes")
+		}
+	}
+}
+
+func TestGapsOfAnyCountsAreHashedTogetherAsAlone(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, count := range []int{0, 1, 17, 100, 700} {
+		windows := make([]protocol.Nonces, count)
+		leaves := slices.Repeat([]protocol.AccountLeaf{{GapsHash: protocol.Hash{1}}}, count)
+		var scratch []protocol.Gap
+		protocol.HashGaps(leaves, func(i int) []protocol.Gap {
+			for range random.IntN(2*protocol.FreeGaps + 2) {
+				windows[i].Gaps = append(windows[i].Gaps, protocol.Gap{protocol.Nonce(random.Uint64()), protocol.Nonce(random.Uint64())})
+			}
+			scratch = append(scratch[:0], windows[i].Gaps...)
+			return scratch
+		})
+		for i, window := range windows {
+			if leaves[i].GapsHash != window.GapsHash() {
+				t.Fatalf("leaf %d of %d, with %d gaps", i, count, len(window.Gaps))
+			}
 		}
 	}
 }

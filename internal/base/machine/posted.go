@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/probe"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -112,7 +113,10 @@ func newOpSet(batches []*protocol.Tx) *opSet {
 				marks = append(marks, fingerprint(encoded))
 			}
 		}
-		for _, mark := range marks { // in a loop of their own, the misses overlap
+		for i, mark := range marks {
+			for _, later := range warm.Due(marks, i, 2) {
+				s.slots.Prefetch(uint32(later))
+			}
 			if !s.has(mark) { // or a batch of copies would make one long run
 				s.slots.Put(uint32(mark), mark)
 			}

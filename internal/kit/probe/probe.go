@@ -3,7 +3,11 @@
 // leaves no tombstone, where a Go map under the same churn goes on growing (journal/decisions/074).
 package probe
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
+)
 
 // Table may have any size. The zero Slot marks a free one, and none lies between an entry's home and the entry.
 type Table[Slot comparable] []Slot
@@ -17,6 +21,9 @@ func (t Table[Slot]) next(at int) int {
 	}
 	return at + 1
 }
+
+// Prefetch asks for the memory where a search for a hash begins. The table must have some slots.
+func (t Table[Slot]) Prefetch(hash uint32) { warm.Value(&t[t.home(hash)]) }
 
 // Candidates yields all that was put under a hash, and perhaps others.
 func (t Table[Slot]) Candidates(hash uint32) iter.Seq[Slot] {

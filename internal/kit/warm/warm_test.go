@@ -49,3 +49,20 @@ func TestEachDoesAllTheWorkWhateverTheFootprints(t *testing.T) {
 		t.Errorf("the full one has %d parts, and the work was %v", full.count, done)
 	}
 }
+
+func TestEachItemIsDueOnceAndBeforeItsTurn(t *testing.T) {
+	for bursts := 1; bursts <= 3; bursts++ {
+		for items := []int{}; len(items) <= 6*burst; items = append(items, len(items)) {
+			var asked []int
+			for now := range items {
+				asked = append(asked, Due(items, now, bursts)...)
+				if ahead := len(asked) - now; ahead > (bursts+1)*burst || ahead <= bursts*burst && len(asked) < len(items) {
+					t.Fatalf("%d of %d items were due by number %d, at %d bursts ahead", len(asked), len(items), now, bursts)
+				}
+			}
+			if !slices.Equal(asked, items) {
+				t.Fatalf("of %d items, these were due: %v", len(items), asked)
+			}
+		}
+	}
+}

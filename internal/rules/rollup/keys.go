@@ -25,22 +25,26 @@ func (s *State) Request(op *protocol.Op) protocol.Request {
 }
 
 // Request returns the signed request that a payment or burn stands for.
-func (k *Keys) Request(op *protocol.Op) protocol.Request {
-	r := protocol.Request{
-		Kind:      op.Kind,
-		To:        op.Recipient,
-		Amount:    op.Amount,
-		Nonce:     op.Nonce,
-		Expiry:    op.Expiry,
-		Signature: op.Signature,
-	}
+func (k *Keys) Request(op *protocol.Op) (r protocol.Request) {
+	k.Fill(&r, op)
+	return r
+}
+
+// Fill is Request with no copy of the result, which would cost more than making it.
+func (k *Keys) Fill(r *protocol.Request, op *protocol.Op) {
+	r.Kind = op.Kind
+	r.From = protocol.Key{}
 	if from := k.Key(op.From); from != nil {
 		r.From = *from
 	}
+	r.To = op.Recipient
 	if to := k.Key(op.To); to != nil && op.Kind == protocol.KindPay {
 		r.To = *to
 	}
-	return r
+	r.Amount = op.Amount
+	r.Nonce = op.Nonce
+	r.Expiry = op.Expiry
+	r.Signature = op.Signature
 }
 
 // Key returns nil for an index that has none. The caller must not change it.

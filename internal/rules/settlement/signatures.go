@@ -101,11 +101,12 @@ func cut(ops protocol.Ops, forged []bool) (groups []group) {
 
 func (g group) verify(keys *rollup.Keys, oneByOne bool) {
 	var verifier protocol.Verifier
+	var request protocol.Request
 	inChunks(g.ops, func(chunk []protocol.Op) {
 		for i := range chunk {
 			keys.Prefetch(chunk, i)
 			if chunk[i].Kind != protocol.KindAdvance {
-				request := keys.Request(&chunk[i])
+				keys.Fill(&request, &chunk[i])
 				verifier.AddRequest(keys.Chain, &request)
 			}
 		}

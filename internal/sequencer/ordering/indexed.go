@@ -37,9 +37,17 @@ func (l *indexed[Entry]) add(entry Entry) {
 }
 
 func (l *indexed[Entry]) catchUp() {
-	for ; l.slotted < len(l.entries); l.slotted++ {
-		hash := l.hashOf(&l.entries[l.slotted])
-		l.slots.Put(uint32(hash>>32), l.tag(hash)|uint32(l.slotted))
+	var room [indexEvery / 4]uint64
+	for l.slotted < len(l.entries) {
+		hashes := room[:min(len(room), len(l.entries)-l.slotted)]
+		for i := range hashes {
+			hashes[i] = l.hashOf(&l.entries[l.slotted+i])
+			l.slots.Prefetch(uint32(hashes[i] >> 32))
+		}
+		for _, hash := range hashes {
+			l.slots.Put(uint32(hash>>32), l.tag(hash)|uint32(l.slotted))
+			l.slotted++
+		}
 	}
 }
 
