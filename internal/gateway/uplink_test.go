@@ -47,7 +47,7 @@ func TestEachTapOfABacklogIsLookedAtOnce(t *testing.T) {
 	live := &countedContext{Context: t.Context()}
 	distant := time.Now().Add(time.Hour)
 	leader := &link{}
-	u := &uplink{leader: leader, sent: map[uint64][]*tap{}, window: maxHeld}
+	u := &uplink{leader: leader, sent: map[uint64][]*tap{}}
 	const each = 10*maxGroupSize + 7
 	for _, ctx := range []context.Context{gone, live, gone} {
 		for range each {
