@@ -70,16 +70,24 @@ func (m *Machine) tendLines(now Time) {
 	}
 }
 
-// search dials one more gateway, in haste, if somebody waits and no line is any use.
+// search dials one more gateway, in haste, if somebody waits and no line is any use. One that is slow or busy, with
+// no other to compare it to, may be starved. If two are, the trouble is likely to be everywhere, and a dial would add to it.
 func (m *Machine) search(now Time) {
 	var next *Line
 	var opened, dials int
 	var at, newest Time
+	slowSeen := false
 	for _, l := range m.lines {
-		at = max(at, l.lostAt())
+		if !slowSeen && now < l.lostAt() && (l.roundTrip.slack() > slowBy || now < m.window.busyUntil) {
+			slowSeen = true
+		} else {
+			at = max(at, l.lostAt())
+		}
 		// Two sites seldom fall silent together. It is more likely that packets are late, and handshakes would add to that.
-		elsewhere := func(other *Line) bool { return other.pinged > 0 && other.Site != "" && other.Site != l.Site }
-		if l.pinged > 0 && l.Site != "" && slices.ContainsFunc(m.lines, elsewhere) {
+		elsewhere := func(other *Line) bool {
+			return other.silent(now) && other.pinged >= l.pinged && other.Site != "" && other.Site != l.Site
+		}
+		if l.silent(now) && l.Site != "" && slices.ContainsFunc(m.lines, elsewhere) {
 			at = max(at, l.pinged+answerTime)
 		}
 		switch {
@@ -120,7 +128,7 @@ func (m *Machine) hangUp(l *Line, now Time) {
 func (m *Machine) Opened(l *Line, guess time.Duration, now Time) {
 	m.opened = now
 	l.down = false
-	l.connection = connection{state: open, roundTrip: roundTrip{smoothed: guess}, usedAt: now}
+	l.connection = connection{state: open, roundTrip: roundTrip{smoothed: guess, least: guess}, usedAt: now}
 	if !l.Secure() && guess <= leastSlack { // any other is pinged now: it may have been only the handshake that was slow
 		l.checkAt = now + checkInterval
 	}

@@ -1,7 +1,7 @@
 // Package flow decides when a gate sends each tap, and to which gateway. It is pure: events and the
 // time go in, and an [Output] says what to do. journal/decisions/146 argues the design.
 //
-// A tap goes to the first gateway in the gate's order that is doing well. If the answer is late by that
+// A tap goes to the first gateway in the gate's order that is doing nearly as well as any. If the answer is late by that
 // gateway's own round trip, a copy goes to the next. A line that is silent is pinged, and when no line
 // is any use another gateway is dialled. Copies and pings draw on one budget.
 package flow
@@ -44,6 +44,7 @@ type Machine struct {
 	out    Output
 
 	lines  []*Line // one for each gateway, the most preferred first
+	inUse  *Line   // the last to be sent a tap's first copy
 	keep   int     // how many stay open while all is well
 	opened Time    // when a line last opened, or 0
 
@@ -89,10 +90,8 @@ func (m *Machine) Output(now Time) Output {
 	m.out.Wake = Never
 	m.tendLines(now)
 	m.dispatch(now)
-	covered := false
 	for _, l := range m.lines {
-		m.probe(l, covered, now)
-		covered = covered || l.well(now) && len(l.copies) > 0
+		m.probe(l, now)
 	}
 	m.search(now)
 	if len(m.timers) > 0 {

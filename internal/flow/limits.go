@@ -25,12 +25,12 @@ const (
 // than a longer way, so it counts for no more than the timeout, and all that one stall held up count once.
 type roundTrip struct {
 	smoothed, variation time.Duration
+	least               time.Duration // the way alone: what an answer takes beyond this is spent waiting
 	sampled             Time
 }
 
-func (r *roundTrip) timeout() time.Duration {
-	return r.smoothed + min(max(4*r.variation, leastSlack), mostSlack)
-}
+func (r *roundTrip) slack() time.Duration   { return min(max(4*r.variation, leastSlack), mostSlack) }
+func (r *roundTrip) timeout() time.Duration { return r.smoothed + r.slack() }
 
 // sample takes in an answer, and reports whether it was prompt.
 func (r *roundTrip) sample(sentAt, now Time) (prompt bool) {
@@ -42,6 +42,7 @@ func (r *roundTrip) sample(sentAt, now Time) (prompt bool) {
 		r.sampled = now
 	}
 	r.smoothed = min(r.smoothed, took)
+	r.least = min(r.least, took)
 	return took == now-sentAt
 }
 

@@ -47,8 +47,7 @@ type record struct {
 	servedAt              Time
 	firstFault, lastFault Time // answers that came too late, or were no verdict; 0 if there was none
 	cutOff                bool // it failed its last ping
-	probePause            Time
-	trustedUntil          Time // a ping or a slow verdict has shown that it is only waiting, so until then its taps stay
+	trustedUntil          Time // a ping has shown that it is only waiting, so until then its taps stay
 }
 
 func (l *Line) isOpen() bool { return l.state == open }
@@ -101,24 +100,32 @@ func (l *Line) outlives(lost *Line, now Time) bool {
 
 func (l *Line) well(now Time) bool { return now < min(cmp.Or(l.firstFault, Never), l.lostAt()) }
 
-// Choose returns the line for t's next copy, or nil. That is the first that is well, unless it would use up over half of
-// the time that the nearest leaves a rider. Failing that the others take turns: the lost only if all are.
+// suits reports whether a line is well, and would not fail together with one that has t already.
+func (l *Line) suits(t *Tap, now Time) bool {
+	beside := func(c tapCopy) bool { return c.line == l || l.Site != "" && c.line.Site == l.Site }
+	return l.well(now) && !slices.ContainsFunc(t.copies, beside)
+}
+
+// Choose returns the line for t's next copy, or nil. That is the first that suits, and is not much slower than the quickest. Only distance
+// excuses much, as taps would lengthen a queue (journal/decisions/288), and nothing excuses half of the time that the quickest leaves a rider.
+// Failing that the others take turns: the lost only if all are.
 func (m *Machine) Choose(t *Tap, now Time) (best *Line) {
 	left := t.Deadline - now
-	nearest := left
+	quickest := Never
 	allLost := true
 	for _, l := range m.lines {
 		allLost = allLost && now >= l.lostAt()
-		if l.well(now) && t.copies.tagOn(l) == 0 {
-			nearest = min(nearest, l.roundTrip.smoothed)
+		if l.suits(t, now) && l.roundTrip.smoothed <= left {
+			quickest = min(quickest, l.roundTrip.timeout())
 		}
 	}
+	spare := max(min(left, stallTime)-quickest, leastSlack)
 	for _, l := range m.lines {
 		switch {
 		case l.state != open, l.roundTrip.smoothed > left, t.copies.tagOn(l) != 0, now >= l.lostAt() && !allLost:
-		case l.well(now) && l.roundTrip.smoothed-nearest <= max(min(left, stallTime)-nearest, leastSlack)/2:
+		case l.suits(t, now) && l.roundTrip.timeout()-quickest <= min(l.roundTrip.least+slowBy/2, spare/2):
 			return l
-		case !l.well(now) && (best == nil || l.failedAt(now) < best.failedAt(now)):
+		case !l.suits(t, now) && (best == nil || l.failedAt(now) < best.failedAt(now)):
 			best = l
 		}
 	}
@@ -139,9 +146,9 @@ func (m *Machine) write(l *Line, t *Tap, now Time) (tag uint64) {
 	return m.lastTag
 }
 
-// probe pings a line that is silent, to tell a lost gateway from a slow sequencer. While a tap
-// waits, and no line before it is well and in use, it does so after two timeouts, and then ever less often.
-func (m *Machine) probe(l *Line, covered bool, now Time) {
+// probe pings a line that is silent, to tell a lost gateway from a slow sequencer. While a tap waits, and the line
+// in use is not looking after it, it does so after two timeouts, and again whenever the trust of a line that is well runs out.
+func (m *Machine) probe(l *Line, now Time) {
 	at := l.quietSince + answerTime
 	switch {
 	case l.state != open || l.pinged > 0:
@@ -152,8 +159,9 @@ func (m *Machine) probe(l *Line, covered bool, now Time) {
 		at = l.roundTrip.sampled + deadTime
 	case l.idle():
 		return
-	case len(l.copies) > 0 && !covered:
-		at = min(at, max(l.quietSince+max(2*l.roundTrip.timeout(), l.probePause), l.trustedUntil, m.budget.overdraftAt(), m.strain.until))
+	case len(l.copies) == 0, l != m.inUse && m.inUse.well(now) && len(m.inUse.copies) > 0:
+	case l.well(now) || l.trustedUntil <= l.quietSince:
+		at = min(at, max(l.quietSince+2*l.roundTrip.timeout(), l.trustedUntil, m.budget.overdraftAt(), m.strain.until))
 	}
 	if !m.due(at, now) {
 		return
@@ -179,12 +187,15 @@ func (m *Machine) Echoed(l *Line, err error, now Time) {
 	} else if protocol.CodeOf(err) == protocol.Unavailable {
 		m.outage = now
 	}
-	if err == nil && len(l.copies) > 0 {
-		l.probePause = min(max(2*l.probePause, 4*l.roundTrip.timeout(), mostSlack/2), answerTime)
-		l.trustedUntil = now + min(l.probePause, mostSlack)
-		sentAt = min(sentAt, now-l.roundTrip.smoothed) // it has not been to the sequencer, and must not make verdicts seem late
+	waiting := err == nil && len(l.copies) > 0
+	if waiting {
+		l.trustedUntil = now + mostSlack
 	}
-	if l.roundTrip.sample(sentAt, now) {
+	prompt := now-sentAt <= l.roundTrip.timeout()
+	if !prompt || !waiting { // it has not been to the sequencer, and must not make verdicts seem late
+		l.roundTrip.sample(sentAt, now)
+	}
+	if prompt {
 		m.budget.fullAt -= tokenTime // the link and the gateway had room for it
 		m.strain.slowAt = 0
 	}

@@ -40,6 +40,7 @@ type world struct {
 
 	gateways []Gateway
 	ailments map[string]ailment
+	starved  map[string]*host
 	gates    []*simGate
 
 	oneWay, jitter time.Duration
@@ -220,10 +221,12 @@ func (c *simConn) carry(last *Time, arrive func()) {
 }
 
 func (c *simConn) toGate(event func()) {
-	c.carry(&c.down, func() {
-		if c.conns[c.line.URL] == c {
-			c.tell(event)
-		}
+	c.compute(c.line.URL, func() {
+		c.carry(&c.down, func() {
+			if c.conns[c.line.URL] == c {
+				c.tell(event)
+			}
+		})
 	})
 }
 
@@ -243,7 +246,7 @@ func (c *simConn) read() {
 		return
 	}
 	for _, handle := range c.unread {
-		handle()
+		c.compute(c.line.URL, handle)
 	}
 	c.unread = nil
 }
@@ -298,7 +301,11 @@ func (c *simConn) send(message Message) {
 			a.Tag = message.Tag
 			c.toGate(func() { c.machine.Answered(c.line, a, c.now) })
 		}
-		switch c.ailments[c.line.URL] {
+		found := c.ailments[c.line.URL]
+		if h := c.starved[c.line.URL]; h != nil && c.now-Time(message.Tag) > h.shedsAfter {
+			found = full
+		}
+		switch found {
 		case well:
 			c.at(max(c.now, c.stalledUntil)+2*ms+c.toLeader[c.line.URL], func() { reply(c.execute(f, message.Height)) })
 		case cutOff:

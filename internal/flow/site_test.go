@@ -8,26 +8,28 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// lead puts the sequencer's leader at a site, 15 ms from the others.
+func (w *world) lead(site string) {
+	for _, g := range w.gateways {
+		w.toLeader[g.URL] = 35 * ms
+		if g.Site == site {
+			w.toLeader[g.URL] = 19 * ms
+		}
+	}
+}
+
 // N860. The national rush hour at a twentieth of its gates. Two gateways are beside the leader, and the others take twice as long.
 func TestALostSiteAddsLittleAtTheSitesThatAreLeft(t *testing.T) {
 	const election, every, patience = 240 * ms, 180 * ms, 30 * time.Second
 	w := newWorld(t, 1, "a", "b", "c", "a", "b", "c")
-	lead := func(site string) {
-		for _, g := range w.gateways {
-			w.toLeader[g.URL] = 35 * ms
-			if g.Site == site {
-				w.toLeader[g.URL] = 19 * ms
-			}
-		}
-	}
-	lead("a")
+	w.lead("a")
 	w.jitter = ms
 	w.addGates(900, 6, 2)
 	w.ride(3*time.Second, every, patience, nil)
 	w.takeTraffic()
 
 	w.afflict(dark, 0, 3)
-	lead("b")
+	w.lead("b")
 	w.stalledUntil = w.now + election
 	fares := w.ride(400*ms, every, patience, nil)
 	sent := w.takeTraffic()
@@ -83,6 +85,11 @@ func TestATapLeavesASilentLineThatHasGivenAVerdictSince(t *testing.T) {
 
 // N940. One tap is slow wherever it is sent, as when a follower must be asked, and its gateway dies just after a ping.
 func TestTrustInAGatewayEndsWithinARidersWait(t *testing.T) {
+	wantTrustToEnd(t, 0)
+	wantTrustToEnd(t, (burst+1)*tokenTime)
+}
+
+func wantTrustToEnd(t *testing.T, debt time.Duration) {
 	s := newScript("dead", "standby")
 	s.offer(1)
 	echo := func(l *Line) (pinged bool) {
@@ -99,12 +106,28 @@ func TestTrustInAGatewayEndsWithinARidersWait(t *testing.T) {
 			pings++
 		}
 	}
+	s.budget.fullAt += debt
 	fare := s.add(time.Hour)
 	for range 300 {
 		s.wait(ms)
 		echo(s.lines[1])
 	}
 	if !slices.ContainsFunc(s.take(), func(m Message) bool { return m.Tap == fare && m.Line == s.lines[1] }) {
-		t.Error("the standby has not been sent the fare")
+		t.Errorf("with its budget %v in debt, it has not sent the fare to the standby", debt)
+	}
+}
+
+// A gate may have a spare line at its first gateway's site, which is quicker than its standby.
+func TestACopyGoesToAnotherSite(t *testing.T) {
+	s := newScript("first", "standby", "spare")
+	s.Opened(s.lines[2], ms, s.now)
+	for i, site := range []string{"a", "b", "a"} {
+		s.lines[i].Site = site
+	}
+	s.lines[1].roundTrip.smoothed = slowBy
+	s.offer(1)
+	s.wait(30 * ms)
+	if again := s.take(); len(again) != 1 || again[0].Line.URL != "standby" {
+		t.Errorf("it sent %+v", again)
 	}
 }

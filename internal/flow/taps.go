@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -92,7 +91,7 @@ func (m *Machine) overdue(t *Tap, now Time) {
 	case slices.ContainsFunc(m.lines, func(l *Line) bool { return l.overtook(t, now) }):
 		m.overtaken.push(t)
 	case len(t.copies) > 0 && (now < m.budget.tokenAt() || m.racing(t, now)):
-		m.setTimer(t, now+max(leastSlack, (now-t.added)/8)) // by then its line may be lost
+		m.lookAgain(t, now)
 	default:
 		m.again.push(t)
 	}
@@ -154,7 +153,10 @@ func (m *Machine) served(l *Line, now Time) {
 	}
 }
 
-// postpone has a tap looked at again after a pause, which grows.
+// lookAgain is for a late tap that cannot be copied now. Soon its line may be lost, or another open.
+func (m *Machine) lookAgain(t *Tap, now Time) { m.setTimer(t, now+max(leastSlack, (now-t.added)/8)) }
+
+// postpone has a tap tried again after a pause, which grows.
 func (m *Machine) postpone(t *Tap, now Time) {
 	m.setTimer(t, now+m.jitter(doubled(leastSlack, t.retries, stallTime)))
 	t.retries++
@@ -199,11 +201,13 @@ func (m *Machine) send(t *Tap, now Time) bool {
 		return false
 	}
 	l := m.Choose(t, now)
-	if l == nil {
-		if len(t.copies) == 0 {
-			t.Err = protocol.LessCertain(t.Err, errTooFar) // its rider would be charged, and not let through
-		}
-		if len(t.copies) == 0 && t.firstTag == 0 { // one that has spent its time on a first copy says nothing of the other lines
+	if l == nil && len(t.copies) > 0 {
+		m.lookAgain(t, now)
+		return false
+	} else if l == nil {
+		t.Err = protocol.LessCertain(t.Err, errTooFar) // its rider would be charged, and not let through
+		// One that has spent its time on a first copy says nothing of the other lines.
+		if t.firstTag == 0 {
 			for _, other := range m.lines {
 				other.owes = true  // only a ping would show that the way has become shorter
 				other.suspect(now) // and if it has not, the gate will look for a nearer one
@@ -220,7 +224,10 @@ func (m *Machine) send(t *Tap, now Time) bool {
 	}
 	t.early = false
 	tag := m.write(l, t, now)
-	t.firstTag = cmp.Or(t.firstTag, tag)
+	if t.firstTag == 0 {
+		t.firstTag = tag
+		m.inUse = l
+	}
 	sent := tapCopy{tap: t, line: l, tag: tag}
 	t.copies = append(t.copies, sent)
 	l.copies = append(l.copies, sent)
@@ -273,8 +280,9 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	default:
 		t.Position = a.Position
 		m.end(t, a.Err)
+		m.budget.passes++ // there is room again for a tap that was shed
 		if a.Tag > t.firstTag {
-			m.budget.passes += 2 // so a backlog drains ever faster, while copies succeed
+			m.budget.passes++ // so a backlog drains ever faster, while copies succeed
 		}
 		if a.Err == nil {
 			m.tryOthers(l, t, now)
@@ -317,12 +325,8 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 	}
 	m.window.answered(l, sentAt, now)
 	t := l.copies.tapWith(a.Tag)
-	if t != nil && !a.LookedUp {
-		since := Time(t.firstTag)
-		if t.Err != nil && protocol.CodeOf(t.Err).Class() == protocol.TryAgain { // the pause that it was asked for is not the link's
-			since = sentAt
-		}
-		m.strain.verdict(l, since, now)
+	if t != nil && !a.LookedUp && l == m.inUse {
+		m.strain.verdict(l, sentAt, now)
 	}
 	prompt := !a.LookedUp && l.roundTrip.sample(sentAt, now)
 	if prompt && now >= max(m.window.busyUntil, m.strain.until) {
@@ -331,14 +335,8 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 	if t != nil {
 		t.blame(a.Tag, now)
 	}
-	if prompt && t != nil && a.Tag == t.firstTag {
-		m.budget.passes++ // there is room again for a tap that was shed
-	}
 	if prompt || t != nil || l.well(now) {
 		m.served(l, now)
-	}
-	if !prompt && l.well(now) {
-		l.trustedUntil = now + min(now-sentAt, mostSlack)
 	}
 }
 
