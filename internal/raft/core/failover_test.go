@@ -107,3 +107,28 @@ func TestASurvivorWithTheLongerLogDoesNotWaitForItsTurn(t *testing.T) {
 		t.Errorf("a failover took %d ticks with the first survivor behind, and %d with the second", ticks[0], ticks[1])
 	}
 }
+
+func TestAVoterWithAShorterLogCostsNoRoundTrip(t *testing.T) {
+	var ticks []int
+	for _, missed := range []int{0, 1, 100} {
+		w := slowWorld{ledByFirst(3), map[*node]int{}, map[*node]int{}}
+		for i := range missed {
+			w.nodes[0].Propose(fmt.Appendf(nil, "%9000d", i), func(any, error) {})
+		}
+		w.collect(w.nodes[0])
+		w.settle(func(p packet) bool { return p.To == 2 })
+		w.crash(w.nodes[0])
+		tick := 0
+		for ; !w.nodes[1].Status().Leading && tick <= oneElection; tick++ { // each message takes a tick
+			for _, n := range w.up() {
+				n.Tick()
+				w.collect(n)
+			}
+			w.hop(tick)
+		}
+		ticks = append(ticks, tick)
+	}
+	if slices.Max(ticks) > min(ticks[0], oneElection) {
+		t.Errorf("with a voter that lacks 0, 1 and 100 entries, a failover took %v ticks", ticks)
+	}
+}

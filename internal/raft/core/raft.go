@@ -81,6 +81,9 @@ func (c *Core) receiveRaft(m *wire.Message) {
 	if kind == raftpb.MsgHeartbeatResp {
 		c.peer(m.From).followed = c.now
 	}
+	if kind == raftpb.MsgVoteResp {
+		c.peer(m.From).votedWith = fields.Hint
+	}
 	var offered offer
 	switch {
 	case m.Kind == wire.KindSnapshot:
@@ -210,7 +213,12 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgSnap:
 		converted.Kind = wire.KindSnapshot
 		converted.Snapshot = c.log.snapshot
+	case raftpb.MsgVoteResp:
+		converted.Raft.Hint = c.log.last().Index
 	case raftpb.MsgApp:
+		if c.appendFromVote(to, converted) {
+			break
+		}
 		// Until a follower's log is known to match, Raft repeats its append at every
 		// heartbeat. An empty one finds the match as well, without megabytes each time.
 		size := c.log.costUpTo(m.GetIndex()+uint64(len(m.Entries))) - c.log.costUpTo(m.GetIndex())
@@ -231,6 +239,23 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		}
 	}
 	c.sendIfQuorumActive(to, converted)
+}
+
+// appendFromVote has a new leader's first append begin where the voter's log ends. The library guesses that all logs are as
+// long as its own, and riders would wait for two more round trips (journal/decisions/289). Any stretch of the leader's log is
+// a sound append. If the voter refuses this one, the library takes that for an old answer, and probes at the next heartbeat.
+func (c *Core) appendFromVote(to wire.ID, m *wire.Message) bool {
+	end := c.peer(to).votedWith
+	c.peer(to).votedWith = 0
+	if end >= m.Raft.Index || !c.log.has(end) || c.log.costAfter(end) > maxAppendBytes {
+		return false
+	}
+	m.Raft.Index = end
+	m.Raft.LogTerm = c.log.at(end).Term
+	for index := end + 1; c.log.has(index); index++ {
+		m.Entries = append(m.Entries, c.log.at(index).Entry)
+	}
+	return true
 }
 
 // onlyAnnouncesCommit picks the appends that can be left out, with their answers, since the next append or heartbeat
