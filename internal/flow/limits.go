@@ -88,17 +88,18 @@ func (w *window) answered(l *Line, sentAt, now Time) {
 	}
 }
 
-// strain is a link that is full, shown by two slow verdicts with no prompt ping between them. A link pays by
+// strain is a link that is full, shown by two slow verdicts with no prompt ping since the first was sent. A link pays by
 // the packet, and TCP's repeats alone can keep it full for good. So under strain taps leave together.
 type strain struct {
 	slowAt, until, leaveAt, roundTrip Time
 
+	roomAt       Time // when a prompt ping last showed that the link had room
 	dispatchedAt Time // leaveAt moves on only once this has reached it, however late the timer is
 }
 
 func (s *strain) verdict(l *Line, sentAt, now Time) {
-	if now-sentAt > l.roundTrip.smoothed+slowBy {
-		if s.slowAt > 0 && s.slowAt < sentAt && now < s.slowAt+strainTime { // not held up by the same thing
+	if now-sentAt > l.roundTrip.smoothed+slowBy && sentAt >= s.roomAt {
+		if s.slowAt > s.roomAt && s.slowAt < sentAt && now < s.slowAt+strainTime { // not held up by the same thing
 			s.until = now + strainTime
 			s.roundTrip = l.roundTrip.smoothed
 		}

@@ -101,9 +101,12 @@ func (l *Line) outlives(lost *Line, now Time) bool {
 func (l *Line) well(now Time) bool { return now < min(cmp.Or(l.firstFault, Never), l.lostAt()) }
 
 // suits reports whether a line is well, and would not fail together with one that has t already.
-func (l *Line) suits(t *Tap, now Time) bool {
-	beside := func(c tapCopy) bool { return c.line == l || l.Site != "" && c.line.Site == l.Site }
-	return l.well(now) && !slices.ContainsFunc(t.copies, beside)
+// Nor does a gate turn to a line that is late with an answer: one that has died would seem the quickest.
+func (m *Machine) suits(l *Line, t *Tap, now Time) bool {
+	if !l.well(now) || l != m.inUse && l.owes && now >= l.quietSince+l.roundTrip.timeout() {
+		return false
+	}
+	return !slices.ContainsFunc(t.copies, func(c tapCopy) bool { return c.line == l || l.Site != "" && c.line.Site == l.Site })
 }
 
 // Choose returns the line for t's next copy, or nil. That is the first that suits, and is not much slower than the quickest. Only distance
@@ -115,7 +118,7 @@ func (m *Machine) Choose(t *Tap, now Time) (best *Line) {
 	allLost := true
 	for _, l := range m.lines {
 		allLost = allLost && now >= l.lostAt()
-		if l.suits(t, now) && l.roundTrip.smoothed <= left {
+		if m.suits(l, t, now) && l.roundTrip.smoothed <= left {
 			quickest = min(quickest, l.roundTrip.timeout())
 		}
 	}
@@ -123,9 +126,9 @@ func (m *Machine) Choose(t *Tap, now Time) (best *Line) {
 	for _, l := range m.lines {
 		switch {
 		case l.state != open, l.roundTrip.smoothed > left, t.copies.tagOn(l) != 0, now >= l.lostAt() && !allLost:
-		case l.suits(t, now) && l.roundTrip.timeout()-quickest <= min(l.roundTrip.least+slowBy/2, spare/2):
+		case m.suits(l, t, now) && l.roundTrip.timeout()-quickest <= min(l.roundTrip.least+slowBy/2, spare/2):
 			return l
-		case !l.suits(t, now) && (best == nil || l.failedAt(now) < best.failedAt(now)):
+		case !m.suits(l, t, now) && (best == nil || l.failedAt(now) < best.failedAt(now)):
 			best = l
 		}
 	}
@@ -197,7 +200,7 @@ func (m *Machine) Echoed(l *Line, err error, now Time) {
 	}
 	if prompt {
 		m.budget.fullAt -= tokenTime // the link and the gateway had room for it
-		m.strain.slowAt = 0
+		m.strain.roomAt = now
 	}
 }
 

@@ -131,3 +131,26 @@ func TestACopyGoesToAnotherSite(t *testing.T) {
 		t.Errorf("it sent %+v", again)
 	}
 }
+
+// An election has lengthened the first line's timeout. The standby died in it, and so has had no slow answer.
+func TestAGateDoesNotTurnToAStandbyThatOwesItAnAnswer(t *testing.T) {
+	s := newScript("alive", "dead")
+	first := s.offer(1)
+	s.wait(40 * ms)
+	s.answer(nil, first...)
+	s.wait(40 * ms)
+	s.take()
+	s.lines[0].roundTrip.smoothed = slowBy
+	if sent := s.offer(1); len(sent) != 1 || sent[0].Line.URL != "alive" {
+		t.Errorf("it sent %+v", sent)
+	}
+}
+
+func TestAnElectionAndItsBacklogAreNoStrain(t *testing.T) {
+	s := newScript("only")
+	s.fly(3*slowBy, false, true)
+	s.fly(2*slowBy, false, false)
+	if s.strain.until > 0 {
+		t.Error("taps are held back, though a ping showed that the first wait was not the link's")
+	}
+}
