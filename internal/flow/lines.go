@@ -85,14 +85,6 @@ func (l *Line) silent(now Time) bool {
 	return l.pinged > 0 && now >= l.quietSince+l.roundTrip.timeout()
 }
 
-// failedAt is when a line last failed. One that is silent has not stopped.
-func (l *Line) failedAt(now Time) Time {
-	if l.silent(now) {
-		return Never
-	}
-	return l.lastFault
-}
-
 // outlives reports whether l is worth trying in the place of a line that is lost.
 func (l *Line) outlives(lost *Line, now Time) bool {
 	return now < l.lostAt() || lost.silent(now) && l.isOpen() && !l.cutOff && !l.silent(now)
@@ -100,16 +92,26 @@ func (l *Line) outlives(lost *Line, now Time) bool {
 
 func (l *Line) well(now Time) bool { return now < min(cmp.Or(l.firstFault, Never), l.lostAt()) }
 
-// suits reports whether a line is well, and would not fail together with one that has t already.
-// Nor does a gate turn to a line that is late with an answer: one that has died would seem the quickest.
-func (m *Machine) suits(l *Line, t *Tap, now Time) bool {
-	if !l.well(now) || l != m.inUse && l.owes && now >= l.quietSince+l.roundTrip.timeout() {
-		return false
+// failedAt is when a line last failed, or 0 if it is fit for t. One that is silent has not stopped, and nearly as bad is one whose site has
+// a silent line or has t already. Nor does a gate turn to a line that is late with an answer: one that has died would seem the quickest.
+func (m *Machine) failedAt(l *Line, t *Tap, now Time) Time {
+	failsWith := func(other *Line) bool {
+		return (other.silent(now) || t.copies.tagOn(other) != 0) && (other == l || l.Site != "" && other.Site == l.Site)
 	}
-	return !slices.ContainsFunc(t.copies, func(c tapCopy) bool { return c.line == l || l.Site != "" && c.line.Site == l.Site })
+	switch {
+	case l.state != open || l.silent(now):
+		return Never
+	case slices.ContainsFunc(m.lines, failsWith):
+		return Never - 1
+	case !l.well(now):
+		return max(l.lastFault, 1)
+	case l != m.inUse && l.owes && now >= l.quietSince+l.roundTrip.timeout():
+		return l.quietSince
+	}
+	return 0
 }
 
-// Choose returns the line for t's next copy, or nil. That is the first that suits, and is not much slower than the quickest. Only distance
+// Choose returns the line for t's next copy, or nil. That is the first that is fit, and is not much slower than the quickest. Only distance
 // excuses much, as taps would lengthen a queue (journal/decisions/288), and nothing excuses half of the time that the quickest leaves a rider.
 // Failing that the others take turns: the lost only if all are.
 func (m *Machine) Choose(t *Tap, now Time) (best *Line) {
@@ -118,17 +120,17 @@ func (m *Machine) Choose(t *Tap, now Time) (best *Line) {
 	allLost := true
 	for _, l := range m.lines {
 		allLost = allLost && now >= l.lostAt()
-		if m.suits(l, t, now) && l.roundTrip.smoothed <= left {
+		if m.failedAt(l, t, now) == 0 && l.roundTrip.smoothed <= left {
 			quickest = min(quickest, l.roundTrip.timeout())
 		}
 	}
 	spare := max(min(left, stallTime)-quickest, leastSlack)
 	for _, l := range m.lines {
-		switch {
+		switch failedAt := m.failedAt(l, t, now); {
 		case l.state != open, l.roundTrip.smoothed > left, t.copies.tagOn(l) != 0, now >= l.lostAt() && !allLost:
-		case m.suits(l, t, now) && l.roundTrip.timeout()-quickest <= min(l.roundTrip.least+slowBy/2, spare/2):
+		case failedAt == 0 && l.roundTrip.timeout()-quickest <= min(l.roundTrip.least+slowBy/2, spare/2):
 			return l
-		case !m.suits(l, t, now) && (best == nil || l.failedAt(now) < best.failedAt(now)):
+		case failedAt > 0 && (best == nil || failedAt < m.failedAt(best, t, now)):
 			best = l
 		}
 	}
@@ -149,8 +151,8 @@ func (m *Machine) write(l *Line, t *Tap, now Time) (tag uint64) {
 	return m.lastTag
 }
 
-// probe pings a line that is silent, to tell a lost gateway from a slow sequencer. While a tap waits, and the line
-// in use is not looking after it, it does so after two timeouts, and again whenever the trust of a line that is well runs out.
+// probe pings a line that is silent, to tell a lost gateway from a slow sequencer. While a tap waits, and the line in use is not looking
+// after it, it does so after two timeouts, or after one if more wait than a race will copy. One that is well is pinged again when its trust runs out.
 func (m *Machine) probe(l *Line, now Time) {
 	at := l.quietSince + answerTime
 	switch {
@@ -162,9 +164,10 @@ func (m *Machine) probe(l *Line, now Time) {
 		at = l.roundTrip.sampled + deadTime
 	case l.idle():
 		return
-	case len(l.copies) == 0, l != m.inUse && m.inUse.well(now) && len(m.inUse.copies) > 0:
+	case len(l.copies) == 0, l != m.inUse && m.inUse.well(now) && l.copies[0].tap.copies.tagOn(m.inUse) != 0:
 	case l.well(now) || l.trustedUntil <= l.quietSince:
-		at = min(at, max(l.quietSince+2*l.roundTrip.timeout(), l.trustedUntil, m.budget.overdraftAt(), m.strain.until))
+		silence := 2 * l.roundTrip.timeout() / Time(min(len(l.copies), 2))
+		at = min(at, max(l.quietSince+silence, l.trustedUntil, m.budget.overdraftAt(), m.strain.until))
 	}
 	if !m.due(at, now) {
 		return
