@@ -18,6 +18,8 @@ type machine struct {
 	snapshotAt    int64 // the log's cost at which the next snapshot is due
 	snapshotting  bool
 	pruneDue      bool
+	// The log is kept from one cost on, by every snapshot below another.
+	sparedFrom, sparedUntil int64
 }
 
 // handOut turns committed entries into tasks. A membership takes effect here
@@ -85,6 +87,13 @@ func (c *Core) snapshotDue(index uint64) bool {
 		!c.anyPeer(func(_ wire.ID, state tracker.StateType) bool { return state == tracker.StateSnapshot })
 }
 
+// spareLog gives a follower that has just received the snapshot one interval in which to fetch the log that follows it.
+// The next snapshot is overdue after a long transfer, and may be saved at once.
+func (c *Core) spareLog() {
+	c.machine.sparedFrom = c.log.costUpTo(c.log.snapshot.Index)
+	c.machine.sparedUntil = c.log.costUpTo(c.log.last().Index) + c.config.SnapshotAfterBytes
+}
+
 // Applied reports that the state machine has reached a task's entry or snapshot.
 func (c *Core) Applied(position wire.Position) {
 	m := &c.machine
@@ -106,7 +115,11 @@ func (c *Core) Saved(snapshot wire.Snapshot) {
 	c.machine.snapshotting = false
 	c.machine.pruneDue = true
 	if snapshot.Index > c.log.snapshot.Index {
-		c.log.compact(snapshot, c.config.SnapshotAfterBytes)
+		slack := c.config.SnapshotAfterBytes
+		if at := c.log.costUpTo(snapshot.Index); at < c.machine.sparedUntil {
+			slack = max(slack, at-c.machine.sparedFrom)
+		}
+		c.log.compact(snapshot, slack)
 	}
 	// That one was the old group's, and an idle group hands out nothing more.
 	if last := c.machine.lastHandedOut.Index; last > c.log.snapshot.Index && c.log.regroupedBy(last) {

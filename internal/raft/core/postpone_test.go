@@ -1,6 +1,10 @@
 package core_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
 
 func TestPostponedSnapshotWaitsForThatMuchLogAndThenComes(t *testing.T) {
 	// commandsUntilSnapshot counts on a group of one, which has no peer to wait for.
@@ -49,5 +53,42 @@ func TestAHastenedSnapshotWaitsForNoMoreLog(t *testing.T) {
 		if begun := len(n.background) > 0; begun != (command == 500) {
 			t.Fatalf("after command %d a snapshot has begun: %v", command, begun)
 		}
+	}
+}
+
+// The transfer takes two intervals, and the leader saves its next snapshot before it has sent any of the log.
+func TestALongTransferIsFollowedByTheLogAndNotByAnother(t *testing.T) {
+	w := ledByFirst(3)
+	leader := w.nodes[0]
+	behind := w.nodes[2]
+	withoutIt := func(p packet) bool { return p.To != behind.id && p.From != behind.id }
+	proceed := func(commands int) (held []packet) {
+		for range commands {
+			w.propose(leader)
+			held = append(held, w.settle(withoutIt)...)
+		}
+		return held
+	}
+	leader.Unreachable(behind.id)
+	proceed(200)
+	var transfers []packet
+	noSnapshot := func(p packet) bool { return p.Kind != wire.KindSnapshot }
+	tick := func(times int) {
+		for range times {
+			leader.Tick()
+			w.collect(leader)
+			transfers = append(transfers, w.settle(noSnapshot)...)
+		}
+	}
+	tick(50)
+	if len(transfers) != 1 {
+		t.Fatalf("the scene was not set: %d transfers have begun", len(transfers))
+	}
+	proceed(30)
+	w.deliver(transfers[0], true)
+	w.network = proceed(2)
+	tick(50)
+	if len(transfers) != 1 || behind.Status().Applied != w.furthest {
+		t.Fatalf("after %d transfers, the follower has applied %d of %d", len(transfers), behind.Status().Applied, w.furthest)
 	}
 }
