@@ -198,16 +198,14 @@ func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error)
 	out := &snapshotWriter{node: n, to: io.Discard}
 	err := n.store.SaveSnapshot(snapshot, func(w io.Writer) error {
 		out.to = w
-		return write(struct {
-			io.Writer
-			blob.Namer
-		}{out, w.(blob.Namer)})
+		out.Namer = w.(blob.Namer)
+		return write(out)
 	})
 	if err != nil {
 		err = diskError(n.config.Dir, fmt.Sprintf("saving snapshot %d", snapshot.Index), err)
 		n.stop(err)
 		if out.to == io.Discard {
-			write(out) // the machine may hold resources until this has run
+			write(struct{ io.Writer }{out}) // the machine may hold resources until this has run
 		}
 		return err
 	}
@@ -229,6 +227,7 @@ func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error)
 
 // snapshotWriter counts a snapshot's bytes, and lets a node stop without finishing it.
 type snapshotWriter struct {
+	blob.Namer
 	node  *Node
 	to    io.Writer
 	bytes int64
@@ -240,6 +239,14 @@ func (w *snapshotWriter) Write(data []byte) (int, error) {
 	}
 	w.bytes += int64(len(data))
 	return w.to.Write(data)
+}
+
+func (w *snapshotWriter) WriteBlob(data []byte) (blob.Blob, error) {
+	if w.node.ctx.Err() != nil {
+		return nil, ErrStopped
+	}
+	w.bytes += int64(len(data))
+	return w.Namer.WriteBlob(data)
 }
 
 // logChanges tells the operator who leads, and why this member waits if it does for long.

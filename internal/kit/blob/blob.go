@@ -48,7 +48,11 @@ func (m inMemory) Size() int                         { return len(m) }
 func (m inMemory) Read(from, to int) ([]byte, error) { return m[from:to:to], nil }
 
 // Namer is the writer of a snapshot that can name blobs, which it makes durable.
-type Namer interface{ NameBlobs([]Blob) error }
+type Namer interface {
+	// WriteBlob is a Keeper for bulk, which waits for the disk and leaves data to the caller. NameBlobs must follow.
+	WriteBlob(data []byte) (Blob, error)
+	NameBlobs([]Blob) error
+}
 
 // Named is the reader of such a snapshot.
 type Named interface{ NamedBlobs() []Blob }

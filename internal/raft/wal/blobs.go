@@ -102,6 +102,7 @@ func (s *Store) failBlobs(err error) error {
 // blobWriter appends blobs to files of its own.
 type blobWriter struct {
 	store *Store
+	paced bool      // it leaves the log half of the disk's time
 	file  disk.File // nil between files
 	end   blobPlace
 }
@@ -114,7 +115,11 @@ func (w *blobWriter) add(b *storedBlob) error {
 	}
 	at := w.end
 	sums := blockSums(b.data, at)
-	if err := disk.Stream(w.file, at.offset, disk.Throttle{WritebackOnly: true}, disk.Bytes(b.data, sums)); err != nil {
+	throttle := disk.Throttle{WritebackOnly: true}
+	if w.paced {
+		throttle = disk.Throttle{Speed: disk.HalfSpeed}
+	}
+	if err := disk.Stream(w.file, at.offset, throttle, disk.Bytes(b.data, sums)); err != nil {
 		return fmt.Errorf("appending to %s: %w", fileName(blobsPrefix, at.file), err)
 	}
 	w.end.offset += int64(len(b.data) + len(sums))

@@ -126,6 +126,38 @@ func TestNoSnapshotNamesABlobWhoseWriteOrSyncHasFailed(t *testing.T) {
 	}
 }
 
+func TestNoSnapshotNamesBulkThatItCouldNotWriteOrSync(t *testing.T) {
+	write := func(w io.Writer) error {
+		bulk, err := w.(blob.Namer).WriteBlob(content(disk.BytesPerSync + 100))
+		if err != nil {
+			return err
+		}
+		return writeState([]blob.Blob{bulk})(w)
+	}
+	for _, fault := range []error{syscall.EIO, syscall.ENOSPC} {
+		for failing, countdown := 0, -1; countdown < 0; failing++ {
+			s, files, _ := withBlobs(t, 100)
+			countdown = failing
+			files.Fault = func() error {
+				countdown--
+				if countdown == -1 {
+					return fault
+				}
+				return nil
+			}
+			err := s.SaveSnapshot(snapshotAt(2), write)
+			files.Fault = nil
+			if errors.Is(err, fault) != (countdown < 0) {
+				t.Fatalf("with %v at operation %d, the snapshot gives %v", fault, failing, err)
+			}
+			left := files.Synced()
+			s, _, err = open(left)
+			check(t, err)
+			check(t, s.ReadSnapshot(uint64(len(filesWith("raft-snapshot-", left))), checkState(1)))
+		}
+	}
+}
+
 func TestATransferBringsTheBlobsOrLeavesNothing(t *testing.T) {
 	leader, _, _ := withBlobs(t, 0, 5000, 30)
 	var sent bytes.Buffer

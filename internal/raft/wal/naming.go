@@ -24,6 +24,12 @@ const (
 type namingWriter struct {
 	io.Writer
 	store *Store
+	bulk  *blobWriter // has files of its own, since its blobs do not go when those around them do
+}
+
+func (w namingWriter) WriteBlob(data []byte) (blob.Blob, error) {
+	written := &storedBlob{store: w.store, size: len(data), data: data}
+	return written, w.store.failBlobs(w.bulk.add(written))
 }
 
 func (w namingWriter) NameBlobs(blobs []blob.Blob) error {
@@ -38,7 +44,7 @@ func (w namingWriter) NameBlobs(blobs []blob.Blob) error {
 		}
 		blobs[i] = w.store.Keep(data)
 	}
-	if err := w.store.writeBlobs(true); err != nil {
+	if err := cmp.Or(w.store.failBlobs(w.bulk.finish()), w.store.writeBlobs(true)); err != nil {
 		return err
 	}
 	var names []byte

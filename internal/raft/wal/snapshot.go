@@ -43,7 +43,9 @@ func (s *Store) fillSnapshot(to io.Writer, snapshot wire.Snapshot, write func(io
 	if err := wire.WriteSnapshotHead(buffer, snapshot); err != nil {
 		return fmt.Errorf("writing the head: %w", err)
 	}
-	if err := write(namingWriter{buffer, s}); err != nil {
+	bulk := &blobWriter{store: s, paced: true}
+	defer bulk.close() // it is still open only after a failure
+	if err := write(namingWriter{Writer: buffer, store: s, bulk: bulk}); err != nil {
 		return fmt.Errorf("writing the machine's state: %w", err)
 	}
 	if err := buffer.Flush(); err != nil {

@@ -128,8 +128,18 @@ func (h *history) step() error {
 	case choice == 1 && last > h.snapshot:
 		h.snapshot += 1 + h.random.Uint64N(last-h.snapshot)
 		at := h.log[h.snapshot-1]
-		write := h.takeSnapshot()
-		h.keep(h.store.Keep) // the machine moves on meanwhile
+		write := func(w io.Writer) error {
+			if h.snapshot%2 == 0 {
+				bulk, err := w.(blob.Namer).WriteBlob(content(h.random.IntN(5000)))
+				if err != nil {
+					return err
+				}
+				h.blobs = append(h.blobs, bulk)
+			}
+			taken := h.takeSnapshot()
+			h.keep(h.store.Keep) // the machine moves on meanwhile
+			return taken(w)
+		}
 		if err := h.store.SaveSnapshot(wire.Snapshot{Position: at.Position, Membership: membership}, write); err != nil {
 			return err
 		}

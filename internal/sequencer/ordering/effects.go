@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
@@ -50,6 +51,24 @@ func (m *Machine) encodeEffects(from, to protocol.Position) []byte {
 	return effects
 }
 
+// outcomes yields each of a batch's operations, and whether it is a request that took effect.
+func (f failures) outcomes(ops protocol.Ops) iter.Seq2[*protocol.Op, bool] {
+	return func(yield func(*protocol.Op, bool) bool) {
+		left := f
+		requests := 0
+		for _, op := range ops.All() {
+			tookEffect := false
+			if op.Kind != protocol.KindAdvance {
+				tookEffect = !takeIfFirst(&left.void, requests) && !takeIfFirst(&left.tries, requests)
+				requests++
+			}
+			if !yield(op, tookEffect) {
+				return
+			}
+		}
+	}
+}
+
 // loaded is a batch that has been read back, and what it adds to the machine's tables.
 type loaded struct {
 	ops      []protocol.Op
@@ -62,13 +81,9 @@ type loaded struct {
 func (l *loaded) decode(ops protocol.Ops, effects []byte, failed failures, names *rollup.Keys) error {
 	l.ops = l.ops[:0]
 	var paid []int32 // the places in ops of those that took effect
-	requests := 0
-	for _, op := range ops.All() {
-		if op.Kind != protocol.KindAdvance {
-			if !takeIfFirst(&failed.void, requests) && !takeIfFirst(&failed.tries, requests) {
-				paid = append(paid, int32(len(l.ops)))
-			}
-			requests++
+	for op, tookEffect := range failed.outcomes(ops) {
+		if tookEffect {
+			paid = append(paid, int32(len(l.ops)))
 		}
 		l.ops = append(l.ops, *op)
 	}

@@ -12,7 +12,7 @@ import (
 // takes tens of milliseconds a block, which no tap should wait for.
 type Audit struct {
 	// Later runs jobs one at a time, in order, and may return before they have run.
-	// The function that it returns waits until this job has.
+	// The function that it returns waits until this job has. Whoever writes a snapshot calls it too.
 	Later func(job func()) (wait func())
 	Run   parallel.Runner
 	// InTurn is called from a job with the work of one block, and may wait before it runs that. It may be nil.
@@ -42,12 +42,17 @@ type finalizedState struct {
 	engine *settlement.Engine
 	// failure is why a batch could not be read. The engine is then of no use, and the storage stops the node.
 	failure error
+
+	saved *savedState // nil if the next snapshot has to write the whole state
+	// These are leastSavedAccounts and leastChangeCost, except in tests.
+	leastAccounts, leastCost int
 }
 
 func (f *finalizedState) replace(checkpoint settlement.Checkpoint) {
 	f.audit.Later(func() {
 		f.engine = settlement.NewEngine(checkpoint, f.audit.Run)
 		f.failure = nil
+		f.saved = nil
 	})
 }
 
@@ -61,11 +66,19 @@ func (f *finalizedState) hash() {
 func (f *finalizedState) jobsSoFar() (wait func()) { return f.audit.Later(func() {}) }
 
 func (f *finalizedState) enqueue(entries []protocol.Entry) {
-	f.audit.Later(func() { f.engine.State.Enqueue(entries) })
+	f.audit.Later(func() {
+		f.engine.State.Enqueue(entries)
+		f.noteChange(func() []byte { return encodeQueueChange(entries) })
+	})
 }
 
 func (f *finalizedState) startOrders(from protocol.Height) {
-	f.audit.Later(func() { f.engine.State.StartOrders(from) })
+	f.audit.Later(func() {
+		if f.engine.State.OrdersFrom() == protocol.Never {
+			f.engine.State.StartOrders(from)
+			f.saved = nil
+		}
+	})
 }
 
 // finalize executes batches that have become final, and compares the result with
@@ -74,8 +87,8 @@ func (f *finalizedState) startOrders(from protocol.Height) {
 func (f *finalizedState) finalize(batches []batch, settled protocol.Commitment) {
 	f.audit.laterInTurn(func() {
 		engine := f.engine
-		if f.failure == nil {
-			f.failure = executeBatches(engine.State, batches)
+		for i := 0; i < len(batches) && f.failure == nil; i++ {
+			f.failure = f.execute(&batches[i])
 		}
 		if f.failure != nil {
 			return
@@ -92,6 +105,15 @@ func (f *finalizedState) finalize(batches []batch, settled protocol.Commitment) 
 		}
 		f.audit.Report(settled, nil)
 	})
+}
+
+func (f *finalizedState) execute(b *batch) error {
+	ops, err := b.execute(f.engine.State)
+	if err != nil || b.forged != nil {
+		f.saved = nil
+	}
+	f.noteChange(func() []byte { return encodeBatchChange(ops, b.failed) })
+	return err
 }
 
 // clone returns a function that waits for a copy of the state as it is now.

@@ -34,6 +34,16 @@ func (r *namedReader) next() blob.Blob {
 	return first
 }
 
+// list takes as many blobs as the next number says.
+func (r *namedReader) list() (blobs []blob.Blob) {
+	for range r.Each {
+		if next := r.next(); next != nil {
+			blobs = append(blobs, next)
+		}
+	}
+	return blobs
+}
+
 // writeNaming writes the parts of which most is in storage.
 func (s *snapshot) writeNaming(w *namingWriter) {
 	w.Len(len(s.unfinalized))
@@ -86,9 +96,7 @@ func (m *Machine) readNaming(r *namedReader, head *orderingpb.SnapshotHead) (n n
 		old.ops = r.next()
 		old.failed.tries = readPlaces(r.Reader)
 	})
-	for range r.Each {
-		n.admissions = append(n.admissions, r.next())
-	}
+	n.admissions = r.list()
 	return n
 }
 

@@ -79,11 +79,19 @@ func (m *Machine) push(tx *protocol.Tx, b batch) {
 
 func executeBatches(state *rollup.State, batches []batch) error {
 	for _, b := range batches {
-		ops, err := blob.All(b.tx.ops)
-		if err != nil {
-			return fmt.Errorf("reading batch %d: %w", b.tx.BatchRef().Number, err)
+		if _, err := b.execute(state); err != nil {
+			return err
 		}
-		settlement.ExecuteOps(state, ops, b.forged, nil)
 	}
 	return nil
+}
+
+// execute returns the operations that it has read.
+func (b *batch) execute(state *rollup.State) (protocol.Ops, error) {
+	ops, err := blob.All(b.tx.ops)
+	if err != nil {
+		return nil, fmt.Errorf("reading batch %d: %w", b.tx.BatchRef().Number, err)
+	}
+	settlement.ExecuteOps(state, ops, b.forged, nil)
+	return ops, nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/level"
-	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering/orderingpb"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -20,10 +19,11 @@ import (
 // left out, since it follows from the rest.
 //
 // At the newest level it is encoded as its blobs, an orderingpb.SnapshotHead with its length, the finalized state, the
-// books of failures, and what names the blobs. So its own size does not depend on how much is not final.
+// books of failures, and what names the blobs. So its own size does not depend on how much is not final,
+// nor on the number of accounts: see savedState.
 type snapshot struct {
 	head        *orderingpb.SnapshotHead
-	finalized   func() (settlement.Checkpoint, error)
+	finalized   func() (*capturedState, error)
 	unfinalized []batch
 	open        openBatch
 	attempts    attempts
@@ -59,7 +59,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	}
 	s := &snapshot{
 		head:        m.snapshotHead(),
-		finalized:   m.finalized.clone(),
+		finalized:   m.finalized.capture(m.level > level.Released),
 		unfinalized: slices.Clone(m.unfinalized),
 		open:        openBatch{ops: m.open.Ops(), failed: m.openFailed},
 		attempts:    m.attempts.capture(),
@@ -117,19 +117,19 @@ func (s *snapshot) write(out io.Writer) error {
 		return err
 	}
 	if s.head.GetLevel() == 0 {
-		return codec.Write(out, func(w *codec.Writer) { s.writeReleased(w, finalized) })
+		return codec.Write(out, func(w *codec.Writer) { s.writeReleased(w, finalized.Checkpoint) })
 	}
 	var names namingWriter
 	naming := codec.Encode(func(w *codec.Writer) {
 		names.Writer = w
 		s.writeNaming(&names)
 	})
-	if err := blob.Attach(out, names.blobs); err != nil {
-		return fmt.Errorf("attaching batches and passages: %w", err)
+	if err := finalized.attach(out, names.blobs); err != nil {
+		return err
 	}
 	return codec.Write(out, func(w *codec.Writer) {
 		w.Bytes(versioned.Marshal(s.head))
-		finalized.WritePacked(w)
+		finalized.write(w)
 		s.writeBooks(w)
 		s.withheld(w)
 		s.liveGaps(w)
@@ -219,11 +219,10 @@ func (m *Machine) restore(r *namedReader) (rest named) {
 		m.restoreReleased(r.Reader, head)
 		return rest
 	}
-	finalized := settlement.ReadPackedCheckpoint(r.Reader, m.genesis, m.urgent)
+	m.restoreFinalized(r)
 	if !r.OK() {
 		return rest
 	}
-	m.startFrom(finalized)
 	m.attempts.unposted.storage = &m.storage
 	m.readBooks(r.Reader)
 	m.withheld.read(r.Reader)

@@ -73,13 +73,13 @@ type adoptable struct {
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func newHistory(t *testing.T, seed uint64) *history {
+func newHistory(t *testing.T, seed uint64, more ...func(*protocol.Genesis)) *history {
 	options := []func(*protocol.Genesis){scenario.Crowd(3), scenario.WithFees(1, 3, 50)}
 	if seed%3 == 2 { // the others begin at the released level, and turn orders on later
 		options = append(options, scenario.WithOwner)
 	}
-	h := &history{Rand: rand.New(rand.NewPCG(seed, 1)), t: t, genesis: scenario.Genesis(options...)}
-	h.keys = slices.Clone(h.genesis.Keys)
+	h := &history{Rand: rand.New(rand.NewPCG(seed, 1)), t: t, genesis: scenario.Genesis(append(options, more...)...)}
+	h.keys = slices.Clone(scenario.Genesis(options...).Keys)
 	for i := range 4 {
 		h.keys = append(h.keys, scenario.Signer(fmt.Sprint("newcomer ", i)).Key())
 	}
