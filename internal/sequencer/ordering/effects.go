@@ -33,9 +33,9 @@ func (m *Machine) encodeEffects(from, to protocol.Position) []byte {
 	queued := m.forced[countForcedBelow(m.forced, from):]
 	effects := make([]byte, 0, binary.MaxVarintLen64+9*entries.count())
 	var last protocol.Position
-	for entry := range entries.all {
-		head := uint64(entry.position-last)*positionUnit + min(entry.admittedBy, 1)*hasAttempt
-		if len(queued) > 0 && queued[0].position == entry.position {
+	for position, entry := range entries.all {
+		head := uint64(position-last)*positionUnit + min(entry.admittedBy, 1)*hasAttempt
+		if len(queued) > 0 && queued[0].position == position {
 			head += isForced
 		}
 		effects = binary.AppendUvarint(effects, head)
@@ -43,10 +43,10 @@ func (m *Machine) encodeEffects(from, to protocol.Position) []byte {
 			effects = binary.BigEndian.AppendUint64(effects, entry.admittedBy)
 		}
 		if head&isForced != 0 {
-			effects = binary.AppendUvarint(append(effects, entry.id[:]...), uint64(queued[0].index))
+			effects = binary.AppendUvarint(append(effects, queued[0].id[:]...), uint64(queued[0].index))
 			queued = queued[1:]
 		}
-		last = entry.position
+		last = position
 	}
 	return effects
 }
@@ -78,15 +78,20 @@ type loaded struct {
 	err      error
 }
 
-func (l *loaded) decode(ops protocol.Ops, effects []byte, failed failures, names *rollup.Keys) error {
+// decodeOps returns the places of those that took effect.
+func (l *loaded) decodeOps(ops protocol.Ops, failed failures) (paid []int32) {
 	l.ops = l.ops[:0]
-	var paid []int32 // the places in ops of those that took effect
 	for op, tookEffect := range failed.outcomes(ops) {
 		if tookEffect {
 			paid = append(paid, int32(len(l.ops)))
 		}
 		l.ops = append(l.ops, *op)
 	}
+	return paid
+}
+
+func (l *loaded) decode(ops protocol.Ops, effects []byte, failed failures, names *rollup.Keys) error {
+	paid := l.decodeOps(ops, failed)
 	l.paid = make([]bool, len(l.ops))
 	for _, place := range paid {
 		l.paid[place] = true

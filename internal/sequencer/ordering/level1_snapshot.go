@@ -1,8 +1,10 @@
 package ordering
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -13,13 +15,6 @@ import (
 )
 
 // The released program's snapshot holds every batch that is not final, and every passage.
-
-func (m *Machine) captureReleased(s *snapshot) {
-	s.executed = m.executed.entries()
-	if m.rebase != nil {
-		s.admissions = m.rebase.before.entries()
-	}
-}
 
 func (s *snapshot) writeReleased(w *codec.Writer, finalized settlement.Checkpoint) {
 	w.Bytes(versioned.Marshal(s.head))
@@ -43,7 +38,7 @@ func (s *snapshot) writeReleased(w *codec.Writer, finalized settlement.Checkpoin
 			ops, _ := blob.All(old.ops) // they are in memory
 			w.Bytes(ops)
 		})
-		writeAdmissions(w, s.admissions)
+		writeAdmissions(w, s.rebase.before.entries().count(), s.admissions)
 	}
 }
 
@@ -87,7 +82,7 @@ func (m *Machine) restoreReleased(r *codec.Reader, head *orderingpb.SnapshotHead
 // writeAttempts leaves out the IDs and positions, which follow from the batches.
 func writeAttempts(w *codec.Writer, executed entryRuns) {
 	w.Len(executed.count())
-	for entry := range executed.all {
+	for _, entry := range executed.all {
 		w.Uint(entry.admittedBy)
 	}
 }
@@ -98,24 +93,31 @@ func readAttempts(r *codec.Reader, executed entryRuns) {
 	if count != uint64(executed.count()) {
 		r.Fail(fmt.Errorf("there are %d attempts for %d requests", count, executed.count()))
 	}
-	for entry := range executed.all {
+	for _, entry := range executed.all {
 		entry.admittedBy = r.Uint()
 	}
 }
 
-func writeAdmissions(w *codec.Writer, before entryRuns) {
-	w.Len(before.count())
-	for entry := range before.all { // their positions no longer mean anything
+func writeAdmissions(w *codec.Writer, count int, before storedAdmissions) {
+	w.Len(count)
+	_ = before.each(func(entry applied) { // they are in memory
 		w.Fixed(entry.id[:])
 		w.Uint(entry.admittedBy)
-	}
+	})
 }
 
 func readAdmissions(r *codec.Reader) admissions {
-	var before admissions
+	var all []byte
 	for range r.Each {
-		before.add(applied{id: r.Hash(), admittedBy: r.Uint()})
+		id := r.Hash()
+		all = binary.BigEndian.AppendUint64(append(all, id[:]...), r.Uint())
 	}
+	var stored storedAdmissions
+	for piece := range slices.Chunk(all, generationSize*admissionSize) {
+		stored.pieces = append(stored.pieces, blob.InMemory(piece))
+	}
+	var before admissions
+	r.Fail(before.load(stored))
 	return before
 }
 

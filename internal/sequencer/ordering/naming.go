@@ -65,16 +65,15 @@ func (s *snapshot) writeNaming(w *namingWriter) {
 		w.name(old.ops)
 		writePlaces(w.Writer, old.failed.tries)
 	})
-	admissions := s.rebase.before.stored(true).([]blob.Blob)
-	w.Len(len(admissions))
-	w.name(admissions...)
+	w.Len(len(s.admissions.pieces))
+	w.name(s.admissions.pieces...)
 }
 
 // named is what writeNaming wrote, and is yet to be read from storage or executed.
 type named struct {
 	batches    []batch
 	open       openBatch
-	admissions []blob.Blob
+	admissions storedAdmissions
 }
 
 func (m *Machine) readNaming(r *namedReader, head *orderingpb.SnapshotHead) (n named) {
@@ -96,7 +95,7 @@ func (m *Machine) readNaming(r *namedReader, head *orderingpb.SnapshotHead) (n n
 		old.ops = r.next()
 		old.failed.tries = readPlaces(r.Reader)
 	})
-	n.admissions = r.list()
+	n.admissions.pieces = r.list()
 	return n
 }
 

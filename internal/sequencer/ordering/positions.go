@@ -1,7 +1,8 @@
 package ordering
 
 import (
-	"hash/maphash"
+	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -26,9 +27,7 @@ type positions struct {
 	pool        pool[generation]
 }
 
-// generation has its entries in ascending order.
-type generation = indexed[applied]
-
+// applied is a request that has taken effect.
 type applied struct {
 	id       protocol.Hash
 	position protocol.Position
@@ -36,79 +35,87 @@ type applied struct {
 	admittedBy uint64
 }
 
-// countBelow counts those of some ascending entries that come before a position.
-func countBelow(entries []applied, position protocol.Position) int {
-	return sort.Search(len(entries), func(i int) bool { return entries[i].position >= position })
+// row is what a generation keeps of that.
+type row struct {
+	id         shortID
+	distance   uint32 // from the generation's first position
+	admittedBy uint64
 }
 
-func (a *applied) hash() uint64 { return maphash.Bytes(slotSeed, a.id[:]) }
+func (r *row) hash() uint64 { return binary.LittleEndian.Uint64(r.id[:]) }
+
+// generation has its entries in ascending order.
+type generation struct {
+	indexed[row]
+	first protocol.Position
+}
+
+func newGeneration(size int) generation { return generation{indexed: newIndexed(size, (*row).hash)} }
+
+func (g *generation) countBelow(position protocol.Position) int {
+	return sort.Search(len(g.entries), func(i int) bool { return g.first+protocol.Position(g.entries[i].distance) >= position })
+}
 
 // add takes positions in ascending order.
 func (p *positions) add(entry applied) {
 	n := len(p.generations)
-	if n == 0 || p.generations[n-1].isFull() {
-		p.begin()
+	if n == 0 || p.generations[n-1].isFull() || entry.position-p.generations[n-1].first > math.MaxUint32 {
+		p.begin(entry.position)
 	}
-	p.generations[len(p.generations)-1].add(entry)
+	g := &p.generations[len(p.generations)-1]
+	g.add(row{id: shorten(entry.id), distance: uint32(entry.position - g.first), admittedBy: entry.admittedBy})
 }
 
-func (p *positions) begin() {
+func (p *positions) begin(first protocol.Position) {
 	size := firstGenerationSize
 	if n := len(p.generations); n > 0 {
+		p.generations[n-1].catchUp()
 		size = min(2*cap(p.generations[n-1].entries), generationSize)
 	}
-	p.generations = append(p.generations, p.pool.take(size == generationSize, func() generation {
-		return newGeneration(size)
-	}))
+	g := p.pool.take(size == generationSize, func() generation { return newGeneration(size) })
+	g.first = first
+	p.generations = append(p.generations, g)
 }
-
-func newGeneration(size int) generation { return newIndexed(size, (*applied).hash) }
 
 func (p *positions) find(id protocol.Hash) (applied, bool) {
-	from := p.findFrom(id)
-	if from == nil {
+	from := p.findFrom(shorten(id))
+	if from.rows == nil {
 		return applied{}, false
 	}
-	return from[0], true
+	return applied{id: id, position: from.position(0), admittedBy: from.rows[0].admittedBy}, true
 }
 
-// findFrom returns a request's entry and those after it in its generation, or nil.
-func (p *positions) findFrom(id protocol.Hash) []applied {
+// findFrom returns a request's entry and those after it in its generation, or none.
+func (p *positions) findFrom(id shortID) entryRun {
 	if n := len(p.generations); n > 0 {
 		p.generations[n-1].catchUp()
 	}
-	hash := (&applied{id: id}).hash()
+	hash := (&row{id: id}).hash()
 	for n := len(p.generations) - 1; n >= 0; n-- {
 		g := &p.generations[n]
 		for place := range g.candidates(hash) {
-			from := g.entries[place:]
-			if from[0].id != id {
+			if g.entries[place].id != id {
 				continue
 			}
 			// A replica that came from a snapshot has nothing below that position, and all must agree.
-			if from[0].position < p.forgotten {
-				return nil
+			from := entryRun{g.entries[place:], g.first}
+			if from.position(0) < p.forgotten {
+				return entryRun{}
 			}
 			return from
 		}
 	}
-	return nil
+	return entryRun{}
 }
 
 // entries returns those that are not forgotten. Whatever p does later leaves them as they are.
-func (p *positions) entries() entryRuns {
-	runs := make(entryRuns, len(p.generations))
-	for i, g := range p.generations {
-		runs[i] = g.entries[countBelow(g.entries, p.forgotten):]
-	}
-	return runs
-}
+func (p *positions) entries() entryRuns { return p.between(p.forgotten, math.MaxUint64) }
 
-// between returns the entries from one position up to another, which should be recent.
+// between returns the entries from one position up to another.
 func (p *positions) between(from, to protocol.Position) (runs entryRuns) {
 	for _, g := range slices.Backward(p.generations) {
-		skipped := countBelow(g.entries, from)
-		runs = append(runs, g.entries[skipped:countBelow(g.entries, to)])
+		skipped := g.countBelow(from)
+		runs = append(runs, entryRun{g.entries[skipped:g.countBelow(to)], g.first})
 		if skipped > 0 {
 			break
 		}
@@ -117,21 +124,31 @@ func (p *positions) between(from, to protocol.Position) (runs entryRuns) {
 	return runs
 }
 
+// entryRun is a part of a generation.
+type entryRun struct {
+	rows  []row
+	first protocol.Position
+}
+
+func (r entryRun) position(i int) protocol.Position {
+	return r.first + protocol.Position(r.rows[i].distance)
+}
+
 // entryRuns is a list of entries, in as many pieces as it has generations.
-type entryRuns [][]applied
+type entryRuns []entryRun
 
 func (runs entryRuns) count() int {
 	count := 0
 	for _, run := range runs {
-		count += len(run)
+		count += len(run.rows)
 	}
 	return count
 }
 
-func (runs entryRuns) all(yield func(*applied) bool) {
+func (runs entryRuns) all(yield func(protocol.Position, *row) bool) {
 	for _, run := range runs {
-		for i := range run {
-			if !yield(&run[i]) {
+		for i := range run.rows {
+			if !yield(run.position(i), &run.rows[i]) {
 				return
 			}
 		}
@@ -140,7 +157,7 @@ func (runs entryRuns) all(yield func(*applied) bool) {
 
 func (p *positions) forgetBelow(forgotten protocol.Position) {
 	p.forgotten = forgotten
-	for len(p.generations) > 0 && countBelow(p.generations[0].entries, forgotten) == len(p.generations[0].entries) {
+	for len(p.generations) > 0 && p.generations[0].countBelow(forgotten) == len(p.generations[0].entries) {
 		p.generations = slices.Delete(p.generations, 0, 1)
 	}
 }
@@ -149,19 +166,20 @@ func (p *positions) forgetBelow(forgotten protocol.Position) {
 func (p *positions) below(end protocol.Position) positions {
 	kept := positions{forgotten: p.forgotten, pool: p.pool}
 	for _, g := range p.generations {
-		if countBelow(g.entries, end) > 0 {
+		if g.first < end {
 			kept.generations = append(kept.generations, g)
 		}
 	}
-	if n := len(kept.generations); n > 0 { // the others are full, and can be shared
-		kept.generations[n-1] = copyBelow(&kept.generations[n-1], end)
+	if n := len(kept.generations); n > 0 { // the others take no more, and can be shared
+		kept.generations[n-1] = kept.generations[n-1].copyBelow(end)
 	}
 	return kept
 }
 
-func copyBelow(g *generation, end protocol.Position) generation {
+func (g *generation) copyBelow(end protocol.Position) generation {
 	copied := newGeneration(cap(g.entries))
-	copied.entries = append(copied.entries, g.entries[:countBelow(g.entries, end)]...)
+	copied.first = g.first
+	copied.entries = append(copied.entries, g.entries[:g.countBelow(end)]...)
 	copied.catchUp()
 	return copied
 }

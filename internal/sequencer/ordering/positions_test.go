@@ -50,3 +50,24 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 		}
 	}
 }
+
+func TestPositionsTellApartIDsThatDifferInOneByteHoweverFarApartTheyAre(t *testing.T) {
+	const used = len(protocol.Hash{})
+	entry := func(i int) applied {
+		entry := applied{position: protocol.Position(i) << 31, admittedBy: uint64(i)}
+		entry.id[i] = 1
+		return entry
+	}
+	var p positions
+	for i := range used {
+		p.add(entry(i))
+	}
+	for i := range used {
+		if got, _ := p.find(entry(i).id); got != entry(i) {
+			t.Errorf("entry %d comes back as %+v", i, got)
+		}
+	}
+	if got, found := p.find(protocol.Hash{}); found {
+		t.Errorf("an ID that was never added is found: %+v", got)
+	}
+}

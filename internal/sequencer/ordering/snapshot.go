@@ -34,11 +34,11 @@ type snapshot struct {
 	allowances  func(*codec.Writer)
 	losses      func(*codec.Writer)
 	staged      [][]byte
-	rebase      *rebase // nil unless one is under way
+	rebase      *rebase          // nil unless one is under way
+	admissions  storedAdmissions // of the rebase, once the snapshot is being written
 
-	// These are only for the released level,
-	executed   entryRuns
-	admissions entryRuns // of the rebase
+	// This is only for the released level,
+	executed entryRuns
 	// and these for the newest.
 	withheld func(*codec.Writer)
 	liveGaps func(*codec.Writer)
@@ -75,7 +75,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		s.rebase = new(*m.rebase) // the elements of its lists never change
 	}
 	if m.level == level.Released {
-		m.captureReleased(s)
+		s.executed = m.executed.entries()
 		return s.write
 	}
 	s.open.effects = m.encodeEffects(m.EndOf(m.Head()), m.unsafeState.Position())
@@ -115,6 +115,12 @@ func (s *snapshot) write(out io.Writer) error {
 	finalized, err := s.finalized()
 	if err != nil {
 		return err
+	}
+	if s.rebase != nil {
+		s.admissions = s.rebase.before.stored(true).(storedAdmissions)
+	}
+	if s.admissions.err != nil {
+		return s.admissions.err
 	}
 	if s.head.GetLevel() == 0 {
 		return codec.Write(out, func(w *codec.Writer) { s.writeReleased(w, finalized.Checkpoint) })

@@ -27,13 +27,15 @@ var inMemory = Storage{
 // UseStorage must come before the first entry or snapshot. Without it everything stays in memory.
 func (m *Machine) UseStorage(storage Storage) { m.storage = storage }
 
-// keep writes no file at the released level.
-func (m *Machine) keep(data []byte) blob.Blob {
+// keeper writes no file at the released level.
+func (m *Machine) keeper() blob.Keeper {
 	if m.level == level.Released {
-		return blob.InMemory(data)
+		return blob.InMemory
 	}
-	return m.storage.Keep(data)
+	return m.storage.Keep
 }
+
+func (m *Machine) keep(data []byte) blob.Blob { return m.keeper()(data) }
 
 // moveToStorage does, as the level rises, what the newest level would have done all along.
 func (m *Machine) moveToStorage() {
@@ -54,7 +56,6 @@ func (m *Machine) moveToStorage() {
 		for i := range r.abandoned {
 			r.abandoned[i].ops = move(r.abandoned[i].ops)
 		}
-		r.before.store(&m.storage)
 	}
 	m.attempts.unposted.startFiling(&m.storage, m.lastExpiry()+m.genesis.Params.Deadline) // no leader confirms that far ahead of its last Step
 	m.attempts.tend(m.lastExpiry())
