@@ -13,6 +13,9 @@ import (
 // a forgery here, and so spoil a group.
 const GroupSize = 6400
 
+// oneByOneSize takes its place where signatures are verified singly. That is slow, and no job can be interrupted (journal/bugs/N382).
+const oneByOneSize = GroupSize / 4
+
 // SignatureVerifier says which payments and burns of a sequencer batch are forged, with one
 // element for each, or nil for none. The keys behind a batch's indexes were
 // fixed before it could be posted, so its verdict holds on every fork and may
@@ -60,9 +63,13 @@ func FindLikelyForgeries(run parallel.Runner, keys rollup.Keys, batches []*proto
 func findForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx, oneByOne bool) [][]bool {
 	verdicts := make([][]bool, len(batches))
 	cuts := make([][]group, len(batches))
+	most := GroupSize
+	if oneByOne {
+		most = oneByOneSize
+	}
 	run(len(batches), func(i int) {
 		verdicts[i] = make([]bool, batches[i].Batch.Shape.Requests)
-		cuts[i] = cut(batches[i].Batch.Ops, verdicts[i])
+		cuts[i] = cut(batches[i].Batch.Ops, verdicts[i], most)
 	})
 	groups := slices.Concat(cuts...)
 	run(len(groups), func(i int) { groups[i].verify(&keys, oneByOne) })
@@ -76,11 +83,11 @@ type group struct {
 }
 
 // cut makes as few groups as it can, all of about one size.
-func cut(ops protocol.Ops, forged []bool) (groups []group) {
-	if len(forged) <= GroupSize {
+func cut(ops protocol.Ops, forged []bool, most int) (groups []group) {
+	if len(forged) <= most {
 		return []group{{ops: ops, forged: forged}}
 	}
-	count := (len(forged) + GroupSize - 1) / GroupSize
+	count := (len(forged) + most - 1) / most
 	size := (len(forged) + count - 1) / count
 	start := 0
 	requests := 0
