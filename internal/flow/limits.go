@@ -88,6 +88,17 @@ func (w *window) answered(l *Line, sentAt, now Time) {
 	}
 }
 
+// refused takes in a "busy". A gateway that says so at once sheds better than the gate could. One that is slow to has a queue, and spends
+// on each refusal the cores that it lacks, so it is sent half as many (journal/decisions/293).
+func (w *window) refused(l *Line, sentAt, now Time) {
+	w.busyUntil = now + deadTime
+	if now-sentAt <= l.roundTrip.least+slowBy {
+		w.answered(l, sentAt, now)
+	} else {
+		w.size = max(min(w.size, w.flying)/2, 1)
+	}
+}
+
 // strain is a link that is full, shown by two slow verdicts with no prompt ping since the first was sent. A link pays by
 // the packet, and TCP's repeats alone can keep it full for good. So under strain taps leave together.
 type strain struct {

@@ -305,8 +305,8 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 		protocol.BadSignature, protocol.NoPayerProof, protocol.BadPayerProof:
 		return // a gateway says these by itself, in an outage too
 	case protocol.Busy:
-		m.window.answered(l, sentAt, now) // a gateway that sheds in good time does that better than the gate
-		m.window.busyUntil = now + deadTime
+		m.window.refused(l, sentAt, now)
+		m.strain = strain{} // that is why verdicts are slow, and not the link
 		m.workingUntil = now + answerTime
 	case protocol.TooEarly: // the tap's own fault, which the sequencer has judged as promptly as any verdict (journal/bugs/N820)
 		m.window.answered(l, sentAt, now)
@@ -325,7 +325,7 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 	}
 	m.window.answered(l, sentAt, now)
 	t := l.copies.tapWith(a.Tag)
-	if t != nil && !a.LookedUp && l == m.inUse {
+	if t != nil && !a.LookedUp && l == m.inUse && now >= m.window.busyUntil {
 		m.strain.verdict(l, sentAt, now)
 	}
 	prompt := !a.LookedUp && l.roundTrip.sample(sentAt, now)
