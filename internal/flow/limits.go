@@ -88,11 +88,11 @@ func (w *window) answered(l *Line, sentAt, now Time) {
 	}
 }
 
-// refused takes in a "busy". A gateway that says so at once sheds better than the gate could. One that is slow to has a queue, and spends
-// on each refusal the cores that it lacks, so it is sent half as many (journal/decisions/293).
+// refused takes in a "busy". A gateway that sheds in good time does that better than the gate. One that
+// does not lacks the cores even for that, whatever else it confirms promptly (journal/decisions/293).
 func (w *window) refused(l *Line, sentAt, now Time) {
 	w.busyUntil = now + deadTime
-	if now-sentAt <= l.roundTrip.least+slowBy {
+	if now-sentAt <= l.roundTrip.least+stallTime/2 {
 		w.answered(l, sentAt, now)
 	} else {
 		w.size = max(min(w.size, w.flying)/2, 1)

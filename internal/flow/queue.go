@@ -19,7 +19,7 @@ func (q *queue) pop(now Time) *Tap {
 	t := q.admits.first
 	if t == nil {
 		t = q.collects.first
-	} else if now-t.added > slowBy {
+	} else if now-t.added > stallTime {
 		t = t.previous
 	}
 	t.unqueue()

@@ -388,6 +388,40 @@ func TestAGatewayThatShedsInGoodTimeIsSentEveryNewTapAndNoCopy(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatShedsTooLateIsSentHalfAsMany(t *testing.T) {
+	s := newScript("only")
+	sent := s.offer(8)
+	s.wait(400 * ms)
+	s.answer(protocol.Busy, sent[0])
+	s.answer(protocol.BadSignature, sent[1:]...) // which says nothing of its load
+	if more := s.offer(100); len(more) != 4 {
+		t.Fatalf("it sent %d taps", len(more))
+	}
+}
+
+func TestTheSlowVerdictsOfAnOverloadAreNoStrain(t *testing.T) {
+	for busyAt, want := range map[int]int{-1: 1, 0: 2, 2: 2} { // after so many slow verdicts, or never
+		s := newScript("only")
+		for round := range 3 {
+			if round == busyAt {
+				s.add(250 * ms)
+				s.answer(protocol.Busy, s.take()...)
+			}
+			if round < 2 {
+				s.wait(20 * ms)
+				sent := s.offer(1)
+				s.wait(200 * ms)
+				s.answer(nil, sent...)
+			}
+		}
+		sent := s.offer(1)
+		s.wait(ms)
+		if sent = append(sent, s.offer(1)...); len(sent) != want {
+			t.Errorf("with a busy at %d, %d of two taps left at once", busyAt, len(sent))
+		}
+	}
+}
+
 // N631. The verdict that shows which gateway is alive comes just before this tap is late, and the gate has no other.
 func TestATapOnASilentLineFollowsAVerdictThatCameBeforeItWasLate(t *testing.T) {
 	s := newScript("alive", "dead")
