@@ -22,7 +22,7 @@ None of these has been run at full width.
 | Change | Why | Gain by itself |
 | --- | --- | --- |
 | A gate checks the pass together with the code's three signatures | Alone it took 15% of the gates' time in the outage, against 20% for the three, and came after the rider's 400 ms | Not measured. With IFMA it takes an idle lane. Without, a live tap now pays for a fourth signature |
-| A district shares a refused dial for 50 ms | Dials took 12% of the gates' time in the steady outage. By arithmetic there are 100,000 in its first second | Not measured |
+| A district shared a refused dial for 50 ms. **That lightened the drill's load, and has been reverted** | Dials took 12% of the gates' time in the steady outage. By arithmetic there are 100,000 in its first second | Not measured |
 | The office reads fares with one iterator for each core | Single reads of fares took 14% of its time | Below |
 | It collects only if a gateway is in service, unless it may force | It waited 5 s a batch for a dead operator | Not measured |
 
@@ -46,6 +46,7 @@ At those rates a second of the drain brings the books 1.2 s of work, and larger 
 ## At full size, on an idle machine
 
 One run of `drill offline` at 1e115ef7 had all 32 cores, with IFMA. It was stopped after 1,330 s for want of time, **so it has no audit.** By then it took 46 GB of memory and 53 GB of disk.
+Its districts still shared refused dials, so its first row does not show that the outage's target is met: the longest waits come just when gates dial most.
 
 | | Target | Measured |
 | --- | --- | --- |

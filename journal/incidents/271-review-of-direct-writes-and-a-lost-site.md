@@ -44,7 +44,7 @@ Direct writes have not been tried on any other file system, or on a kernel with 
 | Those of `cold` and of retention, `TestSum256OfEveryLengthAndCount`, `csv.test.ts`, `till.test.ts` | As strict, or stricter |
 | The worlds of `flow`, `raft/core` and the office, `packed_test.go`, `gates_test.go`, the planted fault for promise 108 | Only ported or added to |
 | The years drill's limit on a replica's disk | **Looser by 20 bytes a fare,** for a table that a run cannot fill. The review accepted that, and was wrong to: a test may only be replaced by one as strict. [It was reverted](../decisions/260-ageing-a-cluster.md#the-million) |
-| The offline drill | Its limits and its checks of money are the same. **Its load is lighter:** a district shares a refused dial, so its waits just after the kill cannot be compared with earlier ones |
+| The offline drill | Its limits and its checks of money are the same. **Its load was lighter:** a district shared a refused dial, so its waits just after the kill cannot be compared with others. The review was wrong to accept that too, and `b42266db` has been reverted |
 
 ## What might fail now and then
 

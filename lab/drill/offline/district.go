@@ -51,7 +51,6 @@ type District struct {
 
 	cluster  *deploy.File
 	bulletin *gate.Bulletin
-	refusals refusals
 	rushes   uint64
 	stopRush func()
 	tally    tally

@@ -20,7 +20,7 @@ import (
 const gatesPerDistrict = 500
 
 // Most of a district's heap is its gates' disks, which Go would otherwise let grow to twice their size.
-var districtEnvironment = []string{districtVariable + "=1", "GOMAXPROCS=4", "GOGC=60", "GORACE=halt_on_error=1"}
+var districtEnvironment = []string{districtVariable + "=1", "GOMAXPROCS=4", "GOGC=40", "GORACE=halt_on_error=1"}
 
 type pipes struct {
 	io.Reader

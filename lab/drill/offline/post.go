@@ -35,7 +35,7 @@ func gateKey(number int) protocol.Signer { return devkeys.Numbered(uint64(1<<40 
 func (p *post) boot(disk *flash) {
 	l := &life{disk: disk, next: make(chan struct{})}
 	connect := func(*gate.Agency) gate.Operator {
-		l.line = dial(p.district.cluster, p.number/p.district.Districts, client.WithStandby(), client.WithDial(p.district.refusals.dial))
+		l.line = dial(p.district.cluster, p.number/p.district.Districts, client.WithStandby())
 		return l.line
 	}
 	var err error
