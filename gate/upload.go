@@ -41,6 +41,23 @@ func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 
 // ParseUpload reverses Sign. It checks that the gate is enrolled, and then its signature.
 func ParseUpload(chain protocol.Hash, signed []byte, isEnrolled func(protocol.Key) bool) (*Upload, error) {
+	return decodeUpload(chain, signed, func(gate protocol.Key) error {
+		if !isEnrolled(gate) {
+			return protocol.Forbidden.With("the gate %v is not enrolled", gate)
+		}
+		if _, valid := cutSignature(signed, gate, protocol.TopicJournal); !valid {
+			return protocol.BadSignature.With("the gate did not sign this journal")
+		}
+		return nil
+	})
+}
+
+// RereadUpload is only for bytes that [ParseUpload] has accepted before. It does not check who sent them.
+func RereadUpload(chain protocol.Hash, signed []byte) (*Upload, error) {
+	return decodeUpload(chain, signed, func(protocol.Key) error { return nil })
+}
+
+func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.Key) error) (*Upload, error) {
 	if len(signed) > MaxUploadSize {
 		return nil, protocol.TooLarge.With("a piece of a journal has at most %d bytes", MaxUploadSize)
 	}
@@ -59,11 +76,9 @@ func ParseUpload(chain protocol.Hash, signed []byte, isEnrolled func(protocol.Ke
 		return nil, protocol.Malformed.With("that is not a piece of a journal")
 	case itsChain != chain:
 		return nil, protocol.WrongChain.With("the journal is of chain %v", itsChain)
-	case !isEnrolled(u.Gate):
-		return nil, protocol.Forbidden.With("the gate %v is not enrolled", u.Gate)
 	}
-	if _, valid := cutSignature(signed, u.Gate, protocol.TopicJournal); !valid {
-		return nil, protocol.BadSignature.With("the gate did not sign this journal")
+	if err := checkSender(u.Gate); err != nil {
+		return nil, err
 	}
 	u.Records = make([]Record, 0, len(signed)/usualRecordSize)
 	for d.More() {

@@ -88,7 +88,7 @@ func (o *Office) openRepayOrder(ctx context.Context, debt *task, now moment) (pr
 	if err != nil {
 		return 0, now, fmt.Errorf("asking which of a debtor's orders are open: %w", err)
 	}
-	given := debt.repayOrder(debt.id)
+	given := debt.repayOrder(debt.id, debt.payment.Nonce)
 	open := amends.LowestOpen(debt.id, given.Height(), nonces.Orders())
 	if open == given {
 		return open, now, nil
@@ -160,8 +160,8 @@ func (o *Office) prepareRefund(ctx context.Context, t *task, now moment) (send p
 		if f.refund.Kind == 0 {
 			f.refund = protocol.Request{
 				Kind:   protocol.KindPay,
-				To:     f.payment.From,
-				Amount: f.payment.Amount,
+				To:     t.payment.From,
+				Amount: f.amount,
 				Nonce:  protocol.NewOrder(now.height, amends.Number(t.id)).Try(0),
 				Expiry: now.height + refundLife,
 			}

@@ -45,13 +45,7 @@ func (o *Office) enter(batch []logged) error {
 			}
 		}
 	}
-	accounts := make([]account, len(payers))
-	err = inParallel(len(payers), func(i int) (err error) {
-		if payers[i] != nil {
-			accounts[i], err = o.riders.accountOf(*payers[i])
-		}
-		return err
-	})
+	accounts, err := o.riders.accountsOf(payers)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package office
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 // books keeps the fares, and all that follows from them: the totals, the debts, the list of what is
 // due, and each account's exposure. Only update changes a fare, and it works the rest out from the difference.
 type books struct {
+	chain  protocol.Hash
 	store  *store
 	riders *riders
 
@@ -42,9 +44,6 @@ func (b *books) load() error {
 		},
 		tableDebts:      func(key, _ []byte) { b.riders.addDebts(protocol.Key(key), 1) },
 		tableRepayments: func(key, _ []byte) { b.repayments[protocol.Hash(key)] = true },
-		tableDue: func(_, value []byte) {
-			b.riders.expose(account(binary.BigEndian.Uint64(value)), int32(binary.BigEndian.Uint32(value[8:])))
-		},
 	} {
 		err := b.store.scan(t, nil, func(key, value []byte) bool {
 			visit(key, value)
@@ -54,7 +53,7 @@ func (b *books) load() error {
 			return err
 		}
 	}
-	return b.store.getState("totals", &b.totals)
+	return errors.Join(b.loadExposure(), b.store.getState("totals", &b.totals))
 }
 
 func (b *books) summary() totals {
@@ -66,7 +65,7 @@ func (b *books) summary() totals {
 // read returns the fare of each ID, which is zero if the books have none.
 func (b *books) read(ids []fareKey) ([]fare, error) {
 	fares := make([]fare, len(ids))
-	keyAt := func(i int) []byte { return tableFares.key(ids[i].encode()) }
+	keyAt := func(i int) []byte { return ids[i].row() }
 	return fares, b.store.getEach(len(ids), keyAt, func(i int, encoded []byte) error { return fares[i].decode(encoded) })
 }
 
@@ -96,21 +95,22 @@ func (b *books) update(ids []fareKey, edit func(fares []*fare, totals *totals, c
 	b.markRepayments(distinct, after)
 	edit(fares, &b.totals, c)
 	b.markRepayments(distinct, after) // those that are new
-	// One table at a time, since keys that come in order are far cheaper to insert.
-	for _, write := range []func(change, fareKey, *fare, *fare){b.writeFare, b.unschedule, b.schedule, b.account} {
-		for i, id := range distinct {
-			if before[i] != after[i] {
-				write(c, id, &before[i], &after[i])
-			}
+	if err := b.writeDebts(c, before, after); err != nil {
+		return err
+	}
+	for i, id := range distinct { // in order, since such keys are far cheaper to insert
+		if before[i] != after[i] {
+			b.write(c, id, &before[i], &after[i])
 		}
 	}
+	b.schedule(c, distinct, before, after)
 	c.setState("totals", &b.totals)
 	return c.commit()
 }
 
 func (b *books) markRepayments(ids []fareKey, fares []fare) {
 	for i := range fares {
-		if fares[i].payment.Kind != 0 && b.repayments[ids[i].id] {
+		if fares[i].isKnown() && b.repayments[ids[i].id] {
 			fares[i].paid = true
 			fares[i].repays = true
 		}
@@ -135,63 +135,44 @@ func (b *books) isTaken(id protocol.Hash, from, to protocol.Height) (bool, error
 	return b.repayments[id] || slices.ContainsFunc(fares, func(f fare) bool { return f != fare{} }), err
 }
 
-func (b *books) writeFare(c change, id fareKey, _, after *fare) {
+func (b *books) write(c change, id fareKey, before, after *fare) {
 	if *after == (fare{}) {
-		c.delete(tableFares.key(id.encode()))
+		c.delete(id.row())
 	} else {
-		c.set(tableFares.key(id.encode()), after.encode())
+		c.set(id.row(), after.encode())
 	}
-}
-
-func (b *books) unschedule(c change, id fareKey, before, after *fare) {
-	if before.due != 0 && before.due != after.due {
-		c.delete(tableDue.key(number(before.due), id.encode()))
-	}
-}
-
-func (b *books) schedule(c change, id fareKey, _, after *fare) {
-	if after.due == 0 {
-		return
-	}
-	key := tableDue.key(number(after.due), id.encode())
-	c.set(key, binary.BigEndian.AppendUint32(number(after.account), uint32(after.exposure())))
-	if bytes.Compare(key[1:], b.dueFrom) < 0 {
-		b.dueFrom = key[1:]
-	}
-}
-
-func (b *books) account(c change, id fareKey, before, after *fare) {
 	b.totals.add(before, -1)
 	b.totals.add(after, 1)
-	switch payer := after.payment.From; {
-	case after.isDebt() && !before.isDebt():
-		c.set(tableDebts.key(payer[:], id.encode()), nil)
-		b.riders.addDebts(payer, 1)
-	case before.isDebt() && !after.isDebt():
-		c.delete(tableDebts.key(payer[:], id.encode()))
-		b.riders.addDebts(payer, -1)
-	}
 	b.riders.expose(after.account, after.exposure())
 	b.riders.expose(before.account, -before.exposure())
 }
 
-// due returns at most so many of the fares that should be looked up by a height.
-func (b *books) due(height protocol.Height, most int) (ids []fareKey, err error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	from := b.dueFrom
-	b.dueFrom = number(protocol.Never)
-	err = b.store.scan(tableDue, from, func(key, _ []byte) bool {
-		if len(ids) == 0 {
-			b.dueFrom = slices.Clone(key)
+// writeDebts notes, by payer, the fares that have become debts or have ceased to be.
+func (b *books) writeDebts(c change, before, after []fare) error {
+	var places []tapRef
+	var owed []bool
+	for i := range after {
+		if before[i].isDebt() != after[i].isDebt() { // so it has opened a gate, and is never struck out
+			places = append(places, after[i].shown)
+			owed = append(owed, after[i].isDebt())
 		}
-		if protocol.Height(binary.BigEndian.Uint64(key)) > height {
-			return false
+	}
+	records, err := b.store.readRecords(b.chain, places)
+	if err != nil {
+		return err
+	}
+	for i, record := range records {
+		payer := record.Payment.From
+		row := keyOf(record.ID, record.Payment.Expiry).append(tableDebts.key(payer[:]))
+		if owed[i] {
+			c.set(row, nil)
+			b.riders.addDebts(payer, 1)
+		} else {
+			c.delete(row)
+			b.riders.addDebts(payer, -1)
 		}
-		ids = append(ids, decodeKey(key[8:]))
-		return len(ids) < most
-	})
-	return ids, err
+	}
+	return nil
 }
 
 // debts returns at most so many of the fares that a key owes.

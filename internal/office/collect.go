@@ -43,7 +43,7 @@ func (o *Office) collect(ctx context.Context, tasks []task, now moment, mayForce
 				f.hear(verdict, now.height)
 			}
 			if mayForce && f.refusal == "" && (!answered || verdict != "" || tasks[i].confirmed) {
-				unpaid = append(unpaid, f.payment.Encode(o.chain))
+				unpaid = append(unpaid, tasks[i].payment.Encode(o.chain))
 			}
 		}
 	})

@@ -41,10 +41,12 @@ func keyOf(id protocol.Hash, expiry protocol.Height) fareKey {
 	return fareKey{uint64(expiry / periodBlocks), id}
 }
 
-// fare is all that the office knows of one payment.
+// fare is all that the office knows of one payment. It is written again at each turn of its life,
+// so it leaves the payment itself in the log, where the few fares that need an errand find it.
 type fare struct {
-	payment protocol.Request
-	timeMs  int64   // when a gate first saw it
+	shown   tapRef // the first record of the payment; zero if there is none
+	amount  protocol.Amount
+	expiry  protocol.Height
 	account account // its payer's, if it has opened a gate at risk
 
 	openings uint32
@@ -72,6 +74,10 @@ type fare struct {
 	due protocol.Height // when to look it up; 0 for never
 }
 
+func (f *fare) isKnown() bool { return f.shown != tapRef{} }
+
+func (f *fare) firstTap() protocol.Height { return (&protocol.Request{Expiry: f.expiry}).FirstTap() }
+
 func (f *fare) paysForRide() bool { return f.paid && !f.repays }
 
 func (f *fare) isUnpaid() bool { return f.openings > 0 && (f.repays || !f.paid && f.judged) }
@@ -87,10 +93,10 @@ func (f *fare) isKeptOut() bool {
 
 // repayOrder is the only order that she is asked to repay a debt with. Any that she was given before, even by books
 // that have since been lost, is either this one or can never be charged (journal/decisions/217).
-func (f *fare) repayOrder(id protocol.Hash) protocol.Order {
-	from := max(f.repayFrom, f.payment.FirstTap())
-	if f.payment.Nonce.IsTry() {
-		from = max(from, f.payment.Nonce.Order().Height())
+func (f *fare) repayOrder(id protocol.Hash, nonce protocol.Nonce) protocol.Order {
+	from := max(f.repayFrom, f.firstTap())
+	if nonce.IsTry() {
+		from = max(from, nonce.Order().Height())
 	}
 	return protocol.NewOrder(from, amends.Number(id))
 }
@@ -106,6 +112,8 @@ func (f *fare) exposure() int32 {
 	return int32(f.atRisk)
 }
 
+func (f *fare) isDue(height protocol.Height) bool { return f.due != 0 && f.due <= height }
+
 func (f *fare) lookBy(height protocol.Height) {
 	if f.due == 0 || height < f.due {
 		f.due = max(1, height)
@@ -116,7 +124,7 @@ func (f *fare) lookBy(height protocol.Height) {
 func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.Height) {
 	switch r.Event {
 	case gate.Sent:
-		f.meet(r)
+		f.meet(r, at)
 		f.doubts++
 		f.lookBy(height + untilFinal)
 	case gate.Opened:
@@ -126,7 +134,7 @@ func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.H
 		f.open(r, at)
 		f.atRisk++
 		f.account = payer
-		f.lookBy(min(height+seldom, f.payment.Expiry.Minus(collectBefore)))
+		f.lookBy(min(height+seldom, f.expiry.Minus(collectBefore)))
 	case gate.Passed:
 		f.passed = f.openings > 0
 	case gate.Settled:
@@ -141,15 +149,16 @@ func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.H
 	}
 }
 
-func (f *fare) meet(r *gate.Record) {
-	if f.payment.Kind == 0 {
-		f.payment = r.Payment
-		f.timeMs = r.Time.UnixMilli()
+func (f *fare) meet(r *gate.Record, at tapRef) {
+	if !f.isKnown() {
+		f.shown = at
+		f.amount = r.Payment.Amount
+		f.expiry = r.Payment.Expiry
 	}
 }
 
 func (f *fare) open(r *gate.Record, at tapRef) {
-	f.meet(r)
+	f.meet(r, at)
 	if f.openings == 0 {
 		f.first = at
 	}
@@ -187,7 +196,7 @@ type moment struct {
 	started protocol.Height // when the office did
 }
 
-// review takes in the fare's receipt, and sets when it is next due.
+// review takes in the fare's receipt, and sets when it is next due, which is after now or never.
 func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 	switch stage := receipt.GetStage(); {
 	case f.paid:
@@ -196,14 +205,13 @@ func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 		return nothing
 	case stage == kestrelv1.Stage_STAGE_FINAL && receipt.GetFailure() == "":
 		f.paid = true
-		f.payment.Signature = protocol.Signature{} // it will not be sent again, and zeros take no room on disk
 	case stage == kestrelv1.Stage_STAGE_FINAL:
 		f.refusal = protocol.Code(receipt.GetFailure())
-	case f.refusal == "" && now.height > f.payment.Expiry:
+	case f.refusal == "" && now.height > f.expiry:
 		f.refusal = protocol.Expired
 	}
 	f.judged = f.refusal != ""
-	f.dead = now.clock > f.payment.Expiry
+	f.dead = now.clock > f.expiry
 
 	f.due = 0
 	if !f.dead && (!f.paid || f.openings > 1 || f.openings == 1 && !f.passed) {
@@ -219,16 +227,16 @@ func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 		return f.reviewRefund(now)
 	case f.openings > 0 && !f.paid && f.refusal == "":
 		return f.reviewUnsettled(now)
-	case !f.paid && !f.dead && f.openings == 0 && f.payment.Expiry <= now.height+protocol.ExitLifetime: // she may yet be charged, most likely soon
-		f.lookBy(now.height + max(untilFinal, now.height.Minus(f.payment.Expiry.Minus(protocol.ExitLifetime))))
+	case !f.paid && !f.dead && f.openings == 0 && f.expiry <= now.height+protocol.ExitLifetime: // she may yet be charged, most likely soon
+		f.lookBy(now.height + max(untilFinal, now.height.Minus(f.expiry.Minus(protocol.ExitLifetime))))
 	}
 	return nothing
 }
 
 func (f *fare) reviewUnsettled(now moment) errand {
-	left := f.payment.Expiry - now.height
+	left := f.expiry - now.height
 	if left > collectBefore && !f.confirmed { // its gate will settle it
-		f.lookBy(f.payment.Expiry - collectBefore)
+		f.lookBy(f.expiry - collectBefore)
 		return nothing
 	}
 	f.lookBy(now.height + untilFinal)
@@ -241,11 +249,10 @@ func (f *fare) reviewUnsettled(now moment) errand {
 // reviewRefund waits until the ticket can open no gate, and until every gate has said whether it did. Once the
 // fare is dead, any refund that its payee has signed is final too, or else never runs (see [amends.Sale]).
 func (f *fare) reviewRefund(now moment) errand {
-	expiry := f.payment.Expiry
 	f.due = 0
-	f.lookBy(max(now.height, min(expiry, now.height+protocol.ExitLifetime)) + untilFinal)
-	waitedOut := now.height.Minus(expiry) > silenceBlocks && now.height > now.started+seldom
-	if f.dead && (now.heard > expiry || waitedOut) || f.refund.Kind != 0 {
+	f.lookBy(max(now.height, min(f.expiry, now.height+protocol.ExitLifetime)) + untilFinal)
+	waitedOut := now.height.Minus(f.expiry) > silenceBlocks && now.height > now.started+seldom
+	if f.dead && (now.heard > f.expiry || waitedOut) || f.refund.Kind != 0 {
 		return giveRefund
 	}
 	return nothing
@@ -254,11 +261,11 @@ func (f *fare) reviewRefund(now moment) errand {
 // mayHaveLostARefund reports whether an earlier run of the office may have signed a refund that can still run.
 // Books cannot tell that they are from a backup, so every start counts.
 func (f *fare) mayHaveLostARefund(now moment) bool {
-	return now.started > f.payment.Expiry && now.clock <= now.started+refundLife
+	return now.started > f.expiry && now.clock <= now.started+refundLife
 }
 
 // mayBeLostBelow reports whether a follower that has pruned up to a height may have forgotten that the fare was paid.
 func (f *fare) mayBeLostBelow(pruned protocol.Height, receipt *kestrelv1.Receipt) bool {
 	showsPaid := receipt.GetStage() == kestrelv1.Stage_STAGE_FINAL && receipt.GetFailure() == ""
-	return !f.paid && !f.dead && !showsPaid && f.payment.FirstTap() <= pruned
+	return !f.paid && !f.dead && !showsPaid && f.firstTap() <= pruned
 }

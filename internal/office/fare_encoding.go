@@ -5,14 +5,22 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/fields"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func (k fareKey) encode() []byte { return slices.Concat(number(k.period), k.id[:]) }
+const fareKeySize = 8 + len(protocol.Hash{})
+
+func (k fareKey) append(b []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(b, k.period), k.id[:]...)
+}
+
+// row returns the fare's key in the store.
+func (k fareKey) row() []byte {
+	return k.append(append(make([]byte, 0, 1+fareKeySize), byte(tableFares)))
+}
 
 func decodeKey(encoded []byte) fareKey {
 	return fareKey{binary.BigEndian.Uint64(encoded), protocol.Hash(encoded[8:])}
@@ -20,7 +28,10 @@ func decodeKey(encoded []byte) fareKey {
 
 // compare orders keys as their encodings are.
 func (k fareKey) compare(other fareKey) int {
-	return cmp.Or(cmp.Compare(k.period, other.period), bytes.Compare(k.id[:], other.id[:]))
+	if k.period != other.period {
+		return cmp.Compare(k.period, other.period)
+	}
+	return bytes.Compare(k.id[:], other.id[:])
 }
 
 func (f *fare) flags() [7]*bool {
@@ -28,19 +39,20 @@ func (f *fare) flags() [7]*bool {
 }
 
 func (f *fare) encode() []byte {
-	b := make([]byte, 1, 256)
+	b := make([]byte, 1, 64)
 	for i, flag := range f.flags() {
 		if *flag {
 			b[0] |= 1 << i
 		}
 	}
 	for _, n := range [...]uint64{
-		uint64(f.timeMs), uint64(f.account), uint64(f.openings), uint64(f.atRisk), uint64(f.first.arrival), uint64(f.first.record),
+		uint64(f.shown.arrival), uint64(f.shown.record), uint64(f.amount), uint64(f.expiry),
+		uint64(f.account), uint64(f.openings), uint64(f.atRisk), uint64(f.first.arrival - f.shown.arrival), uint64(f.first.record),
 		uint64(f.doubts), uint64(f.billed), uint64(f.repayFrom), uint64(f.amends), uint64(f.due), uint64(len(f.refusal)),
 	} {
 		b = binary.AppendUvarint(b, n)
 	}
-	b = f.payment.AppendBody(append(b, f.refusal...))
+	b = append(b, f.refusal...)
 	if f.refund.Kind != 0 {
 		b = f.refund.AppendBody(b)
 	}
@@ -53,11 +65,14 @@ func (f *fare) decode(encoded []byte) error {
 	for i, flag := range f.flags() {
 		*flag = flags&(1<<i) != 0
 	}
-	f.timeMs = int64(d.Varint())
+	f.shown.arrival = arrival(d.Varint())
+	f.shown.record = uint32(d.Varint())
+	f.amount = protocol.Amount(d.Varint())
+	f.expiry = protocol.Height(d.Varint())
 	f.account = account(d.Varint())
 	f.openings = uint32(d.Varint())
 	f.atRisk = uint32(d.Varint())
-	f.first.arrival = arrival(d.Varint())
+	f.first.arrival = f.shown.arrival + arrival(d.Varint())
 	f.first.record = uint32(d.Varint())
 	f.doubts = uint32(d.Varint())
 	f.billed = protocol.Height(d.Varint())
@@ -65,7 +80,6 @@ func (f *fare) decode(encoded []byte) error {
 	f.amends = kestrelv1.Stage(d.Varint())
 	f.due = protocol.Height(d.Varint())
 	f.refusal = protocol.Code(d.Bytes(d.Varint()))
-	f.payment = readRequest(&d)
 	if d.More() {
 		f.refund = readRequest(&d)
 	}

@@ -1,9 +1,11 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -27,8 +29,14 @@ type logged struct {
 	signed  []byte
 }
 
-func (l *logged) parse(chain protocol.Hash) (*gate.Upload, error) {
-	upload, err := gate.ParseUpload(chain, l.signed, func(protocol.Key) bool { return true })
+// decodeLogged points into a row of the log.
+func decodeLogged(at arrival, row []byte) logged {
+	return logged{arrival: at, height: protocol.Height(binary.BigEndian.Uint64(row)), signed: row[8:]}
+}
+
+// parse leaves the signature, which was checked on arrival. Since then the store's checksums have kept the bytes.
+func (l logged) parse(chain protocol.Hash) (*gate.Upload, error) {
+	upload, err := gate.RereadUpload(chain, l.signed)
 	return upload, storeFailure(err)
 }
 
@@ -80,13 +88,34 @@ func (o *Office) appendToLog(upload *gate.Upload, signed []byte) (have uint32, e
 // readLog returns the uploads that came after one, up to about so many bytes.
 func (o *Office) readLog(after arrival, bytes int) (uploads []logged, err error) {
 	err = o.store.scan(tableLog, number(after+1), func(key, value []byte) bool {
-		uploads = append(uploads, logged{
-			arrival: arrival(binary.BigEndian.Uint64(key)),
-			height:  protocol.Height(binary.BigEndian.Uint64(value)),
-			signed:  slices.Clone(value[8:]),
-		})
+		uploads = append(uploads, decodeLogged(arrival(binary.BigEndian.Uint64(key)), slices.Clone(value)))
 		bytes -= len(value)
 		return bytes > 0
 	})
 	return uploads, err
+}
+
+// readRecords returns some records of the log, and reads each upload once.
+func (s *store) readRecords(chain protocol.Hash, places []tapRef) ([]gate.Record, error) {
+	wanted := map[arrival][]int{}
+	for i, place := range places {
+		wanted[place.arrival] = append(wanted[place.arrival], i)
+	}
+	arrivals := slices.Sorted(maps.Keys(wanted))
+	records := make([]gate.Record, len(places))
+	return records, inParallel(len(arrivals), func(n int) error {
+		at := arrivals[n]
+		row, err := s.get(tableLog.key(number(at)))
+		if row == nil {
+			return cmp.Or(err, storeFailure(fmt.Errorf("the log lacks upload %d", at)))
+		}
+		upload, err := decodeLogged(at, row).parse(chain)
+		if err != nil {
+			return err
+		}
+		for _, i := range wanted[at] {
+			records[i] = upload.Records[places[i].record]
+		}
+		return nil
+	})
 }

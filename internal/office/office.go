@@ -26,8 +26,12 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// callTimeout bounds one call to a base node or a follower.
-const callTimeout = 30 * time.Second
+const (
+	// callTimeout bounds one call to a base node or a follower.
+	callTimeout = 30 * time.Second
+	// syncsPerRound has uploads share a sync. Every gate makes one in a round, and no rider waits for its answer.
+	syncsPerRound = 500
+)
 
 // Base is what an office needs of a [client.Base].
 type Base interface {
@@ -86,17 +90,18 @@ func Open(config Config) (_ *Office, err error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	o := &Office{config: config, chain: config.Terms().Chain, run: uint64(client.NewAttempt())}
+	terms := config.Terms()
+	o := &Office{config: config, chain: terms.Chain, run: uint64(client.NewAttempt())}
 	o.lock, err = disk.Lock(config.Dir, "office", disk.Formats{Oldest: 1, Newest: 1}, o.chain)
 	if err != nil {
 		return nil, fmt.Errorf("opening the office's directory: %w", err)
 	}
-	o.store, err = openStore(config.files, config.Dir, config.Log)
+	o.store, err = openStore(config.files, config.Dir, terms.Round()/syncsPerRound, config.Log)
 	if err != nil {
 		return nil, errors.Join(err, o.lock.Close())
 	}
 	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}}
-	o.books = &books{store: o.store, riders: o.riders}
+	o.books = &books{chain: o.chain, store: o.store, riders: o.riders}
 	for _, load := range []func() error{o.loadTerms, o.signTerms, o.riders.load, o.books.load, o.loadIntake, o.loadEditions} {
 		if err := load(); err != nil {
 			return nil, errors.Join(err, o.Close())

@@ -33,6 +33,7 @@ type Figures struct {
 type totals struct {
 	Figures
 	Entered arrival // the last upload that is in the books
+	Lists   uint64  // of fares that are due, ever written
 }
 
 func endsTap(event gate.Event) bool {
@@ -52,7 +53,7 @@ func (t *Figures) count(event gate.Event) {
 func (t *Figures) add(f *fare, sign int64) {
 	add := func(sum *Sum, times uint32) {
 		sum.Count += sign * int64(times)
-		sum.Amount += sign * int64(times) * int64(f.payment.Amount)
+		sum.Amount += sign * int64(times) * int64(f.amount)
 	}
 	switch f.outcome() {
 	case Paid:

@@ -8,13 +8,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// reviewBatch is how many fares are looked up at a time.
-const reviewBatch = 16_384
-
 // task is a fare as it was when an errand was set.
 type task struct {
 	fareKey
 	fare
+	payment protocol.Request
 }
 
 func idsOf(tasks []task) []fareKey {
@@ -29,14 +27,19 @@ func idsOf(tasks []task) []fareKey {
 func (o *Office) reviewFares(ctx context.Context) error {
 	var failed error
 	for ctx.Err() == nil && o.view.Load() != nil && !errors.Is(failed, errStore) {
-		ids, err := o.books.due(o.Height(), reviewBatch)
-		if err != nil || len(ids) == 0 {
+		now := o.moment()
+		due, err := o.books.due(now.height)
+		if err != nil || len(due.lists) == 0 {
 			return errors.Join(failed, err)
 		}
-		now := o.moment()
-		errands, err := o.review(ctx, ids, now)
+		errands, err := o.review(ctx, due, now)
 		if err != nil {
 			return err
+		}
+		for _, tasks := range errands {
+			if err := o.readPayments(tasks); err != nil {
+				return err
+			}
 		}
 		err = errors.Join(
 			o.collect(ctx, errands[collect], now, false),
@@ -49,6 +52,18 @@ func (o *Office) reviewFares(ctx context.Context) error {
 		}
 	}
 	return failed
+}
+
+func (o *Office) readPayments(tasks []task) error {
+	places := make([]tapRef, len(tasks))
+	for i := range tasks {
+		places[i] = tasks[i].shown
+	}
+	records, err := o.store.readRecords(o.chain, places)
+	for i := range records {
+		tasks[i].payment = records[i].Payment
+	}
+	return err
 }
 
 func (o *Office) moment() moment {
@@ -68,7 +83,8 @@ func (now moment) checkFollower(height uint64) error {
 	return nil
 }
 
-func (o *Office) review(ctx context.Context, ids []fareKey, now moment) (map[errand][]task, error) {
+func (o *Office) review(ctx context.Context, due turn, now moment) (map[errand][]task, error) {
+	ids := due.ids
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	payments := make([]protocol.Hash, len(ids))
@@ -83,9 +99,12 @@ func (o *Office) review(ctx context.Context, ids []fareKey, now moment) (map[err
 		return nil, err
 	}
 	errands := map[errand][]task{}
-	return errands, o.books.update(ids, func(fares []*fare, _ *totals, _ change) {
+	return errands, o.books.update(ids, func(fares []*fare, _ *totals, c change) {
+		for _, list := range due.lists {
+			c.delete(list)
+		}
 		for i, f := range fares {
-			if f.due == 0 { // a journal has struck it out meanwhile
+			if !f.isDue(now.height) { // a journal has struck it out meanwhile
 				continue
 			}
 			if pruned := protocol.Height(status.GetPrunedHeight()); pruned > 0 && f.mayBeLostBelow(pruned, status.GetReceipts()[i]) {
@@ -93,7 +112,7 @@ func (o *Office) review(ctx context.Context, ids []fareKey, now moment) (map[err
 				continue
 			}
 			if next := f.review(status.GetReceipts()[i], now); next != nothing {
-				errands[next] = append(errands[next], task{ids[i], *f})
+				errands[next] = append(errands[next], task{fareKey: ids[i], fare: *f})
 			}
 		}
 	})

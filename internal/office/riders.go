@@ -1,6 +1,7 @@
 package office
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"sync"
@@ -63,6 +64,21 @@ func (r *riders) load() error {
 func (r *riders) accountOf(key protocol.Key) (account, error) {
 	found, err := r.store.getNumber(tableAccounts.key(key[:]))
 	return account(found), err
+}
+
+// accountsOf is accountOf for many keys, and passes over those that are nil.
+func (r *riders) accountsOf(keys []*protocol.Key) ([]account, error) {
+	accounts := make([]account, len(keys))
+	rowOf := func(i int) []byte {
+		if keys[i] == nil {
+			return nil
+		}
+		return tableAccounts.key(keys[i][:])
+	}
+	return accounts, r.store.getEach(len(keys), rowOf, func(i int, found []byte) error {
+		accounts[i] = account(binary.BigEndian.Uint64(found))
+		return nil
+	})
 }
 
 func (r *riders) expose(a account, rides int32) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -25,7 +26,7 @@ type table byte
 const (
 	tableState      table = 'a' // by name, whatever there is one of
 	tableBalances   table = 'b' // by page of accounts, how many fares each covers
-	tableDue        table = 'd' // by height and fare, the fares to look up, with their exposure
+	tableDue        table = 'd' // by height and number, lists of the fares to look up
 	tableEditions   table = 'e' // by number, the flips since an edition of the standing
 	tableFares      table = 'f' // by period and ID
 	tableHeard      table = 'h' // by gate, the height at which its journal was last complete
@@ -60,13 +61,14 @@ type store struct {
 	closed bool
 }
 
-func openStore(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
+func openStore(files vfs.FS, dir string, betweenSyncs time.Duration, log *slog.Logger) (*store, error) {
 	options := &pebble.Options{
 		FS:                 files,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{log},
-		CacheSize:          512 << 20,
-		MemTableSize:       64 << 20,
+		CacheSize:          768 << 20, // of which two memtables take their part
+		MemTableSize:       128 << 20,
+		WALMinSyncInterval: func() time.Duration { return betweenSyncs },
 		MaxOpenFiles:       listener.CacheFiles(), // callers may take the rest
 		// Within a period keys are hashes, so each flush overlaps the last few.
 		L0CompactionThreshold:      8,
@@ -76,6 +78,10 @@ func openStore(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1
+	// No file has rows of two tables, or the log would be copied whenever its neighbours were merged.
+	options.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, (table(first[0]) + 1).key(), nil
+	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(filepath.Join(dir, "books"), options)

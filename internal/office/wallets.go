@@ -52,29 +52,46 @@ func (o *Office) Rider(key protocol.Key) (Rider, error) {
 	if err != nil {
 		return Rider{}, err
 	}
-	height := o.Height()
-	err = o.books.update(ids, func(fares []*fare, _ *totals, _ change) {
-		for i, f := range fares {
-			if f.isDebt() {
-				rider.Debts = append(rider.Debts, f.bill(ids[i].id, height))
-			}
-		}
-	})
+	rider.Debts, err = o.bill(ids)
 	return rider, err
 }
 
-func (f *fare) bill(id protocol.Hash, height protocol.Height) Debt {
-	f.billed = height
-	f.lookBy(height + 2)
+// bill describes those of some fares that are debts, and has them looked up soon.
+func (o *Office) bill(ids []fareKey) ([]Debt, error) {
+	height := o.Height()
+	var owed []fare
+	var places []tapRef
+	err := o.books.update(ids, func(fares []*fare, _ *totals, _ change) {
+		for _, f := range fares {
+			if f.isDebt() {
+				f.billed = height
+				f.lookBy(height + 2)
+				owed = append(owed, *f)
+				places = append(places, f.shown)
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	records, err := o.store.readRecords(o.chain, places)
+	debts := make([]Debt, len(records))
+	for i := range records {
+		debts[i] = owed[i].debt(&records[i])
+	}
+	return debts, err
+}
+
+func (f *fare) debt(shown *gate.Record) Debt {
 	return Debt{
-		ID:         id,
-		Order:      f.payment.Nonce.Order(),
-		Try:        f.payment.Nonce.Try(),
-		Expiry:     f.payment.Expiry,
-		Payee:      f.payment.To,
-		Amount:     f.payment.Amount,
-		TimeMs:     f.timeMs,
-		RepayOrder: f.repayOrder(id),
+		ID:         shown.ID,
+		Order:      shown.Payment.Nonce.Order(),
+		Try:        shown.Payment.Nonce.Try(),
+		Expiry:     f.expiry,
+		Payee:      shown.Payment.To,
+		Amount:     f.amount,
+		TimeMs:     shown.Time.UnixMilli(),
+		RepayOrder: f.repayOrder(shown.ID, shown.Payment.Nonce),
 		Repaying:   f.amends != kestrelv1.Stage_STAGE_UNSPECIFIED,
 	}
 }

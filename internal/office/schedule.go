@@ -1,0 +1,111 @@
+package office
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// The schedule is lists of fares, each under a height. Every fare that is ever to be looked up is in a list under the height
+// at which it is due. It may be in older lists too: those are never edited, so only the fare itself says when it is due.
+// A row for each fare took three fifths of the books' writes (journal/decisions/304).
+
+// reviewBatch is the most fares of a list, and about how many are looked up at a time.
+const reviewBatch = 16_384
+
+// schedule lists the fares that are due at a new height.
+func (b *books) schedule(c change, ids []fareKey, before, after []fare) {
+	lists := map[protocol.Height][]byte{}
+	for i, id := range ids {
+		if due := after[i].due; due != 0 && due != before[i].due {
+			lists[due] = id.append(lists[due])
+		}
+	}
+	for due, all := range lists {
+		for list := range slices.Chunk(all, reviewBatch*fareKeySize) {
+			b.totals.Lists++
+			row := tableDue.key(number(due), number(b.totals.Lists))
+			c.set(row, list)
+			if bytes.Compare(row[1:], b.dueFrom) < 0 {
+				b.dueFrom = row[1:]
+			}
+		}
+	}
+}
+
+func appendListed(ids []fareKey, list []byte) []fareKey {
+	for encoded := range slices.Chunk(list, fareKeySize) {
+		ids = append(ids, decodeKey(encoded))
+	}
+	return ids
+}
+
+// turn is the first few lists of the schedule, and those of their fares that are due.
+// Whoever gives each of those a later height deletes the lists, in the same change.
+type turn struct {
+	lists [][]byte // their rows
+	ids   []fareKey
+}
+
+// due returns the next turn, which has no list if nothing is due by a height.
+func (b *books) due(height protocol.Height) (turn, error) {
+	lists, listed, err := b.firstLists(height)
+	if err != nil {
+		return turn{}, err
+	}
+	slices.SortFunc(listed, fareKey.compare)
+	listed = slices.Compact(listed)
+	fares, err := b.read(listed)
+	next := turn{lists: lists}
+	for i := range fares {
+		if fares[i].isDue(height) {
+			next.ids = append(next.ids, listed[i])
+		}
+	}
+	return next, err
+}
+
+func (b *books) firstLists(height protocol.Height) (lists [][]byte, listed []fareKey, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	from := b.dueFrom
+	b.dueFrom = number(protocol.Never)
+	err = b.store.scan(tableDue, from, func(key, list []byte) bool {
+		if len(lists) == 0 {
+			b.dueFrom = slices.Clone(key)
+		}
+		if protocol.Height(binary.BigEndian.Uint64(key)) > height {
+			return false
+		}
+		lists = append(lists, tableDue.key(key))
+		listed = appendListed(listed, list)
+		return len(listed) < reviewBatch
+	})
+	return lists, listed, err
+}
+
+// loadExposure counts each fare that is in the schedule once. No other has any exposure.
+func (b *books) loadExposure() (failure error) {
+	var height protocol.Height
+	counted := map[fareKey]bool{} // at that height
+	err := b.store.scan(tableDue, nil, func(key, list []byte) bool {
+		if next := protocol.Height(binary.BigEndian.Uint64(key)); next != height {
+			height = next
+			counted = map[fareKey]bool{}
+		}
+		ids := appendListed(nil, list)
+		var fares []fare
+		fares, failure = b.read(ids)
+		for i, id := range ids {
+			if f := &fares[i]; f.due == height && f.exposure() != 0 && !counted[id] {
+				counted[id] = true
+				b.riders.expose(f.account, f.exposure())
+			}
+		}
+		return failure == nil
+	})
+	return errors.Join(err, failure)
+}
