@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 )
@@ -74,9 +75,9 @@ func (c *city) narrate(ctx context.Context) {
 		c.mu.Lock()
 		honest := c.news.Honest
 		c.mu.Unlock()
-		c.Progress(fmt.Sprintf("%d rides, %d at risk, %d to settle, %d in the books, %d paid; %s; cores: %s; memory %.1f GB, disk %.1f",
+		c.Progress(fmt.Sprintf("%d rides, %d at risk, %d to settle, %d in the books, %d paid; %s; cores: %s; memory %.1f GB, disk %s",
 			honest.Rides, honest.AtRisk, c.backlog(), books.Taps, books.Paid.Count, c.waitsSince(last),
-			strings.Join(cores, ", "), float64(memory)/1e9, float64(sizeOf(c.Local.Dir))/1e9))
+			strings.Join(cores, ", "), float64(memory)/1e9, c.disk()))
 		before = usage
 		last = now
 	}
@@ -95,6 +96,20 @@ func (c *city) usage() map[string]devnet.Usage {
 		usage[role] = total
 	}
 	return usage
+}
+
+// disk describes the gigabytes of all, and of the roles that keep data.
+func (c *city) disk() string {
+	var shares []string
+	for _, role := range []string{deploy.Base, deploy.Follower, deploy.Office, deploy.Sequencer} {
+		var bytes int64
+		dirs, _ := filepath.Glob(filepath.Join(c.Local.Dir, "data", role+"-*")) // the pattern is well formed
+		for _, dir := range dirs {
+			bytes += sizeOf(dir)
+		}
+		shares = append(shares, fmt.Sprintf("%s %.1f", role, float64(bytes)/1e9))
+	}
+	return fmt.Sprintf("%.1f (%s)", float64(sizeOf(c.Local.Dir))/1e9, strings.Join(shares, ", "))
 }
 
 func sizeOf(dir string) (bytes int64) {
