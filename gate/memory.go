@@ -34,7 +34,10 @@ type unsettledFare struct {
 	at        place
 	payer     fingerprint
 	expiry    protocol.Height
-	heldUntil protocol.Height // not in the journal: after a restart the gate just looks again
+
+	// These are not replayed: after a restart the gate just looks again.
+	heldUntil protocol.Height
+	uncovered bool
 }
 
 // fingerprint stands for something longer. Two that collide can only keep a gate shut.
@@ -110,11 +113,15 @@ func (m *memory) forget(before time.Time) {
 	maps.DeleteFunc(m.used, func(_ fingerprint, since int64) bool { return since < limit })
 }
 
-func (m *memory) hold(id protocol.Hash, until protocol.Height) {
+// hold puts a fare off, and reports whether it is news that the balance does not cover it.
+func (m *memory) hold(id protocol.Hash, until protocol.Height, uncovered bool) (news bool) {
 	if fare, found := m.unsettled[id]; found {
+		news = uncovered && !fare.uncovered
 		fare.heldUntil = until
+		fare.uncovered = uncovered
 		m.unsettled[id] = fare
 	}
+	return news
 }
 
 type dueFare struct {

@@ -21,6 +21,7 @@ const (
 	Sent                          // an admit is about to leave, so the rider may be charged
 	Passed                        // the barrier has been told to open
 	Settled                       // the operator has given its verdict on a fare that was at risk
+	Held // the balance does not cover such a fare, perhaps because it is paid and the gate never learnt that
 )
 
 // maxReasonLength bounds a record's code, which may be a gateway's.
@@ -31,12 +32,12 @@ type Record struct {
 	Event   Event
 	Time    time.Time
 	ID      protocol.Hash
-	Payment protocol.Request // only its Expiry, for Passed and Settled
+	Payment protocol.Request // only its Expiry, for Passed, Settled and Held
 	Code    protocol.Code    // the reason, for Declined, Shut and a Settled that was refused
 }
 
 // HasPayment reports whether a record of this event holds the payment, and not just its ID and expiry.
-func (e Event) HasPayment() bool { return e != Passed && e != Settled }
+func (e Event) HasPayment() bool { return e < Passed }
 
 func (r *Record) append(b []byte) []byte {
 	b = appendTime(append(b, byte(r.Event)), r.Time)
@@ -50,7 +51,7 @@ func (r *Record) append(b []byte) []byte {
 
 func readRecord(d *fields.Decoder, chain protocol.Hash) Record {
 	r := Record{Event: Event(d.Byte()), Time: readTime(d)}
-	d.Require(r.Event >= Opened && r.Event <= Settled)
+	d.Require(r.Event >= Opened && r.Event <= Held)
 	if r.Event.HasPayment() {
 		var err error
 		r.Payment, err = protocol.DecodeRequestBody(d.Bytes(uint64(protocol.RequestBodySize)))

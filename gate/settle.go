@@ -181,9 +181,13 @@ func (g *Gate) recordSettled(fares []*entry, answers map[protocol.Hash]protocol.
 	defer g.mu.Unlock()
 	for _, fare := range fares {
 		answer, sent := answers[fare.ID]
-		if !sent || !isVerdict(answer) {
-			g.memory.hold(fare.ID, height+holdBlocks)
-		} else if err := g.record(*fare, Settled, answer); err != nil {
+		var err error
+		if sent && isVerdict(answer) {
+			err = g.record(*fare, Settled, answer)
+		} else if g.memory.hold(fare.ID, height+holdBlocks, !sent) {
+			err = g.record(*fare, Held, "")
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -184,3 +184,18 @@ func TestWithNoOfficeAGateTakesTheHeightFromTheOperator(t *testing.T) {
 		}
 	})
 }
+
+func TestAFareThatTookTheLastOfABalanceIsReportedOnceAsHeld(t *testing.T) {
+	inWorld(t, func(w *world) {
+		g := w.newGate()
+		w.with(func() {
+			w.mute = true
+			w.balances[riders()[0].Key()] = w.agency.Fare
+		})
+		g.expect(w.ride(0), atRisk)
+		w.with(func() { w.mute = false })
+		time.Sleep(10 * time.Minute)
+		w.expectCharges(1)
+		w.expectEvents(Sent, OpenedAtRisk, Passed, Held)
+	})
+}

@@ -141,6 +141,10 @@ func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.H
 		if f.openings > 0 {
 			f.hear(r.Code, height)
 		}
+	case gate.Held:
+		if f.openings > 0 {
+			f.lookBy(height + untilFinal)
+		}
 	case gate.Declined:
 		f.doubts -= min(1, f.doubts)
 		if f.doubts == 0 && f.openings == 0 && !f.paid {
