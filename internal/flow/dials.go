@@ -148,10 +148,25 @@ func (m *Machine) Closed(l *Line, now Time) {
 	}
 	l.down = l.state == dialling
 	l.connection = connection{}
-	// However many gateways are down, a gate in haste dials about five a second.
-	l.retryAt = now + m.jitter(doubled(leastSlack, l.closings, mostSlack*Time(max(len(m.lines), 2))))
-	l.redialAt = now + answerTime + time.Duration(m.random()*float64(deadTime))
+	// However many gateways are down, a gate in haste dials about five a second. One that is down
+	// alone may be back at once. Several are an outage, in which every gate dials, and which ends for all together.
+	others := m.downWith(l)
+	l.retryAt = now + m.jitter(doubled(leastSlack, l.closings+2*others, mostSlack*Time(max(len(m.lines), 2))))
+	l.redialAt = now + answerTime + time.Duration(m.random()*float64(deadTime*Time(1+min(others, 2))))
 	l.closings++
+}
+
+// downWith returns how many other lines are down, if l is and none is open.
+func (m *Machine) downWith(l *Line) (others int) {
+	if !l.down || slices.ContainsFunc(m.lines, (*Line).isOpen) {
+		return 0
+	}
+	for _, other := range m.lines {
+		if other.down && other != l {
+			others++
+		}
+	}
+	return others
 }
 
 // Connected reports whether a line is open, and none is being dialled for the first time.
