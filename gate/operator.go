@@ -77,16 +77,30 @@ func (g *Gate) setOutage(outage bool) {
 }
 
 func (g *Gate) watchOperator(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-g.doubt:
-		case <-time.After(about(watchInterval)):
-		}
+	for interval := watchInterval; idle(ctx, g.doubt, interval); {
 		g.probe(ctx)
 		g.followGateways()
+		interval = g.calmInterval()
+		if _, outage := g.link(); outage {
+			interval = watchInterval
+		}
 	}
+}
+
+// calmInterval is how often a task with nothing to do looks at the bulletin, which changes once in a round.
+func (g *Gate) calmInterval() time.Duration {
+	return max(watchInterval, g.config.Bulletin.Agency().Round()/2)
+}
+
+// idle waits for about so long, or until it is woken. It returns false if ctx has ended.
+func idle(ctx context.Context, wake <-chan struct{}, interval time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-wake:
+	case <-time.After(about(interval)):
+	}
+	return true
 }
 
 // probe finds out whether there is an outage, at no rider's expense.
