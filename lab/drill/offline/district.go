@@ -49,6 +49,7 @@ type District struct {
 	phones []phone // of the accounts Number, Number + Districts, and so on
 	posts  []*post // of the gates, likewise
 
+	ballast  []byte
 	cluster  *deploy.File
 	bulletin *gate.Bulletin
 	rushes   uint64
@@ -73,6 +74,7 @@ func (p *Plan) inCity(own int) int { return own*p.Districts + p.Number }
 // Populate makes the riders' keys, and returns them end to end.
 func (d *District) Populate(plan Plan, keys *[]byte) error {
 	d.Plan = plan
+	d.ballast = makeRoom(d.share(d.Gates))
 	d.phones = make([]phone, d.share(d.Riders))
 	*keys = make([]byte, len(d.phones)*protocol.KeySize)
 	d.eachPhone(func(own int, p *phone) {

@@ -19,8 +19,7 @@ import (
 // gatesPerDistrict keep under half a core busy, and open some 2,000 files.
 const gatesPerDistrict = 500
 
-// Most of a district's heap is its gates' disks, which Go would otherwise let grow to twice their size.
-var districtEnvironment = []string{districtVariable + "=1", "GOMAXPROCS=4", "GOGC=40", "GORACE=halt_on_error=1"}
+var districtEnvironment = []string{districtVariable + "=1", "GOMAXPROCS=4", "GORACE=halt_on_error=1"}
 
 type pipes struct {
 	io.Reader

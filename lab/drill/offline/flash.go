@@ -36,6 +36,9 @@ type flashFile struct {
 	pages  [][]byte // all synced
 	tail   []byte
 	synced int // of the tail
+
+	lastRead   []byte // page
+	lastNumber int
 }
 
 func newFlash() *flash { return &flash{dark: make(chan struct{}), files: map[string]*flashFile{}} }
@@ -118,19 +121,25 @@ func (f *flashFile) WriteAt(data []byte, offset int64) (int, error) {
 func (f *flashFile) ReadAt(buffer []byte, offset int64) (read int, err error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
-	var page [pageSize]byte
 	for at := int(offset); read < len(buffer); at = int(offset) + read {
 		if at/pageSize >= len(f.pages) {
 			read += copy(buffer[read:], f.tail[at-len(f.pages)*pageSize:])
 			break
 		}
-		_, _ = s2.Decode(page[:], f.pages[at/pageSize]) // Sync encoded it
-		read += copy(buffer[read:], page[at%pageSize:])
+		read += copy(buffer[read:], f.page(at / pageSize)[at%pageSize:])
 	}
 	if read < len(buffer) {
 		return read, io.EOF
 	}
 	return read, nil
+}
+
+func (f *flashFile) page(number int) []byte {
+	if f.lastRead == nil || f.lastNumber != number {
+		f.lastRead, _ = s2.Decode(f.lastRead, f.pages[number]) // Sync encoded it
+		f.lastNumber = number
+	}
+	return f.lastRead
 }
 
 func (f *flashFile) Size() (int64, error) {
