@@ -31,9 +31,9 @@ type keptAttempt struct {
 }
 
 type unsettledFare struct {
-	at        place
-	payer     fingerprint
-	expiry    protocol.Height
+	at     place
+	payer  fingerprint
+	expiry protocol.Height
 
 	// These are not replayed: after a restart the gate just looks again.
 	heldUntil protocol.Height

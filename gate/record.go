@@ -21,7 +21,7 @@ const (
 	Sent                          // an admit is about to leave, so the rider may be charged
 	Passed                        // the barrier has been told to open
 	Settled                       // the operator has given its verdict on a fare that was at risk
-	Held // the balance does not cover such a fare, perhaps because it is paid and the gate never learnt that
+	Held                          // the balance does not cover such a fare, perhaps because it is paid and the gate never learnt that
 )
 
 // maxReasonLength bounds a record's code, which may be a gateway's.
