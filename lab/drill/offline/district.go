@@ -74,7 +74,7 @@ func (p *Plan) inCity(own int) int { return own*p.Districts + p.Number }
 // Populate makes the riders' keys, and returns them end to end.
 func (d *District) Populate(plan Plan, keys *[]byte) error {
 	d.Plan = plan
-	d.ballast = makeRoom(d.share(d.Gates))
+	d.ballast = d.makeRoom()
 	d.phones = make([]phone, d.share(d.Riders))
 	*keys = make([]byte, len(d.phones)*protocol.KeySize)
 	d.eachPhone(func(own int, p *phone) {

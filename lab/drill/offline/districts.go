@@ -16,10 +16,11 @@ import (
 
 // This file is the city's side of its districts.
 
-// gatesPerDistrict keep under half a core busy, and open some 2,000 files.
-const gatesPerDistrict = 500
+// gatesPerDistrict keep a quarter of a core busy, and open some 1,000 files.
+const gatesPerDistrict = 250
 
-var districtEnvironment = []string{districtVariable + "=1", "GOMAXPROCS=4", "GORACE=halt_on_error=1"}
+// With more threads than one, a district spends much of its time waking them to find nothing to do (journal/decisions/305).
+var districtEnvironment = []string{districtVariable + "=1", "GOMAXPROCS=1", "GORACE=halt_on_error=1"}
 
 type pipes struct {
 	io.Reader
