@@ -78,7 +78,7 @@ func (r *reader) trace(id *protocol.Hash, trace *Trace) error {
 // which no other record matters. Most questions are about such a one, and a recent one.
 func (r *reader) traceQuickly(id *protocol.Hash, hints index.Range, trace *Trace) (done bool, err error) {
 	done = true
-	failure := r.indexes[byID].Sample(hints, func(hint index.Pair) bool {
+	failure := r.indexes[byID].Sample(hints, uint64(r.lastTraced), func(hint index.Pair) bool {
 		record := new(Record)
 		done, err = r.hintedRecord(address(hint.Value), record)
 		done = done && record.ID == *id && record.IsVerdict() && !record.Burned()
@@ -88,6 +88,7 @@ func (r *reader) traceQuickly(id *protocol.Hash, hints index.Range, trace *Trace
 		if done {
 			r.fillKeysOf(record)
 			trace.Outcome = record
+			r.lastTraced = address(hint.Value)
 		}
 		return !done && err == nil
 	})

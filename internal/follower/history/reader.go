@@ -9,6 +9,8 @@ import (
 type reader struct {
 	*History
 	page page
+	// lastTraced is where a request was last found. Those that are asked about together mostly ran at about the same time.
+	lastTraced address
 }
 
 func (h *History) reader() *reader { return &reader{History: h, page: page{number: -1}} }

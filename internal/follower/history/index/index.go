@@ -270,26 +270,40 @@ func (x *Index) Each(within Range, visit func(Pair) bool) error {
 	return merged(sources).each(visit)
 }
 
-// Sample visits the first pair in a range from each part of the index that has one, newest part first, for as long as
-// visit returns true. Unlike Each, it reads no run before it has to. It must not call the index.
-func (x *Index) Sample(within Range, visit func(Pair) bool) error {
+// Sample visits the first pair in a range from each part of the index that has one, for as long as visit returns true.
+// It begins with a run whose values span the likely one, if there is such a run, and then takes the newest part first.
+// Unlike Each, it reads no run before it has to. It must not call the index.
+func (x *Index) Sample(within Range, likely uint64, visit func(Pair) bool) error {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
+	first := slices.IndexFunc(x.runs, func(r *run) bool { return r.least <= likely && likely <= r.great })
+	if first >= 0 {
+		if more, err := x.runs[first].sample(within, visit); !more {
+			return err
+		}
+	}
 	for _, found := range x.immutable.find(x.fresh.find(nil, within), within) {
 		if !visit(found.pairs[0]) {
 			return nil
 		}
 	}
-	for _, r := range slices.Backward(x.runs) {
-		found, err := r.find(within)
-		if err == nil {
-			err = found.fill()
+	for i, r := range slices.Backward(x.runs) {
+		if i == first {
+			continue
 		}
-		if err != nil || len(found.pairs) > 0 && !visit(found.pairs[0]) {
+		if more, err := r.sample(within, visit); !more {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *run) sample(within Range, visit func(Pair) bool) (more bool, err error) {
+	found, err := r.find(within)
+	if err == nil {
+		err = found.fill()
+	}
+	return err == nil && (len(found.pairs) == 0 || visit(found.pairs[0])), err
 }
 
 // Close abandons any merges, and closes the files. It flushes nothing.
