@@ -156,13 +156,13 @@ func (m *Machine) Closed(l *Line, now Time) {
 	l.closings++
 }
 
-// downWith returns how many other lines are down, if l is and none is open.
+// downWith returns how many other lines have ended or failed to open, if l is and none is open.
 func (m *Machine) downWith(l *Line) (others int) {
 	if !l.down || slices.ContainsFunc(m.lines, (*Line).isOpen) {
 		return 0
 	}
 	for _, other := range m.lines {
-		if other.down && other != l {
+		if other.closings > 0 && other != l {
 			others++
 		}
 	}

@@ -1,0 +1,32 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAGateWhoseGatewaysAllRefuseDialsSeldom(t *testing.T) {
+	s := newScript("first", "standby", "third")
+	refuseFor := func(span time.Duration) (dials int) {
+		for end := s.now + span; s.now < end; s.now += ms {
+			s.Tick(s.now)
+			for _, l := range s.Output(s.now).Dials {
+				s.Closed(l, s.now)
+				dials++
+			}
+		}
+		return dials
+	}
+	s.Closed(s.lines[0], s.now)
+	s.Closed(s.lines[1], s.now)
+	s.Add(&Tap{Deadline: s.now + 400*ms}, s.now)
+	if dials := refuseFor(25 * ms); dials != 3 {
+		t.Errorf("it made %d dials at once, and has 3 gateways", dials)
+	}
+	if dials := refuseFor(375 * ms); dials == 0 || dials > 3 {
+		t.Errorf("it made %d more while a rider waited", dials)
+	}
+	if dials := refuseFor(time.Minute); dials < 15 || dials > 30 {
+		t.Errorf("it made %d in the next minute", dials)
+	}
+}
