@@ -16,11 +16,11 @@ import (
 
 // This file is the city's side of its districts.
 
-// gatesPerDistrict keep a quarter of a core busy, and open some 1,000 files.
-const gatesPerDistrict = 250
+// gatesPerDistrict keep about half a core busy, and open some 2,000 files.
+const gatesPerDistrict = 500
 
-// With more threads than one, a district spends much of its time waking them to find nothing to do (journal/decisions/305).
-var districtEnvironment = []string{districtVariable + "=1", "GOMAXPROCS=1", "GORACE=halt_on_error=1"}
+// One thread would be cheaper, but all of a district's riders would wait whenever it did (journal/decisions/305).
+var districtEnvironment = []string{districtVariable + "=1", "GOMAXPROCS=4", "GORACE=halt_on_error=1"}
 
 type pipes struct {
 	io.Reader

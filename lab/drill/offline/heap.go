@@ -6,10 +6,10 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/huge"
 )
 
-// A real gate collects its own garbage, in a millisecond. A district's collection takes fifty, and with little room
+// A real gate collects its own garbage, in a millisecond. A district's collection takes a hundred, and with little room
 // left the runtime makes the taps do that work. So a district has room for half a minute's garbage (journal/decisions/305).
 const (
-	garbagePerGate = 1 << 20
+	garbagePerGate = 1536 << 10
 	keptPerGate    = 2 << 20 // by the end of a full run, most of it the gate's disk
 	gcPercent      = 25
 )
