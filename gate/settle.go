@@ -22,11 +22,20 @@ const (
 	// operator kept it waiting. At five a second that begins to count at 15 ms (journal/decisions/170).
 	yieldFactor = 13
 	maxYield    = 30 * time.Second
+	// startTurns is the span in which the gates begin. An outage ends for all at once, and at first the gateways are busy with handshakes.
+	startTurns = 3
+
+	// A turn's fares leave in flights. Of those that come together on a new line, a gateway checks only four as a
+	// group, and one more for each 16 that it has confirmed. Any others cost it nine times as much (journal/decisions/305).
+	firstFlight, faresPerGrowth, largestFlight = 4, 16, 10
+	// flightsShare is the part of a turn in which they all leave, while the balances are fresh.
+	flightsShare = 32
 )
 
 // keepSettling sends the fares at risk to the operator, a few at a time.
 func (g *Gate) keepSettling(ctx context.Context) error {
 	var rest time.Duration
+	var tried int // since it resumed
 	for resuming := true; await.Sleep(ctx, rest); {
 		began := time.Now()
 		due := g.dueFares()
@@ -35,14 +44,16 @@ func (g *Gate) keepSettling(ctx context.Context) error {
 		case len(due) == 0:
 			resuming = true
 			rest = about(watchInterval)
-		case resuming: // an outage ends for all gates at once
+		case resuming:
 			resuming = false
-			rest = rand.N(pace)
+			tried = 0
+			rest = rand.N(startTurns * pace)
 		default:
-			waited, err := g.settle(ctx, due)
+			waited, err := g.settle(ctx, due, flights{size: min(firstFlight+tried/faresPerGrowth, largestFlight), within: pace / flightsShare})
 			if err != nil {
 				return err
 			}
+			tried += len(due)
 			// One slow turn may have met a passing stall, so a rest at most doubles.
 			rest = max(pace-time.Since(began), min(g.yield(due, waited), 2*max(pace, rest)))
 		}
@@ -77,7 +88,7 @@ func (g *Gate) dueFares() []dueFare {
 }
 
 // settle gives some fares a turn. It returns how long they waited, or 0 if none was sent, and fails only if the journal does.
-func (g *Gate) settle(ctx context.Context, due []dueFare) (waited time.Duration, err error) {
+func (g *Gate) settle(ctx context.Context, due []dueFare, in flights) (waited time.Duration, err error) {
 	fares, err := g.readTickets(due)
 	if err != nil {
 		return 0, err
@@ -91,13 +102,13 @@ func (g *Gate) settle(ctx context.Context, due []dueFare) (waited time.Duration,
 	}
 	chain := g.config.Bulletin.Agency().Chain
 	answers := map[protocol.Hash]protocol.Code{}
-	waited = sendAll(covered, answers, func(fare *entry, deadline time.Time, done func(protocol.Position, error)) {
+	waited = in.sendAll(covered, answers, func(fare *entry, deadline time.Time, done func(protocol.Position, error)) {
 		operator.SendAdmit(fare.ticket(chain), fare.attempt, deadline, done)
 	})
 	// An operator that has lost its disks answers no admit of an older ticket, but still collects it.
 	unanswered := slices.DeleteFunc(covered, func(fare *entry) bool { return answers[fare.ID] != protocol.OutcomeUnknown })
 	if len(unanswered) > 0 && ctx.Err() == nil {
-		waited = min(waited, sendAll(unanswered, answers, func(fare *entry, deadline time.Time, done func(protocol.Position, error)) {
+		waited = min(waited, in.sendAll(unanswered, answers, func(fare *entry, deadline time.Time, done func(protocol.Position, error)) {
 			operator.Send(fare.Payment.Encode(chain), deadline, done)
 		}))
 	}
@@ -150,17 +161,26 @@ func WorthSending[Fare any](
 	return worth, nil
 }
 
+// flights says how many fares leave together, and by when all have.
+type flights struct {
+	size   int
+	within time.Duration
+}
+
 // sendAll puts the answer to each fare in answers, and returns the median wait.
-func sendAll(fares []*entry, answers map[protocol.Hash]protocol.Code, send func(*entry, time.Time, func(protocol.Position, error))) time.Duration {
+func (f flights) sendAll(fares []*entry, answers map[protocol.Hash]protocol.Code, send func(*entry, time.Time, func(protocol.Position, error))) time.Duration {
 	if len(fares) == 0 {
 		return 0
 	}
-	began := time.Now()
 	waits := make([]time.Duration, len(fares))
 	codes := make([]protocol.Code, len(fares))
 	var pending sync.WaitGroup
 	pending.Add(len(fares))
 	for i, fare := range fares {
+		if i > 0 && i%f.size == 0 {
+			time.Sleep(f.within * time.Duration(f.size) / time.Duration(len(fares)))
+		}
+		began := time.Now()
 		send(fare, began.Add(questionTimeout), func(_ protocol.Position, err error) {
 			waits[i] = time.Since(began)
 			codes[i] = codeOf(err)

@@ -199,3 +199,27 @@ func TestAFareThatTookTheLastOfABalanceIsReportedOnceAsHeld(t *testing.T) {
 		w.expectEvents(Sent, OpenedAtRisk, Passed, Held)
 	})
 }
+
+func TestFaresLeaveInFlightsThatGrow(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.outage(w.newGate(), 180)
+		w.with(func() {
+			w.down = false
+			w.arrivals = nil
+		})
+		time.Sleep(2 * time.Minute)
+		w.expectCharges(180)
+		w.with(func() {
+			together := map[time.Time]int{}
+			for i, at := range w.arrivals {
+				if earlier := i - together[at]; together[at] >= 4+earlier/16 {
+					w.Fatalf("after %d fares, over %d left together", earlier, together[at])
+				}
+				together[at]++
+			}
+			if last := together[w.arrivals[179]]; last != 10 {
+				w.Errorf("the last flight had %d fares", last)
+			}
+		})
+	})
+}

@@ -29,6 +29,7 @@ type world struct {
 	balances  map[protocol.Key]protocol.Amount
 	charged   map[protocol.Hash]client.Attempt // 0 if it was collected
 	declines  int
+	arrivals  []time.Time   // of all taps
 	down      bool          // the operator hears nothing
 	mute      bool          // it executes taps, and no answer arrives
 	lostDisks bool          // it executes no admit
@@ -170,6 +171,7 @@ func (w *world) Send(request []byte, deadline time.Time, done func(protocol.Posi
 func (w *world) SendAdmit(encoded []byte, attempt client.Attempt, deadline time.Time, done func(protocol.Position, error)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.arrivals = append(w.arrivals, time.Now())
 	err := w.execute(encoded, attempt)
 	wait := w.delay
 	if w.mute || !isVerdict(codeOf(err)) {
