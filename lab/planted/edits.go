@@ -98,7 +98,7 @@ var edits = []edit{
 
 	{
 		promise: 109, bug: "a fare with no verdict is given up", test: "gate TestAFareIsKeptUntilItHasAVerdict",
-		file: "gate/settle.go", from: "!sent || !isVerdict(answer)", to: "!sent",
+		file: "gate/settle.go", from: "sent && isVerdict(answer)", to: "sent",
 	},
 	{
 		promise: 109, bug: "nothing is collected after lost disks", test: "gate TestAfterLostDisksFaresAreCollected",
