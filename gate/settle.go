@@ -22,8 +22,6 @@ const (
 	// operator kept it waiting. At five a second that begins to count at 15 ms (journal/decisions/170).
 	yieldFactor = 13
 	maxYield    = 30 * time.Second
-	// startTurns is the span in which the gates begin. An outage ends for all at once, and at first the gateways are busy with handshakes.
-	startTurns = 3
 
 	// A turn's fares leave in flights. Of those that come together on a new line, a gateway checks only four as a
 	// group, and one more for each 16 that it has confirmed. Any others cost it nine times as much (journal/decisions/305).
@@ -44,10 +42,10 @@ func (g *Gate) keepSettling(ctx context.Context) error {
 		case len(due) == 0:
 			resuming = true
 			rest = about(watchInterval)
-		case resuming:
+		case resuming: // an outage ends for all gates at once, and at first the gateways are busy with handshakes
 			resuming = false
 			tried = 0
-			rest = rand.N(startTurns * pace)
+			rest = rand.N(pace + g.config.Bulletin.Agency().Round())
 		default:
 			waited, err := g.settle(ctx, due, flights{size: min(firstFlight+tried/faresPerGrowth, largestFlight), within: pace / flightsShare})
 			if err != nil {
