@@ -25,18 +25,13 @@ func (g *gateway) verify(ctx context.Context) error {
 			return nil
 		}
 		group = g.nextGroup(group[:0])
-		g.passOn(&verifier, group)
+		g.uplink.checking(len(group))
+		if g.waiting() > 0 && g.uplink.groupSize() > 0 {
+			await.Wake(g.due) // for another verifier
+		}
+		g.uplink.send(g.dropForgeries(&verifier, group))
+		g.uplink.checking(-len(group))
 	}
-}
-
-// passOn checks a group, and hands the uplink what is genuine.
-func (g *gateway) passOn(verifier *protocol.Verifier, group []*tap) {
-	g.uplink.checking(len(group))
-	if g.waiting() > 0 && g.uplink.groupSize() > 0 {
-		await.Wake(g.due) // for another verifier
-	}
-	g.uplink.send(g.dropForgeries(verifier, group))
-	g.uplink.checking(-len(group))
 }
 
 // nextGroup fills an empty slice with the taps whose turn it is.
