@@ -78,6 +78,7 @@ func (r *run) boundGarbage() {
 		percent := min(max(100*garbageRoom/memory.HeapAlloc, 10), 400)
 		debug.SetGCPercent(int(percent))
 		if r.large() {
+			clear(r.History.Answers) // it has none yet, and this gives it memory
 			touchHeap(int(memory.HeapAlloc * percent / 100))
 		}
 	}
