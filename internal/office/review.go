@@ -104,7 +104,7 @@ func (o *Office) review(ctx context.Context, due turn, now moment) (map[errand][
 			c.delete(list)
 		}
 		for i, f := range fares {
-			if !f.isDue(now.height) { // a journal has struck it out meanwhile
+			if !f.isDue(now.height) { // the list is out of date, or has it twice
 				continue
 			}
 			if pruned := protocol.Height(status.GetPrunedHeight()); pruned > 0 && f.mayBeLostBelow(pruned, status.GetReceipts()[i]) {

@@ -43,48 +43,31 @@ func appendListed(ids []fareKey, list []byte) []fareKey {
 	return ids
 }
 
-// turn is the first few lists of the schedule, and those of their fares that are due.
-// Whoever gives each of those a later height deletes the lists, in the same change.
+// turn is the first few lists of the schedule, and their fares. Whoever gives
+// a later height to each of those that is due deletes the lists, in the same change.
 type turn struct {
 	lists [][]byte // their rows
 	ids   []fareKey
 }
 
 // due returns the next turn, which has no list if nothing is due by a height.
-func (b *books) due(height protocol.Height) (turn, error) {
-	lists, listed, err := b.firstLists(height)
-	if err != nil {
-		return turn{}, err
-	}
-	slices.SortFunc(listed, fareKey.compare)
-	listed = slices.Compact(listed)
-	fares, err := b.read(listed)
-	next := turn{lists: lists}
-	for i := range fares {
-		if fares[i].isDue(height) {
-			next.ids = append(next.ids, listed[i])
-		}
-	}
-	return next, err
-}
-
-func (b *books) firstLists(height protocol.Height) (lists [][]byte, listed []fareKey, err error) {
+func (b *books) due(height protocol.Height) (next turn, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	from := b.dueFrom
 	b.dueFrom = number(protocol.Never)
 	err = b.store.scan(tableDue, from, func(key, list []byte) bool {
-		if len(lists) == 0 {
+		if len(next.lists) == 0 {
 			b.dueFrom = slices.Clone(key)
 		}
 		if protocol.Height(binary.BigEndian.Uint64(key)) > height {
 			return false
 		}
-		lists = append(lists, tableDue.key(key))
-		listed = appendListed(listed, list)
-		return len(listed) < reviewBatch
+		next.lists = append(next.lists, tableDue.key(key))
+		next.ids = appendListed(next.ids, list)
+		return len(next.ids) < reviewBatch
 	})
-	return lists, listed, err
+	return next, err
 }
 
 // loadExposure counts each fare that is in the schedule once. No other has any exposure.

@@ -22,7 +22,7 @@ func TestAFareThatAGateHoldsIsLookedUpSoon(t *testing.T) {
 	}
 }
 
-func TestAFareThatIsInManyListsCountsOnceAndIsLookedUpOnlyWhenDue(t *testing.T) {
+func TestAFareThatIsInManyListsCountsOnceAndIsJudgedOnlyWhenDue(t *testing.T) {
 	w := newWorld(t)
 	payment := w.ticket(0)
 	w.journal(0, payment, gate.OpenedAtRisk, gate.Passed)
@@ -35,12 +35,11 @@ func TestAFareThatIsInManyListsCountsOnceAndIsLookedUpOnlyWhenDue(t *testing.T) 
 	if exposure := w.office.riders.exposure[0]; exposure != 1 {
 		t.Errorf("after a restart one ride counts as %d", exposure)
 	}
-	for wait, want := range map[protocol.Height]int{99: 0, 100: 1} {
-		if due := must(w.office.books.due(w.height + wait)); len(due.ids) != want {
-			t.Errorf("in %d blocks %d fares are due, want %d", wait, len(due.ids), want)
-		}
-	}
 	w.execute(payment)
+	w.pass(99)
+	w.expect(Figures{Unsettled: fares(1)})
+	w.pass(1)
+	w.expect(Figures{Paid: fares(1)})
 	w.pass(seldom)
 	w.expect(Figures{Paid: fares(1)})
 	if due := must(w.office.books.due(protocol.Never)); len(due.lists) != 0 {
