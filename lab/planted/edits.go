@@ -131,7 +131,7 @@ var edits = []edit{
 	},
 	{
 		promise: 110, bug: "any gate may report", test: "internal/office TestABadJournalChangesNothing",
-		file: "gate/upload.go", from: "case !isEnrolled(u.Gate):", to: "case false:",
+		file: "gate/upload.go", from: "!isEnrolled(gate)", to: "false",
 	},
 
 	{
@@ -213,7 +213,7 @@ var edits = []edit{
 
 	{
 		promise: 116, bug: "a refund waits for no gate", test: "internal/office TestARiderWhoWasKeptOutIsRefundedOnce",
-		file: "internal/office/fare.go", from: "(now.heard > expiry || waitedOut)", to: "(waitedOut || true)",
+		file: "internal/office/fare.go", from: "(now.heard > f.expiry || waitedOut)", to: "(waitedOut || true)",
 	},
 	{
 		promise: 116, bug: "a refund on the chain is not looked for", test: "internal/office TestARiderWhoWasKeptOutIsRefundedOnce",
@@ -233,7 +233,7 @@ var edits = []edit{
 	},
 	{
 		promise: 116, bug: "restored books refund at once", test: "internal/office TestBooksFromABackupRefundNothingWhileALostRefundCanStillRun",
-		file: "internal/office/fare.go", from: "return now.started > f.payment.Expiry && ", to: "return false && ",
+		file: "internal/office/fare.go", from: "return now.started > f.expiry && ", to: "return false && ",
 	},
 
 	{
@@ -251,7 +251,7 @@ var edits = []edit{
 	},
 	{
 		promise: 118, bug: "an office refunds while the payee can", test: "internal/office TestTheOfficeRefundsNothingWhileThePayeesRefundCanStillRun",
-		file: "internal/office/fare.go", from: "if f.dead && (now.heard", to: "if now.height > expiry && (now.heard",
+		file: "internal/office/fare.go", from: "if f.dead && (now.heard", to: "if now.height > f.expiry && (now.heard",
 	},
 
 	{
