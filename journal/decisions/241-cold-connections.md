@@ -19,4 +19,4 @@ A gate sends five to eleven taps a second, so nothing of its connection is still
 TLS's keys are found by reflection, by the names of three private fields. It reads pointers and no key. A test fails if the keys are no longer found. Only amd64 has the instruction written out.
 
 **A wrong guess:** adding up the misses promised 10 µs in the generator and 5 in the gateways. The prefetches themselves take 1.5 µs in each, probably in walks of the page tables, and the insides of maps are out of reach.
-So are the kernel's own misses, which are now the larger part.
+So are the kernel's own misses, which are now the larger part. [280](280-how-near-the-edge-is-to-its-floor.md) later found that most of the prefetches had no effect.
