@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"encoding/binary"
 	"io/fs"
 	"iter"
 	"math/rand/v2"
@@ -23,6 +24,7 @@ type rush struct {
 	seed    uint64
 	fares   int             // in each block
 	paid    []protocol.Hash // a sample
+	copied  int             // the sum of copiedBytes
 }
 
 func newRush(riders, fares int, changes ...func(*protocol.Genesis)) *rush {
@@ -40,6 +42,7 @@ func (r *rush) contents(blocks int) iter.Seq[[]*protocol.Tx] {
 		payees := rand.NewZipf(random, 1.1, 1, 17_999)
 		rides := make([]uint8, len(r.genesis.Keys))
 		r.paid = nil
+		r.copied = 0
 		var parent protocol.BatchRef
 		for range count {
 			var txs []*protocol.Tx
@@ -48,6 +51,7 @@ func (r *rush) contents(blocks int) iter.Seq[[]*protocol.Tx] {
 				for i := range min(left, loadBatch) {
 					op := drawFare(random, payees, rides)
 					builder.Add(&op)
+					r.copied += copiedBytes(&op)
 					if i%375 == 0 && op.Amount == 275 {
 						request := protocol.Request{Kind: op.Kind, From: r.genesis.Keys[op.From], To: r.genesis.Keys[op.To], Amount: op.Amount, Nonce: op.Nonce, Expiry: op.Expiry}
 						r.paid = append(r.paid, request.ID(r.genesis.Chain))
@@ -61,6 +65,16 @@ func (r *rush) contents(blocks int) iter.Seq[[]*protocol.Tx] {
 			}
 		}
 	}
+}
+
+// copiedBytes is what a history keeps of a fare's block: its ID, order, attempt, parties and amount.
+func copiedBytes(op *protocol.Op) int {
+	size := len(protocol.Hash{}) + 8 + 8
+	var room [binary.MaxVarintLen64]byte
+	for _, number := range []uint64{uint64(op.From), uint64(op.To), uint64(op.Amount)} {
+		size += binary.PutUvarint(room[:], number)
+	}
+	return size
 }
 
 func drawFare(random *rand.Rand, payees *rand.Zipf, rides []uint8) protocol.Op {
@@ -98,6 +112,7 @@ func benchmarkRush(b *testing.B, riders, fares int) {
 	b.ReportMetric(float64(len(settling)*fares)/l.wall.Seconds(), "fares/s")
 	b.ReportMetric(l.cpu.Seconds()*1e6/float64(len(settling)*fares), "cpu-µs/fare")
 	b.ReportMetric(float64(l.historyBytes())/float64(blocks*fares), "disk-B/fare")
+	b.ReportMetric(float64(l.historyBytes()-int64(r.copied))/float64(blocks*fares), "beside-block-B/fare")
 	b.ReportMetric(float64(len(r.paid))*1000/timed(func() {
 		for page := range slices.Chunk(r.paid, maxNames) {
 			for _, receipt := range must(l.core.Status(page, "")).Receipts {
