@@ -25,3 +25,7 @@ The table also used to confirm a ticket that had paid just before it expired. So
 
 Above 500 admits a second, a ticket that is shown again after it is final always needs a follower. At 30,000 a second it used to need none for ten more minutes.
 With no follower the answer is `outcome_unknown`, never a wrong one. A gate asks again, or treats it as any other tap with no verdict, within the agency's limits.
+
+## What it gains alone
+
+In one run each of `BenchmarkSteadyLoad`, memory for a payment that is not final fell from 94 bytes to 75, and the bytes that a replica writes for one from 437 to 411. [299](299-bytes-disks-and-restarts.md) has the method.
