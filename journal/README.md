@@ -149,6 +149,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [169](decisions/169-good-standing.md) | How does a gate with no operator know who may ride? |
 | [170](decisions/170-settling-behind-live-taps.md) | How do 9,000 gates settle an outage without causing another? |
 | [171](decisions/171-the-offices-store.md) | What holds the office's books? |
+| [304](decisions/304-what-a-fare-costs-the-office.md) | What does a fare cost the office? |
+| [305](decisions/305-why-live-taps-were-slow-in-a-drain.md) | Why were live taps slow in the drain? |
 | [176](decisions/176-when-a-ride-ends.md) | When does one ride end and the next begin, on a phone that hears nothing? |
 | [177](decisions/177-reading-a-ride-code.md) | Which library reads a ride code in the gate page? |
 | [178](decisions/178-a-real-phone-on-a-local-cluster.md) | How does a real phone join `kestrel up`? |
