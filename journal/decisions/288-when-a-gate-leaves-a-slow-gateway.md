@@ -36,9 +36,13 @@ With the starved gateway alone the longest wait is now 245 ms, and 399 with no s
 - **That comparing lines could do no harm.** On separate machines it sent taps to a spare line at the site that was lost, and to a standby that had died in the election and so had no slow answer to its name. That cost a few taps up to 0.7 s.
   The first was traced, and the second inferred from its times. A gate now avoids a silent line's site, turns to no line that owes an answer, and takes no election for a strain.
 - **That a tap should be late unless a newer one has had a verdict,** as in TCP's RACK. It gained little, and by reading it would copy a bulk sender's whole backlog.
-- **That replacing rules would shorten the gate.** See below.
+- **That replacing rules would shorten the gate.** It grew by 24 lines. Without tests, `client/gate*` and `internal/flow` have 1,615 lines and 22 constants, against the release's 1,337 and 30.
+  With `internal/gateway` that is 3,641 and 67, against 3,162 and 74. So the aim of fewer constants is met, and that of fewer lines is missed.
 
 ## What it costs
 
 Where every verdict varies by tens of milliseconds, gates change lines for nothing, and try their way back. In a simulation of that, at the national rate for each gate, they sent 23% more copies than taps, against 11 to 14% before.
 After a site's loss up to 3% of them dialled, against none. A gate with no standby opens a second line at its first `busy`.
+
+A late draft and the old gate each ran once, side by side on eight cores each. On the narrow link of [147](147-gates-on-a-full-link.md) they were level: 18 seconds of 84 had a wait over 500 ms, against 15.
+**In `stress overload` the draft was worse:** it served 31,400 taps a second in time against 37,600, and 47% of the rest heard `busy` against 64%. The gate's window has been changed for overloads since (5f7b7106).
