@@ -6,3 +6,7 @@ With the changes of [288](288-when-a-gate-leaves-a-slow-gateway.md) and [289](28
 does losing the site with both leaders cost any tap 500 ms? What does a starved gateway cost, alone and beside that loss? Is the quiet p99 within 50 ms?
 
 One machine's cores are full at that rate before any fault. The 31 machines of [248](248-what-a-lost-site-adds.md) are the fewest that compare with its runs.
+
+## A second question
+
+The gate's window and how nodes store things changed while the first run was under way. Does the newer code, on the same machines and through the same faults, cost riders more?
