@@ -23,7 +23,7 @@ The cause was found by reading, and reproduced in a test. The real gates' messag
 Trust and a race each last for 250 ms at most.
 
 Pinging every 250 or 500 ms, and not every second, was tried first. In a long stall either sends more pings than `TestGatesAddLittleToTroubleThatAllGatewaysShare` allows.
-So a gate that has a slow tap **and no token** can still take a second to find its gateway dead.
+So a gate that had a slow tap **and no token** could still take a second to find its gateway dead. Since [288](../decisions/288-when-a-gate-leaves-a-slow-gateway.md) that needs the line to be ill too, or a strain.
 
 ## Cost
 
