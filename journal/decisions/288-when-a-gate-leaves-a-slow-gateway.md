@@ -45,4 +45,4 @@ Where every verdict varies by tens of milliseconds, gates change lines for nothi
 After a site's loss up to 3% of them dialled, against none. A gate with no standby opens a second line at its first `busy`.
 
 A late draft and the old gate each ran once, side by side on eight cores each. On the narrow link of [147](147-gates-on-a-full-link.md) they were level: 18 seconds of 84 had a wait over 500 ms, against 15.
-**In `stress overload` the draft was worse:** it served 31,400 taps a second in time against 37,600, and 47% of the rest heard `busy` against 64%. The gate's window has been changed for overloads since (5f7b7106).
+**In `stress overload` the draft was worse:** it served 31,400 taps a second in time against 37,600, and 47% of the rest heard `busy` against 64%. With the window of 5f7b7106, two more pairs were level: 30,900 and 40,200 against the old gate's 32,000 and 39,400.
