@@ -45,7 +45,7 @@ func (g *Gate) keepSettling(ctx context.Context) error {
 		case resuming: // an outage ends for all gates at once, and at first the gateways are busy with handshakes
 			resuming = false
 			tried = 0
-			rest = rand.N(pace + g.config.Bulletin.Agency().Round())
+			rest = rand.N(pace + min(2*pace, g.config.Bulletin.Agency().Round()))
 		default:
 			waited, err := g.settle(ctx, due, flights{size: min(firstFlight+tried/faresPerGrowth, largestFlight), within: pace / flightsShare})
 			if err != nil {
