@@ -35,7 +35,7 @@ type Load func(context.Context) (*protocol.Block, error)
 // Replayer is a chain as far as it has been checked. After an error it must not be used.
 type Replayer struct {
 	genesis *account.Genesis
-	run     parallel.Runner // for signatures, of which the oldest block's are awaited first
+	run     parallel.Runner
 	bridge  *bridge.Bridge
 	engine  *settlement.Engine
 
@@ -51,8 +51,8 @@ type Replayer struct {
 
 // New returns a replayer at block 0.
 func New(genesis *account.Genesis, workers int) *Replayer {
-	r := &Replayer{genesis: genesis, run: parallel.Shared(workers)}
-	r.engine = settlement.NewEngine(settlement.Genesis(genesis), parallel.Workers(workers))
+	r := &Replayer{genesis: genesis, run: parallel.Workers(workers)}
+	r.engine = settlement.NewEngine(settlement.Genesis(genesis), r.run)
 	r.commitments[0] = r.engine.Commit()
 	r.bridge = bridge.New(genesis, r.commitments[0], &bridge.Bits{})
 	r.keys = r.engine.State.Clone()

@@ -39,27 +39,6 @@ func Workers(count int) Runner {
 	}
 }
 
-// Shared returns a Runner whose calls have count goroutines among them, and start their jobs in the order in which they came.
-// So the oldest call ends first, and other work on the same cores waits for one job at most.
-func Shared(count int) Runner {
-	starting := make(chan struct{}, 1) // a lock that is taken strictly in turn
-	running := make(chan struct{}, max(count, 1))
-	return func(n int, job func(i int)) {
-		var jobs sync.WaitGroup
-		starting <- struct{}{}
-		for i := range n {
-			running <- struct{}{}
-			jobs.Go(func() {
-				runtime.Gosched() // or it would go ahead of all that waits for a core
-				job(i)
-				<-running
-			})
-		}
-		<-starting
-		jobs.Wait()
-	}
-}
-
 // EveryCore returns a Runner for work that has the machine to itself.
 func EveryCore() Runner { return Workers(runtime.GOMAXPROCS(0)) }
 
