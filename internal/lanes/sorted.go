@@ -67,7 +67,7 @@ func (c *curve) sortedSumVanishes(terms []term, short int) bool {
 // recordAll makes the records, and reports whether all points are on the curve.
 func (c *curve) recordAll(terms []term) bool {
 	c.records = resize(c.records, len(terms)+2*width)
-	c.records[0] = record{yPlusX: [5]uint64{1}, yMinusX: [5]uint64{1}}
+	c.records[0] = record{yPlusX: [5]uint64{1}, yMinusX: [5]uint64{1}, xy2d: [5]uint64{0}}
 	rest := c.records[width:]
 	for some := range slices.Chunk(terms, stride*width) {
 		if !c.decodeAll(some) {
