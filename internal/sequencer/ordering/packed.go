@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/fields"
-	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -73,8 +72,6 @@ func (p *Prepared) unpack(genesis *account.Genesis, packed []byte) error {
 		d.Require(hint <= uint64(len(genesis.Balances)))
 		if hint == 0 {
 			copy(key[:], d.Fixed(len(key)))
-		} else if !d.Failed() {
-			warm.Value(&genesis.Keys[hint-1])
 		}
 		return account.Hint(hint)
 	}
@@ -95,7 +92,7 @@ func (p *Prepared) unpack(genesis *account.Genesis, packed []byte) error {
 	if d.Failed() {
 		return errBadPacking
 	}
-	for i := range p.taps { // in a loop of its own, so that the keys have had time to come
+	for i := range p.taps { // in a loop of its own, so that the cache misses overlap
 		if from := p.facts[i].parties.From; from != 0 {
 			p.taps[i].Request.From = genesis.Keys[from.Index()]
 		}
