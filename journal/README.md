@@ -205,6 +205,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [248](decisions/248-what-a-lost-site-adds.md) | What does the loss of a site add, and how much of it is needed? |
 | [274](decisions/274-the-rush-hour-without-its-stalls.md) | Does one machine carry the national rush hour, now that its stalls are gone? |
 | [280](decisions/280-how-near-the-edge-is-to-its-floor.md) | Can a tap cost the gateways and the generator half as much? |
+| [284](decisions/284-a-whole-batch-at-once.md) | How does a node verify a whole batch more cheaply? |
+| [285](decisions/285-what-a-block-costs-a-node.md) | What in executing and hashing a block is not the work itself? |
+| [286](decisions/286-what-stops-the-rush-hours-rows.md) | What stops replicas, base nodes and followers short of the rush hour's targets? |
 | [288](decisions/288-when-a-gate-leaves-a-slow-gateway.md) | When should a gate leave a gateway that is slow, and not dead? |
 | [289](decisions/289-from-an-election-to-the-last-answer.md) | Where does the time go between an election and the last late answer? |
 | [290](decisions/290-a-lost-site-at-full-size-again.md) | Does a lost site now cost no tap 500 ms? |

@@ -29,7 +29,7 @@ Thirty-two at a time took 127 and 117. 4 gains little, as [244](244-what-stalls-
 And that taking a field's address reads nothing: Go checks the pointer by loading through it, which cost 0.7 µs over a cluster.
 
 Not timed by themselves, with what they took in the cluster's profile: a batch that is one group is no longer decoded to be cut (0.3 µs), a base node's receipts get no keys (0.4),
-and replicas and base nodes prefetch the slots of their tables and the keys of packed taps (1.2, of which some remains).
+and replicas and base nodes prefetch the slots of their tables (0.8, of which some remains).
 
 ## What is left
 
