@@ -44,3 +44,8 @@ A search for repeated lines found little but imports and generated code. Every o
 
 **One redesign could take some hundreds more.** If `vouch` minted a new bootstrap ID, as `regroup` does, invariants 11 and 12 would be needless. It was not built. It changes a released procedure, and a majority of old disks
 would no longer be outranked. An internal review put the saving at about 500 lines with base's share, which is still not enough.
+
+## A second look
+
+At 91beb60f it has 7,757 lines by the same count. A second reading, of all but the writing half of `wal`, found no function that only tests call, and only a few lines that two callers could share.
+Nothing was changed for so little. The goal is still missed, by 1,139 lines.
