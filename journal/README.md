@@ -192,6 +192,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [252](decisions/252-where-a-restart-goes.md) | Where does a replica's restart go, and its memory? |
 | [253](decisions/253-what-the-extra-lines-of-raft-buy.md) | Can `raft` be smaller than it was at a67a205? |
 | [254](decisions/254-a-leader-that-is-short-of-cores.md) | Can the judge catch a leader that is short of cores? |
+| [292](decisions/292-the-table-of-faults.md) | Which of the targets for faults are met? |
+| [293](decisions/293-who-should-shed-an-overload.md) | Who should shed an overload, the gateway or the gate? |
+| [294](decisions/294-what-taps-wait-for-after-a-power-cut.md) | What do taps wait for when every node starts at once? |
 | [235](decisions/235-what-belongs-in-the-manual.md) | What belongs in the manual? |
 | [232](decisions/232-a-national-rush-hour-at-three-sites.md) | Does a national rush hour survive the loss of a site? |
 | [244](decisions/244-what-stalls-the-national-rush-hour.md) | What stalls one machine in the national rush hour? |
