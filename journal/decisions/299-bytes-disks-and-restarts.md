@@ -5,8 +5,8 @@
 | Bytes written for a payment by all ten nodes, at a high rate | 2,500-3,400 | 1,500 | 2,125 | **Missed.** Six nodes still write both a log and a batch |
 | A follower's disk for a payment, beside its block | 183 | 30 | 24.5 | Met |
 | A replica's memory for a payment that is not final | 178 | 60 | 49 | Met |
-| A replica's restart at 30,000 a second | up to 10 s | 3 s | median 2.5, worst 3.02 | **Missed by one of seven** ([297](297-writing-the-final-state-once.md)), with its load unpaced, which lengthens the log |
-| The same in a rebase | 31 s | 3 s | median 4.0, worst 4.4 | **Not shown.** Those three had shared cores at a load of over 100, where the code before these changes took 6.9 and 7.7 |
+| A replica's restart at 30,000 a second | up to 10 s | 3 s | median 2.2, worst 2.6 | Met in three. After an unpaced load, which lengthens the log, one of seven took 3.02 ([297](297-writing-the-final-state-once.md)) |
+| The same in a rebase | 31 s | 3 s | median 2.2, worst 3.4 | **Missed by one of three.** Restoring took at most 1.2 s. The rest is opening the log, and replaying the commands since the snapshot |
 | An emptied base node serves again, on a chain ten times as old | grew with age | within 20% | 286 ms, and 255 | Met in [193](193-serving-before-the-old-blocks.md), and not timed again |
 
 ## All ten nodes
@@ -47,6 +47,13 @@ With all three it would be about 1,570.
 | [short IDs](298-short-ids.md) | 49 | 763 | 334 |
 
 Each sync writes a page again, and a busier machine makes fewer, so the last column is good to some tens of bytes.
+
+The restarts are from that benchmark with `-steady.blocks 20`, old and new side by side on eight cores each of their own. They leave out reading the genesis.
+
+| Median and worst of three, s | Old | New |
+| --- | --- | --- |
+| A restart | 2.01, 2.44 | 2.17, 2.56 |
+| The same in a rebase | 4.45, 4.59 | 2.22, 3.38 |
 
 ## A follower
 
