@@ -252,5 +252,6 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [236](incidents/236-review-of-the-promises-with-tests-of-their-own.md) | Faults that were planted in gates and the office showed eight gaps in their tests |
 | [271](incidents/271-review-of-direct-writes-and-a-lost-site.md) | An old seed showed that a quicker failover had made gates stay with a dead gateway |
 | [275](incidents/275-a-slow-drill-and-a-starved-test.md) | The offline drill's test seemed to hang, and the search for it starved another |
+| [308](incidents/308-review-of-the-last-changes-to-storage.md) | `promisecheck` could not have seen a gate that stayed stuck |
 | [210](incidents/210-the-go-tests-failed-now-and-then.md) | The Go tests failed now and then, and three times the product was at fault |
 | [214](incidents/214-the-pages-tests-failed-now-and-then.md) | The pages' tests failed now and then, and one was right: a second tab was told it had paid |
