@@ -21,13 +21,14 @@ var errFeedMoved = errors.New("the machine has moved to another place in the que
 // from fixed blocks, and so 24 blocks before they are eligible. Standbys read them too,
 // so that one which is elected has nothing to ask the base chain before it confirms.
 //
-// Invariant: entries are those from index end.Next−len(entries) up to end.Next.
+// Invariant: pages have the entries from index end.Next−held up to end.Next, and none is empty.
 type feed struct {
-	mu      sync.Mutex
-	entries []protocol.Entry // the elements never change
-	end     ordering.Cursor
-	moves   uint64 // how often end has been moved other than by a page
-	ended   bool   // the subscription has ended, and no page has come since
+	mu    sync.Mutex
+	pages [][]protocol.Entry // as they came: one slice of them all would be copied whole every few pages
+	held  int
+	end   ordering.Cursor
+	moves uint64 // how often end has been moved other than by a page
+	ended bool   // the subscription has ended, and no page has come since
 	// ordersFrom is as in ordering.Step. It comes with the pages, and so from a fixed block.
 	ordersFrom protocol.Height
 
@@ -41,7 +42,7 @@ func (f *feed) changed() {
 	f.changes.set(f.version)
 }
 
-func (f *feed) start() protocol.QueueIndex { return f.end.Next - protocol.QueueIndex(len(f.entries)) }
+func (f *feed) start() protocol.QueueIndex { return f.end.Next - protocol.QueueIndex(f.held) }
 
 // follow lets go of what the machine has. It starts afresh if the machine has got ahead,
 // as a standby's may, or has gone back, as one does that rewinds to a checkpoint.
@@ -50,14 +51,20 @@ func (f *feed) follow(known ordering.Cursor) {
 	defer f.mu.Unlock()
 	defer f.changed()
 	if known.Next < f.start() || known.Next > f.end.Next || known.Through > f.end.Through {
-		f.entries = nil
+		f.pages = nil
+		f.held = 0
 		f.end = known
 		f.moves++
 		return
 	}
-	f.entries = f.entries[known.Next-f.start():]
-	if len(f.entries) == 0 {
-		f.entries = nil
+	for f.start() < known.Next {
+		passed := min(int(known.Next-f.start()), len(f.pages[0]))
+		f.held -= passed
+		f.pages[0] = f.pages[0][passed:]
+		if len(f.pages[0]) == 0 {
+			f.pages[0] = nil
+			f.pages = f.pages[1:]
+		}
 	}
 }
 
@@ -69,12 +76,18 @@ func (f *feed) peek(from ordering.Cursor, upTo protocol.Height, limit int) ([]pr
 	if from.Next != f.start() {
 		return nil, from.Through
 	}
-	count := min(limit, sort.Search(len(f.entries), func(i int) bool { return f.entries[i].Height > upTo }))
+	var taken [][]protocol.Entry
 	through := min(upTo, f.end.Through)
-	if count < len(f.entries) {
-		through = min(through, f.entries[count].Height-1)
+	for _, page := range f.pages {
+		count := min(limit, sort.Search(len(page), func(i int) bool { return page[i].Height > upTo }))
+		taken = append(taken, page[:count])
+		limit -= count
+		if count < len(page) {
+			through = min(through, page[count].Height-1)
+			break
+		}
 	}
-	return slices.Clip(f.entries[:count]), max(through, from.Through)
+	return slices.Concat(taken...), max(through, from.Through)
 }
 
 // ordersBegin returns the height from which orders run, or 0 if no page has named one.
@@ -95,7 +108,7 @@ func (f *feed) endsBelow(height protocol.Height) bool {
 func (f *feed) reach() (through protocol.Height, full bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.end.Through, len(f.entries) >= feedEntries
+	return f.end.Through, f.held >= feedEntries
 }
 
 func (f *feed) place() (end ordering.Cursor, moves uint64) {
@@ -111,10 +124,13 @@ func (f *feed) add(moves uint64, page client.QueuePage) (taken bool, err error) 
 	if moves != f.moves {
 		return false, errFeedMoved
 	}
-	if len(f.entries) >= feedEntries {
+	if f.held >= feedEntries {
 		return false, nil
 	}
-	f.entries = append(f.entries, page.Entries...)
+	if len(page.Entries) > 0 {
+		f.pages = append(f.pages, page.Entries)
+		f.held += len(page.Entries)
+	}
 	f.end = ordering.Cursor{Through: max(f.end.Through, page.Through), Next: f.end.Next + protocol.QueueIndex(len(page.Entries))}
 	if page.OrdersFrom != protocol.Never {
 		f.ordersFrom = page.OrdersFrom

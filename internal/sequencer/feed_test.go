@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -49,5 +50,35 @@ func TestTheFeedReadsOnlySoFarAheadAndFollowsTheMachine(t *testing.T) {
 	err := s.readQueue(t.Context())
 	if end, _ := s.feed.place(); err != errFeedMoved || len(moves) > 0 || end != at {
 		t.Fatalf("the subscription ended with %v, and the next would start at %+v", err, end)
+	}
+}
+
+func TestTheFeedCopiesNoPageAndAnswersAcrossThem(t *testing.T) {
+	var f feed
+	var queue []protocol.Entry
+	for i, height := range []protocol.Height{1, 1, 2, 2, 2, 4, 5, 5} {
+		queue = append(queue, protocol.Entry{Height: height, Request: protocol.Request{Nonce: protocol.Nonce(i)}})
+	}
+	for _, page := range []client.QueuePage{{Entries: queue[:3], Through: 1}, {Entries: queue[3:5], Through: 2}, {Through: 3}, {Entries: queue[5:], Through: 6}} {
+		if taken, err := f.add(0, page); !taken || &f.pages[0][0] != &queue[0] {
+			t.Fatalf("a page was copied, or not taken: %v", err)
+		}
+	}
+	for _, c := range []struct {
+		from, to, limit int
+		upTo, through   protocol.Height
+	}{
+		{from: 0, to: 8, limit: 9, upTo: 9, through: 6},
+		{from: 0, to: 3, limit: 3, upTo: 9, through: 1},
+		{from: 1, to: 5, limit: 4, upTo: 9, through: 3},
+		{from: 4, to: 6, limit: 9, upTo: 4, through: 4},
+		{from: 5, to: 5, limit: 9, upTo: 3, through: 3},
+		{from: 8, to: 8, limit: 9, upTo: 9, through: 6},
+	} {
+		at := ordering.Cursor{Next: protocol.QueueIndex(c.from)}
+		f.follow(at)
+		if entries, through := f.peek(at, c.upTo, c.limit); !slices.Equal(entries, queue[c.from:c.to]) || through != c.through {
+			t.Errorf("%+v gives %d entries, through block %d", c, len(entries), through)
+		}
 	}
 }
