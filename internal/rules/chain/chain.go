@@ -99,7 +99,7 @@ func (c *Chain) FixedBalance(key *protocol.Key) protocol.Amount {
 func (c *Chain) Recent() []*protocol.Block { return slices.Clip(c.recent) }
 
 // Waiting returns how many transactions are in the mempool.
-func (c *Chain) Waiting() int { return len(c.mempool.ids) }
+func (c *Chain) Waiting() int { return c.mempool.ids.count }
 
 // NextBlockTxs returns about how many of them the next block would take.
 func (c *Chain) NextBlockTxs() (count int) {

@@ -45,25 +45,21 @@ type mempool struct {
 	room  [bridge.Lanes]int
 	lanes [bridge.Lanes]lane
 
-	ids        map[protocol.Hash]struct{}
-	burns      map[protocol.BurnIndex]struct{} // that have a claim waiting
+	ids        steadyMap[protocol.Hash, struct{}]
+	burns      steadyMap[protocol.BurnIndex, struct{}] // that have a claim waiting
 	batchBytes int
 	arrivals   uint64
 }
 
 func newMempool(space *protocol.Space) *mempool {
-	p := &mempool{space: space, ids: map[protocol.Hash]struct{}{}, burns: map[protocol.BurnIndex]struct{}{}}
+	p := &mempool{space: space}
 	for i, share := range bridge.Shares(space) {
 		p.room[i] = min(mempoolBlocks*share, max(wideLaneBlocks*share, wideLane))
-		p.lanes[i].lines = map[owner]*line{}
 	}
 	return p
 }
 
-func (p *mempool) has(id protocol.Hash) bool {
-	_, waiting := p.ids[id]
-	return waiting
-}
+func (p *mempool) has(id protocol.Hash) bool { return p.ids.has(id) }
 
 // placement is where a new item would go.
 type placement struct {
@@ -112,15 +108,12 @@ func (p *mempool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) 
 // batchRoom bounds the bytes of all the waiting batches but the last.
 func (p *mempool) batchRoom() int { return mempoolBlocks * int(p.space.BatchBytes) }
 
-func (p *mempool) isClaimed(burn protocol.BurnIndex) bool {
-	_, waiting := p.burns[burn]
-	return waiting
-}
+func (p *mempool) isClaimed(burn protocol.BurnIndex) bool { return p.burns.has(burn) }
 
 // lineOf returns the line of a transaction's owner, or a new one that is in no lane.
 func (p *mempool) lineOf(tx *protocol.Tx, tip *bridge.Bridge) *line {
 	owner := ownerOf(tx)
-	found := p.lanes[bridge.LaneOf(tx.Kind)].lines[owner]
+	found := p.lanes[bridge.LaneOf(tx.Kind)].lines.get(owner)
 	if found == nil {
 		found = &line{owner: owner}
 		found.locate(tip)
@@ -154,9 +147,9 @@ func (p *mempool) add(to *line, it item) {
 	it.arrival = p.arrivals
 	p.arrivals++
 	p.lanes[bridge.LaneOf(it.tx.Kind)].push(to, &it)
-	p.ids[it.tx.ID] = struct{}{}
+	p.ids.set(it.tx.ID, struct{}{})
 	if it.tx.Claim != nil {
-		p.burns[it.tx.Claim.Index] = struct{}{}
+		p.burns.set(it.tx.Claim.Index, struct{}{})
 	}
 	if it.tx.Batch != nil {
 		p.batchBytes += len(it.tx.Encoded)
@@ -166,9 +159,9 @@ func (p *mempool) add(to *line, it item) {
 // release stops counting an item.
 func (p *mempool) release(it *item) {
 	it.gone = true
-	delete(p.ids, it.tx.ID)
+	p.ids.delete(it.tx.ID)
 	if it.tx.Claim != nil {
-		delete(p.burns, it.tx.Claim.Index)
+		p.burns.delete(it.tx.Claim.Index)
 	}
 	if it.tx.Batch != nil {
 		p.batchBytes -= len(it.tx.Encoded)
@@ -322,7 +315,7 @@ func inArrivalOrder(items iter.Seq[*item], match func(*item) bool) (matched []*i
 
 // items returns a copy of every item, in no particular order.
 func (p *mempool) items() []item {
-	items := make([]item, 0, len(p.ids))
+	items := make([]item, 0, p.ids.count)
 	for kind := range p.lanes {
 		for it := range p.lanes[kind].all {
 			items = append(items, *it)
