@@ -118,3 +118,23 @@ func TestASoleNodeGoesOnWithoutItsArchive(t *testing.T) {
 	n.mine(n.exit(bob))
 	n.expectHistory(0, n.fixedNow())
 }
+
+func TestAShelvedBlockThatHasRottedComesFromAPeer(t *testing.T) {
+	const crowd = 1100
+	n := startNaming(t, 2)
+	var txs [][]byte
+	for range crowd {
+		txs = append(txs, n.transfer(1))
+	}
+	height := n.mine(txs...)[0].Height
+	n.eventually("its shelving", func() bool { return len(n.files(0, "archive/shelved")) > 0 })
+	n.eventually("its stub", func() bool {
+		n.reach(n.tip().Height + 1)
+		return len(n.inside(0).View().Shelf) > 0
+	})
+	n.expectHistory(0, n.tip())
+	n.check(os.Truncate(n.files(0, "archive/*.bodies")[0], 100))
+	n.reach(height + protocol.MaxReorgDepth)
+	n.expectHistory(0, n.tip())
+	n.expectBalance(n.only(0), bob, funds+crowd)
+}

@@ -105,12 +105,18 @@ func (a *Archive) Piece(height protocol.Height, offset, limit int) (piece []byte
 	if err != nil {
 		return nil, 0, err
 	}
-	if offset < protocol.HeaderSize {
-		piece = s.header.Append(nil)[offset:]
-		piece = piece[:min(len(piece), limit)]
-	}
+	piece = headerPiece(&s.header, offset, limit)
 	piece, err = a.read(piece, &s, s.body(), max(0, offset-protocol.HeaderSize), limit-len(piece))
 	return piece, protocol.HeaderSize + int(s.size), err
+}
+
+// headerPiece returns as much of a piece as lies in the block's header.
+func headerPiece(header *protocol.Header, offset, limit int) []byte {
+	if offset >= protocol.HeaderSize {
+		return nil
+	}
+	piece := header.Append(nil)[offset:]
+	return piece[:min(len(piece), limit)]
 }
 
 // Entries returns up to limit bytes, from an offset on, of what EncodeEntries gives for a
@@ -125,6 +131,13 @@ func (a *Archive) Entries(height protocol.Height, offset, limit int) ([]byte, er
 
 // EncodeEntries returns the encodings of a block's entries, one after another.
 func EncodeEntries(block *protocol.Block) (encoded []byte) {
+	count := 0
+	for _, tx := range block.Txs {
+		if tx.Kind.Queued() {
+			count++
+		}
+	}
+	encoded = slices.Grow(encoded, count*protocol.EntrySize)
 	for _, tx := range block.Txs {
 		if tx.Kind.Queued() {
 			entry := protocol.Entry{Height: block.Height, Request: *tx.Request}

@@ -143,3 +143,40 @@ func TestAPruneThatIsCutShortLeavesNoHole(t *testing.T) {
 		}
 	}
 }
+
+func TestAShelvedBlockIsWrittenAgainOnlyIfItsCopyIsNotSound(t *testing.T) {
+	block := stagedBlock(1, 0)
+	for failing, finished := 1, false; !finished; failing++ {
+		changes := 0
+		dir := &disktest.Disk{Fault: func() error {
+			changes++
+			if changes >= failing {
+				return syscall.ENOSPC
+			}
+			return nil
+		}}
+		first, err := New(dir).Shelve(block)
+		finished = err == nil
+		dir.Fault = nil
+		for name, after := range map[string]*disktest.Disk{"a power cut": dir.Synced(), "a restart": dir} {
+			a := New(after)
+			place, err := a.Shelve(block)
+			if encoded, _, readErr := a.ShelvedPiece(block.Header, place, 0, maxBodySize); !bytes.Equal(encoded, block.Encode()) {
+				t.Fatalf("after change %d failed, and %s: %v", failing, name, errors.Join(err, readErr))
+			}
+			if finished && after == dir && place != first {
+				t.Errorf("a restart moved the block from %+v to %+v", first, place)
+			}
+			err = a.update(BodiesName(1), func(bodies disk.File) error {
+				_, err := bodies.WriteAt([]byte{0xff}, place.Offset+pageSize)
+				return err
+			})
+			if _, _, readErr := a.ShelvedPiece(block.Header, place, 0, maxBodySize); err != nil || !errors.Is(readErr, ErrMissing) {
+				t.Fatalf("a copy that has rotted gives %v, %v", readErr, err)
+			}
+			if again, err := New(after).Shelve(block); err != nil || again == place {
+				t.Errorf("a copy that has rotted was used again: %v", err)
+			}
+		}
+	}
+}

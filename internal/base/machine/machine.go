@@ -53,6 +53,7 @@ type Machine struct {
 	snapshotted protocol.Height // its fixed block, at level 2
 
 	settler *settler
+	shelver shelver
 	waiters waiters.List
 	own     OwnProposals
 	view    atomic.Pointer[View]
@@ -71,6 +72,7 @@ type Machine struct {
 	// goroutine. Blocks and headers need no lock: they are read from the view.
 	tipLock sync.RWMutex
 	chain   *chain.Chain
+	shelf   store.Shelf // those of its recent blocks that are stubs
 	paid    *nullifiers.Set
 	posted  atomic.Pointer[postedBlocks] // changes with the tip, and is not replicated
 	reorgs  []ReorgAnswer                // oldest first
@@ -133,7 +135,7 @@ func New(running context.Context, halt context.CancelCauseFunc, cfg Config) *Mac
 
 // Parts returns the machine's goroutines. It is called once, before any command.
 func (m *Machine) Parts() []func(context.Context) error {
-	return []func(context.Context) error{m.settler.run, m.verifyPosted(), m.indexPosted}
+	return []func(context.Context) error{m.settler.run, m.verifyPosted(), m.indexPosted, m.shelveBlocks, m.unshelveBlocks}
 }
 
 // Close comes once nothing uses the machine.
@@ -301,8 +303,8 @@ func (m *Machine) reorg(c ReorgCommand) (ReorgAnswer, error) {
 		}
 		m.forgetVotesAbove(before.Tip.Height - c.Order.Depth)
 		answer.NewTip = m.chain.Tip().Head()
-		answer.Orphaned = countTxs(update.Removed)
-		answer.Mined = countTxs(update.Added)
+		answer.Orphaned = before.Shelf.CountTxs(update.Removed)
+		answer.Mined = before.Shelf.CountTxs(update.Added)
 		for _, block := range update.Removed {
 			answer.Removed = append(answer.Removed, block.Header)
 		}
@@ -317,13 +319,6 @@ func (m *Machine) reorg(c ReorgCommand) (ReorgAnswer, error) {
 func (m *Machine) rememberReorg(answer ReorgAnswer) {
 	excess := max(0, len(m.reorgs)+1-rememberedReorgs)
 	m.reorgs = append(m.reorgs[excess:], answer)
-}
-
-func countTxs(blocks []*protocol.Block) (count uint64) {
-	for _, block := range blocks {
-		count += uint64(len(block.Txs))
-	}
-	return count
 }
 
 // grow runs a change that raises the tip by growth, and hands on the blocks that it fixes.
@@ -341,6 +336,7 @@ func (m *Machine) grow(growth protocol.Height, change func(chain.Settled) (chain
 		m.halt(err) // before any reader can see the broken tip
 	}
 	m.notePosted(*m.posted.Load(), update.Added)
+	m.abridge()
 	unlock()
 	m.making.Unlock()
 	if err != nil {

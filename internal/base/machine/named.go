@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
+	"github.com/kestrel-transit/kestrel/internal/base/store"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -23,12 +24,17 @@ const (
 )
 
 // writeBlocks lets go of each block as it is done with it, so that a slow disk does not hold 40 more of them in memory.
-func (m *Machine) writeBlocks(w *codec.Writer, blocks []*protocol.Block) error {
+func (m *Machine) writeBlocks(w *codec.Writer, blocks []*protocol.Block, shelf store.Shelf) (err error) {
 	if !m.store.Pin(blocks) {
 		w.Uint(blocksEnclosed)
 		w.Len(len(blocks))
 		for i, block := range blocks {
 			blocks[i] = nil
+			if shelved, isStub := shelf[block]; isStub {
+				if block, err = m.unshelve(block, shelved); err != nil {
+					return err
+				}
+			}
 			w.Bytes(block.Encode())
 		}
 		return nil
@@ -39,7 +45,11 @@ func (m *Machine) writeBlocks(w *codec.Writer, blocks []*protocol.Block) error {
 	var named int64
 	for i, block := range blocks {
 		blocks[i] = nil
-		place, err := stager.Stage(block)
+		shelved, isStub := shelf[block]
+		place := shelved.Place
+		if !isStub {
+			place, err = stager.Stage(block)
+		}
 		if err := cmp.Or(err, m.running.Err()); err != nil {
 			return fmt.Errorf("keeping block %d: %w", block.Height, err)
 		}

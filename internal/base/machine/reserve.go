@@ -135,7 +135,7 @@ func (m *Machine) countLeavers() uint64 {
 	settled := m.settler.progress.Load().newest()
 	unpaid := uint64(settled.Burns) - min(tip.PaidBurns(), uint64(settled.Burns))
 	waiting := tip.Head().Queue.Length - m.chain.Fixed().Inbox.Processed
-	return uint64(tip.OpenedAccounts()) + unpaid + uint64(waiting) + countTxs(m.chain.Recent())
+	return uint64(tip.OpenedAccounts()) + unpaid + uint64(waiting) + m.shelf.CountTxs(m.chain.Recent())
 }
 
 // Reserve returns the bytes that a node keeps free.

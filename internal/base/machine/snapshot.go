@@ -56,7 +56,8 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		c.writeChain = m.chain.Snapshot()
 	} else {
 		recent := slices.Clone(m.chain.Recent())
-		c.writeBlocks = func(w *codec.Writer) error { return m.writeBlocks(w, recent) }
+		shelf := m.shelf
+		c.writeBlocks = func(w *codec.Writer) error { return m.writeBlocks(w, recent, shelf) }
 		c.writeChain = m.chain.SnapshotPacked()
 	}
 	m.store.Covered(m.snapshotted) // Raft asks for a snapshot only once the last is durable
@@ -161,6 +162,7 @@ func (m *Machine) Restore(in io.Reader) error {
 	m.paid.Close()
 	m.paid = s.paid
 	m.chain = s.chain
+	m.shelf = nil
 	m.notePosted(nil, s.chain.Recent())
 	m.reorgs = s.reorgs
 	m.fence = s.fence

@@ -33,6 +33,7 @@ func (m *Machine) publish(minedAt time.Time) {
 		Replaced: make(chan struct{}),
 		Mandates: mandatesOf(m.chain.Tip()),
 	}
+	v.Shelf = m.shelf
 	m.metrics.observe(&m.genesis.Params, m.chain.Tip())
 	if old := m.view.Swap(v); old != nil {
 		close(old.Replaced)

@@ -3,18 +3,20 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Fork is the chain's blocks at one moment: the recent ones in memory, and the others wherever they are. It never changes.
+// Fork is the chain's blocks at one moment: the recent ones or their stubs in memory, and the others wherever they are. It never changes.
 //
 // Invariant: Recent[i] is block Fixed.Height+1+i, and the last of them is the tip.
 type Fork struct {
 	Fixed, Tip protocol.Header
-	Recent     []*protocol.Block
+	Recent     []*protocol.Block // trust only their headers and batches
+	Shelf      Shelf             // those of them that are stubs
 	history    *History
 }
 
@@ -44,9 +46,23 @@ func (v *Fork) Hash(height protocol.Height) protocol.Hash {
 // InMemory returns a block up to the tip, or nil if it has to come from the archive.
 func (v *Fork) InMemory(height protocol.Height) *protocol.Block {
 	if height > v.Fixed.Height {
+		if stub, _ := v.shelved(height); stub != nil {
+			return nil
+		}
 		return v.Recent[height-v.Fixed.Height-1]
 	}
 	return v.history.unarchived(height)
+}
+
+// shelved returns a nil stub unless a block up to the tip is on the shelf.
+func (v *Fork) shelved(height protocol.Height) (stub *protocol.Block, place archive.Place) {
+	if height > v.Fixed.Height {
+		block := v.Recent[height-v.Fixed.Height-1]
+		if shelved, isStub := v.Shelf[block]; isStub {
+			return block, shelved.Place
+		}
+	}
+	return nil, place
 }
 
 // CheckLinked sends the caller to another node for a block that is not above every seam.
@@ -65,6 +81,9 @@ func (v *Fork) Header(height protocol.Height) (protocol.Header, error) {
 	if err := v.CheckLinked(height); err != nil {
 		return protocol.Header{}, err
 	}
+	if height > v.Fixed.Height {
+		return v.Recent[height-v.Fixed.Height-1].Header, nil
+	}
 	if block := v.InMemory(height); block != nil {
 		return block.Header, nil
 	}
@@ -80,7 +99,7 @@ func (v *Fork) Block(height protocol.Height) (*protocol.Block, error) {
 	if block := v.InMemory(height); block != nil {
 		return block, nil
 	}
-	encoded, err := v.history.Archive.Block(height)
+	encoded, err := v.readBlock(height)
 	if errors.Is(err, archive.ErrPruned) {
 		return v.history.coldBlock(height)
 	}
@@ -91,10 +110,22 @@ func (v *Fork) Block(height protocol.Height) (*protocol.Block, error) {
 	return block, v.history.asUnavailable(height, err)
 }
 
+func (v *Fork) readBlock(height protocol.Height) ([]byte, error) {
+	if stub, place := v.shelved(height); stub != nil {
+		encoded, _, err := v.history.local.ShelvedPiece(stub.Header, place, 0, math.MaxInt)
+		return encoded, err // as it is: the caller says which block
+	}
+	return v.history.Archive.Block(height)
+}
+
 // ReadPiece returns up to limit bytes of the encoding of a block up to the tip, and the size of the whole.
 func (v *Fork) ReadPiece(height protocol.Height, offset, limit int) (piece []byte, size int, err error) {
 	if err := v.CheckLinked(height); err != nil {
 		return nil, 0, err
+	}
+	if stub, place := v.shelved(height); stub != nil {
+		piece, size, err = v.history.local.ShelvedPiece(stub.Header, place, offset, limit)
+		return piece, size, v.history.asUnavailable(height, err)
 	}
 	block := v.InMemory(height)
 	if block == nil {
@@ -118,6 +149,10 @@ func (v *Fork) ReadPiece(height protocol.Height, offset, limit int) (piece []byt
 func (v *Fork) AppendEntries(encoded []byte, height protocol.Height, skip, count int) ([]byte, error) {
 	if err := v.CheckLinked(height); err != nil {
 		return nil, err
+	}
+	if stub, place := v.shelved(height); stub != nil {
+		entries, err := v.history.local.ShelvedEntries(stub.Header, place, skip*protocol.EntrySize, count*protocol.EntrySize)
+		return append(encoded, entries...), v.history.asUnavailable(height, err)
 	}
 	block := v.InMemory(height)
 	if block == nil {

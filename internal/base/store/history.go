@@ -40,6 +40,7 @@ type History struct {
 	chain   protocol.Hash
 	origin  *protocol.Block // block 0, which follows from the genesis
 	Archive Archive
+	local   *archive.Archive // the same, but nil in a simulation, which shelves nothing
 	seams   *seams
 	writes  chan write
 	room    *semaphore.Weighted  // for the bytes of the unwritten blocks

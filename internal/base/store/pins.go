@@ -23,19 +23,24 @@ func (s *Store) Pin(blocks []*protocol.Block) bool {
 	if s.dir == "" {
 		return false
 	}
+	err := s.pinAll(blocks)
+	if err != nil {
+		s.log.Info("this snapshot will copy its blocks", "why", err)
+	}
+	return err == nil
+}
+
+func (s *Store) pinAll(blocks []*protocol.Block) error {
 	pins, err := disk.Dir(s.dir).Sub(PinsDir)
 	for i, block := range blocks {
 		if err == nil && (i == 0 || block.Height%archive.SegmentBlocks == 0) {
 			err = s.pin(archive.BodiesName(block.Height))
 		}
 	}
-	if err == nil {
-		err = pins.Sync()
-	}
 	if err != nil {
-		s.log.Info("this snapshot will copy its blocks", "why", err)
+		return err // as it is: it names the operation and the path
 	}
-	return err == nil
+	return pins.Sync()
 }
 
 // pin numbers the links, since the last snapshot may need one to an earlier file of that name.

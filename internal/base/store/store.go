@@ -6,6 +6,7 @@
 //	history.go          writes fixed blocks to the archive
 //	fork.go             reads blocks of any age; layout.go cuts them into pieces
 //	staged.go           the recent blocks that a snapshot names; pins.go keeps their files
+//	shelf.go            the recent blocks that memory has only a stub of
 //	seams.go            withholds the blocks from before a snapshot, until those that it skipped bear them out
 //	results.go          compares this node's roots with the chain, where a snapshot has skipped the votes on them
 //	burns.go            keeps the burn log in step with settlement
@@ -80,6 +81,7 @@ func New(files Files, genesis *account.Genesis, log *slog.Logger, registry prome
 	}
 	s.History = newHistory(genesis.Chain, files.Blocks, s.gaps)
 	s.History.seams = cmp.Or(files.seams, s.History.seams)
+	s.History.local = files.local
 	s.History.archives = files.Retention.Archives
 	s.pruner = &pruner{Retention: files.Retention, store: s}
 	s.Indexer = newIndexer(s, files.Index, files.Answers)

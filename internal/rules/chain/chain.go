@@ -26,6 +26,9 @@ import (
 // final, so the heights that it is asked for never fall.
 type Settled func(protocol.Height) (protocol.Commitment, error)
 
+// Whole returns the block that a stub stands for. Given a block that is no stub, it returns that.
+type Whole func(*protocol.Block) (*protocol.Block, error)
+
 // Chain is the base chain on its current fork. Any number of goroutines may
 // read a Chain that nobody is changing.
 //
@@ -35,6 +38,7 @@ type Chain struct {
 	params  *protocol.Params
 	fixed   *bridge.Bridge
 	recent  []*protocol.Block // everything above fixed
+	whole   Whole             // nil unless some of those may be stubs
 	tip     *bridge.Bridge
 	paid    *overlay // the tip's nullifiers
 	index   recentIndex
@@ -50,7 +54,7 @@ type Result struct {
 
 // Update is what a command did to the chain.
 type Update struct {
-	Removed []*protocol.Block // orphaned by a reorg
+	Removed []*protocol.Block // orphaned by a reorg. If it drops their transactions, they may be stubs
 	Added   []*protocol.Block
 	Fixed   []*protocol.Block // now out of every reorg's reach: to archive and settle
 	Results []Result          // for the transactions that left the mempool
@@ -97,6 +101,29 @@ func (c *Chain) FixedBalance(key *protocol.Key) protocol.Amount {
 // Recent returns the blocks above Fixed, oldest first. Later commands do not
 // change the slice.
 func (c *Chain) Recent() []*protocol.Block { return slices.Clip(c.recent) }
+
+// Abridge takes the Recent blocks back, with stubs in place of any whose transactions the caller keeps elsewhere.
+// A stub has its block's header. No command's outcome changes, but Snapshot may no longer be used.
+func (c *Chain) Abridge(recent []*protocol.Block, whole Whole) {
+	c.recent = recent
+	c.whole = whole
+}
+
+// unabridged returns some recent blocks with all their transactions.
+func (c *Chain) unabridged(blocks []*protocol.Block) ([]*protocol.Block, error) {
+	if c.whole == nil {
+		return blocks, nil
+	}
+	var wholes []*protocol.Block
+	for _, block := range blocks {
+		whole, err := c.whole(block)
+		if err != nil {
+			return nil, fmt.Errorf("recalling block %d: %w", block.Height, err)
+		}
+		wholes = append(wholes, whole)
+	}
+	return wholes, nil
+}
 
 // Waiting returns how many transactions are in the mempool.
 func (c *Chain) Waiting() int { return c.mempool.ids.count }
@@ -259,9 +286,12 @@ func (c *Chain) extend(draft *bridge.Draft, update *Update) error {
 }
 
 // fix moves the fixed bridge up behind the tip.
-func (c *Chain) fix(update *Update) error {
+func (c *Chain) fix(update *Update) (err error) {
 	deep := max(0, len(c.recent)-int(c.params.Depths.Reorg))
-	update.Fixed = c.recent[:deep:deep]
+	update.Fixed, err = c.unabridged(c.recent[:deep:deep])
+	if err != nil {
+		return err
+	}
 	c.recent = slices.Clone(c.recent[deep:]) // a copy, or the old array would pin megabytes of blocks
 	if err := replay(c.fixed, update.Fixed); err != nil {
 		return err

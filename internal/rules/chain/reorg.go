@@ -65,8 +65,18 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	c.index.orphanAbove(old.Height - r.Depth)
 	c.recent = slices.Clone(c.recent[:shared])
 	c.rewindTip(c.paid.fixed)
-	if err := replay(c.tip, c.recent); err != nil {
-		return update, err
+	for one := range slices.Chunk(c.recent, 1) { // so that they are never all in memory
+		whole, err := c.unabridged(one)
+		if err := cmp.Or(err, replay(c.tip, whole)); err != nil {
+			return update, err
+		}
+	}
+	if r.Orphans != Drop {
+		removed, err := c.unabridged(update.Removed)
+		if err != nil {
+			return update, err
+		}
+		update.Removed = removed
 	}
 
 	offers := r.offers(update.Removed)

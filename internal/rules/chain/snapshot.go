@@ -20,6 +20,7 @@ func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 		params:  c.params,
 		fixed:   c.fixed.Clone(paid),
 		recent:  c.Recent(),
+		whole:   c.whole,
 		tip:     c.tip.Clone(tipPaid),
 		paid:    tipPaid,
 		index:   c.index.clone(),
