@@ -205,6 +205,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [297](decisions/297-writing-the-final-state-once.md) | Must each of a replica's snapshots hold every account? |
 | [298](decisions/298-short-ids.md) | How little of an ID must a replica hold? |
 | [299](decisions/299-bytes-disks-and-restarts.md) | Which of the targets for bytes, disks and restarts are met? |
+| [300](decisions/300-what-a-refill-leaves-behind.md) | Why did refilled nodes grow with the chain's age? |
+| [301](decisions/301-recent-blocks-on-disk.md) | Would `soak-lanes` pass with the recent blocks on disk? |
 | [248](decisions/248-what-a-lost-site-adds.md) | What does the loss of a site add, and how much of it is needed? |
 | [274](decisions/274-the-rush-hour-without-its-stalls.md) | Does one machine carry the national rush hour, now that its stalls are gone? |
 | [280](decisions/280-how-near-the-edge-is-to-its-floor.md) | Can a tap cost the gateways and the generator half as much? |

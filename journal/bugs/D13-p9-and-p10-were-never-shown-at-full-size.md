@@ -34,7 +34,8 @@ N380 to N383. The botnet reads the burn log from its 16 addresses at once, which
 Left to try:
 
 - `lockout` and `soak-honest` at full size, on 32 quiet cores with 150 GB free. They have not been run so since these fixes.
-- For `soak-lanes`: keep the claims of recent blocks on disk, which was not built. The gaps of narrow windows [are now packed](../decisions/262-packing-plain-gaps.md), which helped every role but the base node.
+- For `soak-lanes`: a run at a quarter or more. With [gaps packed](../decisions/262-packing-plain-gaps.md) and [recent blocks on disk](../decisions/301-recent-blocks-on-disk.md), it still misses three of eight limits at a tenth, by 17 to 20% growth.
+  Wide windows could be packed too, and a base node could allocate less for each call.
   Counting its five minutes from when the lanes are full would be a weaker test, and was not done.
 - For `years`, which [missed four limits on growth](../decisions/260-ageing-a-cluster.md#the-million) in its one full run: profile the heap of a base node that has been refilled.
 
@@ -43,7 +44,7 @@ What each needs at full size, with `--replicas 1 --cores 20`. The soaks' figures
 | | Time | Cores | Memory of the nodes | Disk |
 | --- | --- | --- | --- | --- |
 | `lockout` | 15 minutes | 32, and quiet, since it judges waits | 16 GiB | writes under 40 GB; 150 GB free, for the reserve |
-| `soak-lanes` | 23 minutes | 10 for the nodes, and more for the botnet | 42 GiB, less what their limits squeeze out | writes some 100 GB, and the reserve |
+| `soak-lanes` | 23 minutes | 10 for the nodes, and more for the botnet | 31 GiB, less what their limits squeeze out | writes some 100 GB; 170 GB free, for the reserve |
 | `soak-honest --block-time 500ms` | 14 minutes, and four times that with 2 s blocks | 8 for the nodes, and more for the riders | 16 GiB | writes up to 44 GB, and the reserve |
 
 ## Cost

@@ -41,7 +41,7 @@ It had at most 6.2 GiB live and 9.5 resident, under a limit of 11. Its last snap
 It now reads the state itself, under a lock that execution lets go of at each batch, every 4,096 requests, and while it hashes. With 10 million accounts the peak of the live heap fell from 3,100 MiB to 2,830, in one run each.
 
 **The 40 recent blocks stay in memory,** and not only an index of them. A heap profile of 10 million accounts had 814 MB of them and 139 of their fingerprints, for blocks of 200,000.
-That is under a sixth of the heap at 30 million. Without them a reorg and settlement would read the disk inside a command, and the rules would need a batch without its bytes. We did not build that.
+That is under a sixth of the heap at 30 million. Without them a reorg and settlement would read the disk inside a command, and the rules would need a batch without its bytes. We did not build that, but [301](301-recent-blocks-on-disk.md) did for requests and claims.
 
 ## What it costs
 

@@ -38,7 +38,7 @@ The long run's logs showed [N892](../bugs/N892-the-scrub-called-pruned-receipts-
 
 ## The million
 
-It has been run once, and **it failed: four of its twelve limits on growth were missed.** Every promise about money held.
+**Its first run failed: four of its twelve limits on growth were missed.** Every promise about money held.
 That was `kestrel-lab drill years` on `baafc57d` with the drill and the fixes of N890 and N891. It took 56 minutes on two to four shared cores, with the nodes' files in memory.
 
 There were 1,000,055 blocks under load, 928,890 of them on demand, with 3,841 reorgs, two changes of key and ten new machines. All 9,926,114 requests took effect once, and none of 122,856 repeats did.
@@ -68,6 +68,6 @@ A gateway stayed at 100 MiB live and 135 resident. Beside those disks, a base no
   The index's two memtables of up to 32 MiB would fit. No profile was taken, so this is unexplained.
 - **A follower's disk** passed its limit only while an emptied one read the whole chain, and fell to 89 MiB afterwards. It deletes files only after a checkpoint, every 30 s, which is the likely cause.
 
-The limits of those last two were left as they are, so the million will probably fail again.
+No limit was changed. [300](300-what-a-refill-leaves-behind.md) has the causes, their fixes and the next run.
 
 An emptied base node was whole after 41, 299 and 444 s at those three ages, and a follower after 82 and 209 s. A replica took under 3 s at any age.

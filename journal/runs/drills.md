@@ -10,6 +10,7 @@ With `--scale 0.1 --replicas 1`, once each, on 16 cores whose load average was f
 | --- | --- | --- |
 | `soak-honest --block-time 500ms` | Passed, with 5 million requests. The most growth was 6.2%, in the base node's live heap | 648 s |
 | `soak-lanes` | **Failed,** before and after [its gaps were packed](../decisions/262-packing-plain-gaps.md) | 1,524 and 1,314 s |
+| `soak-lanes`, at `99880c4e` and a raised priority | **Failed,** with [recent blocks on disk](../decisions/301-recent-blocks-on-disk.md) | 1,207 s |
 
 ## Results with protocol 3
 
