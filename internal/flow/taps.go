@@ -205,7 +205,7 @@ func (m *Machine) send(t *Tap, now Time) bool {
 		m.lookAgain(t, now)
 		return false
 	} else if l == nil {
-		t.Err = protocol.LessCertain(t.Err, errTooFar) // its rider would be charged, and not let through
+		t.Err = protocol.LessCertain(t.Err, m.whyTooSlow(now)) // its rider would be charged, and not let through
 		// One that has spent its time on a first copy says nothing of the other lines.
 		if t.firstTag == 0 {
 			for _, other := range m.lines {
@@ -233,6 +233,14 @@ func (m *Machine) send(t *Tap, now Time) bool {
 	l.copies = append(l.copies, sent)
 	m.setTimer(t, Time(tag)+l.roundTrip.timeout())
 	return true
+}
+
+// whyTooSlow says why no line would answer in time. A round trip includes the gateway's queue, so in an overload it is no distance.
+func (m *Machine) whyTooSlow(now Time) error {
+	if now < min(m.window.busyUntil, m.workingUntil) && m.outage == 0 {
+		return errKeptBack
+	}
+	return errTooFar
 }
 
 // dropCopy stops waiting for the answer to t's copy on a line.
