@@ -46,3 +46,30 @@ After a site's loss up to 3% of them dialled, against none. A gate with no stand
 
 A late draft and the old gate each ran once, side by side on eight cores each. On the narrow link of [147](147-gates-on-a-full-link.md) they were level: 18 seconds of 84 had a wait over 500 ms, against 15.
 **In `stress overload` the draft was worse:** it served 31,400 taps a second in time against 37,600, and 47% of the rest heard `busy` against 64%. With the window of 5f7b7106, two more pairs were level: 30,900 and 40,200 against the old gate's 32,000 and 39,400.
+
+## An overload that was called `unavailable`
+
+In those two pairs 11,477 and 19,051 taps ended as `unavailable`, against the old gate's 10 and 1,130.
+
+**The gate took a queue for distance.** It does not send a tap that has less time left than every line's round trip, and it always called that `unavailable`, even if the tap had just been told `busy`.
+But a round trip includes the gateway's queue. Such a tap now ends as `busy` if a gateway has said so within 4 s, there was a verdict or a `busy` within 1 s, and no outage is known. What is sent does not change.
+
+In one more pair, side by side with seed 2884, **14,851 taps were `unavailable` before the fix, all for that reason, and 95 after.** Of those, 85 followed a gateway's own `unavailable`. They served 30,900 and 30,700 a second in time, and both audits were `ok`.
+
+The table is from the simulation, with one seed: 100 gates with no standby, four starved gateways that shed after 200 ms, and 19,831 taps of 400 ms in 10 s. Each cell has the taps that were confirmed, and those that were `unavailable`.
+
+| A message costs a gateway | 0.3 ms | 0.5 ms | 0.8 ms |
+| --- | --- | --- | --- |
+| 1e115ef7 | 19,831; 0 | 1,943; 1,985 | 844; 4,056 |
+| Before the fix | 17,196; 24 | 4,250; 2,092 | 924; 4,652 |
+| That, with no dial at the first `busy` | 17,863; 17 | 3,902; 1,788 | 928; 4,124 |
+| Or with no halving at a late `busy` | 10,979; 43 | 1,927; 2,526 | 587; 4,539 |
+| **The fix** | 17,196; **0** | 4,250; **3** | 924; **73** |
+
+So the second dial was a wrong guess. A gate that has heard nothing for a second, or no `busy` lately, still says `unavailable`.
+`kestrel gate` opens at risk after either code, so the wrong one cost the agency nothing more.
+
+Left open:
+
+- The old gate has the same fault, and in the simulation as often. Which change made it more frequent in `stress` is not known.
+- In the first column, at the edge of capacity, the newer gate confirms 13% fewer than the old, and 40% fewer if gateways shed after 100 ms. It sends four to five times the pings and twice the dials. That was not traced, or tried with real gateways.
