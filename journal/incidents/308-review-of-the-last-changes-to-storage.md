@@ -1,6 +1,6 @@
 # 308: `promisecheck` could not have seen a gate that stayed stuck
 
-An internal review, by somebody who wrote none of it, read `dac6df2f` and the changes to the product from `1e115ef7` to `266c88d1`, but for generated assembly. It found no wrong answer and no lost data.
+An internal review, by somebody who wrote none of it, read `dac6df2f` and the changes to the product from `1e115ef7` to `4a7ff835`, but for generated assembly. It found no wrong answer and no lost data.
 
 ## What the checks lacked
 
@@ -31,17 +31,23 @@ Rows 100 and 101 still have only corrupted records, and no fault has been plante
 | 985201 | `266c88d1` | all | 1,000 | 121,607 | 20 | none |
 | 985202 | `266c88d1` | all; ext4 | 1,000 | 184,245 | 12 | none |
 | 985203 | `266c88d1` | all; snapshots at 200 kB | 1,000 | 142,054 | 16 | none |
+| 985204 | `266c88d1` | site, new-key, hung-archive | 500 | 59,951 | 5 | none |
+| 985301 | `4a7ff835`, small | reorgs, kills and lost disks, for 35 s | 500 | 23,183 | 28 | none |
+| 985302 | the same | reorgs, kills and power cuts, for 35 s; ext4 | 500 | 21,801 | 17 | none |
+| 985303 | `4a7ff835` | reorgs, kills, pauses and lost disks, for 35 s | 1,000 | 53,757 | 22 | none |
 
-From `05b3fd84` on, 83 promises held, and no run checked these: 6, 60, 61, 62, 63, 64, 65, 68, 69, 70, 75, 76, 78, 79, 80, 81, 82, 85, 95, 100.
+From `05b3fd84` on, 86 promises held, and no run checked these: 6, 60, 61, 62, 63, 64, 65, 68, 69, 75, 76, 78, 79, 80, 81, 82, 85.
+**`4d1722a0`, `89c063cd`, `0aca5ec4` and `d18a61c7` came late.** They had one reading and the last three runs, and none with all faults, single faults or two releases.
 
 All but two shared their cores. In the run that broke row 59 the recorder itself lacked a processor for 39 s, and a base node's death cost over a second too. We put it down to the machine, and did not trace it.
 
-**These runs are too small for three new paths,** which were reached otherwise:
+**These runs are too small for four new paths,** which were reached otherwise:
 
 | Path | It begins at | Trial |
 | --- | --- | --- |
 | A final payment's attempt is read from its batch (`872563bc`) | 65,536 later admits | The "small" program keeps 16 |
 | A snapshot names the final state and its changes (`f6988acc`) | 65,536 accounts | That of `73b4bf5e` needs none, and panics if a rebase cannot hash an ID again. The unchanged one passed `drill chaos --scale 0.02`, with 80,000 accounts, at seeds 985009 and 985017 |
+| A recent block is only a stub in memory (`0aca5ec4`) | 1,024 transactions in it | That of `4a7ff835` needs one. The unchanged one was not tried on such blocks |
 | Sorted buckets in the verifier (`08c50d11`) | 2,048 signatures | 120 groups of up to 6,400, two in three with one forgery, each with IFMA and with AVX2. The group's equation was right each time, with no fallback to hide it |
 
 ## Other trials
