@@ -24,17 +24,17 @@ Waits are in ms, one figure a run.
 | `gateway-pause` | 100 | 36 (274) | B: 82, 119 | **missed** once (2) |
 | `gateway-cut` | 100 | 47 to 84 (165) | A: 51 | met |
 | `leader-kill` | 221 | 198 (274) | B: 219, 209 | met |
-| `leader-pause` | 221 | 194, 374 (165) | B: 303, 246 | **missed** (3) |
+| `leader-pause` | 221 | 194, 374 (165) | A: 196. B: 303, 246 | **missed** on B (3) |
 | `leader-cut` | 221 | 217 to 347 (165) | A: 200† | met |
 | `rolling` | 183 | 46, 163 (165) | B: 178, 110 | met |
-| `leader-starved`: p99; over 500 ms | 100; none | 76; none (254) | B: 137, 252; 15, 92 | **missed** (4) |
+| `leader-starved`: p99; over 500 ms | 100; none | 76; none (254) | A: 87; none. B: 137, 252; 15, 92 | **missed** on B (4) |
 | `leader-loss-2` | 100; none | 23 to 29; none (165) | A: 34; none | met |
 | `gate-loss-1`: p99 | 40 | 30 (274) | B: 32, 33 | met |
-| `gate-loss-5` | 120 | 37 to 38 (165) | | not run again |
-| the same 40 ms away: over 500 ms | 0.02% | 0.001% (274) | B: 2.2%, 0.05% | **missed** (5) |
-| `overload`, `-capacity 30000`, 16 cores: served | 80% | 61 to 77% (165) | B, at 5f7b7106: 63%, 48%, 53% | **missed** (6) |
-| of the rest, `busy` in time | all | 47 to 62% | 54%, 50%, 52% | **missed** (6) |
-| slow afterwards, s | 2 | 1.25 to 4.75 | 11, 53, 28 | **missed** (6) |
+| `gate-loss-5` | 120 | 37 to 38 (165) | A: 43 | met |
+| the same 40 ms away: over 500 ms | 0.02% | 0.001% (274) | A: 0.001%. B: 2.2%, 0.05% | **missed** on B (5) |
+| `overload`, `-capacity 30000`: served | 80% | 61 to 77% (165) | A: 91%. B on 16 cores, at 5f7b7106: 63%, 48%, 53% | **missed** on B (6) |
+| of the rest, `busy` in time | all | 47 to 62% | A: 52%. B: 54%, 50%, 52% | **missed** (6) |
+| slow afterwards, s | 2 | 1.25 to 4.75 | A: 1. B: 11, 53, 28 | **missed** on B (6) |
 | `all-restart`: slow for, s | 5 | 20.5 (252) | A: 8.75†. B on 16 cores, twice each: 6.25, 5.25, 5.5, 5.75 | **missed** (7) |
 | A series of reorgs | 30 s, or shown to be needed | 80 s | [152](152-the-hold-after-a-series-of-reorgs.md), whose test runs in CI | shown |
 
@@ -43,9 +43,9 @@ No run broke a promise. A's `all-restart` was not `ok`, because the load generat
 ## Why
 
 1. **The election takes some 220 ms, the backlog 70 to 140, and a tap's own way 35** ([289](289-from-an-election-to-the-last-answer.md)). That leaves nothing to spare, and the generator was up to 70 to 287 ms late. No tap waited 500 ms.
-2. **Fifteen of the sixteen faults cost 48 to 82 ms,** and one 115. The longest waits came after a gateway had returned, and in the kills the generator was then or elsewhere up to 167 and 115 ms late. We infer handshakes on the shared cores.
+2. **Fifteen of the sixteen faults cost 48 to 82 ms,** and one 115. The longest waits came after a gateway had returned, and in the kills the generator was up to 167 and 115 ms late. We infer handshakes on the shared cores.
 3. **Four of the eight pauses cost 206 to 216 ms.** The election timeout is 170 of that, and the generator was up to 92 ms late. The rest was not traced.
-4. **Not traced.** The longest waits were 945 and 964 ms, where [254](254-a-leader-that-is-short-of-cores.md) had 254 with IFMA. Without it the leader has far more to do on its quarter of a core, for the seconds that the verdict takes.
+4. **Not traced.** The longest waits were 945 and 964 ms, against 132 on A. We infer that without IFMA the leader has far more to do on its quarter of a core, for the seconds that the verdict takes ([254](254-a-leader-that-is-short-of-cores.md)).
 5. **Not traced.** The generator was up to 537 and 250 ms late, on cores that also delay every packet.
 6. **The gateways lack the cores to refuse in time, and B's capacity was overstated** ([293](293-who-should-shed-an-overload.md), which has ff410efc's runs). A† at 60,000 a second served 29,400, told 42% of the rest in time, and was slow for 2.25 s.
 7. **The generator's own handshakes keep it from sending** ([294](294-what-taps-wait-for-after-a-power-cut.md)).

@@ -45,4 +45,6 @@ In turn on a separate 32-core EPYC without IFMA, `lab/stress -capacity 30000 ove
 
 The capacity of 30,000 was found on a machine with IFMA, and was a wrong guess for this one. It was sent some five times what it served, and the load afterwards was near its limit too.
 
+One run of 5f7b7106 with IFMA, on 8 cores, served 27,300 a second, told 52% of the rest in time, and was slow for 1 s. It charged 75,891 taps whose outcome was unknown, so **that harm is no smaller.**
+
 **The cost is more `unavailable`,** which a gate takes for an outage, as it does an unknown outcome. It was not traced. By reading, a tap that has waited for the window has less time left than the line's round trip, which the overload has stretched.
