@@ -37,7 +37,7 @@ Left to try:
 - For `soak-lanes`: a run at a quarter or more. With [gaps packed](../decisions/262-packing-plain-gaps.md) and [recent blocks on disk](../decisions/301-recent-blocks-on-disk.md), it still misses three of eight limits at a tenth, by 17 to 20% growth.
   Wide windows could be packed too, and a base node could allocate less for each call.
   Counting its five minutes from when the lanes are full would be a weaker test, and was not done.
-- For `years`, which [missed four limits on growth](../decisions/260-ageing-a-cluster.md#the-million) in its one full run: profile the heap of a base node that has been refilled.
+- For `years`, whose second full run [missed one limit of twelve](../decisions/300-what-a-refill-leaves-behind.md#the-million-again): keep the index's memtables small during a refill.
 
 What each needs at full size, with `--replicas 1 --cores 20`. The soaks' figures are ten times those of [runs at a tenth](../runs/drills.md#at-a-tenth), and the lockout's are from its earlier runs.
 

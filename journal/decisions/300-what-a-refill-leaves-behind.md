@@ -33,4 +33,16 @@ Entry 260 guessed at the 30 s between checkpoints. The code showed three causes,
 `kestrel-lab drill years` ran on `c34f8c66`, with the nodes' files in memory. On cores at a load average of 200 it made 125 blocks a second.
 From block 290,000 it had a raised priority, and made 450 on 3.3 cores. It judges growth, and not speed.
 
-Its verdict is not recorded yet.
+**It failed again, on one limit of twelve, by 8 MiB.** Every promise about money held for 9,924,822 requests, through 3,840 reorgs, and the rider of block 0 got all her money. It took 68 minutes.
+
+| Peak MiB of any node | First half | Second half | Limit |
+| --- | --- | --- | --- |
+| A base node's live heap | 120 | 133 | 164 |
+| its resident memory | 253 | **319** | 311 |
+| its disk | 144 | 128 | 190 |
+| A replica's live heap, resident memory and disk | 111, 258, 73 | 118, 272, 80 | 154, 316, 112 |
+| A follower's | 87, 203, 63 | 77, 196, 80 | 127, 255, 101 |
+| A gateway's | 102, 138, 0 | 101, 135, 0 | 145, 184, 32 |
+
+The miss came while a node was refilled at block 692,000. Its profiles then had those 32 MB of memtables, and 33 MB of Raft's messages where 14 to 17 is usual.
+So the memtables must stop following the chain's age altogether, as they would if a refill flushed them while they are small. That was not built.
