@@ -13,10 +13,13 @@ TESTFLAGS ?=
 ONLY ?=
 FUZZTIME ?= 10s
 
+# How often `make figures` runs each case.
+RUNS ?= 3
+
 # What `make release` builds for.
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
-.PHONY: build release quick check-deploy web test lint lint-go lint-web lint-scripts typecheck generate fuzz planted known-bugs
+.PHONY: build release figures quick check-deploy web test lint lint-go lint-web lint-scripts typecheck generate fuzz planted known-bugs
 
 # Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/decisions/059).
 build:
@@ -34,6 +37,11 @@ release:
 		rm -r bin/release/$$name; \
 	done
 	cd bin/release && $$(command -v sha256sum || echo shasum -a 256) *.tar.gz >SHA256SUMS
+
+# Runs the headline benchmarks, for hours, and writes the table and the plot of docs/performance.md. See lab/figures/README.md.
+figures: build
+	go -C lab/peers build -o "$(CURDIR)/bin/" .
+	go run ./lab/figures -commit "$$(git describe --always --dirty)" -only '$(ONLY)' -runs $(RUNS)
 
 # The built pages are committed. Run this after changing anything under web/src.
 web: $(WEB_TOOLS)
