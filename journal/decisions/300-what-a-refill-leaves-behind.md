@@ -45,4 +45,6 @@ From block 290,000 it had a raised priority, and made 450 on 3.3 cores. It judge
 | A gateway's | 102, 138, 0 | 101, 135, 0 | 145, 184, 32 |
 
 The miss came while a node was refilled at block 692,000. Its profiles then had those 32 MB of memtables, and 33 MB of Raft's messages where 14 to 17 is usual.
-So the memtables must stop following the chain's age altogether, as they would if a refill flushed them while they are small. That was not built.
+So the memtables must stop following the chain's age altogether, as they would if a refill flushed them while they are small.
+
+They are now flushed every 16,384 blocks. With a request in every eighth of 262,144 blocks, they end at no more than 1 MiB, where they reached 4. The million has not been run since.

@@ -299,3 +299,20 @@ func TestBlocksThatChangeNothingTakeNoMemoryAndAreNotIndexedAgain(t *testing.T) 
 		t.Errorf("opened again, it reaches %+v", reach)
 	}
 }
+
+func TestMemtablesDoNotGrowWithTheBlocksThatAreIndexedAtOnce(t *testing.T) {
+	x, err := Open(vfs.NewMem(), "index", DefaultCacheBytes, slog.New(slog.DiscardHandler))
+	check(t, err)
+	defer x.Close()
+	for height := protocol.Height(1); height <= 16*flushBlocks; height++ {
+		block := &Block{Height: height}
+		if height%8 == 0 {
+			block.Requests = []Request{{ID: protocol.Hash{byte(height), byte(height >> 8), byte(height >> 16)}}}
+		}
+		check(t, x.AddBlock(block))
+	}
+	check(t, x.Sync(t.Context()))
+	if size := x.db.Metrics().MemTable.Size; size > 1<<20 {
+		t.Errorf("the memtables take %d bytes", size)
+	}
+}

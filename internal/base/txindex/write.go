@@ -8,6 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// flushBlocks bounds the memtables of a node that indexes a whole chain at once, between two of its snapshots.
+// Pebble never gives back what they have grown to (journal/decisions/300). It is nine hours of 2 s blocks.
+const flushBlocks = 1 << 14
+
 // change is one record to write or to delete.
 type change struct {
 	key     key
@@ -36,7 +40,11 @@ func (x *Index) AddBlock(block *Block) error {
 		}
 		reach.paidBelow = max(reach.paidBelow, claim.Burn.Index+1)
 	}
-	return x.write(func(db *pebble.DB) error { return x.commit(db, changes, reach) })
+	err := x.write(func(db *pebble.DB) error { return x.commit(db, changes, reach) })
+	if err == nil && block.Height%flushBlocks == 0 {
+		return x.Flush()
+	}
+	return err
 }
 
 // AddBurns lists the burns that follow Reach().Burns, apart from those that are paid already.
