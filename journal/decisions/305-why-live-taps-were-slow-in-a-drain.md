@@ -31,6 +31,18 @@ With three, an idle gate takes about 3 s on average to find that an outage is ov
 **Everything together** ran once at `--scale 0.4 --duration 45s`, on 16 cores with IFMA and with the nodes' files in memory. Every promise held, the longest wait was 413 ms, and live taps in the drain had a median of 4 ms and a p99 of 10.
 The backlog fell at the full 5 a second at each gate, but took 51 s for an outage of 46: finding the operator, the first turn and the fullest gates add some 20 s to any drain.
 
+**At full width with no IFMA the drain and the p99 are still missed.** `ec74be38` ran once with `--duration 210s` on the separate machine, and was stopped after 600 s, before its audit.
+
+| | |
+| --- | --- |
+| The outage | Nobody over 500 ms, and the longest 447 |
+| The drain | 20,000 fares a second, since settling yielded. In most stretches of 10 s the median tap took 30 to 45 ms and the p99 115 to 165. The longest took 493 |
+| Cores | Gates 12, gateways 5, replicas 3.7, base nodes 2, the office 2 and the follower 1.3 |
+| For some 16 million rides | 63 GB of memory, and 22 GB of disk: base nodes 12, the office 5.8, replicas 3 and the follower 1.4 |
+
+In two runs with `--duration 20s`, 165 and 256 riders waited over 500 ms in the drain's first 20 s. Three of `87653e29`, without the flights, had 55 to 214, and their gateways took about half a core more. So there the flights did not shorten the waits.
+We infer that the cores ran out, but the disk was not ruled out, nor were copies of late taps. The full width has not been run with IFMA.
+
 ## Left as they were
 
 | | Why |
