@@ -14,6 +14,7 @@ type disk struct {
 	commit        uint64        // the commit index on disk
 	segment       uint64        // of the last write
 	refilling     bool          // the disk says so, or will once current is durable
+	wasRefilling  bool          // it said so before current
 	lastWrite     uint64        // the tick at which it began
 }
 
@@ -92,10 +93,22 @@ func (c *Core) startWrite() {
 	d.next = nil
 	d.lastWrite = c.now
 	d.current.batch.State = c.hard
+	d.wasRefilling = d.refilling
 	d.refilling = c.recovery.Refilling()
 	d.current.batch.Refilling = d.refilling
 	d.current.end = c.log.last()
 	c.work.Write = &d.current.batch
+}
+
+// whyRecovering outlasts the rule's own reason by one write. Until the disk no
+// longer says that it is being refilled, a crash would have it count as lost again.
+func (c *Core) whyRecovering() string {
+	d := &c.disk
+	marked := d.refilling || d.current != nil && d.wasRefilling
+	if c.recovery.Reason() == "" && marked && !c.recovery.Refilling() {
+		return "recording that its directory has been refilled"
+	}
+	return c.recovery.Reason()
 }
 
 // saveCommitIfIdle writes a commit index that no batch has come to carry. Only

@@ -67,3 +67,36 @@ func TestADiskThatIsHalfRefilledCountsAsLostAfterARestart(t *testing.T) {
 	w.start(w.nodes[1])
 	w.wantNothingBeforeAVouch(t, committed)
 }
+
+func TestARefilledMemberIsNotReadyUntilItsDiskSaysSo(t *testing.T) {
+	w, _ := halfRefilled(t)
+	refilled := w.nodes[1]
+	isReady := func() bool { return refilled.Status().Recovering == "" }
+	for ticks := 0; !isReady(); ticks++ {
+		if ticks > 400 {
+			t.Fatalf("it was never refilled:%s", w.statuses())
+		}
+		for _, n := range w.up() {
+			n.Tick()
+			w.collect(n)
+			w.runTask(n)
+			w.runBackground(n)
+			if n != refilled || !isReady() {
+				w.finishWrite(n)
+			}
+		}
+		packets := w.network
+		w.network = nil
+		for _, p := range packets {
+			w.deliver(p, true)
+		}
+	}
+
+	w.crash(refilled)
+	w.wipe(w.nodes[0])
+	w.start(refilled)
+	w.run(400, everything)
+	if w.leader() == nil {
+		t.Fatalf("only one disk was lost since all were ready:%s", w.statuses())
+	}
+}
