@@ -93,7 +93,7 @@ func (l *Line) outlives(lost *Line, now Time) bool {
 func (l *Line) well(now Time) bool { return now < min(cmp.Or(l.firstFault, Never), l.lostAt()) }
 
 // failedAt is when a line last failed, or 0 if it is fit for t. One that is silent has not stopped, and nearly as bad is one whose site has
-// a silent line or has t already. Nor does a gate turn to a line that is late with an answer: one that has died would seem the quickest.
+// a silent line or has t already. One that is late with an answer is failing still, and the longer the worse: if it has died, it has no new fault.
 func (m *Machine) failedAt(l *Line, t *Tap, now Time) Time {
 	failsWith := func(other *Line) bool {
 		return (other.silent(now) || t.copies.tagOn(other) != 0) && (other == l || l.Site != "" && other.Site == l.Site)
@@ -103,12 +103,22 @@ func (m *Machine) failedAt(l *Line, t *Tap, now Time) Time {
 		return Never
 	case slices.ContainsFunc(m.lines, failsWith):
 		return Never - 1
+	case m.lateAlone(l, now):
+		return now + (now - l.quietSince)
 	case !l.well(now):
 		return max(l.lastFault, 1)
-	case l != m.inUse && l.owes && now >= l.quietSince+l.roundTrip.timeout():
-		return l.quietSince
 	}
 	return 0
+}
+
+// lateAlone reports whether a line owes an answer past its timeout. An election makes that so of
+// the line in use, which is therefore excused while it is well, until another has been heard from.
+func (m *Machine) lateAlone(l *Line, now Time) bool {
+	lateAt := l.quietSince + l.roundTrip.timeout()
+	heard := func(other *Line) bool {
+		return other.isOpen() && !other.owes && other.pinged == 0 && other.quietSince >= lateAt
+	}
+	return l.owes && now >= lateAt && (l != m.inUse || !l.well(now) || slices.ContainsFunc(m.lines, heard))
 }
 
 // Choose returns the line for t's next copy, or nil. That is the first that is fit, and is not much slower than the quickest. Only distance

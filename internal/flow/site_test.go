@@ -154,3 +154,30 @@ func TestAnElectionAndItsBacklogAreNoStrain(t *testing.T) {
 		t.Error("taps are held back, though a ping showed that the first wait was not the link's")
 	}
 }
+
+// N1001. An election has used up the budget, so the dead gateway has not been pinged. The other then has no verdict for one tap.
+func TestAGateDoesNotReturnToAGatewayThatHasNotAnsweredSinceItFailed(t *testing.T) {
+	s := newScript("dead", "standby")
+	s.offer(1)
+	s.wait(30 * ms)
+	s.answer(nil, s.take()...)
+	s.budget.fullAt = s.now + 2*burst*tokenTime
+	s.wait(300 * ms)
+	s.answer(protocol.OutcomeUnknown, s.offer(1)...)
+	if sent := s.offer(1); len(sent) != 1 || sent[0].Line != s.lines[1] {
+		t.Errorf("it sent %+v", sent)
+	}
+}
+
+// N1001. The standby has no verdict for a tap, whose first copy is with a dead gateway.
+func TestATapWithNoVerdictDoesNotHoldTheWindowFromADeadGateway(t *testing.T) {
+	s := newScript("dead", "standby")
+	s.offer(1)
+	s.wait(30 * ms)
+	s.answer(protocol.OutcomeUnknown, s.take()...)
+	s.budget.fullAt = s.now + 2*burst*tokenTime
+	s.wait(stallTime + 100*ms)
+	if sent := s.offer(1); len(sent) != 1 || sent[0].Line != s.lines[1] {
+		t.Errorf("it sent %+v", sent)
+	}
+}

@@ -41,7 +41,8 @@ type Tap struct {
 	room     [1]tapCopy // for those, while there is only one
 	firstTag uint64     // of the copy that needed no budget; 0 if the next needs none
 	retries  int
-	early    bool // it was told too_early since it was last sent, so a copy that is unanswered takes no room in the window
+	// putOff is too_early or outcome_unknown, if it has heard that since it was last sent. A copy that is unanswered then takes no room in the window.
+	putOff protocol.Code
 
 	wake  Time
 	index int // in the heap
@@ -53,7 +54,7 @@ func (t *Tap) inDoubt() bool {
 	return len(t.copies) > 0 || protocol.CodeOf(t.Err) == protocol.OutcomeUnknown
 }
 
-func (t *Tap) flying() bool { return len(t.copies) > 0 && !t.early }
+func (t *Tap) flying() bool { return len(t.copies) > 0 && t.putOff == "" }
 
 // Add takes in a tap, unless MaxPending have not ended yet.
 func (m *Machine) Add(t *Tap, now Time) bool {
@@ -84,7 +85,7 @@ func (m *Machine) overdue(t *Tap, now Time) {
 	switch {
 	case t.firstTag == 0:
 		m.fresh.push(t)
-	case t.early:
+	case t.putOff == protocol.TooEarly:
 		m.early.push(t)
 	case now < trustedUntil:
 		m.setTimer(t, trustedUntil)
@@ -222,7 +223,7 @@ func (m *Machine) send(t *Tap, now Time) bool {
 	if !t.flying() {
 		m.window.flying++
 	}
-	t.early = false
+	t.putOff = ""
 	tag := m.write(l, t, now)
 	if t.firstTag == 0 {
 		t.firstTag = tag
@@ -248,7 +249,7 @@ func (m *Machine) dropCopy(t *Tap, l *Line) {
 	tag := t.copies.tagOn(l)
 	l.copies = l.copies.without(tag)
 	t.copies = t.copies.without(tag)
-	if len(t.copies) == 0 && !t.early {
+	if len(t.copies) == 0 && t.putOff == "" {
 		m.window.flying--
 	}
 }
@@ -272,11 +273,11 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	}
 	m.dropCopy(t, l)
 	code := protocol.CodeOf(a.Err)
-	if code == protocol.TooEarly {
+	if code == protocol.TooEarly || code == protocol.OutcomeUnknown {
 		if t.flying() {
 			m.window.flying--
 		}
-		t.early = true
+		t.putOff = code
 	}
 	switch {
 	case a.Err != nil && code.Class() != protocol.Refused:
