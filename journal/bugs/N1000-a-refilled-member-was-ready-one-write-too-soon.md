@@ -12,6 +12,7 @@ If it lost power in between, its disk counted as lost again. An administrator wh
 ## Fix
 
 Its status says that it is recovering until that write is durable. Its votes and its answers to polls are as before.
+A half-refilled member that is vouched for is still ready at once, and is then recovering for that one write when a leader appears.
 
 ## Tests
 

@@ -56,4 +56,5 @@ All of [182](182-trusting-the-verifier.md) runs down the new paths too. **Only i
 **The proof earned its keep.** The first draft let a negated limb reach 2^52, and did not widen the multiple of p that a later subtraction adds. The proof named the instruction. Groups under 200 signatures had passed.
 
 The fuzzer ran on the verifier of 08c50d11 with seeds 2840 and 2841, and **no verdict differed** in 249,136,028 signatures with IFMA, 49,489,997 with AVX2 and 9,650,580 with neither. 298,641 of its 700,255 groups held a forgery.
-**The billion of 182 was on the older code,** so three quarters of that are owed again: `go test ./internal/lanes -run Differential -for 9m -seed N`.
+Seed 3120 then added 377,708,078, 75,158,719 and 15,116,462, and none differed.
+**The billion of 182 was on the older code,** so 374 million are still owed: `go test ./internal/lanes -run Differential -for 9m -seed N`.
