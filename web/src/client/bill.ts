@@ -2,12 +2,15 @@
 // A browser keeps what follows # to itself, so the site does not see it.
 
 import type { Key } from "./bytes";
+import { KestrelError } from "./errors";
 import { addressOf } from "./keys";
 import { decimal } from "./money";
 import { formatOrder, type Order } from "./orders";
+import { largest } from "./transactions";
 
 export interface Bill {
   to: Key;
+  /** With none, the payer chooses. */
   amount?: bigint;
   /** Whoever made the link chose this. Nothing vouches for it. */
   name?: string;
@@ -17,6 +20,8 @@ export interface Bill {
 
 /** The link that opens a bill in the wallet of a site. */
 export function paymentLink(site: string, { to, amount, name, order }: Bill): string {
+  if (amount === 0n) throw new KestrelError("zero_amount", "for a bill of any amount, leave the amount out");
+  if (amount !== undefined && (amount < 0n || amount > largest)) throw new KestrelError("overflow");
   const fields = new URLSearchParams({ pay: addressOf(to) });
   if (amount) fields.set("amount", decimal(amount));
   if (name) fields.set("name", name);

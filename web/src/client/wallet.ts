@@ -17,7 +17,7 @@ import { sleep } from "./rpc";
 import type { Store } from "./store";
 import { KnownTerms, openingOf } from "./terms";
 import { summarize, Tracker } from "./tracker";
-import { isOnBase, ticketOf } from "./transactions";
+import { everything, isOnBase, ticketOf } from "./transactions";
 
 const maxOutbox = 256;
 /** Every open wallet asks for this many burns at every poll, and a relay charges by the size of the page. */
@@ -57,9 +57,13 @@ export class Wallet {
     return this.#buy({ kind: "deposit", to, amount }, intent);
   }
 
-  /** Burns money, which `collect` claims for a base account once the burn is final. */
-  withdraw(amount: bigint, to = this.signer.key, intent: Intent = {}): Promise<Activity> {
-    return this.#buy({ kind: "burn", to, amount }, intent);
+  /**
+   * Burns money, which `collect` claims for a base account once the burn is final. "all" takes whatever the account
+   * holds when the burn runs, and is listed with an amount of 0 until it is final.
+   */
+  async withdraw(amount: bigint | "all", to = this.signer.key, intent: Intent = {}): Promise<Activity> {
+    if (amount === 0n) throw new KestrelError("zero_amount", 'to withdraw the whole balance, ask for "all"');
+    return this.#buy({ kind: "burn", to, amount: amount === "all" ? everything : amount }, intent);
   }
 
   /** Signs the next try of a request that was turned away. */
