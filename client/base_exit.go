@@ -121,23 +121,29 @@ type RollupAccount struct {
 // Nonces returns both of an account's nonce windows, as of the same block as RollupAccount.
 // It checks the gaps against the account's leaf.
 func (b *Base) Nonces(ctx context.Context, key protocol.Key) (protocol.Nonces, error) {
+	nonces, _, err := b.NoncesAndHeight(ctx, key)
+	return nonces, err
+}
+
+// NoncesAndHeight is [Base.Nonces], with the block after which they were so.
+func (b *Base) NoncesAndHeight(ctx context.Context, key protocol.Key) (protocol.Nonces, protocol.Height, error) {
 	request := &kestrelv1.GetRollupAccountRequest{Key: key.String(), WithGaps: true}
 	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetRollupAccount, request)
 	if err != nil {
-		return protocol.Nonces{}, err
+		return protocol.Nonces{}, 0, err
 	}
 	account, err := parseRollupAccount(key, response)
 	if err != nil {
-		return protocol.Nonces{}, err
+		return protocol.Nonces{}, 0, err
 	}
 	nonces := protocol.Nonces{Next: account.Leaf.NextNonce}
 	for _, gap := range response.Gaps {
 		nonces.Gaps = append(nonces.Gaps, protocol.Gap{From: protocol.Nonce(gap.From), To: protocol.Nonce(gap.To)})
 	}
 	if nonces.GapsHash() != account.Leaf.GapsHash {
-		return protocol.Nonces{}, protocol.BadProof.With("the gaps are not those of the account")
+		return protocol.Nonces{}, 0, protocol.BadProof.With("the gaps are not those of the account")
 	}
-	return nonces, nil
+	return nonces, account.Height, nil
 }
 
 // RollupAccount returns an account as a base node has executed it, some 40 blocks

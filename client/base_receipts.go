@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,6 +33,26 @@ func (b *Base) Receipts(ctx context.Context, positions ...protocol.Position) ([]
 	return receiptsAt(ctx, b, positions, func(request *kestrelv1.GetReceiptsRequest, position uint64) {
 		request.Positions = append(request.Positions, position)
 	})
+}
+
+// KeptReceipts is [Base.Receipts], but calls missing those that every node has pruned. A node refuses a whole call for
+// one of them, and they need not be the oldest: the receipt of a queued request goes with the block of its entry.
+func (b *Base) KeptReceipts(ctx context.Context, positions ...protocol.Position) ([]Receipt, error) {
+	receipts, err := b.Receipts(ctx, positions...)
+	switch {
+	case !errors.Is(err, protocol.Pruned):
+		return receipts, err
+	case len(positions) == 1:
+		return []Receipt{{Missing: true}}, nil
+	}
+	for half := range slices.Chunk(positions, (len(positions)+1)/2) {
+		kept, err := b.KeptReceipts(ctx, half...)
+		if err != nil {
+			return nil, err
+		}
+		receipts = append(receipts, kept...)
+	}
+	return receipts, nil
 }
 
 // QueueReceipts is [Base.QueueReceipt] for many entries.

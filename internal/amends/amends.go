@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -25,6 +26,12 @@ func IDs(order protocol.Order) (least, greatest protocol.Hash) {
 	binary.BigEndian.PutUint64(least[:], uint64(order.Number())*idsPerNumber)
 	binary.BigEndian.PutUint64(greatest[:], uint64(order.Number()+1)*idsPerNumber-1)
 	return least, greatest
+}
+
+// Search returns the question whether anyone has made amends to a key for a payment of some amount, from a block on.
+func Search(id protocol.Hash, to protocol.Key, amount protocol.Amount, since protocol.Height) fate.Search {
+	isOfAmount := func(p fate.Payment) bool { return p.Amount == amount }
+	return fate.Search{Payee: to, Order: protocol.NewOrder(0, Number(id)), AnyHeight: true, Since: since, Accept: isOfAmount}
 }
 
 // Follower is what Find needs of a [client.Follower].

@@ -74,7 +74,7 @@ func (w *Wallet) verify(ctx context.Context, reports ...*Status) error {
 	}
 	briefly, cancel := optional(ctx, true)
 	defer cancel()
-	receipts, err := w.keptReceipts(briefly, positions)
+	receipts, err := w.Base.KeptReceipts(briefly, positions...)
 	for _, report := range located {
 		report.unchecked = err != nil
 	}

@@ -239,7 +239,7 @@ func (f *feed) recorded(ctx context.Context) []*Status {
 		if !silent {
 			briefly, cancel := optional(ctx, true)
 			var err error
-			receipts, err = f.keptReceipts(briefly, some)
+			receipts, err = f.Base.KeptReceipts(briefly, some...)
 			cancel()
 			silent = err != nil
 		}
