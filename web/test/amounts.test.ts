@@ -16,7 +16,7 @@ test("no request of 0 is signed, and the whole balance is asked for by name", as
     return { position: 1n };
   };
   const network = {
-    params: { chain },
+    params: { chain, blockMs: 2000 },
     ordersOn: true,
     services: { gateway: { pay } },
     tip: async () => ({ height: 100n, settled: { burns: 0n } }),
