@@ -28,9 +28,13 @@ var (
 func (m *Machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, checked protocol.Height) {
 	// Taken before the tip, so that a request which used its own nonce is found.
 	spent := make([]error, len(txs))
+	suspects := make([]*suspect, len(txs))
 	executed := m.settler.readAccounts(func(state *rollup.State) {
 		for i, tx := range txs {
 			spent[i] = checkSpent(state, tx)
+			if isBetweenOpenAccounts(state, tx) {
+				suspects[i] = &suspect{clock: state.Clock(), ordersFrom: state.OrdersFrom()}
+			}
 		}
 	})
 	answers = make([]*chain.Result, len(txs))
@@ -48,8 +52,13 @@ func (m *Machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 				}
 				continue
 			}
-			d := indexLookup{place: i, old: m.mayBeForgotten(tx), spent: spent[i], op: asOp(tip.Bridge, tx)}
-			if (d.old || d.spent != nil || d.op != nil) && !m.isPooled(tx) {
+			d := indexLookup{place: i, old: m.mayBeForgotten(tx), spent: spent[i]}
+			if s := suspects[i]; s != nil {
+				activity, _ := tip.Activity(&tx.Request.From)
+				s.op = asOp(tip.Bridge, tx)
+				s.fundedAt = activity.LastDeposit
+			}
+			if (d.old || d.spent != nil || suspects[i] != nil) && !m.isPooled(tx) {
 				d.proved = tx.Claim != nil && tip.CheckProof(tx.Claim) == nil
 				lookups = append(lookups, d)
 			}
@@ -64,7 +73,7 @@ func (m *Machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 	for _, d := range lookups {
 		tx := txs[d.place]
 		answers[d.place] = m.resolve(tx, d, forgotten)
-		if answers[d.place] == nil && d.op != nil && posted.holds(d.op, executed) {
+		if answers[d.place] == nil && suspects[d.place] != nil && posted.executes(suspects[d.place], executed) {
 			answers[d.place] = &chain.Result{ID: tx.ID, Err: errPostedLately}
 		}
 	}
@@ -74,10 +83,9 @@ func (m *Machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 // indexLookup is why a transaction that the chain does not know may yet have an answer.
 type indexLookup struct {
 	place  int
-	old    bool         // it may be in a block that the chain has forgotten
-	spent  error        // its nonce is used on the rollup
-	proved bool         // it is a claim whose proof holds; otherwise the proof is too old to check
-	op     *protocol.Op // it is a forced request, and a batch may hold it as this
+	old    bool  // it may be in a block that the chain has forgotten
+	spent  error // its nonce is used on the rollup
+	proved bool  // it is a claim whose proof holds; otherwise the proof is too old to check
 }
 
 func (m *Machine) resolve(tx *protocol.Tx, d indexLookup, forgotten protocol.Height) *chain.Result {

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/probe"
 	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -26,6 +27,8 @@ const postedSlack = 8
 type postedBlock struct {
 	height protocol.Height
 	ops    func() *opSet // made by its first caller
+	// The rollup's clock is at least opening while they run, and is closing afterwards.
+	opening, closing protocol.Height
 }
 
 // postedBlocks is those of this fork that have any, oldest first. It never changes.
@@ -39,7 +42,12 @@ func (m *Machine) notePosted(kept postedBlocks, added []*protocol.Block) {
 		posted = slices.DeleteFunc(posted, func(orphan postedBlock) bool { return orphan.height >= block.Height })
 		batches := slices.Clone(leadingBatches(block)) // a copy, so as not to keep the rest of the block
 		if len(batches) > 0 {
-			posted = append(posted, postedBlock{height: block.Height, ops: sync.OnceValue(func() *opSet { return newOpSet(batches) })})
+			next := postedBlock{height: block.Height, closing: block.Inbox.Clock}
+			next.ops = sync.OnceValue(func() *opSet { return newOpSet(batches) })
+			if len(posted) > 0 {
+				next.opening = posted[len(posted)-1].closing
+			}
+			posted = append(posted, next)
 		}
 	}
 	m.posted.Store(&posted)
@@ -57,14 +65,41 @@ func (m *Machine) indexPosted(ctx context.Context) error {
 	return nil
 }
 
-// holds reports whether a block above a height has an operation.
-func (p postedBlocks) holds(op *protocol.Op, above protocol.Height) bool {
-	mark := fingerprint(op.Append(make([]byte, 0, protocol.MaxOpSize)))
-	return slices.ContainsFunc(p, func(block postedBlock) bool { return block.height > above && block.ops().has(mark) })
+// suspect is a forced request that may be a copy, between accounts that are open in the executed state.
+type suspect struct {
+	op         *protocol.Op
+	clock      protocol.Height // of that state
+	ordersFrom protocol.Height
+	fundedAt   protocol.Height // the height of the last entry that brings its sender money
 }
 
-// asOp returns a forced request as a batch would hold it, or nil. Every byte counts, so a batch cannot
-// hold up a request but by executing it.
+// isBetweenOpenAccounts reports whether no later batch can fail a payment or burn for want of an account.
+func isBetweenOpenAccounts(state *rollup.State, tx *protocol.Tx) bool {
+	if !tx.Kind.OnRollup() {
+		return false
+	}
+	_, fromOpen := state.Find(&tx.Request.From)
+	_, toOpen := state.Find(&tx.Request.To)
+	return fromOpen && (toOpen || tx.Kind == protocol.KindBurn)
+}
+
+// executes reports whether a block above a height is sure to judge a request as the queue would. The operator chooses the
+// clock, so it can post a sound request where that fails and uses nothing. Such a copy must hold nothing up (journal/bugs/S3).
+func (p postedBlocks) executes(s *suspect, above protocol.Height) bool {
+	mark := fingerprint(s.op.Append(make([]byte, 0, protocol.MaxOpSize)))
+	return slices.ContainsFunc(p, func(block postedBlock) bool {
+		return block.height > above && s.isJudgedFrom(max(s.clock, block.opening)) && block.ops().has(mark)
+	})
+}
+
+func (s *suspect) isJudgedFrom(clock protocol.Height) bool {
+	if s.op.Nonce.IsTry() {
+		return s.op.Nonce.InForce(clock, s.ordersFrom) // and then it is used, funded or not
+	}
+	return s.fundedAt <= clock
+}
+
+// asOp returns a forced request as a batch would hold it, or nil. Every byte counts, so no forgery holds it up.
 func asOp(tip *bridge.Bridge, tx *protocol.Tx) *protocol.Op {
 	if !tx.Kind.OnRollup() {
 		return nil

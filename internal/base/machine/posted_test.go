@@ -145,3 +145,37 @@ func TestCopiesAreTurnedAwayWhileTheirBlocksAreExecutedAndHashed(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatIsPostedWhereItCannotRunHoldsNothingUp(t *testing.T) {
+	newcomer := protocol.NewSigner([32]byte{77})
+	for name, c := range map[string]struct {
+		from, to, funded protocol.Signer
+		amount           protocol.Amount
+		nonce            protocol.Nonce
+	}{
+		"a try that is not in force":  {from: alice, to: bob, funded: bob, amount: 1, nonce: protocol.NewOrder(protocol.OrderLead+1, 0).Try(0)},
+		"a sender that is not open":   {from: newcomer, to: bob, funded: newcomer, amount: 1},
+		"a payee that is not open":    {from: alice, to: newcomer, funded: newcomer, amount: 1},
+		"a top-up that is still left": {from: alice, to: bob, funded: alice, amount: funds + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newPostingMachine(t)
+			signed := func(r protocol.Request, by protocol.Signer) *protocol.Tx {
+				r.Expiry = 1000
+				r.Sign(m.genesis.Chain, by)
+				return must(protocol.DecodeTx(m.genesis.Chain, r.Encode(m.genesis.Chain)))(t)
+			}
+			deposit := signed(protocol.Request{Kind: protocol.KindDeposit, To: c.funded.Key(), Amount: 5}, alice)
+			m.apply(SubmitCommand{{Txs: []*protocol.Tx{deposit}}})
+			m.mineTo(2)
+			request := signed(protocol.Request{Kind: protocol.KindPay, To: c.to.Key(), Amount: c.amount, Nonce: c.nonce}, c.from)
+			m.post(asOp(m.chain.Tip(), request))
+			if tip := m.view.Load().Tip; tip.Queue.Length != 1 || tip.Inbox.Batch.Number != 1 {
+				t.Fatalf("the deposit or the batch is missing: %+v", tip)
+			}
+			if err := m.refusal(request); err != nil {
+				t.Errorf("it cannot be forced: %v", err)
+			}
+		})
+	}
+}
