@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
@@ -39,7 +40,7 @@ func outOfDate(code protocol.Code) error {
 // duplicateLookup asks followers about requests whose nonce is used. Each is either one that
 // was confirmed long ago, sent again, or a different one that must be refused.
 // The sequencer remembers only what is not yet final, which keeps its memory and
-// disk bounded; followers keep everything. It also asks about collects that have too
+// disk bounded; followers keep what they have not pruned. It also asks about collects that have too
 // long to live for the sequencer to judge them, or that a sequencer which is out of date cannot confirm,
 // since the queue may have run those, and about admits whose attempt the sequencer has lost with its disks.
 type duplicateLookup struct {
@@ -130,33 +131,46 @@ func (l *duplicateLookup) serve(ctx context.Context, queue *lookupQueue, timeout
 }
 
 func (l *duplicateLookup) settle(ctx context.Context, suspects []*tap) {
-	ids := make([]protocol.Hash, len(suspects))
+	requests := make([]fate.Request, len(suspects))
 	for i, t := range suspects {
-		ids[i] = t.Request.ID(l.chain)
+		requests[i] = fate.Request{ID: t.Request.ID(l.chain), Signed: &t.Request, Below: t.forgottenBelow}
 	}
-	status := l.lookUp(ctx, ids...)
-	for i, t := range suspects {
-		switch {
-		case status == nil, t.tooEarly && !tookEffectBelow(status.GetReceipts()[i], t.forgottenBelow):
-			t.reply(0, noVerdictOn(t))
-		case t.unlessFinal != "" && !tookEffect(status.GetReceipts()[i]):
-			t.reply(0, noVerdictOn(t))
-		case t.unlessFinal != "" && !isFinal(status.GetReceipts()[i]):
-			t.reply(0, outOfDate(protocol.OutcomeUnknown))
-		case t.spentOtherwise && !isPostedWith(status.GetReceipts()[i], t) && protocol.Position(status.GetPostedPosition()) >= t.forgottenBelow:
-			t.reply(0, protocol.Spent)
-		case t.confirmIfPostedWith != 0 && !isFinalWith(status.GetReceipts()[i], t):
-			t.reply(0, protocol.OutcomeUnknown)
-		case tookEffect(status.GetReceipts()[i]):
-			t.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
-		case protocol.Position(status.GetPostedPosition()) < t.forgottenBelow:
-			t.reply(0, errForgotten)
-		case t.Purpose == ordering.Admit: // it comes here only if it is the attempt that was once confirmed
-			t.reply(0, protocol.Spent)
-		default:
-			t.reply(0, protocol.NonceUsed)
-		}
+	for i, answer := range l.lookUp(ctx, requests...) {
+		t := suspects[i]
+		answer.Switch(
+			func(paid fate.Paid) { t.reply(verdictOnPaid(t, paid.Payment)) },
+			func(fate.Unpaid) { t.reply(0, verdictOnUnpaid(t)) },
+			func(error) { t.reply(0, noVerdictOn(t)) },
+		)
 	}
+}
+
+func verdictOnPaid(t *tap, paid fate.Payment) (protocol.Position, error) {
+	posted := paid.Receipt.GetEncryptedAttempt()
+	isOwn := posted == uint64(t.confirmIfPostedWith) || slices.Contains(t.orPostedWith.GetAttempts(), posted)
+	switch {
+	case t.tooEarly && paid.Position >= t.forgottenBelow:
+		return 0, protocol.TooEarly
+	case t.unlessFinal != "" && !paid.Final:
+		return 0, outOfDate(protocol.OutcomeUnknown)
+	case t.spentOtherwise && !isOwn && (paid.Final || paid.Position >= t.forgottenBelow):
+		return 0, protocol.Spent
+	case t.confirmIfPostedWith != 0 && !(paid.Final && isOwn):
+		return 0, protocol.OutcomeUnknown
+	}
+	return paid.Position, nil
+}
+
+func verdictOnUnpaid(t *tap) error {
+	switch {
+	case t.tooEarly, t.unlessFinal != "":
+		return noVerdictOn(t)
+	case t.confirmIfPostedWith != 0 && !t.spentOtherwise:
+		return protocol.OutcomeUnknown
+	case t.Purpose == ordering.Admit:
+		return protocol.Spent
+	}
+	return protocol.NonceUsed
 }
 
 func needsReview(said *kestrelv1.GetConfirmationResponse) bool {
@@ -170,42 +184,17 @@ func (l *duplicateLookup) review(ctx context.Context, id string, said *kestrelv1
 		return said
 	}
 	parsed, _ := protocol.ParseHash(id) // as the sequencer has
-	status := l.lookUp(ctx, parsed)
-	switch {
-	case status == nil:
-		return &kestrelv1.GetConfirmationResponse{Dropped: said.GetDropped(), Provisional: true}
-	case tookEffect(status.GetReceipts()[0]):
-		return &kestrelv1.GetConfirmationResponse{Position: status.GetReceipts()[0].GetPosition()}
-	}
-	return said
+	type response = kestrelv1.GetConfirmationResponse
+	return fate.Match(l.lookUp(ctx, fate.Request{ID: parsed})[0],
+		func(paid fate.Paid) *response { return &response{Position: uint64(paid.Position)} },
+		func(fate.Unpaid) *response { return said },
+		func(error) *response { return &response{Dropped: said.GetDropped(), Provisional: true} },
+	)
 }
 
-// lookUp returns a receipt for each ID, or nil if no follower gave them.
-func (l *duplicateLookup) lookUp(ctx context.Context, ids ...protocol.Hash) *kestrelv1.GetStatusResponse {
+// lookUp asks one follower after another, until one can tell.
+func (l *duplicateLookup) lookUp(ctx context.Context, requests ...fate.Request) []fate.Answer {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	status, err := l.followers.UrgentStatus(ctx, ids...)
-	if err != nil || len(status.GetReceipts()) != len(ids) {
-		return nil
-	}
-	return status
-}
-
-func tookEffect(r *kestrelv1.Receipt) bool {
-	return r.Position != nil && r.GetFailure() == "" && r.GetStage() != kestrelv1.Stage_STAGE_REVERTED
-}
-
-func isFinal(r *kestrelv1.Receipt) bool {
-	return tookEffect(r) && (r.GetStage() == kestrelv1.Stage_STAGE_FINAL || r.GetStage() == kestrelv1.Stage_STAGE_CLAIMED)
-}
-
-func isFinalWith(r *kestrelv1.Receipt, t *tap) bool { return isFinal(r) && isPostedWith(r, t) }
-
-func isPostedWith(r *kestrelv1.Receipt, t *tap) bool {
-	posted := r.GetEncryptedAttempt()
-	return tookEffect(r) && (posted == uint64(t.confirmIfPostedWith) || slices.Contains(t.orPostedWith.GetAttempts(), posted))
-}
-
-func tookEffectBelow(r *kestrelv1.Receipt, limit protocol.Position) bool {
-	return tookEffect(r) && protocol.Position(r.GetPosition()) < limit
+	return fate.Asker{Followers: fate.EachUrgent(l.followers)}.Requests(ctx, requests...)
 }

@@ -263,3 +263,42 @@ func TestALongLivedCollectIsConfirmedIfItIsFinalAndNeverRefused(t *testing.T) {
 		}
 	}
 }
+
+// prunedFollower is up to date, and keeps no receipt up to block 1,000.
+type prunedFollower struct {
+	kestrelv1.UnimplementedFollowerServiceHandler
+}
+
+func (prunedFollower) GetStatus(context.Context, *kestrelv1.GetStatusRequest) (*kestrelv1.GetStatusResponse, error) {
+	return &kestrelv1.GetStatusResponse{Receipts: []*kestrelv1.Receipt{{}}, PostedPosition: finalAt + 1, PrunedHeight: 1000, Height: 2000}, nil
+}
+
+// R1.
+func TestWhatAFollowerHasPrunedIsNotCalledUnpaid(t *testing.T) {
+	pruned := serveHandler(t, prunedFollower{})
+	old := protocol.Request{Kind: protocol.KindPay, Nonce: protocol.NewOrder(900, 0).Try(0)}
+	recent := protocol.Request{Kind: protocol.KindPay, Nonce: protocol.NewOrder(1500, 0).Try(0)}
+	if err := <-resend(startDuplicateLookup(t, []string{pruned, serveFollower(t, well)}, nil), old); err != nil {
+		t.Errorf("the second follower has it, and the gate is told %v", err)
+	}
+
+	alone := startDuplicateLookup(t, []string{pruned}, nil)
+	if err := <-resend(alone, old); !errors.Is(err, protocol.OutcomeUnknown) {
+		t.Errorf("no follower can tell, and the gate is told %v", err)
+	}
+	if err := <-resend(alone, recent); !errors.Is(err, protocol.NonceUsed) {
+		t.Errorf("it is too new to have been pruned, and the gate is told %v", err)
+	}
+	verdict := make(chan error, 1)
+	admit := &tap{spentOtherwise: true, confirmIfPostedWith: 99, reply: func(_ protocol.Position, err error) { verdict <- err }}
+	admit.Request = old
+	admit.Purpose = ordering.Admit
+	alone.enqueue(admit, finalAt+1)
+	if err := <-verdict; !errors.Is(err, protocol.OutcomeUnknown) {
+		t.Errorf("the admit may be the one that paid, and is told %v", err)
+	}
+	dropped := &kestrelv1.GetConfirmationResponse{Dropped: string(protocol.NonceUsed)}
+	if got := alone.review(t.Context(), protocol.Hash{1}.String(), dropped); !got.Provisional {
+		t.Errorf("no follower can tell, and the drop is certain: %v", got)
+	}
+}
