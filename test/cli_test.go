@@ -201,7 +201,7 @@ func TestCommandsFromDepositToClaim(t *testing.T) {
 	deposit := s.run("deposit me 12.5")
 	s.check(deposit.State == "observed" && deposit.Amount == 12_50, deposit)
 	deposit = s.run("status %s --wait=posted", deposit.ID)
-	s.check(deposit.State == "credited" || deposit.State == "final", deposit)
+	s.check(deposit.State == "posted" || deposit.State == "credited" || deposit.State == "final", deposit)
 
 	paid := s.run("pay me metro 2.75")
 	s.check(paid.State == "confirmed" && paid.Tier == "confirmed", paid)

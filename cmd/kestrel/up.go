@@ -248,7 +248,7 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 		status,
 		"balance alice\t# at each tier: confirmed, posted, final",
 		"pay alice bob 2.75\t# confirmed in milliseconds",
-		"deposit alice 10\t# credited after 64 blocks",
+		"deposit alice 10\t# spendable after 64 blocks",
 		"withdraw alice 5 --claim\t# burn, wait until final, claim",
 		"exit alice\t# take everything out, with no help from the operator",
 		"reorg --depth 10\t# no confirmed payment is lost",

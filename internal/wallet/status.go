@@ -29,7 +29,7 @@ const (
 	StateObserved  State = "observed" // in the queue
 	StateConfirmed State = "confirmed"
 	StatePosted    State = "posted"
-	StateCredited  State = "credited" // posted, said of a deposit
+	StateCredited  State = "credited" // posted beyond a reorg's reach, said of a deposit
 	StateFinal     State = "final"
 	StateClaimed   State = "claimed"
 	// StateUnverified is a follower's word that it is final, which no base node has checked.
@@ -301,7 +301,7 @@ func (s *Status) advise() *Status {
 		s.Tier = TierPosted
 		s.BlocksLeft = full - s.Depth
 		s.Next = fmt.Sprintf("final in %d blocks", s.BlocksLeft)
-		if s.is(protocol.KindDeposit) {
+		if s.is(protocol.KindDeposit) && s.Depth >= protocol.MaxReorgDepth {
 			s.State = StateCredited
 		}
 	case StateFinal:

@@ -112,6 +112,8 @@ func TestAdvice(t *testing.T) {
 		{queued(242), StateObserved, TierNone, 1, "may process it now", ""},
 		{queued(243), StateObserved, TierNone, 49, "it is overdue", ""},
 		{Status{Kind: "pay", State: StateConfirmed}, StateConfirmed, TierConfirmed, 0, "posts it", ""},
+		{Status{Kind: "deposit", State: StatePosted, Depth: 39}, StatePosted, TierPosted, 25, "final in 25", ""},
+		{Status{Kind: "deposit", State: StatePosted, Depth: 40}, StateCredited, TierPosted, 24, "final in 24", ""},
 		{Status{Kind: "deposit", State: StatePosted, Depth: 63}, StateCredited, TierPosted, 1, "final in 1", ""},
 		{Status{Kind: "burn", State: StateFinal}, StateFinal, TierFinal, 0, "kestrel claim", ""},
 		{Status{Kind: "burn", State: StateClaimed, ClaimHeight: 500, Height: 510}, StateClaimed, TierFinal, 30, "reorg", ""},

@@ -46,8 +46,8 @@ describe("on a quiet chain", () => {
     await seeFigure(visitor, "Operator", "Up");
 
     const lost = await cluster.kestrel("deposit carol 25");
-    await seeFigure(visitor, "Deposited, not yet credited", "$25.00");
-    await seeFigure(visitor, "Credited to balances", "$900.00");
+    await seeFigure(visitor, "Deposited, still in the queue", "$25.00");
+    await seeFigure(visitor, "In posted balances", "$900.00");
     await cluster.console.reorg({ depth: 10n, drop: true });
     await seeFigure(visitor, "Reorgs", "1");
     await seeFigure(visitor, "Locked", "$900.00");
@@ -62,7 +62,7 @@ describe("on a quiet chain", () => {
     await seeFigure(visitor, "Operator", "Down");
     await visitor.see(`at block ${height + 192n}`);
     await cluster.mineTo(height + cluster.network.params.overdueAfter);
-    await seeFigure(visitor, "Credited to balances", "$907.00");
+    await seeFigure(visitor, "In posted balances", "$907.00");
     await visitor.see("Fallback, by anyone");
     await visitor.see(/Longest wait: 14\d of 192 blocks/);
     await pledgesHold(visitor);

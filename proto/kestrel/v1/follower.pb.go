@@ -27,7 +27,7 @@ type Stage int32
 const (
 	Stage_STAGE_UNSPECIFIED Stage = 0 // the base chain knows nothing of it
 	Stage_STAGE_OBSERVED    Stage = 1 // a deposit or forced request in the queue, not yet processed
-	Stage_STAGE_POSTED      Stage = 2 // processed by a batch that is not yet final; a deposit is now credited
+	Stage_STAGE_POSTED      Stage = 2 // processed by a batch that is not yet final, and that a reorg can take until it is 40 deep
 	Stage_STAGE_FINAL       Stage = 3
 	Stage_STAGE_CLAIMED     Stage = 4 // a final burn that has been paid out
 	Stage_STAGE_REVERTED    Stage = 5 // a reorg took the block that it was seen in

@@ -5,8 +5,8 @@ import { Pledge, Stat } from "./parts";
 import { moneyAccountedFor, type View } from "./view";
 
 const parts = [
-  ["balances", "Credited to balances"],
-  ["uncredited", "Deposited, not yet credited"],
+  ["balances", "In posted balances"],
+  ["uncredited", "Deposited, still in the queue"],
   ["unclaimed", "Withdrawn, not yet claimed"],
   ["claimed", "Claimed on the base chain"],
 ] as const;

@@ -51,7 +51,7 @@ export function standing({ state, kind, depth, failure, order }: Outcome): Stand
     }
     default: {
       if (failure) return { word: "failed", tone: "bad", next: `The follower says that it moved nothing: ${failure}.` };
-      const word = `${kind === "deposit" ? "credited" : "posted"}, ${depth} of ${finalityDepth}`;
+      const word = `posted, ${depth} of ${finalityDepth}`;
       return { word, tone: "info", next: `Says the follower. It will be final in ${time(finalityDepth - depth)}.` };
     }
   }

@@ -1023,7 +1023,7 @@ export enum Stage {
   OBSERVED = 1,
 
   /**
-   * processed by a batch that is not yet final; a deposit is now credited
+   * processed by a batch that is not yet final, and that a reorg can take until it is 40 deep
    *
    * @generated from enum value: STAGE_POSTED = 2;
    */
