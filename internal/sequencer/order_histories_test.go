@@ -297,8 +297,8 @@ func (h *orderHistory) judgePaid(try *toldOfTry) {
 	switch forced := h.byQueue[try.id]; {
 	case try.certain:
 		h.t.Fatalf("P7: try %v was dropped for certain, and charged", try.id)
-	case try.expired && !forced:
-		h.t.Fatalf("P12: try %v was refused as expired, and charged in a batch", try.id)
+	case try.expired:
+		h.t.Fatalf("P12: try %v was refused as expired, and charged", try.id)
 	case try.declined && (!forced || !rebased && !try.doubted):
 		h.t.Fatalf("P12: try %v was declined, and charged; by the queue: %v", try.id, forced)
 	case try.declined:

@@ -105,12 +105,14 @@ func TestATryStaysExpiredUnderALeaderThatIsABlockBehind(t *testing.T) {
 	w := newWorldWithOrders(t)
 	fare := w.order(pay, alice, bob, 1)
 	fare.Expiry = w.tip().Height - 1
-	w.wantCollect(w.signed(fare), protocol.Expired)
+	w.wantCollect(w.signed(fare), protocol.OutcomeUnknown)
 	w.restart(w.snapshot())
 	late := w.apply(ordering.Order([]ordering.Tap{{Request: *fare}}, fare.Expiry)).(ordering.Verdicts)
-	if late.Each[0].Failure != protocol.Expired {
+	if late.Each[0].Failure != protocol.OutcomeUnknown {
 		t.Fatalf("its copy got %+v", late.Each[0])
 	}
+	w.run(untilFinal)
+	w.wantCollect(fare, protocol.Expired)
 }
 
 // No batch can name such a payee, so this refusal uses no try.
@@ -140,8 +142,8 @@ func TestADeclineOutlivesARebaseThatPutsATopUpFirst(t *testing.T) {
 		w.run(untilFinal)
 		w.confirm(w.order(pay, dave, carol, 1))
 		w.restart(w.snapshot())
-		w.wantCollect(first, protocol.Declined)
-		w.wantCollect(second, protocol.Declined)
+		w.wantCollect(first, protocol.OutcomeUnknown) // the queue could pay either, so neither is called declined
+		w.wantCollect(second, protocol.OutcomeUnknown)
 		w.wantUnrecorded(second.ID(w.genesis.Chain), protocol.NotFound)
 		w.wantDead(hopeless)
 		w.wantUncharged(second)

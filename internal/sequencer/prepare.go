@@ -22,6 +22,6 @@ func (s *sequencer) prepare(command []byte) (apply func() any) {
 	return func() any {
 		preparing.Wait()
 		defer sparePrepared.Put(prepared)
-		return s.applyWith(func() any { return s.machine.ApplyPrepared(prepared) })
+		return s.applyWith(func() any { return s.machine.AnswerPrepared(prepared) })
 	}
 }

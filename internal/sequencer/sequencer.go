@@ -415,7 +415,7 @@ func (s *sequencer) awaitReplay(ctx context.Context) error {
 
 // Apply implements raft.Machine.
 func (s *sequencer) Apply(command []byte) any {
-	return s.applyWith(func() any { return s.machine.Apply(command) })
+	return s.applyWith(func() any { return s.machine.Answer(command) })
 }
 
 // applyWith takes the call that gives the machine a log entry.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -148,8 +149,18 @@ func (w *Wallet) reconsider(ctx context.Context, signed *Signed, status *Status,
 		return status, protocol.OutcomeUnknown.With("it was refused this time with %s, but is said to be %s already", protocol.CodeOf(answer), earlier.State)
 	case signed.ToBase && errors.Is(answer, protocol.NonceUsed) && !w.rivalTookEffect(ctx, signed.ID):
 		return status, ErrNonceUsed // unlike a gateway, a base node does not ask which request used it
-	case signed.ToBase && errors.Is(answer, protocol.Expired) && signed.Expiry >= w.terms.deadBelow() && (w.Gate == nil || !isDenial(err)):
-		return status, protocol.OutcomeUnknown.With("it expired after block %d, and no base node can tell yet whether a gate took it before that", signed.Expiry)
+	case signed.ToBase && errors.Is(answer, protocol.Expired) && !w.canNeverBePaid(ctx, signed):
+		return status, protocol.OutcomeUnknown.With("it expired after block %d, and no base node can tell yet whether a gate or another fork took it before that", signed.Expiry)
 	}
 	return status, answer
+}
+
+// canNeverBePaid reports whether base nodes show that no block has paid a request, and that none will.
+func (w *Wallet) canNeverBePaid(ctx context.Context, signed *Signed) bool {
+	answers := fate.Asker{Base: w.Base}.Requests(ctx, fate.Request{ID: signed.ID, Signed: &signed.Request})
+	return fate.Match(answers[0],
+		func(fate.Paid) bool { return false },
+		func(unpaid fate.Unpaid) bool { return unpaid.Through == protocol.Never },
+		func(error) bool { return false },
+	)
 }

@@ -53,7 +53,7 @@ func isDecline(code protocol.Code) bool {
 func (t *tapCourt) judgeDeclinedTry(signed *Signed, tap *Tap) {
 	effect := t.final.effect(signed.ID)
 	held := effect == nil
-	if !held && t.rebaseExpected(tap, effect) {
+	if !held && tap.Code != protocol.Expired && t.rebaseExpected(tap, effect) {
 		ranBefore := slices.ContainsFunc(t.tapsOf[signed.ID], func(other *Tap) bool {
 			return other.Start < tap.End && (other.Code == "" || other.Code.Class() == protocol.Unknown)
 		})

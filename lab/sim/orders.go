@@ -97,13 +97,15 @@ func (w *world) noteRefusal(request *protocol.Request, code protocol.Code) {
 	case protocol.InsufficientFunds, protocol.BelowFee, protocol.Declined, protocol.UnknownAccount, protocol.Expired:
 		if request.Nonce.IsTry() {
 			w.reach("try refused as " + string(code))
+		}
+		if request.Nonce.IsTry() || code == protocol.Expired {
 			w.orders.declines = append(w.orders.declines, decline{request: request, code: code, height: w.fork.height()})
 		}
 	}
 }
 
 // checkDeclines requires that no fork charges a declined try, but for P7's exceptions. With those, only the queue or
-// a batch from before the decline may. The queue also goes by an entry's own height, so it may pay one that has expired since.
+// a batch from before the decline may. Nothing excuses the charge of a request that was called expired.
 func (w *world) checkDeclines() {
 	for _, d := range w.orders.declines {
 		effect, took := w.fork.effects[d.request.Signature]
@@ -111,9 +113,9 @@ func (w *world) checkDeclines() {
 			continue
 		}
 		forced := effect.queuedAt > 0
-		excused := forced && (d.code == protocol.Expired || w.excepted(w.firstDeclined(d.request))) ||
+		excused := forced && w.excepted(w.firstDeclined(d.request)) ||
 			w.excepted(d.height) && w.readiness.sealedAt[effect.batch] < w.readiness.rebasedAt && w.readiness.sealedAt[effect.batch] <= d.height
-		if !excused {
+		if !excused || d.code == protocol.Expired {
 			w.require(false, "P12: %v was refused as %s in block %d, and is charged in block %d", d.request.ID(w.genesis.Chain), string(d.code), d.height, effect.height)
 		}
 	}

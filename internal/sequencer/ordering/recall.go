@@ -1,17 +1,15 @@
 package ordering
 
-import (
-	"cmp"
-
-	"github.com/kestrel-transit/kestrel/protocol"
-)
+import "github.com/kestrel-transit/kestrel/protocol"
 
 // Recall answers taps for a leader that cannot rule out that a fallback has run entries which the machine has
 // not. It changes nothing. An attempt that has been judged keeps its answer, and any other is protocol.Unavailable.
 func (m *Machine) Recall(taps []Tap) Verdicts {
 	verdicts := make([]Verdict, len(taps))
 	for i := range taps {
-		verdicts[i] = m.recall(&taps[i])
+		tap := &taps[i]
+		id := tap.Request.ID(m.genesis.Chain)
+		verdicts[i] = m.lasting(tap, id, m.recall(tap, id))
 		if m.attempts.failure() != nil {
 			verdicts[i] = Verdict{Failure: protocol.OutcomeUnknown}
 		}
@@ -19,8 +17,7 @@ func (m *Machine) Recall(taps []Tap) Verdicts {
 	return Verdicts{Each: verdicts, ForgottenBelow: m.forgotten}
 }
 
-func (m *Machine) recall(tap *Tap) Verdict {
-	id := tap.Request.ID(m.genesis.Chain)
+func (m *Machine) recall(tap *Tap, id protocol.Hash) Verdict {
 	verdict, declined := m.declineAgain(tap, id)
 	switch {
 	case declined:
@@ -37,11 +34,19 @@ func (m *Machine) recall(tap *Tap) Verdict {
 		return Verdict{Position: entry.position}
 	}
 	// Whatever the machine knows, the queue may have paid it since.
-	verdict = Verdict{Failure: protocol.Unavailable, UnlessFinal: cmp.Or(m.whyUsed(&tap.Request), protocol.Unavailable)}
-	if verdict.UnlessFinal == protocol.NonceUsed {
-		verdict.UnlessFinal = protocol.OutcomeUnknown
+	return Verdict{Failure: protocol.Unavailable, UnlessFinal: m.recallUnpaid(&tap.Request)}
+}
+
+// recallUnpaid answers for a request that the machine does not know as paid. A fallback may have
+// gone ahead of any decline that is not final.
+func (m *Machine) recallUnpaid(request *protocol.Request) protocol.Code {
+	switch used := m.whyUsed(request); {
+	case used == "":
+		return protocol.Unavailable
+	case used == protocol.Declined && !m.isUnpaid(request) && m.Progress(m.final).UnpostedDeclines == 0:
+		return protocol.Declined
 	}
-	return verdict
+	return protocol.OutcomeUnknown
 }
 
 func (m *Machine) recallAdmit(tap *Tap, id protocol.Hash) Verdict {
@@ -61,7 +66,7 @@ func (m *Machine) recallAdmit(tap *Tap, id protocol.Hash) Verdict {
 	case m.matchesTrace(&tap.Request, attempt{request: id, number: tap.Attempt}):
 		return Verdict{Failure: protocol.TooOld}
 	}
-	return Verdict{Failure: cmp.Or(used, protocol.Unavailable)}
+	return Verdict{Failure: m.recallUnpaid(&tap.Request)}
 }
 
 // whyUsed returns protocol.NonceUsed, or protocol.Declined for a try that has failed, or nothing if the nonce is fresh.
