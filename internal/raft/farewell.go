@@ -11,8 +11,13 @@ import (
 // sayFarewell tells one peer where this incarnation's log ends, so that the next need not wait for all of them.
 // The node has stopped and its workers have ended, so nothing else uses the core or writes the log.
 func (n *Node) sayFarewell() error {
-	if n.config.FarewellLifetime == 0 || n.config.Level() != level.Newest {
+	switch cause := context.Cause(n.ctx); {
+	case n.config.FarewellLifetime == 0:
 		return nil
+	case !errors.Is(cause, ErrStopped):
+		return cause
+	case n.config.Level() == level.Released:
+		return errors.New("the group is at level 1")
 	}
 	if len(n.writes) > 0 {
 		if _, err := n.store.Write(<-n.writes); err != nil {
@@ -27,7 +32,7 @@ func (n *Node) sayFarewell() error {
 		case <-again:
 			polls := n.core.AskForKeeper()
 			if len(polls) == 0 {
-				return nil
+				return errors.New("it has no peer, is no member, or has yet to recover from its last start")
 			}
 			for _, poll := range polls {
 				n.transport.Send(poll)

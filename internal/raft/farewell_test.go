@@ -1,8 +1,11 @@
 package raft_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,4 +45,50 @@ func TestNoFarewellIsSaidAtTheReleasedLevel(t *testing.T) {
 	if err := g.running[2].Excuse(3); !errors.Is(err, raft.ErrTooEarly) {
 		t.Fatalf("an excuse just after the start returned %v", err)
 	}
+}
+
+// unheard is a context whose end its watchers have yet to hear of.
+type unheard struct{ context.Context }
+
+func (unheard) Done() <-chan struct{} { return nil }
+
+// abandoning is a machine whose snapshot lasts until its owner stops.
+type abandoning struct {
+	list
+	owner context.Context
+	began atomic.Bool
+}
+
+func (a *abandoning) Snapshot() func(io.Writer) error {
+	return func(io.Writer) error {
+		a.began.Store(true)
+		<-a.owner.Done()
+		return a.owner.Err()
+	}
+}
+
+func TestAStopThatTheMachineHearsOfFirstStillSaysFarewell(t *testing.T) {
+	g := groupWithOneDead(t, level.Newest)
+	g.stop(2)
+	usual := g.adjust
+	g.adjust = func(config *raft.Config) {
+		usual(config)
+		config.SnapshotAfterBytes = 1
+	}
+	owner, stop := context.WithCancel(t.Context())
+	machine := &abandoning{owner: owner}
+	node, err := g.open(2, machine)
+	g.check(err)
+	m := &member{Node: node, list: &machine.list, stop: stop, done: make(chan error, 1)}
+	g.running[2] = m
+	go func() { m.done <- m.Run(unheard{owner}) }()
+	g.commit("second")
+	g.agree("first", "second")
+	g.eventually("a snapshot is under way", machine.began.Load)
+
+	g.stop(2)
+	g.adjust = usual
+	g.start(2)
+	g.commit("third")
+	g.agree("first", "second", "third")
 }
