@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
@@ -139,6 +140,9 @@ func checkAdd(nodes []Status, subject int) error {
 		return err // as it is: the refusal is written for the administrator
 	}
 	newcomer := nodes[subject]
+	if err := checkProgram(nodes, newcomer); err != nil {
+		return err // as it is: the refusal is written for the administrator
+	}
 	// It would count in every majority and never vote, for only a restart makes it give up another group's log.
 	formedApart := newcomer.bootstrapID != 0 && newcomer.bootstrapID != nodes[leader].bootstrapID
 	// That the group has a leader shows only that a bare majority is heard, and one more member can raise the majority.
@@ -152,6 +156,19 @@ func checkAdd(nodes []Status, subject int) error {
 		return protocol.Forbidden.With("%s holds the log of a group that was formed apart from this one: restart it, and see what `kestrel status` then says of it", newcomer.Name)
 	case raisesMajority && newcomer.polling:
 		return protocol.Unavailable.With("that could stop the group: %s is still in its restart poll, perhaps for a member that the leader cannot hear either; `kestrel members list` says whom it waits for", newcomer.Name)
+	}
+	return nil
+}
+
+// checkProgram refuses a newcomer that answers, and would count in every majority without ever being able to vote.
+func checkProgram(nodes []Status, newcomer Status) error {
+	if newcomer.stranger {
+		return protocol.WrongChain.With("a node of another role, chain or number is at the address of %s", newcomer.Name)
+	}
+	for _, node := range nodes {
+		if newcomer.Up && !node.stranger && node.level > max(newcomer.maxLevel, level.Released) {
+			return NotUpgraded.With("the group is at level %d, which the program of %s cannot read: upgrade it first", node.level, newcomer.Name)
+		}
 	}
 	return nil
 }
@@ -195,7 +212,9 @@ type Status struct {
 	Members  []string `json:"members,omitempty"` // of its group, as far as it knows
 
 	polling, leaderless bool
+	stranger            bool // what answers at its address has another role, chain or number
 	bootstrapID         uint64
+	level, maxLevel     level.Level // a program of level 1 says neither
 }
 
 // HeightIsUnknown reports whether this is a base node that has yet to replay its log.
@@ -224,6 +243,11 @@ func Describe(ctx context.Context, file *deploy.File, role string) []Status {
 				polling:     said.GetReplica().GetPolling(),
 				leaderless:  said.GetReplica().GetLeader() == 0,
 				bootstrapID: said.GetReplica().GetBootstrapId(),
+				level:       level.Level(said.GetLevel()),
+				maxLevel:    level.Level(said.GetMaxLevel()),
+			}
+			if node.Up {
+				node.stranger = said.Role != role || said.Chain != file.Chain.String() || said.GetReplica().GetId() != uint64(deploy.MemberID(number))
 			}
 			for _, member := range said.GetReplica().GetMembers() {
 				node.Members = append(node.Members, strconv.Itoa(deploy.MemberNumber(raft.ID(member.Id))))
@@ -303,8 +327,15 @@ func Replace(ctx context.Context, file *deploy.File, dead, replacement string) e
 	if answers(dead) { // excusing a member that lives could lose what only it holds
 		return protocol.Forbidden.With("%s still answers: add %s, and then remove %[1]s", dead, replacement)
 	}
+	if slices.Contains(file.Revoked, replacement) {
+		return protocol.Forbidden.With("%s is retired, so the group would never hear it: name a new node", replacement)
+	}
 	if !answers(replacement) {
 		return protocol.Unavailable.With("no %s node %q answers: list it in the cluster file, certify it and start it", role, replacement)
+	}
+	newcomer := slices.IndexFunc(nodes, func(node Status) bool { return node.Name == replacement })
+	if err := checkProgram(nodes, nodes[newcomer]); err != nil {
+		return err // as it is: the refusal is written for the administrator
 	}
 	if _, err := Apply(ctx, file, Excuse, dead); err != nil {
 		return fmt.Errorf("excusing %s: %w", dead, err)
