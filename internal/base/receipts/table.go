@@ -187,7 +187,8 @@ func (t *Table) Get(number uint64) (Record, bool) {
 	before := t.current()
 	only := Range{number, number + 1}
 	record, sound := decode(t.Read(only), number)
-	if !sound && number < before.end && !slices.ContainsFunc(before.gaps, only.overlaps) {
+	// The floor is read last, since it rises before the hole is punched.
+	if !sound && number < before.end && !slices.ContainsFunc(before.gaps, only.overlaps) && !t.Forgot(number) {
 		t.doubt(Range{number - min(number, damageReach), number + damageReach})
 	}
 	return record, sound

@@ -139,3 +139,13 @@ func TestWhatHasBeenGivenUpIsNotDamaged(t *testing.T) {
 		t.Errorf("it is not whole without what it has given up: %v", err)
 	}
 }
+
+func TestAReadOfAForgottenRecordDoubtsNoOther(t *testing.T) {
+	table := open(t, disk.Dir(t.TempDir()))
+	defer table.Close()
+	if err := errors.Join(table.Put(0, numbered(Range{0, 3000})), table.Forget(2000)); err != nil {
+		t.Fatal(err)
+	}
+	table.Get(100)
+	expectGaps(t, "after the read", table)
+}

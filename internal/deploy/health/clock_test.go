@@ -91,3 +91,18 @@ func checkBaseNode(t *testing.T, node baseNode) *Report {
 	}
 	return report
 }
+
+// fetching serves the chain while it lacks some old receipts.
+type fetching struct{ slowClock }
+
+func (b *fetching) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrelv1.GetNodeResponse, error) {
+	replica := &kestrelv1.Replica{Id: 1, Leader: 1, Leading: true, Members: []*kestrelv1.Member{{Id: 1}}}
+	return &kestrelv1.GetNodeResponse{Role: deploy.Base, Height: 1, NotReady: "fetching old receipts, 9 to go", Replica: replica}, nil
+}
+
+func TestABaseNodeThatLacksOldReceiptsStillCountsAsAWayOut(t *testing.T) {
+	report := checkBaseNode(t, &fetching{slowClock{params: scenario.Genesis().Params, began: time.Now()}})
+	if report.Health != Degraded {
+		t.Errorf("it is %s: %q", report.Health, report.Problems)
+	}
+}

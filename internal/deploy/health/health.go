@@ -194,7 +194,9 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	default:
 		n.State = Ready
 	}
-	if n.role == deploy.Base && n.State != Waiting {
+	// A node that waits for old blocks or receipts serves exits meanwhile. Its answer shows that it does, since it needs a majority.
+	hearsLeader := !n.polling && said.GetReplica().GetLeader() != 0
+	if n.role == deploy.Base && (n.State != Waiting || hearsLeader) {
 		base := client.NewBase([]string{n.Address}, trust)
 		defer base.Close()
 		n.chain = askChain(ctx, base, int64(said.TipAgeMs))
