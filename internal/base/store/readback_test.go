@@ -31,14 +31,14 @@ func (s spoiling) Rename(from, to string) error {
 	return errors.Join(err, file.Close(), s.Dir.Rename(from, to))
 }
 
-func TestACopyThatHasJustBeenWrittenCountsOnlyOnceItIsReadBack(t *testing.T) {
+// storeOfOneSegment is on a development chain, whose archives may share a disk.
+func storeOfOneSegment(t *testing.T, archives ...disk.FS) *Store {
 	genesis := basefixture.ProductionGenesis(t, protocol.DefaultBlockTime)
-	genesis.Params.Development = true // whose archives may share a disk
-	spoils := true
-	retention := Retention{Dir: t.TempDir(), Archives: []cold.Archive{
-		cold.Directory{Files: disk.Dir(t.TempDir())},
-		cold.Directory{Files: spoiling{Dir: disk.Dir(t.TempDir()), on: &spoils}},
-	}}
+	genesis.Params.Development = true
+	retention := Retention{Dir: t.TempDir()}
+	for _, files := range archives {
+		retention.Archives = append(retention.Archives, cold.Directory{Files: files})
+	}
 	local := must(archive.Open(retention.Dir))(t)
 	s := New(Files{Blocks: local, local: local, Retention: retention}, genesis, slog.New(slog.DiscardHandler), nil)
 	var blocks []*protocol.Block
@@ -49,7 +49,12 @@ func TestACopyThatHasJustBeenWrittenCountsOnlyOnceItIsReadBack(t *testing.T) {
 	s.History.Begin(blocks[0].Header)
 	last := blocks[len(blocks)-1].Header
 	s.History.Follow(last, last, nil)
+	return s
+}
 
+func TestACopyThatHasJustBeenWrittenCountsOnlyOnceItIsReadBack(t *testing.T) {
+	spoils := true
+	s := storeOfOneSegment(t, disk.Dir(t.TempDir()), spoiling{Dir: disk.Dir(t.TempDir()), on: &spoils})
 	if err := s.pruner.secure(t.Context(), 0); !errors.Is(err, cold.ErrMissing) {
 		t.Errorf("with a copy that was spoilt as it was written: %v", err)
 	}

@@ -69,22 +69,31 @@ func (r *Retention) checkBucketsApart(development bool) error {
 	return nil
 }
 
-// checkIndependent comes before each write, since the folder of a volume that is not mounted is on another's disk.
-func (r *Retention) checkIndependent(development bool) error {
-	paths := []string{r.Dir}
+func (r *Retention) directories() (directories []cold.Directory) {
 	for _, each := range r.Archives {
 		if directory, isDirectory := each.(cold.Directory); isDirectory {
-			paths = append(paths, directory.String())
+			directories = append(directories, directory)
 		}
 	}
+	return directories
+}
+
+// checkIndependent fails unless each directory has a file system of its own: not the node's, the system's or another's.
+func (r *Retention) checkIndependent(development bool) error {
+	paths := []string{r.Dir, "/"}
+	firstArchive := len(paths)
+	for _, directory := range r.directories() {
+		paths = append(paths, directory.String())
+	}
 	var seen []os.FileInfo
-	for _, path := range paths {
+	for place, path := range paths {
 		info, err := os.Stat(path)
 		if err != nil {
 			return fmt.Errorf("looking for an archive: %w", err)
 		}
 		for i, other := range seen {
-			if os.SameFile(info, other) || !development && info.Sys().(*syscall.Stat_t).Dev == other.Sys().(*syscall.Stat_t).Dev {
+			shared := os.SameFile(info, other) || !development && info.Sys().(*syscall.Stat_t).Dev == other.Sys().(*syscall.Stat_t).Dev
+			if shared && place >= firstArchive {
 				return fmt.Errorf("%s and %s are on the same file system, and so are not independent copies", paths[i], path)
 			}
 		}
@@ -114,6 +123,13 @@ func (s *Store) Covered(fixed protocol.Height) {
 
 // run never fails: while it cannot prune, the node only keeps more.
 func (p *pruner) run(ctx context.Context) error {
+	if p.Keep > 0 { // the first write may be weeks and many reboots away
+		p.writing.Lock()
+		if err := p.checkMounted(); err != nil {
+			p.store.log.Warn("an archive cannot be used", "error", err)
+		}
+		p.writing.Unlock()
+	}
 	done := protocol.Height(math.MaxUint64) // the first pass finds what earlier processes pruned
 	for pause := time.Duration(0); await.Sleep(ctx, pause); {
 		var horizon protocol.Height
@@ -195,7 +211,7 @@ func (p *pruner) secure(ctx context.Context, height protocol.Height) error {
 	defer p.writing.Unlock()
 	blocks := p.store.History.fixedBlocks()
 	copies, err := p.store.History.copiesOf(height)
-	if err := cmp.Or(err, p.checkIndependent(p.store.genesis.Params.Development)); err != nil {
+	if err := cmp.Or(err, p.checkMounted()); err != nil {
 		return err
 	}
 	headerAt := untilDone(ctx, blocks.Header)
@@ -208,7 +224,24 @@ func (p *pruner) secure(ctx context.Context, height protocol.Height) error {
 			return fmt.Errorf("in %s: %w", each.Archive, err)
 		}
 	}
-	return nil
+	return p.checkMounted() // a volume may have gone meanwhile
+}
+
+// checkMounted fails unless the directories are the archives that they should be. The caller holds writing.
+func (p *pruner) checkMounted() error {
+	if err := p.checkIndependent(p.store.genesis.Params.Development); err != nil {
+		return err
+	}
+	pruned, err := p.store.local.Pruned()
+	var oldest *cold.Segment
+	if err == nil && len(pruned) > 0 {
+		oldest = &cold.Segment{}
+		oldest.Last, err = p.store.local.Header(pruned[0] + archive.SegmentBlocks - 1)
+	}
+	if err != nil {
+		return fmt.Errorf("finding what has been moved: %w", err)
+	}
+	return cold.Recognize(p.directories(), oldest)
 }
 
 func untilDone[T any](ctx context.Context, read func(protocol.Height) (T, error)) func(protocol.Height) (T, error) {

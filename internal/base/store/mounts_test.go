@@ -1,0 +1,66 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/base/cold"
+	"github.com/kestrel-transit/kestrel/internal/disk"
+)
+
+// unmount leaves an empty folder in a directory's place.
+func unmount(t *testing.T, path string) (mount func()) {
+	volume := filepath.Join(t.TempDir(), "volume")
+	must(0, errors.Join(os.Rename(path, volume), os.Mkdir(path, 0o700)))(t)
+	return func() { must(0, errors.Join(os.Remove(path), os.Rename(volume, path)))(t) }
+}
+
+func TestTheFolderOfAVolumeThatIsNotMountedIsNoCopy(t *testing.T) {
+	near := t.TempDir()
+	far := t.TempDir()
+	s := storeOfOneSegment(t, disk.Dir(near), disk.Dir(far))
+	expectOnlyTheVolumeCounts := func(when string) {
+		t.Helper()
+		mount := unmount(t, far)
+		if err := s.pruner.secure(t.Context(), 0); err == nil || !strings.Contains(err.Error(), far) || len(must(os.ReadDir(far))(t)) > 0 {
+			t.Fatalf("%s, the bare folder is written to, or gives %v", when, err)
+		}
+		mount()
+		must(0, s.pruner.secure(t.Context(), 0))(t)
+	}
+	must(0, s.pruner.secure(t.Context(), 0))(t)
+	expectOnlyTheVolumeCounts("after a first use")
+
+	s = storeOfOneSegment(t, disk.Dir(near), disk.Dir(far))
+	expectOnlyTheVolumeCounts("at a node that was emptied")
+
+	must(0, s.local.Prune(0))(t)
+	for _, path := range []string{near, far} {
+		for _, mark := range must(filepath.Glob(filepath.Join(path, ".*")))(t) {
+			must(0, os.Remove(mark))(t)
+		}
+	}
+	expectOnlyTheVolumeCounts("with archives of a release that left no marks")
+}
+
+func TestAnEmptyDirectoryIsFilledOnceItIsCalledNew(t *testing.T) {
+	far := t.TempDir()
+	s := storeOfOneSegment(t, disk.Dir(t.TempDir()), disk.Dir(far))
+	must(0, s.pruner.secure(t.Context(), 0))(t)
+	unmount(t, far)
+	must(0, os.WriteFile(filepath.Join(far, "new-archive"), nil, 0o600))(t)
+	must(0, s.pruner.secure(t.Context(), 0))(t)
+	if len(must(filepath.Glob(filepath.Join(far, "*.blocks")))(t)) != 1 {
+		t.Error("it has no copy")
+	}
+}
+
+func TestAFolderOfTheSystemsDiskIsNoArchive(t *testing.T) {
+	r := Retention{Dir: "/dev", Archives: []cold.Archive{cold.Directory{Files: disk.Dir("/etc")}}} // which are only looked at
+	if err := r.checkIndependent(false); err == nil || !strings.Contains(err.Error(), "same file system") {
+		t.Errorf("it gives %v", err)
+	}
+}
