@@ -4,6 +4,7 @@ package sheet
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -69,7 +70,8 @@ func Parse[T any](saved io.Reader, columns []string, run parallel.Runner, parse 
 	if !errors.Is(err, io.EOF) {
 		return fmt.Errorf("reading the rows: %w", err)
 	}
-	return errors.Join(faults...)
+	faults = append(faults, head.uneven.faults()...)
+	return errors.Join(faults[:min(len(faults), maxFaults)]...)
 }
 
 // row is the wanted cells of a line, or why it is bad.
@@ -97,7 +99,14 @@ func (h *header) readSome(from *csv.Reader, rows []row) ([]row, error) {
 		} else if filled(all) > 0 {
 			line, _ := from.FieldPos(0)
 			cells := make([]string, len(h.places))
-			rows = append(rows, row{line: h.line + line, cells: cells, fault: h.pick(all, cells)})
+			fault := cmp.Or(h.checkQuotes(all), h.pick(all, cells))
+			if fault == nil {
+				fault = h.checkCommas(from, all)
+			}
+			if fault == nil {
+				h.uneven.add(h, h.line+line, all)
+			}
+			rows = append(rows, row{line: h.line + line, cells: cells, fault: fault})
 		}
 	}
 	return rows, nil
@@ -128,6 +137,7 @@ type header struct {
 	separator rune
 	names     []string
 	places    []int // of the columns that are wanted
+	uneven    unevenRows
 }
 
 // findHeader reads up to the first line that names every column. The lines above it are a title.

@@ -1,0 +1,110 @@
+package sheet
+
+import (
+	"encoding/csv"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// A typed row can be sound CSV, and yet not say what a person reads in it. These checks find such rows.
+
+var (
+	wholeNumber = regexp.MustCompile(`^\$?[\d\p{Zs}]*\d$`)
+	// restOfNumber is what can follow a comma in an amount: cents or thousands, and then perhaps a unit. A date or a time is neither.
+	restOfNumber = regexp.MustCompile(`^(\d\d?|\d{3}(\.\d+)?|\d\d00+)\.?($|[^\d/:.-])`)
+)
+
+// checkQuotes refuses a row in which two stray quotes, such as ditto marks, have made one cell of all between them.
+func (h *header) checkQuotes(row []string) error {
+	separator := string(h.separator)
+	for _, cell := range row {
+		if !strings.Contains(cell, separator) {
+			continue
+		}
+		bare := strings.Trim(cell, " ")
+		ends := separator + "\n"
+		standAlone := strings.Contains(ends, bare[:1]) && strings.Contains(ends, bare[len(bare)-1:])
+		if standAlone || strings.Contains(cell, "\n") && holdsRow(cell, separator) {
+			return protocol.Malformed.With(`a " begins a cell that takes in other cells or rows: write out what a ditto mark stands for`)
+		}
+	}
+	return nil
+}
+
+func holdsRow(cell, separator string) bool {
+	for line := range strings.Lines(cell) {
+		parts := strings.Split(line, separator)
+		if len(parts) > 1 && slices.ContainsFunc(parts, func(part string) bool { return isAccount(strings.TrimSpace(part)) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkCommas refuses the row that was last read if it would be as sound with a comma taken as part of an amount.
+func (h *header) checkCommas(from *csv.Reader, row []string) error {
+	if h.separator != ',' || len(row) == slices.Max(h.places)+1 {
+		return nil
+	}
+	for _, place := range h.places {
+		_, start := from.FieldPos(place)
+		_, next := from.FieldPos(place + 1)
+		quoted := next-start >= len(row[place])+len(`"",`)
+		if !quoted && wholeNumber.MatchString(strings.TrimSpace(row[place])) && restOfNumber.MatchString(row[place+1]) {
+			return protocol.Malformed.With("%.40q could be one amount or two cells: write the amount with a point and two decimals, and no comma",
+				row[place]+","+row[place+1])
+		}
+	}
+	return nil
+}
+
+// mayHaveSlipped reports whether a cell too many or too few would have put another number in an amount's column.
+// That shows in a row's length only if every row has all its cells. A wanted cell that is no number, such as an
+// account, is refused if it slips, and so holds all before it in place.
+func (h *header) mayHaveSlipped(row []string) bool {
+	isNumber := func(cell string) bool {
+		_, err := Amount(cell)
+		return err == nil
+	}
+	last := slices.Max(h.places)
+	for place := last; place >= 0; place-- {
+		switch {
+		case !slices.Contains(h.places, place):
+			isShort := len(row) < filled(h.names)
+			return slices.ContainsFunc(row[last+1:], isNumber) || isShort && isNumber(row[place])
+		case strings.TrimSpace(row[place]) != "" && !isNumber(row[place]):
+			return false
+		}
+	}
+	return false
+}
+
+// unevenRows finds the rows that may have slipped, in a file where some rows leave cells off.
+type unevenRows struct {
+	shortLine int // the first that does
+	suspects  []int
+}
+
+func (u *unevenRows) add(h *header, line int, row []string) {
+	if u.shortLine == 0 && len(row) < filled(h.names) {
+		u.shortLine = line
+	}
+	canBeShort := filled(h.names) > slices.Max(h.places)+1
+	if canBeShort && len(u.suspects) < maxFaults && h.mayHaveSlipped(row) {
+		u.suspects = append(u.suspects, line)
+	}
+}
+
+func (u *unevenRows) faults() (faults []error) {
+	if u.shortLine == 0 {
+		return nil
+	}
+	for _, line := range u.suspects {
+		faults = append(faults, protocol.Malformed.With("line %d: more than one of its numbers could be the amount, since line %d leaves cells off: give every row all its cells",
+			line, u.shortLine))
+	}
+	return faults
+}
