@@ -22,7 +22,7 @@ func TestEachOpenBugHasATestALineAndAnEntry(t *testing.T) {
 	for _, mark := range marks {
 		marked = append(marked, mark.Bug)
 	}
-	for _, row := range regexp.MustCompile(`(?m)^\| ([A-DN]\d+) \|`).FindAllSubmatch(readme, -1) {
+	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]\d+) \|`).FindAllSubmatch(readme, -1) {
 		listed = append(listed, string(row[1]))
 	}
 	slices.Sort(marked)
