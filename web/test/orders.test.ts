@@ -76,7 +76,7 @@ test("a form's address has its order before anything is sent, and a device that 
   await first.press("Pay $1.00");
   await first.see(/· (Confirmed|Posted)/);
   await cluster.mine(1n);
-  await second.context.route("**/GetHistory*", (route) => route.abort());
+  await second.context.route(/GetHistory|FindPayments/, (route) => route.abort());
   await second.open(address);
   await second.press("Pay $1.00");
   await second.see("· Unknown"); // closed does not mean paid

@@ -7,6 +7,7 @@ import type { Execution } from "../src/client/network";
 import { newOrder, orderAfter } from "../src/client/orders";
 import { amendsNumber } from "../src/client/refunds";
 import { named } from "./harness";
+import { knownBug } from "./knownbug";
 
 const [rider, kiosk, office] = [named("alice"), named("kiosk"), named("metro")];
 const sale = { id: "0000005".padEnd(64, "f"), kind: "pay", from: rider.key, to: kiosk.key, amount: 3_20n } as const;
@@ -34,11 +35,12 @@ function prepare(window: keyof typeof windows, height: bigint, says: boolean, ex
   if (executed) runs.set(2n, executed);
   const follower = {
     getStatus: async () => ({ receipts: [{ position: 1n }] }),
-    findPayments: async () => ({ height, receipts: says ? [{ position: 2n, amount: 3_20n }] : [] }),
+    findPayments: async () => ({ height, receipts: says ? [{ ...sale, id: "refund", position: 2n }] : [] }),
   };
   const network = {
     services: { follower },
     tip: async () => ({ height }),
+    payouts: async () => [],
     nonceWindow: async () => ({ nextNonce: 0n, gaps: windows[window] }),
     executedAt: async (places: bigint[]) =>
       new Map([...runs].filter(([at]) => places.includes(at))) as Map<bigint, Execution>,
@@ -67,4 +69,11 @@ test("a refund that is hidden is not paid again", async () => {
 test("a refund that is invented, or a stranger's payment, is not taken for one", async () => {
   await assert.rejects(prepare("forgotten", 3000n, true), { code: "refund_unknown" });
   await assert.rejects(prepare("forgotten", 3000n, true, refundBy(office.key, 1100n)), { code: "refund_unknown" });
+});
+
+test("a sale whose refund's order has refunded another payer can still be refunded", knownBug("N1140"), async () => {
+  const twins = refundBy(kiosk.key, 1100n);
+  twins.request.to = named("bob").key;
+  const answer = await prepare("used", 1200n, false, twins).catch((error: { order?: bigint }) => error);
+  assert.notEqual(answer?.order, undefined);
 });

@@ -6,12 +6,9 @@ import type { Header } from "./chain";
 import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { briefly, type Network } from "./network";
-import { checkReceipts, isWellFormed, type Outcome } from "./receipts";
+import { checkReceipts, isWellFormed } from "./receipts";
 import { withRetries } from "./rpc";
 import { burns } from "./transactions";
-
-/** How many of an account's newest requests are looked through for an order. */
-const historySearched = 100;
 
 export interface Balances {
   /** The operator's word, and what a gate lets you spend. Absent while the operator does not answer. */
@@ -78,21 +75,6 @@ export async function readHistory(network: Network, key: Key, limit: number, tip
   const times = await network.timesOf(outcomes.map(({ batchHeight }) => batchHeight));
   const activity: Activity[] = outcomes.map((outcome) => ({ ...outcome, timeMs: times.get(outcome.batchHeight)! }));
   return { activity, more: Boolean(page?.cursor) };
-}
-
-/** What a key has lately paid, as far as a follower says and no base node denies. Silence gives none. */
-export async function findPayments(network: Network, key: Key, tip: Header): Promise<Outcome[]> {
-  try {
-    const { receipts } = await network.services.follower.getHistory({ key, limit: historySearched }, briefly);
-    const listed = receipts
-      .slice(0, historySearched)
-      .filter((receipt) => isWellFormed(receipt) && receipt.from === key);
-    const outcomes = await checkReceipts(network, listed, tip);
-    const stands = ({ state, failure }: Outcome) => !failure && ["posted", "final", "claimed"].includes(state);
-    return outcomes.filter((outcome) => outcome.from === key && stands(outcome));
-  } catch {
-    return [];
-  }
 }
 
 /** What a request that took effect did to a key's balance on the rollup. */

@@ -43,6 +43,8 @@ export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount
   ticket?: boolean;
   /** Whether a base node has shown that it cannot be charged from now on. */
   over?: boolean;
+  /** Whether this wallet has since signed another order to its payee, perhaps for the same purchase. */
+  overtaken?: boolean;
   /** Of a repeat: the amount of the try that paid. */
   paid?: bigint;
   /** Its place in the burn log, once a base node shows it there as final. */

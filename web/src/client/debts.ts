@@ -1,9 +1,10 @@
 // Checks what an office says that a rider owes. She is offered to repay only a ticket that she signed, and that a base
 // node shows can never be charged.
 
-import { findPayments } from "./account";
 import type { Activity } from "./activity";
 import type { Debt } from "./agency";
+import { max } from "./bytes";
+import { fateOfBill, orderLead } from "./fate";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { heightOf, isClosed, isUsed, numberOf, orderOf } from "./orders";
@@ -11,8 +12,6 @@ import { isProcessed } from "./receipts";
 import { amendsNumber } from "./refunds";
 import { idOf, signRequest } from "./transactions";
 
-/** How long before its height an order can be paid. */
-const orderLead = 128n;
 /** Each costs a signature to check. Any more are offered once these are repaid. */
 const debtsAtOnce = 16;
 
@@ -39,14 +38,23 @@ export async function checkDebts(
     return status.height >= window.height && receipt !== undefined && (!isProcessed(receipt) || receipt.failure !== "");
   });
   if (unpaid.length === 0) return [];
-  const paid = await findPayments(network, signer.key, await network.tip());
-  return unpaid.map((debt) => {
-    const repays = ({ kind, to, order }: Pick<Activity, "kind" | "to" | "order">) =>
-      kind === "pay" && to === debt.to && order !== undefined && numberOf(order) === amendsNumber(debt.id);
+  const tip = await network.tip();
+  const withRepayment = async (debt: Debt) => {
+    const repays = ({ kind, from, to, order }: Pick<Activity, "kind" | "from" | "to" | "order">) =>
+      kind === "pay" &&
+      from === signer.key &&
+      to === debt.to &&
+      order !== undefined &&
+      numberOf(order) === amendsNumber(debt.id);
     const begun = outbox.find((item) => repays(item) && !item.over);
-    const repaying = debt.repaying || paid.some(repays) || begun?.state === "confirmed";
+    const since = max(0n, heightOf(orderOf(debt.nonce)) - orderLead);
+    const search = { payee: debt.to, order: debt.repayOrder, anyHeight: true, since, accept: repays };
+    // Where the follower cannot tell, the office's word stands: the order that it names is charged once.
+    const isShown = (await fateOfBill(network, search, tip)).is === "paid";
+    const repaying = debt.repaying || isShown || begun?.state === "confirmed";
     return { ...debt, repayOrder: begun?.order ?? debt.repayOrder, repaying };
-  });
+  };
+  return Promise.all(unpaid.map(withRepayment));
 }
 
 /** Signing is deterministic, and an ID covers the signature, so only a ticket that she has shown has this ID. */

@@ -146,10 +146,15 @@ export class Network {
     return (await this.services.base.getBaseAccounts({ keys: [key] })).accounts[0]!;
   }
 
-  /** Whether an order is closed for a key's base account, at the tip. A node that has yet to be upgraded says no. */
-  async isClosedOnBase(key: Key, order: Order): Promise<boolean> {
+  /**
+   * Whether a key's base account can still be charged for an order, at the tip. A node that has yet to be upgraded
+   * tells only its next plain nonce, and so may give no answer.
+   */
+  async isOpenOnBase(key: Key, order: Order): Promise<boolean | undefined> {
     const { accounts } = await this.services.base.getBaseAccounts({ keys: [key], order: formatOrder(order) });
-    return accounts[0]!.orderClosed ?? false;
+    const { orderClosed, nextNonce } = accounts[0]!;
+    if (orderClosed !== undefined) return !orderClosed;
+    return order >= nextNonce || undefined;
   }
 
   /** Its claims are not checked here, so that a bad one cannot keep an exit from being sent. */

@@ -44,6 +44,8 @@ export interface Outgoing extends StoredRequest {
   position?: bigint;
   /** No burn below this index can be its own. */
   burnsFrom: bigint;
+  /** She has since signed another order to its payee, which may be the same purchase under a new bill. */
+  overtaken?: boolean;
   /** A second sender has taken up this attempt, so neither can say that nothing arrived. */
   resent?: boolean;
   /**

@@ -1,11 +1,11 @@
 // What the requests of both layers share: a turn to sign, the run of orders, and the rule that a bill is paid on one
 // layer only. journal/decisions/128 and 129 have the reasons.
 
-import { findPayments } from "./account";
-import { type Hash, randomU64, toHex } from "./bytes";
+import { type Hash, type Key, randomU64, toHex } from "./bytes";
 import type { Header } from "./chain";
 import { type Choice, choose, type Facts, type Purchase } from "./choose";
 import { KestrelError } from "./errors";
+import { fateOfOrder } from "./fate";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
 import { endsTry, isClosed, type Order, orderOf } from "./orders";
@@ -21,6 +21,8 @@ export interface Intent {
   expiry?: bigint;
   /** It repeats nothing. With neither this nor `order`, it is the next try of an unpaid order to its payee, if any. */
   isNew?: boolean;
+  /** She knows that no other device has paid this order on the other layer: go on after `other_layer_unknown`. */
+  isUnpaidElsewhere?: boolean;
   /** Called after the last wait, and before anything is signed. If it throws, nothing is sent. */
   checkStillWanted?(): void;
   /** Called just before a request is stored or sent again. From then on it is seen through, whoever is waiting. */
@@ -45,6 +47,8 @@ export class Purchases {
   readonly outbox: Outbox<Outgoing>;
   readonly transfers: Outbox<StoredTransfer>;
   readonly #account: string;
+  /** The last order that this object chose on each layer. Any other may be from a store that has been put back. */
+  readonly #lastChosen: { base?: Order; rollup?: Order } = {};
 
   constructor(
     private readonly network: Network,
@@ -68,7 +72,9 @@ export class Purchases {
 
   choose(question: Question): Choice {
     const { last, ended } = this.#run(question.kind).get();
-    return choose({ ...question, last, runEnded: ended || question.runEnded, random: randomU64() });
+    // Tickets always count on: each draw leaves a gap, and too many would close the fares that gates still hold.
+    const isOwn = question.ticket || last === this.#lastChosen[layerOf(question.kind)];
+    return choose({ ...question, last, runEnded: ended || !isOwn || question.runEnded, random: randomU64() });
   }
 
   /** The latest of a question's earlier requests that has the order which it would be given, if that is not new. */
@@ -92,6 +98,8 @@ export class Purchases {
     } catch (error) {
       throw storageFailed(error);
     }
+    if (!lastTry) this.#lastChosen[layerOf(kind)] = nonce;
+    if (!question.ticket) this.#overtake(to, orderOf(nonce));
     const id = idOf(encoded);
     question.willSend?.(id, orderOf(nonce));
     return { ...request, id, encoded: toHex(encoded), bill, ...(deadline !== undefined && { deadline }) };
@@ -106,40 +114,68 @@ export class Purchases {
     }
   }
 
-  /** Asks whether another device has paid a bill on the other layer, where its order has a window of its own. */
-  async checkElsewhere(question: Question, tip: Header): Promise<void> {
-    const { kind, order } = question;
+  /**
+   * Throws unless a purchase is unpaid on the other layer, where its order has a window of its own.
+   * It goes by the layer alone, so it holds for every kind of request.
+   */
+  async checkOtherLayer(question: Question, tip: Header): Promise<void> {
+    this.#checkStored(question);
+    const { kind, to, order } = question;
     if (order === undefined || !isBill(question)) return;
-    const { key } = this.signer;
-    const closed = new KestrelError("closed_on_other_layer", "the bill may have been paid there");
-    if (kind === "pay" && (await this.network.isClosedOnBase(key, order))) throw closed;
-    if (kind !== "transfer") return;
-    const [nonces, payments] = await Promise.all([this.network.nonceWindow(key), findPayments(this.network, key, tip)]);
-    const payment = payments.find(
-      (payment) => payment.kind === "pay" && payment.order === order && payment.to === question.to,
-    );
-    if (payment) throw new Repeat("other_layer", payment);
-    if (isClosed(nonces, order)) throw closed;
+    const [payer, onBase] = [this.signer.key, !isOnBase(kind)];
+    const fate = await fateOfOrder(this.network, { payer, order, onBase, payee: to }, tip);
+    if (fate.is === "unpaid") return;
+    if (fate.is === "paid" && fate.payment.to === to) throw new Repeat("other_layer", fate.payment);
+    if (fate.is === "paid" || (await this.#isClosed(order, onBase))) {
+      throw new KestrelError("closed_on_other_layer", "the bill may have been paid there");
+    }
+    if (question.isUnpaidElsewhere) return;
+    throw new KestrelError("other_layer_unknown", "no node shows whether the bill has been paid there");
+  }
+
+  async #isClosed(order: Order, onBase: boolean): Promise<boolean> {
+    if (onBase) return (await this.network.isOpenOnBase(this.signer.key, order)) === false;
+    return isClosed(await this.network.nonceWindow(this.signer.key), order);
+  }
+
+  /** A payee can replace a bill, and the chain cannot tell that the two orders are one purchase. */
+  #overtake(payee: Key, order: Order): void {
+    for (const item of this.outbox.list()) {
+      const isOther = item.kind === "pay" && item.to === payee && orderOf(item.nonce) !== order;
+      if (isOther && !item.ticket && !item.overtaken) this.outbox.update(item, { overtaken: true });
+    }
   }
 
   /** Throws if this browser has a request on the other layer that is this purchase, or may be. */
-  checkOtherLayer(question: Question): void {
+  #checkStored(question: Question): void {
     const { kind, to, order, isNew } = question;
-    const others =
-      kind === "transfer"
-        ? this.outbox.list().filter((item) => item.kind === "pay" && !item.ticket && !hasFailedForGood(item))
-        : this.transfers.list().filter(() => kind === "pay");
+    if (order === undefined && to === this.signer.key) return; // a top-up does not repeat a withdrawal
+    const others = isOnBase(kind)
+      ? this.outbox
+          .list()
+          .filter((item) => !isOnBase(item.kind) && !hasFailedForGood(item) && (!item.ticket || order !== undefined))
+      : [...this.transfers.list(), ...this.outbox.list().filter((item) => isOnBase(item.kind))];
     const rival = others.find((other) => {
       if (other.to !== to || other.cancelled) return false;
       if (order !== undefined) return isBill(question) && orderOf(other.nonce) === order;
-      return !isNew && !other.dismissed && !other.closed && !["confirmed", "sent", "final"].includes(other.state);
+      return (
+        !isNew &&
+        !other.dismissed &&
+        !other.closed &&
+        !["confirmed", "sent", "final"].includes(other.state) &&
+        !(other.kind === "deposit" && other.state === "queued")
+      );
     });
     if (rival) throw new Repeat("other_layer", rival);
   }
 
   #run(kind: Purchase["kind"]): Saved<{ last?: Order; ended?: boolean }> {
-    return new Saved(this.store, `kestrel.run.${this.#account}.${isOnBase(kind) ? "base" : "rollup"}`, {});
+    return new Saved(this.store, `kestrel.run.${this.#account}.${layerOf(kind)}`, {});
   }
+}
+
+function layerOf(kind: Purchase["kind"]): "base" | "rollup" {
+  return isOnBase(kind) ? "base" : "rollup";
 }
 
 /** Whether an order is named that the wallet did not choose itself. */

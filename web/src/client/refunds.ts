@@ -1,25 +1,15 @@
-// Finds the payments of an order, and refunds a sale once, from any number of devices. A refund is tied to its sale on
+// Refunds a sale once, from any number of devices. A refund is tied to its sale on
 // the chain: its order's number is the beginning of the sale's ID. journal/decisions/218 says why it is paid once.
 
 import type { Activity } from "./activity";
-import { type Hash, type Key, max, min } from "./bytes";
+import { type Hash, max, min } from "./bytes";
 import { KestrelError } from "./errors";
+import { fateOfBill } from "./fate";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Execution, Network } from "./network";
-import {
-  formatOrder,
-  heightOf,
-  isClosed,
-  isPlain,
-  newOrder,
-  type NonceWindow,
-  numberOf,
-  type Order,
-  orderOf,
-} from "./orders";
+import { heightOf, isClosed, isPlain, newOrder, type NonceWindow, numberOf, type Order, orderOf } from "./orders";
 import type { Intent } from "./purchases";
-import { describeExecution } from "./receipts";
-import { callTimeoutMs } from "./rpc";
+import { describeExecution, type Outcome } from "./receipts";
 import { lifetime } from "./transactions";
 
 const receiptsChecked = 16;
@@ -34,38 +24,6 @@ export function amendsNumber(id: Hash): bigint {
 export function isRefundOf(sale: Payment, { kind, to, amount, order }: Payment): boolean {
   const paysBack = kind === "pay" && sale.kind === "pay" && to === sale.from && amount === sale.amount;
   return paysBack && order !== undefined && numberOf(order) === amendsNumber(sale.id);
-}
-
-interface Search {
-  /** How long to wait while there is none: at most 30,000. */
-  waitMs?: number;
-  /** Go by the order's number alone. */
-  anyHeight?: boolean;
-  signal?: AbortSignal;
-}
-
-/** The posted payments of an order to a payee, oldest first, by a follower's word. Each key can make one, of any amount. */
-export async function paymentsOf(
-  network: Network,
-  payee: Key,
-  order: Order,
-  { waitMs = 0, anyHeight, signal }: Search = {},
-) {
-  const receipts: Receipt[] = [];
-  for (let fromPosition = 0n; ;) {
-    const request = {
-      payee,
-      order: formatOrder(order),
-      anyHeight,
-      fromPosition,
-      waitMs: receipts.length > 0 ? 0 : waitMs,
-    };
-    const page = await network.services.follower.findPayments(request, { signal, timeoutMs: waitMs + callTimeoutMs });
-    receipts.push(...page.receipts);
-    if (page.nextPosition === undefined) return { receipts, height: page.height };
-    if (page.nextPosition <= fromPosition) throw new KestrelError("bad_proof", "the follower's pages do not advance");
-    fromPosition = page.nextPosition;
-  }
 }
 
 /** Nothing can be sent, because the base chain cannot rule out an earlier refund, and the follower shows none. */
@@ -100,21 +58,22 @@ export async function prepareRefund(network: Network, sale: Payment): Promise<In
   const isOpen = !isClosed(window, order);
   if (isOpen && tip.height <= expiry) return { order, expiry };
 
-  const named = await paymentsOf(network, from, order, { anyHeight: true });
-  const ofAmount = named.receipts.filter((receipt) => receipt.amount === amount);
-  const isRefund = (other: Execution) => {
-    const payer = other.request.from;
-    const mayRefund = payer === to || (payer !== from && other.batchHeight > run.request.expiry);
-    return mayRefund && !other.failure && isRefundOf(sale, describeExecution(other, tip));
+  const accept = (other: Outcome) => {
+    const mayRefund = other.from === to || (other.from !== from && other.batchHeight > run.request.expiry);
+    return mayRefund && isRefundOf(sale, other);
   };
-  if ((await executionsOf(network, ofAmount)).some(isRefund)) return undefined;
+  const fate = await fateOfBill(network, { payee: from, order, anyHeight: true, since: run.batchHeight, accept }, tip);
+  if (fate.is === "paid") {
+    const isRefund = (other: Execution) => !other.failure && accept(describeExecution(other, tip));
+    if ((await executionsOf(network, fate.all)).some(isRefund)) return undefined;
+  }
   // An account forgets its lowest orders first, so one that is closed above an open one has been used.
   const isUsed = !isOpen && window.gaps.some((gap) => !isPlain(gap.from) && gap.from < order);
   throw new RefundUnknown(isUsed ? undefined : lowestOpenOrder(order, window));
 }
 
 /** What a base node has executed at the places that the first few of a follower's receipts name. */
-async function executionsOf(network: Network, receipts: Receipt[]): Promise<Execution[]> {
+async function executionsOf(network: Network, receipts: Pick<Receipt, "position">[]): Promise<Execution[]> {
   const positions = receipts.slice(0, receiptsChecked).flatMap(({ position }) => position ?? []);
   return [...(await network.executedAt(positions)).values()].filter((found) => found !== "missing");
 }

@@ -2,7 +2,7 @@
 
 import { type Key, sum } from "./bytes";
 import type { Header } from "./chain";
-import { unless } from "./errors";
+import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Network } from "./network";
 import { isWellFormed } from "./receipts";
@@ -20,6 +20,8 @@ export interface Tally {
 export class Takings {
   /** The tally of all that is below a position, which is final, and so is never read again. */
   #final = { below: 0n, total: 0n, count: 0, partial: false };
+  /** Each read starts from the tally that the last one left, so they take turns. */
+  #lastRead: Promise<unknown> = Promise.resolve();
 
   constructor(
     private readonly network: Network,
@@ -28,7 +30,13 @@ export class Takings {
   ) {}
 
   /** Adds up what is posted. `newest` has each payment that was not yet final at the last read, newest first. */
-  async read(tip: Header): Promise<Tally & { newest: Receipt[] }> {
+  read(tip: Header): Promise<Tally & { newest: Receipt[] }> {
+    const reading = this.#lastRead.then(() => this.#read(tip));
+    this.#lastRead = reading.catch(() => {});
+    return reading;
+  }
+
+  async #read(tip: Header): Promise<Tally & { newest: Receipt[] }> {
     const { receipts, partial } = await this.#readNew();
     const tally = (some: Receipt[]): Tally => {
       const sales = some.filter((receipt) => this.#isSale(receipt));
@@ -48,12 +56,26 @@ export class Takings {
     return kind === "pay" && to === this.key && from !== this.key && !failure;
   }
 
+  /** Gives undefined where the history ends, or lacks only what is older than the period. */
+  async #readPage(cursor: string, limit: number) {
+    const { key } = this;
+    const { follower } = this.network.services;
+    try {
+      return await unless("unknown_account", follower.getHistory({ key, cursor, limit }));
+    } catch (error) {
+      if (codeOf(error) !== "pruned" || this.sinceMs < 1) throw error;
+      // A follower refuses a statement of any period that it does not keep whole.
+      await follower.getStatement({ key, fromMs: BigInt(Math.floor(this.sinceMs)), limit: 1 });
+      return undefined;
+    }
+  }
+
   async #readNew(): Promise<{ receipts: Receipt[]; partial: boolean }> {
-    const { network, key } = this;
+    const { network } = this;
     const receipts: Receipt[] = [];
     let cursor = "";
     for (const limit of pageSizes) {
-      const page = await unless("unknown_account", network.services.follower.getHistory({ key, cursor, limit }));
+      const page = await this.#readPage(cursor, limit);
       const listed = page?.receipts.slice(0, limit).filter(isWellFormed) ?? [];
       const unread = listed.filter(({ position = -1n }) => position >= this.#final.below);
       const times = await network.timesOf(unread.map(({ batchHeight = 0n }) => batchHeight));

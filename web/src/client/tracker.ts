@@ -1,11 +1,11 @@
 // Follows the requests in an outbox until nothing can change them. Only the base chain can say so: gateways and
 // followers give earlier news, and hints of where to look.
 
-import { findPayments } from "./account";
 import { type Activity, depthOf, setbacks, type State } from "./activity";
 import type { Key } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { saysRecordsLost, unless } from "./errors";
+import { fateOfOrder } from "./fate";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
 import { endsTry, isClosed, orderOf } from "./orders";
@@ -53,23 +53,24 @@ export class Tracker {
   }
 
   /** Closed does not mean paid. So for each request whose fate is unknown, looks for the payment that has its order. */
-  async withPayments(activity: Activity[], tip: Header): Promise<Activity[]> {
-    const isInDoubt = ({ id, state }: Activity) => state === "unknown" && !this.outbox.get(id)?.cancelled;
-    if (!activity.some(isInDoubt)) return activity;
-    const payments = await findPayments(this.network, this.key, tip);
-    return activity.map((item) => {
-      const payment = payments.find(
-        ({ order, kind }) => order === item.order && isOnBase(kind) === isOnBase(item.kind),
-      );
-      if (!isInDoubt(item) || !payment || payment.id === item.id) return item;
-      const news =
-        payment.kind === item.kind && payment.to === item.to
-          ? ({ state: "repeat", failure: undefined, paid: payment.amount } as const)
-          : ({ state: "declined", failure: "order_taken" } as const);
-      const stored = this.outbox.get(item.id);
-      if (!stored || payment.state === "posted") return { ...item, ...news };
-      return summarize(this.outbox.update(stored, { ...news, closed: true, cancelled: true }));
-    });
+  withPayments(activity: Activity[], tip: Header): Promise<Activity[]> {
+    return Promise.all(activity.map((item) => this.#withPayment(item, tip)));
+  }
+
+  async #withPayment(item: Activity, tip: Header): Promise<Activity> {
+    const { id, kind, to, order, state } = item;
+    if (state !== "unknown" || order === undefined || this.outbox.get(id)?.cancelled) return item;
+    const fate = await fateOfOrder(this.network, { payer: this.key, order, onBase: isOnBase(kind), payee: to }, tip);
+    // She would pay again if she were told that it is unpaid, so a follower's word for that is not passed on.
+    if (fate.is !== "paid" || fate.payment.id === id) return item;
+    const { payment } = fate;
+    const news =
+      payment.kind === kind && payment.to === to
+        ? ({ state: "repeat", failure: undefined, paid: payment.amount } as const)
+        : ({ state: "declined", failure: "order_taken" } as const);
+    const stored = this.outbox.get(id);
+    if (!stored || !payment.proved) return { ...item, ...news };
+    return summarize(this.outbox.update(stored, { ...news, closed: true, cancelled: true }));
   }
 
   /** Asks the follower for hints, and the base chain for facts. It needs no answer from the follower. */
@@ -266,6 +267,7 @@ export function summarize(item: Outgoing): Activity {
     ticket,
     paid,
     over,
+    ...(item.overtaken && { overtaken: true }),
     timeMs,
     depth: 0n,
   };

@@ -18,7 +18,9 @@ import type { Store } from "./store";
 const maxTransfers = 32;
 const maxDeclined = 256;
 
-export interface Transfer extends Omit<StoredTransfer, "encoded" | "rank" | "nonce"> {
+export interface Transfer extends Omit<StoredTransfer, "encoded" | "rank" | "nonce" | "state"> {
+  /** It is "unknown" if its order is closed: by an earlier payment, or by none. */
+  state: StoredTransfer["state"] | "unknown";
   order: Order;
 }
 
@@ -64,8 +66,7 @@ export class Transfers {
         const earlier = live.reverse().map((transfer) => ({ ...transfer, told: toldOf(transfer) }));
         return { kind: "transfer", to, amount, ...intent, ...terms, earlier } satisfies Question;
       };
-      this.#purchases.checkOtherLayer(ask());
-      await this.#purchases.checkElsewhere(ask(), tip);
+      await this.#purchases.checkOtherLayer(ask(), tip);
       await this.#lookAtLastTry(ask(), tip);
       for (;;) {
         intent.checkStillWanted?.();
@@ -152,5 +153,6 @@ function toldOf({ state, closed }: StoredTransfer): Told {
 }
 
 function summarize(transfer: StoredTransfer): Transfer {
-  return { ...transfer, order: orderOf(transfer.nonce) };
+  const state = transfer.state === "declined" && transfer.failure === "nonce_used" ? "unknown" : transfer.state;
+  return { ...transfer, state, order: orderOf(transfer.nonce) };
 }

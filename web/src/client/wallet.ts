@@ -8,6 +8,7 @@ import { fromHex, type Hash, type Key, max, min, randomU64 } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import type { Purchase, Told } from "./choose";
 import { classOf, codeOf, KestrelError } from "./errors";
+import { isBeforeOpening } from "./fate";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { heightOf, isPlain, lastTry, nonceOf, orderOf } from "./orders";
@@ -163,8 +164,8 @@ export class Wallet {
       const terms = await this.#terms.hear(tip);
       if (isOnBase(purchase.kind)) terms.opening = 0n;
       const question = { ...purchase, ...intent, ...terms, runEnded, earlier: this.#earlier(purchase.kind) };
-      this.#purchases.checkOtherLayer(question);
-      await this.#purchases.checkElsewhere(question, tip);
+      await this.#purchases.checkOtherLayer(question, tip);
+      await this.#checkOpening(question);
 
       const closed = await this.#lookAtLastTry(question, tip);
       if (closed) return closed;
@@ -182,6 +183,17 @@ export class Wallet {
       const [answer] = await this.#tracker.withPayments([summarize(item)], tip);
       return answer!;
     });
+  }
+
+  /** The operator would only call such an order closed, which leaves it in doubt whether she has paid it. */
+  async #checkOpening({ order, opening, height }: Question): Promise<void> {
+    if (order === undefined || opening === undefined || opening > height || heightOf(order) >= opening) return;
+    if (await isBeforeOpening(this.network, this.signer.key, order)) {
+      throw new KestrelError(
+        "before_opening",
+        "the order is older than the account, which can never be charged for it",
+      );
+    }
   }
 
   /**

@@ -2,6 +2,7 @@
 
 import { type Activity, finalityDepth, formatOrder, type Key } from "@kestrel-transit/client";
 import { change } from "@kestrel-transit/client/account";
+import { setbacks } from "@kestrel-transit/client/activity";
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
@@ -131,9 +132,10 @@ interface RemediesProps {
 
 /** What a person can do about a request that is stuck. Each keeps its order, so none can pay twice. */
 export function Remedies(props: RemediesProps) {
-  const { id, kind, state, ticket, over } = props.item;
+  const { id, kind, state, ticket, over, overtaken } = props.item;
   const { network, wallet, poll } = props.account;
   const row = useRef<HTMLDivElement>(null);
+  const isOwed = useSignal(false);
   const { busy, fault, run } = useAction();
   const offer = (label: string, states: Activity["state"][], act: () => unknown) =>
     states.includes(state) && (
@@ -163,10 +165,22 @@ export function Remedies(props: RemediesProps) {
     props.retried?.(next);
   }
   const isInOutbox = props.item.forced !== undefined;
-  const isOpen = isInOutbox && !over && !ticket;
+  const canRun = isInOutbox && !over && !ticket;
+  const mayBeReplaced = canRun && overtaken && [...setbacks, ...forceable].includes(state);
+  const isOpen = canRun && (!mayBeReplaced || isOwed.value);
   return (
     <div class="row remedies" ref={row}>
       {props.children}
+      {mayBeReplaced && (
+        <label class="notice consent">
+          <input
+            type="checkbox"
+            checked={isOwed.value}
+            onChange={(event) => (isOwed.value = event.currentTarget.checked)}
+          />
+          I have sent this payee another payment since, and still owe this one too.
+        </label>
+      )}
       {isOpen && offer("Send again", ["unsent", "reverted"], () => sendAgain(false))}
       {isOpen && offer("Try again", ["declined", "dropped", "failed"], tryAgain)}
       {isOpen && kind !== "deposit" && offer("Send without the operator", forceable, () => sendAgain(true))}

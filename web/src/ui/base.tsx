@@ -131,13 +131,13 @@ function statusOf({ state, failure, cancelled, setBack }: Transfer, { params }: 
     }
     case "final":
       return { label: "Final", tone: "good", next: late };
+    case "unknown": {
+      const next =
+        "Its order is closed, so nothing more was charged. It has been sent before, or is too old for your account. " +
+        "Look at your base balance before you send another.";
+      return { label: "Not sent again", tone: "warn", next };
+    }
     case "declined": {
-      if (failure === "nonce_used") {
-        const next =
-          "Its order is closed, so nothing more was charged. It has been sent before, or is too old for your account. " +
-          "Look at your base balance before you send another.";
-        return { label: "Not sent again", tone: "warn", next };
-      }
       const advice = cancelled ? "" : repeatIsSafe;
       return { label: "Declined", tone: "bad", next: `${reason(failure)} No money has moved.${advice}` };
     }
@@ -187,7 +187,9 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
   const isUnderWay = (id: string) => (find(id)?.state ?? "final") !== "final";
   const { to } = bill;
   const findSent = (order: Order) =>
-    base.recent.value.find((other) => other.order === order && other.to === to && other.state !== "declined");
+    base.recent.value.find(
+      (other) => other.order === order && other.to === to && !["declined", "unknown"].includes(other.state),
+    );
   const order = useOrder({
     network: base.network,
     from: base.signer.key,
@@ -245,6 +247,7 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
         </div>
         <p class="small muted">{fee > 0n ? `The fee is ${money(fee)}, on top.` : "There is no fee."}</p>
       </div>
+      {order.vouch}
       {most !== undefined && (
         <button type="button" onClick={() => (text.value = decimal(most))}>
           All of it: {money(most)}

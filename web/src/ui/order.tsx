@@ -6,6 +6,7 @@
 
 import {
   type Activity,
+  codeOf,
   type Hash,
   type Intent,
   type Key,
@@ -65,6 +66,8 @@ interface Form {
 export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Form) {
   const { to, amount } = bill;
   const named = useSignal<Pick<Intent, "order" | "isNew">>({ order: bill.order });
+  /** Undefined until she has to be asked. */
+  const isUnpaidElsewhere = useSignal<boolean | undefined>(undefined);
   const { chain, blockMs } = network.params;
   const form = useMemo(() => ({ shownMs: Date.now(), sending: false, hasSent: false, gone: false }), []);
   useLayoutEffect(() => {
@@ -112,6 +115,7 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
     try {
       return await buy({
         ...named.value,
+        isUnpaidElsewhere: isUnpaidElsewhere.value,
         checkStillWanted() {
           if (form.gone || isSince(pressedMs, Number(store.getItem(latestFormName)))) {
             throw new Mistake("Nothing was sent, because you opened another form meanwhile.");
@@ -126,6 +130,7 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
       });
     } catch (error) {
       note.drop(); // nothing is in doubt
+      if (codeOf(error) === "other_layer_unknown") isUnpaidElsewhere.value = false;
       if (!(error instanceof Repeat)) throw error;
       earlier.value = { ...error.earlier, why: error.code === "other_layer" ? "other_layer" : "already_sent" };
       return undefined;
@@ -150,7 +155,13 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
   }
   // Nothing can call off a try on the other layer, so that bill is paid there or not at all.
   const mayGoOn = shown?.why !== "other_layer" || order === undefined;
-  return { named, earlier: shown, send, sendAnother, goOn: mayGoOn ? goOn : undefined };
+  const vouch = isUnpaidElsewhere.value !== undefined && (
+    <label class="notice consent">
+      <input type="checkbox" onChange={(event) => (isUnpaidElsewhere.value = event.currentTarget.checked)} />I have not
+      paid this before, on any device.
+    </label>
+  );
+  return { named, vouch, earlier: shown, send, sendAnother, goOn: mayGoOn ? goOn : undefined };
 }
 
 /** The note of one press. It moves from each try to the next. */

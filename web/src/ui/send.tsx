@@ -24,6 +24,7 @@ import { isShowable, TicketCode } from "./ticket";
 import { statusOf } from "./words";
 
 const notSent: Activity["state"][] = [...setbacks, "unknown", "repeat", "disputed"];
+const unseenByPayee: Activity["state"][] = ["queued", "processed", "unknown"];
 
 interface SendProps {
   account: LiveAccount;
@@ -84,6 +85,10 @@ export function SendForm(props: SendProps) {
       </Earlier>
     );
   }
+  // Its payee cannot see such a payment, and so may well ask for another.
+  const pending = account.activity.value?.find(
+    (item) => kind === "pay" && item.kind === kind && item.to === to && unseenByPayee.includes(item.state),
+  );
   const unpaid = order.named.value.order === undefined && wallet.wouldReplace({ kind, to, amount: cents ?? 0n });
   return (
     <Form verb={cents ? `${verb} ${money(cents)}` : verb} act={act} instead={props.instead}>
@@ -118,6 +123,13 @@ export function SendForm(props: SendProps) {
           This is in place of the {money(unpaid.amount)} that did not go through, so only one of the two can be charged.
         </label>
       )}
+      {pending && (
+        <p class="notice warn">
+          Your earlier {money(pending.amount)} to this address may be charged too. If this is the same purchase, do not
+          pay again.
+        </p>
+      )}
+      {order.vouch}
       {children}
     </Form>
   );
@@ -158,9 +170,7 @@ export function Receipt({ account, sent, retried, sendAnother }: ReceiptProps) {
         <p class={`figure ${item.state === "repeat" ? "void" : ""}`}>{money(item.amount)}</p>
         {isLost ? <Unlisted account={account} item={item} /> : <Standing {...{ account, item, retried }} />}
       </div>
-      {(item.state === "repeat" || item.state === "unknown") && sendAnother && (
-        <button onClick={sendAnother}>I want to send another</button>
-      )}
+      {item.state === "repeat" && sendAnother && <button onClick={sendAnother}>I want to send another</button>}
       <Done />
     </>
   );

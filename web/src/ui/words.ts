@@ -17,6 +17,10 @@ const reasons: Record<string, string> = {
   closed_on_other_layer:
     "Nothing was sent. This bill may have been paid already, from your balance or your base account. " +
     "If you still owe it, ask for a new link.",
+  other_layer_unknown: "Nothing was sent, because nobody can show just now whether another device has paid this.",
+  before_opening:
+    "Nothing was charged. This bill is older than your account, so it cannot be paid from it. " +
+    "Ask for a new bill once your first top-up is ready to spend.",
   no_account_seen: "No ticket was made, because this phone has not seen a top-up. Top up while you have a signal.",
   storage_failed: "Nothing was sent, because this browser’s storage is full or switched off. Reload to try again.",
   not_in_outbox: "A later try has taken its place, or another tab has finished with it.",
@@ -62,7 +66,7 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
   const toBase = burns(kind) ? ", then paid to your base account" : "";
   const party = forced ? "base chain" : "operator";
-  const replace = over || ticket ? "" : repeatIsSafe;
+  const replace = over || ticket || item.overtaken ? "" : repeatIsSafe;
   switch (state) {
     case "ticket":
       return {
@@ -104,7 +108,7 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
         tone: "warn",
         next:
           "Its order is closed: it has been paid, or is too old for your account, and nobody shows which. " +
-          "Check your activity before you send another.",
+          "Check your activity, and ask its payee, before you pay again.",
       };
     case "unchecked":
       return { label: "Unchecked", tone: "warn", next: "This is the site’s word alone: a base node had no record." };

@@ -1,10 +1,13 @@
 import { type Activity, addressOf, type Agency, finalityDepth } from "@kestrel-transit/client";
+import { isBeforeOpening } from "@kestrel-transit/client/fate";
 import { type Signal, useSignal } from "@preact/signals";
-import { attempt, CopyButton, Form, QrCode, textOf } from "../ui/controls";
+import { useEffect } from "preact/hooks";
+import { attempt, CopyButton, Done, Form, QrCode, textOf } from "../ui/controls";
 import { money, wait } from "../ui/format";
 import { type Bill, linkOf, parseBill } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
 import { Receipt, SendForm } from "../ui/send";
+import { reason } from "../ui/words";
 import { Funding } from "./funding";
 import { OfferTicket } from "./ticket";
 import type { WaitingBill } from "./waiting";
@@ -53,6 +56,16 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
   const isShort = useSignal(false);
   const { value: asked, fault } = attempt(() => (link.value ? parseBill(link.value) : undefined));
   const ticket = useSignal<Activity | undefined>(undefined);
+  const unpayable = useSignal<string | undefined>(undefined);
+  useEffect(() => {
+    const text = link.value;
+    async function check(bill: Bill) {
+      if (!(await isUnpayable(account, bill))) return;
+      unpayable.value = text;
+      waiting.forget(bill);
+    }
+    if (asked) check(asked).catch(() => {}); // the wallet asks again before it signs
+  }, [link.value]);
   function read(fields: FormData) {
     const text = textOf(fields, "link");
     link.value = "";
@@ -72,6 +85,19 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
     );
   }
   if (ticket.value) return <Receipt account={account} sent={ticket.value} />;
+  if (unpayable.value === link.value) {
+    return (
+      <>
+        <p class="notice warn" role="alert">
+          {reason("before_opening")}
+        </p>
+        {account.balances.value?.open === false && !account.balances.value.arriving && (
+          <button onClick={topUp}>Top up</button>
+        )}
+        <Done />
+      </>
+    );
+  }
   // The focus starts here and not on the button: any site can open a link while Enter is being held down.
   const payee = (
     <div class="payee" tabIndex={-1} autofocus>
@@ -112,13 +138,19 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
         wallet.pay(asked.to, amount, {
           ...intent,
           willSend(id, order) {
-            waiting.sent(asked);
+            waiting.forget({ ...asked, amount });
             intent.willSend?.(id, order);
           },
         })
       }
     />
   );
+}
+
+/** Whether her account can never be charged for a bill, which she has not paid in base money either. */
+async function isUnpayable({ network, key, wallet }: LiveAccount, { order }: Bill): Promise<boolean> {
+  if (order === undefined || wallet?.list().some((item) => item.order === order && !item.over)) return false;
+  return (await isBeforeOpening(network, key, order)) && (await network.isOpenOnBase(key, order)) === true;
 }
 
 export function Receive({ account }: { account: LiveAccount }) {

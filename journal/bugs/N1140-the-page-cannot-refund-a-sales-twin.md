@@ -1,0 +1,11 @@
+# N1140: the page cannot refund a sale's twin
+
+**Found by** an internal review of the clients and pages.
+
+**How it showed.** Of two sales in one block whose IDs share 28 bits, `prepareRefund` refunds only one. After a sale's expiry it also takes any third key's matching payment for its refund.
+
+**Cause.** A refund's order is the block and those bits. This is W7 in TypeScript.
+
+**Fix.** **Open,** and not tried.
+
+**Test.** The marked test in `web/test/refunds.test.ts`.

@@ -1,0 +1,11 @@
+# R7: takings and refunds failed on a follower that prunes
+
+**Found by** an internal review of the clients and pages.
+
+**How it showed.** `Takings` and `prepareRefund` threw `pruned`, though the follower kept all that they needed.
+
+**Cause.** Both searched further back than the question went.
+
+**Fix.** Takings stop at the pruned part if the follower keeps the whole period. A refund is searched for from its sale's block.
+
+**Test.** `web/test/layers.test.ts`, for the takings.

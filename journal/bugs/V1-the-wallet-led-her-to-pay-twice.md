@@ -1,0 +1,11 @@
+# V1: the wallet led a rider to pay twice
+
+**Found by** an internal review of the clients and pages.
+
+**How it showed.** A new rider's first bill ended as "Unknown", and "I want to send another" charged her under an order that the till did not know. "Send again" charged a bill that the vendor had replaced. Any keystroke in the price replaced a bill that she had scanned.
+
+**Cause.** An account's opening closes earlier orders, which the wallet could not tell from a payment. And the chain cannot know that two orders are one purchase.
+
+**Fix.** Base nodes show that an order is older than the account. The page says so as the link opens, and the client throws `before_opening`. She still needs a new bill. "Unknown" offers no second payment. Once she signs another order to a payee, earlier unpaid ones are offered again only if she ticks that she still owes them. That mark is kept only on the device. An unpaid bill keeps its order when its price changes.
+
+**Test.** `web/test/counter.test.ts`.

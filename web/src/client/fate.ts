@@ -1,0 +1,201 @@
+// Asks what became of an order. These gather the evidence, and judge.ts weighs it. A node's failure is never thrown.
+
+import { type Key, max } from "./bytes";
+import { finalityDepth, type Header } from "./chain";
+import { codeOf, KestrelError, unless } from "./errors";
+import type { Receipt } from "./gen/kestrel/v1/follower_pb";
+import { type Evidence, judge, type Sighting, type Verdict } from "./judge";
+import { briefly, type Network } from "./network";
+import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order } from "./orders";
+import { checkReceipts, isWellFormed, type Outcome } from "./receipts";
+import { callTimeoutMs } from "./rpc";
+
+/** How long before its height an order can be paid. */
+export const orderLead = 128n;
+/** Most searches of a history end within the first page. */
+const [firstPageSize, pageSize] = [100, 1000];
+const noRequest = "00".repeat(32);
+
+export type Payment = Outcome & Sighting;
+export type Fate = Verdict<Payment>;
+type Shown = Evidence<Payment>;
+
+const silence = (): Shown => ({});
+
+function earliestRun(order: Order): bigint {
+  return isPlain(order) ? 0n : max(0n, heightOf(order) - orderLead);
+}
+
+interface OrderQuestion {
+  payer: Key;
+  order: Order;
+  onBase: boolean;
+  /** Whom it was meant for, which makes the search quick if he was paid. */
+  payee: Key;
+}
+
+/** Whether a key has been charged for an order on one layer, by a request of any kind and to anybody. */
+export async function fateOfOrder(network: Network, question: OrderQuestion, tip: Header): Promise<Fate> {
+  const { payer, order, onBase, payee } = question;
+  const possible = { from: earliestRun(order), through: tip.height };
+  const ofBase = await askBase(network, question, tip).catch(silence);
+  const byBase = judge(possible, [ofBase]);
+  if (byBase.is !== "unknown") return byBase;
+
+  if (onBase) {
+    // A follower lists deposits and no transfers, so it can show a payment here but cannot rule one out.
+    const { payments } = await askHistory(network, question, possible.from, tip).catch(silence);
+    return judge(possible, [ofBase, { payments }]);
+  }
+  const since = ofBase.none?.from === 0n ? max(possible.from, ofBase.none.through + 1n) : possible.from;
+  if (!isPlain(order)) {
+    // The index has only payments to this payee, so it too rules nothing out.
+    const search = { payee, order, since, accept: ({ from }: Payment) => from === payer };
+    const { payments } = await askIndex(network, search, tip).catch(silence);
+    if (payments) return judge(possible, [ofBase, { payments }]);
+  }
+  return judge(possible, [ofBase, await askHistory(network, question, since, tip).catch(silence)]);
+}
+
+interface PaymentQuestion {
+  payee: Key;
+  order: Order;
+  /** Go by the order's number alone. */
+  anyHeight?: boolean;
+  /** The caller knows that no earlier block has one. */
+  since?: bigint;
+  /** Which payments count. */
+  accept?: (payment: Payment) => boolean;
+}
+
+/** Whether anybody has made a payment of an order to a payee, on the rollup. */
+export async function fateOfBill(network: Network, question: PaymentQuestion, tip: Header): Promise<Fate> {
+  const since = max(question.since ?? 0n, question.anyHeight ? 0n : earliestRun(question.order));
+  const shown = await askIndex(network, { ...question, since }, tip).catch(silence);
+  return judge({ from: since, through: tip.height }, [shown]);
+}
+
+/** Whether the deposit that opens a key's rollup account closes an order before it can run, or will do so. */
+export async function isBeforeOpening(network: Network, key: Key, order: Order): Promise<boolean> {
+  if (isPlain(order)) return false;
+  const { tip, opened, turn, exitHeight } = await network.exitStatus(key);
+  // The turn is the opening deposit's height until there is an exit, and 0 for an account of the genesis.
+  if (opened && (turn === 0n || exitHeight > 0n)) return false;
+  const depositHeight = opened ? turn : tip.height;
+  if (heightOf(order) >= depositHeight + finalityDepth) return false;
+  const { mandate } = await network.services.base.getChain({});
+  return mandate?.ordersFrom !== undefined && depositHeight >= mandate.ordersFrom;
+}
+
+async function askBase(network: Network, { payer, order, onBase }: OrderQuestion, tip: Header): Promise<Shown> {
+  const none = (from: bigint, through: bigint) => ({ ofBase: true, none: { from, through } });
+  if (onBase) return (await network.isOpenOnBase(payer, order)) ? none(0n, tip.height) : {};
+  const window = await network.nonceWindow(payer);
+  if (!isClosed(window, order)) return none(0n, window.height);
+  return none((await isBeforeOpening(network, payer, order)) ? 0n : window.height + 1n, tip.height);
+}
+
+/** Searches as many of the blocks as the follower keeps. */
+async function askIndex(network: Network, question: PaymentQuestion & { since: bigint }, tip: Header): Promise<Shown> {
+  const { payee, order, anyHeight, since, accept = () => true } = question;
+  const signal = AbortSignal.timeout(briefly.timeoutMs);
+  const found = await unless("pruned", paymentsOf(network, payee, order, { anyHeight, fromHeight: since, signal }));
+  if (!found) {
+    const { prunedHeight } = await askKept(network);
+    return prunedHeight < since ? {} : askIndex(network, { ...question, since: prunedHeight + 1n }, tip);
+  }
+  const hasOrder = ({ order: paid }: Payment) =>
+    paid === order || (anyHeight && paid !== undefined && numberOf(paid) === numberOf(order));
+  const checked = await check(network, found.receipts, tip);
+  if (!checked) return { contradicted: true };
+  const payments = checked.filter((paid) => paid.kind === "pay" && paid.to === payee && hasOrder(paid) && accept(paid));
+  return payments.length > 0 ? { payments } : { none: { from: since, through: found.height } };
+}
+
+/** Reads the payer's history back to a block, however long it is. */
+async function askHistory(network: Network, question: OrderQuestion, since: bigint, tip: Header): Promise<Shown> {
+  const { payer: key, order, onBase } = question;
+  const kinds = onBase ? ["deposit"] : ["pay", "burn"];
+  const named = isPlain(order) ? "" : formatOrder(order); // a receipt has no plain nonce
+  const kept = await askKept(network);
+  const none = { from: since, through: kept.height };
+  let isInDoubt = false;
+  let below: bigint | undefined;
+  for (let cursor = ""; ;) {
+    const limit = cursor ? pageSize : firstPageSize;
+    const page = await network.services.follower.getHistory({ key, cursor, limit }, briefly).catch(codeOf);
+    if (page === "unknown_account") break;
+    if (page === "pruned" && kept.prunedHeight > 0n) {
+      none.from = max(since, (await askKept(network)).prunedHeight + 1n);
+      break;
+    }
+    if (typeof page === "string") return {};
+
+    const recent = page.receipts.filter(({ batchHeight = 0n }) => batchHeight >= since);
+    const likely = recent.filter(({ from, kind, order }) => from === key && kinds.includes(kind) && order === named);
+    const checked = await check(network, likely, tip);
+    if (!checked) return { contradicted: true };
+    const payments = checked.filter((paid) => paid.from === key && kinds.includes(paid.kind) && paid.order === order);
+    if (payments.length > 0) return { payments };
+    isInDoubt ||= checked.some((paid) => paid.order === undefined);
+    if (!page.cursor || recent.length < page.receipts.length) break;
+
+    const lowest = recent.at(-1)?.position;
+    const goesOn = lowest !== undefined && (below === undefined || lowest < below);
+    if (cursor && !goesOn) return {};
+    [cursor, below] = [page.cursor, lowest];
+  }
+  return isInDoubt ? {} : { none };
+}
+
+/** A follower that denies a request first catches up, and then tells its tip and how far it has pruned. */
+function askKept(network: Network): Promise<{ height: bigint; prunedHeight: bigint }> {
+  return network.services.follower.getStatus({ ids: [noRequest] }, briefly);
+}
+
+/** The payments that receipts tell of, or undefined if a base node contradicts one. */
+async function check(network: Network, receipts: Receipt[], tip: Header): Promise<Payment[] | undefined> {
+  const claimed = receipts.filter((receipt) => isWellFormed(receipt) && !receipt.failure);
+  const outcomes = await checkReceipts(network, claimed, tip);
+  if (outcomes.some(({ state, failure }) => state === "disputed" || failure)) return undefined;
+  return outcomes.map((outcome, i) => ({
+    ...outcome,
+    position: claimed[i]!.position ?? 0n,
+    proved: outcome.state === "final" || outcome.state === "claimed",
+  }));
+}
+
+interface Search {
+  /** How long to wait while there is none: at most 30,000. */
+  waitMs?: number;
+  /** Go by the order's number alone. */
+  anyHeight?: boolean;
+  /** The first block to search, so that a follower which lacks older ones can answer. */
+  fromHeight?: bigint;
+  signal?: AbortSignal;
+}
+
+/** The posted payments of an order to a payee, oldest first, by a follower's word. Each key can make one, of any amount. */
+export async function paymentsOf(
+  network: Network,
+  payee: Key,
+  order: Order,
+  { waitMs = 0, anyHeight, fromHeight, signal }: Search = {},
+) {
+  const receipts: Receipt[] = [];
+  for (let fromPosition = 0n; ;) {
+    const request = {
+      payee,
+      order: formatOrder(order),
+      anyHeight,
+      fromHeight,
+      fromPosition,
+      waitMs: receipts.length > 0 ? 0 : waitMs,
+    };
+    const page = await network.services.follower.findPayments(request, { signal, timeoutMs: waitMs + callTimeoutMs });
+    receipts.push(...page.receipts);
+    if (page.nextPosition === undefined) return { receipts, height: page.height };
+    if (page.nextPosition <= fromPosition) throw new KestrelError("bad_proof", "the follower's pages do not advance");
+    fromPosition = page.nextPosition;
+  }
+}

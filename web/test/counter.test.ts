@@ -1,0 +1,150 @@
+// Both sides of a counter: the till tells the truth about a bill, and the wallet leads nobody to pay one twice.
+
+import assert from "node:assert/strict";
+import { after, before, test, type TestContext } from "node:test";
+import type { Browser } from "playwright-core";
+import { addressOf, formatOrder, memoryStore, parseOrder, Signer, Wallet } from "../src/client";
+import { failWith, newBill } from "./bills";
+import { launch, scan, Visitor } from "./browser";
+import { Cluster, named } from "./harness";
+
+const kiosk = named("kiosk").key;
+const printed = (amount: string) => `/#pay=${addressOf(kiosk)}&amount=${amount}`;
+const billOf = async (amount: string) => `${printed(amount)}&order=${formatOrder((await newBill(cluster)).order)}`;
+const device = (name: string) => new Wallet(cluster.network, named(name), memoryStore());
+const orderIn = (link: string) => parseOrder(/order=(\w+)/.exec(link)![1]!);
+
+let cluster: Cluster;
+let browser: Browser;
+
+before(async () => {
+  browser = await launch();
+  cluster = await Cluster.start();
+});
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+async function visit(t: TestContext): Promise<Visitor> {
+  const visitor = await Visitor.at(browser, cluster.report.web);
+  t.after(() => visitor.context.close());
+  return visitor;
+}
+
+async function openTill(t: TestContext, price: string) {
+  const till = await visit(t);
+  await (await till.open(`/vendor.html#${addressOf(kiosk)}`)).getByLabel("Price").fill(price);
+  return { till, order: orderIn(await scan(till, "Payment link")) };
+}
+
+test("a new rider is told at once that an older bill was not charged (V1)", async (t) => {
+  const rider = await visit(t);
+  const bill = await billOf("3.20");
+  await rider.create();
+  await rider.open(bill);
+  await rider.see("Nothing was charged. This bill is older than your account");
+  assert.equal(await rider.page.getByRole("button", { name: /Pay \$|pay this after|send another/ }).count(), 0);
+  await rider.check("bill-before-opening");
+
+  const signer = new Signer();
+  await device("ferry").topUp(10_00n, signer.key);
+  await cluster.mineUntil(() => cluster.network.services.gateway.getConfirmedAccount({ key: signer.key }));
+  const paying = new Wallet(cluster.network, signer, memoryStore()).pay(kiosk, 3_20n, { order: orderIn(bill) });
+  await assert.rejects(paying, { code: "before_opening" });
+});
+
+test("a bill that another has replaced is not offered to be sent again (V1)", async (t) => {
+  const rider = await visit(t);
+  await rider.restore(named("alice"));
+  await rider.context.route("**/Pay", (route) => failWith(route, "unavailable"));
+  await rider.open(await billOf("2.05"));
+  await rider.press("Pay $2.05");
+  await rider.see("· Not sent");
+  await rider.press("Done");
+  await rider.context.unrouteAll();
+  await rider.open(await billOf("2.05"));
+  await rider.press("Pay $2.05");
+  await rider.see(/· (Confirmed|Posted)/);
+  await rider.open("/");
+  await rider.see("Not sent");
+  const remedies = rider.page.getByRole("button", { name: /Send again|Send without/ });
+  assert.equal(await remedies.count(), 0);
+  await rider.check("bill-replaced");
+  await rider.page.getByLabel("still owe this one").check();
+  await remedies.first().waitFor();
+});
+
+test("a bill that she has scanned outlasts a keystroke in its price (V1)", async (t) => {
+  const { till, order } = await openTill(t, "1.5");
+  await till.page.getByLabel("Price").fill("1.50");
+  assert.equal(orderIn(await scan(till, "Payment link")), order);
+});
+
+test("a waiting bill outlasts other bills of its payee (V9)", async (t) => {
+  const rider = await visit(t);
+  await rider.restore(named("erin"));
+  for (const amount of ["900.00", "800.00", "0.40"]) {
+    await rider.open(printed(amount));
+    await rider.see("You have $100.00 to spend");
+    await rider.press(`Pay $${amount}`);
+    await rider.see(/You have only|· (Confirmed|Posted)/);
+  }
+  await rider.press("Done");
+  await rider.sees("You have yet to pay $900.00");
+  await rider.sees("You have yet to pay $800.00");
+});
+
+test("a printed code, and no old payment, is shown after a reload (V4)", async (t) => {
+  const { till, order } = await openTill(t, "3.20");
+  await device("bob").pay(kiosk, 3_20n, { order });
+  await till.see("Paid $3.20");
+  await till.unlocked();
+  await till.page.getByLabel("A code to print").check();
+  await till.page.reload();
+  assert(await till.page.getByLabel("A code to print").isChecked(), "the box is unticked");
+  assert.doesNotMatch(await scan(till, "Payment link"), /order/);
+});
+
+test("a paid bill outlasts midnight, and a reload while nobody answers (V4)", async (t) => {
+  const { till, order } = await openTill(t, "3.20");
+  await device("bob").pay(kiosk, 3_20n, { order });
+  await till.see("It is posted");
+  await till.context.route(/GatewayService/, (route) => route.abort());
+  await till.context.clock.install({ time: Date.now() + 24 * 3_600_000 });
+  await till.page.reload();
+  await till.see("Paid $3.20");
+  await till.context.route(/FollowerService/, (route) => route.abort());
+  await till.page.reload();
+  await till.see(/Paid \$3.20.*cannot be checked now/);
+  await till.press("Next sale");
+  await till.see("This bill cannot be checked now");
+});
+
+test("a vendor who pays his own bill is not shown as paid (V7)", async (t) => {
+  const { till, order } = await openTill(t, "1.00");
+  await device("kiosk").pay(kiosk, 1_00n, { order });
+  await till.see("no money came in");
+  assert.equal(await till.page.getByText("Paid $1.00").count(), 0);
+});
+
+// It comes last, since it stops the operator.
+test("the till says that a payment was undone, and then dropped, also after the next sale (V4)", async (t) => {
+  await cluster.mineTo(41n);
+  const { till, order } = await openTill(t, "3.00");
+  await device("carol").pay(kiosk, 3_00n, { order });
+  await till.see("It is posted");
+  await cluster.console.setOperator({ running: false });
+  await cluster.console.reorg({ depth: 40n, drop: true });
+  await till.see(/\$3.00 .* was undone/);
+  assert.equal(await till.page.getByText("Paid $3.00").count(), 0);
+  await till.press("Next sale");
+
+  const wallet = device("carol");
+  const { id } = await wallet.withdraw(99_00n);
+  await wallet.sendAgain(id, true);
+  await cluster.mineUntil(async () => {
+    const [withdrawal] = await wallet.tend(await cluster.network.tip());
+    assert.match(withdrawal!.state, /posted|final/);
+  });
+  await cluster.console.setOperator({ running: true });
+  await cluster.mineUntil(() => till.sees(/\$3.00 .* was dropped/));
+  await till.check("till-dropped");
+});

@@ -1,0 +1,142 @@
+// What the client says of an order is what became of it: on both layers, after a restore, and in a busy account.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import {
+  type Intent,
+  KestrelError,
+  memoryStore,
+  Network,
+  prepareRefund,
+  readHistory,
+  Takings,
+  Transfers,
+  Wallet,
+  watch,
+} from "../src/client";
+import { namesIn } from "../src/client/store";
+import { newBill } from "./bills";
+import { Cluster, eventually, named, testTimeoutMs } from "./harness";
+import { knownBug } from "./knownbug";
+
+const kiosk = named("kiosk").key;
+let cluster: Cluster;
+
+before(async () => (cluster = await Cluster.start()));
+after(() => cluster?.stop());
+
+/** Each kind of request, from a device that knows of no other. */
+function waysToPay(name: string, network = cluster.network) {
+  const wallet = () => new Wallet(network, named(name), memoryStore());
+  return {
+    pay: (bill: Intent) => wallet().pay(kiosk, 2_00n, bill),
+    withdraw: (bill: Intent) => wallet().withdraw(2_00n, kiosk, bill),
+    topUp: (bill: Intent) => wallet().topUp(2_00n, kiosk, bill),
+    transfer: (bill: Intent) => new Transfers(network, named(name), memoryStore()).send(kiosk, 2_00n, bill),
+  };
+}
+
+function posted(id: string): Promise<void> {
+  return cluster.mineUntil(async () => {
+    assert((await cluster.network.services.follower.getStatus({ ids: [id] })).receipts[0]!.stage, "not posted");
+  });
+}
+
+function withFollower(calls: Partial<Network["services"]["follower"]>): Promise<Network> {
+  const { services } = cluster.network;
+  return Network.open({ ...services, follower: { ...services.follower, ...calls } });
+}
+
+test("no kind of request pays a bill that any kind has paid on the other layer (W2)", async () => {
+  const { pay, withdraw, topUp, transfer } = waysToPay("alice");
+  for (const first of [pay, withdraw]) {
+    const bill = await newBill(cluster);
+    await posted((await first(bill)).id);
+    for (const second of [topUp, transfer]) await assert.rejects(second(bill), { code: /other_layer/ });
+  }
+  for (const first of [topUp, transfer]) {
+    const bill = await newBill(cluster);
+    await eventually<unknown>(() => first(bill));
+    for (const second of [pay, withdraw]) await assert.rejects(second(bill), { code: /other_layer/ });
+  }
+});
+
+test("a payment is found behind a page of later ones (W2, W9)", async () => {
+  const { pay, transfer } = waysToPay("bob");
+  const bill = await newBill(cluster);
+  let { id } = await pay(bill);
+  const customer = new Wallet(cluster.network, named("carol"), memoryStore());
+  for (let i = 0; i < 110; i++) ({ id } = await customer.pay(named("bob").key, 1n, { isNew: true }));
+  await posted(id);
+  await assert.rejects(transfer(bill), { code: /other_layer/ });
+  await eventually(async () => assert.equal((await pay(bill)).state, "repeat"));
+});
+
+test("a silent follower does not show that a bill is unpaid (W2)", async () => {
+  const down = () => Promise.reject(new KestrelError("unavailable"));
+  const { transfer } = waysToPay("bob", await withFollower({ getHistory: down, findPayments: down, getStatus: down }));
+  const bill = await newBill(cluster);
+  await posted((await waysToPay("bob").pay(bill)).id);
+  await assert.rejects(transfer(bill), { code: /other_layer/ });
+  assert.match((await transfer({ ...(await newBill(cluster)), isUnpaidElsewhere: true })).state, /sent|sending/);
+});
+
+test("a store that is put back does not give a new purchase a used order (W6)", async () => {
+  const [store, backup] = [memoryStore(), memoryStore()];
+  const wallet = new Wallet(cluster.network, named("dave"), store);
+  await wallet.pay(kiosk, 1_00n, { isNew: true });
+  for (const name of namesIn(store, "")) backup.setItem(name, store.getItem(name)!);
+  const lost = await wallet.pay(kiosk, 2_00n, { isNew: true });
+  const next = await new Wallet(cluster.network, named("dave"), backup).pay(kiosk, 2_00n, { isNew: true });
+  assert.notEqual(next.order, lost.order);
+});
+
+test("a transfer whose order was paid is not called declined (W6)", async () => {
+  const bill = await newBill(cluster);
+  await eventually(() => waysToPay("erin").transfer(bill));
+  await cluster.mine(1n);
+  assert.equal((await eventually(() => waysToPay("erin").transfer(bill))).state, "unknown");
+});
+
+test("takings count a sale once when reads overlap, and where older history is pruned (W6, R7)", async () => {
+  const { network } = cluster;
+  const stall = named("ferry").key;
+  await posted((await new Wallet(network, named("frank"), memoryStore()).pay(stall, 5_20n)).id);
+  await cluster.mine(70n);
+  const tip = await network.tip();
+  const takings = new Takings(network, stall, 1);
+  await Promise.all([takings.read(tip), takings.read(tip)]);
+  assert.equal((await takings.read(tip)).total, 5_20n);
+
+  const pruned = () => Promise.reject(new KestrelError("pruned"));
+  const getHistory: typeof network.services.follower.getHistory = async (call) =>
+    call.cursor ? pruned() : { ...(await network.services.follower.getHistory(call)), cursor: "older" };
+  assert.equal((await new Takings(await withFollower({ getHistory }), stall, 1).read(tip)).total, 5_20n);
+  const lacking = new Takings(await withFollower({ getHistory, getStatement: pruned }), stall, 1);
+  await assert.rejects(lacking.read(tip), { code: "pruned" });
+});
+
+test("the feed leaves a connection that is silent (W10)", async () => {
+  let calls = 0;
+  const network = await withFollower({
+    async *watch(call, options) {
+      if (calls++ > 0) yield* cluster.network.services.follower.watch(call, options);
+      else await new Promise((resolve) => options!.signal!.addEventListener("abort", resolve));
+    },
+  });
+  const feed = watch(network, [kiosk], { signal: AbortSignal.timeout(testTimeoutMs) });
+  assert.equal((await feed.next()).done, false);
+  await feed.return();
+});
+
+test("a refund that a vendor receives is not in his takings", knownBug("V7"), async () => {
+  const { network } = cluster;
+  const vendor = named("frank");
+  const { id } = await new Wallet(network, vendor, memoryStore()).pay(kiosk, 5_00n);
+  await posted(id);
+  await cluster.mine(70n);
+  const { activity } = await readHistory(network, vendor.key, 1, await network.tip());
+  const intent = await prepareRefund(network, activity[0]!);
+  await posted((await new Wallet(network, named("kiosk"), memoryStore()).pay(vendor.key, 5_00n, intent)).id);
+  assert.equal((await new Takings(network, vendor.key, 1).read(await network.tip())).total, 0n);
+});
