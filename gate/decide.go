@@ -12,8 +12,8 @@ const (
 	// MinLife is how long a ticket must have left for a gate to open at risk. With blocks
 	// of 2 s it is 14 hours: 12 for an outage, and two in which to settle.
 	MinLife protocol.Height = 25_200
-	// maxLife is the most that the operator lets a tap have left.
-	maxLife = protocol.ExitLifetime + protocol.MaxReorgDepth
+	// newsLag is how far the chain may be above the last height that a gate has heard from a working office.
+	newsLag protocol.Height = 16
 )
 
 // check reads a code, and makes the checks that every code must pass. It returns why it fails, if it does.
@@ -55,32 +55,75 @@ func check(agency *Agency, text string, now time.Time) (RideCode, protocol.Code)
 	return code, ""
 }
 
+// past is what a gate has done for an order, by any of its tries.
+type past struct {
+	opened   bool     // it has decided to open
+	unpassed *opening // that decision, unless a barrier or a page is known to have had it
+	atRisk   bool     // the fare of that opening is not settled
+}
+
+// refusal is the one check of what has opened. It comes before any other way to open.
+func (p past) refusal(payment *protocol.Request, height protocol.Height) protocol.Code {
+	switch {
+	case p.opened && p.unpassed == nil:
+		return protocol.AlreadyUsed
+	case payment.Expiry < height, p.unpassed != nil && p.unpassed.expiry < height:
+		return protocol.Expired
+	}
+	return ""
+}
+
+// isTicketsFault reports whether an operator that is in good health would put a ticket off in this way. One that
+// calls a ticket too early, though its account is open and the chain has reached its dates, has fallen behind.
+// heard is a height that the gate was told, for its own count may run ahead.
+func isTicketsFault(putOff protocol.Code, payment *protocol.Request, hasPass bool, heard protocol.Height) bool {
+	if putOff == protocol.TooEarly {
+		return !hasPass || payment.Expiry > heard+protocol.DefaultLifetime || isOrderAbove(payment, heard+newsLag)
+	}
+	return putOff == protocol.Busy || putOff == protocol.BacklogFull
+}
+
+func isOrderAbove(payment *protocol.Request, height protocol.Height) bool {
+	return payment.Nonce.IsTry() && payment.Nonce.Order().Height() > height
+}
+
+// checkDates returns why a ticket's dates do not let it be paid later, if they do not.
+func checkDates(payment *protocol.Request, height protocol.Height) protocol.Code {
+	switch {
+	case payment.Expiry < height:
+		return protocol.Expired
+	case payment.Expiry-height < MinLife:
+		return ShortTicket
+	case payment.Expiry-height > protocol.MaxTapLifetime, isOrderAbove(payment, height+protocol.OrderLead):
+		return protocol.TooEarly
+	}
+	return ""
+}
+
 // risk is what a gate knows when it has no verdict on a code.
 type risk struct {
-	height    protocol.Height // by the gate's own clock
-	hasPass   bool            // that the agency signed for this payer
-	standing  bool            // of that pass's account
-	orderUsed bool            // some try of the order has opened this gate
-	ofKey     int             // the payer's fares that this gate has yet to settle
-	ofGate    int             // everyone's
+	height      protocol.Height // by the gate's own clock
+	hasPass     bool            // that the agency signed for this payer
+	standing    bool            // of that pass's account
+	orderClosed bool            // the operator has told this gate that the order is used
+	declined    bool            // it has refused this ticket here
+	ofKey       int             // the payer's fares that this gate has yet to settle
+	ofGate      int             // everyone's
 }
 
 // refusal returns why the gate may not open at the agency's risk, or nothing if it may.
 func (r risk) refusal(limits Limits, payment *protocol.Request) protocol.Code {
-	orderIsAhead := payment.Nonce.IsTry() && payment.Nonce.Order().Height() > r.height+protocol.OrderLead
-	switch {
-	case r.orderUsed:
+	switch badDates := checkDates(payment, r.height); {
+	case r.orderClosed:
 		return protocol.AlreadyUsed
+	case r.declined:
+		return protocol.Declined
 	case !r.hasPass:
 		return NoPass
 	case !r.standing:
 		return NoStanding
-	case payment.Expiry < r.height:
-		return protocol.Expired
-	case payment.Expiry-r.height < MinLife:
-		return ShortTicket
-	case payment.Expiry-r.height > maxLife, orderIsAhead:
-		return protocol.TooEarly
+	case badDates != "":
+		return badDates
 	case r.ofKey >= limits.KeyAtGate:
 		return KeyLimit
 	case r.ofGate >= limits.Gate:

@@ -38,7 +38,9 @@ type Gate struct {
 
 	mu        sync.Mutex
 	memory    *memory
-	showing   map[protocol.Hash]bool // the taps in progress
+	showing   map[fingerprint]bool        // the orders of the taps in progress
+	awaited   map[fingerprint]awaitedScan // by order
+	drainBy   time.Time                   // zero until the gate is stopping
 	operator  Operator
 	connected *Agency // the file that operator was made from
 	outage    bool
@@ -60,7 +62,9 @@ func Open(config Config) (*Gate, error) {
 		config.Office = config.Bulletin.config.Office
 	}
 	agency := config.Bulletin.Agency()
-	g := &Gate{config: config, doubt: make(chan struct{}, 1), memory: newMemory(), showing: map[protocol.Hash]bool{}, connected: agency}
+	g := &Gate{config: config, doubt: make(chan struct{}, 1), memory: newMemory(), connected: agency}
+	g.showing = map[fingerprint]bool{}
+	g.awaited = map[fingerprint]awaitedScan{}
 	var err error
 	g.journal, err = openJournal(config.Dir, agency.Chain, config.Log, func(e *entry, at place) {
 		if at.offset == 0 { // with no office to take it, a journal may go back for months
@@ -91,8 +95,9 @@ func (g *Gate) Run(ctx context.Context) error {
 	return nil
 }
 
-// Close syncs the journal and hangs up. Call it once Run has returned.
+// Close waits for the scans in progress, syncs the journal and hangs up. Call it once Run has returned.
 func (g *Gate) Close() error {
+	g.Drain()
 	operator, _ := g.link()
 	operator.Close()
 	return g.journal.close()

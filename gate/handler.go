@@ -2,6 +2,7 @@ package gate
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -29,23 +30,53 @@ func Handler(gates map[string]*Gate) http.Handler {
 		}
 		writeJSON(w, http.StatusOK, all)
 	})
-	mux.HandleFunc("POST /gates/{name}/scan", func(w http.ResponseWriter, r *http.Request) {
-		gate, found := gates[r.PathValue("name")]
-		if !found {
-			writeJSON(w, http.StatusNotFound, Failure{protocol.NotFound, "there is no such gate"})
-			return
-		}
-		text, err := io.ReadAll(io.LimitReader(r.Body, int64(2*MaxCodeLength))) // enough to be refused as too long
-		if err != nil {
-			writeJSON(w, http.StatusBadRequest, Failure{protocol.Malformed, "the code did not arrive whole"})
-			return
-		}
-		gate.Show(strings.TrimSpace(string(text)), func(verdict Verdict) {
-			writeJSON(w, http.StatusOK, verdict)
-			_ = http.NewResponseController(w).Flush() // the caller may have gone
+	post := func(call string, serve func(g *Gate, w http.ResponseWriter, r *http.Request, body string)) {
+		mux.HandleFunc("POST /gates/{name}/"+call, func(w http.ResponseWriter, r *http.Request) {
+			gate, found := gates[r.PathValue("name")]
+			if !found {
+				writeJSON(w, http.StatusNotFound, Failure{protocol.NotFound, "there is no such gate"})
+				return
+			}
+			body, err := io.ReadAll(io.LimitReader(r.Body, int64(2*MaxCodeLength))) // enough to be refused as too long
+			if err != nil {
+				writeJSON(w, http.StatusBadRequest, Failure{protocol.Malformed, "the request did not arrive whole"})
+				return
+			}
+			serve(gate, w, r, strings.TrimSpace(string(body)))
 		})
-	})
+	}
+	post("scan", (*Gate).serveScan)
+	post("passed", (*Gate).servePassed)
 	return mux
+}
+
+// maxScanName bounds what a page may call a scan.
+const maxScanName = 64
+
+func (g *Gate) serveScan(w http.ResponseWriter, r *http.Request, code string) {
+	scan := r.URL.Query().Get("scan")
+	if len(scan) > maxScanName {
+		writeJSON(w, http.StatusBadRequest, Failure{protocol.TooLarge, "the scan's name is too long"})
+		return
+	}
+	g.show(code, scan, func(verdict Verdict) bool {
+		isThere := r.Context().Err() == nil // asked first, since a caller may hang up as soon as it has the verdict
+		writeJSON(w, http.StatusOK, verdict)
+		err := http.NewResponseController(w).Flush()
+		return isThere && (err == nil || errors.Is(err, http.ErrNotSupported))
+	})
+}
+
+func (g *Gate) servePassed(w http.ResponseWriter, _ *http.Request, body string) {
+	id, err := protocol.ParseHash(body)
+	switch {
+	case err != nil:
+		writeJSON(w, http.StatusBadRequest, Failure{protocol.Malformed, "the body is not a verdict's id"})
+	case g.notePassage(id) != nil:
+		writeJSON(w, http.StatusServiceUnavailable, Failure{OutOfOrder, "the journal cannot be written"})
+	default:
+		writeJSON(w, http.StatusOK, struct{}{})
+	}
 }
 
 func writeJSON(w http.ResponseWriter, status int, value any) {

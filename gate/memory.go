@@ -19,8 +19,9 @@ const memoryBlocks = 45_000
 // Tickets stay on disk, and times are Unix seconds, so that it is small and has no pointers.
 type memory struct {
 	attempts  map[protocol.Hash]keptAttempt // that have had no verdict, and have not opened the gate
-	unpassed  map[protocol.Hash]int64       // the gate decided to open, and the barrier may not have heard
-	used      map[fingerprint]int64         // the payments, and the orders, that have opened the gate
+	unpassed  map[protocol.Hash]opening     // the gate decided to open, and the barrier may not have heard
+	used      map[fingerprint]int64         // the orders that have opened the gate
+	refused   map[fingerprint]int64         // the payments that the operator has refused, and the orders that it has called used
 	unsettled map[protocol.Hash]unsettledFare
 	ofKey     map[fingerprint]int // counts unsettled by payer
 }
@@ -28,6 +29,14 @@ type memory struct {
 type keptAttempt struct {
 	attempt client.Attempt
 	since   int64
+}
+
+// opening is a decision to open.
+type opening struct {
+	id     protocol.Hash
+	order  fingerprint
+	expiry protocol.Height
+	since  int64
 }
 
 type unsettledFare struct {
@@ -40,7 +49,7 @@ type unsettledFare struct {
 	uncovered bool
 }
 
-// fingerprint stands for something longer. Two that collide can only keep a gate shut.
+// fingerprint stands for something longer. Two that collide never add a passage.
 type fingerprint uint64
 
 func fingerprintOf(b []byte) fingerprint {
@@ -55,7 +64,8 @@ func orderOf(payment *protocol.Request) fingerprint {
 func newMemory() *memory {
 	return &memory{
 		attempts:  map[protocol.Hash]keptAttempt{},
-		unpassed:  map[protocol.Hash]int64{},
+		unpassed:  map[protocol.Hash]opening{},
+		refused:   map[fingerprint]int64{},
 		used:      map[fingerprint]int64{},
 		unsettled: map[protocol.Hash]unsettledFare{},
 		ofKey:     map[fingerprint]int{},
@@ -69,10 +79,13 @@ func (m *memory) apply(e *entry, at place) {
 		m.attempts[e.ID] = keptAttempt{attempt: e.attempt, since: now}
 	case Declined:
 		delete(m.attempts, e.ID)
+		m.refused[fingerprintOf(e.ID[:])] = now
+		if e.Code == protocol.AlreadyUsed || e.Code == protocol.Spent {
+			m.refused[orderOf(&e.Payment)] = now
+		}
 	case Opened, OpenedAtRisk:
 		delete(m.attempts, e.ID)
-		m.unpassed[e.ID] = now
-		m.used[fingerprintOf(e.ID[:])] = now
+		m.unpassed[e.ID] = opening{id: e.ID, order: orderOf(&e.Payment), expiry: e.Payment.Expiry, since: now}
 		m.used[orderOf(&e.Payment)] = now
 		if e.Event == OpenedAtRisk {
 			payer := fingerprintOf(e.Payment.From[:])
@@ -99,17 +112,26 @@ func (m *memory) release(id protocol.Hash) {
 	}
 }
 
-func (m *memory) hasOpened(id protocol.Hash) bool {
-	_, used := m.used[fingerprintOf(id[:])]
+func (m *memory) pastOf(id protocol.Hash, payment *protocol.Request) past {
+	order := orderOf(payment)
+	_, used := m.used[order]
 	_, unsettled := m.unsettled[id]
-	return used || unsettled
+	found := past{opened: used || unsettled}
+	for _, o := range m.unpassed { // there are few: one for each verdict that was lost
+		if o.order == order {
+			found.unpassed = &o
+			_, found.atRisk = m.unsettled[o.id]
+		}
+	}
+	return found
 }
 
 // forget drops what happened before a time. An unsettled fare stays until it has a verdict.
 func (m *memory) forget(before time.Time) {
 	limit := before.Unix()
 	maps.DeleteFunc(m.attempts, func(_ protocol.Hash, kept keptAttempt) bool { return kept.since < limit })
-	maps.DeleteFunc(m.unpassed, func(_ protocol.Hash, since int64) bool { return since < limit })
+	maps.DeleteFunc(m.unpassed, func(_ protocol.Hash, o opening) bool { return o.since < limit })
+	maps.DeleteFunc(m.refused, func(_ fingerprint, since int64) bool { return since < limit })
 	maps.DeleteFunc(m.used, func(_ fingerprint, since int64) bool { return since < limit })
 }
 
@@ -129,15 +151,26 @@ type dueFare struct {
 	unsettledFare
 }
 
-// due returns at most so many of the unsettled fares that are not held: those that expire first.
+// due returns at most so many of the unsettled fares that are not held. Those at their last chance come first, then those that
+// have had no turn, and then those that have waited longest. So no run of fares that cannot be settled keeps back the rest.
 func (m *memory) due(height protocol.Height, most int) []dueFare {
 	var first []dueFare
+	turn := func(fare dueFare) protocol.Height {
+		if height <= fare.expiry && fare.expiry <= height+LastChance {
+			return 0
+		}
+		return fare.heldUntil
+	}
 	byUrgency := func(a, b dueFare) int {
-		return cmp.Or(cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.at.segment, b.at.segment), cmp.Compare(a.at.offset, b.at.offset))
+		return cmp.Or(
+			cmp.Compare(turn(a), turn(b)), cmp.Compare(a.expiry, b.expiry),
+			cmp.Compare(a.at.segment, b.at.segment), cmp.Compare(a.at.offset, b.at.offset),
+		)
 	}
 	for id, fare := range m.unsettled {
 		candidate := dueFare{id, fare}
-		if fare.heldUntil > height || len(first) == most && byUrgency(candidate, first[most-1]) > 0 {
+		isHeld := height < fare.heldUntil && fare.heldUntil <= height+2*holdBlocks // or else the count of blocks has fallen back
+		if isHeld || len(first) == most && byUrgency(candidate, first[most-1]) > 0 {
 			continue
 		}
 		i, _ := slices.BinarySearchFunc(first, candidate, byUrgency)

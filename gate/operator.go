@@ -49,11 +49,15 @@ func (g *Gate) link() (operator Operator, outage bool) {
 	return g.operator, g.outage
 }
 
+// heardHeight is the last height that the gate was told, with nothing counted on.
+func (b *Bulletin) heardHeight() protocol.Height {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.height
+}
+
 // suspectOutage spares the next riders the wait that one has had, until the operator answers a question.
 func (g *Gate) suspectOutage(answer protocol.Code) {
-	if answer == protocol.TooEarly { // that is the ticket's fault
-		return
-	}
 	if answer == protocol.BacklogFull {
 		g.mu.Lock()
 		g.probeAt = time.Now().Add(backlogPause)

@@ -28,6 +28,8 @@ const (
 	firstFlight, faresPerGrowth, largestFlight = 4, 16, 10
 	// flightsShare is the part of a turn in which they all leave, while the balances are fresh.
 	flightsShare = 32
+	// leastShare is the part of its time that a turn takes if it sends nothing, since it has still asked for the balances.
+	leastShare = 4
 )
 
 // keepSettling sends the fares at risk to the operator, a few at a time.
@@ -47,11 +49,12 @@ func (g *Gate) keepSettling(ctx context.Context) error {
 			tried = 0
 			rest = rand.N(pace + min(2*pace, g.config.Bulletin.Agency().Round()))
 		default:
-			waited, err := g.settle(ctx, due, flights{size: min(firstFlight+tried/faresPerGrowth, largestFlight), within: pace / flightsShare})
+			sent, waited, err := g.settle(ctx, due, flights{size: min(firstFlight+tried/faresPerGrowth, largestFlight), within: pace / flightsShare})
 			if err != nil {
 				return err
 			}
-			tried += len(due)
+			tried += sent
+			pace = max(pace*time.Duration(sent)/time.Duration(len(due)), pace/leastShare)
 			// One slow turn may have met a passing stall, so a rest at most doubles.
 			rest = max(pace-time.Since(began), min(g.yield(due, waited), 2*max(pace, rest)))
 		}
@@ -61,7 +64,8 @@ func (g *Gate) keepSettling(ctx context.Context) error {
 
 // yield returns how long to leave the operator alone after some fares. Those with little time left yield to nobody.
 func (g *Gate) yield(sent []dueFare, waited time.Duration) time.Duration {
-	if waited == 0 || sent[0].expiry <= g.config.Bulletin.Height(g.config.Now())+2*LastChance {
+	soon := g.config.Bulletin.Height(g.config.Now()) + 2*LastChance
+	if waited == 0 || slices.ContainsFunc(sent, func(fare dueFare) bool { return fare.expiry <= soon }) {
 		return 0
 	}
 	return min(yieldFactor*time.Duration(len(sent))*(waited-g.noteWait(waited)), maxYield)
@@ -85,18 +89,18 @@ func (g *Gate) dueFares() []dueFare {
 	return g.memory.due(height, client.BalancesPerCall)
 }
 
-// settle gives some fares a turn. It returns how long they waited, or 0 if none was sent, and fails only if the journal does.
-func (g *Gate) settle(ctx context.Context, due []dueFare, in flights) (waited time.Duration, err error) {
+// settle gives some fares a turn. It returns how many count against the rate and how long they waited, and fails only if the journal does.
+func (g *Gate) settle(ctx context.Context, due []dueFare, in flights) (sent int, waited time.Duration, err error) {
 	fares, err := g.readTickets(due)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	operator, _ := g.link()
 	height := g.config.Bulletin.Height(g.config.Now())
 	covered, err := WorthSending(ctx, operator, height, fares, func(fare *entry) *protocol.Request { return &fare.Payment })
 	if err != nil {
 		g.suspectOutage(codeOf(err))
-		return 0, nil
+		return len(due), 0, nil
 	}
 	chain := g.config.Bulletin.Agency().Chain
 	answers := map[protocol.Hash]protocol.Code{}
@@ -110,7 +114,7 @@ func (g *Gate) settle(ctx context.Context, due []dueFare, in flights) (waited ti
 			operator.Send(fare.Payment.Encode(chain), deadline, done)
 		}))
 	}
-	return waited, g.recordSettled(fares, answers, height)
+	return len(answers), waited, g.recordSettled(fares, answers, height)
 }
 
 func (g *Gate) readTickets(due []dueFare) ([]*entry, error) {

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -13,20 +14,31 @@ import (
 // The attempt is on disk before it is sent, and the decision to open before act hears of it. So
 // whenever the power fails, a rider who was charged can get through, and a fare at risk is settled.
 func (g *Gate) Show(text string, act func(Verdict)) {
+	g.show(text, "", func(verdict Verdict) bool {
+		act(verdict)
+		return true
+	})
+}
+
+// show is the one path of every scan. tell reports whether the verdict has arrived. A page that names
+// its scan says so itself, later, and the order is kept for that scan meanwhile.
+func (g *Gate) show(text, scan string, tell func(Verdict) bool) {
 	t := tap{gate: g, agency: g.config.Bulletin.Agency(), deadline: time.Now().Add(g.config.Patience)}
 	code, refusal := check(t.agency, text, g.config.Now())
 	if refusal != "" {
-		act(staysShut(protocol.Hash{}, refusal))
+		tell(staysShut(protocol.Hash{}, refusal))
 		return
 	}
 	t.pass = code.Pass
 	t.Payment = code.Ticket.Request
 	t.proof = code.Ticket.PayerProof
 	t.ID = t.Payment.ID(t.agency.Chain)
-	if !g.claim(t.ID) {
-		act(staysShut(t.ID, protocol.Busy))
+	order := orderOf(&t.Payment)
+	if refusal := g.claim(order, scan); refusal != "" {
+		tell(staysShut(t.ID, refusal))
 		return
 	}
+	defer g.unclaim(order)
 	verdict, err := t.judge()
 	if err == nil && verdict.Open {
 		err = g.journal.sync()
@@ -34,23 +46,24 @@ func (g *Gate) Show(text string, act func(Verdict)) {
 	if err != nil {
 		verdict = staysShut(t.ID, OutOfOrder)
 	}
-	act(verdict)
-
-	if verdict.Open && t.note(Passed, "") == nil {
-		_ = g.journal.sync() // a failure lasts, and Run returns it
+	if verdict.Open && scan != "" {
+		g.awaitPage(order, scan)
 	}
-	g.mu.Lock()
-	delete(g.showing, t.ID)
-	g.mu.Unlock()
+	if told := tell(verdict); told && verdict.Open && scan == "" {
+		_ = g.notePassage(verdict.ID) // a failure lasts, and Run returns it
+	}
 }
 
-// claim keeps a code that is scanned twice at once from being judged twice.
-func (g *Gate) claim(id protocol.Hash) bool {
+// notePassage records that the barrier or the page has been told to open for a payment. A repeat changes nothing.
+func (g *Gate) notePassage(id protocol.Hash) error {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	free := !g.showing[id]
-	g.showing[id] = true
-	return free
+	var err error
+	if opening, found := g.memory.unpassed[id]; found {
+		err = g.record(entry{Record: Record{ID: id, Payment: protocol.Request{Expiry: opening.expiry}}}, Passed, "")
+		delete(g.awaited, opening.order)
+	}
+	g.mu.Unlock()
+	return cmp.Or(err, g.journal.sync())
 }
 
 // tap is one showing of a code that has passed the gate's checks.
@@ -65,21 +78,20 @@ type tap struct {
 // judge records its verdict, and fails only if the journal does.
 func (t *tap) judge() (Verdict, error) {
 	g := t.gate
+	height := g.config.Bulletin.Height(g.config.Now())
 	g.mu.Lock()
-	_, unpassed := g.memory.unpassed[t.ID]
-	_, unsettled := g.memory.unsettled[t.ID]
-	opened := g.memory.hasOpened(t.ID)
+	earlier := g.memory.pastOf(t.ID, &t.Payment)
 	t.attempt = g.memory.attempts[t.ID].attempt
 	g.mu.Unlock()
 	if t.attempt == 0 {
 		t.attempt = client.NewAttempt()
 	}
 	operator, outage := g.link()
-	switch {
-	case unpassed:
-		return opens(t.ID, unsettled), nil
-	case opened:
-		return staysShut(t.ID, protocol.AlreadyUsed), t.note(Shut, protocol.AlreadyUsed)
+	switch refusal := earlier.refusal(&t.Payment, height); {
+	case refusal != "":
+		return staysShut(t.ID, refusal), t.note(Shut, refusal)
+	case earlier.unpassed != nil:
+		return opens(earlier.unpassed.id, earlier.atRisk), nil
 	case outage:
 		return t.judgeAtRisk()
 	}
@@ -93,7 +105,8 @@ func (t *tap) judge() (Verdict, error) {
 	sent := time.Now()
 	answered := make(chan error, 1)
 	operator.SendAdmit(t.ticket(t.agency.Chain), t.attempt, t.deadline, func(_ protocol.Position, err error) { answered <- err })
-	answer := codeOf(<-answered)
+	outcome := <-answered
+	answer := codeOf(outcome)
 	switch {
 	case answer == "":
 		g.noteWait(time.Since(sent))
@@ -101,7 +114,13 @@ func (t *tap) judge() (Verdict, error) {
 	case isVerdict(answer):
 		return staysShut(t.ID, answer), t.note(Declined, answer)
 	}
-	g.suspectOutage(answer)
+	putOff := protocol.PutOffWith(outcome)
+	if isTicketsFault(putOff, &t.Payment, t.pass != nil, g.config.Bulletin.heardHeight()) {
+		return staysShut(t.ID, putOff), t.note(Shut, putOff)
+	}
+	if putOff == "" && checkDates(&t.Payment, height) == "" { // no other ticket's fate says anything of the next rider's
+		g.suspectOutage(answer)
+	}
 	return t.judgeAtRisk()
 }
 
@@ -114,7 +133,8 @@ func (t *tap) judgeAtRisk() (Verdict, error) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	_, known.orderUsed = g.memory.used[orderOf(&t.Payment)]
+	_, known.orderClosed = g.memory.refused[orderOf(&t.Payment)]
+	_, known.declined = g.memory.refused[fingerprintOf(t.ID[:])]
 	known.ofKey = g.memory.ofKey[fingerprintOf(t.Payment.From[:])]
 	known.ofGate = len(g.memory.unsettled)
 	if refusal := known.refusal(t.agency.Limits, &t.Payment); refusal != "" {

@@ -7,7 +7,7 @@ const (
 	WrongPayee  protocol.Code = "wrong_payee"
 	WrongFare   protocol.Code = "wrong_fare"
 	StaleCode   protocol.Code = "stale_code"
-	OutOfOrder  protocol.Code = "out_of_order" // the journal cannot be written
+	OutOfOrder  protocol.Code = "out_of_order" // the journal cannot be written, or the gate is stopping
 	NoPass      protocol.Code = "no_pass"      // this and the rest are given only when there is no verdict
 	NoStanding  protocol.Code = "no_standing"
 	ShortTicket protocol.Code = "short_ticket"
@@ -44,11 +44,13 @@ func advice(code protocol.Code) string {
 		return "That code is out of date. Check the phone's clock."
 	case protocol.AlreadyUsed, protocol.Spent:
 		return "That code has been used."
-	case protocol.InsufficientFunds, protocol.UnknownAccount:
+	case protocol.InsufficientFunds, protocol.UnknownAccount, protocol.BacklogFull: // the last only for a try that would be declined
 		return "Top up first."
 	case protocol.Declined:
 		return "That code was declined. Top up, and say so in the wallet."
-	case protocol.Expired, protocol.TooEarly, protocol.TooOld, ShortTicket:
+	case protocol.TooEarly:
+		return "That ticket is not valid yet. Wait for a first top-up to arrive, or check the phone's clock."
+	case protocol.Expired, protocol.TooOld, ShortTicket:
 		return "That ticket is not valid now. Check the phone's clock, and make a new one."
 	case protocol.Busy:
 		return "One moment."

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -33,6 +34,9 @@ const (
 	gateHeapLimit = 80 << 20
 	// lastReportTime is how long a gate that is ending waits for the office.
 	lastReportTime = 2 * time.Second
+	// These bound what callers of --listen can make a gate hold. Further connections wait in the kernel.
+	gatePageConnections = 128
+	gatePageHeadSize    = 16 << 10
 )
 
 // agencyFlag returns a function that reads the agency's file that the flag names.
@@ -115,7 +119,7 @@ func (a *app) runGate(session context.Context, g *gate.Gate, bulletin *gate.Bull
 	defer stop()
 	tasks, ctx := errgroup.WithContext(ctx)
 	scanned := make(chan error, 1)
-	go func() { scanned <- g.Scan(os.Stdin, a.printVerdict) }() // a read cannot be interrupted, so nothing waits for this
+	go func() { scanned <- g.Scan(os.Stdin, a.printVerdict) }() // a read cannot be interrupted, so only Drain waits for this
 	tasks.Go(func() error {
 		select {
 		case err := <-scanned:
@@ -132,6 +136,7 @@ func (a *app) runGate(session context.Context, g *gate.Gate, bulletin *gate.Bull
 		tasks.Go(func() error { return a.serveGatePage(ctx, g, listen) })
 	}
 	bulletin.Run(ctx)
+	g.Drain()
 	if err := tasks.Wait(); err != nil {
 		return err // as it is: each task says what it was doing
 	}
@@ -176,9 +181,15 @@ func (a *app) serveGatePage(ctx context.Context, g *gate.Gate, address string) e
 		return fmt.Errorf("opening --listen: %w", err)
 	}
 	a.Note("The gate page is at http://%v/", listener.Addr())
-	server := &http.Server{Handler: http.NewCrossOriginProtection().Handler(mux), ReadTimeout: answerTimeout}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	server := &http.Server{
+		Handler: http.NewCrossOriginProtection().Handler(mux), MaxHeaderBytes: gatePageHeadSize,
+		ReadTimeout: answerTimeout, WriteTimeout: time.Minute,
+	}
+	defer context.AfterFunc(ctx, func() {
+		g.Drain() // a page may have yet to get its verdict, or to say that it has
+		_ = server.Close()
+	})()
+	if err := server.Serve(netutil.LimitListener(listener, gatePageConnections)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serving the gate page: %w", err)
 	}
 	return nil

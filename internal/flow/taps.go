@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -43,6 +44,8 @@ type Tap struct {
 	retries  int
 	// putOff is too_early or outcome_unknown, if it has heard that since it was last sent. A copy that is unanswered then takes no room in the window.
 	putOff protocol.Code
+	// heldBack is the last answer in which a working sequencer had this tap wait, for a reason of the tap's own.
+	heldBack error
 
 	wake  Time
 	index int // in the heap
@@ -52,6 +55,14 @@ type Tap struct {
 // inDoubt reports whether some copy may have taken effect, or may yet.
 func (t *Tap) inDoubt() bool {
 	return len(t.copies) > 0 || protocol.CodeOf(t.Err) == protocol.OutcomeUnknown
+}
+
+// withReason keeps an outcome's code, and lets [protocol.PutOffWith] see that the tap was held back, whatever became of its later copies.
+func (t *Tap) withReason(outcome error) error {
+	if t.heldBack == nil || protocol.PutOffWith(outcome) != "" {
+		return outcome
+	}
+	return fmt.Errorf("%w: an earlier copy was told %w", protocol.CodeOf(outcome), t.heldBack)
 }
 
 func (t *Tap) flying() bool { return len(t.copies) > 0 && t.putOff == "" }
@@ -74,7 +85,7 @@ func (m *Machine) Add(t *Tap, now Time) bool {
 func (m *Machine) overdue(t *Tap, now Time) {
 	if now >= t.Deadline {
 		t.blame(uint64(now), now)
-		m.end(t, m.whyUnsettled(t, now))
+		m.end(t, t.withReason(m.whyUnsettled(t, now)))
 		return
 	}
 	var trustedUntil Time
@@ -282,6 +293,9 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	switch {
 	case a.Err != nil && code.Class() != protocol.Refused:
 		t.Err = protocol.LessCertain(t.Err, a.Err)
+		if protocol.PutOffWith(a.Err) != "" {
+			t.heldBack = a.Err
+		}
 	case a.Err != nil && a.Tag <= t.raised:
 		// It may be from before the sequencer lost its disks, and the copy with the later height be executed.
 	case code == protocol.WrongChain && t.inDoubt():

@@ -79,7 +79,8 @@ func TestARiderWhoFloodsHerOwnAmendsHoldsUpNobodyElses(t *testing.T) {
 
 // owe gives rider 0 a debt, and returns it as her wallet is shown it.
 func (w *world) owe() Debt {
-	w.upload(0, w.record(gate.OpenedAtRisk, w.ticket(0), ""))
+	ridden := w.ticket(0)
+	w.upload(0, w.record(gate.OpenedAtRisk, ridden, ""), w.record(gate.Passed, ridden, ""))
 	w.balances[rider(0).Key()] = 0
 	w.pass(0)
 	w.pass(protocol.DefaultLifetime + 200)

@@ -54,6 +54,7 @@ type fare struct {
 	first    tapRef // opening, which is the ride that it pays for
 	doubts   uint32 // admits that were sent, and not declined
 	passed   bool   // a barrier has been told to open. Until then, a gate may only have decided to, and lost its power
+	noRide   bool   // it has failed with no passage, so nobody owes it. It is stored, since the totals and the list of debts go by it
 
 	confirmed bool          // the operator has said that it is paid
 	refusal   protocol.Code // why it seems that it never will be
@@ -80,7 +81,9 @@ func (f *fare) firstTap() protocol.Height { return (&protocol.Request{Expiry: f.
 
 func (f *fare) paysForRide() bool { return f.paid && !f.repays }
 
-func (f *fare) isUnpaid() bool { return f.openings > 0 && (f.repays || !f.paid && f.judged) }
+func (f *fare) hasFailed() bool { return f.repays || !f.paid && f.judged }
+
+func (f *fare) isUnpaid() bool { return f.openings > 0 && f.hasFailed() && !f.noRide }
 
 func (f *fare) isDebt() bool { return f.isUnpaid() && f.amends != kestrelv1.Stage_STAGE_FINAL }
 
@@ -106,7 +109,7 @@ func (f *fare) exposure() int32 {
 	switch {
 	case f.due == 0 || f.dead || f.atRisk == 0:
 		return 0
-	case f.paid || f.isUnpaid():
+	case f.paid || f.hasFailed():
 		return int32(min(f.atRisk, f.openings-1))
 	}
 	return int32(f.atRisk)
@@ -137,6 +140,10 @@ func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.H
 		f.lookBy(min(height+seldom, f.expiry.Minus(collectBefore)))
 	case gate.Passed:
 		f.passed = f.openings > 0
+		if f.noRide {
+			f.noRide = false
+			f.lookBy(height)
+		}
 	case gate.Settled:
 		if f.openings > 0 {
 			f.hear(r.Code, height)
@@ -216,6 +223,7 @@ func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 	}
 	f.judged = f.refusal != ""
 	f.dead = now.clock > f.expiry
+	f.noRide = f.openings > 0 && f.hasFailed() && !f.passed && f.amends == kestrelv1.Stage_STAGE_UNSPECIFIED
 
 	f.due = 0
 	if !f.dead && (!f.paid || f.openings > 1 || f.openings == 1 && !f.passed) {

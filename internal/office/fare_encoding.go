@@ -34,8 +34,8 @@ func (k fareKey) compare(other fareKey) int {
 	return bytes.Compare(k.id[:], other.id[:])
 }
 
-func (f *fare) flags() [7]*bool {
-	return [...]*bool{&f.confirmed, &f.judged, &f.paid, &f.dead, &f.repays, &f.refunded, &f.passed}
+func (f *fare) flags() [8]*bool {
+	return [...]*bool{&f.confirmed, &f.judged, &f.paid, &f.dead, &f.repays, &f.refunded, &f.passed, &f.noRide}
 }
 
 func (f *fare) encode() []byte {

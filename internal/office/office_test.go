@@ -28,7 +28,7 @@ func TestEveryTapIsAccountedFor(t *testing.T) {
 	w.journal(0, twice, gate.OpenedAtRisk, gate.Settled)
 	w.journal(1, twice, gate.OpenedAtRisk)
 	w.upload(1, w.record(gate.Settled, twice, protocol.Spent))
-	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
+	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
 	w.journal(0, keptOut, gate.Sent, gate.Shut)
 	w.journal(1, declined, gate.Sent, gate.Declined)
 	for _, payment := range []protocol.Request{live, twice, keptOut, declined} {
@@ -123,7 +123,7 @@ func TestRidesAtRiskCountAgainstTheBalanceAndTheLimit(t *testing.T) {
 func TestRepayingADebtRestoresStanding(t *testing.T) {
 	w := newWorld(t)
 	closed := w.ticket(0)
-	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
+	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
 	w.pass(0)
 	w.pass(100_000)
 	backup := w.restart()
@@ -150,7 +150,7 @@ func TestRepayingADebtRestoresStanding(t *testing.T) {
 	w.expect(Figures{Paid: fares(1), Repaid: fares(1)})
 
 	// Nor does the repayment pay for a ride of which the office hears later.
-	w.journal(1, repayment, gate.OpenedAtRisk)
+	w.journal(1, repayment, gate.OpenedAtRisk, gate.Passed)
 	w.pass(1)
 	w.expect(Figures{Paid: fares(1), Repaid: fares(1), Owed: fares(1)})
 
@@ -214,7 +214,7 @@ func TestAmendsCannotBeBuried(t *testing.T) {
 	keptOut := w.ticket(0)
 	closed := w.ticket(1)
 	w.journal(0, keptOut, gate.Sent, gate.Shut)
-	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
+	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
 	w.execute(keptOut)
 	w.pass(0)
 	w.pass(43_300)
@@ -299,7 +299,7 @@ func TestTheOfficeSavesTheFaresThatNoGateWill(t *testing.T) {
 
 	late := w.ticket(3)
 	w.pass(43_201)
-	w.journal(1, late, gate.OpenedAtRisk)
+	w.journal(1, late, gate.OpenedAtRisk, gate.Passed)
 	w.pass(1)
 	w.expectStanding(3, Owing)
 }

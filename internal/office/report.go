@@ -64,6 +64,8 @@ func (t *Figures) add(f *fare, sign int64) {
 		add(&t.Owed, 1)
 	case Repaid:
 		add(&t.Repaid, 1)
+	case Refused:
+		t.Refused += sign * int64(min(1, f.openings))
 	case KeptOut, Refunded:
 		add(&t.KeptOut, 1)
 		t.Refused += sign * int64(min(1, f.openings)) // an opening that never reached the barrier
@@ -104,6 +106,8 @@ func (f *fare) outcome() Outcome {
 		return Owed
 	case f.isUnpaid():
 		return Repaid
+	case f.noRide:
+		return Refused
 	}
 	return Unsettled
 }

@@ -10,7 +10,7 @@ const restMs = 40;
 /** A ride code is some 80 squares wide, and each needs about three pixels. */
 const wanted = { width: { ideal: 1280 }, height: { ideal: 720 } };
 
-export function Camera({ read }: { read: (text: string) => Promise<void> }) {
+export function Camera({ read }: { read: (text: string | undefined) => Promise<void> }) {
   const video = useRef<HTMLVideoElement>(null);
   const fault = useSignal("");
   /** A new object starts the camera again. A rider must see the screen, so it begins with the camera on that side. */
@@ -46,7 +46,7 @@ export function Camera({ read }: { read: (text: string) => Promise<void> }) {
 async function watch(
   video: HTMLVideoElement,
   choice: MediaTrackConstraints,
-  read: (text: string) => Promise<void>,
+  read: (text: string | undefined) => Promise<void>,
   stopped: AbortSignal,
 ): Promise<void> {
   const stream = await navigator.mediaDevices.getUserMedia({ video: { ...wanted, ...choice } });
@@ -58,8 +58,7 @@ async function watch(
     await video.play();
     const canvas = document.createElement("canvas").getContext("2d", { willReadFrequently: true })!;
     while (stream.active) {
-      const text = readFrame(video, canvas);
-      if (text) await read(text);
+      await read(readFrame(video, canvas));
       await sleep(restMs);
     }
     throw new Error("the camera has stopped");

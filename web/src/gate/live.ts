@@ -3,12 +3,15 @@
 import { isSameTicket } from "@kestrel-transit/client/agency";
 import { callTimeoutMs, sleep } from "@kestrel-transit/client/rpc";
 import { signal } from "@preact/signals";
+import { Passages } from "./passages";
 
 const statusEveryMs = 1000;
 /** How long a verdict stays on the screen once its code has gone from the reader. */
 const verdictMs = 4000;
 /** A refused code that is still in front of the reader is tried again after this long. */
 const retryMs = 2000;
+/** A code has been taken away once the camera has looked for it in vain for this long. */
+const goneMs = 1000;
 
 export interface GateStatus {
   name: string;
@@ -23,6 +26,7 @@ export interface Verdict {
   atRisk?: boolean;
   code?: string;
   message: string;
+  id?: string;
 }
 
 const noAnswer: Verdict = {
@@ -49,29 +53,51 @@ export async function watchGates(): Promise<never> {
 
 export class LiveGate {
   readonly verdict = signal<Verdict | undefined>(undefined);
-  #last = { code: "", atMs: 0 };
+  #last = { code: "", name: "", atMs: 0, isLost: false };
+  #missedSinceMs?: number;
+  #hasGone = false;
   #isAsking = false;
   #timer?: ReturnType<typeof setTimeout>;
+  readonly #path: string;
+  readonly #passages: Passages;
 
-  constructor(readonly name: string) {}
+  constructor(readonly name: string) {
+    this.#path = `gates/${encodeURIComponent(name)}`;
+    this.#passages = new Passages(name, (id) => fetchJson(`${this.#path}/passed`, { method: "POST", body: id }));
+  }
 
-  /** Takes what the camera has read, many times a second. A phone that lingers after its gate has opened is no new tap. */
-  async see(code: string): Promise<void> {
+  /** Takes what the camera has read in a frame, if anything. A phone that lingers after its gate has opened is no new tap. */
+  async see(code: string | undefined): Promise<void> {
+    if (code === undefined) {
+      this.#missedSinceMs ??= performance.now();
+      this.#hasGone ||= performance.now() >= this.#missedSinceMs + goneMs;
+      return;
+    }
+    this.#missedSinceMs = undefined;
     const verdict = this.verdict.value;
-    const isAnswered =
-      verdict && isSameTicket(code, this.#last.code) && (verdict.open || performance.now() < this.#last.atMs + retryMs);
-    if (isAnswered) this.#hold();
+    const lingers = !this.#hasGone && isSameTicket(code, this.#last.code);
+    if (verdict && lingers && (verdict.open || performance.now() < this.#last.atMs + retryMs)) this.#hold();
     else await this.scan(code);
   }
 
+  /** A scan whose answer was lost is repeated under its name. The gate notes a passage only when this page says that it has opened. */
   async scan(code: string): Promise<void> {
     if (this.#isAsking) return;
     this.#isAsking = true;
-    const path = `gates/${encodeURIComponent(this.name)}/scan`;
-    this.verdict.value = await fetchJson<Verdict>(path, { method: "POST", body: code }).catch(() => noAnswer);
-    this.#last = { code, atMs: performance.now() };
+    const isRepeat = this.#last.isLost && isSameTicket(code, this.#last.code);
+    const name = isRepeat ? this.#last.name : crypto.getRandomValues(new Uint32Array(3)).join("-");
+    const verdict = await this.#ask(code, name).catch(() => noAnswer);
+    if (verdict.open && verdict.id) this.#passages.add(verdict.id);
+    this.verdict.value = verdict;
+    this.#last = { code, name, atMs: performance.now(), isLost: verdict === noAnswer };
+    this.#hasGone = false;
     this.#isAsking = false;
     this.#hold();
+  }
+
+  async #ask(code: string, name: string): Promise<Verdict> {
+    await this.#passages.report(); // or the gate would open again for a code that has been through
+    return fetchJson<Verdict>(`${this.#path}/scan?scan=${name}`, { method: "POST", body: code });
   }
 
   #hold(): void {
