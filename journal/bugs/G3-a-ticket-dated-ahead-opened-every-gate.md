@@ -16,4 +16,4 @@ The gateway marks the answers that are due to the request, and the client keeps 
 
 ## Tests
 
-`TestNothingInATicketOpensAGateAtRisk`, `TestATicketThatWasRefusedDoesNotRideAtRisk` and `TestATapThatWasPutOffSaysSoThoughACopyIsUnanswered`.
+`TestNothingInATicketOpensAGateAtRisk` and `TestATicketThatWasRefusedDoesNotRideAtRisk`.
