@@ -297,14 +297,21 @@ func (b *Base) Accounts(ctx context.Context, keys ...protocol.Key) ([]BaseAccoun
 // tip, and at the newest block that no reorg can reach. An order may be closed without having been paid.
 func (b *Base) OrderClosed(ctx context.Context, key protocol.Key, order protocol.Order) (atTip, forGood bool, err error) {
 	request := &kestrelv1.GetBaseAccountsRequest{Keys: []string{key.Hex()}, Order: order.String()}
-	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBaseAccounts, request)
-	if err != nil {
-		return false, false, err
+	ask := func(stub baseStub, ctx context.Context, request *kestrelv1.GetBaseAccountsRequest) (*kestrelv1.BaseAccount, error) {
+		response, err := stub.GetBaseAccounts(ctx, request)
+		if err != nil {
+			return nil, err // as it is: its code says whether to ask another node
+		}
+		if len(response.Accounts) == 1 {
+			// A node of protocol 3 ignores the question, but gives the nonce from which all are unused.
+			if account := response.Accounts[0]; account.OrderClosed != nil || order.IsPlain() && uint64(order) >= account.NextNonce {
+				return account, nil
+			}
+		}
+		return nil, protocol.Unavailable.With("the base node does not say whether order %v is closed", order)
 	}
-	if len(response.Accounts) != 1 || response.Accounts[0].OrderClosed == nil {
-		return false, false, protocol.Unavailable.With("the base node does not say whether order %v is closed", order)
-	}
-	return response.Accounts[0].GetOrderClosed(), response.Accounts[0].GetOrderClosedForGood(), nil
+	account, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, ask, request)
+	return account.GetOrderClosed(), account.GetOrderClosedForGood(), err
 }
 
 // Inclusion says where a transaction is on the current fork.

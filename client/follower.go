@@ -87,12 +87,12 @@ func (f *Follower) Progress(ctx context.Context) (Progress, error) {
 }
 
 // Account returns an account's posted and final state. Unless base is nil, the
-// final state has been proved against base's header at the response's height,
+// final state, or the lack of one, has been proved against base's header at the response's height,
 // and a lie fails with protocol.BadProof. The rest is the follower's word, and so is
 // that height: a proof can be true and old, so compare it with the tip.
 func (f *Follower) Account(ctx context.Context, key protocol.Key, base *Base) (*kestrelv1.GetAccountResponse, error) {
 	account, err := call(ctx, f.nodes, followerTimeout, followerStub.GetAccount, &kestrelv1.GetAccountRequest{Key: key.Hex()})
-	if err != nil || base == nil || account.Final == nil {
+	if err != nil || base == nil {
 		return account, err
 	}
 	// What a header settles is the same on every fork, so a reorg cannot spoil this.
@@ -100,10 +100,27 @@ func (f *Follower) Account(ctx context.Context, key protocol.Key, base *Base) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := VerifyAccount(key, account, &header); err != nil {
+	if account.Final == nil {
+		err = verifyUnopened(ctx, key, base, &header)
+	} else {
+		err = VerifyAccount(key, account, &header)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return account, nil
+}
+
+// verifyUnopened checks that a key has no account in the state that a header settles. Accounts are numbered as they open.
+func verifyUnopened(ctx context.Context, key protocol.Key, base *Base, header *protocol.Header) error {
+	account, err := base.RollupAccount(ctx, key)
+	if err != nil {
+		return err
+	}
+	if account.Open && account.Proof.Index < header.Settled.Accounts {
+		return protocol.BadProof.With("the follower denies an account that was open after block %d", header.Settled.Height)
+	}
+	return nil
 }
 
 // VerifyAccount checks the final state in a follower's answer against a header

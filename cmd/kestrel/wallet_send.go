@@ -64,6 +64,8 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 	// It never stops for an earlier order, nor takes its place. It is off because a repeat could then be charged beside the
 	// first. Turn it on for a purchase that is known to be another (journal/decisions/124).
 	flags.BoolVar(&purchase.New, "new", false, "this is another purchase, even if an earlier one to the same payee is unpaid or has no verdict")
+	// It needs no answer from the other layer. It is off because a bill could then be paid on both (journal/decisions/129).
+	flags.BoolVar(&purchase.Insist, "insist", false, "pay --order even if no node can show that it is unpaid on the other layer")
 	nonce := flags.Uint64("nonce", 0, "sign just this nonce, in place of an order")
 	command.MarkFlagsMutuallyExclusive("order", "new", "nonce")
 	expiry := flags.Uint64("expiry", 0, "the last block at which it is valid (default: 43200 blocks ahead; the operator takes it only in its last 43240)")
@@ -80,7 +82,10 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 	}
 
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) (err error) {
-		purchase.Amount, err = parsePurchaseAmount(args[names], purchase.Kind)
+		purchase.All = args[names] == "all" && purchase.Kind != protocol.KindPay
+		if !purchase.All {
+			purchase.Amount, err = parsePurchaseAmount(args[names])
+		}
 		if err != nil {
 			return err
 		}
@@ -218,10 +223,7 @@ func (r *rider) claimBurn(ctx context.Context, burn *wallet.Signed, unjudged err
 	return nil
 }
 
-func parsePurchaseAmount(text string, kind protocol.Kind) (protocol.Amount, error) {
-	if text == "all" && kind != protocol.KindPay {
-		return protocol.Everything, nil
-	}
+func parsePurchaseAmount(text string) (protocol.Amount, error) {
 	if strings.HasPrefix(text, ".") || strings.HasPrefix(text, ",") {
 		return 0, cli.Usagef("%q is also what a shell leaves of $2%[1]s: leave out the $, or begin with 0", text)
 	}
@@ -229,7 +231,7 @@ func parsePurchaseAmount(text string, kind protocol.Kind) (protocol.Amount, erro
 	if bad, ok := errors.AsType[*protocol.Error](err); ok && bad.Code == protocol.Malformed {
 		return 0, cli.Usagef("%s", bad.Detail)
 	}
-	if err == nil && amount == 0 { // which, in a burn, would mean everything
+	if err == nil && amount == 0 {
 		return 0, protocol.ZeroAmount.With("the amount must be at least 0.01")
 	}
 	return amount, err // as it is: it quotes the amount
@@ -246,7 +248,7 @@ func (r *rider) complete(ctx context.Context, signer protocol.Signer, from, to s
 			return fmt.Errorf("resolving the payee: %w", err)
 		}
 	}
-	if purchase.Amount == protocol.Everything && !purchase.Kind.OnRollup() {
+	if purchase.All && !purchase.Kind.OnRollup() {
 		purchase.Amount, err = r.AllBaseMoney(ctx, signer.Key(), *purchase)
 		if err != nil {
 			return fmt.Errorf("working out how much \"all\" is: %w", err)

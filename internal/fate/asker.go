@@ -18,6 +18,8 @@ const (
 	callTimeout = 6 * time.Second
 	// hedgeDelay is how long a follower that is believed has, before the next is asked as well.
 	hedgeDelay = 100 * time.Millisecond
+	// grace is how long the other followers have to dispute an answer that rests on one's word.
+	grace = 2 * time.Second
 )
 
 // Follower is one follower, alone. [client.Follower] implements it.
@@ -55,7 +57,7 @@ func (u urgent) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.Ge
 // Asker puts questions to the nodes in reach.
 type Asker struct {
 	Followers []Follower
-	// Base checks what followers say, and all of them are heard before one's denial counts.
+	// Base checks what followers say, and all of them are asked before one's denial counts.
 	// If it is nil they are believed, and the first that can tell gives the answer.
 	Base *client.Base
 }
@@ -104,6 +106,9 @@ func (a Asker) canvass(ctx context.Context, inquiries []*inquiry, ask func(conte
 			heard++
 			for i, q := range inquiries {
 				q.add(evidence[i])
+			}
+			if a.Base != nil && len(inquiries) == 1 && inquiries[0].answer().why == nil {
+				time.AfterFunc(grace, cancel)
 			}
 		}
 	}

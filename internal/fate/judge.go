@@ -56,6 +56,9 @@ func Judge(possible Blocks, evidence []Evidence) Answer {
 		_, isProved := reach(proved, possible)
 		return Answer{unpaid: &Unpaid{Through: through, Proved: isProved}}
 	}
+	if len(evidence) == 0 {
+		return Answer{}
+	}
 	text := fmt.Sprintf("no node that answered has searched block %d", max(through+1, possible.From))
 	if reason != nil {
 		text += fmt.Sprintf(" (%v)", reason)

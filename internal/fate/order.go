@@ -13,8 +13,8 @@ import (
 // historyPageSize is the most that a follower gives at once.
 const historyPageSize = 1000
 
-// ErrClosedOnBase is why nobody can tell what became of an order in base money: no node finds a transfer by its order.
-var ErrClosedOnBase = protocol.OutcomeUnknown.With("the order is closed on the base chain, perhaps by its payment")
+// ErrClosed is why nobody can tell what became of an order that a base node shows as closed. No node finds a transfer by its order.
+var ErrClosed = protocol.OutcomeUnknown.With("the order is closed, and no node that answered shows whether by its payment")
 
 // Order asks whether a key has been charged for an order on one layer, by a request of any kind and to anybody.
 type Order struct {
@@ -29,34 +29,53 @@ func (a Asker) Order(ctx context.Context, order Order) Answer {
 	tip, err := a.tip(ctx)
 	q := &inquiry{possible: Blocks{Earliest(order.Order.Try(0)), tip.Height}}
 	since := q.possible.From
+	isClosed := false
 	switch {
 	case a.Base == nil:
 	case err != nil:
 		q.add(silence("the base chain", err))
 	case order.OnBase:
-		ctx, cancel := briefly(ctx)
+		asking, cancel := briefly(ctx)
 		defer cancel()
-		switch isClosed, _, err := a.Base.OrderClosed(ctx, order.Payer, order.Order); {
-		case err != nil:
+		isClosed, _, err = a.Base.OrderClosed(asking, order.Payer, order.Order)
+		if err != nil {
 			q.add(silence("the base chain", err))
-		case isClosed:
-			return Answer{why: ErrClosedOnBase}
-		default:
+		} else if !isClosed {
 			q.add(Evidence{OfBase: true, None: &Blocks{0, tip.Height}})
 		}
 	default:
 		shown := a.window(ctx, order.Payer).evidence(order.Order.Try(protocol.Tries-1), false)
-		if shown.None != nil && shown.None.From == 0 {
+		isClosed = shown.None != nil && shown.None.From > 0
+		if shown.None != nil && !isClosed {
 			since = max(since, shown.None.Through+1)
+			if a.isIdleSince(ctx, shown.None.Through, &tip) {
+				shown.None.Through = max(shown.None.Through, tip.Height)
+			}
 		}
 		q.add(shown)
 	}
-	if !order.OnBase {
+	if !order.OnBase || isClosed {
 		a.canvass(ctx, []*inquiry{q}, func(ctx context.Context, follower Follower) []Evidence {
-			return []Evidence{a.askOrder(ctx, follower, order, since)}
+			shown := a.askOrder(ctx, follower, order, since)
+			if order.OnBase { // a follower has the deposits that are credited, and no transfers
+				shown.None = nil
+			}
+			return []Evidence{shown}
 		})
 	}
-	return q.answer()
+	answer := q.answer()
+	if isClosed && answer.why != nil {
+		answer.why = ErrClosed
+	}
+	return answer
+}
+
+// isIdleSince reports whether a base node shows that no batch has been posted after a block.
+func (a Asker) isIdleSince(ctx context.Context, height protocol.Height, tip *protocol.Header) bool {
+	ctx, cancel := briefly(ctx)
+	defer cancel()
+	header, err := a.Base.Header(ctx, height)
+	return err == nil && header.Inbox == tip.Inbox
 }
 
 // askOrder tries a follower's index, which has only the payments of tries, and then the payer's history.
@@ -79,7 +98,7 @@ func (o Order) isPaidBy(p Payment) bool { return p.Order != nil && o.mayBePaidBy
 
 // mayBePaidBy allows for a follower's receipt, which has no plain nonce.
 func (o Order) mayBePaidBy(p Payment) bool {
-	if p.From != o.Payer || p.Kind != protocol.KindPay && p.Kind != protocol.KindBurn {
+	if p.From != o.Payer || p.Kind == protocol.KindExit || (p.Kind == protocol.KindDeposit) != o.OnBase {
 		return false
 	}
 	return p.Order == nil && o.Order.IsPlain() || p.Order != nil && *p.Order == o.Order
@@ -87,6 +106,10 @@ func (o Order) mayBePaidBy(p Payment) bool {
 
 // askHistory reads the payer's history back to a block, however long it is.
 func (a Asker) askHistory(ctx context.Context, follower Follower, order Order, since protocol.Height) Evidence {
+	holder := order.Payer
+	if order.OnBase { // a deposit is only in the history of the account that it credits
+		holder = order.Payee
+	}
 	var tip uint64
 	var doubt error
 	conclude := func(pruned uint64) Evidence {
@@ -100,7 +123,7 @@ func (a Asker) askHistory(ctx context.Context, follower Follower, order Order, s
 	below := protocol.Position(protocol.Never)
 	for cursor := ""; ; {
 		asking, cancel := briefly(ctx)
-		page, err := follower.History(asking, order.Payer, cursor, historyPageSize)
+		page, err := follower.History(asking, holder, cursor, historyPageSize)
 		cancel()
 		if errors.Is(err, protocol.Pruned) || errors.Is(err, protocol.UnknownAccount) {
 			kept, keptErr := askKept(ctx, follower)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -14,12 +15,8 @@ import (
 // An order is closed by a payment, but also by its age, by a full window and by its account's opening.
 // So the wallet looks for the payment, and reports success only for an ID that it signed.
 
-const (
-	// historySearched is how many of an account's newest runs are searched for another device's payment.
-	historySearched = 200
-	// postingBlocks is how long that payment gets to be posted, if it has only just been confirmed.
-	postingBlocks = 4
-)
+// postingBlocks is how long another device's payment gets to be posted, if it has only just been confirmed.
+const postingBlocks = 4
 
 // errNeverPaid says that a base node shows an order of the wallet's own as closed and unpaid, so the purchase can take another.
 var errNeverPaid = errors.New("the order was never paid")
@@ -32,7 +29,7 @@ func (b *buyer) explainClosed(ctx context.Context, refused *Signed) (*Signed, *S
 	tries := box.tries(b.payer, order)
 	paid, allFailed := b.findPaidTry(ctx, tries, refused)
 	if paid == nil {
-		paid = b.findInHistory(ctx, b.payer, order, named)
+		paid = b.findPayment(ctx, order, named)
 	}
 	toPayee := paid != nil && paid.is(b.Kind) && paid.To == b.To
 	if toPayee {
@@ -104,8 +101,7 @@ func (b *buyer) findPaidTry(ctx context.Context, tries outbox, refused *Signed) 
 		if status.endsTry() {
 			failed++
 		}
-		taken := status.Tier != TierNone || status.rank() == rankSuccess
-		if taken && !status.isSetback() && !status.Unjudged && (paid == nil || status.rank() > paid.rank()) {
+		if status.isTaken() && (paid == nil || status.rank() > paid.rank()) {
 			paid = status
 		}
 	}
@@ -137,25 +133,20 @@ func (w *Wallet) statuses(ctx context.Context, requests outbox) []*Status {
 	return statuses
 }
 
-// findInHistory returns the run by which an account paid an order, or nil.
-func (b *buyer) findInHistory(ctx context.Context, payer account, order protocol.Order, patient bool) *Status {
-	if b.Follower == nil {
-		return nil
-	}
+// findPayment returns the run that paid an order which is said to be closed. Nil says only that nobody shows one.
+func (b *buyer) findPayment(ctx context.Context, order protocol.Order, patient bool) (paid *Status) {
+	asking, cancel := halfOfTime(ctx)
+	defer cancel()
 	until := time.Now().Add(postingBlocks * b.BlockTime())
 	for {
-		last := !patient || time.Now().After(until)
-		briefly, cancel := context.WithTimeout(ctx, shareOfTime(ctx, 4))
-		page, err := b.historyPage(briefly, payer.key, "", historySearched)
-		cancel()
-		for _, line := range page.statuses {
-			sameLayer := line.is(protocol.KindDeposit) == payer.onBase
-			if line.From == payer.key && sameLayer && line.Order != nil && *line.Order == order && !line.isSetback() {
-				return line
-			}
-		}
-		if last || err != nil || light.Pause(ctx, b.BlockTime()) != nil {
-			return nil
+		isOver := !patient || b.Follower == nil || time.Now().After(until)
+		b.asker().Order(asking, fate.Order{Payer: b.payer.key, Order: order, OnBase: b.payer.onBase, Payee: b.To}).Switch(
+			func(found fate.Paid) { paid = b.statusOf(ctx, found.Payment) },
+			func(unpaid fate.Unpaid) { isOver = isOver || unpaid.Through == protocol.Never },
+			func(error) { isOver = true },
+		)
+		if paid != nil || isOver || light.Pause(asking, b.BlockTime()) != nil {
+			return paid
 		}
 	}
 }

@@ -48,6 +48,8 @@ type outgoing struct {
 	Retracted bool `json:"retracted,omitempty"`
 	// PostedAt is the highest block in which it was shown as posted, or that a feed named in showing it, until it is shown as final.
 	PostedAt protocol.Height `json:"posted_at,omitempty"`
+	// Fee is what a transfer or deposit cost, if the wallet knows.
+	Fee protocol.Amount `json:"fee,omitempty"`
 
 	request protocol.Request
 	id      protocol.Hash
@@ -184,9 +186,12 @@ func (w *Wallet) makeRoom(ctx context.Context, terms *Terms, payer account) erro
 		return nil
 	}
 	isSpare := w.findSpare(ctx, terms, payer)
+	mayGo := func(item *outgoing) bool { // a program may repeat a named order for as long as it lives
+		return isSpare(item) && (!item.Bill || item.request.Expiry < terms.deadBelow() || len(box) >= outboxLimit)
+	}
 	_ = w.Store.updateOutbox(func(file *outboxFile) { // a failure only makes the outbox longer
 		if mayExist(w.Store.forgottenPath()) || disk.WriteFile(w.Store.forgottenPath(), disk.Bytes(nil)) == nil {
-			file.Requests.shrink(outboxSize, isSpare)
+			file.Requests.shrink(outboxSize, mayGo)
 		}
 	})
 	return nil

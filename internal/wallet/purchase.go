@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -19,12 +20,16 @@ type Purchase struct {
 	Kind   protocol.Kind
 	To     protocol.Key
 	Amount protocol.Amount
+	All    bool // a burn takes the whole balance, and has no Amount
 	Force  bool // a payment or burn goes to the base chain's queue, not to the operator
 
 	Order  *protocol.Order  // it is this order, which is charged at most once
 	New    bool             // it repeats no earlier one
 	Nonce  *protocol.Nonce  // sign just this, whatever the wallet remembers
 	Expiry *protocol.Height // nil: about a day of 2 s blocks ahead
+
+	Insist   bool // pay the Order though nobody shows it unpaid on the other layer
+	isRefund bool // its Order is no bill, and is only ever paid on the rollup
 }
 
 // paysLike reports whether a request is of the same kind, and to the same payee.
@@ -39,10 +44,15 @@ type buyer struct {
 	fee     protocol.Amount
 	ticket  bool
 	opening opening
+	// hopeless is sent again in the place of a new try, which the balance would not cover.
+	hopeless *outgoing
 }
 
 func (w *Wallet) newBuyer(ctx context.Context, signer protocol.Signer, purchase Purchase, ticket bool) (*buyer, error) {
 	request := protocol.Request{Kind: purchase.Kind, To: purchase.To, Amount: purchase.Amount}
+	if purchase.Kind == protocol.KindBurn && purchase.All != (purchase.Amount == protocol.Everything) {
+		return nil, explain(protocol.ZeroAmount, &Signed{Request: request})
+	}
 	if fault := request.Check(); fault != "" {
 		return nil, explain(fault, &Signed{Request: request})
 	}
@@ -59,7 +69,7 @@ func (w *Wallet) newBuyer(ctx context.Context, signer protocol.Signer, purchase 
 	}
 	least := terms.Params.Fees.Opening
 	toAnother := purchase.Kind == protocol.KindBurn && purchase.To != signer.Key()
-	if toAnother && purchase.Amount != protocol.Everything && purchase.Amount < least {
+	if toAnother && !purchase.All && purchase.Amount < least {
 		return nil, protocol.BelowFee.With("a burn to another key must be at least %v, which is the fee for opening an account", least)
 	}
 	b := &buyer{Wallet: w, Purchase: purchase, signer: signer, payer: accountOf(terms.Params.Chain(), signer.Key(), purchase.Kind), ticket: ticket}
@@ -105,20 +115,27 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 	if err != nil {
 		return nil, nil, err
 	}
-	announce(b.fee)
+	announceOnce := sync.OnceFunc(func() { announce(b.fee) })
 	if b.Nonce != nil {
+		announceOnce()
 		signed := b.signByHand()
 		status, err := w.Send(ctx, signed)
 		return signed, status, err
 	}
 	order := b.Order
 	for range maxSteps {
+		b.hopeless = b.findHopeless(ctx)
 		action, signed, err := b.next(ctx, order)
 		if err != nil {
 			return nil, nil, err
 		}
+		if action == choose.Sign {
+			announceOnce()
+		}
 		status, err := w.Send(ctx, signed)
 		switch {
+		case b.hopeless != nil && isSpentTry(action, signed, status, err):
+			return signed, status, explain(protocol.InsufficientFunds, signed)
 		case action == choose.Settle && !isRefusal(status, err):
 			return nil, nil, b.errUnsettled(signed, err)
 		case action == choose.Settle:
@@ -137,6 +154,29 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 		}
 	}
 	return nil, nil, protocol.Busy.With("%d requests in a row were refused without a verdict on this purchase; run the command again", maxSteps)
+}
+
+// findHopeless returns the last try of a named order, if it is unpaid and the next would be declined for want of money.
+// An order has few tries. Sending that one again uses none, and still tells whether another device has paid meanwhile.
+func (b *buyer) findHopeless(ctx context.Context) *outgoing {
+	if b.Order == nil || b.Order.IsPlain() || b.payer.onBase || b.Force {
+		return nil
+	}
+	box, _ := b.Store.readOutbox() // decide reads it again, and reports a failure
+	tries := box.tries(b.payer, *b.Order)
+	if len(tries) == 0 {
+		return nil
+	}
+	last := tries[len(tries)-1]
+	if last.Told != choose.Unpaid || !b.paysLike(&last.request) || last.request.Amount != b.Amount {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, shareOfTime(ctx, 4))
+	defer cancel()
+	if balance, _, err := b.Gate.Account(ctx, b.payer.key); err != nil || balance >= max(b.Amount, 1) {
+		return nil
+	}
+	return last
 }
 
 // isSpentTry reports whether a refusal is only of these bytes, so that the next try may pass.
@@ -175,6 +215,12 @@ func (b *buyer) decide(order *protocol.Order) (action choose.Action, signed *Sig
 		action = choice.Do
 		if action != choose.Sign {
 			signed = newSigned(b.payer.chain, earlier[choice.Earlier].request, b.Force, b.fee)
+			b.record(file, signed)
+			return
+		}
+		if b.hopeless != nil {
+			action = choose.Resend
+			signed = newSigned(b.payer.chain, b.hopeless.request, b.Force, b.fee)
 			b.record(file, signed)
 			return
 		}

@@ -115,6 +115,7 @@ func (w *Wallet) noteSending(file *outboxFile, signed *Signed) {
 	switch {
 	case signed.fresh && item.Told == "":
 		signed.was = choose.Untaken
+		item.Fee = signed.Fee
 	case item.Told == "", item.Told == choose.Sending:
 		signed.was = choose.Unanswered
 	default:
@@ -138,6 +139,10 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error 
 				file.runOf(item.account).Ended = true
 			}
 		case answer == nil:
+			if cmp.Or(status.QueueHeight, status.BatchHeight) > w.terms.Height { // or else it was charged before this command worked a fee out
+				item.Fee = signed.Fee
+			}
+			signed.Fee = item.Fee
 			file.noteTaken(item, status)
 		case item.Told == choose.Taken: // that nobody took a copy takes nothing back
 		case protocol.CodeOf(answer).Class() == protocol.TryAgain:

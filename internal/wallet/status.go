@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -164,11 +165,12 @@ func (s *Status) isSetback() bool {
 
 // endsTry reports whether a base node shows a failure that finds a try's order unpaid, and leaves the try used. No run of it ever succeeds.
 func (s *Status) endsTry() bool {
-	if s.Source != SourceBase || !s.nonce.IsTry() {
-		return false
-	}
-	return s.Failure == protocol.InsufficientFunds || s.Failure == protocol.BelowFee || s.Failure == protocol.Declined ||
-		s.Failure == protocol.UnknownPayee && s.QueueHeight != 0
+	return s.Source == SourceBase && fate.EndsTry(s.nonce, s.Failure, s.QueueHeight != 0)
+}
+
+// isTaken reports whether it tells the rider that the request has had its effect, or cannot fail to.
+func (s *Status) isTaken() bool {
+	return (s.Tier != TierNone || s.rank() == rankSuccess) && !s.isSetback() && !s.Unjudged
 }
 
 // doubt is why a failed run may not be the fate of its request.

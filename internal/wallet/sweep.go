@@ -109,7 +109,7 @@ func (s *sweep) moveRollup(ctx context.Context) error {
 	text := fmt.Sprintf("the operator confirmed a payment of %v", balance)
 	_, _, err = s.Gate.Account(ctx, s.to)
 	if errors.Is(err, protocol.UnknownAccount) {
-		purchase = Purchase{Kind: protocol.KindBurn, To: s.to, Amount: protocol.Everything}
+		purchase = Purchase{Kind: protocol.KindBurn, To: s.to, All: true}
 		text = fmt.Sprintf("the recipient has no rollup account, so the operator confirmed a withdrawal of %v to its base account", balance)
 	} else if err != nil {
 		return fmt.Errorf("asking for the recipient's account: %w", err)

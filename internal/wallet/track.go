@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -202,12 +203,13 @@ func (w *Wallet) askFollower(ctx context.Context, follower *client.Follower, id 
 		return nil, silence("a follower", err)
 	}
 	status := fromReceipt(response.Receipts[0], response.Height)
-	if status.State == "" || status.ID != id {
-		if pruned := protocol.Height(response.PrunedHeight); pruned > 0 {
-			if own := w.ownRequest(id, known); own == nil || own.FirstTap() <= pruned {
-				return nil, protocol.Pruned.With("%v was not found, but it may be old: a follower keeps no receipts up to block %d", id, pruned)
-			}
+	isUnknown := status.State == "" || status.ID != id
+	if pruned := protocol.Height(response.PrunedHeight); pruned > 0 && isUnknown {
+		if own := w.ownRequest(id, known); own == nil || fate.Earliest(own.Nonce) <= pruned {
+			return nil, protocol.OutcomeUnknown.With("%v was not found, but it may be old: a follower keeps no receipts up to block %d", id, pruned)
 		}
+	}
+	if isUnknown {
 		return nil, protocol.NotFound
 	}
 	return status, w.verify(ctx, status)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -49,6 +50,18 @@ func (w *Wallet) followers() []*client.Follower {
 		return nil
 	}
 	return w.Follower.Each()
+}
+
+func (w *Wallet) asker() fate.Asker {
+	return fate.Asker{Followers: fate.Each(w.Follower), Base: w.Base}
+}
+
+// statusOf describes a payment that a follower has shown.
+func (w *Wallet) statusOf(ctx context.Context, payment fate.Payment) *Status {
+	status := fromReceipt(payment.Receipt, 0)
+	_ = w.verify(ctx, status) // it has passed that check, and this fills in the rest
+	status.Order = payment.Order
+	return status.advise()
 }
 
 var errContradicted = protocol.BadProof.With("the base chain contradicts what a follower says")

@@ -2,6 +2,7 @@ package statement
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -20,13 +21,14 @@ type format interface {
 // books checks what a follower sends, and passes it on.
 type books struct {
 	format
-	proved *proved // nil unless it is of a block in the period
+	proved *proved // if it is set, the statement closes on it
 
 	period  *kestrelv1.StatementPeriod
 	lines   int
 	balance uint64
 	next    uint64 // the lowest position that may come
 	height  uint64 // of the last line
+	later   uint32 // lines that became final after the proof, and are left out
 }
 
 func (b *books) add(page *kestrelv1.GetStatementResponse) error {
@@ -34,7 +36,11 @@ func (b *books) add(page *kestrelv1.GetStatementResponse) error {
 		if page.Period == nil {
 			return protocol.BadProof.With("the follower's statement has no period")
 		}
-		if p := page.Period; !p.Complete && p.ClosingHeight == p.OpeningHeight && p.OpeningHeight > 0 {
+		p := page.Period
+		if b.proved != nil && p.ClosingHeight < b.proved.height {
+			return protocol.BadProof.With("the follower's statement ends with block %d, and the period is final up to %d", p.ClosingHeight, b.proved.height)
+		}
+		if !p.Complete && p.ClosingHeight == p.OpeningHeight && p.OpeningHeight > 0 || b.proved != nil && b.proved.height < p.OpeningHeight {
 			return protocol.TooEarly.With("no block of this period is final yet, so a reorg could change even its opening balance; ask again %d blocks after it has begun", protocol.FinalityDepth+1)
 		}
 		b.begin(page.Period)
@@ -49,9 +55,13 @@ func (b *books) add(page *kestrelv1.GetStatementResponse) error {
 		if err := b.reach(line.Height); err != nil {
 			return err
 		}
-		b.lines++
 		b.balance = line.Balance
 		b.next = line.Position + 1
+		if b.proved != nil && line.Height > b.proved.height {
+			b.later++
+			continue
+		}
+		b.lines++
 		b.line(line)
 	}
 	if page.Cursor != "" {
@@ -60,8 +70,14 @@ func (b *books) add(page *kestrelv1.GetStatementResponse) error {
 	if b.balance != b.period.ClosingBalance || b.height > b.period.ClosingHeight {
 		return protocol.BadProof.With("the follower's statement does not add up to its closing balance")
 	}
-	if err := b.reach(b.period.ClosingHeight + 1); err != nil {
+	if err := b.reach(math.MaxUint64); err != nil {
 		return err
+	}
+	if b.proved != nil && b.proved.height < b.period.ClosingHeight {
+		b.period.ClosingHeight = b.proved.height
+		b.period.ClosingBalance = b.proved.balance
+		b.period.Pending += b.later
+		b.period.Complete = false
 	}
 	b.close(b.period)
 	return nil
@@ -71,9 +87,6 @@ func (b *books) begin(period *kestrelv1.StatementPeriod) {
 	b.period = period
 	b.balance = period.OpeningBalance
 	b.height = period.OpeningHeight
-	if p := b.proved; p != nil && (p.height < period.OpeningHeight || p.height > period.ClosingHeight) {
-		b.proved = nil
-	}
 	b.open(period)
 }
 

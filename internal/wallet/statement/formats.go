@@ -53,7 +53,8 @@ func (c *csv) close(period *kestrelv1.StatementPeriod) {
 
 type jsonLines struct {
 	*Statement
-	out *bufio.Writer
+	out      *bufio.Writer
+	isProved bool
 }
 
 type jsonLine struct {
@@ -95,6 +96,6 @@ func (j *jsonLines) line(line *kestrelv1.StatementLine) {
 func (j *jsonLines) close(period *kestrelv1.StatementPeriod) {
 	j.print(map[string]any{
 		"kind": "closing balance", "height": period.ClosingHeight, "balance": protocol.Amount(period.ClosingBalance),
-		"complete": period.Complete, "pending": period.Pending, "posted_balance": protocol.Amount(period.PostedBalance),
+		"proved": j.isProved, "complete": period.Complete, "pending": period.Pending, "posted_balance": protocol.Amount(period.PostedBalance),
 	})
 }

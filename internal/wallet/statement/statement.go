@@ -17,12 +17,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	// proofTimeout is how long a statement waits for the base chain before it goes on unproved.
-	proofTimeout = 3 * time.Second
-	// maxPending is the most lines that a follower counts.
-	maxPending = 1000
-)
+// maxPending is the most lines that a follower counts.
+const maxPending = 1000
 
 // Statement says what to write, and whom to ask.
 type Statement struct {
@@ -36,24 +32,22 @@ type Statement struct {
 	Promptly func(context.Context) (context.Context, context.CancelFunc) // bounds each question
 }
 
-// proved is a balance that the base chain vouches for.
-type proved struct {
-	height  uint64
-	balance uint64
-}
-
 // Write writes the statement, and returns a few sentences about it. If it fails, what it wrote has no closing balance.
 func (s *Statement) Write(ctx context.Context, out io.Writer) (summary string, err error) {
+	first, err := s.begin(ctx)
+	if err != nil {
+		return "", err
+	}
 	buffered := bufio.NewWriterSize(out, 256<<10)
-	books := books{format: &csv{out: buffered, zone: s.Zone}, proved: s.prove(ctx)}
+	books := books{format: &csv{out: buffered, zone: s.Zone}, proved: first.proved}
 	if s.JSON {
-		books.format = &jsonLines{Statement: s, out: buffered}
+		books.format = &jsonLines{Statement: s, out: buffered, isProved: first.proved != nil}
 	}
 	pages := make(chan *kestrelv1.GetStatementResponse)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error {
 		defer close(pages)
-		return s.fetch(ctx, pages)
+		return s.fetch(ctx, first.page, pages)
 	})
 	stages.Go(func() error {
 		for page := range pages {
@@ -72,43 +66,73 @@ func (s *Statement) Write(ctx context.Context, out io.Writer) (summary string, e
 	return books.summary(s.Zone), nil
 }
 
-// prove returns nil if the base chain does not vouch for the account's final balance.
-func (s *Statement) prove(ctx context.Context) *proved {
-	if s.Base == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
-	defer cancel()
-	account, err := s.Follower.Account(ctx, s.Key, s.Base)
-	if err != nil || account.Final == nil {
-		return nil
-	}
-	return &proved{height: uint64(protocol.Height(account.Height).Minus(protocol.FinalityDepth)), balance: account.Final.Balance}
+// beginning is one follower's first page, and the balance that it proved just before.
+type beginning struct {
+	proved *proved
+	page   *kestrelv1.GetStatementResponse
+	err    error
 }
 
-func (s *Statement) fetch(ctx context.Context, pages chan<- *kestrelv1.GetStatementResponse) error {
-	request := &kestrelv1.GetStatementRequest{Key: s.Key.Hex(), FromMs: uint64(max(s.From.UnixMilli(), 0))}
+// begin asks every follower, and takes the first that has the period and a true proof.
+func (s *Statement) begin(ctx context.Context) (beginning, error) {
+	ctx, cancel := s.Promptly(ctx)
+	defer cancel()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	followers := s.Follower.Each()
+	answers := make(chan beginning, len(followers))
+	for _, follower := range followers {
+		go func() {
+			var b beginning
+			b.proved, b.err = s.prove(ctx, follower)
+			if b.err == nil {
+				b.page, b.err = follower.Statement(ctx, s.request(""))
+				b.err = wallet.Unanswered("a follower", b.err)
+			}
+			answers <- b
+		}()
+	}
+	var worst error
+	for range followers {
+		b := <-answers
+		if b.err == nil {
+			return b, nil
+		}
+		worst = protocol.LessCertain(worst, b.err)
+	}
+	return beginning{}, worst
+}
+
+// request always has a lower bound, without which a follower that has pruned begins where it likes.
+func (s *Statement) request(cursor string) *kestrelv1.GetStatementRequest {
+	request := &kestrelv1.GetStatementRequest{Key: s.Key.Hex(), FromHeight: 1, FromMs: uint64(max(s.From.UnixMilli(), 0)), Cursor: cursor}
 	if !s.To.IsZero() {
 		request.ToMs = uint64(max(s.To.UnixMilli(), 1))
 	}
+	return request
+}
+
+// fetch passes on a page, and all that follow it.
+func (s *Statement) fetch(ctx context.Context, page *kestrelv1.GetStatementResponse, pages chan<- *kestrelv1.GetStatementResponse) error {
 	for {
-		promptly, cancel := s.Promptly(ctx)
-		page, err := s.Follower.Statement(promptly, request)
-		cancel()
-		if err != nil {
-			return wallet.Unanswered("a follower", err)
-		}
-		if page.Cursor != "" && page.Cursor == request.Cursor {
-			return protocol.BadProof.With("the follower's statement goes round in a circle")
-		}
+		cursor := page.Cursor
 		select {
 		case pages <- page:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if page.Cursor == "" {
+		if cursor == "" {
 			return nil
 		}
-		request.Cursor = page.Cursor
+		promptly, cancel := s.Promptly(ctx)
+		next, err := s.Follower.Statement(promptly, s.request(cursor))
+		cancel()
+		if err != nil {
+			return wallet.Unanswered("a follower", err)
+		}
+		if next.Cursor == cursor {
+			return protocol.BadProof.With("the follower's statement goes round in a circle")
+		}
+		page = next
 	}
 }

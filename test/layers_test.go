@@ -1,0 +1,92 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func oneNodeOfEach() devnet.Config {
+	return devnet.Config{Base: 1, Sequencers: 1, Gateways: 1, Followers: 1}
+}
+
+// W2.
+func TestNoKindOfRequestPaysABillThatTheOtherLayerHas(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	s := w.shell()
+	onRollup := s.run("pay alice metro 2 --order %s --wait=posted", s.run("order").Order)
+	w.shell().fails(1, wallet.WrongLayer, "deposit alice 2 --to metro --order %s", onRollup.Order)
+	burnt := s.run("withdraw alice 2 --to metro --order %s --wait=posted", s.run("order").Order)
+	w.shell().fails(1, wallet.WrongLayer, "deposit alice 2 --to metro --order %s --insist", burnt.Order)
+	onBase := s.run("transfer alice metro 3 --order %s", s.run("order").Order)
+	w.shell().fails(1, wallet.WrongLayer, "withdraw alice 3 --to metro --order %s", onBase.Order)
+}
+
+// W2.
+func TestABillThatWaitsInTheQueueIsNotPaidInBaseMoney(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach(), "base")
+	s := w.shell()
+	forced := s.run("force pay alice metro 2 --order %s", s.run("order").Order)
+	w.laptop().fails(1, wallet.WrongLayer, "transfer alice metro 2 --order %s %s", forced.Order, w.baseNodesFlag())
+	w.laptop().run("transfer alice metro 2 --order %s %s", s.run("order").Order, w.baseNodesFlag())
+}
+
+// W2.
+func TestADeclinedBillIsNotRetriedOnceTheOtherLayerHasPaidIt(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	s := w.shell()
+	s.run("pay alice bob %v", startRollup)
+	declined := s.fails(1, protocol.InsufficientFunds, "pay alice metro 2 --order %s", s.run("order").Order)
+	w.shell().run("transfer alice metro 2 --order %s", declined.Order)
+	s.run("pay bob alice 5")
+	s.fails(1, wallet.WrongLayer, "pay alice metro 2 --order %s", declined.Order)
+	w.wantConfirmed(w.alice, 5_00)
+}
+
+// W2.
+func TestABillIsPaidOnlyIfTheOtherLayerAnswersOrSheInsists(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	s := w.shell()
+	file := w.net.File()
+	deaf := w.liar(file.BaseAPIs()[0], lies{
+		kestrelv1.BaseServiceGetBaseAccountsProcedure: always(&kestrelv1.GetBaseAccountsResponse{Accounts: []*kestrelv1.BaseAccount{{}}}),
+	})
+	order := s.run("order").Order
+	s.fails(4, protocol.OutcomeUnknown, "pay alice metro 2 --order %s --dir %s --base %s", order, file.Dir(), deaf)
+	w.laptop().fails(4, protocol.OutcomeUnknown, "pay alice metro 2 --order %s --gateway %s", order, file.Gateways[0])
+	w.wantConfirmed(w.alice, startRollup)
+	w.laptop().run("pay alice metro 2 --order %s --gateway %s --insist", order, file.Gateways[0])
+}
+
+// W7.
+func TestRetriesOnAnEmptyAccountUseUpNoOrder(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	s := w.shell()
+	sale := s.run("pay alice bob 3.20 --wait=final")
+	s.run("withdraw bob all")
+	order := s.run("order").Order
+	for range protocol.Tries + 1 {
+		s.fails(1, protocol.InsufficientFunds, "pay bob metro 2 --order %s", order)
+		w.shell().fails(1, protocol.InsufficientFunds, "refund %s", sale.ID)
+	}
+	s.run("pay carol bob 5.20")
+	s.run("pay bob metro 2 --order %s", order)
+	s.run("refund %s", sale.ID)
+	w.wantConfirmed(w.bob, 0)
+}
+
+// W9.
+func TestARepeatReportsTheFeeThatWasCharged(t *testing.T) {
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.Fees = protocol.Fees{Flat: 1, Opening: 1_00, Account: unlisted(99).Key()}
+	s := newWorld(t, config).shell()
+	order := s.run("order").Order
+	for range 2 {
+		got := s.run("deposit alice 2 --to %v --order %s", unlisted(1<<40).Key(), order)
+		s.check(got.Fee == 1_01, got)
+	}
+}

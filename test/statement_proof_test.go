@@ -1,0 +1,43 @@
+package test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// W5.
+func TestNoFollowerTalksAStatementOutOfItsProof(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	s := w.shell()
+	file := w.net.File()
+	stale, err := w.follower.Account(w.ctx, w.metro.Key(), nil)
+	w.must(err)
+	s.run("pay alice metro 50 --wait=final")
+	forged := proto.CloneOf(stale)
+	forged.Height = uint64(w.tip().Height)
+	hiding := func(closing uint64, account *kestrelv1.GetAccountResponse) string {
+		period := &kestrelv1.StatementPeriod{OpeningBalance: uint64(startRollup), ClosingHeight: closing, ClosingBalance: uint64(startRollup)}
+		told := lies{kestrelv1.FollowerServiceGetStatementProcedure: always(&kestrelv1.GetStatementResponse{Period: period})}
+		if account != nil {
+			told[kestrelv1.FollowerServiceGetAccountProcedure] = always(account)
+		}
+		return w.liar(file.Followers[0], told)
+	}
+	for name, liar := range map[string]string{
+		"a false proof":            hiding(1<<30, forged),
+		"an old proof":             hiding(1<<30, stale),
+		"a denial of the account":  hiding(1<<30, &kestrelv1.GetAccountResponse{Height: forged.Height}),
+		"a period that ends early": hiding(1, nil),
+		"a period with no end":     hiding(uint64(protocol.Never), nil),
+	} {
+		if status, last := s.try("statement metro --timeout 2s --dir %s --follower %s", file.Dir(), liar); status == 0 {
+			t.Errorf("with %s, the statement ends with %+v", name, last)
+		}
+	}
+	closing := s.run("statement metro --dir %s --follower %s,%s", file.Dir(), hiding(1<<30, forged), file.Followers[0])
+	s.check(closing.Proved, closing)
+}
