@@ -38,7 +38,7 @@ func (f *parsedFlag[T]) Set(text string) (err error) {
 }
 
 func parseFare(text string) (protocol.Amount, error) {
-	return parsePurchaseAmount(text, protocol.KindPay)
+	return parsePurchaseAmount(text)
 }
 
 func parsePayee(text string) (protocol.Key, error) {

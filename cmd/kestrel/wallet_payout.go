@@ -47,11 +47,20 @@ func (a *app) payoutCommand() *cobra.Command {
 		if flags.Changed("name") && choice.Name == "" {
 			return cli.Usagef("--name is empty")
 		}
+		intent := payout.IntentOf(r.Store.Dir, args[1])
+		if choice.New && !*dryRun {
+			if err := intent.Store(); err != nil {
+				return fmt.Errorf("nothing was sent: %w", err)
+			}
+		}
 		p, err := r.openPayout(ctx, args[0], args[1], choice)
 		if err != nil {
 			return err
 		}
 		defer p.Close()
+		if err := intent.Check(p); err != nil && choice == (payout.Choice{}) {
+			return err // as it is: it says what to do
+		}
 		plan, err := r.planPayout(ctx, p, *topUp)
 		if err != nil || *dryRun {
 			return err
@@ -64,6 +73,7 @@ func (a *app) payoutCommand() *cobra.Command {
 		if err := p.Sign(promptly); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
+		intent.End()
 		sometimes := rate.Sometimes{Interval: time.Second}
 		err = p.Run(ctx, wallet.Tier(wait.value) == wallet.TierFinal, func(done payout.Progress) {
 			sometimes.Do(func() { r.Note("%s", describeProgress(done)) })
@@ -89,7 +99,12 @@ func (r *rider) openPayout(ctx context.Context, from, path string, choice payout
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	terms, _ := r.Terms(ctx) // the signer needed them
+	promptly, cancel := r.promptly(ctx)
+	defer cancel()
+	terms, err := r.Terms(promptly)
+	if err != nil {
+		return nil, fmt.Errorf("asking for the chain's parameters: %w", err)
+	}
 	return payout.Open(&r.Wallet, terms, signer, list, choice)
 }
 

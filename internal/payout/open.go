@@ -159,6 +159,7 @@ func (p *Payout) recognize(list *List, names []string) (same string, err error) 
 // match gives each row of the list what was signed for it.
 func (p *Payout) match(list *List, signed *record) error {
 	p.SignedAt = signed.SignedAt
+	p.Complete = signed.Complete
 	p.Lists = slices.Compact(append(signed.Lists, p.Lists...))
 	unmatched := map[due][]*Row{}
 	for _, row := range signed.rows {

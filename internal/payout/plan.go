@@ -37,11 +37,18 @@ func (p *Payout) Plan(ctx context.Context, topUp bool) (*Plan, error) {
 	if err != nil {
 		return nil, wallet.Unanswered("the base chain", err)
 	}
+	var unopened map[protocol.Key]bool
+	if !topUp && len(keys) > 0 && p.wallet.Gate != nil {
+		unopened, err = p.findUnopened(ctx, keys)
+		if err != nil {
+			return nil, err
+		}
+	}
 	plan := &Plan{Name: p.Name, Rows: len(p.rows), SignedBefore: len(p.rows) - len(rows)}
 	opened := map[protocol.Key]bool{}
 	for i, row := range rows {
 		plan.Total += row.Amount
-		if accounts[i].Opened && !topUp {
+		if accounts[i].Opened && !unopened[row.To] && !topUp {
 			row.Kind = protocol.KindPay
 			plan.Payments++
 			plan.FromRollup += row.Amount
@@ -59,6 +66,51 @@ func (p *Payout) Plan(ctx context.Context, topUp bool) (*Plan, error) {
 	return plan, nil
 }
 
+// findUnopened marks the keys whose first deposit is still in the queue. No payment reaches those, and a reorg may drop it.
+func (p *Payout) findUnopened(ctx context.Context, keys []protocol.Key) (map[protocol.Key]bool, error) {
+	_, tip, err := p.wallet.Base.Chain(ctx)
+	if err != nil {
+		return nil, wallet.Unanswered("the base chain", err)
+	}
+	awaited := map[protocol.Key]bool{}
+	for from := tip.Inbox.Clock + 1; from <= tip.Height && tip.Inbox.Processed < tip.Queue.Length; {
+		entries, through, err := p.wallet.Base.Queue(ctx, from, tip.Height, 0)
+		if err != nil {
+			return nil, wallet.Unanswered("the base chain", err)
+		}
+		for _, entry := range entries {
+			if entry.Request.Kind == protocol.KindDeposit {
+				awaited[entry.Request.To] = true
+			}
+		}
+		from = through + 1
+	}
+	unopened := map[protocol.Key]bool{}
+	for _, key := range keys {
+		if !awaited[key] {
+			continue
+		}
+		delete(awaited, key)
+		_, _, err := p.wallet.Gate.Account(ctx, key)
+		unopened[key] = protocol.CodeOf(err) == protocol.UnknownAccount
+		if err != nil && !unopened[key] {
+			return nil, wallet.Unanswered("the operator", err)
+		}
+	}
+	return unopened, nil
+}
+
+// balance returns what the payer can spend on the rollup.
+func (p *Payout) balance(ctx context.Context) (protocol.Amount, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	balance, _, err := p.wallet.Gate.Account(ctx, p.signer.Key())
+	if err != nil && protocol.CodeOf(err) != protocol.UnknownAccount {
+		return 0, wallet.Unanswered("the operator", err)
+	}
+	return balance, nil
+}
+
 // CheckFunds refuses a plan that the payer's balances do not cover.
 func (p *Payout) CheckFunds(ctx context.Context, plan *Plan) error {
 	payer, err := p.wallet.Base.Accounts(ctx, p.signer.Key())
@@ -72,9 +124,9 @@ func (p *Payout) CheckFunds(ctx context.Context, plan *Plan) error {
 	case plan.Payments == 0:
 		return nil
 	}
-	balance, _, err := p.wallet.Gate.Account(ctx, p.signer.Key())
-	if err != nil && protocol.CodeOf(err) != protocol.UnknownAccount {
-		return wallet.Unanswered("the operator", err)
+	balance, err := p.balance(ctx)
+	if err != nil {
+		return err
 	}
 	if balance < plan.FromRollup {
 		return protocol.InsufficientFunds.With("the payments take %v, and the rollup account holds %v; nothing was sent. --top-up pays from the base account", plan.FromRollup, balance)
@@ -99,9 +151,11 @@ func (p *Payout) Sign(ctx context.Context) error {
 		}
 		for _, row := range some {
 			row.Signed = []terms{{Nonce: order.Try(0), Expiry: p.terms.Height + protocol.DefaultLifetime}}
+			row.isNew = true
 			order = order.Next()
 		}
 	}
 	p.SignedAt = time.Now()
+	p.Complete = false
 	return p.write(p.path(p.Name))
 }

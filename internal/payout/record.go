@@ -41,11 +41,13 @@ type Row struct {
 	Signed []terms
 	Final  bool
 
-	line    int
-	id      protocol.Hash
-	encoded []byte
-	failure error  // why it is not paid
-	place   uint64 // where it is paid: a position of the rollup, or an index of the queue
+	line     int
+	isNew    bool // this run signed it
+	isPosted bool // a block had paid it before this run, so it needs no money
+	id       protocol.Hash
+	encoded  []byte
+	failure  error  // why it is not paid
+	place    uint64 // where it is paid: a position of the rollup, or an index of the queue
 }
 
 type terms struct {

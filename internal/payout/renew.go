@@ -12,17 +12,32 @@ import (
 // It also returns the deposits whose orders are closed in blocks that a reorg could still reach.
 func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err error) {
 	refused := where(p.rows, func(row *Row) bool {
-		return row.isUnpaid() && !isUnanswered(row.failure) && len(row.Signed) < protocol.Tries
+		return row.isUnpaid() && (!isUnanswered(row.failure) || row.failure == errClosed) && len(row.Signed) < protocol.Tries
 	})
 	if refused == nil {
 		return nil, nil, nil
+	}
+	var balance protocol.Amount
+	if ofKind(refused, protocol.KindPay) != nil {
+		balance, err = p.balance(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
 	}
 	var forgotten []*Row
 	nonces := map[*Row]protocol.Nonce{}
 	for _, row := range refused {
 		switch protocol.CodeOf(row.failure) {
 		case protocol.Declined, protocol.Expired, protocol.TooOld:
+			if row.Kind == protocol.KindPay && row.Amount > balance { // another try would only be used up
+				row.failure = protocol.InsufficientFunds.With("the rollup account holds %v", balance)
+				continue
+			}
 			nonces[row] = row.nonce().Order().Try(row.nonce().Try() + 1)
+		case protocol.OutcomeUnknown:
+			if p.hasFailedForGood(ctx, row) {
+				forgotten = append(forgotten, row)
+			}
 		case protocol.NonceUsed:
 			unpaid, err := p.isClosedUnpaid(ctx, row)
 			if err != nil {
@@ -34,12 +49,16 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 			}
 		}
 	}
-	if forgotten != nil {
-		order, err := p.wallet.TakeOrders(ctx, p.signer.Key(), protocol.KindDeposit, len(forgotten))
+	for _, kind := range []protocol.Kind{protocol.KindPay, protocol.KindDeposit} {
+		some := ofKind(forgotten, kind)
+		if some == nil {
+			continue
+		}
+		order, err := p.wallet.TakeOrders(ctx, p.signer.Key(), kind, len(some))
 		if err != nil {
 			return nil, nil, fmt.Errorf("drawing new orders: %w", err)
 		}
-		for _, row := range forgotten {
+		for _, row := range some {
 			nonces[row] = order.Try(0)
 			order = order.Next()
 		}

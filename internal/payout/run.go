@@ -55,6 +55,7 @@ func (r *Row) isUnpaid() bool { return r.failure != nil }
 // Run sends every row that is not known to be final. It returns nil once all are paid, and if asked, final.
 func (p *Payout) Run(ctx context.Context, untilFinal bool, show func(Progress)) error {
 	p.encode(p.rows)
+	p.recall(ctx)
 	err := p.run(ctx, untilFinal, show)
 	p.Complete = err == nil
 	_ = p.write(p.path(p.Name)) // without it, the next run only has more to ask

@@ -28,6 +28,8 @@ const (
 // errUnsent stands for the answer to a row until it has one. An earlier run may have sent it.
 var errUnsent = protocol.OutcomeUnknown.With("it was not sent this time")
 
+var errClosed = protocol.OutcomeUnknown.With("the operator says that its order is closed; see in `kestrel history` whether it was paid, before you put it in another list")
+
 func (p *Payout) request(row *Row, signed terms) protocol.Request {
 	request := protocol.Request{Kind: row.Kind, To: row.To, Amount: row.Amount, Nonce: signed.Nonce, Expiry: signed.Expiry}
 	request.Sign(p.chain, p.signer)
@@ -81,9 +83,14 @@ func isUnanswered(err error) bool {
 }
 
 // sendPayments stops when the operator is silent, or the money has run out. Each decline leaves a gap,
-// and an empty account would forget all but a few, which closes their orders.
+// and an empty account would forget all but a few, which closes their orders. So what the balance does not cover goes one at a time.
 func (p *Payout) sendPayments(ctx context.Context, rows []*Row, answers chan<- answer) {
 	if rows == nil {
+		return
+	}
+	left, err := p.balance(ctx)
+	if err != nil {
+		answers <- answer{row: rows[0], failure: protocol.OutcomeUnknown.With("it was not sent this time (%v)", err)}
 		return
 	}
 	defer context.AfterFunc(ctx, p.wallet.Gate.Close)() // which answers all that is on its way
@@ -93,19 +100,26 @@ func (p *Payout) sendPayments(ctx context.Context, rows []*Row, answers chan<- a
 	defer open.Wait()
 	room := semaphore.NewWeighted(paymentsAtOnce)
 	for _, row := range rows {
-		if room.Acquire(sending, 1) != nil {
+		var share int64 = 1
+		isShort := !row.isPosted && row.Amount > left
+		if isShort {
+			share = paymentsAtOnce
+		} else if !row.isPosted {
+			left -= row.Amount
+		}
+		if room.Acquire(sending, share) != nil || sending.Err() != nil {
 			return
 		}
 		open.Add(1)
 		p.wallet.Gate.Send(row.encoded, time.Now().Add(answerTime), func(position protocol.Position, err error) {
-			if isUnanswered(err) || errors.Is(err, protocol.InsufficientFunds) {
+			if isUnanswered(err) || errors.Is(err, protocol.InsufficientFunds) || isShort && errors.Is(err, protocol.Declined) {
 				stop()
 			}
 			if errors.Is(err, protocol.NonceUsed) {
-				err = protocol.OutcomeUnknown.With("the operator says that its order is closed; see in `kestrel history` whether it was paid, before you put it in another list")
+				err = errClosed
 			}
 			answers <- answer{row: row, place: uint64(position), failure: err}
-			room.Release(1)
+			room.Release(share)
 			open.Done()
 		})
 	}

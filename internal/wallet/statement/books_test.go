@@ -28,7 +28,7 @@ func write(alter func(*page)) (string, error) {
 	alter(honest)
 	var text strings.Builder
 	out := bufio.NewWriter(&text)
-	b := books{format: &csv{out: out, zone: time.FixedZone("", 3600)}, proved: &proved{height: 8, balance: 420}}
+	b := books{format: &csv{out: out, zone: time.FixedZone("", 3600)}, proved: &proved{height: 9, balance: 415}}
 	err := cmp.Or(b.add(honest), out.Flush())
 	return strings.NewReplacer(id, "ID", "\r\n", "\n").Replace(text.String()), err
 }
