@@ -78,7 +78,7 @@ func (r *Refund) pay(ctx context.Context, sale amends.Sale) (*Signed, *Status, e
 	if r.closed {
 		return nil, nil, ErrRefundPending
 	}
-	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: new(sale.RefundOrder()), Expiry: new(sale.RefundExpiry())}
+	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: new(sale.RefundOrder()), Expiry: new(sale.RefundExpiry()), isRefund: true}
 	signed, status, err := r.Pay(ctx, r.Signer, purchase, func(protocol.Amount) {})
 	if _, ofOrder := errors.AsType[*OrderError](err); ofOrder || errors.Is(err, protocol.NonceUsed) {
 		r.closed = true
