@@ -116,3 +116,7 @@ Three older tests demanded `outcome_unknown` for the attempt that paid. They now
 
 These could never pass, and now declare the restore and demand the same answers: `TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch`, `TestBackupsThatHaveEveryPostedBatchOpenNoSecondGate` and `TestALostBatchThatNoBlockHasHeldUndoesNoNewConfirmation`.
 `TestARestartAndAReorgAreNotTakenForALoss` demands the opposite answers after a power cut.
+
+## Still open
+
+`TestAnUndeclaredRestoreOpensNoSecondGate`, marked, shows a restore that nobody declares. A gateway that stayed up could notice one; that has not been tried.

@@ -1,0 +1,73 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestAnOutageVoidsNoneOfABusySendersPayments(t *testing.T) {
+	knownbug.Open(t, "S6")
+	w, fares := busySender(t, (*world).order, 2*protocol.MaxGaps+8)
+	for i := range protocol.MaxGaps {
+		w.confirm(fares[2*i])
+	}
+	w.mine(40) // in which the other gate can send nothing
+	w.restart(w.snapshot())
+	w.round()
+	for i := 2 * protocol.MaxGaps; i < len(fares); i += 2 {
+		w.tap(fares[i])
+	}
+	w.confirm(fares[1])
+}
+
+func TestTheQueueDoesNotPayATryWhoseDeclineARebaseUndid(t *testing.T) {
+	knownbug.Open(t, "J2")
+	w := newWorldWithOrders(t)
+	w.submit(w.request(deposit, alice, alice, 500))
+	fare := w.order(pay, alice, bob, startingBalance+1)
+	w.wantCollect(fare, protocol.InsufficientFunds)
+	w.mine(int(protocol.MinDeadline) + 1)
+	w.submit(fare)
+	w.run(3 * untilFinal)
+	w.wantUncharged(fare)
+}
+
+func TestTheQueueDoesNotPayATryThatWasRefusedForItsPayee(t *testing.T) {
+	knownbug.Open(t, "N1100")
+	w := newWorldWithOrders(t)
+	w.submit(w.request(deposit, bob, newcomer, 500))
+	w.run(1)
+	fare := w.order(pay, alice, newcomer, 1)
+	w.submit(fare)
+	w.run(2)
+	said := w.tap(fare).Failure
+	w.run(2 * untilFinal)
+	if said.Class() == protocol.Refused {
+		w.wantUncharged(fare)
+	}
+}
+
+func TestAnUndeclaredRestoreOpensNoSecondGate(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorldWithOrders(t)
+	backup := w.snapshot()
+	fare := w.order(pay, alice, bob, 1)
+	w.wantAdmit(fare, firstGate, "")
+	w.restart(backup)
+	w.run(2)
+	if w.present(ordering.Tap{Request: *fare, Purpose: ordering.Admit, Attempt: secondGate}).Failure == "" {
+		t.Fatal("P11: the fare has opened a second gate")
+	}
+}
+
+func TestAThiefsBatchIsNotTakenForLostRecords(t *testing.T) {
+	knownbug.Open(t, "S11")
+	w := newWorldWithOrders(t)
+	unsent := w.order(pay, alice, bob, 1)
+	w.stealWhileAway()
+	w.wantUnrecorded(unsent.ID(w.genesis.Chain), protocol.NotFound)
+	w.wantAdmit(unsent, firstGate, "")
+}

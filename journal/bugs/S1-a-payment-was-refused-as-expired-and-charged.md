@@ -1,0 +1,17 @@
+# S1: a payment was refused as expired, and charged
+
+## How it showed
+
+An internal review of a cluster's record found it. A payment that waited in the queue, or that one reorg put there, was told `expired` and then paid.
+
+## Cause
+
+The sequencer judged expiry by the tip. The queue goes by the entry's height, and runs 64 blocks later. The simulation and the random histories excused it.
+
+## Fix
+
+[Decision 320](../decisions/320-when-a-refusal-may-be-told.md). The wallet believes a base node's `expired` only once the settled clock has passed the expiry with the nonce unused. An expired request now has no verdict for 64 to about 130 blocks.
+
+## Tests
+
+`TestARequestIsCalledExpiredOnlyIfNothingCanPayIt`. The simulation, `TestRandomHistoriesOfOrders` and `promisecheck` no longer excuse it.
