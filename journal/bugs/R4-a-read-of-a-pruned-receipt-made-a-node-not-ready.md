@@ -12,7 +12,8 @@ Separately, `status` asked no base node for the chain while that node was waitin
 ## Fix
 
 A read below the floor doubts nothing. `Check` already knew of the floor.
-`status` also asks a waiting base node, if it knows a leader. The answer needs a read index, so it shows that the group works.
+`status` also asks a base node that waits for old blocks or receipts, if it knows a leader. The answer needs a read index, so it shows that the group works.
+A first version asked every waiting node. A cluster whose certificates had all expired was then no longer `failing`, which the runbook's test of that caught.
 
 ## Tests
 

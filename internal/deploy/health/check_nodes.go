@@ -30,7 +30,7 @@ var remedies = []struct{ says, remedy string }{
 	{"date is wrong", "set its clock, or renew its certificate and restart it"},
 	{"no sequencer", "the sequencer needs a leader, and this gateway a way to it"},
 	{"no leader", "most of its group must run, and reach each other's peer ports"},
-	{" old ", "wait, and empty no other disk meanwhile"},
+	{aboutHistory, "wait, and empty no other disk meanwhile"},
 	{"catching up", "wait; if it gains no ground, give it more cores"},
 	{"replaying", "wait; if it gains no ground, give it more cores"},
 	{"yet to compute", "wait for the members that are catching up, or give them more cores"},

@@ -12,6 +12,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -71,6 +72,9 @@ const (
 )
 
 const notAMember = "it is not a member of its group"
+
+// aboutHistory is in what a base node says while it fetches or indexes old blocks or receipts.
+const aboutHistory = " old "
 
 // Node is what one node says of itself.
 type Node struct {
@@ -195,8 +199,8 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 		n.State = Ready
 	}
 	// A node that waits for old blocks or receipts serves exits meanwhile. Its answer shows that it does, since it needs a majority.
-	hearsLeader := !n.polling && said.GetReplica().GetLeader() != 0
-	if n.role == deploy.Base && (n.State != Waiting || hearsLeader) {
+	lacksOnlyHistory := strings.Contains(n.Reason, aboutHistory) && said.GetReplica().GetLeader() != 0
+	if n.role == deploy.Base && (n.State != Waiting || lacksOnlyHistory) {
 		base := client.NewBase([]string{n.Address}, trust)
 		defer base.Close()
 		n.chain = askChain(ctx, base, int64(said.TipAgeMs))
