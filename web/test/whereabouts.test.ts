@@ -32,6 +32,11 @@ async function listPhones(words: string): Promise<Visitor> {
   return rider;
 }
 
+test("a restore lists a phone that has only a top-up under way", async () => {
+  const rider = await listPhones(await wordsWith("top-up"));
+  assert.equal(await rider.page.locator("fieldset.phone").count(), 1);
+});
+
 test("a restore shows a top-up that is under way", knownBug("V2"), async () => {
   const rider = await listPhones(await wordsWith("top-up"));
   assert.match(await rider.page.innerText("fieldset.phone"), /\$30\.00/);
