@@ -114,6 +114,15 @@ func ParseAgency(file []byte) (*Agency, error) {
 	return agency, nil
 }
 
+// ParseOther is [ParseAgency] for a file that must be of the same agency and chain as a.
+func (a *Agency) ParseOther(file []byte) (*Agency, error) {
+	other, err := ParseAgency(file)
+	if err == nil && (other.Key != a.Key || other.Chain != a.Chain) {
+		return nil, protocol.BadSignature.With("the file is of another agency, or another chain")
+	}
+	return other, err
+}
+
 func (a *Agency) validate() error {
 	switch {
 	case a.Name == "" || len(a.Name) > maxNameLength:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"sync"
@@ -17,6 +16,7 @@ import (
 )
 
 const (
+	// agencyFileName is where gates kept only the newest file, up to 8ffac259.
 	agencyFileName = "agency"
 	// downloadTimeout lets the standing of 30 million accounts come over a link of 50 kbit/s.
 	downloadTimeout = 10 * time.Minute
@@ -43,6 +43,7 @@ type Bulletin struct {
 	store    standingStore
 
 	mu       sync.RWMutex
+	terms    map[string][]byte // the files that it has gone by, by their names in Dir
 	standing Standing
 	edition  Edition
 	height   protocol.Height
@@ -55,7 +56,7 @@ func OpenBulletin(config BulletinConfig) (*Bulletin, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bulletin{config: config, store: standingStore{dir: config.Dir, seed: uint32(fingerprintOf(given.Key[:]))}}
+	b := &Bulletin{config: config, terms: map[string][]byte{}, store: standingStore{dir: config.Dir, seed: uint32(fingerprintOf(given.Key[:]))}}
 	b.config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		b.config.Now = time.Now
@@ -64,12 +65,24 @@ func OpenBulletin(config BulletinConfig) (*Bulletin, error) {
 		b.config.Office = NewOfficeClient(b.Agency)
 	}
 	b.agency.Store(given)
-	if stored, err := disk.ReadFile(config.Dir, agencyFileName); err == nil {
-		if later, err := b.successor(stored); err == nil {
+	if err := b.loadTerms(); err != nil {
+		return nil, err
+	}
+	stored := b.files()
+	if file, err := disk.ReadFile(config.Dir, agencyFileName); err == nil {
+		stored = append(stored, file)
+	}
+	newest := config.File
+	for _, file := range stored {
+		if later, err := b.successor(file); err == nil {
 			b.agency.Store(later)
+			newest = file
 		} else if !errors.Is(err, protocol.Superseded) {
 			b.config.Log.Warn("the agency's file on disk is passed over", "error", err)
 		}
+	}
+	if err := b.goBy(b.Agency(), newest); err != nil {
+		return nil, err
 	}
 	if err := b.store.load(given.Chain, b.apply); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		b.config.Log.Warn("the standing on disk is not whole, and the office will be asked for the rest", "error", err)
@@ -136,6 +149,7 @@ func (b *Bulletin) Refresh(ctx context.Context) error {
 	b.mu.RUnlock()
 	signed, err := b.config.Office.Standing(ctx, edition)
 	if err != nil {
+		_ = b.refreshFile(ctx) // an office that has no standing yet may have new terms. If it is down, err says so
 		return err
 	}
 	update, err := ParseUpdate(b.Agency(), signed)
@@ -185,24 +199,14 @@ func (b *Bulletin) refreshFile(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.Replace(b.config.Dir, agencyFileName, disk.Throttle{}, disk.Bytes(file)); err != nil {
-		return fmt.Errorf("storing the agency's file: %w", err)
-	}
-	b.agency.Store(later)
-	return nil
+	return b.goBy(later, file)
 }
 
 // successor reads a file, if it may replace the present one.
 func (b *Bulletin) successor(file []byte) (*Agency, error) {
-	present := b.Agency()
-	later, err := ParseAgency(file)
-	switch {
-	case err != nil:
-		return nil, err
-	case later.Key != present.Key || later.Chain != present.Chain:
-		return nil, protocol.BadSignature.With("the file is of another agency, or another chain")
-	case later.Serial <= present.Serial:
+	later, err := b.Agency().ParseOther(file)
+	if err == nil && later.Serial <= b.Agency().Serial {
 		return nil, protocol.Superseded.With("the agency's file is no later than the one that the gate has")
 	}
-	return later, nil
+	return later, err
 }

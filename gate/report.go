@@ -2,6 +2,8 @@ package gate
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -20,13 +22,17 @@ const (
 
 // reporter hands a gate's journal to the office.
 type reporter struct {
-	gate     *Gate
-	run      uint64            // of the office, when it said what it has
-	have     map[uint64]uint32 // by segment; none until it has said
-	complete protocol.Height   // when it last had everything
+	gate      *Gate
+	run       uint64            // of the office, when it said what it has
+	have      map[uint64]uint32 // by segment; none until it has said
+	shown     map[string]bool   // the agency's files that it has been shown
+	complete  protocol.Height   // when it last had everything
+	completed bool              // this run has been told so, and lately
 }
 
-func (g *Gate) newReporter() *reporter { return &reporter{gate: g, have: map[uint64]uint32{}} }
+func (g *Gate) newReporter() *reporter {
+	return &reporter{gate: g, have: map[uint64]uint32{}, shown: map[string]bool{}}
+}
 
 func (g *Gate) keepReporting(ctx context.Context) error {
 	r := g.newReporter()
@@ -65,12 +71,19 @@ func (r *reporter) report(ctx context.Context) error {
 	now := config.Now()
 	height := config.Bulletin.Height(now)
 	segments := r.gate.journal.list()
-	mustSpeak := height >= r.complete+quietBlocks || height < r.complete.Minus(quietBlocks)
+	if height >= r.complete+quietBlocks || height < r.complete.Minus(quietBlocks) {
+		r.completed = false
+	}
 	for i := 0; i < len(segments); {
+		if i == 0 {
+			if err := r.showFiles(ctx, now); err != nil {
+				return err
+			}
+		}
 		s := segments[i]
 		isLast := i == len(segments)-1
 		have, known := r.have[s.name]
-		if known && have >= s.synced && !(isLast && mustSpeak) {
+		if known && have >= s.synced && (!isLast || r.completed) {
 			i++
 			continue
 		}
@@ -93,20 +106,46 @@ func (r *reporter) report(ctx context.Context) error {
 		}
 		switch {
 		case received.Run != r.run:
-			r.run = received.Run
-			clear(r.have)
-			mustSpeak = true
+			r.meet(received.Run)
 			i = 0
 		case known && received.Have < upload.To:
 			r.have[s.name] = received.Have
 			return protocol.Unavailable.With("the office has %d bytes of %s, and did not take the rest", received.Have, s.file())
 		case upload.Completes != 0:
 			r.complete = height
-			mustSpeak = false
+			r.completed = true
 		}
 		r.have[s.name] = received.Have
 	}
 	return nil
+}
+
+// meet forgets what any other run of the office has had.
+func (r *reporter) meet(run uint64) {
+	if run != r.run {
+		r.run = run
+		r.completed = false
+		clear(r.have)
+		clear(r.shown)
+	}
+}
+
+// showFiles shows the office the files that the gate has gone by.
+func (r *reporter) showFiles(ctx context.Context, now time.Time) error {
+	files := r.gate.config.Bulletin.files()
+	for {
+		next := slices.IndexFunc(files, func(file []byte) bool { return !r.shown[string(file)] })
+		if next < 0 {
+			return nil
+		}
+		received, err := r.send(ctx, &Upload{Time: now, File: files[next]})
+		if err == nil {
+			r.meet(received.Run)
+		} else if !errors.Is(err, protocol.Malformed) { // a file that it cannot read must not keep the journal from it
+			return err
+		}
+		r.shown[string(files[next])] = true
+	}
 }
 
 func (r *reporter) send(ctx context.Context, upload *Upload) (Received, error) {

@@ -25,7 +25,11 @@ type Upload struct {
 	// Completes is the run of the office that, with this upload, has all that the gate had done by Time; or else 0.
 	Completes uint64
 	Records   []Record
+	File      []byte // instead of records, one of the agency's files that the gate has gone by
 }
+
+// fileMark is in the place of the first record's event, if a file follows.
+const fileMark = 0
 
 // Sign returns what a gate sends, in which Gate is the signer's key.
 func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
@@ -33,6 +37,9 @@ func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 	b := appendUint64(appendTime(slices.Concat(chain[:], key[:]), u.Time), u.Segment)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, u.From), u.To)
 	b = slices.Grow(appendUint64(b, u.Completes), 2*usualRecordSize*len(u.Records))
+	if u.File != nil {
+		b = append(append(b, fileMark), u.File...)
+	}
 	for i := range u.Records {
 		b = u.Records[i].append(b)
 	}
@@ -80,6 +87,12 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 	if err := checkSender(u.Gate); err != nil {
 		return nil, err
 	}
+	rest := d.TakeRest()
+	if len(rest) > 0 && rest[0] == fileMark && u.From == u.To {
+		u.File = rest[1:]
+		return u, nil
+	}
+	d = fields.NewDecoder(rest)
 	u.Records = make([]Record, 0, len(signed)/usualRecordSize)
 	for d.More() {
 		u.Records = append(u.Records, readRecord(&d, chain))

@@ -1,0 +1,68 @@
+package gate
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
+)
+
+// A bulletin keeps one signed file for each payee and fare that it has gone by. Its gates show those to every
+// run of the office, whose books may be a backup's, and which enters only fares that it knows to have named.
+
+const termsPrefix = "terms-"
+
+func termsName(agency *Agency) string {
+	return fmt.Sprintf("%s%v-%d", termsPrefix, agency.Payee, uint64(agency.Fare))
+}
+
+// loadTerms passes over a file that cannot be read, since other gates have it too.
+func (b *Bulletin) loadTerms() error {
+	names, err := b.config.Dir.List()
+	if err != nil {
+		return fmt.Errorf("looking for the agency's earlier files: %w", err)
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, termsPrefix) {
+			continue
+		}
+		file, err := disk.ReadFile(b.config.Dir, name)
+		if err == nil {
+			_, err = b.Agency().ParseOther(file)
+		}
+		if err != nil {
+			b.config.Log.Warn("an earlier file of the agency's is passed over", "file", name, "error", err)
+			continue
+		}
+		b.terms[name] = file
+	}
+	return nil
+}
+
+// goBy makes a file the present one, once it is on disk.
+func (b *Bulletin) goBy(agency *Agency, file []byte) error {
+	name := termsName(agency)
+	if !bytes.Equal(b.terms[name], file) {
+		if err := disk.Replace(b.config.Dir, name, disk.Throttle{}, disk.Bytes(file)); err != nil {
+			return fmt.Errorf("storing the agency's file: %w", err)
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.terms[name] = file
+	b.agency.Store(agency)
+	return nil
+}
+
+// files returns the last file of each payee and fare. The caller must not change them.
+func (b *Bulletin) files() (files [][]byte) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	for _, name := range slices.Sorted(maps.Keys(b.terms)) {
+		files = append(files, b.terms[name])
+	}
+	return files
+}
