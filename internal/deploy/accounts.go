@@ -23,7 +23,8 @@ const sampleAddress = "kes1umxge9sy347p7y4g89tm99hn7ap8zcfvwx2rawq688qtvmf6uc9qf
 func ReadAccounts(r io.Reader) (*protocol.Genesis, error) {
 	var opened, unopened protocol.Genesis
 	lines := map[protocol.Key]int{}
-	err := sheet.Parse(r, []string{"account", "rollup", "base"}, parallel.EveryCore(), parseAllocation, func(line int, row allocation) error {
+	columns := []sheet.Column{{Name: "account"}, {Name: "rollup", IsAmount: true}, {Name: "base", IsAmount: true}}
+	err := sheet.Parse(r, columns, parallel.EveryCore(), parseAllocation, func(line int, row allocation) error {
 		if first, listed := lines[row.key]; listed {
 			return protocol.Malformed.With("this account is on line %d too", first)
 		}

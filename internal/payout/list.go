@@ -35,7 +35,7 @@ type List struct {
 func ReadList(file io.Reader, allow func(protocol.Key) error) (*List, error) {
 	var list List
 	var total protocol.Amount
-	err := sheet.Read(file, []string{"account", "amount"}, func(line int, row []string) error {
+	err := sheet.Read(file, []sheet.Column{{Name: "account"}, {Name: "amount", IsAmount: true}}, func(line int, row []string) error {
 		to, toErr := sheet.Account(row[0])
 		amount, amountErr := sheet.Amount(row[1])
 		switch err := cmp.Or(toErr, amountErr, allow(to)); {

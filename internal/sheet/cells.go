@@ -63,3 +63,8 @@ func isAccount(text string) bool {
 	_, err := Account(text)
 	return err == nil
 }
+
+func isAmount(text string) bool {
+	_, err := Amount(text)
+	return err == nil
+}

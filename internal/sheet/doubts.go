@@ -13,8 +13,9 @@ import (
 
 var (
 	wholeNumber = regexp.MustCompile(`^\$?[\d\p{Zs}]*\d$`)
-	// restOfNumber is what can follow a comma in an amount: cents or thousands, and then perhaps a unit. A date or a time is neither.
-	restOfNumber = regexp.MustCompile(`^(\d\d?|\d{3}(\.\d+)?|\d\d00+)\.?($|[^\d/:.-])`)
+	// restOfNumber is what can follow a comma in an amount: cents or thousands, and then anything, such as a unit.
+	restOfNumber = regexp.MustCompile(`^(\d\d?|\d{3}(\.\d+)?|\d\d00+)($|[^\d.]|\.($|\D))`)
+	dateOrTime   = regexp.MustCompile(`^\d\d?(/\w{1,3}/\d\d|-\w{1,3}-\d\d|\.\d\d?\.\d\d|:[0-5]\d\b)`)
 )
 
 // checkQuotes refuses a row in which two stray quotes, such as ditto marks, have made one cell of all between them.
@@ -49,11 +50,12 @@ func (h *header) checkCommas(from *csv.Reader, row []string) error {
 	if h.separator != ',' || len(row) == slices.Max(h.places)+1 {
 		return nil
 	}
-	for _, place := range h.places {
+	for _, place := range h.amounts {
 		_, start := from.FieldPos(place)
 		_, next := from.FieldPos(place + 1)
 		quoted := next-start >= len(row[place])+len(`"",`)
-		if !quoted && wholeNumber.MatchString(strings.TrimSpace(row[place])) && restOfNumber.MatchString(row[place+1]) {
+		goesOn := restOfNumber.MatchString(row[place+1]) && !dateOrTime.MatchString(row[place+1])
+		if !quoted && goesOn && wholeNumber.MatchString(strings.TrimSpace(row[place])) {
 			return protocol.Malformed.With("%.40q could be one amount or two cells: write the amount with a point and two decimals, and no comma",
 				row[place]+","+row[place+1])
 		}
@@ -65,17 +67,16 @@ func (h *header) checkCommas(from *csv.Reader, row []string) error {
 // That shows in a row's length only if every row has all its cells. A wanted cell that is no number, such as an
 // account, is refused if it slips, and so holds all before it in place.
 func (h *header) mayHaveSlipped(row []string) bool {
-	isNumber := func(cell string) bool {
-		_, err := Amount(cell)
-		return err == nil
+	if h.amounts == nil {
+		return false
 	}
 	last := slices.Max(h.places)
 	for place := last; place >= 0; place-- {
 		switch {
 		case !slices.Contains(h.places, place):
 			isShort := len(row) < filled(h.names)
-			return slices.ContainsFunc(row[last+1:], isNumber) || isShort && isNumber(row[place])
-		case strings.TrimSpace(row[place]) != "" && !isNumber(row[place]):
+			return slices.ContainsFunc(row[last+1:], isAmount) || isShort && isAmount(row[place])
+		case strings.TrimSpace(row[place]) != "" && !isAmount(row[place]):
 			return false
 		}
 	}

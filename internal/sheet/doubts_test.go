@@ -18,6 +18,12 @@ func TestARowThatAPersonReadsOtherwiseIsRefusedByItsLine(t *testing.T) {
 		"account,amount,note\nalice,1,234\n":                            `line 2: malformed: "1,234" could be`,
 		"account,amount,note\nalice,$1,234.50\n":                        `line 2: malformed: "$1,234.50" could be`,
 		"account,amount,note\nalice,12,75 €\n":                          `line 2: malformed: "12,75 €" could be`,
+		"account,amount,note\nalice,12,50/month\n":                      `line 2: malformed: "12,50/month" could be`,
+		"account,amount,note\nalice,1,500/-\n":                          `line 2: malformed: "1,500/-" could be`,
+		"account,amount,note\nalice,1,500.-\n":                          `line 2: malformed: "1,500.-" could be`,
+		"account,amount,note\nalice,12,50: lunch\n":                     `line 2: malformed: "12,50: lunch" could be`,
+		"account,amount,note\nalice,12,50-13\n":                         `line 2: malformed: "12,50-13" could be`,
+		"account,amount,note\nalice,12,50/2 weeks\n":                    `line 2: malformed: "12,50/2 weeks" could be`,
 		"account,amount,note,by\nalice,12,75,lunch\n":                   `line 2: malformed: "12,75" could be`,
 		"account,amount,note\nbob,2,\"\ncarol,3,bonus\ndave,4,\"\n":     "line 2: malformed: a \"",
 		"account,amount,note\nbob,2,\"\ncraol,3,\"\n":                   "line 2: malformed: a \"",
@@ -40,6 +46,11 @@ func TestNumbersBesideAnAmountAreNoCauseForDoubt(t *testing.T) {
 		"account,amount,days\nbob,\"20\",7\n",
 		"account;amount;days\nbob;20;7\n",
 		"account,amount,on\nbob,20,1/5/2027\n",
+		"account,amount,on\nbob,20,2027-01-05\n",
+		"account,amount,on\nbob,20,05.01.27 9:30\n",
+		"account,amount,on\nbob,20,5-Jan-27\n",
+		"account,amount,at\nbob,20,9:30\n",
+		"account,amount,number\nbob,20,48213\n",
 		"account,hours,amount,tax\nbob,7,20,1.50\n",
 		"days,account,amount,note\n7,bob,20\n",
 		"account,amount,street\nbob,20,\"Flat 1, High St\nLeeds, LS1\"\n",
@@ -47,6 +58,17 @@ func TestNumbersBesideAnAmountAreNoCauseForDoubt(t *testing.T) {
 		if got, err := read(saved); err != nil || got != "bob 20.00" {
 			t.Errorf("%q gives %q, %v", saved, got, err)
 		}
+	}
+}
+
+func TestOnlyAnAmountCanBeSplitByAComma(t *testing.T) {
+	var got []string
+	err := Read(strings.NewReader("name,platform,address,note\n12,3,bob,east\n"), []Column{{Name: "name"}, {Name: "address"}}, func(_ int, cells []string) error {
+		got = cells
+		return nil
+	})
+	if err != nil || !slices.Equal(got, []string{"12", "bob"}) {
+		t.Errorf("read %q, %v", got, err)
 	}
 }
 

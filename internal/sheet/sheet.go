@@ -29,14 +29,20 @@ const (
 	rowsPerJob = 128
 )
 
+// Column is one that a file must have.
+type Column struct {
+	Name     string
+	IsAmount bool
+}
+
 // Read calls visit for each row that is not empty, with its cells of the named columns, trimmed and in that order.
 // If any row is bad, or visit refuses it, the error names each such line, and has the code of the first.
-func Read(saved io.Reader, columns []string, visit func(line int, cells []string) error) error {
+func Read(saved io.Reader, columns []Column, visit func(line int, cells []string) error) error {
 	return Parse(saved, columns, parallel.Serial, func(cells []string) ([]string, error) { return cells, nil }, visit)
 }
 
 // Parse is Read for millions of rows. It has run call parse for many at once, and then visits in order those that parse accepts.
-func Parse[T any](saved io.Reader, columns []string, run parallel.Runner, parse func(cells []string) (T, error), visit func(line int, parsed T) error) error {
+func Parse[T any](saved io.Reader, columns []Column, run parallel.Runner, parse func(cells []string) (T, error), visit func(line int, parsed T) error) error {
 	text := bufio.NewReaderSize(textfile.Reader(saved), maxHeaderSize)
 	head, err := findHeader(text, columns)
 	if err != nil {
@@ -129,72 +135,4 @@ func filled(row []string) int {
 		}
 	}
 	return 0
-}
-
-// header is the line that names the columns.
-type header struct {
-	line      int
-	separator rune
-	names     []string
-	places    []int // of the columns that are wanted
-	uneven    unevenRows
-}
-
-// findHeader reads up to the first line that names every column. The lines above it are a title.
-func findHeader(text *bufio.Reader, columns []string) (*header, error) {
-	wanted := "a header with the columns " + strings.Join(columns, ",")
-	for number := 1; number <= maxTitleLines; number++ {
-		saved, err := text.ReadSlice('\n')
-		line := string(saved)
-		switch {
-		case strings.Contains(line, "\x00"):
-			return nil, protocol.Malformed.With("this is not text: save it as CSV, in UTF-8")
-		case strings.Contains(strings.TrimSpace(line), "\r"):
-			return nil, protocol.Malformed.With("its lines end in a carriage return alone: save it as plain CSV, and not as Macintosh CSV")
-		case errors.Is(err, bufio.ErrBufferFull):
-			return nil, protocol.TooLarge.With("line %d has over %d bytes, and is not %s", number, maxHeaderSize, wanted)
-		case err != nil && !errors.Is(err, io.EOF):
-			return nil, fmt.Errorf("looking for the header: %w", err)
-		}
-		for _, separator := range separators {
-			names, _ := newRows(strings.NewReader(strings.ToLower(line)), separator).Read() // a title need not be CSV
-			for i := range names {
-				names[i] = strings.TrimSpace(names[i])
-			}
-			if slices.ContainsFunc(names, isAccount) { // as after sorting a sheet together with its header
-				return nil, protocol.Malformed.With("line %d has an account, and must come below %s", number, wanted)
-			}
-			head := &header{line: number, separator: separator, names: names}
-			for _, column := range columns {
-				head.places = append(head.places, slices.Index(names, column))
-			}
-			if !slices.Contains(head.places, -1) {
-				return head, head.checkUnique()
-			}
-		}
-	}
-	return nil, protocol.Malformed.With("it needs %s, between commas, semicolons or tabs", wanted)
-}
-
-func (h *header) checkUnique() error {
-	for _, place := range h.places {
-		if slices.Contains(h.names[place+1:], h.names[place]) {
-			return protocol.Malformed.With("line %d: two columns are called %s", h.line, h.names[place])
-		}
-	}
-	return nil
-}
-
-// pick copies the wanted cells of a row.
-func (h *header) pick(row, cells []string) error {
-	switch {
-	case len(row) > len(h.names), filled(row) > filled(h.names): // even an empty one may have been pushed out by 1,234
-		return protocol.Malformed.With("it has more cells than the header names; a cell that holds %q must be in quotes", h.separator)
-	case len(row) <= slices.Max(h.places):
-		return protocol.Malformed.With("it ends before the column %s", h.names[slices.Max(h.places)])
-	}
-	for i, place := range h.places {
-		cells[i] = strings.TrimSpace(row[place])
-	}
-	return nil
 }

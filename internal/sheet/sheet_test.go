@@ -14,7 +14,7 @@ import (
 // read returns a list of names and amounts as one line.
 func read(saved string) (string, error) {
 	var list []string
-	err := Read(strings.NewReader(saved), []string{"account", "amount"}, func(_ int, cells []string) error {
+	err := Read(strings.NewReader(saved), []Column{{Name: "account"}, {Name: "amount", IsAmount: true}}, func(_ int, cells []string) error {
 		amount, err := Amount(cells[1])
 		list = append(list, fmt.Sprint(cells[0], " ", amount))
 		return err

@@ -18,6 +18,9 @@ Such rows are sound CSV. A spare column takes the cell that a comma splits off, 
 
 The review proposed the first only for files whose rows differ in length. That misses a list in which every row has a decimal comma, and a list of one row.
 
+The first fix took any digits before `/`, `-`, `.` or `:` for a date, so `12,50/month` and `1,500/-` were still misread. Now only a whole date or time is let through.
+It also doubted every wanted column, such as a gate named 12. Callers now say which columns hold money.
+
 ## What it costs
 
 A list with whole amounts before a column of small numbers, such as `bob,20,7`, is refused until the amounts have two decimals or quotes.
