@@ -41,6 +41,7 @@ type answer struct {
 	PrivateKey string `json:"private_key"`
 
 	Request, Ticket                                    []byte
+	Depth                                              protocol.Height
 	Nonce, Clock, Height, Orphaned                     uint64
 	Amount, Claimed, Fee, Requested                    protocol.Amount
 	Confirmed, Posted, Final, Base, Observed           json.RawMessage
@@ -201,7 +202,17 @@ func TestCommandsFromDepositToClaim(t *testing.T) {
 	deposit := s.run("deposit me 12.5")
 	s.check(deposit.State == "observed" && deposit.Amount == 12_50, deposit)
 	deposit = s.run("status %s --wait=posted", deposit.ID)
-	s.check(deposit.State == "posted" || deposit.State == "credited" || deposit.State == "final", deposit)
+	s.until("the deposit to be credited", func() bool {
+		want := "posted"
+		if deposit.Depth >= protocol.FinalityDepth {
+			want = "final"
+		} else if deposit.Depth >= protocol.MaxReorgDepth {
+			want = "credited"
+		}
+		s.check(deposit.State == want, deposit)
+		deposit = s.run("status %s", deposit.ID)
+		return want != "posted"
+	})
 
 	paid := s.run("pay me metro 2.75")
 	s.check(paid.State == "confirmed" && paid.Tier == "confirmed", paid)
