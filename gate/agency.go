@@ -125,18 +125,29 @@ func (a *Agency) ParseOther(file []byte) (*Agency, error) {
 
 func (a *Agency) validate() error {
 	switch {
-	case a.Name == "" || len(a.Name) > maxNameLength:
-		return protocol.Malformed.With("an agency's name has 1 to %d bytes", maxNameLength)
+	case a.Name == "" || a.Fare == 0:
+		return protocol.Malformed.With("an agency needs a name and a fare")
 	case a.BlockTimeMs < 1 || a.BlockTimeMs > time.Hour.Milliseconds():
 		return protocol.Malformed.With("the block time must be between 1ms and 1h")
-	case !a.Payee.Usable():
-		return protocol.BadKey.With("the agency's payee is not a usable key")
-	case a.Fare == 0 || a.Fare > protocol.MaxFee:
-		return protocol.Malformed.With("the fare must be from 0.01 to %v", protocol.MaxFee)
+	case a.Payee == protocol.Key{}:
+		return protocol.BadKey.With("an agency needs a payee")
 	case len(a.Gateways) == 0 || a.Office == "":
 		return protocol.Malformed.With("an agency needs the addresses of its office and of a gateway")
 	case a.Authority != "" && a.Roots() == nil:
 		return protocol.Malformed.With("the authority is not a certificate in PEM")
+	}
+	return a.CheckSettings()
+}
+
+// CheckSettings checks what an administrator chooses: the limits, and the name, payee and fare if they are set.
+func (a *Agency) CheckSettings() error {
+	switch {
+	case len(a.Name) > maxNameLength:
+		return protocol.Malformed.With("an agency's name has 1 to %d bytes", maxNameLength)
+	case a.Payee != protocol.Key{} && !a.Payee.Usable():
+		return protocol.BadKey.With("the agency's payee is not a usable key")
+	case a.Fare > protocol.MaxFee:
+		return protocol.Malformed.With("the fare must be from 0.01 to %v", protocol.MaxFee)
 	}
 	return a.Limits.validate()
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
+	"github.com/kestrel-transit/kestrel/internal/kit/textfile"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/pages"
 	"github.com/kestrel-transit/kestrel/internal/office"
@@ -56,7 +57,10 @@ func (a *app) agencyFlag(command *cobra.Command) func() ([]byte, *gate.Agency, e
 			return nil, nil, fmt.Errorf("reading the agency's file: %w", err)
 		}
 		defer opened.Close()
-		file, readErr := io.ReadAll(io.LimitReader(opened, gate.MaxAgencyFileSize+1))
+		file, readErr := io.ReadAll(io.LimitReader(textfile.Reader(opened), gate.MaxAgencyFileSize+1))
+		if len(file) <= gate.MaxAgencyFileSize {
+			file = textfile.Tidy(file)
+		}
 		agency, err := gate.ParseAgency(file)
 		if err := cmp.Or(readErr, err); err != nil {
 			return nil, nil, fmt.Errorf("reading %s: %w", path, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 )
@@ -94,12 +95,16 @@ func checkSettings(role string, table settings.Table) error {
 	if err := command.ParseFlags(nil); err != nil { // takes in the global flags
 		return fmt.Errorf("preparing the flags of the role %s: %w", role, err)
 	}
+	cli.ReadDecimal(command)
 	flags := command.Flags()
 	if err := cmp.Or(applyTable(flags, table), command.ValidateFlagGroups()); err != nil {
 		return err
 	}
 	if workers, err := flags.GetInt("workers"); err == nil && workers < 1 {
 		return fmt.Errorf("workers must be at least 1, and not %d", workers)
+	}
+	if command.PreRunE != nil {
+		return command.PreRunE(command, nil)
 	}
 	return nil
 }

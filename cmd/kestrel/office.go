@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -69,6 +70,12 @@ func (a *app) officeCommand() *cobra.Command {
 		return service.Serve(ctx)
 	})
 	command.GroupID = groupAgency
+	command.PreRunE = func(command *cobra.Command, _ []string) error { // `init` asks this too
+		if command.Flags().Changed("name") && terms.Name == "" {
+			return errors.New("the agency's name is empty")
+		}
+		return terms.CheckSettings()
+	}
 	flags := command.Flags()
 	limits := &terms.Limits
 	flags.StringVar(&terms.Name, "name", "", "what riders call the agency")

@@ -66,6 +66,7 @@ func (o *Output) Execute(ctx context.Context, root *cobra.Command, args []string
 	root.SetArgs(args)
 	root.SetOut(o.Stdout)
 	root.SetErr(o.Stderr)
+	ReadDecimal(root)
 	started := false
 	noteStart(root, &started)
 

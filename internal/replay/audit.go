@@ -108,7 +108,7 @@ func (a *Audit) run(ctx context.Context) (report Report, err error) {
 	if a.Export == "" {
 		return a.check(ctx, from, func(*protocol.Block) error { return nil })
 	}
-	err = disk.WriteFile(a.Export, func(w io.Writer) (err error) {
+	err = disk.WriteOutput(a.Export, func(w io.Writer) (err error) {
 		exporter := NewExporter(w, from.genesis.Genesis)
 		report, err = a.check(ctx, from, exporter.Add)
 		return errors.Join(err, exporter.Close(report.Hash))

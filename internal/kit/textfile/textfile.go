@@ -2,6 +2,7 @@
 package textfile
 
 import (
+	"bytes"
 	"io"
 	"os"
 
@@ -22,4 +23,12 @@ func Decode(saved []byte) []byte {
 func Read(path string) ([]byte, error) {
 	saved, err := os.ReadFile(path)
 	return Decode(saved), err // as it is: it names the file
+}
+
+// Tidy undoes what copying does to a text. Each line ends in a line feed with no space before it, and neither the first nor the last is blank.
+func Tidy(text []byte) (tidy []byte) {
+	for line := range bytes.Lines(bytes.TrimSpace(text)) {
+		tidy = append(append(tidy, bytes.TrimRight(line, " \t\r\n")...), '\n')
+	}
+	return tidy
 }
