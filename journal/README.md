@@ -219,6 +219,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [289](decisions/289-from-an-election-to-the-last-answer.md) | Where does the time go between an election and the last late answer? |
 | [290](decisions/290-a-lost-site-at-full-size-again.md) | Does a lost site now cost no tap 500 ms? |
 | [325](decisions/325-what-became-of-an-order.md) | How does a caller learn what became of an order? |
+| [350](decisions/350-whose-clock-ages-a-gap.md) | By whose clock does a nonce gap age? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 
 ## Incidents

@@ -66,7 +66,7 @@ func TestTheFirstAppointmentMakesAColdKey(t *testing.T) {
 	s.says("status", "orders are off", "base 1, sequencer 1", "kestrel upgrade finalize")
 	s.says("upgrade finalize", "level 2")
 	s.says("appoint", "The appointment is final", "The cold key is "+file.ColdKeyPath())
-	s.says("status", "base 2, sequencer 2", s.keyIn(file.ColdKeyPath()).String(), s.net.Params().Sequencer.String())
+	s.says("status", "base 2, sequencer 3", s.keyIn(file.ColdKeyPath()).String(), s.net.Params().Sequencer.String())
 }
 
 func TestAnAppointmentOutlivesInterruptionsAndReorgs(t *testing.T) {

@@ -127,9 +127,13 @@ func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int) error {
 		Workers:            n.workers,
 		ID:                 deploy.MemberID(n.number),
 		Members:            n.file.ServingMembers(deploy.Sequencer),
+		MemberAPIs:         map[raft.ID]string{},
 		PeerListen:         n.peerListen,
 		SnapshotAfterBytes: n.snapshotAfterBytes,
 		MaxBacklog:         maxBacklog,
+	}
+	for number, address := range n.file.Tunnelled(n.file.SequencerAPIs()) {
+		config.MemberAPIs[deploy.MemberID(number)] = address
 	}
 	if n.allowFaults {
 		config.FaultHooks = censor.New()

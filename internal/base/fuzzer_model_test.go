@@ -119,7 +119,7 @@ func newModel(genesis *account.Genesis, origin protocol.Header) *model {
 	first := level.Released
 	if genesis.Owner != (protocol.Key{}) {
 		s.mandate = protocol.Mandate{Epoch: 1, Sequencer: operator.Key(), Owner: genesis.Owner}
-		first = level.Newest
+		first = level.Orders
 	}
 	for i, key := range genesis.Keys {
 		creditIn(s.base, key, genesis.BaseBalances[i])

@@ -54,7 +54,7 @@ func (g *traffic) appointment() *protocol.Tx {
 func (m *model) appoint(s *modelState, tx *protocol.Tx) error {
 	a := tx.Appointment
 	switch {
-	case m.level != level.Newest:
+	case m.level != level.Orders:
 		return errors.New("the group is at level 1")
 	case a.Epoch != m.tip().mandate.Epoch+1 || s.mandate.Height == s.block.Height:
 		return errors.New("its epoch is not the next, or the block has another")
@@ -96,7 +96,7 @@ func (a modelAccount) listedGaps() []protocol.Gap {
 }
 
 func (f *fuzzer) raiseLevel() {
-	f.model.level = level.Newest
+	f.model.level = level.Orders
 	f.apply(machine.RaiseCommand{}.Encode())
 }
 

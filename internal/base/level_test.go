@@ -24,7 +24,7 @@ func (n *network) expectLevel(i int, want level.Level) {
 	n.Helper()
 	must(n.only(i).State(n.ctx))(n)
 	identity := string(must(os.ReadFile(filepath.Join(n.configs[i].Dir, "identity")))(n))
-	format := map[level.Level]string{level.Released: "format 3", level.Newest: "format 4"}[want]
+	format := map[level.Level]string{level.Released: "format 3", level.Orders: "format 4"}[want]
 	if got := level.Level(n.describe(i).GetLevel()); got != want || !strings.HasSuffix(identity, format) {
 		n.Fatalf("node %d is at level %d and is a %s; want level %d", i, got, identity, want)
 	}
@@ -44,7 +44,7 @@ func (n *network) backUp(i int) (putBack func()) {
 
 func TestANewChainBeginsAtTheNewestLevel(t *testing.T) {
 	t.Parallel()
-	startChain(t, ownedGenesis(t), 1, 0).expectLevel(0, level.Newest)
+	startChain(t, ownedGenesis(t), 1, 0).expectLevel(0, level.Orders)
 }
 
 // The program of level 1 believes every batch in the log, and this one does not. They agree only while no forgery gets there.
@@ -75,7 +75,7 @@ func TestASnapshotBringsTheLevelToAnOldDiskAndToAnEmptyOne(t *testing.T) {
 	for i, damage := range []func(){putBack, func() { n.wipe(1) }, func() { n.stop(2) }} {
 		damage()
 		n.start(i)
-		n.expectLevel(i, level.Newest)
+		n.expectLevel(i, level.Orders)
 		n.check(n.only(i).Post(n.ctx, n.batchBy(successor))[0].Err)
 		n.expectHistory(i, n.reach(n.tip().Height+1))
 	}
@@ -106,15 +106,15 @@ func TestAGroupThatGoesOnFromOneDiskHasThatDisksLevel(t *testing.T) {
 		goOn func(*network)
 		disk level.Level
 	}{
-		"regroup": {regroup, level.Newest}, "regroup from a backup": {regroup, level.Released},
-		"vouch": {vouch, level.Newest}, "vouch for a backup": {vouch, level.Released},
+		"regroup": {regroup, level.Orders}, "regroup from a backup": {regroup, level.Released},
+		"vouch": {vouch, level.Orders}, "vouch for a backup": {vouch, level.Released},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startStill(t, 3, 0)
 			n.reach(1)
 			putBack := n.backUp(0)
 			n.raiseLevel()
-			n.expectLevel(0, level.Newest)
+			n.expectLevel(0, level.Orders)
 			n.stop(0)
 			n.wipe(1)
 			n.wipe(2)
@@ -125,7 +125,7 @@ func TestAGroupThatGoesOnFromOneDiskHasThatDisksLevel(t *testing.T) {
 			n.expectLevel(0, c.disk)
 			n.raiseLevel()
 			n.mine(n.appointment(operator, 1, successor))
-			n.expectLevel(0, level.Newest)
+			n.expectLevel(0, level.Orders)
 		})
 	}
 }

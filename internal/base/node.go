@@ -141,7 +141,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		MarkNewest: markNewest,
 	})
 	defer m.Close()
-	if m.Level() == level.Newest { // a new chain begins there
+	if m.Level() == level.Orders { // a new chain begins there
 		if err := markNewest(); err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ var (
 //
 //	go test ./internal/base -run none -bench Rush/level=2 -benchtime 1x
 func BenchmarkRush(b *testing.B) {
-	for _, at := range []level.Level{level.Released, level.Newest} {
+	for _, at := range []level.Level{level.Released, level.Orders} {
 		b.Run(fmt.Sprint("level=", at), func(b *testing.B) {
 			defer debug.SetGCPercent(debug.SetGCPercent(50)) // as a node does
 			r := startRush(b, at)
@@ -80,7 +80,7 @@ func startRush(b *testing.B, at level.Level) *rush {
 	}
 	g.Balances = slices.Repeat([]protocol.Amount{100_00}, len(g.Keys))
 	g.BaseBalances = make([]protocol.Amount, len(g.Keys))
-	if at == level.Newest {
+	if at == level.Orders {
 		g.Owner = coldKey.Key()
 	}
 	started := make(chan *Insides, 1)

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
+	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 )
 
@@ -15,7 +16,7 @@ import (
 // limit a queue entry could fall due before the fares that were confirmed ahead of it are posted.
 const hurriedLag = 8
 
-// Upgrade takes a running cluster whose chain has had no appointment to the newest level, and
+// Upgrade takes a running cluster to the newest level, and
 // returns once orders are on. On a development chain it mines the blocks that it has to wait for.
 func (n *Net) Upgrade(ctx context.Context, note func(format string, args ...any)) error {
 	base := client.NewBase(n.file.BaseAPIs(), n.file.Trust(deploy.Base))
@@ -25,11 +26,11 @@ func (n *Net) Upgrade(ctx context.Context, note func(format string, args ...any)
 		return fmt.Errorf("asking whether orders are on: %w", err)
 	}
 	if state.FinalMandate.Epoch > 0 {
-		return nil
+		return n.finalize(ctx) // it may be at level 2
 	}
 	note("An earlier release made this chain. Upgrading it, and turning orders on.")
-	if _, err := admin.Finalize(ctx, n.file); err != nil {
-		return fmt.Errorf("finalizing: %w", err)
+	if err := n.finalize(ctx); err != nil {
+		return err
 	}
 	var mining sync.WaitGroup
 	defer mining.Wait()
@@ -68,4 +69,16 @@ func (n *Net) hurry(ctx context.Context) {
 			_, _ = base.Mine(ctx, tip.Height+1)
 		}
 	}
+}
+
+// finalize asks nothing of a cluster whose levels are raised already.
+func (n *Net) finalize(ctx context.Context) error {
+	cluster := health.Check(ctx, health.Cluster{Layout: &n.file.Layout, Chain: n.file.Chain, Retired: n.file.Revoked, Trust: n.file.Trust})
+	if len(cluster.Unraised()) == 0 {
+		return nil
+	}
+	if _, err := admin.Finalize(ctx, n.file); err != nil {
+		return fmt.Errorf("finalizing: %w", err)
+	}
+	return nil
 }

@@ -21,7 +21,7 @@ var Release = sync.OnceValue(func() string {
 type Group interface {
 	// Level answers at once, with the level as far as the member has applied the log.
 	Level() level.Level
-	// RaiseLevel returns once the group is at [level.Newest].
+	// RaiseLevel returns once the group is at the highest level that its role has.
 	RaiseLevel(context.Context) error
 }
 

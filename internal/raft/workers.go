@@ -86,7 +86,7 @@ func (n *Node) writeBlobs() error {
 
 func (n *Node) pruneFiles() error {
 	return serve(n, n.prunes, func(prune core.Prune) error {
-		if n.config.Level == nil || n.config.Level() == level.Newest {
+		if n.config.Level == nil || n.config.Level() > level.Released {
 			n.store.ReuseSegments(rand.Uint64() | 1)
 		}
 		if err := n.store.Prune(prune.Segment, prune.Index); err != nil {

@@ -96,6 +96,9 @@ func (b *batcher) whileLeading(ctx context.Context, leadershipChanged <-chan str
 			return nil
 		}
 	}
+	if err := b.raiseNewGroup(ctx); err != nil {
+		return err
+	}
 	return b.rounds(ctx, term)
 }
 
@@ -243,7 +246,7 @@ func (b *batcher) everPosted(tip *protocol.Header) protocol.BatchRef {
 
 // replicate commits a command that was planned from a view, and brings that up to date.
 func (b *batcher) replicate(ctx context.Context, view *ordering.View, tip *protocol.Header, command ordering.Command) error {
-	if ordering.NeedsNewestLevel(command) {
+	if ordering.NeedsLevel2(command) {
 		err := b.raiseForAppointment(ctx)
 		if err != nil {
 			return err

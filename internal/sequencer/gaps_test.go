@@ -58,7 +58,7 @@ func TestAnOverloadVoidsNoneOfABusySendersPayments(t *testing.T) {
 
 func TestGapsThatNobodyFillsHoldASenderOnlyForAWhile(t *testing.T) {
 	for name, sign := range signers {
-		for purpose, blocks := range map[ordering.Purpose]int{ordering.Admit: 6, ordering.Collect: 31} {
+		for purpose, blocks := range map[ordering.Purpose]int{ordering.Admit: 31, ordering.Collect: 31} {
 			w, fares := busySender(t, sign, 2*protocol.MaxGaps+2)
 			for i := range protocol.MaxGaps {
 				w.confirm(fares[2*i])
@@ -81,4 +81,60 @@ func TestASenderThatDrawsEachOrderIsNeverHeld(t *testing.T) {
 		fare.Nonce = protocol.NewOrder(w.tip().Height, uint32(i)<<16).Try(0)
 		w.confirm(w.signed(fare))
 	}
+}
+
+// admitOnce shows a fare at a gate, always with the same attempt.
+func (w *world) admitOnce(fare *protocol.Request) protocol.Code {
+	return w.deliver(ordering.Tap{Request: *fare, Attempt: 1, Purpose: ordering.Admit}).Each[0].Failure
+}
+
+// One gate has the even fares, and has sent some. After the fault it is back first, and the other gate has the odd ones.
+func TestAnOutageVoidsNoneOfABusySendersPayments(t *testing.T) {
+	faults := map[string]func(w *world, held *protocol.Request){
+		"the sequencer is dead": func(w *world, _ *protocol.Request) { w.mine(40) },
+		"the gateways are dead": func(w *world, _ *protocol.Request) { w.run(300) },
+		"they come and go": func(w *world, held *protocol.Request) {
+			for range 3 {
+				w.run(40)
+				w.admitOnce(held)
+			}
+		},
+		"one gate is cut off": func(w *world, held *protocol.Request) {
+			for range 20 {
+				w.run(1)
+				w.admitOnce(held)
+			}
+		},
+	}
+	for name, sign := range signers {
+		for story, fault := range faults {
+			for _, sentBefore := range []int{protocol.MaxGaps / 2, protocol.MaxGaps} {
+				w, fares := busySender(t, sign, 2*protocol.MaxGaps+80)
+				for i := range sentBefore {
+					w.admitOnce(fares[2*i])
+				}
+				fault(w, fares[2*sentBefore])
+				w.restart(w.snapshot())
+				w.round()
+				for i := 2 * sentBefore; i < len(fares); i += 2 {
+					w.admitOnce(fares[i])
+				}
+				if i := slices.IndexFunc(fares, func(fare *protocol.Request) bool { return w.admitOnce(fare) != "" }); i >= 0 {
+					t.Errorf("%s, %s after %d fares: fare %d is told %s", name, story, sentBefore, i, w.admitOnce(fares[i]))
+				}
+			}
+		}
+	}
+}
+
+func TestAWithdrawalVoidsNoFareThatIsUnderWay(t *testing.T) {
+	w, fares := busySender(t, (*world).order, 2*protocol.MaxGaps)
+	for i := range protocol.MaxGaps {
+		w.confirm(fares[2*i])
+	}
+	for range 3 {
+		w.nonce++
+		w.tap(w.order(burn, alice, alice, 1))
+	}
+	w.confirm(fares[1])
 }

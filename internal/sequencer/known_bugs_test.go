@@ -8,21 +8,6 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func TestAnOutageVoidsNoneOfABusySendersPayments(t *testing.T) {
-	knownbug.Open(t, "S6")
-	w, fares := busySender(t, (*world).order, 2*protocol.MaxGaps+8)
-	for i := range protocol.MaxGaps {
-		w.confirm(fares[2*i])
-	}
-	w.mine(40) // in which the other gate can send nothing
-	w.restart(w.snapshot())
-	w.round()
-	for i := 2 * protocol.MaxGaps; i < len(fares); i += 2 {
-		w.tap(fares[i])
-	}
-	w.confirm(fares[1])
-}
-
 func TestTheQueueDoesNotPayATryWhoseDeclineARebaseUndid(t *testing.T) {
 	knownbug.Open(t, "J2")
 	w := newWorldWithOrders(t)

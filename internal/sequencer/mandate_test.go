@@ -39,7 +39,7 @@ func (w *world) appoint(sequencer protocol.Signer) *protocol.Tx {
 func TestTheFirstAppointmentTurnsOrdersOnAndShutsNoGate(t *testing.T) {
 	w := newWorld(t)
 	w.run(100)
-	w.apply(ordering.RaiseLevel())
+	w.apply(ordering.RaiseLevel(level.Newest))
 	premature := w.order(pay, alice, bob, 1)
 	w.wantAdmit(premature, firstGate, protocol.TooEarly)
 	tx := w.appoint(w.signer)
@@ -204,7 +204,7 @@ func TestEmptyReplicasFindTheLevelTheKeyAndTheOldAttempts(t *testing.T) {
 			}
 			w.loseDisks(nil)
 			w.run(untilFinal)
-			if w.batcher.Level() != level.Newest {
+			if w.batcher.Level() != level.Orders {
 				t.Fatal("the group is at the released level")
 			}
 			for gate, want := range map[uint64]bool{firstGate: !oldKeyLost, secondGate: false} {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
@@ -107,7 +108,7 @@ func (h *orderHistory) move(withBackups bool) {
 		h.submit(h.request([]protocol.Kind{deposit, burn}[h.IntN(2)], rider, rider, protocol.Amount(1+h.IntN(900))))
 	case percent < 48:
 		if h.IntN(2) == 0 {
-			h.apply(ordering.RaiseLevel())
+			h.apply(ordering.RaiseLevel(level.Newest))
 		}
 		h.Post(h.t.Context(), h.appointment(h.keys[h.IntN(len(h.keys))]).Encoded)
 	case percent < 54: // entries that a rebase will put ahead of the taps

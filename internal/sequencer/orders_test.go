@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -15,6 +16,7 @@ var coldKey = protocol.NewSigner([32]byte{98})
 // newWorldWithOrders is a new chain, 100 blocks in.
 func newWorldWithOrders(t *testing.T) *world {
 	w := newWorldOwnedBy(t, coldKey.Key(), protocol.MinDeadline)
+	w.apply(ordering.RaiseLevel(level.Newest))
 	w.run(100)
 	w.round()
 	return w

@@ -81,7 +81,7 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 		// catch up on. The base chain's checkpoint costs the same however much it is.
 		// But batches that were only signed again are few, and adopting them keeps every position.
 		least, _ := ordering.RebaseClocks(b.params, tip, 0)
-		rewind.InOrder = b.Level() == level.Newest && tip.Inbox.BatchClock >= least
+		rewind.InOrder = b.Level() > level.Released && tip.Inbox.BatchClock >= least
 		signedAgain := rewind.InOrder && !b.neverHeld(tip.Inbox.Batch)
 		rewind.ToCheckpoint = rewind.Keep.Number < tip.Settled.Batch.Number && !signedAgain
 	} else {

@@ -59,6 +59,7 @@ type Config struct {
 	Dir        string
 	ID         raft.ID
 	Members    []raft.Member
+	MemberAPIs map[raft.ID]string
 	PeerListen string
 
 	// Signers reads the private keys. It is called again whenever one is lacking, so a new one needs no restart.

@@ -13,12 +13,12 @@ var edits = []edit{
 	},
 	{
 		promise: 98, bug: "the last release is sent a farewell", test: "internal/raft TestNoFarewellIsSaidAtTheReleasedLevel",
-		file: "internal/raft/farewell.go", from: "n.config.Level() != level.Newest", to: "n.config.Level() > level.Newest",
+		file: "internal/raft/farewell.go", from: "n.config.Level() == level.Released", to: "n.config.Level() < level.Released",
 	},
 
 	{
 		promise: 99, bug: "a node of the last release is no obstacle", test: "internal/deploy/health TestWhatStandsInTheWayOfAnUpgradeAndWhatIsNext",
-		file: "internal/deploy/health/upgrade.go", from: "} else if node.MaxLevel < level.Newest {", to: "} else if false {",
+		file: "internal/deploy/health/upgrade.go", from: "} else if node.MaxLevel < TopLevel(node.role) {", to: "} else if false {",
 	},
 
 	{

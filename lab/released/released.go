@@ -1,4 +1,4 @@
-// Package released builds the last release from this repository's history, for tests of an upgrade.
+// Package released builds earlier releases from this repository's history, for tests of an upgrade.
 package released
 
 import (
@@ -10,8 +10,14 @@ import (
 	"strings"
 )
 
-// Commit is the last release.
-const Commit = "a67a205f1cd9c58840a136ce8d9d8d7890ed28f2"
+// The releases of levels 1 and 2.
+const (
+	Commit       = "a67a205f1cd9c58840a136ce8d9d8d7890ed28f2"
+	Level2Commit = "8ffac2598c412a9925f25e72b928155d85e69936"
+)
+
+// Level2 is the folder, in what [Find] returns, that has the programs of [Level2Commit].
+const Level2 = "level2"
 
 // Variable is the environment variable that names a directory in which [Build] has already run.
 const Variable = "KESTREL_TEST_RELEASED"
@@ -27,8 +33,15 @@ func Find(ctx context.Context, dir string) (string, error) {
 	return dir, Build(ctx, dir)
 }
 
-// Build puts the release's kestrel and gate in dir. The working directory must be in a full clone.
+// Build puts each release's kestrel and gate in dir. The working directory must be in a full clone.
 func Build(ctx context.Context, dir string) error {
+	if err := build(ctx, Commit, dir); err != nil {
+		return err
+	}
+	return build(ctx, Level2Commit, filepath.Join(dir, Level2))
+}
+
+func build(ctx context.Context, commit, dir string) error {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return fmt.Errorf("finding where to build: %w", err)
@@ -44,12 +57,12 @@ func Build(ctx context.Context, dir string) error {
 	}
 	archive := filepath.Join(source, "source.tar")
 	for _, step := range [][]string{
-		{"git", "-C", strings.TrimSpace(string(root)), "archive", "--output", archive, Commit},
+		{"git", "-C", strings.TrimSpace(string(root)), "archive", "--output", archive, commit},
 		{"tar", "-C", source, "-xf", archive},
 		{"go", "-C", source, "build", "-buildvcs=false", endlessDisk, "-o", dir + "/", "./cmd/kestrel", "./examples/gate"},
 	} {
 		if output, err := exec.CommandContext(ctx, step[0], step[1:]...).CombinedOutput(); err != nil {
-			return fmt.Errorf("building the release %s, which takes a full clone: %v: %w\n%s", Commit, step, err, output)
+			return fmt.Errorf("building the release %s, which takes a full clone: %v: %w\n%s", commit, step, err, output)
 		}
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 // Level returns the group's level, as far as this node has applied the log.
 func (s *Service) Level() level.Level { return s.machine.Level() }
 
-// RaiseLevel takes the group to the newest level, and returns once this node has applied that.
+// RaiseLevel takes the group to level 2, and returns once this node has applied that.
 // The caller has made sure that every member's program supports it.
 func (s *Service) RaiseLevel(ctx context.Context) error {
 	result, err := s.group.Commit(ctx, machine.RaiseCommand{}.Encode())

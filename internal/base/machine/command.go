@@ -72,7 +72,7 @@ type AttestCommand struct {
 	Fence         bool     // see ../fence.go
 }
 
-// RaiseCommand takes the group to the newest level.
+// RaiseCommand takes the group to level 2.
 type RaiseCommand struct{}
 
 // Encode returns the entry for the log.
@@ -136,7 +136,7 @@ func (c AttestCommand) Encode() []byte {
 
 // Encode returns the entry for the log.
 func (RaiseCommand) Encode() []byte {
-	raise := &basepb.RaiseLevel{Level: uint32(level.Newest)}
+	raise := &basepb.RaiseLevel{Level: uint32(level.Orders)}
 	return versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_RaiseLevel{RaiseLevel: raise}})
 }
 
@@ -174,7 +174,7 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 }
 
 func decodeRaise(message *basepb.RaiseLevel) (command, error) {
-	if level.Level(message.GetLevel()) != level.Newest {
+	if level.Level(message.GetLevel()) != level.Orders {
 		return nil, fmt.Errorf("this release cannot go to level %d", message.GetLevel())
 	}
 	return RaiseCommand{}, nil

@@ -9,10 +9,10 @@ import (
 // Level returns the group's level, as far as this node has applied the log.
 func (m *Machine) Level() level.Level { return level.Level(m.level.Load()) }
 
-// setLevel marks the directory first. All that only the newest level writes comes from later
+// setLevel marks the directory first. All that only level 2 writes comes from later
 // commands, so no crash leaves any of it in a directory that an older program would open.
 func (m *Machine) setLevel(to level.Level) error {
-	if to == level.Newest && m.markNewest != nil {
+	if to == level.Orders && m.markNewest != nil {
 		if err := m.markNewest(); err != nil {
 			return fmt.Errorf("going to level %d: %w", to, err)
 		}

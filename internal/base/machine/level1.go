@@ -12,7 +12,7 @@ func firstLevel(genesis *protocol.Genesis) level.Level {
 	if genesis.Mandate().Epoch == 0 {
 		return level.Released
 	}
-	return level.Newest
+	return level.Orders
 }
 
 // encodeLevel leaves level 1 out of a snapshot, since its program refuses a field that it does not know.
@@ -27,8 +27,8 @@ func decodeLevel(number uint32) (level.Level, error) {
 	switch number {
 	case 0:
 		return level.Released, nil
-	case uint32(level.Newest):
-		return level.Newest, nil
+	case uint32(level.Orders):
+		return level.Orders, nil
 	}
 	return 0, fmt.Errorf("this release does not know level %d", number)
 }

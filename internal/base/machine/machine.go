@@ -100,7 +100,7 @@ type Config struct {
 	Turn       parallel.Turn // to verify each block, and to settle it
 	Metrics    prometheus.Registerer
 	Dir        string       // the node's directory
-	MarkNewest func() error // marks it, durably, as of the newest level
+	MarkNewest func() error // marks it, durably, as of level 2
 }
 
 // New returns the machine at genesis. It calls halt if it cannot go on, which must end running.
@@ -171,7 +171,7 @@ func (m *Machine) Apply(encoded []byte) any {
 			err = m.attest(c)
 		case RaiseCommand:
 			result = true
-			err = m.setLevel(level.Newest)
+			err = m.setLevel(level.Orders)
 		}
 	}
 	// A damaged page of nullifiers may show as any other error, or as none.

@@ -124,7 +124,7 @@ func (m *Machine) Export(stored io.Reader, to io.Writer) error {
 			head := r.Bytes()
 			r.Fail(s.decodeHead(head))
 			w.Bytes(head)
-			if s.level == level.Newest {
+			if s.level == level.Orders {
 				m.encloseBlocks(r, w)
 			}
 			r.CopyRest(w)

@@ -148,7 +148,7 @@ func (d Debts) Reserve(params *protocol.Params, snapshotAfterBytes int64) uint64
 	claim := uint64(claimBytes + len(protocol.Hash{})*bits.Len64(d.burns+d.Leavers))
 	massExit := claim * min(d.Leavers, uint64(params.Depths.Reorg)*uint64(params.Space.Claims))
 	copies := uint64(raftCopies)
-	if d.Level != level.Newest {
+	if d.Level != level.Orders {
 		copies++
 	}
 	return log + (exitBytes+claim)*d.Leavers + d.batches + copies*(mempool+massExit+d.batches)

@@ -59,7 +59,7 @@ func (m *Machine) shelveBlocks(ctx context.Context) error {
 
 // shelveNext writes the newest block that it can, since that has longest to stay.
 func (m *Machine) shelveNext() (wrote bool, err error) {
-	if m.Level() != level.Newest || m.store.Stager() == nil { // a snapshot of level 1 encloses every block
+	if m.Level() != level.Orders || m.store.Stager() == nil { // a snapshot of level 1 encloses every block
 		return false, nil
 	}
 	before := m.shelver.places()

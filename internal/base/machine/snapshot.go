@@ -84,7 +84,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 
 // noteSnapshot remembers how far a snapshot of this moment lets the store prune. The program of level 1 would take a pruned block for a hole.
 func (m *Machine) noteSnapshot() {
-	if m.Level() == level.Newest {
+	if m.Level() == level.Orders {
 		m.snapshotted = m.chain.Fixed().Height
 	}
 }
@@ -196,14 +196,14 @@ func (m *Machine) readSnapshot(in io.Reader) (snapshot, error) {
 	err := codec.Read(in, func(r *codec.Reader) {
 		r.Fail(s.decodeHead(r.Bytes()))
 		var recent []*protocol.Block
-		if s.level == level.Newest {
+		if s.level == level.Orders {
 			recent = m.readBlocks(r)
 		}
 		if !r.OK() {
 			return
 		}
 		s.paid = nullifiers.Read(r, m.store.Scratch)
-		if s.level == level.Newest {
+		if s.level == level.Orders {
 			s.chain = chain.ReadPacked(r, m.genesis, s.paid, recent, m.workers)
 		} else {
 			s.chain = chain.Read(r, m.genesis, s.paid)

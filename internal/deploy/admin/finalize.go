@@ -51,14 +51,14 @@ func Finalize(ctx context.Context, file *deploy.File) (*Finalized, error) {
 		}
 		done.Levels[role] = cluster.GroupLevel(role)
 		switch {
-		case done.Levels[role] >= level.Newest:
+		case done.Levels[role] >= health.TopLevel(role):
 		case err != nil:
 			done.Remaining = append(done.Remaining, role)
 		default:
 			if err := raise(ctx, file, role, token); err != nil {
 				return nil, fmt.Errorf("raising the level of the %s group, which is safe to try again: %w", role, err)
 			}
-			done.Levels[role] = level.Newest
+			done.Levels[role] = health.TopLevel(role)
 		}
 	}
 	if tokens == 0 {
@@ -73,8 +73,8 @@ func surveyUpgraded(ctx context.Context, file *deploy.File) (*health.Report, err
 	defer cancel()
 	cluster := health.Check(ctx, health.Cluster{Layout: &file.Layout, Chain: file.Chain, Retired: file.Revoked, Trust: file.Trust})
 	if obstacles := cluster.Obstacles(); obstacles != nil {
-		return nil, NotUpgraded.With("every node must support level %d, but %s. Upgrade and start each, or replace and retire it",
-			level.Newest, rpc.Plain(strings.Join(obstacles, "; ")))
+		return nil, NotUpgraded.With("every node must support the new levels, but %s. Upgrade and start each, or replace and retire it",
+			rpc.Plain(strings.Join(obstacles, "; ")))
 	}
 	return cluster, nil
 }

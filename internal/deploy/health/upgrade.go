@@ -39,13 +39,21 @@ func (r *Report) GroupLevel(role string) (highest level.Level) {
 	return highest
 }
 
-// Unraised lists the roles whose groups have not shown the newest level.
+// TopLevel returns the highest level that concerns a role.
+func TopLevel(role string) level.Level {
+	if role == deploy.Sequencer {
+		return level.Newest
+	}
+	return level.Orders
+}
+
+// Unraised lists the roles whose groups have not shown their top level.
 func (r *Report) Unraised() []string {
-	return slices.DeleteFunc([]string{deploy.Base, deploy.Sequencer}, func(role string) bool { return r.GroupLevel(role) >= level.Newest })
+	return slices.DeleteFunc([]string{deploy.Base, deploy.Sequencer}, func(role string) bool { return r.GroupLevel(role) >= TopLevel(role) })
 }
 
 // Obstacles names, each with the reason, the listed nodes and the members that have not
-// shown that they support the newest level. To raise a level could halt any of them.
+// shown that they support their top level. To raise a level could halt any of them.
 func (r *Report) Obstacles() (obstacles []string) {
 	var asked, members []string
 	for _, node := range r.Nodes {
@@ -58,7 +66,7 @@ func (r *Report) Obstacles() (obstacles []string) {
 		}
 		if node.MaxLevel == 0 {
 			obstacles = append(obstacles, fmt.Sprintf("%s cannot be reached (%s)", node.Name, node.Reason))
-		} else if node.MaxLevel < level.Newest {
+		} else if node.MaxLevel < TopLevel(node.role) {
 			obstacles = append(obstacles, fmt.Sprintf("%s supports only level %d", node.Name, node.MaxLevel))
 		}
 	}
@@ -80,6 +88,9 @@ func (r *Report) nextStep() string {
 		}
 	}
 	unraised := slices.DeleteFunc(r.Unraised(), func(role string) bool { return r.GroupLevel(role) == 0 })
+	leadsBelowTop := func(node Node) bool {
+		return node.State == Leading && node.Level == level.Orders && node.role == deploy.Sequencer
+	}
 	switch c := r.Chain; {
 	case old != nil:
 		return "replace the program on " + strings.Join(old, ", ") + ", one at a time"
@@ -87,7 +98,7 @@ func (r *Report) nextStep() string {
 		return ""
 	case c.Mandate.Epoch > c.FinalMandate.Epoch:
 		return fmt.Sprintf("keep `kestrel appoint` running until block %d, when the appointment is final", c.Mandate.Height+protocol.FinalityDepth)
-	case c.Mandate.Epoch > 0:
+	case c.Mandate.Epoch > 0 && !slices.ContainsFunc(r.Nodes, leadsBelowTop):
 		return "" // a group that shows a lower level is replaying its log, or about to raise itself
 	case len(unraised) > 0:
 		return "run `kestrel upgrade finalize`, to raise the level of the " + strings.Join(unraised, " group and the ") + " group"

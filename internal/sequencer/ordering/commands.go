@@ -54,14 +54,7 @@ func (m *Machine) Apply(entry []byte) any {
 	case kindCommand:
 		return m.applyCommand(entry[prefixSize:])
 	case kindRaiseLevel:
-		if len(entry) > prefixSize {
-			return m.halt(errors.New("it names a level"))
-		}
-		if m.level == level.Released {
-			m.level = level.Newest
-			m.moveToStorage()
-		}
-		return nil
+		return m.raiseLevel(entry[prefixSize:])
 	}
 	return m.halt(fmt.Errorf("it is of kind %d", kind))
 }
@@ -103,8 +96,8 @@ func (m *Machine) applyCommand(body []byte) error {
 	if plan.revision != m.revision {
 		return ErrOvertaken
 	}
-	if m.level == level.Released && NeedsNewestLevel(plan.command) {
-		return errNeedsNewestLevel
+	if m.level == level.Released && NeedsLevel2(plan.command) {
+		return errNeedsLevel2
 	}
 	seenBefore := m.seen
 	m.seen = plan.tip // the batches that the command seals are dated by it

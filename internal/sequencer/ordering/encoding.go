@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// FormatVersion numbers the encoding of commands and snapshots. The newest level only adds
+// FormatVersion numbers the encoding of commands and snapshots. A new level only adds
 // kinds and fields to it, each of which stops a program that does not know them.
 const FormatVersion = 6
 
@@ -24,7 +24,7 @@ const (
 	// kindTapsOutOfDate has the same body as kindTaps. Only the released program writes it, when a fallback may have
 	// paid any request. A collect that cannot be confirmed then gets protocol.Unavailable.
 	kindTapsOutOfDate byte = 3
-	// kindRaiseLevel has no body.
+	// kindRaiseLevel has the level in one byte, or no body for level 2.
 	kindRaiseLevel byte = 4
 	// kindTapsCrowded has the same body as kindPackedTaps. See Pack.
 	kindTapsCrowded byte = 5

@@ -7,10 +7,10 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-var errNeedsNewestLevel = errors.New("the command needs the newest level")
+var errNeedsLevel2 = errors.New("the command needs level 2")
 
-// NeedsNewestLevel reports whether a command has a field at which the released program would halt.
-func NeedsNewestLevel(command Command) bool {
+// NeedsLevel2 reports whether a command has a field at which the released program would halt.
+func NeedsLevel2(command Command) bool {
 	switch c := command.(type) {
 	case *Step:
 		return c.OrdersFrom != 0

@@ -24,6 +24,9 @@ func TestTheReleasedLevelDoesAndWritesWhatTheReleasedProgramDid(t *testing.T) {
 	}
 	for _, path := range paths {
 		h := &history{t: t, genesis: scenario.Genesis(scenario.Crowd(3), scenario.WithFees(1, 3, 50)), shrunk: strings.Contains(path, "shrunk")}
+		if strings.Contains(path, "level2") { // 8ffac259 ran it, and it ends with a full window
+			h.genesis = scenario.Genesis(scenario.Crowd(3), scenario.WithFees(1, 3, 50), scenario.WithOwner)
+		}
 		machine := h.newMachine()
 		file, err := os.Open(path)
 		h.check(err)

@@ -17,7 +17,7 @@ const usualPackedSize = 100
 
 var errBadPacking = errors.New("a group of packed taps is malformed")
 
-// Pack is [Order] at the newest level, in about half the bytes. A leader says that it is crowded if its backlog holds all the
+// Pack is [Order] from level 2 on, in about half the bytes. A leader says that it is crowded if its backlog holds all the
 // declines that it has room for. A try that would add one then gets protocol.BacklogFull, and every other tap is judged as ever.
 func Pack(genesis *account.Genesis, taps []Tap, now protocol.Height, crowded bool) []byte {
 	kind := kindPackedTaps

@@ -18,7 +18,7 @@ import (
 // snapshot is the machine at one moment. It shares only what never changes. The unsafe state is
 // left out, since it follows from the rest.
 //
-// At the newest level it is encoded as its blobs, an orderingpb.SnapshotHead with its length, the finalized state, the
+// From level 2 on it is encoded as its blobs, an orderingpb.SnapshotHead with its length, the finalized state, the
 // books of failures, and what names the blobs. So its own size does not depend on how much is not final,
 // nor on the number of accounts: see savedState.
 type snapshot struct {
@@ -39,7 +39,7 @@ type snapshot struct {
 
 	// This is only for the released level,
 	executed entryRuns
-	// and these for the newest.
+	// and these for later ones.
 	withheld func(*codec.Writer)
 	liveGaps func(*codec.Writer)
 }
@@ -80,7 +80,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	}
 	s.open.effects = m.encodeEffects(m.EndOf(m.Head()), m.unsafeState.Position())
 	s.withheld = m.withheld.capture()
-	s.liveGaps = m.liveGaps.capture()
+	s.liveGaps = m.liveGaps.capture(m.level)
 	return s.write
 }
 
@@ -232,7 +232,7 @@ func (m *Machine) restore(r *namedReader) (rest named) {
 	m.attempts.unposted.storage = &m.storage
 	m.readBooks(r.Reader)
 	m.withheld.read(r.Reader)
-	m.liveGaps.read(r.Reader)
+	m.liveGaps.read(r.Reader, m.level)
 	return m.readNaming(r, head)
 }
 

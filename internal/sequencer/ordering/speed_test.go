@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
@@ -65,7 +66,7 @@ func BenchmarkOrder(b *testing.B) {
 func BenchmarkStages(b *testing.B) {
 	genesis := scenario.Genesis(scenario.Crowd(4_000_000), scenario.WithOwner)
 	m := ordering.New(genesis, ordering.Holding(scenario.Operator), parallel.Serial, ordering.Audit{Later: ordering.AtOnce, Run: parallel.EveryCore()})
-	m.Apply(ordering.RaiseLevel())
+	m.Apply(ordering.RaiseLevel(level.Newest))
 	orders := make([]uint32, len(genesis.Keys))
 	taps := make([]ordering.Tap, tapsPerCommand)
 	var prepared ordering.Prepared

@@ -37,7 +37,7 @@ func (m *Machine) keeper() blob.Keeper {
 
 func (m *Machine) keep(data []byte) blob.Blob { return m.keeper()(data) }
 
-// moveToStorage does, as the level rises, what the newest level would have done all along.
+// moveToStorage does, as the level rises, what level 2 would have done all along.
 func (m *Machine) moveToStorage() {
 	move := func(held blob.Blob) blob.Blob {
 		data, _ := blob.All(held) // it is in memory

@@ -145,7 +145,7 @@ func TestTheAttemptThatPaidIsNeverSimplySpentWhileItsTicketLives(t *testing.T) {
 		}
 		for i := range count {
 			if i == raiseAt {
-				m.Apply(ordering.RaiseLevel())
+				m.Apply(ordering.RaiseLevel(level.Newest))
 			}
 			admit(i, 1, protocol.Height(i))
 		}

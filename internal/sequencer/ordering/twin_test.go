@@ -177,7 +177,7 @@ func (h *history) restoreTwin() {
 func (h *history) nextEntry() []byte {
 	view := h.live.View()
 	if len(h.log) > 100 && h.IntN(50) == 0 {
-		return ordering.RaiseLevel()
+		return ordering.RaiseLevel(level.Orders + level.Level(len(h.log)%2))
 	}
 	var command ordering.Command
 	switch percent := h.IntN(100); {
@@ -244,7 +244,7 @@ func (h *history) someTaps() []ordering.Tap {
 func (h *history) taps(clock protocol.Height) []byte {
 	taps := h.someTaps()
 	packing := -1
-	if h.live.Level() == level.Newest {
+	if h.live.Level() > level.Released {
 		packing = h.IntN(5)
 	}
 	now := clock + oneOf[protocol.Height](h.Rand, 0, 1, 2)
@@ -287,7 +287,7 @@ func (h *history) step(view *ordering.View) *ordering.Step {
 	step.Header.Height = h.eligible + oneOf(h.Rand, protocol.FinalityDepth, h.genesis.Params.Deadline)
 	step.Header.Queue.Length = protocol.QueueIndex(len(h.queue))
 	step.Posted = h.held(view)
-	if h.live.Level() == level.Newest && h.ordersFrom == 0 {
+	if h.live.Level() > level.Released && h.ordersFrom == 0 {
 		h.ordersFrom = h.eligible + 2
 	}
 	if h.ordersFrom <= step.Through+1 {
