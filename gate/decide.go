@@ -76,11 +76,9 @@ func (p past) refusal(payment *protocol.Request, height protocol.Height) protoco
 // isTicketsFault reports whether an operator that is in good health would put a ticket off in this way. One that
 // calls a ticket too early, though its account is open and the chain has reached its dates, has fallen behind.
 // heard is a height that the gate was told, for its own count may run ahead.
-func isTicketsFault(putOff protocol.Code, payment *protocol.Request, hasPass bool, heard protocol.Height) bool {
-	if putOff == protocol.TooEarly {
-		return !hasPass || payment.Expiry > heard+protocol.DefaultLifetime || isOrderAbove(payment, heard+newsLag)
-	}
-	return putOff == protocol.Busy || putOff == protocol.BacklogFull
+func isTicketsFault(outcome error, payment *protocol.Request, hasPass bool, heard protocol.Height) bool {
+	isEarly := !hasPass || payment.Expiry > heard+protocol.DefaultLifetime || isOrderAbove(payment, heard+newsLag)
+	return protocol.IsPutOff(outcome) || protocol.PutOffWith(outcome) == protocol.TooEarly && isEarly
 }
 
 func isOrderAbove(payment *protocol.Request, height protocol.Height) bool {

@@ -6,7 +6,7 @@
 // from a [Bulletin], which any number of gates in a process may share, and it hands its journal to
 // the agency's [Office]. It starts, and goes on, with no network.
 //
-// Every path keeps three rules (journal/decisions/335):
+// Every path keeps three rules (journal/decisions/335 and 336):
 //
 //  1. A charge ends in one passage or one refund, and a debt needs a passage. So [Passed] is written
 //     when, and only when, the barrier or the page has the verdict. Until then the same ticket gets

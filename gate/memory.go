@@ -37,6 +37,7 @@ type opening struct {
 	order  fingerprint
 	expiry protocol.Height
 	since  int64
+	void   bool // the operator has since refused its fare, as when another gate has had the passage
 }
 
 type unsettledFare struct {
@@ -95,6 +96,10 @@ func (m *memory) apply(e *entry, at place) {
 	case Passed:
 		delete(m.unpassed, e.ID)
 	case Settled:
+		if o, found := m.unpassed[e.ID]; found && e.Code != "" {
+			o.void = true // it stays, since a page may yet say that it opened
+			m.unpassed[e.ID] = o
+		}
 		m.release(e.ID)
 	}
 }
@@ -118,7 +123,7 @@ func (m *memory) pastOf(id protocol.Hash, payment *protocol.Request) past {
 	_, unsettled := m.unsettled[id]
 	found := past{opened: used || unsettled}
 	for _, o := range m.unpassed { // there are few: one for each verdict that was lost
-		if o.order == order {
+		if o.order == order && !o.void {
 			found.unpassed = &o
 			_, found.atRisk = m.unsettled[o.id]
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -129,6 +130,8 @@ func TestNothingInATicketOpensAGateAtRisk(t *testing.T) {
 		{protocol.TooEarly, func(p *protocol.Request) { p.Expiry += 40 }, protocol.TooEarly},
 		{protocol.Busy.PutOff(), func(*protocol.Request) {}, protocol.Busy},
 		{protocol.BacklogFull.PutOff(), func(*protocol.Request) {}, protocol.BacklogFull},
+		{protocol.OutcomeUnknown.PutOff(), func(*protocol.Request) {}, protocol.OutcomeUnknown},
+		{protocol.TooEarly.PutOff(), func(*protocol.Request) {}, protocol.TooEarly},
 		{protocol.OutcomeUnknown, func(p *protocol.Request) { p.Expiry = firstHeight }, ShortTicket},
 		{protocol.TooEarly, func(*protocol.Request) {}, atRisk}, // it is the operator that is behind
 	} {
@@ -175,5 +178,50 @@ func TestUncoveredFaresKeepNoOthersBack(t *testing.T) {
 		})
 		time.Sleep(15 * time.Minute)
 		w.expectCharges(1)
+	})
+}
+
+// N1150.
+func TestALostVerdictIsNotGivenAgainOnceAnotherGateHasOpened(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		g := w.start(dir)
+		w.with(func() { w.down = true })
+		r := w.ride(0)
+		if lost := g.post(w.Context(), "scan?scan=a", r.textAt(time.Now())); !lost.AtRisk {
+			w.Fatalf("the first verdict is %+v", lost)
+		}
+		w.with(func() { w.down = false })
+		w.newGate().expect(r, confirmed)
+		time.Sleep(time.Minute)
+		g.expect(r, protocol.AlreadyUsed)
+		_ = g.stop()
+		w.start(dir).expect(r, protocol.AlreadyUsed)
+	})
+}
+
+func TestAGateThatDiesAsItsBarrierMovesOpensNoSecondTime(t *testing.T) {
+	knownbug.Open(t, "N661")
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		g := w.start(dir)
+		r := w.ride(0)
+		var cut FS
+		g.Show(r.textAt(time.Now()), func(Verdict) { cut = dir.Synced() }) // she goes through
+		_ = g.stop()
+		w.start(cut).expect(r, protocol.AlreadyUsed)
+	})
+}
+
+func TestAPageThatOutlivesItsGateReportsThePassage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		g := w.start(dir)
+		r := w.ride(0)
+		verdict := g.post(w.Context(), "scan?scan=a", r.textAt(time.Now()))
+		_ = g.stop()
+		g = w.start(dir.Synced())
+		g.post(w.Context(), "passed", verdict.ID.String())
+		g.expect(r, protocol.AlreadyUsed)
 	})
 }

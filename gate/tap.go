@@ -115,7 +115,7 @@ func (t *tap) judge() (Verdict, error) {
 		return staysShut(t.ID, answer), t.note(Declined, answer)
 	}
 	putOff := protocol.PutOffWith(outcome)
-	if isTicketsFault(putOff, &t.Payment, t.pass != nil, g.config.Bulletin.heardHeight()) {
+	if isTicketsFault(outcome, &t.Payment, t.pass != nil, g.config.Bulletin.heardHeight()) {
 		return staysShut(t.ID, putOff), t.note(Shut, putOff)
 	}
 	if putOff == "" && checkDates(&t.Payment, height) == "" { // no other ticket's fate says anything of the next rider's

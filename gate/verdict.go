@@ -52,6 +52,8 @@ func advice(code protocol.Code) string {
 		return "That ticket is not valid yet. Wait for a first top-up to arrive, or check the phone's clock."
 	case protocol.Expired, protocol.TooOld, ShortTicket:
 		return "That ticket is not valid now. Check the phone's clock, and make a new one."
+	case protocol.OutcomeUnknown:
+		return "That code may have been used. Open the wallet with a signal, and start a new ride."
 	case protocol.Busy:
 		return "One moment."
 	case NoPass:

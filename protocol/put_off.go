@@ -5,15 +5,22 @@ import "errors"
 // putOffDetail is the one explanation of an error that is stable.
 const putOffDetail = "only this request must wait"
 
-// PutOff returns a "try again" that is due to one request, from a sequencer that is judging others as ever.
+// PutOff returns a "try again" or an "unknown" that is due to one request, from a sequencer that is judging others as ever.
 func (c Code) PutOff() error { return &Error{Code: c, Detail: putOffDetail} }
 
-// PutOffWith returns the code with which a working sequencer put a request off, or nothing if err tells of no such answer.
-// It says nothing of whether the request took effect: [CodeOf] does.
+// IsPutOff reports whether err tells of an answer that [Code.PutOff] made.
+func IsPutOff(err error) bool { return putOffCode(err) != "" }
+
+// PutOffWith returns the code of such an answer, or [TooEarly], which is always about one request, though the fault may be
+// the sequencer's. For any other it returns nothing. It does not say whether the request took effect: [CodeOf] does.
 func PutOffWith(err error) Code {
 	if errors.Is(err, TooEarly) {
 		return TooEarly
 	}
+	return putOffCode(err)
+}
+
+func putOffCode(err error) Code {
 	if detailed, ok := errors.AsType[*Error](err); ok && detailed.Detail == putOffDetail {
 		return detailed.Code
 	}

@@ -38,8 +38,10 @@ type barrier struct {
 	verdicts *json.Decoder
 }
 
-func (a agency) startGate(data string) *barrier {
-	b := &barrier{agency: a, process: a.command("gate --json --patience 5s --agency %s --data %s", a.file, data)}
+func (a agency) startGate(data string) *barrier { return a.startGateWith("5s", data) }
+
+func (a agency) startGateWith(patience, data string) *barrier {
+	b := &barrier{agency: a, process: a.command("gate --json --patience %s --agency %s --data %s", patience, a.file, data)}
 	b.process.Stdin = nil
 	var err error
 	b.scanner, err = b.process.StdinPipe()

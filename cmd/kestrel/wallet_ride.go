@@ -12,11 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	passTimeout = 5 * time.Second
-	// rideMargin lowers a ticket's expiry, since a gate takes one that is only 40 blocks high, and its own count may be behind (journal/bugs/N662).
-	rideMargin protocol.Height = 256
-)
+const passTimeout = 5 * time.Second
 
 func (a *app) rideCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -47,7 +43,7 @@ func (a *app) rideCommand() *cobra.Command {
 		if err != nil {
 			return err // as it is: it says who was silent
 		}
-		expiry := terms.Height + protocol.DefaultLifetime - rideMargin
+		expiry := terms.Height + protocol.RideLifetime
 		signed, err := r.SignOnly(ctx, signer, wallet.Purchase{Kind: protocol.KindPay, To: agency.Payee, Amount: agency.Fare, New: true, Expiry: &expiry})
 		if err != nil {
 			return err // as it is: it says what to do

@@ -33,3 +33,57 @@ func TestRidersWhoArePutOffKeepNoFareAtALostSite(t *testing.T) {
 		}
 	}
 }
+
+// G3.
+func TestATapThatWasPutOffSaysSoWhateverFollows(t *testing.T) {
+	for name, first := range map[string]Answer{
+		"too early":     {Err: protocol.TooEarly},
+		"a busy sender": {Err: protocol.Busy.PutOff()},
+		"in doubt":      {Err: protocol.OutcomeUnknown.PutOff()},
+		"looked up":     {Err: protocol.OutcomeUnknown.PutOff(), Interim: true},
+	} {
+		for _, later := range []error{nil, protocol.Busy, protocol.OutcomeUnknown} {
+			s := newScript("first", "standby")
+			tap := s.add(400 * ms)
+			sent := s.take()[0]
+			first.Tag = sent.Tag
+			s.Answered(sent.Line, first, s.now)
+			s.act()
+			for range 40 {
+				s.wait(10 * ms)
+				if later != nil {
+					s.answer(later, s.take()...)
+				}
+			}
+			if protocol.PutOffWith(tap.Err) != protocol.CodeOf(first.Err) {
+				t.Errorf("%s, and then %v: it ends with %v", name, later, tap.Err)
+			}
+		}
+	}
+}
+
+func TestTheAnswerAfterAnInterimOneCounts(t *testing.T) {
+	s := newScript("only")
+	tap := s.add(400 * ms)
+	sent := s.take()[0]
+	s.Answered(sent.Line, Answer{Tag: sent.Tag, Err: protocol.OutcomeUnknown.PutOff(), Interim: true}, s.now)
+	s.wait(300 * ms)
+	s.Answered(sent.Line, Answer{Tag: sent.Tag, Position: 7, LookedUp: true}, s.now)
+	if tap.Err != nil || tap.Position != 7 {
+		t.Errorf("it ends at position %d, with %v", tap.Position, tap.Err)
+	}
+}
+
+func TestNoRunOfTicketsThatArePutOffLosesALine(t *testing.T) {
+	s := newScript("only")
+	for range 20 {
+		s.add(400 * ms)
+		for range 40 {
+			s.answer(protocol.OutcomeUnknown.PutOff(), s.take()...)
+			s.wait(10 * ms)
+		}
+	}
+	if s.lines[0].lostAt() <= s.now {
+		t.Error("the line is lost, though it has answered every tap")
+	}
+}

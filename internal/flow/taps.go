@@ -271,6 +271,7 @@ type Answer struct {
 	Position protocol.Position
 	Err      error
 	LookedUp bool
+	Interim  bool
 	Height   protocol.Height
 }
 
@@ -279,7 +280,10 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	l.hear(now)
 	m.judge(l, a, now)
 	t := l.copies.tapWith(a.Tag)
-	if t == nil {
+	if t != nil && protocol.PutOffWith(a.Err) != "" {
+		t.heldBack = a.Err
+	}
+	if t == nil || a.Interim {
 		return
 	}
 	m.dropCopy(t, l)
@@ -293,9 +297,6 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	switch {
 	case a.Err != nil && code.Class() != protocol.Refused:
 		t.Err = protocol.LessCertain(t.Err, a.Err)
-		if protocol.PutOffWith(a.Err) != "" {
-			t.heldBack = a.Err
-		}
 	case a.Err != nil && a.Tag <= t.raised:
 		// It may be from before the sequencer lost its disks, and the copy with the later height be executed.
 	case code == protocol.WrongChain && t.inDoubt():
@@ -323,6 +324,12 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 // judge takes in what an answer says of its line, and of the operator.
 func (m *Machine) judge(l *Line, a Answer, now Time) {
 	sentAt := Time(min(a.Tag, uint64(now)))
+	if protocol.IsPutOff(a.Err) { // another gateway may do better, but no rider's tickets must add up to a lost line
+		m.served(l, now)
+	}
+	if a.Interim {
+		return
+	}
 	switch protocol.CodeOf(a.Err) {
 	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind,
 		protocol.BadSignature, protocol.NoPayerProof, protocol.BadPayerProof:

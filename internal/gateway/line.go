@@ -18,7 +18,7 @@ import (
 
 const (
 	// wrappingSize is the most that Protocol Buffers and a TLS record add to a request.
-	wrappingSize = 52
+	wrappingSize = 54
 	// A flush is a system call, so a crowd of them is shared among the cores. Waking one costs as much as
 	// several flushes. Whoever has the answers does only a few itself, since the next answers wait for it.
 	flushesPerCore = 64
@@ -163,7 +163,7 @@ func (l *line) Closed() { l.hangUp() }
 
 func (l *line) send(a answer) {
 	l.write(a)
-	<-l.open
+	l.sent(a)
 }
 
 // write never waits for the gate.

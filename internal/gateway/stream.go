@@ -37,6 +37,7 @@ type answer struct {
 	position   protocol.Position
 	err        error
 	lookedUp   bool
+	interim    bool            // the request stays unanswered
 	resendWith protocol.Height // as in tap
 	gateways   []*kestrelv1.GatewayAddress
 }
@@ -46,6 +47,7 @@ func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 	into.Position = uint64(a.position)
 	into.Failure = rpc.Failure(a.err)
 	into.LookedUp = a.lookedUp
+	into.Interim = a.interim
 	into.Height = uint64(a.resendWith)
 	into.Gateways = a.gateways
 	return into
@@ -57,6 +59,13 @@ func (g *gateway) newStream(ctx context.Context, from listener.Caller, l *line, 
 		gateway: g,
 		open:    make(chan struct{}, maxOpenTaps),
 		deliver: deliver,
+	}
+}
+
+// sent takes in that an answer is on its way.
+func (s *stream) sent(a answer) {
+	if !a.interim {
+		<-s.open
 	}
 }
 
@@ -213,7 +222,7 @@ func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 	var response kestrelv1.TapResponse
 	send := func(a answer) error {
 		err := wire.Send(a.describe(&response))
-		<-s.open
+		s.sent(a)
 		return err // as it is: it is Connect's own, and goes back to Connect
 	}
 	var result error

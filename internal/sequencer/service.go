@@ -68,6 +68,7 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 		response.Height = uint64(s.height())
 		progress, _ := s.progress.get()
 		response.Orders = progress.Orders
+		response.DoubtsThrough = uint64(progress.DoubtsThrough)
 		response.UnheardMs = uint64(heard.since().Milliseconds())
 		response.RestUs = uint64(min(time.Duration(s.gateways.Load())*restPerGateway, longestRest).Microseconds())
 		if s.Level() > level.Released {

@@ -33,6 +33,7 @@ func Request(message flow.Message, now flow.Time) *kestrelv1.TapRequest {
 		request.TimeLeftMs = uint32(min(max((t.Deadline-now).Milliseconds(), 1), math.MaxUint32))
 		if t.Admit {
 			request.Purpose = kestrelv1.Purpose_PURPOSE_ADMIT
+			request.WantsInterim = true
 		}
 	}
 	return request
@@ -45,6 +46,7 @@ func Answer(response *kestrelv1.TapResponse) flow.Answer {
 		Position: protocol.Position(response.GetPosition()),
 		Err:      rpc.Err(response.GetFailure()),
 		LookedUp: response.GetLookedUp(),
+		Interim:  response.GetInterim(),
 		Height:   protocol.Height(response.GetHeight()),
 	}
 }

@@ -53,7 +53,9 @@ type Progress struct {
 	HeldUntil protocol.Height
 	// Fence is the number of a batch that must first be beyond the reach of a reorg, or 0. See losses.
 	Fence uint64
-	Key   protocol.Key // that the machine signs with
+	// DoubtsThrough is the last expiry of any request whose answer may have been lost, or 0.
+	DoubtsThrough protocol.Height
+	Key           protocol.Key // that the machine signs with
 	// Orders says that the clock has reached the height from which orders run.
 	Orders bool
 	// UnpostedDeclines counts the failed tries that were never posted.
@@ -71,6 +73,7 @@ func (m *Machine) Progress(posted protocol.BatchRef) Progress {
 		Key:       m.key,
 		Orders:    m.ordersRun(),
 
+		DoubtsThrough:    m.losses.lastExpiry,
 		UnpostedDeclines: len(m.openFailed.tries),
 	}
 	unposted := m.after(posted)

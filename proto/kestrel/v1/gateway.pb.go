@@ -90,6 +90,7 @@ type TapRequest struct {
 	// this copy. 0 means that it does not say.
 	TimeLeftMs    uint32 `protobuf:"varint,6,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
 	ListGateways  bool   `protobuf:"varint,7,opt,name=list_gateways,json=listGateways,proto3" json:"list_gateways,omitempty"` // in a ping: asks for TapResponse.gateways
+	WantsInterim  bool   `protobuf:"varint,8,opt,name=wants_interim,json=wantsInterim,proto3" json:"wants_interim,omitempty"` // in an admit: the sender understands TapResponse.interim
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +174,13 @@ func (x *TapRequest) GetListGateways() bool {
 	return false
 }
 
+func (x *TapRequest) GetWantsInterim() bool {
+	if x != nil {
+		return x.WantsInterim
+	}
+	return false
+}
+
 type TapResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Tag      uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -184,7 +192,10 @@ type TapResponse struct {
 	// collect only if it is sent again with this height. Otherwise 0.
 	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	// The cluster's gateways, in the answer to a ping that asked. A gate reads the first 64.
-	Gateways      []*GatewayAddress `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Gateways []*GatewayAddress `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// This is not the answer, which follows with the same tag. The sequencer has found this admit's nonce
+	// used, and the gateway is asking who used it. So however long that takes, it is no outage.
+	Interim       bool `protobuf:"varint,7,opt,name=interim,proto3" json:"interim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +270,13 @@ func (x *TapResponse) GetGateways() []*GatewayAddress {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *TapResponse) GetInterim() bool {
+	if x != nil {
+		return x.Interim
+	}
+	return false
 }
 
 type GatewayAddress struct {
@@ -1013,7 +1031,7 @@ var File_kestrel_v1_gateway_proto protoreflect.FileDescriptor
 const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/gateway.proto\x12\n" +
-	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\xe0\x01\n" +
+	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\x85\x02\n" +
 	"\n" +
 	"TapRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
@@ -1023,14 +1041,16 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_left_ms\x18\x06 \x01(\rR\n" +
 	"timeLeftMs\x12#\n" +
-	"\rlist_gateways\x18\a \x01(\bR\flistGateways\"\xd7\x01\n" +
+	"\rlist_gateways\x18\a \x01(\bR\flistGateways\x12#\n" +
+	"\rwants_interim\x18\b \x01(\bR\fwantsInterim\"\xf1\x01\n" +
 	"\vTapResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1b\n" +
 	"\tlooked_up\x18\x04 \x01(\bR\blookedUp\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x126\n" +
-	"\bgateways\x18\x06 \x03(\v2\x1a.kestrel.v1.GatewayAddressR\bgateways\">\n" +
+	"\bgateways\x18\x06 \x03(\v2\x1a.kestrel.v1.GatewayAddressR\bgateways\x12\x18\n" +
+	"\ainterim\x18\a \x01(\bR\ainterim\">\n" +
 	"\x0eGatewayAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\"\xa9\x01\n" +

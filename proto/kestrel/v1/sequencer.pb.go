@@ -179,7 +179,9 @@ type OrderResponse struct {
 	RestUs uint64 `protobuf:"varint,6,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
 	Orders bool   `protobuf:"varint,7,opt,name=orders,proto3" json:"orders,omitempty"` // as in GetTermsResponse
 	// How long this connection has been open, by the replica's clock. 0 at the released level.
-	ClockMs       int64 `protobuf:"varint,8,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,8,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// The last expiry of the requests that it doubts, since it has lost records. 0 if it never has.
+	DoubtsThrough uint64 `protobuf:"varint,9,opt,name=doubts_through,json=doubtsThrough,proto3" json:"doubts_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *OrderResponse) GetOrders() bool {
 func (x *OrderResponse) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *OrderResponse) GetDoubtsThrough() uint64 {
+	if x != nil {
+		return x.DoubtsThrough
 	}
 	return 0
 }
@@ -616,7 +625,7 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\fOrderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\fR\brequests\x12!\n" +
-	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\xf6\x01\n" +
+	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\x9d\x02\n" +
 	"\rOrderResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.kestrel.v1.VerdictsR\bverdicts\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -626,7 +635,8 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"unheard_ms\x18\x05 \x01(\x04R\tunheardMs\x12\x17\n" +
 	"\arest_us\x18\x06 \x01(\x04R\x06restUs\x12\x16\n" +
 	"\x06orders\x18\a \x01(\bR\x06orders\x12\x19\n" +
-	"\bclock_ms\x18\b \x01(\x03R\aclockMs\"\xe2\x05\n" +
+	"\bclock_ms\x18\b \x01(\x03R\aclockMs\x12%\n" +
+	"\x0edoubts_through\x18\t \x01(\x04R\rdoubtsThrough\"\xe2\x05\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1c\n" +

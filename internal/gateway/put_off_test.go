@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// G3.
+func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
+	const height = 1000
+	alone := func(code protocol.Code) *kestrelv1.Verdicts {
+		return &kestrelv1.Verdicts{Failures: map[uint32]string{0: string(code)}, ForgottenBelow: 1}
+	}
+	all := func(code protocol.Code) *kestrelv1.Verdicts { return &kestrelv1.Verdicts{Failure: string(code)} }
+	for name, c := range map[string]struct {
+		said                          *kestrelv1.Verdicts
+		doubtsThrough                 protocol.Height
+		late, orders, putOff, interim bool
+	}{
+		"a busy sender":                   {said: alone(protocol.Busy), putOff: true},
+		"a tap that waited too long":      {said: alone(protocol.Busy), late: true},
+		"an overload":                     {said: all(protocol.Busy)},
+		"no room for a decline":           {said: alone(protocol.BacklogFull), putOff: true},
+		"a full backlog":                  {said: all(protocol.BacklogFull)},
+		"a sequencer that is out of date": {said: alone(protocol.Unavailable)},
+		"a lost commit":                   {said: all(protocol.OutcomeUnknown)},
+		"an old ticket in doubt":          {said: alone(protocol.OutcomeUnknown), doubtsThrough: height + protocol.RideLifetime - 1, putOff: true},
+		"every ticket in doubt":           {said: alone(protocol.OutcomeUnknown), doubtsThrough: height + protocol.RideLifetime},
+		"a try before orders are on":      {said: alone(protocol.TooEarly), putOff: true},
+		"a sequencer that may be behind":  {said: alone(protocol.TooEarly), orders: true},
+		"a used nonce, and no follower":   {said: alone(protocol.NonceUsed), putOff: true, interim: true},
+	} {
+		u := &uplink{height: height, doubtsThrough: c.doubtsThrough}
+		u.orders.Store(c.orders)
+		u.lookUpDuplicate = func(t *tap, _ protocol.Position) { t.reply(0, noVerdictOn(t)) }
+		var told error
+		interim := false
+		sent := &tap{deadline: time.Now().Add(time.Hour), reply: func(_ protocol.Position, err error) { told = rpc.Err(rpc.Failure(err)) }}
+		sent.sendInterim = func(a answer) { interim = a.interim && protocol.IsPutOff(a.err) && told == nil }
+		sent.Purpose = ordering.Admit
+		sent.Request.Nonce = protocol.NewOrder(height, 1).Try(0)
+		if c.late {
+			sent.deadline = time.Time{}
+		}
+		u.answer(sent, 0, c.said)
+		if told == nil || protocol.IsPutOff(told) != c.putOff || interim != c.interim {
+			t.Errorf("%s: the gate is told %v, with an interim answer %v", name, told, interim)
+		}
+	}
+}
