@@ -38,9 +38,13 @@ type BulletinConfig struct {
 type Bulletin struct {
 	config BulletinConfig
 	agency atomic.Pointer[Agency]
+	// isAtOdds is set while the office gives no standing that goes with this file, as when it has been restored.
+	isAtOdds atomic.Bool
 
 	changing sync.Mutex // held, before mu, by whoever changes what follows
 	store    standingStore
+	stamp    stamp     // of the office's last update
+	asked    time.Time // when that was asked for, if since the start
 
 	mu       sync.RWMutex
 	terms    map[string][]byte // the files that it has gone by, by their names in Dir
@@ -120,13 +124,18 @@ func (b *Bulletin) heightIsOlder(now time.Time, blocks time.Duration) bool {
 func (b *Bulletin) noteHeight(now time.Time, height protocol.Height) {
 	b.changing.Lock()
 	defer b.changing.Unlock()
+	if err := b.takeHeight(now, height); err != nil {
+		b.config.Log.Warn("the height could not be stored", "error", err)
+	}
+}
+
+func (b *Bulletin) takeHeight(now time.Time, height protocol.Height) error {
 	unchanged := &Update{Chain: b.Agency().Chain, Time: now, Height: min(height, protocol.MaxOrderHeight), From: b.edition, To: b.edition}
 	if b.edition != 0 {
 		unchanged.Size = uint32(len(b.standing))
 	}
-	if err := b.take(unchanged); err != nil {
-		b.config.Log.Warn("the height could not be stored", "error", err)
-	}
+	b.apply(unchanged)
+	return b.store.save(unchanged, b.standing)
 }
 
 // Run calls Refresh every few blocks, until ctx ends.
@@ -147,8 +156,10 @@ func (b *Bulletin) Refresh(ctx context.Context) error {
 	b.mu.RLock()
 	edition := b.edition
 	b.mu.RUnlock()
+	asked := b.config.Now()
 	signed, err := b.config.Office.Standing(ctx, edition)
 	if err != nil {
+		b.isAtOdds.Store(true)
 		_ = b.refreshFile(ctx) // an office that has no standing yet may have new terms. If it is down, err says so
 		return err
 	}
@@ -156,36 +167,29 @@ func (b *Bulletin) Refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = b.takeIfNewer(update)
+	b.isAtOdds.Store(update.Serial < b.Agency().Serial)
+	err = b.takeIfNewer(update, asked)
 	if update.Serial > b.Agency().Serial {
 		err = errors.Join(err, b.refreshFile(ctx))
 	}
 	return err
 }
 
-func (b *Bulletin) takeIfNewer(update *Update) error {
-	b.changing.Lock()
-	defer b.changing.Unlock()
-	// A time that has yet to come was some clock's mistake, and must not keep out all that follows.
-	isOlder := update.Time.Before(b.heightAt) && b.heightAt.Before(b.config.Now().Add(MaxCodeAge))
-	if isOlder || update.From != 0 && update.From != b.edition {
-		return protocol.Superseded.With("the update of the standing does not follow the one that the gate has")
-	}
-	return b.take(update)
-}
-
-func (b *Bulletin) take(update *Update) error {
-	b.apply(update)
-	return b.store.save(update, b.standing)
-}
-
+// apply takes an update from the disk. One with no serial is the gate's own note of the height.
 func (b *Bulletin) apply(update *Update) {
+	if update.Serial != 0 {
+		b.stamp = stamp{update.Serial, update.Time}
+	}
+	b.applyAt(update, update.Height, update.Time)
+}
+
+func (b *Bulletin) applyAt(update *Update, height protocol.Height, at time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.standing = update.Apply(b.standing)
 	b.edition = update.To
-	b.height = update.Height
-	b.heightAt = update.Time
+	b.height = height
+	b.heightAt = at
 }
 
 func (b *Bulletin) refreshFile(ctx context.Context) error {

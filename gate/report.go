@@ -71,7 +71,7 @@ func (r *reporter) report(ctx context.Context) error {
 	now := config.Now()
 	height := config.Bulletin.Height(now)
 	segments := r.gate.journal.list()
-	if height >= r.complete+quietBlocks || height < r.complete.Minus(quietBlocks) {
+	if height >= r.complete+quietBlocks || height < r.complete.Minus(quietBlocks) || config.Bulletin.isAtOdds.Load() {
 		r.completed = false
 	}
 	for i := 0; i < len(segments); {
@@ -138,7 +138,7 @@ func (r *reporter) showFiles(ctx context.Context, now time.Time) error {
 		if next < 0 {
 			return nil
 		}
-		received, err := r.send(ctx, &Upload{Time: now, File: files[next]})
+		received, err := r.send(ctx, &Upload{Time: now, File: files[next], Edition: r.gate.config.Bulletin.presentEdition()})
 		if err == nil {
 			r.meet(received.Run)
 		} else if !errors.Is(err, protocol.Malformed) { // a file that it cannot read must not keep the journal from it

@@ -25,7 +25,8 @@ type Upload struct {
 	// Completes is the run of the office that, with this upload, has all that the gate had done by Time; or else 0.
 	Completes uint64
 	Records   []Record
-	File      []byte // instead of records, one of the agency's files that the gate has gone by
+	File      []byte  // instead of records, one of the agency's files that the gate has gone by
+	Edition   Edition // with a file, that of the standing which it has
 }
 
 // fileMark is in the place of the first record's event, if a file follows.
@@ -38,7 +39,7 @@ func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, u.From), u.To)
 	b = slices.Grow(appendUint64(b, u.Completes), 2*usualRecordSize*len(u.Records))
 	if u.File != nil {
-		b = append(append(b, fileMark), u.File...)
+		b = append(appendUint64(append(b, fileMark), u.Edition), u.File...)
 	}
 	for i := range u.Records {
 		b = u.Records[i].append(b)
@@ -88,11 +89,13 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 		return nil, err
 	}
 	rest := d.TakeRest()
-	if len(rest) > 0 && rest[0] == fileMark && u.From == u.To {
-		u.File = rest[1:]
+	d = fields.NewDecoder(rest)
+	if len(rest) > 1+8 && rest[0] == fileMark && u.From == u.To {
+		d.Byte()
+		u.Edition = Edition(readUint64(&d))
+		u.File = d.TakeRest()
 		return u, nil
 	}
-	d = fields.NewDecoder(rest)
 	u.Records = make([]Record, 0, len(signed)/usualRecordSize)
 	for d.More() {
 		u.Records = append(u.Records, readRecord(&d, chain))

@@ -63,7 +63,9 @@ func (a *app) officeCommand() *cobra.Command {
 		}
 		terms.Payee = cmp.Or(terms.Payee, key.Key())
 		terms.Office = n.file.Offices[n.number]
-		service, err := agency.Open(n.env, agency.Config{File: n.file, Params: n.params, Dir: n.data, Key: key, Terms: terms, Gates: enrolment.Gates})
+		service, err := agency.Open(n.env, agency.Config{
+			File: n.file, Params: n.params, Dir: n.data, Key: key, Terms: terms, Gates: enrolment.Gates, GatesFault: enrolment.Fault,
+		})
 		if err != nil {
 			return err // as it is: it says that it was opening the office
 		}
@@ -158,10 +160,13 @@ func describeBooks(report *office.Report) string {
 	add("refunded", report.Refunded)
 	text := fmt.Sprintf("By block %d. Gates: %d. Taps: %d. Refused: %d.\n\n%s", report.Height, report.Gates, report.Taps, report.Refused, rows)
 	if report.Foreign > 0 {
-		text += fmt.Sprintf("\n\n%d records are left out, since their payments were never this agency's fare.", report.Foreign)
+		text += fmt.Sprintf("\n\n%d records are set aside, since their payments are not known to have been this agency's fare.", report.Foreign)
 	}
 	if silent := report.Silent; len(silent) > 0 {
 		text += fmt.Sprintf("\n\nGates that have not reported lately (%d): %s", len(silent), rpc.Plain(strings.Join(silent, ", ")))
+	}
+	for _, stuck := range report.Stuck {
+		text += "\n\nThe office is stuck at " + rpc.Plain(stuck)
 	}
 	return text
 }

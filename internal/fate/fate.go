@@ -45,6 +45,8 @@ type Unpaid struct {
 	// A reorg can replace the newest of those blocks.
 	Through protocol.Height
 	Proved  bool // by base nodes alone. If not, it rests on followers' word
+	// Failed is a follower's receipt of a run that took no effect, if one has shown any. Another run may yet succeed.
+	Failed *kestrelv1.Receipt
 }
 
 var errUnasked = protocol.OutcomeUnknown.With("no node was asked")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -17,9 +18,10 @@ func (b Blocks) has(height protocol.Height) bool { return b.From <= height && he
 type Evidence struct {
 	OfBase       bool // it is a base node's, and so is believed
 	Payments     []Payment
-	None         *Blocks // it has searched all of these, and found no payment
-	Contradicted bool    // a base node has shown some of it to be false, so none of it counts
-	Err          error   // why it shows no more
+	None         *Blocks            // it has searched all of these, and found no payment
+	Failed       *kestrelv1.Receipt // see [Unpaid.Failed]
+	Contradicted bool               // a base node has shown some of it to be false, so none of it counts
+	Err          error              // why it shows no more
 }
 
 // Judge weighs the evidence about something that could have been paid in some blocks.
@@ -35,6 +37,7 @@ func Judge(possible Blocks, evidence []Evidence) Answer {
 	}
 	var payments []Payment
 	var reason error
+	var failed *kestrelv1.Receipt
 	for _, e := range evidence {
 		if e.Contradicted || slices.ContainsFunc(e.Payments, isRuledOut) {
 			reason = errContradicted
@@ -45,6 +48,7 @@ func Judge(possible Blocks, evidence []Evidence) Answer {
 			searched = append(searched, *e.None)
 		}
 		reason = cmp.Or(reason, e.Err)
+		failed = cmp.Or(failed, e.Failed)
 	}
 	if len(payments) > 0 {
 		all := distinct(payments)
@@ -54,7 +58,7 @@ func Judge(possible Blocks, evidence []Evidence) Answer {
 	through, isCovered := reach(searched, possible)
 	if isCovered {
 		_, isProved := reach(proved, possible)
-		return Answer{unpaid: &Unpaid{Through: through, Proved: isProved}}
+		return Answer{unpaid: &Unpaid{Through: through, Proved: isProved, Failed: failed}}
 	}
 	if len(evidence) == 0 {
 		return Answer{}

@@ -17,6 +17,7 @@ type Request struct {
 	Signed *protocol.Request  // if the caller has it. Without it, it may have run in any block
 	At     *protocol.Position // where it was once confirmed, so that a base node can show it with no follower
 	Below  protocol.Position  // a follower can deny it only after executing all below this
+	Since  protocol.Height    // the caller knows that no earlier block has run it
 }
 
 // EndsTry reports whether a run that failed so found a try's order unpaid, and left the try used. No run of it ever succeeds.
@@ -29,9 +30,9 @@ func EndsTry(nonce protocol.Nonce, failure protocol.Code, queued bool) bool {
 func (a Asker) Requests(ctx context.Context, requests ...Request) []Answer {
 	inquiries := make([]*inquiry, len(requests))
 	for i, request := range requests {
-		inquiries[i] = new(inquiry)
+		inquiries[i] = &inquiry{possible: Blocks{From: request.Since}}
 		if request.Signed != nil {
-			inquiries[i].possible.From = Earliest(request.Signed.Nonce)
+			inquiries[i].possible.From = max(request.Since, Earliest(request.Signed.Nonce))
 		}
 	}
 	if a.Base != nil && len(requests) > 0 {
@@ -137,6 +138,9 @@ func (a Asker) askStatus(ctx context.Context, follower Follower, requests []Requ
 			evidence[i] = silence("a follower", protocol.Unavailable.With("it has not reached position %d", request.Below))
 		default:
 			evidence[i] = denial(status.PrunedHeight, status.Height)
+		}
+		if hasRun(receipt) && !tookEffect(receipt) {
+			evidence[i].Failed = receipt
 		}
 	}
 	a.check(ctx, evidence)

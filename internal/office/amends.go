@@ -1,14 +1,13 @@
 package office
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
+	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -16,179 +15,131 @@ import (
 // Amends are a rider's repayment of a fare, or the agency's refund of one. Either is
 // known on the chain by its order's number, so books from a backup learn of it too.
 
-// refundLife is short, since a refund that has gone astray is signed again only once it has expired.
-const refundLife protocol.Height = 900
+// These say why nobody can tell whether one fare has had amends. They do not hold up the fares that share its turn.
+var (
+	errPruned  = errors.New("no follower keeps all the blocks")
+	errFlooded = errors.New("too many payments have its number")
+)
 
-// findAmends returns the payments that may be the amends for a fare, oldest first. It finds all since a block, or fails.
-func (o *Office) findAmends(ctx context.Context, t *task, from []protocol.Key, to protocol.Key, since protocol.Height, now moment) ([]*kestrelv1.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	found, height, err := amends.Find(ctx, o.config.Follower, t.id, to, t.payment.Amount, since)
-	if err != nil {
-		return nil, err // as it is: it says what was asked
+func isOfOneFare(err error) bool { return errors.Is(err, errPruned) || errors.Is(err, errFlooded) }
+
+// findAmends returns the first payment to a key that counts as the amends for a fare, or nil if there is none.
+// It fails if nobody can tell. It goes on from where the last search ended, and moves that on if it finds nothing.
+func (o *Office) findAmends(ctx context.Context, t *task, to protocol.Key, counts func(fate.Payment) bool, now moment) (found *fate.Payment, err error) {
+	search := amends.Search(t.id, to, t.payment.Amount, max(t.payment.FirstTap(), t.searched+1))
+	isOfAmount := search.Accept
+	search.Accept = func(p fate.Payment) bool { return isOfAmount(p) && counts(p) }
+	h := &hearing{now: now}
+	for _, asker := range o.askers(h) {
+		err = nil
+		asker.Search(ctx, search).Switch(
+			func(paid fate.Paid) { found = &paid.Payment },
+			func(unpaid fate.Unpaid) { t.noteSearched(min(unpaid.Through, now.height)) },
+			func(why error) { err = why },
+		)
+		if err == nil {
+			return found, nil
+		}
 	}
-	isAStrangers := func(r *kestrelv1.Receipt) bool {
-		return !slices.ContainsFunc(from, func(payer protocol.Key) bool { return r.GetFrom() == payer.String() })
+	switch {
+	case h.flooded:
+		return nil, errFlooded
+	case h.isPruned(search.Since):
+		return nil, fmt.Errorf("%w: %w", errPruned, err)
 	}
-	return slices.DeleteFunc(found, isAStrangers), now.checkFollower(uint64(height))
+	return nil, fmt.Errorf("looking for a refund or repayment: %w", err)
 }
 
-// isOfOneFare picks the failures that would come again at each turn, and must not hold up the fares that share it.
-func isOfOneFare(err error) bool {
-	return errors.Is(err, protocol.Pruned) || errors.Is(err, protocol.TooLarge)
+// noteSearched takes a tip at which there were no amends, by a follower or in a base node's window.
+func (f *fare) noteSearched(tip protocol.Height) {
+	f.searched = max(f.searched, tip.Minus(protocol.FinalityDepth))
 }
 
 func (o *Office) findRepayments(ctx context.Context, debts []task, now moment) (failure error) {
+	base := windows{base: o.config.Base}
 	for i := range debts {
-		debt := &debts[i]
-		debtor := []protocol.Key{debt.payment.From}
-		open, now, err := o.openRepayOrder(ctx, debt, now)
-		if err != nil {
-			return err
-		}
-		found, err := o.findAmends(ctx, debt, debtor, debt.payment.To, debt.payment.FirstTap(), now)
-		if errors.Is(err, protocol.Pruned) { // it looks often after each bill, so an older repayment has been seen
-			found, err = o.findAmends(ctx, debt, debtor, debt.payment.To, now.height.Minus(2*protocol.DefaultLifetime), now)
-		}
+		err := o.findRepayment(ctx, &debts[i], &base, now)
 		if isOfOneFare(err) {
-			failure = err
-			continue
+			failure = fmt.Errorf("looking for the repayment of %v: %w", debts[i].id, err)
 		} else if err != nil {
-			return err
-		}
-		id, receipt, err := o.firstUntaken(found, now)
-		if err != nil {
-			return err
-		}
-		err = o.books.update([]fareKey{debt.fareKey}, func(fares []*fare, _ *totals, c change) {
-			f := fares[0]
-			f.amends = receipt.GetStage()
-			switch {
-			case receipt == nil:
-				f.repayFrom = open.Height()
-			case f.amends == kestrelv1.Stage_STAGE_FINAL:
-				o.books.noteRepayment(c, id)
-			default:
-				f.lookBy(now.height + max(8, protocol.FinalityDepth.Minus(protocol.Height(receipt.GetDepth()))))
-			}
-		})
-		if err != nil {
-			return err
+			return errors.Join(err, o.lookAgain(debts[i:], now))
 		}
 	}
-	return failure
+	return errors.Join(failure, base.failure)
 }
 
-// openRepayOrder returns the lowest order that could still repay a debt. If that is a new one, it also moves the moment
-// on, so that only a follower which has the block that closed the old one can say that it went unpaid.
-func (o *Office) openRepayOrder(ctx context.Context, debt *task, now moment) (protocol.Order, moment, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	nonces, err := o.config.Base.Nonces(ctx, debt.payment.From)
-	if err != nil {
-		return 0, now, fmt.Errorf("asking which of a debtor's orders are open: %w", err)
-	}
-	given := debt.repayOrder(debt.id, debt.payment.Nonce)
-	open := amends.LowestOpen(debt.id, given.Height(), nonces.Orders())
-	if open == given {
-		return open, now, nil
-	}
-	state, err := o.config.Base.State(ctx)
-	if err != nil {
-		return 0, now, fmt.Errorf("asking for the tip: %w", err)
-	}
-	now.height = max(now.height, state.Tip.Height)
-	return open, now, nil
-}
-
-// firstUntaken returns the first of some payments that has been used for nothing else, or a nil receipt.
-func (o *Office) firstUntaken(receipts []*kestrelv1.Receipt, now moment) (protocol.Hash, *kestrelv1.Receipt, error) {
-	for _, receipt := range receipts {
-		id, idErr := protocol.ParseHash(receipt.GetId())
-		order, orderErr := protocol.ParseOrder(receipt.GetOrder())
-		if idErr != nil || orderErr != nil {
-			return id, nil, protocol.Malformed.With("a follower's receipt has no ID, or no order")
+// lookAgain brings forward the next turn of fares whose errand has failed.
+func (o *Office) lookAgain(tasks []task, now moment) error {
+	return o.books.update(idsOf(tasks), func(fares []*fare, _ *totals, _ change) {
+		for _, f := range fares {
+			f.lookBy(now.height + untilFinal)
 		}
-		// A receipt has no expiry. This one could run, and no gate opens for one that has over a day left.
-		taken, err := o.books.isTaken(id, order.Height().Minus(protocol.OrderLead), now.height+protocol.MaxTapLifetime+seldom)
-		if err != nil || !taken {
-			return id, receipt, err
-		}
-	}
-	return protocol.Hash{}, nil, nil
-}
-
-// giveRefunds pays back those who were charged and kept out. A refund is on disk before it
-// is sent, and another is signed only when the final clock has passed its expiry with no trace of it.
-func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (failure error) {
-	// In this order the refunds' orders rise, so that none falls in a gap which the account may have forgotten.
-	slices.SortFunc(tasks, func(a, b task) int { return bytes.Compare(a.id[:], b.id[:]) })
-	for i := range tasks {
-		refund, err := o.prepareRefund(ctx, &tasks[i], now)
-		if err == nil && refund.Kind != 0 {
-			err = o.sendRefund(ctx, &refund)
-		}
-		if err != nil {
-			failure = fmt.Errorf("refunding the fare %v: %w", tasks[i].id, err)
-		}
-		if err != nil && !isOfOneFare(err) {
-			break
-		}
-	}
-	return failure
-}
-
-// prepareRefund returns the refund to send, if any.
-func (o *Office) prepareRefund(ctx context.Context, t *task, now moment) (send protocol.Request, err error) {
-	refunders := []protocol.Key{o.config.Key.Key(), t.payment.To} // the payee may have run `kestrel refund`
-	found, err := o.findAmends(ctx, t, refunders, t.payment.From, t.payment.FirstTap(), now)
-	if err != nil {
-		return send, err
-	}
-	err = o.books.update([]fareKey{t.fareKey}, func(fares []*fare, _ *totals, _ change) {
-		f := fares[0]
-		if len(found) > 0 {
-			f.refunded = found[0].GetStage() == kestrelv1.Stage_STAGE_FINAL
-			return
-		}
-		if now.clock > f.refund.Expiry {
-			f.refund = protocol.Request{}
-		}
-		if !f.isKeptOut() || f.refund.Kind == 0 && f.mayHaveLostARefund(now) {
-			return
-		}
-		if f.refund.Kind == 0 {
-			f.refund = protocol.Request{
-				Kind:   protocol.KindPay,
-				To:     t.payment.From,
-				Amount: f.amount,
-				Nonce:  protocol.NewOrder(now.height, amends.Number(t.id)).Try(0),
-				Expiry: now.height + refundLife,
-			}
-			f.refund.Sign(o.chain, o.config.Key)
-		}
-		send = f.refund
 	})
-	return send, err
 }
 
-func (o *Office) sendRefund(ctx context.Context, refund *protocol.Request) error {
-	if err := o.store.sync(); err != nil {
+func (o *Office) findRepayment(ctx context.Context, debt *task, base *windows, now moment) error {
+	given := debt.repayOrder(debt.id, debt.payment.Nonce)
+	open := given
+	nonces, hasWindow := base.of(ctx, debt.payment.From)
+	if hasWindow {
+		open = amends.LowestOpen(debt.id, given.Height(), nonces.Orders())
+	}
+	if open != given { // only a follower that has the block which closed it can say that it went unpaid
+		state, err := o.readState(ctx)
+		if err != nil {
+			return err
+		}
+		now.height = max(now.height, state.Tip.Height)
+	}
+	found, err := o.searchRepayment(ctx, debt, now)
+	untraced := false
+	switch {
+	case err == nil:
+	case !errors.Is(err, errPruned) || !hasWindow:
 		return err
+	case open == given: // so it has not been paid
+		debt.noteSearched(now.height)
+	default:
+		untraced = true
 	}
-	ctx, cancel := context.WithTimeout(ctx, tapTimeout)
-	defer cancel()
-	balances, err := o.config.Operator.Balances(ctx, refund.From)
-	if err != nil {
-		return fmt.Errorf("asking for the agency's balance: %w", err)
+	return o.books.update([]fareKey{debt.fareKey}, func(fares []*fare, _ *totals, c change) {
+		f := fares[0]
+		f.searched = debt.searched
+		f.untraced = untraced
+		switch {
+		case untraced:
+			f.lookBy(now.height + seldom)
+		case found == nil:
+			f.amends = kestrelv1.Stage_STAGE_UNSPECIFIED
+			f.repayFrom = open.Height()
+		case found.Final:
+			f.amends = kestrelv1.Stage_STAGE_FINAL
+			o.books.noteRepayment(c, found.ID)
+		default:
+			f.amends = found.Receipt.GetStage()
+			f.lookBy(now.height + max(8, protocol.FinalityDepth.Minus(protocol.Height(found.Receipt.GetDepth()))))
+		}
+	})
+}
+
+// searchRepayment is findAmends for the debtor's payments that have been used for nothing else.
+func (o *Office) searchRepayment(ctx context.Context, debt *task, now moment) (*fate.Payment, error) {
+	var mu sync.Mutex
+	var unread error
+	found, err := o.findAmends(ctx, debt, debt.payment.To, func(p fate.Payment) bool {
+		if p.From != debt.payment.From {
+			return false
+		}
+		// A receipt has no expiry. This one could run after the debt's ride, and no gate opens for one that has over a day left.
+		earliest := max(p.Order.Height().Minus(protocol.OrderLead), debt.payment.FirstTap().Minus(protocol.MaxTapLifetime))
+		taken, err := o.books.isTaken(p.ID, earliest, now.height+protocol.MaxTapLifetime+seldom)
+		mu.Lock()
+		defer mu.Unlock()
+		unread = errors.Join(unread, err)
+		return !taken
+	}, now)
+	if unread != nil {
+		return nil, unread
 	}
-	if balances[0] < refund.Amount {
-		return protocol.InsufficientFunds.With("the agency's account has %v: deposit more to %v", balances[0], refund.From)
-	}
-	answered := make(chan error, 1)
-	o.config.Operator.Send(refund.Encode(o.chain), time.Now().Add(tapTimeout), func(_ protocol.Position, err error) { answered <- err })
-	if err := <-answered; protocol.CodeOf(err).Class() != protocol.Refused { // one that is refused waits out its life
-		return err
-	}
-	return nil
+	return found, err
 }

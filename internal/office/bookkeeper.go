@@ -2,6 +2,7 @@ package office
 
 import (
 	"context"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -14,17 +15,21 @@ const logBatchBytes = 4 << 20
 func (o *Office) enterJournals(ctx context.Context) error {
 	for ctx.Err() == nil {
 		batch, err := o.readLog(o.books.summary().Entered, logBatchBytes)
-		if err != nil || len(batch) == 0 {
+		if err != nil {
 			return err
 		}
-		if err := o.enter(batch); err != nil {
+		terms := o.terms.Load() // after the log is read, since a gate shows its files before its journal
+		if err := o.placeFares(terms); err != nil || len(batch) == 0 {
+			return err
+		}
+		if err := o.enter(batch, terms); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (o *Office) enter(batch []logged) error {
+func (o *Office) enter(batch []logged, terms *terms) error {
 	uploads := make([]*gate.Upload, len(batch))
 	err := inParallel(len(batch), func(i int) (err error) {
 		uploads[i], err = batch[i].parse(o.chain)
@@ -50,19 +55,14 @@ func (o *Office) enter(batch []logged) error {
 		return err
 	}
 
-	terms := o.terms.Load()
 	height := o.Height()
 	return o.books.update(ids, func(fares []*fare, totals *totals, c change) {
 		next := 0
 		for u, upload := range uploads {
 			for i := range upload.Records {
 				record := &upload.Records[i]
-				if !record.Event.HasPayment() || terms.isFare(&record.Payment) {
-					totals.count(record.Event)
-					fares[next].enter(record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], height)
-				} else {
-					totals.Foreign++
-				}
+				age := lateness(terms.agency, upload.Time.Sub(record.Time))
+				enterRecord(c, totals, terms, fares[next], record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], height.Minus(age))
 				next++
 			}
 			if upload.Completes == o.run {
@@ -74,4 +74,25 @@ func (o *Office) enter(batch []logged) error {
 			totals.Entered = batch[u].arrival
 		}
 	})
+}
+
+// lateness lets a record that comes late, or again after a restore, be due as soon as if it had come at once.
+func lateness(agency *gate.Agency, waited time.Duration) protocol.Height {
+	if waited <= 2*agency.Round() { // as usual, so that a batch shares a list of the schedule
+		return 0
+	}
+	return protocol.Height(waited / agency.BlockTime())
+}
+
+func enterRecord(c change, totals *totals, terms *terms, f *fare, record *gate.Record, at tapRef, payer account, height protocol.Height) {
+	if record.Event.HasPayment() && !terms.isFare(&record.Payment) {
+		totals.Foreign++
+		setAside(c, f, record, at)
+	} else {
+		totals.count(record.Event)
+	}
+	if record.Event == gate.OpenedAtRisk && payer == 0 {
+		c.set(keyOf(record.ID, record.Payment.Expiry).append(tableNoAccount.key(record.Payment.From[:])), nil)
+	}
+	f.enter(record, at, payer, height)
 }

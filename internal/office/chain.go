@@ -2,21 +2,34 @@ package office
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// view is the base chain as the office last saw it.
-type view struct {
-	tip     protocol.Header
-	time    time.Time
-	orders  bool            // they are on
-	started protocol.Height // the first tip of this run
-	exits   protocol.Height // this fork's exits are known up to here
+// sight is what the standing needs of the base chain. It is stored, for a run that cannot reach a base node.
+type sight struct {
+	Height protocol.Height
+	Time   time.Time // at which the chain was there. It never falls within a run, whatever the clock does
+	Orders bool      // they are on
 }
+
+func (o *Office) loadSight() error { return o.store.getState("sight", &o.lastSight) }
+
+// view is the base chain as this run last saw it.
+type view struct {
+	sight
+	tip      protocol.Header
+	started  protocol.Height // the first tip of this run
+	exits    protocol.Height // this fork's exits are known up to here
+	hasExits bool            // they have been read up to some tip of this run
+}
+
+func (s sight) alone() *view { return &view{sight: s} }
 
 // Height returns the base chain's, which is 0 until a base node has answered.
 func (o *Office) Height() protocol.Height {
@@ -26,21 +39,36 @@ func (o *Office) Height() protocol.Height {
 	return 0
 }
 
-// followChain learns the tip and the latest exits, and publishes the standing. It needs only a base node.
-func (o *Office) followChain(ctx context.Context) error {
+func (o *Office) readState(ctx context.Context) (client.ChainState, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	state, err := o.config.Base.State(ctx)
 	if err != nil {
-		return fmt.Errorf("asking for the tip: %w", err)
+		return state, fmt.Errorf("asking for the tip: %w", err)
 	}
 	if state.Params.Chain() != o.chain {
-		return protocol.WrongChain.With("the base nodes are of chain %v", state.Params.Chain())
+		return state, protocol.WrongChain.With("the base nodes are of chain %v", state.Params.Chain())
 	}
-	next := view{tip: state.Tip, time: o.config.Now(), orders: state.FinalMandate.OrdersFrom != protocol.Never, started: state.Tip.Height}
+	return state, nil
+}
+
+// followChain learns the tip and the latest exits, and publishes the standing. It needs only a base node.
+func (o *Office) followChain(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	state, err := o.readState(ctx)
+	if err != nil {
+		return err
+	}
+	next := view{tip: state.Tip, started: state.Tip.Height}
+	next.sight = sight{Height: state.Tip.Height, Time: o.config.Now().Round(0), Orders: state.FinalMandate.OrdersFrom != protocol.Never}
 	if last := o.view.Load(); last != nil {
+		if next.Time.Before(last.Time) {
+			next.Time = last.Time.Add(time.Millisecond)
+		}
 		next.started = last.started
 		next.exits = last.exits
+		next.hasExits = last.hasExits
 		if next.tip.Fork != last.tip.Fork {
 			next.exits = min(last.exits, last.tip.Height.Minus(protocol.MaxReorgDepth))
 		}
@@ -48,12 +76,12 @@ func (o *Office) followChain(ctx context.Context) error {
 	swept := o.riders.lastSweep()
 	if swept.Done {
 		next.exits, err = o.readExits(ctx, max(next.exits, swept.Clock), next.tip.Height)
+		next.hasExits = next.hasExits || err == nil
 	}
 	o.view.Store(&next)
-	if err != nil || !swept.Done {
-		return err
-	}
-	return o.publish(&next)
+	c := o.store.begin()
+	c.setState("sight", next.sight)
+	return errors.Join(err, c.commit(), o.publish())
 }
 
 // readExits bars whoever is taking money out through the queue, and returns how far it has read.
@@ -89,13 +117,16 @@ func (o *Office) sweep(ctx context.Context) error {
 		}
 		oldest = min(oldest, height)
 	}
+	if err := o.placeRiders(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	header, err := o.config.Base.Header(ctx, oldest)
 	if err != nil {
 		return fmt.Errorf("asking for the header of block %d: %w", oldest, err)
 	}
-	return o.riders.noteSweep(header.Inbox.Clock)
+	return o.riders.noteSweep(oldest, header.Inbox.Clock)
 }
 
 func (o *Office) readBalances(ctx context.Context, from int) (int, protocol.Height, error) {
@@ -109,6 +140,12 @@ func (o *Office) readBalances(ctx context.Context, from int) (int, protocol.Heig
 	})
 	if err != nil {
 		return 0, 0, fmt.Errorf("asking a follower for the accounts from %d: %w", from, err)
+	}
+	if height+2*protocol.FinalityDepth < o.Height() {
+		o.config.Follower.Skip() // another may not trail
+	}
+	if last := o.riders.lastSweep().height; height < last { // it would bring back the balances of those who have exited since
+		return 0, 0, protocol.Unavailable.With("the follower's balances are of block %d, and the office has those of %d", height, last)
 	}
 	return count, height, o.riders.noteBalances(from, keys, balances, o.Agency().Fare)
 }

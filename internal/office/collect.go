@@ -1,7 +1,9 @@
 package office
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,6 +17,8 @@ const (
 	// collectBatch is the most that the office has on its way to the operator, so that live taps hardly notice.
 	collectBatch = 300
 	tapTimeout   = 5 * time.Second
+	// reviewGrace is how long a review may be overdue before fares are collected without it.
+	reviewGrace protocol.Height = 16
 )
 
 // collect is for the fares that no gate will settle: those that were confirmed and have vanished, and those that
@@ -23,17 +27,9 @@ func (o *Office) collect(ctx context.Context, tasks []task, now moment, mayForce
 	if len(tasks) == 0 {
 		return nil
 	}
-	if !mayForce && !o.config.Operator.InService() { // to wait for it would hold up all the fares behind these
-		return protocol.Unavailable.With("collecting %d fares: no gateway is in service", len(tasks))
-	}
-	verdicts := map[protocol.Hash]protocol.Code{}
-	var unreached error
-	for batch := range slices.Chunk(tasks, collectBatch) {
-		batch, unreached = gate.WorthSending(ctx, o.config.Operator, now.height, batch, func(t task) *protocol.Request { return &t.payment })
-		if unreached != nil {
-			break
-		}
-		o.send(batch, verdicts)
+	verdicts, unreached := o.offer(ctx, tasks, now.height)
+	if len(verdicts) == 0 && !mayForce {
+		return unreached
 	}
 	var unpaid [][]byte
 	err := o.books.update(idsOf(tasks), func(fares []*fare, _ *totals, _ change) {
@@ -52,10 +48,28 @@ func (o *Office) collect(ctx context.Context, tasks []task, now moment, mayForce
 		return err
 	case len(unpaid) > 0:
 		return o.force(ctx, unpaid)
-	case unreached != nil:
-		return fmt.Errorf("collecting %d fares: %w", len(tasks), unreached)
 	}
-	return nil
+	return unreached
+}
+
+// offer returns the operator's verdicts. It does not go on waiting for one that is down, which would hold up all the fares behind these.
+func (o *Office) offer(ctx context.Context, tasks []task, height protocol.Height) (map[protocol.Hash]protocol.Code, error) {
+	verdicts := map[protocol.Hash]protocol.Code{}
+	for batch := range slices.Chunk(tasks, collectBatch) {
+		if !o.config.Operator.InService() {
+			return verdicts, protocol.Unavailable.With("collecting %d fares: no gateway is in service", len(tasks))
+		}
+		batch, err := gate.WorthSending(ctx, o.config.Operator, height, batch, func(t task) *protocol.Request { return &t.payment })
+		if err != nil {
+			return verdicts, fmt.Errorf("collecting %d fares: %w", len(tasks), err)
+		}
+		before := len(verdicts)
+		o.send(batch, verdicts)
+		if len(batch) == collectBatch && len(verdicts) == before {
+			return verdicts, protocol.Unavailable.With("collecting %d fares: the operator gives no verdict", len(tasks))
+		}
+	}
+	return verdicts, nil
 }
 
 // send collects some fares, and notes those that get a verdict.
@@ -82,9 +96,54 @@ func (o *Office) force(ctx context.Context, payments [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for _, result := range o.config.Base.Post(ctx, payments...) {
-		if result.Err != nil {
+		if result.Err != nil && !errors.Is(result.Err, protocol.NonceUsed) { // base nodes do not queue what has been paid
 			return fmt.Errorf("forcing the fare %v: %w", result.ID, result.Err)
 		}
 	}
 	return nil
+}
+
+// collectUnreviewed saves the fares that are about to expire while their review is overdue, as
+// it is with no follower. They may have been paid, but the same bytes move money at most once.
+func (o *Office) collectUnreviewed(ctx context.Context) (failure error) {
+	height := o.Height()
+	if height == 0 || height < o.collectAt {
+		return nil
+	}
+	o.collectAt = height + untilFinal
+	first := keyOf(protocol.Hash{}, height).period
+	last := keyOf(protocol.Hash{}, height+collectBefore).period
+	expiresSoon := func(key fareKey) bool { return first <= key.period && key.period <= last }
+	for from := []byte{}; from != nil && ctx.Err() == nil && !errors.Is(failure, errStore); {
+		var ids []fareKey
+		var err error
+		ids, from, err = o.books.overdue(from, height.Minus(reviewGrace), expiresSoon)
+		if err == nil {
+			err = o.collectListed(ctx, ids)
+		}
+		failure = cmp.Or(err, failure)
+	}
+	return failure
+}
+
+func (o *Office) collectListed(ctx context.Context, ids []fareKey) error {
+	fares, err := o.books.read(ids)
+	if err != nil {
+		return err
+	}
+	now := moment{height: o.Height()}
+	var urgent, others []task
+	for i, f := range fares {
+		switch {
+		case !f.isUnsettled() || !f.isDue(now.height) || f.expiry < now.height:
+		case f.expiry <= now.height+forceBefore:
+			urgent = append(urgent, task{fareKey: ids[i], fare: f})
+		default:
+			others = append(others, task{fareKey: ids[i], fare: f})
+		}
+	}
+	if err := errors.Join(o.readPayments(urgent), o.readPayments(others)); err != nil {
+		return err
+	}
+	return errors.Join(o.collect(ctx, urgent, now, true), o.collect(ctx, others, now, false))
 }

@@ -41,6 +41,11 @@ func keyOf(id protocol.Hash, expiry protocol.Height) fareKey {
 	return fareKey{uint64(expiry / periodBlocks), id}
 }
 
+// firstTap is a height before which no fare of its period can have been tapped.
+func (k fareKey) firstTap() protocol.Height {
+	return (&protocol.Request{Expiry: protocol.Height(k.period * periodBlocks)}).FirstTap()
+}
+
 // fare is all that the office knows of one payment. It is written again at each turn of its life,
 // so it leaves the payment itself in the log, where the few fares that need an errand find it.
 type fare struct {
@@ -48,6 +53,8 @@ type fare struct {
 	amount  protocol.Amount
 	expiry  protocol.Height
 	account account // its payer's, if it has opened a gate at risk
+	// unplaced is set while the office does not know that it ever named this payee and amount.
+	unplaced bool
 
 	openings uint32
 	atRisk   uint32 // of those
@@ -66,6 +73,10 @@ type fare struct {
 	billed protocol.Height // when her wallet last asked about the debt
 	// repayFrom is a height below which the orders that would repay it are closed for good, and have not.
 	repayFrom protocol.Height
+	// searched is a final block up to which there are no amends. It outlives the followers' history.
+	searched protocol.Height
+	// untraced is set while her order for the repayment is closed, and no follower keeps the blocks that would say why.
+	untraced bool
 	// amends is how far her repayment, or else the agency's refund, has come.
 	amends kestrelv1.Stage
 	refund protocol.Request // the last that was signed; its Kind is 0 if none was
@@ -83,9 +94,13 @@ func (f *fare) paysForRide() bool { return f.paid && !f.repays }
 
 func (f *fare) hasFailed() bool { return f.repays || !f.paid && f.judged }
 
+func (f *fare) isUnsettled() bool { return f.openings > 0 && !f.paid && f.refusal == "" }
+
 func (f *fare) isUnpaid() bool { return f.openings > 0 && f.hasFailed() && !f.noRide }
 
-func (f *fare) isDebt() bool { return f.isUnpaid() && f.amends != kestrelv1.Stage_STAGE_FINAL }
+func (f *fare) isDebt() bool { return f.isUnpaid() && !f.isRepaid() && !f.untraced }
+
+func (f *fare) isRepaid() bool { return f.amends == kestrelv1.Stage_STAGE_FINAL }
 
 func (f *fare) isKeptOut() bool {
 	if f.openings == 0 {
@@ -118,7 +133,7 @@ func (f *fare) exposure() int32 {
 func (f *fare) isDue(height protocol.Height) bool { return f.due != 0 && f.due <= height }
 
 func (f *fare) lookBy(height protocol.Height) {
-	if f.due == 0 || height < f.due {
+	if !f.unplaced && (f.due == 0 || height < f.due) {
 		f.due = max(1, height)
 	}
 }
@@ -178,14 +193,19 @@ func (f *fare) open(r *gate.Record, at tapRef) {
 
 // hear takes in the operator's verdict on an admit or a collect.
 func (f *fare) hear(verdict protocol.Code, height protocol.Height) {
-	switch verdict {
-	case "", protocol.AlreadyUsed:
+	if verdict == "" || verdict == protocol.AlreadyUsed {
 		f.confirmed = true
-	case protocol.TooOld, protocol.UnknownPayee: // no fault of the rider's, and the queue may still take it
-	default:
-		f.refusal = verdict
+	} else {
+		f.noteRefusal(verdict)
 	}
 	f.lookBy(height + untilFinal)
+}
+
+// noteRefusal passes over the refusals after which the queue may still pay it. Only the final clock says that it has expired.
+func (f *fare) noteRefusal(code protocol.Code) {
+	if code != protocol.TooOld && code != protocol.UnknownPayee && code != protocol.Expired {
+		f.refusal = code
+	}
 }
 
 // errand is what the office should do about a fare.
@@ -197,6 +217,7 @@ const (
 	collectOrForce
 	findRepayment
 	giveRefund
+	askBase
 )
 
 // moment is the chain, and the gates, as of some receipts.
@@ -205,6 +226,8 @@ type moment struct {
 	clock   protocol.Height // the rollup's, in the final block
 	heard   protocol.Height // up to which the books have every enrolled gate's journal
 	started protocol.Height // when the office did
+
+	hasHeardGates bool // since it started, but for those that are silent
 }
 
 // review takes in the fare's receipt, and sets when it is next due, which is after now or never.
@@ -217,12 +240,13 @@ func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 	case stage == kestrelv1.Stage_STAGE_FINAL && receipt.GetFailure() == "":
 		f.paid = true
 	case stage == kestrelv1.Stage_STAGE_FINAL:
-		f.refusal = protocol.Code(receipt.GetFailure())
-	case f.refusal == "" && now.height > f.expiry:
+		f.noteRefusal(protocol.Code(receipt.GetFailure()))
+	}
+	f.dead = f.dead || now.clock > f.expiry
+	if f.dead && !f.paid && f.refusal == "" {
 		f.refusal = protocol.Expired
 	}
 	f.judged = f.refusal != ""
-	f.dead = now.clock > f.expiry
 	f.noRide = f.openings > 0 && f.hasFailed() && !f.passed && f.amends == kestrelv1.Stage_STAGE_UNSPECIFIED
 
 	f.due = 0
@@ -230,14 +254,15 @@ func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 		f.due = now.height + seldom
 	}
 	switch {
-	case f.isDebt():
+	case f.isUnpaid() && !f.isRepaid():
 		if age := now.height.Minus(f.billed); f.billed != 0 && age < 2*protocol.ExitLifetime {
 			f.lookBy(now.height + max(8, age/4))
 		}
+		f.lookBy(now.height + protocol.DefaultLifetime/2) // well before followers may prune what it has not searched
 		return findRepayment
 	case !f.refunded && (f.isKeptOut() || f.refund.Kind != 0):
 		return f.reviewRefund(now)
-	case f.openings > 0 && !f.paid && f.refusal == "":
+	case f.isUnsettled():
 		return f.reviewUnsettled(now)
 	case !f.paid && !f.dead && f.openings == 0 && f.expiry <= now.height+protocol.ExitLifetime: // she may yet be charged, most likely soon
 		f.lookBy(now.height + max(untilFinal, now.height.Minus(f.expiry.Minus(protocol.ExitLifetime))))
@@ -245,7 +270,26 @@ func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 	return nothing
 }
 
+// reviewUntold is review for a fare of which no follower keeps all the blocks.
+func (f *fare) reviewUntold(now moment) errand {
+	if f.paid || f.dead {
+		return f.review(nil, now)
+	}
+	f.due = now.height + seldom // another follower may answer then
+	switch {
+	case now.clock > f.expiry:
+		return askBase
+	case f.isUnsettled():
+		return f.reviewUnsettled(now)
+	}
+	return nothing
+}
+
 func (f *fare) reviewUnsettled(now moment) errand {
+	if now.height > f.expiry { // a batch or the queue may have it, until the final clock has passed that too
+		f.lookBy(now.height + max(8, f.expiry.Minus(now.clock)+1))
+		return nothing
+	}
 	left := f.expiry - now.height
 	if left > collectBefore && !f.confirmed { // its gate will settle it
 		f.lookBy(f.expiry - collectBefore)
@@ -264,7 +308,7 @@ func (f *fare) reviewRefund(now moment) errand {
 	f.due = 0
 	f.lookBy(max(now.height, min(f.expiry, now.height+protocol.ExitLifetime)) + untilFinal)
 	waitedOut := now.height.Minus(f.expiry) > silenceBlocks && now.height > now.started+seldom
-	if f.dead && (now.heard > f.expiry || waitedOut) || f.refund.Kind != 0 {
+	if f.dead && now.hasHeardGates && (now.heard > f.expiry || waitedOut) || f.refund.Kind != 0 {
 		return giveRefund
 	}
 	return nothing
@@ -274,10 +318,4 @@ func (f *fare) reviewRefund(now moment) errand {
 // Books cannot tell that they are from a backup, so every start counts.
 func (f *fare) mayHaveLostARefund(now moment) bool {
 	return now.started > f.expiry && now.clock <= now.started+refundLife
-}
-
-// mayBeLostBelow reports whether a follower that has pruned up to a height may have forgotten that the fare was paid.
-func (f *fare) mayBeLostBelow(pruned protocol.Height, receipt *kestrelv1.Receipt) bool {
-	showsPaid := receipt.GetStage() == kestrelv1.Stage_STAGE_FINAL && receipt.GetFailure() == ""
-	return !f.paid && !f.dead && !showsPaid && f.firstTap() <= pruned
 }

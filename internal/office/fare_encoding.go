@@ -38,13 +38,27 @@ func (f *fare) flags() [8]*bool {
 	return [...]*bool{&f.confirmed, &f.judged, &f.paid, &f.dead, &f.repays, &f.refunded, &f.passed, &f.noRide}
 }
 
-func (f *fare) encode() []byte {
-	b := make([]byte, 1, 64)
-	for i, flag := range f.flags() {
+// laterFlags are those that format 2 added. With searched they end the row, and are always shorter than a refund.
+func (f *fare) laterFlags() [2]*bool { return [...]*bool{&f.unplaced, &f.untraced} }
+
+func packFlags(flags []*bool) (packed byte) {
+	for i, flag := range flags {
 		if *flag {
-			b[0] |= 1 << i
+			packed |= 1 << i
 		}
 	}
+	return packed
+}
+
+func unpackFlags(packed byte, flags []*bool) {
+	for i, flag := range flags {
+		*flag = packed&(1<<i) != 0
+	}
+}
+
+func (f *fare) encode() []byte {
+	flags := f.flags()
+	b := append(make([]byte, 0, 64), packFlags(flags[:]))
 	for _, n := range [...]uint64{
 		uint64(f.shown.arrival), uint64(f.shown.record), uint64(f.amount), uint64(f.expiry),
 		uint64(f.account), uint64(f.openings), uint64(f.atRisk), uint64(f.first.arrival - f.shown.arrival), uint64(f.first.record),
@@ -56,15 +70,17 @@ func (f *fare) encode() []byte {
 	if f.refund.Kind != 0 {
 		b = f.refund.AppendBody(b)
 	}
+	later := f.laterFlags()
+	if packed := packFlags(later[:]); packed != 0 || f.searched != 0 {
+		b = binary.AppendUvarint(append(b, packed), uint64(f.searched))
+	}
 	return b
 }
 
 func (f *fare) decode(encoded []byte) error {
 	d := fields.NewDecoder(encoded)
-	flags := d.Byte()
-	for i, flag := range f.flags() {
-		*flag = flags&(1<<i) != 0
-	}
+	flags := f.flags()
+	unpackFlags(d.Byte(), flags[:])
 	f.shown.arrival = arrival(d.Varint())
 	f.shown.record = uint32(d.Varint())
 	f.amount = protocol.Amount(d.Varint())
@@ -80,10 +96,18 @@ func (f *fare) decode(encoded []byte) error {
 	f.amends = kestrelv1.Stage(d.Varint())
 	f.due = protocol.Height(d.Varint())
 	f.refusal = protocol.Code(d.Bytes(d.Varint()))
-	if d.More() {
+	isCut := d.Failed()
+	rest := d.TakeRest()
+	d = fields.NewDecoder(rest)
+	if len(rest) >= protocol.RequestBodySize {
 		f.refund = readRequest(&d)
 	}
-	if d.Failed() || d.More() {
+	if d.More() {
+		later := f.laterFlags()
+		unpackFlags(d.Byte(), later[:])
+		f.searched = protocol.Height(d.Varint())
+	}
+	if isCut || d.Failed() || d.More() {
 		return errors.New("a fare is damaged")
 	}
 	return nil

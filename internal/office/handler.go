@@ -21,6 +21,9 @@ const (
 	TapsPath   = "/agency/taps"
 )
 
+// slowestLink is the bytes a second at which a caller must read the standing, which it holds in memory meanwhile.
+const slowestLink = 1 << 10
+
 // Handler serves all that is below /agency/. The books are only for a request that admit does not refuse.
 func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 	mux := http.NewServeMux()
@@ -88,12 +91,16 @@ func (o *Office) serveStanding(w http.ResponseWriter, r *http.Request) error {
 		return protocol.Malformed.With("from must be the number of an edition")
 	}
 	update, err := o.signedUpdate(gate.Edition(from))
+	limit := time.Minute + time.Duration(len(update)/slowestLink)*time.Second
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(limit)) // it fails only if the caller has gone
 	return answer(w, "application/octet-stream", update, err)
 }
 
 func (o *Office) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	signed, err := io.ReadAll(io.LimitReader(r.Body, gate.MaxUploadSize+1))
-	if err != nil {
+	if errors.Is(err, protocol.Busy) {
+		return err // as it is: it is the server's refusal
+	} else if err != nil {
 		return protocol.Malformed.With("the journal did not arrive whole")
 	}
 	received, err := o.Upload(r.Context(), signed)

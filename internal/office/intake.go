@@ -58,6 +58,16 @@ func (o *Office) Upload(_ context.Context, signed []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer o.store.leave()
+	o.noteUpload(upload.Gate, 0, false)
+	if upload.File != nil {
+		if upload.Edition != 0 && !o.publisher.hasPublished(upload.Edition) {
+			o.catchUp.wentBack.Store(true)
+		}
+		if err := o.learnTerms(upload.File); err != nil {
+			return nil, err
+		}
+		return gate.Received{Run: o.run}.Sign(o.config.Key, signed), nil
+	}
 	have, err := o.appendToLog(upload, signed)
 	if err != nil {
 		return nil, err
@@ -82,6 +92,11 @@ func (o *Office) appendToLog(upload *gate.Upload, signed []byte) (have uint32, e
 	c := o.store.begin()
 	c.set(segment, number(uint64(upload.To)))
 	c.set(tableLog.key(number(o.intake.last)), slices.Concat(number(o.Height()), signed))
+	var recordsAt arrival
+	if len(upload.Records) > 0 {
+		recordsAt = o.intake.last
+	}
+	o.noteUpload(upload.Gate, recordsAt, upload.Completes == o.run)
 	return upload.To, c.commit()
 }
 

@@ -3,6 +3,15 @@
 //
 // A journal is first stored as it came (intake.go), and then entered in the books (bookkeeper.go), which have a
 // row for each fare. Each fare is looked up when it is due (review.go), and fare.go says what follows.
+//
+// Every path is held to three rules.
+//
+//   - The office acknowledges only what it has kept (intake.go), and drops nothing that it cannot yet place (placing.go).
+//     With an old or empty disk it catches up from the gates and the chain before it publishes a standing, bills
+//     or refunds (catchup.go). Gates always come round to its present terms (terms.go).
+//   - Each duty goes on with what it has. No follower, no base chain, a slow link, a wrong clock or a run
+//     of uncovered fares stops only the work that needs it, and `status` says what is stuck (duties.go).
+//   - It bounds what callers can make it hold (internal/deploy/agency), and a full disk stops it cleanly (store.go).
 package office
 
 import (
@@ -11,18 +20,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
-	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -45,8 +52,8 @@ type Base interface {
 // Follower is what an office needs of a [client.Follower]. The office believes it, so it should be the agency's own.
 type Follower interface {
 	AccountsFrom(ctx context.Context, from uint64, visit func(protocol.Key, protocol.Amount)) (int, protocol.Height, error)
-	Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error)
-	amends.Follower
+	Skip()
+	fate.Follower
 }
 
 // Config describes an office. The caller closes the clients.
@@ -60,6 +67,7 @@ type Config struct {
 
 	Base     Base
 	Follower Follower
+	Each     func() []fate.Follower // the followers, one by one; nil if Follower is the only one
 	Operator gate.Operator
 
 	Now func() time.Time // nil for the system's time
@@ -76,6 +84,12 @@ type Office struct {
 	lock   *disk.Locked
 	store  *store
 
+	signing   sync.Mutex      // held by whoever changes terms
+	placed    int             // how many of the prices have no record set aside. It is the bookkeeper's
+	collectAt protocol.Height // when collectUnreviewed next looks
+	catchUp   catchUp
+	troubles  troubles
+	lastSight sight // of the run before this one
 	terms     atomic.Pointer[terms]
 	view      atomic.Pointer[view] // nil until a base node has answered
 	intake    intake
@@ -92,17 +106,24 @@ func Open(config Config) (_ *Office, err error) {
 	}
 	terms := config.Terms()
 	o := &Office{config: config, chain: terms.Chain, run: uint64(client.NewAttempt())}
-	o.lock, err = disk.Lock(config.Dir, "office", disk.Formats{Oldest: 1, Newest: 1}, o.chain)
+	o.lock, err = disk.Lock(config.Dir, "office", disk.Formats{Oldest: 1, Newest: format}, o.chain)
 	if err != nil {
 		return nil, fmt.Errorf("opening the office's directory: %w", err)
+	}
+	if err := o.lock.Raise(format); err != nil {
+		return nil, errors.Join(err, o.lock.Close())
 	}
 	o.store, err = openStore(config.files, config.Dir, terms.Round()/syncsPerRound, config.Log)
 	if err != nil {
 		return nil, errors.Join(err, o.lock.Close())
 	}
+	o.troubles.byDuty = map[string]trouble{}
 	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}}
 	o.books = &books{chain: o.chain, store: o.store, riders: o.riders}
-	for _, load := range []func() error{o.loadTerms, o.signTerms, o.riders.load, o.books.load, o.loadIntake, o.loadEditions} {
+	steps := []func() error{
+		o.loadTerms, o.riders.load, o.books.load, o.migrate, o.signTerms, o.loadIntake, o.loadEditions, o.loadSight, o.reviewDebts, o.beginCatchUp,
+	}
+	for _, load := range steps {
 		if err := load(); err != nil {
 			return nil, errors.Join(err, o.Close())
 		}
@@ -112,52 +133,3 @@ func Open(config Config) (_ *Office, err error) {
 
 // Close closes the books. Call it once Run has returned.
 func (o *Office) Close() error { return errors.Join(o.store.close(), o.lock.Close()) }
-
-// Run does the office's work until ctx ends, or its disk fails.
-func (o *Office) Run(ctx context.Context) error {
-	o.config.Operator.InService() // which begins to dial
-	tasks, ctx := errgroup.WithContext(ctx)
-	for name, task := range map[string]func(context.Context) error{
-		"signing the agency's file": func(context.Context) error { return o.signTerms() },
-		"following the base chain":  o.followChain,
-		"reading the balances":      o.sweep,
-		"entering the journals":     o.enterJournals,
-		"looking up the fares":      o.reviewFares,
-	} {
-		tasks.Go(func() error { return o.repeat(ctx, name, task) })
-	}
-	return tasks.Wait()
-}
-
-func (o *Office) repeat(ctx context.Context, name string, task func(context.Context) error) error {
-	for failing := false; ; {
-		err := task(ctx)
-		switch {
-		case errors.Is(err, errStore):
-			return fmt.Errorf("%s: %w", name, err)
-		case ctx.Err() != nil:
-			return nil
-		case err != nil && !failing:
-			o.config.Log.Warn(name+" fails, and will be tried again", "error", err)
-		case err == nil && failing:
-			o.config.Log.Info(name + " works again")
-		}
-		failing = err != nil
-		if !await.Sleep(ctx, o.Agency().Round()/2) {
-			return nil
-		}
-	}
-}
-
-// NotReady says why no rider can have any standing, or is empty.
-func (o *Office) NotReady() string {
-	switch view := o.view.Load(); {
-	case view == nil:
-		return "it has not heard from the base chain"
-	case !view.orders:
-		return "the chain's orders are not on"
-	case o.publisher.current.Load() == nil:
-		return "it has not read the balances from a follower, and the exits from a base node"
-	}
-	return ""
-}

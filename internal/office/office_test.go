@@ -149,17 +149,16 @@ func TestRepayingADebtRestoresStanding(t *testing.T) {
 	w.expectStanding(0, Good)
 	w.expect(Figures{Paid: fares(1), Repaid: fares(1)})
 
+	w.dir = backup
+	w.restart()
+	w.pass(1)
+	w.expectStanding(0, Good)
+	w.expect(Figures{Paid: fares(1), Repaid: fares(1)})
+
 	// Nor does the repayment pay for a ride of which the office hears later.
 	w.journal(1, repayment, gate.OpenedAtRisk, gate.Passed)
 	w.pass(1)
 	w.expect(Figures{Paid: fares(1), Repaid: fares(1), Owed: fares(1)})
-
-	w.dir = backup
-	w.restart()
-	w.pass(1)
-	w.expectStanding(0, Owing)
-	w.pass(2)
-	w.expectStanding(0, Good)
 }
 
 func TestARiderWhoWasKeptOutIsRefundedOnce(t *testing.T) {
@@ -301,6 +300,9 @@ func TestTheOfficeSavesTheFaresThatNoGateWill(t *testing.T) {
 	w.pass(43_201)
 	w.journal(1, late, gate.OpenedAtRisk, gate.Passed)
 	w.pass(1)
+	w.expect(Figures{Paid: fares(3), Unsettled: fares(1)}) // until the clock moves, a batch may yet have it
+	w.down = 0
+	w.pass(seldom)
 	w.expectStanding(3, Owing)
 }
 
@@ -343,8 +345,8 @@ func TestANewFareReachesGatesAndTheOldOneStillCounts(t *testing.T) {
 	serial := w.office.Agency().Serial
 	w.pass(5)
 	w.restart()
-	if w.office.Agency().Serial != serial {
-		t.Error("a restart has made a new file")
+	if w.office.Agency().Serial <= serial {
+		t.Error("a restart has made no later file, though the books may be a backup's")
 	}
 	w.terms.Fare = 3_00
 	w.restart()

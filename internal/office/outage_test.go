@@ -2,9 +2,11 @@ package office
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -35,4 +37,57 @@ func TestTheOfficeDoesNotWaitForADeadOperatorAndCollectsOnItsReturn(t *testing.T
 	w.pass(untilFinal)
 	w.pass(untilFinal)
 	w.expect(Figures{Paid: fares(1)})
+}
+
+// G9.
+func TestRidesCountWithNoBaseChain(t *testing.T) {
+	w := newWorld(t)
+	w.queue = append(w.queue, protocol.Entry{Height: w.height + 1, Request: protocol.NewExit(w.terms.Chain, rider(7), w.height)})
+	w.pass(1)
+	for n := range 2 { // and then after a restart
+		for range gate.DefaultLimits.Key {
+			w.journal(0, w.ticket(n), gate.OpenedAtRisk, gate.Passed)
+		}
+		w.check(errors.Join(w.office.enterJournals(t.Context()), w.office.publish(), w.bulletin.Refresh(t.Context())))
+		if w.bulletin.InGoodStanding(protocol.AccountIndex(n)) || w.bulletin.InGoodStanding(7) || !w.bulletin.InGoodStanding(8) {
+			t.Fatalf("in run %d, gates have a wrong standing", n)
+		}
+		w.restart()
+	}
+}
+
+type noWindows struct{ *world }
+
+func (noWindows) Nonces(context.Context, protocol.Key) (protocol.Nonces, error) {
+	return protocol.Nonces{}, protocol.Unavailable
+}
+
+func TestARepaymentIsFoundThoughBaseNodesShowNoOrders(t *testing.T) {
+	w := newWorld(t)
+	w.execute(w.pay(0, w.owe().RepayOrder))
+	w.office.config.Base = noWindows{w}
+	w.expectOneRepayment()
+}
+
+// G7.
+func TestSlowReadersShareALargeStanding(t *testing.T) {
+	w := newWorld(t)
+	w.office.riders.covers = append(w.office.riders.covers, make([]uint8, 8*smallStanding)...)
+	w.office.riders.exposure = append(w.office.riders.exposure, make([]int32, 8*smallStanding)...)
+	w.terms.BlockTimeMs = 2000
+	w.check(w.office.signTerms())
+	copies := map[*byte]bool{}
+	for n := range 20 {
+		w.balances[rider(n).Key()] = 0
+		w.office.riders.covers[n] = 0
+		w.height++
+		w.check(w.office.followChain(t.Context()))
+		copies[&must(w.office.signedUpdate(0))[0]] = true
+	}
+	w.bulletin = must(gate.OpenBulletin(gate.BulletinConfig{Dir: new(disktest.Disk), File: must(w.File(t.Context())), Now: w.now, Office: w}))
+	w.check(errors.Join(w.bulletin.Refresh(t.Context()), w.bulletin.Refresh(t.Context())))
+	w.expectStanding(19, LowBalance)
+	if len(copies) != 1 {
+		t.Errorf("readers hold %d copies", len(copies))
+	}
 }

@@ -1,7 +1,6 @@
 package office
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,10 +36,11 @@ func TestAJournalThatWasAnsweredSurvivesAPowerCut(t *testing.T) {
 func TestAFileThatWasServedSurvivesAPowerCut(t *testing.T) {
 	w := newWorld(t)
 	w.reopenOn(vfs.NewCrashableMem())
-	served := must(w.File(t.Context()))
-	w.height++
+	served := *w.office.Agency()
+	ticket := w.ticket(0)
+	w.terms.Fare++
 	w.losePower()
-	if !bytes.Equal(must(w.File(t.Context())), served) {
+	if w.office.Agency().Serial != served.Serial+1 || !w.office.terms.Load().isFare(&ticket) {
 		t.Error("it has forgotten the file, and so the fares that it has named")
 	}
 }

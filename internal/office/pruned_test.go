@@ -2,10 +2,12 @@ package office
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -49,4 +51,64 @@ func TestAFareThatAFollowerHasPrunedIsNotBilledAgainAndAnOldDebtCanBeRepaid(t *t
 	w.execute(w.pay(1, w.expectStanding(1, Owing).Debts[0].RepayOrder))
 	w.pass(2 * protocol.FinalityDepth)
 	w.expectStanding(1, Good)
+}
+
+// R2.
+func TestAmendsOutliveTheFollowersHistory(t *testing.T) {
+	w := newWorld(t)
+	w.office.config.Follower = forgetful{w}
+	keptOut := w.ticket(1)
+	w.journal(0, keptOut, gate.Sent, gate.Shut)
+	w.execute(keptOut)
+	w.balances[agencyKey.Key()] = 0
+	debt := w.owe()
+	w.execute(w.pay(0, debt.RepayOrder)) // which also fills the purse
+	w.pass(5 * protocol.DefaultLifetime / 2)
+	w.pass(2 * refundLife)
+	w.expect(Figures{Refused: 1, Repaid: fares(1), KeptOut: fares(1), Refunded: fares(1)})
+}
+
+// R2.
+func TestAmendsOutliveAnOfficeThatWasAway(t *testing.T) {
+	w := newWorld(t)
+	w.terms.Payee = rider(9).Key()
+	w.restart()
+	w.office.config.Follower = forgetful{w}
+	repaid := w.owe()
+	keptOut := w.ticket(1)
+	w.journal(0, keptOut, gate.Sent, gate.Shut)
+	w.execute(keptOut)
+	w.journal(0, w.ticket(2), gate.OpenedAtRisk, gate.Passed)
+	w.pass(100)
+	w.execute(w.pay(0, repaid.RepayOrder))
+	w.pass(5 * protocol.DefaultLifetime)
+	w.pass(100)
+	w.expectStanding(0, Good) // nobody can tell that she has repaid, or that she has not
+	w.expectStanding(2, Owing)
+	w.expect(Figures{Refused: 1, Unsettled: fares(1), Owed: fares(1), KeptOut: fares(1), Refunded: fares(1)})
+
+	w.office.config.Each = func() []fate.Follower { return []fate.Follower{forgetful{w}, w} }
+	w.pass(seldom)
+	w.expect(Figures{Refused: 1, Repaid: fares(1), Owed: fares(1), KeptOut: fares(1), Refunded: fares(1)})
+}
+
+// R2.
+func TestRestoredBooksDoNotRepeatARefundThatIsPruned(t *testing.T) {
+	w := newWorld(t)
+	keptOut := w.ticket(0)
+	w.journal(0, keptOut, gate.Sent, gate.Shut)
+	w.execute(keptOut)
+	w.pass(100)
+	backup := w.restart()
+	w.pass(0)
+	w.pass(43_400)
+	w.dir = backup
+	w.restart()
+	w.office.config.Follower = forgetful{w}
+	for _, blocks := range []protocol.Height{4 * protocol.DefaultLifetime, 2 * refundLife, 2 * refundLife} {
+		w.pass(blocks)
+	}
+	if balance := w.balances[keptOut.From]; balance != 100_00 || !strings.Contains(w.office.Fault(), "refunding") {
+		t.Errorf("after one fare and its refund she has %v, and the office says %q", balance, w.office.Fault())
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
@@ -16,10 +17,17 @@ import (
 // maxEditions is how many editions a gate may be behind, and still be sent only what has changed.
 const maxEditions = 20_000
 
+// A whole standing of over smallStanding bytes is signed once in wholeRounds.
+const (
+	smallStanding = 64 << 10
+	wholeRounds   = 6
+)
+
 var standingKey = tableState.key([]byte("standing"))
 
 // publisher keeps the editions of the standing. They are on disk, or each start would have every gate fetch it whole.
 type publisher struct {
+	mu       sync.Mutex
 	standing gate.Standing
 	edition  gate.Edition
 	steps    []step // oldest first
@@ -30,14 +38,18 @@ type publisher struct {
 type step struct {
 	number uint64
 	from   gate.Edition
-	flips  []byte
+	flips  []byte // none once the whole standing is shorter
 }
 
 // publication is what gates are told until the next.
 type publication struct {
-	update gate.Update // but for its From and Body
-	steps  []step
-	whole  func() []byte // signed
+	update     gate.Update // but for its From and Body
+	hasExits   bool
+	isCaughtUp bool
+	entered    arrival // the last upload that it takes into account
+	steps      []step
+	whole      func() []byte // signed
+	wholeOf    gate.Update   // what that is, but for its Body
 }
 
 func (o *Office) loadEditions() error {
@@ -57,30 +69,68 @@ func (o *Office) loadEditions() error {
 	}))
 }
 
-func (o *Office) publish(view *view) error {
+// publish goes by the last view of the chain, so rides and debts count while no base node answers.
+func (o *Office) publish() error {
+	p := &o.publisher
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	view := o.view.Load()
+	if view == nil {
+		view = o.lastSight.alone()
+	}
+	if view.Time.IsZero() || !view.hasExits && p.edition == 0 {
+		return nil
+	}
+	isCaughtUp := o.hasCaughtUp(view) // before the standing, which then has all that it stands for
+	entered := o.books.summary().Entered
 	agency := o.Agency()
 	limit := agency.Limits.Key
-	if !view.orders { // a debt could not be repaid
+	if !view.Orders { // a debt could not be repaid
 		limit = 0
 	}
 	standing, err := o.riders.standing(limit)
 	if err != nil {
 		return err
 	}
-	p := &o.publisher
+	if !view.hasExits { // whoever had no standing may be exiting, so nobody gains any
+		for i := range standing {
+			if i < len(p.standing) {
+				standing[i] &= p.standing[i]
+			} else {
+				standing[i] = 0
+			}
+		}
+	}
 	if p.edition == 0 || !slices.Equal(standing, p.standing) {
 		if err := p.advance(o.store.begin(), standing); err != nil {
 			return err
 		}
+		if err := o.store.sync(); err != nil {
+			return err
+		}
 	}
-	update := gate.Update{Chain: o.chain, Time: view.time, Height: view.tip.Height, Serial: agency.Serial, To: p.edition, Size: uint32(len(standing))}
+	update := gate.Update{Chain: o.chain, Time: view.Time, Height: view.Height, Serial: agency.Serial, To: p.edition, Size: uint32(len(standing))}
 	whole := update
 	whole.Body = p.standing
-	p.current.Store(&publication{update: update, steps: p.steps, whole: sync.OnceValue(func() []byte { return whole.Sign(o.config.Key) })})
+	next := &publication{update: update, hasExits: view.hasExits, isCaughtUp: isCaughtUp, entered: entered, steps: p.steps, wholeOf: update}
+	next.whole = sync.OnceValue(func() []byte { return whole.Sign(o.config.Key) })
+	if last := p.current.Load(); last != nil && next.mayShareWhole(last, agency.Round()) {
+		next.whole = last.whole
+		next.wholeOf = last.wholeOf
+	}
+	p.current.Store(next)
 	return nil
 }
 
-// advance makes a new edition, and forgets those from which the flips would take more bytes than the whole.
+// mayShareWhole keeps slow readers from holding a large copy of every edition. A gate that gets an older one is next sent the flips.
+func (p *publication) mayShareWhole(last *publication, round time.Duration) bool {
+	old := last.wholeOf
+	leadsOn := old.To == p.update.To || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == old.To && len(s.flips) > 0 })
+	isAsGood := old.Serial == p.update.Serial && last.hasExits == p.hasExits && last.isCaughtUp == p.isCaughtUp
+	return old.Size > smallStanding && leadsOn && isAsGood && p.update.Time.Sub(old.Time) < wholeRounds*round
+}
+
+// advance makes a new edition, and keeps only the names of those from which the flips would take more bytes than the whole.
 func (p *publisher) advance(c change, standing gate.Standing) error {
 	if p.edition != 0 {
 		next := step{from: p.edition, flips: standing.Since(p.standing)}
@@ -94,15 +144,29 @@ func (p *publisher) advance(c change, standing gate.Standing) error {
 	for _, s := range p.steps {
 		size += len(s.flips)
 	}
-	for size > len(standing) || len(p.steps) > maxEditions {
+	p.steps = slices.Clone(p.steps) // the last publication has them too
+	for i := 0; size > len(standing); i++ {
+		if s := &p.steps[i]; len(s.flips) > 0 {
+			size -= len(s.flips)
+			s.flips = nil
+			c.set(tableEditions.key(number(s.number)), number(s.from))
+		}
+	}
+	for len(p.steps) > maxEditions {
 		c.delete(tableEditions.key(number(p.steps[0].number)))
-		size -= len(p.steps[0].flips)
 		p.steps = p.steps[1:]
 	}
 	p.standing = standing
 	p.edition = gate.Edition(client.NewAttempt()) // at random, since books from a backup would count the same numbers again
 	c.set(standingKey, append(number(p.edition), standing...))
 	return c.commit()
+}
+
+// hasPublished reports whether an edition is one of these books'.
+func (p *publisher) hasPublished(edition gate.Edition) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return edition == p.edition || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == edition })
 }
 
 // Standing implements [gate.Office].
@@ -119,16 +183,24 @@ func (o *Office) signedUpdate(from gate.Edition) ([]byte, error) {
 	}
 	update := current.update
 	update.From = from
-	if from == update.To {
-		return update.Sign(o.config.Key), nil
-	}
-	for i, s := range slices.Backward(current.steps) {
-		if s.from == from {
-			for _, later := range current.steps[i:] {
-				update.Body = append(update.Body, later.flips...)
-			}
-			return update.Sign(o.config.Key), nil
+	first := len(current.steps) // of those that lead on from the gate's edition
+	if from != update.To {
+		for first--; first >= 0 && current.steps[first].from != from; {
+			first--
 		}
 	}
-	return current.whole(), nil
+	if from == 0 {
+		if err := o.checkCurrent(current); err != nil {
+			return nil, err
+		}
+	} else if first < 0 && !current.isCaughtUp {
+		return nil, errWentBack
+	}
+	if first < 0 || from != update.To && len(current.steps[first].flips) == 0 {
+		return current.whole(), nil
+	}
+	for _, later := range current.steps[first:] {
+		update.Body = append(update.Body, later.flips...)
+	}
+	return update.Sign(o.config.Key), nil
 }

@@ -32,8 +32,9 @@ type Figures struct {
 
 type totals struct {
 	Figures
-	Entered arrival // the last upload that is in the books
-	Lists   uint64  // of fares that are due, ever written
+	Entered   arrival // the last upload that is in the books
+	Lists     uint64  // of fares that are due, ever written
+	SetsAside bool    // every foreign record is in tableUnplaced
 }
 
 func endsTap(event gate.Event) bool {
@@ -51,6 +52,9 @@ func (t *Figures) count(event gate.Event) {
 
 // add counts a fare, or with a sign of -1 takes it out again.
 func (t *Figures) add(f *fare, sign int64) {
+	if f.unplaced {
+		return
+	}
 	add := func(sum *Sum, times uint32) {
 		sum.Count += sign * int64(times)
 		sum.Amount += sign * int64(times) * int64(f.amount)
@@ -104,7 +108,7 @@ func (f *fare) outcome() Outcome {
 		return Paid
 	case f.isDebt():
 		return Owed
-	case f.isUnpaid():
+	case f.isUnpaid() && f.isRepaid():
 		return Repaid
 	case f.noRide:
 		return Refused
@@ -116,9 +120,10 @@ func (f *fare) outcome() Outcome {
 type Report struct {
 	Figures
 	Height   protocol.Height `json:"height"`
-	Entering bool            `json:"entering"` // journals have arrived that are not in the figures yet
-	Gates    int             `json:"gates"`    // enrolled
-	Silent   []string        `json:"silent"`   // those whose whole journal has not come for 1,800 blocks, or ever
+	Entering bool            `json:"entering"`        // journals have arrived that are not in the figures yet
+	Gates    int             `json:"gates"`           // enrolled
+	Silent   []string        `json:"silent"`          // those whose whole journal has not come for 1,800 blocks, or ever
+	Stuck    []string        `json:"stuck,omitempty"` // the duties that keep failing, each with why
 }
 
 // Report does no I/O.
@@ -129,6 +134,10 @@ func (o *Office) Report() Report {
 	totals := o.books.summary()
 	gates := o.config.Gates()
 	report := Report{Figures: totals.Figures, Height: o.Height(), Entering: totals.Entered < arrived, Gates: len(gates), Silent: []string{}}
+	for duty, why := range o.stuck() {
+		report.Stuck = append(report.Stuck, duty+": "+why)
+	}
+	slices.Sort(report.Stuck)
 	for name, height := range o.books.heardFrom(gates) {
 		if height == 0 || height+seldom < report.Height {
 			report.Silent = append(report.Silent, name)

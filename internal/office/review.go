@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -29,8 +31,12 @@ func (o *Office) reviewFares(ctx context.Context) error {
 	for ctx.Err() == nil && o.view.Load() != nil && !errors.Is(failed, errStore) {
 		now := o.moment()
 		due, err := o.books.due(now.height)
-		if err != nil || len(due.lists) == 0 {
-			return errors.Join(failed, err)
+		if err != nil {
+			return err
+		}
+		if len(due.lists) == 0 {
+			o.catchUp.reviewed.Store(now.hasHeardGates)
+			return failed
 		}
 		errands, err := o.review(ctx, due, now)
 		if err != nil {
@@ -42,8 +48,9 @@ func (o *Office) reviewFares(ctx context.Context) error {
 			}
 		}
 		err = errors.Join(
-			o.collect(ctx, errands[collect], now, false),
 			o.collect(ctx, errands[collectOrForce], now, true),
+			o.collect(ctx, errands[collect], now, false),
+			o.askBase(ctx, errands[askBase], now),
 			o.findRepayments(ctx, errands[findRepayment], now),
 			o.giveRefunds(ctx, errands[giveRefund], now),
 		)
@@ -69,33 +76,46 @@ func (o *Office) readPayments(tasks []task) error {
 func (o *Office) moment() moment {
 	view := o.view.Load()
 	now := moment{height: view.tip.Height, clock: view.tip.Settled.Clock, heard: view.tip.Height, started: view.started}
-	for _, height := range o.books.heardFrom(o.config.Gates()) {
+	now.hasHeardGates = o.hasHeardGates(o.books.summary().Entered)
+	gates := o.config.Gates()
+	if len(gates) == 0 { // as on a new machine, until the list is put back
+		now.heard = 0
+	}
+	for _, height := range o.books.heardFrom(gates) {
 		now.heard = min(now.heard, height)
 	}
 	return now
 }
 
-// checkFollower refuses an answer from so far back that it could lack a receipt which is final by now.
-func (now moment) checkFollower(height uint64) error {
-	if protocol.Height(height) < now.height.Minus(protocol.FinalityDepth-protocol.MaxReorgDepth) {
-		return protocol.Unavailable.With("the follower is at block %d, and the chain at %d", height, now.height)
+// lookUp returns what has become of each fare. Unless it fails, only pruning leaves one untold.
+func (o *Office) lookUp(ctx context.Context, ids []fareKey, now moment) ([]fate.Answer, error) {
+	answers := make([]fate.Answer, len(ids))
+	h := &hearing{now: now}
+	for _, asker := range o.askers(h) {
+		var untold []int
+		var requests []fate.Request
+		for i, key := range ids {
+			if whyUntold(answers[i]) != nil {
+				untold = append(untold, i)
+				requests = append(requests, fate.Request{ID: key.id, Since: key.firstTap()})
+			}
+		}
+		for n, answer := range asker.Requests(ctx, requests...) {
+			answers[untold[n]] = answer
+		}
 	}
-	return nil
+	for i, key := range ids {
+		if why := whyUntold(answers[i]); why != nil && !h.isPruned(key.firstTap()) {
+			return nil, fmt.Errorf("asking for receipts: %w", why)
+		}
+	}
+	return answers, nil
 }
 
 func (o *Office) review(ctx context.Context, due turn, now moment) (map[errand][]task, error) {
 	ids := due.ids
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	payments := make([]protocol.Hash, len(ids))
-	for i := range ids {
-		payments[i] = ids[i].id
-	}
-	status, err := o.config.Follower.Status(ctx, payments...)
+	answers, err := o.lookUp(ctx, ids, now)
 	if err != nil {
-		return nil, fmt.Errorf("asking a follower for receipts: %w", err)
-	}
-	if err := now.checkFollower(status.GetHeight()); err != nil {
 		return nil, err
 	}
 	errands := map[errand][]task{}
@@ -107,13 +127,53 @@ func (o *Office) review(ctx context.Context, due turn, now moment) (map[errand][
 			if !f.isDue(now.height) { // the list is out of date, or has it twice
 				continue
 			}
-			if pruned := protocol.Height(status.GetPrunedHeight()); pruned > 0 && f.mayBeLostBelow(pruned, status.GetReceipts()[i]) {
-				f.due = now.height + seldom // another follower may answer then
-				continue
-			}
-			if next := f.review(status.GetReceipts()[i], now); next != nothing {
+			next := fate.Match(answers[i],
+				func(paid fate.Paid) errand { return f.review(paid.Receipt, now) },
+				func(unpaid fate.Unpaid) errand { return f.review(unpaid.Failed, now) },
+				func(error) errand { return f.reviewUntold(now) },
+			)
+			if next != nothing {
 				errands[next] = append(errands[next], task{fareKey: ids[i], fare: *f})
 			}
 		}
 	})
+}
+
+// askBase is for fares that have finally expired, in blocks that no follower keeps. One whose order is open was never paid.
+func (o *Office) askBase(ctx context.Context, tasks []task, now moment) error {
+	base := windows{base: o.config.Base}
+	unpaid := slices.DeleteFunc(tasks, func(t task) bool {
+		last := t.payment.Nonce
+		if last.IsTry() {
+			last = last.Order().Try(protocol.Tries - 1)
+		}
+		nonces, isKnown := base.of(ctx, t.payment.From)
+		return !isKnown || !nonces.Unused(last)
+	})
+	if len(unpaid) == 0 {
+		return base.failure
+	}
+	return errors.Join(base.failure, o.books.update(idsOf(unpaid), func(fares []*fare, _ *totals, _ change) {
+		for _, f := range fares {
+			f.review(nil, now)
+			f.lookBy(now.height) // for its errand
+		}
+	}))
+}
+
+// reviewDebts has every debt looked up at once, since books from a backup lack the repayments that came after it.
+func (o *Office) reviewDebts() error {
+	var all []fareKey
+	err := o.store.scan(tableDebts, nil, func(key, _ []byte) bool {
+		all = append(all, decodeKey(key[protocol.KeySize:]))
+		return true
+	})
+	for ids := range slices.Chunk(all, reviewBatch) {
+		err = errors.Join(err, o.books.update(ids, func(fares []*fare, _ *totals, _ change) {
+			for _, f := range fares {
+				f.lookBy(0)
+			}
+		}))
+	}
+	return err
 }

@@ -50,6 +50,9 @@ type bar struct {
 type swept struct {
 	Done  bool
 	Clock protocol.Height // every balance is as of this clock, or a later one
+
+	isOfRun bool            // this run has read them
+	height  protocol.Height // if so, as of this block or a later one
 }
 
 func (r *riders) load() error {
@@ -110,6 +113,12 @@ func (r *riders) lastSweep() swept {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.swept
+}
+
+// hasSweptSince reports whether this run has read all the balances, as of a block or a later one.
+func (r *riders) hasSweptSince(height protocol.Height) bool {
+	last := r.lastSweep()
+	return last.isOfRun && last.height >= height
 }
 
 func (r *riders) judgeBar(b *bar) Standing {
@@ -202,10 +211,10 @@ func (r *riders) noteBalances(from int, keys []protocol.Key, balances []protocol
 	return c.commit()
 }
 
-func (r *riders) noteSweep(clock protocol.Height) error {
+func (r *riders) noteSweep(height, clock protocol.Height) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.swept = swept{Done: true, Clock: clock}
+	r.swept = swept{Done: true, Clock: clock, isOfRun: true, height: height}
 	c := r.store.begin()
 	c.setState("swept", r.swept)
 	return c.commit()

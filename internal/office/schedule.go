@@ -70,6 +70,28 @@ func (b *books) due(height protocol.Height) (next turn, err error) {
 	return next, err
 }
 
+// overdue returns about a batch of the wanted fares that are listed by a height, from a row on, and the next row, or nil.
+func (b *books) overdue(from []byte, height protocol.Height, isWanted func(fareKey) bool) (ids []fareKey, next []byte, err error) {
+	b.mu.Lock()
+	if bytes.Compare(from, b.dueFrom) < 0 {
+		from = b.dueFrom
+	}
+	b.mu.Unlock()
+	err = b.store.scan(tableDue, from, func(key, list []byte) bool {
+		if protocol.Height(binary.BigEndian.Uint64(key)) > height {
+			return false
+		}
+		if len(ids) >= reviewBatch {
+			next = slices.Clone(key)
+			return false
+		}
+		ids = append(ids, slices.DeleteFunc(appendListed(nil, list), func(id fareKey) bool { return !isWanted(id) })...)
+		return true
+	})
+	slices.SortFunc(ids, fareKey.compare)
+	return slices.Compact(ids), next, err
+}
+
 // loadExposure counts each fare that is in the schedule once. No other has any exposure.
 func (b *books) loadExposure() (failure error) {
 	var height protocol.Height

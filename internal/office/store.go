@@ -32,9 +32,11 @@ const (
 	tableHeard      table = 'h' // by gate, the height at which its journal was last complete
 	tableLog        table = 'j' // by time of arrival, the journals as they were signed
 	tableAccounts   table = 'k' // by key, its account's index
+	tableNoAccount  table = 'n' // by payer and fare, the rides at risk whose payer's account has not been read
 	tableDebts      table = 'o' // by key and fare, the fares that are owed
 	tableRepayments table = 'r' // by ID, the payments that have been set against a debt
 	tableSegments   table = 's' // by gate and segment, how much of it is in the log
+	tableUnplaced   table = 'u' // by price, fare and place in the log, the events of records whose price is not known
 )
 
 func (t table) key(parts ...[]byte) []byte {

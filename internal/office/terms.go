@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -29,7 +30,7 @@ type price struct {
 
 // isFare keeps a thief of a gate's key from having any other payment refunded.
 func (t *terms) isFare(payment *protocol.Request) bool {
-	return slices.Contains(t.Prices, price{payment.To, payment.Amount})
+	return slices.Contains(t.Prices, priceOf(payment))
 }
 
 func (o *Office) loadTerms() error {
@@ -38,28 +39,66 @@ func (o *Office) loadTerms() error {
 	return o.store.getState("terms", stored)
 }
 
-// signTerms makes a new file if the terms have changed. Its serial is the time, so that it rises even if the books are lost.
+// signTerms makes a new file at each start, and whenever the terms change. Its serial is the time,
+// so that it is above that of any file which was signed after these books were backed up.
 func (o *Office) signTerms() error {
+	o.signing.Lock()
+	defer o.signing.Unlock()
 	last := o.terms.Load()
-	agency := o.config.Terms()
-	agency.Key = o.config.Key.Key()
-	if signed, err := gate.ParseAgency(last.File); err == nil {
-		agency.Serial = signed.Serial
+	signed, err := gate.ParseAgency(last.File)
+	if err != nil { // there is none
+		return o.signAbove(0, last.Prices)
 	}
-	file, err := agency.Sign(o.config.Key)
-	if !bytes.Equal(file, last.File) {
-		agency.Serial = max(agency.Serial+1, uint64(o.config.Now().Unix()))
-		file, err = agency.Sign(o.config.Key)
-	} else if last.agency != nil {
+	agency := o.config.Terms()
+	agency.Serial = signed.Serial
+	if file, _ := agency.Sign(o.config.Key); last.agency != nil && bytes.Equal(file, last.File) {
 		return nil
 	}
+	return o.signAbove(signed.Serial, last.Prices)
+}
+
+// learnTerms takes in a file that a gate has gone by. If that would keep out the present one, it signs a later.
+func (o *Office) learnTerms(file []byte) error {
+	shown, err := o.Agency().ParseOther(file)
+	if err != nil {
+		return protocol.Malformed.With("the gate has shown a file that is not the agency's: %v", err)
+	}
+	o.signing.Lock()
+	defer o.signing.Unlock()
+	next := *o.terms.Load()
+	known := len(next.Prices)
+	next.Prices = withPrice(next.Prices, shown)
+	switch {
+	case shown.Serial >= next.agency.Serial && !reflect.DeepEqual(shown, next.agency):
+		return o.signAbove(shown.Serial, next.Prices)
+	case len(next.Prices) > known:
+		return o.keepTerms(&next)
+	}
+	return nil
+}
+
+func withPrice(prices []price, agency *gate.Agency) []price {
+	if named := (price{agency.Payee, agency.Fare}); !slices.Contains(prices, named) {
+		return append(slices.Clip(prices), named)
+	}
+	return prices
+}
+
+func (o *Office) signAbove(serial uint64, prices []price) error {
+	agency := o.config.Terms()
+	agency.Key = o.config.Key.Key()
+	agency.Serial = max(serial+1, uint64(o.config.Now().Unix()))
+	file, err := agency.Sign(o.config.Key)
 	if err != nil {
 		return fmt.Errorf("the agency's terms: %w", err)
 	}
-	next := &terms{File: file, Prices: slices.Clone(last.Prices), agency: &agency}
-	if now := (price{agency.Payee, agency.Fare}); !slices.Contains(next.Prices, now) {
-		next.Prices = append(next.Prices, now)
+	if err := o.keepTerms(&terms{File: file, Prices: withPrice(prices, &agency), agency: &agency}); err != nil {
+		return err
 	}
+	return storeFailure(disk.WriteBytes(filepath.Join(o.config.Dir, FileName), file, 0o644))
+}
+
+func (o *Office) keepTerms(next *terms) error {
 	c := o.store.begin()
 	c.setState("terms", next)
 	if err := c.commit(); err != nil {
@@ -69,7 +108,7 @@ func (o *Office) signTerms() error {
 		return err
 	}
 	o.terms.Store(next)
-	return storeFailure(disk.WriteBytes(filepath.Join(o.config.Dir, FileName), file, 0o644))
+	return nil
 }
 
 // Agency returns what the agency's file says, which the caller must not change.

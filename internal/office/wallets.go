@@ -33,6 +33,9 @@ func (o *Office) Rider(key protocol.Key) (Rider, error) {
 	if why := o.NotReady(); why != "" {
 		return Rider{}, protocol.Unavailable.With("the office is not ready: %s", why)
 	}
+	if err := o.checkCurrent(o.publisher.current.Load()); err != nil {
+		return Rider{}, err
+	}
 	if err := o.store.enter(); err != nil {
 		return Rider{}, err
 	}

@@ -47,7 +47,8 @@ type world struct {
 	dir      string
 	terms    gate.Agency
 	gates    map[protocol.Key]string
-	written  map[int]uint32 // of each gate's journal
+	written  map[int]uint32        // of each gate's journal
+	sent     map[int][]gate.Upload // with records
 	silent   map[int]bool
 	office   *Office
 	bulletin *gate.Bulletin
@@ -71,7 +72,8 @@ func gateKey(n int) protocol.Signer { return devkeys.Numbered(uint64(1<<40 + n))
 func newWorld(t testing.TB) *world {
 	w := &world{
 		TB: t, height: 1000, dir: t.TempDir(), balances: map[protocol.Key]protocol.Amount{agencyKey.Key(): 100_00},
-		ran: map[protocol.Hash]int{}, written: map[int]uint32{}, silent: map[int]bool{}, windows: map[protocol.Key][]window{},
+		ran: map[protocol.Hash]int{}, written: map[int]uint32{}, sent: map[int][]gate.Upload{},
+		silent: map[int]bool{}, windows: map[protocol.Key][]window{},
 		gates: map[protocol.Key]string{gateKey(0).Key(): "north", gateKey(1).Key(): "south"},
 	}
 	for n := range 200 {
@@ -130,6 +132,7 @@ func (w *world) pass(blocks protocol.Height) {
 	}
 	w.check(o.enterJournals(w.Context()))
 	_ = o.reviewFares(w.Context()) // and so may the operator
+	_ = o.collectUnreviewed(w.Context())
 	w.check(o.followChain(w.Context()))
 	w.check(w.bulletin.Refresh(w.Context()))
 }
@@ -163,8 +166,21 @@ func (w *world) sign(n int, records ...gate.Record) []byte {
 	return upload.Sign(w.terms.Chain, gateKey(n))
 }
 
+// upload first sends again whatever the books lack, as a gate does.
 func (w *world) upload(n int, records ...gate.Record) {
+	question := (&gate.Upload{Segment: 1}).Sign(w.terms.Chain, gateKey(n))
+	have := must(gate.ParseReceived(agencyKey.Key(), question, must(w.office.Upload(w.Context(), question)))).Have
+	for _, upload := range w.sent[n] {
+		if upload.From >= have {
+			upload.Time = w.now()
+			must(w.office.Upload(w.Context(), upload.Sign(w.terms.Chain, gateKey(n))))
+		}
+	}
+	from := w.written[n]
 	must(w.office.Upload(w.Context(), w.sign(n, records...)))
+	if len(records) > 0 {
+		w.sent[n] = append(w.sent[n], gate.Upload{Segment: 1, From: from, To: w.written[n], Records: records})
+	}
 }
 
 func fares(count int64) Sum { return Sum{count, count * testFare} }
@@ -279,6 +295,7 @@ func (w *world) AccountsFrom(_ context.Context, from uint64, visit func(protocol
 
 func (w *world) receipt(r run) *kestrelv1.Receipt {
 	receipt := &kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_POSTED, Depth: uint64(w.height - r.height), Failure: string(r.failure)}
+	receipt.Position = new(uint64(w.ran[r.ID(w.terms.Chain)]))
 	if receipt.Depth >= 64 {
 		receipt.Stage = kestrelv1.Stage_STAGE_FINAL
 	}
@@ -333,3 +350,9 @@ func (w *world) Send(request []byte, _ time.Time, done func(protocol.Position, e
 		done(0, nil)
 	}
 }
+
+func (w *world) History(context.Context, protocol.Key, string, int) (*kestrelv1.GetHistoryResponse, error) {
+	return nil, protocol.Unavailable // a search by order needs none
+}
+
+func (w *world) Skip() {}

@@ -1,6 +1,4 @@
-# G1: a restored office loses taps
-
-Open, as are R2, G8, G9 and the office's parts of G6 and G7. None has a marked test yet.
+# G1: a restored office lost taps
 
 ## How it showed
 
@@ -8,19 +6,18 @@ An internal review of the office restored books from before a change of fare. Ta
 
 ## Cause
 
-The office knows only the prices in its books and its settings. It keeps the backup's serial if the terms are the backup's, and gates hold a higher one. It answers before gates have sent again what it lacks.
+The office knew only the prices in its books and its settings. It kept the backup's serial if the terms were the backup's, and gates held a higher one. It answered before gates had sent again what it lacked. A ride of an account that it had not read never counted against her limit, and an empty list of gates meant that all had reported.
 
-## An unfinished attempt
+## Fix
 
-[G1-attempt.patch](G1-attempt.patch) is not applied, since it changes the books' format and has not passed its tests. Delete it with the fix.
+Gates keep a signed file for each price, and show those to every run. A record at an unknown price, or of an unknown account, is set aside until it can be placed. Every start signs a new serial, and goes above any that a gate shows. [Decision 340](../decisions/340-how-an-office-knows-that-it-was-restored.md) says what it waits for.
 
-| | What it does | What was seen, once each |
-| --- | --- | --- |
-| G1 | Gates keep and show each signed agency file. Unknown prices are set aside. Each start signs a new serial, and catches up first | The review's three cases pass on real processes |
-| R2 | Each fare keeps how far it has been searched | A unit test passes. A refund still waits for ever if its blocks were pruned before any search |
-| G6 | Forces fares with no follower | A unit test passes, and real processes still show the bug. The cause was not found |
-| G7 | A fair quota of 128 MiB for uploads | The review's case passes |
-| G8 | Reads `gates.csv` through `sheet` | The review's three cases pass |
-| G9 | Publishes with no base chain | That case passes. A slow clock was not tried |
+A first attempt failed `TestRepayingADebtRestoresStanding`, since the test's gates never sent again what a backup lacked, and the office rightly waited for them. They now do. That attempt also marked its new fields with a bit that G5 had meanwhile taken.
 
-With it, `TestRepayingADebtRestoresStanding` fails: the office says `unavailable` just after a restore. The offline drill, the race detector and the pages' tests were not run.
+## Cost
+
+The books are of format 2, which `8ffac259` refuses. Wallets wait up to 20 blocks after a start, if a gate is silent. Every debt is looked up at each start.
+
+## Tests
+
+`restore_test.go`. `TestBooksOfFormat1OpenWhole` opens books that `8ffac259` wrote, and gets back the taps that it had dropped.

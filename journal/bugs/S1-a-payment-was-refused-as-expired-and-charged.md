@@ -15,3 +15,7 @@ The sequencer judged expiry by the tip. The queue goes by the entry's height, an
 ## Tests
 
 `TestARequestIsCalledExpiredOnlyIfNothingCanPayIt`. The simulation, `TestRandomHistoriesOfOrders` and `promisecheck` no longer excuse it.
+
+## The office's part
+
+The office made a debt of a fare once the tip had passed its expiry, though it might be in the queue. It now waits for the final clock, so such a debt comes about 130 blocks later, and not while the clock stands still. `TestAFareIsNoDebtWhileItCanStillRun` shows it.

@@ -3,6 +3,7 @@
 package agency
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -22,19 +24,21 @@ import (
 
 // Config describes an office in a cluster.
 type Config struct {
-	File   *deploy.File
-	Params protocol.Params
-	Dir    string
-	Key    protocol.Signer
-	Terms  gate.Agency // its Name, Payee, Fare, Limits and Office; the rest follows from the cluster
-	Gates  func() map[protocol.Key]string
+	File       *deploy.File
+	Params     protocol.Params
+	Dir        string
+	Key        protocol.Signer
+	Terms      gate.Agency // its Name, Payee, Fare, Limits and Office; the rest follows from the cluster
+	Gates      func() map[protocol.Key]string
+	GatesFault func() string // why Gates is out of date, if it is; may be nil
 }
 
 // Service is an office with its clients.
 type Service struct {
 	*office.Office
-	env     *node.Env
-	hangUps []func()
+	env        *node.Env
+	hangUps    []func()
+	gatesFault func() string
 }
 
 // Open opens the books, and signs the agency's file. It needs no network.
@@ -56,7 +60,7 @@ func Open(env *node.Env, config Config) (*Service, error) {
 	base := client.NewBase(file.ServingAPIs(deploy.Base), options(deploy.Base)...)
 	follower := client.NewFollower(file.ServingAPIs(deploy.Follower), options(deploy.Follower)...)
 	operator := client.NewGate(gateways(), options(deploy.Gateway)...)
-	s := &Service{env: env, hangUps: []func(){base.Close, follower.Close, operator.Close}}
+	s := &Service{env: env, gatesFault: config.GatesFault, hangUps: []func(){base.Close, follower.Close, operator.Close}}
 	var err error
 	s.Office, err = office.Open(office.Config{
 		Dir:      config.Dir,
@@ -65,6 +69,7 @@ func Open(env *node.Env, config Config) (*Service, error) {
 		Gates:    config.Gates,
 		Base:     base,
 		Follower: follower,
+		Each:     func() []fate.Follower { return fate.Each(follower) },
 		Operator: operator,
 		Log:      env.Log,
 	})
@@ -85,10 +90,14 @@ func (s *Service) hangUp() {
 func (s *Service) Serve(ctx context.Context) error {
 	defer s.hangUp()
 	server := node.NewServer(s.env, func() *kestrelv1.GetNodeResponse {
-		return &kestrelv1.GetNodeResponse{Role: deploy.Office, Chain: s.Agency().Chain.String(), NotReady: s.NotReady(), Height: uint64(s.Height())}
+		notReady := s.Fault()
+		if s.gatesFault != nil {
+			notReady = cmp.Or(s.gatesFault(), notReady)
+		}
+		return &kestrelv1.GetNodeResponse{Role: deploy.Office, Chain: s.Agency().Chain.String(), NotReady: notReady, Height: uint64(s.Height())}
 	})
 	handler := s.Handler(func(r *http.Request) error { return node.CheckAdmin(r.Context()) })
-	server.HandlePublic("/agency/", server.NoteAdmin(handler))
+	server.HandlePublic("/agency/", server.NoteAdmin(limitUploads(handler)))
 	s.env.Log.Info("refunds come from the agency's account", "address", s.Agency().Key)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.Run(ctx) })

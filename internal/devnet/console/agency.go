@@ -71,10 +71,17 @@ func (a *Agency) start(ctx context.Context, local *devnet.Net, fare protocol.Amo
 	if err := a.startOffice(ctx, local, fare, own); err != nil {
 		return err
 	}
+	var bulletins []*gate.Bulletin
 	for number, name := range localGates {
-		if err := a.startGate(ctx, name, homes[number]); err != nil {
+		bulletin, err := a.startGate(ctx, name, homes[number])
+		if err != nil {
 			return fmt.Errorf("starting the gate %s: %w", name, err)
 		}
+		bulletins = append(bulletins, bulletin)
+	}
+	for _, bulletin := range bulletins { // now that the office has heard them all
+		_ = bulletin.Refresh(ctx) // it may be waiting for other gates, and Run asks again
+		a.tasks.Go(func() { bulletin.Run(a.life) })
 	}
 	return nil
 }
@@ -112,25 +119,24 @@ func (a *Agency) startOffice(ctx context.Context, local *devnet.Net, fare protoc
 	return context.Cause(a.life)
 }
 
-func (a *Agency) startGate(ctx context.Context, name string, home *gate.Home) error {
+func (a *Agency) startGate(ctx context.Context, name string, home *gate.Home) (*gate.Bulletin, error) {
 	log := a.log.With("gate", name)
 	file, _ := a.office.File(ctx) // it is in memory
 	bulletin, err := gate.OpenBulletin(gate.BulletinConfig{Dir: home.Dir, File: file, Office: a.office, Log: log})
 	if err != nil {
-		return fmt.Errorf("opening its bulletin: %w", err)
-	}
-	if err := bulletin.Refresh(ctx); err != nil {
-		return fmt.Errorf("fetching the standing: %w", err)
+		return nil, fmt.Errorf("opening its bulletin: %w", err)
 	}
 	g, err := gate.Open(gate.Config{Dir: home.Dir, Key: home.Key, Bulletin: bulletin, Patience: localPatience, Log: log})
 	if err != nil {
-		return fmt.Errorf("opening its journal: %w", err)
+		return nil, fmt.Errorf("opening its journal: %w", err)
 	}
 	a.gates[name] = g
 	a.closers = append(a.closers, g.Close)
-	a.tasks.Go(func() { bulletin.Run(a.life) })
+	if err := g.Report(ctx); err != nil {
+		return nil, fmt.Errorf("handing in its journal: %w", err)
+	}
 	a.run(g.Run)
-	return nil
+	return bulletin, nil
 }
 
 func (a *Agency) run(task func(context.Context) error) {

@@ -1,0 +1,116 @@
+package office
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+)
+
+// Run does the office's work until ctx ends, or its disk fails. No duty waits for another.
+func (o *Office) Run(ctx context.Context) error {
+	o.config.Operator.InService() // which begins to dial
+	tasks, ctx := errgroup.WithContext(ctx)
+	for name, duty := range map[string]func(context.Context) error{
+		"signing the agency's file":   func(context.Context) error { return o.signTerms() },
+		"following the base chain":    o.followChain,
+		"publishing the standing":     func(context.Context) error { return o.publish() },
+		"reading the balances":        o.sweep,
+		"entering the journals":       o.enterJournals,
+		"looking up the fares":        o.reviewFares,
+		"saving the fares that lapse": o.collectUnreviewed,
+	} {
+		tasks.Go(func() error { return o.repeat(ctx, name, duty) })
+	}
+	return tasks.Wait()
+}
+
+func (o *Office) repeat(ctx context.Context, name string, duty func(context.Context) error) error {
+	for {
+		err := duty(ctx)
+		if errors.Is(err, errStore) {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if ctx.Err() == nil {
+			o.noteOutcome(name, err)
+		}
+		if !await.Sleep(ctx, o.Agency().Round()/2) {
+			return nil
+		}
+	}
+}
+
+// troubles holds the duties whose last turn failed.
+type troubles struct {
+	mu     sync.Mutex
+	byDuty map[string]trouble
+}
+
+type trouble struct {
+	since time.Time
+	last  error
+}
+
+func (o *Office) noteOutcome(duty string, err error) {
+	o.troubles.mu.Lock()
+	defer o.troubles.mu.Unlock()
+	switch before, wasFailing := o.troubles.byDuty[duty]; {
+	case err != nil && wasFailing:
+		o.troubles.byDuty[duty] = trouble{before.since, err}
+	case err != nil:
+		o.troubles.byDuty[duty] = trouble{o.config.Now(), err}
+		o.config.Log.Warn(duty+" fails, and will be tried again", "error", err)
+	case wasFailing:
+		delete(o.troubles.byDuty, duty)
+		o.config.Log.Info(duty + " works again")
+	}
+}
+
+// stuck returns why, for each duty that has failed for some rounds.
+func (o *Office) stuck() map[string]string {
+	o.troubles.mu.Lock()
+	defer o.troubles.mu.Unlock()
+	stuck := map[string]string{}
+	for duty, t := range o.troubles.byDuty {
+		if o.config.Now().Sub(t.since) > o.silence() {
+			stuck[duty] = t.last.Error()
+		}
+	}
+	return stuck
+}
+
+// NotReady says why no rider can have any standing, or is empty.
+func (o *Office) NotReady() string {
+	switch view := o.view.Load(); {
+	case view == nil:
+		return "it has not heard from the base chain"
+	case !view.Orders:
+		return "the chain's orders are not on"
+	}
+	if current := o.publisher.current.Load(); current == nil || !current.hasExits {
+		return "it has not read the balances from a follower, and the exits from a base node"
+	}
+	return ""
+}
+
+// Fault says what an administrator should see to, or is empty. Anyone may read it, so [Report] has the details.
+func (o *Office) Fault() string {
+	if why := o.NotReady(); why != "" {
+		return why
+	}
+	if o.catchUp.wentBack.Load() && !o.publisher.current.Load().isCaughtUp {
+		return "its books are older than what gates have had, and it is catching up"
+	}
+	if stuck := o.stuck(); len(stuck) > 0 {
+		return "it is stuck at " + strings.Join(slices.Sorted(maps.Keys(stuck)), ", and ") + ": `kestrel books` says why"
+	}
+	return ""
+}

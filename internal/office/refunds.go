@@ -1,0 +1,129 @@
+package office
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// refundLife is short, since a refund that has gone astray is signed again only once it has expired.
+const refundLife protocol.Height = 900
+
+// giveRefunds pays back those who were charged and kept out. A refund is on disk before it
+// is sent, and another is signed only when the final clock has passed its expiry with no trace of it.
+func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (failure error) {
+	if len(tasks) == 0 {
+		return nil
+	}
+	defer func() { o.noteOutcome("refunding riders", failure) }()
+	// In this order the refunds' orders rise, so that none falls in a gap which the account may have forgotten.
+	slices.SortFunc(tasks, func(a, b task) int { return bytes.Compare(a.id[:], b.id[:]) })
+	base := windows{base: o.config.Base}
+	var refunds []protocol.Request
+	for i := range tasks { // all before any is sent, for that closes old orders which could clear the others
+		refund, err := o.prepareRefund(ctx, &tasks[i], &base, now)
+		if err != nil {
+			failure = fmt.Errorf("refunding the fare %v: %w", tasks[i].id, err)
+			if !isOfOneFare(err) {
+				break
+			}
+		} else if refund.Kind != 0 {
+			refunds = append(refunds, refund)
+		}
+	}
+	for i := range refunds {
+		if err := o.sendRefund(ctx, &refunds[i]); err != nil {
+			return errors.Join(failure, fmt.Errorf("refunding a fare to %v: %w", refunds[i].To, err))
+		}
+	}
+	return failure
+}
+
+// findRefund is findAmends for a refund, the office's or one that the payee has made with `kestrel refund`.
+func (o *Office) findRefund(ctx context.Context, t *task, base *windows, now moment) (*fate.Payment, error) {
+	purse := o.config.Key.Key()
+	counts := func(p fate.Payment) bool { return p.From == purse || p.From == t.payment.To }
+	found, err := o.findAmends(ctx, t, t.payment.From, counts, now)
+	if !errors.Is(err, errPruned) {
+		return found, err
+	}
+	hasUsedNoOrder := func(payer protocol.Key, from, through protocol.Height) bool {
+		nonces, isOpen := base.of(ctx, payer)
+		for height := from; height <= through && isOpen; height++ {
+			isOpen = nonces.Unused(protocol.NewOrder(height, amends.Number(t.id)).Try(protocol.Tries - 1))
+		}
+		return isOpen
+	}
+	// The payee's order has the height of the fare's batch, and any search has come after its expiry.
+	charged := max(t.payment.FirstTap(), fate.Earliest(t.payment.Nonce))
+	if t.searched == 0 && !hasUsedNoOrder(t.payment.To, charged, t.expiry+protocol.OrderLead) {
+		return nil, err
+	}
+	if !hasUsedNoOrder(purse, t.expiry, now.height) {
+		return nil, err
+	}
+	t.noteSearched(now.height)
+	return o.findAmends(ctx, t, t.payment.From, counts, now)
+}
+
+// prepareRefund returns the refund to send, if any.
+func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, now moment) (send protocol.Request, err error) {
+	found, err := o.findRefund(ctx, t, base, now)
+	if err != nil {
+		return send, err
+	}
+	err = o.books.update([]fareKey{t.fareKey}, func(fares []*fare, _ *totals, _ change) {
+		f := fares[0]
+		f.searched = t.searched
+		if found != nil {
+			f.refunded = found.Final
+			return
+		}
+		if now.clock > f.refund.Expiry {
+			f.refund = protocol.Request{}
+		}
+		if !f.isKeptOut() || f.refund.Kind == 0 && f.mayHaveLostARefund(now) {
+			return
+		}
+		if f.refund.Kind == 0 {
+			f.refund = protocol.Request{
+				Kind:   protocol.KindPay,
+				To:     t.payment.From,
+				Amount: f.amount,
+				Nonce:  protocol.NewOrder(now.height, amends.Number(t.id)).Try(0),
+				Expiry: now.height + refundLife,
+			}
+			f.refund.Sign(o.chain, o.config.Key)
+		}
+		send = f.refund
+	})
+	return send, err
+}
+
+func (o *Office) sendRefund(ctx context.Context, refund *protocol.Request) error {
+	if err := o.store.sync(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, tapTimeout)
+	defer cancel()
+	balances, err := o.config.Operator.Balances(ctx, refund.From)
+	if err != nil {
+		return fmt.Errorf("asking for the agency's balance: %w", err)
+	}
+	if balances[0] < refund.Amount {
+		return protocol.InsufficientFunds.With("the agency's account has %v: deposit more to %v", balances[0], refund.From)
+	}
+	answered := make(chan error, 1)
+	o.config.Operator.Send(refund.Encode(o.chain), time.Now().Add(tapTimeout), func(_ protocol.Position, err error) { answered <- err })
+	if err := <-answered; protocol.CodeOf(err).Class() != protocol.Refused { // one that is refused waits out its life
+		return err
+	}
+	return nil
+}

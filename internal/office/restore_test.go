@@ -1,0 +1,109 @@
+package office
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// G1.
+func TestAFareThatTheBooksNeverSawCountsOnceTheyLearnOfIt(t *testing.T) {
+	w := newWorld(t)
+	w.terms.Fare = 3_50
+	w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
+	w.pass(1)
+	w.expect(Figures{Foreign: 1})
+	w.restart()
+	w.pass(1)
+	w.expect(Figures{Unsettled: Sum{1, 3_50}})
+}
+
+// G1.
+func TestRestoredBooksGiveGatesTheirFareButNotTheirStanding(t *testing.T) {
+	w := newWorld(t)
+	backup := w.restart()
+	w.terms.Fare = 3_50
+	w.restart()
+	w.owe()
+	w.dir = backup
+	w.terms.Fare = testFare
+	w.alone = true
+	w.restart()
+	w.check(w.office.followChain(t.Context()))
+	_ = w.bulletin.Refresh(t.Context()) // it is refused
+	if _, err := w.office.Rider(rider(0).Key()); err == nil || w.bulletin.InGoodStanding(0) {
+		t.Error("a debtor has the standing of the backup")
+	}
+	if fare := w.bulletin.Agency().Fare; fare != testFare {
+		t.Errorf("gates charge %v", fare)
+	}
+}
+
+func TestBooksOfFormat1OpenWhole(t *testing.T) {
+	w := newWorld(t)
+	w.dir = t.TempDir()
+	w.check(os.CopyFS(w.dir, os.DirFS("testdata/8ffac259")))
+	w.restart()
+	want := Figures{Refused: 1, Paid: fares(1), Unsettled: fares(1), Owed: fares(1), KeptOut: fares(1), Foreign: 2}
+	w.expect(want)
+	lost := w.terms
+	lost.Fare = 3_50
+	lost.Serial = 1 << 40
+	upload := gate.Upload{File: must(lost.Sign(agencyKey))}
+	must(w.Upload(t.Context(), upload.Sign(w.terms.Chain, gateKey(0))))
+	w.check(w.office.enterJournals(t.Context()))
+	want.Foreign = 0
+	want.Unsettled = Sum{2, testFare + 3_50}
+	w.expect(want)
+	if w.office.Agency().Serial <= lost.Serial {
+		t.Error("the gate's file keeps out the office's")
+	}
+}
+
+// G1.
+func TestEmptyBooksWaitForTheirListOfGatesAndThenForTheGates(t *testing.T) {
+	w := newWorld(t)
+	w.owe()
+	enrolled := w.gates
+	w.gates = nil
+	w.dir = t.TempDir()
+	w.restart()
+	for _, gates := range []map[protocol.Key]string{nil, enrolled} {
+		w.height += 100
+		w.gates = gates
+		w.check(errors.Join(w.office.sweep(t.Context()), w.office.followChain(t.Context()), w.office.reviewFares(t.Context()), w.office.publish()))
+		if err := w.bulletin.Refresh(t.Context()); err == nil || w.bulletin.InGoodStanding(0) {
+			t.Fatalf("with %d gates enrolled and none heard, a debtor has standing", len(gates))
+		}
+	}
+	w.pass(0)
+	w.expectStanding(0, Owing)
+}
+
+// G1.
+func TestRidesCountAgainstAnAccountThatIsReadAfterThem(t *testing.T) {
+	w := newWorld(t)
+	for range gate.DefaultLimits.Key {
+		w.journal(0, w.ticket(200), gate.OpenedAtRisk, gate.Passed)
+	}
+	w.pass(1)
+	w.keys = append(w.keys, rider(200).Key())
+	w.balances[rider(200).Key()] = 100_00
+	w.pass(1)
+	w.expectStanding(200, AtLimit)
+}
+
+func TestAStrangerCannotSayThatTheBooksWentBack(t *testing.T) {
+	w := newWorld(t)
+	w.alone = true
+	w.restart()
+	w.pass(1)
+	if _, err := w.Standing(t.Context(), 12345); err == nil {
+		t.Error("an edition that the books lack is replaced, with no follower")
+	}
+	w.pass(1)
+	w.expectStanding(0, Good)
+}
