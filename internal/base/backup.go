@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/base/receipts"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/raft"
@@ -50,6 +51,9 @@ func Backup(ctx context.Context, dir, to string, chain protocol.Hash, id raft.ID
 			break
 		}
 	}
+	if err == nil {
+		err = c.completeReceipts()
+	}
 	if err != nil {
 		return err
 	}
@@ -62,6 +66,7 @@ func Backup(ctx context.Context, dir, to string, chain protocol.Hash, id raft.ID
 const (
 	logPrefix      = "raft-log-"
 	snapshotPrefix = "raft-snapshot-"
+	receiptTables  = "*receipts-1"
 )
 
 // copier brings a copy of a node's directory up to date, some files at a time.
@@ -96,7 +101,7 @@ var storeFiles = []fileSet{
 	{pattern: store.BurnLogDir + "/head"},
 	{pattern: store.BurnLogDir + "/tier-*", grows: true},
 	{pattern: "*receipts-1.gaps-1"},
-	{pattern: "*receipts-1", grows: true},
+	{pattern: receiptTables, grows: true}, // but for what completeReceipts adds
 }
 
 func (c *copier) try(group string, id raft.ID) error {
@@ -117,6 +122,17 @@ func (c *copier) try(group string, id raft.ID) error {
 		return fmt.Errorf("copying the log: %w", gone)
 	}
 	return raft.Check(c.to, group, id)
+}
+
+func (c *copier) completeReceipts() error {
+	names, err := matching(c.to, receiptTables)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = receipts.CompleteCopy(c.ctx, filepath.Join(c.from, names[i]), disk.Dir(c.to))
+	}
+	if err != nil {
+		return fmt.Errorf("checking the receipts: %w", err)
+	}
+	return nil
 }
 
 func (c *copier) copySets(sets ...fileSet) error {

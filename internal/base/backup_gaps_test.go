@@ -6,11 +6,9 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/receipts"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
-func TestABackupKnowsOfAGapThatWasFilledBetweenItsPasses(t *testing.T) {
-	knownbug.Open(t, "S9")
+func TestABackupHasTheReceiptsThatWereFetchedBetweenItsPasses(t *testing.T) {
 	c := copier{ctx: t.Context(), from: t.TempDir(), to: t.TempDir(), copied: map[string]fileState{}}
 	table := must(receipts.Open(disk.Dir(c.from), store.ReceiptsFile))(t)
 	defer table.Close()
@@ -19,10 +17,11 @@ func TestABackupKnowsOfAGapThatWasFilledBetweenItsPasses(t *testing.T) {
 		must(0, table.Sync())(t)
 		must(0, c.copySets(storeFiles...))(t)
 	}
+	must(0, c.completeReceipts())(t)
 	restored := must(receipts.Open(disk.Dir(c.to), store.ReceiptsFile))(t)
 	defer restored.Close()
 	gaps := restored.Gaps()
-	if _, found := restored.Get(0); !found && len(gaps) == 0 {
-		t.Error("the backup lacks a receipt, and says that it has all")
+	if _, found := restored.Get(0); !found || len(gaps) > 0 {
+		t.Errorf("the backup lacks a receipt, and its gaps are %v", gaps)
 	}
 }

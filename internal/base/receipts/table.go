@@ -3,6 +3,7 @@ package receipts
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sync"
@@ -196,10 +197,12 @@ func (t *Table) Get(number uint64) (Record, bool) {
 
 // Read returns a range of records as they are in the file, for another table's Fill.
 // What cannot be read is zeros, like a hole.
-func (t *Table) Read(r Range) []byte {
+func (t *Table) Read(r Range) []byte { return read(t.file, r) }
+
+func read(file io.ReaderAt, r Range) []byte {
 	encoded := make([]byte, r.Len()*RecordSize)
 	if r.To <= maxNumber {
-		n, _ := t.file.ReadAt(encoded, int64(r.From)*RecordSize)
+		n, _ := file.ReadAt(encoded, int64(r.From)*RecordSize)
 		clear(encoded[n:])
 	}
 	return encoded
