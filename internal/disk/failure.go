@@ -63,3 +63,8 @@ func IsDamage(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) ||
 		errors.Is(err, syscall.EBADMSG) // a file system's own checksum
 }
+
+// LacksFiles reports whether a file could not be opened because too many are. That passes, and has spoilt nothing.
+func LacksFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}

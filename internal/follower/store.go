@@ -96,6 +96,10 @@ func (s *store) saveIfDue(now time.Time, current bool) error {
 	case err := <-s.saving:
 		s.saving = nil
 		s.saved = now
+		if disk.LacksFiles(err) {
+			s.log.Warn("a checkpoint is put off", "error", err)
+			return nil
+		}
 		return err
 	default:
 	}

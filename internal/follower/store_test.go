@@ -1,9 +1,11 @@
 package follower
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 )
@@ -30,4 +32,23 @@ func TestACheckpointFollowsCatchingUpAndThenKeepsItsInterval(t *testing.T) {
 		}
 		check(s.wait())
 	}
+}
+
+// crowded is a directory of a process that may open no more files.
+type crowded struct{ disk.FS }
+
+func (crowded) Create(string) (disk.File, error) { return nil, syscall.EMFILE }
+
+func TestACheckpointThatLacksAFileEndsNoFollower(t *testing.T) {
+	s := must(openStore(t.TempDir(), scenario.Genesis(), false, parallel.Serial, quiet))
+	defer s.close()
+	dir := s.dir
+	s.dir = crowded{dir}
+	for s.startSaving(); s.saving != nil; time.Sleep(time.Millisecond) {
+		if err := s.saveIfDue(s.saved, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.dir = dir
+	check(s.saveNow())
 }

@@ -8,12 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 func TestCallsToAPausedNodeShareAFewSockets(t *testing.T) {
-	knownbug.Open(t, "S8")
 	var sockets atomic.Int64
 	transport := NewTransport(func(context.Context, string) (net.Conn, error) {
 		sockets.Add(1)

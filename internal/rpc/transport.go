@@ -20,6 +20,9 @@ const (
 	// A peer that is paused or cut off sends no reset, so silence has to be noticed.
 	pingAfter   = 5 * time.Second
 	pingTimeout = 10 * time.Second
+	// maxHandshakes bounds the connections that one transport is making to a node. Each call that finds no free stream
+	// would make its own, and a paused node's kernel accepts them all. Those whose streams are all in use do not count.
+	maxHandshakes = 4
 )
 
 // NewTransport returns an HTTP/2 transport with connections of its own, which
@@ -34,6 +37,7 @@ func NewTransport(dial Dial) *http.Transport {
 	return &http.Transport{
 		Protocols:           &protocols,
 		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		MaxConnsPerHost:     maxHandshakes,
 		DisableCompression:  true,
 		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13},
 		TLSHandshakeTimeout: pingTimeout,

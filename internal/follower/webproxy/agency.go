@@ -20,6 +20,7 @@ func relayOffice(mux *http.ServeMux, offices Nodes) {
 		return
 	}
 	transport := rpc.WithRoots(offices.Roots, rpc.NewTransport(offices.Dial))
+	allowance := newAllowance()
 	relay := func(w http.ResponseWriter, r *http.Request) {
 		pages.Harden(w.Header())
 		w.Header().Set("Cache-Control", "no-store")
@@ -28,22 +29,27 @@ func relayOffice(mux *http.ServeMux, offices Nodes) {
 			http.NotFound(w, r)
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), officeTimeout)
-		defer cancel()
-		var response *http.Response
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(serving[0])+r.URL.EscapedPath(), nil)
-		if err == nil {
-			response, err = transport.RoundTrip(request)
-		}
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8") // whatever the office says, or it could serve a page in the wallet's origin
-		if err != nil {
-			w.WriteHeader(http.StatusServiceUnavailable)
-			_ = json.NewEncoder(w).Encode(map[string]string{"code": string(protocol.Unavailable), "message": "the office cannot be reached"})
-			return
+		ask := func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, officeTimeout)
+			defer cancel()
+			var response *http.Response
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(serving[0])+r.URL.EscapedPath(), nil)
+			if err == nil {
+				response, err = transport.RoundTrip(request)
+			}
+			if err != nil {
+				return protocol.Unavailable.With("the office cannot be reached")
+			}
+			defer response.Body.Close()
+			w.WriteHeader(response.StatusCode)
+			_, _ = io.Copy(w, io.LimitReader(response.Body, maxAnswer)) // the caller may have gone
+			return nil
 		}
-		defer response.Body.Close()
-		w.WriteHeader(response.StatusCode)
-		_, _ = io.Copy(w, io.LimitReader(response.Body, maxAnswer)) // the caller may have gone
+		if err := allowance.do(r.Context(), r.RemoteAddr, 1, ask); err != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(w).Encode(map[string]string{"code": string(protocol.CodeOf(err)), "message": "the office cannot be reached"})
+		}
 	}
 	mux.HandleFunc("GET /agency/file", relay)
 	mux.HandleFunc("GET /agency/riders/{address}", relay)
