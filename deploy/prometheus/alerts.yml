@@ -172,6 +172,14 @@ groups:
           summary: "{{ $labels.node }} lacks {{ $value }} old blocks."
           runbook: docs/runbook.md#kestrelarchiveincomplete
 
+      - alert: KestrelArchiveFailing
+        expr: max by (node, archive) (kestrel_base_archive_failing) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot use the archive {{ $labels.archive }}."
+          runbook: docs/runbook.md#kestrelarchivefailing
+
       - alert: KestrelReceiptsIncomplete
         expr: kestrel_base_missing_receipts > 0
         for: 30m

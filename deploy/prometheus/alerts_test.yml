@@ -305,6 +305,7 @@ tests:
       - { series: 'kestrel_follower_lag_blocks{node="follower:0"}', values: 15x9 16x40 }
       - { series: 'kestrel_base_archive_missing_blocks{node="base:1"}', values: 7x50 }
       - { series: 'kestrel_base_missing_receipts{node="base:2"}', values: 9x50 }
+      - { series: 'kestrel_base_archive_failing{node="base:2",archive="/mnt/far",to="read"}', values: 1x50 }
     promql_expr_test:
       - eval_time: 9m
         expr: *firing
@@ -315,6 +316,7 @@ tests:
           - { labels: '{alertname="KestrelSettlementLag", node="base:0"}', value: 1 }
           - { labels: '{alertname="KestrelFollowerBehind", node="follower:0"}', value: 1 }
           - { labels: '{alertname="KestrelArchiveIncomplete", node="base:1"}', value: 1 }
+          - { labels: '{alertname="KestrelArchiveFailing", node="base:2"}', value: 1 }
           - { labels: '{alertname="KestrelReceiptsIncomplete", node="base:2"}', value: 1 }
 
   - name: one disk fills in two days, and one in two weeks

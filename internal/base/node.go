@@ -200,7 +200,7 @@ func (c *Config) retention(ctx context.Context) (store.Retention, error) {
 	r := store.Retention{Keep: protocol.Height((max(c.Keep, 0) + params.BlockTime - 1) / params.BlockTime), Dir: c.Dir}
 	for _, location := range c.Archives {
 		if !cold.IsBucket(location) {
-			r.Archives = append(r.Archives, cold.Directory{Files: disk.Dir(location), Writer: fmt.Sprintf("%v-%d", c.Genesis.Chain, c.ID)})
+			r.Archives = append(r.Archives, cold.NewDirectory(ctx, disk.SharedDir{Dir: disk.Dir(location)}, fmt.Sprintf("%v-%d", c.Genesis.Chain, c.ID)))
 			continue
 		}
 		bucket, err := cold.OpenBucket(ctx, location)

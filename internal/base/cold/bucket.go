@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,29 +94,11 @@ func (b *Bucket) Host() string { return strings.ToLower(b.client.EndpointURL().H
 
 func (b *Bucket) String() string { return b.client.EndpointURL().JoinPath(b.bucket, b.folder).String() }
 
-func (b *Bucket) put(name string, write func(io.Writer) error) error {
-	content, writer := io.Pipe()
-	written := make(chan error)
-	go func() {
-		err := write(writer)
-		if err != nil {
-			writer.CloseWithError(errors.New(err.Error())) // so that no error passes for the content's end
-		}
-		writer.Close()
-		written <- err
-	}()
-	// Unlike the newer checksums, MD5 is known to every such server.
-	options := minio.PutObjectOptions{PartSize: b.partSize, SendContentMd5: true}
-	_, err := b.client.Client.PutObject(b.lifetime, b.bucket, path.Join(b.folder, name), content, -1, options)
-	content.Close()
-	return cmp.Or(err, <-written)
-}
-
 // settle has nothing to do: an object can be read only once it is stored.
 func (*Bucket) settle(string) error { return nil }
 
 func (b *Bucket) tail(name string, length int64) ([]byte, error) {
-	body, err := b.get(name, fmt.Sprintf("bytes=-%d", length))
+	body, err := b.get(name, fmt.Sprintf("bytes=-%d", length), length)
 	if err != nil {
 		return nil, err
 	}
@@ -126,18 +107,25 @@ func (b *Bucket) tail(name string, length int64) ([]byte, error) {
 }
 
 func (b *Bucket) section(name string, offset, length int64) (io.ReadCloser, error) {
-	return b.get(name, fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	return b.get(name, fmt.Sprintf("bytes=%d-%d", offset, offset+length-1), length)
 }
 
-func (b *Bucket) get(name, byteRange string) (io.ReadCloser, error) {
+// get says ErrMissing only on the storage's own word, and never on that of a proxy before it.
+func (b *Bucket) get(name, byteRange string, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
 	options.Set("Range", byteRange)
-	body, _, _, err := b.client.GetObject(b.lifetime, b.bucket, path.Join(b.folder, name), options)
-	if err == nil {
+	body, object, header, err := b.client.GetObject(b.lifetime, b.bucket, path.Join(b.folder, name), options)
+	refusal := minio.ToErrorResponse(err)
+	ownWord := refusal.XMLName.Local != "" // for an answer with no S3 error in it, the library makes up a code
+	switch {
+	case err == nil && (header.Get("Content-Range") != "" || object.Size >= 0 && object.Size <= length):
 		return body, nil
-	}
-	if refusal := minio.ToErrorResponse(err); refusal.Code == minio.NoSuchKey || refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+	case err == nil:
+		return nil, errors.Join(fmt.Errorf("reading %s: the storage, or a proxy before it, ignores ranges", name), body.Close())
+	case ownWord && refusal.Code == minio.NoSuchKey, refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, fmt.Errorf("%w: %v", ErrMissing, err)
+	case ownWord && refusal.Code == minio.AccessDenied:
+		return nil, fmt.Errorf("reading %s: %w", name, errHidden)
 	}
 	return nil, fmt.Errorf("reading %s: %w", name, err)
 }

@@ -30,6 +30,12 @@ const (
 // ErrMissing means that an archive has no sound copy of a block. Any other failure may pass.
 var ErrMissing = errors.New("the archive has no sound copy")
 
+// errHidden is how S3 says that there is no such file to keys that may not list the bucket.
+var errHidden = errors.New("access is denied: the file is absent, or the keys lack the right s3:GetObject")
+
+// MayLack reports whether writing a copy may mend a read's failure.
+func MayLack(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, errHidden) }
+
 // Archive is a [Directory] or a [Bucket]. A file that is absent, or too short for a read, is ErrMissing or gives fewer bytes.
 type Archive interface {
 	fmt.Stringer

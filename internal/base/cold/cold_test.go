@@ -41,12 +41,12 @@ func TestACopyThatHasPassedItsCheckSurvivesAFailureAtEachWrite(t *testing.T) {
 				}
 				return nil
 			}}
-			s := secondSegment(Directory{Files: dir, Writer: "1"})
+			s := secondSegment(NewDirectory(t.Context(), dir, "1"))
 			_ = s.Write(blockAt) // only the check counts
 			passed := s.Check(headerAt) == nil
-			_ = secondSegment(Directory{Files: dir, Writer: "2"}).Write(blockAt) // another node must not spoil it
+			_ = secondSegment(NewDirectory(t.Context(), dir, "2")).Write(blockAt) // another node must not spoil it
 
-			s = secondSegment(Directory{Files: dir.AfterPowerCut(random), Writer: "1"})
+			s = secondSegment(NewDirectory(t.Context(), dir.AfterPowerCut(random), "1"))
 			if err := s.Check(headerAt); passed && err != nil {
 				t.Fatalf("a failure at change %d lost the copy: %v", failAt, err)
 			}
@@ -58,7 +58,7 @@ func TestACopyThatHasPassedItsCheckSurvivesAFailureAtEachWrite(t *testing.T) {
 }
 
 func TestDamageIsFoundAndNeverServed(t *testing.T) {
-	expectDamageFound(t, Directory{Files: new(disktest.Disk)})
+	expectDamageFound(t, NewDirectory(t.Context(), new(disktest.Disk), ""))
 }
 
 func expectDamageFound(t *testing.T, in Archive) {

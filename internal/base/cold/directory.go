@@ -1,69 +1,125 @@
 package cold
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
-// Directory is an archive on a file system.
+// readSize is how much of a file one call reads.
+const readSize = 1 << 20
+
+// Directory is an archive on a file system. Its watchdog makes every call to that.
 type Directory struct {
-	Files  disk.FS
-	Writer string // each who may write at once has a name of its own
+	files  disk.FS
+	writer string
+	calls  *watchdog
 }
 
-func (d Directory) String() string { return fmt.Sprint(d.Files) }
+// NewDirectory calls nobody. Each who may write at once has a name of its own. All of its calls end with ctx.
+func NewDirectory(ctx context.Context, files disk.FS, writer string) Directory {
+	return Directory{files: files, writer: writer, calls: &watchdog{lifetime: ctx}}
+}
+
+func (d Directory) String() string { return fmt.Sprint(d.files) }
+
+// Stat describes the directory itself.
+func (d Directory) Stat() (os.FileInfo, error) {
+	return watched(d.calls, func(func() error) (os.FileInfo, error) { return os.Stat(d.String()) })
+}
 
 func (d Directory) put(name string, write func(io.Writer) error) error {
-	own := "writing-" + d.Writer
-	err := disk.Replace(d.Files, own, disk.Throttle{WritebackOnly: true}, write)
-	if err == nil {
-		err = d.Files.Rename(own, name)
-	}
-	if err != nil {
-		return err // as it is: the caller names the file
-	}
-	return d.Files.Sync()
+	return d.calls.do(func(alive func() error) error {
+		own := "writing-" + d.writer
+		err := disk.Replace(d.files, own, disk.Throttle{WritebackOnly: true}, func(file io.Writer) error {
+			if err := alive(); err != nil {
+				return err
+			}
+			return write(watchedWriter{file: file, alive: alive})
+		})
+		if err == nil {
+			err = d.files.Rename(own, name)
+		}
+		if err != nil {
+			return err // as it is: the caller names the file
+		}
+		return d.files.Sync()
+	})
+}
+
+type watchedWriter struct {
+	file  io.Writer
+	alive func() error
+}
+
+func (w watchedWriter) Write(b []byte) (int, error) {
+	n, err := w.file.Write(b)
+	return n, errors.Join(err, w.alive())
+}
+
+// withFile opens a file, uses it and closes it, in one call.
+func withFile[T any](d Directory, name string, use func(disk.File) (T, error)) (T, error) {
+	return watched(d.calls, func(func() error) (none T, _ error) {
+		file, err := d.files.Open(name)
+		if err != nil {
+			return none, err // as it is: it names the operation and the path
+		}
+		defer file.Close()
+		return use(file)
+	})
 }
 
 func (d Directory) settle(name string) error {
-	file, err := d.Files.Open(name)
-	if err != nil {
-		return blame(err)
-	}
-	defer file.Close()
-	if err := errors.Join(file.Sync(), d.Files.Sync()); err != nil {
-		return fmt.Errorf("syncing %s: %w", name, err)
-	}
-	file.Evict()
-	return nil
+	_, err := withFile(d, name, func(file disk.File) (struct{}, error) {
+		defer file.Evict()
+		return struct{}{}, errors.Join(file.Sync(), d.files.Sync())
+	})
+	return blame(err)
 }
 
 func (d Directory) tail(name string, length int64) ([]byte, error) {
-	file, err := d.Files.Open(name)
-	if err != nil {
-		return nil, blame(err)
-	}
-	defer file.Close()
-	size, err := file.Size()
-	if err != nil {
-		return nil, blame(err)
-	}
-	end, err := io.ReadAll(io.NewSectionReader(file, max(0, size-length), length))
+	end, err := withFile(d, name, func(file disk.File) ([]byte, error) {
+		size, err := file.Size()
+		if err != nil {
+			return nil, err // as it is: it names the operation and the path
+		}
+		return io.ReadAll(io.NewSectionReader(file, max(0, size-length), length))
+	})
 	return end, blame(err)
 }
 
 func (d Directory) section(name string, offset, length int64) (io.ReadCloser, error) {
-	file, err := d.Files.Open(name)
-	if err != nil {
-		return nil, blame(err)
-	}
-	return fileSection{Reader: io.NewSectionReader(file, offset, length), Closer: file}, nil
+	return io.NopCloser(&fileSection{directory: d, name: name, offset: offset, end: offset + length}), nil
 }
 
+// fileSection reads into memory of its own, which a call that was given up may fill at any later time.
 type fileSection struct {
-	io.Reader
-	io.Closer
+	directory   Directory
+	name        string
+	offset, end int64
+	unread      []byte
+}
+
+func (s *fileSection) Read(b []byte) (int, error) {
+	if offset, length := s.offset, min(readSize, s.end-s.offset); len(s.unread) == 0 {
+		piece, err := withFile(s.directory, s.name, func(file disk.File) ([]byte, error) {
+			piece := make([]byte, length)
+			n, err := file.ReadAt(piece, offset)
+			return piece[:n], err
+		})
+		if err != nil {
+			return 0, err // as it is: a file that is too short ends with EOF
+		} else if len(piece) == 0 {
+			return 0, io.EOF
+		}
+		s.unread = piece
+		s.offset += length
+	}
+	n := copy(b, s.unread)
+	s.unread = s.unread[n:]
+	return n, nil
 }

@@ -59,8 +59,18 @@ func TestAnEmptyDirectoryIsFilledOnceItIsCalledNew(t *testing.T) {
 }
 
 func TestAFolderOfTheSystemsDiskIsNoArchive(t *testing.T) {
-	r := Retention{Dir: "/dev", Archives: []cold.Archive{cold.Directory{Files: disk.Dir("/etc")}}} // which are only looked at
-	if err := r.checkIndependent(false); err == nil || !strings.Contains(err.Error(), "same file system") {
+	r := Retention{Dir: "/dev", Archives: []cold.Archive{cold.NewDirectory(t.Context(), disk.Dir("/etc"), "")}} // which are only looked at
+	if err := checkIndependent(r.Dir, directoriesAmong(r.Archives), false); err == nil || !strings.Contains(err.Error(), "same file system") {
 		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestTheOnlyDirectoryIsMissedBeforeAnythingHasMoved(t *testing.T) {
+	only := t.TempDir() // as beside a bucket
+	s := storeOfOneSegment(t, disk.Dir(only))
+	must(0, s.pruner.checkMounted(s.pruner.Archives...))(t)
+	unmount(t, only)
+	if s.pruner.secure(t.Context(), 0) == nil {
+		t.Error("the bare folder counts as a copy")
 	}
 }

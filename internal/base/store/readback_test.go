@@ -37,7 +37,7 @@ func storeOfOneSegment(t *testing.T, archives ...disk.FS) *Store {
 	genesis.Params.Development = true
 	retention := Retention{Dir: t.TempDir()}
 	for _, files := range archives {
-		retention.Archives = append(retention.Archives, cold.Directory{Files: files})
+		retention.Archives = append(retention.Archives, cold.NewDirectory(t.Context(), files, ""))
 	}
 	local := must(archive.Open(retention.Dir))(t)
 	s := New(Files{Blocks: local, local: local, Retention: retention}, genesis, slog.New(slog.DiscardHandler), nil)

@@ -1,16 +1,13 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
@@ -69,39 +66,6 @@ func (r *Retention) checkBucketsApart(development bool) error {
 	return nil
 }
 
-func (r *Retention) directories() (directories []cold.Directory) {
-	for _, each := range r.Archives {
-		if directory, isDirectory := each.(cold.Directory); isDirectory {
-			directories = append(directories, directory)
-		}
-	}
-	return directories
-}
-
-// checkIndependent fails unless each directory has a file system of its own: not the node's, the system's or another's.
-func (r *Retention) checkIndependent(development bool) error {
-	paths := []string{r.Dir, "/"}
-	firstArchive := len(paths)
-	for _, directory := range r.directories() {
-		paths = append(paths, directory.String())
-	}
-	var seen []os.FileInfo
-	for place, path := range paths {
-		info, err := os.Stat(path)
-		if err != nil {
-			return fmt.Errorf("looking for an archive: %w", err)
-		}
-		for i, other := range seen {
-			shared := os.SameFile(info, other) || !development && info.Sys().(*syscall.Stat_t).Dev == other.Sys().(*syscall.Stat_t).Dev
-			if shared && place >= firstArchive {
-				return fmt.Errorf("%s and %s are on the same file system, and so are not independent copies", paths[i], path)
-			}
-		}
-		seen = append(seen, info)
-	}
-	return nil
-}
-
 // pruner moves old segments to the archives.
 //
 // Invariant: a segment is pruned only after every archive has been read back against this node's headers, and
@@ -112,7 +76,17 @@ type pruner struct {
 
 	covered atomic.Uint64 // that block's height; 0 at level 1
 	horizon atomic.Uint64 // while a pass is under way, the height below which it prunes
-	writing sync.Mutex
+
+	curators []*curator
+	adopting sync.Mutex
+}
+
+func newPruner(s *Store, retention Retention) *pruner {
+	p := &pruner{Retention: retention, store: s}
+	for place := range p.Archives {
+		p.curators = append(p.curators, p.newCurator(place))
+	}
+	return p
 }
 
 // Covered is told of the fixed block of a durable snapshot, at level 2.
@@ -123,13 +97,6 @@ func (s *Store) Covered(fixed protocol.Height) {
 
 // run never fails: while it cannot prune, the node only keeps more.
 func (p *pruner) run(ctx context.Context) error {
-	if p.Keep > 0 { // the first write may be weeks and many reboots away
-		p.writing.Lock()
-		if err := p.checkMounted(); err != nil {
-			p.store.log.Warn("an archive cannot be used", "error", err)
-		}
-		p.writing.Unlock()
-	}
 	done := protocol.Height(math.MaxUint64) // the first pass finds what earlier processes pruned
 	for pause := time.Duration(0); await.Sleep(ctx, pause); {
 		var horizon protocol.Height
@@ -205,52 +172,6 @@ func (p *pruner) prune(ctx context.Context, first protocol.Height) error {
 	return p.forgetReceipts(first)
 }
 
-// secure returns once every archive has a sound copy of a height's segment.
-func (p *pruner) secure(ctx context.Context, height protocol.Height) error {
-	p.writing.Lock()
-	defer p.writing.Unlock()
-	blocks := p.store.History.fixedBlocks()
-	copies, err := p.store.History.copiesOf(height)
-	if err := cmp.Or(err, p.checkMounted()); err != nil {
-		return err
-	}
-	headerAt := untilDone(ctx, blocks.Header)
-	for _, each := range copies {
-		err := each.Check(headerAt)
-		if errors.Is(err, cold.ErrMissing) {
-			err = cmp.Or(each.Write(untilDone(ctx, blocks.Block)), each.Check(headerAt))
-		}
-		if err != nil {
-			return fmt.Errorf("in %s: %w", each.Archive, err)
-		}
-	}
-	return p.checkMounted() // a volume may have gone meanwhile
-}
-
-// checkMounted fails unless the directories are the archives that they should be. The caller holds writing.
-func (p *pruner) checkMounted() error {
-	if err := p.checkIndependent(p.store.genesis.Params.Development); err != nil {
-		return err
-	}
-	pruned, err := p.store.local.Pruned()
-	var oldest *cold.Segment
-	if err == nil && len(pruned) > 0 {
-		oldest = &cold.Segment{}
-		oldest.Last, err = p.store.local.Header(pruned[0] + archive.SegmentBlocks - 1)
-	}
-	if err != nil {
-		return fmt.Errorf("finding what has been moved: %w", err)
-	}
-	return cold.Recognize(p.directories(), oldest)
-}
-
-func untilDone[T any](ctx context.Context, read func(protocol.Height) (T, error)) func(protocol.Height) (T, error) {
-	return func(height protocol.Height) (T, error) {
-		value, err := read(height)
-		return value, cmp.Or(err, ctx.Err())
-	}
-}
-
 // forgetReceipts gives up those that were final at the end of a segment.
 func (p *pruner) forgetReceipts(first protocol.Height) error {
 	last, err := p.store.local.Header(first + archive.SegmentBlocks - 1)
@@ -259,19 +180,4 @@ func (p *pruner) forgetReceipts(first protocol.Height) error {
 	}
 	tables := p.store.Receipts
 	return errors.Join(tables.ByPosition.Forget(uint64(last.Settled.Position)), tables.ByQueueIndex.Forget(uint64(last.Inbox.Processed)))
-}
-
-// scrub reads each copy of a pruned block, and makes a damaged one again from the others.
-func (p *pruner) scrub(ctx context.Context, height protocol.Height) error {
-	header, headerErr := p.store.History.fixedBlocks().Header(height)
-	copies, err := p.store.History.copiesOf(height)
-	if err := cmp.Or(headerErr, err); err != nil {
-		return err
-	}
-	for _, each := range copies {
-		if _, err := each.Block(&header); err != nil {
-			return p.secure(ctx, height)
-		}
-	}
-	return nil
 }

@@ -13,7 +13,7 @@ import (
 
 func TestRetentionThatCouldLoseBlocksIsRefused(t *testing.T) {
 	params := &basefixture.ProductionGenesis(t, protocol.DefaultBlockTime).Params
-	directory := func(path string) cold.Archive { return cold.Directory{Files: disk.Dir(path)} }
+	directory := func(path string) cold.Archive { return cold.NewDirectory(t.Context(), disk.Dir(path), "") }
 	keys := filepath.Join(t.TempDir(), "keys")
 	must(0, os.WriteFile(keys, []byte("access secret"), 0o600))(t)
 	bucket := func(name string) cold.Archive { // which is never called
@@ -30,12 +30,12 @@ func TestRetentionThatCouldLoseBlocksIsRefused(t *testing.T) {
 			t.Errorf("%s is let through", name)
 		}
 	}
-	if (&Retention{Dir: t.TempDir(), Archives: two}).checkIndependent(false) == nil {
+	if checkIndependent(t.TempDir(), directoriesAmong(two), false) == nil {
 		t.Error("two folders of one disk count as two copies")
 	}
 	link := filepath.Join(two[1].String(), "link")
 	must(0, os.Symlink(two[0].String(), link))(t)
-	if (&Retention{Dir: t.TempDir(), Archives: []cold.Archive{two[0], directory(link)}}).checkIndependent(true) == nil {
+	if checkIndependent(t.TempDir(), directoriesAmong([]cold.Archive{two[0], directory(link)}), true) == nil {
 		t.Error("two names of one folder count as two copies")
 	}
 }

@@ -33,11 +33,7 @@ func (s *Store) scrub(ctx context.Context) error {
 		for i := protocol.Height(0); i < blocks && await.Sleep(ctx, blockTime/scrubsPerBlock); i++ {
 			height := (first + i) % blocks
 			refilling := s.History.missing.Load() > MaxBackfillBlocks // so a hole is no news, and no sign of a bad disk
-			err := s.History.inspect(height)
-			if errors.Is(err, protocol.Pruned) {
-				err = s.pruner.scrub(ctx, height)
-			}
-			if err != nil && !refilling {
+			if err := s.History.inspect(height); err != nil && !refilling && !errors.Is(err, protocol.Pruned) {
 				s.log.Warn("the archive has no sound copy of a block", "height", height, "error", err)
 			}
 		}

@@ -56,6 +56,8 @@ type Store struct {
 
 type storeMetrics struct {
 	missingBlocks, unindexedBlocks, unindexedBurns, receiptsRebuilt, unprunedBlocks prometheus.Gauge
+
+	failingArchives *prometheus.GaugeVec
 }
 
 // New returns a store that waits for a machine to begin its history. The registry may be nil.
@@ -77,13 +79,16 @@ func New(files Files, genesis *account.Genesis, log *slog.Logger, registry prome
 			unprunedBlocks:  gauge("unpruned_blocks", "Blocks that are older than this node is to keep, and that it has yet to move to the archives."),
 			unindexedBlocks: gauge("index_missing_blocks", "Fixed blocks whose requests and payouts this node has yet to index."),
 			unindexedBurns:  gauge("index_missing_burns", "Final burns that this node cannot yet list and prove."),
+			failingArchives: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
+				Namespace: "kestrel", Subsystem: "base", Name: "archive_failing", Help: "1 while this node fails to read sound copies from an archive, or to write new ones there.",
+			}, []string{"archive", "to"}),
 		},
 	}
 	s.History = newHistory(genesis.Chain, files.Blocks, s.gaps)
 	s.History.seams = cmp.Or(files.seams, s.History.seams)
 	s.History.local = files.local
 	s.History.archives = files.Retention.Archives
-	s.pruner = &pruner{Retention: files.Retention, store: s}
+	s.pruner = newPruner(s, files.Retention)
 	s.Indexer = newIndexer(s, files.Index, files.Answers)
 	if files.Burns != nil {
 		s.Burns = newBurnKeeper(files.Burns, s.Indexer.wake, log)
@@ -99,7 +104,11 @@ func New(files Files, genesis *account.Genesis, log *slog.Logger, registry prome
 // Parts returns the store's goroutines. Each runs until its context ends, or the node must halt.
 func (s *Store) Parts(peers Sources) []func(context.Context) error {
 	s.peers = peers.Blocks
-	return []func(context.Context) error{s.History.Run, s.Indexer.Run, s.NewRepairer(peers).Run, s.scrub, s.scrubReceipts, s.pruner.run}
+	parts := []func(context.Context) error{s.History.Run, s.Indexer.Run, s.NewRepairer(peers).Run, s.scrub, s.scrubReceipts, s.pruner.run}
+	for _, c := range s.pruner.curators {
+		parts = append(parts, c.scrub)
+	}
+	return parts
 }
 
 // AddFixed takes the next fixed block.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/base/cold"
@@ -18,6 +19,9 @@ const (
 	maxThawed      = 256
 	maxThawedBytes = 128 << 20
 )
+
+// archivePatience is how long a read waits for one archive before it asks the next too.
+const archivePatience = time.Second
 
 // thawed is the pruned blocks that were last read back.
 type thawed struct {
@@ -81,17 +85,34 @@ func (h *History) coldBlock(height protocol.Height) (*protocol.Block, error) {
 	if err := cmp.Or(h.asUnavailable(height, headerErr), err); err != nil {
 		return nil, err
 	}
+	type reply struct {
+		place int
+		block *protocol.Block
+		err   error
+	}
+	replies := make(chan reply, len(copies))
 	failure := archive.ErrPruned
 	first := int(h.answering.Load())
-	for i := range copies {
-		place := (first + i) % len(copies)
-		block, err := copies[place].Block(&header)
-		if err == nil {
-			h.answering.Store(int64(place))
-			return block, nil
+	for asked, failed := 0, 0; failed < len(copies); {
+		var impatient <-chan time.Time
+		if place := (first + asked) % len(copies); asked < len(copies) {
+			asked++
+			impatient = time.After(archivePatience)
+			go func() {
+				block, err := copies[place].Block(&header)
+				replies <- reply{place: place, block: block, err: err}
+			}()
 		}
-		if !errors.Is(err, cold.ErrMissing) {
-			failure = err
+		select {
+		case <-impatient:
+		case r := <-replies:
+			if r.err == nil {
+				h.answering.Store(int64(r.place))
+				return r.block, nil
+			} else if !errors.Is(r.err, cold.ErrMissing) {
+				failure = r.err
+			}
+			failed++
 		}
 	}
 	return nil, h.asUnavailable(height, failure)

@@ -39,6 +39,7 @@ var checks = []struct {
 	{code: "site_lost", health: Degraded, find: (*Report).lostSites},
 	{code: "too_far_apart", health: Degraded, find: (*Report).tooFarApart},
 	{code: "disk_short", health: Degraded, find: (*Report).shortDisks},
+	{code: "archive_failing", health: Degraded, find: (*Report).failingArchives},
 	{code: "overloaded", health: Degraded, find: (*Report).overload},
 	{code: "leader_late", health: Degraded, find: (*Report).lateLeaders},
 	{code: "taps_failing", health: Degraded, find: (*Report).failingTaps},

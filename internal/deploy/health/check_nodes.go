@@ -148,6 +148,16 @@ func (r *Report) shortDisks() (found []Finding) {
 }
 
 // gigabytes rounds up, since it is for what is needed.
+func (r *Report) failingArchives() (found []Finding) {
+	for _, node := range r.Nodes {
+		for _, archive := range node.vitals.failingArchives {
+			found = slices.Concat(found, problem("%s cannot use the archive %q, so old blocks have one copy fewer", node.Name, archive).
+				so("its log says why; mount or repair the archive, and no restart is needed"))
+		}
+	}
+	return found
+}
+
 func gigabytes(bytes float64) string { return fmt.Sprintf("%.1f GB", math.Ceil(bytes/1e8)/10) }
 
 func (r *Report) unreadMetrics() []Finding {

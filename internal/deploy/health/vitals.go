@@ -38,6 +38,7 @@ type vitals struct {
 	blocksRefuseBatches        bool
 	backlog, backlogLimit      float64
 	backlogAge                 protocol.Height
+	failingArchives            []string
 }
 
 // Taps is what became of the taps at a gateway, or at all of them, in about one second.
@@ -120,6 +121,18 @@ func (m metrics) value(name string, codes ...protocol.Code) (sum float64) {
 	return sum
 }
 
+// raised returns the values that a label has in those series of a gauge that are above zero.
+func (m metrics) raised(name, label string) (values []string) {
+	for _, series := range m[name].GetMetric() {
+		for _, pair := range series.GetLabel() {
+			if pair.GetName() == label && series.GetGauge().GetValue() > 0 && !slices.Contains(values, pair.GetValue()) {
+				values = append(values, pair.GetValue())
+			}
+		}
+	}
+	return values
+}
+
 func (m metrics) vitals() vitals {
 	seconds := func(name string) time.Duration { return time.Duration(m.value(name) * float64(time.Second)) }
 	return vitals{
@@ -133,6 +146,7 @@ func (m metrics) vitals() vitals {
 		backlog:             m.value("kestrel_sequencer_backlog_bytes"),
 		backlogLimit:        m.value("kestrel_sequencer_backlog_limit_bytes"),
 		backlogAge:          protocol.Height(m.value("kestrel_sequencer_backlog_age_blocks")),
+		failingArchives:     m.raised("kestrel_base_archive_failing", "archive"),
 	}
 }
 
