@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"time"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
@@ -233,7 +234,18 @@ func (s *Service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogR
 	if len(burns) < limit && from+protocol.BurnIndex(len(burns)) < final {
 		return nil, store.ErrBurnLogBehind
 	}
-	response := &kestrelv1.GetBurnLogResponse{Burns: make([]byte, 0, len(burns)*protocol.BurnSize)}
+	response := &kestrelv1.GetBurnLogResponse{}
+	if request.Recipient != "" {
+		recipient, err := rpc.ParseKey(request.Recipient)
+		if err != nil {
+			return nil, err // as it is: its code and text reach the client
+		}
+		if next := from + protocol.BurnIndex(len(burns)); next < agreed {
+			response.NextIndex = new(uint64(next))
+		}
+		burns = slices.DeleteFunc(slices.Clone(burns), func(burn protocol.Burn) bool { return burn.Recipient != recipient })
+	}
+	response.Burns = make([]byte, 0, len(burns)*protocol.BurnSize)
 	for i := range burns {
 		response.Burns = burns[i].Append(response.Burns)
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -56,7 +57,32 @@ func (s *Service) GetQueue(ctx context.Context, request *kestrelv1.GetQueueReque
 	if page.cutIn != nil {
 		response.Cut = &kestrelv1.QueueCut{BlockHash: page.cutIn.Hash().String(), NextIndex: uint64(page.next())}
 	}
+	if request.Key != "" {
+		response.Entries, err = entriesOf(request.Key, page.entries)
+		if err != nil {
+			return nil, err
+		}
+	}
 	return response, nil
+}
+
+// entriesOf returns those of some encoded entries that are from or to a key.
+func entriesOf(address string, encoded []byte) ([]byte, error) {
+	key, err := rpc.ParseKey(address)
+	if err != nil {
+		return nil, err // as it is: its code and text reach the client
+	}
+	entries, err := protocol.DecodeEntries(encoded)
+	if err != nil {
+		return nil, err
+	}
+	var kept []byte
+	for i := range entries {
+		if request := &entries[i].Request; request.From == key || request.To == key {
+			kept = entries[i].Append(kept)
+		}
+	}
+	return kept, nil
 }
 
 // checkCut makes sure that v has the block in which an earlier answer ended, and so all that it held.

@@ -18,6 +18,8 @@ const (
 	maxItems = 64
 	// itemsPerCost is how many of them cost as much as a call does.
 	itemsPerCost = 4
+	// searchedPerItem is how many burns count as one item, if they are searched for a recipient and not all sent.
+	searchedPerItem = 16
 
 	// readTimeout and writeTimeout are how long one node may take to answer.
 	readTimeout  = 3 * time.Second
@@ -37,6 +39,7 @@ func relayBase(mux *http.ServeMux, nodes Nodes, blockTime time.Duration) {
 	base := newUpstream("base node", nodes, maxBaseRequest, kestrelv1.NewBaseServiceClient)
 	relay(mux, base, kestrelv1.BaseServiceGetChainProcedure, baseStub.GetChain, readPolicy)
 	relay(mux, base, kestrelv1.BaseServiceGetBlockProcedure, getHeader, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetQueueProcedure, baseStub.GetQueue, readPolicy)
 	relay(mux, base, kestrelv1.BaseServiceGetBaseAccountsProcedure, baseStub.GetBaseAccounts, readPolicy)
 	relay(mux, base, kestrelv1.BaseServiceFindRequestProcedure, baseStub.FindRequest, readPolicy)
 	relay(mux, base, kestrelv1.BaseServiceGetPayoutsProcedure, baseStub.GetPayouts, readPolicy)
@@ -81,8 +84,17 @@ func limitCall(request any) (cost int, err error) {
 		request.Limit = min(cmp.Or(request.Limit, maxItems), maxItems)
 		items = int(request.Limit)
 	case *kestrelv1.GetBurnLogRequest:
-		request.Limit = min(cmp.Or(request.Limit, maxItems), maxItems)
-		items = int(request.Limit)
+		perItem := uint32(1)
+		if request.Recipient != "" {
+			perItem = searchedPerItem
+		}
+		request.Limit = min(cmp.Or(request.Limit, maxItems*perItem), maxItems*perItem)
+		items = int(request.Limit / perItem)
+	case *kestrelv1.GetQueueRequest:
+		if request.Key == "" {
+			return 0, protocol.TooLarge.With("a follower relays only one key's entries of the queue: ask a base node itself")
+		}
+		items = int(min(request.ToHeight-min(request.FromHeight, request.ToHeight), maxItems))
 	}
 	if items > maxItems {
 		return 0, protocol.TooLarge.With("a follower relays at most %d items in a call, not %d: ask a base node itself", maxItems, items)

@@ -66,6 +66,12 @@ func (f *fakeBase) GetBurnLog(_ context.Context, r *kestrelv1.GetBurnLogRequest)
 	return &kestrelv1.GetBurnLogResponse{Burns: make([]byte, r.Limit)}, nil
 }
 
+// GetQueue answers with the key that it was given.
+func (f *fakeBase) GetQueue(_ context.Context, r *kestrelv1.GetQueueRequest) (*kestrelv1.GetQueueResponse, error) {
+	f.calls.Add(1)
+	return &kestrelv1.GetQueueResponse{Entries: []byte(r.Key)}, nil
+}
+
 // GetBurns answers with as many bytes as the first index, and with the limit that it was given.
 func (f *fakeBase) GetBurns(_ context.Context, r *kestrelv1.GetBurnsRequest) (*kestrelv1.GetBurnsResponse, error) {
 	burn := &kestrelv1.FinalBurn{Claim: make([]byte, r.FromIndex)}
@@ -145,7 +151,6 @@ func TestOnlyListedCallsAreRelayedAndNoHeader(t *testing.T) {
 	url, _ := serve(t, Nodes{Addresses: []string{base.address}})
 	for _, path := range []string{
 		kestrelv1.BaseServiceReorgProcedure, kestrelv1.BaseServiceHurryProcedure, kestrelv1.BaseServiceSubscribeProcedure,
-		kestrelv1.BaseServiceGetQueueProcedure,
 		kestrelv1.BaseServiceGetCheckpointProcedure, kestrelv1.MembershipServiceRemoveMemberProcedure, kestrelv1.CensorServiceCensorProcedure,
 		kestrelv1.SequencerServiceQueryProcedure, kestrelv1.ConsoleServiceFaucetProcedure, kestrelv1.BaseServiceGetBlockProcedure + "/../Reorg",
 	} {
@@ -181,6 +186,20 @@ func TestTheBurnLogIsRelayedInShortPages(t *testing.T) {
 		if got := len(answer.GetBurns()); got != want {
 			t.Errorf("asked for %d, the base node got %d, %v", asked, got, err)
 		}
+	}
+}
+
+func TestTheQueueIsRelayedOnlyForOneKey(t *testing.T) {
+	base := newFakeBase(t, answers)
+	_, stub := serve(t, Nodes{Addresses: []string{base.address}})
+	_, err := stub.GetQueue(t.Context(), &kestrelv1.GetQueueRequest{FromHeight: 1, ToHeight: 1000})
+	wantCode(t, err, protocol.TooLarge)
+	if base.calls.Load() != 0 {
+		t.Error("a call for everyone's entries reached the base node")
+	}
+	answer, err := stub.GetQueue(t.Context(), &kestrelv1.GetQueueRequest{FromHeight: 1, ToHeight: 1000, Key: "hers"})
+	if string(answer.GetEntries()) != "hers" {
+		t.Errorf("a call for one key's entries got %v, %v", answer, err)
 	}
 }
 

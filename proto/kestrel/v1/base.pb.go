@@ -719,6 +719,7 @@ type GetQueueRequest struct {
 	ToHeight      uint64                 `protobuf:"varint,2,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"` // included
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                       // stop after the block that brings the count to this
 	Resume        *QueueCut              `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`                      // from the last answer, whose to_height is just below this from_height
+	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`                            // leave out of the answer the entries that are neither from nor to this key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +780,13 @@ func (x *GetQueueRequest) GetResume() *QueueCut {
 		return x.Resume
 	}
 	return nil
+}
+
+func (x *GetQueueRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type GetQueueResponse struct {
@@ -2118,7 +2126,8 @@ func (x *GetBurnsResponse) GetNextIndex() uint64 {
 type GetBurnLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromIndex     uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // 0 for the most, which is 3,072
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`        // 0 for the most, which is 3,072
+	Recipient     string                 `protobuf:"bytes,3,opt,name=recipient,proto3" json:"recipient,omitempty"` // leave out of the answer the burns that do not pay this key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2167,9 +2176,17 @@ func (x *GetBurnLogRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *GetBurnLogRequest) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
 type GetBurnLogResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Burns         []byte                 `protobuf:"bytes,1,opt,name=burns,proto3" json:"burns,omitempty"` // one after another; none beyond the end of the log
+	Burns         []byte                 `protobuf:"bytes,1,opt,name=burns,proto3" json:"burns,omitempty"`                                 // one after another; none beyond the end of the log
+	NextIndex     *uint64                `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3,oneof" json:"next_index,omitempty"` // with a recipient: there may be more, from this burn on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2209,6 +2226,13 @@ func (x *GetBurnLogResponse) GetBurns() []byte {
 		return x.Burns
 	}
 	return nil
+}
+
+func (x *GetBurnLogResponse) GetNextIndex() uint64 {
+	if x != nil && x.NextIndex != nil {
+		return *x.NextIndex
+	}
+	return 0
 }
 
 type SubmitRequest struct {
@@ -2951,13 +2975,14 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x06resume\x18\x02 \x01(\v2\x18.kestrel.v1.PartialBlockR\x06resume\"I\n" +
 	"\x13StreamBlockResponse\x122\n" +
-	"\x05piece\x18\x01 \x01(\v2\x1c.kestrel.v1.GetBlockResponseR\x05piece\"\x93\x01\n" +
+	"\x05piece\x18\x01 \x01(\v2\x1c.kestrel.v1.GetBlockResponseR\x05piece\"\xa5\x01\n" +
 	"\x0fGetQueueRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x1b\n" +
 	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12,\n" +
-	"\x06resume\x18\x04 \x01(\v2\x14.kestrel.v1.QueueCutR\x06resume\"q\n" +
+	"\x06resume\x18\x04 \x01(\v2\x14.kestrel.v1.QueueCutR\x06resume\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\"q\n" +
 	"\x10GetQueueResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1b\n" +
 	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12&\n" +
@@ -3063,13 +3088,17 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x05burns\x18\x02 \x03(\v2\x15.kestrel.v1.FinalBurnR\x05burns\x12\"\n" +
 	"\n" +
 	"next_index\x18\x03 \x01(\x04H\x00R\tnextIndex\x88\x01\x01B\r\n" +
-	"\v_next_index\"H\n" +
+	"\v_next_index\"f\n" +
 	"\x11GetBurnLogRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"*\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1c\n" +
+	"\trecipient\x18\x03 \x01(\tR\trecipient\"]\n" +
 	"\x12GetBurnLogResponse\x12\x14\n" +
-	"\x05burns\x18\x01 \x01(\fR\x05burns\"v\n" +
+	"\x05burns\x18\x01 \x01(\fR\x05burns\x12\"\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04H\x00R\tnextIndex\x88\x01\x01B\r\n" +
+	"\v_next_index\"v\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x17\n" +
 	"\ano_wait\x18\x02 \x01(\bR\x06noWait\x12\x16\n" +
@@ -3302,6 +3331,7 @@ func file_kestrel_v1_base_proto_init() {
 	file_kestrel_v1_base_proto_msgTypes[19].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[33].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[34].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[36].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[40].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[41].OneofWrappers = []any{
 		(*SubscribeResponse_Block)(nil),
