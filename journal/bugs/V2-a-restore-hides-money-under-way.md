@@ -1,15 +1,13 @@
-# V2: a restore hides money under way
+# V2: a restore hid money under way
 
-Open. No fix has been tried.
+**Found by** an internal review of the pages.
 
-## How it showed
+**How it showed.** A wallet that was restored during a top-up showed $0.00 and advised a top-up, which was charged too. A queued withdrawal was hidden in the same way, as were one that was not yet final, and money sent later to a first phone that had held none. The exit page left out a queued top-up.
 
-An internal review restored a wallet during a top-up. The pages showed $0.00 and advised a top-up, which was charged too. A queued withdrawal was hidden in the same way, as was money sent later to a first phone that had held none.
+**Cause.** Each screen added up its own figures, from a balance and this browser's outbox.
 
-## Cause
+**Fix.** [Decision 356](../decisions/356-where-is-her-money.md): one function, on facts from the chain, for all the addresses of her words.
 
-The wallet counts only this browser's own requests, and `findPhones` reads no queued money and leaves out an unused first phone.
+**Cost.** Two more calls to a base node at each poll, a third when the queue has grown, and one for about 60 accounts at every tenth.
 
-## Tests
-
-A marked test in `web/test/whereabouts.test.ts` shows the top-up.
+**Test.** `web/test/whereabouts.test.ts`.

@@ -1,15 +1,11 @@
-# V3: nothing left is said of money under another key
+# V3: "nothing left" was said of money under another key
 
-Open. No fix has been tried.
+**Found by** an internal review of the pages.
 
-## How it showed
+**How it showed.** With $100 on a lost phone, the exit page said that nothing was left. "Moved here" was said after another restore took the money, and of a balance below the opening fee.
 
-An internal review marked a phone with $100 as lost, and was told by the exit page that nothing was left. "Moved here" was said after another restore took the money, and of a balance below the opening fee.
+**Cause.** The exit page looked only at this phone's key. The wallet took the end of a move for its success.
 
-## Cause
+**Fix.** Both pages run `OtherPhones`, which carries moves on and searches every address of her words before either says that it is done ([decision 356](../decisions/356-where-is-her-money.md)). A restore also lists a phone to which a posted burn is on its way. A wallet that an earlier release made knows only its lost phones, until she next gives her words.
 
-The wallet's exit page looks only at this phone's key. `Move` ends when it has nothing more to send, whatever has arrived.
-
-## Tests
-
-None yet.
+**Test.** `web/test/moves.test.ts`.

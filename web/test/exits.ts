@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { after, before } from "node:test";
 import type { Browser } from "playwright-core";
-import { memoryStore, Signer, sleep, Wallet } from "../src/client";
+import { memoryStore, newWords, Seed, Signer, sleep, Wallet } from "../src/client";
 import { launch, Visitor } from "./browser";
-import { Cluster, eventually } from "./harness";
+import { Cluster, eventually, named } from "./harness";
 
 export let cluster: Cluster;
 export let browser: Browser;
@@ -29,6 +29,41 @@ export async function giveWords(rider: Visitor, words: string): Promise<void> {
   await rider.press("Find my money");
   await rider.see("This backup has");
   await sleep(3000); // for the first polls
+}
+
+/** New words, and the key of their first phone. */
+export async function firstPhone(): Promise<{ words: string; first: Signer }> {
+  const words = newWords();
+  return { words, first: await (await Seed.fromWords(words)).phone(0) };
+}
+
+/** Somebody else tops a key up, so that it has no base money. Waits until base nodes show it. */
+export async function give({ key }: Signer, amount: bigint): Promise<void> {
+  await new Wallet(cluster.network, named("frank"), memoryStore()).topUp(amount, key);
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(key)).balance, amount));
+}
+
+/** Begins a restore in a new browser, as far as the list of phones. */
+export async function listPhones(words: string): Promise<Visitor> {
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.open("/");
+  await rider.press("Restore from a backup");
+  await typeWords(rider, words);
+  return rider;
+}
+
+export async function typeWords(rider: Visitor, words: string): Promise<void> {
+  await rider.page.getByLabel("Type your words").fill(words);
+  await rider.press("Continue");
+  await rider.see("These phones have used your backup");
+}
+
+/** Says the same of each phone in the list, and waits for the wallet to load again. */
+export async function sayOfPhones(rider: Visitor, choice: string, verb = "Restore"): Promise<void> {
+  await rider.unlocked();
+  for (const radio of await rider.page.getByLabel(choice).all()) await radio.check();
+  await Promise.all([rider.page.waitForEvent("load"), rider.press(verb)]);
+  await rider.see("Ready to spend");
 }
 
 export const atBaseNode = () => Visitor.at(browser, `http://${cluster.report.base[0]!.api}`);

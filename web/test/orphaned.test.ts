@@ -195,20 +195,17 @@ test("all their money comes out (P5)", async () => {
 });
 
 test("an emptied wallet with no follower does not say that nothing has happened", async () => {
-  // The first visit still lists her top-up, as it leaves the outbox. After that only a follower could.
+  // The first visit lists her top-up as it leaves the outbox. After that it has only what the phone last saw.
   const activity = await eventually(async () => {
     const card = (await ann.open("/")).getByRole("region", { name: "Activity" });
-    await card
-      .getByText(/Top-up|Nothing yet|history cannot/)
-      .first()
-      .waitFor();
+    await card.getByText(/Nothing yet|No payments|history cannot/).waitFor();
     const text = await card.innerText();
-    assert.doesNotMatch(text, /Top-up/);
+    assert.doesNotMatch(await ann.page.evaluate(() => Object.keys(localStorage).join()), /kestrel\.outbox\./);
     return text;
   });
   await ann.seeAmount("Final", "$0.00");
   assert.match(activity, /history cannot be read just now/);
-  assert.doesNotMatch(activity, /Nothing yet/);
+  assert.doesNotMatch(activity, /Nothing yet|Ready to spend|Final in/);
 });
 
 test("base money is sent on from the wallet, once, through a lost answer and a reorg", async () => {

@@ -10,6 +10,9 @@ import { checkReceipts, isWellFormed } from "./receipts";
 import { withRetries } from "./rpc";
 import { burns } from "./transactions";
 
+const maxHistoryPages = 5;
+const largestPage = 1000;
+
 export interface Balances {
   /** The operator's word, and what a gate lets you spend. Absent while the operator does not answer. */
   confirmed?: bigint;
@@ -20,6 +23,9 @@ export interface Balances {
    * that is some 24 blocks newer, but also out of any reorg's reach.
    */
   final: bigint;
+  /** The block that `posted` is of, or else `final`, and the rollup's clock there. */
+  height: bigint;
+  clock: bigint;
   /** The code, if the follower gave no answer that the base chain backs up. */
   followerFailure?: string;
   /** Deposits that are not yet spendable, by the follower's word. */
@@ -53,12 +59,13 @@ export async function readBalances(network: Network, key: Key, tip: Header): Pro
 /** Asks the follower, and goes to a base node if that is silent, refuses, is behind or lies. */
 async function readPostedAndFinal(network: Network, key: Key, tip: Header) {
   try {
-    const { posted, final, observedDeposits } = await withRetries(() => network.account(key, tip));
+    const { header, posted, final, observedDeposits } = await withRetries(() => network.account(key, tip));
     const opened = posted !== undefined;
-    return { posted: posted?.balance ?? 0n, final: final?.balance ?? 0n, arriving: observedDeposits, opened };
+    const tiers = { posted: posted?.balance ?? 0n, final: final?.balance ?? 0n };
+    return { ...tiers, height: header.height, clock: header.clock, arriving: observedDeposits, opened };
   } catch (error) {
-    const { balance } = await network.rollupAccount(key);
-    return { final: balance, arriving: 0n, followerFailure: codeOf(error), opened: undefined };
+    const { balance, height, clock } = await network.rollupAccount(key);
+    return { final: balance, height, clock, arriving: 0n, followerFailure: codeOf(error), opened: undefined };
   }
 }
 
@@ -67,14 +74,31 @@ async function readPostedAndFinal(network: Network, key: Key, tip: Header) {
  * Each one that is final has been checked, but only a statement can show that the follower left none out.
  */
 export async function readHistory(network: Network, key: Key, limit: number, tip: Header) {
-  const page = await unless("unknown_account", network.services.follower.getHistory({ key, limit }));
-  const listed = page?.receipts.slice(0, limit).filter((receipt) => isWellFormed(receipt) && !receipt.failure) ?? [];
+  const { listed, more } = await readReceipts(network, key, limit);
   const distinct = [...new Map(listed.map((receipt) => [receipt.id, receipt])).values()];
   const checked = await checkReceipts(network, distinct, tip);
   const outcomes = checked.filter(({ from, to, failure }) => !failure && (from === key || to === key));
   const times = await network.timesOf(outcomes.map(({ batchHeight }) => batchHeight));
   const activity: Activity[] = outcomes.map((outcome) => ({ ...outcome, timeMs: times.get(outcome.batchHeight)! }));
-  return { activity, more: Boolean(page?.cursor) };
+  return { activity, more };
+}
+
+/** Tries that were declined are posted too, and take up no row. */
+async function readReceipts(network: Network, key: Key, wanted: number) {
+  const listed: Receipt[] = [];
+  let cursor = "";
+  for (let pages = 0; pages < maxHistoryPages; pages++) {
+    const limit = Math.min(largestPage, wanted * 4 ** pages);
+    const asked = network.services.follower.getHistory({ key, limit, cursor });
+    // A follower may keep nothing older.
+    const page = await (cursor ? asked.catch(() => undefined) : unless("unknown_account", asked));
+    if (!page) break;
+    const receipts = page.receipts.slice(0, limit);
+    listed.push(...receipts.filter((receipt) => isWellFormed(receipt) && !receipt.failure));
+    cursor = page.cursor;
+    if (!cursor || listed.length >= wanted || !receipts.some(({ failure }) => failure)) break;
+  }
+  return { listed: listed.slice(0, wanted), more: cursor !== "" || listed.length > wanted };
 }
 
 /** What a request that took effect did to a key's balance on the rollup. */

@@ -35,6 +35,8 @@ export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount
   state: State;
   /** Blocks on top of its queue entry while queued, of its batch while posted, and of its claim once claimed. */
   depth: bigint;
+  /** The block of its batch, if that is known. */
+  batchHeight?: bigint;
   /** The code, if it was declined, was dropped or failed. */
   failure?: string;
   /** Whether this wallet sent it to the base chain, and not to the operator. */

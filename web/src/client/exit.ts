@@ -159,6 +159,11 @@ export class Exit {
     if (this.progress()?.stage === "done") this.#saved.set(null);
   }
 
+  /** Forgets an exit at any stage. What it has sent cannot be called back. */
+  abandon(): void {
+    this.#saved.set(null);
+  }
+
   /** The balance some 40 blocks ago, which is the newest that a base node knows. It is only for showing. */
   async estimate(): Promise<bigint> {
     const { balance } = await this.network.rollupAccount(this.signer.key);

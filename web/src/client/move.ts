@@ -3,14 +3,16 @@
 // Whoever has the lost phone can spend from it, so the operator is asked first, which takes a moment. Nothing rests on
 // its answer: the lost key also exits, and whatever reaches its base account is sent on. Every request signed here pays
 // the rider's own key, so a second one does no harm: each step draws new orders for what the chain shows.
+// It does not send money on again that has come back, or two phones that empty each other would spend it all on fees.
 
-import type { Key } from "./bytes";
-import { deepestReorg, type Header } from "./chain";
+import type { Hash, Key } from "./bytes";
+import { deepestReorg, type Header, type Params } from "./chain";
+import { classOf } from "./errors";
 import { Exit } from "./exit";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { forgiving, Saved, type Store } from "./store";
-import { everything, lifetime, type Request, signRequest } from "./transactions";
+import { everything, idOf, lifetime, type Request, signRequest } from "./transactions";
 
 /** What a step found on the base chain. */
 interface Look {
@@ -22,10 +24,25 @@ interface Look {
   oldestBurn: bigint;
 }
 
+/** What a move has sent. `expected` is what the new key would hold on that layer, had it spent nothing since. */
+interface Sent {
+  /** Whether any request may have taken effect. */
+  any?: boolean;
+  payment?: { expected: bigint };
+  /** `height` is the tip whose balance it took. */
+  transfer?: { id: Hash; height: bigint; expected: bigint };
+}
+
+/** What it costs to send base money to an account. */
+export function transferFee({ fees }: Params, to: { opened: boolean; exists: boolean }): bigint {
+  return to.opened || to.exists ? fees.flat : fees.flat + fees.opening;
+}
+
 export class Move {
   readonly #exit: Exit;
   /** A tip at which there was nothing to move, and how many burns were final, if every step since has found the same. */
   readonly #emptyAt: Saved<{ height: bigint; burns: bigint } | null>;
+  readonly #sent: Saved<Sent>;
 
   constructor(
     private readonly network: Network,
@@ -35,17 +52,34 @@ export class Move {
   ) {
     this.#exit = new Exit(network, from, store);
     this.#emptyAt = new Saved(forgiving(store), `kestrel.emptied.${network.params.chain}.${from.key}`, null);
+    this.#sent = new Saved(forgiving(store), `kestrel.moved.${network.params.chain}.${from.key}`, {});
   }
 
   /** Nothing is sent until the first step. */
   begin(): void {
+    this.#sent.set({});
+    this.#beginExit();
+  }
+
+  /** Forgets the move. An exit that is in the queue still runs, and pays the phone's own base account. */
+  callOff(): void {
+    this.#exit.abandon();
+    this.#emptyAt.set(null);
+  }
+
+  /** Whether it has found any money to send, since it began. */
+  hasSent(): boolean {
+    return this.#sent.get().any === true;
+  }
+
+  #beginExit(): void {
     this.#exit.begin();
     this.#emptyAt.set(null);
   }
 
   /** Does what the chain lacks. Call it about once a block, whatever it throws, until it returns true. */
   async step(): Promise<boolean> {
-    if (!this.#exit.progress()) this.begin(); // a full store keeps nothing when the page loads again
+    if (!this.#exit.progress()) this.#beginExit(); // a full store keeps nothing when the page loads again
     const tip = await this.network.tip();
     const stage = this.#exit.progress()?.stage ?? "done";
     // A burn that is made before the exit is final before it too, so none is left unclaimed when the exit ends.
@@ -57,7 +91,7 @@ export class Move {
     if (exit.status === "rejected") throw exit.reason;
     // This does not wait for the base chain to be quiet, which anyone can prevent by burning a cent to either key.
     const exitAgain = stage === "done" && (await this.#hasRollupMoney());
-    if (exitAgain) this.begin();
+    if (exitAgain) this.#beginExit();
     if (look.status === "rejected") throw look.reason;
     if (exitAgain || look.value.moved || (stage !== "deepen" && stage !== "done")) {
       this.#emptyAt.set(null);
@@ -94,9 +128,12 @@ export class Move {
     if (balance === 0n) return;
     const payable = await gateway.getConfirmedAccount({ key: this.to }, briefly).catch(() => undefined);
     if (payable) {
-      await gateway.pay({ request: this.#sign("pay", balance, tip) }, briefly);
+      const mayHaveComeBack = payable.balance < (this.#sent.get().payment?.expected ?? 0n);
+      if (mayHaveComeBack) return;
+      await this.#note(gateway.pay({ request: this.#sign("pay", balance, tip) }, briefly));
+      this.#sent.update((sent) => ({ ...sent, payment: { expected: payable.balance + balance } }));
     } else if (balance >= this.network.params.fees.opening) {
-      await gateway.pay({ request: this.#sign("burn", everything, tip) }, briefly);
+      await this.#note(gateway.pay({ request: this.#sign("burn", everything, tip) }, briefly));
     }
   }
 
@@ -106,6 +143,11 @@ export class Move {
    */
   async #moveRest(tip: Header): Promise<Look> {
     const pages = await Promise.allSettled([this.to, this.from.key].map((key) => this.network.claimPage(key, 0n)));
+    const paidAt = pages[1]?.status === "fulfilled" ? pages[1].value.paidAt : 0n;
+    // What a burn pays after the last transfer is new money.
+    if (paidAt > (this.#sent.get().transfer?.height ?? paidAt)) {
+      this.#sent.update((sent) => ({ ...sent, transfer: undefined }));
+    }
     const look = { ...(await this.#sweepBase(tip)), oldestBurn: tip.settled.burns };
     for (const page of pages) {
       if (page.status === "rejected") throw page.reason;
@@ -119,12 +161,31 @@ export class Move {
   /** Sends on the lost key's base money. */
   async #sweepBase(tip: Header): Promise<Omit<Look, "oldestBurn">> {
     const [from, to] = await Promise.all([this.network.baseAccount(this.from.key), this.network.baseAccount(this.to)]);
-    const { flat, opening } = this.network.params.fees;
-    const fee = to.opened || to.exists ? flat : flat + opening;
+    const fee = transferFee(this.network.params, to);
     if (from.balance <= fee) return { moved: false, emptyForGood: from.fixedBalance <= fee };
-    this.#emptyAt.set(null); // the answer may be lost
-    await this.network.submit(this.#sign("transfer", from.balance - fee, tip));
+    const last = this.#sent.get().transfer;
+    const lastAt = last && to.balance < last.expected ? await this.network.find(last.id) : undefined;
+    // The last transfer has arrived and left again, so this may be the same money.
+    if (lastAt !== undefined) return { moved: false, emptyForGood: tip.height >= lastAt + deepestReorg };
+
+    const amount = from.balance - fee;
+    const request = this.#sign("transfer", amount, tip);
+    const transfer = { id: idOf(request), height: tip.height, expected: to.balance + amount };
+    // Both are stored first, since the answer may be lost.
+    this.#emptyAt.set(null);
+    this.#sent.update((sent) => ({ ...sent, transfer }));
+    await this.#note(this.network.submit(request));
     return { moved: true, emptyForGood: false };
+  }
+
+  /** Waits for a request's answer, and notes whether it may have taken effect. */
+  async #note(answer: Promise<unknown>): Promise<void> {
+    const mayHaveRun = await answer.then(
+      () => true,
+      (error) => classOf(error) === "unknown",
+    );
+    if (mayHaveRun) this.#sent.update((sent) => ({ ...sent, any: true }));
+    await answer;
   }
 
   #sign(kind: Request["kind"], amount: bigint, tip: Header): Uint8Array {

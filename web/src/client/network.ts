@@ -1,7 +1,7 @@
 // One chain, as a wallet sees it. The base chain is believed. What a follower says of final balances
 // and burns is checked here against a header, so that no caller can forget to.
 
-import { type Hash, type Key, randomU64, Reader } from "./bytes";
+import { type Hash, type Key, max, randomU64, Reader } from "./bytes";
 import { decodeHeader, decodeParams, type Header, type Params } from "./chain";
 import { nextOrder } from "./choose";
 import { codeOf, KestrelError, unless } from "./errors";
@@ -372,18 +372,19 @@ export class Network {
 
   /**
    * Claims a page of the final burns that pay a key. Says whether any was unpaid, which is the oldest that is not paid
-   * for good, and where the next page starts.
+   * for good, the soonest block by which all are paid, and where the next page starts.
    */
   async claimPage(
     recipient: Key,
     fromIndex: bigint,
     limit?: number,
-  ): Promise<{ unpaid: boolean; oldest?: bigint; next?: bigint }> {
+  ): Promise<{ unpaid: boolean; oldest?: bigint; paidAt: bigint; next?: bigint }> {
     const { tip, burns, next } = await this.burnsFor(recipient, fromIndex, limit);
     const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim);
     unpaid.forEach((claim) => checkClaim(claim, tip));
     await this.collect(unpaid);
-    return { unpaid: unpaid.length > 0, oldest: burns[0]?.claim.proof.index, next };
+    const paidAt = max(0n, ...burns.map(({ paidHeight }) => paidHeight || tip.height + 1n));
+    return { unpaid: unpaid.length > 0, oldest: burns[0]?.claim.proof.index, paidAt, next };
   }
 
   /** Offers the claims of those burns that the base chain has not paid. Call it, with new proofs, until it has. */
@@ -399,7 +400,7 @@ function remember<Value>(known: Map<bigint, Value>, key: bigint, value: Value): 
   known.set(key, value);
 }
 
-function inCalls<Item>(items: Item[]): Item[][] {
+export function inCalls<Item>(items: Item[]): Item[][] {
   const calls = Math.ceil(items.length / itemsPerCall);
   return Array.from({ length: calls }, (_, i) => items.slice(i * itemsPerCall, (i + 1) * itemsPerCall));
 }

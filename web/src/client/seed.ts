@@ -4,10 +4,10 @@ import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { generateMnemonic, mnemonicToSeed, validateMnemonic } from "@scure/bip39";
 import { wordlist } from "@scure/bip39/wordlists/english.js";
-import { randomU64, sum, toHex } from "./bytes";
+import { type Key, randomU64, sum, toHex } from "./bytes";
 import { KestrelError } from "./errors";
 import { Signer } from "./keys";
-import type { Network } from "./network";
+import { inCalls, type Network } from "./network";
 import { withRetries } from "./rpc";
 
 const wordCounts = [12, 24];
@@ -98,14 +98,8 @@ export async function findPhones(network: Network, seed: Seed): Promise<Phone[]>
     const end = searchEnd(phones);
     const signers = await Promise.all(Array.from({ length: end - first }, (_, i) => seed.phone(first + i)));
     const keys = signers.map(({ key }) => key);
-    const { accounts } = await withRetries(() => network.services.base.getBaseAccounts({ keys }));
-    if (accounts.length !== keys.length) throw new KestrelError("unavailable", "a base node left out some accounts");
-    // A burn opens no account until it is claimed, and may be all that a new phone has: a move begins with one.
-    const pages = await Promise.all(keys.map((key) => withRetries(() => network.burnsFor(key, 0n))));
-    for (const [i, { opened, balance: base, exists }] of accounts.entries()) {
-      const { burns } = pages[i]!;
-      if (!opened && !exists && burns.length === 0) continue;
-      const unclaimed = sum(burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim.amount));
+    for (const { key, opened, base, unclaimed } of await findUsed(network, keys)) {
+      const i = keys.indexOf(key);
       const signer = signers[i]!;
       const account = opened ? await withRetries(() => network.rollupAccount(signer.key)) : undefined;
       const { open: lasting = false, balance = 0n } = account ?? {};
@@ -114,6 +108,31 @@ export async function findPhones(network: Network, seed: Seed): Promise<Phone[]>
     first = end;
   }
   return phones;
+}
+
+/**
+ * Those of some keys that have held money. A burn opens no account until it is claimed, and may be all that a new phone
+ * has, since a move begins with one. Looking for burns costs a call for each key.
+ */
+export async function findUsed(network: Network, all: Key[], withBurns = true) {
+  const used: ({ key: Key } & Pick<Phone, "opened" | "base" | "unclaimed">)[] = [];
+  for (const keys of inCalls(all)) {
+    const { accounts } = await withRetries(() => network.services.base.getBaseAccounts({ keys }));
+    if (accounts.length !== keys.length) throw new KestrelError("unavailable", "a base node left out some accounts");
+    const pages = withBurns ? await Promise.all(keys.map((key) => withRetries(() => network.burnsFor(key, 0n)))) : [];
+    for (const [i, { opened, balance: base, exists }] of accounts.entries()) {
+      const burns = pages[i]?.burns ?? [];
+      const unclaimed = sum(burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim.amount));
+      if (opened || exists || burns.length > 0) used.push({ key: keys[i]!, opened, base, unclaimed });
+    }
+  }
+  return used;
+}
+
+/** The addresses, by number, that a search would look at if this were the last phone in use. */
+export async function addressesThrough(seed: Seed, last: number): Promise<Key[]> {
+  const signers = await Promise.all(Array.from({ length: last + 1 + searchGap }, (_, number) => seed.phone(number)));
+  return signers.map(({ key }) => key);
 }
 
 /** The first number that a search need not look at, given the phones that it has found. */

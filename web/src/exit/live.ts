@@ -3,11 +3,15 @@ import {
   Exit,
   type ExitProgress,
   exitStages,
+  locate,
   type Network,
+  notYetOut,
   type Signer,
   sleep,
+  type Whereabouts,
 } from "@kestrel-transit/client";
 import { max, sum } from "@kestrel-transit/client/bytes";
+import { TransitReader } from "@kestrel-transit/client/transit";
 import { signal } from "@preact/signals";
 import { Poll } from "../ui/session";
 import { storage } from "../ui/storage";
@@ -44,26 +48,43 @@ export class LiveExit {
     return this.#keys.value.find(({ poll }) => poll.trouble.value)?.poll ?? this.#checking;
   }
 
-  /** What the accounts held some 40 blocks ago, once that is known of all. */
-  get balance(): bigint | undefined {
-    const balances = this.#keys.value.map(({ balance }) => balance.value);
-    return balances.every((balance) => balance !== undefined) ? sum(balances) : undefined;
+  /** Where the keys' money is by the base chain alone, once that is known of all. Its balances are 40 blocks old. */
+  get whereabouts(): Whereabouts | undefined {
+    const all = this.#keys.value.map(({ whereabouts }) => whereabouts.value);
+    if (!all.every((one) => one !== undefined)) return undefined;
+    const total = (place: Exclude<keyof Whereabouts, "isWhole">) => sum(all.map((one) => one[place]));
+    return {
+      spendable: total("spendable"),
+      leaving: total("leaving"),
+      arriving: total("arriving"),
+      withdrawn: total("withdrawn"),
+      unclaimed: total("unclaimed"),
+      base: total("base"),
+      isWhole: all.every(({ isWhole }) => isWhole),
+    };
   }
 
-  /** What final burns have yet to pay the keys, as far as their first pages go. It is stale while an exit is under way. */
-  get unclaimed(): bigint {
-    return sum(this.#keys.value.map(({ unclaimed }) => unclaimed.value));
+  /** What the exits under way will have taken out in the end, as far as can be seen. */
+  get foreseen(): bigint {
+    return sum(this.#keys.value.map(({ foreseen }) => foreseen.value));
+  }
+
+  /** Whether every exit is in a block that no reorg can reach. Until then, only an open page would send it again. */
+  get isPlaceKept(): boolean {
+    const { stage = "send", blocksLeft = 0n } = this.progress ?? {};
+    return stage === "queue" ? this.network.params.overdueAfter - blocksLeft >= deepestReorg : stage !== "send";
   }
 
   /** Whether the opening fee may come out of the money. No base node says which transaction opened an account. */
   get mayPayOpeningFee(): boolean {
-    const isPaid = (key: KeyExit) => key.unclaimed.value > 0n || (key.progress.value?.amount ?? 0n) > 0n;
+    const isPaid = (key: KeyExit) => Boolean(key.whereabouts.value?.unclaimed || key.progress.value?.amount);
     return this.network.params.fees.opening > 0n && this.#keys.value.some((key) => !key.opened.value && isPaid(key));
   }
 
   /** Once every exit is done and it has looked again: what the keys still have to take out. */
   get left(): bigint | undefined {
-    return this.#checked.value ? (this.balance ?? 0n) + this.unclaimed : undefined;
+    const { whereabouts } = this;
+    return this.#checked.value && whereabouts ? notYetOut(whereabouts) : undefined;
   }
 
   /** The stage of the exit that is furthest behind, and the amounts of all. */
@@ -125,13 +146,14 @@ export class LiveExit {
 class KeyExit {
   readonly exit: Exit;
   readonly progress = signal<ExitProgress | undefined>(undefined);
-  readonly balance = signal<bigint | undefined>(undefined);
-  readonly unclaimed = signal(0n);
+  readonly whereabouts = signal<Whereabouts | undefined>(undefined);
+  readonly foreseen = signal(0n);
   /** Whether it has a rollup account. If not, a claim may be what opens its base account. */
   readonly opened = signal(true);
   /** Whether any burn that pays it is unpaid, or has a payout that a reorg could undo. */
   unsettled = false;
   readonly poll: Poll;
+  readonly #transit: TransitReader;
   #estimatedAtMs = 0;
 
   constructor(
@@ -139,6 +161,7 @@ class KeyExit {
     readonly signer: Signer,
   ) {
     this.exit = new Exit(network, signer, storage);
+    this.#transit = new TransitReader(network, signer.key);
     this.progress.value = this.exit.progress();
     this.poll = new Poll(network, () => this.#step());
   }
@@ -152,11 +175,25 @@ class KeyExit {
   /** Reads what the key has to take out. */
   async look(): Promise<void> {
     this.opened.value = (await this.exit.look()).opened;
-    this.balance.value = await this.exit.estimate();
+    await this.#locate();
     const { tip, burns } = await this.network.burnsFor(this.signer.key, 0n);
-    const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n);
-    this.unclaimed.value = sum(unpaid.map(({ claim }) => claim.amount));
-    this.unsettled = unpaid.length > 0 || burns.some(({ paidHeight }) => tip.height < paidHeight + deepestReorg);
+    this.unsettled = burns.some(({ paidHeight }) => paidHeight === 0n || tip.height < paidHeight + deepestReorg);
+  }
+
+  async #locate(): Promise<void> {
+    const { network } = this;
+    const { key } = this.signer;
+    const [{ balance: final, height, clock }, { balance: base }] = await Promise.all([
+      network.rollupAccount(key),
+      network.baseAccount(key),
+    ]);
+    const tip = await network.tip();
+    const transit = await this.#transit.read(tip);
+    const found = locate({ key, tip, balances: { final, height, clock, base, arriving: 0n }, transit, activity: [] });
+    const { stage = "done", amount = 0n, expected = 0n } = this.exit.progress() ?? {};
+    const paid = stage === "done" ? 0n : max(0n, amount - found.unclaimed);
+    this.whereabouts.value = found;
+    this.foreseen.value = max(paid + notYetOut(found), found.isWhole || stage === "done" ? 0n : amount + expected);
   }
 
   async #step(): Promise<void> {
@@ -168,7 +205,8 @@ class KeyExit {
     if (!underWay) {
       await this.look();
     } else if (stage !== before || Date.now() > this.#estimatedAtMs + estimateEveryMs) {
-      this.balance.value = await exit.estimate();
+      await exit.estimate();
+      await this.#locate();
       progress.value = exit.progress();
       this.#estimatedAtMs = Date.now();
     }

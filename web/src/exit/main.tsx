@@ -1,6 +1,8 @@
 // "Get my money out", for the key that is in this browser.
 
 import { BaseAccount, LiveBase } from "../ui/base";
+import { MoneyElsewhere } from "../ui/elsewhere";
+import { OtherPhones } from "../ui/otherphones";
 import { savedSigner, start } from "../ui/session";
 import { exitStorage } from "../ui/storage";
 import { LiveExit } from "./live";
@@ -10,13 +12,17 @@ import "../ui/account.css";
 void start("exit", (network) => {
   const signer = savedSigner();
   if (!signer) return <NoWallet />;
-  return <Page exit={new LiveExit(network, [signer])} base={new LiveBase(network, signer, exitStorage)} />;
+  const others = new OtherPhones(network, signer.key);
+  const exit = new LiveExit(network, [signer], () => others.lookEverywhere().then(() => [signer]));
+  return <Page exit={exit} others={others} base={new LiveBase(network, signer, exitStorage)} />;
 });
 
-function Page({ exit, base }: { exit: LiveExit; base: LiveBase }) {
+function Page({ exit, others, base }: { exit: LiveExit; others: OtherPhones; base: LiveBase }) {
   return (
     <div class="narrow stack">
-      <ExitPanel exit={exit} />
+      <ExitPanel exit={exit} others={others}>
+        <MoneyElsewhere others={others} withKept />
+      </ExitPanel>
       <BaseAccount base={base} title="Base account" note="Your money arrives here, and you can send it on." />
       {exit.progress?.stage === "done" && (
         <a class="button large" href="./" onClick={() => exit.dismiss()}>

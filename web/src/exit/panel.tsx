@@ -1,8 +1,9 @@
 // "Get my money out": the timeline, one button, and then the same timeline as it goes by.
 // All that it shows comes from the base chain, so it works the same with no operator and no follower's data.
 
-import { deepestReorg, exitStages } from "@kestrel-transit/client";
+import { deepestReorg, exitStages, notYetOut } from "@kestrel-transit/client";
 import { sum } from "@kestrel-transit/client/bytes";
+import type { ComponentChildren } from "preact";
 import { useFocus } from "../ui/controls";
 import { money, wait } from "../ui/format";
 import { Icon } from "../ui/icons";
@@ -17,8 +18,16 @@ const words = {
   deepen: ["Make sure that it stays", "If the base chain reshuffles, this page collects again."],
 };
 
-export function ExitPanel({ exit }: { exit: LiveExit }) {
-  const { progress, unclaimed, poll } = exit;
+interface Props {
+  exit: LiveExit;
+  /** Her phones whose keys it does not have. */
+  others?: { holds: bigint | undefined; isMoving: boolean };
+  children?: ComponentChildren;
+}
+
+export function ExitPanel({ exit, others, children }: Props) {
+  const { progress, poll } = exit;
+  const { arriving = 0n, withdrawn = 0n, unclaimed = 0n } = exit.whereabouts ?? {};
   const { params } = exit.network;
   const done = progress?.stage === "done";
   const [shortest, longest] = [0, 1].map((end) => sum(exitStages.map((stage) => exit.timeline()[stage][end]!)));
@@ -26,18 +35,22 @@ export function ExitPanel({ exit }: { exit: LiveExit }) {
   return (
     <>
       <Trouble poll={poll} />
-      <Summary exit={exit} />
+      <Summary exit={exit} others={others} />
+      {children}
       {exit.mayPayOpeningFee && (
         <p class="notice">
           If this money is the first in a base account, the opening fee of {money(params.fees.opening)} comes out of it.
         </p>
       )}
-      <Timeline exit={exit} />
       {(!progress || done) && (
         <>
-          {unclaimed > 0n && (
+          {exit.whereabouts?.isWhole === false && (
+            <p class="notice info">More may be under way than can be seen just now. This takes that out too.</p>
+          )}
+          {arriving > 0n && <p class="notice info">This includes a top-up of {money(arriving)} that is on its way.</p>}
+          {withdrawn + unclaimed > 0n && (
             <p class="notice info">
-              This also collects {money(unclaimed)} that has been withdrawn and not yet paid out.
+              This also collects {money(withdrawn + unclaimed)} that has been withdrawn and not yet paid out.
             </p>
           )}
           <p class="small muted">
@@ -50,25 +63,31 @@ export function ExitPanel({ exit }: { exit: LiveExit }) {
           </button>
         </>
       )}
-      {progress?.stage === "send" && (
+      {progress && !exit.isPlaceKept && (
         <p class="notice info">
-          Keep this page open until the first step is done. If many are leaving, they take turns.
+          Keep this page open until {time(deepestReorg)} after the first step is done, so that it can ask again if the
+          base chain reshuffles. If many are leaving, they take turns.
         </p>
       )}
-      {progress && progress.stage !== "send" && !done && (
+      {exit.isPlaceKept && !done && !others?.isMoving && (
         <p class="notice">You can close this page. Your place is kept, and it carries on when you open it again.</p>
       )}
+      <Timeline exit={exit} />
     </>
   );
 }
 
-function Summary({ exit }: { exit: LiveExit }) {
-  const { progress, balance, left } = exit;
+function Summary({ exit, others = { holds: 0n, isMoving: false } }: Props) {
+  const { progress, whereabouts, left } = exit;
   const { params } = exit.network;
   let title = "Get my money out";
   let note = `As of ${wait(deepestReorg, params.blockMs)} ago. All of it goes to your base account, with no operator.`;
-  let amount = balance;
-  if (progress?.stage === "done" && left === undefined) {
+  let amount = whereabouts && notYetOut(whereabouts);
+  if (progress?.stage === "done" && others.isMoving) {
+    amount = others.holds || undefined;
+    title = "A move is still under way";
+    note = "Keep this page open until your other phone’s money is here for good.";
+  } else if (progress?.stage === "done" && (left === undefined || (!left && others.holds === undefined))) {
     amount = progress.amount;
     title = "One last look";
     note = "Making sure that nothing has been left behind.";
@@ -77,6 +96,11 @@ function Summary({ exit }: { exit: LiveExit }) {
     title = "There is more to take out";
     note = "Press the button below for it.";
     if (progress.amount > 0n) note += ` The first ${money(progress.amount)} went to your base account, for good.`;
+  } else if (progress?.stage === "done" && others.holds) {
+    amount = others.holds;
+    title = "There is more on another phone";
+    note = "Move it here, or take it out from that phone.";
+    if (progress.amount > 0n) note += ` This phone’s ${money(progress.amount)} went to its base account, for good.`;
   } else if (progress?.stage === "done") {
     amount = progress.amount;
     title = amount > 0n ? "Your money is out" : "Nothing left to take out";
@@ -84,7 +108,7 @@ function Summary({ exit }: { exit: LiveExit }) {
   } else if (progress) {
     const later = exitStages.slice(exitStages.indexOf(progress.stage) + 1);
     const blocks = progress.blocksLeft + sum(later.map((stage) => exit.timeline()[stage][1]));
-    amount = progress.amount + progress.expected || balance || undefined;
+    amount = exit.foreseen || undefined;
     title = "On its way out";
     note = `About ${wait(blocks, params.blockMs)} to go${progress.stage === "queue" ? ", or less" : ""}.`;
     if (progress.round > 1) note += " More money came in, so this goes round again.";

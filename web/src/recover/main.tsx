@@ -16,9 +16,10 @@ import { fetchParams, parseNodeUrl } from "@kestrel-transit/client/basenodes";
 import { toHex } from "@kestrel-transit/client/bytes";
 import { signal } from "@preact/signals";
 import { render } from "preact";
+import { useRef } from "preact/hooks";
 import { LiveExit } from "../exit/live";
 import { ExitPanel } from "../exit/panel";
-import { type Backup, backupElementId, parseBackup, readBackup } from "../ui/backup";
+import { type Backup, backupElementId, parseBackup, readFields } from "../ui/backup";
 import { BaseAccount, LiveBase } from "../ui/base";
 import { BaseNodes, noBaseNode } from "../ui/basenodes";
 import { type Connection, networkOf, paramsOf, siteConnection } from "../ui/connection";
@@ -31,7 +32,6 @@ import { explain } from "../ui/words";
 import "../ui/style.css";
 import "../ui/account.css";
 
-const largestBackup = 4 << 20;
 const searchPauseMs = 2000;
 
 const recovered = recoverStorage();
@@ -165,6 +165,8 @@ function Found({ exit, phones }: Accounts) {
 }
 
 function AskForBackup() {
+  // Using one empties the other, so what she sees is what is read.
+  const [words, file] = [useRef<HTMLTextAreaElement>(null), useRef<HTMLInputElement>(null)];
   async function read(fields: FormData) {
     const backup = await readForm(fields);
     const address = textOf(fields, "address").trim();
@@ -186,11 +188,19 @@ function AskForBackup() {
           <>
             <label class="stack tight">
               Choose your backup file
-              <input type="file" name="file" />
+              <input type="file" name="file" ref={file} onChange={() => (words.current!.value = "")} />
             </label>
             <label class="stack tight">
               Or type your words
-              <textarea name="words" rows={3} autocomplete="off" autocapitalize="none" spellcheck={false} />
+              <textarea
+                name="words"
+                rows={3}
+                autocomplete="off"
+                autocapitalize="none"
+                spellcheck={false}
+                ref={words}
+                onInput={() => (file.current!.value = "")}
+              />
             </label>
           </>
         )}
@@ -206,14 +216,9 @@ function AskForBackup() {
 }
 
 async function readForm(fields: FormData): Promise<Backup> {
-  let backup = embedded;
-  const file = fields.get("file") as File | null;
-  if (file?.size) {
-    backup = readBackup(await file.slice(0, largestBackup).text());
-    if (!backup) throw new Mistake("That file is not a Kestrel backup.");
-  }
+  const { text, backup } = embedded ? { text: embedded.words, backup: embedded } : await readFields(fields);
   try {
-    return { ...backup, version: 1, words: parseWords(backup?.words ?? textOf(fields, "words")) };
+    return { ...backup, version: 1, words: parseWords(text) };
   } catch (error) {
     throw error instanceof KestrelError ? new Mistake(error.detail) : error;
   }

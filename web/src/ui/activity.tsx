@@ -57,9 +57,11 @@ export function ActivityCard({ account, title, empty, more }: ListProps & { titl
 
 export function ActivityList({ account, empty, more }: ListProps) {
   const items = account.activity.value ?? [];
-  const whyEmpty = account.historyFailed.value ? "This account’s history cannot be read just now." : empty;
+  const unreadable = "This account’s history cannot be read just now.";
+  const whyEmpty = account.historyFailed.value ? unreadable : empty;
   return (
     <>
+      {items.length > 0 && account.historyFailed.value && <p class="small muted">{unreadable} Rows may be missing.</p>}
       {items.length > 0 ? (
         <ul>
           {items.map((item) => (
@@ -78,7 +80,8 @@ function Row({ item, account, more }: { item: Activity; account: LiveAccount; mo
   const [title, icon] = titleOf(item, account.key);
   const status = statusOf(item, account.network.params);
   // A count from an earlier visit has long since run out.
-  const isOld = status.count !== undefined && account.tip.value === undefined;
+  const isUnheard = account.historyFailed.value && item.state === "posted" && !account.wallet?.isUnderWay(item.id);
+  const isOld = status.count !== undefined && (account.tip.value === undefined || isUnheard);
   const { label, tone, next, count } = isOld ? { ...status, next: "", count: undefined } : status;
   const showing = useSignal(false);
   const moved = change(account.key, item);

@@ -2,9 +2,11 @@
 
 import { KestrelError } from "@kestrel-transit/client";
 import { type Connection, savedConnection } from "./connection";
+import { Mistake, textOf } from "./controls";
 
 export const backupFileName = "kestrel-backup.html";
 export const backupElementId = "kestrel-backup";
+const largestBackup = 4 << 20;
 /** The backup goes right after this line, which web/build.ts writes into that page alone. */
 const anchor = '<meta name="kestrel-page" content="recover">\n';
 
@@ -26,8 +28,27 @@ export async function backupFile(words: string): Promise<Blob> {
   return new Blob([page.replace(anchor, () => anchor + element)], { type: "text/html" });
 }
 
+/** What was typed into a form's field "words", or else what its "file" holds. */
+export async function readFields(fields: FormData): Promise<{ text: string; typed: boolean; backup?: Backup }> {
+  const typed = textOf(fields, "words").trim();
+  const file = fields.get("file") as File;
+  if (typed || file.size === 0) return { text: typed, typed: true };
+  const content = decodeText(new Uint8Array(await file.slice(0, largestBackup).arrayBuffer()));
+  // A plain text file holds what somebody typed.
+  if (!content.includes("<")) return { text: content, typed: true };
+  const backup = readBackup(content);
+  if (!backup) throw new Mistake("That file is not a Kestrel backup, or it is damaged.");
+  return { text: backup.words, typed: false, backup };
+}
+
+/** Some editors save UTF-16, and mark it. */
+function decodeText(bytes: Uint8Array): string {
+  const marked: Record<string, string> = { "255,254": "utf-16le", "254,255": "utf-16be" };
+  return new TextDecoder(marked[bytes.subarray(0, 2).join()]).decode(bytes);
+}
+
 /** Finds the backup in the text of a file, without running any of that. */
-export function readBackup(text: string): Backup | undefined {
+function readBackup(text: string): Backup | undefined {
   const json = new RegExp(`id="${backupElementId}">([^<]*)<`).exec(text)?.[1];
   return parseBackup(json ?? "");
 }

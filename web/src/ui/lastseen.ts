@@ -1,7 +1,8 @@
-// What a wallet last saw of its account, to show with no signal. Nothing is ever decided by it.
+// What a wallet last saw of its account, to show with no signal or no operator. Nothing is signed by it.
 
 import { type Activity, type Hash, type Key, Saved } from "@kestrel-transit/client";
 import { forgiving, toText } from "@kestrel-transit/client/store";
+import type { LastWord } from "@kestrel-transit/client/whereabouts";
 import { storage } from "./storage";
 
 const rowsKept = 10;
@@ -16,9 +17,24 @@ export interface Sight {
 
 export class LastSeen {
   readonly #saved: Saved<Sight | undefined>;
+  readonly #savedWord: Saved<LastWord | undefined>;
+  #word?: LastWord;
 
   constructor(chain: Hash, key: Key) {
     this.#saved = new Saved(forgiving(storage), `kestrel.seen.${chain}.${key}`, undefined);
+    this.#savedWord = new Saved(forgiving(storage), `kestrel.word.${chain}.${key}`, undefined);
+  }
+
+  /** The newest that any tab has heard. */
+  word(): LastWord | undefined {
+    const saved = this.#savedWord.get();
+    return saved && saved.atMs > (this.#word?.atMs ?? 0) ? saved : this.#word;
+  }
+
+  keepWord(word: LastWord): void {
+    const saved = this.#savedWord.get();
+    this.#word = word;
+    if (saved?.confirmed !== word.confirmed || saved.posted !== word.posted) this.#savedWord.set(word);
   }
 
   get(): Sight | undefined {

@@ -5,13 +5,18 @@ import {
   type Header,
   KestrelError,
   type Key,
+  locate,
+  type MoneyFacts,
   type Network,
   readBalances,
   readHistory,
   type Wallet,
+  type Whereabouts,
 } from "@kestrel-transit/client";
 import { burns } from "@kestrel-transit/client/transactions";
-import { signal } from "@preact/signals";
+import { TransitReader } from "@kestrel-transit/client/transit";
+import { queuedActivity } from "@kestrel-transit/client/whereabouts";
+import { batch, computed, signal } from "@preact/signals";
 import { LastSeen, type Sight } from "./lastseen";
 import { Poll } from "./session";
 
@@ -23,7 +28,13 @@ const patienceMs = 2000;
 /** An account's balances and activity, kept up to date. Given its wallet, it also sees its requests through. */
 export class LiveAccount {
   readonly balances = signal<Balances | undefined>(undefined);
-  readonly activity = signal<Activity[] | undefined>(undefined);
+  readonly #facts = signal<Omit<MoneyFacts, "activity"> | undefined>(undefined);
+  /** From the outbox and the history. */
+  readonly #listed = signal<Activity[] | undefined>(undefined);
+  readonly activity = computed(() => {
+    const [listed, facts] = [this.#listed.value, this.#facts.value];
+    return listed && merge(listed, facts ? queuedActivity(facts) : []);
+  });
   /** The tip, each time that it is read. */
   readonly tip = signal<Header | undefined>(undefined);
   readonly hasMore = signal(false);
@@ -33,6 +44,8 @@ export class LiveAccount {
   readonly remembered = signal<Sight | undefined>(undefined);
   readonly poll: Poll;
   readonly #lastSeen?: LastSeen;
+  readonly #transit: TransitReader;
+  #reads = { begun: 0, shown: 0 };
   #rows = rowsAtOnce;
   #history: Activity[] = [];
   /** What has been heard of requests since the poll under way began. */
@@ -45,21 +58,43 @@ export class LiveAccount {
     slowness = 1,
   ) {
     this.#lastSeen = wallet && new LastSeen(network.params.chain, key);
+    this.#transit = new TransitReader(network, key);
     this.poll = new Poll(network, async () => (document.hidden ? undefined : this.#refresh()), slowness);
     document.addEventListener("visibilitychange", () => this.poll.now());
   }
 
-  /** The most that a gate would take: by the operator's word, or else by what it last posted, or else by a base node. */
+  get whereabouts(): Whereabouts | undefined {
+    const facts = this.#facts.value;
+    return facts && locate({ ...facts, activity: this.#listed.value ?? this.wallet?.list() ?? [] });
+  }
+
   get spendable(): bigint | undefined {
-    const balances = this.balances.value;
-    return balances?.confirmed ?? balances?.posted ?? balances?.final;
+    return this.whereabouts?.spendable;
+  }
+
+  /** Reads the balances, and then whatever may just have left them. */
+  async readMoney(tip: Header): Promise<void> {
+    const [read, atMs] = [++this.#reads.begun, Date.now()];
+    const balances = await readBalances(this.network, this.key, tip);
+    const transit = await this.#transit.read(tip);
+    if (read < this.#reads.shown) return;
+    this.#reads.shown = read;
+    const { confirmed, posted, height, clock } = balances;
+    const word =
+      confirmed !== undefined && posted !== undefined ? { confirmed, posted, height, clock, atMs } : undefined;
+    if (word) this.#lastSeen?.keepWord(word);
+    const lastWord = word ?? this.#lastSeen?.word() ?? this.#facts.value?.lastWord;
+    batch(() => {
+      this.balances.value = balances;
+      this.#facts.value = { key: this.key, tip, balances, transit, lastWord };
+    });
   }
 
   /** Shows an answer at once. A poll waits for other nodes, and the old state may tell her to pay again. */
   show(item: Activity, replaced = item.id): void {
     const others = (items: Activity[]) => items.filter(({ id }) => id !== replaced);
     this.#news = merge([item], others(this.#news));
-    this.activity.value = merge([item], others(this.activity.value ?? []));
+    this.#listed.value = merge([item], others(this.#listed.value ?? []));
   }
 
   showMore(): void {
@@ -78,10 +113,12 @@ export class LiveAccount {
         throw error;
       });
     this.tip.value = tip;
-    const balances = readBalances(this.network, this.key, tip).then((balances) => (this.balances.value = balances));
-    for (const half of await Promise.allSettled([balances, this.#refreshActivity(tip)])) {
+    for (const half of await Promise.allSettled([this.readMoney(tip), this.#refreshActivity(tip)])) {
       if (half.status === "rejected") throw half.reason;
     }
+    // Another device may have queued it, and be gone.
+    const waiting = this.#facts.value?.transit.entries.find(({ height }) => height > tip.clock);
+    if (this.wallet && waiting && waiting.kind !== "exit") await this.network.fallBack(waiting.height, tip);
     const failure = this.balances.value?.followerFailure;
     if (failure) throw followerTrouble(failure);
     this.#lastSeen?.keep(this.spendable!, this.#history);
@@ -92,7 +129,7 @@ export class LiveAccount {
     const sight = this.balances.value ? undefined : this.#lastSeen?.get();
     const stored = merge(sight?.history ?? [], this.wallet?.list() ?? []);
     this.remembered.value = sight;
-    if (sight || stored.length > 0) this.activity.value = merge(this.activity.value ?? [], stored);
+    if (sight || stored.length > 0) this.#listed.value = merge(this.#listed.value ?? [], stored);
   }
 
   /** The wallet's own requests are shown, and its withdrawals claimed, whatever becomes of the follower's history. */
@@ -100,7 +137,7 @@ export class LiveAccount {
     // The history is read second, so that it has whatever has just left the outbox.
     this.#news = [];
     const outbox = (await this.wallet?.tend(tip)) ?? [];
-    if (outbox.length > 0) this.activity.value = merge(this.#news, merge(outbox, this.#history));
+    if (outbox.length > 0) this.#listed.value = merge(this.#news, merge(outbox, this.#history));
     let failure: string | undefined;
     try {
       const { activity, more } = await readHistory(this.network, this.key, this.#rows, tip);
@@ -110,11 +147,12 @@ export class LiveAccount {
       failure = codeOf(error);
       // What the base chain has settled stays in sight when it leaves the outbox.
       const settled = outbox.filter(({ kind, state }) => state === (burns(kind) ? "claimed" : "final"));
-      this.#history = merge(settled, this.#history).slice(0, maxRows);
+      const before = this.#history.length > 0 ? this.#history : (this.#lastSeen?.get()?.history ?? []);
+      this.#history = merge(settled, before).slice(0, maxRows);
     }
     this.historyFailed.value = failure !== undefined;
-    this.activity.value = merge(this.#news, merge(outbox, this.#history));
-    await this.wallet?.collect(this.activity.value);
+    this.#listed.value = merge(this.#news, merge(outbox, this.#history));
+    await this.wallet?.collect(this.#listed.value);
     if (failure) throw followerTrouble(failure);
   }
 }

@@ -3,26 +3,43 @@
 import {
   findPhones,
   type Key,
+  locate,
   Move,
   type Network,
+  notYetOut,
   parseWords,
   type Phone,
+  readMoneyFacts,
   Seed,
   Signer,
   sleep,
   unusedPhone,
+  type Whereabouts,
 } from "@kestrel-transit/client";
 import { deepestReorg } from "@kestrel-transit/client/chain";
+import { withRetries } from "@kestrel-transit/client/rpc";
+import { addressesThrough } from "@kestrel-transit/client/seed";
 import { useSignal } from "@preact/signals";
 import { useRef } from "preact/hooks";
-import { backupFile, backupFileName, readBackup } from "./backup";
-import { download, Form, Mistake, textOf, useAction, useFocus } from "./controls";
+import { backupFile, backupFileName, readFields } from "./backup";
+import { download, Form, Mistake, useAction, useFocus } from "./controls";
 import { money, shortAddress, wait } from "./format";
 import { canUsePasskeys } from "./passkey";
+import { phoneBookOf } from "./phonebook";
 import { flushAndReload, storage } from "./storage";
-import { adopt, hasLock, hasWallet, isBeingEmptied, isLocked, keepUntilEmptied, savedPhone } from "./vault";
+import { UnderWay } from "./underway";
+import {
+  adopt,
+  forgetLost,
+  hasLock,
+  hasWallet,
+  isBeingEmptied,
+  isLocked,
+  keepUntilEmptied,
+  lostPhones,
+  savedPhone,
+} from "./vault";
 
-const largestBackup = 4 << 20;
 const firstStepMs = 10_000;
 
 /** The two ways to give a backup. Using one empties the other, so what she sees is what `readFields` reads. */
@@ -51,19 +68,6 @@ export function BackupFields() {
   );
 }
 
-/** The text that was typed, or else what the chosen file holds. */
-export async function readFields(fields: FormData): Promise<{ text: string; typed: boolean }> {
-  const typed = textOf(fields, "words").trim();
-  const file = fields.get("file") as File;
-  if (typed || file.size === 0) return { text: typed, typed: true };
-  const content = await file.slice(0, largestBackup).text();
-  // A plain text file holds what somebody typed.
-  if (!content.includes("<")) return { text: content, typed: true };
-  const backup = readBackup(content);
-  if (!backup) throw new Mistake("That file is not a Kestrel backup, or it is damaged.");
-  return { text: backup.words, typed: false };
-}
-
 export function SaveBackupFile({ words, label }: { words: string; label: string }) {
   const saved = useSignal(false);
   const { busy, fault, run } = useAction();
@@ -88,11 +92,17 @@ export function SaveBackupFile({ words, label }: { words: string; label: string 
   );
 }
 
+interface FoundPhone extends Phone {
+  whereabouts: Whereabouts;
+  /** Whether only a base node has told its balance. */
+  isOld: boolean;
+}
+
 interface Opened {
   words: string;
   seed: Seed;
   /** Those that the chain has seen, other than this one. */
-  phones: Phone[];
+  phones: FoundPhone[];
   /** This phone, if it is one of the seed's. */
   own?: { number: number; signer: Signer };
 }
@@ -111,7 +121,7 @@ export function Restore({ network, ownOnly = false, lost }: { network: Network; 
     const seed = await Seed.fromWords(words);
     const own = await findOwn(seed);
     if (ownOnly && !own) throw new Mistake("Those are not this wallet’s words. Check each of them.");
-    const phones = await findPhones(network, seed);
+    const phones = await withRetries(() => findMoney(network, seed));
     // The checksum lets one wrong word in 16 through, and the seed that it gives has never been used.
     if (typed && !own && phones.length === 0) {
       throw new Mistake(
@@ -128,6 +138,30 @@ export function Restore({ network, ownOnly = false, lost }: { network: Network; 
       <BackupFields />
     </Form>
   );
+}
+
+/** The phones that have held money, and any to which one of those is moving its own, with where the money of each is. */
+async function findMoney(network: Network, seed: Seed): Promise<FoundPhone[]> {
+  const phones = await findPhones(network, seed);
+  const tip = await network.tip();
+  const facts = await Promise.all(phones.map(({ signer }) => readMoneyFacts(network, signer.key, tip)));
+  const burns = facts
+    .flatMap(({ activity }) => activity)
+    .filter(({ kind, state }) => kind === "burn" && state === "posted");
+  const payees = burns.map(({ to }) => to).filter((to) => !facts.some(({ key }) => key === to));
+  const addresses = payees.length > 0 ? await addressesThrough(seed, phones.at(-1)!.number) : [];
+  for (const [number, key] of addresses.entries()) {
+    if (!payees.includes(key)) continue;
+    const signer = await seed.phone(number);
+    phones.push({ number, signer, opened: false, lasting: false, balance: 0n, base: 0n, unclaimed: 0n });
+    facts.push(await readMoneyFacts(network, key, tip));
+  }
+  const found = phones.map((phone, i) => {
+    const { confirmed, posted } = facts[i]!.balances;
+    const whereabouts = locate({ ...facts[i]!, activity: [...burns, ...facts[i]!.activity] });
+    return { ...phone, whereabouts, isOld: (confirmed ?? posted) === undefined };
+  });
+  return found.sort((a, b) => a.number - b.number);
 }
 
 async function findOwn(seed: Seed): Promise<Opened["own"]> {
@@ -167,6 +201,7 @@ function UseLoneKey({ signer }: { signer: Signer }) {
 function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; opened: Opened; lost?: Key }) {
   const { words, seed, phones, own } = opened;
   const { blockMs, fees } = network.params;
+  const marked = [lostKey, ...(own ? lostPhones(own.signer.key) : [])];
   async function act(fields: FormData) {
     const chosen = (choice: string) => phones.filter(({ number }) => fields.get(`phone-${number}`) === choice);
     if (phones.some(({ number }) => !fields.has(`phone-${number}`))) {
@@ -175,10 +210,18 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
     if (chosen("keep").length > 1) throw new Mistake("Only one of them can be this phone.");
     const number = own?.number ?? chosen("keep")[0]?.number ?? unusedPhone(phones);
     const signer = await seed.phone(number);
+    const addresses = await addressesThrough(seed, Math.max(number, phones.at(-1)?.number ?? 0));
     if (!own) checkConsent(fields);
     if (!own || isLocked()) await adopt(signer, number, fields.has("lock"));
+    const keys = (some: Phone[]) => some.map((phone) => phone.signer.key);
+    phoneBookOf(signer.key).set({ addresses, used: keys(phones), kept: keys(chosen("leave")) });
+    for (const found of chosen("leave")) {
+      if (isBeingEmptied(found.signer.key)) new Move(network, found.signer, signer.key, storage).callOff();
+      forgetLost(found.signer.key, signer.key);
+    }
     const firstSteps: Promise<unknown>[] = [];
     for (const lost of chosen("empty")) {
+      if (lostPhones(signer.key).includes(lost.signer.key) && isEmpty(lost.whereabouts)) continue;
       const move = new Move(network, lost.signer, signer.key, storage);
       move.begin();
       await keepUntilEmptied(lost.signer, signer.key);
@@ -193,15 +236,24 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
       <p tabIndex={-1} ref={useFocus<HTMLParagraphElement>()}>
         {own && "That is this wallet’s backup. "}
         {phones.length > 0
-          ? `These phones have used your backup. Their balances are those of ${wait(deepestReorg, blockMs)} ago.`
+          ? "These phones have used your backup, oldest first."
           : `No other phone has held money.${own ? "" : " This one gets a key of its own."}`}
+        {phones.some(({ isOld }) => isOld) && ` Their balances are those of ${wait(deepestReorg, blockMs)} ago.`}
       </p>
-      {phones.map((phone) => (
-        <PhoneChoice key={phone.number} phone={phone} isNewPhone={!own} isLost={phone.signer.key === lostKey} />
+      {phones.map((phone, i) => (
+        <PhoneChoice
+          key={phone.number}
+          phone={phone}
+          place={i + 1}
+          isNewPhone={!own}
+          isLost={marked.includes(phone.signer.key)}
+        />
       ))}
       {phones.length > 0 && fees.flat + fees.opening > 0n && (
         <p class="small muted">
           A move costs up to {money(2n * fees.flat)}, and {money(fees.opening)} more if this phone has never held money.
+          {fees.opening > 0n &&
+            ` That opens its base account. Its first top-up costs ${money(fees.opening)} more as well.`}
         </p>
       )}
       {own && <SaveBackupFile words={words} label="Save the backup file again" />}
@@ -211,10 +263,22 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
   );
 }
 
+function isEmpty(whereabouts: Whereabouts): boolean {
+  return whereabouts.isWhole && notYetOut(whereabouts) + whereabouts.base === 0n;
+}
+
+interface ChoiceProps {
+  phone: FoundPhone;
+  place: number;
+  isNewPhone: boolean;
+  isLost: boolean;
+}
+
 /** On a new phone nothing is chosen for her: only she knows where her money should be. */
-function PhoneChoice({ phone, isNewPhone, isLost }: { phone: Phone; isNewPhone: boolean; isLost: boolean }) {
+function PhoneChoice({ phone, place, isNewPhone, isLost }: ChoiceProps) {
+  const { spendable, base, unclaimed } = phone.whereabouts;
   const isMoving = isBeingEmptied(phone.signer.key);
-  const usual = !isNewPhone && (isMoving || isLost ? "empty" : "leave");
+  const usual = !isNewPhone && (isLost ? "empty" : "leave");
   const choice = (value: string, label: string, effect: string) => (
     <label class="consent">
       <input type="radio" name={`phone-${phone.number}`} value={value} defaultChecked={value === usual} />
@@ -227,13 +291,21 @@ function PhoneChoice({ phone, isNewPhone, isLost }: { phone: Phone; isNewPhone: 
   return (
     <fieldset class="phone stack tight">
       <legend>
-        <code>{shortAddress(phone.signer.key)}</code>
+        {place}. <code>{shortAddress(phone.signer.key)}</code>
+        {phone.number === 0 && ", your first"}
       </legend>
       <p>
-        <b class="number">{money(phone.balance)}</b> to spend, and {money(phone.base)} in its base account
-        {phone.unclaimed > 0n && `, with ${money(phone.unclaimed)} more to collect`}
+        <b class="number">{money(spendable)}</b> to spend, and {money(base)} in its base account
+        {unclaimed > 0n && `, with ${money(unclaimed)} more to collect`}
       </p>
-      {!isMoving && choice("leave", "I still use it: leave it alone", "Its money stays there, and does not show here.")}
+      <UnderWay whereabouts={{ ...phone.whereabouts, unclaimed: 0n }} />
+      {choice(
+        "leave",
+        "I still use it: leave it alone",
+        isMoving
+          ? "The move stops. What it has not yet taken may end up in that phone’s base account."
+          : "Its money stays there, and does not show here.",
+      )}
       {choice(
         "empty",
         "It is lost: move its money here",

@@ -204,6 +204,7 @@ function Unlisted({ account, item }: { account: LiveAccount; item: Activity }) {
 }
 
 export function WithdrawForm({ account, verb, kept }: { account: LiveAccount; verb: string; kept?: Partial<Bill> }) {
+  const leaving = account.whereabouts?.leaving ?? 0n;
   return (
     <SendForm
       {...{ account, verb }}
@@ -213,6 +214,9 @@ export function WithdrawForm({ account, verb, kept }: { account: LiveAccount; ve
       source="to withdraw"
       send={(wallet, cents, intent) => wallet.withdraw(cents, account.key, intent)}
     >
+      {leaving > 0n && (
+        <p class="notice warn">An earlier {money(leaving)} is queued to go out. This comes on top of it.</p>
+      )}
       <p class="notice">
         It leaves your balance now, and is final in about {wait(finalityDepth, account.network.params.blockMs)}. This
         page then pays it to your base account, the next time that it is open. There is no fee.

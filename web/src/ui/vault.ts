@@ -94,8 +94,15 @@ export async function keepUntilEmptied(signer: Signer, to: Key): Promise<void> {
 
 /** Forgets a phone's private key, and keeps its address. */
 export function forgetEmptied(key: Key, to: Key): void {
-  if (savedPhone()?.key !== to) return;
+  if (savedPhone()?.key !== to || !isBeingEmptied(key)) return;
   const emptied = [...new Set(saved.get()?.emptied).add(key)];
+  saved.update((vault) => vault && { ...vault, emptying: othersEmptying(vault, key), emptied });
+}
+
+/** Takes back that a phone is lost, and forgets its private key. */
+export function forgetLost(key: Key, to: Key): void {
+  if (!lostPhones(to).includes(key)) return;
+  const emptied = saved.get()?.emptied?.filter((other) => other !== key);
   saved.update((vault) => vault && { ...vault, emptying: othersEmptying(vault, key), emptied });
 }
 

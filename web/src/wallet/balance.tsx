@@ -1,15 +1,9 @@
-import { finalityDepth } from "@kestrel-transit/client";
-import { sum } from "@kestrel-transit/client/bytes";
 import { moment, money } from "../ui/format";
 import type { LiveAccount } from "../ui/live";
 import { Tiers } from "../ui/tiers";
+import { UnderWay } from "../ui/underway";
 
 export function Balance({ account }: { account: LiveAccount }) {
-  // From 64 blocks on, the operator's balance may include a deposit that it has yet to post.
-  const deposits = (account.activity.value ?? []).filter(
-    ({ kind, state, depth }) => kind === "deposit" && state === "queued" && depth < finalityDepth,
-  );
-  const arriving = sum(deposits.map(({ amount }) => amount));
   const remembered = account.remembered.value;
   if (remembered && account.spendable === undefined) {
     return (
@@ -31,7 +25,7 @@ export function Balance({ account }: { account: LiveAccount }) {
         <p class="figure" data-tier="Spendable">
           {account.spendable === undefined ? "–" : money(account.spendable)}
         </p>
-        {arriving > 0n && <p class="small">{money(arriving)} more is on its way</p>}
+        <UnderWay whereabouts={account.whereabouts} />
       </div>
       <Tiers account={account} />
     </section>

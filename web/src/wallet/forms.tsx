@@ -16,6 +16,7 @@ export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) 
   const { fees, blockMs } = account.network.params;
   // Until the base chain has said that the account is open, the higher fee is the honest one to show.
   const fee = account.balances.value?.topUpFee ?? fees.flat + fees.opening;
+  const arriving = account.whereabouts?.arriving ?? 0n;
   return (
     <SendForm
       account={account}
@@ -28,6 +29,9 @@ export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) 
       send={(wallet, amount, intent) => wallet.topUp(amount, account.key, intent)}
     >
       <Funding account={account} />
+      {arriving > 0n && (
+        <p class="notice warn">An earlier {money(arriving)} has yet to arrive. This top-up comes on top of it.</p>
+      )}
       <p class="notice">
         You can spend it in {wait(finalityDepth, blockMs)}, once the base chain can no longer take it back.{" "}
         {describeFee(fee, fees.flat)}
@@ -39,7 +43,7 @@ export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) 
 function describeFee(fee: bigint, flat: bigint): string {
   if (fee === 0n) return "There is no fee.";
   if (fee === flat) return `The fee is ${money(fee)}.`;
-  return `The fee is ${money(fee)}, of which ${money(fee - flat)} opens your account and is paid only once.`;
+  return `The fee is ${money(fee)}, of which ${money(fee - flat)} opens your account for spending. Later top-ups cost ${money(flat)}.`;
 }
 
 interface PayProps {
@@ -91,7 +95,7 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
         <p class="notice warn" role="alert">
           {reason("before_opening")}
         </p>
-        {account.balances.value?.open === false && !account.balances.value.arriving && (
+        {account.balances.value?.open === false && account.whereabouts?.arriving === 0n && (
           <button onClick={topUp}>Top up</button>
         )}
         <Done />

@@ -1,32 +1,21 @@
 // Making a wallet, and looking after its key.
 
-import {
-  addressOf,
-  type Key,
-  Move,
-  type Network,
-  newWords,
-  parseWords,
-  Saved,
-  Seed,
-  type Signer,
-} from "@kestrel-transit/client";
+import { addressOf, type Network, newWords, parseWords, Saved, Seed, type Signer } from "@kestrel-transit/client";
 import { toHex } from "@kestrel-transit/client/bytes";
-import { splitWords } from "@kestrel-transit/client/seed";
+import { addressesThrough, splitWords } from "@kestrel-transit/client/seed";
 import { forgiving } from "@kestrel-transit/client/store";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { signal, useSignal } from "@preact/signals";
+import { useSignal } from "@preact/signals";
 import { useMemo } from "preact/hooks";
 import { InstallFirst, mustInstallFirst } from "../offline/install";
+import { readFields } from "../ui/backup";
 import { Dialog, download, Form, Mistake, useAction, useFocus } from "../ui/controls";
-import { shortAddress } from "../ui/format";
 import { Icon } from "../ui/icons";
 import { canUsePasskeys } from "../ui/passkey";
-import { BackupFields, LockChoice, readFields, Restore, SaveBackupFile } from "../ui/restore";
-import { Poll, Trouble } from "../ui/session";
+import { phoneBookOf } from "../ui/phonebook";
+import { BackupFields, LockChoice, Restore, SaveBackupFile } from "../ui/restore";
 import { flushAndReload, storage } from "../ui/storage";
 import * as vault from "../ui/vault";
-import { LostPhone, MoneyOnLostPhone } from "./lost";
 
 /** The hashes of the words that earlier loads of this page have shown, with no wallet made. The words are never stored. */
 const shownBefore = new Saved<string[]>(forgiving(storage), "kestrel.shownWords", []);
@@ -151,9 +140,11 @@ function Resume({ earlier }: { earlier: string[] }) {
 }
 
 async function makeWallet(words: string, fields: FormData): Promise<void> {
-  const signer = await (await Seed.fromWords(words)).phone(0);
+  const seed = await Seed.fromWords(words);
+  const [signer, addresses] = await Promise.all([seed.phone(0), addressesThrough(seed, 0)]);
   if (vault.hasWallet()) throw new Mistake("Another tab has just made a wallet. Reload this page.");
   await vault.adopt(signer, 0, fields.has("lock"));
+  phoneBookOf(signer.key).set({ addresses, used: [], kept: [] });
   shownBefore.set([]);
   await flushAndReload();
 }
@@ -230,58 +221,6 @@ function Lock() {
           : "Anyone who can open this browser can spend from it. A lock stops that, but the browser’s files may keep a copy of the key from before."}
       </p>
       {fault}
-    </>
-  );
-}
-
-/** Carries on moving other phones’ money here, and forgets each one’s key when it is empty. */
-export class Moves {
-  readonly underWay = signal<Key[]>([]);
-  readonly finished = signal<Key[]>([]);
-  readonly lost = signal<LostPhone[]>([]);
-  readonly poll: Poll;
-
-  constructor(network: Network, to: Key) {
-    this.poll = new Poll(network, async () => {
-      const signers = await vault.phonesBeingEmptied(to);
-      this.underWay.value = signers.map(({ key }) => key);
-      const unwatched = vault.lostPhones(to).filter((key) => !this.lost.value.some((phone) => phone.key === key));
-      for (const key of unwatched) this.lost.value = [...this.lost.value, new LostPhone(network, key)];
-      const steps = signers.map(async (signer) => {
-        const done = await new Move(network, signer, to, storage).step();
-        if (!done) return;
-        vault.forgetEmptied(signer.key, to);
-        this.underWay.value = this.underWay.value.filter((key) => key !== signer.key);
-        this.finished.value = [...this.finished.value, signer.key];
-      });
-      for (const step of await Promise.allSettled(steps)) {
-        if (step.status === "rejected") throw step.reason;
-      }
-    });
-  }
-}
-
-export function MoveNotices({ moves }: { moves: Moves }) {
-  return (
-    <>
-      <Trouble poll={moves.poll} />
-      {moves.underWay.value.map((key) => (
-        <p class="notice info" role="status">
-          Moving the money of <code>{shortAddress(key)}</code> here. What does not arrive at once comes to your base
-          account, while this page is open.
-        </p>
-      ))}
-      {moves.lost.value
-        .filter(({ key }) => !moves.underWay.value.includes(key))
-        .map((phone) => (
-          <MoneyOnLostPhone key={phone.key} phone={phone} />
-        ))}
-      {moves.finished.value.map((key) => (
-        <p class="notice good" role="status">
-          The money of <code>{shortAddress(key)}</code> has been moved here. Top up to spend what is in your base
-          account.
-        </p>
-      ))}
     </>
   );
 }

@@ -1,6 +1,6 @@
 // The wallet: a balance, what can be done with it, and what has been.
 
-import { Exit, type Key, type Network, type Signer, Wallet } from "@kestrel-transit/client";
+import { Exit, type Key, type Network, notYetOut, type Signer, Wallet } from "@kestrel-transit/client";
 import { signal } from "@preact/signals";
 import { useMemo } from "preact/hooks";
 import { Install } from "../offline/install";
@@ -8,10 +8,12 @@ import { ActivityCard } from "../ui/activity";
 import { clearAddress, formInAddress } from "../ui/address";
 import { BaseAccount, LiveBase } from "../ui/base";
 import { Dialog } from "../ui/controls";
+import { LostPhoneHistory, MoneyElsewhere } from "../ui/elsewhere";
 import { awaitGlance } from "../ui/guard";
 import { Icon, type IconName } from "../ui/icons";
 import type { Bill } from "../ui/links";
 import { LiveAccount } from "../ui/live";
+import { OtherPhones } from "../ui/otherphones";
 import { WithdrawForm } from "../ui/send";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
 import { storage } from "../ui/storage";
@@ -19,9 +21,8 @@ import { OperatorAway } from "../ui/tiers";
 import { Balance } from "./balance";
 import { Pay, Receive, TopUp } from "./forms";
 import { GiftUndone, watchGift } from "./funding";
-import { KeyCard, MoveNotices, Moves, Welcome } from "./key";
+import { KeyCard, Welcome } from "./key";
 import { LiveRide } from "./liveride";
-import { LostPhoneHistory } from "./lost";
 import { Ride } from "./ride";
 import { WaitingBill, WaitingNotice } from "./waiting";
 import "../ui/account.css";
@@ -50,8 +51,8 @@ void start("wallet", (network) => {
   reopenForm(signer.key);
   followLink();
   addEventListener("hashchange", followLink);
-  const moves = new Moves(network, signer.key);
-  return <Home account={account} base={new LiveBase(network, signer, storage)} signer={signer} moves={moves} />;
+  const others = new OtherPhones(network, signer.key);
+  return <Home account={account} base={new LiveBase(network, signer, storage)} signer={signer} others={others} />;
 });
 
 function reopenForm(key: Key): void {
@@ -82,12 +83,12 @@ function Home({
   account,
   base,
   signer,
-  moves,
+  others,
 }: {
   account: LiveAccount;
   base: LiveBase;
   signer: Signer;
-  moves: Moves;
+  others: OtherPhones;
 }) {
   // One who came to pay a bill is not at a gate, and each ride that goes unused leaves her account a gap.
   const ride = useMemo(() => new LiveRide(account, signer, dialog.peek() === undefined), []);
@@ -113,25 +114,31 @@ function Home({
         )}
         <WaitingNotice waiting={waiting} account={account} />
         <GiftUndone account={account} />
-        <MoveNotices moves={moves} />
+        <MoneyElsewhere others={others} />
       </div>
-      <ActivityCard account={account} title="Activity" empty="Nothing yet. Top up to open your account." />
-      <Belongings network={account.network} base={base} signer={signer} moves={moves} />
+      <ActivityCard account={account} title="Activity" empty={whyNoActivity(account, others)} />
+      <Belongings network={account.network} base={base} signer={signer} others={others} />
       <Dialogs account={account} waiting={waiting} ride={ride} />
     </div>
   );
+}
+
+/** She is told to top up only once it is known that no money of hers is here, on its way, or on another phone. */
+function whyNoActivity({ whereabouts, balances }: LiveAccount, others: OtherPhones): string {
+  const isEmpty = whereabouts?.isWhole && notYetOut(whereabouts) === 0n && others.astray === 0n && !others.isMoving;
+  return isEmpty && !balances.value?.open ? "Nothing yet. Top up to open your account." : "No payments to show.";
 }
 
 function Belongings({
   network,
   base,
   signer,
-  moves,
+  others,
 }: {
   network: Network;
   base: LiveBase;
   signer: Signer;
-  moves: Moves;
+  others: OtherPhones;
 }) {
   return (
     <div class="stack">
@@ -140,9 +147,11 @@ function Belongings({
         title="Base account"
         note="Your money outside Kestrel. Top-ups come from here, and withdrawals arrive here."
       />
-      {moves.lost.value.map((phone) => (
-        <LostPhoneHistory key={phone.key} phone={phone} />
-      ))}
+      {others.all.value
+        .filter(({ mark }) => mark.value === "lost")
+        .map((phone) => (
+          <LostPhoneHistory key={phone.key} phone={phone} />
+        ))}
       <KeyCard network={network} signer={signer} />
       <Install />
     </div>
