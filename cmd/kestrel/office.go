@@ -100,7 +100,7 @@ func (a *app) booksCommand() *cobra.Command {
 	readAgency := a.agencyFlag(command)
 	day := command.Flags().String("taps", "", "print, as CSV, every tap of this `day` in local time, or of all")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		query, err := tapsQuery(*day)
+		query, err := tapsQuery(*day, time.Local)
 		if err != nil {
 			return err
 		}
@@ -135,15 +135,15 @@ func (a *app) booksCommand() *cobra.Command {
 	return command
 }
 
-func tapsQuery(day string) (string, error) {
+func tapsQuery(day string, zone *time.Location) (string, error) {
 	if day == "" || day == "all" {
 		return "", nil
 	}
-	from, err := time.ParseInLocation(time.DateOnly, day, time.Local)
-	if err != nil {
+	from, before, err := parseMoment("--taps", day, zone)
+	if err != nil || len(day) != len(time.DateOnly) {
 		return "", cli.Usagef("--taps takes a day such as 2027-01-08, or all")
 	}
-	return "?" + url.Values{"from": {from.Format(time.RFC3339)}, "before": {from.AddDate(0, 0, 1).Format(time.RFC3339)}}.Encode(), nil
+	return "?" + url.Values{"from": {from.UTC().Format(time.RFC3339)}, "before": {before.UTC().Format(time.RFC3339)}}.Encode(), nil
 }
 
 func describeBooks(report *office.Report) string {

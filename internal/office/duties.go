@@ -30,6 +30,13 @@ func (o *Office) Run(ctx context.Context) error {
 	} {
 		tasks.Go(func() error { return o.repeat(ctx, name, duty) })
 	}
+	tasks.Go(func() error {
+		select {
+		case <-ctx.Done():
+		case <-o.store.sound.Done():
+		}
+		return o.store.failure()
+	})
 	return tasks.Wait()
 }
 

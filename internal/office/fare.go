@@ -1,6 +1,8 @@
 package office
 
 import (
+	"cmp"
+
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -25,6 +27,10 @@ const (
 type tapRef struct {
 	arrival arrival
 	record  uint32
+}
+
+func (r tapRef) isAfter(other tapRef) bool {
+	return cmp.Or(cmp.Compare(r.arrival, other.arrival), cmp.Compare(r.record, other.record)) > 0
 }
 
 // fareKey names a fare in the books. Fares that expire at about the same time are side by side, so that
@@ -59,6 +65,7 @@ type fare struct {
 	openings uint32
 	atRisk   uint32 // of those
 	first    tapRef // opening, which is the ride that it pays for
+	shut     tapRef // the first tap that ended with no opening, after it was sent
 	doubts   uint32 // admits that were sent, and not declined
 	passed   bool   // a barrier has been told to open. Until then, a gate may only have decided to, and lost its power
 	noRide   bool   // it has failed with no passage, so nobody owes it. It is stored, since the totals and the list of debts go by it
@@ -167,13 +174,28 @@ func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.H
 		if f.openings > 0 {
 			f.lookBy(height + untilFinal)
 		}
+	case gate.Shut:
+		f.noteShut(at)
 	case gate.Declined:
+		f.noteShut(at)
 		f.doubts -= min(1, f.doubts)
 		if f.doubts == 0 && f.openings == 0 && !f.paid {
 			*f = fare{}
 		}
 	}
 }
+
+func (f *fare) noteShut(at tapRef) {
+	if f.isCutOff() && at.isAfter(f.shown) {
+		f.shut = at
+	}
+}
+
+// isCutOff reports whether it was sent, and no gate has said how that tap ended.
+func (f *fare) isCutOff() bool { return f.isKnown() && f.openings == 0 && f.shut == tapRef{} }
+
+// listedAt returns the record that has its outcome, in the list of taps.
+func (f *fare) listedAt() tapRef { return cmp.Or(f.first, f.shut, f.shown) }
 
 func (f *fare) meet(r *gate.Record, at tapRef) {
 	if !f.isKnown() {

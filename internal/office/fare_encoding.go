@@ -38,7 +38,7 @@ func (f *fare) flags() [8]*bool {
 	return [...]*bool{&f.confirmed, &f.judged, &f.paid, &f.dead, &f.repays, &f.refunded, &f.passed, &f.noRide}
 }
 
-// laterFlags are those that format 2 added. With searched they end the row, and are always shorter than a refund.
+// laterFlags are those that format 2 added. With its other fields they end the row, and are always shorter than a refund.
 func (f *fare) laterFlags() [2]*bool { return [...]*bool{&f.unplaced, &f.untraced} }
 
 func packFlags(flags []*bool) (packed byte) {
@@ -71,8 +71,11 @@ func (f *fare) encode() []byte {
 		b = f.refund.AppendBody(b)
 	}
 	later := f.laterFlags()
-	if packed := packFlags(later[:]); packed != 0 || f.searched != 0 {
-		b = binary.AppendUvarint(append(b, packed), uint64(f.searched))
+	if packed := packFlags(later[:]); packed != 0 || f.searched != 0 || f.shut != (tapRef{}) {
+		b = append(b, packed)
+		for _, n := range [...]uint64{uint64(f.searched), uint64(f.shut.arrival), uint64(f.shut.record)} {
+			b = binary.AppendUvarint(b, n)
+		}
 	}
 	return b
 }
@@ -106,6 +109,7 @@ func (f *fare) decode(encoded []byte) error {
 		later := f.laterFlags()
 		unpackFlags(d.Byte(), later[:])
 		f.searched = protocol.Height(d.Varint())
+		f.shut = tapRef{arrival(d.Varint()), uint32(d.Varint())}
 	}
 	if isCut || d.Failed() || d.More() {
 		return errors.New("a fare is damaged")

@@ -8,18 +8,27 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// arrival numbers the uploads in the log. It is the time in nanoseconds, unless the clock has gone back.
+// arrival numbers the uploads in the log. It is the time in nanoseconds, unless the clock has gone back or is slow.
 type arrival uint64
+
+// clockSlack is more than an upload's arrival is ever before its taps.
+const clockSlack = time.Hour
+
+// arrivalAt leaves room for later ones, whatever the time.
+func arrivalAt(t time.Time) arrival { return arrival(max(0, t.Sub(time.Unix(0, 0)))) }
 
 // intake appends to the log, in the order of arrival.
 type intake struct {
-	mu   sync.Mutex
-	last arrival
+	mu     sync.Mutex
+	last   arrival
+	synced atomic.Uint64 // an arrival up to which the log is durable
 }
 
 // logged is an upload in the log.
@@ -68,28 +77,65 @@ func (o *Office) Upload(_ context.Context, signed []byte) ([]byte, error) {
 		}
 		return gate.Received{Run: o.run}.Sign(o.config.Key, signed), nil
 	}
-	have, err := o.appendToLog(upload, signed)
+	have, last, err := o.appendToLog(upload, signed)
 	if err != nil {
 		return nil, err
 	}
-	if err := o.store.sync(); err != nil {
-		return nil, err
+	if !isQuestion(upload) || have > 0 && o.intake.synced.Load() < uint64(last) { // a gate asks about each segment that it has
+		if err := o.store.sync(); err != nil {
+			return nil, err
+		}
+		o.intake.synced.Store(uint64(last))
 	}
 	return gate.Received{Run: o.run, Have: have}.Sign(o.config.Key, signed), nil
 }
 
+func isQuestion(upload *gate.Upload) bool { return upload.From == upload.To && upload.Completes == 0 }
+
+// senderRow returns the row of tableSenders for an upload that begins its segment, or else nil.
+func senderRow(upload *gate.Upload) []byte {
+	if upload.From != 0 || len(upload.Records) == 0 {
+		return nil
+	}
+	first := &upload.Records[0]
+	return tableSenders.key(number(upload.Segment), first.ID[:], number(uint64(first.Time.UnixMilli())))
+}
+
+// have returns how much of an upload's segment is in the log, also under a key that its gate had before.
+func (o *Office) have(upload *gate.Upload) (uint64, error) {
+	had, err := o.store.getNumber(tableSegments.key(upload.Gate[:], number(upload.Segment)))
+	row := senderRow(upload)
+	if err != nil || had > 0 || row == nil {
+		return had, err
+	}
+	sender, err := o.store.get(row)
+	if sender == nil {
+		return 0, err
+	}
+	return o.store.getNumber(tableSegments.key(sender, number(upload.Segment)))
+}
+
 // appendToLog takes an upload only if it starts where the last of its segment ended, so no record counts twice.
-func (o *Office) appendToLog(upload *gate.Upload, signed []byte) (have uint32, err error) {
+// It also returns the end of the log.
+func (o *Office) appendToLog(upload *gate.Upload, signed []byte) (have uint32, last arrival, err error) {
 	segment := tableSegments.key(upload.Gate[:], number(upload.Segment))
 	o.intake.mu.Lock()
 	defer o.intake.mu.Unlock()
-	had, err := o.store.getNumber(segment)
-	isQuestion := upload.From == upload.To && upload.Completes == 0
-	if err != nil || uint64(upload.From) != had || isQuestion {
-		return uint32(had), err
+	had, err := o.have(upload)
+	follows := uint64(upload.From) == had
+	sender := senderRow(upload)
+	if err != nil || isQuestion(upload) || !follows && sender == nil {
+		return uint32(had), o.intake.last, err
 	}
-	o.intake.last = max(o.intake.last+1, arrival(max(0, o.config.Now().UnixNano())))
 	c := o.store.begin()
+	if sender != nil {
+		c.set(sender, upload.Gate[:])
+	}
+	if !follows {
+		c.set(segment, number(had))
+		return uint32(had), o.intake.last, c.commit()
+	}
+	o.intake.last = max(o.intake.last+1, arrivalAt(o.config.Now()), arrivalAt(upload.Time.Add(-clockSlack/2)))
 	c.set(segment, number(uint64(upload.To)))
 	c.set(tableLog.key(number(o.intake.last)), slices.Concat(number(o.Height()), signed))
 	var recordsAt arrival
@@ -97,7 +143,7 @@ func (o *Office) appendToLog(upload *gate.Upload, signed []byte) (have uint32, e
 		recordsAt = o.intake.last
 	}
 	o.noteUpload(upload.Gate, recordsAt, upload.Completes == o.run)
-	return upload.To, c.commit()
+	return upload.To, o.intake.last, c.commit()
 }
 
 // readLog returns the uploads that came after one, up to about so many bytes.

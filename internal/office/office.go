@@ -11,7 +11,7 @@
 //     or refunds (catchup.go). Gates always come round to its present terms (terms.go).
 //   - Each duty goes on with what it has. No follower, no base chain, a slow link, a wrong clock or a run
 //     of uncovered fares stops only the work that needs it, and `status` says what is stuck (duties.go).
-//   - It bounds what callers can make it hold (internal/deploy/agency), and a full disk stops it cleanly (store.go).
+//   - It bounds what callers can make it hold (internal/deploy/agency), and a full disk stops it cleanly (store_failure.go).
 package office
 
 import (

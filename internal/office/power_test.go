@@ -9,7 +9,7 @@ import (
 )
 
 // reopenOn starts the office on other books.
-func (w *world) reopenOn(files *vfs.MemFS) {
+func (w *world) reopenOn(files vfs.FS) {
 	config := w.office.config
 	config.files = files
 	w.check(w.office.Close())

@@ -1,9 +1,7 @@
 package office
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -34,7 +32,7 @@ type totals struct {
 	Figures
 	Entered   arrival // the last upload that is in the books
 	Lists     uint64  // of fares that are due, ever written
-	SetsAside bool    // every foreign record is in tableUnplaced
+	Converted bool    // to format 2
 }
 
 func endsTap(event gate.Event) bool {
@@ -73,6 +71,10 @@ func (t *Figures) add(f *fare, sign int64) {
 	case KeptOut, Refunded:
 		add(&t.KeptOut, 1)
 		t.Refused += sign * int64(min(1, f.openings)) // an opening that never reached the barrier
+		if f.isCutOff() {
+			t.Taps += sign
+			t.Refused += sign
+		}
 	}
 	add(&t.ShownTwice, max(1, f.openings)-1)
 	if f.refunded {
@@ -145,79 +147,4 @@ func (o *Office) Report() Report {
 	}
 	slices.Sort(report.Silent)
 	return report
-}
-
-// Tap is one line of the office's log.
-type Tap struct {
-	gate.Record
-	Gate    string // its name, or its address if it is no longer enrolled
-	Outcome Outcome
-}
-
-// Taps visits, in the order in which their journals came, the taps from one time and before another.
-func (o *Office) Taps(ctx context.Context, from, before time.Time, visit func(Tap) error) error {
-	// A journal comes after its taps, and a gate's clock is within a code's age of its riders'.
-	after := arrival(max(0, from.Add(-time.Hour).Unix())) * arrival(time.Second)
-	for ctx.Err() == nil {
-		taps, last, err := o.tapsAfter(after)
-		if err != nil || last == after {
-			return err
-		}
-		for _, tap := range taps {
-			if tap.Time.Before(from) || !tap.Time.Before(before) {
-				continue
-			}
-			if err := visit(tap); err != nil {
-				return err
-			}
-		}
-		after = last
-	}
-	return context.Cause(ctx)
-}
-
-func (o *Office) tapsAfter(after arrival) (taps []Tap, last arrival, err error) {
-	if err := o.store.enter(); err != nil {
-		return nil, 0, err
-	}
-	defer o.store.leave()
-	entered := o.books.summary().Entered
-	batch, err := o.readLog(after, logBatchBytes)
-	batch = slices.DeleteFunc(batch, func(entry logged) bool { return entry.arrival > entered })
-	if err != nil || len(batch) == 0 {
-		return nil, after, err
-	}
-	names := o.config.Gates()
-	terms := o.terms.Load()
-	var ids []fareKey
-	var places []tapRef
-	for _, entry := range batch {
-		upload, err := entry.parse(o.chain)
-		if err != nil {
-			return nil, 0, err
-		}
-		name, enrolled := names[upload.Gate]
-		if !enrolled {
-			name = upload.Gate.String()
-		}
-		for i, record := range upload.Records {
-			if endsTap(record.Event) && terms.isFare(&record.Payment) {
-				taps = append(taps, Tap{Record: record, Gate: name})
-				ids = append(ids, keyOf(record.ID, record.Payment.Expiry))
-				places = append(places, tapRef{entry.arrival, uint32(i)})
-			}
-		}
-	}
-	fares, err := o.books.read(ids)
-	for i := range taps {
-		switch f := &fares[i]; {
-		case f.openings == 0 || f.first == places[i]:
-			taps[i].Outcome = f.outcome()
-		case taps[i].Event == gate.Opened || taps[i].Event == gate.OpenedAtRisk:
-			taps[i].Outcome = ShownTwice
-		default:
-			taps[i].Outcome = Refused
-		}
-	}
-	return taps, batch[len(batch)-1].arrival, err
 }

@@ -2,6 +2,7 @@ package office
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,7 @@ const (
 	tableDue        table = 'd' // by height and number, lists of the fares to look up
 	tableEditions   table = 'e' // by number, the flips since an edition of the standing
 	tableFares      table = 'f' // by period and ID
+	tableSenders    table = 'g' // by a segment's name and first record, the gate that last began to send it
 	tableHeard      table = 'h' // by gate, the height at which its journal was last complete
 	tableLog        table = 'j' // by time of arrival, the journals as they were signed
 	tableAccounts   table = 'k' // by key, its account's index
@@ -45,29 +47,24 @@ func (t table) key(parts ...[]byte) []byte {
 
 func number[N ~uint64](n N) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
 
-// errStore marks the failures that stop the office.
-var errStore = errors.New("the books cannot be read or written")
-
-func storeFailure(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", errStore, err)
-}
-
 // store is the office's database. journal/decisions/171 says why it is Pebble.
 type store struct {
-	db *pebble.DB
+	db    *pebble.DB
+	sound context.Context // ends, with the cause, when the disk fails
+	fail  context.CancelCauseFunc
 
 	mu     sync.RWMutex // read-locked by each call from outside, which may outlast Run
 	closed bool
 }
 
 func openStore(files vfs.FS, dir string, betweenSyncs time.Duration, log *slog.Logger) (*store, error) {
+	s := new(store)
+	s.sound, s.fail = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS:                 files,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             pebbleLogger{log},
+		Logger:             pebbleLogger{log, s},
+		EventListener:      s.listener(log),
 		CacheSize:          768 << 20, // of which two memtables take their part
 		MemTableSize:       128 << 20,
 		WALMinSyncInterval: func() time.Duration { return betweenSyncs },
@@ -86,9 +83,13 @@ func openStore(files vfs.FS, dir string, betweenSyncs time.Duration, log *slog.L
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(filepath.Join(dir, "books"), options)
-	return &store{db: db}, storeFailure(err)
+	return s, s.write(func() (err error) {
+		s.db, err = pebble.Open(filepath.Join(dir, "books"), options)
+		return err // as it is: write says what failed
+	})
 }
+
+func (s *store) failure() error { return context.Cause(s.sound) }
 
 // enter keeps the store open until leave is called.
 func (s *store) enter() error {
@@ -103,10 +104,13 @@ func (s *store) enter() error {
 func (s *store) leave() { s.mu.RUnlock() }
 
 func (s *store) close() error {
+	if err := s.failure(); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	return storeFailure(s.db.Close())
+	return s.write(s.db.Close)
 }
 
 // get returns nil if there is no such key.
@@ -170,12 +174,17 @@ func (s *store) scan(t table, from []byte, visit func(key, value []byte) bool) e
 }
 
 // sync makes every change so far durable. Without it a crash may lose the last few, but only whole.
-func (s *store) sync() error { return storeFailure(s.db.LogData(nil, pebble.Sync)) }
+func (s *store) sync() error {
+	return s.write(func() error { return s.db.LogData(nil, pebble.Sync) })
+}
 
 // change is writes that take effect together.
-type change struct{ batch *pebble.Batch }
+type change struct {
+	store *store
+	batch *pebble.Batch
+}
 
-func (s *store) begin() change { return change{s.db.NewBatch()} }
+func (s *store) begin() change { return change{s, s.db.NewBatch()} }
 
 // A batch with no index takes every write.
 func (c change) set(key, value []byte) { _ = c.batch.Set(key, value, nil) }
@@ -187,13 +196,5 @@ func (c change) setState(name string, value any) {
 }
 
 func (c change) commit() error {
-	return storeFailure(errors.Join(c.batch.Commit(pebble.NoSync), c.batch.Close()))
-}
-
-type pebbleLogger struct{ log *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	pebble.DefaultLogger.Fatalf(format, args...)
+	return c.store.write(func() error { return errors.Join(c.batch.Commit(pebble.NoSync), c.batch.Close()) })
 }

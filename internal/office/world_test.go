@@ -160,7 +160,7 @@ func (w *world) journal(n int, payment protocol.Request, events ...gate.Event) {
 }
 
 func (w *world) sign(n int, records ...gate.Record) []byte {
-	upload := gate.Upload{Time: w.now(), Segment: 1, From: w.written[n], Completes: w.office.run, Records: records}
+	upload := gate.Upload{Time: w.now(), Segment: uint64(1 + n%2), From: w.written[n], Completes: w.office.run, Records: records}
 	w.written[n] += 100 * uint32(len(records))
 	upload.To = w.written[n]
 	return upload.Sign(w.terms.Chain, gateKey(n))
@@ -168,7 +168,7 @@ func (w *world) sign(n int, records ...gate.Record) []byte {
 
 // upload first sends again whatever the books lack, as a gate does.
 func (w *world) upload(n int, records ...gate.Record) {
-	question := (&gate.Upload{Segment: 1}).Sign(w.terms.Chain, gateKey(n))
+	question := (&gate.Upload{Segment: uint64(1 + n%2)}).Sign(w.terms.Chain, gateKey(n))
 	have := must(gate.ParseReceived(agencyKey.Key(), question, must(w.office.Upload(w.Context(), question)))).Have
 	for _, upload := range w.sent[n] {
 		if upload.From >= have {
@@ -179,7 +179,7 @@ func (w *world) upload(n int, records ...gate.Record) {
 	from := w.written[n]
 	must(w.office.Upload(w.Context(), w.sign(n, records...)))
 	if len(records) > 0 {
-		w.sent[n] = append(w.sent[n], gate.Upload{Segment: 1, From: from, To: w.written[n], Records: records})
+		w.sent[n] = append(w.sent[n], gate.Upload{Segment: uint64(1 + n%2), From: from, To: w.written[n], Records: records})
 	}
 }
 
