@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -222,7 +223,11 @@ func (h *history) wantRecovery(within time.Duration) {
 }
 
 func eachSeed(t *testing.T, play func(*history)) {
-	for seed := range *seeds {
+	onceFailed := []uint64{975, 1235, 1355} // Q2
+	for seed := range max(*seeds, slices.Max(onceFailed)+1) {
+		if seed >= *seeds && !slices.Contains(onceFailed, seed) {
+			continue
+		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				h := newHistory(t, seed)

@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestAnOldBusyDoesNotStandForGatewaysThatAreDead(t *testing.T) {
-	knownbug.Open(t, "S10")
 	s := newScript("only")
 	s.answer(protocol.Busy, s.offer(1)...)
 	shed := &Tap{Err: protocol.Busy}

@@ -13,7 +13,11 @@ func oneOf[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(c
 
 // P8. No outcome is wrong, what a gate adds is bounded, and once the faults have healed each is as it began.
 func TestRandomHistories(t *testing.T) {
-	for seed := range *seeds {
+	onceFailed := []uint64{1262, 1923} // Q2
+	for seed := range max(*seeds, slices.Max(onceFailed)+1) {
+		if seed >= *seeds && !slices.Contains(onceFailed, seed) {
+			continue
+		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			sites := [][]string{{""}, {"", ""}, {"", "", "", ""}, {"a", "a", "b", "b", "c", "c"}, make([]string, 9)}[seed%5]
 			w := newWorld(t, seed, sites...)

@@ -91,7 +91,6 @@ func (w *window) answered(l *Line, sentAt, now Time) {
 // refused takes in a "busy". A gateway that sheds in good time does that better than the gate. One that
 // does not lacks the cores even for that, whatever else it confirms promptly (journal/decisions/293).
 func (w *window) refused(l *Line, sentAt, now Time) {
-	w.busyUntil = now + deadTime
 	if now-sentAt <= l.roundTrip.least+stallTime/2 {
 		w.answered(l, sentAt, now)
 	} else {

@@ -39,6 +39,7 @@ type connection struct {
 	checkAt    Time   // its first verdict after this is followed by a ping, which asks for the list of gateways
 	owes       bool   // something has been written since anything was heard
 	quietSince Time   // its silence counts from here
+	trialTag   uint64 // of the last copy that only tried it
 	pinged     Time   // when its unanswered ping was sent, or 0
 }
 
@@ -225,7 +226,7 @@ func (m *Machine) tryOthers(confirmer *Line, t *Tap, now Time) {
 		wanted := l.state == open && (!l.well(now) || i < slices.Index(m.lines, confirmer))
 		if wanted && l.idle() && now >= max(l.usedAt+answerTime, m.budget.fullAt) {
 			m.budget.spend(now)
-			m.write(l, t, now)
+			l.trialTag = m.write(l, t, now)
 		}
 	}
 }

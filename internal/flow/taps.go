@@ -318,6 +318,9 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 		t.raised = m.lastTag
 		t.firstTag = 0
 	}
+	if len(t.copies) > 0 { // if that copy's line is lost, no budget holds back the next, so only the pause does (journal/bugs/Q2)
+		t.retries++
+	}
 	m.postpone(t, now)
 }
 
@@ -335,7 +338,10 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 		protocol.BadSignature, protocol.NoPayerProof, protocol.BadPayerProof:
 		return // a gateway says these by itself, in an outage too
 	case protocol.Busy:
-		m.window.refused(l, sentAt, now)
+		m.window.busyUntil = now + deadTime
+		if a.Tag != l.trialTag { // a gateway that is only being tried may stay full for good, while another serves
+			m.window.refused(l, sentAt, now)
+		}
 		m.strain = strain{} // that is why verdicts are slow, and not the link
 		m.workingUntil = now + answerTime
 	case protocol.TooEarly: // the tap's own fault, which the sequencer has judged as promptly as any verdict (journal/bugs/N820)
@@ -392,7 +398,8 @@ func (m *Machine) whyUnsettled(t *Tap, now Time) error {
 		return errNoService
 	}
 	// A gateway says "busy" until it has learnt of an outage, and few of the taps that it shed are sent again.
-	if protocol.CodeOf(err) == protocol.Busy && m.outage > t.added {
+	allGone := now >= m.workingUntil && !m.InService(now)
+	if protocol.CodeOf(err) == protocol.Busy && (m.outage > t.added || allGone) {
 		return errOutage
 	}
 	return err
