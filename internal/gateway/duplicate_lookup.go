@@ -52,6 +52,7 @@ type duplicateLookup struct {
 
 	reviewRate  *fair.Limiter
 	reviewTurns *fair.Scheduler
+	silence     silence
 }
 
 // lookupQueue holds requests that may be duplicates of final ones.
@@ -185,9 +186,16 @@ func (l *duplicateLookup) review(ctx context.Context, id string, said *kestrelv1
 	}
 	parsed, _ := protocol.ParseHash(id) // as the sequencer has
 	type response = kestrelv1.GetConfirmationResponse
+	l.silence.asked()
 	return fate.Match(l.lookUp(ctx, fate.Request{ID: parsed})[0],
-		func(paid fate.Paid) *response { return &response{Position: uint64(paid.Position)} },
-		func(fate.Unpaid) *response { return said },
+		func(paid fate.Paid) *response {
+			l.silence.answered()
+			return &response{Position: uint64(paid.Position)}
+		},
+		func(fate.Unpaid) *response {
+			l.silence.answered()
+			return said
+		},
 		func(error) *response { return &response{Dropped: said.GetDropped(), Provisional: true} },
 	)
 }

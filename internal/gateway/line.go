@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -23,6 +24,8 @@ const (
 	// several flushes. Whoever has the answers does only a few itself, since the next answers wait for it.
 	flushesPerCore = 64
 	fewFlushes     = 32
+	// A line that is ending is read once in each drainPause, so that it costs little.
+	drainPause = 50 * time.Millisecond
 )
 
 // line is a gate's stream over an rpc.FramedConn. It has no goroutine of its own: the
@@ -149,6 +152,21 @@ func (l *line) end(err error) {
 	if protocol.CodeOf(err).Class() == protocol.Refused && l.awaitAnswers() {
 		l.write(answer{err: err})
 		l.uncork() // whoever corked it might be too late
+		l.drain()
+	}
+}
+
+// drain discards what the gate still sends. To close a socket that has unread input
+// resets the connection, and the answers that are on their way would be lost with it.
+func (l *line) drain() {
+	spare := make([]byte, maxMessageSize)
+	for began := time.Now(); l.ctx.Err() == nil && time.Since(began) < holdTime; {
+		if _, err := l.wire.NetConn().Read(spare); errors.Is(err, poll.ErrNoInput) {
+			time.Sleep(drainPause)
+			l.socket.Mute(true) // which gives it a new share to read
+		} else if err != nil {
+			return
+		}
 	}
 }
 

@@ -3,7 +3,9 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -176,5 +178,26 @@ func TestAGroupsAnswersToOneGateTakeOneWrite(t *testing.T) {
 	}
 	if writes.Load() != gates {
 		t.Fatalf("%d gates took %d writes", gates, writes.Load())
+	}
+}
+
+// N1151. The gate is still sending a message that is too large when the gateway has judged it.
+func TestAGateThatSendsTooMuchHearsWhy(t *testing.T) {
+	address := serveLines(t, t.Context(), laboured{})
+	var conn net.Conn
+	dial := func(ctx context.Context, address string) (_ net.Conn, err error) {
+		conn, err = rpc.DialTCP(ctx, address)
+		return conn, err
+	}
+	line := must(rpc.DialFramed(t.Context(), rpc.NewFramedTransport(dial), address, maxMessageSize))(t)
+	const size = 16 << 10
+	must(conn.Write(append(binary.AppendUvarint(nil, size), make([]byte, size/2)...)))(t)
+	var response kestrelv1.TapResponse
+	if err := line.Receive(&response); err != nil || response.GetFailure().GetCode() != string(protocol.TooLarge) {
+		t.Fatalf("it is told %v, %v", &response, err)
+	}
+	must(conn.Write(make([]byte, size/2)))(t)
+	if err := line.Receive(&response); err != io.EOF {
+		t.Fatalf("the connection ends with %v, which can overtake answers", err)
 	}
 }

@@ -43,6 +43,7 @@ type link struct {
 
 	// Each replica has turns of its own, so that a silent leader holds up no question to the next.
 	queryTurns *fair.Scheduler
+	silence    silence
 
 	// As last heard. The uplink's lock guards them.
 	term      uint64

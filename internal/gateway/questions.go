@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -26,15 +27,33 @@ const (
 
 var errNoTurn = protocol.Busy.With("this gateway is passing on all the questions that it can")
 
+var errNobodyAnswers = protocol.Unavailable.With("the node that has the answer does not answer this gateway")
+
+// silence tells turns that are all taken because of a crowd from those that are because their node has stopped.
+type silence struct {
+	since atomic.Pointer[time.Time] // when the first question after the last answer was passed on
+}
+
+func (s *silence) asked()    { s.since.CompareAndSwap(nil, new(time.Now())) }
+func (s *silence) answered() { s.since.Store(nil) }
+
+func (s *silence) whyNoTurn() error {
+	if since := s.since.Load(); since != nil && time.Since(*since) > leaderlessTime {
+		return errNobodyAnswers
+	}
+	return errNoTurn
+}
+
 // query asks the replica a question, in source's turn.
 func (l *link) query(ctx context.Context, source fair.Source, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
 	waiting, stopWaiting := context.WithTimeout(ctx, turnTimeout)
 	defer stopWaiting()
 	end, err := l.queryTurns.Begin(waiting, source)
 	if err != nil {
-		return nil, errNoTurn
+		return nil, l.silence.whyNoTurn()
 	}
 	defer end()
+	l.silence.asked()
 	// The turn lasts as long as the replica's work. A caller who could end it by hanging up would be bound by nothing.
 	asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
 	defer cancel()
@@ -42,6 +61,9 @@ func (l *link) query(ctx context.Context, source fair.Source, query *kestrelv1.Q
 	err = rpc.FromWire(err)
 	if protocol.CodeOf(err) == protocol.OutcomeUnknown {
 		return nil, protocol.Unavailable.With("the sequencer did not answer")
+	}
+	if protocol.CodeOf(err) != protocol.Unavailable {
+		l.silence.answered()
 	}
 	return answer, err // as it is: the sequencer's refusal is the answer to the client
 }
@@ -52,10 +74,10 @@ func (l *duplicateLookup) inReviewTurn(ctx context.Context, source fair.Source, 
 	waiting, stopWaiting := context.WithTimeout(ctx, turnTimeout)
 	defer stopWaiting()
 	if err := l.reviewRate.Wait(waiting, source, 1); err != nil {
-		return errNoTurn
+		return l.silence.whyNoTurn()
 	}
 	if err := l.reviewTurns.Do(waiting, source, func() { call(context.WithoutCancel(ctx)) }); err != nil {
-		return errNoTurn
+		return l.silence.whyNoTurn()
 	}
 	return nil
 }

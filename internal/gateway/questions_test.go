@@ -91,7 +91,7 @@ func TestQuestionsToASilentLeaderHoldUpNoneToTheNext(t *testing.T) {
 		for range 4 * maxQueries {
 			flood.Go(func() {
 				_, err := old.query(t.Context(), stranger(1).Source(), &kestrelv1.QueryRequest{})
-				if code := protocol.CodeOf(err); code != protocol.Busy && code != protocol.Unavailable {
+				if protocol.CodeOf(err) != protocol.Unavailable { // S10
 					t.Errorf("a question that was not answered was told %v", err)
 				}
 			})

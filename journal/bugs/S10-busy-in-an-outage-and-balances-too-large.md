@@ -12,8 +12,11 @@ Only a gateway that said `unavailable` ended an old `busy`. The limit of 1 KiB l
 
 A call to a gateway may now have 2 KiB.
 
-The `busy` is open. Ending it after a second with no answer was tried, and called overloads outages, which `TestATapThatWasShedEndsAsBusyUnlessAnOutageHasShownSince` caught. It should also ask whether any line is open.
+A tap ends as `unavailable` if no line is in service and none has shown for a second that the operator is. Either condition alone called overloads outages, which two older tests caught.
+
+A question that finds no turn at a gateway had the same fault. It now hears `unavailable` if the sequencer, or the followers, have answered none for 700 ms.
 
 ## Tests
 
-`TestAnOldBusyDoesNotStandForGatewaysThatAreDead`, marked, and `TestThirtyBalancesCanBeAskedForInJSON`.
+`TestAnOldBusyDoesNotStandForGatewaysThatAreDead`, `TestThirtyBalancesCanBeAskedForInJSON` and `TestEveryDocumentedMaximumFitsInEachEncoding`, which found no other.
+`TestQuestionsToASilentLeaderHoldUpNoneToTheNext` no longer accepts `busy`.
