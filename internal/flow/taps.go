@@ -318,7 +318,7 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 		t.raised = m.lastTag
 		t.firstTag = 0
 	}
-	if len(t.copies) > 0 { // if that copy's line is lost, no budget holds back the next, so only the pause does (journal/bugs/Q2)
+	if len(t.copies) > 0 && t.firstTag != 0 { // if that copy's line is lost, no budget holds back the next, so only the pause does (journal/bugs/Q2)
 		t.retries++
 	}
 	m.postpone(t, now)
