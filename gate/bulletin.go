@@ -18,8 +18,8 @@ import (
 const (
 	// agencyFileName is where gates kept only the newest file, up to 8ffac259.
 	agencyFileName = "agency"
-	// downloadTimeout lets the standing of 30 million accounts come over a link of 50 kbit/s.
-	downloadTimeout = 10 * time.Minute
+	// downloadTimeout lets the largest standing come over a link of 16 kbit/s. One that stalls is given up sooner.
+	downloadTimeout = 4 * time.Hour
 )
 
 // BulletinConfig describes a bulletin. The first two fields are needed.

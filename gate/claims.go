@@ -55,7 +55,7 @@ func (g *Gate) giveUpOnPages() {
 }
 
 // Drain has the gate stay shut from now on, and waits until the scans in progress have noted their passages.
-// [Gate.Close] does so too. Call it sooner to have those passages in a last [Gate.Report].
+// [Gate.Close] does so too. Call it sooner to have those passages in the report of [Gate.Finish].
 func (g *Gate) Drain() {
 	g.mu.Lock()
 	defer g.mu.Unlock()

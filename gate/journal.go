@@ -29,6 +29,7 @@ type segment struct {
 	size   uint32
 	synced uint32
 	newest time.Time // of its entries
+	flawed bool      // some of it could not be read when the gate started
 }
 
 func (s *segment) file() string { return fmt.Sprintf(segmentName, s.number, s.name) }
@@ -63,15 +64,20 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 		if err := j.seal(&s); err != nil {
 			return nil, err
 		}
-		_, damaged, err := j.scan(s, 0, s.size, func(e *entry, at place) {
+		if s.size == 0 && dir.Remove(name) == nil { // a run that had no tap
+			continue
+		}
+		found, err := j.scan(s, 0, s.size, func(e *entry, at place) {
 			s.newest = latest(s.newest, e.Time)
 			replay(e, at)
 		})
 		if err != nil {
 			return nil, err
 		}
-		if damaged > 0 {
-			log.Warn("part of the journal is damaged, or was cut short by a loss of power", "file", name, "bytes", damaged)
+		if s.flawed = found.unreadable != nil; s.flawed {
+			log.Error("part of the journal cannot be read, and is passed over", "bytes", found.damaged, "error", found.unreadable)
+		} else if found.damaged > 0 {
+			log.Warn("part of the journal is damaged, or was cut short by a loss of power", "file", name, "bytes", found.damaged)
 		}
 		j.segments = append(j.segments, s)
 	}
@@ -180,45 +186,4 @@ func (j *journal) remove(gone segment) error {
 	j.segments = slices.DeleteFunc(j.segments, func(s segment) bool { return s.name == gone.name })
 	j.mu.Unlock()
 	return j.dir.Sync()
-}
-
-// scan visits the entries that start within so many bytes of from. It returns
-// where the next scan would start, and how many bytes were part of no entry.
-func (j *journal) scan(s segment, from, bytes uint32, visit func(*entry, place)) (next, damaged uint32, err error) {
-	if from >= s.size {
-		return from, 0, nil
-	}
-	file, err := j.dir.Open(s.file())
-	if err != nil {
-		return 0, 0, fmt.Errorf("opening the journal: %w", err)
-	}
-	defer file.Close()
-	content := make([]byte, min(s.size-from, bytes+maxFrameSize))
-	if n, err := file.ReadAt(content, int64(from)); n < len(content) {
-		return 0, 0, fmt.Errorf("reading %s: %w", s.file(), err)
-	}
-	for next = from; next < min(from+bytes, s.size); {
-		rest := content[next-from:]
-		payload := readFrame(uint32(s.name), rest[:min(len(rest), maxFrameSize)])
-		if payload != nil {
-			if e, whole := decodeEntry(j.chain, payload); whole {
-				visit(&e, place{segment: s.number, offset: next})
-				next += uint32(frameHeadSize + len(payload))
-				continue
-			}
-		}
-		next++
-		damaged++
-	}
-	return next, damaged, nil
-}
-
-// read returns the entry at a place, or nil if the disk has damaged it.
-func (j *journal) read(at place) (found *entry, err error) {
-	for _, s := range j.list() {
-		if s.number == at.segment {
-			_, _, err = j.scan(s, at.offset, 1, func(e *entry, _ place) { found = e })
-		}
-	}
-	return found, err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -22,6 +23,9 @@ const (
 
 // maxShortAnswer bounds a failure, and a [Received].
 const maxShortAnswer = 4 << 10
+
+// stallTimeout is how long a call may go without a byte of its answer.
+const stallTimeout = 2 * time.Minute
 
 // Office is a gate's way to the agency's office. All that comes by it is signed, and the caller checks that.
 type Office interface {
@@ -57,6 +61,10 @@ func (c *officeClient) Upload(ctx context.Context, signed []byte) ([]byte, error
 }
 
 func (c *officeClient) call(ctx context.Context, method, path string, body []byte, limit int) ([]byte, error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	stall := time.AfterFunc(stallTimeout, giveUp)
+	defer stall.Stop()
 	agency := c.agency()
 	request, err := http.NewRequestWithContext(ctx, method, rpc.URL(agency.Office)+path, bytes.NewReader(body))
 	if err != nil {
@@ -75,13 +83,24 @@ func (c *officeClient) call(ctx context.Context, method, path string, body []byt
 		return nil, errTooLarge
 	}
 	answer := bytes.NewBuffer(make([]byte, 0, response.ContentLength+1+bytes.MinRead)) // so that it need not grow
-	if _, err := answer.ReadFrom(io.LimitReader(response.Body, int64(limit)+1)); err != nil {
+	if _, err := answer.ReadFrom(io.LimitReader(watchedBody{response.Body, stall}, int64(limit)+1)); err != nil {
 		return nil, protocol.Unavailable.With("reading the office's answer: %v", err)
 	}
 	if answer.Len() > limit {
 		return nil, errTooLarge
 	}
 	return answer.Bytes(), nil
+}
+
+// watchedBody puts a timer off for as long as bytes come.
+type watchedBody struct {
+	body  io.Reader
+	stall *time.Timer
+}
+
+func (w watchedBody) Read(p []byte) (int, error) {
+	w.stall.Reset(stallTimeout)
+	return w.body.Read(p)
 }
 
 func (c *officeClient) transportFor(agency *Agency) *http.Transport {

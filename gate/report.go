@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,31 +12,36 @@ import (
 )
 
 const (
-	// uploadBytes is how much of a journal goes in one upload.
-	uploadBytes   = 256 << 10
 	uploadTimeout = time.Minute
 	// quietBlocks is how often a gate with nothing new says so. The office refunds nothing that a silent gate may have opened for.
 	quietBlocks protocol.Height = 150
 	// tidyInterval is how often a gate forgets what has expired.
 	tidyInterval = 10 * time.Minute
+	// rereadTime is how long a part of the journal that has become unreadable keeps back the rest, in case that passes.
+	rereadTime = 10 * time.Minute
 )
 
 // reporter hands a gate's journal to the office.
 type reporter struct {
 	gate      *Gate
-	run       uint64            // of the office, when it said what it has
-	have      map[uint64]uint32 // by segment; none until it has said
-	shown     map[string]bool   // the agency's files that it has been shown
-	complete  protocol.Height   // when it last had everything
-	completed bool              // this run has been told so, and lately
+	run       uint64               // of the office, when it said what it has
+	have      map[uint64]uint32    // by segment; none until it has said
+	shown     map[fingerprint]bool // the agency's files that it has been shown
+	complete  protocol.Height      // when it last had everything
+	completed bool                 // this run has been told so, and lately
+	piece     pieceSize
+	stuckAt   time.Time // when the disk first failed to give what is next, or zero
 }
 
 func (g *Gate) newReporter() *reporter {
-	return &reporter{gate: g, have: map[uint64]uint32{}, shown: map[string]bool{}}
+	r := &reporter{gate: g, have: map[uint64]uint32{}, shown: map[fingerprint]bool{}, piece: firstPiece}
+	r.resume()
+	return r
 }
 
 func (g *Gate) keepReporting(ctx context.Context) error {
 	r := g.newReporter()
+	defer r.suspend()
 	var reporting trouble
 	var tidied time.Time
 	for await.Sleep(ctx, about(g.config.Bulletin.Agency().Round())) {
@@ -62,7 +68,12 @@ func (g *Gate) Report(ctx context.Context) error {
 	if err := g.journal.sync(); err != nil {
 		return err
 	}
-	return g.newReporter().report(ctx)
+	r := g.newReporter()
+	defer r.suspend()
+	if err := r.report(ctx); err != nil {
+		return err
+	}
+	return r.prune()
 }
 
 // report uploads, in order, all that is synced and that the office is not known to have.
@@ -89,18 +100,16 @@ func (r *reporter) report(ctx context.Context) error {
 		}
 		upload := &Upload{Time: now, Segment: s.name, From: have, To: have}
 		if known { // otherwise it only asks where to start
-			s.size = s.synced
-			upload.Records = make([]Record, 0, min(s.size-min(have, s.size), uploadBytes)/usualRecordSize)
-			var err error
-			upload.To, _, err = r.gate.journal.scan(s, have, uploadBytes, func(e *entry, _ place) { upload.Records = append(upload.Records, e.Record) })
-			if err != nil {
+			if err := r.fill(upload, s); err != nil {
 				return err
 			}
 			if isLast && upload.To >= s.synced {
 				upload.Completes = r.run
 			}
 		}
+		began := time.Now()
 		received, err := r.send(ctx, upload)
+		r.piece = r.piece.after(upload.To-upload.From, time.Since(began), err)
 		if err != nil {
 			return err
 		}
@@ -120,6 +129,23 @@ func (r *reporter) report(ctx context.Context) error {
 	return nil
 }
 
+// fill adds the next piece of a segment to an upload.
+func (r *reporter) fill(upload *Upload, s segment) error {
+	s.size = s.synced
+	upload.Records = make([]Record, 0, min(s.size-min(upload.From, s.size), uint32(r.piece))/usualRecordSize)
+	found, err := r.gate.journal.scan(s, upload.From, uint32(r.piece), func(e *entry, _ place) { upload.Records = append(upload.Records, e.Record) })
+	upload.To = found.next
+	if found.unreadable != nil && !s.flawed {
+		r.stuckAt = cmp.Or(r.stuckAt, time.Now())
+		if time.Since(r.stuckAt) < rereadTime {
+			return found.unreadable
+		}
+	} else {
+		r.stuckAt = time.Time{}
+	}
+	return err
+}
+
 // meet forgets what any other run of the office has had.
 func (r *reporter) meet(run uint64) {
 	if run != r.run {
@@ -134,7 +160,7 @@ func (r *reporter) meet(run uint64) {
 func (r *reporter) showFiles(ctx context.Context, now time.Time) error {
 	files := r.gate.config.Bulletin.files()
 	for {
-		next := slices.IndexFunc(files, func(file []byte) bool { return !r.shown[string(file)] })
+		next := slices.IndexFunc(files, func(file []byte) bool { return !r.shown[fingerprintOf(file)] })
 		if next < 0 {
 			return nil
 		}
@@ -144,7 +170,7 @@ func (r *reporter) showFiles(ctx context.Context, now time.Time) error {
 		} else if !errors.Is(err, protocol.Malformed) { // a file that it cannot read must not keep the journal from it
 			return err
 		}
-		r.shown[string(files[next])] = true
+		r.shown[fingerprintOf(files[next])] = true
 	}
 }
 

@@ -33,8 +33,6 @@ import (
 const (
 	// gateHeapLimit leaves room for the program itself in 128 MiB.
 	gateHeapLimit = 80 << 20
-	// lastReportTime is how long a gate that is ending waits for the office.
-	lastReportTime = 2 * time.Second
 	// These bound what callers of --listen can make a gate hold. Further connections wait in the kernel.
 	gatePageConnections = 128
 	gatePageHeadSize    = 16 << 10
@@ -144,9 +142,7 @@ func (a *app) runGate(session context.Context, g *gate.Gate, bulletin *gate.Bull
 	if err := tasks.Wait(); err != nil {
 		return err // as it is: each task says what it was doing
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(session), lastReportTime)
-	defer cancel()
-	if err := g.Report(ctx); err != nil {
+	if err := g.Finish(context.WithoutCancel(session)); err != nil {
 		a.Note("The office will get the rest of the journal after the next start: %v", err)
 	}
 	if unsettled := g.Status().Unsettled; unsettled > 0 {

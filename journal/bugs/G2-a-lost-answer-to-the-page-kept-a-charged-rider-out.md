@@ -14,4 +14,4 @@ The page names each scan, and says when it has opened. Only then is `Passed` wri
 
 ## Tests
 
-`TestAVerdictThatReachedNoPageIsGivenAgain`. The page's half has no test of its own yet.
+`TestAVerdictThatReachedNoPageIsGivenAgain`. The page's half is in `web/test/gate.test.ts`.

@@ -16,4 +16,4 @@ A gate that is killed between its barrier and its disk still opens once more ([N
 
 ## Tests
 
-`TestTheNextTryOfAnOrderThatHasOpenedStaysOut`, `TestAnExpiredTicketThatWasChargedOpensNothing`, `TestAGateThatIsClosedInAScanRemembersIt`. The page's half has no test of its own yet.
+`TestTheNextTryOfAnOrderThatHasOpenedStaysOut`, `TestAnExpiredTicketThatWasChargedOpensNothing`, `TestAGateThatIsClosedInAScanRemembersIt`. The page's half is in `web/test/gate.test.ts`.

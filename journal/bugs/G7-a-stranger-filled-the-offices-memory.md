@@ -18,4 +18,4 @@ A gate that needs the whole standing may get one that is a minute old, until its
 
 ## Tests
 
-`TestUnfinishedUploadsShareAQuota`, `TestSlowReadersShareALargeStanding`.
+`TestUnfinishedUploadsShareAQuota`, `TestSlowReadersShareALargeStanding`. `TestAGatePageBoundsWhatCallersMakeItHold` has the bounds of `gate --listen`: 128 connections, and heads of 16 KiB.

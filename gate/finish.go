@@ -1,0 +1,34 @@
+package gate
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// choreTime is how long each step of [Gate.Finish] may wait for the network.
+const choreTime = 2 * time.Second
+
+// Finish does once what [Gate.Run] and [Bulletin.Run] do every few blocks, so that a gate which only ever runs briefly
+// still settles its fares, learns the standing and hands in its journal. Call it once they have returned. It fails as [Gate.Report] does.
+func (g *Gate) Finish(ctx context.Context) error {
+	briefly := func(chore func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(ctx, choreTime)
+		defer cancel()
+		return chore(ctx)
+	}
+	var refreshing sync.WaitGroup
+	defer refreshing.Wait()
+	refreshing.Go(func() { _ = briefly(g.config.Bulletin.Refresh) }) // if the office is away, Report says so
+	if err := briefly(g.settleOnce); err != nil {
+		return err
+	}
+	return briefly(g.Report)
+}
+
+func (g *Gate) settleOnce(ctx context.Context) (err error) {
+	if due := g.dueFares(); len(due) > 0 {
+		_, _, err = g.settle(ctx, due, flights{size: firstFlight})
+	}
+	return err
+}

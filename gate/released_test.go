@@ -1,0 +1,51 @@
+package gate
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// The directory is what `kestrel gate` of 8ffac259 left, after the three codes beside it: one that
+// was confirmed, one with no money, and one in an outage.
+func TestAReleasedGatesDirectoryOpensWhole(t *testing.T) {
+	path := t.TempDir()
+	if err := os.CopyFS(path, os.DirFS("testdata/8ffac259/gate")); err != nil {
+		t.Fatal(err)
+	}
+	file := must(os.ReadFile("testdata/8ffac259/agency.txt"))
+	chain := must(ParseAgency(file)).Chain
+	codes := strings.Fields(string(must(os.ReadFile("testdata/8ffac259/codes.txt"))))
+	last := must(ParseRideCode(chain, codes[2]))
+	now := func() time.Time { return last.Time }
+	home := must(OpenHome(path, chain))
+	defer home.Close()
+	bulletin := must(OpenBulletin(BulletinConfig{Dir: home.Dir, File: file, Now: now}))
+	g := must(Open(Config{Dir: home.Dir, Key: home.Key, Bulletin: bulletin, Now: now, Connect: func(*Agency) Operator { return new(world) }}))
+	defer g.Close()
+
+	var events []Event
+	old := g.journal.list()[0]
+	found := must(g.journal.scan(old, 0, old.size, func(e *entry, _ place) { events = append(events, e.Event) }))
+	if want := []Event{Sent, Opened, Passed, Sent, Declined, Sent, OpenedAtRisk, Passed}; !slices.Equal(events, want) || found.damaged > 0 {
+		t.Errorf("the journal has %v, and %d bytes of damage", events, found.damaged)
+	}
+	if fares := must(g.readTickets(g.dueFares())); len(fares) != 1 || !slices.Equal(fares[0].ticket(chain), last.Ticket.Encode(chain)) {
+		t.Errorf("it has %v to settle", fares)
+	}
+	if !bulletin.InGoodStanding(last.Pass.Account) {
+		t.Error("the standing is lost")
+	}
+	g.setOutage(true)
+	for i, want := range []protocol.Code{protocol.AlreadyUsed, protocol.Declined, protocol.AlreadyUsed} {
+		g.Show(codes[i], func(v Verdict) {
+			if v.Code != want {
+				t.Errorf("code %d gets %+v, not %v", i, v, want)
+			}
+		})
+	}
+}
