@@ -9,6 +9,7 @@ type Topic string
 // Each topic is the start of the message that is signed.
 const (
 	TopicRide     Topic = "kestrel ride "     // a rider shows a ticket now
+	TopicDebts    Topic = "kestrel debts "    // a rider asks an agency what she owes
 	TopicAgency   Topic = "kestrel agency "   // an agency's terms
 	TopicPass     Topic = "kestrel pass "     // the index of a key's account
 	TopicStanding Topic = "kestrel standing " // the accounts that an agency trusts

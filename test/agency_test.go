@@ -72,8 +72,23 @@ func (a agency) fare(who *rider) signed {
 	})
 }
 
+func (a agency) fileOfWallets() (*gate.Agency, error) {
+	response, err := http.Get(a.wallets + gate.FilePath)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	file, _ := io.ReadAll(response.Body) // a part is refused
+	return gate.ParseAgency(file)
+}
+
 func (a agency) ask(who *rider) (described office.Rider) {
-	if response, err := http.Get(a.wallets + office.RidersPath + who.Key().String()); err == nil {
+	terms, err := a.fileOfWallets()
+	if err != nil {
+		return described
+	}
+	proof := office.ProveRider(terms, who.Signer, time.Now()).Encode()
+	if response, err := http.Get(a.wallets + office.RidersPath + who.Key().String() + "?" + proof); err == nil {
 		defer response.Body.Close()
 		_ = json.NewDecoder(response.Body).Decode(&described) // the office may not be ready
 	}

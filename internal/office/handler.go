@@ -48,7 +48,9 @@ func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 	})
 	handle("GET "+gate.StandingPath, false, o.serveStanding)
 	handle("POST "+gate.JournalPath, false, o.serveUpload)
-	handle("GET "+RidersPath+"{address}", false, o.serveRider)
+	handle("GET "+RidersPath+"{address}", false, func(w http.ResponseWriter, r *http.Request) error {
+		return o.serveRider(w, r, admit(r) == nil)
+	})
 	handle("GET "+ReportPath, true, func(w http.ResponseWriter, _ *http.Request) error { return answerJSON(w, o.Report(), nil) })
 	handle("GET "+TapsPath, true, o.serveTaps)
 	return mux
@@ -107,12 +109,21 @@ func (o *Office) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	return answer(w, "application/octet-stream", received, err)
 }
 
-func (o *Office) serveRider(w http.ResponseWriter, r *http.Request) error {
+// serveRider shows her debts only to her, and to the administrator.
+func (o *Office) serveRider(w http.ResponseWriter, r *http.Request, isAdmin bool) error {
 	key, err := protocol.ParseKey(r.PathValue("address"))
 	if err != nil {
 		return err
 	}
-	rider, err := o.Rider(key)
+	query := r.URL.Query()
+	rider, err := o.describe(key)
+	if rider.Standing != Owing || !isAdmin && !query.Has("signature") {
+		return answerJSON(w, rider, err)
+	}
+	if err := o.checkProof(key, query); err != nil && !isAdmin {
+		return err
+	}
+	rider, err = o.Rider(key)
 	return answerJSON(w, rider, err)
 }
 

@@ -8,11 +8,11 @@ import (
 
 const maxDebtsShown = 32
 
-// Rider is what the office tells a wallet. Anyone may ask, so it names no gate.
+// Rider is what the office tells a wallet. Whoever serves the wallet sees it, so it names no gate.
 type Rider struct {
 	Pass     []byte   `json:"pass,omitempty"`
 	Standing Standing `json:"standing"`
-	Debts    []Debt   `json:"debts"`
+	Debts    []Debt   `json:"debts,omitzero"` // nil if she has some, and the caller may not see them
 }
 
 // Debt is a ride whose ticket was not paid.
@@ -30,6 +30,24 @@ type Debt struct {
 
 // Rider describes a key. If it has debts, the office then watches for their repayment.
 func (o *Office) Rider(key protocol.Key) (Rider, error) {
+	rider, err := o.describe(key)
+	if rider.Standing != Owing {
+		return rider, err
+	}
+	if err := o.store.enter(); err != nil {
+		return Rider{}, err
+	}
+	defer o.store.leave()
+	ids, err := o.books.debts(key, maxDebtsShown)
+	if err != nil {
+		return Rider{}, err
+	}
+	rider.Debts, err = o.bill(ids)
+	return rider, err
+}
+
+// describe returns what anyone may know of a key, which changes nothing.
+func (o *Office) describe(key protocol.Key) (Rider, error) {
 	if why := o.NotReady(); why != "" {
 		return Rider{}, protocol.Unavailable.With("the office is not ready: %s", why)
 	}
@@ -44,19 +62,14 @@ func (o *Office) Rider(key protocol.Key) (Rider, error) {
 	if err != nil {
 		return Rider{}, err
 	}
-	rider := Rider{Standing: o.riders.standingOf(key, account, o.Agency().Limits.Key), Debts: []Debt{}}
+	rider := Rider{Standing: o.riders.standingOf(key, account, o.Agency().Limits.Key)}
 	if account != 0 {
 		rider.Pass = gate.NewPass(o.chain, o.config.Key, key, account.index()).Encode()
 	}
 	if rider.Standing != Owing {
-		return rider, nil
+		rider.Debts = []Debt{}
 	}
-	ids, err := o.books.debts(key, maxDebtsShown)
-	if err != nil {
-		return Rider{}, err
-	}
-	rider.Debts, err = o.bill(ids)
-	return rider, err
+	return rider, nil
 }
 
 // bill describes those of some fares that are debts, and has them looked up soon.

@@ -34,7 +34,7 @@ func relayOffice(mux *http.ServeMux, offices Nodes) {
 			ctx, cancel := context.WithTimeout(ctx, officeTimeout)
 			defer cancel()
 			var response *http.Response
-			request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(serving[0])+r.URL.EscapedPath(), nil)
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(serving[0])+r.URL.RequestURI(), nil)
 			if err == nil {
 				response, err = transport.RoundTrip(request)
 			}

@@ -48,6 +48,13 @@ export function rideCode(payer: Signer, ticket: Uint8Array, timeMs: number, pass
   return codePrefix + base32nopad.encode(concat(dated, payer.sign(statement("ride", dated)), fromHex(pass)));
 }
 
+/** The query with which an agency's office shows a rider her debts. */
+export function proveRider(chain: Hash, agency: Key, rider: Signer, timeMs: number): URLSearchParams {
+  const time = BigInt(Math.round(timeMs));
+  const signature = rider.sign(statement("debts", concat(fromHex(chain), fromHex(agency), u64(time))));
+  return new URLSearchParams({ time: String(time), signature: toHex(signature) });
+}
+
 /** Whether one code is a renewal of the other. */
 export function isSameTicket(code: string, other: string): boolean {
   return code.slice(0, ticketLength) === other.slice(0, ticketLength);
@@ -130,7 +137,8 @@ function unreadable(): KestrelError {
 /** An agency's office. Both calls throw `not_found` at a site that has none. */
 export interface Office {
   file(): Promise<string>;
-  rider(key: Key): Promise<string>;
+  /** It lists her debts only with a `proof` from `proveRider`. */
+  rider(key: Key, proof?: URLSearchParams): Promise<string>;
 }
 
 /** `site` is the URL of an office, or of a follower that passes its calls on. */
@@ -148,5 +156,5 @@ export function dialOffice(site: string): Office {
     });
     return new Response(response.body?.pipeThrough(bounded)).text();
   }
-  return { file: () => get("file"), rider: (key) => get(`riders/${addressOf(key)}`) };
+  return { file: () => get("file"), rider: (key, proof) => get(`riders/${addressOf(key)}?${proof?.toString() ?? ""}`) };
 }

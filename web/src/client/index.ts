@@ -2,7 +2,7 @@
 
 export { type Balances, readBalances, readHistory } from "./account";
 export type { Activity, State } from "./activity";
-export { type Agency, type Debt, dialOffice, type Office, type Rider } from "./agency";
+export { type Agency, type Debt, dialOffice, type Office, proveRider, type Rider } from "./agency";
 export { dialBaseNodes } from "./basenodes";
 export { type Bill, paymentLink } from "./bill";
 export type { Hash, Key } from "./bytes";

@@ -4,7 +4,7 @@
 // been shown is never given to another ride. Rides stay out of the outbox: the wallet never sends one, and most that
 // it signs are only glanced at. Those that a gate takes appear in the account's history. journal/decisions/176.
 
-import { type Agency, type Office, parseAgency, parseRider, rideCode, type Rider } from "./agency";
+import { type Agency, type Office, parseAgency, parseRider, proveRider, rideCode, type Rider } from "./agency";
 import { fromHex, type Hash, type Key } from "./bytes";
 import { deepestReorg } from "./chain";
 import { ChainClock } from "./clock";
@@ -80,7 +80,9 @@ export class Rides {
   /** Asks the office how she stands, and keeps her pass. */
   async hearStanding(agency: Key): Promise<Rider> {
     const { key } = this.signer;
-    const rider = parseRider(this.network.params.chain, agency, key, await this.office.rider(key));
+    const { chain } = this.network.params;
+    const proof = proveRider(chain, agency, this.signer, this.clock.nowMs());
+    const rider = parseRider(chain, agency, key, await this.office.rider(key, proof));
     if (rider.pass && rider.pass !== this.#pass.get()) this.#pass.set(rider.pass);
     return rider;
   }
