@@ -2,7 +2,7 @@ package protocol
 
 import "errors"
 
-// putOffDetail is the one explanation of an error that is stable.
+// putOffDetail and withheldDetail are the only explanations of an error that are stable.
 const putOffDetail = "only this request must wait"
 
 // PutOff returns a "try again" or an "unknown" that is due to one request, from a sequencer that is judging others as ever.
@@ -25,4 +25,15 @@ func putOffCode(err error) Code {
 		return detailed.Code
 	}
 	return ""
+}
+
+const withheldDetail = "only the queue can pay this try; sign the next try of the same order"
+
+// ErrWithheld answers a collect of a try whose decline a rebase has undone. To ask again is of no use.
+var ErrWithheld error = &Error{Code: OutcomeUnknown, Detail: withheldDetail}
+
+// IsWithheld reports whether err tells of [ErrWithheld], even from another process.
+func IsWithheld(err error) bool {
+	detailed, ok := errors.AsType[*Error](err)
+	return ok && detailed.Detail == withheldDetail
 }

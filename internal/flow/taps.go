@@ -295,7 +295,7 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 		t.putOff = code
 	}
 	switch {
-	case a.Err != nil && code.Class() != protocol.Refused:
+	case a.Err != nil && code.Class() != protocol.Refused && !protocol.IsWithheld(a.Err):
 		t.Err = protocol.LessCertain(t.Err, a.Err)
 	case a.Err != nil && a.Tag <= t.raised:
 		// It may be from before the sequencer lost its disks, and the copy with the later height be executed.
@@ -351,7 +351,7 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 	case protocol.Unavailable:
 		m.outage = now
 	}
-	if a.Err != nil && protocol.CodeOf(a.Err).Class() != protocol.Refused {
+	if a.Err != nil && protocol.CodeOf(a.Err).Class() != protocol.Refused && !protocol.IsWithheld(a.Err) {
 		l.suspect(now)
 		return
 	}

@@ -14,6 +14,6 @@ const (
 	Released Level = 1
 	// Orders has orders and appointments. There is no way back from it. The base group goes no higher.
 	Orders Level = 2
-	// Newest changes only the sequencer, which ages a sender's nonce gaps by that sender's own clock.
+	// Newest changes only the sequencer, in how long it keeps nonce gaps and withholds tries.
 	Newest Level = 3
 )

@@ -112,6 +112,9 @@ func (p *Payout) sendPayments(ctx context.Context, rows []*Row, answers chan<- a
 		}
 		open.Add(1)
 		p.wallet.Gate.Send(row.encoded, time.Now().Add(answerTime), func(position protocol.Position, err error) {
+			if protocol.IsWithheld(err) {
+				err = protocol.Declined // the row keeps its order, so it is paid once whichever try does that
+			}
 			if isUnanswered(err) || errors.Is(err, protocol.InsufficientFunds) || isShort && errors.Is(err, protocol.Declined) {
 				stop()
 			}

@@ -80,6 +80,9 @@ func (in *Inline) AskBase(ctx context.Context) { in.askIfDue(ctx) }
 // WatchQueue reads the queue's entries ahead of the machine until ctx ends.
 func (in *Inline) WatchQueue(ctx context.Context) { in.watchQueue(ctx) }
 
+// WatchForced reads the newest entries until ctx ends.
+func (in *Inline) WatchForced(ctx context.Context) { in.watchForced(ctx) }
+
 // WatchMandate finds out whose key must sign, until ctx ends.
 func (in *Inline) WatchMandate(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -103,7 +106,10 @@ func (in *Inline) Order(encoded []byte, done func(ordering.Verdicts, error)) {
 	if taps, err := ordering.DecodeTaps(nil, encoded); err != nil {
 		done(ordering.Verdicts{}, err)
 	} else {
-		in.service.order(taps, done)
+		in.service.order(taps, func(verdicts ordering.Verdicts, err error) {
+			in.withholdForced(verdicts.Each)
+			done(verdicts, err)
+		})
 	}
 }
 

@@ -20,15 +20,14 @@ func TestTheQueueDoesNotPayATryWhoseDeclineARebaseUndid(t *testing.T) {
 	w.wantUncharged(fare)
 }
 
-func TestTheQueueDoesNotPayATryThatWasRefusedForItsPayee(t *testing.T) {
+func TestATryThatWasRefusedForItsPayeeCannotBeForcedLater(t *testing.T) {
 	knownbug.Open(t, "N1100")
 	w := newWorldWithOrders(t)
+	fare := w.order(pay, alice, newcomer, 1)
+	said := w.tell(ordering.Tap{Request: *fare, Attempt: 1})
 	w.submit(w.request(deposit, bob, newcomer, 500))
 	w.run(1)
-	fare := w.order(pay, alice, newcomer, 1)
 	w.submit(fare)
-	w.run(2)
-	said := w.tap(fare).Failure
 	w.run(2 * untilFinal)
 	if said.Class() == protocol.Refused {
 		w.wantUncharged(fare)

@@ -53,3 +53,19 @@ func playExpiry(t *testing.T, plain bool, story string) {
 		t.Fatalf("in the end they hear %q, not %q", got, want)
 	}
 }
+
+// N520. At level 1 no hold follows a rebase while the queue is empty.
+func TestAFareThatARebaseDroppedIsNotCalledExpiredWhileItsBatchCanBeMined(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	fare := w.request(pay, alice, bob, 1)
+	fare.Expiry = w.tip().Height + 2
+	fare = w.signed(fare)
+	id := w.confirm(fare)
+	w.mine(84)
+	w.run(2)
+	w.wantDropped(id, protocol.Expired, true)
+	w.wantCollect(fare, protocol.OutcomeUnknown)
+	w.run(untilFinal)
+	w.wantCollect(fare, protocol.Expired)
+}

@@ -89,6 +89,7 @@ type Base interface {
 	Chain(ctx context.Context) (protocol.Params, protocol.Header, error)
 	Subscribe(ctx context.Context, from client.Subscription, handle func(client.Event) error) error
 	SubscribeQueuePages(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle func(client.QueuePage) error) error
+	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
 	State(ctx context.Context) (client.ChainState, error)
 	Header(ctx context.Context, height protocol.Height) (protocol.Header, error)
 	Block(ctx context.Context, height protocol.Height) (*protocol.Block, error)
@@ -145,6 +146,7 @@ type sequencer struct {
 	base    Base
 	metrics *metrics
 	feed    feed
+	forced  forcedRequests
 	bills   bills
 	// directory is nil in a simulation.
 	directory *disk.Locked
@@ -164,7 +166,8 @@ type sequencer struct {
 	machine *ordering.Machine
 	posted  protocol.BatchRef // the machine's newest batch that this replica has seen on any fork
 
-	tip          watched[*protocol.Header]  // nil until the base chain has been heard from
+	tip          watched[*protocol.Header] // nil until the base chain has been heard from
+	tipHeardAt   atomic.Pointer[time.Time]
 	unreadTip    atomic.Uint64              // the chain's height, by the last of the missed blocks that came after a break
 	caughtUpTerm watched[uint64]            // the term in which this replica has caught up with it, or 0
 	sealed       watched[protocol.BatchRef] // the newest batch
@@ -237,6 +240,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { s.watchMandate(ctx); return nil })
 	tasks.Go(func() error { s.watchKeys(ctx); return nil })
 	tasks.Go(func() error { s.watchQueue(ctx); return nil })
+	tasks.Go(func() error { s.watchForced(ctx); return nil })
 	tasks.Go(func() error { s.probePosting(ctx); return nil })
 	tasks.Go(func() error { s.watchFirstBatch(ctx); return nil })
 	tasks.Go(func() error { s.watchRestore(ctx); return nil })
@@ -397,6 +401,7 @@ func (s *sequencer) hear(header *protocol.Header) {
 	old, _ := s.tip.get()
 	// A reorg's blocks come one by one, and those below the old tip were never a tip.
 	if old == nil || header.Height >= old.Height {
+		s.tipHeardAt.Store(new(s.now()))
 		s.tip.set(header)
 	}
 }

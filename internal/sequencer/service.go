@@ -134,7 +134,10 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 		deadlines := request.GetDeadlinesMs()
 		late := func(place int) bool { return place < len(deadlines) && deadlines[place] < clock }
 		s.order.Except(late, protocol.Busy, taps, func(verdicts ordering.Verdicts, err error) {
-			answers <- s.describeVerdicts(group, verdicts, err)
+			s.whenQueueIsRead(verdicts.Each, func() {
+				s.withholdForced(verdicts.Each)
+				answers <- s.describeVerdicts(group, verdicts, err)
+			})
 		})
 	}
 }

@@ -301,6 +301,13 @@ func (w *world) State(context.Context) (client.ChainState, error) {
 	return client.ChainState{Params: w.genesis.Params, Tip: w.tip(), Mandate: w.chain.Rules.Tip().Mandate()}, nil
 }
 
+func (w *world) Queue(_ context.Context, from, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
+	if from > to {
+		return nil, to, nil
+	}
+	return w.block(from).Entries(), from, nil
+}
+
 func (w *world) Header(_ context.Context, height protocol.Height) (protocol.Header, error) {
 	return w.block(height).Header, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -137,6 +138,9 @@ func (w *Wallet) reconsider(ctx context.Context, signed *Signed, status *Status,
 		return earlier, nil
 	}
 
+	if !signed.Kind.OnRollup() && errors.Is(answer, protocol.Expired) {
+		return w.outwaitReorgs(ctx, signed, status, answer)
+	}
 	// These are what a request gets some time after it has taken effect.
 	if !signed.Kind.OnRollup() || !errors.Is(answer, protocol.NonceUsed) && !errors.Is(answer, protocol.Expired) {
 		return status, answer
@@ -153,6 +157,24 @@ func (w *Wallet) reconsider(ctx context.Context, signed *Signed, status *Status,
 		return status, protocol.OutcomeUnknown.With("it expired after block %d, and no base node can tell yet whether a gate or another fork took it before that", signed.Expiry)
 	}
 	return status, answer
+}
+
+// outwaitReorgs takes a base node's word that a transfer or deposit has expired. A reorg can still mine it in a block up to its expiry, until that is fixed.
+func (w *Wallet) outwaitReorgs(ctx context.Context, signed *Signed, status *Status, expired error) (*Status, error) {
+	for {
+		params, tip, err := w.Base.Chain(ctx)
+		if err == nil { // after the tip, so that it has every block that is fixed by then
+			_, err = w.Base.FindRequest(ctx, signed.ID)
+		}
+		switch {
+		case err == nil:
+			return w.fate(ctx, signed.ID, signed, true)
+		case errors.Is(err, protocol.NotFound) && signed.Expiry <= tip.Height.Minus(protocol.MaxReorgDepth):
+			return status, expired
+		case !errors.Is(err, protocol.NotFound) || !await.Sleep(ctx, params.BlockTime):
+			return status, protocol.OutcomeUnknown.With("it expired after block %d, but a reorg can still mine it until block %d", signed.Expiry, signed.Expiry+protocol.MaxReorgDepth)
+		}
+	}
 }
 
 // canNeverBePaid reports whether base nodes show that no block has paid a request, and that none will.

@@ -134,7 +134,7 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 		}
 		status, err := w.Send(ctx, signed)
 		switch {
-		case b.hopeless != nil && isSpentTry(action, signed, status, err):
+		case b.hopeless != nil && isSpentTry(action, signed, status, err) && !protocol.IsWithheld(err):
 			return signed, status, explain(protocol.InsufficientFunds, signed)
 		case action == choose.Settle && !isRefusal(status, err):
 			return nil, nil, b.errUnsettled(signed, err)
@@ -181,7 +181,7 @@ func (b *buyer) findHopeless(ctx context.Context) *outgoing {
 
 // isSpentTry reports whether a refusal is only of these bytes, so that the next try may pass.
 func isSpentTry(action choose.Action, signed *Signed, status *Status, answer error) bool {
-	if errors.Is(answer, protocol.Declined) {
+	if errors.Is(answer, protocol.Declined) || protocol.IsWithheld(answer) {
 		return signed.Nonce != lastTry(signed.Nonce.Order())
 	}
 	failedBefore := answer == nil && status.isSetback()

@@ -176,7 +176,7 @@ func isRefusal(status *Status, answer error) bool {
 	if answer == nil {
 		return status.isSetback()
 	}
-	return protocol.CodeOf(answer).Class() == protocol.Refused || isClosed(answer)
+	return protocol.CodeOf(answer).Class() == protocol.Refused || isClosed(answer) || protocol.IsWithheld(answer)
 }
 
 // isClosed reports whether an answer says that the order can no longer be paid. It does not say that it has been.

@@ -10,7 +10,10 @@ A rebase puts a top-up ahead of a decline that is not final. The try would then 
 
 ## What is left
 
-The sequencer now says `outcome_unknown` of such a try, and not `declined` again. The first decline can still be overturned. To end that, a decline would have to wait for finality, or a batch be able to void a funded try.
+The sequencer gives no verdict on such a try, and never says `declined` again: real processes show that, and the simulation no longer dates a repeated refusal by the first.
+
+The first decline can still be overturned. Once a fallback has credited the top-up, the inbox takes no batch that runs the try ahead of it, and no batch can void a funded try.
+Only a decline that waits for its batch to be fixed would last, and a rider with no money would then stand at the gate for 80 s. That was not built.
 
 ## Tests
 

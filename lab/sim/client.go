@@ -97,6 +97,21 @@ func (c *baseClient) Block(ctx context.Context, height protocol.Height) (*protoc
 	})
 }
 
+func (c *baseClient) Queue(ctx context.Context, from, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
+	to = min(to, from+eventsPerPoll)
+	entries, err := read(ctx, c, to, func(n *baseNode) (entries []protocol.Entry, _ error) {
+		for height := from; height <= to; height++ {
+			block, err := n.inline.Block(height)
+			if err != nil {
+				return nil, fmt.Errorf("reading block %d: %w", height, err)
+			}
+			entries = append(entries, block.Entries()...)
+		}
+		return entries, nil
+	})
+	return entries, to, err
+}
+
 // SubscribeQueuePages polls as Subscribe does, for pages so small that they split blocks.
 func (c *baseClient) SubscribeQueuePages(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle func(client.QueuePage) error) error {
 	for {

@@ -190,6 +190,7 @@ func (w *world) checkQueue(f *frame, first int) {
 	queue := f.model.Queue
 	for i := first; i < len(queue); i++ {
 		request := &queue[i].Request
+		w.orders.minedAt[request.Signature] = w.now
 		for earlier := range i {
 			if queue[earlier].Request.Signature == request.Signature {
 				w.require(false, "P9: the %v of block %d is queued again in block %d", request.Kind, queue[earlier].Height, f.block.Height)

@@ -51,6 +51,7 @@ func (n *sequencerNode) begin() raft.Machine {
 	n.inline.Machine().UseStorage(ordering.Storage{Keep: n.store.Keep, Start: n.startJob})
 	n.spawn(func() { n.must(n.inline.WatchBase(context.Background())) })
 	n.spawn(func() { n.inline.WatchQueue(context.Background()) })
+	n.spawn(func() { n.inline.WatchForced(context.Background()) })
 	n.spawn(n.askBase)
 	n.spawn(func() { n.inline.WatchMandate(context.Background()) })
 	n.spawn(n.runBatcher)

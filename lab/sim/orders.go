@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -11,6 +12,9 @@ import (
 type orders struct {
 	paidBy   map[purchase][]protocol.Signature // on any fork
 	declines []decline
+	// whileQueued has the refusals that no batch records, of requests that the queue had by then.
+	whileQueued []decline
+	minedAt     map[protocol.Signature]time.Duration // when a block last queued each request
 }
 
 type purchase struct {
@@ -104,30 +108,44 @@ func (w *world) noteRefusal(request *protocol.Request, code protocol.Code) {
 	}
 }
 
+// newsTime is how long a replica may go on refusing a request without having heard of the block that queued it.
+const newsTime = 15 * time.Second
+
+// noteUnrecorded is noteRefusal for those that bind only their attempt.
+func (n *sequencerNode) noteUnrecorded(request *protocol.Request, code protocol.Code) {
+	plainDecline := !request.Nonce.IsTry() && (code == protocol.InsufficientFunds || code == protocol.BelowFee || code == protocol.UnknownAccount)
+	if !plainDecline && code != protocol.UnknownPayee && code != protocol.TooOld {
+		return
+	}
+	holds := func(f *frame) bool {
+		return slices.ContainsFunc(f.model.Queue, func(e protocol.Entry) bool { return e.Request.Signature == request.Signature })
+	}
+	if holds(n.fork.known[n.inline.Tip().Hash()]) || holds(n.fork.tip()) && n.now > n.orders.minedAt[request.Signature]+newsTime {
+		n.reach("queued request refused")
+		n.orders.whileQueued = append(n.orders.whileQueued, decline{request: request, code: code, height: n.fork.height()})
+	}
+}
+
 // checkDeclines requires that no fork charges a declined try, but for P7's exceptions. With those, only the queue or
-// a batch from before the decline may. Nothing excuses the charge of a request that was called expired.
+// a batch from before the decline may. Nothing excuses the charge of a request that was called expired, or refused while it was queued.
 func (w *world) checkDeclines() {
+	for _, d := range w.orders.whileQueued {
+		if effect := w.fork.effects[d.request.Signature]; effect.queuedAt > 0 {
+			w.require(false, "P12: %v was queued, was refused as %s in block %d, and is charged in block %d", d.request.ID(w.genesis.Chain), string(d.code), d.height, effect.height)
+		}
+	}
 	for _, d := range w.orders.declines {
 		effect, took := w.fork.effects[d.request.Signature]
 		if !took {
 			continue
 		}
 		forced := effect.queuedAt > 0
-		excused := forced && w.excepted(w.firstDeclined(d.request)) ||
+		excused := forced && w.excepted(d.height) ||
 			w.excepted(d.height) && w.readiness.sealedAt[effect.batch] < w.readiness.rebasedAt && w.readiness.sealedAt[effect.batch] <= d.height
 		if !excused || d.code == protocol.Expired {
 			w.require(false, "P12: %v was refused as %s in block %d, and is charged in block %d", d.request.ID(w.genesis.Chain), string(d.code), d.height, effect.height)
 		}
 	}
-}
-
-// firstDeclined returns the height of the decline that all later refusals of a try only repeat. If a
-// rebase has undone that one, no batch can post it, and nothing keeps the try out of the queue.
-func (w *world) firstDeclined(try *protocol.Request) protocol.Height {
-	first := slices.IndexFunc(w.orders.declines, func(d decline) bool {
-		return d.request.From == try.From && d.request.Nonce.Order() == try.Nonce.Order() && d.request.Nonce >= try.Nonce
-	})
-	return w.orders.declines[first].height
 }
 
 // showDeclined is whoever kept a refused ticket, and presents it again.

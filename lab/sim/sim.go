@@ -151,6 +151,7 @@ func (w *world) build() {
 		w.administrator.upgraded = true
 	}
 	w.plainShare = pick(w, 0, 0.1, 0.5)
+	w.orders.minedAt = map[protocol.Signature]time.Duration{}
 	w.orders.paidBy = map[purchase][]protocol.Signature{}
 	w.signed = map[protocol.Signature]*protocol.Request{}
 	w.fares.byRequest = map[*protocol.Request]*fare{}

@@ -39,7 +39,7 @@ var rare = []string{
 	"second gate stays shut", "gate stays shut for a forced payment", "gate stays shut for a dropped payment",
 	"order paid", "order paid by a later try", "bill", "try refused as insufficient_funds", "try refused as declined",
 	"try refused as expired", "try refused as unknown_account", "appointment mined", "appointment undone by a reorg", "restore declared",
-	"thief's batch mined",
+	"thief's batch mined", "queued request refused",
 }
 
 func TestSeeds(t *testing.T) {

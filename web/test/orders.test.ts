@@ -185,6 +185,21 @@ test("an order is not given up while a reorg can bring back the deposit that wou
   assert.equal(await confirmed(rider.key), 4_00n);
 });
 
+test("a try that only the queue can pay is followed by the next try of its order (N1101)", async () => {
+  const { services } = cluster.network;
+  const kept: Uint8Array[] = [];
+  const pay: typeof services.gateway.pay = async (tap, options) => {
+    kept[0] ??= tap.request!;
+    if (Buffer.compare(kept[0], tap.request!) !== 0) return services.gateway.pay(tap, options);
+    throw new KestrelError("outcome_unknown", "only the queue can pay this try; sign the next try of the same order");
+  };
+  const withholding = await Network.open({ ...services, gateway: { ...services.gateway, pay } });
+  const before = await confirmed(kiosk);
+  assert.equal((await new Wallet(withholding, named("ferry"), memoryStore()).pay(kiosk, 1n)).state, "confirmed");
+  await cash(cluster, kept);
+  assert.equal(await confirmed(kiosk), before + 1n);
+});
+
 test("with orders off, plain nonces stand for them, and keep their space once orders are on", async () => {
   const { services } = cluster.network;
   const [metro, store] = [named("metro"), memoryStore()];

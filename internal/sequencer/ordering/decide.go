@@ -13,7 +13,10 @@ type Verdict struct {
 	// the one that paid if its payment is final, and has this in its batch.
 	ConfirmIfPostedWith protocol.EncryptedAttempt
 	// UnlessFinal may come with protocol.Unavailable. It is the answer to a collect that a follower does not have as final.
+	// With protocol.OutcomeUnknown, protocol.Declined stands for protocol.ErrWithheld.
 	UnlessFinal protocol.Code
+	// UnlessForced comes with a refusal that no batch records, and so does not bind the queue.
+	UnlessForced Unbound
 
 	doubted    attempt // the admit, if it has a ConfirmIfPostedWith
 	formerKeys string  // under which it may have been posted

@@ -47,6 +47,8 @@ func ReorgSpan(params *protocol.Params) protocol.Height {
 type Progress struct {
 	Clock     protocol.Height
 	Processed protocol.QueueIndex
+	// QueueFinalThrough is the height up to which the entries have run in final batches.
+	QueueFinalThrough protocol.Height
 	// PostBy is the height by which the oldest batch that was never posted should have been, or 0.
 	PostBy protocol.Height
 	// HeldUntil is the height below which a reorg could change what a new tap rests on.
@@ -73,8 +75,9 @@ func (m *Machine) Progress(posted protocol.BatchRef) Progress {
 		Key:       m.key,
 		Orders:    m.ordersRun(),
 
-		DoubtsThrough:    m.losses.lastExpiry,
-		UnpostedDeclines: len(m.openFailed.tries),
+		QueueFinalThrough: m.queueFinalThrough(),
+		DoubtsThrough:     m.losses.lastExpiry,
+		UnpostedDeclines:  len(m.openFailed.tries),
 	}
 	unposted := m.after(posted)
 	if len(unposted) > 0 {

@@ -1,6 +1,10 @@
 package ordering
 
-import "github.com/kestrel-transit/kestrel/protocol"
+import (
+	"encoding/binary"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
 
 // The machine is not the only way for a request to run: the queue pays it too, and goes by the entry's own height.
 // So to execute nothing is one thing, and to tell the sender that she has not paid is another. This file decides the
@@ -24,21 +28,67 @@ func (m *Machine) keepLasting(p *Prepared, result any) any {
 
 // lasting returns what a sender may be told of a verdict on her tap.
 func (m *Machine) lasting(tap *Tap, id protocol.Hash, verdict Verdict) Verdict {
-	switch verdict.Failure {
-	case protocol.Expired, protocol.TooOld:
-		// These may be remembered from before the queue ran the same bytes.
-		if m.whyUsed(&tap.Request) == protocol.NonceUsed {
-			return m.answerUsed(tap, id)
-		}
-		if verdict.Failure == protocol.Expired && !m.isQueueFinalThrough(tap.Request.Expiry) {
-			return Verdict{Failure: protocol.OutcomeUnknown}
-		}
-	case protocol.Declined:
-		if m.isUnpaid(&tap.Request) { // a rebase has undone the decline, so only gates refuse it
-			return Verdict{Failure: protocol.OutcomeUnknown}
-		}
+	request := &tap.Request
+	switch failure := verdict.Failure; {
+	case failure == protocol.Declined && m.isUnpaid(request): // a rebase has undone the decline, so only gates refuse it
+		verdict = LeftToTheQueue(tap.Purpose)
+		verdict.UnlessFinal = protocol.Declined
+	case failure != protocol.Expired && !m.bindsOnlyTheAttempt(request, failure):
+	case m.isOutdated(request, id, failure):
+		return m.answerUsed(tap, id)
+	case failure != protocol.Expired:
+		verdict.UnlessForced = Unbound{Request: TagOf(id), Purpose: tap.Purpose}
+	case request.Expiry > m.queueFinalThrough(), m.isProvisional(m.dropped.Get(id)): // a reorg may mine its abandoned batch
+		return Verdict{Failure: protocol.OutcomeUnknown}
 	}
 	return verdict
+}
+
+// isOutdated reports whether a refusal is remembered from before the request's nonce was used, as by the queue.
+// A declined attempt keeps its answer if it is known that another attempt paid.
+func (m *Machine) isOutdated(request *protocol.Request, id protocol.Hash, failure protocol.Code) bool {
+	if m.whyUsed(request) != protocol.NonceUsed {
+		return false
+	}
+	entry, paid := m.executed.find(id)
+	if !paid || failure == protocol.Expired || failure == protocol.TooOld {
+		return true
+	}
+	i := countForcedBelow(m.forced, entry.position)
+	return i < len(m.forced) && m.forced[i].id == id
+}
+
+// LeftToTheQueue answers a tap that no gate will execute, and that the queue may pay. What the queue pays opens
+// no gate, so an admit's outcome is known. If it were called unknown, the rider would pass at the agency's risk.
+func LeftToTheQueue(purpose Purpose) Verdict {
+	if purpose == Admit {
+		return Verdict{Failure: protocol.Busy}
+	}
+	return Verdict{Failure: protocol.OutcomeUnknown}
+}
+
+// Unbound is a tap whose refusal must not be told while some fork's queue may pay its request. The zero value is none.
+type Unbound struct {
+	Request Tag
+	Purpose Purpose
+}
+
+// Tag is part of a request's ID, and is never 0. Two requests that share one can only have a refusal withheld.
+type Tag uint64
+
+// TagOf returns that of an ID.
+func TagOf(id protocol.Hash) Tag { return Tag(binary.BigEndian.Uint64(id[:]) | 1) }
+
+func (m *Machine) bindsOnlyTheAttempt(request *protocol.Request, failure protocol.Code) bool {
+	switch failure {
+	case protocol.UnknownPayee, protocol.TooOld:
+		return true
+	case protocol.InsufficientFunds, protocol.BelowFee, protocol.UnknownAccount:
+		return !m.isTry(request)
+	case protocol.NonceUsed:
+		return m.isUnpaid(request) // a rebase has dropped the rival
+	}
+	return false
 }
 
 // answerUsed answers a tap whose nonce is used, by its own request or another.
@@ -55,13 +105,15 @@ func (m *Machine) answerUsed(tap *Tap, id protocol.Hash) Verdict {
 	return Verdict{Failure: protocol.NonceUsed} // the gateway asks a follower by which
 }
 
-// isQueueFinalThrough reports whether every entry that any fork has or can get, up to a height, has run in a final batch.
+// queueFinalThrough returns the height up to which every entry that any fork has or can get has run in a final batch.
 // The clock is 64 blocks below the tip, so no reorg adds an entry below it. But a rebase runs again those that are not final.
-func (m *Machine) isQueueFinalThrough(height protocol.Height) bool {
+func (m *Machine) queueFinalThrough() protocol.Height {
 	final := m.openedAt
 	if len(m.unfinalized) > 0 {
 		final = m.unfinalized[0].start
 	}
-	now := m.queuePlace()
-	return height <= final.clock || height <= now.clock && now.processed == final.processed
+	if now := m.queuePlace(); now.processed == final.processed {
+		return now.clock
+	}
+	return final.clock
 }

@@ -79,7 +79,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		return s.write
 	}
 	s.open.effects = m.encodeEffects(m.EndOf(m.Head()), m.unsafeState.Position())
-	s.withheld = m.withheld.capture()
+	s.withheld = m.withheld.capture(m.level)
 	s.liveGaps = m.liveGaps.capture(m.level)
 	return s.write
 }
@@ -231,7 +231,7 @@ func (m *Machine) restore(r *namedReader) (rest named) {
 	}
 	m.attempts.unposted.storage = &m.storage
 	m.readBooks(r.Reader)
-	m.withheld.read(r.Reader)
+	m.withheld.read(r.Reader, m.level)
 	m.liveGaps.read(r.Reader, m.level)
 	return m.readNaming(r, head)
 }

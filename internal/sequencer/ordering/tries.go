@@ -24,6 +24,9 @@ const maxWithheld = 1 << 18
 // withheldDeclines has, for an order, how many of its first tries are declined though the chain may not say so.
 type withheldDeclines struct {
 	bounded.Map[sendersOrder, uint8]
+	// signedLater is an expiry that none of those declines can have reached, or 0 if that is not known.
+	// A try that lives so long was signed since, as by another device, and has been declined to nobody.
+	signedLater protocol.Height
 }
 
 type sendersOrder struct {
@@ -32,7 +35,7 @@ type sendersOrder struct {
 }
 
 func newWithheldDeclines() withheldDeclines {
-	return withheldDeclines{bounded.NewMap[sendersOrder, uint8](maxWithheld)}
+	return withheldDeclines{Map: bounded.NewMap[sendersOrder, uint8](maxWithheld)}
 }
 
 func (w *withheldDeclines) add(try *protocol.Request) {
@@ -42,12 +45,16 @@ func (w *withheldDeclines) add(try *protocol.Request) {
 }
 
 func (w *withheldDeclines) covers(try *protocol.Request) bool {
+	if w.signedLater > 0 && try.Expiry >= w.signedLater {
+		return false
+	}
 	return try.Nonce.Try() < int(w.Get(sendersOrder{try.From, try.Nonce.Order()}))
 }
 
 // capture returns a function that writes the book as it is now, from any goroutine.
-func (w *withheldDeclines) capture() func(*codec.Writer) {
+func (w *withheldDeclines) capture(at level.Level) func(*codec.Writer) {
 	limit := w.Limit()
+	signedLater := w.signedLater
 	writes := w.History()
 	return func(out *codec.Writer) {
 		out.Len(limit)
@@ -57,15 +64,21 @@ func (w *withheldDeclines) capture() func(*codec.Writer) {
 			out.Uint(uint64(each.Key.order))
 			out.Uint(uint64(each.Value))
 		}
+		if at > level.Orders {
+			out.Uint(uint64(signedLater))
+		}
 	}
 }
 
 // read fills a book that is empty.
-func (w *withheldDeclines) read(r *codec.Reader) {
+func (w *withheldDeclines) read(r *codec.Reader, at level.Level) {
 	w.Grow(int(r.Uint()))
 	for range r.Each {
 		of := sendersOrder{r.Key(), protocol.Order(r.Uint())}
 		w.Push(of, uint8(r.Uint()))
+	}
+	if at > level.Orders {
+		w.signedLater = r.Height()
 	}
 }
 
@@ -153,6 +166,9 @@ func (m *Machine) confirmAgain(try *protocol.Request, op *protocol.Op, id protoc
 func (m *Machine) failAgain(try *protocol.Request, op *protocol.Op, id protocol.Hash) {
 	_, receipt := m.unsafeState.Preview(try, 0)
 	if !receipt.UsedTry {
+		if m.level > level.Orders {
+			m.withheld.signedLater = max(m.highest+protocol.MaxTapLifetime, m.losses.lastExpiry) + 1
+		}
 		m.withheld.add(try)
 	}
 	if dropped := m.dropped.Get(id); dropped.failure != "" && m.isProvisional(dropped) {

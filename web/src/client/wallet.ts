@@ -7,7 +7,7 @@ import { type Activity, setbacks } from "./activity";
 import { fromHex, type Hash, type Key, max, min, randomU64 } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import type { Purchase, Told } from "./choose";
-import { classOf, codeOf, KestrelError } from "./errors";
+import { classOf, codeOf, isWithheld, KestrelError } from "./errors";
 import { isBeforeOpening } from "./fate";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
@@ -323,6 +323,10 @@ export class Wallet {
         answer = await this.#deliver(item);
         break;
       } catch (error) {
+        if (isWithheld(error)) {
+          answer = { state: "declined", failure: "declined" };
+          break;
+        }
         if (classOf(error) === "unknown") answer = { state: "sending" };
         if (classOf(error) !== "refused") continue;
         answer = { state: "declined", failure: codeOf(error) };
