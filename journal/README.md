@@ -212,6 +212,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [312](decisions/312-the-rush-hour-with-cores-to-spare.md) | What is left in the rush hour's tail, once it has cores to spare? |
 | [335](decisions/335-when-has-a-rider-passed.md) | When has a rider passed a gate whose barrier is a page? |
 | [336](decisions/336-when-is-no-verdict-an-outage.md) | When is the lack of a verdict an outage? |
+| [337](decisions/337-how-a-gateway-notices-a-restore.md) | How does a gateway notice that the sequencer has gone back? |
+| [338](decisions/338-a-final-payment-with-no-follower.md) | Who confirms a final payment while no follower answers? |
 | [340](decisions/340-how-an-office-knows-that-it-was-restored.md) | How does an office know that it was restored? |
 | [280](decisions/280-how-near-the-edge-is-to-its-floor.md) | Can a tap cost the gateways and the generator half as much? |
 | [284](decisions/284-a-whole-batch-at-once.md) | How does a node verify a whole batch more cheaply? |

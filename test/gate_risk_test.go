@@ -21,7 +21,8 @@ func TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo(t *testing.T) {
 	a := newWorld(t, devnet.Config{}).localAgency()
 	g := a.startGate(t.TempDir())
 	used := a.fare(a.alice)
-	_, err := a.gate.Admit(a.ctx, used.ticket(), client.NewAttempt())
+	attempt := client.NewAttempt()
+	_, err := a.gate.Admit(a.ctx, used.ticket(), attempt)
 	a.must(err)
 	a.final(used)
 	unused := a.fare(a.alice)
@@ -41,6 +42,8 @@ func TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo(t *testing.T) {
 	hasty.want(a.fare(a.bob), false, "")
 	hasty.want(used, false, protocol.OutcomeUnknown)
 	hasty.want(a.fare(a.bob), false, "")
+	_, err = a.gate.Admit(a.ctx, used.ticket(), attempt) // S7
+	a.must(err)
 	a.do("resume", deploy.Follower)
 }
 

@@ -6,12 +6,12 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -24,18 +24,30 @@ func TestThirtyBalancesCanBeAskedForInJSON(t *testing.T) {
 	w.curl(w.net.File().Gateways[0], "/kestrel.v1.GatewayService/GetConfirmedBalances", body, http.StatusOK, `"balances"`)
 }
 
+// S7.
 func TestAFinalPaymentIsConfirmedAgainWithNoFollower(t *testing.T) {
-	knownbug.Open(t, "S7")
 	w := newWorld(t, devnet.Config{})
-	fare := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 1))
-	w.final(fare)
+	forced := w.sign(protocol.KindPay, w.carol, w.bob, 1)
+	w.post(forced.bytes)
+	fares := []signed{forced}
+	for w.tip().Inbox.Processed == 0 { // so that some share its block
+		fares = append(fares, w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 1)))
+		time.Sleep(10 * time.Millisecond)
+	}
+	last := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 1))
+	fares = append(slices.Delete(fares, min(2, len(fares)), max(min(2, len(fares)), len(fares)-20)), last)
+	receipts := w.final(fares...)
 	w.until("the sequencer to forget it", func() bool {
-		_, err := w.gate.Confirmation(w.ctx, fare.id)
+		_, err := w.gate.Confirmation(w.ctx, last.id)
 		return protocol.CodeOf(err) == protocol.NotFound
 	})
 	w.do("kill", deploy.Follower)
-	ctx, cancel := context.WithTimeout(w.ctx, 20*time.Second)
-	defer cancel()
-	_, err := w.gate.Tap(ctx, fare.bytes)
-	w.must(err)
+	for i, fare := range fares {
+		ctx, cancel := context.WithTimeout(w.ctx, 20*time.Second)
+		position, err := w.gate.Tap(ctx, fare.bytes)
+		cancel()
+		if err != nil || uint64(position) != receipts[i].GetPosition() {
+			t.Fatalf("the payment at position %d gets %d, %v", receipts[i].GetPosition(), position, err)
+		}
+	}
 }

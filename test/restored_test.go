@@ -2,14 +2,18 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -120,4 +124,32 @@ func TestAFareOpensNoSecondGateAfterARestore(t *testing.T) {
 			w.wantCode("an unused ticket from before", err, test.want)
 		})
 	}
+}
+
+// B10.
+func TestAGatewayThatStayedUpPassesOnNothingAfterAnUndeclaredRestore(t *testing.T) {
+	w := newWorld(t, devnet.Config{Genesis: patientGenesis()})
+	w.gate = client.NewGate(w.net.File().Gateways[:1]) // another may not hear of the fare before the replicas die
+	defer w.gate.Close()
+	fare := w.openedAndUnposted(w.copyReplicas)
+	for _, name := range allReplicas {
+		w.putBack(name, ".copy")
+		w.must(disk.MarkOriginal(w.disk(name)))
+	}
+	w.do("start", deploy.Sequencer)
+	gateway := kestrelv1.NewGatewayServiceClient(http.DefaultClient, rpc.URL(w.net.File().Gateways[0]))
+	second := &kestrelv1.PayRequest{Request: fare.ticket(), Attempt: uint64(client.NewAttempt()), Purpose: kestrelv1.Purpose_PURPOSE_ADMIT}
+	hears := func(words string) func() bool {
+		return func() bool {
+			_, err := gateway.Pay(w.ctx, second)
+			if err == nil {
+				t.Fatal("P11: the fare has opened a second gate")
+			}
+			return strings.Contains(err.Error(), words)
+		}
+	}
+	w.until("the gateway to name the remedy", hears("kestrel members restored"))
+	w.shell().run("members restored")
+	w.until("the sequencer's doubt", hears(string(protocol.OutcomeUnknown)))
+	w.tap(w.sign(protocol.KindPay, w.bob, w.carol, 1))
 }

@@ -27,7 +27,8 @@ type Payment struct {
 	Amount   protocol.Amount // what moved
 	Order    *protocol.Order // nil for an exit, and for a plain nonce unless it is Proved
 	Position protocol.Position
-	Height   protocol.Height // of its batch
+	Height   protocol.Height           // of its batch
+	Attempt  protocol.EncryptedAttempt // that admitted it, or 0
 	Final    bool
 	Proved   bool               // a base node has executed it. If not, all this is a follower's word
 	Receipt  *kestrelv1.Receipt // as a follower gave it; nil if only a base node showed it

@@ -27,6 +27,7 @@ func reported(r *kestrelv1.Receipt) Payment {
 		Position: protocol.Position(r.GetPosition()),
 		Height:   protocol.Height(r.GetBatchHeight()),
 		Final:    r.Stage == kestrelv1.Stage_STAGE_FINAL || r.Stage == kestrelv1.Stage_STAGE_CLAIMED,
+		Attempt:  protocol.EncryptedAttempt(r.GetEncryptedAttempt()),
 		Receipt:  r,
 	}
 	p.ID, _ = protocol.ParseHash(r.Id)

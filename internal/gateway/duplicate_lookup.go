@@ -24,6 +24,9 @@ const (
 	// longestTurn is how long one call keeps the next waiting. A follower that is behind refuses
 	// a whole call for one request that is not final. With lookupTimeout it bounds the calls in progress.
 	longestTurn = 100 * time.Millisecond
+	// Followers have searchDelay before the blocks are searched too. The search is then asked once in each searchPoll.
+	searchDelay = 150 * time.Millisecond
+	searchPoll  = 25 * time.Millisecond
 )
 
 // errForgotten is not "try again": the request may well have taken effect.
@@ -46,6 +49,7 @@ func outOfDate(code protocol.Code) error {
 type duplicateLookup struct {
 	chain     protocol.Hash
 	followers *client.Follower
+	search    *blockSearch // for what they cannot tell
 	suspects  *lookupQueue
 	// unjudged has calls of its own, or new collects would have a follower that has lost the base chain refuse resends too.
 	unjudged *lookupQueue
@@ -61,8 +65,9 @@ type lookupQueue struct {
 	due chan struct{}
 }
 
-func newDuplicateLookup(env *node.Env, chain protocol.Hash, followers []string) *duplicateLookup {
+func newDuplicateLookup(env *node.Env, chain protocol.Hash, followers []string, blocks finalBlocks) *duplicateLookup {
 	return &duplicateLookup{
+		search:    newBlockSearch(blocks),
 		chain:     chain,
 		followers: client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")),
 		suspects:  &lookupQueue{due: make(chan struct{}, 1)},
@@ -78,7 +83,7 @@ func (l *duplicateLookup) enqueue(t *tap, forgottenBelow protocol.Position) {
 	t.lookedUp = true
 	t.forgottenBelow = forgottenBelow
 	queue := l.suspects
-	if t.unlessFinal != "" && t.unlessFinal != protocol.OutcomeUnknown {
+	if t.isUnjudged() {
 		queue = l.unjudged
 	}
 	if !queue.put(t) {
@@ -104,6 +109,7 @@ func (l *duplicateLookup) run(ctx context.Context) error {
 	var queues sync.WaitGroup
 	queues.Go(func() { l.serve(ctx, l.suspects, lookupTimeout) })
 	queues.Go(func() { l.serve(ctx, l.unjudged, unjudgedTimeout) })
+	queues.Go(func() { l.search.run(ctx) })
 	queues.Wait()
 	return nil
 }
@@ -136,18 +142,55 @@ func (l *duplicateLookup) settle(ctx context.Context, suspects []*tap) {
 	for i, t := range suspects {
 		requests[i] = fate.Request{ID: t.Request.ID(l.chain), Signed: &t.Request, Below: t.forgottenBelow}
 	}
-	for i, answer := range l.lookUp(ctx, requests...) {
-		t := suspects[i]
-		answer.Switch(
-			func(paid fate.Paid) { t.reply(verdictOnPaid(t, paid.Payment)) },
-			func(fate.Unpaid) { t.reply(0, verdictOnUnpaid(t)) },
-			func(error) { t.reply(0, noVerdictOn(t)) },
+	// confirmFound answers a tap that the search has found, and takes it from the suspects. Most that are unjudged are new, and not worth a search.
+	confirmFound := func(i int) {
+		if t := suspects[i]; t != nil && !t.isUnjudged() {
+			if paid := l.search.ask(requests[i]); paid != nil {
+				suspects[i] = nil
+				t.reply(verdictOnPaid(t, *paid))
+			}
+		}
+	}
+	heard := make(chan []fate.Answer)
+	go func() { heard <- l.lookUp(ctx, requests...) }()
+	var answers []fate.Answer
+	for wait := searchDelay; answers == nil; wait = searchPoll {
+		select {
+		case answers = <-heard:
+		case <-time.After(wait):
+			for i := range suspects {
+				confirmFound(i)
+			}
+		}
+	}
+	for i, t := range suspects {
+		if t == nil {
+			continue
+		}
+		answers[i].Switch(
+			func(paid fate.Paid) {
+				l.search.forget(requests[i].ID)
+				t.reply(verdictOnPaid(t, paid.Payment))
+			},
+			func(fate.Unpaid) {
+				l.search.forget(requests[i].ID)
+				t.reply(0, verdictOnUnpaid(t))
+			},
+			func(error) {
+				if confirmFound(i); suspects[i] != nil {
+					t.reply(0, noVerdictOn(t))
+				}
+			},
 		)
 	}
 }
 
+func (t *tap) isUnjudged() bool {
+	return t.unlessFinal != "" && t.unlessFinal != protocol.OutcomeUnknown
+}
+
 func verdictOnPaid(t *tap, paid fate.Payment) (protocol.Position, error) {
-	posted := paid.Receipt.GetEncryptedAttempt()
+	posted := uint64(paid.Attempt)
 	isOwn := posted == uint64(t.confirmIfPostedWith) || slices.Contains(t.orPostedWith.GetAttempts(), posted)
 	switch {
 	case t.tooEarly && paid.Position >= t.forgottenBelow:

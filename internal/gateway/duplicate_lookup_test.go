@@ -60,7 +60,7 @@ func silent(ctx context.Context, _ []string) error {
 func startDuplicateLookup(t *testing.T, followers, newcomers []string) *duplicateLookup {
 	env := node.NewEnv("", slog.New(slog.DiscardHandler))
 	env.AddedNodes = func(string) []string { return newcomers }
-	a := newDuplicateLookup(env, protocol.Hash{}, followers)
+	a := newDuplicateLookup(env, protocol.Hash{}, followers, stubBlocks{})
 	go a.run(t.Context())
 	return a
 }

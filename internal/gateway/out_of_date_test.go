@@ -79,7 +79,7 @@ func TestCollectsThatMayBeUnpaidDoNotSpoilTheLookupOfAResend(t *testing.T) {
 		}
 		return nil
 	})
-	lookup := newDuplicateLookup(node.NewEnv("", slog.New(slog.DiscardHandler)), protocol.Hash{}, []string{follower})
+	lookup := newDuplicateLookup(node.NewEnv("", slog.New(slog.DiscardHandler)), protocol.Hash{}, []string{follower}, stubBlocks{})
 	doubted := &tap{unlessFinal: protocol.Unavailable, reply: func(protocol.Position, error) {}}
 	doubted.Request = unpaid
 	lookup.enqueue(doubted, finalAt+1)

@@ -29,7 +29,7 @@ func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.
 func (g *gateway) GetTerms(context.Context, *kestrelv1.GetTermsRequest) (*kestrelv1.GetTermsResponse, error) {
 	leader, height := g.uplink.current()
 	if leader == nil {
-		return nil, errNoSequencer
+		return nil, g.uplink.whyNoLeader()
 	}
 	return &kestrelv1.GetTermsResponse{
 		Chain:  g.chain.String(),
@@ -76,7 +76,7 @@ func (g *gateway) GetConfirmation(ctx context.Context, r *kestrelv1.GetConfirmat
 func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
 	leader, _ := g.uplink.current()
 	if leader == nil {
-		return nil, errNoSequencer
+		return nil, g.uplink.whyNoLeader()
 	}
 	return leader.query(ctx, node.Caller(ctx).Source(), query)
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -348,7 +349,7 @@ func (s *sequencer) openReplica() (*raft.Node, error) {
 
 func (s *sequencer) newServer() *node.Server {
 	server := node.NewServer(s.env, s.describe)
-	service := &service{sequencer: s, order: coalesce(s.order)}
+	service := &service{runID: rand.Uint64(), sequencer: s, order: coalesce(s.order)}
 	if s.FaultHooks != nil {
 		service.order = s.FaultHooks.WrapOrder(service.order)
 		s.base = s.FaultHooks.WrapBase(s.base)

@@ -33,6 +33,7 @@ type service struct {
 	*sequencer
 	order    Order
 	gateways atomic.Int64 // connected now
+	runID    uint64
 }
 
 // serveGateway serves a gateway's framed connection until either side ends it.
@@ -61,10 +62,17 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
 	var response kestrelv1.OrderResponse
+	place := &kestrelv1.LogPlace{Run: s.runID}
 	for {
 		leadershipChanged := s.replica.Changed()
 		_, caughtUpChanged := s.caughtUpTerm.get()
 		response.Term, response.Accepting = s.accepting()
+		response.Log = nil
+		if status := s.group.Status(); response.Accepting && status.Leading && status.Term == response.Term {
+			place.TermStart = status.TermStart
+			place.Committed = status.Committed
+			response.Log = place
+		}
 		response.Height = uint64(s.height())
 		progress, _ := s.progress.get()
 		response.Orders = progress.Orders

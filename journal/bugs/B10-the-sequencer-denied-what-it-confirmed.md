@@ -70,7 +70,7 @@ Or it could store each verdict with the base nodes before it answers, and then n
 The copies must lack no batch that a block has held. So they are of the last block or two, or of a time when nothing could be posted, or they are empty on a chain that has never had a batch.
 `kestrel members restored` now supplies the one fact in which the two histories differ. Over 1,024 orders of a reorg while the sequencer is down can hide one too.
 
-Some histories of this kind do leave a sign, and for those a fix is possible and was not built. Neither sign would close the pair above.
+Some histories of this kind do leave a sign, and for those a fix is possible, and was not built at first. Neither sign would close the pair above.
 
 - A gateway that stayed up may remember a later answer. But another may send the fare first, and its word cannot be checked, so the thief of its key could void every fare that has been signed, at will.
 - The lost batch may wait in a mempool. That takes a restore within one block, or a stopped chain, and the next block shows the loss. Base nodes have no call that lists what waits.
@@ -119,4 +119,5 @@ These could never pass, and now declare the restore and demand the same answers:
 
 ## Still open
 
-`TestAnUndeclaredRestoreOpensNoSecondGate`, marked, shows a restore that nobody declares. A gateway that stayed up could notice one; that has not been tried.
+`TestAnUndeclaredRestoreOpensNoSecondGate`, marked, shows a restore that nobody declares. A gateway that stayed up now notices one, and withholds the sequencer's answers ([337](../decisions/337-how-a-gateway-notices-a-restore.md)):
+`TestAGatewayFollowsNoLeaderThatHasGoneBack`, and with real processes `TestAGatewayThatStayedUpPassesOnNothingAfterAnUndeclaredRestore`. One that has restarted is back in the pair of histories above.

@@ -8,10 +8,10 @@ An internal review collected a final payment with every follower down, and got `
 
 The sequencer forgets what is final, and the gateway asks only followers.
 
-## What is left
+## Fix
 
-No fix has been tried. Base nodes have the receipt, by a position that the gateway does not know.
+The gateway searches the base chain's blocks ([338](../decisions/338-a-final-payment-with-no-follower.md), which has the cost). They hold the attempt too, so the admit that paid is confirmed, and no other.
 
 ## Tests
 
-`TestAFinalPaymentIsConfirmedAgainWithNoFollower`, marked.
+`TestAFinalPaymentIsConfirmedAgainWithNoFollower`, the end of `TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo`, and `TestAHopelessSearchHoldsUpNoOther`.

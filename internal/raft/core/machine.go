@@ -12,6 +12,8 @@ const maxPostponement = 3
 
 // machine tracks the state machine and its snapshots.
 type machine struct {
+	termStart uint64 // as in Status
+
 	applied       wire.Position
 	handedOut     []*raftpb.Message // each tells Raft that a run of entries has been applied
 	lastHandedOut wire.Position
@@ -97,6 +99,9 @@ func (c *Core) spareLog() {
 // Applied reports that the state machine has reached a task's entry or snapshot.
 func (c *Core) Applied(position wire.Position) {
 	m := &c.machine
+	if position.Term != m.applied.Term {
+		m.termStart = position.Index
+	}
 	m.applied = position
 	if len(m.handedOut) > 0 {
 		response := m.handedOut[0]

@@ -181,7 +181,8 @@ type OrderResponse struct {
 	// How long this connection has been open, by the replica's clock. 0 at the released level.
 	ClockMs int64 `protobuf:"varint,8,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The last expiry of the requests that it doubts, since it has lost records. 0 if it never has.
-	DoubtsThrough uint64 `protobuf:"varint,9,opt,name=doubts_through,json=doubtsThrough,proto3" json:"doubts_through,omitempty"`
+	DoubtsThrough uint64    `protobuf:"varint,9,opt,name=doubts_through,json=doubtsThrough,proto3" json:"doubts_through,omitempty"`
+	Log           *LogPlace `protobuf:"bytes,10,opt,name=log,proto3" json:"log,omitempty"` // if it is accepting
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +280,74 @@ func (x *OrderResponse) GetDoubtsThrough() uint64 {
 	return 0
 }
 
+func (x *OrderResponse) GetLog() *LogPlace {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+// LogPlace is how far a leader has taken the replicated log in its term.
+type LogPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TermStart     uint64                 `protobuf:"varint,1,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"` // an entry of its own, so all that earlier leaders committed is below it
+	Committed     uint64                 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"` // drawn at each start of the replica
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPlace) Reset() {
+	*x = LogPlace{}
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPlace) ProtoMessage() {}
+
+func (x *LogPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPlace.ProtoReflect.Descriptor instead.
+func (*LogPlace) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LogPlace) GetTermStart() uint64 {
+	if x != nil {
+		return x.TermStart
+	}
+	return 0
+}
+
+func (x *LogPlace) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *LogPlace) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 type Verdicts struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Group     uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -303,7 +372,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[4]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +384,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[4]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +397,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{4}
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Verdicts) GetGroup() uint64 {
@@ -396,7 +465,7 @@ type EncryptedAttempts struct {
 
 func (x *EncryptedAttempts) Reset() {
 	*x = EncryptedAttempts{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[5]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +477,7 @@ func (x *EncryptedAttempts) String() string {
 func (*EncryptedAttempts) ProtoMessage() {}
 
 func (x *EncryptedAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[5]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +490,7 @@ func (x *EncryptedAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncryptedAttempts.ProtoReflect.Descriptor instead.
 func (*EncryptedAttempts) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EncryptedAttempts) GetAttempts() []uint64 {
@@ -446,7 +515,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[6]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +527,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[6]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +540,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QueryRequest) GetQuestion() isQueryRequest_Question {
@@ -557,7 +626,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[7]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +638,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[7]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +651,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QueryResponse) GetAccount() *GetConfirmedAccountResponse {
@@ -625,7 +694,7 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\fOrderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\fR\brequests\x12!\n" +
-	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\x9d\x02\n" +
+	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\xc5\x02\n" +
 	"\rOrderResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.kestrel.v1.VerdictsR\bverdicts\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -636,7 +705,14 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\arest_us\x18\x06 \x01(\x04R\x06restUs\x12\x16\n" +
 	"\x06orders\x18\a \x01(\bR\x06orders\x12\x19\n" +
 	"\bclock_ms\x18\b \x01(\x03R\aclockMs\x12%\n" +
-	"\x0edoubts_through\x18\t \x01(\x04R\rdoubtsThrough\"\xe2\x05\n" +
+	"\x0edoubts_through\x18\t \x01(\x04R\rdoubtsThrough\x12&\n" +
+	"\x03log\x18\n" +
+	" \x01(\v2\x14.kestrel.v1.LogPlaceR\x03log\"Y\n" +
+	"\bLogPlace\x12\x1d\n" +
+	"\n" +
+	"term_start\x18\x01 \x01(\x04R\ttermStart\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\"\xe2\x05\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1c\n" +
@@ -689,53 +765,55 @@ func file_kestrel_v1_sequencer_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_sequencer_proto_rawDescData
 }
 
-var file_kestrel_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_kestrel_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_kestrel_v1_sequencer_proto_goTypes = []any{
 	(*RestoredRequest)(nil),              // 0: kestrel.v1.RestoredRequest
 	(*RestoredResponse)(nil),             // 1: kestrel.v1.RestoredResponse
 	(*OrderRequest)(nil),                 // 2: kestrel.v1.OrderRequest
 	(*OrderResponse)(nil),                // 3: kestrel.v1.OrderResponse
-	(*Verdicts)(nil),                     // 4: kestrel.v1.Verdicts
-	(*EncryptedAttempts)(nil),            // 5: kestrel.v1.EncryptedAttempts
-	(*QueryRequest)(nil),                 // 6: kestrel.v1.QueryRequest
-	(*QueryResponse)(nil),                // 7: kestrel.v1.QueryResponse
-	nil,                                  // 8: kestrel.v1.Verdicts.FailuresEntry
-	nil,                                  // 9: kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
-	nil,                                  // 10: kestrel.v1.Verdicts.UnlessFinalEntry
-	nil,                                  // 11: kestrel.v1.Verdicts.OrPostedWithEntry
-	(*GetConfirmedAccountRequest)(nil),   // 12: kestrel.v1.GetConfirmedAccountRequest
-	(*GetConfirmationRequest)(nil),       // 13: kestrel.v1.GetConfirmationRequest
-	(*GetConfirmedBalancesRequest)(nil),  // 14: kestrel.v1.GetConfirmedBalancesRequest
-	(*WatchBillRequest)(nil),             // 15: kestrel.v1.WatchBillRequest
-	(*GetConfirmedAccountResponse)(nil),  // 16: kestrel.v1.GetConfirmedAccountResponse
-	(*GetConfirmationResponse)(nil),      // 17: kestrel.v1.GetConfirmationResponse
-	(*GetConfirmedBalancesResponse)(nil), // 18: kestrel.v1.GetConfirmedBalancesResponse
-	(*WatchBillResponse)(nil),            // 19: kestrel.v1.WatchBillResponse
+	(*LogPlace)(nil),                     // 4: kestrel.v1.LogPlace
+	(*Verdicts)(nil),                     // 5: kestrel.v1.Verdicts
+	(*EncryptedAttempts)(nil),            // 6: kestrel.v1.EncryptedAttempts
+	(*QueryRequest)(nil),                 // 7: kestrel.v1.QueryRequest
+	(*QueryResponse)(nil),                // 8: kestrel.v1.QueryResponse
+	nil,                                  // 9: kestrel.v1.Verdicts.FailuresEntry
+	nil,                                  // 10: kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
+	nil,                                  // 11: kestrel.v1.Verdicts.UnlessFinalEntry
+	nil,                                  // 12: kestrel.v1.Verdicts.OrPostedWithEntry
+	(*GetConfirmedAccountRequest)(nil),   // 13: kestrel.v1.GetConfirmedAccountRequest
+	(*GetConfirmationRequest)(nil),       // 14: kestrel.v1.GetConfirmationRequest
+	(*GetConfirmedBalancesRequest)(nil),  // 15: kestrel.v1.GetConfirmedBalancesRequest
+	(*WatchBillRequest)(nil),             // 16: kestrel.v1.WatchBillRequest
+	(*GetConfirmedAccountResponse)(nil),  // 17: kestrel.v1.GetConfirmedAccountResponse
+	(*GetConfirmationResponse)(nil),      // 18: kestrel.v1.GetConfirmationResponse
+	(*GetConfirmedBalancesResponse)(nil), // 19: kestrel.v1.GetConfirmedBalancesResponse
+	(*WatchBillResponse)(nil),            // 20: kestrel.v1.WatchBillResponse
 }
 var file_kestrel_v1_sequencer_proto_depIdxs = []int32{
-	4,  // 0: kestrel.v1.OrderResponse.verdicts:type_name -> kestrel.v1.Verdicts
-	8,  // 1: kestrel.v1.Verdicts.failures:type_name -> kestrel.v1.Verdicts.FailuresEntry
-	9,  // 2: kestrel.v1.Verdicts.confirm_if_posted_with:type_name -> kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
-	10, // 3: kestrel.v1.Verdicts.unless_final:type_name -> kestrel.v1.Verdicts.UnlessFinalEntry
-	11, // 4: kestrel.v1.Verdicts.or_posted_with:type_name -> kestrel.v1.Verdicts.OrPostedWithEntry
-	12, // 5: kestrel.v1.QueryRequest.account:type_name -> kestrel.v1.GetConfirmedAccountRequest
-	13, // 6: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
-	14, // 7: kestrel.v1.QueryRequest.balances:type_name -> kestrel.v1.GetConfirmedBalancesRequest
-	15, // 8: kestrel.v1.QueryRequest.bill:type_name -> kestrel.v1.WatchBillRequest
-	16, // 9: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
-	17, // 10: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
-	18, // 11: kestrel.v1.QueryResponse.balances:type_name -> kestrel.v1.GetConfirmedBalancesResponse
-	19, // 12: kestrel.v1.QueryResponse.bill:type_name -> kestrel.v1.WatchBillResponse
-	5,  // 13: kestrel.v1.Verdicts.OrPostedWithEntry.value:type_name -> kestrel.v1.EncryptedAttempts
-	6,  // 14: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
-	0,  // 15: kestrel.v1.RestoreService.Restored:input_type -> kestrel.v1.RestoredRequest
-	7,  // 16: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
-	1,  // 17: kestrel.v1.RestoreService.Restored:output_type -> kestrel.v1.RestoredResponse
-	16, // [16:18] is the sub-list for method output_type
-	14, // [14:16] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 0: kestrel.v1.OrderResponse.verdicts:type_name -> kestrel.v1.Verdicts
+	4,  // 1: kestrel.v1.OrderResponse.log:type_name -> kestrel.v1.LogPlace
+	9,  // 2: kestrel.v1.Verdicts.failures:type_name -> kestrel.v1.Verdicts.FailuresEntry
+	10, // 3: kestrel.v1.Verdicts.confirm_if_posted_with:type_name -> kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
+	11, // 4: kestrel.v1.Verdicts.unless_final:type_name -> kestrel.v1.Verdicts.UnlessFinalEntry
+	12, // 5: kestrel.v1.Verdicts.or_posted_with:type_name -> kestrel.v1.Verdicts.OrPostedWithEntry
+	13, // 6: kestrel.v1.QueryRequest.account:type_name -> kestrel.v1.GetConfirmedAccountRequest
+	14, // 7: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
+	15, // 8: kestrel.v1.QueryRequest.balances:type_name -> kestrel.v1.GetConfirmedBalancesRequest
+	16, // 9: kestrel.v1.QueryRequest.bill:type_name -> kestrel.v1.WatchBillRequest
+	17, // 10: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
+	18, // 11: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
+	19, // 12: kestrel.v1.QueryResponse.balances:type_name -> kestrel.v1.GetConfirmedBalancesResponse
+	20, // 13: kestrel.v1.QueryResponse.bill:type_name -> kestrel.v1.WatchBillResponse
+	6,  // 14: kestrel.v1.Verdicts.OrPostedWithEntry.value:type_name -> kestrel.v1.EncryptedAttempts
+	7,  // 15: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
+	0,  // 16: kestrel.v1.RestoreService.Restored:input_type -> kestrel.v1.RestoredRequest
+	8,  // 17: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
+	1,  // 18: kestrel.v1.RestoreService.Restored:output_type -> kestrel.v1.RestoredResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_sequencer_proto_init() }
@@ -744,7 +822,7 @@ func file_kestrel_v1_sequencer_proto_init() {
 		return
 	}
 	file_kestrel_v1_gateway_proto_init()
-	file_kestrel_v1_sequencer_proto_msgTypes[6].OneofWrappers = []any{
+	file_kestrel_v1_sequencer_proto_msgTypes[7].OneofWrappers = []any{
 		(*QueryRequest_Account)(nil),
 		(*QueryRequest_Confirmation)(nil),
 		(*QueryRequest_Balances)(nil),
@@ -756,7 +834,7 @@ func file_kestrel_v1_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_sequencer_proto_rawDesc), len(file_kestrel_v1_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

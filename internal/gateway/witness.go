@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+var errWentBack = protocol.Unavailable.With("the sequencer has forgotten what it told this gateway: if its disks were restored, run `kestrel members restored`; if the right ones are back, restart the gateway")
+
+// witness notices a sequencer whose disks have gone back, and which does not know that. It would admit a fare that
+// has opened a gate. The gateway only withholds its answers, so nobody need believe the gateway (journal/decisions/337).
+//
+// In one history, a term has one leader, and a leader's own entries follow all that was committed before its term.
+type witness struct {
+	// The furthest that a leader has been heard to get. The term is 0 until one has.
+	term, committed, run  uint64
+	height, doubtsThrough protocol.Height
+
+	wentBack bool // it lasts, since the restored log soon grows as long as the lost one
+}
+
+// believes takes in the message of a replica that is accepting, and reports whether its answers may be passed on.
+func (w *witness) believes(said *kestrelv1.OrderResponse) bool {
+	place := said.GetLog()
+	height := protocol.Height(said.GetHeight())
+	doubtsThrough := protocol.Height(said.GetDoubtsThrough())
+	follows := said.GetTerm() > w.term && place.GetTermStart() > w.committed || said.GetTerm() == w.term && place.GetRun() == w.run
+	knowsOfLoss := doubtsThrough > w.doubtsThrough || doubtsThrough >= w.height+protocol.MaxTapLifetime
+	switch {
+	case place == nil: // an older release
+		return !w.wentBack
+	case knowsOfLoss, follows && !w.wentBack:
+		*w = witness{term: said.GetTerm(), committed: place.GetCommitted(), run: place.GetRun(), height: height, doubtsThrough: doubtsThrough}
+		return true
+	case said.GetTerm() >= w.term: // an earlier one may only have been paused
+		w.wentBack = true
+	}
+	return false
+}
+
+// whyNoLeader is the answer to whatever needs a leader, while there is none.
+func (u *uplink) whyNoLeader() error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.witness.wentBack {
+		return errWentBack
+	}
+	return errNoSequencer
+}

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"testing"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// B10.
+func TestAGatewayFollowsNoLeaderThatHasGoneBack(t *testing.T) {
+	const height, loss = 100, 100 + uint64(protocol.MaxTapLifetime)
+	type leader struct {
+		term, start, run, doubtsThrough uint64
+		followed                        bool
+	}
+	for name, later := range map[string][]leader{
+		"a failover":                 {{term: 6, start: 21, run: 2, followed: true}},
+		"a paused leader wakes":      {{term: 4, start: 3, run: 2}, {term: 6, start: 21, run: 3, followed: true}},
+		"one entry is lost":          {{term: 6, start: 20, run: 2}},
+		"the same term again":        {{term: 5, start: 10, run: 2}},
+		"a failover after a restore": {{term: 6, start: 15, run: 2}, {term: 7, start: 90, run: 3}},
+		"a declared restore":         {{term: 6, start: 2, run: 2, doubtsThrough: loss, followed: true}},
+		"one that is declared late":  {{term: 6, start: 2, run: 2}, {term: 6, start: 2, run: 2, doubtsThrough: loss, followed: true}},
+	} {
+		only := new(link)
+		u := &uplink{links: []*link{only}}
+		for i, l := range append([]leader{{term: 5, start: 10, run: 1, followed: true}}, later...) {
+			place := &kestrelv1.LogPlace{TermStart: l.start, Committed: l.start + 10, Run: l.run}
+			u.heard(only, &kestrelv1.OrderResponse{Term: l.term, Accepting: true, Height: height, DoubtsThrough: l.doubtsThrough, Log: place})
+			if followed := u.leader != nil; followed != l.followed {
+				t.Errorf("%s: leader %d is followed: %v", name, i, followed)
+			}
+		}
+	}
+}
