@@ -12,7 +12,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const passTimeout = 5 * time.Second
+const (
+	passTimeout = 5 * time.Second
+	// rideTrail is how far a guess of the height stays behind the clock: half of what a gate with no verdict allows (journal/decisions/176).
+	rideTrail = (protocol.DefaultLifetime - gate.MinLife) / 2
+)
 
 func (a *app) rideCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -33,7 +37,10 @@ func (a *app) rideCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		pass, err := fetchPass(ctx, agency, signer.Key())
+		asking, stopAsking := context.WithTimeout(ctx, passTimeout)
+		defer stopAsking()
+		agency = newestFile(asking, agency)
+		pass, err := fetchPass(asking, agency, signer.Key())
 		if err != nil {
 			r.Note("This code has no pass, and so needs the operator: %v", err)
 		}
@@ -43,7 +50,7 @@ func (a *app) rideCommand() *cobra.Command {
 		if err != nil {
 			return err // as it is: it says who was silent
 		}
-		expiry := terms.Height + protocol.RideLifetime
+		expiry := rideHeight(terms) + protocol.RideLifetime
 		signed, err := r.SignOnly(ctx, signer, wallet.Purchase{Kind: protocol.KindPay, To: agency.Payee, Amount: agency.Fare, New: true, Expiry: &expiry})
 		if err != nil {
 			return err // as it is: it says what to do
@@ -57,9 +64,24 @@ func (a *app) rideCommand() *cobra.Command {
 	})
 }
 
+// rideHeight is the height of terms, but if that is a guess it trails the clock by less.
+func rideHeight(terms *wallet.Terms) protocol.Height {
+	if terms.HeardAt.IsZero() {
+		return terms.Height
+	}
+	return terms.HeardHeight + protocol.Height(max(time.Since(terms.HeardAt), 0)/terms.Params.BlockTime).Minus(rideTrail)
+}
+
+// newestFile returns the office's present terms, or those given if it does not answer.
+func newestFile(ctx context.Context, given *gate.Agency) *gate.Agency {
+	file, err := gate.NewOfficeClient(func() *gate.Agency { return given }).File(ctx)
+	if later, badFile := given.ParseOther(file); err == nil && badFile == nil && later.Serial > given.Serial {
+		return later
+	}
+	return given
+}
+
 func fetchPass(ctx context.Context, agency *gate.Agency, key protocol.Key) (*gate.Pass, error) {
-	ctx, cancel := context.WithTimeout(ctx, passTimeout)
-	defer cancel()
 	var described office.Rider
 	if err := (office.Client{Agency: agency}).GetJSON(ctx, office.RidersPath+key.String(), &described); err != nil {
 		return nil, err // as it is: it names the office

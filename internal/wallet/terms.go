@@ -21,7 +21,8 @@ import (
 type Terms struct {
 	client.SigningTerms
 	// HeardAt is zero unless no node answered. Then it is when one last did, and Height is a guess.
-	HeardAt time.Time
+	HeardAt     time.Time
+	HeardHeight protocol.Height // what was heard then
 
 	fromBase bool // or else they are the operator's word, or remembered
 }
@@ -121,7 +122,7 @@ func (w *Wallet) TermsOrGuess(ctx context.Context) (*Terms, error) {
 		return nil, fmt.Errorf("%w. A wallet signs without a node only once it has signed with one, or shown a balance", err)
 	}
 	height := choose.GuessHeight(last.Height, time.Since(last.At), last.params.BlockTime)
-	w.terms = &Terms{SigningTerms: client.SigningTerms{Params: last.params, Height: height, Orders: last.Orders}, HeardAt: last.At}
+	w.terms = &Terms{SigningTerms: client.SigningTerms{Params: last.params, Height: height, Orders: last.Orders}, HeardAt: last.At, HeardHeight: last.Height}
 	return w.terms, nil
 }
 
