@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -59,10 +60,11 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	return o.books.update(ids, func(fares []*fare, totals *totals, c change) {
 		next := 0
 		for u, upload := range uploads {
+			arrived := cmp.Or(batch[u].height, height) // a backup may have it from long ago
 			for i := range upload.Records {
 				record := &upload.Records[i]
 				age := lateness(terms.agency, upload.Time.Sub(record.Time))
-				enterRecord(c, totals, terms, fares[next], record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], height.Minus(age))
+				enterRecord(c, totals, terms, fares[next], record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], arrived.Minus(age))
 				next++
 			}
 			if upload.Completes == o.run {
@@ -76,12 +78,16 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	})
 }
 
+// usualWait is more than a record waits at a gate that reaches the office, and far less than a fare takes to become a debt.
+const usualWait protocol.Height = 32
+
 // lateness lets a record that comes late, or again after a restore, be due as soon as if it had come at once.
 func lateness(agency *gate.Agency, waited time.Duration) protocol.Height {
-	if waited <= 2*agency.Round() { // as usual, so that a batch shares a list of the schedule
+	blocks := protocol.Height(max(0, waited) / agency.BlockTime())
+	if blocks <= usualWait { // so that a batch shares a list of the schedule
 		return 0
 	}
-	return protocol.Height(waited / agency.BlockTime())
+	return blocks
 }
 
 func enterRecord(c change, totals *totals, terms *terms, f *fare, record *gate.Record, at tapRef, payer account, height protocol.Height) {

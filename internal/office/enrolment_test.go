@@ -35,7 +35,8 @@ func TestAListOfGatesThatCannotBeReadIsAFaultUntilItCan(t *testing.T) {
 	path := filepath.Join(t.TempDir(), GatesFileName)
 	enrolment := must(OpenEnrolment(path, slog.New(slog.DiscardHandler)))
 	must(0, os.Mkdir(path, 0o755))
-	if enrolment.Gates(); enrolment.Fault() == "" {
+	enrolment.Gates()
+	if enrolment.Fault() == "" {
 		t.Error("the second read that fails is no fault")
 	}
 	must(0, os.Remove(path))

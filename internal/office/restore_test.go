@@ -107,3 +107,15 @@ func TestAStrangerCannotSayThatTheBooksWentBack(t *testing.T) {
 	w.pass(1)
 	w.expectStanding(0, Good)
 }
+
+// N1160.
+func TestADebtThatABackupHadNotEnteredCountsAtOnce(t *testing.T) {
+	w := newWorld(t)
+	closed := w.ticket(0)
+	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
+	w.restart()
+	w.height += 500
+	w.check(w.office.followChain(t.Context()))
+	w.pass(0)
+	w.expectStanding(0, Owing)
+}

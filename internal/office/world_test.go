@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -31,18 +32,19 @@ type world struct {
 	testing.TB
 	gate.Operator // what the office does not call
 
-	params   protocol.Params
-	height   protocol.Height
-	fork     uint64
-	down     protocol.Height // since when the operator is, which stops the clock; 0 if it is up
-	alone    bool            // no follower answers
-	keys     []protocol.Key
-	balances map[protocol.Key]protocol.Amount
-	runs     []run
-	ran      map[protocol.Hash]int
-	queue    []protocol.Entry
-	orders   uint32
-	windows  map[protocol.Key][]window // each that a key has had, oldest first
+	params    protocol.Params
+	height    protocol.Height
+	blockTime time.Duration
+	fork      uint64
+	down      protocol.Height // since when the operator is, which stops the clock; 0 if it is up
+	alone     bool            // no follower answers
+	keys      []protocol.Key
+	balances  map[protocol.Key]protocol.Amount
+	runs      []run
+	ran       map[protocol.Hash]int
+	queue     []protocol.Entry
+	orders    uint32
+	windows   map[protocol.Key][]window // each that a key has had, oldest first
 
 	dir      string
 	terms    gate.Agency
@@ -69,21 +71,26 @@ func rider(n int) protocol.Signer   { return devkeys.Numbered(uint64(n)) }
 func gateKey(n int) protocol.Signer { return devkeys.Numbered(uint64(1<<40 + n)) }
 
 // newWorld has two gates, and 200 riders with 100.00 each.
-func newWorld(t testing.TB) *world {
+func newWorld(t testing.TB) *world { return newWorldOf(t, 0) }
+
+// newWorldOf has blocks that take as long as the agency's file says. With 0 they take 2 s, and it says 1 ms, so that no duty sleeps.
+func newWorldOf(t testing.TB, blockTime time.Duration) *world {
 	w := &world{
 		TB: t, height: 1000, dir: t.TempDir(), balances: map[protocol.Key]protocol.Amount{agencyKey.Key(): 100_00},
 		ran: map[protocol.Hash]int{}, written: map[int]uint32{}, sent: map[int][]gate.Upload{},
 		silent: map[int]bool{}, windows: map[protocol.Key][]window{},
 		gates: map[protocol.Key]string{gateKey(0).Key(): "north", gateKey(1).Key(): "south"},
 	}
+	w.blockTime = cmp.Or(blockTime, 2*time.Second)
 	for n := range 200 {
 		w.keys = append(w.keys, rider(n).Key())
 		w.balances[rider(n).Key()] = 100_00
 	}
 	w.terms = gate.Agency{
-		Name: "Metro", Chain: w.params.Chain(), BlockTimeMs: 1, Payee: agencyKey.Key(), Fare: testFare,
+		Name: "Metro", Chain: w.params.Chain(), Payee: agencyKey.Key(), Fare: testFare,
 		Limits: gate.DefaultLimits, Gateways: []string{"127.0.0.1:1"}, Office: "127.0.0.1:2",
 	}
+	w.terms.BlockTimeMs = max(1, blockTime.Milliseconds())
 	w.open()
 	t.Cleanup(func() { w.check(w.office.Close()) })
 	w.bulletin = must(gate.OpenBulletin(gate.BulletinConfig{Dir: new(disktest.Disk), File: must(w.File(t.Context())), Now: w.now, Office: w}))
@@ -98,7 +105,9 @@ func (w *world) check(err error) {
 	}
 }
 
-func (w *world) now() time.Time { return time.Unix(1_800_000_000+2*int64(w.height), 0) }
+func (w *world) now() time.Time {
+	return time.Unix(1_800_000_000, 0).Add(time.Duration(w.height) * w.blockTime)
+}
 
 func (w *world) open() {
 	w.office = must(Open(Config{

@@ -52,6 +52,9 @@ var rules = []rule{
 	{pattern: `lab/sim (TestSeeds|TestAMissingSyncIsCaught)`, traits: plain},
 	{pattern: `lab/scenario (TestEveryInterleaving|TestTheWayOutStaysOpen)\w*`, traits: plain},
 	{pattern: `(lab/(sim|scenario|planted)|internal/rules/\w+|internal/sequencer/ordering) \w+`, traits: timeless},
+	// The same model with many faults runs under the race detector.
+	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint`, traits: plain},
+	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRules\w+`, traits: timeless},
 
 	{pattern: `lab/drill TestEveryDrillKeepsItsPromises`, parts: drillNames()},
 	// A run fails if its load generator is starved.

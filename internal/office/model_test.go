@@ -1,0 +1,326 @@
+package office
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Two real gates and a real office live through a seeded day, and are held to the gate's three rules, and as rule 4 to the
+// office's first. The seed fixes the riders, outages, fares and restores. The machines' own random names may shift a fault a little.
+
+var modelDays = flag.Uint64("days", 1, "how many seeds get a fault at each point; 30 times as many get faults at random")
+
+func TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it lives one day some hundreds of times")
+	}
+	for seed := range *modelDays {
+		points := liveADay(t, seed, 1, func(int64) bool { return false })
+		for struck := range points {
+			t.Run(fmt.Sprintf("seed %d point %d", seed, struck), func(t *testing.T) {
+				t.Parallel()
+				liveADay(t, seed, 1, func(point int64) bool { return point == struck+1 })
+			})
+		}
+	}
+}
+
+func TestGatesAndTheOfficeKeepTheRulesThroughManyFaults(t *testing.T) {
+	for seed := range 30 * *modelDays {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			liveADay(t, seed, 3, func(point int64) bool { return rand.NewPCG(seed, uint64(point)).Uint64()%25 == 0 })
+		})
+	}
+}
+
+const (
+	modelRiders = 5
+	ticketLife  = gate.MinLife + 800
+)
+
+type model struct {
+	*world
+	faults
+	random    *rand.Rand
+	firstFile []byte
+	stiles    [2]*turnstile
+	settling  bool
+
+	files        *vfs.MemFS
+	wreck        atomic.Pointer[vfs.MemFS] // the office's disk, once it has lost power
+	acknowledged map[string]uint64         // by row of tableSegments, since the last restore
+	backups      []backup
+
+	mu       sync.Mutex // of the operator
+	attempts map[protocol.Hash]client.Attempt
+
+	tickets []*shownTicket
+	byID    map[protocol.Hash]*shownTicket
+	passed  map[string]bool // by gate, payer and order
+}
+
+type backup struct {
+	files *vfs.MemFS
+	fare  protocol.Amount
+}
+
+type shownTicket struct {
+	protocol.Request
+	rider     int
+	passages  int
+	confirmed int
+	// unnoted counts the barriers that moved as their gate lost power. No gate can know of those, and the agency bears them (N661).
+	unnoted int
+}
+
+// liveADay does each deed so many times, in a seeded order, and returns how many writes and answers there were.
+func liveADay(t *testing.T, seed uint64, times int, strike func(point int64) bool) int64 {
+	m := &model{
+		world: newWorldOf(t, time.Millisecond), random: rand.New(rand.NewPCG(seed, 49)), acknowledged: map[string]uint64{},
+		attempts: map[protocol.Hash]client.Attempt{}, byID: map[protocol.Hash]*shownTicket{}, passed: map[string]bool{},
+	}
+	m.strike = strike
+	m.calm.Store(true)
+	m.terms.Payee = rider(9).Key()
+	m.backups = []backup{{vfs.NewCrashableMem(), testFare}} // an empty disk
+	m.bootOffice(m.backups[0].files)
+	m.firstFile = must(m.File(t.Context()))
+	for n := range m.stiles {
+		m.stiles[n] = &turnstile{number: n, disk: new(disktest.Disk), debtors: map[int]bool{}, doubted: map[protocol.Order]bool{}}
+		m.bootGate(m.stiles[n])
+	}
+	m.round()
+	m.backUp()
+	m.calm.Store(false)
+
+	var deeds []func()
+	for range times {
+		deeds = append(deeds, m.ride, m.ride, m.showAgain, m.showNextTry, m.dateAhead, m.rideInAnOutage, m.cheat, m.changeFare, m.backUp, m.restore)
+	}
+	for _, i := range m.random.Perm(len(deeds)) {
+		m.height++
+		deeds[i]()
+	}
+	m.restore()
+	for _, blocks := range []protocol.Height{ticketLife - collectBefore, 2 * collectBefore, 2 * refundLife} {
+		m.wait(blocks)
+	}
+	m.calm.Store(true)
+	for range 3 {
+		m.wait(2 * refundLife)
+	}
+	m.audit()
+	return m.points.Load()
+}
+
+func (m *model) anyGate() *turnstile { return m.stiles[m.random.IntN(len(m.stiles))] }
+
+func (m *model) signAt(t *turnstile, n int, nonce protocol.Nonce) *shownTicket {
+	ticket := &shownTicket{rider: n}
+	ticket.Request = protocol.Request{Kind: protocol.KindPay, To: m.terms.Payee, Amount: t.bulletin.Agency().Fare, Nonce: nonce, Expiry: m.height + ticketLife}
+	ticket.Sign(m.terms.Chain, rider(n))
+	m.tickets = append(m.tickets, ticket)
+	m.byID[ticket.ID(m.terms.Chain)] = ticket
+	return ticket
+}
+
+func (m *model) showNew(t *turnstile, ahead protocol.Height) *shownTicket {
+	m.orders++
+	ticket := m.signAt(t, m.random.IntN(modelRiders), protocol.NewOrder(m.height+ahead, m.orders).Try(0))
+	m.show(t, ticket)
+	if m.random.IntN(2) == 0 {
+		m.show(t, ticket)
+	}
+	return ticket
+}
+
+func (m *model) show(t *turnstile, ticket *shownTicket) {
+	chain := m.terms.Chain
+	pass := gate.NewPass(chain, agencyKey, ticket.From, protocol.AccountIndex(ticket.rider))
+	code := gate.NewRideCode(chain, rider(ticket.rider), protocol.NewTicket(chain, rider(ticket.rider), &ticket.Request), m.now(), pass)
+	var verdict gate.Verdict
+	t.Show(code.Text(chain), func(told gate.Verdict) {
+		if !t.isDead.Load() {
+			verdict = told
+		}
+	})
+	defer m.revive(t)
+	if t.sawOutage {
+		t.doubted[ticket.Nonce.Order()] = true
+	}
+	if !verdict.Open {
+		return
+	}
+	ridden := m.byID[verdict.ID]
+	order := fmt.Sprint(t.number, ticket.From, ticket.Nonce.Order())
+	switch {
+	case m.passed[order], !verdict.AtRisk && ridden.confirmed > 0:
+		m.Fatalf("rule 2: the order of %v opens gate %d again", verdict.ID, t.number)
+	case verdict.AtRisk && !t.doubted[ticket.Nonce.Order()]:
+		m.Fatalf("rule 3: gate %d opens at risk for %v, though the operator has answered it", t.number, verdict.ID)
+	case t.isDead.Load():
+		ridden.unnoted++
+		return
+	case !verdict.AtRisk:
+		ridden.confirmed++
+	}
+	ridden.passages++
+	m.passed[order] = true
+}
+
+func (m *model) ride()      { m.showNew(m.anyGate(), 0) }
+func (m *model) dateAhead() { m.showNew(m.anyGate(), protocol.OrderLead-10) }
+
+func (m *model) anyTicket() *shownTicket {
+	if len(m.tickets) == 0 {
+		m.ride()
+	}
+	return m.tickets[m.random.IntN(len(m.tickets))]
+}
+
+func (m *model) showAgain() { m.show(m.anyGate(), m.anyTicket()) }
+
+func (m *model) showNextTry() {
+	earlier := m.anyTicket()
+	next := m.signAt(m.anyGate(), earlier.rider, earlier.Nonce+1)
+	m.down = protocol.Height(m.random.IntN(2)) * m.height
+	for _, t := range m.stiles {
+		m.show(t, next)
+	}
+	m.endOutage()
+}
+
+func (m *model) endOutage() {
+	m.down = 0
+	for _, t := range m.stiles {
+		if m.random.IntN(4) > 0 { // or else the office must collect
+			m.settle(t)
+		}
+	}
+}
+
+func (m *model) rideInAnOutage() {
+	m.down = m.height
+	m.ride()
+	m.showAgain()
+	m.endOutage()
+}
+
+// cheat rides at risk, and closes the order with a payment to a friend.
+func (m *model) cheat() {
+	m.down = m.height
+	t := m.anyGate()
+	ticket := m.showNew(t, 0)
+	m.execute(protocol.Request{Kind: protocol.KindPay, From: ticket.From, To: rider(8).Key(), Amount: 1, Nonce: ticket.Nonce})
+	m.down = 0
+	m.settle(t)
+	m.wait(2 * untilFinal)
+}
+
+func (m *model) changeFare() {
+	m.terms.Fare += 25
+	m.bootOffice(m.snapshot())
+	m.round()
+}
+
+func (m *model) snapshot() *vfs.MemFS { return m.files.CrashClone(vfs.CrashCloneCfg{}) }
+func (m *model) backUp()              { m.backups = append(m.backups, backup{m.snapshot(), m.terms.Fare}) }
+
+func (m *model) restore() {
+	from := m.backups[m.random.IntN(len(m.backups))]
+	clear(m.acknowledged)
+	m.terms.Fare = from.fare
+	m.bootOffice(from.files)
+	m.round()
+}
+
+func (m *model) wait(blocks protocol.Height) {
+	m.height += blocks
+	m.round()
+}
+
+// round has each gate call until the office has its journal, and then until it has the office's terms and standing.
+func (m *model) round() {
+	for _, isLast := range []bool{false, true} {
+		for _, t := range m.stiles {
+			for tries := 0; !m.call(t, isLast); tries++ {
+				if tries == 100 {
+					m.Fatalf("rule 4: gate %d does not come round: %v", t.number, t.bulletin.Refresh(m.Context()))
+				}
+				if isLast { // a restart has the office wait for both
+					m.call(m.stiles[1-t.number], false)
+				}
+			}
+		}
+	}
+}
+
+func (m *model) call(t *turnstile, needsNews bool) bool {
+	m.work()
+	refreshed := t.bulletin.Refresh(m.Context()) == nil && t.bulletin.Agency().Fare == m.terms.Fare
+	m.revive(t)
+	for n := range modelRiders {
+		isGood := t.bulletin.InGoodStanding(protocol.AccountIndex(n))
+		told, _ := m.office.describe(rider(n).Key()) // it may be catching up
+		if t.debtors[n] && (isGood || told.Standing == Good) {
+			m.Fatalf("rule 4: the debtor %d is %s, and good at gate %d: %t", n, told.Standing, t.number, isGood)
+		}
+		t.debtors[n] = t.debtors[n] || refreshed && told.Standing == Owing
+	}
+	if needsNews && refreshed {
+		return true
+	}
+	defer m.revive(t)
+	return t.Report(m.Context()) == nil && !needsNews
+}
+
+// audit compares what the barriers did with the chain, and both with the books.
+func (m *model) audit() {
+	rows := map[protocol.Hash]map[Outcome]int{}
+	for _, tap := range m.expectRowsToAddUp() {
+		if rows[tap.ID] == nil {
+			rows[tap.ID] = map[Outcome]int{}
+		}
+		rows[tap.ID][tap.Outcome]++
+	}
+	refunds := map[uint32]int{}
+	for _, r := range m.runs {
+		if r.From == agencyKey.Key() && r.failure == "" {
+			refunds[r.Nonce.Order().Number()]++
+		}
+	}
+	for id, ticket := range m.byID {
+		at, hasRun := m.ran[id]
+		kept := -refunds[amends.Number(id)]
+		if hasRun && m.runs[at].failure == "" {
+			kept++
+		}
+		row := rows[id]
+		if due := kept + row[Owed]; kept < 0 || due < min(1, ticket.passages) || due > min(1, ticket.passages+ticket.unnoted) {
+			m.Errorf("rule 1: %v gave %d passages, and is paid %d times, with the rows %v", id, ticket.passages, kept, row)
+		}
+		if rides := row[Paid] + row[Owed] + row[ShownTwice]; rides < ticket.passages || row[Paid] != kept {
+			m.Errorf("rule 4: %v gave %d passages, and has the rows %v", id, ticket.passages, row)
+		}
+	}
+	books := m.office.Report().Figures
+	taken := int64(m.balances[m.terms.Payee]) - 100_00
+	refunded := 100_00 - int64(m.balances[agencyKey.Key()])
+	if books.Paid.Amount+books.KeptOut.Amount != taken || books.Refunded.Amount != refunded || books.Foreign+books.Unsettled.Count != 0 {
+		m.Errorf("rule 4: the chain has %d of fares and %d of refunds, and the books %+v", taken, refunded, books)
+	}
+}

@@ -1,0 +1,236 @@
+package office
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/lab/bubble"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// This file has the machines of model_test.go, and the faults between them.
+
+// faults numbers every write and every answer, and says which of them fail.
+type faults struct {
+	points atomic.Int64
+	strike func(point int64) bool
+	calm   atomic.Bool
+}
+
+func (f *faults) strikes() bool { return !f.calm.Load() && f.strike(f.points.Add(1)) }
+
+var errPower = errors.New("the power has failed")
+
+// bootOffice starts the office on a copy of a disk. At a fault the disk is copied as a power cut would leave it,
+// and nothing that the office says afterwards is heard.
+func (m *model) bootOffice(image *vfs.MemFS) {
+	for ; image != nil; image = m.wreck.Load() {
+		config := m.office.config
+		m.wreck.Store(image) // so that nothing strikes while it closes
+		m.check(m.office.Close())
+		files := image.CrashClone(vfs.CrashCloneCfg{})
+		m.files = files
+		config.files = errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			isWrite := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+			if isWrite && m.wreck.Load() == nil && m.strikes() {
+				point := uint64(m.points.Load())
+				m.wreck.Store(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * int(point%3/2), RNG: rand.New(rand.NewPCG(point, 0))}))
+			}
+			return nil
+		}))
+		config.Operator = line{m, func() bool { return m.wreck.Load() != nil }, new(bool)}
+		m.wreck.Store(nil)
+		m.office = must(Open(config))
+	}
+	for segment, want := range m.acknowledged {
+		if have := must(m.office.store.getNumber([]byte(segment))); have < want {
+			m.Fatalf("rule 4: the office acknowledged %d bytes of a segment, and has %d", want, have)
+		}
+	}
+}
+
+// work gives each duty a turn.
+func (m *model) work() {
+	for {
+		o := m.office
+		for _, duty := range []func(context.Context) error{o.sweep, o.followChain, o.enterJournals, o.reviewFares, o.collectUnreviewed, o.followChain} {
+			if err := duty(m.Context()); errors.Is(err, errStore) {
+				m.Fatal(err)
+			}
+		}
+		if m.wreck.Load() == nil {
+			return
+		}
+		m.bootOffice(m.wreck.Load())
+	}
+}
+
+// uplink is a gate's way to the office.
+type uplink struct{ *model }
+
+func (u uplink) answer(answer []byte, err error) ([]byte, error) {
+	if u.wreck.Load() != nil || u.settling || u.strikes() {
+		return nil, protocol.Unavailable
+	}
+	return answer, err
+}
+
+func (u uplink) File(ctx context.Context) ([]byte, error) { return u.answer(u.office.File(ctx)) }
+
+func (u uplink) Standing(ctx context.Context, from gate.Edition) ([]byte, error) {
+	return u.answer(u.office.Standing(ctx, from))
+}
+
+func (u uplink) Upload(ctx context.Context, signed []byte) ([]byte, error) {
+	if u.settling { // the office cannot be called in virtual time
+		return nil, protocol.Unavailable
+	}
+	answer, err := u.answer(u.office.Upload(ctx, signed))
+	if err == nil {
+		upload := must(gate.RereadUpload(u.terms.Chain, signed))
+		segment := string(tableSegments.key(upload.Gate[:], number(upload.Segment)))
+		u.acknowledged[segment] = uint64(must(gate.ParseReceived(agencyKey.Key(), signed, answer)).Have)
+	}
+	return answer, err
+}
+
+// line is a way to the operator.
+type line struct {
+	*model
+	isDead    func() bool // its caller
+	hasFailed *bool       // the operator has given this caller no answer
+}
+
+func (l line) Close() {}
+
+func (l line) ask(judge func() error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down != 0 || l.isDead() {
+		*l.hasFailed = true
+		return protocol.Unavailable
+	}
+	verdict := judge()
+	if l.strikes() {
+		*l.hasFailed = true
+		return protocol.OutcomeUnknown
+	}
+	return verdict
+}
+
+func (l line) Terms(context.Context) (protocol.Params, protocol.Height, error) {
+	return l.params, l.height, l.ask(func() error { return nil })
+}
+
+func (l line) Account(context.Context, protocol.Key) (protocol.Amount, protocol.Nonce, error) {
+	return 0, 0, l.ask(func() error { return nil })
+}
+
+func (l line) Balances(ctx context.Context, keys ...protocol.Key) (balances []protocol.Amount, err error) {
+	err = l.ask(func() error {
+		balances = must(l.world.Balances(ctx, keys...))
+		return nil
+	})
+	return balances, err
+}
+
+func (l line) Send(request []byte, _ time.Time, done func(protocol.Position, error)) {
+	done(0, l.ask(func() error { return l.judge(must(protocol.DecodeRequest(l.terms.Chain, request)), 0) }))
+}
+
+func (l line) SendAdmit(ticket []byte, attempt client.Attempt, _ time.Time, done func(protocol.Position, error)) {
+	done(0, l.ask(func() error { return l.judge(must(protocol.DecodeTicket(l.terms.Chain, ticket)).Request, attempt) }))
+}
+
+// judge confirms only the attempt that ran a payment, and any collect, whose attempt is 0.
+func (m *model) judge(payment protocol.Request, attempt client.Attempt) error {
+	id := payment.ID(m.terms.Chain)
+	if _, hasRun := m.ran[id]; !hasRun {
+		if payment.Expiry < m.height {
+			return protocol.Expired
+		}
+		if payment.Nonce.Order().Height() > m.clockAt(m.height)+protocol.OrderLead {
+			return protocol.TooEarly
+		}
+		m.attempts[id] = attempt
+	}
+	switch failure := m.execute(payment); {
+	case failure == protocol.NonceUsed:
+		return protocol.Spent
+	case failure != "":
+		return failure
+	case attempt != 0 && attempt != m.attempts[id]:
+		return protocol.AlreadyUsed
+	}
+	return nil
+}
+
+// turnstile is a real gate, on a disk that can lose power.
+type turnstile struct {
+	*gate.Gate
+	number    int
+	disk      *disktest.Disk
+	isDead    atomic.Bool
+	bulletin  *gate.Bulletin
+	sawOutage bool                    // since it started
+	doubted   map[protocol.Order]bool // the orders that it has been shown after that, whose verdict it may repeat
+	debtors   map[int]bool            // that it has been told of
+}
+
+// bootGate starts a gate, which must not be running.
+func (m *model) bootGate(t *turnstile) {
+	for {
+		if t.isDead.Swap(false) {
+			t.disk = t.disk.AfterPowerCut(rand.New(rand.NewPCG(uint64(m.points.Load()), 0)))
+		}
+		t.disk.Fault = func() error {
+			if t.isDead.Load() || m.strikes() {
+				t.isDead.Store(true)
+				return errPower
+			}
+			return nil
+		}
+		t.sawOutage = false
+		connect := func(*gate.Agency) gate.Operator { return line{m, t.isDead.Load, &t.sawOutage} }
+		var err error
+		t.bulletin, err = gate.OpenBulletin(gate.BulletinConfig{Dir: t.disk, File: m.firstFile, Now: m.now, Office: uplink{m}})
+		if err == nil {
+			t.Gate, err = gate.Open(gate.Config{Dir: t.disk, Key: gateKey(t.number), Bulletin: t.bulletin, Now: m.now, Connect: connect})
+		}
+		if !t.isDead.Load() {
+			m.check(err)
+			return
+		}
+	}
+}
+
+func (m *model) revive(t *turnstile) {
+	if t.isDead.Load() {
+		m.bootGate(t)
+	}
+}
+
+// settle restarts a gate, and lets it run for some seconds of virtual time.
+func (m *model) settle(t *turnstile) {
+	_ = t.Close() // its power may fail, here and below
+	m.settling = true
+	bubble.Test(m.TB.(*testing.T), func(test *testing.T) {
+		m.bootGate(t)
+		ctx, stop := context.WithTimeout(test.Context(), 8*time.Second)
+		defer stop()
+		_ = t.Run(ctx)
+		_ = t.Close()
+	})
+	m.settling = false
+	m.bootGate(t)
+}
