@@ -208,3 +208,17 @@ func TestPruningSparesATransferUntilItIsInstalledOrOvertaken(t *testing.T) {
 		t.Fatalf("%q are left", left)
 	}
 }
+
+func TestWhatOnlyAPrunedSnapshotNamesIsNotDamaged(t *testing.T) {
+	s, _, _ := withBlobs(t)
+	if err := s.ReadSnapshot(1, func(io.Reader) error { return wal.ErrCorrupt }); !errors.Is(err, wal.ErrCorrupt) {
+		t.Errorf("with the snapshot in use, a loss gives %v", err)
+	}
+	err := s.ReadSnapshot(1, func(io.Reader) error {
+		check(t, errors.Join(s.SaveSnapshot(snapshotAt(2), writeState(nil)), s.Prune(0, 2)))
+		return wal.ErrCorrupt
+	})
+	if !errors.Is(err, wal.ErrPruned) {
+		t.Errorf("with the snapshot replaced meanwhile, it gives %v", err)
+	}
+}

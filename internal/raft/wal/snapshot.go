@@ -71,7 +71,15 @@ func (w *summingWriter) Write(data []byte) (int, error) {
 // ReadSnapshot lends read the machine's state as of index, and returns its error.
 // The stream ends in io.EOF only if the checksum holds, and in ErrCorrupt otherwise.
 func (s *Store) ReadSnapshot(index uint64, read func(io.Reader) error) error {
-	return s.withSnapshot(snapshotPrefix, index, func(_ wire.Snapshot, state io.Reader) error { return read(state) })
+	err := s.withSnapshot(snapshotPrefix, index, func(_ wire.Snapshot, state io.Reader) error { return read(state) })
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	// What a snapshot names may go once the snapshot has gone, while a slow peer is still being sent it.
+	if _, now := s.describeSnapshot(index); errors.Is(now, ErrPruned) {
+		return now
+	}
+	return err
 }
 
 // VerifySnapshot reads a snapshot to its end, and looks for the files that it names. Blobs are checked as they are read.
