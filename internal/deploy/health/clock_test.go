@@ -70,6 +70,14 @@ type baseNode interface {
 }
 
 func checkBaseNode(t *testing.T, node baseNode) *Report {
+	report := reportOn(t, node)
+	if report.Chain == nil {
+		t.Fatalf("the node was not understood: %+v", report)
+	}
+	return report
+}
+
+func reportOn(t *testing.T, node baseNode) *Report {
 	mux := http.NewServeMux()
 	mux.Handle(kestrelv1.NewBaseServiceHandler(node))
 	mux.Handle(kestrelv1.NewNodeServiceHandler(node))
@@ -82,18 +90,25 @@ func checkBaseNode(t *testing.T, node baseNode) *Report {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	report := Check(ctx, Cluster{
+	return Check(ctx, Cluster{
 		Layout: &deploy.Layout{Base: []deploy.Replica{{API: server.URL}}},
 		Trust:  func(string) client.Option { return client.WithRoots(nil) },
 	})
-	if report.Chain == nil {
-		t.Fatalf("the node was not understood: %+v", report)
-	}
-	return report
 }
 
 // fetching serves the chain while it lacks some old receipts.
-type fetching struct{ slowClock }
+type fetching struct {
+	slowClock
+	noExits bool
+}
+
+func (b *fetching) GetBurns(ctx context.Context, _ *kestrelv1.GetBurnsRequest) (*kestrelv1.GetBurnsResponse, error) {
+	if b.noExits {
+		return nil, protocol.Unavailable.With("it is indexing")
+	}
+	chain, err := b.GetChain(ctx, nil)
+	return &kestrelv1.GetBurnsResponse{Tip: chain.GetTip()}, err
+}
 
 func (b *fetching) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrelv1.GetNodeResponse, error) {
 	replica := &kestrelv1.Replica{Id: 1, Leader: 1, Leading: true, Members: []*kestrelv1.Member{{Id: 1}}}
@@ -101,8 +116,15 @@ func (b *fetching) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrel
 }
 
 func TestABaseNodeThatLacksOldReceiptsStillCountsAsAWayOut(t *testing.T) {
-	report := checkBaseNode(t, &fetching{slowClock{params: scenario.Genesis().Params, began: time.Now()}})
+	report := checkBaseNode(t, &fetching{slowClock: slowClock{params: scenario.Genesis().Params, began: time.Now()}})
 	if report.Health != Degraded {
+		t.Errorf("it is %s: %q", report.Health, report.Problems)
+	}
+}
+
+func TestAWaitingBaseNodeThatServesNoExitIsNoWayOut(t *testing.T) {
+	report := reportOn(t, &fetching{slowClock: slowClock{params: scenario.Genesis().Params, began: time.Now()}, noExits: true})
+	if report.Health != Failing {
 		t.Errorf("it is %s: %q", report.Health, report.Problems)
 	}
 }

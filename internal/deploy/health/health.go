@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -198,13 +199,27 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	default:
 		n.State = Ready
 	}
-	// A node that waits for old blocks or receipts serves exits meanwhile. Its answer shows that it does, since it needs a majority.
+	// A node that waits for old blocks or receipts may serve exits meanwhile. Only a list of burns shows that it does.
 	lacksOnlyHistory := strings.Contains(n.Reason, aboutHistory) && said.GetReplica().GetLeader() != 0
 	if n.role == deploy.Base && (n.State != Waiting || lacksOnlyHistory) {
 		base := client.NewBase([]string{n.Address}, trust)
 		defer base.Close()
-		n.chain = askChain(ctx, base, int64(said.TipAgeMs))
+		if n.State != Waiting || servesExits(ctx, base) {
+			n.chain = askChain(ctx, base, int64(said.TipAgeMs))
+		}
 	}
+}
+
+// servesExits leaves half of the time for other questions, since the client asks again for as long as it may.
+func servesExits(ctx context.Context, base *client.Base) bool {
+	patience := 2 * time.Second
+	if deadline, has := ctx.Deadline(); has {
+		patience = time.Until(deadline) / 2
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := base.Burns(ctx, protocol.Key{}, 0, 1)
+	return err == nil
 }
 
 func (n *Node) explain(ctx context.Context, err error) {
