@@ -14,7 +14,7 @@ import (
 
 const officeTimeout = 5 * time.Second
 
-// relayOffice passes a wallet's two questions on to the agency's office, if the cluster has one.
+// relayOffice passes a wallet's questions on to the agency's office, if the cluster has one.
 func relayOffice(mux *http.ServeMux, offices Nodes) {
 	if offices.Serving == nil {
 		return
@@ -51,6 +51,7 @@ func relayOffice(mux *http.ServeMux, offices Nodes) {
 			_ = json.NewEncoder(w).Encode(map[string]string{"code": string(protocol.CodeOf(err)), "message": "the office cannot be reached"})
 		}
 	}
+	mux.HandleFunc("GET /agency/fares/{question}", relay)
 	mux.HandleFunc("GET /agency/file", relay)
 	mux.HandleFunc("GET /agency/riders/{address}", relay)
 }
