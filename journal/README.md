@@ -222,6 +222,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [288](decisions/288-when-a-gate-leaves-a-slow-gateway.md) | When should a gate leave a gateway that is slow, and not dead? |
 | [289](decisions/289-from-an-election-to-the-last-answer.md) | Where does the time go between an election and the last late answer? |
 | [290](decisions/290-a-lost-site-at-full-size-again.md) | Does a lost site now cost no tap 500 ms? |
+| [357](decisions/357-how-a-phone-learns-of-its-fares.md) | How does a phone learn what a gate did with its code? |
 | [356](decisions/356-where-is-her-money.md) | How does a page know where her money is? |
 | [325](decisions/325-what-became-of-an-order.md) | How does a caller learn what became of an order? |
 | [350](decisions/350-whose-clock-ages-a-gap.md) | By whose clock does a nonce gap age? |

@@ -9,3 +9,8 @@
 **Fix.** Base nodes show that an order is older than the account. The page says so as the link opens, and the client throws `before_opening`. She still needs a new bill. "Unknown" offers no second payment. Once she signs another order to a payee, earlier unpaid ones are offered again only if she ticks that she still owes them. That mark is kept only on the device. An unpaid bill keeps its order when its price changes.
 
 **Test.** `web/test/counter.test.ts`.
+
+## After an exit
+
+The opening's height was read from the account's turn, which an exit overwrites, so such a bill still ended as "Unknown". `client/opening.ts` now finds the opening deposit from the account's index, the headers and the queue. `web/test/expiry.test.ts` shows it.
+An order that a full window has forgotten is still "Unknown": no base node can show that it was not paid.

@@ -107,10 +107,12 @@ test("a phone that is found again is no longer lost, whether its move is over or
   assert(!(await rider.page.evaluate(() => JSON.stringify(localStorage))).includes(first.secret()), "its key is kept");
 });
 
-test("a restore tells of both opening fees", async () => {
+test("a restore tells of both opening fees, and which phone was her first", async () => {
   const { words, first } = await firstPhone();
   await new Wallet(cluster.network, named("frank"), memoryStore()).topUp(5_00n, first.key);
-  await (await listPhones(words)).sees("Its first top-up costs $1.00 more as well");
+  const rider = await listPhones(words);
+  await rider.sees("Its first top-up costs $1.00 more as well");
+  await rider.sees(/1\. kes1.*, your first/);
 });
 
 // It comes last, since it leaves no operator.

@@ -16,7 +16,7 @@ import {
 } from "../src/client";
 import { lifetime, signRequest } from "../src/client/transactions";
 import { money } from "../src/ui/format";
-import { Visitor } from "./browser";
+import { phone, Visitor } from "./browser";
 import {
   atBaseNode,
   browser,
@@ -100,6 +100,8 @@ test("the exit page counts a top-up that is in the queue", async () => {
   await giveWords(rider, words);
   await eventually(async () => assert.match(await headline(rider), /\$/));
   assert.match(await headline(rider), /\$50\.00/);
+  const button = await rider.page.getByRole("button", { name: "Get my money out" }).boundingBox();
+  assert(button!.y + button!.height <= phone.height, "the button is off a phone's first screen");
   await rider.press("Get my money out");
   await rider.page.locator("[aria-current=step]", { hasText: "Wait your turn" }).waitFor();
   assert.match(await headline(rider), /On its way out \/ \$50\.00/);

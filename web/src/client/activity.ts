@@ -9,6 +9,8 @@ import type { Request } from "./transactions";
 export type State =
   | "ticket" // it has been signed for a gate, and nothing has been heard of it
   | "sending" // it may or may not have arrived, and the same bytes are being sent again
+  | "held" // a gate has opened for it, and has yet to have it charged
+  | "exited" // an exit takes out what this withdrawal was for, so it is no longer sent
   | "unsent" // nobody could take it
   | "declined" // by the word of where it was sent
   | "confirmed"

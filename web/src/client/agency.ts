@@ -36,6 +36,16 @@ export interface Debt {
   repaying: boolean;
 }
 
+const fareStates = ["waiting", "paid", "failed", "kept_out", "refunded"] as const;
+
+/** What the office's books say of a ticket that a gate has seen. */
+export interface FareNews {
+  state: (typeof fareStates)[number];
+  timeMs: number;
+  /** It opened more than one gate, and that still counts against her standing. */
+  countsTwice: boolean;
+}
+
 export interface Rider {
   /** In hexadecimal. */
   pass?: string;
@@ -96,6 +106,18 @@ export function parseRider(chain: Hash, agency: Key, rider: Key, answer: string)
   return { pass: toHex(pass), standing, debts: debts.map(parseDebt) };
 }
 
+/** Reads what an office says of some tickets, by their IDs. */
+export function parseFares(answer: string): Map<Hash, FareNews> {
+  const { fares } = parseObject(answer);
+  if (!Array.isArray(fares)) throw unreadable();
+  const parse = (fields: Record<string, unknown> | null): [Hash, FareNews] => {
+    const state = fareStates.find((known) => known === fields?.state);
+    if (!fields || !state) throw unreadable();
+    return [text(fields.id), { state, timeMs: whole(fields.timeMs), countsTwice: fields.countsTwice === true }];
+  };
+  return new Map(fares.map(parse));
+}
+
 function parseDebt(fields: Record<string, unknown> | null): Debt {
   if (!fields) throw unreadable();
   const tryNumber = BigInt(whole(fields.try));
@@ -134,11 +156,12 @@ function unreadable(): KestrelError {
   return new KestrelError("malformed", "the office's answer cannot be read");
 }
 
-/** An agency's office. Both calls throw `not_found` at a site that has none. */
+/** An agency's office. Its calls throw `not_found` at a site that has none. */
 export interface Office {
   file(): Promise<string>;
   /** It lists her debts only with a `proof` from `proveRider`. */
   rider(key: Key, proof?: URLSearchParams): Promise<string>;
+  fares?(question: string): Promise<string>;
 }
 
 /** `site` is the URL of an office, or of a follower that passes its calls on. */
@@ -156,5 +179,9 @@ export function dialOffice(site: string): Office {
     });
     return new Response(response.body?.pipeThrough(bounded)).text();
   }
-  return { file: () => get("file"), rider: (key, proof) => get(`riders/${addressOf(key)}?${proof?.toString() ?? ""}`) };
+  return {
+    file: () => get("file"),
+    fares: (question) => get(`fares/${question}`),
+    rider: (key, proof) => get(`riders/${addressOf(key)}?${proof?.toString() ?? ""}`),
+  };
 }

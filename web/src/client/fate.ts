@@ -1,14 +1,16 @@
 // Asks what became of an order. These gather the evidence, and judge.ts weighs it. A node's failure is never thrown.
 
-import { type Key, max } from "./bytes";
-import { finalityDepth, type Header } from "./chain";
+import { type Hash, type Key, max } from "./bytes";
+import { deepestReorg, type Header } from "./chain";
 import { codeOf, KestrelError, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { type Evidence, judge, type Sighting, type Verdict } from "./judge";
 import { briefly, type Network } from "./network";
-import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order } from "./orders";
+import { isBeforeOpening } from "./opening";
+import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order, orderOf } from "./orders";
 import { checkReceipts, isWellFormed, type Outcome } from "./receipts";
 import { callTimeoutMs } from "./rpc";
+import { isOnBase, type Request } from "./transactions";
 
 /** How long before its height an order can be paid. */
 export const orderLead = 128n;
@@ -73,18 +75,6 @@ export async function fateOfBill(network: Network, question: PaymentQuestion, ti
   const since = max(question.since ?? 0n, question.anyHeight ? 0n : earliestRun(question.order));
   const shown = await askIndex(network, { ...question, since }, tip).catch(silence);
   return judge({ from: since, through: tip.height }, [shown]);
-}
-
-/** Whether the deposit that opens a key's rollup account closes an order before it can run, or will do so. */
-export async function isBeforeOpening(network: Network, key: Key, order: Order): Promise<boolean> {
-  if (isPlain(order)) return false;
-  const { tip, opened, turn, exitHeight } = await network.exitStatus(key);
-  // The turn is the opening deposit's height until there is an exit, and 0 for an account of the genesis.
-  if (opened && (turn === 0n || exitHeight > 0n)) return false;
-  const depositHeight = opened ? turn : tip.height;
-  if (heightOf(order) >= depositHeight + finalityDepth) return false;
-  const { mandate } = await network.services.base.getChain({});
-  return mandate?.ordersFrom !== undefined && depositHeight >= mandate.ordersFrom;
 }
 
 async function askBase(network: Network, { payer, order, onBase }: OrderQuestion, tip: Header): Promise<Shown> {
@@ -197,5 +187,30 @@ export async function paymentsOf(
     if (page.nextPosition === undefined) return { receipts, height: page.height };
     if (page.nextPosition <= fromPosition) throw new KestrelError("bad_proof", "the follower's pages do not advance");
     fromPosition = page.nextPosition;
+  }
+}
+
+/** Whether no fork can put a request in a block any more. One that is in none by now never will be. */
+export function isPastEveryFork(expiry: bigint, tip: Header): boolean {
+  return tip.height >= expiry + deepestReorg;
+}
+
+/**
+ * Whether a base node's refusal is a verdict. Its `expired` goes by the tip alone: a reorg can still put the request in
+ * an earlier block, and the operator can run it until the rollup's clock has passed its expiry too. It never throws.
+ */
+export async function isVerdictOfBase(
+  network: Network,
+  code: string,
+  request: Pick<Request, "kind" | "from" | "nonce" | "expiry"> & { id: Hash },
+): Promise<boolean> {
+  const { id, kind, from, nonce, expiry } = request;
+  if (code !== "expired") return true;
+  try {
+    if (isOnBase(kind)) return isPastEveryFork(expiry, await network.tip()) && (await network.find(id)) === undefined;
+    const window = await network.nonceWindow(from);
+    return expiry < window.clock && !isClosed(window, orderOf(nonce));
+  } catch {
+    return false;
   }
 }

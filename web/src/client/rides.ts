@@ -9,6 +9,7 @@ import { fromHex, type Hash, type Key } from "./bytes";
 import { deepestReorg } from "./chain";
 import { ChainClock } from "./clock";
 import { KestrelError } from "./errors";
+import { ShownTickets } from "./fares";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { heightOf, isPlain, lastTry, orderOf, tryOf } from "./orders";
@@ -41,6 +42,7 @@ export interface Wish {
 
 export class Rides {
   readonly clock: ChainClock;
+  readonly tickets: ShownTickets;
   readonly #purchases: Purchases;
   readonly #terms: KnownTerms;
   readonly #agency: Saved<Agency | undefined>;
@@ -58,6 +60,7 @@ export class Rides {
     const { chain } = network.params;
     const account = `${chain}.${signer.key}`;
     this.clock = new ChainClock(chain, store);
+    this.tickets = new ShownTickets(signer, store, account);
     this.#purchases = new Purchases(network, signer, store);
     this.#terms = new KnownTerms(network, signer.key, store);
     this.#agency = new Saved(forgiving(store), `kestrel.agency.${chain}`, undefined);
@@ -87,10 +90,16 @@ export class Rides {
     return rider;
   }
 
+  /** Asks the office what became of the tickets that she has shown. */
+  hearFares(): Promise<void> {
+    return this.tickets.hear(this.office, this.#terms.guess()?.height ?? 0n);
+  }
+
   /** The code to show now, and its ticket's payment. Call it every few seconds while that is on the screen. */
   async show(wish?: Wish): Promise<{ code: string; ride: StoredRequest }> {
     let ride = this.#ride.get();
     if (!ride || this.#need(ride, wish)) ride = await this.#purchases.inTurn((runEnded) => this.#sign(wish, runEnded));
+    this.tickets.add(ride);
     if (!(await this.#purchases.outbox.flush())) throw storageFailed("a crash could give two rides one order");
     if (Math.abs(Date.now() - this.#shownMs.get()) >= noteShownMs) this.#shownMs.set(Date.now());
     const ticket = ticketOf(this.signer, fromHex(ride.encoded));
@@ -114,7 +123,18 @@ export class Rides {
     this.resume();
   }
 
+  /** A ride is paid if any of its tries is. With no signal she may have asked for the next after one had been. */
   async newsOf(id: Hash): Promise<RideNews | undefined> {
+    const shown = this.tickets.list();
+    const nonce = shown.find((ticket) => ticket.id === id)?.nonce;
+    const earlier = shown.filter(
+      (other) => nonce !== undefined && orderOf(other.nonce) === orderOf(nonce) && other.id !== id,
+    );
+    const news = await Promise.all([{ id }, ...earlier].map((ticket) => this.#newsOfTry(ticket.id)));
+    return news.find((one) => one?.paid) ?? news[0];
+  }
+
+  async #newsOfTry(id: Hash): Promise<RideNews | undefined> {
     const { gateway, follower } = this.network.services;
     const [confirmation, status] = await Promise.all([
       gateway.getConfirmation({ id }, briefly).catch(() => undefined),
@@ -123,6 +143,7 @@ export class Rides {
     const receipt = status?.receipts.find(isProcessed);
     if (!receipt && !confirmation) return undefined;
     const failure = receipt ? receipt.failure : confirmation?.dropped;
+    if (failure === "expired") return undefined; // another fork may yet pay it from the queue
     return failure ? { paid: false, failure } : { paid: true };
   }
 

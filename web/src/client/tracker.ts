@@ -5,13 +5,13 @@ import { type Activity, depthOf, setbacks, type State } from "./activity";
 import type { Key } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { saysRecordsLost, unless } from "./errors";
-import { fateOfOrder } from "./fate";
+import { fateOfOrder, isPastEveryFork } from "./fate";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
 import { endsTry, isClosed, orderOf } from "./orders";
 import type { Outbox, Outgoing } from "./outbox";
 import { describeExecution, isProcessed } from "./receipts";
-import { burns, isOnBase } from "./transactions";
+import { burns, isOnBase, lifetime } from "./transactions";
 
 /** A request that fails like this in a batch has not run, and can still be paid. No honest operator posts one. */
 const notRun = ["unknown_account", "unknown_payee", "bad_signature", "overflow"];
@@ -24,8 +24,10 @@ interface Evidence {
   entry?: QueueEntry;
   /** Whether a base node shows its order as closed on the rollup, by this request or not. */
   closed: boolean;
-  /** Whether a base node shows that it is too late for it to be sent. */
+  /** Whether a base node shows that it is too late for any fork or queue entry to run it anew. */
   expired: boolean;
+  /** Whether it is a withdrawal that has not run, of money that an exit takes out. */
+  exited: boolean;
   /** Where a base node executed these very bytes: with effect, if it ever did. */
   execution?: Execution;
   /** Whether a base node had no record of a place where it may have run. */
@@ -76,10 +78,11 @@ export class Tracker {
   /** Asks the follower for hints, and the base chain for facts. It needs no answer from the follower. */
   async #gather(items: Outgoing[], tip: Header): Promise<Map<Outgoing, Evidence>> {
     const ids = items.map(({ id }) => id);
-    const [status, nonces, entries] = await Promise.all([
+    const [status, nonces, entries, exit] = await Promise.all([
       this.network.services.follower.getStatus({ ids }, briefly).catch(() => undefined),
       this.network.nonceWindow(this.key),
       Promise.all(items.map(async ({ id, forced }) => (forced ? this.network.queueEntry(id) : undefined))),
+      items.some(isOpenWithdrawal) ? this.network.exitStatus(this.key) : undefined,
     ]);
 
     const evidence = new Map<Outgoing, Evidence>();
@@ -88,7 +91,9 @@ export class Tracker {
       const said = status?.receipts[i];
       const receipt = said && isProcessed(said) ? said : undefined;
       const closed = item.kind !== "deposit" && isClosed(nonces, orderOf(item.nonce));
-      evidence.set(item, { receipt, entry: entries[i], closed, expired: item.expiry < nonces.clock });
+      const expired = isOnBase(item.kind) ? isPastEveryFork(item.expiry, tip) : item.expiry < nonces.clock;
+      const exited = !closed && isOvertakenByExit(item, exit?.exitHeight ?? 0n, nonces.clock);
+      evidence.set(item, { receipt, entry: entries[i], closed, expired, exited });
       // Until its order is closed, all that a base node could have found is a failure.
       const hints = closed || receipt?.failure ? [item.position, receipt?.position] : [];
       positions.set(
@@ -129,7 +134,7 @@ export class Tracker {
 
   /** Goes by the best evidence there is: a base node's, then the follower's, then the operator's. */
   async #judge(item: Outgoing, evidence: Evidence, tip: Header): Promise<Activity> {
-    const { execution, receipt, entry, closed, expired, missing } = evidence;
+    const { execution, receipt, entry, closed, expired, exited, missing } = evidence;
     if (closed) item = this.outbox.update(item, { closed });
     if (execution && !execution.failure) return this.#followExecution(item, execution, tip);
     if (closed && item.dismissed) this.outbox.remove(item.id);
@@ -153,6 +158,9 @@ export class Tracker {
       return ranAgain ? posted : this.#unlessConfirmed(summarize(failed));
     }
 
+    // Sent again, it would take her next top-up.
+    if (exited && !saidToHavePaid) item = this.#news(item, { state: "exited", replaceable: true });
+
     // These go on whatever the follower says, or a false receipt could keep a request from ever arriving.
     if (item.state === "sending" && !closed) this.resend(item);
     const queued = item.forced && !closed ? await this.#followQueue(item, entry, tip) : undefined;
@@ -161,7 +169,7 @@ export class Tracker {
     const activity = queued ?? (await this.#followOperator(item, closed));
     if (saidToHavePaid && missing) return { ...activity, state: "unchecked", failure: undefined };
     if (closed) return { ...activity, state: "unknown", failure: undefined };
-    if (activity.state === "ticket" && receipt?.failure)
+    if (activity.state === "ticket" && receipt?.failure && receipt.failure !== "expired")
       return { ...activity, state: "declined", failure: receipt.failure };
     if (saidToHavePaid && activity.state === "confirmed") return this.#dispute(item, activity);
     return activity.state === "reverted" ? this.#unlessConfirmed(activity) : activity;
@@ -249,6 +257,17 @@ export class Tracker {
     const replaceable = item.replaceable || setbacks.includes(state);
     return this.outbox.update(now, { replaceable, ...news, failure });
   }
+}
+
+function isOpenWithdrawal({ kind, from, to, forced, state }: Outgoing): boolean {
+  return kind === "burn" && from === to && (state === "sending" || (state === "confirmed" && !forced));
+}
+
+/** One that is confirmed runs before the exit, unless its batch is lost. That shows once a base node has run the exit. */
+function isOvertakenByExit(item: Outgoing, exitHeight: bigint, executedClock: bigint): boolean {
+  if (exitHeight === 0n || item.deadline !== undefined || !isOpenWithdrawal(item)) return false;
+  const signedAt = item.expiry - lifetime;
+  return signedAt < exitHeight + finalityDepth && (item.state === "sending" || exitHeight <= executedClock);
 }
 
 export function summarize(item: Outgoing): Activity {

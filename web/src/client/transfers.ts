@@ -7,6 +7,7 @@ import { fromHex, type Hash, type Key, randomU64 } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import type { Told } from "./choose";
 import { classOf, codeOf, KestrelError } from "./errors";
+import { isVerdictOfBase } from "./fate";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
 import { type Order, orderOf } from "./orders";
@@ -30,7 +31,7 @@ export class Transfers {
 
   constructor(
     private readonly network: Network,
-    signer: Signer,
+    private readonly signer: Signer,
     private readonly store: Store,
   ) {
     this.#purchases = new Purchases(network, signer, store);
@@ -134,7 +135,9 @@ export class Transfers {
       const height = await this.network.submit(fromHex(transfer.encoded), { series: randomU64(), try: 0n });
       return this.#stored.update(transfer, { state: "sent", failure: undefined, height });
     } catch (error) {
-      if (classOf(error) !== "refused") return this.#stored.update(transfer, inDoubt);
+      const request = { ...transfer, from: this.signer.key };
+      const isVerdict = classOf(error) === "refused" && (await isVerdictOfBase(this.network, codeOf(error), request));
+      if (!isVerdict) return this.#stored.update(transfer, inDoubt);
       const closed = codeOf(error) === "nonce_used";
       if (closed) this.#purchases.endRun("transfer");
       const marks = { closed, setBack: true, dismissed: false, height: undefined };

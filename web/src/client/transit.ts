@@ -65,29 +65,12 @@ export class TransitReader {
     if (tip.queueLength > (before?.queueLength ?? 0n)) {
       if (tip.queueLength - tip.processed > longestQueue) return undefined;
       const after = max(before?.height ?? 0n, tip.settled.clock, tip.settled.height - this.network.params.deadline);
-      const added = await this.#search(after + 1n, tip.height);
+      const added = await searchQueue(this.network, this.key, after + 1n, tip.height);
       if (!added) return undefined;
       entries.push(...added);
     }
     this.#searched = { tip, entries };
     return entries;
-  }
-
-  async #search(fromHeight: bigint, toHeight: bigint): Promise<Entry[] | undefined> {
-    const { network, key } = this;
-    const found: Omit<Entry, "timeMs">[] = [];
-    let resume: QueueCut | undefined;
-    for (let pages = 0; fromHeight <= toHeight; pages++) {
-      if (pages === maxQueuePages) return undefined;
-      const page: GetQueueResponse = await network.services.base.getQueue({ key, fromHeight, toHeight, resume });
-      // A node that has yet to be upgraded sends everyone's.
-      found.push(
-        ...decodeEntries(network.params.chain, page.entries).filter(({ from, to }) => [from, to].includes(key)),
-      );
-      [fromHeight, resume] = [page.toHeight + 1n, page.cut];
-    }
-    const times = await network.timesOf(found.map(({ height }) => height));
-    return found.map((entry) => ({ ...entry, timeMs: times.get(entry.height)! }));
   }
 
   /** The log is read from where the final burns ended, so that one which becomes final meanwhile is in one of the two. */
@@ -121,6 +104,26 @@ export class TransitReader {
       isWhole: nextFinal === undefined && fromIndex === undefined,
     };
   }
+}
+
+/** The entries from or to a key in some blocks, or undefined if those have too many to search. */
+export async function searchQueue(
+  network: Network,
+  key: Key,
+  fromHeight: bigint,
+  toHeight: bigint,
+): Promise<Entry[] | undefined> {
+  const found: Omit<Entry, "timeMs">[] = [];
+  let resume: QueueCut | undefined;
+  for (let pages = 0; fromHeight <= toHeight; pages++) {
+    if (pages === maxQueuePages) return undefined;
+    const page: GetQueueResponse = await network.services.base.getQueue({ key, fromHeight, toHeight, resume });
+    // A node that has yet to be upgraded sends everyone's.
+    found.push(...decodeEntries(network.params.chain, page.entries).filter(({ from, to }) => [from, to].includes(key)));
+    [fromHeight, resume] = [page.toHeight + 1n, page.cut];
+  }
+  const times = await network.timesOf(found.map(({ height }) => height));
+  return found.map((entry) => ({ ...entry, timeMs: times.get(entry.height)! }));
 }
 
 function decodeEntries(chain: Hash, encoded: Uint8Array): Omit<Entry, "timeMs">[] {

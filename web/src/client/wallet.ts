@@ -8,9 +8,10 @@ import { fromHex, type Hash, type Key, max, min, randomU64 } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import type { Purchase, Told } from "./choose";
 import { classOf, codeOf, isWithheld, KestrelError } from "./errors";
-import { isBeforeOpening } from "./fate";
+import { isVerdictOfBase } from "./fate";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
+import { isBeforeOpening } from "./opening";
 import { heightOf, isPlain, lastTry, nonceOf, orderOf } from "./orders";
 import { type Outbox, type Outgoing, storageFailed } from "./outbox";
 import { type Intent, Purchases, type Question, Repeat } from "./purchases";
@@ -329,7 +330,8 @@ export class Wallet {
         }
         if (classOf(error) === "unknown") answer = { state: "sending" };
         if (classOf(error) !== "refused") continue;
-        answer = { state: "declined", failure: codeOf(error) };
+        const isVerdict = !item.forced || (await isVerdictOfBase(this.network, codeOf(error), item));
+        answer = isVerdict ? { state: "declined", failure: codeOf(error) } : { state: "sending" };
         break;
       }
     }

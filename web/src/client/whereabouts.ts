@@ -17,6 +17,8 @@ export interface Whereabouts {
   spendable: bigint;
   /** The part of that which its requests in the queue will take. */
   leaving: bigint;
+  /** In fares that gates have let her ride on, and have yet to charge. */
+  owed: bigint;
   /** In top-ups that cannot be spent yet. */
   arriving: bigint;
   /** In burns to it that are not yet final. */
@@ -66,6 +68,7 @@ export function locate(facts: MoneyFacts): Whereabouts {
   return {
     spendable,
     leaving: debits.some(({ amount }) => amount === everything) ? spendable : min(spendable, total(debits)),
+    owed: total(activity.filter(({ from, state }) => from === key && state === "held")),
     arriving: transit.isWhole ? deposits : max(deposits, balances.arriving),
     withdrawn: total(distinct([...reported, ...executed])),
     unclaimed: transit.unclaimed,

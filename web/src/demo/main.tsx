@@ -115,7 +115,8 @@ function Gate({ status, ride }: { status: GateStatus; ride: LiveRide }) {
   /** A phone stops renewing a code that has been paid, and the second gate should refuse it as used, not as stale. */
   async function show() {
     ride.rides.resume();
-    await gate.scan((await ride.rides.show()).code);
+    const { code } = await ride.rides.show();
+    if (!gate.isOpenFor(code)) await gate.scan(code);
   }
   return (
     <Display gate={gate} status={status}>

@@ -56,6 +56,7 @@ export class LiveExit {
     return {
       spendable: total("spendable"),
       leaving: total("leaving"),
+      owed: total("owed"),
       arriving: total("arriving"),
       withdrawn: total("withdrawn"),
       unclaimed: total("unclaimed"),

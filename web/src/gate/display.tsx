@@ -9,14 +9,18 @@ import "./display.css";
 export function Display({
   gate,
   status,
+  isSilent = false,
   children,
 }: {
   gate: LiveGate;
   status: GateStatus;
+  /** The gate has stopped answering, and `status` is its last word. */
+  isSilent?: boolean;
   children: ComponentChildren;
 }) {
   const verdict = gate.verdict.value;
   const state = verdict ? (verdict.open ? "open" : "shut") : "idle";
+  const link = isSilent ? "Not answering" : status.online ? "Online" : "No operator";
   const { icon, title } = faces[state];
   return (
     <section class="card turnstile" aria-label={`Gate ${status.name}`}>
@@ -24,7 +28,7 @@ export function Display({
         <h2>Gate {status.name}</h2>
         <span class="row">
           {status.unsettled > 0 && <span class="badge">{status.unsettled} to settle</span>}
-          <span class={`badge ${status.online ? "good" : "warn"}`}>{status.online ? "Online" : "No operator"}</span>
+          <span class={`badge ${link === "Online" ? "good" : "warn"}`}>{link}</span>
         </span>
       </div>
       <div class="verdict" data-state={state} data-code={verdict?.code} data-at-risk={verdict?.atRisk} role="status">

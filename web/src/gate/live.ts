@@ -80,6 +80,11 @@ export class LiveGate {
     else await this.scan(code);
   }
 
+  /** Whether the screen still shows that it has opened for this code. */
+  isOpenFor(code: string): boolean {
+    return this.verdict.value?.open === true && isSameTicket(code, this.#last.code);
+  }
+
   /** A scan whose answer was lost is repeated under its name. The gate notes a passage only when this page says that it has opened. */
   async scan(code: string): Promise<void> {
     if (this.#isAsking) return;

@@ -26,7 +26,7 @@ function Page() {
             : "No gate answers at this site. This page keeps trying."}
         </p>
       )}
-      {known.current && <Gate status={known.current} />}
+      {known.current && <Gate status={known.current} isSilent={!status} />}
       <p class="row others small">
         {gates.value
           ?.filter((other) => other !== status)
@@ -38,10 +38,10 @@ function Page() {
   );
 }
 
-function Gate({ status }: { status: GateStatus }) {
+function Gate({ status, isSilent }: { status: GateStatus; isSilent: boolean }) {
   const gate = useMemo(() => new LiveGate(status.name), []);
   return (
-    <Display gate={gate} status={status}>
+    <Display gate={gate} status={status} isSilent={isSilent}>
       <Camera read={(text) => gate.see(text)} />
     </Display>
   );

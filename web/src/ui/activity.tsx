@@ -25,6 +25,7 @@ const dismissable: Activity["state"][] = [
   "unchecked",
   "repeat",
   "ticket",
+  "exited",
 ];
 const forceable: Activity["state"][] = ["unsent", "sending", "disputed", "unknown"];
 const day = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });

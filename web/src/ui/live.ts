@@ -31,9 +31,11 @@ export class LiveAccount {
   readonly #facts = signal<Omit<MoneyFacts, "activity"> | undefined>(undefined);
   /** From the outbox and the history. */
   readonly #listed = signal<Activity[] | undefined>(undefined);
+  /** Her rides that gates have reported, with the times at which she took them. */
+  readonly rides = signal<Activity[]>([]);
   readonly activity = computed(() => {
     const [listed, facts] = [this.#listed.value, this.#facts.value];
-    return listed && merge(listed, facts ? queuedActivity(facts) : []);
+    return listed && merge(this.#withRides(listed), facts ? queuedActivity(facts) : []);
   });
   /** The tip, each time that it is read. */
   readonly tip = signal<Header | undefined>(undefined);
@@ -65,7 +67,7 @@ export class LiveAccount {
 
   get whereabouts(): Whereabouts | undefined {
     const facts = this.#facts.value;
-    return facts && locate({ ...facts, activity: this.#listed.value ?? this.wallet?.list() ?? [] });
+    return facts && locate({ ...facts, activity: this.#withRides(this.#listed.value ?? this.wallet?.list() ?? []) });
   }
 
   get spendable(): bigint | undefined {
@@ -100,6 +102,18 @@ export class LiveAccount {
   showMore(): void {
     this.#rows = Math.min(maxRows, 2 * this.#rows);
     this.poll.now();
+  }
+
+  #withRides(listed: Activity[]): Activity[] {
+    const rides = this.rides.value;
+    const dated = listed.map((item) => ({
+      ...item,
+      timeMs: rides.find(({ id }) => id === item.id)?.timeMs ?? item.timeMs,
+    }));
+    return merge(
+      dated,
+      rides.filter(({ state }) => state === "held"),
+    );
   }
 
   /** A follower that is still filling in its history knows balances already, so neither half waits on the other. */

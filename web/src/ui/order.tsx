@@ -227,13 +227,15 @@ interface EarlierProps {
   earlier: EarlierRequest;
   /** Whether it may still be sent at any moment, or nothing has been heard of it yet. */
   inDoubt: boolean;
+  /** Whether what is shown of it can no longer change. Once she has read that, she is not told again. */
+  isSettled?: boolean;
   goOn?: () => void;
   /** Where it stands, if that is known. */
   children: ComponentChildren;
 }
 
 /** Takes the place of a form. "Done" is where the form's own button was, so that a second tap sends nothing. */
-export function Earlier({ earlier, inDoubt, goOn, children }: EarlierProps) {
+export function Earlier({ earlier, inDoubt, isSettled, goOn, children }: EarlierProps) {
   useLayoutEffect(awaitGlance, []); // the press that passes this must come after she has read it
   return (
     <>
@@ -246,7 +248,9 @@ export function Earlier({ earlier, inDoubt, goOn, children }: EarlierProps) {
       )}
       {!inDoubt && goOn && <button onClick={goOn}>I want to send another</button>}
       <form method="dialog" class="stack">
-        <button class="large">Done</button>
+        <button class="large" onClick={() => isSettled && store.removeItem(notePrefix + earlier.id)}>
+          Done
+        </button>
       </form>
     </>
   );

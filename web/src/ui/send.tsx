@@ -53,7 +53,8 @@ export function SendForm(props: SendProps) {
   const isSent = (item: Activity) =>
     item.kind === kind && item.from === account.key && item.to === to && !notSent.includes(item.state);
   const findSent = (order: Order) => account.activity.value?.find((item) => item.order === order && isSent(item));
-  const isUnderWay = (id: string) => wallet.isUnderWay(id);
+  const isUnderWay = (id: string) =>
+    wallet.isUnderWay(id) && !isSettled(account.activity.value?.find((item) => item.id === id));
   const order = useOrder({ network: account.network, from: account.key, kind, bill, findSent, isUnderWay });
   const sent = useSignal<Activity | undefined>(undefined);
   const text = useSignal(amount ? decimal(amount) : "");
@@ -80,7 +81,7 @@ export function SendForm(props: SendProps) {
     const item = account.activity.value?.find(({ id }) => id === order.earlier!.id);
     const inDoubt = account.activity.value === undefined || item?.state === "sending";
     return (
-      <Earlier earlier={order.earlier} inDoubt={inDoubt} goOn={order.goOn}>
+      <Earlier earlier={order.earlier} inDoubt={inDoubt} isSettled={isSettled(item)} goOn={order.goOn}>
         {item && <Standing {...{ account, item, retried }} />}
       </Earlier>
     );
@@ -133,6 +134,10 @@ export function SendForm(props: SendProps) {
       {children}
     </Form>
   );
+}
+
+function isSettled(item?: Activity): boolean {
+  return item?.state === "final" || item?.state === "claimed";
 }
 
 interface ReceiptProps {

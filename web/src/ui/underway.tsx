@@ -4,10 +4,11 @@ import { money } from "./format";
 /** The money that a balance does not show, or is about to lose. It goes under that balance. */
 export function UnderWay({ whereabouts }: { whereabouts?: Whereabouts }) {
   if (!whereabouts) return null;
-  const { arriving, leaving, withdrawn, unclaimed, isWhole } = whereabouts;
+  const { arriving, leaving, owed, withdrawn, unclaimed, isWhole } = whereabouts;
   return (
     <>
       {leaving > 0n && <p class="small">{money(leaving)} of it is queued to go out</p>}
+      {owed > 0n && <p class="small">{money(owed)} in fares has yet to be charged</p>}
       {arriving > 0n && <p class="small">{money(arriving)} more is on its way</p>}
       {withdrawn + unclaimed > 0n && (
         <p class="small">{money(withdrawn + unclaimed)} has been withdrawn, and has yet to reach the base account</p>

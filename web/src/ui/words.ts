@@ -74,6 +74,18 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
         tone: "warn",
         next: "You are charged when a gate takes it, and it opens one gate. Whoever sees it can use it, for up to a day.",
       };
+    case "held":
+      return {
+        label: "Not yet charged",
+        tone: "warn",
+        next: "A gate let you through. It is charged once the operator is up and you have the fare.",
+      };
+    case "exited":
+      return {
+        label: "Replaced by your exit",
+        tone: "bad",
+        next: "This page no longer sends it. If the operator has kept it, it can still withdraw this much of a later top-up, for up to a day.",
+      };
     case "repeat":
       return {
         label: "Already paid",

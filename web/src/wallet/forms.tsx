@@ -1,5 +1,5 @@
-import { type Activity, addressOf, type Agency, finalityDepth } from "@kestrel-transit/client";
-import { isBeforeOpening } from "@kestrel-transit/client/fate";
+import { type Activity, addressOf, type Agency, deepestReorg, finalityDepth } from "@kestrel-transit/client";
+import { isBeforeOpening } from "@kestrel-transit/client/opening";
 import { type Signal, useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { attempt, CopyButton, Done, Form, QrCode, textOf } from "../ui/controls";
@@ -13,10 +13,12 @@ import { OfferTicket } from "./ticket";
 import type { WaitingBill } from "./waiting";
 
 export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) {
-  const { fees, blockMs } = account.network.params;
+  const { fees, blockMs, overdueAfter } = account.network.params;
   // Until the base chain has said that the account is open, the higher fee is the honest one to show.
   const fee = account.balances.value?.topUpFee ?? fees.flat + fees.opening;
-  const arriving = account.whereabouts?.arriving ?? 0n;
+  const { arriving = 0n, owed = 0n } = account.whereabouts ?? {};
+  const isOperatorAway = account.balances.value !== undefined && account.balances.value.confirmed === undefined;
+  const leftOver = account.activity.value?.find(({ state }) => state === "exited");
   return (
     <SendForm
       account={account}
@@ -32,8 +34,19 @@ export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) 
       {arriving > 0n && (
         <p class="notice warn">An earlier {money(arriving)} has yet to arrive. This top-up comes on top of it.</p>
       )}
+      {owed > 0n && (
+        <p class="notice warn">{money(owed)} for rides that you have taken will come out of your balance.</p>
+      )}
+      {leftOver && (
+        <p class="notice warn">
+          If the operator has kept your withdrawal of {money(leftOver.amount)}, that much may go back to your base
+          account.
+        </p>
+      )}
       <p class="notice">
-        You can spend it in {wait(finalityDepth, blockMs)}, once the base chain can no longer take it back.{" "}
+        {isOperatorAway
+          ? `The operator is not answering, so it can take ${wait(overdueAfter + deepestReorg, blockMs)} to arrive.`
+          : `You can spend it in ${wait(finalityDepth, blockMs)}, once the base chain can no longer take it back.`}{" "}
         {describeFee(fee, fees.flat)}
       </p>
     </SendForm>

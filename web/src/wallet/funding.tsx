@@ -13,8 +13,8 @@ import { storage } from "../ui/storage";
 
 const wasGiftUndone = signal(false);
 
-/** The block that brought the latest test money, while a reorg can reach it. */
-function giftTo({ network, key }: LiveAccount): Saved<{ height: bigint; hash: Hash } | null> {
+/** The latest test money, while a reorg can reach it. Earlier releases stored no ID. */
+function giftTo({ network, key }: LiveAccount): Saved<{ id?: Hash } | null> {
   return new Saved(forgiving(storage), `kestrel.gift.${network.params.chain}.${key}`, null);
 }
 
@@ -23,10 +23,11 @@ export function watchGift(account: LiveAccount): void {
   const { network } = account;
   new Poll(network, async () => {
     const gift = giftTo(account).get();
-    if (!gift) return;
+    if (!gift?.id) return;
     const tip = await network.tip();
-    wasGiftUndone.value = (await network.header(gift.height)).hash !== gift.hash;
-    if (!wasGiftUndone.value && tip.height > gift.height + deepestReorg) giftTo(account).set(null);
+    const height = await network.find(gift.id);
+    wasGiftUndone.value = height === undefined;
+    if (height !== undefined && tip.height > height + deepestReorg) giftTo(account).set(null);
   });
 }
 
@@ -54,8 +55,8 @@ export function Funding({ account }: { account: LiveAccount }) {
       .then((faucet) => (hasFaucet.value = faucet));
   }, []);
   async function draw() {
-    const { height } = await dial(ConsoleService, location.origin).faucet({ key: account.key });
-    giftTo(account).set({ height, hash: (await account.network.header(height)).hash });
+    const { id } = await dial(ConsoleService, location.origin).faucet({ key: account.key });
+    giftTo(account).set({ id });
     account.poll.now();
   }
   if (hasFaucet.value) {

@@ -1,6 +1,7 @@
 // Keeps the Ride screen up to date: its code with no network, and its news, standing and debts when there is one.
 
 import {
+  type Activity,
   type Agency,
   checkDebts,
   codeOf,
@@ -11,11 +12,14 @@ import {
   type RideNews,
   type Rider,
   Rides,
+  Saved,
   type Signer,
   type Wish,
 } from "@kestrel-transit/client";
 import { unless } from "@kestrel-transit/client/errors";
+import type { ShownTicket } from "@kestrel-transit/client/fares";
 import { orderOf } from "@kestrel-transit/client/orders";
+import { forgiving, toText } from "@kestrel-transit/client/store";
 import { signal } from "@preact/signals";
 import { nameAgency } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
@@ -40,6 +44,9 @@ export class LiveRide {
   readonly isStuck = signal(false);
   readonly standing = signal<Rider["standing"] | undefined>(undefined);
   readonly debts = signal<Debt[]>([]);
+  readonly tickets = signal<ShownTicket[]>([]);
+  /** Those last borne out, for while the office cannot be reached. */
+  readonly #savedDebts: Saved<Debt[]>;
   #agencyHeardMs = -Infinity;
   /** Renewals run one after another, so that a slow one cannot bring back an earlier ticket. */
   #renewed = Promise.resolve();
@@ -51,6 +58,9 @@ export class LiveRide {
   ) {
     const { network } = account;
     this.rides = new Rides(network, signer, storage, dialOffice(location.origin));
+    this.#savedDebts = new Saved(forgiving(storage), `kestrel.debts.${network.params.chain}.${signer.key}`, []);
+    this.debts.value = this.#savedDebts.get();
+    this.#readTickets();
     this.isWanted.value = isWanted;
     this.#readAgency();
     setInterval(() => this.#renew(), renewMs);
@@ -58,6 +68,7 @@ export class LiveRide {
     account.tip.subscribe((tip) => tip && this.rides.clock.hear(tip));
     new Poll(network, () => this.#askForNews());
     new Poll(network, () => this.#askOffice(), officeSlowness);
+    new Poll(network, () => this.#askAboutFares(), officeSlowness);
   }
 
   /** Whether the screen says that the ride is paid, in place of its code. */
@@ -89,6 +100,23 @@ export class LiveRide {
   #comeBack(): void {
     if (!document.hidden && this.isDone && this.rides.isOver()) this.ask("next ride");
     else this.#renew();
+  }
+
+  async #askAboutFares(): Promise<void> {
+    if (document.hidden) return;
+    await this.rides.hearFares();
+    this.#readTickets();
+  }
+
+  #readTickets(): void {
+    this.tickets.value = this.rides.tickets.list();
+    this.account.rides.value = this.tickets.value.flatMap(({ id, kind, to, amount, nonce, news }): Activity[] => {
+      if (!news) return [];
+      const state = news.state === "waiting" ? "held" : "ticket";
+      return [
+        { id, kind, from: this.signer.key, to, amount, order: orderOf(nonce), state, depth: 0n, timeMs: news.timeMs },
+      ];
+    });
   }
 
   #readAgency(): void {
@@ -139,6 +167,7 @@ export class LiveRide {
     }
     this.standing.value = standing;
     this.debts.value = await checkDebts(this.account.network, this.signer, debts, this.account.wallet!.list());
+    if (toText(this.debts.value) !== toText(this.#savedDebts.get())) this.#savedDebts.set(this.debts.value);
     if (this.debts.value.some(({ id }) => id === this.shown.value?.id)) this.ask("next ride");
   }
 }

@@ -23,6 +23,7 @@ import { Pay, Receive, TopUp } from "./forms";
 import { GiftUndone, watchGift } from "./funding";
 import { KeyCard, Welcome } from "./key";
 import { LiveRide } from "./liveride";
+import { RowNote } from "./notes";
 import { Ride } from "./ride";
 import { WaitingBill, WaitingNotice } from "./waiting";
 import "../ui/account.css";
@@ -96,6 +97,7 @@ function Home({
   return (
     <div class="columns">
       <div class="stack">
+        <WaitingNotice waiting={waiting} account={account} />
         <Ride ride={ride} topUp={() => (dialog.value = "topUp")} />
         <div class="actions">
           <Action opens="topUp" icon="plus" />
@@ -112,11 +114,15 @@ function Home({
         ) : (
           <OperatorAway account={account} />
         )}
-        <WaitingNotice waiting={waiting} account={account} />
         <GiftUndone account={account} />
         <MoneyElsewhere others={others} />
       </div>
-      <ActivityCard account={account} title="Activity" empty={whyNoActivity(account, others)} />
+      <ActivityCard
+        account={account}
+        title="Activity"
+        empty={whyNoActivity(account, others)}
+        more={(item) => <RowNote item={item} account={account} />}
+      />
       <Belongings network={account.network} base={base} signer={signer} others={others} />
       <Dialogs account={account} waiting={waiting} ride={ride} />
     </div>

@@ -1,6 +1,7 @@
 // The Ride screen: the code that opens a gate, and what to do when it does not.
 
-import type { Agency, Debt, Rider } from "@kestrel-transit/client";
+import type { Activity, Agency, Debt, Rider } from "@kestrel-transit/client";
+import type { ShownTicket } from "@kestrel-transit/client/fares";
 import type { ComponentChildren } from "preact";
 import { QrCode } from "../ui/controls";
 import { duration, moment, money } from "../ui/format";
@@ -15,9 +16,9 @@ const notableOffsetMs = 15_000;
 
 const noCredit = "gates let you through only while they can reach the operator.";
 const standingNotes: Record<Rider["standing"], string> = {
-  good: "Works with no signal, and when the operator is down.",
+  good: "Works with no signal, and when the operator is down, for a few rides.",
   unknown_account: `Until your first top-up is final, ${noCredit}`,
-  low_balance: `While your final balance is this low, ${noCredit}`,
+  low_balance: `While your final balance does not cover a fare on top of your uncharged rides, ${noCredit}`,
   exiting: `While your money is on its way out, ${noCredit}`,
   at_limit: `Until your last rides have been charged, ${noCredit}`,
   owing: `While a fare is unpaid, ${noCredit}`,
@@ -32,12 +33,28 @@ export function Ride({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
         <h2 id="ride">Ride {agency.name}</h2>
         <b class="number">{money(agency.fare)}</b>
       </div>
+      <Funds ride={ride} />
       <Stage ride={ride} topUp={topUp} />
       {ride.shown.value && <Choices ride={ride} fare={agency.fare} />}
+      {ride.tickets.value.map((ticket) => (
+        <FareNotice key={ticket.id} ticket={ticket} />
+      ))}
       {ride.debts.value.map((debt) => (
-        <Owed key={debt.id} debt={debt} agency={agency} />
+        <Owed key={debt.id} debt={debt} agency={agency} activity={ride.account.activity.value ?? []} />
       ))}
     </section>
+  );
+}
+
+/** On a phone the code pushes the balance's own card off the screen. */
+function Funds({ ride }: { ride: LiveRide }) {
+  const { spendable, arriving = 0n, owed = 0n } = ride.account.whereabouts ?? {};
+  return (
+    <p class="funds small muted">
+      {spendable !== undefined && `Balance ${money(spendable)}`}
+      {arriving > 0n && ` · ${money(arriving)} to come`}
+      {owed > 0n && ` · ${money(owed)} to pay`}
+    </p>
   );
 }
 
@@ -51,9 +68,14 @@ function Stage({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
     );
   }
   if (ride.failure.value === "no_account_seen" && ride.account.balances.value?.open !== true) {
+    const isUndone = ride.account.activity.value?.some(({ kind, state }) => kind === "deposit" && state === "reverted");
     return (
       <Message icon="ride" tone="info" title="Your ride code will be here">
-        <p class="small muted">It takes a first top-up, made while you have a signal.</p>
+        <p class="small muted">
+          {isUndone
+            ? "A reorg took back your top-up, and the money is still yours."
+            : "It takes a first top-up, made while you have a signal."}
+        </p>
         {topUp && (
           <button class="primary" onClick={topUp}>
             Add money to ride
@@ -74,7 +96,9 @@ function Stage({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
     );
   }
   if (!shown) return <div class="stage" />;
-  if (ride.isDone) return <Message icon="check" tone="good" title="Fare taken. Have a good ride" />;
+  const isKeptOut = ride.tickets.value.some(({ id, news }) => id === shown.id && news?.state === "kept_out");
+  if (ride.isDone && isKeptOut) return <Message icon="close" tone="warn" title="Charged, and not let through" />;
+  if (ride.isDone) return <Message icon="check" tone="good" title="Fare taken" />;
   return (
     <div class="stage code">
       <QrCode text={shown.code} label="Your ride code" ecc="L" />
@@ -103,7 +127,10 @@ function Choices({ ride, fare }: { ride: LiveRide; fare: bigint }) {
     <>
       {failure ? (
         <p class="notice bad" role="status">
-          This fare was not charged. {reason(failure)}
+          This fare was not charged.{" "}
+          {failure === "insufficient_funds" && (ride.account.spendable ?? 0n) >= fare
+            ? "You have enough now, so press “I have topped up”."
+            : reason(failure)}
         </p>
       ) : ride.isStuck.value ? (
         <Help ride={ride} />
@@ -123,8 +150,13 @@ function Choices({ ride, fare }: { ride: LiveRide; fare: bigint }) {
 
 function caption({ account, standing, isDone }: LiveRide, fare: bigint): string {
   if (isDone) return "Each code opens one gate.";
-  if ((account.spendable ?? fare) < fare) return "You have less than the fare to spend, so a gate may refuse this.";
-  return `Hold it to the gate’s reader. ${standing.value ? standingNotes[standing.value] : "It needs no signal."}`;
+  const { spendable = fare, arriving = 0n } = account.whereabouts ?? {};
+  if (spendable < fare && arriving > 0n) return "Your top-up has not arrived yet, so a gate may refuse this.";
+  if (spendable < fare) return "You have less than the fare to spend, so a gate may refuse this.";
+  // With no word from the operator, the screen stays as it is when a gate takes the code.
+  const isUnheard = account.balances.value?.confirmed === undefined || account.poll.trouble.value !== "";
+  const next = isUnheard ? " It is for one ride: press Next ride before another." : "";
+  return `Hold it to the gate’s reader.${next} ${standing.value ? standingNotes[standing.value] : "It needs no signal."}`;
 }
 
 function Help({ ride }: { ride: LiveRide }) {
@@ -132,6 +164,12 @@ function Help({ ride }: { ride: LiveRide }) {
   return (
     <div class="notice info stack tight" role="status">
       <p>Show it again at the same gate. It is the same fare, and cannot be charged twice.</p>
+      {ride.news.value?.paid && (
+        <p>
+          This fare is paid. If that gate calls it used, show this screen to the staff. If no gate opened for it, it is
+          refunded in about a day. Next ride is a new fare.
+        </p>
+      )}
       {Math.abs(offsetMs) > notableOffsetMs && (
         <>
           <p>
@@ -145,13 +183,36 @@ function Help({ ride }: { ride: LiveRide }) {
   );
 }
 
+function FareNotice({ ticket: { amount, news } }: { ticket: ShownTicket }) {
+  if (news?.state !== "kept_out" && !news?.countsTwice) return null;
+  return (
+    <p class="notice warn" role="status">
+      {news.state === "kept_out"
+        ? `You were charged ${money(amount)} at ${moment(news.timeMs)}, and no gate opened. Unless that code still gets you through, it is refunded in about a day.`
+        : `Your code of ${moment(news.timeMs)} opened more than one gate. For up to a day, that counts as an uncharged ride.`}
+    </p>
+  );
+}
+
 /** Repaying is paying a bill, so its order is charged once however often she presses. */
-function Owed({ debt, agency }: { debt: Debt; agency: Agency }) {
+function Owed({ debt, agency, activity }: { debt: Debt; agency: Agency; activity: Activity[] }) {
   const ride = `${money(debt.amount)} for your ride at ${moment(debt.timeMs)}`;
-  if (debt.repaying) {
+  const hasRepayment = (...states: Activity["state"][]) =>
+    activity.some(
+      ({ to, order, amount, state }) =>
+        to === debt.to && order === debt.repayOrder && amount === debt.amount && states.includes(state),
+    );
+  if (debt.repaying || hasRepayment("confirmed", "posted", "final")) {
     return (
       <p class="notice good" role="status">
         You have repaid {ride}. That counts once it is final.
+      </p>
+    );
+  }
+  if (hasRepayment("queued", "processed")) {
+    return (
+      <p class="notice info" role="status">
+        Your repayment of {ride} is in the queue.
       </p>
     );
   }

@@ -1,0 +1,63 @@
+// What became of the tickets that a phone has shown, by the office's books. A phone hears nothing from a gate, and the
+// chain has neither a fare that a gate still holds nor the time of a ride. It is news for the screen, and decides nothing.
+
+import { base64urlnopad } from "@scure/base";
+import { type FareNews, type Office, parseFares } from "./agency";
+import { concat, fromHex, u64 } from "./bytes";
+import { type Signer, statement } from "./keys";
+import type { StoredRequest } from "./outbox";
+import { forgiving, Saved, type Store, toText } from "./store";
+import { lifetime } from "./transactions";
+
+/** How many are kept that a gate has seen, and how many more that none is known to have. */
+const ticketsKept = 16;
+
+export interface ShownTicket extends StoredRequest {
+  news?: FareNews;
+}
+
+export class ShownTickets {
+  readonly #saved: Saved<ShownTicket[]>;
+
+  constructor(
+    private readonly signer: Signer,
+    store: Store,
+    account: string,
+  ) {
+    this.#saved = new Saved(forgiving(store), `kestrel.shownTickets.${account}`, []);
+  }
+
+  /** Oldest first. */
+  list(): ShownTicket[] {
+    return this.#saved.get();
+  }
+
+  add(ticket: StoredRequest): void {
+    const all = [...this.list(), ticket] as ShownTicket[];
+    if (all.findIndex(({ id }) => id === ticket.id) < all.length - 1) return;
+    const seen = all.filter(({ news }) => news).slice(-ticketsKept);
+    const unseen = all.filter(({ news }) => !news).slice(-ticketsKept);
+    this.#saved.set(all.filter((one) => seen.includes(one) || unseen.includes(one)));
+  }
+
+  /** Asks about those of which there can still be news. */
+  async hear(office: Office, height: bigint): Promise<void> {
+    const asked = this.list().filter((ticket) => mayHaveNews(ticket, height));
+    if (asked.length === 0 || !office.fares) return;
+    const named = asked.map(({ id, expiry }) => concat(fromHex(id), u64(expiry)));
+    const question = concat(fromHex(this.signer.key), ...named);
+    const signed = concat(question, this.signer.sign(statement("fares", question)));
+    const answers = parseFares(await office.fares(base64urlnopad.encode(signed)));
+    const before = this.list();
+    const after = before.map((ticket) =>
+      asked.some(({ id }) => id === ticket.id) ? { ...ticket, news: answers.get(ticket.id) } : ticket,
+    );
+    if (toText(after) !== toText(before)) this.#saved.set(after);
+  }
+}
+
+/** She may next open her wallet days after a ride, so one that nothing is known of is asked about for a week. */
+function mayHaveNews({ news, expiry }: ShownTicket, height: bigint): boolean {
+  if (!news) return height <= expiry + 7n * lifetime;
+  return news.state === "waiting" || news.state === "kept_out" || news.countsTwice || height <= expiry + lifetime;
+}

@@ -1,0 +1,156 @@
+// What the wallet and the gate tell a rider of her fares, when a tap is not simply paid.
+
+import { base64urlnopad } from "@scure/base";
+import assert from "node:assert/strict";
+import { afterEach, test } from "node:test";
+import { addressOf, memoryStore, Signer, sleep, Wallet } from "../src/client";
+import { isSameTicket } from "../src/client/agency";
+import { concat, fromHex, u64 } from "../src/client/bytes";
+import { statement } from "../src/client/keys";
+import { scan, type Visitor } from "./browser";
+import { browser, cluster, give } from "./exits";
+import { eventually, named } from "./harness";
+import { inGoodStanding, office, paymentIn, setOperator, showAt, walletOf } from "./riders";
+
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
+
+const code = (rider: Visitor) => scan(rider, "Your ride code");
+const card = (rider: Visitor) => rider.page.innerText(".ride");
+
+async function pressForNewTicket(rider: Visitor, button: string): Promise<void> {
+  const before = await code(rider);
+  await rider.press(button);
+  await eventually(async () => assert(!isSameTicket(await code(rider), before), "the ticket is the same"));
+}
+
+test("a new rider is told that her top-up has not arrived, and not that the network is down", async () => {
+  const signer = new Signer();
+  await new Wallet(cluster.network, named("frank"), memoryStore()).topUp(20_00n, signer.key);
+  const rider = await walletOf(signer);
+  assert.match((await showAt("north", await code(rider))).message, /top-up/);
+  assert.match(await card(rider), /\$20\.00 to come[^]*Your top-up has not arrived/);
+});
+
+test("a paid fare is shown as that, though she asked for its next try with no signal", async () => {
+  const rider = await walletOf(named("bob"));
+  const first = await code(rider);
+  await rider.context.setOffline(true);
+  assert.equal((await showAt("north", first)).open, true);
+  await rider.press("It did not open");
+  await pressForNewTicket(rider, "I have topped up");
+  await rider.context.setOffline(false);
+  await rider.see("Fare taken");
+  await rider.press("It did not open");
+  await rider.see("If that gate calls it used, show this screen to the staff");
+});
+
+test("a declined fare does not say that there is too little once she has enough", async () => {
+  const signer = new Signer();
+  await give(signer, 75n);
+  const rider = await walletOf(signer);
+  assert.equal((await showAt("north", await code(rider))).code, "insufficient_funds");
+  await rider.see("There was not enough money");
+  await new Wallet(cluster.network, named("erin"), memoryStore()).pay(signer.key, 5_00n);
+  await rider.seeAmount("Spendable", "$5.75");
+  assert.match(await card(rider), /You have enough now/);
+});
+
+test("a rider who was charged and kept out is told that a refund is due", async () => {
+  const rider = await walletOf(named("carol"), { hasPass: false });
+  const shown = await code(rider);
+  // The operator takes the tap, and its answer comes too late for the gate.
+  const gateways = Object.entries(cluster.report.pids).filter(([name]) => name.startsWith("gateway"));
+  const signal = (name: string) => gateways.forEach(([, pid]) => process.kill(pid, name));
+  signal("SIGSTOP");
+  assert.equal((await showAt("south", shown).finally(() => signal("SIGCONT"))).open, false);
+  // A gateway may instead drop a tap that late. Then this charges it.
+  await eventually(() => cluster.network.services.gateway.pay({ request: paymentIn(shown).encoded, attempt: 1n }));
+  await cluster.mineUntil(() => rider.sees(/You were charged \$2\.75 .* no gate opened.* refunded/));
+  assert.doesNotMatch(await card(rider), /Fare taken|good ride/);
+  await rider.check("ride-kept-out");
+});
+
+test("a fare that waits for money is shown, and a ride has the time at which she took it", async () => {
+  const signer = new Signer();
+  await give(signer, 3_00n);
+  const rider = await inGoodStanding(signer);
+  await setOperator(false);
+  await rider.see("The operator is not answering");
+  const told = await card(rider);
+  const times = [Date.now()];
+  const first = await code(rider);
+  assert.equal((await showAt("north", first)).open, true);
+  await pressForNewTicket(rider, "Next ride");
+  assert.equal((await showAt("south", await code(rider))).open, true);
+  times.push(Date.now());
+  await sleep(61_000 - (Date.now() % 60_000)); // so that they are charged in another minute
+  await setOperator(true);
+
+  await rider.seeAmount("Spendable", "$0.25");
+  await rider.see("$2.75 in fares has yet to be charged");
+  await rider.check("ride-waiting-fare");
+  const listed = await rider.page.locator(".activity li", { hasText: "To Metro" }).getByRole("link").allInnerTexts();
+  const minutes = await rider.page.evaluate(
+    (times) =>
+      times.map((time) => new Date(time).toLocaleTimeString(undefined, { hour: "numeric", minute: "2-digit" })),
+    times,
+  );
+  assert(listed.length === 2 && listed.every((time) => minutes.includes(time)), `${listed} for rides at ${minutes}`);
+  await rider.press("Top up");
+  await rider.see("$2.75 for rides that you have taken will come out");
+  assert.match(told, /press Next ride before another.*for a few rides/);
+
+  // Her ticket's ID is on the chain, and the time of her ride is for her alone.
+  const { id, expiry } = paymentIn(first);
+  const ask = (key: string, by: Signer) => {
+    const question = concat(fromHex(key), fromHex(id), u64(expiry));
+    return office(`fares/${base64urlnopad.encode(concat(question, by.sign(statement("fares", question))))}`);
+  };
+  const stranger = named("bob");
+  assert.equal((await ask(signer.key, signer)).fares.length, 1);
+  assert.deepEqual(await ask(stranger.key, stranger), { fares: [] });
+  assert.equal((await ask(signer.key, stranger)).code, "bad_signature");
+  assert.equal((await office("fares/AAAA")).code, "malformed");
+});
+
+test("a code that opened two gates is named as what costs her standing", async () => {
+  const signer = new Signer();
+  await give(signer, 6_25n);
+  const rider = await inGoodStanding(signer);
+  await setOperator(false);
+  for (const gate of ["north", "south"]) assert.equal((await showAt(gate, await code(rider))).open, true);
+  await setOperator(true);
+  await cluster.mineUntil(async () => assert.equal(await rider.amount("Final"), "$3.50"));
+  await rider.see("opened more than one gate");
+  assert.doesNotMatch(await card(rider), /balance is this low/);
+});
+
+test("a debt outlasts a reload in an outage, and is not asked for again while its repayment is queued", async () => {
+  const signer = named("dave");
+  const rider = await inGoodStanding(signer);
+  const order = paymentIn(await code(rider)).nonce;
+  await new Wallet(cluster.network, signer, memoryStore()).pay(named("kiosk").key, 1_00n, { order });
+  await rider.seeAmount("Posted", "$99.00");
+  await setOperator(false);
+  assert.equal((await showAt("north", await code(rider))).open, true);
+  await setOperator(true);
+  await cluster.mineUntil(async () =>
+    assert.equal((await office(`riders/${addressOf(signer.key)}`)).standing, "owing"),
+  );
+  await cluster.mineUntil(() => rider.sees("You owe $2.75"));
+  await setOperator(false);
+  try {
+    await rider.open("/");
+    await rider.see("The operator is not answering");
+    await rider.sees("You owe $2.75");
+    await rider.press("Repay");
+    await rider.press("Pay $2.75");
+    await rider.page.getByRole("dialog").getByText("Send without the operator").waitFor();
+    await rider.press("Send without the operator");
+    await rider.see("· Queued");
+    await rider.press("Done");
+    assert.doesNotMatch(await card(rider), /You owe|Repay\b/);
+  } finally {
+    await setOperator(true);
+  }
+});

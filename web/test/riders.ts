@@ -1,0 +1,49 @@
+// What the tests of the Ride screen share, on the cluster of exits.ts.
+
+import { base32nopad } from "@scure/base";
+import assert from "node:assert/strict";
+import type { Signer } from "../src/client";
+import { decodeRequest, idOf } from "../src/client/transactions";
+import type { GateStatus, Verdict } from "../src/gate/live";
+import { Visitor, zoneAtNoon } from "./browser";
+import { browser, cluster } from "./exits";
+import { eventually } from "./harness";
+
+export const office = async (path: string) => (await fetch(`${cluster.report.web}/agency/${path}`)).json();
+
+export async function walletOf(signer: Signer, { hasPass = true } = {}): Promise<Visitor> {
+  const rider = await Visitor.at(browser, cluster.report.web, { deviceScaleFactor: 2, timezoneId: zoneAtNoon() });
+  if (!hasPass) await rider.context.route("**/agency/riders/**", (route) => route.abort());
+  await rider.restore(signer);
+  return rider;
+}
+
+/** It gives the gates a few seconds more to hear of it. */
+export async function inGoodStanding(signer: Signer): Promise<Visitor> {
+  const rider = await walletOf(signer);
+  await cluster.mineUntil(() => rider.sees("Works with no signal"));
+  await cluster.mine(16n);
+  return rider;
+}
+
+/** Shows a code to a gate, as a scanner with a barrier of its own would. */
+export async function showAt(gate: string, code: string): Promise<Verdict> {
+  return (await fetch(`${cluster.report.web}/gates/${gate}/scan`, { method: "POST", body: code })).json();
+}
+
+export function paymentIn(code: string) {
+  const encoded = base32nopad.decode(code.slice(4)).subarray(0, 187);
+  return { ...decodeRequest(cluster.network.params.chain, encoded), id: idOf(encoded), encoded };
+}
+
+export async function setOperator(running: boolean): Promise<void> {
+  await cluster.console.setOperator({ running, followers: true });
+  if (!running) return;
+  await eventually(async () => {
+    const gates: GateStatus[] = await (await fetch(`${cluster.report.web}/gates`)).json();
+    assert(
+      gates.every(({ online }) => online),
+      "a gate has yet to find the operator",
+    );
+  });
+}
