@@ -19,3 +19,7 @@ The sequencer judged expiry by the tip. The queue goes by the entry's height, an
 ## The office's part
 
 The office made a debt of a fare once the tip had passed its expiry, though it might be in the queue. It now waits for the final clock, so such a debt comes about 130 blocks later, and not while the clock stands still. `TestAFareIsNoDebtWhileItCanStillRun` shows it.
+
+## In TypeScript
+
+`Wallet` and `Transfers` passed on a base node's `expired`, which goes by the tip. Both now ask `isVerdictOfBase`, and keep the request in doubt until no fork can take it. A top-up that has expired no longer waits for the rollup's clock, which stands still with no operator. `web/test/expiry.test.ts` shows it.
