@@ -10,7 +10,7 @@ import { statement } from "../src/client/keys";
 import { scan, type Visitor } from "./browser";
 import { browser, cluster, give } from "./exits";
 import { eventually, named } from "./harness";
-import { inGoodStanding, office, paymentIn, setOperator, showAt, walletOf } from "./riders";
+import { inGoodStanding, office, paymentIn, rideAtRisk, setOperator, showAt, walletOf } from "./riders";
 
 afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
 
@@ -79,9 +79,10 @@ test("a fare that waits for money is shown, and a ride has the time at which she
   const told = await card(rider);
   const times = [Date.now()];
   const first = await code(rider);
-  assert.equal((await showAt("north", first)).open, true);
+  await rideAtRisk(rider, "north");
+  times.push(Date.now());
   await pressForNewTicket(rider, "Next ride");
-  assert.equal((await showAt("south", await code(rider))).open, true);
+  await rideAtRisk(rider, "south");
   times.push(Date.now());
   await sleep(61_000 - (Date.now() % 60_000)); // so that they are charged in another minute
   await setOperator(true);
@@ -118,7 +119,7 @@ test("a code that opened two gates is named as what costs her standing", async (
   await give(signer, 6_25n);
   const rider = await inGoodStanding(signer);
   await setOperator(false);
-  for (const gate of ["north", "south"]) assert.equal((await showAt(gate, await code(rider))).open, true);
+  for (const gate of ["north", "south"]) await rideAtRisk(rider, gate);
   await setOperator(true);
   await cluster.mineUntil(async () => assert.equal(await rider.amount("Final"), "$3.50"));
   await rider.see("opened more than one gate");
@@ -132,7 +133,7 @@ test("a debt outlasts a reload in an outage, and is not asked for again while it
   await new Wallet(cluster.network, signer, memoryStore()).pay(named("kiosk").key, 1_00n, { order });
   await rider.seeAmount("Posted", "$99.00");
   await setOperator(false);
-  assert.equal((await showAt("north", await code(rider))).open, true);
+  await rideAtRisk(rider, "north");
   await setOperator(true);
   await cluster.mineUntil(async () =>
     assert.equal((await office(`riders/${addressOf(signer.key)}`)).standing, "owing"),

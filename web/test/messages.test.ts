@@ -126,10 +126,10 @@ test("a double tap in the demo leaves the gate open", async () => {
   await page.getByRole("img", { name: "Your ride code" }).waitFor();
   let scans = 0;
   page.on("request", (request) => (scans += Number(request.url().includes("/scan"))));
-  // The second tap comes as soon as the gate has opened.
+  // The second tap comes just after the gate has opened.
   await page.evaluate(`new MutationObserver((_, observer) => {
     const opened = document.querySelector('.turnstile:has([data-state="open"]) button');
-    if (opened) observer.disconnect(), opened.click();
+    if (opened) observer.disconnect(), setTimeout(() => opened.click(), 200);
   }).observe(document.body, { subtree: true, attributes: true })`);
   await visitor.press("Show the code at north");
   await visitor.see("Fare taken");

@@ -2,10 +2,10 @@
 
 import { base32nopad } from "@scure/base";
 import assert from "node:assert/strict";
-import type { Signer } from "../src/client";
+import { type Signer, sleep } from "../src/client";
 import { decodeRequest, idOf } from "../src/client/transactions";
 import type { GateStatus, Verdict } from "../src/gate/live";
-import { Visitor, zoneAtNoon } from "./browser";
+import { scan, Visitor, zoneAtNoon } from "./browser";
 import { browser, cluster } from "./exits";
 import { eventually } from "./harness";
 
@@ -18,17 +18,26 @@ export async function walletOf(signer: Signer, { hasPass = true } = {}): Promise
   return rider;
 }
 
-/** It gives the gates a few seconds more to hear of it. */
 export async function inGoodStanding(signer: Signer): Promise<Visitor> {
   const rider = await walletOf(signer);
   await cluster.mineUntil(() => rider.sees("Works with no signal"));
-  await cluster.mine(16n);
+  await sleep(6000); // for the office to publish it
   return rider;
 }
 
 /** Shows a code to a gate, as a scanner with a barrier of its own would. */
 export async function showAt(gate: string, code: string): Promise<Verdict> {
   return (await fetch(`${cluster.report.web}/gates/${gate}/scan`, { method: "POST", body: code })).json();
+}
+
+/** Gets her through a gate in an outage. A gate hears of her standing a little after the office has published it. */
+export async function rideAtRisk(rider: Visitor, gate: string): Promise<void> {
+  const verdict = await eventually(async () => {
+    const verdict = await showAt(gate, await scan(rider, "Your ride code"));
+    assert.notEqual(verdict.code, "no_standing");
+    return verdict;
+  });
+  assert(verdict.open && verdict.atRisk, verdict.message);
 }
 
 export function paymentIn(code: string) {

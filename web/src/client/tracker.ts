@@ -91,7 +91,7 @@ export class Tracker {
       const said = status?.receipts[i];
       const receipt = said && isProcessed(said) ? said : undefined;
       const closed = item.kind !== "deposit" && isClosed(nonces, orderOf(item.nonce));
-      const expired = isOnBase(item.kind) ? isPastEveryFork(item.expiry, tip) : item.expiry < nonces.clock;
+      const expired = item.expiry < nonces.clock || (isOnBase(item.kind) && isPastEveryFork(item.expiry, tip));
       const exited = !closed && isOvertakenByExit(item, exit?.exitHeight ?? 0n, nonces.clock);
       evidence.set(item, { receipt, entry: entries[i], closed, expired, exited });
       // Until its order is closed, all that a base node could have found is a failure.
