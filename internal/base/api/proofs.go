@@ -3,8 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
-	"time"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
