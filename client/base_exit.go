@@ -109,7 +109,8 @@ func (b *Base) parseBurns(ctx context.Context, header *kestrelv1.Header, listed 
 
 // RollupAccount is a rollup account after a block that no reorg can reach.
 type RollupAccount struct {
-	Height    protocol.Height // of that block; the header 64 above it records the next two
+	Position  *protocol.Position // how many runs there are up to Height; nil from an older node
+	Height    protocol.Height    // of that block; the header 64 above it records the next two
 	Clock     protocol.Height
 	StateRoot protocol.Hash
 
@@ -159,6 +160,7 @@ func (b *Base) RollupAccount(ctx context.Context, key protocol.Key) (RollupAccou
 
 func parseRollupAccount(key protocol.Key, response *kestrelv1.GetRollupAccountResponse) (account RollupAccount, err error) {
 	account = RollupAccount{Height: protocol.Height(response.Height), Clock: protocol.Height(response.Clock), Open: response.Proof != nil}
+	account.Position = (*protocol.Position)(response.Position)
 	account.StateRoot, err = protocol.ParseHash(response.StateRoot)
 	if err != nil || !account.Open {
 		return account, err

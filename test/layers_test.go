@@ -2,9 +2,11 @@ package test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -31,7 +33,61 @@ func TestABillThatWaitsInTheQueueIsNotPaidInBaseMoney(t *testing.T) {
 	s := w.shell()
 	forced := s.run("force pay alice metro 2 --order %s", s.run("order").Order)
 	w.laptop().fails(1, wallet.WrongLayer, "transfer alice metro 2 --order %s %s", forced.Order, w.baseNodesFlag())
-	w.laptop().run("transfer alice metro 2 --order %s %s", s.run("order").Order, w.baseNodesFlag())
+	w.laptop().fails(1, wallet.WrongLayer, "transfer alice metro 2 --order %s %s --insist", forced.Order, w.baseNodesFlag())
+	other := s.run("order").Order
+	w.laptop().fails(4, protocol.OutcomeUnknown, "transfer alice metro 2 --order %s %s", other, w.baseNodesFlag())
+	w.laptop().run("transfer alice metro 2 --order %s %s --insist", other, w.baseNodesFlag())
+}
+
+// N562.
+func TestABillThatIsConfirmedAndInNoBlockIsNotPaidInBaseMoney(t *testing.T) {
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.BlockTime = 2 * time.Second // so that no base node executes it meanwhile
+	w := newWorld(t, config)
+	s := w.shell()
+	file := w.net.File()
+	unposted := w.liar(file.Followers[0], lies{ // as any follower answers until the batch comes
+		kestrelv1.FollowerServiceFindPaymentsProcedure: always(&kestrelv1.FindPaymentsResponse{Height: 1 << 30}),
+		kestrelv1.FollowerServiceGetHistoryProcedure:   always(&kestrelv1.GetHistoryResponse{Height: 1 << 30}),
+	})
+	transfer := "transfer alice metro 2 --dir " + file.Dir() + " --follower " + unposted + " --order %s"
+	w.shell().run(transfer, s.run("order").Order)
+	paid := s.run("pay alice metro 2 --order %s", s.run("order").Order)
+	w.shell().fails(1, wallet.WrongLayer, transfer, paid.Order)
+	w.do("kill", "sequencer")
+	w.shell().fails(4, protocol.OutcomeUnknown, transfer+" --timeout 4s", paid.Order)
+	w.wantBase(w.alice, startBase-2_00)
+}
+
+// N562.
+func TestABillWithNoVerdictIsNotSentAgainOnceTheOtherLayerHasPaidIt(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	order, _ := s.payBillUnanswered()
+	s.world.shell().run("transfer alice metro 2 --order %s", order)
+	s.fails(1, wallet.WrongLayer, "pay alice metro 3")
+	s.run("pay alice metro 3")
+	s.wantConfirmed(s.alice, startRollup-3_00)
+}
+
+func TestABillThatIsOnItsWayIsNotPaidOnTheOtherLayer(t *testing.T) {
+	knownbug.Open(t, "N562")
+	s := newWorld(t, oneNodeOfEach()).shell()
+	order, onItsWay := s.payBillUnanswered()
+	status, _ := s.world.shell().try("transfer alice metro 2 --order %s", order)
+	_, err := s.gate.Tap(s.ctx, onItsWay)
+	s.check(status != 0 || err != nil, "two charges")
+}
+
+// payBillUnanswered leaves a payment in the wallet that a gateway has neither answered nor passed on.
+func (s shell) payBillUnanswered() (order string, request []byte) {
+	order = s.run("order").Order
+	gateway, held := s.holdingGateway()
+	first := s.start("pay alice metro 2 --order %s --dir %s --gateway %s", order, s.net.File().Dir(), gateway)
+	request = (<-held).bytes
+	s.must(first.process.Process.Kill())
+	_ = first.process.Wait()
+	return order, request
 }
 
 // W2.

@@ -33,3 +33,9 @@ func (w window) evidence(nonce protocol.Nonce, hasExpired bool) Evidence {
 	}
 	return Evidence{OfBase: true, None: &Blocks{0, w.height}}
 }
+
+// IsUsed reports whether a window shows that an order was closed by a run of its own, and not forgotten.
+// An account forgets its lowest orders first, so that holds for any above an open one.
+func IsUsed(window protocol.Orders, order protocol.Order) bool {
+	return len(window.Gaps) > 0 && window.Gaps[0].From < order.Try(0) && window.Check(order.Try(0)) == protocol.NonceUsed
+}

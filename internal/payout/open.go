@@ -47,6 +47,8 @@ type Payout struct {
 	chain  protocol.Hash
 	dir    string
 	lock   *flock.Flock
+
+	finalClock protocol.Height // the queue up to this block was final before this run sent anything
 }
 
 // Open finds what has been signed for a list. Until Close, no other command can open a payout of that key.
@@ -163,6 +165,7 @@ func (p *Payout) match(list *List, signed *record) error {
 	p.Lists = slices.Compact(append(signed.Lists, p.Lists...))
 	unmatched := map[due][]*Row{}
 	for _, row := range signed.rows {
+		row.Confirmed = row.Confirmed || signed.Complete
 		d := due{row.To, row.Amount}
 		unmatched[d] = append(unmatched[d], row)
 	}

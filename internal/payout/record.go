@@ -28,7 +28,7 @@ type summary struct {
 	Version  int
 	Lists    []protocol.Hash // the fingerprint of each that it has had
 	SignedAt time.Time       // when it last gained a row
-	Complete bool            // its last run succeeded
+	Complete bool            // a run has succeeded, and no row has been refused since
 }
 
 // Row is one payment or deposit. Its exported fields are stored.
@@ -40,10 +40,15 @@ type Row struct {
 	// Ed25519 gives the same signature every time, so these terms are the bytes.
 	Signed []terms
 	Final  bool
+	// Confirmed says that the operator took its last request. That outlives the nodes' receipts.
+	Confirmed bool
 
 	line     int
-	isNew    bool // this run signed it
-	isPosted bool // a block had paid it before this run, so it needs no money
+	isNew    bool            // this run signed it
+	isPosted bool            // a block had paid it before this run, so it needs no money
+	isClosed bool            // a base node shows its order closed, so sending it would tell nothing
+	paidBy   protocol.Height // it was paid in this block or before, beyond a reorg's reach
+	looks    int             // how often the operator has called its order closed while base nodes did not
 	id       protocol.Hash
 	encoded  []byte
 	failure  error  // why it is not paid

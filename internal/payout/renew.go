@@ -9,7 +9,7 @@ import (
 )
 
 // renew signs and stores another request for each row whose own can no longer be paid, where that cannot pay twice.
-// It also returns the deposits whose orders are closed in blocks that a reorg could still reach.
+// It also returns the rows whose orders are closed in blocks that a reorg could still reach.
 func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err error) {
 	refused := where(p.rows, func(row *Row) bool {
 		return row.isUnpaid() && (!isUnanswered(row.failure) || row.failure == errClosed) && len(row.Signed) < protocol.Tries
@@ -17,6 +17,11 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 	if refused == nil {
 		return nil, nil, nil
 	}
+	forgotten, undecided, err := p.judgeClosed(ctx, where(refused, func(row *Row) bool { return row.failure == errClosed }))
+	if err != nil {
+		return nil, nil, err
+	}
+	refused = where(refused, func(row *Row) bool { return row.isUnpaid() && row.failure != errClosed })
 	var balance protocol.Amount
 	if ofKind(refused, protocol.KindPay) != nil {
 		balance, err = p.balance(ctx)
@@ -24,7 +29,6 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 			return nil, nil, err
 		}
 	}
-	var forgotten []*Row
 	nonces := map[*Row]protocol.Nonce{}
 	for _, row := range refused {
 		switch protocol.CodeOf(row.failure) {
@@ -34,10 +38,6 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 				continue
 			}
 			nonces[row] = row.nonce().Order().Try(row.nonce().Try() + 1)
-		case protocol.OutcomeUnknown:
-			if p.hasFailedForGood(ctx, row) {
-				forgotten = append(forgotten, row)
-			}
 		case protocol.NonceUsed:
 			unpaid, err := p.isClosedUnpaid(ctx, row)
 			if err != nil {
@@ -72,8 +72,12 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 	}
 	for row, nonce := range nonces {
 		row.Signed = append(row.Signed, terms{Nonce: nonce, Expiry: tip.Height + protocol.DefaultLifetime})
+		row.Confirmed = false
+		row.isClosed = false
+		row.isPosted = false
 		renewed = append(renewed, row)
 	}
+	p.Complete = false
 	p.encode(renewed)
 	return renewed, undecided, p.write(p.path(p.Name))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/light"
@@ -12,6 +13,9 @@ import (
 
 // blocksPerLook is how long a payout waits before it sends again what is not yet final. It is just over half of finality.
 const blocksPerLook = protocol.FinalityDepth/2 + 3
+
+// maxLooks is how many of those waits base nodes get to agree that an order is closed.
+const maxLooks = 3
 
 // Progress is how far a payout has got, in rows.
 type Progress struct {
@@ -57,13 +61,14 @@ func (p *Payout) Run(ctx context.Context, untilFinal bool, show func(Progress)) 
 	p.encode(p.rows)
 	p.recall(ctx)
 	err := p.run(ctx, untilFinal, show)
-	p.Complete = err == nil
-	_ = p.write(p.path(p.Name)) // without it, the next run only has more to ask
+	isRefused := func(row *Row) bool { return row.isUnpaid() && !isUnanswered(row.failure) }
+	p.Complete = err == nil || p.Complete && !slices.ContainsFunc(p.rows, isRefused) // silence undoes nothing
+	_ = p.write(p.path(p.Name))                                                      // without it, the next run only has more to ask
 	return err
 }
 
 func (p *Payout) run(ctx context.Context, untilFinal bool, show func(Progress)) error {
-	pending := where(p.rows, func(row *Row) bool { return !row.Final })
+	pending := where(p.rows, func(row *Row) bool { return !row.Final && row.paidBy == 0 })
 	for {
 		p.send(ctx, pending, show)
 		renewed, undecided, err := p.renew(ctx)
@@ -129,7 +134,14 @@ func (p *Payout) awaitBlocks(ctx context.Context, blocks protocol.Height) error 
 // settle marks the paid rows that a base node shows as final. It returns those that the node has not executed where
 // they were said to be, since a reorg or a lost disk may have taken them.
 func (p *Payout) settle(ctx context.Context) (unseen []*Row, err error) {
-	rows := where(p.rows, func(row *Row) bool { return !row.Final && !row.isUnpaid() })
+	_, tip, err := p.wallet.Base.Chain(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("asking what is final: %w", err)
+	}
+	for _, row := range p.rows {
+		row.Final = row.Final || row.paidBy != 0 && row.paidBy <= tip.Settled.Height
+	}
+	rows := where(p.rows, func(row *Row) bool { return !row.Final && !row.isUnpaid() && row.paidBy == 0 })
 	for _, kind := range []protocol.Kind{protocol.KindPay, protocol.KindDeposit} {
 		some := ofKind(rows, kind)
 		var receipts []client.Receipt

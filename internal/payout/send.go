@@ -28,7 +28,7 @@ const (
 // errUnsent stands for the answer to a row until it has one. An earlier run may have sent it.
 var errUnsent = protocol.OutcomeUnknown.With("it was not sent this time")
 
-var errClosed = protocol.OutcomeUnknown.With("the operator says that its order is closed; see in `kestrel history` whether it was paid, before you put it in another list")
+var errClosed = protocol.OutcomeUnknown.With("its order is closed, and no base node shows whether by its payment; ask its payee before you put it in another list")
 
 func (p *Payout) request(row *Row, signed terms) protocol.Request {
 	request := protocol.Request{Kind: row.Kind, To: row.To, Amount: row.Amount, Nonce: signed.Nonce, Expiry: signed.Expiry}
@@ -50,6 +50,7 @@ func (p *Payout) encode(rows []*Row) {
 type answer struct {
 	row     *Row
 	place   uint64
+	isFinal bool
 	failure error
 }
 
@@ -57,7 +58,11 @@ type answer struct {
 func (p *Payout) send(ctx context.Context, rows []*Row, show func(Progress)) {
 	for _, row := range rows {
 		row.failure = errUnsent
+		if row.isClosed {
+			row.failure = errClosed
+		}
 	}
+	rows = where(rows, func(row *Row) bool { return !row.isClosed })
 	slices.SortFunc(rows, func(a, b *Row) int { return cmp.Compare(a.nonce(), b.nonce()) })
 	progress := p.Progress()
 	answers := make(chan answer, len(rows))
@@ -71,6 +76,10 @@ func (p *Payout) send(ctx context.Context, rows []*Row, show func(Progress)) {
 	for a := range answers {
 		a.row.place = a.place
 		a.row.failure = a.failure
+		a.row.Final = a.isFinal
+		if !isUnanswered(a.failure) {
+			a.row.Confirmed = a.failure == nil
+		}
 		if a.failure == nil {
 			progress.Paid++
 			show(progress)
@@ -139,7 +148,8 @@ func (p *Payout) sendDeposits(ctx context.Context, rows []*Row, answers chan<- a
 		silent := briefly.Err() != nil
 		cancel()
 		for i, result := range results {
-			answers <- answer{row: page[i], place: uint64(result.QueueIndex), failure: result.Err}
+			isFinal := result.Err == nil && result.Height <= p.finalClock
+			answers <- answer{row: page[i], place: uint64(result.QueueIndex), isFinal: isFinal, failure: result.Err}
 		}
 		if silent {
 			return

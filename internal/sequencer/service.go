@@ -224,10 +224,19 @@ func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 		if err != nil {
 			return nil, err // as it is: it is the answer to the client
 		}
+		var closed *bool
+		if asked.GetOrder() != "" {
+			order, err := protocol.ParseOrder(asked.GetOrder())
+			if err != nil {
+				return nil, err // as it is: it is the answer to the client
+			}
+			closed = new(s.machine.IsClosed(&key, order))
+		}
 		return &kestrelv1.QueryResponse{Account: &kestrelv1.GetConfirmedAccountResponse{
-			Balance:   uint64(account.Balance),
-			NextNonce: uint64(account.NextNonce),
-			Tier:      kestrelv1.Tier_TIER_CONFIRMED,
+			OrderClosed: closed,
+			Balance:     uint64(account.Balance),
+			NextNonce:   uint64(account.NextNonce),
+			Tier:        kestrelv1.Tier_TIER_CONFIRMED,
 		}}, nil
 	}
 	id, err := protocol.ParseHash(query.GetConfirmation().GetId())

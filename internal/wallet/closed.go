@@ -153,10 +153,11 @@ func (b *buyer) findPayment(ctx context.Context, order protocol.Order, patient b
 
 // isVoid reports whether a base node shows that a request's order is from before its account's opening.
 func (b *buyer) isVoid(ctx context.Context, signed *Signed) bool {
-	if b.payer.onBase || !signed.Nonce.IsTry() || !b.terms.fromBase {
-		return false
-	}
-	return signed.Nonce.Order().Height() < b.askOpening(ctx, b.terms, b.payer.key).voidBelow
+	return !b.payer.onBase && b.isBeforeOpening(ctx, signed.Nonce.Order())
+}
+
+func (b *buyer) isBeforeOpening(ctx context.Context, order protocol.Order) bool {
+	return !order.IsPlain() && b.terms.fromBase && order.Height() < b.askOpening(ctx, b.terms, b.payer.key).voidBelow
 }
 
 // isShownClosed reports whether an order is closed in a block that no reorg can reach.

@@ -1,14 +1,21 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
+
+// operatorPatience outlasts a sequencer's failover.
+const operatorPatience = 6 * time.Second
 
 // checkLayer keeps a named order to one layer. Each has its own window, so no rule does (journal/decisions/129).
 func (b *buyer) checkLayer(ctx context.Context) error {
@@ -44,14 +51,14 @@ func (b *buyer) checkLayer(ctx context.Context) error {
 			return nil
 		}
 		return protocol.OutcomeUnknown.With("nothing was sent, since another device may have paid this order on the other layer: %v. "+
-			"It takes a base node (--base) to rule that out, and before a transfer or deposit a follower too. If you know that none has, add --insist", why)
+			"It takes a base node (--base) to rule that out, and before a transfer or deposit a follower and a gateway too. If you know that none has, add --insist", why)
 	}
 	stop := fate.Match(b.asker().Order(asking, fate.Order{Payer: other.key, Order: *b.Order, OnBase: other.onBase, Payee: b.To}),
 		func(paid fate.Paid) error {
 			return WrongLayer.With("this order has been paid on the other layer; see `kestrel status %v`", paid.ID)
 		},
 		func(unpaid fate.Unpaid) error {
-			if other.onBase || unpaid.Through == protocol.Never {
+			if other.onBase || unpaid.Through == protocol.Never || b.isBeforeOpening(asking, *b.Order) {
 				return nil
 			}
 			switch id, err := b.findQueued(asking); {
@@ -59,6 +66,9 @@ func (b *buyer) checkLayer(ctx context.Context) error {
 				return cannotTell(err)
 			case id != nil:
 				return WrongLayer.With("a forced request for this order waits in the queue; see `kestrel status %v`", id)
+			}
+			if err := b.checkUnconfirmed(asking); err != nil {
+				return cannotTell(err)
 			}
 			return nil
 		},
@@ -68,6 +78,41 @@ func (b *buyer) checkLayer(ctx context.Context) error {
 		return nil
 	}
 	return &OrderError{Order: *b.Order, Err: stop}
+}
+
+// checkUnconfirmed fails unless the operator shows the order open. Nobody else knows of a payment that is in no block yet.
+func (b *buyer) checkUnconfirmed(ctx context.Context) error {
+	if b.Gate == nil {
+		return errors.New("no gateway was asked")
+	}
+	ctx, cancel := context.WithTimeout(client.WithHedging(ctx), operatorPatience)
+	defer cancel()
+	isClosed, err := b.Gate.OrderClosed(ctx, b.payer.key, *b.Order)
+	switch {
+	case err != nil:
+		return Unanswered("the operator", err)
+	case isClosed:
+		return fate.ErrClosed
+	}
+	return nil
+}
+
+// checkLayerOf is checkLayer for an earlier request that is about to be sent again.
+func (b *buyer) checkLayerOf(ctx context.Context, earlier *Signed) error {
+	box, _ := b.Store.readOutbox() // decide has just read it
+	if item := box.find(earlier.ID); item == nil || !item.Bill {
+		return nil
+	}
+	same := *b
+	same.Order = new(earlier.Nonce.Order())
+	err := same.checkLayer(ctx)
+	switch {
+	case errors.Is(err, WrongLayer):
+		return cmp.Or(b.noteClosed(earlier), fmt.Errorf("%v had no verdict, and was not sent again: %w", earlier.ID, err))
+	case err != nil:
+		_ = b.Store.noteTold(earlier.ID, choose.Unanswered) // or else the next command finds it so
+	}
+	return err
 }
 
 // findQueued returns the ID of a forced payment or burn of the order that no batch had processed when the command began, or nil.

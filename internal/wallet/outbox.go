@@ -50,6 +50,8 @@ type outgoing struct {
 	PostedAt protocol.Height `json:"posted_at,omitempty"`
 	// Fee is what a transfer or deposit cost, if the wallet knows.
 	Fee protocol.Amount `json:"fee,omitempty"`
+	// Inherited says that another copy of this wallet may have it too.
+	Inherited bool `json:"inherited,omitempty"`
 
 	request protocol.Request
 	id      protocol.Hash
@@ -153,7 +155,7 @@ func (s *Store) updateOutbox(change func(*outboxFile)) error {
 		if err != nil {
 			return err
 		}
-		s.endCopiedRuns(file.Runs)
+		s.noteIfCopied(&file)
 		s.noteDeadSenders(file.Requests)
 		change(&file)
 		file.Version = outboxVersion

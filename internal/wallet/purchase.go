@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
@@ -14,6 +15,9 @@ import (
 
 // maxSteps bounds the requests that one purchase sends: each try of an order, and as many earlier ones.
 const maxSteps = 2 * protocol.Tries
+
+// sharedLifetimes is how many lifetimes a copy of a wallet chooses among.
+const sharedLifetimes protocol.Height = 4096
 
 // Purchase is what the rider asks for. At most one of Order, New and Nonce is set.
 type Purchase struct {
@@ -132,6 +136,11 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 		if action == choose.Sign {
 			announceOnce()
 		}
+		if action == choose.Settle {
+			if err := b.checkLayerOf(ctx, signed); err != nil {
+				return nil, nil, err
+			}
+		}
 		status, err := w.Send(ctx, signed)
 		switch {
 		case b.hopeless != nil && isSpentTry(action, signed, status, err) && !protocol.IsWithheld(err):
@@ -224,8 +233,9 @@ func (b *buyer) decide(order *protocol.Order) (action choose.Action, signed *Sig
 			b.record(file, signed)
 			return
 		}
-		signed = b.sign(choice.Nonce)
-		switch tries := earlier.tries(b.payer, choice.Nonce.Order()); {
+		tries := earlier.tries(b.payer, choice.Nonce.Order())
+		signed = b.sign(choice.Nonce, b.lifetime(tries))
+		switch {
 		case len(tries) > 0:
 			signed.bill = tries[0].Bill
 		case order != nil:
@@ -260,13 +270,28 @@ func (b *buyer) gather(box outbox, run *orderRun, order *protocol.Order) (outbox
 	for _, item := range earlier {
 		r := &item.request
 		purchase := choose.Purchase{Kind: r.Kind, To: r.To, Amount: r.Amount}
-		facts.Earlier = append(facts.Earlier, choose.Request{Purchase: purchase, Nonce: r.Nonce, Told: item.Told, Bill: item.Bill})
+		told := item.Told
+		if told == choose.Untaken && b.mayShare(item) { // so that it gets a try of its own, and not the same bytes
+			told = choose.Unpaid
+		}
+		facts.Earlier = append(facts.Earlier, choose.Request{Purchase: purchase, Nonce: r.Nonce, Told: told, Bill: item.Bill})
 	}
 	return earlier, facts
 }
 
-func (b *buyer) sign(nonce protocol.Nonce) *Signed {
-	expiry := cmp.Or(b.Expiry, new(b.terms.Height+protocol.DefaultLifetime))
+// mayShare reports whether another copy of the wallet could take an unpaid request's order for a purchase of its own.
+func (b *buyer) mayShare(item *outgoing) bool { return item.Inherited && b.Order == nil }
+
+// lifetime returns that of an order's next try. Two copies of a wallet must not sign the same bytes, or each is told that the payment is its own.
+func (b *buyer) lifetime(tries outbox) protocol.Height {
+	if slices.ContainsFunc(tries, b.mayShare) {
+		return protocol.DefaultLifetime - 1 - rand.N(sharedLifetimes)
+	}
+	return protocol.DefaultLifetime
+}
+
+func (b *buyer) sign(nonce protocol.Nonce, lifetime protocol.Height) *Signed {
+	expiry := cmp.Or(b.Expiry, new(b.terms.Height+lifetime))
 	request := protocol.Request{Kind: b.Kind, To: b.To, Amount: b.Amount, Nonce: nonce, Expiry: *expiry}
 	request.Sign(b.payer.chain, b.signer)
 	signed := newSigned(b.payer.chain, request, b.Force, b.fee)
@@ -276,7 +301,7 @@ func (b *buyer) sign(nonce protocol.Nonce) *Signed {
 }
 
 func (b *buyer) signByHand() *Signed {
-	signed := b.sign(*b.Nonce)
+	signed := b.sign(*b.Nonce, protocol.DefaultLifetime)
 	signed.bill = b.Nonce.IsTry()
 	return signed
 }

@@ -77,13 +77,16 @@ func (s *Store) stampOutbox() {
 	_ = os.WriteFile(s.stampPath(), []byte(s.outboxIdentity()), 0o600) // losing it costs one draw
 }
 
-func (s *Store) endCopiedRuns(runs []*orderRun) {
+func (s *Store) noteIfCopied(file *outboxFile) {
 	stamp, err := os.ReadFile(s.stampPath())
 	if err == nil && string(stamp) == s.outboxIdentity() {
 		return
 	}
-	for _, r := range runs {
+	for _, r := range file.Runs {
 		r.Ended = true
+	}
+	for _, item := range file.Requests {
+		item.Inherited = true
 	}
 }
 

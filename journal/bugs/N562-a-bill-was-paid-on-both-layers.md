@@ -14,11 +14,18 @@ Each layer has its own window, so the chain charges an order once on each. The c
 
 Both wallets look at the other layer before they sign a bill ([decision 129](../decisions/129-one-bill-on-two-layers.md)): in their own records, at a base node, and for a transfer in a follower's history. The command line stops with `wrong_layer`.
 
+A payment that was confirmed and in no block was still unseen. So before base money pays a bill, the wallets now ask the operator whether the order is closed, and search the queue.
+A bill with no verdict is checked again before it is sent again.
+
 ## Cost
 
-One more call before the first try of a named order, and two for a transfer. A second device still cannot see a payment that is not posted, or one with a plain nonce until base nodes have executed it.
-The command line goes on if no base node answers promptly. A window also closes what it has forgotten, so a bill that nobody paid can be refused.
+With no operator, base money pays a bill only if she insists. A window also closes what it has forgotten, so a bill that nobody paid can be refused until she does.
+
+## Still open
+
+A request that is on its way is known to no node, so no question finds it. Only a rule could refuse it, and each layer learns of the other 40 to 64 blocks late.
+Voiding the order on the rollup before every transfer would work, but it needs a rollup account with money, and with no operator it takes as long as forcing the payment.
 
 ## Tests
 
-`TestABillThatOneDeviceHasPaidIsNotPaidByAnotherOnTheOtherLayer` in `test`, and the two in `web/test/orders.test.ts` that name U7.
+`test/layers_test.go`, where `TestABillThatIsOnItsWayIsNotPaidOnTheOtherLayer` is marked; `web/test/layers.test.ts`; and the two in `web/test/orders.test.ts` that name U7.

@@ -6,6 +6,6 @@
 
 **Cause.** The check went by kind, read 100 receipts, and took silence for no payment. The same search left a repeat unknown (W9).
 
-**Fix.** `fate.ts` gathers evidence, and `judge.ts` answers paid, unpaid or unknown, by the table that Go passes. One check goes by the layer. With no follower, a bill is paid in base money only if she says that she has not paid it. Two devices can still both pay while the first payment is not posted (N562).
+**Fix.** `fate.ts` gathers evidence, and `judge.ts` answers paid, unpaid or unknown, by the table that Go passes. One check goes by the layer. With no follower, a bill is paid in base money only if she says that she has not paid it. N562 has the payment that is not posted yet.
 
 **Test.** `web/test/layers.test.ts` and `judge.test.ts`.

@@ -194,6 +194,7 @@ func (s *Service) GetRollupAccount(ctx context.Context, request *kestrelv1.GetRo
 		Height:    uint64(settled.Height),
 		Clock:     uint64(settled.Clock),
 		StateRoot: settled.StateRoot.String(),
+		Position:  new(uint64(settled.Position)),
 	}
 	if open {
 		response.Proof = rpc.Proof(account.Proof)

@@ -1665,6 +1665,7 @@ type GetRollupAccountResponse struct {
 	// If they were asked for; ascending. Up to 1,024 are below next_nonce. Once the account has used a try,
 	// up to 1,024 more follow from 2^63 on, and then one that ends at 2^64 - 1.
 	Gaps          []*NonceGap `protobuf:"bytes,8,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Position      *uint64     `protobuf:"varint,9,opt,name=position,proto3,oneof" json:"position,omitempty"` // GetReceipts has every run below this, and these are all up to that block
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,6 +1754,13 @@ func (x *GetRollupAccountResponse) GetGaps() []*NonceGap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *GetRollupAccountResponse) GetPosition() uint64 {
+	if x != nil && x.Position != nil {
+		return *x.Position
+	}
+	return 0
 }
 
 // NonceGap is a run of unused nonces.
@@ -3049,7 +3057,7 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"paidHeight\"H\n" +
 	"\x17GetRollupAccountRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\twith_gaps\x18\x02 \x01(\bR\bwithGaps\"\x90\x02\n" +
+	"\twith_gaps\x18\x02 \x01(\bR\bwithGaps\"\xbe\x02\n" +
 	"\x18GetRollupAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x1d\n" +
@@ -3060,7 +3068,9 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\n" +
 	"next_nonce\x18\x06 \x01(\x04R\tnextNonce\x12\x1b\n" +
 	"\tgaps_hash\x18\a \x01(\tR\bgapsHash\x12(\n" +
-	"\x04gaps\x18\b \x03(\v2\x14.kestrel.v1.NonceGapR\x04gaps\".\n" +
+	"\x04gaps\x18\b \x03(\v2\x14.kestrel.v1.NonceGapR\x04gaps\x12\x1f\n" +
+	"\bposition\x18\t \x01(\x04H\x00R\bposition\x88\x01\x01B\v\n" +
+	"\t_position\".\n" +
 	"\bNonceGap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"W\n" +
@@ -3329,6 +3339,7 @@ func file_kestrel_v1_base_proto_init() {
 	file_kestrel_v1_base_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[16].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[19].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[28].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[33].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[34].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[36].OneofWrappers = []any{}

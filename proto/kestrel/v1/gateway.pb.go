@@ -574,6 +574,7 @@ func (x *GetTermsResponse) GetOrders() bool {
 type GetConfirmedAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Order         string                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"` // ord1..., to ask for order_closed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,11 +616,21 @@ func (x *GetConfirmedAccountRequest) GetKey() string {
 	return ""
 }
 
+func (x *GetConfirmedAccountRequest) GetOrder() string {
+	if x != nil {
+		return x.Order
+	}
+	return ""
+}
+
 type GetConfirmedAccountResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Balance       uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
-	NextNonce     uint64                 `protobuf:"varint,2,opt,name=next_nonce,json=nextNonce,proto3" json:"next_nonce,omitempty"`
-	Tier          Tier                   `protobuf:"varint,3,opt,name=tier,proto3,enum=kestrel.v1.Tier" json:"tier,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Balance   uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	NextNonce uint64                 `protobuf:"varint,2,opt,name=next_nonce,json=nextNonce,proto3" json:"next_nonce,omitempty"`
+	Tier      Tier                   `protobuf:"varint,3,opt,name=tier,proto3,enum=kestrel.v1.Tier" json:"tier,omitempty"`
+	// Whether the account can no longer be charged for the order: it has paid it, or forgotten it.
+	// Absent if none was named, or the sequencer is too old to say.
+	OrderClosed   *bool `protobuf:"varint,4,opt,name=order_closed,json=orderClosed,proto3,oneof" json:"order_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +684,13 @@ func (x *GetConfirmedAccountResponse) GetTier() Tier {
 		return x.Tier
 	}
 	return Tier_TIER_UNSPECIFIED
+}
+
+func (x *GetConfirmedAccountResponse) GetOrderClosed() bool {
+	if x != nil && x.OrderClosed != nil {
+		return *x.OrderClosed
+	}
+	return false
 }
 
 type GetConfirmedBalancesRequest struct {
@@ -1071,14 +1089,17 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +
 	"\x06params\x18\x02 \x01(\fR\x06params\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06orders\x18\x04 \x01(\bR\x06orders\".\n" +
+	"\x06orders\x18\x04 \x01(\bR\x06orders\"D\n" +
 	"\x1aGetConfirmedAccountRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"|\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\tR\x05order\"\xb5\x01\n" +
 	"\x1bGetConfirmedAccountResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1d\n" +
 	"\n" +
 	"next_nonce\x18\x02 \x01(\x04R\tnextNonce\x12$\n" +
-	"\x04tier\x18\x03 \x01(\x0e2\x10.kestrel.v1.TierR\x04tier\"1\n" +
+	"\x04tier\x18\x03 \x01(\x0e2\x10.kestrel.v1.TierR\x04tier\x12&\n" +
+	"\forder_closed\x18\x04 \x01(\bH\x00R\vorderClosed\x88\x01\x01B\x0f\n" +
+	"\r_order_closed\"1\n" +
 	"\x1bGetConfirmedBalancesRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\":\n" +
 	"\x1cGetConfirmedBalancesResponse\x12\x1a\n" +
@@ -1180,6 +1201,7 @@ func file_kestrel_v1_gateway_proto_init() {
 		return
 	}
 	file_kestrel_v1_common_proto_init()
+	file_kestrel_v1_gateway_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,90 @@
+package fate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// ErrNotKept is why an audit fails if every base node has pruned some of its blocks.
+var ErrNotKept = protocol.OutcomeUnknown.With("no base node keeps the receipts of those blocks")
+
+// Audit is a search that needs no follower: it reads every run of some blocks from base nodes. It is for a denial on which
+// money will be paid again. Its cost grows with the whole chain's traffic, so ask the followers first (journal/decisions/360).
+type Audit struct {
+	Payer  protocol.Key
+	Since  protocol.Height
+	Expiry protocol.Height    // no request that matters has a later one
+	Most   protocol.Position  // how many runs are worth reading; 0 for any number
+	Visit  func(Payment) bool // is given each of the payer's payments and burns, oldest first, and returns whether to go on
+}
+
+// Audit returns the last block whose payments have all been visited, or [protocol.Never] if no later one can matter.
+func (a Asker) Audit(ctx context.Context, audit Audit) (through protocol.Height, err error) {
+	from, below, through, err := a.positions(ctx, &audit)
+	if err != nil {
+		return 0, protocol.OutcomeUnknown.With("no base node says what ran from block %d on: %v", audit.Since, err)
+	}
+	if audit.Most > 0 && below > from+audit.Most {
+		return 0, protocol.OutcomeUnknown.With("%d requests have run since block %d, which is too many to read", below-from, audit.Since)
+	}
+	for ; from < below; from += receiptsPerCall {
+		var page []protocol.Position
+		for position := from; position < min(below, from+receiptsPerCall); position++ {
+			page = append(page, position)
+		}
+		asking, cancel := briefly(ctx)
+		receipts, err := a.Base.Receipts(asking, page...)
+		cancel()
+		if errors.Is(err, protocol.Pruned) {
+			return 0, ErrNotKept
+		} else if err != nil {
+			return 0, protocol.OutcomeUnknown.With("no base node shows what ran from position %d on: %v", from, err)
+		}
+		for i, receipt := range receipts {
+			if receipt.ID == (protocol.Hash{}) {
+				return 0, protocol.OutcomeUnknown.With("no base node shows what ran at position %d", page[i])
+			}
+			if receipt.Failure != "" || receipt.Request.From != audit.Payer || !receipt.Request.Kind.OnRollup() {
+				continue
+			}
+			payment := Payment{Position: page[i]}
+			payment.adopt(&receipt)
+			if payment.Order != nil && !audit.Visit(payment) {
+				return payment.Height - 1, nil
+			}
+		}
+	}
+	return through, nil
+}
+
+// positions returns the runs that an audit must read, and the last block that they cover.
+func (a Asker) positions(ctx context.Context, audit *Audit) (from, below protocol.Position, through protocol.Height, err error) {
+	ctx, cancel := briefly(ctx)
+	defer cancel()
+	executed, err := a.Base.RollupAccount(ctx, audit.Payer)
+	if err != nil {
+		return 0, 0, 0, fmt.Errorf("asking how far it has executed: %w", err)
+	} else if executed.Position == nil {
+		return 0, 0, 0, errors.New("it is of an older release")
+	}
+	tip, err := a.tip(ctx)
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	after := func(height protocol.Height) (protocol.Commitment, error) {
+		header, err := a.Base.Header(ctx, min(height+protocol.FinalityDepth, tip.Height))
+		return header.Settled, err // as it is: the caller says whose it is
+	}
+	first, err := after(audit.Since.Minus(1))
+	if err != nil || tip.Settled.Clock <= audit.Expiry {
+		return first.Position, *executed.Position, executed.Height, err
+	}
+	var last protocol.Commitment
+	for lag := protocol.FinalityDepth; err == nil && last.Clock <= audit.Expiry; lag *= 2 {
+		last, err = after(audit.Expiry + lag)
+	}
+	return first.Position, last.Position, protocol.Never, err
+}
