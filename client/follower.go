@@ -334,6 +334,9 @@ func (f *Follower) watch(ctx context.Context, request *kestrelv1.WatchRequest, k
 		}
 		defer stream.Close()
 		for stream.Receive() {
+			if request.FromMs != nil && request.Cursor == "" && stream.Msg().FromMs == nil {
+				return protocol.Unavailable.With("the follower is of an older release, which cannot start a feed at a time")
+			}
 			stopped = handle(stream.Msg())
 			if stopped != nil {
 				return nil

@@ -54,8 +54,8 @@ func TestAVendorsBooksMatchTheChainAfterRefundsAReorgAndACrash(t *testing.T) {
 	w.must(err)
 	block := protocol.Height(w.final(signed{id: second})[0].GetBatchHeight())
 	s.run("pay bob alice 0.01 --order %v", protocol.NewOrder(block, amends.Number(second)))
-	w.shell().fails(1, wallet.RefundUnknown, "refund %s", second)
-	last := s.run("pay bob carol 3.20 --order %v --wait=final", protocol.NewOrder(block+1, amends.Number(second)))
+	last := w.shell().run("refund %s --wait=final", second)
+	s.check(last.Order == protocol.NewOrder(block+1, amends.Number(second)).String(), last)
 	w.do("kill", "follower:0")
 	w.do("start", "follower:0")
 	s.check(w.shell().run("refund %s", second).ID == last.ID, "a second refund")
@@ -85,13 +85,13 @@ func TestNoRefundIsPaidTwiceThoughEveryFollowerHidesTheFirst(t *testing.T) {
 	w.tap(old)
 
 	first := w.shell().run("refund %v --wait=final", sale.id)
-	w.shell().fails(1, wallet.RefundUnknown, "refund %v --follower %s --dir %s", sale.id, hiding, dir)
+	hidden := w.shell().run("refund %v --follower %s --dir %s", sale.id, hiding, dir)
 	again := w.shell().run("refund %v --follower %s,%s --dir %s", sale.id, hiding, w.net.File().Followers[0], dir)
 	id, err := protocol.ParseHash(first.ID)
 	w.must(err)
 	receipts, err := w.base.Receipts(w.ctx, protocol.Position(w.final(signed{id: id})[0].GetPosition()))
 	w.must(err)
-	if again.ID != first.ID || receipts[0].Request.Expiry != sale.Expiry {
+	if hidden.ID != first.ID || hidden.State != "final" || again.ID != first.ID || receipts[0].Request.Expiry != sale.Expiry {
 		t.Fatalf("the refund is %+v, and then %+v", receipts[0], again)
 	}
 

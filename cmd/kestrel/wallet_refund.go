@@ -23,6 +23,7 @@ func (a *app) refundCommand() *cobra.Command {
 		Args: cobra.RangeArgs(1, 2), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	wait := waitFlag(command, wallet.TierConfirmed)
+	readAgency := a.agencyFlag(command)
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		id, err := protocol.ParseHash(args[0])
 		if err != nil {
@@ -45,7 +46,13 @@ func (a *app) refundCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return r.refund(ctx, &wallet.Refund{Wallet: &r.Wallet, Signer: signer, Sale: sale}, wallet.Tier(wait.value))
+		refund := &wallet.Refund{Wallet: &r.Wallet, Signer: signer, Sale: sale}
+		if _, agency, err := readAgency(); err == nil && agency.Payee == sale.To {
+			refund.Office = agency.Key
+		} else if err != nil && command.Flags().Changed("agency") {
+			return err
+		}
+		return r.refund(ctx, refund, wallet.Tier(wait.value))
 	})
 }
 

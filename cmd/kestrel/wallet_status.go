@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -138,84 +137,6 @@ func (a *app) historyCommand() *cobra.Command {
 		}
 		return r.Print(map[string]any{"key": key, "history": history, "cursor": next}, "%s", rows)
 	})
-}
-
-func (a *app) watchCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "watch [WHO...]", Short: "Print events as they happen, and take back what a reorg undoes", GroupID: groupWallet,
-		Long:              "Print the events of some accounts, or else everyone's deposits, forced requests, burns and\nclaims. It runs until it is interrupted, or for --timeout.",
-		ValidArgsFunction: completeName,
-	}
-	cursor := command.Flags().String("cursor", "", "resume after a message that --json printed")
-	from := command.Flags().String("from", "", "start at this `time`, such as 2027-01-08 or 2027-01-08T17:30, and not now")
-	zone := zoneFlag(command)
-	command.MarkFlagsMutuallyExclusive("cursor", "from")
-	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) (err error) {
-		promptly, cancel := r.promptly(ctx)
-		defer cancel()
-		keys := make([]protocol.Key, len(args))
-		for i, who := range args {
-			keys[i], err = r.Account(promptly, who)
-			if err != nil {
-				return fmt.Errorf("resolving account %d of those to watch: %w", i+1, err)
-			}
-		}
-		if command.Flags().Changed("from") {
-			*cursor, err = r.cursorAt(promptly, *from, zone.Location)
-			if err != nil {
-				return err
-			}
-		}
-		name := r.Names()
-		started := false
-		var printErr error
-		err = r.Watch(ctx, *cursor, keys, func(update wallet.Update) error {
-			first := !started
-			started = true
-			printErr = r.printUpdate(update, first, name)
-			return printErr
-		})
-		if printErr != nil { // such as a closed pipe, which is not the follower's doing
-			return fmt.Errorf("printing an update: %w", printErr)
-		}
-		if started && ctx.Err() != nil {
-			return nil
-		}
-		if errors.Is(err, wallet.ErrNoStart) {
-			return err // as it is: it says who was silent
-		}
-		return wallet.Unanswered("the follower", err)
-	})
-}
-
-func (r *rider) cursorAt(ctx context.Context, text string, zone *time.Location) (string, error) {
-	from, _, err := parseMoment("--from", text, zone)
-	if err := cmp.Or(err, r.NeedFollower()); err != nil {
-		return "", err
-	}
-	if from.After(time.Now()) {
-		return "", cli.Usagef("--from is in the future")
-	}
-	cursor, err := r.Follower.CursorAt(ctx, from)
-	return cursor, wallet.Unanswered("a follower", err)
-}
-
-func (r *rider) printUpdate(update wallet.Update, first bool, name func(protocol.Key) string) error {
-	var lines []string
-	if first {
-		r.Note("watching from block %d", update.Height)
-	}
-	if update.VoidAbove != nil {
-		lines = append(lines, fmt.Sprintf("reverted: everything above block %d that is not final, and any claim there that was not yet safe; what survived follows", *update.VoidAbove))
-	}
-	for _, status := range update.Events {
-		line := fmt.Sprintf("block %d  %s: %s  %v  %s", update.Height, whatMoves(status, name), whereRunStands(status), status.ID, orderOf(status))
-		lines = append(lines, strings.TrimSpace(line))
-	}
-	if len(lines) == 0 && !(first && r.JSON) {
-		return nil
-	}
-	return r.Print(update, "%s", strings.Join(lines, "\n"))
 }
 
 func (a *app) statusCommand() *cobra.Command {

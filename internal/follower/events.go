@@ -59,12 +59,13 @@ func (c *Core) EventsAt(timeMs uint64) (Page, error) {
 		if err != nil {
 			return Page{}, fmt.Errorf("finding the block of a time: %w", err)
 		}
-		if err := c.needAfter(height); err != nil {
+		final := c.genesis.Params.Eligible(height) // the blocks above it become final after that time
+		if err := c.needAfter(final); err != nil {
 			return Page{}, err
 		}
 		block, err := c.history.BlockAt(height)
-		at := cursor{fork: c.tip.Fork, height: height, block: block.Hash, delivered: block.Records, final: min(height, c.settled.Height)}
-		start := &kestrelv1.WatchResponse{Height: uint64(height), Cursor: at.encode(c.genesis.Chain)}
+		at := cursor{fork: c.tip.Fork, height: height, block: block.Hash, delivered: block.Records, final: final}
+		start := &kestrelv1.WatchResponse{Height: uint64(height), Cursor: at.encode(c.genesis.Chain), FromMs: &timeMs}
 		return Page{WatchResponse: start}, err // as it is: its code and text reach the subscriber
 	})
 }

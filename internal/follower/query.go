@@ -175,7 +175,7 @@ func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.
 		next, err := c.historyFrom(account, cursor)
 		var last *history.Record
 		for ; next != nil && len(response.Receipts) < limit; next, err = c.history.Before(next, account) {
-			response.Receipts = append(response.Receipts, describe(&c.genesis.Params, next, c.tip.Height))
+			response.Receipts = append(response.Receipts, c.describeInHistory(next))
 			last = next
 		}
 		switch {

@@ -18,6 +18,8 @@ type pending struct {
 	receipt rollup.Receipt
 	try     protocol.Nonce
 	parties [2]history.Party
+
+	mayRefund bool
 }
 
 // post executes a block at the tip, and records all that it did.
@@ -101,6 +103,7 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 		p.receipt = receipt
 		p.try = tryOf(&p.receipt.Request, cmp.Or(receipt.QueuedAt, batches.Height), c.posted.OrdersFrom())
 		p.parties = c.partiesOf(&p.receipt)
+		p.mayRefund = p.try != 0 && c.mayRefund(&p.receipt, batches.Height)
 		c.incoming.remove(&p.receipt.Request)
 		if receipt.Failure != "" && !receipt.Queued {
 			c.declined++
@@ -141,6 +144,7 @@ func (c *Core) executed(p *pending, record *history.Record) {
 		Failure:    receipt.Failure,
 		UsedTry:    receipt.UsedTry,
 		Poster:     p.poster,
+		MayRefund:  p.mayRefund,
 		Parties:    p.parties,
 		Burn:       receipt.Burn,
 		Attempt:    receipt.Attempt,

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -202,28 +201,14 @@ func (s *statement) line(r *history.Record) (*kestrelv1.StatementLine, error) {
 		return line, nil
 	}
 	line.Change = r.Change(s.holder.Account)
-	if !r.IsPayment() || r.Nonce == 0 || r.To == s.holder.Key {
+	if !r.IsPayment() || r.Nonce == 0 || r.To == s.holder.Key && !r.MayRefund {
 		return line, nil
 	}
-	return line, s.findSale(r, line)
-}
-
-// findSale marks a payment's line as a refund, if it is one.
-func (s *statement) findSale(r *history.Record, line *kestrelv1.StatementLine) error {
-	least, greatest := amends.IDs(r.Nonce.Order())
-	tried := 0
-	err := s.history.EachBetween(&least, &greatest, func(sale *history.Record) bool {
-		isReversed := sale.IsPayment() && sale.From == r.To && sale.To == r.From && sale.Amount == r.Amount
-		if isReversed && sale.Position < r.Position && amends.Number(sale.ID) == r.Nonce.Order().Number() {
-			line.Kind = "refund"
-			line.RefundOf = sale.ID.String()
-		}
-		tried++
-		return line.RefundOf == "" && tried < maxSalesTried
-	})
+	sale, tried, err := s.findSale(r)
 	s.salesTried.Add(int64(tried))
-	if err != nil {
-		return fmt.Errorf("looking for the sale that %v refunds: %w", r.ID, err)
+	if sale != "" {
+		line.Kind = "refund"
+		line.RefundOf = sale
 	}
-	return nil
+	return line, err
 }

@@ -89,7 +89,7 @@ func TestPeriodsDivideABusyHistoryBetweenThem(t *testing.T) {
 
 	watcher := &subscriber{cursor: must(m.EventsAt(6000)).Cursor}
 	watcher.read(m.Core, Filter{payee: true}, maxEvents, math.MaxInt)
-	if watcher.standing[0].height != 3 || watcher.finals[0].height != 3 {
+	if watcher.standing[0].height != 3 || watcher.finals[0].height != 1 {
 		t.Fatalf("a stream from block 3's time begins with %v and %v", watcher.standing[0], watcher.finals[0])
 	}
 }

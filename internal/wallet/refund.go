@@ -1,14 +1,16 @@
 package wallet
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/light"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -16,17 +18,18 @@ import (
 // Until one does, nobody can tell whether another device has paid it.
 var ErrRefundPending = protocol.TooEarly.With("the refund's order has just been closed, perhaps by another device's refund; try again within %d blocks", protocol.MaxReorgDepth+postingBlocks)
 
-// maxRefundsChecked is how many of the payments that a follower names are looked up at a base node.
-const maxRefundsChecked = 16
+// maxRunsAudited is how much of the chain a refund reads from base nodes: a thousand calls.
+const maxRunsAudited = 1 << 18
 
 // Refund pays a sale back in full. It keeps nothing, believes no follower, and pays at most once from any
 // number of devices, and never beside an office (see [amends.Sale]).
 type Refund struct {
 	*Wallet
 	Signer protocol.Signer
-	Sale   *Status // which must be final
+	Sale   *Status      // which must be final
+	Office protocol.Key // the key with which the payee's office refunds, if she has one
 
-	closed bool // the operator has refused the order as closed
+	closed protocol.Order // the operator has refused it as closed
 }
 
 // CheckSale fails unless a request is a payment that a key could refund.
@@ -50,7 +53,11 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	if err := CheckSale(r.Sale, r.Signer.Key()); err != nil {
 		return nil, nil, err
 	}
-	nonces, err := r.Base.Nonces(ctx, r.Sale.To)
+	sale, err := r.withTwins(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	nonces, height, err := r.Base.NoncesAndHeight(ctx, r.Sale.To)
 	if err != nil {
 		return nil, nil, Unanswered("the base chain", err)
 	}
@@ -58,30 +65,42 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	if err != nil {
 		return nil, nil, Unanswered("the base chain", err)
 	}
-	sale := amends.Sale{ID: r.Sale.ID, Block: r.Sale.BatchHeight, Expiry: r.Sale.expiry}
 	standing := sale.Judge(nonces.Orders(), tip.Height)
 	if standing == amends.Refundable {
-		return r.pay(ctx, sale)
+		return r.pay(ctx, sale, sale.RefundOrder())
 	}
-	if earlier, err := r.findEarlier(ctx); earlier != nil || err != nil {
-		return nil, earlier, err
-	}
-	if standing == amends.Used {
+
+	// Every device chooses this order until a base node shows it closed, and then sees what closed it.
+	order := amends.LowestOpen(sale.ID, sale.RefundOrder().Height(), nonces.Orders())
+	earlier := refundSearch{Refund: r, sale: sale}
+	earlier.askFollowers(ctx)
+	isRuledOut := earlier.own == nil && (earlier.wentElsewhere(ctx, order) || earlier.audit(ctx, height))
+	isOwnOrder, _ := sale.Claims(order)
+	why := "the base chain can no longer show that nobody has refunded this sale"
+	switch {
+	case earlier.own != nil:
+		return nil, r.statusOf(ctx, *earlier.own), nil
+	case earlier.doubtful != nil:
+		why = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", earlier.doubtful.ID, earlier.doubtful.From)
+	case isRuledOut && isOwnOrder && tip.Height <= sale.RefundExpiry():
+		return r.pay(ctx, sale, order)
+	case earlier.silence != nil:
+		return nil, nil, fmt.Errorf("nothing was sent, since nobody shows whether it has been refunded: %w", earlier.silence)
+	case !isRuledOut && standing == amends.Used:
 		return nil, nil, RefundUnknown.With("nothing was sent. The base chain shows that this key has used the order %v, which refunds the sale, but no follower shows that refund. Ask another", sale.RefundOrder())
 	}
-	order := amends.LowestOpen(sale.ID, sale.Block, nonces.Orders())
-	return nil, nil, &OrderError{Order: order, Err: RefundUnknown.With("nothing was sent, since the base chain can no longer show that nobody has refunded this sale. "+
-		"If your own books have no refund, and no office has made one, `kestrel pay %s %v %v --order %v` pays it back", r.Names()(r.Sale.To), r.Sale.From, r.Sale.Amount, order)}
+	return nil, nil, &OrderError{Order: order, Err: RefundUnknown.With("nothing was sent, since %s. "+
+		"If your own books have no refund, and no office has made one, `kestrel pay %s %v %v --order %v` pays it back", why, r.Names()(r.Sale.To), r.Sale.From, r.Sale.Amount, order)}
 }
 
-func (r *Refund) pay(ctx context.Context, sale amends.Sale) (*Signed, *Status, error) {
-	if r.closed {
+func (r *Refund) pay(ctx context.Context, sale amends.Sale, order protocol.Order) (*Signed, *Status, error) {
+	if r.closed == order {
 		return nil, nil, ErrRefundPending
 	}
-	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: new(sale.RefundOrder()), Expiry: new(sale.RefundExpiry()), isRefund: true}
+	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, Expiry: new(sale.RefundExpiry()), isRefund: true}
 	signed, status, err := r.Pay(ctx, r.Signer, purchase, func(protocol.Amount) {})
 	if _, ofOrder := errors.AsType[*OrderError](err); ofOrder || errors.Is(err, protocol.NonceUsed) {
-		r.closed = true
+		r.closed = order
 		return nil, nil, ErrRefundPending
 	}
 	return signed, status, err
@@ -90,35 +109,42 @@ func (r *Refund) pay(ctx context.Context, sale amends.Sale) (*Signed, *Status, e
 // Pause waits until another Try is worth making.
 func (r *Refund) Pause(ctx context.Context) error { return light.Pause(ctx, r.BlockTime()) }
 
-// findEarlier asks every follower where to look, and returns a refund that a base node has executed there, or nil.
-func (r *Refund) findEarlier(ctx context.Context) (*Status, error) {
-	var questions []question[*Status]
-	for _, follower := range r.followers() {
-		questions = append(questions, func(ctx context.Context) (*Status, error) {
-			found, height, err := amends.Find(ctx, follower, r.Sale.ID, r.Sale.From, r.Sale.Amount, r.Sale.BatchHeight)
-			if err != nil {
-				return nil, err // as it is: it says what was asked
+// withTwins has a follower name the sale's twins, and a base node show each. One that is hidden
+// can make this refund a twin's, but never makes more refunds than there were sales.
+func (r *Refund) withTwins(ctx context.Context) (amends.Sale, error) {
+	sale := amends.Sale{ID: r.Sale.ID, Block: r.Sale.BatchHeight, Expiry: r.Sale.expiry}
+	request := &kestrelv1.GetStatementRequest{Key: r.Sale.From.Hex(), FromHeight: uint64(sale.Block), ToHeight: new(uint64(sale.Block))}
+	named := map[protocol.Position]bool{}
+	for {
+		page, err := r.Follower.Statement(ctx, request)
+		if err != nil {
+			return sale, Unanswered("a follower", err)
+		}
+		if page.Period != nil && page.Period.ClosingHeight < uint64(sale.Block) { // it is a block behind
+			if err := r.Pause(ctx); err != nil {
+				return sale, protocol.Unavailable.With("no follower shows the sale as final yet")
 			}
-			refunds := fromReceipts(found[:min(len(found), maxRefundsChecked)], uint64(height))
-			_ = r.verify(ctx, refunds...) // what is false stays the follower's word
-			if i := slices.IndexFunc(refunds, r.isRefund); i >= 0 {
-				return refunds[i], nil
+			continue
+		}
+		for _, line := range page.Lines {
+			if id, _ := protocol.ParseHash(line.Id); id != sale.ID && amends.Number(id) == amends.Number(sale.ID) {
+				named[protocol.Position(line.Position)] = true
 			}
-			return nil, nil
-		})
+		}
+		if request.Cursor = page.Cursor; page.Cursor == "" {
+			break
+		}
 	}
-	answers, failures := askAll(ctx, questions, func(refund *Status) bool { return refund != nil })
-	if len(answers) == 0 {
-		return nil, Unanswered("a follower", fmt.Errorf("looking for an earlier refund: %w", errors.Join(failures...)))
+	receipts, err := r.Base.Receipts(ctx, slices.Collect(maps.Keys(named))...)
+	for _, twin := range receipts {
+		paid := &twin.Request
+		isAlike := paid.Kind == protocol.KindPay && paid.From == r.Sale.From && paid.To == r.Sale.To && paid.Amount == r.Sale.Amount
+		if isAlike && twin.Failure == "" && twin.BatchHeight == sale.Block && twin.ID != sale.ID && amends.Number(twin.ID) == amends.Number(sale.ID) {
+			sale.Twins++
+			if bytes.Compare(twin.ID[:], sale.ID[:]) < 0 {
+				sale.LowerTwins++
+			}
+		}
 	}
-	return cmp.Or(answers...), nil
-}
-
-// isRefund takes another key's payment for an office's, if it came when an office pays.
-func (r *Refund) isRefund(s *Status) bool {
-	if s.Source != SourceBase || !s.is(protocol.KindPay) || s.isSetback() {
-		return false
-	}
-	isTied := s.To == r.Sale.From && s.Amount == r.Sale.Amount && s.Order.Number() == amends.Number(r.Sale.ID)
-	return isTied && (s.From == r.Sale.To || s.From != s.To && s.BatchHeight > r.Sale.expiry)
+	return sale, Unanswered("the base chain", err)
 }

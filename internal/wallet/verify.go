@@ -58,7 +58,10 @@ func (w *Wallet) asker() fate.Asker {
 
 // statusOf describes a payment that a follower has shown.
 func (w *Wallet) statusOf(ctx context.Context, payment fate.Payment) *Status {
-	status := fromReceipt(payment.Receipt, 0)
+	status := &Status{ID: payment.ID, Position: &payment.Position}
+	if payment.Receipt != nil {
+		status = fromReceipt(payment.Receipt, 0)
+	}
 	_ = w.verify(ctx, status) // it has passed that check, and this fills in the rest
 	status.Order = payment.Order
 	return status.advise()

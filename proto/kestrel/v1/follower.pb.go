@@ -520,7 +520,9 @@ type Receipt struct {
 	Try              uint32 `protobuf:"varint,20,opt,name=try,proto3" json:"try,omitempty"`             // of that order, from 0
 	Requested        uint64 `protobuf:"varint,21,opt,name=requested,proto3" json:"requested,omitempty"` // the amount that was asked for, if it was processed and had no effect
 	// The time of its batch's block; or of its queue entry's while it is OBSERVED, and of the claim's in the event of one.
-	TimeMs        uint64 `protobuf:"varint,22,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs uint64 `protobuf:"varint,22,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// From GetHistory: the ID of the sale that this refunds. It is present and empty if the follower lacks the block that would tell.
+	RefundOf      *string `protobuf:"bytes,23,opt,name=refund_of,json=refundOf,proto3,oneof" json:"refund_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,13 @@ func (x *Receipt) GetTimeMs() uint64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Receipt) GetRefundOf() string {
+	if x != nil && x.RefundOf != nil {
+		return *x.RefundOf
+	}
+	return ""
 }
 
 type GetStatusRequest struct {
@@ -1212,7 +1221,7 @@ type StatementLine struct {
 	Change        int64  `protobuf:"zigzag64,8,opt,name=change,proto3" json:"change,omitempty"` // of the rollup balance
 	Balance       uint64 `protobuf:"varint,9,opt,name=balance,proto3" json:"balance,omitempty"` // after it
 	Order         string `protobuf:"bytes,10,opt,name=order,proto3" json:"order,omitempty"`
-	RefundOf      string `protobuf:"bytes,11,opt,name=refund_of,json=refundOf,proto3" json:"refund_of,omitempty"` // the ID of the sale, in a refund that this key made
+	RefundOf      string `protobuf:"bytes,11,opt,name=refund_of,json=refundOf,proto3" json:"refund_of,omitempty"` // the ID of the sale, in a refund that this key made or received
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1764,7 @@ type WatchResponse struct {
 	// height as reverted, except that a request is final: whatever else survived
 	// is about to be sent again.
 	VoidAbove     *uint64 `protobuf:"varint,4,opt,name=void_above,json=voidAbove,proto3,oneof" json:"void_above,omitempty"`
+	FromMs        *uint64 `protobuf:"varint,5,opt,name=from_ms,json=fromMs,proto3,oneof" json:"from_ms,omitempty"` // in the first message: the request's. An older follower leaves it out, and may skip events
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1817,6 +1827,13 @@ func (x *WatchResponse) GetVoidAbove() uint64 {
 	return 0
 }
 
+func (x *WatchResponse) GetFromMs() uint64 {
+	if x != nil && x.FromMs != nil {
+		return *x.FromMs
+	}
+	return 0
+}
+
 var File_kestrel_v1_follower_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_follower_proto_rawDesc = "" +
@@ -1853,7 +1870,7 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x14ListAccountsResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\x83\x06\n" +
+	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\xb3\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x14\n" +
@@ -1879,14 +1896,17 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x05order\x18\x13 \x01(\tR\x05order\x12\x10\n" +
 	"\x03try\x18\x14 \x01(\rR\x03try\x12\x1c\n" +
 	"\trequested\x18\x15 \x01(\x04R\trequested\x12\x17\n" +
-	"\atime_ms\x18\x16 \x01(\x04R\x06timeMsB\v\n" +
+	"\atime_ms\x18\x16 \x01(\x04R\x06timeMs\x12 \n" +
+	"\trefund_of\x18\x17 \x01(\tH\aR\brefundOf\x88\x01\x01B\v\n" +
 	"\t_positionB\x0f\n" +
 	"\r_batch_heightB\x0f\n" +
 	"\r_queue_heightB\x0e\n" +
 	"\f_queue_indexB\v\n" +
 	"\t_deadlineB\r\n" +
 	"\v_burn_indexB\x0f\n" +
-	"\r_claim_height\"=\n" +
+	"\r_claim_heightB\f\n" +
+	"\n" +
+	"_refund_of\"=\n" +
 	"\x10GetStatusRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x17\n" +
 	"\ano_wait\x18\x02 \x01(\bR\x06noWait\"\xaa\x01\n" +
@@ -1979,14 +1999,17 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1c\n" +
 	"\afrom_ms\x18\x03 \x01(\x04H\x00R\x06fromMs\x88\x01\x01B\n" +
 	"\n" +
-	"\b_from_ms\"\x9f\x01\n" +
+	"\b_from_ms\"\xc9\x01\n" +
 	"\rWatchResponse\x12+\n" +
 	"\x06events\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\x06events\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\"\n" +
 	"\n" +
-	"void_above\x18\x04 \x01(\x04H\x00R\tvoidAbove\x88\x01\x01B\r\n" +
-	"\v_void_above*|\n" +
+	"void_above\x18\x04 \x01(\x04H\x00R\tvoidAbove\x88\x01\x01\x12\x1c\n" +
+	"\afrom_ms\x18\x05 \x01(\x04H\x01R\x06fromMs\x88\x01\x01B\r\n" +
+	"\v_void_aboveB\n" +
+	"\n" +
+	"\b_from_ms*|\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTAGE_OBSERVED\x10\x01\x12\x10\n" +

@@ -1,0 +1,75 @@
+package wallet
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// refundSearch looks for an earlier refund of a sale.
+type refundSearch struct {
+	*Refund
+	sale amends.Sale
+
+	own      *fate.Payment // a base node shows that this is it
+	doubtful *fate.Payment // this may be it, or may be a stranger's payment, a twin's refund or a follower's invention
+	silence  error         // why the followers cannot say that there is none
+}
+
+func (s *refundSearch) isTied(p *fate.Payment) bool {
+	return p.Kind == protocol.KindPay && p.To == s.Sale.From && p.Amount == s.Sale.Amount && p.Order.Number() == amends.Number(s.Sale.ID)
+}
+
+// weigh takes in a payment, and reports whether the search must go on.
+func (s *refundSearch) weigh(p fate.Payment) bool {
+	isOwn, isTwins := s.sale.Claims(*p.Order)
+	mayBeOffices := p.From != p.To && p.Height > s.sale.Expiry
+	switch {
+	case !s.isTied(&p), p.From == s.Sale.To && isTwins, p.From != s.Sale.To && !mayBeOffices:
+	case p.Proved && isOwn && (p.From == s.Sale.To || p.From == s.Office):
+		s.own = cmp.Or(s.own, &p)
+	default:
+		s.doubtful = &p
+	}
+	return s.own == nil
+}
+
+func (s *refundSearch) askFollowers(ctx context.Context) {
+	search := amends.Search(s.Sale.ID, s.Sale.From, s.Sale.Amount, s.Sale.BatchHeight)
+	search.Accept = func(p fate.Payment) bool { return s.isTied(&p) && (p.From == s.Sale.To || p.Height > s.sale.Expiry) }
+	s.asker().Search(ctx, search).Switch(
+		func(paid fate.Paid) {
+			for _, payment := range paid.All {
+				s.weigh(payment)
+			}
+		},
+		func(fate.Unpaid) {},
+		func(why error) { s.silence = why },
+	)
+}
+
+// wentElsewhere reports whether base nodes show that each of the sale's orders, below an open one, paid for something else.
+func (s *refundSearch) wentElsewhere(ctx context.Context, open protocol.Order) bool {
+	for order := s.sale.RefundOrder(); order < open; order = protocol.NewOrder(order.Height()+1, order.Number()) {
+		isOther := fate.Match(s.asker().Order(ctx, fate.Order{Payer: s.Sale.To, Order: order, Payee: s.Sale.From}),
+			func(paid fate.Paid) bool { return paid.Proved && !s.isTied(&paid.Payment) },
+			func(fate.Unpaid) bool { return false },
+			func(error) bool { return false },
+		)
+		if !isOther {
+			return false
+		}
+	}
+	return true
+}
+
+// audit reports whether base nodes have shown all the payee's payments from the sale up to a block.
+func (s *refundSearch) audit(ctx context.Context, height protocol.Height) bool {
+	ctx, cancel := halfOfTime(ctx)
+	defer cancel()
+	through, err := s.asker().Audit(ctx, fate.Audit{Payer: s.Sale.To, Since: s.sale.Block, Expiry: protocol.Never, Most: maxRunsAudited, Visit: s.weigh})
+	return err == nil && through >= height
+}

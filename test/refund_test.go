@@ -1,0 +1,96 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// twins makes two final sales of 3.20 to bob, in one block, whose IDs have the same number.
+func (w *world) twins(first, second *rider) [2]signed {
+	for {
+		nonces := [2]protocol.Nonce{protocol.Nonce(first.nonces.Add(1)), protocol.Nonce(second.nonces.Add(1))}
+		seen := [2]map[uint32]signed{{}, {}}
+		var pair [2]signed
+		for n := 0; pair[0].bytes == nil && n < 70_000; n++ {
+			i := n % 2
+			sale := w.sign(protocol.KindPay, []*rider{first, second}[i], w.bob, 3_20, func(r *protocol.Request) {
+				r.Nonce = nonces[i]
+				r.Expiry -= protocol.Height(n / 2)
+			})
+			seen[i][amends.Number(sale.id)] = sale
+			if other, found := seen[1-i][amends.Number(sale.id)]; found {
+				pair = [2]signed{other, sale}
+			}
+		}
+		if pair[0].bytes == nil {
+			continue
+		}
+		for _, result := range w.base.Submit(w.ctx, pair[0].bytes, pair[1].bytes) {
+			w.must(result.Err)
+		}
+		if receipts := w.final(pair[:]...); receipts[0].GetBatchHeight() == receipts[1].GetBatchHeight() {
+			return pair
+		}
+	}
+}
+
+// W7.
+func TestTwoSalesWhoseIDsBeginAlikeAreEachRefundedOnce(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	for _, second := range []*rider{w.alice, w.carol} {
+		sales := w.twins(w.alice, second)
+		before, _, err := w.gate.Account(w.ctx, w.bob.Key())
+		w.must(err)
+		for i, sale := range sales {
+			refund := w.shell().run("refund %v --wait=final", sale.id)
+			again := w.shell().run("refund %v", sale.id)
+			w.shell().check(again.ID == refund.ID, again)
+			w.wantConfirmed(w.bob, before-protocol.Amount(i+1)*3_20)
+			w.until("the refund to name its sale", func() bool {
+				rows, _ := w.shell().statement("bob")
+				return slices.Contains(rows, fmt.Sprint("refund -3.20 ", sale.id))
+			})
+		}
+	}
+}
+
+// N771. With so large a bond, the payee's window keeps only eight gaps.
+func TestASaleWhoseOrderThePayeeHasForgottenIsRefundedOnce(t *testing.T) {
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.Fees.GapBond = 10 * startBase
+	w := newWorld(t, config)
+	sale := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 3_20))
+	block := protocol.Height(w.final(sale)[0].GetBatchHeight())
+	w.crowdOut(w.bob, protocol.NewOrder(block, amends.Number(sale.id)))
+
+	refund := w.shell().run("refund %v", sale.id)
+	order, err := protocol.ParseOrder(refund.Order)
+	w.must(err)
+	w.crowdOut(w.bob, order.Next())
+	w.waitBlocks(protocol.FinalityDepth)
+	again := w.shell().run("refund %v", sale.id)
+	w.shell().check(again.ID == refund.ID, again)
+	w.wantConfirmed(w.alice, startRollup)
+}
+
+// J21.
+func TestOnlyThePayeesOfficeCanRefundInHerPlace(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	sale := s.tapped(s.sign(protocol.KindPay, s.alice, s.bob, 3_20, func(r *protocol.Request) { r.Expiry = s.tip().Height + 100 }))
+	s.until("the sale's expiry", func() bool { return s.tip().Height > sale.Expiry })
+	paid := s.run("pay carol alice 3.20 --order %v --wait=final", protocol.NewOrder(s.tip().Height, amends.Number(sale.id)))
+	s.wantDetail(s.fails(1, wallet.RefundUnknown, "refund %v", sale.id), paid.ID, "kestrel pay")
+
+	terms := gate.Agency{Name: "Bob's", BlockTimeMs: 50, Payee: s.bob.Key(), Fare: 3_20, Limits: gate.DefaultLimits, Gateways: s.net.File().Gateways, Office: "127.0.0.1:1"}
+	file, err := terms.Sign(s.carol.Signer)
+	s.must(err)
+	offices := s.run("refund %v --agency %s", sale.id, s.writeFile("agency.txt", string(file)))
+	s.check(offices.ID == paid.ID, offices)
+}
