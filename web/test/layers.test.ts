@@ -14,7 +14,8 @@ import {
   Wallet,
   watch,
 } from "../src/client";
-import { namesIn } from "../src/client/store";
+import { orderAfter } from "../src/client/orders";
+import { namesIn, type Store } from "../src/client/store";
 import { newBill } from "./bills";
 import { Cluster, eventually, named, testTimeoutMs } from "./harness";
 import { knownBug } from "./knownbug";
@@ -81,6 +82,60 @@ test("a silent follower does not show that a bill is unpaid (W2)", async () => {
   assert.match((await transfer({ ...(await newBill(cluster)), isUnpaidElsewhere: true })).state, /sent|sending/);
 });
 
+test("base money does not pay a bill that is only confirmed, or is in the queue (N562)", async () => {
+  const { services } = cluster.network;
+  const down = () => Promise.reject(new KestrelError("unavailable"));
+  const nothing = async () => ({ receipts: [], height: 1n << 29n }) as never;
+  const unposted = waysToPay("carol", await withFollower({ getHistory: nothing, findPayments: nothing }));
+  const confirmed = await newBill(cluster);
+  await unposted.pay(confirmed);
+  await assert.rejects(unposted.transfer(confirmed), { code: "closed_on_other_layer" });
+
+  const cutOff = await Network.open({ ...services, gateway: { ...services.gateway, pay: down, getConfirmedAccount: down } });
+  await assert.rejects(waysToPay("carol", cutOff).transfer(await newBill(cluster)), { code: "other_layer_unknown" });
+  const [wallet, forced] = [new Wallet(cutOff, named("carol"), memoryStore()), await newBill(cluster)];
+  await wallet.sendAgain((await wallet.pay(kiosk, 2_00n, forced)).id, true);
+  await assert.rejects(unposted.transfer({ ...forced, isUnpaidElsewhere: true }), { code: "closed_on_other_layer" });
+
+  const unsent = await wallet.pay(kiosk, 2_00n, await newBill(cluster));
+  await unposted.transfer({ order: unsent.order });
+  await cluster.mine(1n);
+  await assert.rejects(wallet.sendAgain(unsent.id, true), { code: "closed_on_other_layer" });
+});
+
+function copyOf(store: Store): Store {
+  const copy = memoryStore();
+  for (const name of namesIn(store, "")) copy.setItem(name, store.getItem(name)!);
+  return copy;
+}
+
+/** The orders of a ticket at each of some starts of a program, and then of one from a backup that lacks the last. */
+async function ticketsAndRestore(starts: number) {
+  const open = (store: Store) => new Wallet(cluster.network, named("dave"), store);
+  let [store, backup] = [memoryStore(), memoryStore()];
+  await open(store).tend(await cluster.network.tip());
+  const orders: bigint[] = [];
+  while (orders.length < starts) {
+    [store, backup] = [copyOf(store), copyOf(store)];
+    orders.push((await open(store).ticket(kiosk, 1n)).order!);
+  }
+  return { orders, restored: (await open(backup).ticket(kiosk, 1n)).order! };
+}
+
+test("a store that is put back does not give a ticket a used order, and tickets leave few gaps (W6)", async () => {
+  for (const starts of [2, 5]) {
+    const { orders, restored } = await ticketsAndRestore(starts);
+    assert(!orders.includes(restored), "two tickets have one order");
+  }
+  const { orders } = await ticketsAndRestore(30);
+  assert.equal(orders.slice(1).filter((order, i) => order !== orderAfter(orders[i]!)).length, 4);
+});
+
+test("nor does one whose run has left all the gaps that it may", knownBug("N1120"), async () => {
+  const { orders, restored } = await ticketsAndRestore(6);
+  assert(!orders.includes(restored), "two tickets have one order");
+});
+
 test("a store that is put back does not give a new purchase a used order (W6)", async () => {
   const [store, backup] = [memoryStore(), memoryStore()];
   const wallet = new Wallet(cluster.network, named("dave"), store);
@@ -129,7 +184,7 @@ test("the feed leaves a connection that is silent (W10)", async () => {
   await feed.return();
 });
 
-test("a refund that a vendor receives is not in his takings", knownBug("V7"), async () => {
+test("a refund that a vendor receives is not in his takings (V7)", async () => {
   const { network } = cluster;
   const vendor = named("frank");
   const { id } = await new Wallet(network, vendor, memoryStore()).pay(kiosk, 5_00n);

@@ -7,7 +7,6 @@ import type { Execution } from "../src/client/network";
 import { newOrder, orderAfter } from "../src/client/orders";
 import { amendsNumber } from "../src/client/refunds";
 import { named } from "./harness";
-import { knownBug } from "./knownbug";
 
 const [rider, kiosk, office] = [named("alice"), named("kiosk"), named("metro")];
 const sale = { id: "0000005".padEnd(64, "f"), kind: "pay", from: rider.key, to: kiosk.key, amount: 3_20n } as const;
@@ -27,32 +26,42 @@ function refundBy(from: string, batchHeight: bigint) {
   return { id: "refund", batchHeight, request: { kind: "pay", from, to: rider.key, amount: 3_20n, nonce: order } };
 }
 
+interface Scene {
+  /** What the caller says of the sale. */
+  claimed?: object;
+  office?: string;
+  /** The base node says how many runs there are, so that all can be read. */
+  isAudited?: boolean;
+}
+
 /** The follower says that there is a refund at position 2, or not. The base node has `executed` there. */
-function prepare(window: keyof typeof windows, height: bigint, says: boolean, executed?: object, claimed = {}) {
+function prepare(window: keyof typeof windows, height: bigint, says: boolean, executed?: object, scene: Scene = {}) {
   const runs = new Map<bigint, unknown>([
     [1n, { id: sale.id, batchHeight: block, request: { ...sale, nonce: 1n, expiry } }],
   ]);
   if (executed) runs.set(2n, executed);
   const follower = {
     getStatus: async () => ({ receipts: [{ position: 1n }] }),
+    getStatement: async () => ({ lines: [] }),
     findPayments: async () => ({ height, receipts: says ? [{ ...sale, id: "refund", position: 2n }] : [] }),
   };
   const network = {
     services: { follower },
     tip: async () => ({ height }),
     payouts: async () => [],
-    nonceWindow: async () => ({ nextNonce: 0n, gaps: windows[window] }),
+    nonceWindow: async () => ({ nextNonce: 0n, gaps: windows[window], position: scene.isAudited ? BigInt(runs.size + 1) : undefined }),
+    header: async () => ({ settled: { position: 1n } }),
     executedAt: async (places: bigint[]) =>
       new Map([...runs].filter(([at]) => places.includes(at))) as Map<bigint, Execution>,
   };
-  return prepareRefund(network as unknown as Network, { ...sale, ...claimed });
+  return prepareRefund(network as unknown as Network, { ...sale, ...scene.claimed }, scene.office);
 }
 
 test("a refund has one order and the sale's expiry, whatever the follower says", async () => {
   assert.deepEqual(await prepare("untouched", expiry, false), { order, expiry });
   assert.deepEqual(await prepare("untouched", expiry, true), { order, expiry });
   await assert.rejects(prepare("untouched", block + 63n, false), { code: "too_early" });
-  await assert.rejects(prepare("untouched", expiry, false, undefined, { from: office.key }), { code: "bad_proof" });
+  await assert.rejects(prepare("untouched", expiry, false, undefined, { claimed: { from: office.key } }), { code: "bad_proof" });
 });
 
 test("a refund that is hidden is not paid again", async () => {
@@ -62,7 +71,7 @@ test("a refund that is hidden is not paid again", async () => {
   await assert.rejects(prepare("forgotten", 3000n, false, own), { code: "refund_unknown", order: newOrder(2000n, 5n) });
 
   const offices = refundBy(office.key, expiry + 200n);
-  assert.equal(await prepare("untouched", expiry + 300n, true, offices), undefined);
+  assert.equal(await prepare("untouched", expiry + 300n, true, offices, { office: office.key }), undefined);
   await assert.rejects(prepare("untouched", expiry + 1n, false), { code: "refund_unknown", order });
 });
 
@@ -71,9 +80,35 @@ test("a refund that is invented, or a stranger's payment, is not taken for one",
   await assert.rejects(prepare("forgotten", 3000n, true, refundBy(office.key, 1100n)), { code: "refund_unknown" });
 });
 
-test("a sale whose refund's order has refunded another payer can still be refunded", knownBug("N1140"), async () => {
+test("after the sale's expiry, a key that is not her office's has not refunded it (J21)", async () => {
+  const strangers = refundBy(named("bob").key, expiry + 200n);
+  const preparing = prepare("untouched", expiry + 300n, true, strangers, { office: office.key });
+  await assert.rejects(preparing, { code: "refund_unknown", order });
+});
+
+test("an order that went to another payer, or was forgotten, gives way to the next (N1140, N771)", async () => {
+  const scene = { isAudited: true };
   const twins = refundBy(kiosk.key, 1100n);
   twins.request.to = named("bob").key;
-  const answer = await prepare("used", 1200n, false, twins).catch((error: { order?: bigint }) => error);
-  assert.notEqual(answer?.order, undefined);
+  assert.deepEqual(await prepare("used", 1200n, false, twins, scene), { order: newOrder(block + 1n, 5n), expiry });
+  assert.deepEqual(await prepare("forgotten", 3000n, false, undefined, scene), { order: newOrder(2000n, 5n), expiry });
+  assert.equal(await prepare("forgotten", 3000n, false, refundBy(kiosk.key, 1100n), scene), undefined);
+});
+
+test("two sales that differ only late in their IDs have a refund each (N1140)", async () => {
+  const twins = [sale.id.replace(/f$/, "e"), sale.id].map((id) => ({ ...sale, id }));
+  const runs = twins.map(({ id }) => ({ id, batchHeight: block, request: { ...sale, nonce: 1n, expiry } }));
+  const lines = twins.map(({ id }, i) => ({ id, position: BigInt(i) }));
+  const follower = {
+    getStatus: async ({ ids }: { ids: string[] }) => ({ receipts: lines.filter(({ id }) => id === ids[0]) }),
+    getStatement: async () => ({ lines }),
+  };
+  const network = {
+    services: { follower },
+    tip: async () => ({ height: 1200n }),
+    nonceWindow: async () => ({ nextNonce: 0n, gaps: [] }),
+    executedAt: async (places: bigint[]) => new Map(places.map((at) => [at, runs[Number(at)]])),
+  } as unknown as Network;
+  assert.deepEqual(await prepareRefund(network, twins[0]!), { order, expiry });
+  assert.deepEqual(await prepareRefund(network, twins[1]!), { order: newOrder(block + 4n, 5n), expiry });
 });

@@ -43,6 +43,8 @@ export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount
   failure?: string;
   /** Whether this wallet sent it to the base chain, and not to the operator. */
   forced?: boolean;
+  /** The sale that it refunds, by a follower's word. */
+  refundOf?: Hash;
   /** Whether this wallet made it for a gate. */
   ticket?: boolean;
   /** Whether a base node has shown that it cannot be charged from now on. */

@@ -1,15 +1,15 @@
 // Asks what became of an order. These gather the evidence, and judge.ts weighs it. A node's failure is never thrown.
 
-import { type Hash, type Key, max } from "./bytes";
-import { deepestReorg, type Header } from "./chain";
+import { type Hash, type Key, max, min } from "./bytes";
+import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { codeOf, KestrelError, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { type Evidence, judge, type Sighting, type Verdict } from "./judge";
 import { briefly, type Network } from "./network";
 import { isBeforeOpening } from "./opening";
 import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order, orderOf } from "./orders";
-import { checkReceipts, isWellFormed, type Outcome } from "./receipts";
-import { callTimeoutMs } from "./rpc";
+import { checkReceipts, describeExecution, isWellFormed, type Outcome } from "./receipts";
+import { callTimeoutMs, withRetries } from "./rpc";
 import { isOnBase, type Request } from "./transactions";
 
 /** How long before its height an order can be paid. */
@@ -59,6 +59,22 @@ export async function fateOfOrder(network: Network, question: OrderQuestion, tip
   return judge(possible, [ofBase, await askHistory(network, question, since, tip).catch(silence)]);
 }
 
+/**
+ * For an order that no batch has paid: whether the operator has closed it, or a forced request for it is in the queue.
+ * It is undefined if either is not known.
+ */
+export async function isTakenUnposted(network: Network, payer: Key, order: Order, tip: Header): Promise<boolean | undefined> {
+  if (isClosed(await network.nonceWindow(payer), order) || (await isBeforeOpening(network, payer, order))) return false;
+  const isConfirmed = async () => {
+    const asking = network.services.gateway.getConfirmedAccount({ key: payer, order: formatOrder(order) }, briefly);
+    const account = await unless("unknown_account", asking);
+    return account ? account.orderClosed : false;
+  };
+  const isQueued = async () => QUEUED;
+  const answers = await Promise.all([isConfirmed(), isQueued()].map((answer) => answer.catch(() => undefined)));
+  return answers.includes(true) || (answers.includes(undefined) ? undefined : false);
+}
+
 interface PaymentQuestion {
   payee: Key;
   order: Order;
@@ -75,6 +91,24 @@ export async function fateOfBill(network: Network, question: PaymentQuestion, ti
   const since = max(question.since ?? 0n, question.anyHeight ? 0n : earliestRun(question.order));
   const shown = await askIndex(network, { ...question, since }, tip).catch(silence);
   return judge({ from: since, through: tip.height }, [shown]);
+}
+
+/**
+ * All that a key has paid from a block on and below a position, by a base node's receipts of every run.
+ * It is undefined if there are more than `most` runs, or the node lacks one (journal/decisions/360).
+ */
+export async function auditPayments(
+  network: Network,
+  { payer, since, below, most }: { payer: Key; since: bigint; below?: bigint; most: bigint },
+  tip: Header,
+): Promise<Outcome[] | undefined> {
+  if (below === undefined) return undefined;
+  const first = (await network.header(min(since - 1n + finalityDepth, tip.height))).settled.position;
+  if (below - first > most) return undefined;
+  const positions = Array.from({ length: Number(below - first) }, (_, i) => first + BigInt(i));
+  const runs = [...(await withRetries(() => network.executedAt(positions))).values()].filter((run) => run !== "missing");
+  if (runs.length < positions.length) return undefined;
+  return runs.filter(({ request, failure }) => request.from === payer && !failure).map((run) => describeExecution(run, tip));
 }
 
 async function askBase(network: Network, { payer, order, onBase }: OrderQuestion, tip: Header): Promise<Shown> {

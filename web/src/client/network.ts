@@ -204,7 +204,7 @@ export class Network {
     return { height, clock, open: true, balance, nextNonce };
   }
 
-  async nonceWindow(key: Key): Promise<NonceWindow & { height: bigint }> {
+  async nonceWindow(key: Key): Promise<NonceWindow & { height: bigint; position?: bigint }> {
     return this.services.base.getRollupAccount({ key, withGaps: true });
   }
 

@@ -4,11 +4,11 @@
 import { type Hash, type Key, randomU64, toHex } from "./bytes";
 import type { Header } from "./chain";
 import { type Choice, choose, type Facts, type Purchase } from "./choose";
-import { KestrelError } from "./errors";
-import { fateOfOrder } from "./fate";
+import { codeOf, KestrelError } from "./errors";
+import { fateOfOrder, isTakenUnposted } from "./fate";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
-import { endsTry, isClosed, type Order, orderOf } from "./orders";
+import { endsTry, isClosed, type Order, orderAfter, orderOf } from "./orders";
 import { Outbox, type Outgoing, type StoredRequest, type StoredTransfer, storageFailed } from "./outbox";
 import { Saved, type Store } from "./store";
 import { idOf, isOnBase, lifetime, signRequest } from "./transactions";
@@ -43,12 +43,25 @@ export class Repeat extends KestrelError {
 
 export type Question = Omit<Facts, "last" | "random"> & Intent;
 
+/** The orders that a wallet counts on from one draw. */
+interface Run {
+  last?: Order;
+  ended?: boolean;
+  /** How often it has leapt ahead. */
+  leaps?: number;
+}
+
+/** The last order that this program gave each run in a store. Any other may be from a copy, or a backup that was put back. */
+const lastChosen = new WeakMap<Store, Map<string, Order>>();
+/** The most orders that a ticket leaps over, to be clear of those that another copy of its store has counted. */
+const longestLeap = 1n << 24n;
+/** Each leap leaves a gap. An account keeps at least eight, and must not forget the fares that gates still hold. */
+const maxLeaps = 4;
+
 export class Purchases {
   readonly outbox: Outbox<Outgoing>;
   readonly transfers: Outbox<StoredTransfer>;
   readonly #account: string;
-  /** The last order that this object chose on each layer. Any other may be from a store that has been put back. */
-  readonly #lastChosen: { base?: Order; rollup?: Order } = {};
 
   constructor(
     private readonly network: Network,
@@ -71,10 +84,14 @@ export class Purchases {
   }
 
   choose(question: Question): Choice {
-    const { last, ended } = this.#run(question.kind).get();
-    // Tickets always count on: each draw leaves a gap, and too many would close the fares that gates still hold.
-    const isOwn = question.ticket || last === this.#lastChosen[layerOf(question.kind)];
-    return choose({ ...question, last, runEnded: ended || !isOwn || question.runEnded, random: randomU64() });
+    const { last, ended, leaps = 0 } = this.#run(question.kind).get();
+    const facts = { ...question, last, runEnded: ended || question.runEnded, random: randomU64() };
+    const isOwn = last === lastChosen.get(this.store)?.get(this.#runName(question.kind));
+    if (last === undefined || isOwn) return choose(facts);
+    if (!question.ticket) return choose({ ...facts, runEnded: true });
+    // A ticket does not draw: with no signal its height is old, and it could land among forgotten orders.
+    const leap = leaps < maxLeaps ? longestLeap / 2n + (facts.random % (longestLeap / 2n)) : 0n;
+    return choose({ ...facts, last: last + leap * strideOf(last) });
   }
 
   /** The latest of a question's earlier requests that has the order which it would be given, if that is not new. */
@@ -94,11 +111,11 @@ export class Purchases {
     const bill = isBill(question);
     try {
       if (bill || nonce === drawn) this.#run(kind).update((run) => ({ ...run, ended: true }));
-      else if (!lastTry) this.#run(kind).set({ last: nonce });
+      else if (!lastTry) this.#run(kind).update((run) => movedTo(run, nonce));
     } catch (error) {
       throw storageFailed(error);
     }
-    if (!lastTry) this.#lastChosen[layerOf(kind)] = nonce;
+    if (!lastTry) lastChosen.set(this.store, new Map(lastChosen.get(this.store)).set(this.#runName(kind), nonce));
     if (!question.ticket) this.#overtake(to, orderOf(nonce));
     const id = idOf(encoded);
     question.willSend?.(id, orderOf(nonce));
@@ -124,13 +141,26 @@ export class Purchases {
     if (order === undefined || !isBill(question)) return;
     const [payer, onBase] = [this.signer.key, !isOnBase(kind)];
     const fate = await fateOfOrder(this.network, { payer, order, onBase, payee: to }, tip);
-    if (fate.is === "unpaid") return;
     if (fate.is === "paid" && fate.payment.to === to) throw new Repeat("other_layer", fate.payment);
-    if (fate.is === "paid" || (await this.#isClosed(order, onBase))) {
-      throw new KestrelError("closed_on_other_layer", "the bill may have been paid there");
-    }
+    let isTaken: boolean | undefined = true;
+    if (fate.is === "unpaid") isTaken = !onBase && (await isTakenUnposted(this.network, payer, order, tip));
+    if (fate.is === "unknown") isTaken = (await this.#isClosed(order, onBase)) || undefined;
+    if (isTaken === false) return;
+    if (isTaken) throw new KestrelError("closed_on_other_layer", "the bill may have been paid there");
     if (question.isUnpaidElsewhere) return;
     throw new KestrelError("other_layer_unknown", "no node shows whether the bill has been paid there");
+  }
+
+  /** Whether some node shows that another device may have paid a stored bill on the other layer, since it was signed. */
+  async isTakenElsewhere({ kind, to, amount, nonce, bill }: StoredRequest): Promise<boolean> {
+    if (!bill) return false;
+    const question = { kind, to, amount, order: orderOf(nonce), earlier: [], height: 0n, ordersOn: true };
+    try {
+      await this.checkOtherLayer(question, await this.network.tip());
+      return false;
+    } catch (error) {
+      return ["other_layer", "closed_on_other_layer"].includes(codeOf(error));
+    }
   }
 
   async #isClosed(order: Order, onBase: boolean): Promise<boolean> {
@@ -169,13 +199,24 @@ export class Purchases {
     if (rival) throw new Repeat("other_layer", rival);
   }
 
-  #run(kind: Purchase["kind"]): Saved<{ last?: Order; ended?: boolean }> {
-    return new Saved(this.store, `kestrel.run.${this.#account}.${layerOf(kind)}`, {});
+  #runName(kind: Purchase["kind"]): string {
+    return `kestrel.run.${this.#account}.${isOnBase(kind) ? "base" : "rollup"}`;
+  }
+
+  #run(kind: Purchase["kind"]): Saved<Run> {
+    return new Saved(this.store, this.#runName(kind), {});
   }
 }
 
-function layerOf(kind: Purchase["kind"]): "base" | "rollup" {
-  return isOnBase(kind) ? "base" : "rollup";
+function strideOf(order: Order): bigint {
+  return orderAfter(order) - order;
+}
+
+/** A run after its next order, which it has counted, leapt to or drawn. */
+function movedTo({ last = 0n, leaps = 0 }: Run, order: Order): Run {
+  const distance = (order - last) / strideOf(order);
+  if (distance < 1n || distance > longestLeap) return { last: order };
+  return { last: order, leaps: distance > 1n ? leaps + 1 : leaps };
 }
 
 /** Whether an order is named that the wallet did not choose itself. */

@@ -63,7 +63,8 @@ export async function checkReceipts(network: Network, receipts: Receipt[], tip: 
   const checked: Outcome[] = [];
   for (const [i, outcome] of outcomes.entries()) {
     const isBurn = burns(outcome.kind) && outcome.state === "final";
-    checked.push(isBurn ? await checkBurn(network, outcome, receipts[i]!.burnIndex) : outcome);
+    const { burnIndex, refundOf } = receipts[i]!;
+    checked.push(isBurn ? await checkBurn(network, outcome, burnIndex) : { ...outcome, ...(refundOf && { refundOf }) });
   }
   return withPayouts(network, checked, tip);
 }

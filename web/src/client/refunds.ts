@@ -2,17 +2,21 @@
 // the chain: its order's number is the beginning of the sale's ID. journal/decisions/218 says why it is paid once.
 
 import type { Activity } from "./activity";
-import { type Hash, max, min } from "./bytes";
+import { type Hash, type Key, max, min } from "./bytes";
+import type { Header } from "./chain";
 import { KestrelError } from "./errors";
-import { fateOfBill } from "./fate";
-import type { Receipt } from "./gen/kestrel/v1/follower_pb";
+import { auditPayments, fateOfBill, fateOfOrder } from "./fate";
 import type { Execution, Network } from "./network";
-import { heightOf, isClosed, isPlain, newOrder, type NonceWindow, numberOf, type Order, orderOf } from "./orders";
+import { heightOf, isPlain, newOrder, type NonceWindow, numberOf, type Order, orderOf } from "./orders";
 import type { Intent } from "./purchases";
 import { describeExecution, type Outcome } from "./receipts";
-import { lifetime } from "./transactions";
+import { withRetries } from "./rpc";
+import { isOnBase, lifetime } from "./transactions";
 
-const receiptsChecked = 16;
+/** How many heights' orders are a sale's own, before those of its next twin. */
+const ordersPerTwin = 4n;
+/** How much of the chain a refund reads from a base node. */
+const maxRunsAudited = 4096n;
 
 type Payment = Pick<Activity, "id" | "kind" | "from" | "to" | "amount" | "order">;
 
@@ -28,8 +32,11 @@ export function isRefundOf(sale: Payment, { kind, to, amount, order }: Payment):
 
 /** Nothing can be sent, because the base chain cannot rule out an earlier refund, and the follower shows none. */
 export class RefundUnknown extends KestrelError {
-  /** @param order ties a payment to the sale, for a vendor whose own books have no refund. Absent if one is likely. */
-  constructor(readonly order?: Order) {
+  /**
+   * @param order ties a payment to the sale, for a vendor whose own books have no refund. Absent if one is likely.
+   * @param doubtful is a payment that may be the refund, or may be a stranger's.
+   */
+  constructor(readonly order?: Order, readonly doubtful?: Payment) {
     super("refund_unknown", "the sale may have been refunded already");
   }
 }
@@ -37,12 +44,56 @@ export class RefundUnknown extends KestrelError {
 /**
  * What to give `Wallet.pay` so that it pays a sale back, or undefined if a base node shows that that has been done.
  * The follower only says where to look. The sale must be final.
+ * @param office is the key with which the payee's office refunds, if she has one.
  */
-export async function prepareRefund(network: Network, sale: Payment): Promise<Intent | undefined> {
+export async function prepareRefund(network: Network, sale: Payment, office?: Key): Promise<Intent | undefined> {
   const tip = await network.tip();
-  const { receipts } = await network.services.follower.getStatus({ ids: [sale.id] });
-  const run = (await executionsOf(network, receipts)).find(({ id }) => id === sale.id);
-  if (!run || describeExecution(run, tip).state !== "final") {
+  const run = await finalRunOf(network, sale, tip);
+  const { from, to } = sale;
+  const since = run.batchHeight;
+
+  // One order at a time, which is charged once; and only until the sale's expiry, after which an office may refund it.
+  const twins = await twinsOf(network, sale, since);
+  const rank = BigInt(twins.filter((id) => id < sale.id).length);
+  const first = newOrder(since + rank * ordersPerTwin, amendsNumber(sale.id));
+  const expiry = min(run.request.expiry, since + lifetime);
+  const window = await network.nonceWindow(to);
+  const order = lowestOpenOrder(first, window);
+  if (order === first && tip.height <= expiry) return { order, expiry };
+
+  const whose = (refund: Order) => {
+    const twin = (heightOf(refund) - since) / ordersPerTwin;
+    if (twins.length === 0) return "own";
+    if (heightOf(refund) < since || twin > twins.length) return "either";
+    return twin === rank ? "own" : "twin's";
+  };
+  const accept = (other: Outcome) =>
+    !other.failure &&
+    isRefundOf(sale, other) &&
+    (other.from === to ? whose(other.order!) !== "twin's" : other.from !== from && other.batchHeight > run.request.expiry);
+  const isOwn = (other: Outcome) => accept(other) && whose(other.order!) === "own" && [to, office].includes(other.from);
+
+  const fate = await fateOfBill(network, { payee: from, order: first, anyHeight: true, since, accept }, tip);
+  const found = fate.is === "paid" ? await provedAmong(network, fate.all, tip) : [];
+  if (found.some(isOwn)) return undefined;
+  const audited = (await wentElsewhere(network, sale, first, order, tip))
+    ? []
+    : await auditPayments(network, { payer: to, since, below: window.position, most: maxRunsAudited }, tip);
+  if (audited?.some(isOwn)) return undefined;
+
+  const doubtful = [...found, ...(audited ?? [])].find(accept);
+  if (audited && !doubtful && whose(order) === "own" && tip.height <= expiry) return { order, expiry };
+  // An account forgets its lowest orders first, so one that is closed above an open one has been used.
+  const isUsed = order !== first && window.gaps.some((gap) => !isPlain(gap.from) && gap.from < first);
+  throw new RefundUnknown(isUsed && !audited ? undefined : order, doubtful);
+}
+
+async function finalRunOf(network: Network, sale: Payment, tip: Header): Promise<Execution> {
+  const { receipts, prunedHeight } = await network.services.follower.getStatus({ ids: [sale.id] });
+  const position = receipts[0]?.position;
+  const run = position === undefined ? undefined : (await network.executedAt([position])).get(position);
+  if (run === "missing" || (!run && prunedHeight)) throw new KestrelError("pruned", "no node keeps the sale's receipt");
+  if (run?.id !== sale.id || describeExecution(run, tip).state !== "final") {
     throw new KestrelError("too_early", "no base node shows the sale as final");
   }
   const { kind, from, to, amount } = run.request;
@@ -50,32 +101,50 @@ export async function prepareRefund(network: Network, sale: Payment): Promise<In
   if (from !== sale.from || to !== sale.to || amount !== sale.amount) {
     throw new KestrelError("bad_proof", "the base chain has other parties, or another amount");
   }
-
-  // One order, which is charged once; and only until the sale's expiry, after which an office may refund it.
-  const order = newOrder(run.batchHeight, amendsNumber(sale.id));
-  const expiry = min(run.request.expiry, run.batchHeight + lifetime);
-  const window = await network.nonceWindow(to);
-  const isOpen = !isClosed(window, order);
-  if (isOpen && tip.height <= expiry) return { order, expiry };
-
-  const accept = (other: Outcome) => {
-    const mayRefund = other.from === to || (other.from !== from && other.batchHeight > run.request.expiry);
-    return mayRefund && isRefundOf(sale, other);
-  };
-  const fate = await fateOfBill(network, { payee: from, order, anyHeight: true, since: run.batchHeight, accept }, tip);
-  if (fate.is === "paid") {
-    const isRefund = (other: Execution) => !other.failure && accept(describeExecution(other, tip));
-    if ((await executionsOf(network, fate.all)).some(isRefund)) return undefined;
-  }
-  // An account forgets its lowest orders first, so one that is closed above an open one has been used.
-  const isUsed = !isOpen && window.gaps.some((gap) => !isPlain(gap.from) && gap.from < order);
-  throw new RefundUnknown(isUsed ? undefined : lowestOpenOrder(order, window));
+  return run;
 }
 
-/** What a base node has executed at the places that the first few of a follower's receipts name. */
-async function executionsOf(network: Network, receipts: Pick<Receipt, "position">[]): Promise<Execution[]> {
-  const positions = receipts.slice(0, receiptsChecked).flatMap(({ position }) => position ?? []);
-  return [...(await network.executedAt(positions)).values()].filter((found) => found !== "missing");
+/**
+ * The other sales of a sale's block that have its parties, amount and number. One that the follower hides
+ * can make this refund a twin's, but never makes more refunds than there were sales.
+ */
+async function twinsOf(network: Network, sale: Payment, block: bigint): Promise<Hash[]> {
+  const hasNumber = ({ id }: { id: Hash }) => id !== sale.id && amendsNumber(id) === amendsNumber(sale.id);
+  const ask = (cursor: string) =>
+    withRetries(async () => {
+      const page = await network.services.follower.getStatement({ key: sale.from, fromHeight: block, toHeight: block, cursor });
+      if (page.period && page.period.closingHeight < block) throw new KestrelError("unavailable", "the follower is behind");
+      return page;
+    });
+  let page = await ask("");
+  const named = page.lines.filter(hasNumber);
+  while (page.cursor) {
+    page = await ask(page.cursor);
+    named.push(...page.lines.filter(hasNumber));
+  }
+  const isAlike = ({ request: { kind, from, to, amount }, failure, batchHeight }: Execution) =>
+    kind === "pay" && from === sale.from && to === sale.to && amount === sale.amount && !failure && batchHeight === block;
+  return (await executionsOf(network, named)).filter((run) => hasNumber(run) && isAlike(run)).map(({ id }) => id);
+}
+
+/** Whether a base node shows that each of a sale's orders, below an open one, paid for something else. */
+async function wentElsewhere(network: Network, sale: Payment, first: Order, open: Order, tip: Header): Promise<boolean> {
+  for (let order = first; order < open; order = newOrder(heightOf(order) + 1n, numberOf(order))) {
+    const fate = await fateOfOrder(network, { payer: sale.to, order, onBase: false, payee: sale.from }, tip);
+    const [paid] = fate.is === "paid" ? await provedAmong(network, [fate.payment], tip) : [];
+    if (paid?.from !== sale.to || paid.order !== order || isOnBase(paid.kind) || isRefundOf(sale, paid)) return false;
+  }
+  return true;
+}
+
+/** What a base node has executed at the places that a follower names. */
+async function executionsOf(network: Network, named: { position: bigint }[]): Promise<Execution[]> {
+  const runs = await network.executedAt(named.map(({ position }) => position));
+  return [...runs.values()].filter((found) => found !== "missing");
+}
+
+async function provedAmong(network: Network, named: { position: bigint }[], tip: Header): Promise<Outcome[]> {
+  return (await executionsOf(network, named)).filter(({ failure }) => !failure).map((run) => describeExecution(run, tip));
 }
 
 /** The lowest order with another's number, from that on. Every device chooses the same until it is closed for good. */

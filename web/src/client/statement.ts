@@ -22,25 +22,30 @@ export interface Statement {
   pending: number;
   /** Whether the account began at zero, so that the lines alone must add up to the closing balance. */
   fromZero: boolean;
+  /** Whether the period has ended, and all of it is final. */
+  complete: boolean;
 }
 
 /**
  * Hands `take` the lines a page at a time, oldest first, and keeps none. Their text is only lower-case letters and
- * digits. They count only once this has returned, since until then they may not add up.
+ * digits. They count only once this has returned, since until then they may not add up. A period that ends, just before
+ * `toMs`, is checked by reading on to the present.
  */
 export async function readStatement(
   network: Network,
   key: Key,
   take: (lines: StatementLine[]) => void = () => {},
   fromMs = 0,
+  toMs = 0,
 ): Promise<Statement> {
   const { header, final } = await network.account(key, await network.tip());
   const { height, position } = header.settled;
-  const closing = final?.balance ?? 0n;
+  const proved = final?.balance ?? 0n;
   const { follower } = network.services;
   const ask = (cursor: string) =>
     withRetries(async () => {
       const page = await follower.getStatement({ key, fromMs: BigInt(fromMs), toHeight: height, cursor });
+      if (page.period && page.period.openingHeight > height) return page;
       if (!cursor && page.period?.closingHeight !== height) {
         throw new KestrelError("unavailable", "the follower is behind the base chain");
       }
@@ -49,7 +54,12 @@ export async function readStatement(
 
   let page = await ask("");
   const { openingBalance: opening, openingHeight } = page.period!;
-  let [balance, next, entries] = [opening, 0n, 0];
+  if (openingHeight > height) throw new KestrelError("too_early", "no block of the period is final yet");
+  const bounds = { key, fromMs: BigInt(fromMs), toMs: BigInt(toMs) };
+  const end = toMs ? (await withRetries(() => follower.getStatement({ ...bounds, limit: 1 }))).period : undefined;
+  const complete = end !== undefined && end.complete && end.closingHeight <= height;
+  const last = complete ? end.closingHeight : height;
+  let [balance, closing, next, entries] = [opening, opening, 0n, 0];
   for (;;) {
     const following = page.cursor ? ask(page.cursor) : undefined;
     following?.catch(() => {}); // it is not awaited if this page is false
@@ -60,20 +70,22 @@ export async function readStatement(
       }
       next = line.position + 1n;
     }
-    entries += page.lines.length;
-    take(page.lines);
+    const lines = page.lines.filter((line) => !complete || line.height <= last);
+    entries += lines.length;
+    closing = lines.at(-1)?.balance ?? closing;
+    take(lines);
     if (!following) break;
     page = await following;
   }
 
   const isNew = !final || final.index >= (await network.header(0n)).settled.accounts;
   const fromZero = isNew && openingHeight === 0n; // or else it starts later, or the follower has pruned
-  if (balance !== closing || (fromZero && opening !== 0n)) {
-    throw new KestrelError("bad_proof", `the history adds up to ${balance} cents, and ${closing} are proved`);
+  if (balance !== proved || (fromZero && opening !== 0n)) {
+    throw new KestrelError("bad_proof", `the history adds up to ${balance} cents, and ${proved} are proved`);
   }
-  const newer = await withRetries(() => follower.getStatement({ key, fromHeight: height + 1n, limit: 1000 }));
+  const newer = await withRetries(() => follower.getStatement({ ...bounds, fromHeight: height + 1n, limit: 1000 }));
   const pending = Math.min(newer.lines.length + (newer.period?.pending ?? 0), 1000);
-  return { height, openingHeight, opening, entries, closing, pending, fromZero };
+  return { height: last, openingHeight, opening, entries, closing, pending, fromZero, complete };
 }
 
 function isPlain({ kind, id, counterparty, order, refundOf, timeMs }: StatementLine): boolean {

@@ -1,4 +1,4 @@
-// What others have paid an account since some time, by a follower's word. Top-ups and withdrawals are not takings.
+// What others have paid an account since some time, by a follower's word. Top-ups and refunds are not takings.
 
 import { type Key, sum } from "./bytes";
 import type { Header } from "./chain";
@@ -13,13 +13,15 @@ const pageSizes = [20, ...Array<number>(50).fill(1000)];
 export interface Tally {
   total: bigint;
   count: number;
-  /** There were more payments than could be read. */
+  /** What the account has paid back to its customers meanwhile. The total is before that. */
+  refunded: bigint;
+  /** There were more payments than could be read, or one that the follower cannot tell from a refund. */
   partial: boolean;
 }
 
 export class Takings {
   /** The tally of all that is below a position, which is final, and so is never read again. */
-  #final = { below: 0n, total: 0n, count: 0, partial: false };
+  #final = { below: 0n, total: 0n, count: 0, refunded: 0n, partial: false };
   /** Each read starts from the tally that the last one left, so they take turns. */
   #lastRead: Promise<unknown> = Promise.resolve();
 
@@ -40,10 +42,12 @@ export class Takings {
     const { receipts, partial } = await this.#readNew();
     const tally = (some: Receipt[]): Tally => {
       const sales = some.filter((receipt) => this.#isSale(receipt));
+      const refunds = some.filter(({ from, refundOf }) => from === this.key && refundOf);
       return {
         total: this.#final.total + sum(sales.map(({ amount }) => amount)),
         count: this.#final.count + sales.length,
-        partial: this.#final.partial || partial,
+        refunded: this.#final.refunded + sum(refunds.map(({ amount }) => amount)),
+        partial: this.#final.partial || partial || some.some(({ refundOf }) => refundOf === ""),
       };
     };
     const answer = { ...tally(receipts), newest: receipts.filter((receipt) => this.#isSale(receipt)) };
@@ -52,8 +56,8 @@ export class Takings {
     return answer;
   }
 
-  #isSale({ kind, from, to, failure }: Receipt): boolean {
-    return kind === "pay" && to === this.key && from !== this.key && !failure;
+  #isSale({ kind, from, to, failure, refundOf }: Receipt): boolean {
+    return kind === "pay" && to === this.key && from !== this.key && !failure && refundOf === undefined;
   }
 
   /** Gives undefined where the history ends, or lacks only what is older than the period. */
@@ -64,8 +68,9 @@ export class Takings {
       return await unless("unknown_account", follower.getHistory({ key, cursor, limit }));
     } catch (error) {
       if (codeOf(error) !== "pruned" || this.sinceMs < 1) throw error;
-      // A follower refuses a statement of any period that it does not keep whole.
-      await follower.getStatement({ key, fromMs: BigInt(Math.floor(this.sinceMs)), limit: 1 });
+      // A follower refuses even an empty statement, if it lacks any block since its start.
+      const fromMs = BigInt(Math.floor(this.sinceMs));
+      await follower.getStatement({ key, fromMs, toMs: fromMs, limit: 1 });
       return undefined;
     }
   }
@@ -78,8 +83,10 @@ export class Takings {
       const page = await this.#readPage(cursor, limit);
       const listed = page?.receipts.slice(0, limit).filter(isWellFormed) ?? [];
       const unread = listed.filter(({ position = -1n }) => position >= this.#final.below);
-      const times = await network.timesOf(unread.map(({ batchHeight = 0n }) => batchHeight));
-      const recent = unread.filter(({ batchHeight = 0n }) => times.get(batchHeight)! >= this.sinceMs);
+      // A statement goes by these times too. Only an older follower gives none.
+      const undated = unread.filter(({ timeMs }) => !timeMs);
+      const times = await network.timesOf(undated.map(({ batchHeight = 0n }) => batchHeight));
+      const recent = unread.filter(({ timeMs, batchHeight = 0n }) => (timeMs || times.get(batchHeight)!) >= this.sinceMs);
       receipts.push(...recent);
       if (!page?.cursor || recent.length < listed.length) return { receipts, partial: false };
       cursor = page.cursor;
