@@ -18,6 +18,7 @@ func TestAPayoutThatSignedNothingDoesNotPassForTheLast(t *testing.T) {
 	s.run("payout alice %s --new", list)
 	s.fails(1, protocol.InsufficientFunds, "payout alice %s --new", list)
 	s.run("pay carol alice %v", startRollup)
+	s.run("payout dave %s --new", s.writeFile("list.csv", "account,amount\nerin,1\n"))
 	s.fails(1, payout.CheckPayout, "payout alice %s", list)
 	s.run("payout alice %s --new", list)
 	s.run("payout alice %s", list)
@@ -72,6 +73,27 @@ func TestAPayoutPaysTheRowsThatItsAccountForgotAndNoOthers(t *testing.T) {
 		s.run("payout alice %s --follower %s --dir %s", list, hiding, s.net.File().Dir())
 		s.wantConfirmed(s.alice, startRollup-paid-3_00)
 	}
+}
+
+// N1123.
+func TestAPayoutDoesNotPayARowWhoseOrderAnotherRequestHasPaid(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	list, order := s.signPayout(1)
+	s.run("pay alice carol %v", startRollup)
+	s.fails(1, protocol.InsufficientFunds, "payout alice %s", list)
+	s.run("pay carol alice 5")
+	s.run("pay alice bob 1 --order %v --wait=final", order)
+	s.run("payout alice %s", list)
+	s.wantConfirmed(s.alice, 4_00)
+
+	list = s.writeFile("list.csv", "account,amount\nmetro,2\n")
+	full := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceSubmitProcedure: refuses(protocol.AccountLimit)})
+	first := s.start("payout alice %s --top-up --base %s", list, full)
+	row := first.next("its row", func(line answer) bool { return line.Order != "" })
+	_ = first.process.Wait()
+	s.run("deposit alice 2 --to metro --order %s --expiry 40000", row.Order)
+	s.run("payout alice %s --top-up", list)
+	s.wantBase(s.alice, startBase-2_00)
 }
 
 // crowdOut makes payments, each with a gap below it, until their payer's account has forgotten an order. It returns their sum.

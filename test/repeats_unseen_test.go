@@ -33,7 +33,7 @@ func TestWhatAReorgDroppedUnseenIsNotChargedBesideItsRepeat(t *testing.T) {
 				} else {
 					first = s.laptop().run("%s --expiry 40000 --sign-only %s", line, base) // the same bytes
 					submitted := make(chan struct{})
-					command := s.start("%s --expiry 40000 --order %s --base %s", line, first.Order, s.unansweringBase(submitted))
+					command := s.start("%s --expiry 40000 --order %s --insist --base %s", line, first.Order, s.unansweringBase(submitted))
 					select {
 					case <-submitted:
 					case <-s.ctx.Done():
@@ -43,7 +43,7 @@ func TestWhatAReorgDroppedUnseenIsNotChargedBesideItsRepeat(t *testing.T) {
 					_ = command.process.Wait()
 				}
 				s.reorg(deepReorg)
-				repeat := s.bytesOnChain(s.run("%s --order %s %s", line, first.Order, base))
+				repeat := s.bytesOnChain(s.run("%s --order %s --insist=%t %s", line, first.Order, signal != nil, base))
 				s.check(s.orderOf(repeat) == s.orderOf(first.Request), "the repeat has an order of its own")
 				next := s.bytesOnChain(s.run("%s %s", line, base))
 				s.check(s.orderOf(next) != s.orderOf(repeat), "a further one has the repeat's order")

@@ -191,11 +191,11 @@ func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier)
 		err = cmp.Or(err, protocol.AccountLimit.With("the chain has no room for the recipient's account, so the money went back to the base account of whoever withdrew it"))
 	}
 	terms, _ := r.Terms(promptly) // known by now
-	printErr := r.printPayouts(payouts, account, terms.Params.Fees.Opening)
+	printErr := r.printPayouts(payouts, account, terms.Params.Fees.Opening, more)
 	return cmp.Or(err, unreported(printErr, "the claim was paid"))
 }
 
-func (r *rider) printPayouts(payouts []wallet.Payout, account client.BaseAccount, openingFee protocol.Amount) error {
+func (r *rider) printPayouts(payouts []wallet.Payout, account client.BaseAccount, openingFee protocol.Amount, more bool) error {
 	var lines []string
 	var total protocol.Amount
 	name := r.Names()
@@ -210,7 +210,7 @@ func (r *rider) printPayouts(payouts []wallet.Payout, account client.BaseAccount
 	if total > 0 && openingFee > 0 && !account.Opened {
 		lines = append(lines, mentionOpeningFee(openingFee), fmt.Sprintf("%s now has %v on the base chain.", name(payouts[0].Recipient), account.Balance))
 	}
-	return r.Print(map[string]any{"claimed": total, "payouts": payouts, "base_balance": account.Balance}, "%s", strings.Join(lines, "\n"))
+	return r.Print(map[string]any{"claimed": total, "payouts": payouts, "base_balance": account.Balance, "more_burns": more}, "%s", strings.Join(lines, "\n"))
 }
 
 func (a *app) fallbackCommand() *cobra.Command {

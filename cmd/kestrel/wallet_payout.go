@@ -47,7 +47,7 @@ func (a *app) payoutCommand() *cobra.Command {
 		if flags.Changed("name") && choice.Name == "" {
 			return cli.Usagef("--name is empty")
 		}
-		intent := payout.IntentOf(r.Store.Dir, args[1])
+		intent := payout.IntentOf(r.Store.Dir, args[0], args[1])
 		if choice.New && !*dryRun {
 			if err := intent.Store(); err != nil {
 				return fmt.Errorf("nothing was sent: %w", err)

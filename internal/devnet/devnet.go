@@ -62,7 +62,7 @@ type Config struct {
 	Threads int
 	// MemoryLimits gives the nodes of some roles a GOMEMLIMIT, in bytes.
 	MemoryLimits map[string]uint64
-	// Flags are added to the command lines of some roles.
+	// Flags are added to the command lines of some roles, or of single nodes such as follower:0.
 	Flags map[string][]string
 	// TapsFirst leaves base nodes and followers only the processor time that the
 	// rest do not want. In a real network they are on other people's machines.

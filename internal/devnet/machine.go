@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -82,7 +83,7 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if n.config.NoFallbacks && m.role == deploy.Follower {
 		args = append(args, "--no-fallbacks")
 	}
-	args = append(args, n.config.Flags[m.role]...)
+	args = slices.Concat(args, n.config.Flags[m.role], n.config.Flags[m.name()])
 	var env []string
 	if limit, limited := n.config.MemoryLimits[m.role]; limited {
 		env = append(env, fmt.Sprint("GOMEMLIMIT=", limit))

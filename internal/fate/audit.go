@@ -14,14 +14,13 @@ var ErrNotKept = protocol.OutcomeUnknown.With("no base node keeps the receipts o
 // Audit is a search that needs no follower: it reads every run of some blocks from base nodes. It is for a denial on which
 // money will be paid again. Its cost grows with the whole chain's traffic, so ask the followers first (journal/decisions/360).
 type Audit struct {
-	Payer  protocol.Key
-	Since  protocol.Height
-	Expiry protocol.Height    // no request that matters has a later one
-	Most   protocol.Position  // how many runs are worth reading; 0 for any number
-	Visit  func(Payment) bool // is given each of the payer's payments and burns, oldest first, and returns whether to go on
+	Payer protocol.Key
+	Since protocol.Height
+	Most  protocol.Position  // how many runs are worth reading; 0 for any number
+	Visit func(Payment) bool // is given each of the payer's payments and burns, oldest first, and returns whether to go on
 }
 
-// Audit returns the last block whose payments have all been visited, or [protocol.Never] if no later one can matter.
+// Audit returns the last block whose payments have all been visited.
 func (a Asker) Audit(ctx context.Context, audit Audit) (through protocol.Height, err error) {
 	from, below, through, err := a.positions(ctx, &audit)
 	if err != nil {
@@ -74,17 +73,6 @@ func (a Asker) positions(ctx context.Context, audit *Audit) (from, below protoco
 	if err != nil {
 		return 0, 0, 0, err
 	}
-	after := func(height protocol.Height) (protocol.Commitment, error) {
-		header, err := a.Base.Header(ctx, min(height+protocol.FinalityDepth, tip.Height))
-		return header.Settled, err // as it is: the caller says whose it is
-	}
-	first, err := after(audit.Since.Minus(1))
-	if err != nil || tip.Settled.Clock <= audit.Expiry {
-		return first.Position, *executed.Position, executed.Height, err
-	}
-	var last protocol.Commitment
-	for lag := protocol.FinalityDepth; err == nil && last.Clock <= audit.Expiry; lag *= 2 {
-		last, err = after(audit.Expiry + lag)
-	}
-	return first.Position, last.Position, protocol.Never, err
+	before, err := a.Base.Header(ctx, min(audit.Since.Minus(1)+protocol.FinalityDepth, tip.Height))
+	return before.Settled.Position, *executed.Position, executed.Height, err // as it is: the caller says whose it is
 }

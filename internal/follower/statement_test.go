@@ -87,10 +87,13 @@ func TestPeriodsDivideABusyHistoryBetweenThem(t *testing.T) {
 		t.Fatalf("the periods have %d lines, and the whole %d", len(lines), len(whole.Lines))
 	}
 
-	watcher := &subscriber{cursor: must(m.EventsAt(6000)).Cursor}
+	all := &subscriber{cursor: must(m.EventsAt(0)).Cursor}
+	all.read(m.Core, Filter{payee: true}, maxEvents, math.MaxInt)
+	earlier := slices.IndexFunc(all.standing, func(f fact) bool { return f.height == 3 })
+	watcher := &subscriber{cursor: must(m.EventsAt(6000)).Cursor, standing: slices.Clone(all.standing[:earlier])}
 	watcher.read(m.Core, Filter{payee: true}, maxEvents, math.MaxInt)
-	if watcher.standing[0].height != 3 || watcher.finals[0].height != 1 {
-		t.Fatalf("a stream from block 3's time begins with %v and %v", watcher.standing[0], watcher.finals[0])
+	if !slices.Equal(watcher.standing, all.standing) || !slices.Equal(watcher.finals, all.finals) { // none was final by then
+		t.Fatalf("a stream from block 3's time begins with %v and %v", watcher.standing[earlier], watcher.finals[0])
 	}
 }
 

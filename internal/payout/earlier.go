@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -72,18 +73,14 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row) (forgotten, undec
 			continue
 		}
 		sought[row.nonce().Order()] = row
-		for _, signed := range row.Signed {
-			audit.Since = min(audit.Since, signed.Expiry.Minus(protocol.DefaultLifetime+protocol.MaxReorgDepth))
-			audit.Expiry = max(audit.Expiry, signed.Expiry)
-		}
+		audit.Since = min(audit.Since, row.earliest())
 	}
 	if len(sought) == 0 {
 		return nil, undecided, nil
 	}
 	audit.Visit = func(payment fate.Payment) bool {
-		if row := sought[*payment.Order]; row != nil && payment.Kind == row.Kind && payment.To == row.To && payment.Amount == row.Amount {
-			row.notePaidBy(payment.Height)
-			row.Final = payment.Final
+		if row := sought[*payment.Order]; row != nil && payment.To == row.To {
+			row.notePayment(&payment)
 			delete(sought, *payment.Order)
 		}
 		return len(sought) > 0
@@ -121,6 +118,61 @@ func (p *Payout) goByOwnRecord(ctx context.Context, rows []*Row, window protocol
 			row.notePaidBy(height)
 		}
 	}
+}
+
+// earliest returns the first block in which a row's order can have run, by any wallet's request.
+func (r *Row) earliest() protocol.Height {
+	return r.Signed[0].Expiry.Minus(protocol.DefaultLifetime + protocol.MaxReorgDepth)
+}
+
+// notePayment takes in what has paid a row's order to its payee. That may be no request of this record's.
+func (r *Row) notePayment(payment *fate.Payment) {
+	r.id = payment.ID
+	if payment.Amount != r.Amount {
+		r.failure = wallet.AlreadyPaid.With("its order has paid %v, and not %v; see `kestrel status %v`", payment.Amount, r.Amount, payment.ID)
+		return
+	}
+	r.notePaidBy(payment.Height)
+	r.Final = payment.Final
+}
+
+// findDeposits looks in the queue for deposits of some rows' orders that this record lacks, as after it was restored.
+// It makes each the one to send, so that the chain repeats its answer, and returns the rows that have none.
+func (p *Payout) findDeposits(ctx context.Context, rows []*Row) (found, unpaid []*Row, err error) {
+	if rows == nil {
+		return nil, nil, nil
+	}
+	sought := map[protocol.Order]*Row{}
+	from := protocol.Never
+	for _, row := range rows {
+		sought[row.nonce().Order()] = row
+		from = min(from, max(row.earliest(), 1))
+	}
+	_, tip, err := p.wallet.Base.Chain(ctx)
+	for err == nil && from <= tip.Height {
+		var entries []protocol.Entry
+		entries, from, err = p.wallet.Base.Queue(ctx, from, tip.Height, 0)
+		from++
+		for _, entry := range entries {
+			r := &entry.Request
+			row := sought[r.Nonce.Order()]
+			if row == nil || r.Kind != row.Kind || r.From != p.signer.Key() || r.To != row.To {
+				continue
+			}
+			delete(sought, r.Nonce.Order())
+			if r.Amount != row.Amount {
+				row.notePayment(&fate.Payment{ID: r.ID(p.chain), Amount: r.Amount})
+				continue
+			}
+			row.Signed = append(row.Signed, terms{Nonce: r.Nonce, Expiry: r.Expiry})
+			found = append(found, row)
+		}
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("searching the queue: %w", err)
+	}
+	p.encode(found)
+	return found, where(rows, func(row *Row) bool { return sought[row.nonce().Order()] == row }), nil
 }
 
 func (r *Row) notePaidBy(height protocol.Height) {

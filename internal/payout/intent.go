@@ -15,9 +15,12 @@ import (
 // Without it, the repeat of a command that failed early would pass for a repeat of last month's payout.
 type Intent string
 
-// IntentOf goes by the list's file name, which is known before any node answers.
-func IntentOf(walletDir, list string) Intent {
-	return Intent(filepath.Join(walletDir, "payouts", fmt.Sprintf("%x.new", sha256.Sum256([]byte(filepath.Base(list))))))
+// IntentOf goes by the payer's name and the list's path, which are known before any node answers.
+func IntentOf(walletDir, payer, list string) Intent {
+	if whole, err := filepath.Abs(list); err == nil {
+		list = whole
+	}
+	return Intent(filepath.Join(walletDir, "payouts", fmt.Sprintf("%x.new", sha256.Sum256([]byte(payer+"\x00"+list)))))
 }
 
 // Store returns once the intent is on disk.

@@ -29,6 +29,7 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 			return nil, nil, err
 		}
 	}
+	var closedDeposits []*Row
 	nonces := map[*Row]protocol.Nonce{}
 	for _, row := range refused {
 		switch protocol.CodeOf(row.failure) {
@@ -43,12 +44,18 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 			if err != nil {
 				return nil, nil, err
 			} else if unpaid {
-				forgotten = append(forgotten, row)
+				closedDeposits = append(closedDeposits, row)
 			} else {
 				undecided = append(undecided, row)
 			}
 		}
 	}
+	found, unpaid, err := p.findDeposits(ctx, closedDeposits)
+	if err != nil {
+		return nil, nil, err
+	}
+	undecided = append(undecided, found...)
+	forgotten = append(forgotten, unpaid...)
 	for _, kind := range []protocol.Kind{protocol.KindPay, protocol.KindDeposit} {
 		some := ofKind(forgotten, kind)
 		if some == nil {

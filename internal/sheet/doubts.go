@@ -14,8 +14,10 @@ import (
 var (
 	wholeNumber = regexp.MustCompile(`^\$?[\d\p{Zs}]*\d$`)
 	// restOfNumber is what can follow a comma in an amount: cents or thousands, and then anything, such as a unit.
-	restOfNumber = regexp.MustCompile(`^(\d\d?|\d{3}(\.\d+)?|\d\d00+)($|[^\d.]|\.($|\D))`)
-	dateOrTime   = regexp.MustCompile(`^\d\d?(/\w{1,3}/\d\d|-\w{1,3}-\d\d|\.\d\d?\.\d\d|:[0-5]\d\b)`)
+	restOfNumber  = regexp.MustCompile(`^(\d\d?|\d{3}(\.\d+)?|\d\d00+)($|[^\d.]|\.($|\D))`)
+	withCents     = regexp.MustCompile(`\.\d\d`)
+	betweenDigits = regexp.MustCompile(`\d\x00\d`)
+	dateOrTime    = regexp.MustCompile(`^\d\d?(/\w{1,3}/\d\d|-\w{1,3}-\d\d|\.\d\d?\.\d\d|:[0-5]\d\b)`)
 )
 
 // checkQuotes refuses a row in which two stray quotes, such as ditto marks, have made one cell of all between them.
@@ -59,8 +61,30 @@ func (h *header) checkCommas(from *csv.Reader, row []string) error {
 			return protocol.Malformed.With("%.40q could be one amount or two cells: write the amount with a point and two decimals, and no comma",
 				row[place]+","+row[place+1])
 		}
+		if !quoted && !withCents.MatchString(row[place]) && h.mayBePushed(from, row, place) {
+			return protocol.Malformed.With("the amount could be %.20q or, if a comma has split an earlier cell, %.20q: write it with a point and two decimals", row[place], row[place+1])
+		}
 	}
 	return nil
+}
+
+// mayBePushed reports whether the cell after an amount would be the amount, if an earlier comma were part of a spare cell.
+// Such a comma stands between digits, or has a space after it where others have none.
+func (h *header) mayBePushed(from *csv.Reader, row []string, amount int) bool {
+	isSpaced := func(place int) bool {
+		_, start := from.FieldPos(place)
+		_, next := from.FieldPos(place + 1)
+		return next-start == len(row[place])+len(", ")
+	}
+	if !isAmount(row[amount+1]) {
+		return false
+	}
+	for place := amount - 1; place >= 0 && !slices.Contains(h.places, place); place-- {
+		if betweenDigits.MatchString(row[place]+"\x00"+row[place+1]) || isSpaced(place) && !isSpaced(amount) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayHaveSlipped reports whether a cell too many or too few would have put another number in an amount's column.

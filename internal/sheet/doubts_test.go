@@ -32,6 +32,9 @@ func TestARowThatAPersonReadsOtherwiseIsRefusedByItsLine(t *testing.T) {
 		"account,team,month,amount,days\nbob,\",\",2.00,5\n":            "line 2: malformed: a \"",
 		"account,hours,amount,note\nbob,7,5,120.00\ncarol,8,128.00\n":   "line 2",
 		"account,for,amount,note\nbob,bills 3, 4,20.00\ncarol,x,8.00\n": "line 2: more than one",
+		"account,date,amount,note\nbob,Jan 5, 2027,20.00\n":             `line 2: malformed: the amount could be "2027"`,
+		"account,hours,amount,note\nbob,7,5,90.00\n":                    `line 2: malformed: the amount could be "5"`,
+		"account,name,hours,amount,note\nbob,Smith, J,7,90.00\n":        `line 2: malformed: the amount could be "7"`,
 		"account,name,amount,days\nbob,20.00,7\n":                       "line 2: more than one",
 	} {
 		if got, err := read(saved); !errors.Is(err, protocol.Malformed) || !strings.Contains(err.Error(), cause) {
@@ -51,7 +54,8 @@ func TestNumbersBesideAnAmountAreNoCauseForDoubt(t *testing.T) {
 		"account,amount,on\nbob,20,5-Jan-27\n",
 		"account,amount,at\nbob,20,9:30\n",
 		"account,amount,number\nbob,20,48213\n",
-		"account,hours,amount,tax\nbob,7,20,1.50\n",
+		"account,hours,amount,tax\nbob,7,20.00,1.50\n",
+		"account,name,amount,tax\nbob,Bob,20,1.50\n",
 		"days,account,amount,note\n7,bob,20\n",
 		"account,amount,street\nbob,20,\"Flat 1, High St\nLeeds, LS1\"\n",
 	} {

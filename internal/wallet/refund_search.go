@@ -70,6 +70,6 @@ func (s *refundSearch) wentElsewhere(ctx context.Context, open protocol.Order) b
 func (s *refundSearch) audit(ctx context.Context, height protocol.Height) bool {
 	ctx, cancel := halfOfTime(ctx)
 	defer cancel()
-	through, err := s.asker().Audit(ctx, fate.Audit{Payer: s.Sale.To, Since: s.sale.Block, Expiry: protocol.Never, Most: maxRunsAudited, Visit: s.weigh})
+	through, err := s.asker().Audit(ctx, fate.Audit{Payer: s.Sale.To, Since: s.sale.Block, Most: maxRunsAudited, Visit: s.weigh})
 	return err == nil && through >= height
 }

@@ -3,6 +3,7 @@ package wallet
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 	"github.com/gofrs/flock"
@@ -344,8 +346,18 @@ func locked(dir string, work func() error) error {
 		return fmt.Errorf("making the wallet's directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))
-	if err := lock.Lock(); err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
+	defer cancel()
+	if _, err := lock.TryLockContext(ctx, lockRetry); errors.Is(err, context.DeadlineExceeded) {
+		return protocol.Busy.With("another command has held %s for %v; if it is suspended, resume it or end it", dir, lockPatience)
+	} else if err != nil {
 		return fmt.Errorf("locking %s: %w", dir, err)
 	}
 	return errors.Join(work(), lock.Close())
 }
+
+// A command holds a lock only while it rewrites one file, so one that holds it for longer than lockPatience has been suspended.
+const (
+	lockPatience = 20 * time.Second
+	lockRetry    = 2 * time.Millisecond
+)

@@ -8,6 +8,6 @@
 
 **Fix.** The payout reads from base nodes every run of the blocks in which the row could have been paid ([decision 360](../decisions/360-a-denial-that-needs-no-follower.md)). If none paid it, the row gets a new order.
 
-**Cost.** Such a rerun waits until base nodes show the order closed, and then reads up to a day of the chain.
+**Cost.** Such a rerun waits until base nodes show the order closed, and then reads the chain since the row was signed.
 
 **Test.** `TestAPayoutPaysTheRowsThatItsAccountForgotAndNoOthers`.

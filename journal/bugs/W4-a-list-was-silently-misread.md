@@ -19,6 +19,7 @@ Such rows are sound CSV. A spare column takes the cell that a comma splits off, 
 The review proposed the first only for files whose rows differ in length. That misses a list in which every row has a decimal comma, and a list of one row.
 
 The first fix took any digits before `/`, `-`, `.` or `:` for a date, so `12,50/month` and `1,500/-` were still misread. Now only a whole date or time is let through.
+A second review misread `bob,Jan 5, 2027,20.00` as 2027.00: the stray comma made a short row whole. An amount with no cents is now refused between such a comma and another number.
 It also doubted every wanted column, such as a gate named 12. Callers now say which columns hold money.
 
 ## What it costs
