@@ -72,7 +72,11 @@ func (c *steppedChain) live(random *rand.Rand) (questions []string, payer string
 	}
 	payer = c.TempDir()
 	payout := "payout alice " + c.writeFile("list.csv", fmt.Sprintf("account,amount\nbob,1\ncarol,2\n%v,3\n", unlisted(1<<40).Key()))
-	c.with("KESTREL_WALLET="+payer).run("%s", payout)
+	paying := c.with("KESTREL_WALLET="+payer).start("%s", payout)
+	for c.step().Queue.Length == 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	paying.wantStatus(0)
 	burn := c.run("withdraw carol 2")
 	for c.run("status %s", sales[0].ID).State != "final" {
 		c.step()

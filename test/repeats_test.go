@@ -67,7 +67,7 @@ func TestWhatAReorgDroppedIsNotChargedBesideItsRepeat(t *testing.T) {
 		first := s.run("transfer alice bob 40 %s", base)
 		s.reorg(deepReorg)
 		s.fails(1, protocol.NotFound, "status %s %s", first.ID, base)
-		s.laptop().run("transfer alice carol 1 --order %s %s", first.Order, base)
+		s.laptop().run("transfer alice carol 1 --order %s --insist %s", first.Order, base)
 		s.fails(1, protocol.NonceUsed, "transfer alice bob 40 %s", base) // a reorg could free the nonce again
 		s.run("transfer alice dave 1 %s", base)
 		s.skipTo(s.tip().Height + protocol.MaxReorgDepth)

@@ -6,6 +6,6 @@
 
 **Cause.** A refund's order is the block and those bits. This is W7 in TypeScript.
 
-**Fix.** **Open,** and not tried.
+**Fix.** As for W7. A page reads at most 4,096 runs from a base node.
 
-**Test.** The marked test in `web/test/refunds.test.ts`.
+**Test.** `web/test/refunds.test.ts`.

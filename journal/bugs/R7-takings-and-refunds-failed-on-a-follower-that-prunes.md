@@ -9,3 +9,5 @@
 **Fix.** Takings stop at the pruned part if the follower keeps the whole period. A refund is searched for from its sale's block.
 
 **Test.** `web/test/layers.test.ts`, for the takings.
+
+A quiet `kestrel watch` could not resume either, since it printed a cursor only with an event. It now prints one every 32 blocks and at its end: `TestAQuietFeedKeepsItsCursorFresh`.

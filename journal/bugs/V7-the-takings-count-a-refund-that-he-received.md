@@ -6,6 +6,10 @@
 
 **Cause.** Only the refunder's statement ties a refund to its sale, and the page asks only about today.
 
-**Fix.** His own payment is no longer shown as paid, though a till with no key learns that only once it is posted. **The rest is open,** and has not been tried.
+**Fix.** His own payment is no longer shown as paid, though a till with no key learns that only once it is posted.
+A follower ties a refund to its sale in both parties' statements and histories. Any day can be closed, and one with no final block says so. The till asks the follower for a bill's older payments,
+and remembers its price, which alone tells a split from a double payment. Takings go by the statement's times, and not by reckoned ones.
 
-**Test.** The marked test in `web/test/layers.test.ts` shows the refund. `counter.test.ts` has his own payment.
+**Cost.** A refund that an older follower recorded is tied only in its payer's statement.
+
+**Test.** `web/test/takings.test.ts` and `layers.test.ts`. `counter.test.ts` has his own payment.

@@ -18,6 +18,8 @@ test("a day's times are the till's, and a statement's are in UTC", () => {
 
 test("a day opens with the row that the command writes, and a statement with the last release's", () => {
   const statement = { height: 9n, openingHeight: 4n, opening: 1_00n, entries: 0, closing: 1_00n, pending: 0 };
-  assert.deepEqual(dayLayout.head({ ...statement, fromZero: false }), [",4,opening balance,,,,1.00,,,"]);
+  assert.deepEqual(dayLayout.head({ ...statement, fromZero: false, complete: false }), [
+    ",4,opening balance,,,,1.00,,,",
+  ]);
   assert.deepEqual(statementLayout.head({ ...statement, fromZero: false }), [",,brought forward,,,,1.00,,,"]);
 });

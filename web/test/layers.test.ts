@@ -91,7 +91,10 @@ test("base money does not pay a bill that is only confirmed, or is in the queue 
   await unposted.pay(confirmed);
   await assert.rejects(unposted.transfer(confirmed), { code: "closed_on_other_layer" });
 
-  const cutOff = await Network.open({ ...services, gateway: { ...services.gateway, pay: down, getConfirmedAccount: down } });
+  const cutOff = await Network.open({
+    ...services,
+    gateway: { ...services.gateway, pay: down, getConfirmedAccount: down },
+  });
   await assert.rejects(waysToPay("carol", cutOff).transfer(await newBill(cluster)), { code: "other_layer_unknown" });
   const [wallet, forced] = [new Wallet(cutOff, named("carol"), memoryStore()), await newBill(cluster)];
   await wallet.sendAgain((await wallet.pay(kiosk, 2_00n, forced)).id, true);

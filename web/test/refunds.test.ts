@@ -49,7 +49,11 @@ function prepare(window: keyof typeof windows, height: bigint, says: boolean, ex
     services: { follower },
     tip: async () => ({ height }),
     payouts: async () => [],
-    nonceWindow: async () => ({ nextNonce: 0n, gaps: windows[window], position: scene.isAudited ? BigInt(runs.size + 1) : undefined }),
+    nonceWindow: async () => ({
+      nextNonce: 0n,
+      gaps: windows[window],
+      position: scene.isAudited ? BigInt(runs.size + 1) : undefined,
+    }),
     header: async () => ({ settled: { position: 1n } }),
     executedAt: async (places: bigint[]) =>
       new Map([...runs].filter(([at]) => places.includes(at))) as Map<bigint, Execution>,
@@ -61,7 +65,9 @@ test("a refund has one order and the sale's expiry, whatever the follower says",
   assert.deepEqual(await prepare("untouched", expiry, false), { order, expiry });
   assert.deepEqual(await prepare("untouched", expiry, true), { order, expiry });
   await assert.rejects(prepare("untouched", block + 63n, false), { code: "too_early" });
-  await assert.rejects(prepare("untouched", expiry, false, undefined, { claimed: { from: office.key } }), { code: "bad_proof" });
+  await assert.rejects(prepare("untouched", expiry, false, undefined, { claimed: { from: office.key } }), {
+    code: "bad_proof",
+  });
 });
 
 test("a refund that is hidden is not paid again", async () => {

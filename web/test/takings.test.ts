@@ -38,8 +38,12 @@ test("the till counts no refund as a sale, tells a split bill from a double one,
   for (let sales = 0; sales < 10; sales++) await crowd.pay(kiosk.key, 1n, { isNew: true }); // which fill the list
   await cluster.mineUntil(async () => assert.equal(await till.amount("Final"), "$99.30"));
 
-  await rowOf(await walletOf("carol").pay(kiosk.key, 2_20n, { order: split.order })).getByText("Split bill").waitFor();
-  await rowOf(await walletOf("carol").pay(kiosk.key, 3_20n, { order: double.order })).getByText("Bill paid twice").waitFor();
+  await rowOf(await walletOf("carol").pay(kiosk.key, 2_20n, { order: split.order }))
+    .getByText("Split bill")
+    .waitFor();
+  await rowOf(await walletOf("carol").pay(kiosk.key, 3_20n, { order: double.order }))
+    .getByText("Bill paid twice")
+    .waitFor();
   await cluster.kestrel(`refund ${double.id}`);
   const received = rowOf(await cluster.kestrel(`refund ${bought.id}`));
   await cluster.mineUntil(async () => assert.equal(await till.amount("Final"), "$106.50"));
@@ -61,7 +65,12 @@ test("the till counts no refund as a sale, tells a split bill from a double one,
 
   const day = page.getByLabel("Day", { exact: true });
   await day.fill(new Date(Date.parse(await day.inputValue()) - 86_400_000).toISOString().slice(0, 10));
-  assert.deepEqual(await figures(), ["At midnight$100.00", "Sales (0)$0.00", "Refunds (0)$0.00", "Final balance$100.00"]);
+  assert.deepEqual(await figures(), [
+    "At midnight$100.00",
+    "Sales (0)$0.00",
+    "Refunds (0)$0.00",
+    "Final balance$100.00",
+  ]);
   assert.doesNotMatch(await till.download("Save the day as CSV"), /left out/);
 });
 
@@ -72,11 +81,11 @@ test("a period that has only just begun is too early, and the one before it clos
     await walletOf("erin").pay(key, 1_00n);
     await cluster.mineUntil(async () => assert.equal((await readStatement(network, key)).closing, total));
   };
-  const { closing } = await readStatement(network, key);
+  const { closing, entries } = await readStatement(network, key);
   await sell(closing + 1_00n);
   const midnight = Date.now();
   await assert.rejects(readStatement(network, key, undefined, midnight), { code: "too_early" });
   await sell(closing + 2_00n);
   const ended = await readStatement(network, key, undefined, 1, midnight);
-  assert.deepEqual([ended.entries, ended.closing, ended.complete], [1, closing + 1_00n, true]);
+  assert.deepEqual([ended.entries, ended.closing, ended.complete], [entries + 1, closing + 1_00n, true]);
 });

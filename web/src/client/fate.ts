@@ -11,6 +11,7 @@ import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order, orderOf
 import { checkReceipts, describeExecution, isWellFormed, type Outcome } from "./receipts";
 import { callTimeoutMs, withRetries } from "./rpc";
 import { isOnBase, type Request } from "./transactions";
+import { TransitReader } from "./transit";
 
 /** How long before its height an order can be paid. */
 export const orderLead = 128n;
@@ -63,14 +64,25 @@ export async function fateOfOrder(network: Network, question: OrderQuestion, tip
  * For an order that no batch has paid: whether the operator has closed it, or a forced request for it is in the queue.
  * It is undefined if either is not known.
  */
-export async function isTakenUnposted(network: Network, payer: Key, order: Order, tip: Header): Promise<boolean | undefined> {
+export async function isTakenUnposted(
+  network: Network,
+  payer: Key,
+  order: Order,
+  tip: Header,
+): Promise<boolean | undefined> {
   if (isClosed(await network.nonceWindow(payer), order) || (await isBeforeOpening(network, payer, order))) return false;
   const isConfirmed = async () => {
     const asking = network.services.gateway.getConfirmedAccount({ key: payer, order: formatOrder(order) }, briefly);
     const account = await unless("unknown_account", asking);
     return account ? account.orderClosed : false;
   };
-  const isQueued = async () => QUEUED;
+  const isQueued = async () => {
+    const entries = await new TransitReader(network, payer).readQueue(tip);
+    // One that a batch had processed by the tip has failed, or the order would be paid.
+    return entries?.some(
+      (entry) => entry.height > tip.clock && entry.from === payer && entry.order === order && entry.kind !== "deposit",
+    );
+  };
   const answers = await Promise.all([isConfirmed(), isQueued()].map((answer) => answer.catch(() => undefined)));
   return answers.includes(true) || (answers.includes(undefined) ? undefined : false);
 }
@@ -106,9 +118,13 @@ export async function auditPayments(
   const first = (await network.header(min(since - 1n + finalityDepth, tip.height))).settled.position;
   if (below - first > most) return undefined;
   const positions = Array.from({ length: Number(below - first) }, (_, i) => first + BigInt(i));
-  const runs = [...(await withRetries(() => network.executedAt(positions))).values()].filter((run) => run !== "missing");
+  const runs = [...(await withRetries(() => network.executedAt(positions))).values()].filter(
+    (run) => run !== "missing",
+  );
   if (runs.length < positions.length) return undefined;
-  return runs.filter(({ request, failure }) => request.from === payer && !failure).map((run) => describeExecution(run, tip));
+  return runs
+    .filter(({ request, failure }) => request.from === payer && !failure)
+    .map((run) => describeExecution(run, tip));
 }
 
 async function askBase(network: Network, { payer, order, onBase }: OrderQuestion, tip: Header): Promise<Shown> {

@@ -36,7 +36,10 @@ export class RefundUnknown extends KestrelError {
    * @param order ties a payment to the sale, for a vendor whose own books have no refund. Absent if one is likely.
    * @param doubtful is a payment that may be the refund, or may be a stranger's.
    */
-  constructor(readonly order?: Order, readonly doubtful?: Payment) {
+  constructor(
+    readonly order?: Order,
+    readonly doubtful?: Payment,
+  ) {
     super("refund_unknown", "the sale may have been refunded already");
   }
 }
@@ -70,7 +73,9 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   const accept = (other: Outcome) =>
     !other.failure &&
     isRefundOf(sale, other) &&
-    (other.from === to ? whose(other.order!) !== "twin's" : other.from !== from && other.batchHeight > run.request.expiry);
+    (other.from === to
+      ? whose(other.order!) !== "twin's"
+      : other.from !== from && other.batchHeight > run.request.expiry);
   const isOwn = (other: Outcome) => accept(other) && whose(other.order!) === "own" && [to, office].includes(other.from);
 
   const fate = await fateOfBill(network, { payee: from, order: first, anyHeight: true, since, accept }, tip);
@@ -112,8 +117,14 @@ async function twinsOf(network: Network, sale: Payment, block: bigint): Promise<
   const hasNumber = ({ id }: { id: Hash }) => id !== sale.id && amendsNumber(id) === amendsNumber(sale.id);
   const ask = (cursor: string) =>
     withRetries(async () => {
-      const page = await network.services.follower.getStatement({ key: sale.from, fromHeight: block, toHeight: block, cursor });
-      if (page.period && page.period.closingHeight < block) throw new KestrelError("unavailable", "the follower is behind");
+      const page = await network.services.follower.getStatement({
+        key: sale.from,
+        fromHeight: block,
+        toHeight: block,
+        cursor,
+      });
+      if (page.period && page.period.closingHeight < block)
+        throw new KestrelError("unavailable", "the follower is behind");
       return page;
     });
   let page = await ask("");
@@ -123,12 +134,23 @@ async function twinsOf(network: Network, sale: Payment, block: bigint): Promise<
     named.push(...page.lines.filter(hasNumber));
   }
   const isAlike = ({ request: { kind, from, to, amount }, failure, batchHeight }: Execution) =>
-    kind === "pay" && from === sale.from && to === sale.to && amount === sale.amount && !failure && batchHeight === block;
+    kind === "pay" &&
+    from === sale.from &&
+    to === sale.to &&
+    amount === sale.amount &&
+    !failure &&
+    batchHeight === block;
   return (await executionsOf(network, named)).filter((run) => hasNumber(run) && isAlike(run)).map(({ id }) => id);
 }
 
 /** Whether a base node shows that each of a sale's orders, below an open one, paid for something else. */
-async function wentElsewhere(network: Network, sale: Payment, first: Order, open: Order, tip: Header): Promise<boolean> {
+async function wentElsewhere(
+  network: Network,
+  sale: Payment,
+  first: Order,
+  open: Order,
+  tip: Header,
+): Promise<boolean> {
   for (let order = first; order < open; order = newOrder(heightOf(order) + 1n, numberOf(order))) {
     const fate = await fateOfOrder(network, { payer: sale.to, order, onBase: false, payee: sale.from }, tip);
     const [paid] = fate.is === "paid" ? await provedAmong(network, [fate.payment], tip) : [];
@@ -144,7 +166,9 @@ async function executionsOf(network: Network, named: { position: bigint }[]): Pr
 }
 
 async function provedAmong(network: Network, named: { position: bigint }[], tip: Header): Promise<Outcome[]> {
-  return (await executionsOf(network, named)).filter(({ failure }) => !failure).map((run) => describeExecution(run, tip));
+  return (await executionsOf(network, named))
+    .filter(({ failure }) => !failure)
+    .map((run) => describeExecution(run, tip));
 }
 
 /** The lowest order with another's number, from that on. Every device chooses the same until it is closed for good. */

@@ -86,7 +86,9 @@ export class Takings {
       // A statement goes by these times too. Only an older follower gives none.
       const undated = unread.filter(({ timeMs }) => !timeMs);
       const times = await network.timesOf(undated.map(({ batchHeight = 0n }) => batchHeight));
-      const recent = unread.filter(({ timeMs, batchHeight = 0n }) => (timeMs || times.get(batchHeight)!) >= this.sinceMs);
+      const recent = unread.filter(
+        ({ timeMs, batchHeight = 0n }) => (timeMs || times.get(batchHeight)!) >= this.sinceMs,
+      );
       receipts.push(...recent);
       if (!page?.cursor || recent.length < listed.length) return { receipts, partial: false };
       cursor = page.cursor;

@@ -120,7 +120,15 @@ export class Transfers {
       return this.#stored.update(transfer, { state, failure: undefined, height, ...(isLate && setBack) });
     }
     if (transfer.state === "sent") this.#stored.update(transfer, setBack);
-    if (transfer.state !== "declined") return this.#submit(transfer);
+    if (transfer.state !== "declined") {
+      if (!(await this.#purchases.isTakenElsewhere(transfer))) return this.#submit(transfer);
+      return this.#stored.update(transfer, {
+        state: "declined",
+        failure: "closed_on_other_layer",
+        height: undefined,
+        ...setBack,
+      });
+    }
     const isReplaced = this.#stored.list().some(({ nonce, state }) => nonce === transfer.nonce && state === "final");
     const isOver = isReplaced || tip.height > transfer.expiry + deepestReorg;
     // It stays listed: she may not have seen it yet.

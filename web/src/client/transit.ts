@@ -48,7 +48,7 @@ export class TransitReader {
   async read(tip: Header): Promise<Transit> {
     const unread = { burns: [], unclaimed: 0n, finalHeight: tip.settled.height, isWhole: false };
     const [entries, burns] = await Promise.all([
-      this.#readQueue(tip).catch(() => undefined),
+      this.readQueue(tip).catch(() => undefined),
       this.#readBurns().catch(() => unread),
     ]);
     return { ...burns, entries: entries ?? this.#known(tip), isWhole: burns.isWhole && entries !== undefined };
@@ -59,7 +59,8 @@ export class TransitReader {
     return this.#searched.entries.filter(({ height }) => tip.settled.clock < height && height <= tip.height);
   }
 
-  async #readQueue(tip: Header): Promise<Entry[] | undefined> {
+  /** The entries alone, or undefined if the queue is too long to search. */
+  async readQueue(tip: Header): Promise<Entry[] | undefined> {
     const before = this.#searched?.tip.fork === tip.fork ? this.#searched.tip : undefined;
     const entries = this.#known(tip);
     if (tip.queueLength > (before?.queueLength ?? 0n)) {

@@ -45,7 +45,7 @@ export class Wallet {
     this.#purchases = new Purchases(network, signer, store);
     this.#outbox = this.#purchases.outbox;
     this.#terms = new KnownTerms(network, signer.key, store);
-    this.#tracker = new Tracker(network, signer.key, this.#outbox, (item) => this.#resend(item));
+    this.#tracker = new Tracker(network, signer.key, this.#outbox, (item) => void this.#resend(item));
   }
 
   // These four throw only if nothing new was sent. Otherwise the answer says how far the request got.
@@ -76,6 +76,7 @@ export class Wallet {
 
   /** Sends the same bytes again: if `forced`, through the base chain, where the operator cannot ignore them. */
   async sendAgain(id: Hash, forced = false): Promise<Activity> {
+    if (await this.#purchases.isTakenElsewhere(this.#find(id))) throw new KestrelError("closed_on_other_layer");
     const item = this.#find(id);
     const isRival = ({ id, nonce, state }: Outgoing) =>
       id !== item.id && orderOf(nonce) === orderOf(item.nonce) && state === "queued";
@@ -298,12 +299,15 @@ export class Wallet {
    * Takes up a request that is in doubt. It is not awaited, so that a silent operator holds up no news of the rest.
    * Only a turn shows that no other tab is waiting for its first answer, which a write from here could undo.
    */
-  #resend({ id }: Outgoing): void {
+  async #resend(inDoubt: Outgoing): Promise<void> {
+    const { id } = inDoubt;
     if (this.#sending.has(id)) return;
-    void this.#purchases.inTurn(async () => {
+    const isTaken = await this.#purchases.isTakenElsewhere(inDoubt);
+    await this.#purchases.inTurn(async () => {
       const item = this.#outbox.get(id);
       if (item?.state !== "sending" || this.#sending.has(id)) return;
-      void this.#send(this.#outbox.update(item, { resent: true }));
+      if (isTaken) this.#outbox.update(item, { state: "unknown", replaceable: true });
+      else void this.#send(this.#outbox.update(item, { resent: true }));
     });
   }
 

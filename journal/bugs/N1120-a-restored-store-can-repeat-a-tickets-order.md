@@ -1,0 +1,11 @@
+# N1120: a restored store can repeat a ticket's order
+
+**Found by** reasoning, with the fix of W6.
+
+**How it showed.** A store whose run has leapt four times counts on. If it is put back within that run, the next ticket has an order that was shown before.
+
+**Cause.** With no signal, a browser cannot tell a restored store from its own.
+
+**Fix.** **Open.** A leap at every start would end it, but each leaves a gap, and over eight can close a fare that a gate still holds. That takes no restore at all.
+
+**Test.** The marked test in `web/test/layers.test.ts`.
