@@ -101,7 +101,8 @@ func (w *world) crowdOut(payer *rider, order protocol.Order) (paid protocol.Amou
 	w.Helper()
 	for {
 		isClosed, err := w.gate.OrderClosed(w.ctx, payer.Key(), order)
-		if w.must(err); isClosed {
+		w.must(err)
+		if isClosed {
 			return paid
 		}
 		paid++

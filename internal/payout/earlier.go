@@ -67,7 +67,8 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row) (forgotten, undec
 	audit := fate.Audit{Payer: p.signer.Key(), Since: protocol.Never}
 	for _, row := range rows {
 		if !row.isClosedIn(nonces) {
-			if row.looks++; row.looks <= maxLooks {
+			row.looks++
+			if row.looks <= maxLooks {
 				undecided = append(undecided, row)
 			}
 			continue

@@ -131,9 +131,10 @@ func (r *Refund) withTwins(ctx context.Context) (amends.Sale, error) {
 				named[protocol.Position(line.Position)] = true
 			}
 		}
-		if request.Cursor = page.Cursor; page.Cursor == "" {
+		if page.Cursor == "" {
 			break
 		}
+		request.Cursor = page.Cursor
 	}
 	receipts, err := r.Base.Receipts(ctx, slices.Collect(maps.Keys(named))...)
 	for _, twin := range receipts {

@@ -21,5 +21,7 @@ test("a day opens with the row that the command writes, and a statement with the
   assert.deepEqual(dayLayout.head({ ...statement, fromZero: false, complete: false }), [
     ",4,opening balance,,,,1.00,,,",
   ]);
-  assert.deepEqual(statementLayout.head({ ...statement, fromZero: false }), [",,brought forward,,,,1.00,,,"]);
+  assert.deepEqual(statementLayout.head({ ...statement, fromZero: false, complete: false }), [
+    ",,brought forward,,,,1.00,,,",
+  ]);
 });
