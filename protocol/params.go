@@ -75,7 +75,7 @@ type Space struct {
 	Accounts uint32
 }
 
-// DefaultSpace takes 400,000 payments a second, and a million exits a minute.
+// DefaultSpace takes 360,000 fares a second, and a million exits a minute.
 var DefaultSpace = Space{
 	BatchBytes:       64 << 20,
 	Batches:          256,

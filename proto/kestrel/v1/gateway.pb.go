@@ -27,6 +27,7 @@ type Purpose int32
 const (
 	// Has it been paid? Whoever sends the bytes gets their first confirmation, at
 	// any time. Anyone can copy them from a block, so never open a gate on this.
+	// A verdict on an old payment needs a node in reach that has its receipt.
 	Purpose_PURPOSE_COLLECT Purpose = 0
 	// May this gate open? Only the attempt that executed the payment is confirmed.
 	// Any other gets already_used, or spent once the payment is final.

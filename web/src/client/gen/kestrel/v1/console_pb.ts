@@ -178,7 +178,8 @@ export const SetOperatorRequestSchema: GenMessage<SetOperatorRequest> = /*@__PUR
 
 /**
  * ConsoleService is the buttons of a local cluster. No node serves it: only the
- * `kestrel up` process does, on loopback, and to no page but its own.
+ * `kestrel up` process does, on loopback unless `--listen` names another address,
+ * and to no page but its own.
  *
  * @generated from service kestrel.v1.ConsoleService
  */

@@ -1072,7 +1072,7 @@ export const StageSchema: GenEnum<Stage> = /*@__PURE__*/
 /**
  * FollowerService answers from posted data alone. Anyone can run a follower and
  * nobody has to believe one: check its proofs against a header from the base
- * chain. While it is behind the base chain, it says `unavailable`.
+ * chain. While it is over four blocks behind that, it says `unavailable`.
  *
  * @generated from service kestrel.v1.FollowerService
  */

@@ -516,6 +516,7 @@ export enum Purpose {
   /**
    * Has it been paid? Whoever sends the bytes gets their first confirmation, at
    * any time. Anyone can copy them from a block, so never open a gate on this.
+   * A verdict on an old payment needs a node in reach that has its receipt.
    *
    * @generated from enum value: PURPOSE_COLLECT = 0;
    */
