@@ -74,7 +74,8 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 		if err != nil {
 			return nil, err
 		}
-		if s.flawed = found.unreadable != nil; s.flawed {
+		s.flawed = found.unreadable != nil
+		if s.flawed {
 			log.Error("part of the journal cannot be read, and is passed over", "bytes", found.damaged, "error", found.unreadable)
 		} else if found.damaged > 0 {
 			log.Warn("part of the journal is damaged, or was cut short by a loss of power", "file", name, "bytes", found.damaged)

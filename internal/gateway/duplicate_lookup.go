@@ -177,7 +177,8 @@ func (l *duplicateLookup) settle(ctx context.Context, suspects []*tap) {
 				t.reply(0, verdictOnUnpaid(t))
 			},
 			func(error) {
-				if confirmFound(i); suspects[i] != nil {
+				confirmFound(i)
+				if suspects[i] != nil {
 					t.reply(0, noVerdictOn(t))
 				}
 			},
