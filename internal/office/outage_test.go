@@ -91,3 +91,18 @@ func TestSlowReadersShareALargeStanding(t *testing.T) {
 		t.Errorf("readers hold %d copies", len(copies))
 	}
 }
+
+// N1161.
+func TestAHigherFareCountsWithNoFollower(t *testing.T) {
+	w := newWorld(t)
+	w.balances[rider(0).Key()] = testFare
+	w.pass(1)
+	w.alone = true
+	w.terms.Fare = 10 * testFare
+	for range 2 {
+		w.restart()
+		w.pass(1)
+		w.expectStanding(0, LowBalance)
+		w.expectStanding(1, Good)
+	}
+}

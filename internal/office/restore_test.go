@@ -119,3 +119,16 @@ func TestADebtThatABackupHadNotEnteredCountsAtOnce(t *testing.T) {
 	w.pass(0)
 	w.expectStanding(0, Owing)
 }
+
+func TestALostListOfGatesDoesNotMeanThatAllHaveReported(t *testing.T) {
+	w := newWorld(t)
+	ticket := w.ticket(0)
+	w.journal(0, ticket, gate.Sent, gate.Shut)
+	w.execute(ticket)
+	w.pass(0)
+	w.gates = nil
+	w.silent = map[int]bool{0: true, 1: true}
+	w.pass(44_000)
+	w.pass(100)
+	w.expect(Figures{Refused: 1, KeptOut: fares(1)})
+}

@@ -205,10 +205,26 @@ func (r *riders) noteBalances(from int, keys []protocol.Key, balances []protocol
 		changed[index/balancesPage] = true
 	}
 	for page := range changed {
-		c.set(tableBalances.key(number(uint64(page))), r.covers[page*balancesPage:min(len(r.covers), (page+1)*balancesPage)])
+		r.writePage(c, page)
 	}
 	r.mu.Unlock()
 	return c.commit()
+}
+
+func (r *riders) writePage(c change, page int) {
+	c.set(tableBalances.key(number(uint64(page))), r.covers[page*balancesPage:min(len(r.covers), (page+1)*balancesPage)])
+}
+
+// reprice counts the least that each balance can be in a new fare, until it is read again.
+func (r *riders) reprice(c change, old, fare protocol.Amount) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, covers := range r.covers {
+		r.covers[i] = uint8(min(protocol.Amount(covers)*old/fare, math.MaxUint8))
+	}
+	for page := 0; page*balancesPage < len(r.covers); page++ {
+		r.writePage(c, page)
+	}
 }
 
 func (r *riders) noteSweep(height, clock protocol.Height) error {

@@ -101,6 +101,9 @@ func (o *Office) signAbove(serial uint64, prices []price) error {
 func (o *Office) keepTerms(next *terms) error {
 	c := o.store.begin()
 	c.setState("terms", next)
+	if last, err := gate.ParseAgency(o.terms.Load().File); err == nil && last.Fare != next.agency.Fare {
+		o.riders.reprice(c, last.Fare, next.agency.Fare)
+	}
 	if err := c.commit(); err != nil {
 		return err
 	}
