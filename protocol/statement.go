@@ -10,7 +10,6 @@ type Topic string
 const (
 	TopicRide     Topic = "kestrel ride "     // a rider shows a ticket now
 	TopicDebts    Topic = "kestrel debts "    // a rider asks an agency what she owes
-	TopicFares    Topic = "kestrel fares "    // she asks what became of her tickets
 	TopicAgency   Topic = "kestrel agency "   // an agency's terms
 	TopicPass     Topic = "kestrel pass "     // the index of a key's account
 	TopicStanding Topic = "kestrel standing " // the accounts that an agency trusts

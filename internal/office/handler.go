@@ -51,7 +51,7 @@ func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 	handle("GET "+RidersPath+"{address}", false, func(w http.ResponseWriter, r *http.Request) error {
 		return o.serveRider(w, r, admit(r) == nil)
 	})
-	handle("GET "+FaresPath+"{question}", false, o.serveFares)
+	handle("GET "+FaresPath+"{address}", false, o.serveFares)
 	handle("GET "+ReportPath, true, func(w http.ResponseWriter, _ *http.Request) error { return answerJSON(w, o.Report(), nil) })
 	handle("GET "+TapsPath, true, o.serveTaps)
 	return mux

@@ -2,25 +2,20 @@ package office
 
 import (
 	"cmp"
-	"encoding/base64"
-	"encoding/binary"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // A phone hears nothing from a gate, so it asks the office what became of the tickets that it has shown.
 
-// FaresPath is followed by a wallet's signed question (docs/fares.md).
+// FaresPath is followed by a rider's address (docs/fares.md).
 const FaresPath = "/agency/fares/"
 
-const (
-	maxTicketsAsked = 32
-	idSize          = len(protocol.Hash{})
-	ticketNameSize  = idSize + 8
-	signatureSize   = len(protocol.Signature{})
-)
+const maxTicketsAsked = 32
 
 // FareNews is what the books say of a ticket that a gate has seen. It names no gate.
 type FareNews struct {
@@ -31,7 +26,15 @@ type FareNews struct {
 }
 
 func (o *Office) serveFares(w http.ResponseWriter, r *http.Request) error {
-	rider, ids, err := parseFareQuestion(r.PathValue("question"))
+	rider, err := protocol.ParseKey(r.PathValue("address"))
+	if err != nil {
+		return err
+	}
+	query := r.URL.Query()
+	if err := o.checkProof(rider, query); err != nil {
+		return err
+	}
+	ids, err := parseTickets(query["ticket"])
 	if err != nil {
 		return err
 	}
@@ -39,27 +42,22 @@ func (o *Office) serveFares(w http.ResponseWriter, r *http.Request) error {
 	return answerJSON(w, map[string][]FareNews{"fares": news}, err)
 }
 
-// parseFareQuestion returns who has signed a question, and the tickets that it names.
-func parseFareQuestion(text string) (protocol.Key, []fareKey, error) {
-	signed, err := base64.RawURLEncoding.DecodeString(text)
-	size := len(signed) - protocol.KeySize - signatureSize
-	if err != nil || size < 0 || size%ticketNameSize != 0 {
-		return protocol.Key{}, nil, protocol.Malformed.With("this is not a question about fares")
+// parseTickets reads names of the form ID.EXPIRY.
+func parseTickets(names []string) ([]fareKey, error) {
+	if len(names) > maxTicketsAsked {
+		return nil, protocol.TooLarge.With("a question names at most %d tickets", maxTicketsAsked)
 	}
-	if size > maxTicketsAsked*ticketNameSize {
-		return protocol.Key{}, nil, protocol.TooLarge.With("a question names at most %d tickets", maxTicketsAsked)
+	ids := make([]fareKey, len(names))
+	for i, name := range names {
+		idText, expiryText, _ := strings.Cut(name, ".")
+		id, idErr := protocol.ParseHash(idText)
+		expiry, expiryErr := strconv.ParseUint(expiryText, 10, 64)
+		if idErr != nil || expiryErr != nil {
+			return nil, protocol.Malformed.With("a ticket is named by its ID, a full stop and its expiry")
+		}
+		ids[i] = keyOf(id, protocol.Height(expiry))
 	}
-	rider := protocol.Key(signed[:protocol.KeySize])
-	question := signed[:protocol.KeySize+size]
-	if !rider.Stated(protocol.TopicFares, question, protocol.Signature(signed[len(question):])) {
-		return protocol.Key{}, nil, protocol.BadSignature.With("only a rider may ask about her tickets")
-	}
-	var ids []fareKey
-	for name := range slices.Chunk(question[protocol.KeySize:], ticketNameSize) {
-		expiry := protocol.Height(binary.BigEndian.Uint64(name[idSize:]))
-		ids = append(ids, keyOf(protocol.Hash(name[:idSize]), expiry))
-	}
-	return rider, ids, nil
+	return ids, nil
 }
 
 // fareNews leaves out the tickets that no gate has reported, and those that are not the rider's.

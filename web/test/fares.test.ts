@@ -1,12 +1,9 @@
 // What the wallet and the gate tell a rider of her fares, when a tap is not simply paid.
 
-import { base64urlnopad } from "@scure/base";
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
 import { addressOf, memoryStore, Signer, sleep, Wallet } from "../src/client";
-import { isSameTicket } from "../src/client/agency";
-import { concat, fromHex, u64 } from "../src/client/bytes";
-import { statement } from "../src/client/keys";
+import { dialOffice, isSameTicket, parseAgency, proveRider } from "../src/client/agency";
 import { scan, type Visitor } from "./browser";
 import { browser, cluster, give } from "./exits";
 import { eventually, named } from "./harness";
@@ -103,15 +100,16 @@ test("a fare that waits for money is shown, and a ride has the time at which she
 
   // Her ticket's ID is on the chain, and the time of her ride is for her alone.
   const { id, expiry } = paymentIn(first);
-  const ask = (key: string, by: Signer) => {
-    const question = concat(fromHex(key), fromHex(id), u64(expiry));
-    return office(`fares/${base64urlnopad.encode(concat(question, by.sign(statement("fares", question))))}`);
-  };
+  const { chain } = cluster.network.params;
+  const agency = parseAgency(chain, await dialOffice(cluster.report.web).file());
+  const ask = (key: string, by: Signer, tickets = `&ticket=${id}.${expiry}`) =>
+    office(`fares/${addressOf(key)}?${proveRider(chain, agency.key, by, Date.now()).toString()}${tickets}`);
   const stranger = named("bob");
   assert.equal((await ask(signer.key, signer)).fares.length, 1);
   assert.deepEqual(await ask(stranger.key, stranger), { fares: [] });
   assert.equal((await ask(signer.key, stranger)).code, "bad_signature");
-  assert.equal((await office("fares/AAAA")).code, "malformed");
+  assert.equal((await ask(signer.key, signer, `&ticket=${id}`)).code, "malformed");
+  assert.equal((await ask(signer.key, signer, `&ticket=${id}.1`.repeat(33))).code, "too_large");
 });
 
 test("a code that opened two gates is named as what costs her standing", async () => {

@@ -51,7 +51,7 @@ func relayOffice(mux *http.ServeMux, offices Nodes) {
 			_ = json.NewEncoder(w).Encode(map[string]string{"code": string(protocol.CodeOf(err)), "message": "the office cannot be reached"})
 		}
 	}
-	mux.HandleFunc("GET /agency/fares/{question}", relay)
+	mux.HandleFunc("GET /agency/fares/{address}", relay)
 	mux.HandleFunc("GET /agency/file", relay)
 	mux.HandleFunc("GET /agency/riders/{address}", relay)
 }

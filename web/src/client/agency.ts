@@ -161,7 +161,8 @@ export interface Office {
   file(): Promise<string>;
   /** It lists her debts only with a `proof` from `proveRider`. */
   rider(key: Key, proof?: URLSearchParams): Promise<string>;
-  fares?(question: string): Promise<string>;
+  /** The query is such a proof, with the tickets that she asks about. */
+  fares?(key: Key, query: URLSearchParams): Promise<string>;
 }
 
 /** `site` is the URL of an office, or of a follower that passes its calls on. */
@@ -181,7 +182,7 @@ export function dialOffice(site: string): Office {
   }
   return {
     file: () => get("file"),
-    fares: (question) => get(`fares/${question}`),
+    fares: (key, query) => get(`fares/${addressOf(key)}?${query.toString()}`),
     rider: (key, proof) => get(`riders/${addressOf(key)}?${proof?.toString() ?? ""}`),
   };
 }

@@ -1,10 +1,8 @@
 // What became of the tickets that a phone has shown, by the office's books. A phone hears nothing from a gate, and the
 // chain has neither a fare that a gate still holds nor the time of a ride. It is news for the screen, and decides nothing.
 
-import { base64urlnopad } from "@scure/base";
 import { type FareNews, type Office, parseFares } from "./agency";
-import { concat, fromHex, u64 } from "./bytes";
-import { type Signer, statement } from "./keys";
+import type { Key } from "./bytes";
 import type { StoredRequest } from "./outbox";
 import { forgiving, Saved, type Store, toText } from "./store";
 import { lifetime } from "./transactions";
@@ -19,11 +17,7 @@ export interface ShownTicket extends StoredRequest {
 export class ShownTickets {
   readonly #saved: Saved<ShownTicket[]>;
 
-  constructor(
-    private readonly signer: Signer,
-    store: Store,
-    account: string,
-  ) {
+  constructor(store: Store, account: string) {
     this.#saved = new Saved(forgiving(store), `kestrel.shownTickets.${account}`, []);
   }
 
@@ -41,13 +35,12 @@ export class ShownTickets {
   }
 
   /** Asks about those of which there can still be news. */
-  async hear(office: Office, height: bigint): Promise<void> {
+  async hear(office: Office, rider: Key, proof: () => URLSearchParams, height: bigint): Promise<void> {
     const asked = this.list().filter((ticket) => mayHaveNews(ticket, height));
     if (asked.length === 0 || !office.fares) return;
-    const named = asked.map(({ id, expiry }) => concat(fromHex(id), u64(expiry)));
-    const question = concat(fromHex(this.signer.key), ...named);
-    const signed = concat(question, this.signer.sign(statement("fares", question)));
-    const answers = parseFares(await office.fares(base64urlnopad.encode(signed)));
+    const query = proof();
+    for (const { id, expiry } of asked) query.append("ticket", `${id}.${expiry}`);
+    const answers = parseFares(await office.fares(rider, query));
     const before = this.list();
     const after = before.map((ticket) =>
       asked.some(({ id }) => id === ticket.id) ? { ...ticket, news: answers.get(ticket.id) } : ticket,

@@ -60,7 +60,7 @@ export class Rides {
     const { chain } = network.params;
     const account = `${chain}.${signer.key}`;
     this.clock = new ChainClock(chain, store);
-    this.tickets = new ShownTickets(signer, store, account);
+    this.tickets = new ShownTickets(store, account);
     this.#purchases = new Purchases(network, signer, store);
     this.#terms = new KnownTerms(network, signer.key, store);
     this.#agency = new Saved(forgiving(store), `kestrel.agency.${chain}`, undefined);
@@ -91,8 +91,9 @@ export class Rides {
   }
 
   /** Asks the office what became of the tickets that she has shown. */
-  hearFares(): Promise<void> {
-    return this.tickets.hear(this.office, this.#terms.guess()?.height ?? 0n);
+  hearFares(agency: Key): Promise<void> {
+    const proof = () => proveRider(this.network.params.chain, agency, this.signer, this.clock.nowMs());
+    return this.tickets.hear(this.office, this.signer.key, proof, this.#terms.guess()?.height ?? 0n);
   }
 
   /** The code to show now, and its ticket's payment. Call it every few seconds while that is on the screen. */

@@ -103,8 +103,8 @@ export class LiveRide {
   }
 
   async #askAboutFares(): Promise<void> {
-    if (document.hidden) return;
-    await this.rides.hearFares();
+    if (document.hidden || !this.agency.value) return;
+    await this.rides.hearFares(this.agency.value.key);
     this.#readTickets();
   }
 
