@@ -164,6 +164,7 @@ func (b *Bulletin) Refresh(ctx context.Context) error {
 	if err != nil {
 		b.isAtOdds.Store(true)
 		_ = b.refreshFile(ctx) // an office that has no standing yet may have new terms. If it is down, err says so
+		_ = b.refreshBars(ctx) // likewise
 		return err
 	}
 	update, err := ParseUpdate(b.Agency(), signed)

@@ -85,6 +85,9 @@ func (r *reporter) report(ctx context.Context) error {
 	if height >= r.complete+quietBlocks || height < r.complete.Minus(quietBlocks) || config.Bulletin.isAtOdds.Load() {
 		r.completed = false
 	}
+	if config.Bulletin.isAtOdds.Load() { // the office may be waiting to be shown the edition
+		clear(r.shown)
+	}
 	for i := 0; i < len(segments); {
 		if i == 0 {
 			if err := r.showFiles(ctx, now); err != nil {

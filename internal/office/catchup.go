@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -15,6 +16,7 @@ import (
 //
 // An edition that these books never published shows that they went back. Then that gate, new gates and all wallets
 // wait until the run has caught up: it has heard the gates, looked up all that was then due, and read the chain.
+// A gate may show one at any time, and its first begins another lap of that.
 
 const (
 	// A gate that is up calls within three rounds of a start: one and a half to find the new file, and as many to show it.
@@ -25,20 +27,81 @@ const (
 )
 
 type catchUp struct {
-	openAt   time.Time   // when every gate that was enrolled at the start has had time to show its edition
-	reviewed atomic.Bool // all that was due, after the gates had been heard
-	wentBack atomic.Bool // an enrolled gate has shown an edition that the books lack
+	openAt   time.Time    // when every gate that was enrolled at the start has had time to show its edition
+	lap      atomic.Int64 // from 1
+	reviewed atomic.Int64 // the last lap in which the gates were heard, and all that was then due was looked up
+	wentBack atomic.Int64 // the lap that wallets wait for, if any
 
 	mu      sync.Mutex
 	awaited map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled
 	called  map[protocol.Key]bool
-	backlog arrival // the last of their uploads that had records
+	strays  map[gate.Edition]stray
+	lapOf   map[protocol.Key]int64 // the lap that each gate began
+	backlog arrival                // the last of their uploads that had records
+}
+
+// stray is an edition that the books lack.
+type stray struct {
+	lap   int64     // that began when an enrolled gate showed it, or else 0
+	asked time.Time // when somebody first named it
+}
+
+// maxStrays bounds what strangers can make the office remember. A gate whose edition is forgotten shows it again.
+const maxStrays = 200_000
+
+func (c *catchUp) noteStray(edition gate.Edition, s stray) {
+	if len(c.strays) >= maxStrays {
+		clear(c.strays)
+	}
+	c.strays[edition] = s
+}
+
+// noteEdition is told which edition an enrolled gate has.
+func (o *Office) noteEdition(from protocol.Key, edition gate.Edition) {
+	isOurs, hasAll := o.publisher.hasPublished(edition)
+	c := &o.catchUp
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if edition == 0 || isOurs || c.awaited == nil {
+		return
+	}
+	if lap := c.lapOf[from]; lap != 0 { // bars change a gate's edition, and the laps must end
+		c.noteStray(edition, stray{lap: max(lap, c.strays[edition].lap)})
+		return
+	}
+	c.called[from] = true
+	c.awaited[from] = o.config.Now().Add(pieceSilence)
+	lap := c.lap.Add(1)
+	c.lapOf[from] = lap
+	c.noteStray(edition, stray{lap: lap})
+	if hasAll || c.reviewed.Load() == 0 { // or else it may only have been away for longer than editions are kept
+		c.wentBack.Store(lap)
+	}
+}
+
+// mayReplace reports whether a publication has all that a stray edition can have. Its gate first gets time to show it.
+func (o *Office) mayReplace(edition gate.Edition, p *publication) bool {
+	c := &o.catchUp
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, isKnown := c.strays[edition]
+	if !isKnown {
+		s.asked = o.config.Now()
+		c.noteStray(edition, s)
+	}
+	if s.lap != 0 {
+		return p.laps >= s.lap
+	}
+	return p.laps >= c.lap.Load() && o.config.Now().Sub(s.asked) > pieceSilence
 }
 
 func (o *Office) silence() time.Duration { return max(leastSilence, silentRounds*o.Agency().Round()) }
 
 func (o *Office) beginCatchUp() error {
 	o.catchUp.called = map[protocol.Key]bool{}
+	o.catchUp.strays = map[gate.Edition]stray{}
+	o.catchUp.lapOf = map[protocol.Key]int64{}
+	o.catchUp.lap.Store(1)
 	o.catchUp.backlog = o.intake.last
 	o.awaitGates()
 	if o.catchUp.awaited != nil {
@@ -88,9 +151,13 @@ func (o *Office) hasHeardGates(entered arrival) bool {
 	return c.awaited != nil && len(c.awaited) == 0 && entered >= c.backlog
 }
 
-func (o *Office) hasCaughtUp(view *view) bool {
+// lapsDone returns the last lap that has ended, or 0.
+func (o *Office) lapsDone(view *view) int64 {
 	// The balances are final ones, and a follower that trails may give older ones than the lost books had.
-	return o.catchUp.reviewed.Load() && view.hasExits && o.riders.hasSweptSince(view.started.Minus(2*protocol.FinalityDepth))
+	if !view.hasExits || !o.riders.hasSweptSince(view.started.Minus(2*protocol.FinalityDepth)) {
+		return 0
+	}
+	return o.catchUp.reviewed.Load()
 }
 
 var (
@@ -101,11 +168,9 @@ var (
 // checkCurrent refuses to go by a publication that may lack what gates or wallets have been told before.
 func (o *Office) checkCurrent(p *publication) error {
 	switch {
-	case p.isCaughtUp:
-		return nil
-	case o.catchUp.wentBack.Load():
+	case p.laps < o.catchUp.wentBack.Load():
 		return errWentBack
-	case o.config.Now().Before(o.catchUp.openAt) && !o.hasHeardGates(p.entered):
+	case p.laps == 0 && o.config.Now().Before(o.catchUp.openAt) && !o.hasHeardGates(p.entered):
 		return errJustStarted
 	}
 	return nil

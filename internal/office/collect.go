@@ -104,10 +104,10 @@ func (o *Office) force(ctx context.Context, payments [][]byte) error {
 }
 
 // collectUnreviewed saves the fares that are about to expire while their review is overdue, as
-// it is with no follower. They may have been paid, but the same bytes move money at most once.
+// it is with no follower or base node. They may have been paid, but the same bytes move money at most once.
 func (o *Office) collectUnreviewed(ctx context.Context) (failure error) {
-	height := o.Height()
-	if height == 0 || height < o.collectAt {
+	height := o.anyHeight(ctx)
+	if height == 0 || height < o.collectAt && o.collectAt <= height+untilFinal {
 		return nil
 	}
 	o.collectAt = height + untilFinal
@@ -119,19 +119,31 @@ func (o *Office) collectUnreviewed(ctx context.Context) (failure error) {
 		var err error
 		ids, from, err = o.books.overdue(from, height.Minus(reviewGrace), expiresSoon)
 		if err == nil {
-			err = o.collectListed(ctx, ids)
+			err = o.collectListed(ctx, ids, height)
 		}
 		failure = cmp.Or(err, failure)
 	}
 	return failure
 }
 
-func (o *Office) collectListed(ctx context.Context, ids []fareKey) error {
+// anyHeight takes the operator's word while no base node answers. It only says when to collect.
+func (o *Office) anyHeight(ctx context.Context) protocol.Height {
+	view := o.view.Load()
+	if view != nil && o.config.Now().Sub(view.Time).Abs() <= 2*o.Agency().Round() || !o.config.Operator.InService() {
+		return o.Height()
+	}
+	ctx, cancel := context.WithTimeout(ctx, tapTimeout)
+	defer cancel()
+	_, height, _ := o.config.Operator.Terms(ctx) // if it fails, the last height stands
+	return max(height, o.Height())
+}
+
+func (o *Office) collectListed(ctx context.Context, ids []fareKey, height protocol.Height) error {
 	fares, err := o.books.read(ids)
 	if err != nil {
 		return err
 	}
-	now := moment{height: o.Height()}
+	now := moment{height: max(height, o.Height())}
 	var urgent, others []task
 	for i, f := range fares {
 		switch {

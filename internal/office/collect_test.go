@@ -53,3 +53,15 @@ func TestAFareIsNoDebtWhileItCanStillRun(t *testing.T) {
 	w.pass(seldom)
 	w.expect(Figures{Paid: fares(1), Owed: fares(1)})
 }
+
+// N1163.
+func TestFaresAreCollectedWithNoBaseNode(t *testing.T) {
+	w := newWorld(t)
+	w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
+	w.pass(1)
+	w.height += 43_200 - collectBefore
+	w.check(w.office.collectUnreviewed(t.Context()))
+	if len(w.runs) != 1 {
+		t.Errorf("%d fares were collected", len(w.runs))
+	}
+}

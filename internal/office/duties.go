@@ -113,7 +113,7 @@ func (o *Office) Fault() string {
 	if why := o.NotReady(); why != "" {
 		return why
 	}
-	if o.catchUp.wentBack.Load() && !o.publisher.current.Load().isCaughtUp {
+	if o.publisher.current.Load().laps < o.catchUp.wentBack.Load() {
 		return "its books are older than what gates have had, and it is catching up"
 	}
 	if stuck := o.stuck(); len(stuck) > 0 {

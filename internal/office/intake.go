@@ -69,9 +69,7 @@ func (o *Office) Upload(_ context.Context, signed []byte) ([]byte, error) {
 	defer o.store.leave()
 	o.noteUpload(upload.Gate, 0, false)
 	if upload.File != nil {
-		if upload.Edition != 0 && !o.publisher.hasPublished(upload.Edition) {
-			o.catchUp.wentBack.Store(true)
-		}
+		o.noteEdition(upload.Gate, upload.Edition)
 		if err := o.learnTerms(upload.File); err != nil {
 			return nil, err
 		}

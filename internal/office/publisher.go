@@ -43,13 +43,14 @@ type step struct {
 
 // publication is what gates are told until the next.
 type publication struct {
-	update     gate.Update // but for its From and Body
-	hasExits   bool
-	isCaughtUp bool
-	entered    arrival // the last upload that it takes into account
-	steps      []step
-	whole      func() []byte // signed
-	wholeOf    gate.Update   // what that is, but for its Body
+	update   gate.Update // but for its From and Body
+	hasExits bool
+	laps     int64         // of catching up
+	bars     func() []byte // signed
+	entered  arrival       // the last upload that it takes into account
+	steps    []step
+	whole    func() []byte // signed
+	wholeOf  gate.Update   // what that is, but for its Body
 }
 
 func (o *Office) loadEditions() error {
@@ -81,7 +82,7 @@ func (o *Office) publish() error {
 	if view.Time.IsZero() || !view.hasExits && p.edition == 0 {
 		return nil
 	}
-	isCaughtUp := o.hasCaughtUp(view) // before the standing, which then has all that it stands for
+	laps := o.lapsDone(view) // before the standing, which then has all that it stands for
 	entered := o.books.summary().Entered
 	agency := o.Agency()
 	limit := agency.Limits.Key
@@ -112,8 +113,15 @@ func (o *Office) publish() error {
 	update := gate.Update{Chain: o.chain, Time: view.Time, Height: view.Height, Serial: agency.Serial, To: p.edition, Size: uint32(len(standing))}
 	whole := update
 	whole.Body = p.standing
-	next := &publication{update: update, hasExits: view.hasExits, isCaughtUp: isCaughtUp, entered: entered, steps: p.steps, wholeOf: update}
+	next := &publication{update: update, hasExits: view.hasExits, laps: laps, entered: entered, steps: p.steps, wholeOf: update}
 	next.whole = sync.OnceValue(func() []byte { return whole.Sign(o.config.Key) })
+	next.bars = sync.OnceValue(func() []byte {
+		bars := update
+		bars.From = gate.OnlyBars
+		bars.To = gate.OnlyBars
+		bars.Body = o.riders.bars(len(standing), limit).Since(nil)
+		return bars.Sign(o.config.Key)
+	})
 	if last := p.current.Load(); last != nil && next.mayShareWhole(last, agency.Round()) {
 		next.whole = last.whole
 		next.wholeOf = last.wholeOf
@@ -126,7 +134,7 @@ func (o *Office) publish() error {
 func (p *publication) mayShareWhole(last *publication, round time.Duration) bool {
 	old := last.wholeOf
 	leadsOn := old.To == p.update.To || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == old.To && len(s.flips) > 0 })
-	isAsGood := old.Serial == p.update.Serial && last.hasExits == p.hasExits && last.isCaughtUp == p.isCaughtUp
+	isAsGood := old.Serial == p.update.Serial && last.hasExits == p.hasExits && last.laps == p.laps
 	return old.Size > smallStanding && leadsOn && isAsGood && p.update.Time.Sub(old.Time) < wholeRounds*round
 }
 
@@ -162,11 +170,11 @@ func (p *publisher) advance(c change, standing gate.Standing) error {
 	return c.commit()
 }
 
-// hasPublished reports whether an edition is one of these books'.
-func (p *publisher) hasPublished(edition gate.Edition) bool {
+// hasPublished reports whether an edition is one of these books', and whether they remember all of those.
+func (p *publisher) hasPublished(edition gate.Edition) (isOurs, hasAll bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return edition == p.edition || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == edition })
+	return edition == p.edition || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == edition }), len(p.steps) < maxEditions
 }
 
 // Standing implements [gate.Office].
@@ -181,6 +189,12 @@ func (o *Office) signedUpdate(from gate.Edition) ([]byte, error) {
 	if current == nil {
 		return nil, protocol.Unavailable.With("the office has no standing yet: %s", o.NotReady())
 	}
+	if from == gate.OnlyBars {
+		if lap := o.catchUp.lap.Load(); lap == 1 || current.laps == lap {
+			return nil, protocol.Unavailable.With("no gate is known to be waiting for the standing")
+		}
+		return current.bars(), nil
+	}
 	update := current.update
 	update.From = from
 	first := len(current.steps) // of those that lead on from the gate's edition
@@ -193,7 +207,7 @@ func (o *Office) signedUpdate(from gate.Edition) ([]byte, error) {
 		if err := o.checkCurrent(current); err != nil {
 			return nil, err
 		}
-	} else if first < 0 && !current.isCaughtUp {
+	} else if first < 0 && !o.mayReplace(from, current) {
 		return nil, errWentBack
 	}
 	if first < 0 || from != update.To && len(current.steps[first].flips) == 0 {

@@ -37,6 +37,9 @@ func TestRestoredBooksGiveGatesTheirFareButNotTheirStanding(t *testing.T) {
 	if _, err := w.office.Rider(rider(0).Key()); err == nil || w.bulletin.InGoodStanding(0) {
 		t.Error("a debtor has the standing of the backup")
 	}
+	if _, err := w.office.fareNews(rider(0).Key(), nil); err == nil {
+		t.Error("she is told what the backup says of her tickets")
+	}
 	if fare := w.bulletin.Agency().Fare; fare != testFare {
 		t.Errorf("gates charge %v", fare)
 	}
@@ -131,4 +134,33 @@ func TestALostListOfGatesDoesNotMeanThatAllHaveReported(t *testing.T) {
 	w.pass(44_000)
 	w.pass(100)
 	w.expect(Figures{Refused: 1, KeptOut: fares(1)})
+}
+
+// N1162.
+func TestAGateThatReturnsLateKeepsItsStandingAndHearsOfExits(t *testing.T) {
+	w := newWorld(t)
+	backup := w.restart()
+	w.owe()
+	w.dir = backup
+	w.restart()
+	w.height += 100
+	w.check(errors.Join(w.office.sweep(t.Context()), w.office.followChain(t.Context()), w.office.reviewFares(t.Context()), w.office.publish()))
+	w.alone = true
+	w.queue = append(w.queue, protocol.Entry{Height: w.height + 1, Request: protocol.NewExit(w.terms.Chain, rider(7), w.height)})
+	for range 3 {
+		if err := w.bulletin.Refresh(t.Context()); err == nil || w.bulletin.InGoodStanding(0) {
+			t.Fatal("a debtor has the standing of the backup")
+		}
+		shown := gate.Upload{File: must(w.File(t.Context())), Edition: w.edition}
+		must(w.Upload(t.Context(), shown.Sign(w.terms.Chain, gateKey(0))))
+		w.upload(0)
+		w.height += 100
+		w.check(errors.Join(w.office.enterJournals(t.Context()), w.office.followChain(t.Context())))
+	}
+	if _, err := w.office.Rider(rider(0).Key()); err == nil || w.bulletin.InGoodStanding(7) || !w.bulletin.InGoodStanding(8) {
+		t.Error("wallets are answered, or the gate has not heard of just that exit")
+	}
+	w.alone = false
+	w.pass(1)
+	w.expectStanding(0, Owing)
 }

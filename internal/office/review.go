@@ -29,13 +29,16 @@ func idsOf(tasks []task) []fareKey {
 func (o *Office) reviewFares(ctx context.Context) error {
 	var failed error
 	for ctx.Err() == nil && o.view.Load() != nil && !errors.Is(failed, errStore) {
+		lap := o.catchUp.lap.Load()
 		now := o.moment()
 		due, err := o.books.due(now.height)
 		if err != nil {
 			return err
 		}
 		if len(due.lists) == 0 {
-			o.catchUp.reviewed.Store(now.hasHeardGates)
+			if now.hasHeardGates {
+				o.catchUp.reviewed.Store(lap)
+			}
 			return failed
 		}
 		errands, err := o.review(ctx, due, now)

@@ -183,6 +183,24 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 	return standing, nil
 }
 
+// bars has the bits of those who are exiting or at their limit, which books know with no follower, whatever their age.
+func (r *riders) bars(size, limit int) gate.Standing {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bars := make(gate.Standing, size)
+	for i, rides := range r.exposure[:min(len(r.exposure), 8*size)] {
+		if rides > 0 && int(rides) >= limit {
+			bars.Flip(protocol.AccountIndex(i))
+		}
+	}
+	for _, b := range r.barred {
+		if b.account != 0 && int(b.account) <= 8*size && b.exit > r.swept.Clock && !bars.Has(b.account.index()) {
+			bars.Flip(b.account.index())
+		}
+	}
+	return bars
+}
+
 // balancesPage is how many accounts share a row of tableBalances.
 const balancesPage = 1 << 16
 

@@ -62,6 +62,9 @@ func parseTickets(names []string) ([]fareKey, error) {
 
 // fareNews leaves out the tickets that no gate has reported, and those that are not the rider's.
 func (o *Office) fareNews(rider protocol.Key, ids []fareKey) ([]FareNews, error) {
+	if err := o.checkWallets(); err != nil {
+		return nil, err
+	}
 	if err := o.store.enter(); err != nil {
 		return nil, err
 	}

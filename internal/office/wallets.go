@@ -46,12 +46,17 @@ func (o *Office) Rider(key protocol.Key) (Rider, error) {
 	return rider, err
 }
 
+// checkWallets says why no wallet may be answered yet, if so.
+func (o *Office) checkWallets() error {
+	if why := o.NotReady(); why != "" {
+		return protocol.Unavailable.With("the office is not ready: %s", why)
+	}
+	return o.checkCurrent(o.publisher.current.Load())
+}
+
 // describe returns what anyone may know of a key, which changes nothing.
 func (o *Office) describe(key protocol.Key) (Rider, error) {
-	if why := o.NotReady(); why != "" {
-		return Rider{}, protocol.Unavailable.With("the office is not ready: %s", why)
-	}
-	if err := o.checkCurrent(o.publisher.current.Load()); err != nil {
+	if err := o.checkWallets(); err != nil {
 		return Rider{}, err
 	}
 	if err := o.store.enter(); err != nil {

@@ -54,6 +54,8 @@ type world struct {
 	silent   map[int]bool
 	office   *Office
 	bulletin *gate.Bulletin
+	edition  gate.Edition // that it last named
+	isAway   bool         // it gets no standing
 }
 
 type run struct {
@@ -134,8 +136,13 @@ func (w *world) pass(blocks protocol.Height) {
 	o := w.office
 	_ = o.sweep(w.Context()) // a follower may be down
 	w.check(o.followChain(w.Context()))
+	w.isAway = true
+	_ = w.bulletin.Refresh(w.Context()) // it only names its edition
+	w.isAway = false
 	for n := range 2 {
 		if !w.silent[n] {
+			shown := gate.Upload{File: must(w.File(w.Context())), Edition: w.edition}
+			must(w.Upload(w.Context(), shown.Sign(w.terms.Chain, gateKey(n))))
 			w.upload(n)
 		}
 	}
@@ -214,6 +221,12 @@ func (w *world) expectStanding(n int, want Standing) Rider {
 func (w *world) File(ctx context.Context) ([]byte, error) { return w.office.File(ctx) }
 
 func (w *world) Standing(ctx context.Context, from gate.Edition) ([]byte, error) {
+	if from != gate.OnlyBars {
+		w.edition = from
+	}
+	if w.isAway {
+		return nil, protocol.Unavailable
+	}
 	return w.office.Standing(ctx, from)
 }
 
@@ -365,3 +378,7 @@ func (w *world) History(context.Context, protocol.Key, string, int) (*kestrelv1.
 }
 
 func (w *world) Skip() {}
+
+func (w *world) Terms(context.Context) (protocol.Params, protocol.Height, error) {
+	return w.params, w.height, nil
+}
