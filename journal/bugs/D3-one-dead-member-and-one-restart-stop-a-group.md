@@ -13,7 +13,7 @@ A member cannot know whether its disk is an old one, so it waits for every peer.
 ## Fix
 
 A member that stops cleanly leaves a farewell with one peer, and then needs only a majority ([158](../decisions/158-a-restart-while-a-member-is-dead.md)).
-A death and then a crash still stop a group of three, which no rule can prevent. That is now a stated limit.
+A death and then a crash still stop a group of three, which no rule can prevent. That stays open.
 
 Three earlier attempts were not kept.
 
@@ -34,3 +34,4 @@ Each loss needed a group that had once gone on from a survivor. No such rule can
 
 - `TestOneDeadMemberAndOneRestart` and `TestAFarewellLetsNoBackupIn`, in `test/operating_test.go`
 - `farewell_test.go` in `lab/recoverymodel`, `internal/raft`, and its `core` and `recovery`
+- `TestOneDeadMemberAndOneCrash`, marked
