@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 )
@@ -11,12 +12,13 @@ import (
 const bookmarkName = "reported"
 
 // bookmark is how far one run of the office has had the journal. It spares a gate that runs briefly
-// a question about each of its segments. If it is lost or damaged, the gate just asks them.
+// a question about each of its segments. If it is lost or damaged, the gate just asks them, and keeps them a day longer.
 type bookmark struct {
-	Run     uint64        `json:"run"`
-	Through uint64        `json:"through"` // the office has the whole of this segment, and of all before it
-	Shown   []fingerprint `json:"shown"`
-	Piece   pieceSize     `json:"piece"`
+	Run      uint64        `json:"run"`
+	Through  uint64        `json:"through"` // the office has the whole of this segment, and of all before it
+	Shown    []fingerprint `json:"shown"`
+	Piece    pieceSize     `json:"piece"`
+	HandedIn []time.Time   `json:"handedIn"`
 }
 
 // bookmarkSeed ties the file to the gate's key, by which the office knows its segments.
@@ -32,6 +34,7 @@ func (r *reporter) resume() {
 		return
 	}
 	r.run = mark.Run
+	r.handedIn = mark.HandedIn
 	r.piece = min(max(mark.Piece, leastPiece), firstPiece)
 	for _, file := range mark.Shown {
 		r.shown[file] = true
@@ -47,7 +50,7 @@ func (r *reporter) suspend() {
 	if r.run == 0 {
 		return
 	}
-	mark := bookmark{Run: r.run, Shown: slices.Sorted(maps.Keys(r.shown)), Piece: r.piece}
+	mark := bookmark{Run: r.run, Shown: slices.Sorted(maps.Keys(r.shown)), Piece: r.piece, HandedIn: r.handedIn}
 	segments := r.gate.journal.list()
 	for _, s := range segments[:len(segments)-1] {
 		if r.have[s.name] < s.size {

@@ -12,7 +12,7 @@ const (
 	// MinLife is how long a ticket must have left for a gate to open at risk. With blocks
 	// of 2 s it is 14 hours: 12 for an outage, and two in which to settle.
 	MinLife protocol.Height = 25_200
-	// newsLag is how far the chain may be above the last height that a gate has heard from a working office.
+	// newsLag is how far the chain may be above a gate's count.
 	newsLag protocol.Height = 16
 )
 
@@ -60,24 +60,25 @@ type past struct {
 	opened   bool     // it has decided to open
 	unpassed *opening // that decision, unless a barrier or a page is known to have had it
 	atRisk   bool     // the fare of that opening is not settled
+	sent     bool     // it has kept an attempt of this ticket, which may have paid
 }
 
 // refusal is the one check of what has opened. It comes before any other way to open.
+// Only an earlier attempt can open for a fare that has been refunded. The operator judges a new one, since the count of blocks may be ahead.
 func (p past) refusal(payment *protocol.Request, height protocol.Height) protocol.Code {
 	switch {
 	case p.opened && p.unpassed == nil:
 		return protocol.AlreadyUsed
-	case payment.Expiry < height, p.unpassed != nil && p.unpassed.expiry < height:
+	case p.sent && payment.Expiry < height, p.unpassed != nil && min(payment.Expiry, p.unpassed.expiry) < height:
 		return protocol.Expired
 	}
 	return ""
 }
 
 // isTicketsFault reports whether an operator that is in good health would put a ticket off in this way. One that
-// calls a ticket too early, though its account is open and the chain has reached its dates, has fallen behind.
-// heard is a height that the gate was told, for its own count may run ahead.
-func isTicketsFault(outcome error, payment *protocol.Request, hasPass bool, heard protocol.Height) bool {
-	isEarly := !hasPass || payment.Expiry > heard+protocol.DefaultLifetime || isOrderAbove(payment, heard+newsLag)
+// calls a ticket too early, though its account is open and by the clock the chain has reached its dates, has fallen behind.
+func isTicketsFault(outcome error, payment *protocol.Request, hasPass bool, height protocol.Height) bool {
+	isEarly := !hasPass || payment.Expiry > height+protocol.DefaultLifetime || isOrderAbove(payment, height+newsLag)
 	return protocol.IsPutOff(outcome) || protocol.PutOffWith(outcome) == protocol.TooEarly && isEarly
 }
 

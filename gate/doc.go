@@ -10,7 +10,8 @@
 //
 //  1. A charge ends in one passage or one refund, and a debt needs a passage. So [Passed] is written
 //     when, and only when, the barrier or the page has the verdict. Until then the same ticket gets
-//     the same verdict. Once it has expired it opens nothing, since the office may have refunded it.
+//     the same verdict, unless the operator has since refused it.
+//     Once it has expired it opens nothing, since the office may have refunded it.
 //  2. One order opens one gate once, whichever try it is.
 //  3. A gate opens at risk only because the operator is failing, never because of what a ticket says.
 //

@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// choreTime is how long each step of [Gate.Finish] may wait for the network.
-const choreTime = 2 * time.Second
+const (
+	// choreTime is how long [Gate.Finish] waits for an answer. It has room for a handshake by satellite.
+	choreTime = 4 * time.Second
+	// lastReportTime bounds a report that is making headway.
+	lastReportTime = 10 * time.Second
+)
 
 // Finish does once what [Gate.Run] and [Bulletin.Run] do every few blocks, so that a gate which only ever runs briefly
 // still settles its fares, learns the standing and hands in its journal. Call it once they have returned. It fails as [Gate.Report] does.
@@ -23,7 +27,9 @@ func (g *Gate) Finish(ctx context.Context) error {
 	if err := briefly(g.settleOnce); err != nil {
 		return err
 	}
-	return briefly(g.Report)
+	reporting, cancel := context.WithTimeout(ctx, lastReportTime)
+	defer cancel()
+	return g.reportWith(reporting, choreTime)
 }
 
 func (g *Gate) settleOnce(ctx context.Context) (err error) {

@@ -34,7 +34,8 @@ type Config struct {
 type Gate struct {
 	config  Config
 	journal *journal
-	doubt   chan struct{} // wakes watchOperator
+	doubt   chan struct{}   // wakes watchOperator
+	probed  protocol.Height // what the operator told its last probe, or 0
 
 	mu        sync.Mutex
 	memory    *memory

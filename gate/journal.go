@@ -17,6 +17,8 @@ const (
 	maxSegmentSize = 4 << 20
 	maxEntrySize   = 288
 	maxFrameSize   = frameHeadSize + maxEntrySize
+	// spareRoom is the zeros that may follow the last entry. They hold a passage, and what other scans write before it.
+	spareRoom = 1 << 10
 )
 
 var errClosed = errors.New("the gate has been closed")
@@ -128,7 +130,11 @@ func (j *journal) append(e *entry) (place, error) {
 	payload := e.encode()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.last().size+maxFrameSize > maxSegmentSize && j.syncLocked() == nil {
+	needed := uint32(maxFrameSize + spareRoom)
+	if e.Event == Passed { // its room is in this segment
+		needed = maxFrameSize
+	}
+	if j.last().size+needed > maxSegmentSize && j.syncLocked() == nil {
 		j.failure = j.beginSegment()
 	}
 	if j.failure != nil {
@@ -141,6 +147,16 @@ func (j *journal) append(e *entry) (place, error) {
 	s.size += uint32(len(frame))
 	s.newest = latest(s.newest, e.Time)
 	return at, j.failure
+}
+
+// syncWithRoom is sync, after taking room on the disk for the next few entries.
+func (j *journal) syncWithRoom() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.failure == nil {
+		_, j.failure = j.file.WriteAt(make([]byte, spareRoom), int64(j.last().size))
+	}
+	return j.syncLocked()
 }
 
 func (j *journal) sync() error {
@@ -165,6 +181,9 @@ func (j *journal) close() error {
 	defer j.mu.Unlock()
 	if j.failure == errClosed {
 		return nil
+	}
+	if j.failure == nil {
+		j.failure = j.file.Truncate(int64(j.last().size))
 	}
 	err := errors.Join(j.syncLocked(), j.file.Close())
 	j.failure = errClosed

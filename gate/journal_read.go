@@ -33,6 +33,10 @@ func (j *journal) scan(s segment, from, bytes uint32, visit func(*entry, place))
 	} else if err != nil {
 		return found, fmt.Errorf("reading %s: %w", s.file(), err)
 	}
+	written := from + uint32(len(content))
+	for written > from && content[written-from-1] == 0 { // spare room is no damage
+		written--
+	}
 	for found.next < min(from+bytes, s.size) {
 		rest := content[found.next-from:]
 		payload := readFrame(uint32(s.name), rest[:min(len(rest), maxFrameSize)])
@@ -43,8 +47,10 @@ func (j *journal) scan(s segment, from, bytes uint32, visit func(*entry, place))
 				continue
 			}
 		}
+		if found.next < written {
+			found.damaged++
+		}
 		found.next++
-		found.damaged++
 	}
 	return found, nil
 }

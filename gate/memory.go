@@ -121,7 +121,8 @@ func (m *memory) pastOf(id protocol.Hash, payment *protocol.Request) past {
 	order := orderOf(payment)
 	_, used := m.used[order]
 	_, unsettled := m.unsettled[id]
-	found := past{opened: used || unsettled}
+	_, sent := m.attempts[id]
+	found := past{opened: used || unsettled, sent: sent}
 	for _, o := range m.unpassed { // there are few: one for each verdict that was lost
 		if o.order == order && !o.void {
 			found.unpassed = &o

@@ -18,7 +18,8 @@ const (
 	// backlogPause is how long a gate believes backlog_full. An operator in that state still answers questions.
 	backlogPause = 10 * time.Second
 	// heightRefresh is how many blocks a gate counts by its clock, with no word from the office, before it asks the operator.
-	heightRefresh = 300
+	// It is less than a ticket may be ahead, so that a short stall of the chain lets no rider choose too_early.
+	heightRefresh = 24
 )
 
 // Operator is what a gate needs of a [client.Gate].
@@ -47,13 +48,6 @@ func (g *Gate) link() (operator Operator, outage bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.operator, g.outage
-}
-
-// heardHeight is the last height that the gate was told, with nothing counted on.
-func (b *Bulletin) heardHeight() protocol.Height {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.height
 }
 
 // suspectOutage spares the next riders the wait that one has had, until the operator answers a question.
@@ -121,9 +115,15 @@ func (g *Gate) probe(ctx context.Context) {
 		_, _, err := operator.Account(ctx, bulletin.Agency().Payee)
 		g.setOutage(err != nil && codeOf(err) != protocol.UnknownAccount)
 	case !outage && bulletin.heightIsOlder(g.config.Now(), heightRefresh):
-		if _, height, err := operator.Terms(ctx); err == nil {
+		// A height that stands still is that of an outage, through which riders' phones count on, and so must the gate.
+		_, height, err := operator.Terms(ctx)
+		isMoving := g.probed != 0 && height != g.probed
+		if err == nil && (isMoving || bulletin.Height(g.config.Now()) < height) {
 			bulletin.noteHeight(g.config.Now(), height)
 		}
+		g.probed = height
+	default:
+		g.probed = 0
 	}
 }
 

@@ -225,3 +225,21 @@ func TestAPageThatOutlivesItsGateReportsThePassage(t *testing.T) {
 		g.expect(r, protocol.AlreadyUsed)
 	})
 }
+
+// N1150. Her balance no longer covers the fare, so the first gate holds it, and does not hear that it is paid.
+func TestALostVerdictIsNotGivenAtRiskOnceTheOperatorIsBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.balances[riders()[0].Key()] = w.agency.Fare
+		g := w.newGate()
+		w.with(func() { w.down = true })
+		left := w.ride(0)
+		stayed := w.ride(1)
+		g.post(w.Context(), "scan?scan=a", left.textAt(time.Now()))
+		g.post(w.Context(), "scan?scan=b", stayed.textAt(time.Now()))
+		w.with(func() { w.down = false })
+		w.newGate().expect(left, confirmed)
+		time.Sleep(time.Minute)
+		g.expect(left, protocol.AlreadyUsed)
+		g.expect(stayed, confirmed)
+	})
+}

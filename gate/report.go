@@ -29,12 +29,14 @@ type reporter struct {
 	shown     map[fingerprint]bool // the agency's files that it has been shown
 	complete  protocol.Height      // when it last had everything
 	completed bool                 // this run has been told so, and lately
+	timeout   time.Duration        // of one call
+	handedIn  []time.Time          // when an office had everything: about one an hour, and the last
 	piece     pieceSize
 	stuckAt   time.Time // when the disk first failed to give what is next, or zero
 }
 
 func (g *Gate) newReporter() *reporter {
-	r := &reporter{gate: g, have: map[uint64]uint32{}, shown: map[fingerprint]bool{}, piece: firstPiece}
+	r := &reporter{gate: g, have: map[uint64]uint32{}, shown: map[fingerprint]bool{}, piece: firstPiece, timeout: uploadTimeout}
 	r.resume()
 	return r
 }
@@ -57,6 +59,7 @@ func (g *Gate) keepReporting(ctx context.Context) error {
 			if err == nil {
 				err = r.prune()
 			}
+			r.suspend()
 		}
 		reporting.note(ctx, g.config.Log, "handing the journal to the office", err)
 	}
@@ -64,11 +67,14 @@ func (g *Gate) keepReporting(ctx context.Context) error {
 }
 
 // Report hands the office all that it lacks of the journal, now. [Gate.Run] does so every few blocks.
-func (g *Gate) Report(ctx context.Context) error {
+func (g *Gate) Report(ctx context.Context) error { return g.reportWith(ctx, uploadTimeout) }
+
+func (g *Gate) reportWith(ctx context.Context, callTimeout time.Duration) error {
 	if err := g.journal.sync(); err != nil {
 		return err
 	}
 	r := g.newReporter()
+	r.timeout = callTimeout
 	defer r.suspend()
 	if err := r.report(ctx); err != nil {
 		return err
@@ -126,6 +132,7 @@ func (r *reporter) report(ctx context.Context) error {
 		case upload.Completes != 0:
 			r.complete = height
 			r.completed = true
+			r.noteHandedIn(now)
 		}
 		r.have[s.name] = received.Have
 	}
@@ -178,7 +185,7 @@ func (r *reporter) showFiles(ctx context.Context, now time.Time) error {
 }
 
 func (r *reporter) send(ctx context.Context, upload *Upload) (Received, error) {
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	agency := r.gate.config.Bulletin.Agency()
 	signed := upload.Sign(agency.Chain, r.gate.config.Key)
@@ -189,7 +196,20 @@ func (r *reporter) send(ctx context.Context, upload *Upload) (Received, error) {
 	return ParseReceived(agency.Key, signed, answer)
 }
 
-// prune deletes the oldest segments, if the office has them and the gate has no more use for them.
+func (r *reporter) noteHandedIn(now time.Time) {
+	horizon := r.gate.horizon()
+	times := slices.DeleteFunc(r.handedIn, now.Before) // the clock has been set back
+	for len(times) > 1 && times[1].Before(horizon) {
+		times = times[1:]
+	}
+	if last := len(times) - 1; last > 0 && times[last].Sub(times[last-1]) < now.Sub(horizon)/24 {
+		times = times[:last]
+	}
+	r.handedIn = append(times, now)
+}
+
+// prune deletes the oldest segments, if the office has had them for so long that its backups do, and
+// the gate has no more use for them.
 // It stops at the first that must stay, since a later one may say that a fare in that is settled.
 func (r *reporter) prune() error {
 	g := r.gate
@@ -198,7 +218,8 @@ func (r *reporter) prune() error {
 		g.mu.Lock()
 		needed := g.memory.needs(s.number)
 		g.mu.Unlock()
-		if needed || r.have[s.name] < s.size || !s.newest.Before(g.horizon()) {
+		isRipe := func(at time.Time) bool { return !s.newest.After(at) && at.Before(g.horizon()) }
+		if needed || r.have[s.name] < s.size || !slices.ContainsFunc(r.handedIn, isRipe) {
 			break
 		}
 		if err := g.journal.remove(s); err != nil {

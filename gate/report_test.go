@@ -87,9 +87,7 @@ func TestAGateThatRunsOnceForEachScanHandsInItsJournal(t *testing.T) {
 		if got := w.countEvents(Passed); got != taps {
 			w.Fatalf("the office has %d taps", got)
 		}
-		w.run++
-		w.records = nil
-		clear(w.have)
+		w.loseBooks()
 		for range 10 {
 			w.runOnce(dir, office, nil)
 		}

@@ -202,6 +202,9 @@ func (g *Gate) recordSettled(fares []*entry, answers map[protocol.Hash]protocol.
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, fare := range fares {
+		if _, unsettled := g.memory.unsettled[fare.ID]; !unsettled { // a scan and a turn have both sent it
+			continue
+		}
 		answer, sent := answers[fare.ID]
 		var err error
 		if sent && isVerdict(answer) {

@@ -160,8 +160,8 @@ func TestAJournalIsDeletedOnlyOnceTheOfficeHasIt(t *testing.T) {
 		_ = g.stop()
 		time.Sleep(48 * time.Hour)
 		g = w.start(dir)
-		for _, want := range []int{2, 1} {
-			time.Sleep(2 * tidyInterval)
+		for _, want := range []int{2, 2, 1} { // the office lacks it, then its backups do (N1157), and then nobody
+			time.Sleep(14 * time.Hour)
 			if got := len(g.journal.list()); got != want {
 				w.Fatalf("the journal has %d segments, want %d", got, want)
 			}

@@ -41,7 +41,7 @@ func (g *Gate) show(text, scan string, tell func(Verdict) bool) {
 	defer g.unclaim(order)
 	verdict, err := t.judge()
 	if err == nil && verdict.Open {
-		err = g.journal.sync()
+		err = g.journal.syncWithRoom() // or a disk that fills now could not note the passage
 	}
 	if err != nil {
 		verdict = staysShut(t.ID, OutOfOrder)
@@ -90,6 +90,8 @@ func (t *tap) judge() (Verdict, error) {
 	switch refusal := earlier.refusal(&t.Payment, height); {
 	case refusal != "":
 		return staysShut(t.ID, refusal), t.note(Shut, refusal)
+	case earlier.atRisk && !outage:
+		return t.judgeAgain(operator, earlier.unpassed.id)
 	case earlier.unpassed != nil:
 		return opens(earlier.unpassed.id, earlier.atRisk), nil
 	case outage:
@@ -103,9 +105,7 @@ func (t *tap) judge() (Verdict, error) {
 		return Verdict{}, err
 	}
 	sent := time.Now()
-	answered := make(chan error, 1)
-	operator.SendAdmit(t.ticket(t.agency.Chain), t.attempt, t.deadline, func(_ protocol.Position, err error) { answered <- err })
-	outcome := <-answered
+	outcome := t.admit(operator, &t.entry)
 	answer := codeOf(outcome)
 	switch {
 	case answer == "":
@@ -115,13 +115,48 @@ func (t *tap) judge() (Verdict, error) {
 		return staysShut(t.ID, answer), t.note(Declined, answer)
 	}
 	putOff := protocol.PutOffWith(outcome)
-	if isTicketsFault(outcome, &t.Payment, t.pass != nil, g.config.Bulletin.heardHeight()) {
+	if isTicketsFault(outcome, &t.Payment, t.pass != nil, height) {
+		if t.Payment.Expiry < height {
+			putOff = protocol.Expired
+		}
 		return staysShut(t.ID, putOff), t.note(Shut, putOff)
 	}
 	if putOff == "" && checkDates(&t.Payment, height) == "" { // no other ticket's fate says anything of the next rider's
 		g.suspectOutage(answer)
 	}
 	return t.judgeAtRisk()
+}
+
+func (t *tap) admit(operator Operator, fare *entry) error {
+	answered := make(chan error, 1)
+	operator.SendAdmit(fare.ticket(t.agency.Chain), fare.attempt, t.deadline, func(_ protocol.Position, err error) { answered <- err })
+	return <-answered
+}
+
+// judgeAgain settles a fare at risk whose verdict was lost in an outage that is over. She may have passed another gate since.
+func (t *tap) judgeAgain(operator Operator, id protocol.Hash) (Verdict, error) {
+	g := t.gate
+	g.mu.Lock()
+	unsettled, found := g.memory.unsettled[id]
+	g.mu.Unlock()
+	if !found { // it has just been settled
+		return t.judge()
+	}
+	fares, err := g.readTickets([]dueFare{{id, unsettled}})
+	if err != nil || len(fares) == 0 {
+		return opens(id, true), err
+	}
+	outcome := t.admit(operator, fares[0])
+	switch answer := codeOf(outcome); {
+	case protocol.IsPutOff(outcome):
+		return staysShut(t.ID, answer), t.note(Shut, answer)
+	case !isVerdict(answer):
+		return opens(id, true), nil
+	}
+	if err := g.recordSettled(fares, map[protocol.Hash]protocol.Code{id: codeOf(outcome)}, 0); err != nil {
+		return Verdict{}, err
+	}
+	return t.judge()
 }
 
 func (t *tap) judgeAtRisk() (Verdict, error) {

@@ -12,7 +12,7 @@ Such a gate also ended before it had fetched the standing or settled a fare, and
 ## Fix
 
 A piece begins at 8 KiB, halves after a failure and grows after a success. A gate notes on disk how far the office's present run has had its journal, and deletes empty segments.
-`Gate.Finish` does each chore once before the command ends. A download of the standing is given up when it stalls for two minutes, and no longer after ten in all.
+`Gate.Finish` does each chore once before the command ends. At first it had 2 s in all, which an office 700 ms away used up; it now goes on for up to 10 s while the office answers. A download of the standing is given up when it stalls for two minutes, and no longer after ten in all.
 
 ## Cost
 

@@ -12,7 +12,7 @@ The gate took every answer but a verdict for the operator's failure. A rider can
 
 The gateway marks the answers that are due to the request, and the client keeps that mark though a later copy is unanswered. The gate then stays shut, and keeps the attempt. Only a ticket with sound dates can begin an outage. Refusals are remembered.
 
-`too_early` still opens at risk for a rider with a pass whose dates the gate has heard the chain reach, since the sequencer is then behind.
+`too_early` still opens at risk for a rider with a pass whose dates the gate's count has reached (N1156), since the sequencer is then behind.
 
 The first fix missed three more: a ticket in doubt after lost disks or a rebase, a used one while no follower answers, and a try before orders are on. The gateway now marks those too
 ([336](../decisions/336-when-is-no-verdict-an-outage.md), which has the cost). And 4 s of such answers no longer make a gate take its line for lost.

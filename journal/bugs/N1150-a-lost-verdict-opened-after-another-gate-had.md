@@ -10,8 +10,10 @@ An opening that has had no passage was given again, whatever had become of its f
 
 ## Fix
 
-Once the operator has refused that fare, the ticket is `already_used` there. A page can still report the passage. It costs nothing.
+Once the operator has refused that fare, the ticket is `already_used` there. A page can still report the passage.
+
+A second review found, on real processes, that the gate holds such a fare if her balance no longer covers it, and so never hears. Outside an outage it now asks the operator before it gives that verdict again.
 
 ## Tests
 
-`TestALostVerdictIsNotGivenAgainOnceAnotherGateHasOpened`.
+`TestALostVerdictIsNotGivenAgainOnceAnotherGateHasOpened` and `TestALostVerdictIsNotGivenAtRiskOnceTheOperatorIsBack`.

@@ -1,0 +1,169 @@
+package gate
+
+import (
+	"context"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// cramped is a disk that has room for so many bytes of each segment.
+type cramped struct {
+	FS
+	room int64
+}
+
+type crampedFile struct {
+	File
+	room int64
+}
+
+func (c cramped) Create(name string) (File, error) {
+	file, err := c.FS.Create(name)
+	if err == nil && strings.HasSuffix(name, ".journal") {
+		file = crampedFile{file, c.room}
+	}
+	return file, err
+}
+
+func (c crampedFile) WriteAt(p []byte, offset int64) (int, error) {
+	if offset+int64(len(p)) > c.room {
+		return 0, syscall.ENOSPC
+	}
+	return c.File.WriteAt(p, offset)
+}
+
+// N1154.
+func TestADiskThatFillsGivesNoSecondPassage(t *testing.T) {
+	for room := int64(0); room < 2000; room += 40 {
+		inWorld(t, func(w *world) {
+			dir := new(disktest.Disk)
+			r := w.ride(0)
+			passages := 0
+			for _, each := range []FS{cramped{dir, room}, cramped{dir, 0}, dir, dir} {
+				if w.open(each, w).show(r).Open {
+					passages++
+				}
+			}
+			if passages != 1 {
+				w.Errorf("with room for %d bytes it opens %d times", room, passages)
+			}
+		})
+	}
+}
+
+// N1155.
+func TestAGateWhoseCountHasRunAheadLetsTheOperatorJudgeANewTicket(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		w.runOnce(dir, w, nil)
+		time.Sleep(30 * time.Hour)
+		w.began = time.Now() // the chain has stood still
+		w.open(dir, w).expect(w.ride(0), confirmed)
+	})
+}
+
+// trailing is an operator that goes by a height of its own.
+type trailing struct {
+	*world
+	height func() protocol.Height
+}
+
+func (o trailing) Terms(context.Context) (protocol.Params, protocol.Height, error) {
+	return protocol.Params{}, o.height(), nil
+}
+
+func (o trailing) SendAdmit(ticket []byte, attempt client.Attempt, deadline time.Time, done func(protocol.Position, error)) {
+	if must(protocol.DecodeTicket(o.agency.Chain, ticket)).Request.Expiry > o.height()+protocol.MaxTapLifetime {
+		done(0, protocol.TooEarly)
+		return
+	}
+	o.world.SendAdmit(ticket, attempt, deadline, done)
+}
+
+// N1156. Riders date their tickets by the clock.
+func TestATicketThatIsTooEarlyRidesAtRiskOnlyWhileTheOperatorStandsStill(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const stall = 1800
+		g := w.open(new(disktest.Disk), w)
+		if err := g.config.Bulletin.Refresh(w.Context()); err != nil {
+			w.Fatal(err)
+		}
+		g.operator = trailing{w, func() protocol.Height { return max(firstHeight, w.height()-stall) }}
+		go g.watchOperator(w.Context())
+		for rider := range 11 {
+			time.Sleep(5 * time.Minute)
+			g.expect(w.ride(rider), atRisk)
+		}
+		time.Sleep(5*time.Minute + 20*time.Second)
+		g.expect(w.ride(20), protocol.TooEarly)
+	})
+}
+
+func (w *world) loseBooks() {
+	w.run++
+	w.records = nil
+	clear(w.have)
+}
+
+// N1157.
+func TestABacklogIsKeptForADayAfterItIsHandedIn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		w.officeDown = true
+		w.runOnce(dir, w, func(g *running) { g.expect(w.ride(0), confirmed) })
+		time.Sleep(30 * time.Hour)
+		w.officeDown = false
+		w.runOnce(dir, w, nil)
+		time.Sleep(24 * time.Hour)
+		w.runOnce(dir, w, nil)
+		w.loseBooks()
+		w.runOnce(dir, w, nil)
+		w.expectEvents(Sent, Opened, Passed)
+	})
+}
+
+// An office refunds a charge of which it has a record, and no passage.
+func TestAnOfficeThatHasLostItsBooksHearsOfNoChargeWithoutItsPassage(t *testing.T) {
+	knownbug.Open(t, "N1158")
+	inWorld(t, func(w *world) {
+		first := w.open(new(disktest.Disk), w)
+		r := w.ride(0)
+		r.pass = nil
+		w.down = true
+		first.expect(r, NoPass)
+		w.down = false
+		second := new(disktest.Disk)
+		w.runOnce(second, w, func(g *running) { g.expect(r, confirmed) })
+		for range 2 {
+			_ = first.Report(w.Context()) // this office does not fail
+			time.Sleep(100 * time.Hour)
+			w.runOnce(second, w, nil)
+		}
+		w.loseBooks()
+		_ = first.Report(w.Context()) // likewise
+		w.runOnce(second, w, nil)
+		if w.countEvents(Sent) > 0 && w.countEvents(Passed) == 0 {
+			w.Fatal("it would refund a ride that was made")
+		}
+	})
+}
+
+// G10.
+func TestAGateThatRunsOnceForEachScanReachesAFarOffice(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		for rider := range 15 {
+			w.runOnce(dir, farOffice{world: w, perCall: 1100 * time.Millisecond}, func(g *running) { g.expect(w.ride(rider), confirmed) })
+		}
+		if got := w.countEvents(Passed); got != 15 {
+			w.Fatalf("the office has %d taps", got)
+		}
+	})
+}
