@@ -17,9 +17,13 @@ const (
 	// collectBatch is the most that the office has on its way to the operator, so that live taps hardly notice.
 	collectBatch = 300
 	tapTimeout   = 5 * time.Second
+	// collecting names the duty that is stuck while the office has fares for the operator, and no gateway.
+	collecting = "collecting fares"
 	// reviewGrace is how long a review may be overdue before fares are collected without it.
 	reviewGrace protocol.Height = 16
 )
+
+var errNoGateway = protocol.Unavailable.With("no gateway is in service")
 
 // collect is for the fares that no gate will settle: those that were confirmed and have vanished, and those that
 // are about to expire. With mayForce, it puts any that the operator leaves unpaid in the base chain's queue.
@@ -57,7 +61,8 @@ func (o *Office) offer(ctx context.Context, tasks []task, height protocol.Height
 	verdicts := map[protocol.Hash]protocol.Code{}
 	for batch := range slices.Chunk(tasks, collectBatch) {
 		if !o.config.Operator.InService() {
-			return verdicts, protocol.Unavailable.With("collecting %d fares: no gateway is in service", len(tasks))
+			o.noteOutcome(collecting, errNoGateway)
+			return verdicts, fmt.Errorf("collecting %d fares: %w", len(tasks), errNoGateway)
 		}
 		batch, err := gate.WorthSending(ctx, o.config.Operator, height, batch, func(t task) *protocol.Request { return &t.payment })
 		if err != nil {
@@ -106,6 +111,9 @@ func (o *Office) force(ctx context.Context, payments [][]byte) error {
 // collectUnreviewed saves the fares that are about to expire while their review is overdue, as
 // it is with no follower or base node. They may have been paid, but the same bytes move money at most once.
 func (o *Office) collectUnreviewed(ctx context.Context) (failure error) {
+	if o.config.Operator.InService() {
+		o.noteOutcome(collecting, nil)
+	}
 	height := o.anyHeight(ctx)
 	if height == 0 || height < o.collectAt && o.collectAt <= height+untilFinal {
 		return nil

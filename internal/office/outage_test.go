@@ -3,6 +3,7 @@ package office
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -33,9 +34,13 @@ func TestTheOfficeDoesNotWaitForADeadOperatorAndCollectsOnItsReturn(t *testing.T
 		t.Errorf("it put %d questions to a dead operator", operator.questions)
 	}
 	w.expect(Figures{Unsettled: fares(1)})
+	during := w.office.Fault()
 	w.down = 0
 	w.pass(untilFinal)
 	w.pass(untilFinal)
+	if after := w.office.Fault(); !strings.Contains(during, collecting) || after != "" {
+		t.Errorf("its status was %q, and is %q", during, after)
+	}
 	w.expect(Figures{Paid: fares(1)})
 }
 

@@ -10,7 +10,7 @@ The office learnt the height only from base nodes, so nothing came due.
 
 ## Fix
 
-While none answers, it asks the operator how late it is, and uses that only to collect.
+While none answers, it asks the operator how late it is, and uses that only to collect. If it has fares to collect and no gateway, `status` says so until it has one.
 
 ## Tests
 
