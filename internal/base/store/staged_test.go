@@ -31,6 +31,27 @@ func TestALostBlockIsNotReplacedByItsRival(t *testing.T) {
 	}
 }
 
+// absentPeers answer only after some calls.
+type absentPeers struct{ calls int }
+
+func (p *absentPeers) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
+	p.calls++
+	if p.calls < 3 {
+		return nil, protocol.Unavailable
+	}
+	return &protocol.Block{Header: protocol.Header{Height: height}}, nil
+}
+
+func TestALostBlockWaitsForPeersThatAreAway(t *testing.T) {
+	blocks := archive.New(new(disktest.Disk))
+	s := New(Files{Blocks: blocks, local: blocks}, basefixture.Genesis(t, time.Hour), slog.New(slog.DiscardHandler), nil)
+	s.peers = new(absentPeers)
+	s.direct = NewDirectPeers(protocol.Hash{}, nil, func() []string { return []string{"a peer"} })
+	if _, err := s.Recall(t.Context(), protocol.Header{Height: 1}, archive.Place{Size: 100}); err != nil {
+		t.Errorf("recalling it gives %v", err)
+	}
+}
+
 func TestAPinLastsForAsLongAsASnapshotMayNeedIt(t *testing.T) {
 	log := slog.New(slog.DiscardHandler)
 	dir := t.TempDir()

@@ -48,6 +48,7 @@ type Store struct {
 	log     *slog.Logger
 	metrics storeMetrics
 	peers   Peers
+	direct  *DirectPeers     // the same, one by one
 	local   *archive.Archive // nil in a simulation
 	dir     string           // the node's; empty in a simulation
 	pruner  *pruner
@@ -104,6 +105,7 @@ func New(files Files, genesis *account.Genesis, log *slog.Logger, registry prome
 // Parts returns the store's goroutines. Each runs until its context ends, or the node must halt.
 func (s *Store) Parts(peers Sources) []func(context.Context) error {
 	s.peers = peers.Blocks
+	s.direct = peers.Direct
 	parts := []func(context.Context) error{s.History.Run, s.Indexer.Run, s.NewRepairer(peers).Run, s.scrub, s.scrubReceipts, s.pruner.run}
 	for _, c := range s.pruner.curators {
 		parts = append(parts, c.scrub)
