@@ -184,6 +184,24 @@ func TestAFarewellExpiresThoughTheClockIsSetBack(t *testing.T) {
 	w.wantKeptOut(t, backup, among(2, 3))
 }
 
+// J1. The keeper counts no ticks, and only its own clock is right.
+func TestAFarewellExpiresThoughItsKeeperIsFrozenAndTheClockIsSetBack(t *testing.T) {
+	w, backup := leftWithThird(3)
+	then := w.elapsedMs
+	keeper := w.nodes[2]
+	frozen := keeper.Core
+	keeper.Core = nil
+	w.start(w.nodes[1])
+	w.run(2*farewellTicks, everything)
+	must(w.nodes[1].Excuse(3))
+	w.run(100, everything)
+	w.wantCommit(t, everything)
+	keeper.Core = frozen
+	keeper.clockMs += w.elapsedMs - then
+	w.elapsedMs = then
+	w.wantKeptOut(t, backup, among(2, 3))
+}
+
 // Member 2 rejoins without asking the keeper, which does not know that it has been removed.
 func TestARemovedKeeperLetsNoBackupIn(t *testing.T) {
 	for _, reach := range [][]wire.ID{{2, 3}, {2, 3, 5}, {2, 3, 4, 5}} {

@@ -30,7 +30,7 @@ type farewell struct {
 // MaySayFarewell reports whether the rule holds nothing that a restart would forget.
 func (r *Rule) MaySayFarewell() bool { return r.recovered() && !r.Refilling() && !r.isInDoubt() }
 
-// MayKeepFarewell goes by a peer's answer. A machine that is not listed keeps none, so nobody has to wait for it.
+// MayKeepFarewell goes by a peer's answer. A machine that is not listed is given none, and not believed.
 func (r *Rule) MayKeepFarewell(id wire.ID, report wire.Report) bool {
 	return report.Recovered && !r.isForeign(report) && wire.Membership{Members: r.config.Members}.Has(id)
 }
@@ -68,13 +68,25 @@ func (r *Rule) resume() Actions {
 	return Actions{Join: true, Term: r.term}
 }
 
-// mayPassOver refuses while one of the machines that passed picks could show a farewell to our next incarnation.
-func (r *Rule) mayPassOver(passed func(wire.ID) bool) error {
+// mayKeep returns the machines that may have a farewell of ours. A member that is retired now
+// may have been listed when that was said, and be so again for an incarnation that is restored.
+func (r *Rule) mayKeep() []wire.Member { return slices.Concat(r.config.Members, r.electorate()) }
+
+// mayExcuse is mayPassOver for one machine. An empty disk may not know yet who the members are.
+func (r *Rule) mayExcuse(id wire.ID) error {
+	if r.membership.Index > 0 && !slices.ContainsFunc(r.mayKeep(), func(m wire.Member) bool { return m.ID == id }) {
+		return nil
+	}
+	return r.mayPassOver([]wire.Member{{ID: id}})
+}
+
+// mayPassOver refuses while one of some machines could show a farewell to our next incarnation.
+func (r *Rule) mayPassOver(passed []wire.Member) error {
 	if r.joined || r.farewell.expired || r.config.FarewellMs == 0 {
 		return nil
 	}
-	keepers := slices.DeleteFunc(r.silent(r.config.Members, nil), func(id wire.ID) bool {
-		return !passed(id) || slices.ContainsFunc(r.speakers, func(s speaker) bool { return s.id == id })
+	keepers := slices.DeleteFunc(r.silent(passed, nil), func(id wire.ID) bool {
+		return slices.ContainsFunc(r.speakers, func(s speaker) bool { return s.id == id })
 	})
 	if len(keepers) == 0 {
 		return nil

@@ -66,3 +66,21 @@ func TestOnlyASilentListedMachineIsWaitedOut(t *testing.T) {
 		}
 	}
 }
+
+// J1. The next incarnation may have the old list again.
+func TestARetiredKeeperIsWaitedOutToo(t *testing.T) {
+	c := new(cleanRestart)
+	rule, _ := c.play(func(c *cleanRestart) {
+		c.config.Members = []wire.Member{{ID: 1}, {ID: 2}}
+		c.answer.Farewell = wire.Farewell{}
+	})
+	empty, _ := recovery.Start(c.config, wire.Position{}, recovery.Local{})
+	_, excused := new(*rule).Excuse(3)
+	_, vouched := new(*rule).Vouch()
+	_, excusedByEmpty := empty.Excuse(3)
+	for i, err := range []error{excused, vouched, excusedByEmpty} {
+		if !errors.Is(err, recovery.ErrTooEarly) {
+			t.Errorf("word %d returned %v", i, err)
+		}
+	}
+}

@@ -11,10 +11,11 @@ import (
 
 // restore is what a member knows of a loss of most disks, in a group with Config.ReportsLoss.
 type restore struct {
-	isNew     bool // the owner knows of no earlier group, so empty disks have lost nothing
-	permitted bool // the administrator has said to go on with the disks that there are
-	awaited   bool // the last complete round could not end the poll without that
-	wentBack  bool // see WentBack
+	isNew     bool      // the owner knows of no earlier group, so empty disks have lost nothing
+	permitted bool      // the administrator has said to go on with the disks that there are
+	awaited   bool      // the last complete round could not end the poll without that
+	wentBack  bool      // see WentBack
+	deaf      []wire.ID // those who were told of that in the last complete round, and did not take it in
 }
 
 // AllowNewGroup says whether, as far as the owner can tell, this group has never existed.
@@ -85,5 +86,10 @@ func (r *Rule) settleLoss() (mayJoin bool) {
 		return false
 	}
 	r.restore.wentBack = true
-	return r.round.toldOfLoss || len(r.round.answered) == 0
+	if !r.round.toldOfLoss {
+		return len(r.round.answered) == 0
+	}
+	// Any of them may be elected, and one that is in no doubt would answer as if nothing were lost.
+	r.restore.deaf = slices.DeleteFunc(slices.Clone(r.round.answered), func(id wire.ID) bool { return !r.round.kept(id) })
+	return len(r.restore.deaf) == 0
 }
