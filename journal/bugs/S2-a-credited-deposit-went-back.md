@@ -15,3 +15,4 @@ The command line says `posted` until the batch is 40 deep. The explorer and the 
 ## Tests
 
 The table of statuses in `internal/wallet/wallet_test.go`, at depths 39 and 40.
+On real processes, a reorg of 40 in the very block in which a deposit became `credited` left it so.
