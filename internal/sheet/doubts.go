@@ -1,7 +1,7 @@
 package sheet
 
 import (
-	"encoding/csv"
+	"bytes"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +17,7 @@ var (
 	restOfNumber  = regexp.MustCompile(`^(\d\d?|\d{3}(\.\d+)?|\d\d00+)($|[^\d.]|\.($|\D))`)
 	withCents     = regexp.MustCompile(`\.\d\d`)
 	betweenDigits = regexp.MustCompile(`\d\x00\d`)
+	anySeparator  = regexp.MustCompile("[" + separators + "]")
 	dateOrTime    = regexp.MustCompile(`^\d\d?(/\w{1,3}/\d\d|-\w{1,3}-\d\d|\.\d\d?\.\d\d|:[0-5]\d\b)`)
 )
 
@@ -24,22 +25,22 @@ var (
 func (h *header) checkQuotes(row []string) error {
 	separator := string(h.separator)
 	for _, cell := range row {
-		if !strings.Contains(cell, separator) {
+		if !strings.ContainsAny(cell, separators) {
 			continue
 		}
 		bare := strings.Trim(cell, " ")
 		ends := separator + "\n"
-		standAlone := strings.Contains(ends, bare[:1]) && strings.Contains(ends, bare[len(bare)-1:])
-		if standAlone || strings.Contains(cell, "\n") && holdsRow(cell, separator) {
+		standAlone := strings.Contains(cell, separator) && strings.Contains(ends, bare[:1]) && strings.Contains(ends, bare[len(bare)-1:])
+		if standAlone || strings.Contains(cell, "\n") && holdsRow(cell) {
 			return protocol.Malformed.With(`a " begins a cell that takes in other cells or rows: write out what a ditto mark stands for`)
 		}
 	}
 	return nil
 }
 
-func holdsRow(cell, separator string) bool {
+func holdsRow(cell string) bool {
 	for line := range strings.Lines(cell) {
-		parts := strings.Split(line, separator)
+		parts := anySeparator.Split(line, -1)
 		if len(parts) > 1 && slices.ContainsFunc(parts, func(part string) bool { return isAccount(strings.TrimSpace(part)) }) {
 			return true
 		}
@@ -48,14 +49,12 @@ func holdsRow(cell, separator string) bool {
 }
 
 // checkCommas refuses the row that was last read if it would be as sound with a comma taken as part of an amount.
-func (h *header) checkCommas(from *csv.Reader, row []string) error {
+func (h *header) checkCommas(from *rowReader, row []string) error {
 	if h.separator != ',' || len(row) == slices.Max(h.places)+1 {
 		return nil
 	}
 	for _, place := range h.amounts {
-		_, start := from.FieldPos(place)
-		_, next := from.FieldPos(place + 1)
-		quoted := next-start >= len(row[place])+len(`"",`)
+		quoted := bytes.Contains(from.typed, []byte(`"`+row[place]+`",`))
 		goesOn := restOfNumber.MatchString(row[place+1]) && !dateOrTime.MatchString(row[place+1])
 		if !quoted && goesOn && wholeNumber.MatchString(strings.TrimSpace(row[place])) {
 			return protocol.Malformed.With("%.40q could be one amount or two cells: write the amount with a point and two decimals, and no comma",
@@ -70,7 +69,7 @@ func (h *header) checkCommas(from *csv.Reader, row []string) error {
 
 // mayBePushed reports whether the cell after an amount would be the amount, if an earlier comma were part of a spare cell.
 // Such a comma stands between digits, or has a space after it where others have none.
-func (h *header) mayBePushed(from *csv.Reader, row []string, amount int) bool {
+func (h *header) mayBePushed(from *rowReader, row []string, amount int) bool {
 	isSpaced := func(place int) bool {
 		_, start := from.FieldPos(place)
 		_, next := from.FieldPos(place + 1)

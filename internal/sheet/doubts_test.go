@@ -36,6 +36,8 @@ func TestARowThatAPersonReadsOtherwiseIsRefusedByItsLine(t *testing.T) {
 		"account,date,amount,note\nbob,Jan 5, 2027,20.00\n":                 `line 2: malformed: the amount could be "2027"`,
 		"account,hours,amount,note\nbob,7,5,90.00\n":                        `line 2: malformed: the amount could be "5"`,
 		"account,name,hours,amount,note\nbob,Smith, J,7,90.00\n":            `line 2: malformed: the amount could be "7"`,
+		"account,amount,note\nbob,12,\u00a075\n":                            `line 2: malformed: "12,75" could be`,
+		"account,amount,note\nbob,1.00,\"a\ncarol;2.00;b\"\n":               "line 2: malformed: a \"",
 		"account,name,amount,days\nbob,20.00,7\n":                           "line 2: more than one",
 	} {
 		if got, err := read(saved); !errors.Is(err, protocol.Malformed) || !strings.Contains(err.Error(), cause) {

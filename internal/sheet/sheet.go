@@ -4,6 +4,7 @@ package sheet
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -48,7 +49,8 @@ func Parse[T any](saved io.Reader, columns []Column, run parallel.Runner, parse 
 	if err != nil {
 		return err
 	}
-	from := newRows(text, head.separator)
+	from := new(rowReader)
+	from.Reader = newRows(io.TeeReader(text, &from.ahead), head.separator)
 	var rows []row
 	var faults []error
 	parsed := make([]T, rowsAtOnce)
@@ -95,7 +97,7 @@ func (r *row) describeFault() error {
 }
 
 // readSome appends rowsAtOnce rows that are not empty, or fewer and says why.
-func (h *header) readSome(from *csv.Reader, rows []row) ([]row, error) {
+func (h *header) readSome(from *rowReader, rows []row) ([]row, error) {
 	for len(rows) < rowsAtOnce {
 		all, err := from.Read()
 		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -116,6 +118,20 @@ func (h *header) readSome(from *csv.Reader, rows []row) ([]row, error) {
 		}
 	}
 	return rows, nil
+}
+
+// rowReader also keeps the last row as it was typed, with its quotes.
+type rowReader struct {
+	*csv.Reader
+	ahead bytes.Buffer // what the Reader has taken in, and not yet returned
+	typed []byte
+}
+
+func (r *rowReader) Read() ([]string, error) {
+	start := r.InputOffset()
+	cells, err := r.Reader.Read()
+	r.typed = r.ahead.Next(int(r.InputOffset() - start))
+	return cells, err // as it is: the caller goes by its type
 }
 
 func newRows(text io.Reader, separator rune) *csv.Reader {
