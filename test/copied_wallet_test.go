@@ -12,7 +12,7 @@ import (
 func TestAWalletAndItsCopyAreNotBothToldThatOnePaymentIsTheirs(t *testing.T) {
 	config := oneNodeOfEach()
 	config.Genesis = testGenesis()
-	config.Genesis.Params.BlockTime = 2 * time.Second
+	config.Genesis.Params.BlockTime = time.Hour
 	w := newWorld(t, config)
 	dirs := []string{t.TempDir(), t.TempDir()}
 	original := w.shell().with("KESTREL_WALLET=" + dirs[0])
@@ -21,7 +21,6 @@ func TestAWalletAndItsCopyAreNotBothToldThatOnePaymentIsTheirs(t *testing.T) {
 	w.must(os.CopyFS(dirs[1], os.DirFS(dirs[0])))
 	w.shell().run("pay bob alice 10")
 
-	w.waitBlocks(1)
 	original.run("pay alice metro 2")
 	status, last := w.shell().with("KESTREL_WALLET=" + dirs[1]).try("pay alice metro 2")
 	original.check(status == 1, last)

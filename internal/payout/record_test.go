@@ -1,0 +1,28 @@
+package payout
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestARecordOfTheLastReleaseKeepsItsRowsAndTheirConfirmations(t *testing.T) {
+	stored, err := readRecord("testdata/8ffac259.payout", func(summary) bool { return true })
+	if err != nil {
+		t.Fatal(err)
+	}
+	list, err := ReadList(strings.NewReader("account,amount\nbob,1\ncarol,2\n"), func(protocol.Key) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	var p Payout
+	if err := p.match(list, stored); err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range p.rows {
+		if len(row.Signed) != 1 || !row.Confirmed {
+			t.Errorf("line %d is %+v", row.line, row)
+		}
+	}
+}
