@@ -135,6 +135,14 @@ func TestRetriesOnAnEmptyAccountUseUpNoOrder(t *testing.T) {
 }
 
 // W9.
+func TestARepeatOfATransferOfEverythingIsNotCalledUnpaid(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	paid := w.shell().run("transfer alice bob all")
+	w.shell().fails(4, protocol.OutcomeUnknown, "transfer alice bob all --order %s", paid.Order)
+	w.shell().fails(1, protocol.InsufficientFunds, "transfer alice bob all --order %s", w.shell().run("order").Order)
+}
+
+// W9.
 func TestARepeatReportsTheFeeThatWasCharged(t *testing.T) {
 	config := oneNodeOfEach()
 	config.Genesis = testGenesis()

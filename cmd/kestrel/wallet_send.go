@@ -250,6 +250,9 @@ func (r *rider) complete(ctx context.Context, signer protocol.Signer, from, to s
 	}
 	if purchase.All && !purchase.Kind.OnRollup() {
 		purchase.Amount, err = r.AllBaseMoney(ctx, signer.Key(), *purchase)
+		if errors.Is(err, protocol.InsufficientFunds) && purchase.Order != nil {
+			err = cmp.Or(r.CheckOpenOnBase(ctx, signer.Key(), *purchase.Order), err)
+		}
 		if err != nil {
 			return fmt.Errorf("working out how much \"all\" is: %w", err)
 		}

@@ -42,8 +42,7 @@ func (b *buyer) explainClosed(ctx context.Context, refused *Signed) (*Signed, *S
 	case named && void:
 		return refused, nil, protocol.NonceUsed.With("the order %v is older than the account, and can never be paid; ask for another", order)
 	case named:
-		return nil, nil, &OrderError{Order: order, Err: protocol.OutcomeUnknown.With("the order %v is closed, and nobody who answered shows whether it was paid. "+
-			"Ask its payee, or see `kestrel history` with a follower, before you pay with another", order)}
+		return nil, nil, errClosedUnexplained(order)
 	}
 
 	unseen := refused.first && refused.ToBase && len(tries) == 1 // by anybody but the base node that refused it
@@ -180,4 +179,18 @@ func (b *buyer) noteClosed(signed *Signed) error {
 		return errUnrecorded(signed.ID, err)
 	}
 	return nil
+}
+
+// CheckOpenOnBase fails unless a base node shows an order unpaid. An account may be empty because it has paid it.
+func (w *Wallet) CheckOpenOnBase(ctx context.Context, key protocol.Key, order protocol.Order) error {
+	isClosed, _, err := w.Base.OrderClosed(ctx, key, order)
+	if isClosed {
+		return errClosedUnexplained(order)
+	}
+	return Unanswered("the base chain", err)
+}
+
+func errClosedUnexplained(order protocol.Order) error {
+	return &OrderError{Order: order, Err: protocol.OutcomeUnknown.With("the order %v is closed, and nobody who answered shows whether it was paid. "+
+		"Ask its payee, or see `kestrel history` with a follower, before you pay with another", order)}
 }

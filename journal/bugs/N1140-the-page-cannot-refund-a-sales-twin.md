@@ -9,3 +9,5 @@
 **Fix.** As for W7. A page reads at most 4,096 runs from a base node.
 
 **Test.** `web/test/refunds.test.ts`.
+
+A later review found that the till, too, checked a refund against the base layer, and called one with no verdict "refunded already". It also kept an idle bill's old order when a price was first typed. `web/test/takings.test.ts` has all three.

@@ -11,3 +11,5 @@
 **Test.** `web/test/layers.test.ts`, for the takings.
 
 A quiet `kestrel watch` could not resume either, since it printed a cursor only with an event. It now prints one every 32 blocks and at its end: `TestAQuietFeedKeepsItsCursorFresh`.
+
+The TypeScript client also took pruned receipts for the lowest of a call, and so left kept ones unchecked: `web/test/pruned.test.ts`.

@@ -24,3 +24,12 @@ test("a pruned receipt is missing, and does not take the others with it", async 
     }
   }
 });
+
+test("nor does one above those that are kept, as a queued request's can be (R7)", async () => {
+  const getReceipts = async ({ positions }: { positions: bigint[] }) => {
+    if (positions.includes(3n)) throw new KestrelError(knownCode("pruned"));
+    return { receipts: positions.map(() => ({ request: new Uint8Array() })) };
+  };
+  const network = new Network({ base: { getReceipts } } as unknown as Services, {} as Params);
+  assert.deepEqual([...(await network.executedAt([1n, 2n, 3n, 4n, 5n]))], [[3n, "missing"]]);
+});

@@ -62,8 +62,8 @@ function prepare(window: keyof typeof windows, height: bigint, says: boolean, ex
 }
 
 test("a refund has one order and the sale's expiry, whatever the follower says", async () => {
-  assert.deepEqual(await prepare("untouched", expiry, false), { order, expiry });
-  assert.deepEqual(await prepare("untouched", expiry, true), { order, expiry });
+  assert.deepEqual(await prepare("untouched", expiry, false), { order, expiry, isRefund: true });
+  assert.deepEqual(await prepare("untouched", expiry, true), { order, expiry, isRefund: true });
   await assert.rejects(prepare("untouched", block + 63n, false), { code: "too_early" });
   await assert.rejects(prepare("untouched", expiry, false, undefined, { claimed: { from: office.key } }), {
     code: "bad_proof",
@@ -96,8 +96,16 @@ test("an order that went to another payer, or was forgotten, gives way to the ne
   const scene = { isAudited: true };
   const twins = refundBy(kiosk.key, 1100n);
   twins.request.to = named("bob").key;
-  assert.deepEqual(await prepare("used", 1200n, false, twins, scene), { order: newOrder(block + 1n, 5n), expiry });
-  assert.deepEqual(await prepare("forgotten", 3000n, false, undefined, scene), { order: newOrder(2000n, 5n), expiry });
+  assert.deepEqual(await prepare("used", 1200n, false, twins, scene), {
+    order: newOrder(block + 1n, 5n),
+    expiry,
+    isRefund: true,
+  });
+  assert.deepEqual(await prepare("forgotten", 3000n, false, undefined, scene), {
+    order: newOrder(2000n, 5n),
+    expiry,
+    isRefund: true,
+  });
   assert.equal(await prepare("forgotten", 3000n, false, refundBy(kiosk.key, 1100n), scene), undefined);
 });
 
@@ -115,6 +123,10 @@ test("two sales that differ only late in their IDs have a refund each (N1140)", 
     nonceWindow: async () => ({ nextNonce: 0n, gaps: [] }),
     executedAt: async (places: bigint[]) => new Map(places.map((at) => [at, runs[Number(at)]])),
   } as unknown as Network;
-  assert.deepEqual(await prepareRefund(network, twins[0]!), { order, expiry });
-  assert.deepEqual(await prepareRefund(network, twins[1]!), { order: newOrder(block + 4n, 5n), expiry });
+  assert.deepEqual(await prepareRefund(network, twins[0]!), { order, expiry, isRefund: true });
+  assert.deepEqual(await prepareRefund(network, twins[1]!), {
+    order: newOrder(block + 4n, 5n),
+    expiry,
+    isRefund: true,
+  });
 });

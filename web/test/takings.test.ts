@@ -89,3 +89,31 @@ test("a period that has only just begun is too early, and the one before it clos
   const ended = await readStatement(network, key, undefined, 1, midnight);
   assert.deepEqual([ended.entries, ended.closing, ended.complete], [entries + 1, closing + 1_00n, true]);
 });
+
+test("a refund needs nothing of the base account, and is not called made while it has no verdict (W7)", async () => {
+  const vendor = named("frank");
+  const till = await Visitor.at(browser, cluster.report.web);
+  await till.restore(vendor);
+  const page = await till.open("/vendor.html");
+  const idleBill = await scan(till, "Payment link");
+  const { id } = await walletOf("erin").pay(vendor.key, 3_20n);
+  const refund = page.locator(`li[data-id="${id}"]`).getByRole("button", { name: "Refund" });
+  await cluster.mineUntil(async () => assert.equal(await refund.count(), 1));
+  await page.getByLabel("Price").fill("1");
+  await page.getByText(/order=(\w+)/.exec(idleBill)![1]!).waitFor({ state: "detached" });
+
+  await till.context.route("**/GetBaseAccounts*", async (route) => {
+    const { accounts } = await (await route.fetch()).json();
+    await route.fulfill({ json: { accounts: [{ ...accounts[0], orderClosed: true }] } }); // as once it has forgotten the order
+  });
+  await till.context.route("**/Pay", (route) => route.abort());
+  await till.unlocked();
+  await refund.click();
+  await till.press("Refund $3.20");
+  await till.see("· Sending");
+  await till.press("Done");
+  await till.see("Refund on its way");
+  assert.equal(await refund.count(), 0);
+  await till.context.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByText("Refunded", { exact: true }).waitFor();
+});

@@ -218,17 +218,6 @@ export class Network {
     return this.#executed("queueIndexes", indexes);
   }
 
-  /** A node refuses a whole call for one place that it has pruned. Those are the first of these, and at least one. */
-  async #countPruned(by: "positions" | "queueIndexes", ascending: bigint[]): Promise<number> {
-    let [low, high] = [1, ascending.length];
-    while (low < high) {
-      const middle = (low + high) >> 1;
-      if (await unless("pruned", this.services.base.getReceipts({ [by]: [ascending[middle]!] }))) high = middle;
-      else low = middle + 1;
-    }
-    return low;
-  }
-
   async #executed(by: "positions" | "queueIndexes", places: bigint[]): Promise<Executions> {
     const known = this.#executions[by];
     const found: Executions = new Map();
@@ -242,9 +231,9 @@ export class Network {
     for (const some of calls) {
       const answer = await unless("pruned", this.services.base.getReceipts({ [by]: some }));
       if (!answer) {
-        const pruned = await this.#countPruned(by, some);
-        for (const place of some.slice(0, pruned)) found.set(place, "missing");
-        if (pruned < some.length) calls.push(some.slice(pruned));
+        // A node refuses a whole call for one place that it has pruned, which need not be the lowest.
+        if (some.length === 1) found.set(some[0]!, "missing");
+        else calls.push(some.slice(0, some.length >> 1), some.slice(some.length >> 1));
         continue;
       }
       for (const [i, { request, failure, batchHeight, missing }] of answer.receipts.entries()) {

@@ -16,6 +16,7 @@ export interface StoredRequest extends Omit<Request, "from"> {
   bill?: boolean;
   /** Its expiry was named, and `tryAgain` keeps it. */
   deadline?: bigint;
+  isRefund?: boolean;
   failure?: string;
   /** A base node has shown that its order is closed, whether by this request or not. */
   closed?: boolean;

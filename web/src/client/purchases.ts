@@ -23,6 +23,8 @@ export interface Intent {
   isNew?: boolean;
   /** She knows that no other device has paid this order on the other layer: go on after `other_layer_unknown`. */
   isUnpaidElsewhere?: boolean;
+  /** From `prepareRefund`: its order is no bill, and is only ever paid on the rollup. */
+  isRefund?: boolean;
   /** Called after the last wait, and before anything is signed. If it throws, nothing is sent. */
   checkStillWanted?(): void;
   /** Called just before a request is stored or sent again. From then on it is seen through, whoever is waiting. */
@@ -119,7 +121,14 @@ export class Purchases {
     if (!question.ticket) this.#overtake(to, orderOf(nonce));
     const id = idOf(encoded);
     question.willSend?.(id, orderOf(nonce));
-    return { ...request, id, encoded: toHex(encoded), bill, ...(deadline !== undefined && { deadline }) };
+    return {
+      ...request,
+      id,
+      encoded: toHex(encoded),
+      bill,
+      ...(deadline !== undefined && { deadline }),
+      ...(question.isRefund && { isRefund: true }),
+    };
   }
 
   /** After `nonce_used`: the account may have forgotten the gap that the run lies in. It never throws. */
@@ -138,7 +147,7 @@ export class Purchases {
   async checkOtherLayer(question: Question, tip: Header): Promise<void> {
     this.#checkStored(question);
     const { kind, to, order } = question;
-    if (order === undefined || !isBill(question)) return;
+    if (order === undefined || !isBill(question) || question.isRefund) return;
     const [payer, onBase] = [this.signer.key, !isOnBase(kind)];
     const fate = await fateOfOrder(this.network, { payer, order, onBase, payee: to }, tip);
     if (fate.is === "paid" && fate.payment.to === to) throw new Repeat("other_layer", fate.payment);
@@ -152,8 +161,8 @@ export class Purchases {
   }
 
   /** Whether some node shows that another device may have paid a stored bill on the other layer, since it was signed. */
-  async isTakenElsewhere({ kind, to, amount, nonce, bill }: StoredRequest): Promise<boolean> {
-    if (!bill) return false;
+  async isTakenElsewhere({ kind, to, amount, nonce, bill, isRefund }: StoredRequest): Promise<boolean> {
+    if (!bill || isRefund) return false;
     const question = { kind, to, amount, order: orderOf(nonce), earlier: [], height: 0n, ordersOn: true };
     try {
       await this.checkOtherLayer(question, await this.network.tip());

@@ -62,7 +62,7 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   const expiry = min(run.request.expiry, since + lifetime);
   const window = await network.nonceWindow(to);
   const order = lowestOpenOrder(first, window);
-  if (order === first && tip.height <= expiry) return { order, expiry };
+  if (order === first && tip.height <= expiry) return { order, expiry, isRefund: true };
 
   const whose = (refund: Order) => {
     const twin = (heightOf(refund) - since) / ordersPerTwin;
@@ -87,7 +87,7 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   if (audited?.some(isOwn)) return undefined;
 
   const doubtful = [...found, ...(audited ?? [])].find(accept);
-  if (audited && !doubtful && whose(order) === "own" && tip.height <= expiry) return { order, expiry };
+  if (audited && !doubtful && whose(order) === "own" && tip.height <= expiry) return { order, expiry, isRefund: true };
   // An account forgets its lowest orders first, so one that is closed above an open one has been used.
   const isUsed = order !== first && window.gaps.some((gap) => !isPlain(gap.from) && gap.from < first);
   throw new RefundUnknown(isUsed && !audited ? undefined : order, doubtful);

@@ -70,8 +70,8 @@ export class Wallet {
 
   /** Signs the next try of a request that was turned away. */
   async tryAgain(id: Hash, intent: Intent = {}): Promise<Activity> {
-    const { kind, to, amount, nonce, deadline } = this.#find(id);
-    return this.#buy({ kind, to, amount }, { ...intent, order: orderOf(nonce), expiry: deadline });
+    const { kind, to, amount, nonce, deadline, isRefund } = this.#find(id);
+    return this.#buy({ kind, to, amount }, { ...intent, order: orderOf(nonce), expiry: deadline, isRefund });
   }
 
   /** Sends the same bytes again: if `forced`, through the base chain, where the operator cannot ignore them. */
