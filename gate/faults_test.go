@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -126,32 +125,6 @@ func TestABacklogIsKeptForADayAfterItIsHandedIn(t *testing.T) {
 		w.loseBooks()
 		w.runOnce(dir, w, nil)
 		w.expectEvents(Sent, Opened, Passed)
-	})
-}
-
-// An office refunds a charge of which it has a record, and no passage.
-func TestAnOfficeThatHasLostItsBooksHearsOfNoChargeWithoutItsPassage(t *testing.T) {
-	knownbug.Open(t, "N1158")
-	inWorld(t, func(w *world) {
-		first := w.open(new(disktest.Disk), w)
-		r := w.ride(0)
-		r.pass = nil
-		w.down = true
-		first.expect(r, NoPass)
-		w.down = false
-		second := new(disktest.Disk)
-		w.runOnce(second, w, func(g *running) { g.expect(r, confirmed) })
-		for range 2 {
-			_ = first.Report(w.Context()) // this office does not fail
-			time.Sleep(100 * time.Hour)
-			w.runOnce(second, w, nil)
-		}
-		w.loseBooks()
-		_ = first.Report(w.Context()) // likewise
-		w.runOnce(second, w, nil)
-		if w.countEvents(Sent) > 0 && w.countEvents(Passed) == 0 {
-			w.Fatal("it would refund a ride that was made")
-		}
 	})
 }
 

@@ -87,6 +87,9 @@ var (
 	comment = regexp.MustCompile(`(?m)^#.*$`)
 	// numberedGate could be a gate named #2, or a gate named 2 that is to be left out, and so is refused.
 	numberedGate = regexp.MustCompile(`(?i)^#\d.*kes1`)
+	separators   = regexp.MustCompile(`[,;\t]`)
+	// otherHeader matches a header of two columns that has another word for the name, and captures what is around that.
+	otherHeader = regexp.MustCompile(`(?i)\A(\s*)[^\n]*([,;\t][ "]*address[ "]*(?:\r?\n|\z))`)
 	// firstGate matches a list that has no header, and captures its separator and the rest of its first row.
 	firstGate = regexp.MustCompile(`(?i)\A[\s,;]*[^\n]*?([,;\t])[ "]*kes1(.*)`)
 )
@@ -101,6 +104,10 @@ func parseGates(text string) (map[protocol.Key]string, error) {
 	})
 	if strings.Trim(text, ",; \t\r\n") == "" {
 		return gates, nil
+	}
+	header, _, _ := strings.Cut(strings.TrimSpace(text), "\n")
+	if len(separators.FindAllString(header, 2)) == 1 {
+		text = otherHeader.ReplaceAllString(text, "${1}name$2")
 	}
 	headless := firstGate.FindStringSubmatch(text)
 	if headless != nil {

@@ -13,6 +13,7 @@ func TestAListOfGatesIsReadAsItWasSaved(t *testing.T) {
 	enrolment := must(OpenEnrolment(path, slog.New(slog.DiscardHandler)))
 	key := gateKey(0).Key()
 	for _, form := range [][2]string{
+		{"gate,address\neast,", "\n"}, {"# ours\n\"Gate's name\"; Address\r\neast;", ""}, {",address\neast,", ""},
 		{"#2027 list\neast,", ",Central\n"}, {"name,address\r\n,\r\neast,", "\r\n"}, {"east;", "\n \n"}, {"name,address,station\neast,", ",Central\n"},
 	} {
 		must(0, os.WriteFile(path, []byte(form[0]+key.String()+form[1]), 0o644))

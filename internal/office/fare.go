@@ -84,6 +84,8 @@ type fare struct {
 	searched protocol.Height
 	// untraced is set while her order for the repayment is closed, and no follower keeps the blocks that would say why.
 	untraced bool
+	// outlived is set if its record has outlived the books by so long that another gate may have deleted her passage.
+	outlived bool
 	// amends is how far her repayment, or else the agency's refund, has come.
 	amends kestrelv1.Stage
 	refund protocol.Request // the last that was signed; its Kind is 0 if none was

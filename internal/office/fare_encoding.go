@@ -39,7 +39,7 @@ func (f *fare) flags() [8]*bool {
 }
 
 // laterFlags are those that format 2 added. With its other fields they end the row, and are always shorter than a refund.
-func (f *fare) laterFlags() [2]*bool { return [...]*bool{&f.unplaced, &f.untraced} }
+func (f *fare) laterFlags() [3]*bool { return [...]*bool{&f.unplaced, &f.untraced, &f.outlived} }
 
 func packFlags(flags []*bool) (packed byte) {
 	for i, flag := range flags {

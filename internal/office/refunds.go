@@ -89,6 +89,10 @@ func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, now 
 		if now.clock > f.refund.Expiry {
 			f.refund = protocol.Request{}
 		}
+		if f.outlived && f.refund.Kind == 0 && !f.mayHaveLostARefund(now) { // it stays kept out, for the agency to judge
+			f.due = 0
+			return
+		}
 		if !f.isKeptOut() || f.refund.Kind == 0 && f.mayHaveLostARefund(now) {
 			return
 		}

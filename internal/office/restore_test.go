@@ -164,3 +164,38 @@ func TestAGateThatReturnsLateKeepsItsStandingAndHearsOfExits(t *testing.T) {
 	w.pass(1)
 	w.expectStanding(0, Owing)
 }
+
+// N1158.
+func TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted(t *testing.T) {
+	for _, isLost := range []bool{true, false} {
+		w := newWorld(t)
+		old := w.ticket(0)
+		w.execute(old)
+		if isLost {
+			w.journal(0, old, gate.Sent, gate.Shut)
+			w.journal(1, old, gate.OpenedAtRisk, gate.Passed)
+		}
+		late := w.record(gate.Sent, old, "")
+		w.pass(0)
+		w.pass(50_000)
+		recent := w.ticket(1)
+		w.journal(0, recent, gate.Sent, gate.Shut)
+		w.execute(recent)
+		want := protocol.Amount(100_00)
+		if isLost {
+			want -= testFare
+			w.sent[1] = nil
+			w.written[1] = 0
+			w.dir = t.TempDir()
+		} else {
+			w.upload(0, late) // of a gate that was away, and she was kept out
+		}
+		w.restart()
+		for _, blocks := range []protocol.Height{1, 44_000, 2 * refundLife} {
+			w.pass(blocks)
+		}
+		if w.balances[old.From] != want || w.balances[recent.From] != 100_00 {
+			t.Errorf("with the books lost: %t, the riders have %v and %v", isLost, w.balances[old.From], w.balances[recent.From])
+		}
+	}
+}

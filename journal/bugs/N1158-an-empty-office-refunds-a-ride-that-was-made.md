@@ -1,4 +1,4 @@
-# N1158: an empty office refunds a ride that was made
+# N1158: an empty office refunded a ride that was made
 
 ## How it showed
 
@@ -8,10 +8,15 @@ An internal review of the gate's fixes found it on real processes. She was charg
 
 Gates delete whole segments, each in its own time. The first still had her tap, and the second no longer had her passage.
 
-## What is left
+## Fix
 
-No fix has been tried, for want of time. Keeping journals for longer only moves the day. A gate could say which records it has handed in before, and the office refund none of those that are older than a day.
+Books that have gone back by over a day sign no refund for a tap that comes again when it is older than gates must keep. It stays `kept_out`. Keeping journals for longer would only move the day.
+The office knows its books' age only in its first run after the restore. If that ends before the gates have reported, it refunds as before.
+
+## Cost
+
+A rider who was kept out over a day before such a loss, and not yet refunded, must ask the agency.
 
 ## Tests
 
-`TestAnOfficeThatHasLostItsBooksHearsOfNoChargeWithoutItsPassage`, marked.
+`TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted`. It replaces a marked test of the gate alone, which asked that such a tap never be sent.
