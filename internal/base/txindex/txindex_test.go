@@ -286,6 +286,9 @@ func TestBlocksThatChangeNothingTakeNoMemoryAndAreNotIndexedAgain(t *testing.T) 
 	for height := range protocol.Height(blocks) {
 		check(t, x.AddBlock(&Block{Height: height + 1}))
 	}
+	for x.db.Metrics().Flush.NumInProgress > 0 { // until then its memtable counts beside the next
+		time.Sleep(time.Millisecond)
+	}
 	if after := x.db.Metrics().MemTable.Size; after > before {
 		t.Errorf("the memtables grew from %d bytes to %d", before, after)
 	}
