@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,12 +43,16 @@ func TestAFinalPaymentIsConfirmedAgainWithNoFollower(t *testing.T) {
 		return protocol.CodeOf(err) == protocol.NotFound
 	})
 	w.do("kill", deploy.Follower)
+	ctx, cancel := context.WithTimeout(w.ctx, 20*time.Second)
+	defer cancel()
+	var resends sync.WaitGroup
+	defer resends.Wait()
 	for i, fare := range fares {
-		ctx, cancel := context.WithTimeout(w.ctx, 20*time.Second)
-		position, err := w.gate.Tap(ctx, fare.bytes)
-		cancel()
-		if err != nil || uint64(position) != receipts[i].GetPosition() {
-			t.Fatalf("the payment at position %d gets %d, %v", receipts[i].GetPosition(), position, err)
-		}
+		resends.Go(func() {
+			position, err := w.gate.Tap(ctx, fare.bytes)
+			if err != nil || uint64(position) != receipts[i].GetPosition() {
+				t.Errorf("the payment at position %d gets %d, %v", receipts[i].GetPosition(), position, err)
+			}
+		})
 	}
 }

@@ -26,3 +26,7 @@ An internal review found a price. In an election, a live line that has held taps
 ## Tests
 
 `TestAGateDoesNotReturnToAGatewayThatHasNotAnsweredSinceItFailed` and `TestATapWithNoVerdictDoesNotHoldTheWindowFromADeadGateway`, in `internal/flow`.
+
+## A later try
+
+After the fix for Q2, `promisecheck -seed 564205 -faults sites -rate 500 -duration 40s` did not reproduce this or N940: promise 101 held in 6 checks, with a longest wait of 235 ms. That is a quarter of the default rate, and a third of the default length.

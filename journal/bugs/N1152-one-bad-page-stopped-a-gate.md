@@ -15,3 +15,7 @@ So does a page that cannot be read. Since the office never asks again for what i
 ## Tests
 
 `TestAPageThatCannotBeReadCostsOnlyItsRecords`.
+
+## Related, and left
+
+By reading, a gate whose `standing` file is damaged goes by the updates before the damage, and one whose newest agency file is damaged by an earlier one. It logs that, and its next call to the office mends both. No change was tried.
