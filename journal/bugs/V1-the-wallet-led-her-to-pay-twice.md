@@ -14,3 +14,5 @@
 
 The opening's height was read from the account's turn, which an exit overwrites, so such a bill still ended as "Unknown". `client/opening.ts` now finds the opening deposit from the account's index, the headers and the queue. `web/test/expiry.test.ts` shows it.
 An order that a full window has forgotten is still "Unknown": no base node can show that it was not paid.
+
+The first fix failed in CI. If a block came between two reads, the account seemed not to be open yet, and the check was skipped. Both now go by one tip, and the test forces that case.

@@ -32,6 +32,11 @@ test("a bill that is older than an account which has exited is not left unknown,
   exit.begin();
   await cluster.mineUntil(async () => assert.equal((await exit.step())?.stage, "queue"));
   await assert.rejects(wallet().pay(kiosk, 3_20n, older), { code: "before_opening" });
+  // A block can come between any two of its reads.
+  const slow = Object.assign(await Network.open(network.services), {
+    tip: async () => network.header((await cluster.height()) - 1n),
+  });
+  await assert.rejects(new Wallet(slow, signer, memoryStore()).pay(kiosk, 3_20n, older), { code: "before_opening" });
   await cluster.mineUntil(async () => assert.equal((await network.rollupAccount(signer.key)).balance, 0n));
   await give(signer, 8_00n);
 

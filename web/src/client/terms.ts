@@ -28,12 +28,14 @@ export class KnownTerms {
   }
 
   /** Returns the terms at a tip that has just been read, and remembers them. */
-  async hear({ height }: Header): Promise<Terms> {
+  async hear(tip: Header): Promise<Terms> {
+    const { height } = tip;
     const atMs = Date.now();
     const before = this.#saved.get();
     // A reorg can move an opening that has not been passed.
     const isPassed = before?.opening !== undefined && before.opening < before.height;
-    const opening = isPassed ? before.opening : openingOf(await this.network.exitStatus(this.key));
+    // The status may have a later tip, by which an account that has exited would seem not to be open yet.
+    const opening = isPassed ? before.opening : openingOf({ ...(await this.network.exitStatus(this.key)), tip });
     const terms = { height, ordersOn: this.network.ordersOn, opening };
     const isNews = !before || before.opening !== opening || before.ordersOn !== terms.ordersOn;
     if (isNews || height < before.height || height >= before.height + blocksPerWrite) {
