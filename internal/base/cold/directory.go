@@ -109,7 +109,7 @@ func (s *fileSection) Read(b []byte) (int, error) {
 		piece, err := withFile(s.directory, s.name, func(file disk.File) ([]byte, error) {
 			piece := make([]byte, length)
 			n, err := file.ReadAt(piece, offset)
-			return piece[:n], err
+			return piece[:n], err // as it is: it names the operation and the path
 		})
 		if err != nil {
 			return 0, err // as it is: a file that is too short ends with EOF

@@ -13,12 +13,14 @@ import (
 
 // put sends the parts itself, since for Google's hosts the library refuses content of unknown size.
 func (b *Bucket) put(name string, write func(io.Writer) error) error {
-	u := &upload{Bucket: b, object: path.Join(b.folder, name)}
-	var err error
-	if u.id, err = b.client.NewMultipartUpload(b.lifetime, b.bucket, u.object, minio.PutObjectOptions{}); err != nil {
+	object := path.Join(b.folder, name)
+	id, err := b.client.NewMultipartUpload(b.lifetime, b.bucket, object, minio.PutObjectOptions{})
+	if err != nil {
 		return fmt.Errorf("starting an upload: %w", err)
 	}
-	if err = write(u); err == nil {
+	u := &upload{Bucket: b, object: object, id: id}
+	err = write(u)
+	if err == nil {
 		err = u.sendPart()
 	}
 	if err == nil {

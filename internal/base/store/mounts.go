@@ -39,7 +39,7 @@ func (p *pruner) checkMounted(archives ...cold.Archive) error {
 	for i := 0; i < len(directories) && err == nil; i++ {
 		err = directories[i].Recognize(oldest)
 	}
-	return err
+	return err // as it is: it names the archive
 }
 
 // oldestMoved is nil if no segment has been.
@@ -68,7 +68,7 @@ func (p *pruner) adopt() error {
 		return err
 	}
 	if err := cold.Adopt(directories); err != nil {
-		return err
+		return err // as it is: it names the archive
 	}
 	return disk.WriteFile(note, disk.Bytes())
 }
