@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -55,12 +58,28 @@ func TestOnlyWhatFailedIsPrinted(t *testing.T) {
 func TestAJobThatNeverRanFailsTheRun(t *testing.T) {
 	ran := &job{name: "ran"}
 	bug := &job{name: "bug", bug: "D3"}
-	r := &report{results: map[*job]result{ran: {verdict: passed}, bug: {verdict: failed}}}
+	r := &report{out: io.Discard, results: map[*job]result{ran: {verdict: passed}, bug: {verdict: failed}}}
 	if err := r.finish([]*job{ran, bug}, 0); err != nil {
 		t.Errorf("with every job run: %v", err)
 	}
 	if r.finish([]*job{ran, {name: "forgotten"}}, 0) == nil {
 		t.Error("the run passed")
+	}
+}
+
+func TestAMarkedTestThatPassesOrSkipsIsReportedAsSuch(t *testing.T) {
+	var out strings.Builder
+	r := &report{out: &out, results: map[*job]result{}}
+	for _, v := range []verdict{failed, timedOut, passed, noExcuse, noResult} {
+		r.results[&job{name: "<" + string(v) + ">", bug: "D3"}] = result{verdict: v}
+	}
+	if err := r.finish(slices.Collect(maps.Keys(r.results)), 0); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"<passed> PASSED", "<skipped itself> DID NOT RUN", "<gave no result> DID NOT RUN", "still failing 2, no longer failing 1, not run 2"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("%q is not in:\n%s", want, &out)
+		}
 	}
 }
 

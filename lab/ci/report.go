@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -22,6 +23,7 @@ const (
 
 // report prints results as they come, from any goroutine.
 type report struct {
+	out     io.Writer
 	total   int
 	mu      sync.Mutex
 	results map[*job]result
@@ -29,7 +31,7 @@ type report struct {
 
 func newReport(total int) *report {
 	_ = os.RemoveAll(logsDir) // if that fails, so will writing there
-	return &report{total: total, results: map[*job]result{}}
+	return &report{out: os.Stdout, total: total, results: map[*job]result{}}
 }
 
 func (r *report) add(j *job, got result) {
@@ -37,16 +39,16 @@ func (r *report) add(j *job, got result) {
 	defer r.mu.Unlock()
 	switch {
 	case j.bug != "":
-		fmt.Printf("%s %s (%s)\n", j.name, got.verdict, keepLog(j, got.output))
+		fmt.Fprintf(r.out, "%s %s (%s)\n", j.name, got.verdict.ofKnownBug(), keepLog(j, got.output))
 	case got.verdict == skipped:
-		fmt.Printf("%s skipped (%s)\n", j.name, keepLog(j, got.output))
+		fmt.Fprintf(r.out, "%s skipped (%s)\n", j.name, keepLog(j, got.output))
 	case got.verdict != passed:
-		fmt.Printf("FAIL %s %s (%s)\n%s\n", j.name, got.verdict, keepLog(j, got.output), shorten(got.output))
+		fmt.Fprintf(r.out, "FAIL %s %s (%s)\n%s\n", j.name, got.verdict, keepLog(j, got.output), shorten(got.output))
 	}
 	got.output = ""
 	r.results[j] = got
 	if len(r.results)%100 == 0 {
-		fmt.Printf("%s %d of %d jobs have ended\n", time.Now().Format(time.TimeOnly), len(r.results), r.total)
+		fmt.Fprintf(r.out, "%s %d of %d jobs have ended\n", time.Now().Format(time.TimeOnly), len(r.results), r.total)
 	}
 }
 
@@ -72,31 +74,37 @@ func shorten(output string) string {
 	return output[:shownBytes] + "\n[...]\n" + output[len(output)-shownBytes:]
 }
 
-// finish prints the slowest jobs and the totals. It fails unless each job has a good result, or shows an open bug.
+// finish prints the slowest jobs and the totals. It fails unless each job has a good result, or is marked for an open bug.
 func (r *report) finish(jobs []*job, took time.Duration) error {
 	jobs = slices.SortedFunc(slices.Values(jobs), func(a, b *job) int {
 		return cmp.Compare(r.results[b].cost.seconds, r.results[a].cost.seconds)
 	})
-	fmt.Println("\nThe slowest, in seconds and mean cores:")
+	fmt.Fprintln(r.out, "\nThe slowest, in seconds and mean cores:")
 	for _, j := range jobs[:min(slowestShown, len(jobs))] {
-		fmt.Printf("%5.0f %4.1f  %s\n", r.results[j].cost.seconds, r.results[j].cost.cores, j.name)
+		fmt.Fprintf(r.out, "%5.0f %4.1f  %s\n", r.results[j].cost.seconds, r.results[j].cost.cores, j.name)
 	}
 	counts := map[verdict]int{}
+	bugs := map[showing]int{}
 	var busy float64
 	for _, j := range jobs {
 		got, ran := r.results[j]
 		busy += got.cost.seconds * got.cost.cores
 		switch {
 		case ran && j.bug != "":
+			bugs[got.verdict.ofKnownBug()]++
+			if got.verdict.ofKnownBug() != stillFails {
+				fmt.Fprintln(r.out, "NOT SHOWN:", j.name, got.verdict.ofKnownBug())
+			}
 		case got.verdict.isGood():
 			counts[got.verdict]++
 		default:
 			counts[failed]++
-			fmt.Println("FAILED:", j.name, cmp.Or(got.verdict, noResult))
+			fmt.Fprintln(r.out, "FAILED:", j.name, cmp.Or(got.verdict, noResult))
 		}
 	}
-	fmt.Printf("It took %.0f s, and the jobs used %.0f core-seconds.\n", took.Seconds(), busy)
-	fmt.Printf("%d passed, %d failed, %d skipped\n", counts[passed], counts[failed], counts[skipped])
+	fmt.Fprintf(r.out, "It took %.0f s, and the jobs used %.0f core-seconds.\n", took.Seconds(), busy)
+	fmt.Fprintf(r.out, "Tests of known bugs: still failing %d, no longer failing %d, not run %d.\n", bugs[stillFails], bugs[passesNow], bugs[notRun])
+	fmt.Fprintf(r.out, "%d passed, %d failed, %d skipped\n", counts[passed], counts[failed], counts[skipped])
 	if counts[failed] > 0 {
 		return errors.New("some tests did not pass")
 	}

@@ -22,6 +22,26 @@ const (
 
 func (v verdict) isGood() bool { return v == passed || v == skipped }
 
+// showing is what became of a test that is expected to fail.
+type showing string
+
+const (
+	stillFails showing = "still fails"
+	passesNow  showing = "PASSED, though it is marked as failing"
+	notRun     showing = "DID NOT RUN: it skipped itself, or gave no result"
+)
+
+func (v verdict) ofKnownBug() showing {
+	switch v {
+	case failed, timedOut:
+		return stillFails
+	case passed:
+		return passesNow
+	default:
+		return notRun
+	}
+}
+
 var lacking = regexp.MustCompile(`(?m)^\s+\w+\.go:\d+: this (system|kernel|processor) `)
 
 // judgeGo reads what a test program printed under -test.v.
