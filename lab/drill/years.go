@@ -32,6 +32,9 @@ const (
 	flatSlack = 32 << 20
 )
 
+// leastYearsBlocks is the shortest run, which the tests make.
+const leastYearsBlocks = 5 * archive.SegmentBlocks
+
 const yearsStory = "A chain is mined on demand under load, with a reorg every 256 blocks. Base nodes and followers prune, the keys change twice, " +
 	"and each machine is replaced by an empty one. At the end the operator, the followers and the archives are destroyed, " +
 	"and a rider who has not been seen since block 0 takes her money out."
@@ -59,7 +62,7 @@ func playYears(ctx context.Context, c Config) (*Verdict, *report.Page, error) {
 		Dir:                shared.Dir,
 		Binary:             shared.Binary,
 		Seed:               c.Seed,
-		Blocks:             protocol.Height(max(c.scaled(yearsBlocks), 5*archive.SegmentBlocks)),
+		Blocks:             protocol.Height(max(c.scaled(yearsBlocks), leastYearsBlocks)),
 		Keep:               max(protocol.Height(c.scaled(yearsKept)), protocol.DefaultDeadline+2*protocol.FinalityDepth),
 		Riders:             max(c.scaled(yearsRiders), 400),
 		BlockTime:          min(c.BlockTime, yearsBlockTime),
@@ -135,7 +138,8 @@ func (o *outcome) judgeYears(config *years.Config, found *years.Report) {
 	}
 }
 
-// judgeFlat judges only the whole million. The first half of a shorter run does not fill what a node may keep.
+// judgeFlat judges the whole million, and the shortest run. Between those, what a node may keep is still filling
+// in the second half, and by more than the slack.
 func (o *outcome) judgeFlat(role string, m measure, samples []years.Sample, blocks protocol.Height) {
 	var tenths []string
 	for tenth := range protocol.Height(10) {
@@ -143,7 +147,7 @@ func (o *outcome) judgeFlat(role string, m measure, samples []years.Sample, bloc
 		tenths = append(tenths, fmt.Sprint(peak>>20))
 	}
 	o.figure(fmt.Sprintf("%s: %s, peak MiB by tenth", role, m.name), strings.Join(tenths, " "))
-	if blocks < yearsBlocks {
+	if leastYearsBlocks < blocks && blocks < yearsBlocks {
 		return
 	}
 	early, _ := m.peak(samples, 0, blocks/2)

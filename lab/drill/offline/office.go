@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -73,8 +72,6 @@ func (c *city) runOffice(ctx context.Context, clusterPath string) error {
 	}
 	defer log.Close()
 	command := exec.CommandContext(ctx, c.Local.Binary, deploy.Office, "0", "--cluster", clusterPath, "--supervised", "--name=Metro", "--fare", Fare.String())
-	// A node's share, or it would collect its garbage on every core at once.
-	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/4)))
 	command.Stderr = log
 	_, err = command.StdinPipe() // it ends when this closes
 	if err := errors.Join(err, command.Start()); err != nil {
