@@ -25,7 +25,7 @@ func TestRandomHistoriesOfOrders(t *testing.T) {
 	for seed := *orderFrom; seed < *orderFrom+*orderSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h := newOrderHistory(t, seed, reached)
-			for range 120 {
+			for range 200 {
 				h.move(seed%4 == 3)
 				h.askAboutAll()
 			}

@@ -19,7 +19,7 @@ const (
 	quiet
 	// usualToo runs a test a second time, as the usual one is run.
 	usualToo
-	// tool marks a measurement that asserts nothing or has no end. It is not run.
+	// tool marks a test that asserts nothing, has no end, or needs a machine to itself. It is not run.
 	tool
 )
 
@@ -34,7 +34,9 @@ type rule struct {
 
 var rules = []rule{
 	{pattern: `lab/planted TestMutants`, traits: tool},
-	{pattern: `internal/base TestMeasure\w+|internal/base/machine TestNonceGapsDoNotSlowBlocksDown`, traits: tool},
+	{pattern: `internal/base TestMeasure\w+`, traits: tool},
+	// It judges P9 by the wall clock for up to 20 minutes. TestAFullBlockOfPaymentsIsExecutedInABlocksTime does so by processor time.
+	{pattern: `internal/base/machine TestNonceGapsDoNotSlowBlocksDown`, traits: tool},
 
 	// These measure time or memory, which the race detector would distort.
 	{pattern: `test TestThreeTimesCapacityIsShed`, traits: plain | quiet},
@@ -43,6 +45,8 @@ var rules = []rule{
 	{pattern: `test TestUnreadAnswersCannotCutOffOneThatIsRead`, traits: plain | quiet | usualToo},
 	{pattern: `test TestUnreadAnswersWithNoPagesCannotCutOffOneThatIsRead`, traits: plain | quiet},
 	{pattern: `internal/rules/settlement TestAFullBlockOfPaymentsIsExecutedInABlocksTime`, traits: plain | quiet},
+	// Its thief posts a batch every 200 ms, and the sequencer never catches up if a round of its log takes longer.
+	{pattern: `test TestAStolenSequencerKeyDoesNotGoUnnoticed`, traits: quiet},
 
 	// These search code that has no goroutines. TestASeedRepeats runs the simulation under the race detector.
 	{pattern: `lab/recoverymodel \w+`, traits: plain, flags: []string{"-deep"}},
@@ -61,6 +65,8 @@ var rules = []rule{
 	{pattern: `lab/(bench|drill|stress) Test\w+`, cores: 2},
 	// It judges its record once for each corruption, which would take too long under the race detector.
 	{pattern: `lab/promisecheck TestAShortRunHoldsAndEveryCorruptionOfItIsCaught`, traits: plain, cores: 3},
+	// The recorder times the answers.
+	{pattern: `lab/promisecheck Test\w+Breaks?NoPromise`, traits: plain, cores: 3},
 }
 
 func drillNames() (names []string) {

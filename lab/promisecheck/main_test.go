@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -25,18 +27,47 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestAShortRunHoldsAndEveryCorruptionOfItIsCaught(t *testing.T) {
-	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-kestrel", devnettest.ShippedBinary(t),
-		"-rate", "200", "-duration", "30s", "-faults", "reorg,kill,appoint", "-selftest")
+// check runs promisecheck, which must find every promise kept, and returns what it printed.
+func check(t *testing.T, flags ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", append(flags, "-rate", "200", "-kestrel", devnettest.ShippedBinary(t))...)
 	command.Env = append(os.Environ(), programVariable+"=1")
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if strings.Contains(string(output), "selftest: no case") {
+	return string(output)
+}
+
+func TestAShortRunHoldsAndEveryCorruptionOfItIsCaught(t *testing.T) {
+	if strings.Contains(check(t, "-duration", "30s", "-faults", "reorg,kill,appoint", "-selftest"), "selftest: no case") {
 		t.Error("a corruption had nothing to work on")
 	}
+}
+
+func TestPausesAmongKillsAndReorgsBreakNoPromise(t *testing.T) {
+	if !strings.Contains(check(t, "-duration", "30s", "-faults", "reorg,kill,pause"), "over: pause") {
+		t.Error("no node was paused")
+	}
+}
+
+func TestASequencerThatIsKilledPausedAndPassedOverBreaksNoPromise(t *testing.T) {
+	output := check(t, "-duration", "30s", "-faults", "leader-killed,leader-paused,fallback")
+	for _, event := range []string{
+		`leader-killed: \S+ has taken over`,
+		`leader-paused: \S+ has taken over`,
+		`; [1-9]\d* blocks have a fallback`,
+	} {
+		if !regexp.MustCompile(event).MatchString(output) {
+			t.Errorf("the run has no %q", event)
+		}
+	}
+}
+
+func TestALeaderThatKeptItsDiskBreaksNoPromise(t *testing.T) {
+	knownbug.Open(t, "N1230")
+	check(t, "-duration", "10s", "-faults", "two-disks")
 }
 
 // No run lasts until a gap ages.

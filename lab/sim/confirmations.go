@@ -71,7 +71,7 @@ func (w *world) checkConfirmations(machine *ordering.Machine) {
 		}
 		status, err := machine.Confirmation(c.id)
 		if w.fork.robbed && !c.request.Nonce.IsTry() && protocol.CodeOf(err) == protocol.RecordsLost {
-			return true // a thief's final batch looks like a backup, which only an order outlives
+			return true // S11 is open: a thief's final batch looks like a backup, which only an order outlives
 		}
 		w.require(err == nil, "P7: %v was confirmed in block %d, and has vanished", c.id, c.height)
 		if status.Dropped == "" {

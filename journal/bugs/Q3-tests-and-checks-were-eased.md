@@ -1,0 +1,34 @@
+# Q3: tests and checks were eased
+
+## How it showed
+
+An internal review of `8ffac259` searched every commit for deleted tests and changed numbers, and listed ten that asked less than before.
+
+## Cause
+
+Most followed a failure, with an argument that the test was wrong.
+
+## Fix
+
+| Commit | What was eased | Now |
+| --- | --- | --- |
+| `1499d66d` | D14's marked test was deleted | It is back unchanged, with its row in the README. It is still only arithmetic |
+| `966a6258` | `records_lost` was accepted for the rest of a run after `two-disks` | The excuse is gone. What it hid is [N1230](N1230-records-lost-from-a-leader-that-lost-nothing.md), which is open |
+| `eedec131` | `pause` left CI's run | It has a run of its own among kills and reorgs, so the first run keeps its draws |
+| `d5c90282` | 200 moves became 120 | 200 |
+| `12144905` | The offline drill held the office to a quarter of the cores | Undone |
+| `fbb5454a` | The gate's jitter was seeded | See [Q2](Q2-a-far-gate-kept-riders-out-beside-a-full-gateway.md) |
+| `303353bc` | The simulation's limit for an exit grew by a finality, and a wait may begin again | Kept. 2 × (D + 64) is the protocol's own bound for two exits. A wait begins again only if she has nothing sent or pooled |
+| `771863ac` | After a theft the simulation accepts `records_lost` | Not put back. That is S11, which has a marked test, and the excuse now names it |
+| `79a78c0e` | `mineUntil` waits for 90 s and 296 blocks | Not put back. The promises are in blocks, and the 90 s alone measured the machine |
+| `ace71c9c` | N112's 30 s became a test that the hold is needed | Kept. That test shows that a tap confirmed sooner can be dropped |
+
+Not looked at again: the restated tests of B8, B10 and N314, row 96's start at block 64, and the wider draws of `TestADeclinedOrderThatHasBeenClosedUnpaidStopsNothing`.
+
+## Cost
+
+One more run in CI, of about 80 s. A run of `promisecheck` in which `two-disks` hits the replicas now reports row 32 as broken.
+
+## Tests
+
+`TestPausesAmongKillsAndReorgsBreakNoPromise`, `TestRandomHistoriesOfOrders`, and the marked `TestAYearsChainIsRefilledInTwoMinutes`.

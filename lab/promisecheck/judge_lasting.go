@@ -1,0 +1,42 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// judgeLasting checks the refusals that no rebase excuses.
+func (t *tapCourt) judgeLasting() {
+	for id, taps := range t.tapsOf {
+		for _, tap := range taps {
+			if tap.Code == protocol.Expired {
+				t.check(expiryLasts, t.final.effect(id) == nil, "it was told expired, and charged", "%v", t.tell(id))
+			}
+		}
+	}
+	for _, r := range t.final.receipts {
+		if r.entry != nil {
+			t.check(expiryLasts, r.failure != protocol.Expired, "it expired in the queue", "%v", r.id)
+		}
+	}
+}
+
+func (t *tapCourt) judgeBalanceLists() {
+	for i := range t.Reads {
+		read := &t.Reads[i]
+		if read.Kind != "balances" || !t.steady(read.Span) {
+			continue
+		}
+		holdings, unopened := t.final.holdings(read.Key, t.executed.floor(read.Start), t.executed.ceiling(read.End))
+		if unopened {
+			holdings = append(holdings, holding{})
+		}
+		right := slices.ContainsFunc(holdings, func(h holding) bool { return fmt.Sprint("has ", h.balance) == read.Answer })
+		t.check(balancesAreTrue, right, "a balance that the account did not have during the call",
+			"%v %s said that %v %s, and it had %v", read.Span, read.Node, read.Key, read.Answer, holdings)
+	}
+}
