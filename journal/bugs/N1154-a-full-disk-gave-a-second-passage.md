@@ -14,4 +14,4 @@ A gate writes 1 KiB of zeros beyond its journal before it opens, and the passage
 
 ## Tests
 
-`TestADiskThatFillsGivesNoSecondPassage`.
+`TestADiskThatFillsGivesNoSecondPassage`. The offline drill's disk took only appends, and the drill hung until it took this too. Its checks are unchanged.
