@@ -166,6 +166,10 @@ func (c *Core) status(id protocol.Hash, trace history.Trace, tip protocol.Height
 // names the next one by position and ID, so any follower can take it up. Where a
 // provisional or pruned Core's receipts end, it names the last one instead, and is marked as older.
 func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.GetHistoryResponse, error) {
+	return c.historyPage(key, cursor, limit, func(r *history.Record) *kestrelv1.Receipt { return describe(&c.genesis.Params, r, c.tip.Height) })
+}
+
+func (c *Core) historyPage(key *protocol.Key, cursor string, limit int, receiptOf func(*history.Record) *kestrelv1.Receipt) (*kestrelv1.GetHistoryResponse, error) {
 	return readTip(c, func() (*kestrelv1.GetHistoryResponse, error) {
 		account, open := c.posted.Find(key)
 		if !open {
@@ -175,7 +179,7 @@ func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.
 		next, err := c.historyFrom(account, cursor)
 		var last *history.Record
 		for ; next != nil && len(response.Receipts) < limit; next, err = c.history.Before(next, account) {
-			response.Receipts = append(response.Receipts, c.describeInHistory(next))
+			response.Receipts = append(response.Receipts, receiptOf(next))
 			last = next
 		}
 		switch {

@@ -49,8 +49,8 @@ func (c *Core) findSale(r *history.Record) (id string, tried int, err error) {
 	return ids[twin], tried, nil
 }
 
-// describeInHistory is describe, with the sale that a refund is for.
-func (c *Core) describeInHistory(r *history.Record) *kestrelv1.Receipt {
+// describeWithSale is describe, with the sale that a refund is for.
+func (c *Core) describeWithSale(r *history.Record) *kestrelv1.Receipt {
 	receipt := describe(&c.genesis.Params, r, c.tip.Height)
 	if r.MayRefund {
 		if sale, _, err := c.findSale(r); sale != "" || err != nil {

@@ -123,6 +123,9 @@ func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistory
 	limit := int(min(cmp.Or(request.Limit, defaultReceipts), maxReceipts))
 	return checkDenial(ctx, f, 0, func() (*kestrelv1.GetHistoryResponse, bool, error) {
 		page, err := askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
+			if request.WithRefunds {
+				return core.historyPage(&key, request.Cursor, node.Caller(ctx).PageLimit(limit, receiptSize), core.describeWithSale)
+			}
 			return core.History(&key, request.Cursor, node.Caller(ctx).PageLimit(limit, receiptSize))
 		})
 		return page, errors.Is(err, protocol.UnknownAccount) || errors.Is(err, protocol.NotFound), err

@@ -10,6 +10,8 @@
 A follower ties a refund to its sale in both parties' statements and histories. Any day can be closed, and one with no final block says so. The till asks the follower for a bill's older payments,
 and remembers its price, which alone tells a split from a double payment. Takings go by the statement's times, and not by reckoned ones.
 
+At first every history had the tie. That broke the rule that a pruned follower gives the same receipts as a whole one, so now a caller asks for it, and handles "cannot tell".
+
 **Cost.** A refund that an older follower recorded is tied only in its payer's statement.
 
 **Test.** `web/test/takings.test.ts` and `layers.test.ts`. `counter.test.ts` has his own payment.

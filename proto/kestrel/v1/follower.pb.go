@@ -521,7 +521,7 @@ type Receipt struct {
 	Requested        uint64 `protobuf:"varint,21,opt,name=requested,proto3" json:"requested,omitempty"` // the amount that was asked for, if it was processed and had no effect
 	// The time of its batch's block; or of its queue entry's while it is OBSERVED, and of the claim's in the event of one.
 	TimeMs uint64 `protobuf:"varint,22,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// From GetHistory: the ID of the sale that this refunds. It is present and empty if the follower lacks the block that would tell.
+	// From GetHistory, if asked: the ID of the sale that this refunds. It is present and empty if the follower lacks the block that would tell.
 	RefundOf      *string `protobuf:"bytes,23,opt,name=refund_of,json=refundOf,proto3,oneof" json:"refund_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -845,8 +845,9 @@ func (x *GetStatusResponse) GetPrunedHeight() uint64 {
 type GetHistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // empty for the newest; not_found once a reorg has moved its place
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`  // 0 for 100; at most 1,000
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                               // empty for the newest; not_found once a reorg has moved its place
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                                // 0 for 100; at most 1,000
+	WithRefunds   bool                   `protobuf:"varint,4,opt,name=with_refunds,json=withRefunds,proto3" json:"with_refunds,omitempty"` // asks for Receipt.refund_of, the one field that a follower which keeps a receipt may not know
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +901,13 @@ func (x *GetHistoryRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *GetHistoryRequest) GetWithRefunds() bool {
+	if x != nil {
+		return x.WithRefunds
+	}
+	return false
 }
 
 type GetHistoryResponse struct {
@@ -1914,11 +1922,12 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12'\n" +
 	"\x0fposted_position\x18\x03 \x01(\x04R\x0epostedPosition\x12#\n" +
-	"\rpruned_height\x18\x04 \x01(\x04R\fprunedHeight\"S\n" +
+	"\rpruned_height\x18\x04 \x01(\x04R\fprunedHeight\"v\n" +
 	"\x11GetHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"u\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
+	"\fwith_refunds\x18\x04 \x01(\bR\vwithRefunds\"u\n" +
 	"\x12GetHistoryResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x16\n" +

@@ -89,7 +89,7 @@ async function readReceipts(network: Network, key: Key, wanted: number) {
   let cursor = "";
   for (let pages = 0; pages < maxHistoryPages; pages++) {
     const limit = Math.min(largestPage, wanted * 4 ** pages);
-    const asked = network.services.follower.getHistory({ key, limit, cursor });
+    const asked = network.services.follower.getHistory({ key, limit, cursor, withRefunds: true });
     // A follower may keep nothing older.
     const page = await (cursor ? asked.catch(() => undefined) : unless("unknown_account", asked));
     if (!page) break;

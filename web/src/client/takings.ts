@@ -65,7 +65,7 @@ export class Takings {
     const { key } = this;
     const { follower } = this.network.services;
     try {
-      return await unless("unknown_account", follower.getHistory({ key, cursor, limit }));
+      return await unless("unknown_account", follower.getHistory({ key, cursor, limit, withRefunds: true }));
     } catch (error) {
       if (codeOf(error) !== "pruned" || this.sinceMs < 1) throw error;
       // A follower refuses even an empty statement, if it lacks any block since its start.
