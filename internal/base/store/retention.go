@@ -83,6 +83,7 @@ type pruner struct {
 
 func newPruner(s *Store, retention Retention) *pruner {
 	p := &pruner{Retention: retention, store: s}
+	s.metrics.failingArchives.WithLabelValues("", "") // so that a node with no archive exports it too
 	for place := range p.Archives {
 		p.curators = append(p.curators, p.newCurator(place))
 	}
