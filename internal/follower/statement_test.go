@@ -42,6 +42,7 @@ func auditStatement(t interface{ Fatalf(string, ...any) }, w *scenario.World, c 
 		ClosingHeight: uint64(closing), ClosingBalance: balanceAfter(closing), PostedBalance: balanceAfter(w.Height()),
 	}
 	var want []string
+	var doubt error // why it cannot tell whether one of the lines is a refund
 	for _, frame := range w.Fork[from:] {
 		for _, r := range frame.Receipts {
 			switch {
@@ -50,8 +51,16 @@ func auditStatement(t interface{ Fatalf(string, ...any) }, w *scenario.World, c 
 				period.Pending++
 			default:
 				want = append(want, fmt.Sprint(r.Request.ID(w.Genesis.Chain), " ", uint64(r.Moved)))
+				isTry := r.Request.Kind == protocol.KindPay && r.Request.Nonce.IsTry() && r.Attempt == 0
+				if isTry && amends.MayRefund(&r.Request, frame.Block.Height, func() bool { return false }) {
+					doubt = errors.Join(doubt, c.needAfter(r.Request.Nonce.Order().Height().Minus(amends.MaxRefundLead)))
+				}
 			}
 		}
+	}
+	_, err := c.Statement(&key, &kestrelv1.GetStatementRequest{FromHeight: uint64(from)}, maxLines)
+	if err != nil && errors.Is(doubt, protocol.CodeOf(err)) {
+		return
 	}
 	got := wholeStatement(c, key, &kestrelv1.GetStatementRequest{FromHeight: uint64(from)}, 3)
 	same := slices.EqualFunc(got.Lines, want, func(line *kestrelv1.StatementLine, want string) bool {
