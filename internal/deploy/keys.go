@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -63,6 +64,25 @@ func AddKey(path string) (protocol.Key, error) {
 		return protocol.Key{}, fmt.Errorf("storing a new key in %s: %w", path, err)
 	}
 	return protocol.NewSigner(seed).Key(), nil
+}
+
+// keepKeys comes before one key file replaces another. It gives the successor, as older keys, those that would be lost.
+func keepKeys(replaced, successor string) error {
+	old, err := readSeeds(replaced)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, protocol.BadKey) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	seeds, err := readSeeds(successor)
+	if err != nil {
+		return err
+	}
+	lost := slices.DeleteFunc(old, func(seed protocol.Hash) bool { return slices.Contains(seeds, seed) })
+	if len(lost) == 0 {
+		return nil
+	}
+	return writeSeeds(successor, append(lost, seeds...)...)
 }
 
 func readSeeds(path string) (seeds []protocol.Hash, err error) {

@@ -68,6 +68,11 @@ func (f *File) Provision(name pki.Name, dir string) error {
 		}
 		return paths
 	}
+	if name.Role == Sequencer {
+		if err := keepKeys(there.SequencerKeyPath(), f.SequencerKeyPath()); err != nil {
+			return fmt.Errorf("keeping the keys that %v has: %w", name, err)
+		}
+	}
 	for i, path := range needs(f) {
 		if err := copyFile(path, needs(there)[i]); err != nil {
 			return err

@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -59,7 +61,7 @@ var (
 	// Remove takes a node out of its group.
 	Remove = Change{
 		Name:   "remove",
-		check:  func(nodes []Status, subject int) error { return checkMajority(nodes, subject, false) },
+		check:  checkRemove,
 		sendTo: theLeader,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.RemoveMember(ctx, &kestrelv1.RemoveMemberRequest{Id: m.Id})
@@ -69,7 +71,7 @@ var (
 	// Lead transfers leadership to a node.
 	Lead = Change{
 		Name:   "lead",
-		check:  checkAnswers,
+		check:  checkLead,
 		sendTo: theLeader,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.TransferLeadership(ctx, &kestrelv1.TransferLeadershipRequest{Id: m.Id})
@@ -106,28 +108,67 @@ func checkGone(nodes []Status, subject int) error {
 	return nil
 }
 
-// checkAnswers refuses to hand the lead to a node that may be dead, since the leader takes no proposal while it tries.
-func checkAnswers(nodes []Status, subject int) error {
-	if node := nodes[subject]; !node.Up {
+// checkLead refuses to hand the lead to a node that cannot take it, since the leader takes no proposal while it tries.
+func checkLead(nodes []Status, subject int) error {
+	switch node := nodes[subject]; {
+	case !node.Up:
 		return protocol.Unavailable.With("%s does not answer, or is retired, so it cannot take the lead", node.Name)
+	case node.Leads:
+	case !node.votes(), node.NotReady != "" && strings.HasPrefix(node.Name, deploy.Sequencer): // a base node can lead without old blocks
+		return protocol.Unavailable.With("%s cannot take the lead: %s", node.Name, rpc.Plain(cmp.Or(node.NotReady, "it takes no part in the group")))
 	}
 	return nil
 }
 
-// removeFor is Remove, as a step of a replacement. It refuses if the newcomer is a member beside the
-// subject, which no earlier try can have brought about: the group would only shrink.
-func removeFor(newcomer string) Change {
-	change := Remove
+// checkRemove refuses to leave a group without a majority, or without a member that can do the subject's work.
+func checkRemove(nodes []Status, subject int) error {
+	leader := slices.IndexFunc(nodes, func(node Status) bool { return node.Leads })
+	if leader < 0 || !slices.Contains(nodes[leader].Members, strconv.Itoa(subject)) {
+		return nil // nothing will change
+	}
+	if len(nodes[leader].Members) == 1 {
+		return protocol.Forbidden.With("%s is the last member of its group", nodes[subject].Name)
+	}
+	if err := checkMajority(nodes, subject, false); err != nil || !nodes[subject].Up {
+		return err // as it is: the refusal is written for the administrator
+	}
+	for number, node := range nodes {
+		if number != subject && slices.Contains(nodes[leader].Members, strconv.Itoa(number)) && node.votes() && node.NotReady == "" {
+			return nil
+		}
+	}
+	return protocol.Unavailable.With("that could stop the group: none of the members that would stay is ready, so only %s may have a key or blocks that they need; `kestrel members list` says what they lack", nodes[subject].Name)
+}
+
+// inFavourOf makes a change a step of a replacement, which is refused if the last step is sure to be. It also refuses if
+// the newcomer is a member beside the subject, which no earlier try can have brought about: the group would only shrink.
+func (step Change) inFavourOf(newcomer int) Change {
+	change := step
 	change.check = func(nodes []Status, subject int) error {
-		_, number, _ := strings.Cut(newcomer, ":")
 		for _, node := range nodes {
-			if node.Leads && slices.Contains(node.Members, number) && slices.Contains(node.Members, strconv.Itoa(subject)) {
-				return protocol.Forbidden.With("%s is a member already: name a new node or, if you mean the group to shrink, remove %s", newcomer, nodes[subject].Name)
+			if node.Leads && slices.Contains(node.Members, strconv.Itoa(newcomer)) && slices.Contains(node.Members, strconv.Itoa(subject)) {
+				return protocol.Forbidden.With("%s is a member already: name a new node or, if you mean the group to shrink, remove %s", nodes[newcomer].Name, nodes[subject].Name)
+			}
+			if node.Leads && !nodes[newcomer].polling { // one that polls may need the excuse in order to give its log up
+				if err := checkOrigin(node, nodes[newcomer]); err != nil {
+					return err // as it is: the refusal is written for the administrator
+				}
 			}
 		}
-		return Remove.check(nodes, subject)
+		return step.check(nodes, subject)
 	}
 	return change
+}
+
+// checkOrigin refuses a newcomer with another group's log, which would count in every majority and never vote.
+func checkOrigin(leader, newcomer Status) error {
+	switch {
+	case newcomer.bootstrapID == 0 || newcomer.bootstrapID == leader.bootstrapID:
+		return nil
+	case newcomer.polling:
+		return protocol.Unavailable.With("%s holds the log of a group that was formed apart from this one: a sequencer replica soon gives that up, and for a base node see the runbook", newcomer.Name)
+	}
+	return protocol.Forbidden.With("%s holds the log of a group that was formed apart from this one: restart it, and see what `kestrel status` then says of it", newcomer.Name)
 }
 
 // checkAdd refuses a newcomer that could harm the group, or that it may have to wait for.
@@ -136,24 +177,17 @@ func checkAdd(nodes []Status, subject int) error {
 	if leader < 0 || slices.Contains(nodes[leader].Members, strconv.Itoa(subject)) {
 		return nil // nothing will change
 	}
-	if err := checkMajority(nodes, subject, true); err != nil {
-		return err // as it is: the refusal is written for the administrator
-	}
 	newcomer := nodes[subject]
-	if err := checkProgram(nodes, newcomer); err != nil {
+	if err := cmp.Or(checkProgram(nodes, newcomer), checkMajority(nodes, subject, true), checkOrigin(nodes[leader], newcomer)); err != nil {
 		return err // as it is: the refusal is written for the administrator
 	}
-	// It would count in every majority and never vote, for only a restart makes it give up another group's log.
-	formedApart := newcomer.bootstrapID != 0 && newcomer.bootstrapID != nodes[leader].bootstrapID
 	// That the group has a leader shows only that a bare majority is heard, and one more member can raise the majority.
 	raisesMajority := len(nodes[leader].Members)%2 == 1
 	switch {
 	case !newcomer.Up:
 		return protocol.Unavailable.With("%s does not answer, so nothing shows whose log it holds: start it first", newcomer.Name)
-	case formedApart && newcomer.polling:
-		return protocol.Unavailable.With("%s holds the log of a group that was formed apart from this one: a sequencer replica soon gives that up, and for a base node see the runbook", newcomer.Name)
-	case formedApart:
-		return protocol.Forbidden.With("%s holds the log of a group that was formed apart from this one: restart it, and see what `kestrel status` then says of it", newcomer.Name)
+	case newcomer.diskIsFull:
+		return protocol.Unavailable.With("%s has too little disk left to take the group's log: free or add space", newcomer.Name)
 	case raisesMajority && newcomer.polling:
 		return protocol.Unavailable.With("that could stop the group: %s is still in its restart poll, perhaps for a member that the leader cannot hear either; `kestrel members list` says whom it waits for", newcomer.Name)
 	}
@@ -188,14 +222,18 @@ func checkMajority(nodes []Status, subject int, joins bool) error {
 		if member {
 			members = append(members, node.Name)
 		}
-		cutOff := node.leaderless && number != subject // a newcomer has no leader yet
-		if member && (!node.Up || node.polling || cutOff) {
+		if member && (!node.Up || node.polling || number != subject && !node.votes()) { // a newcomer has no leader or log yet
 			silent = append(silent, node.Name)
 		}
 	}
 	if len(silent) > 0 && 2*len(silent) >= len(members) {
 		return protocol.Unavailable.With("that would stop the group: its members would be %s, and there is no answer from %s (a node that waits in its restart poll, or knows no leader, gives none to its group)",
 			strings.Join(members, ", "), strings.Join(silent, ", "))
+	}
+	// Nothing shows that a newcomer will ever hold the log, so the others must be a majority without it. A group of one has no such choice.
+	if joins && len(silent) > 0 && !slices.Contains(silent, nodes[subject].Name) && 2*(len(silent)+1) >= len(members) {
+		return protocol.Unavailable.With("that would stop the group until %s has caught up, and for good if it cannot: first bring back or remove %s, or use `kestrel members replace`",
+			nodes[subject].Name, strings.Join(silent, ", "))
 	}
 	return nil
 }
@@ -213,8 +251,15 @@ type Status struct {
 
 	polling, leaderless bool
 	stranger            bool // what answers at its address has another role, chain or number
+	lacksLog            bool // it has not applied the log as far as its own admission
+	diskIsFull          bool // known only of a newcomer
 	bootstrapID         uint64
 	level, maxLevel     level.Level // a program of level 1 says neither
+}
+
+// votes reports whether a member can be counted on for a majority.
+func (s Status) votes() bool {
+	return s.Up && !s.polling && !s.leaderless && !s.stranger && !s.lacksLog
 }
 
 // HeightIsUnknown reports whether this is a base node that has yet to replay its log.
@@ -252,6 +297,7 @@ func Describe(ctx context.Context, file *deploy.File, role string) []Status {
 			for _, member := range said.GetReplica().GetMembers() {
 				node.Members = append(node.Members, strconv.Itoa(deploy.MemberNumber(raft.ID(member.Id))))
 			}
+			node.lacksLog = said.GetReplica().GetApplied() == 0 || !slices.Contains(node.Members, strconv.Itoa(number))
 			nodes[number] = node
 		})
 	}
@@ -275,6 +321,11 @@ func Apply(ctx context.Context, file *deploy.File, change Change, name string) (
 	number := slices.IndexFunc(nodes, func(node Status) bool { return node.Name == name })
 	if number < 0 || file.Replicas(role) == nil {
 		return nil, fmt.Errorf("%w %q", ErrUnlisted, name)
+	}
+	if change.Name == Add.Name && nodes[number].Up {
+		asking, cancel := context.WithTimeout(ctx, describeTimeout)
+		nodes[number].diskIsFull = health.DiskIsFull(asking, nodes[number].API, file.Roots(role))
+		cancel()
 	}
 	if change.check != nil {
 		if err := change.check(nodes, number); err != nil {
@@ -337,10 +388,10 @@ func Replace(ctx context.Context, file *deploy.File, dead, replacement string) e
 	if err := checkProgram(nodes, nodes[newcomer]); err != nil {
 		return err // as it is: the refusal is written for the administrator
 	}
-	if _, err := Apply(ctx, file, Excuse, dead); err != nil {
+	if _, err := Apply(ctx, file, Excuse.inFavourOf(newcomer), dead); err != nil {
 		return fmt.Errorf("excusing %s: %w", dead, err)
 	}
-	if _, err := Apply(ctx, file, removeFor(replacement), dead); err != nil {
+	if _, err := Apply(ctx, file, Remove.inFavourOf(newcomer), dead); err != nil {
 		return fmt.Errorf("removing %s: %w", dead, err)
 	}
 	if _, err := Apply(ctx, file, Add, replacement); err != nil {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -22,8 +25,15 @@ func TestAMemberThatIsCutOffFromItsPeersCountsAsSilent(t *testing.T) {
 	if err := checkMajority(nodes, 1, false); !errors.Is(err, protocol.Unavailable) {
 		t.Errorf("removing a sound member gives %v", err)
 	}
-	if err := errors.Join(checkMajority(nodes, 2, false), checkMajority(nodes, 3, true)); err != nil {
-		t.Errorf("removing the one that is cut off, or adding another, gives %v", err)
+	if err := checkMajority(nodes, 2, false); err != nil {
+		t.Errorf("removing the one that is cut off gives %v", err)
+	}
+	if err := checkMajority(nodes, 3, true); !errors.Is(err, protocol.Unavailable) {
+		t.Errorf("adding one that the majority would need gives %v", err)
+	}
+	nodes[2].leaderless = false
+	if err := checkMajority(nodes, 3, true); err != nil {
+		t.Errorf("adding one to a whole group gives %v", err)
 	}
 }
 
@@ -98,6 +108,57 @@ func TestARetiredNodeReplacesNobody(t *testing.T) {
 	retired := &kestrelv1.GetNodeResponse{Role: deploy.Base, Chain: file.Chain.String(), Replica: &kestrelv1.Replica{Id: 2}}
 	file.Base = []deploy.Replica{serveNode(t, nil), serveNode(t, retired)}
 	if err := Replace(t.Context(), file, "base:0", "base:1"); !errors.Is(err, protocol.Forbidden) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAGroupIsNotLeftToAMemberThatCannotServe(t *testing.T) {
+	for notReady, want := range map[string]error{"": nil, "this replica lacks the sequencer's key": protocol.Unavailable} {
+		nodes := []Status{
+			{Name: "sequencer:0", Up: true, Leads: true, Members: []string{"0", "1"}},
+			{Name: "sequencer:1", Up: true, NotReady: notReady},
+		}
+		if removal, lead := Remove.check(nodes, 0), Lead.check(nodes, 1); !errors.Is(removal, want) || !errors.Is(lead, want) {
+			t.Errorf("if the other says %q, remove gives %v, and lead %v", notReady, removal, lead)
+		}
+	}
+}
+
+// groupOf serves base nodes that have applied so much of the log, or are down if that is negative. The first leads.
+func groupOf(t *testing.T, applied ...int) *deploy.File {
+	file := &deploy.File{}
+	var members []*kestrelv1.Member
+	for i := range applied {
+		members = append(members, &kestrelv1.Member{Id: uint64(i + 1)})
+	}
+	for i, index := range applied {
+		replica := &kestrelv1.Replica{Id: uint64(i + 1), Leader: 1, Leading: i == 0, Applied: uint64(index), Members: members}
+		said := &kestrelv1.GetNodeResponse{Role: deploy.Base, Chain: file.Chain.String(), Replica: replica}
+		if index < 0 {
+			said = nil
+		}
+		file.Base = append(file.Base, serveNode(t, said))
+	}
+	return file
+}
+
+func TestAMemberThatHasYetToGetTheLogMakesNoMajority(t *testing.T) {
+	for applied, want := range map[int]error{0: protocol.Unavailable, 8: nil} {
+		if err := Remove.check(Describe(t.Context(), groupOf(t, 9, 9, applied), deploy.Base), 1); !errors.Is(err, want) {
+			t.Errorf("with %d entries applied it gives %v", applied, err)
+		}
+	}
+}
+
+func TestAReplacementIsRefusedBeforeAnybodyIsExcused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	file := groupOf(t, 9, 9, -1)
+	token := file.AdminTokenPath(deploy.Base)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(token), 0o700), os.WriteFile(token, []byte(strings.Repeat("a", 64)), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	// These nodes would fail an excuse with another error.
+	if err := Replace(t.Context(), file, "base:2", "base:1"); err == nil || !strings.Contains(err.Error(), "is a member already") {
 		t.Errorf("it gives %v", err)
 	}
 }

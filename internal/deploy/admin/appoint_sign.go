@@ -64,7 +64,11 @@ func (a *Appointer) sign(last protocol.Mandate, newSequencerKey bool) (*signedAp
 		if err != nil {
 			return nil, fmt.Errorf("making the sequencer's key: %w", err)
 		}
-		a.Note("The new key is in %s. Copy that file to every replica: once the appointment is sent, they stand still without it.", a.File.SequencerKeyPath())
+		how := "Copy that file to every replica"
+		if held, _ := a.File.SequencerSigners(); !slices.ContainsFunc(held, hasKey(last.Sequencer)) { // it has just been written
+			how = "That file lacks the present key, which replicas need for their logs, so append it to each replica's own"
+		}
+		a.Note("The new key is in %s. %s: once the appointment is sent, they stand still without it.", a.File.SequencerKeyPath(), how)
 	}
 	tx := protocol.NewAppointment(a.File.Chain, lastOwner, last.Epoch+1, sequencer, owner)
 	stored := &signedAppointment{Transaction: tx.Encoded, NewSequencerKey: newSequencerKey, tx: tx}

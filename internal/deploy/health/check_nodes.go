@@ -136,7 +136,7 @@ func (n Node) lacksReserve() bool { return n.vitals.diskSpare < 0 }
 func (r *Report) shortDisks() (found []Finding) {
 	for _, node := range r.Nodes {
 		switch v := node.vitals; {
-		case v.diskSize > 0 && v.diskFree < leastFreeBytes:
+		case v.diskIsFull():
 			found = slices.Concat(found, problem("%s has %.0f MB of disk left, and stops when it has none", node.Name, v.diskFree/1e6).
 				so("free or add space"))
 		case node.lacksReserve() && r.noRoomForBatches() == nil:

@@ -83,6 +83,15 @@ func (n *Node) readVitals(ctx context.Context, roots *x509.CertPool, roundTrip t
 	n.vitals.unread = err != nil
 }
 
+func (v vitals) diskIsFull() bool { return v.diskSize > 0 && v.diskFree < leastFreeBytes }
+
+// DiskIsFull reports whether a node says that it has next to no room left.
+func DiskIsFull(ctx context.Context, address string, roots *x509.CertPool) bool {
+	node := Node{Address: address}
+	node.readVitals(ctx, roots, 0)
+	return node.vitals.diskIsFull()
+}
+
 type metrics map[string]*dto.MetricFamily
 
 // scrape returns nothing, and no error, if a proxy keeps the metrics from the public.

@@ -1,0 +1,17 @@
+# N1209: a new key file replaced the replicas' old keys
+
+## How it showed
+
+An internal review found it by reading. It was not shown on real processes.
+
+## Cause
+
+If `sequencer.key` was lost, `appoint --new-sequencer-key` made one with the new key alone, and that was copied over the replicas' files. They need the old key for their logs.
+
+## Fix
+
+Writing a replica's folder first takes back the keys that only it has. The command cannot refuse, since a lost key is a reason to appoint. For files that are copied by hand, it says to append.
+
+## Tests
+
+`TestAFolderKeepsAKeyThatTheAdministratorHasLost`.
