@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -21,6 +22,8 @@ const fenceFile = "fence"
 type fenceNote struct {
 	path string
 	due  atomic.Bool
+
+	mutex sync.Mutex // is held to change the file while the node runs
 }
 
 func loadFenceNote(dir string) *fenceNote {
@@ -38,8 +41,29 @@ func (n *fenceNote) write() error {
 	return nil
 }
 
-// remove is not synced, for a second fence does no harm.
+// around takes a vouch only once the note is on the disk: the group may go on at once, and this node may crash.
+func (n *fenceNote) around(vouch func() error) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	wasDue := n.due.Load()
+	err := n.write()
+	if err == nil {
+		err = vouch()
+	}
+	if err != nil && !wasDue {
+		_ = n.erase() // a needless fence does no harm
+	}
+	return err
+}
+
 func (n *fenceNote) remove() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.erase()
+}
+
+// erase is not synced, for a second fence does no harm.
+func (n *fenceNote) erase() error {
 	n.due.Store(false)
 	if err := os.Remove(n.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("noting that the log has the fence: %w", err)

@@ -220,6 +220,31 @@ func TestARetryThatIsRefusedShutsOutTheAttemptsBeforeIt(t *testing.T) {
 	n.expectBalance(n.base, stranger, 5)
 }
 
+func TestARetryThatIsOverItsQuotaShutsOutTheAttemptsBeforeIt(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.reach(1)
+	submit := &kestrelv1.SubmitRequest{Try: 1, NoWait: true}
+	failure := func() string { return must(n.stub(0).Submit(n.ctx, submit))(t).Results[0].GetFailure().GetCode() }
+	code := ""
+	for code == "" {
+		submit.Series++
+		submit.Transactions = [][]byte{n.request(protocol.KindPay, alice, bob, 1)}
+		code = failure()
+	}
+	if code != string(protocol.QuotaExceeded) {
+		t.Fatalf("the retry was answered with %q", code)
+	}
+	n.reach(n.tip().Height + protocol.FinalityDepth)
+	submit.Try = 0
+	if failure() == "" {
+		t.Fatal("the earlier attempt was taken")
+	}
+	submit.Try = 2
+	if code := failure(); code != "" {
+		t.Errorf("a later attempt is answered with %q", code)
+	}
+}
+
 type zeros struct{}
 
 func (zeros) Read(p []byte) (int, error) { return len(p), nil }

@@ -172,7 +172,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	})
 
 	parts := slices.Concat(m.Parts(), kept.Parts(store.Sources{Blocks: peers, Burns: peers, Direct: direct}), s.Parts())
-	parts = append(parts, group.Run, producer.run, newAttester(env, &cfg, m, group, fence).run, s.NewServer(env, cfg.ExitPage, fence.write).Run)
+	parts = append(parts, group.Run, producer.run, newAttester(env, &cfg, m, group, fence).run, s.NewServer(env, cfg.ExitPage, fence.around).Run)
 	if cfg.Inspect != nil {
 		cfg.Inspect(&Insides{Machine: m, Store: kept, Group: group, Service: s, Mine: producer.propose})
 	}

@@ -359,7 +359,7 @@ func (s *sequencer) newServer() *node.Server {
 	server.HandleForRole("gateway", path, handler)
 	// What comes over this connection counts as checked.
 	server.HandleFunc("GET "+rpc.FramedOrderPath, node.RequireRole("gateway", http.HandlerFunc(service.serveGateway)).ServeHTTP)
-	server.HandleAdmin(membership.Handler(s.replica, func() error { return nil }))
+	server.HandleAdmin(membership.Handler(s.replica, func(take func() error) error { return take() }))
 	server.HandleLevel(s)
 	server.HandleAdmin(kestrelv1.NewRestoreServiceHandler(service, node.Options(1<<10)))
 	return server

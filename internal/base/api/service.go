@@ -198,8 +198,8 @@ func (s *Service) describe() *kestrelv1.GetNodeResponse {
 	return response
 }
 
-// NewServer puts the service on a node's port. exitPage may be nil, and fence is called when the disk is vouched for.
-func (s *Service) NewServer(env *node.Env, exitPage http.Handler, fence func() error) *node.Server {
+// NewServer puts the service on a node's port. exitPage may be nil, and each vouch for the disk goes through fence.
+func (s *Service) NewServer(env *node.Env, exitPage http.Handler, fence func(vouch func() error) error) *node.Server {
 	limits := &env.APIListener.Limits
 	limits.Connections = min(limits.Connections, maxConnections)
 	limits.Calls = min(limits.Calls, maxCalls)

@@ -58,12 +58,18 @@ func (s *Service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) 
 		firsts[tx.ID] = i
 		sound = append(sound, i)
 	}
+	try := machine.Attempt{Series: request.Series, Number: request.Try}
+	if isRetry(try) && slices.ContainsFunc(faults, mayPass) {
+		if err := s.fence(ctx, try); err != nil {
+			return nil, err
+		}
+	}
 	if len(sound) > 0 {
 		// A node that is cut off, or far behind, sends its caller on at once.
 		if _, err := s.current(ctx); err != nil {
 			return nil, err
 		}
-		s.offerAll(ctx, call, machine.Attempt{Series: request.Series, Number: request.Try}, txs, sound)
+		s.offerAll(ctx, call, try, txs, sound)
 		releaseRequest(ctx)
 		s.await(ctx, call)
 	}
@@ -71,6 +77,14 @@ func (s *Service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) 
 		call.Results[place] = call.Results[first]
 	}
 	return describeResults(ctx, call.Results), nil
+}
+
+// isRetry is false for a first attempt, which has no earlier one to shut out.
+func isRetry(try machine.Attempt) bool { return try.Number > 0 && try.Series != 0 }
+
+// mayPass reports whether a fault that check found depends on the chain's state, so that a later check may not find it.
+func mayPass(fault error) bool {
+	return slices.Contains([]error{errNoMandate, machine.ErrLevel1}, fault)
 }
 
 func describeResults(ctx context.Context, results []chain.Result) *kestrelv1.SubmitResponse {
@@ -179,8 +193,7 @@ func (s *Service) checkGroup(ctx context.Context, encoded [][]byte, txs []*proto
 // offerAll prechecks a call's transactions at the given places, and proposes those that the
 // mempool would take. If it has to stop, it gives the rest the reason.
 func (s *Service) offerAll(ctx context.Context, call *waiters.Call, try machine.Attempt, txs []*protocol.Tx, places []int) {
-	// A first attempt has no earlier one to shut out.
-	fenced := try.Number == 0 || try.Series == 0
+	fenced := !isRetry(try)
 	for len(places) > 0 {
 		next := nextPart(txs, places)
 		admissible, err := s.precheck(ctx, call, try, txs, next, fenced)
@@ -227,7 +240,7 @@ func (s *Service) giveUp(call *waiters.Call, places []int, err error) {
 // the chain or waits already, what the next block would refuse, and what a full mempool would.
 // None of that reaches the log. It returns the rest.
 //
-// But a refusal, now or from a block, must not be overtaken by an earlier attempt of the same
+// But a failure of any class, now or from a block, must not be overtaken by an earlier attempt of the same
 // call. If one is possible and the call is not yet fenced, it does nothing and returns nil.
 func (s *Service) precheck(ctx context.Context, call *waiters.Call, try machine.Attempt, all []*protocol.Tx, places []int, fenced bool) (*callPart, error) {
 	if len(all) > FreeLookups { // not of the part: a caller can make every part small
@@ -251,8 +264,7 @@ func (s *Service) precheck(ctx context.Context, call *waiters.Call, try machine.
 				rest.places = append(rest.places, places[i])
 				continue
 			}
-			refused := o.Err != nil && protocol.CodeOf(o.Err).Class() == protocol.Refused
-			if !fenced && (o.Waiting || refused) {
+			if !fenced && (o.Waiting || o.Err != nil) {
 				rest = nil
 				return
 			}

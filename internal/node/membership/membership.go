@@ -60,14 +60,14 @@ func Err(err error) error {
 }
 
 // Handler returns MembershipService, which only an administrator may be allowed to call.
-// It calls vouched after each vouch that the node has taken.
-func Handler(n *raft.Node, vouched func() error) (string, http.Handler) {
-	return kestrelv1.NewMembershipServiceHandler(service{node: n, vouched: vouched}, node.Options(1<<10))
+// Each vouch goes through vouching, which is to call take.
+func Handler(n *raft.Node, vouching func(take func() error) error) (string, http.Handler) {
+	return kestrelv1.NewMembershipServiceHandler(service{node: n, vouching: vouching}, node.Options(1<<10))
 }
 
 type service struct {
-	node    *raft.Node
-	vouched func() error
+	node     *raft.Node
+	vouching func(take func() error) error
 }
 
 func (s service) AddMember(ctx context.Context, r *kestrelv1.AddMemberRequest) (*kestrelv1.AddMemberResponse, error) {
@@ -91,8 +91,5 @@ func (s service) Excuse(_ context.Context, r *kestrelv1.ExcuseRequest) (*kestrel
 }
 
 func (s service) Vouch(context.Context, *kestrelv1.VouchRequest) (*kestrelv1.VouchResponse, error) {
-	if err := s.node.Vouch(); err != nil {
-		return nil, Err(err)
-	}
-	return &kestrelv1.VouchResponse{}, s.vouched()
+	return &kestrelv1.VouchResponse{}, s.vouching(func() error { return Err(s.node.Vouch()) })
 }
