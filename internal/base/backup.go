@@ -36,11 +36,12 @@ func Backup(ctx context.Context, dir, to string, chain protocol.Hash, id raft.ID
 	if logs, _ := fs.Glob(os.DirFS(dir), logPrefix+"*"); len(logs) == 0 {
 		return protocol.NotFound.With("%s holds no base node's log", dir)
 	}
-	partial, err := os.MkdirTemp(filepath.Dir(to), filepath.Base(to)+".partial-")
+	partial, lock, err := beginBackup(to)
 	if err != nil {
 		return fmt.Errorf("starting the backup: %w", err)
 	}
 	defer os.RemoveAll(partial)
+	defer lock.Close()
 	c := &copier{ctx: ctx, from: dir, to: partial, copied: map[string]fileState{}}
 	if err := c.copySets(storeFiles...); err != nil { // most of the bytes, so that a try is short
 		return err
@@ -53,6 +54,9 @@ func Backup(ctx context.Context, dir, to string, chain protocol.Hash, id raft.ID
 	}
 	if err == nil {
 		err = c.completeReceipts()
+	}
+	if err == nil {
+		err = os.Remove(filepath.Join(partial, underWayFile))
 	}
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package base
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -39,5 +40,23 @@ func TestABackupOfARunningNodeIsWhole(t *testing.T) {
 		p.expectHistory(0, floor)
 		p.mine(p.transfer(1))
 		p.expectHistory(0, p.fixedNow())
+	}
+}
+
+func TestABackupClearsAwayOnlyThoseThatWereKilled(t *testing.T) {
+	dir := t.TempDir()
+	var running []string
+	for _, name := range []string{"a", "killed", "z"} {
+		partial, lock, err := beginBackup(filepath.Join(dir, name))
+		must(0, err)(t)
+		defer lock.Close()
+		if name == "killed" {
+			must(0, lock.Close())(t)
+		} else {
+			running = append(running, partial)
+		}
+	}
+	if left := must(filepath.Glob(filepath.Join(dir, "*")))(t); !slices.Equal(left, running) {
+		t.Errorf("%v are left, want %v", left, running)
 	}
 }
