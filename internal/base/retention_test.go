@@ -107,3 +107,34 @@ func TestOldBlocksMoveToABucketAndAreServedFromItAlone(t *testing.T) {
 	p.check(os.RemoveAll(archives[0]))
 	must((&replay.Audit{Base: p.only(0), To: math.MaxUint64, Workers: 1}).Run(p.ctx))(t)
 }
+
+func TestANodeThatWasAwayServesTheWayOutWithNoArchive(t *testing.T) {
+	t.Parallel()
+	const keep = protocol.MinDeadline + 2*protocol.FinalityDepth
+	g := testGenesis(t, time.Hour).Genesis
+	g.Params.Deadline = protocol.MinDeadline
+	g.Params.Development = true
+	archives := []string{t.TempDir(), t.TempDir()}
+	p := makePast(t, startChain(t, index(t, g), 3, smallLog/4, func(c *Config) {
+		c.Keep = time.Duration(keep) * time.Hour
+		c.Archives = archives
+	}))
+	p.raiseLevel()
+	newcomer := protocol.NewSigner(protocol.Hash{77})
+	p.mine(p.request(protocol.KindDeposit, alice, newcomer, 5))
+	p.stopAfterASnapshot(2)
+	p.reach(archive.SegmentBlocks + keep + protocol.MaxReorgDepth)
+	p.awaitSnapshots(0, 1)
+	p.awaitSnapshots(0, 1)
+	p.eventually("its peers have pruned", func() bool { return p.isPruned(0) && p.isPruned(1) })
+	for _, path := range archives {
+		p.check(os.Rename(path, filepath.Join(t.TempDir(), "away")))
+	}
+	p.start(2)
+	node := p.only(2)
+	must(node.Header(p.ctx, p.tip().Height))(t)
+	p.check(node.Post(p.ctx, p.request(protocol.KindPay, newcomer, bob, 1))[0].Err)
+	if len(must(node.Exit(p.ctx, bob.Key()))(t).Burns) == 0 {
+		t.Error("it lists no burn")
+	}
+}

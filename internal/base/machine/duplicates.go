@@ -52,7 +52,7 @@ func (m *Machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 				}
 				continue
 			}
-			d := indexLookup{place: i, old: m.mayBeForgotten(tx), spent: spent[i]}
+			d := indexLookup{place: i, old: m.mayBeForgotten(tx) && !isFirstForced(tip, tx), spent: spent[i]}
 			if s := suspects[i]; s != nil {
 				activity, _ := tip.Activity(&tx.Request.From)
 				s.op = asOp(tip.Bridge, tx)
@@ -141,6 +141,16 @@ func (m *Machine) mayBeForgotten(tx *protocol.Tx) bool {
 		return !remembered && m.paid.Has(tx.Claim.Index)
 	}
 	return false
+}
+
+// isFirstForced spares the index a request whose sender has never forced one of its kind. It is no part
+// of mayBeForgotten, on which replicas of every release must agree.
+func isFirstForced(tip TipState, tx *protocol.Tx) bool {
+	if tx.Kind != protocol.KindPay && tx.Kind != protocol.KindBurn {
+		return false
+	}
+	activity, _ := tip.Activity(&tx.Request.From)
+	return !activity.HasForced(tx.Kind)
 }
 
 // isPaidLately reports whether a block that the chain remembers paid a claim's burn, with

@@ -73,12 +73,20 @@ func (v *Fork) CheckLinked(height protocol.Height) error {
 	return nil
 }
 
+// checkHas also fails for a block above those of this view. After a start the disk is ahead of every view.
+func (v *Fork) checkHas(height protocol.Height) error {
+	if height > v.Fixed.Height+protocol.Height(len(v.Recent)) {
+		return protocol.Unavailable.With("this node has yet to reach block %d", height)
+	}
+	return v.CheckLinked(height)
+}
+
 // Header returns the header of a block up to the tip.
 func (v *Fork) Header(height protocol.Height) (protocol.Header, error) {
 	if height == v.Fixed.Height { // known even while the archive lacks the block
 		return v.Fixed, nil
 	}
-	if err := v.CheckLinked(height); err != nil {
+	if err := v.checkHas(height); err != nil {
 		return protocol.Header{}, err
 	}
 	if height > v.Fixed.Height {
@@ -93,7 +101,7 @@ func (v *Fork) Header(height protocol.Height) (protocol.Header, error) {
 
 // Block returns a block up to the tip.
 func (v *Fork) Block(height protocol.Height) (*protocol.Block, error) {
-	if err := v.CheckLinked(height); err != nil {
+	if err := v.checkHas(height); err != nil {
 		return nil, err
 	}
 	if block := v.InMemory(height); block != nil {
@@ -120,7 +128,7 @@ func (v *Fork) readBlock(height protocol.Height) ([]byte, error) {
 
 // ReadPiece returns up to limit bytes of the encoding of a block up to the tip, and the size of the whole.
 func (v *Fork) ReadPiece(height protocol.Height, offset, limit int) (piece []byte, size int, err error) {
-	if err := v.CheckLinked(height); err != nil {
+	if err := v.checkHas(height); err != nil {
 		return nil, 0, err
 	}
 	if stub, place := v.shelved(height); stub != nil {
@@ -147,7 +155,7 @@ func (v *Fork) ReadPiece(height protocol.Height, offset, limit int) (piece []byt
 
 // AppendEntries appends count of the entries of a block up to the tip, after skipping some.
 func (v *Fork) AppendEntries(encoded []byte, height protocol.Height, skip, count int) ([]byte, error) {
-	if err := v.CheckLinked(height); err != nil {
+	if err := v.checkHas(height); err != nil {
 		return nil, err
 	}
 	if stub, place := v.shelved(height); stub != nil {

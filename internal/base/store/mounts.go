@@ -33,7 +33,7 @@ func (p *pruner) checkMounted(archives ...cold.Archive) error {
 		return err
 	}
 	oldest, err := p.oldestMoved()
-	if err == nil && oldest == nil {
+	if err == nil && oldest == nil && p.store.genesis.Params.Development {
 		err = p.adopt()
 	}
 	for i := 0; i < len(directories) && err == nil; i++ {

@@ -50,6 +50,7 @@ type DirectPeers struct {
 	addresses func() []string
 
 	previewed int // the peer to ask for previews; only the backfiller touches it
+	linked    int // likewise for headers, and the linker
 }
 
 // NewDirectPeers calls addresses each time, since nodes may be added.
@@ -102,4 +103,40 @@ func (p *DirectPeers) Preview(ctx context.Context, blocks []OldBlock) {
 	if slices.ContainsFunc(blocks, func(block OldBlock) bool { return block.Size == 0 }) {
 		p.previewed++
 	}
+}
+
+// ancestry returns the header that has a hash, and then its ancestors: up to count in all, from the first peer that has any.
+func (p *DirectPeers) ancestry(ctx context.Context, top protocol.Height, hash protocol.Hash, count int) []protocol.Header {
+	addresses := p.addresses()
+	for range addresses {
+		headers := p.headers(ctx, addresses[p.linked%len(addresses)], top, count)
+		sound := 0
+		for ; sound < count && headers[sound].Hash() == hash; sound++ {
+			hash = headers[sound].Parent
+		}
+		if sound > 0 {
+			return headers[:sound]
+		}
+		p.linked++
+	}
+	return nil
+}
+
+// headers asks for some at once, from top down. One that does not come is left zero.
+func (p *DirectPeers) headers(ctx context.Context, address string, top protocol.Height, count int) []protocol.Header {
+	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
+	defer cancel()
+	stub := kestrelv1.NewBaseServiceClient(p.http, rpc.URL(address), connect.WithReadMaxBytes(PieceSize))
+	headers := make([]protocol.Header, count)
+	var calls sync.WaitGroup
+	for i := range headers {
+		calls.Go(func() {
+			piece, err := stub.GetBlock(CheckingHashes(ctx), &kestrelv1.GetBlockRequest{Height: uint64(top) - uint64(i), HeaderOnly: true})
+			if err == nil {
+				headers[i], _ = rpc.ParseHeader(piece.Header) // its hash is checked
+			}
+		})
+	}
+	calls.Wait()
+	return headers
 }

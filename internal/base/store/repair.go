@@ -41,7 +41,8 @@ type Repairer struct {
 	Receipts *ReceiptFetcher
 	Replay   *Replayer
 
-	gaps <-chan struct{}
+	linker *linker
+	gaps   <-chan struct{}
 }
 
 // NewRepairer returns one that does nothing until it is run.
@@ -50,6 +51,7 @@ func (s *Store) NewRepairer(peers Sources) *Repairer {
 		Burns:    &BurnFetcher{burns: s.Burns, peers: peers.Burns, log: s.log},
 		Blocks:   &Backfiller{store: s, history: s.History, Peers: peers.Blocks},
 		Receipts: &ReceiptFetcher{receipts: s.Receipts, peers: peers.Direct, log: s.log, below: map[*receipts.Table]uint64{}},
+		linker:   &linker{history: s.History, peers: peers.Direct},
 		gaps:     s.gaps,
 	}
 	r.Replay = &Replayer{store: s, keeper: r.Receipts}
@@ -81,6 +83,10 @@ func (r *Repairer) round(ctx context.Context) ([]headway, error) {
 	if err != nil {
 		return nil, err
 	}
+	seams, err := r.linker.turn(ctx)
+	if err != nil || seams == advancing { // exits wait for this, and a block that nobody has takes long to ask for
+		return []headway{burns, seams}, err
+	}
 	blocks, err := r.Blocks.turn(ctx)
 	if err != nil {
 		return nil, err
@@ -93,5 +99,5 @@ func (r *Repairer) round(ctx context.Context) ([]headway, error) {
 	case burns == whole && records == whole:
 		r.Replay.forget()
 	}
-	return []headway{burns, blocks, records, replay}, err
+	return []headway{burns, seams, blocks, records, replay}, err
 }

@@ -48,6 +48,9 @@ func (s Activity) Allowance(kind protocol.Kind, height protocol.Height) int {
 	return int((ForcedBurst * ForcedRefill).Minus(owed) / ForcedRefill)
 }
 
+// HasForced reports whether any block has queued a forced request of a kind from the account.
+func (s Activity) HasForced(kind protocol.Kind) bool { return *s.refilledAt(kind) > 0 }
+
 func (s *Activity) useAllowance(kind protocol.Kind, height protocol.Height) {
 	at := s.refilledAt(kind)
 	*at = max(*at, height) + ForcedRefill
