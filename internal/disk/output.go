@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +30,7 @@ func WriteOutput(path string, write func(io.Writer) error) error {
 		}
 		target, err := os.Readlink(path)
 		if err != nil {
-			return Replace(Dir(dir), name, Throttle{}, write)
+			return replaceThrough(Dir(dir), name+"."+rand.Text()[:8]+".tmp", name, Throttle{}, write) // no lock keeps a second writer away
 		}
 		path = target
 		if !filepath.IsAbs(target) {

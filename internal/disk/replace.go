@@ -11,7 +11,10 @@ import (
 // Replace makes what write produces the content of a file, readable by its owner
 // only. After a crash the file is either whole and new, or as it was.
 func Replace(dir FS, name string, throttle Throttle, write func(io.Writer) error) error {
-	temporary := name + ".tmp"
+	return replaceThrough(dir, name+".tmp", name, throttle, write)
+}
+
+func replaceThrough(dir FS, temporary, name string, throttle Throttle, write func(io.Writer) error) error {
 	file, err := dir.Create(temporary)
 	if err != nil {
 		return fmt.Errorf("writing %s: %w", name, err)
