@@ -55,11 +55,11 @@ func Backup(ctx context.Context, dir, to string, chain protocol.Hash, id raft.ID
 	if err == nil {
 		err = c.completeReceipts()
 	}
-	if err == nil {
-		err = os.Remove(filepath.Join(partial, underWayFile))
-	}
 	if err != nil {
 		return err
+	}
+	if err := os.Remove(filepath.Join(partial, underWayFile)); err != nil {
+		return fmt.Errorf("finishing the backup: %w", err)
 	}
 	if err := os.Rename(partial, to); err != nil {
 		return fmt.Errorf("naming the backup: %w", err)
