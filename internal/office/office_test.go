@@ -213,7 +213,7 @@ func TestAmendsCannotBeBuried(t *testing.T) {
 	keptOut := w.ticket(0)
 	closed := w.ticket(1)
 	w.journal(0, keptOut, gate.Sent, gate.Shut)
-	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
+	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
 	w.execute(keptOut)
 	w.pass(0)
 	w.pass(43_300)
