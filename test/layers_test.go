@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/base64"
 	"testing"
 	"time"
 
@@ -153,4 +154,16 @@ func TestARepeatReportsTheFeeThatWasCharged(t *testing.T) {
 		got := s.run("deposit alice 2 --to %v --order %s", unlisted(1<<40).Key(), order)
 		s.check(got.Fee == 1_01, got)
 	}
+}
+
+func TestABillThatWasSignedEarlierIsNotSentOnceTheOtherLayerHasPaidIt(t *testing.T) {
+	knownbug.Open(t, "N1242")
+	s := newWorld(t, oneNodeOfEach()).shell()
+	order := s.run("order").Order
+	earlier := s.run("pay alice metro 2 --order %s --sign-only", order)
+	s.world.shell().run("transfer alice metro 2 --order %s --wait=final", order)
+	status, last := s.try("send %s", base64.StdEncoding.EncodeToString(earlier.Request))
+	s.wantBase(s.alice, startBase-2_00)
+	s.wantConfirmed(s.alice, startRollup)
+	s.check(status == 1, last)
 }

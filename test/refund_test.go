@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -93,4 +94,16 @@ func TestOnlyThePayeesOfficeCanRefundInHerPlace(t *testing.T) {
 	s.must(err)
 	offices := s.run("refund %v --agency %s", sale.id, s.writeFile("agency.txt", string(file)))
 	s.check(offices.ID == paid.ID, offices)
+}
+
+func TestASaleThatHasExpiredIsRefundedOnce(t *testing.T) {
+	knownbug.Open(t, "N771")
+	w := newWorld(t, oneNodeOfEach())
+	sale := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 3_20, func(r *protocol.Request) { r.Expiry = w.tip().Height + 100 }))
+	w.final(sale)
+	w.until("the sale's expiry", func() bool { return w.tip().Height > sale.Expiry })
+	for range 2 {
+		w.shell().run("refund %v --wait=final", sale.id)
+	}
+	w.wantConfirmed(w.alice, startRollup)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -198,4 +199,49 @@ func TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted(t *testing.T) {
 			t.Errorf("with the books lost: %t, the riders have %v and %v", isLost, w.balances[old.From], w.balances[recent.From])
 		}
 	}
+}
+
+func TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade(t *testing.T) {
+	knownbug.Open(t, "N1158")
+	for _, starts := range []int{1, 2} {
+		w := newWorld(t)
+		ride := w.ticket(0)
+		w.execute(ride)
+		w.journal(0, ride, gate.Sent, gate.Shut)
+		w.journal(1, ride, gate.OpenedAtRisk, gate.Passed)
+		w.pass(0)
+		w.pass(50_000)
+		w.sent[1] = nil // that gate has deleted her passage
+		w.written[1] = 0
+		w.dir = t.TempDir()
+		for range starts {
+			w.restart()
+			w.check(errors.Join(w.office.sweep(t.Context()), w.office.followChain(t.Context())))
+		}
+		for _, blocks := range []protocol.Height{1, 44_000, 2 * refundLife} {
+			w.pass(blocks)
+		}
+		if got := w.balances[ride.From]; got != 100_00-testFare {
+			t.Errorf("after %d starts of the office, a rider who made one ride has %v of her 100.00", starts, got)
+		}
+	}
+}
+
+func TestRestoredBooksThatHearNoGateTellNoDebtorThatSheOwesNothing(t *testing.T) {
+	knownbug.Open(t, "N1241")
+	w := newWorld(t)
+	backup := w.restart()
+	w.owe()
+	w.expectStanding(0, Owing)
+	w.dir = backup
+	w.restart()
+	for _, blocks := range []protocol.Height{0, 100} {
+		w.height += blocks
+		w.check(errors.Join(w.office.sweep(t.Context()), w.office.followChain(t.Context()), w.office.reviewFares(t.Context()), w.office.publish()))
+		if got, err := w.office.Rider(rider(0).Key()); err == nil && got.Standing != Owing {
+			t.Errorf("%d blocks after the restore, a debtor is told that her standing is %v", blocks, got.Standing)
+		}
+	}
+	w.pass(1)
+	w.expectStanding(0, Owing)
 }

@@ -20,3 +20,4 @@ A rider who was kept out over a day before such a loss, and not yet refunded, mu
 ## Tests
 
 `TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted`. It replaces a marked test of the gate alone, which asked that such a tap never be sent.
+Expected to fail: `TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade` in `internal/office`. With one start she stays charged, and with two she is refunded.

@@ -50,3 +50,5 @@ They do the same. In `web/test/once.test.ts` two browsers make two transfers, an
 Two copies of one directory shared its unpaid orders. If both then paid that payee one amount in one block, they signed the same next try, and both reported success.
 A wallet that finds itself copied now shortens the life of such a try by a random 1 to 4,096 blocks. One is charged, and the other stops. Two copies that are both not the original still collide 1 time in 4,096.
 Stopping at every inherited order was rejected, since a reboot looks like a copy. The test is `TestAWalletAndItsCopyAreNotBothToldThatOnePaymentIsTheirs`.
+
+This is still open in TypeScript, where a store and its copy sign the same next try. Expected to fail: "a store and its copy are not both told that one payment is theirs" in `web/test/layers.test.ts`.

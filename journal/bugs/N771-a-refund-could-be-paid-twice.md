@@ -15,3 +15,8 @@ A sale has one order, and its refund has the sale's expiry, which an office wait
 ## Tests
 
 `TestNoRefundIsPaidTwiceThoughEveryFollowerHidesTheFirst` in `test`, `TestTheOfficeRefundsNothingWhileThePayeesRefundCanStillRun` in `internal/office`, the table in `internal/amends/sale_test.go`, and `web/test/refunds.test.ts`.
+
+## What is still open
+
+After the sale's expiry an office may have paid, so a sale that nobody has refunded gets `refund_unknown`, and must be refunded by hand.
+Expected to fail: `TestASaleThatHasExpiredIsRefundedOnce` in `test`.

@@ -149,6 +149,23 @@ test("a store that is put back does not give a new purchase a used order (W6)", 
   assert.notEqual(next.order, lost.order);
 });
 
+test("a store and its copy are not both told that one payment is theirs", knownBug("N432"), async (t) => {
+  const network = await Network.open(cluster.network.services);
+  const open = (store: Store) => new Wallet(network, named("erin"), store);
+  const { balance } = await network.services.gateway.getConfirmedAccount({ key: named("erin").key });
+  const [store, price] = [memoryStore(), balance + 1_00n];
+  assert.equal((await open(store).pay(kiosk, price)).state, "declined");
+  await new Wallet(network, named("alice"), memoryStore()).pay(named("erin").key, 1_00n);
+
+  const [copy, tip] = [copyOf(store), await network.tip()];
+  t.mock.method(network, "tip", async () => tip); // so that both sign at one height
+  const first = await open(store).pay(kiosk, price);
+  assert.equal(first.state, "confirmed");
+  t.after(() => new Wallet(cluster.network, named("kiosk"), memoryStore()).pay(named("erin").key, balance));
+  const second = await open(copy).pay(kiosk, price);
+  assert(second.id !== first.id || second.state !== "confirmed", "both are told that one payment is theirs");
+});
+
 test("a transfer whose order was paid is not called declined (W6)", async () => {
   const bill = await newBill(cluster);
   await eventually(() => waysToPay("erin").transfer(bill));

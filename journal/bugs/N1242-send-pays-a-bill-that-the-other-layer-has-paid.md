@@ -1,0 +1,17 @@
+# N1242: `kestrel send` pays a bill that the other layer has paid
+
+## How it showed
+
+An internal review of the wallet's fixes found it. A bill was signed with `pay --sign-only`, and another device paid it with `transfer`. Once that was final, `kestrel send` sent the first request, and she was charged on both layers.
+
+## Cause
+
+The chain charges an order once on each layer. The commands that sign a bill ask the other layer first, and `send` does not.
+
+## Fix
+
+It is open, and no fix has been tried.
+
+## Tests
+
+Expected to fail: `TestABillThatWasSignedEarlierIsNotSentOnceTheOtherLayerHasPaidIt` in `test`.
