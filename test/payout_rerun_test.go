@@ -75,6 +75,19 @@ func TestAPayoutPaysTheRowsThatItsAccountForgotAndNoOthers(t *testing.T) {
 	}
 }
 
+// N1243. A wallet that is restored has lost the order with which it renewed a row, as if another had paid it.
+func TestAPayoutDoesNotRenewAForgottenRowThatAnUnknownOrderMayHavePaid(t *testing.T) {
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.Fees.GapBond = 10 * startBase
+	s := newWorld(t, config).shell()
+	list, order := s.signPayout(1)
+	paid := s.crowdOut(s.alice, order)
+	s.tap(s.sign(protocol.KindPay, s.alice, s.bob, 1_00, func(r *protocol.Request) { r.Nonce = protocol.NewOrder(order.Height()+11, 0).Try(0) }))
+	s.fails(4, protocol.OutcomeUnknown, "payout alice %s", list)
+	s.wantConfirmed(s.alice, startRollup-paid-1_00)
+}
+
 // N1123.
 func TestAPayoutDoesNotPayARowWhoseOrderAnotherRequestHasPaid(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()

@@ -79,7 +79,9 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row) (forgotten, undec
 	if len(sought) == 0 {
 		return nil, undecided, nil
 	}
+	strays := p.newStrays()
 	audit.Visit = func(payment fate.Payment) bool {
+		strays.note(&payment)
 		if row := sought[*payment.Order]; row != nil && payment.To == row.To {
 			row.notePayment(&payment)
 			delete(sought, *payment.Order)
@@ -94,7 +96,7 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row) (forgotten, undec
 	case err != nil:
 		return nil, nil, fmt.Errorf("looking for the payments of closed orders: %w", err)
 	case through >= height:
-		forgotten = unseen
+		forgotten = strays.clear(unseen)
 	default: // another base node answered, which is a block behind
 		undecided = append(undecided, unseen...)
 	}
