@@ -129,6 +129,7 @@ test("a restored wallet collects a withdrawal that is not among its ten newest r
   await rider.press("Restore");
   await rider.seeAmount("Spendable", "$1.00");
   await rider.seeAmount("Base", "$90.00");
+  await assert.rejects(rider.page.getByText("with another phone").waitFor({ timeout: 5000 }), { name: "TimeoutError" });
 });
 
 test("a lost phone's money does not go to the wallet that the restore replaces", async () => {

@@ -85,7 +85,8 @@ export class OtherPhones {
     const lost = vault.lostPhones(this.own);
     const { used, kept } = phoneBookOf(this.own).get();
     for (const key of new Set([...lost, ...used])) {
-      if (!this.#phone(key)) this.all.value = [...this.all.value, new OtherPhone(this.network, key)];
+      if (key !== this.own && !this.#phone(key))
+        this.all.value = [...this.all.value, new OtherPhone(this.network, key)];
     }
     for (const { key, mark, move } of this.all.value) {
       mark.value = lost.includes(key) ? "lost" : kept.includes(key) ? "kept" : undefined;
