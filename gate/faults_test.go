@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"maps"
 	"strings"
 	"syscall"
 	"testing"
@@ -137,6 +138,29 @@ func TestAGateThatRunsOnceForEachScanReachesAFarOffice(t *testing.T) {
 		}
 		if got := w.countEvents(Passed); got != 15 {
 			w.Fatalf("the office has %d taps", got)
+		}
+	})
+}
+
+// N1158.
+func TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		w.runOnce(dir, w, func(g *running) { g.expect(w.ride(0), confirmed) })
+		expiry := w.records[0].Payment.Expiry
+		had := maps.Clone(w.have)
+		time.Sleep(26 * time.Hour)
+		w.runOnce(dir, w, nil)
+		w.loseBooks()
+		w.runOnce(dir, w, nil)
+		if got := w.deleted; got.Expiry != expiry || got.Size == 0 || got.Size != had[got.Segment] {
+			w.Errorf("it says %+v of a ticket that expired at %d", got, expiry)
+		}
+		must(must(dir.Open(deletedName)).WriteAt([]byte("damage"), frameHeadSize))
+		w.loseBooks()
+		w.runOnce(dir, w, nil)
+		if got := w.deleted; got.Expiry < expiry || got.Size <= had[got.Segment] {
+			w.Errorf("with its note damaged it says %+v", got)
 		}
 	})
 }

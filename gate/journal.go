@@ -32,6 +32,17 @@ type segment struct {
 	synced uint32
 	newest time.Time // of its entries
 	flawed bool      // some of it could not be read when the gate started
+
+	passedExpiry protocol.Height // the latest of the tickets whose passages it has
+}
+
+func (s *segment) note(e *entry) {
+	if e.Time.After(s.newest) {
+		s.newest = e.Time
+	}
+	if e.Event == Passed {
+		s.passedExpiry = max(s.passedExpiry, e.Payment.Expiry)
+	}
 }
 
 func (s *segment) file() string { return fmt.Sprintf(segmentName, s.number, s.name) }
@@ -70,7 +81,7 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 			continue
 		}
 		found, err := j.scan(s, 0, s.size, func(e *entry, at place) {
-			s.newest = latest(s.newest, e.Time)
+			s.note(e)
 			replay(e, at)
 		})
 		if err != nil {
@@ -85,13 +96,6 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 		j.segments = append(j.segments, s)
 	}
 	return j, j.beginSegment()
-}
-
-func latest(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
 }
 
 // seal measures a segment that an earlier run left, and syncs it, since that run may have died first.
@@ -145,7 +149,7 @@ func (j *journal) append(e *entry) (place, error) {
 	frame := append(frameHead(uint32(s.name), payload), payload...)
 	_, j.failure = j.file.WriteAt(frame, int64(s.size))
 	s.size += uint32(len(frame))
-	s.newest = latest(s.newest, e.Time)
+	s.note(e)
 	return at, j.failure
 }
 

@@ -174,7 +174,7 @@ func (r *reporter) showFiles(ctx context.Context, now time.Time) error {
 		if next < 0 {
 			return nil
 		}
-		received, err := r.send(ctx, &Upload{Time: now, File: files[next], Edition: r.gate.config.Bulletin.presentEdition()})
+		received, err := r.send(ctx, &Upload{Time: now, File: files[next], Edition: r.gate.config.Bulletin.presentEdition(), Deleted: r.gate.deleted()})
 		if err == nil {
 			r.meet(received.Run)
 		} else if !errors.Is(err, protocol.Malformed) { // a file that it cannot read must not keep the journal from it
@@ -222,7 +222,7 @@ func (r *reporter) prune() error {
 		if needed || r.have[s.name] < s.size || !slices.ContainsFunc(r.handedIn, isRipe) {
 			break
 		}
-		if err := g.journal.remove(s); err != nil {
+		if err := g.deleteSegment(s); err != nil {
 			return err
 		}
 	}

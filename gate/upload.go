@@ -27,6 +27,7 @@ type Upload struct {
 	Records   []Record
 	File      []byte  // instead of records, one of the agency's files that the gate has gone by
 	Edition   Edition // with a file, that of the standing which it has
+	Deleted   Deleted // with a file too
 }
 
 // fileMark is in the place of the first record's event, if a file follows.
@@ -39,7 +40,7 @@ func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, u.From), u.To)
 	b = slices.Grow(appendUint64(b, u.Completes), 2*usualRecordSize*len(u.Records))
 	if u.File != nil {
-		b = append(appendUint64(append(b, fileMark), u.Edition), u.File...)
+		b = append(u.Deleted.append(appendUint64(append(b, fileMark), u.Edition)), u.File...)
 	}
 	for i := range u.Records {
 		b = u.Records[i].append(b)
@@ -90,9 +91,10 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 	}
 	rest := d.TakeRest()
 	d = fields.NewDecoder(rest)
-	if len(rest) > 1+8 && rest[0] == fileMark && u.From == u.To {
+	if len(rest) > 1+8+deletedSize && rest[0] == fileMark && u.From == u.To {
 		d.Byte()
 		u.Edition = Edition(readUint64(&d))
+		u.Deleted = readDeleted(&d)
 		u.File = d.TakeRest()
 		return u, nil
 	}

@@ -36,6 +36,7 @@ type world struct {
 	busy      bool          // it gives balances, and executes no tap
 	delay     time.Duration // of a verdict
 
+	deleted    Deleted
 	officeDown bool
 	standing   Standing
 	run        uint64
@@ -259,6 +260,9 @@ func (w *world) Upload(_ context.Context, signed []byte) ([]byte, error) {
 		return nil, protocol.Unavailable
 	}
 	upload := must(ParseUpload(w.agency.Chain, signed, func(protocol.Key) bool { return true }))
+	if upload.File != nil {
+		w.deleted = upload.Deleted
+	}
 	if upload.From == w.have[upload.Segment] {
 		w.have[upload.Segment] = upload.To
 		w.records = append(w.records, upload.Records...)

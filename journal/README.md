@@ -216,6 +216,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [337](decisions/337-how-a-gateway-notices-a-restore.md) | How does a gateway notice that the sequencer has gone back? |
 | [338](decisions/338-a-final-payment-with-no-follower.md) | Who confirms a final payment while no follower answers? |
 | [340](decisions/340-how-an-office-knows-that-it-was-restored.md) | How does an office know that it was restored? |
+| [390](decisions/390-what-restored-books-may-say.md) | What may books say before they have heard every gate? |
 | [360](decisions/360-a-denial-that-needs-no-follower.md) | What shows that a closed order was never paid? |
 | [280](decisions/280-how-near-the-edge-is-to-its-floor.md) | Can a tap cost the gateways and the generator half as much? |
 | [284](decisions/284-a-whole-batch-at-once.md) | How does a node verify a whole batch more cheaply? |

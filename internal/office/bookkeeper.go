@@ -57,7 +57,6 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	}
 
 	height := o.Height()
-	hasGap := o.catchUp.wentBack.Load() != 0 && lateness(terms.agency, o.config.Now().Sub(o.lastSight.Time)) > keptBlocks
 	return o.books.update(ids, func(fares []*fare, totals *totals, c change) {
 		next := 0
 		for u, upload := range uploads {
@@ -65,9 +64,6 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 			for i := range upload.Records {
 				record := &upload.Records[i]
 				age := lateness(terms.agency, upload.Time.Sub(record.Time))
-				if hasGap && age > keptBlocks && record.Event.HasPayment() && record.Event != gate.Shut {
-					fares[next].outlived = true
-				}
 				enterRecord(c, totals, terms, fares[next], record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], arrived.Minus(age))
 				next++
 			}
@@ -81,9 +77,6 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 		}
 	})
 }
-
-// keptBlocks is a little less than the time for which every gate keeps a record.
-const keptBlocks protocol.Height = 44_900
 
 // usualWait is more than a record waits at a gate that reaches the office, and far less than a fare takes to become a debt.
 const usualWait protocol.Height = 32

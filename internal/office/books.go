@@ -25,6 +25,7 @@ type books struct {
 	mu         sync.Mutex
 	totals     totals
 	heard      map[protocol.Key]heard
+	gaps       []gap // which do not overlap
 	repayments map[protocol.Hash]bool
 	dueFrom    []byte // nothing below this is due, and a scan need not step over what was
 }
@@ -53,7 +54,7 @@ func (b *books) load() error {
 			return err
 		}
 	}
-	return errors.Join(b.loadExposure(), b.store.getState("totals", &b.totals))
+	return errors.Join(b.loadExposure(), b.store.getState("totals", &b.totals), b.store.getState("gaps", &b.gaps))
 }
 
 func (b *books) summary() totals {
@@ -193,6 +194,12 @@ func (b *books) noteHeard(c change, from protocol.Key, latest heard, now time.Ti
 		b.heard[from] = latest
 		c.set(tableHeard.key(from[:]), append(number(latest.Height), number(uint64(latest.TimeMs))...))
 	}
+}
+
+func (b *books) lastHeard(from protocol.Key) protocol.Height {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.heard[from].Height
 }
 
 // heardFrom returns the height up to which the books have the whole journal of each gate.

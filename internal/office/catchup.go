@@ -2,6 +2,7 @@ package office
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ import (
 // An edition that these books never published shows that they went back. Then that gate, new gates and all wallets
 // wait until the run has caught up: it has heard the gates, looked up all that was then due, and read the chain.
 // A gate may show one at any time, and its first begins another lap of that.
+//
+// A silent gate may hold a debt that lost books knew of. So until the books are whole, which takes every
+// gate, no wallet is told that she owes nothing, and books that went back replace no gate's standing (journal/decisions/390).
 
 const (
 	// A gate that is up calls within three rounds of a start: one and a half to find the new file, and as many to show it.
@@ -31,9 +35,12 @@ type catchUp struct {
 	lap      atomic.Int64 // from 1
 	reviewed atomic.Int64 // the last lap in which the gates were heard, and all that was then due was looked up
 	wentBack atomic.Int64 // the lap that wallets wait for, if any
+	isWhole  atomic.Bool  // as reviewed, but no gate was passed over unless it has been given up
+	isBlank  bool         // at the start the books had heard of no gate
 
 	mu      sync.Mutex
 	awaited map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled
+	unheard map[protocol.Key]bool      // those whose whole journal has not come, silent or not
 	called  map[protocol.Key]bool
 	strays  map[gate.Edition]stray
 	lapOf   map[protocol.Key]int64 // the lap that each gate began
@@ -89,6 +96,9 @@ func (o *Office) mayReplace(edition gate.Edition, p *publication) bool {
 		s.asked = o.config.Now()
 		c.noteStray(edition, s)
 	}
+	if c.wentBack.Load() != 0 && !p.isWhole {
+		return false
+	}
 	if s.lap != 0 {
 		return p.laps >= s.lap
 	}
@@ -101,6 +111,8 @@ func (o *Office) beginCatchUp() error {
 	o.catchUp.called = map[protocol.Key]bool{}
 	o.catchUp.strays = map[gate.Edition]stray{}
 	o.catchUp.lapOf = map[protocol.Key]int64{}
+	o.catchUp.unheard = map[protocol.Key]bool{}
+	o.catchUp.isBlank = o.intake.last == 0
 	o.catchUp.lap.Store(1)
 	o.catchUp.backlog = o.intake.last
 	o.awaitGates()
@@ -120,6 +132,7 @@ func (o *Office) awaitGates() {
 	for key := range o.config.Gates() {
 		awaited[key] = o.config.Now().Add(o.silence())
 		c.awaited = awaited
+		c.unheard[key] = true
 	}
 }
 
@@ -132,9 +145,12 @@ func (o *Office) noteUpload(from protocol.Key, at arrival, completes bool) {
 	if _, isAwaited := c.awaited[from]; isAwaited && (at != 0 || !c.called[from]) { // one that makes no headway holds nobody up
 		c.called[from] = true
 		c.awaited[from] = o.config.Now().Add(pieceSilence)
+	}
+	if _, isAwaited := c.awaited[from]; isAwaited || c.unheard[from] {
 		c.backlog = max(c.backlog, at)
 	}
 	if completes {
+		delete(c.unheard, from)
 		delete(c.awaited, from)
 	}
 }
@@ -149,6 +165,41 @@ func (o *Office) hasHeardGates(entered arrival) bool {
 	o.awaitGates()
 	maps.DeleteFunc(c.awaited, func(key protocol.Key, silentAt time.Time) bool { return now.After(silentAt) || enrolled[key] == "" })
 	return c.awaited != nil && len(c.awaited) == 0 && entered >= c.backlog
+}
+
+// unheardGates returns the gates that were enrolled at the start and still are, and whose whole journal this run lacks.
+func (o *Office) unheardGates() (unheard []protocol.Key, hasList bool) {
+	enrolled := o.config.Gates()
+	c := &o.catchUp
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	o.awaitGates()
+	for key := range c.unheard {
+		if enrolled[key] != "" {
+			unheard = append(unheard, key)
+		}
+	}
+	return unheard, c.awaited != nil
+}
+
+// hasHeardAll reports whether every gate has been heard or given up.
+func (o *Office) hasHeardAll() bool {
+	view := o.view.Load()
+	now := moment{height: view.Height, watched: view.Watched}
+	unheard, hasList := o.unheardGates()
+	return hasList && !slices.ContainsFunc(unheard, func(key protocol.Key) bool { return !now.hasWaitedOut(o.books.lastHeard(key)) })
+}
+
+// knowsAllDebts reports whether the books are whole, or else there is no sign that the agency has ever had a gate.
+func (o *Office) knowsAllDebts() bool {
+	c := &o.catchUp
+	if c.isWhole.Load() {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	o.awaitGates()
+	return c.isBlank && c.awaited == nil && len(c.strays) == 0
 }
 
 // lapsDone returns the last lap that has ended, or 0.

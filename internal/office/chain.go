@@ -16,6 +16,8 @@ type sight struct {
 	Height protocol.Height
 	Time   time.Time // at which the chain was there. It never falls within a run, whatever the clock does
 	Orders bool      // they are on
+	// Watched is the first tip of the last run that began after a long break, as one with old or empty books does.
+	Watched protocol.Height
 }
 
 func (o *Office) loadSight() error { return o.store.getState("sight", &o.lastSight) }
@@ -62,7 +64,12 @@ func (o *Office) followChain(ctx context.Context) error {
 	}
 	next := view{tip: state.Tip, started: state.Tip.Height}
 	next.sight = sight{Height: state.Tip.Height, Time: o.config.Now().Round(0), Orders: state.FinalMandate.OrdersFrom != protocol.Never}
+	next.Watched = o.lastSight.Watched
+	if o.lastSight.Time.IsZero() || next.Height > o.lastSight.Height+seldom {
+		next.Watched = next.Height
+	}
 	if last := o.view.Load(); last != nil {
+		next.Watched = last.Watched
 		if next.Time.Before(last.Time) {
 			next.Time = last.Time.Add(time.Millisecond)
 		}

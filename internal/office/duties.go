@@ -116,6 +116,9 @@ func (o *Office) Fault() string {
 	if o.publisher.current.Load().laps < o.catchUp.wentBack.Load() {
 		return "its books are older than what gates have had, and it is catching up"
 	}
+	if o.catchUp.wentBack.Load() != 0 && !o.catchUp.isWhole.Load() {
+		return "its books are older than what gates have had, and it waits for silent gates: `kestrel books` names them"
+	}
 	if stuck := o.stuck(); len(stuck) > 0 {
 		return "it is stuck at " + strings.Join(slices.Sorted(maps.Keys(stuck)), ", and ") + ": `kestrel books` says why"
 	}

@@ -84,7 +84,7 @@ type fare struct {
 	searched protocol.Height
 	// untraced is set while her order for the repayment is closed, and no follower keeps the blocks that would say why.
 	untraced bool
-	// outlived is set if its record has outlived the books by so long that another gate may have deleted her passage.
+	// outlived is set if a refund was due, and a gate may have deleted a passage that only lost books had.
 	outlived bool
 	// amends is how far her repayment, or else the agency's refund, has come.
 	amends kestrelv1.Stage
@@ -250,8 +250,15 @@ type moment struct {
 	clock   protocol.Height // the rollup's, in the final block
 	heard   protocol.Height // up to which the books have every enrolled gate's journal
 	started protocol.Height // when the office did
+	watched protocol.Height // since when these books have followed the chain with no long break
 
 	hasHeardGates bool // since it started, but for those that are silent
+}
+
+// hasWaitedOut reports whether a gate that has been silent since a height is given up.
+// Only time that these books have seen counts, since it may have called others that are lost.
+func (now moment) hasWaitedOut(since protocol.Height) bool {
+	return now.height.Minus(max(since, now.watched)) > silenceBlocks
 }
 
 // review takes in the fare's receipt, and sets when it is next due, which is after now or never.
@@ -331,7 +338,7 @@ func (f *fare) reviewUnsettled(now moment) errand {
 func (f *fare) reviewRefund(now moment) errand {
 	f.due = 0
 	f.lookBy(max(now.height, min(f.expiry, now.height+protocol.ExitLifetime)) + untilFinal)
-	waitedOut := now.height.Minus(f.expiry) > silenceBlocks && now.height > now.started+seldom
+	waitedOut := now.hasWaitedOut(f.expiry) && now.height > now.started+seldom
 	if f.dead && now.hasHeardGates && (now.heard > f.expiry || waitedOut) || f.refund.Kind != 0 {
 		return giveRefund
 	}

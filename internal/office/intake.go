@@ -70,6 +70,9 @@ func (o *Office) Upload(_ context.Context, signed []byte) ([]byte, error) {
 	o.noteUpload(upload.Gate, 0, false)
 	if upload.File != nil {
 		o.noteEdition(upload.Gate, upload.Edition)
+		if err := o.books.noteDeleted(upload.Gate, upload.Deleted); err != nil {
+			return nil, err
+		}
 		if err := o.learnTerms(upload.File); err != nil {
 			return nil, err
 		}

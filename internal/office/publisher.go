@@ -30,7 +30,8 @@ type publisher struct {
 	mu       sync.Mutex
 	standing gate.Standing
 	edition  gate.Edition
-	steps    []step // oldest first
+	wasGood  gate.Standing // whoever has had standing in this run, until the books are whole
+	steps    []step        // oldest first
 	current  atomic.Pointer[publication]
 }
 
@@ -46,6 +47,7 @@ type publication struct {
 	update   gate.Update // but for its From and Body
 	hasExits bool
 	laps     int64         // of catching up
+	isWhole  bool          // the books were
 	bars     func() []byte // signed
 	entered  arrival       // the last upload that it takes into account
 	steps    []step
@@ -83,6 +85,7 @@ func (o *Office) publish() error {
 		return nil
 	}
 	laps := o.lapsDone(view) // before the standing, which then has all that it stands for
+	isWhole := o.catchUp.isWhole.Load()
 	entered := o.books.summary().Entered
 	agency := o.Agency()
 	limit := agency.Limits.Key
@@ -102,6 +105,12 @@ func (o *Office) publish() error {
 			}
 		}
 	}
+	var wasGood gate.Standing
+	if !isWhole {
+		p.wasGood = union(p.wasGood, p.standing)
+		wasGood = p.wasGood
+	}
+	isReviewed := laps == o.catchUp.lap.Load()
 	if p.edition == 0 || !slices.Equal(standing, p.standing) {
 		if err := p.advance(o.store.begin(), standing); err != nil {
 			return err
@@ -113,13 +122,17 @@ func (o *Office) publish() error {
 	update := gate.Update{Chain: o.chain, Time: view.Time, Height: view.Height, Serial: agency.Serial, To: p.edition, Size: uint32(len(standing))}
 	whole := update
 	whole.Body = p.standing
-	next := &publication{update: update, hasExits: view.hasExits, laps: laps, entered: entered, steps: p.steps, wholeOf: update}
+	next := &publication{update: update, hasExits: view.hasExits, laps: laps, isWhole: isWhole, entered: entered, steps: p.steps, wholeOf: update}
 	next.whole = sync.OnceValue(func() []byte { return whole.Sign(o.config.Key) })
 	next.bars = sync.OnceValue(func() []byte {
 		bars := update
 		bars.From = gate.OnlyBars
 		bars.To = gate.OnlyBars
-		bars.Body = o.riders.bars(len(standing), limit).Since(nil)
+		barred := o.riders.bars(len(standing), limit, isReviewed)
+		for i := 0; isReviewed && i < min(len(wasGood), len(standing)); i++ {
+			barred[i] |= wasGood[i] &^ standing[i]
+		}
+		bars.Body = barred.Since(nil)
 		return bars.Sign(o.config.Key)
 	})
 	if last := p.current.Load(); last != nil && next.mayShareWhole(last, agency.Round()) {
@@ -130,11 +143,20 @@ func (o *Office) publish() error {
 	return nil
 }
 
+func union(a, b gate.Standing) gate.Standing {
+	both := make(gate.Standing, max(len(a), len(b)))
+	copy(both, a)
+	for i := range b {
+		both[i] |= b[i]
+	}
+	return both
+}
+
 // mayShareWhole keeps slow readers from holding a large copy of every edition. A gate that gets an older one is next sent the flips.
 func (p *publication) mayShareWhole(last *publication, round time.Duration) bool {
 	old := last.wholeOf
 	leadsOn := old.To == p.update.To || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == old.To && len(s.flips) > 0 })
-	isAsGood := old.Serial == p.update.Serial && last.hasExits == p.hasExits && last.laps == p.laps
+	isAsGood := old.Serial == p.update.Serial && last.hasExits == p.hasExits && last.laps == p.laps && last.isWhole == p.isWhole
 	return old.Size > smallStanding && leadsOn && isAsGood && p.update.Time.Sub(old.Time) < wholeRounds*round
 }
 
@@ -190,7 +212,7 @@ func (o *Office) signedUpdate(from gate.Edition) ([]byte, error) {
 		return nil, protocol.Unavailable.With("the office has no standing yet: %s", o.NotReady())
 	}
 	if from == gate.OnlyBars {
-		if lap := o.catchUp.lap.Load(); lap == 1 || current.laps == lap {
+		if lap := o.catchUp.lap.Load(); lap == 1 || current.laps == lap && current.isWhole {
 			return nil, protocol.Unavailable.With("no gate is known to be waiting for the standing")
 		}
 		return current.bars(), nil

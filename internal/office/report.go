@@ -124,7 +124,7 @@ type Report struct {
 	Height   protocol.Height `json:"height"`
 	Entering bool            `json:"entering"`        // journals have arrived that are not in the figures yet
 	Gates    int             `json:"gates"`           // enrolled
-	Silent   []string        `json:"silent"`          // those whose whole journal has not come for 1,800 blocks, or ever
+	Silent   []string        `json:"silent"`          // those whose whole journal has not come for 1,800 blocks, or since the start
 	Stuck    []string        `json:"stuck,omitempty"` // the duties that keep failing, each with why
 }
 
@@ -145,6 +145,11 @@ func (o *Office) Report() Report {
 			report.Silent = append(report.Silent, name)
 		}
 	}
+	unheard, _ := o.unheardGates()
+	for _, key := range unheard {
+		report.Silent = append(report.Silent, gates[key])
+	}
 	slices.Sort(report.Silent)
+	report.Silent = slices.Compact(report.Silent)
 	return report
 }

@@ -30,6 +30,7 @@ func (o *Office) reviewFares(ctx context.Context) error {
 	var failed error
 	for ctx.Err() == nil && o.view.Load() != nil && !errors.Is(failed, errStore) {
 		lap := o.catchUp.lap.Load()
+		hasHeardAll := o.hasHeardAll() // before the moment, which then waits for their journals to be entered
 		now := o.moment()
 		due, err := o.books.due(now.height)
 		if err != nil {
@@ -38,6 +39,7 @@ func (o *Office) reviewFares(ctx context.Context) error {
 		if len(due.lists) == 0 {
 			if now.hasHeardGates {
 				o.catchUp.reviewed.Store(lap)
+				o.catchUp.isWhole.CompareAndSwap(false, hasHeardAll)
 			}
 			return failed
 		}
@@ -78,7 +80,7 @@ func (o *Office) readPayments(tasks []task) error {
 
 func (o *Office) moment() moment {
 	view := o.view.Load()
-	now := moment{height: view.tip.Height, clock: view.tip.Settled.Clock, heard: view.tip.Height, started: view.started}
+	now := moment{height: view.tip.Height, clock: view.tip.Settled.Clock, heard: view.tip.Height, started: view.started, watched: view.Watched}
 	now.hasHeardGates = o.hasHeardGates(o.books.summary().Entered)
 	gates := o.config.Gates()
 	if len(gates) == 0 { // as on a new machine, until the list is put back

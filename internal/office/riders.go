@@ -26,6 +26,7 @@ const (
 	Exiting        Standing = "exiting"
 	LowBalance     Standing = "low_balance"
 	AtLimit        Standing = "at_limit"
+	Unknown        Standing = "unknown" // nothing in the books is against her, but a gate that they have not heard may hold a debt
 )
 
 // riders holds what standing depends on, in five bytes for each account.
@@ -184,7 +185,8 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 }
 
 // bars has the bits of those who are exiting or at their limit, which books know with no follower, whatever their age.
-func (r *riders) bars(size, limit int) gate.Standing {
+// A backup's debts may have been repaid, so those count only once they have been looked up.
+func (r *riders) bars(size, limit int, withDebts bool) gate.Standing {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	bars := make(gate.Standing, size)
@@ -194,7 +196,8 @@ func (r *riders) bars(size, limit int) gate.Standing {
 		}
 	}
 	for _, b := range r.barred {
-		if b.account != 0 && int(b.account) <= 8*size && b.exit > r.swept.Clock && !bars.Has(b.account.index()) {
+		isBarred := b.exit > r.swept.Clock || withDebts && b.debts > 0
+		if b.account != 0 && int(b.account) <= 8*size && isBarred && !bars.Has(b.account.index()) {
 			bars.Flip(b.account.index())
 		}
 	}

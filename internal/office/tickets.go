@@ -102,6 +102,8 @@ func (f *fare) stateForRider() string {
 	switch {
 	case f.refunded:
 		return "refunded"
+	case f.isKeptOut() && f.outlived: // she may have ridden, and no refund will come
+		return "paid"
 	case f.isKeptOut():
 		return "kept_out"
 	case f.openings == 0:

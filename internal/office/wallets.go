@@ -12,7 +12,7 @@ const maxDebtsShown = 32
 type Rider struct {
 	Pass     []byte   `json:"pass,omitempty"`
 	Standing Standing `json:"standing"`
-	Debts    []Debt   `json:"debts,omitzero"` // nil if she has some, and the caller may not see them
+	Debts    []Debt   `json:"debts,omitzero"` // nil if the caller may not see them, or the office cannot tell
 }
 
 // Debt is a ride whose ticket was not paid.
@@ -63,6 +63,7 @@ func (o *Office) describe(key protocol.Key) (Rider, error) {
 		return Rider{}, err
 	}
 	defer o.store.leave()
+	knowsAllDebts := o.knowsAllDebts() // before her standing, which then has them
 	account, err := o.riders.accountOf(key)
 	if err != nil {
 		return Rider{}, err
@@ -71,8 +72,12 @@ func (o *Office) describe(key protocol.Key) (Rider, error) {
 	if account != 0 {
 		rider.Pass = gate.NewPass(o.chain, o.config.Key, key, account.index()).Encode()
 	}
-	if rider.Standing != Owing {
+	switch {
+	case rider.Standing == Owing:
+	case knowsAllDebts:
 		rider.Debts = []Debt{}
+	case rider.Standing == Good:
+		rider.Standing = Unknown
 	}
 	return rider, nil
 }

@@ -51,6 +51,7 @@ type world struct {
 	gates    map[protocol.Key]string
 	written  map[int]uint32        // of each gate's journal
 	sent     map[int][]gate.Upload // with records
+	deleted  map[int]gate.Deleted
 	silent   map[int]bool
 	office   *Office
 	bulletin *gate.Bulletin
@@ -80,7 +81,7 @@ func newWorldOf(t testing.TB, blockTime time.Duration) *world {
 	w := &world{
 		TB: t, height: 1000, dir: t.TempDir(), balances: map[protocol.Key]protocol.Amount{agencyKey.Key(): 100_00},
 		ran: map[protocol.Hash]int{}, written: map[int]uint32{}, sent: map[int][]gate.Upload{},
-		silent: map[int]bool{}, windows: map[protocol.Key][]window{},
+		deleted: map[int]gate.Deleted{}, silent: map[int]bool{}, windows: map[protocol.Key][]window{},
 		gates: map[protocol.Key]string{gateKey(0).Key(): "north", gateKey(1).Key(): "south"},
 	}
 	w.blockTime = cmp.Or(blockTime, 2*time.Second)
@@ -131,6 +132,12 @@ func (w *world) restart() (backup string) {
 // pass lets blocks pass, has the gates say that they have nothing new, and gives each task a turn.
 func (w *world) pass(blocks protocol.Height) {
 	w.Helper()
+	w.check(w.tryToPass(blocks))
+}
+
+// tryToPass returns why the gates then get no standing, if so.
+func (w *world) tryToPass(blocks protocol.Height) error {
+	w.Helper()
 	w.check(w.office.enterJournals(w.Context()))
 	w.height += blocks
 	o := w.office
@@ -141,7 +148,7 @@ func (w *world) pass(blocks protocol.Height) {
 	w.isAway = false
 	for n := range 2 {
 		if !w.silent[n] {
-			shown := gate.Upload{File: must(w.File(w.Context())), Edition: w.edition}
+			shown := gate.Upload{File: must(w.File(w.Context())), Edition: w.edition, Deleted: w.deleted[n]}
 			must(w.Upload(w.Context(), shown.Sign(w.terms.Chain, gateKey(n))))
 			w.upload(n)
 		}
@@ -150,7 +157,7 @@ func (w *world) pass(blocks protocol.Height) {
 	_ = o.reviewFares(w.Context()) // and so may the operator
 	_ = o.collectUnreviewed(w.Context())
 	w.check(o.followChain(w.Context()))
-	w.check(w.bulletin.Refresh(w.Context()))
+	return w.bulletin.Refresh(w.Context())
 }
 
 func (w *world) pay(n int, order protocol.Order) protocol.Request {
@@ -197,6 +204,17 @@ func (w *world) upload(n int, records ...gate.Record) {
 	if len(records) > 0 {
 		w.sent[n] = append(w.sent[n], gate.Upload{Segment: uint64(1 + n%2), From: from, To: w.written[n], Records: records})
 	}
+}
+
+// deleteJournal has a gate delete all that it has handed in.
+func (w *world) deleteJournal(n int) {
+	deleted := gate.Deleted{Segment: uint64(1 + n%2), Size: w.written[n]}
+	for _, upload := range w.sent[n] {
+		deleted.Expiry = max(deleted.Expiry, upload.Records[0].Payment.Expiry)
+	}
+	w.deleted[n] = deleted
+	w.sent[n] = nil
+	w.written[n] = 0
 }
 
 func fares(count int64) Sum { return Sum{count, count * testFare} }

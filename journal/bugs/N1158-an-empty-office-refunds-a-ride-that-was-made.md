@@ -10,14 +10,16 @@ Gates delete whole segments, each in its own time. The first still had her tap, 
 
 ## Fix
 
-Books that have gone back by over a day sign no refund for a tap that comes again when it is older than gates must keep. It stays `kept_out`. Keeping journals for longer would only move the day.
-The office knows its books' age only in its first run after the restore. If that ends before the gates have reported, it refunds as before.
+The first fix guessed from the books' age and the tap's. It forgot that age at a restart, and missed a tap that the backup had.
+
+Now a gate notes what it deletes, and tells each run of the office. Books that lack that segment store the range of expiries, and refund no ticket in it ([390](../decisions/390-what-restored-books-may-say.md)).
+A sibling: old books took a gate that had called lost ones for silent all that time, and gave it up an hour after the restore. Its day now begins with the restore.
 
 ## Cost
 
-A rider who was kept out over a day before such a loss, and not yet refunded, must ask the agency.
+A rider who was kept out over a day before such a loss, and not yet refunded, must ask the agency. What a gate of `8ffac259` has deleted is not known.
 
 ## Tests
 
-`TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted`. It replaces a marked test of the gate alone, which asked that such a tap never be sent.
-Expected to fail: `TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade` in `internal/office`. With one start she stays charged, and with two she is refunded.
+`TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted`, `TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade`, `TestRestoredBooksRefundNoRideAtAGateThatHasDeletedItOrIsSilent`
+and `TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted`. In the first two, the stand-in for a gate now says what it has deleted, as a real one does.

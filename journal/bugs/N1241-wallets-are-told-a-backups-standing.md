@@ -10,8 +10,11 @@ A gate that is silent for 20 blocks is not waited for ([decision 340](../decisio
 
 ## Fix
 
-It is open, and no fix has been tried. Her standing is right again once the gates report.
+After every start, the office tells nobody that she owes nothing until it has heard every gate and looked up what they brought. She still gets her pass, with the standing `unknown`.
+A gate that shows that the books went back keeps its own standing for as long, and only takes standing away. The wallet took a missing list of debts for an empty one, and now keeps those that it has.
+[Decision 390](../decisions/390-what-restored-books-may-say.md) has the cost.
 
 ## Tests
 
-Expected to fail: `TestRestoredBooksThatHearNoGateTellNoDebtorThatSheOwesNothing` in `internal/office`.
+`TestRestoredBooksThatHearNoGateTellNoDebtorThatSheOwesNothing`, which accepts `unknown` with no list as it does an error,
+`TestADebtAtASilentGateOutlivesARestoreAndItsRestarts` and `TestRestoredBooksGiveUpAGateAfterADayOrOnceItIsStruckOff`.

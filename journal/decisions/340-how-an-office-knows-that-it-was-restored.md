@@ -12,4 +12,4 @@ A restored office gave a debtor standing again ([G1](../bugs/G1-a-restored-offic
 Editions are random, and are synced before they are published, so one that the books lack came from books that are lost.
 A gate with a known edition is served at once, for it has nothing newer to lose. One with an unknown edition keeps it until the office has caught up, and so do wallets and new gates once it has shown that.
 
-A gate that is silent for 20 blocks is not waited for, or one dead gate would stop the rest. What only it knows counts when it returns, and it keeps its own standing until then ([N1162](../bugs/N1162-a-late-gate-got-the-backups-standing.md)). Refunds still wait a day for it.
+A gate that is silent for 20 blocks is not waited for, or one dead gate would stop the rest. What only it knows counts when it returns, and it keeps its own standing until then ([N1162](../bugs/N1162-a-late-gate-got-the-backups-standing.md)). Refunds still wait a day for it, and so does [whatever denies a debt](390-what-restored-books-may-say.md).

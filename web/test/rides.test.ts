@@ -207,3 +207,10 @@ test("a debt is believed only if she signed its ticket, and that can never be ch
   assert.equal(await offers([{ ...debt, amount: 975n }], closed), 0, "she signed another amount");
   assert.equal(await offers([{ ...debt, repayOrder: orderAfter(repayOrder) }], closed), 0, "it would not repay");
 });
+
+test("an office that cannot tell has not said that she owes nothing", () => {
+  const read = (answer: object) => parseRider(chain, agency.key, alice.key, JSON.stringify(answer));
+  assert.deepEqual(read({ standing: "unknown" }), { standing: "unknown" });
+  assert.deepEqual(read({ standing: "low_balance" }), { standing: "low_balance" });
+  assert.deepEqual(read({ standing: "good", debts: [] }), { standing: "good", debts: [] });
+});

@@ -13,7 +13,7 @@ const ticketLength = codePrefix.length + Math.floor((251 * 8) / 5);
 const passInBase64 = /^[A-Za-z0-9+/]{91}=$/;
 const largestAnswer = 64 << 10;
 const longestName = 64;
-const standings = ["good", "unknown_account", "owing", "exiting", "low_balance", "at_limit"] as const;
+const standings = ["good", "unknown_account", "owing", "exiting", "low_balance", "at_limit", "unknown"] as const;
 
 export interface Agency {
   /** It signs the agency's file, and riders' passes. */
@@ -50,7 +50,8 @@ export interface Rider {
   /** In hexadecimal. */
   pass?: string;
   standing: (typeof standings)[number];
-  debts: Debt[];
+  /** Left out if the office cannot tell. */
+  debts?: Debt[];
 }
 
 export function rideCode(payer: Signer, ticket: Uint8Array, timeMs: number, pass = ""): string {
@@ -96,14 +97,15 @@ export function parseRider(chain: Hash, agency: Key, rider: Key, answer: string)
   const standing = standings.find((known) => known === fields.standing);
   const debts: unknown = fields.debts ?? [];
   if (!standing || !Array.isArray(debts)) throw unreadable();
-  if (!fields.pass) return { standing, debts: debts.map(parseDebt) };
+  const told = fields.debts ? { standing, debts: debts.map(parseDebt) } : { standing };
+  if (!fields.pass) return told;
   if (!passInBase64.test(text(fields.pass))) throw unreadable();
   const pass = base64.decode(text(fields.pass));
   const signed = statement("pass", concat(fromHex(chain), fromHex(rider), pass.subarray(0, 4)));
   if (!verify(agency, signed, pass.subarray(4))) {
     throw new KestrelError("bad_signature", "the agency did not give this pass to this rider");
   }
-  return { pass: toHex(pass), standing, debts: debts.map(parseDebt) };
+  return { pass: toHex(pass), ...told };
 }
 
 /** Reads what an office says of some tickets, by their IDs. */

@@ -166,7 +166,8 @@ export class LiveRide {
       await this.#renewed;
     }
     this.standing.value = standing;
-    this.debts.value = await checkDebts(this.account.network, this.signer, debts, this.account.wallet!.list());
+    const claimed = debts ?? this.debts.value;
+    this.debts.value = await checkDebts(this.account.network, this.signer, claimed, this.account.wallet!.list());
     if (toText(this.debts.value) !== toText(this.#savedDebts.get())) this.#savedDebts.set(this.debts.value);
     if (this.debts.value.some(({ id }) => id === this.shown.value?.id)) this.ask("next ride");
   }

@@ -22,6 +22,7 @@ const standingNotes: Record<Rider["standing"], string> = {
   exiting: `While your money is on its way out, ${noCredit}`,
   at_limit: `Until your last rides have been charged, ${noCredit}`,
   owing: `While a fare is unpaid, ${noCredit}`,
+  unknown: "It needs no signal.",
 };
 
 export function Ride({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
@@ -156,7 +157,7 @@ function caption({ account, standing, isDone }: LiveRide, fare: bigint): string 
   // With no word from the operator, the screen stays as it is when a gate takes the code.
   const isUnheard = account.balances.value?.confirmed === undefined || account.poll.trouble.value !== "";
   const next = isUnheard ? " It is for one ride: press Next ride before another." : "";
-  return `Hold it to the gate’s reader.${next} ${standing.value ? standingNotes[standing.value] : "It needs no signal."}`;
+  return `Hold it to the gate’s reader.${next} ${standingNotes[standing.value ?? "unknown"]}`;
 }
 
 function Help({ ride }: { ride: LiveRide }) {

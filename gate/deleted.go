@@ -1,0 +1,59 @@
+package gate
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/kit/fields"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	deletedName = "deleted"
+	deletedSeed = 1
+	deletedSize = 8 + 4 + 8
+)
+
+// Deleted describes the passages that a gate can no longer send again. An office takes a journal
+// in order, so books that lack some of the last segment which had any cannot tell who has passed.
+type Deleted struct {
+	Segment uint64
+	Size    uint32
+	Expiry  protocol.Height // the latest of their tickets
+}
+
+func (d Deleted) append(b []byte) []byte {
+	return appendUint64(binary.BigEndian.AppendUint32(appendUint64(b, d.Segment), d.Size), d.Expiry)
+}
+
+func readDeleted(d *fields.Decoder) Deleted {
+	return Deleted{Segment: readUint64(d), Size: binary.BigEndian.Uint32(d.Fixed(4)), Expiry: protocol.Height(readUint64(d))}
+}
+
+// deleted reads the gate's note. If that is damaged, the passage of any expired ticket may be gone.
+func (g *Gate) deleted() Deleted {
+	stored, err := disk.ReadFile(g.config.Dir, deletedName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Deleted{}
+	}
+	d := fields.NewDecoder(readFrame(deletedSeed, stored))
+	if deleted := readDeleted(&d); !d.Failed() {
+		return deleted
+	}
+	return Deleted{Size: math.MaxUint32, Expiry: g.config.Bulletin.Height(g.config.Now())}
+}
+
+// deleteSegment first notes which passages go with it.
+func (g *Gate) deleteSegment(s segment) error {
+	if s.passedExpiry != 0 {
+		note := Deleted{Segment: s.name, Size: s.size, Expiry: max(s.passedExpiry, g.deleted().Expiry)}.append(nil)
+		if err := disk.Replace(g.config.Dir, deletedName, disk.Throttle{}, disk.Bytes(append(frameHead(deletedSeed, note), note...))); err != nil {
+			return fmt.Errorf("noting what is deleted of the journal: %w", err)
+		}
+	}
+	return g.journal.remove(s)
+}

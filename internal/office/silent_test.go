@@ -1,0 +1,96 @@
+package office
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// passRefused is pass, for a gate that may get no standing.
+func (w *world) passRefused(blocks protocol.Height) {
+	if err := w.tryToPass(blocks); !errors.Is(err, protocol.Unavailable) {
+		w.check(err)
+	}
+}
+
+// N1158. The backup has her charge, and only the lost books had her passage.
+func TestRestoredBooksRefundNoRideAtAGateThatHasDeletedItOrIsSilent(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		w := newWorld(t)
+		ride := w.ticket(0)
+		w.execute(ride)
+		w.journal(0, ride, gate.Sent, gate.Shut)
+		w.pass(0)
+		backup := w.restart()
+		w.journal(1, ride, gate.OpenedAtRisk, gate.Passed)
+		w.pass(100_000)
+		w.silent[1] = isSilent
+		if !isSilent {
+			w.deleteJournal(1)
+		}
+		w.dir = backup
+		for range 2 {
+			w.restart()
+			for _, blocks := range []protocol.Height{1, 2 * seldom, 2 * seldom} {
+				w.passRefused(blocks)
+			}
+		}
+		if got := w.balances[ride.From]; got != 100_00-testFare {
+			t.Errorf("with the gate silent: %t, a rider who made one ride has %v of her 100.00", isSilent, got)
+		}
+	}
+}
+
+// N1241.
+func TestADebtAtASilentGateOutlivesARestoreAndItsRestarts(t *testing.T) {
+	w := newWorld(t)
+	backup := w.restart()
+	w.owe()
+	w.dir = backup
+	w.silent[0] = true
+	for n := 1; n < 3; n++ {
+		w.restart()
+		w.passRefused(100)
+		w.balances[rider(n).Key()] = 0
+		w.passRefused(100)
+		w.passRefused(1)
+		if told := w.expectStanding(0, Unknown); told.Debts != nil || told.Pass == nil {
+			t.Errorf("she is told %+v", told)
+		}
+		w.expectStanding(n, LowBalance)
+		if fault := w.office.Fault(); !strings.Contains(fault, "silent") || !slices.Equal(w.office.Report().Silent, []string{"north"}) {
+			t.Errorf("the office says %q, and %+v", fault, w.office.Report())
+		}
+	}
+	w.silent[0] = false
+	w.pass(1)
+	w.expectStanding(0, Owing)
+	w.expectStanding(3, Good)
+}
+
+func TestRestoredBooksGiveUpAGateAfterADayOrOnceItIsStruckOff(t *testing.T) {
+	for _, isStruckOff := range []bool{false, true} {
+		w := newWorld(t)
+		w.dir = t.TempDir()
+		w.silent[0] = true
+		for range 2 {
+			w.restart()
+			w.passRefused(0)
+			w.passRefused(silenceBlocks / 2)
+		}
+		if got := must(w.office.Rider(rider(0).Key())); got.Standing != Unknown {
+			t.Errorf("within the day her standing is %v", got.Standing)
+		}
+		if isStruckOff {
+			delete(w.gates, gateKey(0).Key())
+		} else {
+			w.height++
+		}
+		w.pass(0)
+		w.expectStanding(0, Good)
+	}
+}
