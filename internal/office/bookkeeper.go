@@ -41,10 +41,17 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	}
 	var ids []fareKey
 	var payers []*protocol.Key // nil unless the account is needed
-	for _, upload := range uploads {
+	var passed []tapRef        // the opening whose passage each is, if any
+	pairs := o.store.newPairing()
+	for u, upload := range uploads {
 		for i := range upload.Records {
 			record := &upload.Records[i]
 			ids = append(ids, keyOf(record.ID, record.Payment.Expiry))
+			opening, err := pairs.take(fareAt{ids[len(ids)-1], upload.Gate}, record.Event, tapRef{batch[u].arrival, uint32(i)})
+			if err != nil {
+				return err
+			}
+			passed = append(passed, opening)
 			payers = append(payers, nil)
 			if record.Event == gate.OpenedAtRisk {
 				payers[len(payers)-1] = &record.Payment.From
@@ -58,12 +65,14 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 
 	height := o.Height()
 	return o.books.update(ids, func(fares []*fare, totals *totals, c change) {
+		pairs.write(c)
 		next := 0
 		for u, upload := range uploads {
 			arrived := cmp.Or(batch[u].height, height) // a backup may have it from long ago
 			for i := range upload.Records {
 				record := &upload.Records[i]
 				age := lateness(terms.agency, upload.Time.Sub(record.Time))
+				fares[next].countPassages(record.Event, passed[next])
 				enterRecord(c, totals, terms, fares[next], record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], arrived.Minus(age))
 				next++
 			}

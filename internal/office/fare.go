@@ -64,7 +64,8 @@ type fare struct {
 
 	openings uint32
 	atRisk   uint32 // of those
-	first    tapRef // opening, which is the ride that it pays for
+	unpassed uint32 // of those too: their gates have noted no passage
+	first    tapRef // opening with a passage, or else the first of all. It is the ride that it pays for
 	shut     tapRef // the first tap that ended with no opening, after it was sent
 	doubts   uint32 // admits that were sent, and not declined
 	passed   bool   // a barrier has been told to open. Until then, a gate may only have decided to, and lost its power
@@ -128,13 +129,16 @@ func (f *fare) repayOrder(id protocol.Hash, nonce protocol.Nonce) protocol.Order
 	return protocol.NewOrder(from, amends.Number(id))
 }
 
+// furtherRides is how many passages it has given beyond the one that it pays for.
+func (f *fare) furtherRides() uint32 { return max(1, f.openings-f.unpassed) - 1 }
+
 // exposure is how many rides count against her limit. Those of a ticket that was shown twice do until it expires.
 func (f *fare) exposure() int32 {
 	switch {
 	case f.due == 0 || f.dead || f.atRisk == 0:
 		return 0
 	case f.paid || f.hasFailed():
-		return int32(min(f.atRisk, f.openings-1))
+		return int32(min(f.atRisk, f.furtherRides()))
 	}
 	return int32(f.atRisk)
 }
@@ -144,6 +148,18 @@ func (f *fare) isDue(height protocol.Height) bool { return f.due != 0 && f.due <
 func (f *fare) lookBy(height protocol.Height) {
 	if !f.unplaced && (f.due == 0 || height < f.due) {
 		f.due = max(1, height)
+	}
+}
+
+// countPassages comes before enter. For a passage it is given the opening, if that has had none.
+func (f *fare) countPassages(event gate.Event, opening tapRef) {
+	if isOpening(event) {
+		f.unpassed++
+	} else if opening != (tapRef{}) {
+		f.unpassed--
+		if !f.passed {
+			f.first = opening
+		}
 	}
 }
 

@@ -71,9 +71,9 @@ func (f *fare) encode() []byte {
 		b = f.refund.AppendBody(b)
 	}
 	later := f.laterFlags()
-	if packed := packFlags(later[:]); packed != 0 || f.searched != 0 || f.shut != (tapRef{}) {
+	if packed := packFlags(later[:]); packed != 0 || f.searched != 0 || f.shut != (tapRef{}) || f.unpassed != 0 {
 		b = append(b, packed)
-		for _, n := range [...]uint64{uint64(f.searched), uint64(f.shut.arrival), uint64(f.shut.record)} {
+		for _, n := range [...]uint64{uint64(f.searched), uint64(f.shut.arrival), uint64(f.shut.record), uint64(f.unpassed)} {
 			b = binary.AppendUvarint(b, n)
 		}
 	}
@@ -110,6 +110,9 @@ func (f *fare) decode(encoded []byte) error {
 		unpackFlags(d.Byte(), later[:])
 		f.searched = protocol.Height(d.Varint())
 		f.shut = tapRef{arrival(d.Varint()), uint32(d.Varint())}
+	}
+	if d.More() {
+		f.unpassed = uint32(d.Varint())
 	}
 	if isCut || d.Failed() || d.More() {
 		return errors.New("a fare is damaged")

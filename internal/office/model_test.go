@@ -313,7 +313,7 @@ func (m *model) audit() {
 		if due := kept + row[Owed]; kept < 0 || due < min(1, ticket.passages) || due > min(1, ticket.passages+ticket.unnoted) {
 			m.Errorf("rule 1: %v gave %d passages, and is paid %d times, with the rows %v", id, ticket.passages, kept, row)
 		}
-		if rides := row[Paid] + row[Owed] + row[ShownTwice]; rides < ticket.passages || row[Paid] != kept {
+		if rides := row[Paid] + row[Owed] + row[ShownTwice]; rides < ticket.passages || rides > ticket.passages+ticket.unnoted || row[Paid] != kept {
 			m.Errorf("rule 4: %v gave %d passages, and has the rows %v", id, ticket.passages, row)
 		}
 	}

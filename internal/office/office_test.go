@@ -25,8 +25,8 @@ func TestEveryTapIsAccountedFor(t *testing.T) {
 	declined := w.ticket(4)
 	w.journal(0, live, gate.Sent, gate.Opened, gate.Passed)
 	w.journal(1, live, gate.Sent, gate.Declined)
-	w.journal(0, twice, gate.OpenedAtRisk, gate.Settled)
-	w.journal(1, twice, gate.OpenedAtRisk)
+	w.journal(0, twice, gate.OpenedAtRisk, gate.Passed, gate.Settled)
+	w.journal(1, twice, gate.OpenedAtRisk, gate.Passed)
 	w.upload(1, w.record(gate.Settled, twice, protocol.Spent))
 	w.upload(0, w.record(gate.OpenedAtRisk, closed, ""), w.record(gate.Passed, closed, ""), w.record(gate.Settled, closed, protocol.Spent))
 	w.journal(0, keptOut, gate.Sent, gate.Shut)
@@ -99,7 +99,7 @@ func TestRidesAtRiskCountAgainstTheBalanceAndTheLimit(t *testing.T) {
 		w.expectStanding(1, Good)
 		shared = append(shared, w.ticket(1))
 		w.journal(i%2, shared[i], gate.OpenedAtRisk)
-		w.journal(i%2, copied, gate.OpenedAtRisk, gate.OpenedAtRisk)
+		w.journal(i%2, copied, gate.OpenedAtRisk, gate.Passed, gate.OpenedAtRisk, gate.Passed)
 	}
 	edition := w.office.publisher.edition
 	w.restart()

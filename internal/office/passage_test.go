@@ -1,10 +1,10 @@
 package office
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 func TestNobodyOwesForABarrierThatNeverMoved(t *testing.T) {
@@ -20,7 +20,6 @@ func TestNobodyOwesForABarrierThatNeverMoved(t *testing.T) {
 }
 
 func TestOnePassageIsNotBookedAsShownTwice(t *testing.T) {
-	knownbug.Open(t, "N1164")
 	w := newWorld(t)
 	ticket := w.ticket(0)
 	w.journal(0, ticket, gate.OpenedAtRisk)
@@ -28,4 +27,33 @@ func TestOnePassageIsNotBookedAsShownTwice(t *testing.T) {
 	w.execute(ticket)
 	w.pass(44_000)
 	w.expect(Figures{Refused: 1, Paid: fares(1)})
+}
+
+// N1164.
+func TestEachOpeningIsBookedByItsOwnPassage(t *testing.T) {
+	w := newWorld(t)
+	w.balances[rider(0).Key()] = 2 * testFare
+	ticket := w.ticket(0)
+	w.execute(ticket)
+	expectRows := func(standing Standing, want ...Outcome) {
+		t.Helper()
+		w.restart()
+		w.pass(0)
+		w.pass(untilFinal)
+		var got []Outcome
+		for _, tap := range w.expectRowsToAddUp() {
+			got = append(got, tap.Outcome)
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("the rows are %v, want %v", got, want)
+		}
+		w.expectStanding(0, standing)
+	}
+	w.journal(0, ticket, gate.OpenedAtRisk)
+	w.journal(1, ticket, gate.Sent, gate.Opened)
+	expectRows(Good, Paid, Refused)
+	w.journal(1, ticket, gate.Passed, gate.Passed)
+	expectRows(Good, Refused, Paid)
+	w.journal(0, ticket, gate.Passed)
+	expectRows(LowBalance, ShownTwice, Paid)
 }

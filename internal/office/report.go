@@ -22,7 +22,7 @@ type Figures struct {
 	Unsettled  Sum   `json:"unsettled"` // not final yet
 	Owed       Sum   `json:"owed"`
 	Repaid     Sum   `json:"repaid"`
-	ShownTwice Sum   `json:"shownTwice"` // the openings after a ticket's first
+	ShownTwice Sum   `json:"shownTwice"` // the passages after a ticket's first
 	KeptOut    Sum   `json:"keptOut"`    // charged, and no gate opened
 	Refunded   Sum   `json:"refunded"`
 	Foreign    int64 `json:"foreign"` // records of payments that were never the agency's fare, which are left out
@@ -36,7 +36,7 @@ type totals struct {
 }
 
 func endsTap(event gate.Event) bool {
-	return event == gate.Opened || event == gate.OpenedAtRisk || event == gate.Declined || event == gate.Shut
+	return isOpening(event) || event == gate.Declined || event == gate.Shut
 }
 
 func (t *Figures) count(event gate.Event) {
@@ -76,7 +76,8 @@ func (t *Figures) add(f *fare, sign int64) {
 			t.Refused += sign
 		}
 	}
-	add(&t.ShownTwice, max(1, f.openings)-1)
+	add(&t.ShownTwice, f.furtherRides())
+	t.Refused += sign * int64(max(1, f.openings)-1-f.furtherRides())
 	if f.refunded {
 		add(&t.Refunded, 1)
 	}

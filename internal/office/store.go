@@ -36,6 +36,7 @@ const (
 	tableAccounts   table = 'k' // by key, its account's index
 	tableNoAccount  table = 'n' // by payer and fare, the rides at risk whose payer's account has not been read
 	tableDebts      table = 'o' // by key and fare, the fares that are owed
+	tableUnpassed   table = 'p' // by fare, gate and place in the log, the openings that have had no passage
 	tableRepayments table = 'r' // by ID, the payments that have been set against a debt
 	tableSegments   table = 's' // by gate and segment, how much of it is in the log
 	tableUnplaced   table = 'u' // by price, fare and place in the log, the events of records whose price is not known

@@ -55,6 +55,7 @@ func (o *Office) tapsAfter(after arrival) (taps []Tap, last arrival, err error) 
 	terms := o.terms.Load()
 	var ids []fareKey
 	var places []tapRef
+	var gates []protocol.Key
 	for _, entry := range batch {
 		upload, err := entry.parse(o.chain)
 		if err != nil {
@@ -68,6 +69,7 @@ func (o *Office) tapsAfter(after arrival) (taps []Tap, last arrival, err error) 
 			if (endsTap(record.Event) || record.Event == gate.Sent) && terms.isFare(&record.Payment) {
 				taps = append(taps, Tap{Record: record, Gate: name})
 				ids = append(ids, keyOf(record.ID, record.Payment.Expiry))
+				gates = append(gates, upload.Gate)
 				places = append(places, tapRef{entry.arrival, uint32(i)})
 			}
 		}
@@ -81,8 +83,15 @@ func (o *Office) tapsAfter(after arrival) (taps []Tap, last arrival, err error) 
 			if f.refunded && taps[i].Outcome != Refunded {
 				taps[i].Code = refundedToo
 			}
-		case taps[i].Event == gate.Opened || taps[i].Event == gate.OpenedAtRisk:
+		case isOpening(taps[i].Event):
+			unpassed, err := o.store.get(fareAt{ids[i], gates[i]}.unpassedRow(places[i]))
+			if err != nil {
+				return nil, 0, err
+			}
 			taps[i].Outcome = ShownTwice
+			if unpassed != nil {
+				taps[i].Outcome = Refused
+			}
 		default:
 			taps[i].Outcome = Refused
 		}

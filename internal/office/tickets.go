@@ -90,7 +90,7 @@ func (o *Office) fareNews(rider protocol.Key, ids []fareKey) ([]FareNews, error)
 				ID:          records[i].ID,
 				State:       state,
 				TimeMs:      records[i].Time.UnixMilli(),
-				CountsTwice: f.openings > 1 && f.exposure() > 0,
+				CountsTwice: f.furtherRides() > 0 && f.exposure() > 0,
 			})
 		}
 	}

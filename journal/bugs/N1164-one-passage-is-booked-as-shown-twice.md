@@ -10,8 +10,9 @@ The books count a fare's decisions to open, and note only whether any had a pass
 
 ## Fix
 
-Open, and not yet tried. The books must count passages, and know which opening each belongs to. The money is right as it is.
+The books pair each passage with the opening at its own gate, and list the openings that have none. Those count as refused. Openings that `8ffac259` entered stay as it booked them.
 
 ## Tests
 
-`TestOnePassageIsNotBookedAsShownTwice` is marked.
+`TestOnePassageIsNotBookedAsShownTwice`, `TestEachOpeningIsBookedByItsOwnPassage`, and the seeded model, which now fails for a ride too many.
+Older tests of a ticket that was shown twice have been given the `Passed` records that real gates write, and expect what they did.
