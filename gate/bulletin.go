@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// agencyFileName is where gates kept only the newest file, up to 8ffac259.
+	// agencyFileName is a second copy of the newest file, so that damage brings back no older fare.
 	agencyFileName = "agency"
 	// downloadTimeout lets the largest standing come over a link of 16 kbit/s. One that stalls is given up sooner.
 	downloadTimeout = 4 * time.Hour
@@ -60,7 +60,7 @@ func OpenBulletin(config BulletinConfig) (*Bulletin, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bulletin{config: config, terms: map[string][]byte{}, store: standingStore{dir: config.Dir, seed: uint32(fingerprintOf(given.Key[:]))}}
+	b := &Bulletin{config: config, terms: map[string][]byte{}, store: newStandingStore(config.Dir, given.Key)}
 	b.config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		b.config.Now = time.Now
@@ -89,7 +89,7 @@ func OpenBulletin(config BulletinConfig) (*Bulletin, error) {
 		return nil, err
 	}
 	if err := b.store.load(given.Chain, b.apply); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		b.config.Log.Warn("the standing on disk is not whole, and the office will be asked for the rest", "error", err)
+		b.config.Log.Warn("the standing on disk is damaged, so nobody rides at risk until the office has sent it again", "error", err)
 	}
 	return b, nil
 }
@@ -106,12 +106,19 @@ func (b *Bulletin) InGoodStanding(account protocol.AccountIndex) bool {
 
 // Height counts on from the last height that was heard of. It is 0 if none has been.
 func (b *Bulletin) Height(now time.Time) protocol.Height {
+	height, _ := b.count(now)
+	return height
+}
+
+// count is Height, and also returns how many of those blocks it has only counted.
+func (b *Bulletin) count(now time.Time) (height, counted protocol.Height) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	if b.heightAt.IsZero() {
-		return 0
+		return 0, 0
 	}
-	return b.height + protocol.Height(max(0, now.Sub(b.heightAt))/b.Agency().BlockTime())
+	counted = protocol.Height(max(0, now.Sub(b.heightAt)) / b.Agency().BlockTime())
+	return b.height + counted, counted
 }
 
 func (b *Bulletin) heightIsOlder(now time.Time, blocks time.Duration) bool {

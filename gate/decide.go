@@ -12,6 +12,8 @@ const (
 	// MinLife is how long a ticket must have left for a gate to open at risk. With blocks
 	// of 2 s it is 14 hours: 12 for an outage, and two in which to settle.
 	MinLife protocol.Height = 25_200
+	// longestOutage is the part of that which an outage may have used up.
+	longestOutage protocol.Height = 21_600
 	// newsLag is how far the chain may be above a gate's count.
 	newsLag protocol.Height = 16
 )
@@ -86,12 +88,13 @@ func isOrderAbove(payment *protocol.Request, height protocol.Height) bool {
 	return payment.Nonce.IsTry() && payment.Nonce.Order().Height() > height
 }
 
-// checkDates returns why a ticket's dates do not let it be paid later, if they do not.
-func checkDates(payment *protocol.Request, height protocol.Height) protocol.Code {
+// checkDates returns why a ticket's dates do not let it be paid later, if they do not. Of the
+// height, some blocks are only counted by the clock. If the chain has stood still, so have the dates of riders' tickets.
+func checkDates(payment *protocol.Request, height, counted protocol.Height) protocol.Code {
 	switch {
 	case payment.Expiry < height:
 		return protocol.Expired
-	case payment.Expiry-height < MinLife:
+	case payment.Expiry-height < MinLife-min(counted, longestOutage):
 		return ShortTicket
 	case payment.Expiry-height > protocol.MaxTapLifetime, isOrderAbove(payment, height+protocol.OrderLead):
 		return protocol.TooEarly
@@ -102,6 +105,7 @@ func checkDates(payment *protocol.Request, height protocol.Height) protocol.Code
 // risk is what a gate knows when it has no verdict on a code.
 type risk struct {
 	height      protocol.Height // by the gate's own clock
+	counted     protocol.Height // the part of it since the last height that it heard of
 	hasPass     bool            // that the agency signed for this payer
 	standing    bool            // of that pass's account
 	orderClosed bool            // the operator has told this gate that the order is used
@@ -112,7 +116,7 @@ type risk struct {
 
 // refusal returns why the gate may not open at the agency's risk, or nothing if it may.
 func (r risk) refusal(limits Limits, payment *protocol.Request) protocol.Code {
-	switch badDates := checkDates(payment, r.height); {
+	switch badDates := checkDates(payment, r.height, r.counted); {
 	case r.orderClosed:
 		return protocol.AlreadyUsed
 	case r.declined:

@@ -164,3 +164,63 @@ func TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted(t *testing.T) {
 		}
 	})
 }
+
+// N1311.
+func TestASlowDiskIsNoOutage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		used := w.ride(0)
+		w.newGate().expect(used, confirmed)
+		g := w.open(&disktest.Disk{Fault: func() error {
+			time.Sleep(DefaultPatience)
+			return nil
+		}}, w)
+		g.operator = punctual{w}
+		g.expect(used, protocol.AlreadyUsed)
+	})
+}
+
+// punctual is a line that sends no tap after its deadline.
+type punctual struct{ *world }
+
+func (o punctual) SendAdmit(ticket []byte, attempt client.Attempt, deadline time.Time, done func(protocol.Position, error)) {
+	if time.Until(deadline) <= 0 {
+		done(0, protocol.Unavailable)
+		return
+	}
+	o.world.SendAdmit(ticket, attempt, deadline, done)
+}
+
+// N1313.
+func TestAGateSoonNoticesThatAShortOutageIsOver(t *testing.T) {
+	inWorld(t, func(w *world) {
+		g := w.newGate()
+		for rider := range 20 {
+			w.with(func() { w.down = true })
+			w.unconnected.Store(true)
+			g.expect(w.ride(rider), atRisk)
+			time.Sleep(400 * time.Millisecond)
+			w.with(func() { w.down = false })
+			w.unconnected.Store(false)
+			time.Sleep(400 * time.Millisecond)
+			g.expect(w.ride(rider), confirmed)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+// N1314. Phones that have a signal date their tickets by the chain's last block.
+func TestRidersPassThroughTwelveHoursWithNoBlock(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		w.runOnce(dir, w, nil)
+		w.down = true
+		w.officeDown = true
+		for hour := range 12 {
+			time.Sleep(time.Hour)
+			w.began = time.Now()
+			g := w.open(dir, w)
+			g.expect(w.ride(hour), atRisk)
+			g.expect(w.ride(hour, func(p *protocol.Request) { p.Expiry = w.height() + MinLife - 1 }), ShortTicket)
+		}
+	})
+}

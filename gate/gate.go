@@ -45,6 +45,7 @@ type Gate struct {
 	operator  Operator
 	connected *Agency // the file that operator was made from
 	outage    bool
+	outageAt  time.Time     // when that began
 	quickest  time.Duration // of its verdicts
 	probeAt   time.Time     // no sooner is the operator asked whether an outage is over
 }

@@ -20,7 +20,7 @@ const memoryBlocks = 45_000
 type memory struct {
 	attempts  map[protocol.Hash]keptAttempt // that have had no verdict, and have not opened the gate
 	unpassed  map[protocol.Hash]opening     // the gate decided to open, and the barrier may not have heard
-	used      map[fingerprint]int64         // the orders that have opened the gate
+	used      map[fingerprint]int64         // the orders that have opened the gate, or the payments if no more is known
 	refused   map[fingerprint]int64         // the payments that the operator has refused, and the orders that it has called used
 	unsettled map[protocol.Hash]unsettledFare
 	ofKey     map[fingerprint]int // counts unsettled by payer
@@ -28,6 +28,7 @@ type memory struct {
 
 type keptAttempt struct {
 	attempt client.Attempt
+	order   fingerprint
 	since   int64
 }
 
@@ -77,7 +78,7 @@ func (m *memory) apply(e *entry, at place) {
 	now := e.Time.Unix()
 	switch e.Event {
 	case Sent:
-		m.attempts[e.ID] = keptAttempt{attempt: e.attempt, since: now}
+		m.attempts[e.ID] = keptAttempt{attempt: e.attempt, order: orderOf(&e.Payment), since: now}
 	case Declined:
 		delete(m.attempts, e.ID)
 		m.refused[fingerprintOf(e.ID[:])] = now
@@ -94,7 +95,7 @@ func (m *memory) apply(e *entry, at place) {
 			m.ofKey[payer]++
 		}
 	case Passed:
-		delete(m.unpassed, e.ID)
+		m.notePassage(e.ID, now)
 	case Settled:
 		if o, found := m.unpassed[e.ID]; found && e.Code != "" {
 			o.void = true // it stays, since a page may yet say that it opened
@@ -102,6 +103,17 @@ func (m *memory) apply(e *entry, at place) {
 		}
 		m.release(e.ID)
 	}
+}
+
+// notePassage believes a passage even if the disk has damaged its opening.
+func (m *memory) notePassage(id protocol.Hash, now int64) {
+	if kept, found := m.attempts[id]; found {
+		m.used[kept.order] = now
+	} else if _, found := m.unpassed[id]; !found {
+		m.used[fingerprintOf(id[:])] = now
+	}
+	delete(m.attempts, id)
+	delete(m.unpassed, id)
 }
 
 // release stops counting a fare against the limits.
@@ -120,9 +132,10 @@ func (m *memory) release(id protocol.Hash) {
 func (m *memory) pastOf(id protocol.Hash, payment *protocol.Request) past {
 	order := orderOf(payment)
 	_, used := m.used[order]
+	_, passed := m.used[fingerprintOf(id[:])]
 	_, unsettled := m.unsettled[id]
 	_, sent := m.attempts[id]
-	found := past{opened: used || unsettled, sent: sent}
+	found := past{opened: used || passed || unsettled, sent: sent}
 	for _, o := range m.unpassed { // there are few: one for each verdict that was lost
 		if o.order == order && !o.void {
 			found.unpassed = &o

@@ -65,6 +65,9 @@ func (g *Gate) setOutage(outage bool) {
 	g.mu.Lock()
 	was := g.outage
 	g.outage = outage
+	if !was {
+		g.outageAt = time.Now()
+	}
 	g.mu.Unlock()
 	switch {
 	case outage && !was:
@@ -78,11 +81,18 @@ func (g *Gate) watchOperator(ctx context.Context) {
 	for interval := watchInterval; idle(ctx, g.doubt, interval); {
 		g.probe(ctx)
 		g.followGateways()
-		interval = g.calmInterval()
-		if _, outage := g.link(); outage {
-			interval = watchInterval
-		}
+		interval = g.probeInterval()
 	}
+}
+
+// probeInterval is short while an outage is young, since most are over in a moment.
+func (g *Gate) probeInterval() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.outage {
+		return g.calmInterval()
+	}
+	return min(max(time.Since(g.outageAt)/4, watchInterval/10), watchInterval)
 }
 
 // calmInterval is how often a task with nothing to do looks at the bulletin, which changes once in a round.

@@ -23,7 +23,7 @@ func (g *Gate) Show(text string, act func(Verdict)) {
 // show is the one path of every scan. tell reports whether the verdict has arrived. A page that names
 // its scan says so itself, later, and the order is kept for that scan meanwhile.
 func (g *Gate) show(text, scan string, tell func(Verdict) bool) {
-	t := tap{gate: g, agency: g.config.Bulletin.Agency(), deadline: time.Now().Add(g.config.Patience)}
+	t := tap{gate: g, agency: g.config.Bulletin.Agency()}
 	code, refusal := check(t.agency, text, g.config.Now())
 	if refusal != "" {
 		tell(staysShut(protocol.Hash{}, refusal))
@@ -69,16 +69,15 @@ func (g *Gate) notePassage(id protocol.Hash) error {
 // tap is one showing of a code that has passed the gate's checks.
 type tap struct {
 	entry
-	gate     *Gate
-	agency   *Agency
-	pass     *Pass // nil unless the agency gave it to the payer
-	deadline time.Time
+	gate   *Gate
+	agency *Agency
+	pass   *Pass // nil unless the agency gave it to the payer
 }
 
 // judge records its verdict, and fails only if the journal does.
 func (t *tap) judge() (Verdict, error) {
 	g := t.gate
-	height := g.config.Bulletin.Height(g.config.Now())
+	height, counted := g.config.Bulletin.count(g.config.Now())
 	g.mu.Lock()
 	earlier := g.memory.pastOf(t.ID, &t.Payment)
 	t.attempt = g.memory.attempts[t.ID].attempt
@@ -121,15 +120,17 @@ func (t *tap) judge() (Verdict, error) {
 		}
 		return staysShut(t.ID, putOff), t.note(Shut, putOff)
 	}
-	if putOff == "" && checkDates(&t.Payment, height) == "" { // no other ticket's fate says anything of the next rider's
+	if putOff == "" && checkDates(&t.Payment, height, counted) == "" { // no other ticket's fate says anything of the next rider's
 		g.suspectOutage(answer)
 	}
 	return t.judgeAtRisk()
 }
 
+// admit gives the operator all of the patience, however long the gate's own disk has taken.
 func (t *tap) admit(operator Operator, fare *entry) error {
 	answered := make(chan error, 1)
-	operator.SendAdmit(fare.ticket(t.agency.Chain), fare.attempt, t.deadline, func(_ protocol.Position, err error) { answered <- err })
+	deadline := time.Now().Add(t.gate.config.Patience)
+	operator.SendAdmit(fare.ticket(t.agency.Chain), fare.attempt, deadline, func(_ protocol.Position, err error) { answered <- err })
 	return <-answered
 }
 
@@ -161,7 +162,8 @@ func (t *tap) judgeAgain(operator Operator, id protocol.Hash) (Verdict, error) {
 
 func (t *tap) judgeAtRisk() (Verdict, error) {
 	g := t.gate
-	known := risk{height: g.config.Bulletin.Height(g.config.Now())}
+	var known risk
+	known.height, known.counted = g.config.Bulletin.count(g.config.Now())
 	if t.pass != nil {
 		known.hasPass = true
 		known.standing = g.config.Bulletin.InGoodStanding(t.pass.Account)

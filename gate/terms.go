@@ -45,8 +45,11 @@ func (b *Bulletin) loadTerms() error {
 // goBy makes a file the present one, once it is on disk.
 func (b *Bulletin) goBy(agency *Agency, file []byte) error {
 	name := termsName(agency)
-	if !bytes.Equal(b.terms[name], file) {
-		if err := disk.Replace(b.config.Dir, name, disk.Throttle{}, disk.Bytes(file)); err != nil {
+	for _, each := range []string{name, agencyFileName} {
+		if stored, _ := disk.ReadFile(b.config.Dir, each); bytes.Equal(stored, file) { // one that cannot be read is replaced
+			continue
+		}
+		if err := disk.Replace(b.config.Dir, each, disk.Throttle{}, disk.Bytes(file)); err != nil {
 			return fmt.Errorf("storing the agency's file: %w", err)
 		}
 	}

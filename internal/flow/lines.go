@@ -48,6 +48,7 @@ type record struct {
 	servedAt              Time
 	firstFault, lastFault Time // answers that came too late, or were no verdict; 0 if there was none
 	cutOff                bool // it failed its last ping
+	cutOffAt              Time // when it failed the first of those
 	trustedUntil          Time // a ping has shown that it is only waiting, so until then its taps stay
 }
 
@@ -172,7 +173,7 @@ func (m *Machine) probe(l *Line, now Time) {
 	case l.servedAt > l.checkAt:
 		at = now
 	case l.cutOff: // with no tap too, or the gate would not know when an outage is over
-		at = l.roundTrip.sampled + deadTime
+		at = l.roundTrip.sampled + min(max(l.roundTrip.sampled-l.cutOffAt, mostSlack), deadTime)
 	case l.idle():
 		return
 	case len(l.copies) == 0, l != m.inUse && m.inUse.well(now) && l.copies[0].tap.copies.tagOn(m.inUse) != 0:
@@ -198,6 +199,9 @@ func (m *Machine) Echoed(l *Line, err error, now Time) {
 	sentAt := l.pinged
 	l.pinged = 0
 	l.hear(now)
+	if !l.cutOff {
+		l.cutOffAt = now
+	}
 	l.cutOff = err != nil
 	if err == nil && now >= m.window.busyUntil {
 		m.window.answered(l, sentAt, now)

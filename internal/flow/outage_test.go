@@ -3,6 +3,8 @@ package flow
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestAGateWhoseGatewaysAllRefuseDialsSeldom(t *testing.T) {
@@ -28,5 +30,25 @@ func TestAGateWhoseGatewaysAllRefuseDialsSeldom(t *testing.T) {
 	}
 	if dials := refuseFor(time.Minute); dials < 15 || dials > 30 {
 		t.Errorf("it made %d in the next minute", dials)
+	}
+}
+
+// N1313.
+func TestALineThatIsCutOffIsPingedSoonAndThenSeldom(t *testing.T) {
+	s := newScript("only")
+	refuseFor := func(span time.Duration) (pings int) {
+		for end := s.now + span; s.now < end; s.now += ms {
+			s.Tick(s.now)
+			for range s.Output(s.now).Messages {
+				s.Echoed(s.lines[0], protocol.Unavailable, s.now)
+				pings++
+			}
+		}
+		return pings
+	}
+	s.lines[0].pinged = s.now
+	s.Echoed(s.lines[0], protocol.Unavailable, s.now)
+	if soon, later := refuseFor(time.Second), refuseFor(time.Minute); soon < 2 || later > 17 {
+		t.Errorf("it is pinged %d times in the first second, and %d in the next minute", soon, later)
 	}
 }

@@ -69,6 +69,7 @@ type fare struct {
 	shut     tapRef // the first tap that ended with no opening, after it was sent
 	doubts   uint32 // admits that were sent, and not declined
 	passed   bool   // a barrier has been told to open. Until then, a gate may only have decided to, and lost its power
+	inferred bool   // its first opening is known only by the passage, since a disk has damaged the record
 	noRide   bool   // it has failed with no passage, so nobody owes it. It is stored, since the totals and the list of debts go by it
 
 	confirmed bool          // the operator has said that it is paid
@@ -179,7 +180,7 @@ func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.H
 		f.account = payer
 		f.lookBy(min(height+seldom, f.expiry.Minus(collectBefore)))
 	case gate.Passed:
-		f.passed = f.openings > 0
+		f.passed = true
 		if f.noRide {
 			f.noRide = false
 			f.lookBy(height)
@@ -198,8 +199,13 @@ func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.H
 		f.noteShut(at)
 		f.doubts -= min(1, f.doubts)
 		if f.doubts == 0 && f.openings == 0 && !f.paid {
-			*f = fare{}
+			*f = fare{passed: f.passed}
 		}
+	}
+	if f.passed && f.openings == 0 && f.isKnown() {
+		f.openings = 1
+		f.first = f.shown
+		f.inferred = true
 	}
 }
 

@@ -57,3 +57,17 @@ func TestEachOpeningIsBookedByItsOwnPassage(t *testing.T) {
 	w.journal(0, ticket, gate.Passed)
 	expectRows(LowBalance, ShownTwice, Paid)
 }
+
+// N1310.
+func TestAPassageCountsThoughItsOpeningIsDamaged(t *testing.T) {
+	w := newWorld(t)
+	for n, events := range [][]gate.Event{{gate.Sent, gate.Passed}, {gate.Passed, gate.Sent, gate.Shut}} {
+		ticket := w.ticket(n)
+		w.journal(0, ticket, events...)
+		w.execute(ticket)
+	}
+	w.pass(0)
+	w.pass(44_000)
+	w.expect(Figures{Refused: 1, Paid: fares(2)})
+	w.expectRowsToAddUp()
+}

@@ -78,6 +78,9 @@ func (t *Figures) add(f *fare, sign int64) {
 	}
 	add(&t.ShownTwice, f.furtherRides())
 	t.Refused += sign * int64(max(1, f.openings)-1-f.furtherRides())
+	if f.inferred {
+		t.Taps += sign
+	}
 	if f.refunded {
 		add(&t.Refunded, 1)
 	}

@@ -77,7 +77,7 @@ func (o *Office) tapsAfter(after arrival) (taps []Tap, last arrival, err error) 
 	fares, err := o.books.read(ids)
 	for i := range taps {
 		switch f := &fares[i]; {
-		case taps[i].Event == gate.Sent && (f.listedAt() != places[i] || !f.isKeptOut()): // it has no row
+		case taps[i].Event == gate.Sent && (f.listedAt() != places[i] || !f.isKeptOut() && !f.inferred): // it has no row
 		case f.listedAt() == places[i]:
 			taps[i].Outcome = f.outcome()
 			if f.refunded && taps[i].Outcome != Refunded {

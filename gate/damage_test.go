@@ -1,0 +1,77 @@
+package gate
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// flipped returns a copy of a disk, with one bit changed.
+func flipped(dir *disktest.Disk, name string, offset int) *disktest.Disk {
+	damaged := dir.Synced()
+	content := must(disk.ReadFile(damaged, name))
+	must(must(damaged.Open(name)).WriteAt([]byte{content[offset] ^ 1}, int64(offset)))
+	return damaged
+}
+
+// N1310.
+func TestAPassageOutlivesDamageToTheRecordsBeforeIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		w.runOnce(dir, w, nil)
+		g := w.open(dir, w)
+		rides := []ride{w.ride(0), w.ride(1), w.ride(2)}
+		g.expect(rides[0], confirmed)
+		w.down = true
+		g.expect(rides[1], atRisk)
+		g.expect(rides[2], atRisk) // which it does not even send
+		w.down = false
+		s := g.journal.list()[0]
+		must(g.journal.scan(s, 0, s.size, func(e *entry, at place) {
+			if e.Event != Passed {
+				after := w.open(flipped(dir, s.file(), int(at.offset)+frameHeadSize), w)
+				for _, r := range rides {
+					after.expect(r, protocol.AlreadyUsed)
+				}
+			}
+		}))
+	})
+}
+
+// N1312.
+func TestNoDamagedFileBringsBackAnOlderStandingOrFare(t *testing.T) {
+	o := newScriptedOffice(t)
+	dir := new(disktest.Disk)
+	b := o.open(dir)
+	update := o.whole(Standing{0b011})
+	o.offer(b, update.Sign(named("agency")), nil)
+	later := *o.agency
+	later.Fare = 3_00
+	later.Serial = 2
+	o.answers.Store(FilePath, must(later.Sign(named("agency"))))
+	update.Serial = 2
+	update.From = 1
+	update.To = 2
+	update.Body = Standing{0b110}.Since(Standing{0b011})
+	o.offer(b, update.Sign(named("agency")), nil)
+	for _, name := range must(dir.List()) {
+		for offset := 0; offset < len(must(disk.ReadFile(dir, name))); offset += 7 {
+			if b := o.open(flipped(dir, name, offset)); !slices.Equal(b.standing, Standing{0b110}) || b.Agency().Fare != later.Fare {
+				t.Errorf("with byte %d of %s damaged, the standing is %b and the fare %v", offset, name, b.standing, b.Agency().Fare)
+				break
+			}
+		}
+	}
+	for _, name := range must(dir.List()) {
+		if file := must(dir.Open(name)); strings.HasPrefix(name, standingFileName) {
+			must(file.WriteAt([]byte{0xff}, must(file.Size())-1))
+		}
+	}
+	if o.open(dir).InGoodStanding(0) {
+		t.Error("with every copy damaged, a debtor has her standing back")
+	}
+}
