@@ -13,7 +13,7 @@ import (
 const (
 	// staleAfter is how long word of the base chain's tip counts as recent.
 	staleAfter = 5 * time.Second
-	// A follower may trail by the greater of these without counting as behind.
+	// Reads wait for a follower that trails by up to the greater of these. Beyond that it is behind, and says so at once.
 	// The second is for chains whose blocks come faster than a scheduler's hiccups.
 	lagBlocks = 4
 	lagTime   = 2 * time.Second

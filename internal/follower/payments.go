@@ -33,10 +33,7 @@ func (f *follower) FindPayments(call context.Context, request *kestrelv1.FindPay
 		return core.Payments(&payee, order, request, limit)
 	}
 	outdated := f.progress().Outdated
-	found, err := checkDenial(call, f, 0, func() (*kestrelv1.FindPaymentsResponse, bool, error) {
-		found, err := askLatest(call, f, 0, search)
-		return found, isNone(found), err
-	})
+	found, err := askLatest(call, f, 0, search)
 	for isNone(found) && time.Now().Before(deadline) {
 		ctx, leave, full := acquireQuota(call, &f.waiting, callWeight)
 		if full != nil {

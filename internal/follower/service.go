@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -44,9 +43,9 @@ const (
 	// sends its subscriber to another follower.
 	watchTimeout = 5 * time.Second
 	watchRetry   = 50 * time.Millisecond
-	// denialTimeout is how long a denial waits for the blocks that the follower has heard of.
+	// trailTimeout is how long a read waits for the blocks that the follower has heard of.
 	// One that keeps up at the peak is two blocks behind.
-	denialTimeout = 5 * time.Second
+	trailTimeout = 5 * time.Second
 )
 
 // GetProgress implements kestrelv1.FollowerServiceHandler.
@@ -67,10 +66,7 @@ func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccount
 	if err != nil {
 		return nil, err // as it is: its code and text reach the client
 	}
-	return checkDenial(ctx, f, 0, func() (*kestrelv1.GetAccountResponse, bool, error) {
-		account, err := askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
-		return account, err == nil && account.Posted == nil && account.ObservedDeposits == 0, err
-	})
+	return askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
 }
 
 // ListAccounts implements kestrelv1.FollowerServiceHandler.
@@ -87,13 +83,7 @@ func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRe
 	if err != nil {
 		return nil, err
 	}
-	inNoBlock := func(receipt *kestrelv1.Receipt) bool {
-		return receipt.Stage == kestrelv1.Stage_STAGE_UNSPECIFIED || receipt.Stage == kestrelv1.Stage_STAGE_REVERTED
-	}
-	return checkDenial(ctx, f, len(ids), func() (*kestrelv1.GetStatusResponse, bool, error) {
-		status, err := f.status(ctx, ids, request.NoWait)
-		return status, !request.NoWait && slices.ContainsFunc(status.GetReceipts(), inNoBlock), err
-	})
+	return f.status(ctx, ids, request.NoWait)
 }
 
 // status needs no word of the tip if all the requests are settled, and so does not wait for it.
@@ -108,7 +98,7 @@ func (f *follower) status(ctx context.Context, ids []protocol.Hash, noWait bool)
 	if !errors.Is(err, protocol.Unavailable) {
 		return settled, err
 	}
-	if err := f.awaitTip(ctx, len(ids)); err != nil {
+	if err := f.reachTip(ctx, len(ids)); err != nil {
 		return nil, err
 	}
 	return ask(ctx, f, len(ids), query)
@@ -121,14 +111,11 @@ func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistory
 		return nil, err // as it is: its code and text reach the client
 	}
 	limit := int(min(cmp.Or(request.Limit, defaultReceipts), maxReceipts))
-	return checkDenial(ctx, f, 0, func() (*kestrelv1.GetHistoryResponse, bool, error) {
-		page, err := askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
-			if request.WithRefunds {
-				return core.historyPage(&key, request.Cursor, node.Caller(ctx).PageLimit(limit, receiptSize), core.describeWithSale)
-			}
-			return core.History(&key, request.Cursor, node.Caller(ctx).PageLimit(limit, receiptSize))
-		})
-		return page, errors.Is(err, protocol.UnknownAccount) || errors.Is(err, protocol.NotFound), err
+	return askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
+		if request.WithRefunds {
+			return core.historyPage(&key, request.Cursor, node.Caller(ctx).PageLimit(limit, receiptSize), core.describeWithSale)
+		}
+		return core.History(&key, request.Cursor, node.Caller(ctx).PageLimit(limit, receiptSize))
 	})
 }
 
@@ -270,10 +257,9 @@ func askCurrent[Answer any](ctx context.Context, f *follower, ids int, query fun
 	})
 }
 
-// askLatest is askCurrent, judged by a tip that the base chain had during the call. An earlier one
-// will not do, however recent: a reorg adds more blocks at once than a follower may trail by.
+// askLatest is askCurrent, from a block no older than the base chain's tip when the call began.
 func askLatest[Answer any](ctx context.Context, f *follower, ids int, query func(*Core) (Answer, error)) (answer Answer, err error) {
-	if err := f.awaitTip(ctx, ids); err != nil {
+	if err := f.reachTip(ctx, ids); err != nil {
 		return answer, err
 	}
 	return askCurrent(ctx, f, ids, query)
@@ -297,33 +283,24 @@ func (f *follower) awaitTip(call context.Context, ids int) error {
 	return protocol.Unavailable.With("%s", tipUnconfirmed)
 }
 
-// checkDenial keeps a follower that trails from denying what is in a block that it has heard of.
-// Any other answer says what was so at the height that it names, and waits for no block.
-func checkDenial[Answer any](call context.Context, f *follower, ids int, query func() (answer *Answer, denies bool, err error)) (*Answer, error) {
-	reached := f.progress().Tip.Height
-	answer, denies, err := query()
-	heard := f.freshness.baseTip().Height // after the query, which asks for the tip
-	if !denies || reached >= heard {
-		return answer, err
+// reachTip is awaitTip, and then waits until the follower has executed that tip.
+func (f *follower) reachTip(call context.Context, ids int) error {
+	if err := f.awaitTip(call, ids); err != nil {
+		return err
 	}
-	if err := f.awaitBlock(call, heard, ids); err != nil {
-		return nil, err
-	}
-	answer, _, err = query()
-	return answer, err
-}
-
-// awaitBlock has a call about so many IDs wait, with no turn, until the follower has reached a height.
-func (f *follower) awaitBlock(call context.Context, height protocol.Height, ids int) error {
+	height := f.freshness.baseTip().Height
 	ctx, leave, err := acquireQuota(call, &f.waiting, callWeight+ids)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	deadline := time.Now().Add(denialTimeout)
+	deadline := time.Now().Add(trailTimeout)
 	for progress := f.progress(); progress.Tip.Height < height; progress = f.progress() {
 		if ctx.Err() != nil {
 			return whyEnded(ctx)
+		}
+		if behind := f.freshness.Behind(progress, time.Now()); behind != "" {
+			return protocol.Unavailable.With("%s", behind)
 		}
 		if time.Now().After(deadline) {
 			return protocol.Unavailable.With("catching up: at block %d of %d", progress.Tip.Height, height)

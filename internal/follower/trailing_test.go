@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
@@ -100,6 +102,24 @@ func TestAFollowerThatTrailsDeniesNoAccountAndNamesItsHeight(t *testing.T) {
 	defer release.Stop()
 	if account := must(n.follower.Account(n.ctx, newcomer.Key(), nil)); account.ObservedDeposits != 300 {
 		t.Errorf("it has heard of block %d, and says of an account that it opens: %+v", at.Height, account)
+	}
+}
+
+// S11.
+func TestAFollowerThatTrailsGivesNoOldBalance(t *testing.T) {
+	n := newNetwork(t, 500*time.Millisecond)
+	var held atomic.Bool
+	n.followerNode.stop()
+	cfg := n.cfg
+	n.followerNode.start(t, n.slowBlocks(&held), func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
+	must(n.follower.Account(n.ctx, scenario.Bob.Key(), nil))
+
+	held.Store(true)
+	defer held.Store(false)
+	at := must(n.base.FindRequest(n.ctx, n.submit(protocol.KindDeposit, scenario.Carol, scenario.Bob, 300, 0)))
+	account, err := n.stub().GetAccount(n.ctx, &kestrelv1.GetAccountRequest{Key: scenario.Bob.Key().String()})
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("it lacks block %d, and says %v, %v", at.Height, account, err)
 	}
 }
 

@@ -1079,7 +1079,7 @@ export const StageSchema: GenEnum<Stage> = /*@__PURE__*/
 /**
  * FollowerService answers from posted data alone. Anyone can run a follower and
  * nobody has to believe one: check its proofs against a header from the base
- * chain. While it is over four blocks behind that, it says `unavailable`.
+ * chain. A read waits briefly for a follower that trails that, and then gets `unavailable`.
  *
  * @generated from service kestrel.v1.FollowerService
  */
