@@ -230,6 +230,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [325](decisions/325-what-became-of-an-order.md) | How does a caller learn what became of an order? |
 | [350](decisions/350-whose-clock-ages-a-gap.md) | By whose clock does a nonce gap age? |
 | [351](decisions/351-refusals-that-no-batch-records.md) | What may be said of a refusal that no batch records? |
+| [385](decisions/385-a-thief-or-lost-disks.md) | Is an unknown batch a thief's, or from lost disks? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 
 ## Incidents

@@ -4,7 +4,9 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -13,14 +15,18 @@ import (
 // steal has a thief get an empty batch into each of so many blocks, ahead of the sequencer's.
 func (w *world) steal(blocks int) {
 	for range blocks {
-		tip := w.tip()
-		clock := w.genesis.Params.Eligible(tip.Height + 1)
-		builder := protocol.NewBatchBuilder(0)
-		builder.Add(new(protocol.Advance(clock)))
-		w.must(w.Post(w.t.Context(), builder.Seal(w.genesis.Chain, w.signer, tip.Inbox.Batch, w.block(clock).Queue).Encoded)[0].Err)
+		w.stealOne()
 		w.round()
 		w.mine(1)
 	}
+}
+
+func (w *world) stealOne() {
+	tip := w.tip()
+	clock := w.genesis.Params.Eligible(tip.Height + 1)
+	builder := protocol.NewBatchBuilder(0)
+	builder.Add(new(protocol.Advance(clock)))
+	w.must(w.Post(w.t.Context(), builder.Seal(w.genesis.Chain, w.signer, tip.Inbox.Batch, w.block(clock).Queue).Encoded)[0].Err)
 }
 
 func (w *world) askAbout(id protocol.Hash) *kestrelv1.GetConfirmationResponse {
@@ -57,11 +63,7 @@ func TestAPlainFareThatSuchAThiefLosesIsNotDeniedAndCanBeCollected(t *testing.T)
 // stealWhileAway keeps the sequencer away until a thief's batch is final.
 func (w *world) stealWhileAway() {
 	w.mine(1)
-	tip := w.tip()
-	clock := w.genesis.Params.Eligible(tip.Height + 1)
-	builder := protocol.NewBatchBuilder(0)
-	builder.Add(new(protocol.Advance(clock)))
-	w.must(w.Post(w.t.Context(), builder.Seal(w.genesis.Chain, w.signer, tip.Inbox.Batch, w.block(clock).Queue).Encoded)[0].Err)
+	w.stealOne()
 	w.mine(untilFinal)
 	w.restart(w.snapshot())
 	w.run(2 * untilFinal)
@@ -105,3 +107,76 @@ func TestAFareThatAThiefKeepsOutIsNotCalledConfirmed(t *testing.T) {
 }
 
 func (promptGroup) ReadIndex(context.Context) error { return nil }
+
+// newWorldThatKeptRunning has a leader that has known most of its group since long before its last final batch.
+func newWorldThatKeptRunning(t *testing.T) *world {
+	w := newWorldWithOrders(t)
+	w.dateMeetings()
+	w.run(2 * untilFinal)
+	return w
+}
+
+func (w *world) dateMeetings() {
+	w.batcher.Now = func() time.Time { return time.Time{}.Add(time.Minute) }
+	w.batcher.askIfDue(w.t.Context())
+}
+
+// S11.
+func TestAGroupThatKeptRunningTakesNoThiefsBatchForLostRecords(t *testing.T) {
+	thefts := map[string]func(*world){
+		"seen at once": func(w *world) { w.steal(3) },
+		"seen once it is final": func(w *world) {
+			w.stealOne()
+			w.mine(untilFinal)
+		},
+		"dropped by a reorg unseen": func(w *world) {
+			w.stealOne()
+			w.mine(2)
+			w.reorg(chain.Reorg{Depth: 2, Orphans: chain.Drop})
+		},
+	}
+	for name, theft := range thefts {
+		t.Run(name, func(t *testing.T) {
+			w := newWorldThatKeptRunning(t)
+			unsent := w.order(pay, alice, bob, 1)
+			plain := w.confirm(w.request(pay, alice, bob, 1))
+			w.mine(1)
+			theft(w)
+			w.run(2 * untilFinal)
+			w.restart(w.snapshot())
+			w.wantUnrecorded(unsent.ID(w.genesis.Chain), protocol.NotFound)
+			w.wantAdmit(unsent, firstGate, "")
+			w.wantFinal(plain)
+		})
+	}
+}
+
+func TestAThiefsBatchHidesNoLostOneBeneathIt(t *testing.T) {
+	for _, unseenFor := range []int{1, untilFinal} {
+		w := newWorldThatKeptRunning(t)
+		backup := w.snapshot()
+		w.run(1)
+		fare := w.order(pay, alice, bob, 1)
+		w.wantAdmit(fare, firstGate, "")
+		w.restart(backup)
+		w.dateMeetings()
+		w.mine(2)
+		w.stealOne()
+		w.mine(unseenFor)
+		w.run(untilFinal)
+		w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
+	}
+}
+
+// N476. The sequencer knows that it confirmed this fare, and that it has left it out.
+func TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped(t *testing.T) {
+	w := newWorldWithOrders(t)
+	request := w.request(pay, alice, bob, 1)
+	fare := w.confirm(request)
+	w.stealWhileAway()
+	w.wantDropped(fare, protocol.WrongParent, false)
+	w.wantUncharged(request)
+	w.confirm(request)
+	w.run(untilFinal)
+	w.wantFinal(fare)
+}

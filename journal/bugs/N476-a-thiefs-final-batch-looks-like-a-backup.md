@@ -25,4 +25,4 @@ None, as nothing has changed.
 
 The two histories still look the same, but that no longer matters. A dropped try is posted, so if lost disks had called it dropped for certain, the chain refuses it
 ([decision 111](../decisions/111-declines-and-drops-on-the-chain.md)). A rebase therefore runs every confirmed try again. The test passes, and differs only in that its fare is an order.
-`TestABackupChargesNoTryThatWasDroppedForCertain` holds the other history. A request with a plain nonce is `records_lost` as before, which is now a stated limit.
+`TestABackupChargesNoTryThatWasDroppedForCertain` holds the other history. A request with a plain nonce was `records_lost` as before, until [S11](S11-records-lost-with-nothing-lost.md).

@@ -2,22 +2,28 @@
 
 ## How it showed
 
-An internal review of a cluster's record saw it after a thief's batch, and with two disks of three spoilt. It also saw followers trail without saying so.
+An internal review of a cluster's record saw it after a thief's batch (J14), and with two disks of three spoilt ([N1230](N1230-records-lost-from-a-leader-that-lost-nothing.md)). It also saw followers trail without saying so.
 
 ## Cause
 
-`records_lost` means that the sequencer cannot tell, and in both cases it cannot.
+Every batch that the machine never held counted as a loss. A follower answered from up to four blocks back, unless the answer was a denial.
 
-- A batch that it never held is the same bytes, whether a thief sealed it or its own disks did before they went back.
-- Two replicas can elect a leader and confirm a fare while the third hears nothing. Once their disks are spoilt, the third sees just what it would if they had not.
+## Fix
+
+- A group that has kept running knows such a batch for a thief's ([decision 385](../decisions/385-a-thief-or-lost-disks.md)). `promisecheck -faults stolen-key -seed 560100 -rate 200 -duration 10s` broke row 32 in 5,616 of 10,444 checks, and now holds.
+- A plain fare that a rebase leaves out in doubt ([N476](N476-a-thiefs-final-batch-looks-like-a-backup.md)) is `dropped`, which the machine knows to be true. It was `records_lost`.
+- Every read of a follower waits until that has executed a tip that it asked for during the call. `promisecheck` no longer allows row 48 any lag.
+
+## Cost
+
+The first two need level 3. A follower that keeps up at the peak is about two blocks behind, and its reads then wait that long. We did not measure that.
 
 ## What is left
 
-No fix was built, since any rule that says `not_found` here says it of a lost fare too, which then opens a second gate ([B10](B10-the-sequencer-denied-what-it-confirmed.md)).
-A mark in each batch, under a secret in the replicas' log, would tell a thief of the key alone. But it takes a new format of batches, and a group that was rebuilt and then gave way to older disks would pass for a thief.
-
-A follower may trail by four blocks, or by 2 s on a faster chain, and none was seen beyond 8 s. Its answers name their height, and it denies nothing from a block that it has heard of. One that keeps up at the peak is two blocks behind, so with no allowance it would never answer. That stays.
+A batch that is posted while most replicas are down. Take a backup, run on until one more batch is posted and one more fare has opened a gate, and put the volumes back. Or stop at the same moment, and let a thief post the same batch.
+Disks and chain are the same bit for bit, and in the first `not_found` opens a second gate. A leader that has itself just restarted cannot tell either, nor can any in the chain's first 105 blocks.
 
 ## Tests
 
-`TestAThiefsBatchIsNotTakenForLostRecords`, marked.
+`TestAGroupThatKeptRunningTakesNoThiefsBatchForLostRecords`, `TestAThiefsBatchHidesNoLostOneBeneathIt`, `TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped`, `TestALeaderKnowsSinceWhenMostMembersHaveRun`,
+`TestAFollowerThatTrailsGivesNoOldBalance`, and with real processes `TestATicketFromBeforeATheftOpensAGateAfterIt`. `TestABatchStolenWhileTheReplicasAreDownIsNotTakenForLostRecords` is marked.

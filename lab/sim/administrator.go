@@ -56,6 +56,10 @@ func (w *world) finalizeUpgrade() (done bool) {
 		return nil, membership.Err(err)
 	})
 	w.must(err)
+	return w.raiseSequencer()
+}
+
+func (w *world) raiseSequencer() (done bool) {
 	return w.tellSequencer(func(n *sequencerNode) error { return n.inline.RaiseLevel(context.Background()) })
 }
 

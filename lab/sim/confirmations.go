@@ -11,6 +11,8 @@ import (
 type confirmations struct {
 	open []*confirmation // not final yet, oldest first
 	void []*confirmation // dropped for certain
+	// robbedBeforeUpgrade says that a rebase has followed a thief's batch below level 3.
+	robbedBeforeUpgrade bool
 }
 
 type confirmation struct {
@@ -70,8 +72,8 @@ func (w *world) checkConfirmations(machine *ordering.Machine) {
 			return true
 		}
 		status, err := machine.Confirmation(c.id)
-		if w.fork.robbed && !c.request.Nonce.IsTry() && protocol.CodeOf(err) == protocol.RecordsLost {
-			return true // S11 is open: a thief's final batch looks like a backup, which only an order outlives
+		if w.confirmations.robbedBeforeUpgrade && !c.request.Nonce.IsTry() && protocol.CodeOf(err) == protocol.RecordsLost {
+			return true // the released programs' answer, which replicas must compute alike until the upgrade is finalized
 		}
 		w.require(err == nil, "P7: %v was confirmed in block %d, and has vanished", c.id, c.height)
 		if status.Dropped == "" {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
@@ -120,6 +121,9 @@ func (n *sequencerNode) applied(index uint64, result any, first bool) uint32 {
 		n.noteView(&view)
 		if view.Rebasing {
 			n.checkSilence(machine)
+			if n.fork.robbed && machine.Level() < level.Newest {
+				n.confirmations.robbedBeforeUpgrade = true
+			}
 		} else {
 			n.checkConfirmations(machine)
 		}

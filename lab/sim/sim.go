@@ -44,6 +44,8 @@ const (
 	realDepthsEvery = 16
 	// One run in crowdEvery has small lanes and a crowd. It is never one at the real depths.
 	crowdEvery = 8
+	// One run in level2Every has a sequencer that is not raised until the first appointment.
+	level2Every = 7
 	// One run in releasedEvery begins on a chain of protocol 3, which may be upgraded on the way.
 	releasedEvery = 3
 
@@ -148,7 +150,6 @@ func (w *world) build() {
 	}
 	if w.Seed%releasedEvery != 0 {
 		g.Owner = w.administrator.cold.Key()
-		w.administrator.upgraded = true
 	}
 	w.plainShare = pick(w, 0, 0.1, 0.5)
 	w.orders.minedAt = map[protocol.Signature]time.Duration{}
@@ -184,6 +185,9 @@ func (w *world) build() {
 	}
 	for _, h := range w.hosts {
 		h.start()
+	}
+	if g.Owner != (protocol.Key{}) && w.Seed%level2Every != 0 {
+		w.city.spawn(func() { w.raiseSequencer() }) // as a new group does by itself
 	}
 }
 

@@ -3,6 +3,7 @@ package ordering
 import (
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -103,6 +104,8 @@ func (r *rerun) offer(request *protocol.Request, i int, forged bool) {
 		r.failAgain(request, op, id)
 	case !forged && request.Nonce.IsTry(): // even in doubt: if it was dropped for certain, the chain refuses it
 		r.confirmAgain(request, op, id)
+	case r.inDoubt && r.isUnpaid(request) && r.level > level.Orders:
+		failure = protocol.WrongParent
 	case r.inDoubt && r.isUnpaid(request):
 		r.markDropped(id, r.dropped.Get(id)) // only to keep its attempt, since its payee may collect it
 	case forged:

@@ -41,7 +41,8 @@ type View struct {
 	RerunClock protocol.Height // the queue must be known up to here for that
 	RerunBytes int             // what is still to be run again
 
-	ends []protocol.Position // the positions after Final and after each batch of Unfinalized
+	ends   []protocol.Position // the positions after Final and after each batch of Unfinalized
+	clocks []protocol.Height   // and the clocks
 }
 
 // View describes the machine as it is now.
@@ -61,7 +62,9 @@ func (m *Machine) View() View {
 	for _, b := range m.unfinalized {
 		v.Unfinalized = append(v.Unfinalized, b.tx)
 		v.ends = append(v.ends, b.end)
+		v.clocks = append(v.clocks, b.start.clock)
 	}
+	v.clocks = append(v.clocks, m.openedAt.clock)
 	if r := m.rebase; r != nil {
 		v.Rebasing = true
 		v.Rerunning = r.rerunning
@@ -96,6 +99,11 @@ func (v *View) Holds(ref protocol.BatchRef) bool {
 // After returns the batches that follow one which the view Holds.
 func (v *View) After(ref protocol.BatchRef) []*Sealed {
 	return v.Unfinalized[ref.Number-v.Final.Number:]
+}
+
+// ClockAfter returns the clock after a batch that the view Holds. The inbox takes no successor with a lower one.
+func (v *View) ClockAfter(ref protocol.BatchRef) protocol.Height {
+	return v.clocks[ref.Number-v.Final.Number]
 }
 
 // SyncStatus is how the unfinalized batches relate to a base tip.

@@ -289,7 +289,9 @@ type Step struct {
 	Posted   *BatchRef `protobuf:"bytes,6,opt,name=posted,proto3" json:"posted,omitempty"`
 	Orphaned *BatchRef `protobuf:"bytes,7,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
 	// Absent at level 1.
-	OrdersFrom    uint64 `protobuf:"varint,8,opt,name=orders_from,json=ordersFrom,proto3" json:"orders_from,omitempty"`
+	OrdersFrom uint64 `protobuf:"varint,8,opt,name=orders_from,json=ordersFrom,proto3" json:"orders_from,omitempty"`
+	// Absent below level 3.
+	Stolen        bool `protobuf:"varint,9,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Step) GetOrdersFrom() uint64 {
 	return 0
 }
 
+func (x *Step) GetStolen() bool {
+	if x != nil {
+		return x.Stolen
+	}
+	return false
+}
+
 // Stage carries a piece of a checkpoint.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -442,9 +451,11 @@ type Rewind struct {
 	Forged       bool                   `protobuf:"varint,4,opt,name=forged,proto3" json:"forged,omitempty"`
 	Settled      *BatchRef              `protobuf:"bytes,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	// These are absent at level 1.
-	Key           []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
-	InOrder       bool   `protobuf:"varint,7,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
-	OnlyToSign    bool   `protobuf:"varint,8,opt,name=only_to_sign,json=onlyToSign,proto3" json:"only_to_sign,omitempty"`
+	Key        []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	InOrder    bool   `protobuf:"varint,7,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	OnlyToSign bool   `protobuf:"varint,8,opt,name=only_to_sign,json=onlyToSign,proto3" json:"only_to_sign,omitempty"`
+	// Absent below level 3.
+	Stolen        bool `protobuf:"varint,9,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +546,13 @@ func (x *Rewind) GetOnlyToSign() bool {
 	return false
 }
 
+func (x *Rewind) GetStolen() bool {
+	if x != nil {
+		return x.Stolen
+	}
+	return false
+}
+
 // Adopt takes a batch from the base chain.
 type Adopt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -543,8 +561,10 @@ type Adopt struct {
 	// The places in it of the requests whose signatures are forged.
 	Forged []uint64 `protobuf:"varint,2,rep,packed,name=forged,proto3" json:"forged,omitempty"`
 	// These are absent at level 1.
-	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Unreadable    bool   `protobuf:"varint,4,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Key        []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Unreadable bool   `protobuf:"varint,4,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// Absent below level 3.
+	Stolen        bool `protobuf:"varint,5,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +623,13 @@ func (x *Adopt) GetKey() []byte {
 func (x *Adopt) GetUnreadable() bool {
 	if x != nil {
 		return x.Unreadable
+	}
+	return false
+}
+
+func (x *Adopt) GetStolen() bool {
+	if x != nil {
+		return x.Stolen
 	}
 	return false
 }
@@ -876,7 +903,7 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"2\n" +
 	"\bBatchRef\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\x99\x02\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xb1\x02\n" +
 	"\x04Step\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
@@ -886,10 +913,11 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x06posted\x18\x06 \x01(\v2\".kestrel.private.ordering.BatchRefR\x06posted\x12>\n" +
 	"\borphaned\x18\a \x01(\v2\".kestrel.private.ordering.BatchRefR\borphaned\x12\x1f\n" +
 	"\vorders_from\x18\b \x01(\x04R\n" +
-	"ordersFrom\"3\n" +
+	"ordersFrom\x12\x16\n" +
+	"\x06stolen\x18\t \x01(\bR\x06stolen\"3\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12\x14\n" +
-	"\x05piece\x18\x02 \x01(\fR\x05piece\"\xa2\x02\n" +
+	"\x05piece\x18\x02 \x01(\fR\x05piece\"\xba\x02\n" +
 	"\x06Rewind\x126\n" +
 	"\x04keep\x18\x01 \x01(\v2\".kestrel.private.ordering.BatchRefR\x04keep\x12#\n" +
 	"\rto_checkpoint\x18\x02 \x01(\bR\ftoCheckpoint\x12\x16\n" +
@@ -899,14 +927,16 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\fR\x03key\x12\x19\n" +
 	"\bin_order\x18\a \x01(\bR\ainOrder\x12 \n" +
 	"\fonly_to_sign\x18\b \x01(\bR\n" +
-	"onlyToSign\"g\n" +
+	"onlyToSign\x12\x16\n" +
+	"\x06stolen\x18\t \x01(\bR\x06stolen\"\x7f\n" +
 	"\x05Adopt\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x16\n" +
 	"\x06forged\x18\x02 \x03(\x04R\x06forged\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x04 \x01(\bR\n" +
-	"unreadable\"\x1d\n" +
+	"unreadable\x12\x16\n" +
+	"\x06stolen\x18\x05 \x01(\bR\x06stolen\"\x1d\n" +
 	"\x05Rerun\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\"\x82\x03\n" +
 	"\fSnapshotHead\x12\x18\n" +
