@@ -19,10 +19,13 @@ An earlier attempt counted only an unbroken wait: a leader tells a peer to campa
 Silence is not enough, for the appends that are queued already put off the election. On real processes the sequencer's longest stop was then 9.5 s in three faults.
 But in one of three the base leader still kept the lead, made 8 blocks in 35 s, and stopped batches for 24.9 s. By reading, each block got through within the limit.
 
+A member that had given way grew more patient for 600 timeouts, in case the lateness followed the lead. So in the core's model a third link fault outlasted 200 timeouts, and by reading a fourth all 600.
+Now a member that has led on time for 22 timeouts starts afresh. Under a load that comes and goes, that can cost one transfer after each calm.
+
 ## Cost
 
 Such a failover takes about 4 s in the sequencer, and 12 s on the base chain. The fix has met the slow link in simulated time only.
 
 ## Tests
 
-`TestALeaderWhoseEntriesOnlyTrickleIsReplaced` and `TestALeaderThatIsSlowInAnyPartIsReplacedOnce` in `internal/raft/core`.
+`TestALeaderWhoseEntriesOnlyTrickleIsReplaced`, `TestALeaderThatIsSlowInAnyPartIsReplacedOnce` and `TestAFaultAfterACalmIsNotTakenForTheLoadThatCameBefore` in `internal/raft/core`.

@@ -20,7 +20,7 @@ const (
 	transitTimeouts = 22
 
 	// Where the lateness follows the lead, giving way does not help. So each time makes a member more patient,
-	// up to maxGiveWays times, until it has not given way for forgetTimeouts.
+	// up to maxGiveWays times, until it has not given way for forgetTimeouts, or has led on time for transitTimeouts.
 	maxGiveWays    = 3
 	forgetTimeouts = 600
 )
@@ -35,6 +35,7 @@ type judge struct {
 	// lostEntries says that a connection has failed under the entries that are overdue.
 	lostEntries bool
 	lateTicks   int // spent with overdue commands, less those spent with none
+	calmTicks   int // for which this member has led with nothing overdue
 
 	giveWays, recentGiveWays int
 	gaveWayAt                uint64
@@ -85,13 +86,14 @@ func (c *Core) tickJudge() {
 	c.addMark()
 	j := &c.judge
 	j.lostEntries = j.lostEntries && c.commitOverdue()
-	if c.now-j.gaveWayAt > forgetTimeouts*uint64(c.config.ElectionTicks) {
+	if c.now-j.gaveWayAt > forgetTimeouts*uint64(c.config.ElectionTicks) || j.calmTicks >= transitTimeouts*c.config.ElectionTicks {
 		j.recentGiveWays = 0
 	}
 	late := j.delay(c.machine.applied.Index) > c.timeoutHeartbeats() || c.most(c.isUnserved)
 	j.lateTicks = min(tally(j.lateTicks, late), 2*faultTimeouts*c.config.ElectionTicks)
 	if c.role != raft.StateLeader || c.givingWay() {
 		j.lateTicks = 0
+		j.calmTicks = 0
 		for _, member := range c.membership.Members {
 			c.peer(member.ID).outdoneTicks = 0
 			c.peer(member.ID).marginTicks = 0
@@ -101,6 +103,7 @@ func (c *Core) tickJudge() {
 
 	match := map[wire.ID]uint64{}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { match[wire.ID(id)] = progress.Match })
+	j.calmTicks += TicksPerHeartbeat
 	var successors []wire.ID
 	for _, member := range c.membership.Members {
 		other := c.peer(member.ID)
@@ -108,6 +111,9 @@ func (c *Core) tickJudge() {
 		other.marginTicks = max(0, other.marginTicks-1, (2*j.delay(other.applied)-1)*TicksPerHeartbeat)
 		why, timeouts := c.whyOutdoneBy(other, match[member.ID])
 		other.outdoneTicks = tally(other.outdoneTicks, why != "")
+		if late || why != "" {
+			j.calmTicks = 0
+		}
 		if member.ID != c.config.ID && why != "" && other.outdoneTicks >= timeouts*c.config.ElectionTicks<<j.recentGiveWays {
 			successors = append(successors, member.ID)
 		}

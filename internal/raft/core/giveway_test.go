@@ -265,3 +265,23 @@ func TestALateLeaderThatNobodyOutdoesSaysSo(t *testing.T) {
 		t.Fatal("the disks are quick again, and it still says that it is late")
 	}
 }
+
+func TestAFaultAfterACalmIsNotTakenForTheLoadThatCameBefore(t *testing.T) {
+	w := halting(3, func(*node, part) int { return 0 })
+	first := w.nodes[0]
+	for fault := 1; fault <= 4; fault++ {
+		w.halt = slowPart(uplink, func(n *node) bool { return n == first })
+		for timeouts := 0; first.Status().Leading; timeouts++ {
+			if timeouts == 200 {
+				t.Fatalf("it keeps the lead through its fault number %d", fault)
+			}
+			w.run(electionTicks, 2)
+		}
+		w.halt = func(*node, part) int { return 0 }
+		w.run(10*electionTicks, 2)
+		first.TransferLeadership(1)
+		if w.run(30*electionTicks, 2); !first.Status().Leading {
+			t.Fatalf("it has not got the lead back:%s", w.statuses())
+		}
+	}
+}
