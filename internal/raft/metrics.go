@@ -41,12 +41,3 @@ func (n *Node) newMetrics() *metrics {
 		}),
 	}
 }
-
-func (n *Node) roundTripSeconds() float64 {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.transport == nil {
-		return 0
-	}
-	return n.transport.Farthest().Seconds()
-}

@@ -37,6 +37,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/recovery"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 )
 
 type (
@@ -172,6 +173,8 @@ type Config struct {
 	Stalled       string
 	Log           *slog.Logger          // may be nil
 	Metrics       prometheus.Registerer // may be nil
+
+	measure func(net.Conn) (time.Duration, bool) // nil, but a test may want peers that the kernel does not know to be far
 }
 
 // DefaultSnapshotAfterBytes is what a SnapshotAfterBytes of 0 stands for.
@@ -196,8 +199,10 @@ func (c Config) complete() (_ Config, err error) {
 	}
 	c.Heartbeat = cmp.Or(c.Heartbeat, defaultHeartbeat)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 10*c.Heartbeat)
-	// Candidates start two heartbeats apart, and a pre-vote and a request for votes take a round trip and a half.
-	if needed := c.RoundTrip * 3 / 4; needed > c.Heartbeat {
+	if c.measure == nil {
+		c.measure = rpc.RoundTrip
+	}
+	if needed := heartbeatFor(c.RoundTrip); needed > c.Heartbeat {
 		c.ElectionTimeout = c.ElectionTimeout / c.Heartbeat * needed
 		c.Heartbeat = needed
 	}

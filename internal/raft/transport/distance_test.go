@@ -22,12 +22,13 @@ func TestOnlyOpenConnectionsAreMeasured(t *testing.T) {
 	peers := &Transport{config: Config{Dial: rpc.DialTCP, Timeout: time.Minute}, links: map[wire.ID]*link{2: l}}
 	peers.goroutines.Go(func() { peers.runLane(l, l.control) })
 	l.control <- &wire.Message{Kind: wire.KindPing} // it is taken once the lane is connected
-	if measured := peers.Farthest() > 0; measured != (runtime.GOOS == "linux") {
-		t.Errorf("the peer is %v away", peers.Farthest())
+	conn := peers.Connections([]wire.Member{l.peer})[0]
+	if roundTrip, _ := rpc.RoundTrip(conn); (roundTrip > 0) != (runtime.GOOS == "linux") {
+		t.Errorf("the peer is %v away", roundTrip)
 	}
 	l.cancel()
 	peers.goroutines.Wait()
-	if peers.Farthest() != 0 {
+	if _, known := rpc.RoundTrip(conn); known {
 		t.Error("a closed connection is measured")
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
@@ -41,17 +41,16 @@ type link struct {
 	cancelTransfer context.CancelFunc
 }
 
-// Farthest returns the round trip to the farthest peer that is connected. No timer depends on it.
-func (t *Transport) Farthest() (longest time.Duration) {
+// Connections returns the newest to each of some peers that has one. It may have been closed.
+func (t *Transport) Connections(peers []wire.Member) (newest []net.Conn) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, l := range t.links {
-		if c := l.newest.Load(); c != nil {
-			roundTrip, _ := rpc.RoundTrip(c.conn)
-			longest = max(longest, roundTrip)
+		if c := l.newest.Load(); c != nil && slices.ContainsFunc(peers, func(peer wire.Member) bool { return peer.ID == l.peer.ID }) {
+			newest = append(newest, c.conn)
 		}
 	}
-	return longest
+	return newest
 }
 
 // runLane keeps one connection to a peer, and sends the queue through it.

@@ -1,0 +1,53 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+)
+
+// maxMeasuredTrip is beyond any distance on Earth. More than that is a queue, and no reason to wait longer for a leader.
+const maxMeasuredTrip = 400 * time.Millisecond
+
+// heartbeatFor returns the shortest that suits a round trip. Candidates start two
+// heartbeats apart, and a pre-vote and a request for votes take a round trip and a half.
+func heartbeatFor(roundTrip time.Duration) time.Duration { return roundTrip * 3 / 4 }
+
+// roundTrips returns those to the members that are connected, the shortest first.
+func (n *Node) roundTrips() (trips []time.Duration) {
+	n.mutex.Lock()
+	transport := n.transport
+	n.mutex.Unlock()
+	if transport == nil {
+		return nil
+	}
+	for _, conn := range transport.Connections(slices.Concat(n.Status().Members, n.config.Members)) {
+		if trip, known := n.config.measure(conn); known {
+			trips = append(trips, trip)
+		}
+	}
+	slices.Sort(trips)
+	return trips
+}
+
+func (n *Node) roundTripSeconds() float64 {
+	return slices.Max(append(n.roundTrips(), 0)).Seconds()
+}
+
+// watchDistance slows this member's timers while the nearest majority is much farther than
+// Config.RoundTrip says, for no election would end otherwise. One far peer among near ones changes nothing.
+func (n *Node) watchDistance() error {
+	for await.Sleep(n.ctx, n.config.ElectionTimeout) {
+		var far time.Duration
+		members := n.Status().Members
+		if len(members) == 0 {
+			members = n.config.Members
+		}
+		if trips, votes := n.roundTrips(), len(members)/2; votes > 0 && len(trips) >= votes {
+			far = min(trips[votes-1], maxMeasuredTrip)
+		}
+		n.stretch.Store(int64(heartbeatFor(far) / n.config.Heartbeat))
+	}
+	return nil
+}
