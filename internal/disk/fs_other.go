@@ -8,9 +8,17 @@ import (
 )
 
 func (f *osFile) StartWriteback(int64) error { return f.Sync() }
-func (f *osFile) finishWriteback() error     { return nil } // Evict does nothing here
 func (f *osFile) Evict()                     {}
 func (f *osFile) DisableReadahead()          {}
+
+// finishWriteback is all that a start needs on macOS, which keeps a page whose write has failed
+// as one that is still to be written (journal/bugs/N580). Unlike Sync, it does not flush the drive.
+func (f *osFile) finishWriteback() error {
+	if err := syscall.Fsync(int(f.Fd())); err != nil {
+		return f.Sync() // which names the file, and goes on after a signal
+	}
+	return nil
+}
 
 func reopenDirect(*os.File) *os.File { return nil }
 

@@ -25,7 +25,10 @@ burns as durable that were not. The archive, which two goroutines sync, and a fo
 
 ## Cost
 
-A restart reads its snapshot and log from the disk, as after a reboot, and opens each file once. Neither was timed. On macOS nothing is evicted.
+A restart reads its snapshot and log from the disk, as after a reboot, and opens each file once. Neither was timed.
+
+On macOS nothing is evicted, and it need not be. By its source (`cluster_ioerror` in xnu-12377), a page whose write fails is left as it was, still to be written, or is dropped if the device has gone.
+So a start there syncs each file, and fails if it cannot. That was compiled, and could not be run.
 
 ## Tests
 
