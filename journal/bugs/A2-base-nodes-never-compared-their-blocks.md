@@ -30,7 +30,8 @@ The roots are compared by themselves because a header records them only when the
   the third member came back to that snapshot, voted for a block that it had only copied, and halted the sound one.
 - An internal review then found that a snapshot could still carry a node past the votes on its roots. One that went away during a dispute came back ready, and served as final a receipt that its peers did not have.
   So a node notes the last result of each unbroken run of its settlement (`internal/base/results.go`). It compares that with the snapshot, or else with the header that records it once it has fetched that, and halts if they differ.
-  It is not ready until then, though it answers whoever asks it. The note is not synced, so after a power cut it may be older than the receipts.
+  At first it answered meanwhile, and the note was not synced, so after a power cut it could be older than the receipts. Tests of the store showed both.
+  Now the headers are compared before the seam closes that withholds those receipts, and the note is synced before any receipt is written. That costs settlement one sync for each block that has requests.
 - While two members differ and no majority has decided, no block is made, and every node is not ready and says who differs about what. It still serves blocks that are fixed and agreed.
 
 A block that is not yet agreed is served, as one that a reorg may replace. So for the few milliseconds until the votes are in, a node that differs can give an answer about its tip that the group does not share.
@@ -49,4 +50,5 @@ The mempools are not compared. A member that is filled from a leader's snapshot 
 `TestANodeThatDiffersHaltsBeforeAnythingIsFinal` compares what all nodes serve after every block, starts the halted node again, and then follows the runbook.
 `TestTwoMembersThatDifferStopAnsweringUntilTheThirdDecides` moves the lead and orders a reorg during a dispute. `TestALeaderFixesNoBlockThatItAloneHasComputed` stops the others' machines and lets their logs go on.
 `TestANodeWhoseRootsDifferedHaltsThoughASnapshotSkipsTheVotes` takes the node away during the dispute, with and without a restart.
+`TestASeamStaysOpenIfTheHeadersAboveItRecordAnotherResult` and `TestNoReceiptOutlivesAPowerCutWithoutTheNoteOfItsResult` are in the store.
 The rest cover votes across a reorg or a change of members, a replayed log, and the blocks that a reorg fixes.

@@ -84,7 +84,7 @@ func (b *Backfiller) endPass() (headway, error) {
 	p := b.pass
 	b.pass = nil
 	b.ended = time.Now()
-	if err := b.store.Results.Compare(b.store.findRecorded); err != nil {
+	if err := b.history.compareResults(); err != nil {
 		return stuck, err
 	}
 	b.noteMissing(p.left)
@@ -206,6 +206,9 @@ func (b *Backfiller) fill(ctx context.Context, v *Fork, run []OldBlock) (stored 
 			}
 			if old.Block == nil || old.Block.Hash() != want {
 				break
+			}
+			if err := b.history.compareResults(old.Block.Header); err != nil {
+				return stored, err
 			}
 			linked = append(linked, old.Block)
 			want = old.Block.Parent

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -30,12 +31,28 @@ type BurnFetcher struct {
 	burns *BurnKeeper
 	peers BurnPeers
 	log   *slog.Logger
+
+	turning sync.Mutex
 	// rejected counts the times that what peers sent has failed to lead to the root.
 	rejected int
 }
 
+// mend takes a turn as soon as damage is found. The repairer may be in a call for a block, which can take minutes.
+func (f *BurnFetcher) mend(ctx context.Context) error {
+	for {
+		if _, stopped := await.Receive(ctx, f.burns.harmed); stopped != nil {
+			return nil
+		}
+		if _, err := f.turn(ctx); err != nil {
+			return err
+		}
+	}
+}
+
 // turn lasts for as long as peers give burns, since claims wait for them.
 func (f *BurnFetcher) turn(ctx context.Context) (headway, error) {
+	f.turning.Lock()
+	defer f.turning.Unlock()
 	for {
 		if err := f.burns.discardIfDamaged(); err != nil {
 			return stuck, err

@@ -34,6 +34,7 @@ type BurnKeeper struct {
 	log    *slog.Logger
 	grown  chan<- struct{} // wakes the indexer
 	repair chan<- struct{} // wakes the repairer
+	harmed chan struct{}   // wakes the fetcher, whatever the repairer is waiting for
 
 	// verified is how many burns are known to lead to a root that settlement found.
 	// Only they are served. It starts at 0, since a crash may have cut a fetch short.
@@ -60,7 +61,7 @@ type burnRun struct {
 }
 
 func newBurnKeeper(burns *burnlog.Log, grown chan<- struct{}, log *slog.Logger) *BurnKeeper {
-	return &BurnKeeper{burns: burns, log: log, grown: grown}
+	return &BurnKeeper{burns: burns, log: log, grown: grown, harmed: make(chan struct{}, 1)}
 }
 
 // Size returns how many burns can be read and proved.
@@ -157,6 +158,7 @@ func (k *BurnKeeper) tolerateDamage(err error) error {
 	if !k.damaged.Swap(true) {
 		k.log.Warn("the burn log is damaged, and will be made again", "error", err)
 	}
+	await.Wake(k.harmed)
 	await.Wake(k.repair)
 	return nil
 }

@@ -49,7 +49,7 @@ func OpenFiles(dir string, indexCacheBytes int64, log *slog.Logger) (Files, erro
 	if err != nil {
 		return Files{}, err
 	}
-	results, err := loadResults(filepath.Join(dir, resultsFile))
+	results, err := loadResults(disk.Dir(dir))
 	if err != nil {
 		return Files{}, err
 	}

@@ -49,6 +49,9 @@ type History struct {
 	doubted atomic.Bool          // the archive may have a hole that no search has found
 	missing atomic.Int64         // the blocks that the backfiller has found to be lacking, and has yet to fetch
 
+	results  *OwnResults
+	finality protocol.Height // by so many blocks a header follows the result that it records
+
 	archives  []cold.Archive // where pruned blocks are
 	answering atomic.Int64   // the one that last gave a block, so that a silent one costs one wait
 	thawed    thawed
@@ -70,6 +73,7 @@ func newHistory(chain protocol.Hash, blocks Archive, repair chan<- struct{}) *Hi
 		chain:     chain,
 		Archive:   blocks,
 		seams:     &seams{},
+		results:   &OwnResults{},
 		room:      semaphore.NewWeighted(maxUnwrittenBytes),
 		writes:    make(chan write, maxUnwritten),
 		repair:    repair,

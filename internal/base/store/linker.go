@@ -33,6 +33,9 @@ func (l *linker) turn(ctx context.Context) (headway, error) {
 	if len(headers) == 0 {
 		return stuck, nil
 	}
+	if err := l.history.compareResults(headers...); err != nil {
+		return stuck, err
+	}
 	lowest := headers[len(headers)-1]
 	l.height = lowest.Height - 1
 	l.hash = lowest.Parent

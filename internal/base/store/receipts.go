@@ -132,6 +132,14 @@ func (t *ReceiptTables) add(block *BlockReceipts) {
 	t.reportGaps()
 }
 
+// leaveOut makes a gap of a block's receipts, to be fetched like any other.
+func (t *ReceiptTables) leaveOut(block *BlockReceipts, why error) {
+	t.log.Warn("cannot keep the receipts of a block", "height", block.height, "error", why)
+	t.ByPosition.Expect(uint64(block.firstPosition) + uint64(len(block.all)))
+	t.ByQueueIndex.Expect(uint64(block.firstIndex) + uint64(len(block.queued)))
+	t.reportGaps()
+}
+
 func (t *ReceiptTables) sync() {
 	if err := errors.Join(t.ByPosition.Sync(), t.ByQueueIndex.Sync()); err != nil {
 		t.log.Warn("cannot sync the receipts", "error", err)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
 	"slices"
 	"sync"
 
@@ -25,12 +24,14 @@ const (
 // take the place of the votes on those roots, while the receipts and burns that came with them stay
 // on the disk. So each is kept, across restarts too, until it has been compared with the chain.
 //
-// The note is not synced. One that is old, torn or missing halts nobody, and only leaves that check undone.
+// Invariant: no receipt is written until the note on the disk covers its block, and no seam closes until the headers
+// above it have been compared. A note that is damaged or missing halts nobody, and only leaves that check undone.
 type OwnResults struct {
-	path string // empty to remember nothing across a restart
+	dir disk.FS // nil to remember nothing across a restart
 
 	mutex sync.Mutex
 	ends  []ownResult // in the order of their heights
+	named bool        // the note's name is known to be durable
 }
 
 type ownResult struct {
@@ -38,9 +39,9 @@ type ownResult struct {
 	hash   protocol.Hash
 }
 
-func loadResults(path string) (*OwnResults, error) {
-	r := &OwnResults{path: path}
-	note, err := os.ReadFile(path)
+func loadResults(dir disk.FS) (*OwnResults, error) {
+	r := &OwnResults{dir: dir}
+	note, err := disk.ReadFile(dir, resultsFile)
 	if err != nil && !disk.IsDamage(err) {
 		return nil, fmt.Errorf("reading the note of this node's results: %w", err)
 	}
@@ -57,20 +58,20 @@ func loadResults(path string) (*OwnResults, error) {
 	return r, nil
 }
 
-// add comes before a block's receipts and burns are written.
-func (r *OwnResults) add(own *protocol.Commitment) {
+// add comes before a block's receipts and burns are written. The receipts may be only if it was durable, and did not fail.
+func (r *OwnResults) add(own *protocol.Commitment, durable bool) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if last := len(r.ends) - 1; last >= 0 {
 		switch height := r.ends[last].height; {
 		case own.Height < height: // the log is being replayed
-			return
+			return nil
 		case own.Height <= height+1:
 			r.ends = r.ends[:last]
 		}
 	}
 	r.ends = append(r.ends[max(0, len(r.ends)+1-maxResults):], ownResult{height: own.Height, hash: HashCommitment(own)})
-	r.save()
+	return r.save(durable)
 }
 
 // Compare fails if a result is not the group's, and forgets those that are. It keeps those that find knows nothing of.
@@ -96,32 +97,46 @@ func (r *OwnResults) forget(compared ownResult) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.ends = slices.DeleteFunc(r.ends, func(own ownResult) bool { return own == compared })
-	r.save()
+	_ = r.save(false) // at worst it is compared again
 }
 
-func (r *OwnResults) save() {
-	if r.path == "" {
-		return
+func (r *OwnResults) save(durable bool) error {
+	if r.dir == nil {
+		return nil
 	}
 	note := []byte{byte(len(r.ends))}
 	for _, own := range r.ends {
 		note = append(binary.BigEndian.AppendUint64(note, uint64(own.height)), own.hash[:]...)
 	}
-	if file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_, _ = file.Write(binary.BigEndian.AppendUint32(note, crc32.ChecksumIEEE(note)))
-		_ = file.Close()
+	file, err := r.dir.OpenOrCreate(resultsFile)
+	if err != nil {
+		return fmt.Errorf("opening the note of this node's results: %w", err)
 	}
+	_, err = file.WriteAt(binary.BigEndian.AppendUint32(note, crc32.ChecksumIEEE(note)), 0)
+	if err == nil && durable {
+		err = file.Sync()
+	}
+	if err == nil && durable && !r.named {
+		err = r.dir.Sync()
+		r.named = err == nil
+	}
+	return errors.Join(err, file.Close())
 }
 
-// findRecorded returns a result that is too old for a snapshot to hold, if the archive has the header that records it.
-func (s *Store) findRecorded(height protocol.Height) (protocol.Commitment, bool) {
-	v := s.History.fixedBlocks()
-	recordedAt := height + s.genesis.Params.Depths.Finality
-	if recordedAt > v.Fixed.Height {
-		return protocol.Commitment{}, false
-	}
-	header, err := v.Header(recordedAt)
-	return header.Settled, err == nil && header.Settled.Height == height
+// compareResults goes by the headers that record results: those that have just come from a peer, and the archive's.
+func (h *History) compareResults(fetched ...protocol.Header) error {
+	v := h.fixedBlocks()
+	return h.results.Compare(func(height protocol.Height) (protocol.Commitment, bool) {
+		recordedAt := height + h.finality
+		if i := slices.IndexFunc(fetched, func(header protocol.Header) bool { return header.Height == recordedAt }); i >= 0 {
+			return fetched[i].Settled, fetched[i].Settled.Height == height
+		}
+		if recordedAt > v.Fixed.Height {
+			return protocol.Commitment{}, false
+		}
+		header, err := v.Header(recordedAt)
+		return header.Settled, err == nil && header.Settled.Height == height
+	})
 }
 
 // ErrDiverged marks the end of a node whose blocks or roots are not the group's.

@@ -141,6 +141,9 @@ func (h *History) SkipTo(own, group *protocol.Header) error {
 // It fails if this node has another. If it has none, a seam moves down to there, since it may have older ones.
 func (h *History) link(top, height protocol.Height, group protocol.Hash) error {
 	held, err := h.compare(height, group)
+	if err == nil {
+		err = h.compareResults()
+	}
 	if err != nil {
 		return err
 	}

@@ -87,6 +87,8 @@ func New(files Files, genesis *account.Genesis, log *slog.Logger, registry prome
 	}
 	s.History = newHistory(genesis.Chain, files.Blocks, s.gaps)
 	s.History.seams = cmp.Or(files.seams, s.History.seams)
+	s.History.results = s.Results
+	s.History.finality = genesis.Params.Depths.Finality
 	s.History.local = files.local
 	s.History.archives = files.Retention.Archives
 	s.pruner = newPruner(s, files.Retention)
@@ -106,7 +108,8 @@ func New(files Files, genesis *account.Genesis, log *slog.Logger, registry prome
 func (s *Store) Parts(peers Sources) []func(context.Context) error {
 	s.peers = peers.Blocks
 	s.direct = peers.Direct
-	parts := []func(context.Context) error{s.History.Run, s.Indexer.Run, s.NewRepairer(peers).Run, s.scrub, s.scrubReceipts, s.pruner.run}
+	repairer := s.NewRepairer(peers)
+	parts := []func(context.Context) error{s.History.Run, s.Indexer.Run, repairer.Run, repairer.Burns.mend, s.scrub, s.scrubReceipts, s.pruner.run}
 	for _, c := range s.pruner.curators {
 		parts = append(parts, c.scrub)
 	}
@@ -123,11 +126,15 @@ func (s *Store) AddFixed(ctx context.Context, block *protocol.Block) error {
 
 // AddSettled takes what came of a block, before its commitment is published.
 func (s *Store) AddSettled(result *protocol.Commitment, made *BlockReceipts, burns []protocol.Burn) error {
-	s.Results.add(result)
+	unnoted := s.Results.add(result, s.Burns != nil && len(made.all) > 0)
 	if s.Burns == nil {
 		return nil
 	}
-	s.Receipts.add(made)
+	if unnoted == nil {
+		s.Receipts.add(made)
+	} else {
+		s.Receipts.leaveOut(made, unnoted)
+	}
 	return s.Burns.add(result, burns)
 }
 
