@@ -27,8 +27,10 @@ A node refuses to start with fewer than 512. From 2,700 files up, callers have a
 ## Left as it is
 
 Pebble wants `SkipPoint` pure, and the one that bounds a page of burns counts. Pebble has no other bound on tombstones, and a test holds an upgrade to it.
+`ScanInternal`, which shows tombstones by contract, was tried in its place. It panics on the single deletes that stored indexes hold, and by reading it returns no error when a read fails, which would hide burns.
 The comparer fails `CheckComparer` only for a feature that is not used, and another would make every index again.
 
 ## Tests
 
 `TestAnErrorThatPassesKeepsTheIndex` refuses each read of a start and a lookup in turn. `TestAnErrorThatPassesIsNotDamage`, `TestANodeRefusesToStartWithTooFewOpenFiles` and `TestSpaceIsCountedInFragments` have the rest.
+`TestADiskMayFillAtAnyStepOfAStart` was written for a division by zero that was once seen in Pebble on a full disk. It did not show in 300 runs.

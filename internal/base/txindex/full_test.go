@@ -98,3 +98,31 @@ func TestAnErrorThatPassesKeepsTheIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskMayFillAtAnyStepOfAStart(t *testing.T) {
+	kinds := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpRename}
+	var left atomic.Int64
+	for nth := int64(1); left.Load() <= 0; nth++ {
+		memory := vfs.NewMem()
+		x := open(t, memory, "index")
+		for height := protocol.Height(1); height <= 3; height++ {
+			check(t, errors.Join(x.AddBlock(&Block{Height: height, Requests: []Request{{ID: protocol.Hash{byte(height)}}}}), x.Sync(t.Context())))
+		}
+		check(t, x.Close())
+		left.Store(nth)
+		x, err := Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slices.Contains(kinds, op.Kind) && !strings.Contains(op.Path, "MANIFEST") && left.Add(-1) <= 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "index", 1<<20, slog.New(slog.DiscardHandler))
+		if err == nil {
+			_ = x.Close() // the disk may fill here
+		} else if !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("with the disk full from step %d, opening gave %v", nth, err)
+		}
+		if height := open(t, memory, "index").Reach().Height; height != 3 {
+			t.Errorf("with the disk full from step %d, the index went back to block %d", nth, height)
+		}
+	}
+}
