@@ -61,7 +61,7 @@ func ToWire(err error) error {
 		return err
 	}
 	failure := Failure(err)
-	if len(err.Error()) > MaxDetailSize {
+	if len(err.Error()) > MaxDetailSize || !strings.HasPrefix(err.Error(), failure.Code) { // a client may know only the message
 		err = Err(failure)
 	}
 	wire := connect.NewError(status(protocol.CodeOf(err)), err)
