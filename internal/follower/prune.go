@@ -1,9 +1,12 @@
 package follower
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -41,6 +44,23 @@ func (c *Core) pruned() error {
 	floor := c.history.Floor()
 	made := time.UnixMilli(int64(floor.TimeMs)).UTC().Format(time.RFC3339)
 	return protocol.Pruned.With("this follower keeps no receipts up to block %d, of %s", floor.Height, made)
+}
+
+// mayBeOverruled reports whether the request may stand by a record that has been pruned, and
+// what is left of it would mislead: the failure of a later copy, or a step that a reorg took.
+func (c *Core) mayBeOverruled(trace history.Trace) bool {
+	floor := c.history.Floor().Height
+	left := cmp.Or(trace.Outcome, trace.Orphaned)
+	switch {
+	case floor == 0 || left == nil || fate.Earliest(left.Nonce) > floor:
+		return false
+	case left.Failure == protocol.NonceUsed:
+		return true
+	case left == trace.Outcome:
+		return false
+	}
+	// The reorg may have mined it again, lower down.
+	return left.Step == history.Claimed || left.Height <= floor+c.genesis.Params.Depths.Reorg || left.Queued && left.QueuedAt <= floor
 }
 
 // needAfter fails unless the Core has the receipts of every block after a height.

@@ -125,6 +125,10 @@ func comparePrunedStatuses(t *rapid.T, w *scenario.World, whole, pruned *Core) {
 			ids := []protocol.Hash{r.Request.ID(w.Genesis.Chain)}
 			got := must(pruned.Status(ids, ""))
 			isKept := frame.Block.Height > pruned.history.Floor().Height && r.Failure == ""
+			if shown, want := got.Receipts[0], must(whole.Status(ids, "")).Receipts[0]; shown.Stage != 0 && shown.Failure != "" && want.Failure == "" ||
+				shown.Stage == kestrelv1.Stage_STAGE_REVERTED && want.Stage != shown.Stage {
+				t.Fatalf("it says %v, and not %v", shown, want)
+			}
 			if (got.PrunedHeight == 0 || isKept) && !proto.Equal(got, must(whole.Status(ids, ""))) || !proto.Equal(must(pruned.Claims(ids)), must(whole.Claims(ids))) {
 				t.Fatalf("it says %v, and has the claim %v", got, must(pruned.Claims(ids)))
 			}

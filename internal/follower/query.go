@@ -136,6 +136,7 @@ func (c *Core) mayChange(trace history.Trace) bool {
 
 func (c *Core) status(id protocol.Hash, trace history.Trace, tip protocol.Height) *kestrelv1.Receipt {
 	switch {
+	case c.mayBeOverruled(trace):
 	case trace.Outcome != nil:
 		receipt := describe(&c.genesis.Params, trace.Outcome, tip)
 		receipt.EncryptedAttempt = uint64(trace.Outcome.Attempt)
