@@ -21,6 +21,7 @@ type miner struct {
 	params  *protocol.Params
 	log     *slog.Logger
 	group   *raft.Node
+	clock   *groupClock // for the blocks' times
 }
 
 func (m *miner) run(ctx context.Context) error {
@@ -60,7 +61,7 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 			return
 		}
 		now := time.Now()
-		mined, err := m.propose(ctx, &tip, now)
+		mined, err := m.propose(ctx, &tip, m.clock.now())
 		if err != nil {
 			return
 		}

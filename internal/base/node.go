@@ -50,6 +50,7 @@ type Config struct {
 
 	Inspect   func(*Insides)         // nil, but a test may want to look inside. It is called before anything runs
 	shares    *api.Shares            // nil, but a test may want small ones
+	now       func() time.Time       // nil, but a test may want a wrong clock
 	freeBytes func() (uint64, error) // nil, but a test may want another disk than it has
 }
 
@@ -110,6 +111,9 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if cfg.freeBytes == nil {
 		cfg.freeBytes = disk.Dir(cfg.Dir).FreeBytes
 	}
+	if cfg.now == nil {
+		cfg.now = time.Now
+	}
 	if err := checkRoomToBegin(&cfg); err != nil {
 		return err
 	}
@@ -154,9 +158,11 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer peers.Close()
 	transport := rpc.NewTransport(env.Dial)
 	defer transport.CloseIdleConnections()
-	direct := store.NewDirectPeers(cfg.Genesis.Chain, transport, func() []string { return slices.Concat(cfg.Peers, env.AddedNodes(role)) })
+	addresses := func() []string { return slices.Concat(cfg.Peers, env.AddedNodes(role)) }
+	direct := store.NewDirectPeers(cfg.Genesis.Chain, transport, addresses)
+	clock := &groupClock{own: cfg.now, self: cfg.ID, members: func() []raft.Member { return group.Status().Members }, readings: map[raft.ID]clockReading{}}
 	fence := loadFenceNote(cfg.Dir)
-	producer := &miner{machine: m, indexer: kept.Indexer, params: &cfg.Genesis.Params, log: env.Log, group: group}
+	producer := &miner{machine: m, indexer: kept.Indexer, params: &cfg.Genesis.Params, log: env.Log, group: group, clock: clock}
 	s := api.New(api.Config{
 		Genesis:    cfg.Genesis,
 		Machine:    m,
@@ -165,6 +171,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		Store:      kept,
 		Group:      group,
 		Mine:       producer.propose,
+		Now:        clock.now,
 		FenceIsDue: fence.due.Load,
 		Shares:     cmp.Or(cfg.shares, api.NewShares(cfg.Workers)),
 		Workers:    workers,
@@ -173,6 +180,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 
 	parts := slices.Concat(m.Parts(), kept.Parts(store.Sources{Blocks: peers, Burns: peers, Direct: direct}), s.Parts())
 	parts = append(parts, group.Run, producer.run, newAttester(env, &cfg, m, group, fence).run, s.NewServer(env, cfg.ExitPage, fence.around).Run)
+	parts = append(parts, func(ctx context.Context) error { return clock.poll(ctx, transport, addresses) })
 	if cfg.Inspect != nil {
 		cfg.Inspect(&Insides{Machine: m, Store: kept, Group: group, Service: s, Mine: producer.propose})
 	}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -42,9 +41,9 @@ func (s *Service) mineRun(ctx context.Context, tip protocol.Header, blocks proto
 	}
 	parent := protocol.Header{Height: tip.Height, Fork: tip.Fork}
 	for ; parent.Height+1 < last; parent.Height++ {
-		s.group.Propose(s.machine.NextBlock(&parent, time.Now()).Encode(), func(any, error) {})
+		s.group.Propose(s.machine.NextBlock(&parent, s.now()).Encode(), func(any, error) {})
 	}
-	if _, err := s.mine(ctx, &parent, time.Now()); err != nil {
+	if _, err := s.mine(ctx, &parent, s.now()); err != nil {
 		return membership.Err(err)
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
@@ -85,7 +84,7 @@ func (s *Service) parseReorg(ctx context.Context, request *kestrelv1.ReorgReques
 		return c, err // as it is: its text is the answer to the client
 	}
 	inject, faults, err := s.check(ctx, request.Inject)
-	c.TimeMs = uint64(time.Now().UnixMilli())
+	c.TimeMs = uint64(s.now().UnixMilli())
 	c.Order = chain.Reorg{
 		Depth:   protocol.Height(request.Depth),
 		Growth:  protocol.Height(request.Growth),

@@ -36,7 +36,8 @@ type Config struct {
 	Store      *store.Store
 	Group      *raft.Node
 	Mine       MineFunc
-	FenceIsDue func() bool // while it is, no reorg may be proposed
+	Now        func() time.Time // for the blocks that a call makes
+	FenceIsDue func() bool      // while it is, no reorg may be proposed
 	Shares     *Shares
 	Workers    parallel.Runner
 	Log        *slog.Logger
@@ -62,6 +63,7 @@ type Service struct {
 	intake     *intake
 	waiters    *waiters.List
 	mine       MineFunc
+	now        func() time.Time
 	fenceIsDue func() bool
 	caughtUp   atomic.Bool // at least once since the start
 
@@ -86,6 +88,7 @@ func New(cfg Config) *Service {
 		intake:          newIntake(&cfg),
 		waiters:         cfg.Waiters,
 		mine:            cfg.Mine,
+		now:             cfg.Now,
 		fenceIsDue:      cfg.FenceIsDue,
 		shares:          cfg.Shares,
 		sequencerShares: newSequencerShares(),

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -328,6 +329,19 @@ func TestATimeIsFoundWhereverAClockWasWrong(t *testing.T) {
 	for timeMs, want := range map[uint64]protocol.Height{now - 1000: 0, now: 0, now + 1: 1, now + 11: 2, now + 45: 5, now + 80: 8, now + 81: 10, now + 1e9: 11} {
 		if got := must(h.LastBefore(timeMs)); got != want {
 			t.Errorf("the last block before %d is %d, not %d", int64(timeMs-now), got, want)
+		}
+	}
+}
+
+func TestAPeriodThatHasEndedOutlastsClocksThatGoBack(t *testing.T) {
+	knownbug.Open(t, "N1351")
+	const now = 1_800_000_000_000
+	h := must(Open(new(disktest.Disk), nil))
+	defer h.Close()
+	for height, timeMs := range []uint64{0, now, now + 10, now + 20, now + 5, now + 15, now + 25} {
+		check(must(h.Begin(&protocol.Header{Height: protocol.Height(height), TimeMs: timeMs})).Commit())
+		if got := must(h.LastBefore(now + 15)); height >= 3 && got != 2 {
+			t.Fatalf("the period ended with block 2, and after block %d it ends with %d", height, got)
 		}
 	}
 }

@@ -1,0 +1,91 @@
+package base
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+)
+
+// clockPoll is how often each peer's clock is read, and how long it has to answer.
+const clockPoll = time.Second
+
+// groupClock is the median of the members' clocks. Statements go by the times of
+// blocks, which can never be put right, so one wrong clock must not get into the chain.
+type groupClock struct {
+	own     func() time.Time // the wall clock
+	self    raft.ID
+	members func() []raft.Member
+
+	mutex    sync.Mutex
+	readings map[raft.ID]clockReading
+}
+
+// clockReading is the Date of a peer's answer, which is rounded down to a second.
+// It is carried forward by the monotonic clock, so a peer that has died keeps its vote.
+type clockReading struct{ said, asked, answered time.Time }
+
+func (c *groupClock) now() time.Time {
+	own := c.own().Round(0)
+	votes := []time.Time{own}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, member := range c.members() {
+		if r, found := c.readings[member.ID]; found && member.ID != c.self {
+			votes = append(votes, nearest(own, r.said.Add(time.Since(r.answered)), r.said.Add(time.Second+time.Since(r.asked))))
+		}
+	}
+	slices.SortFunc(votes, time.Time.Compare)
+	return nearest(own, votes[(len(votes)-1)/2], votes[len(votes)/2])
+}
+
+// nearest returns the time from earliest to latest that is nearest to t.
+func nearest(t, earliest, latest time.Time) time.Time {
+	switch {
+	case t.Before(earliest):
+		return earliest
+	case t.After(latest):
+		return latest
+	}
+	return t
+}
+
+// poll reads the peers' clocks until ctx ends.
+func (c *groupClock) poll(ctx context.Context, transport http.RoundTripper, addresses func() []string) error {
+	for ok := true; ok; ok = await.Sleep(ctx, clockPoll) {
+		asking, cancel := context.WithTimeout(ctx, clockPoll)
+		var calls sync.WaitGroup
+		for _, address := range addresses() {
+			calls.Go(func() {
+				c.read(asking, kestrelv1.NewNodeServiceClient(&http.Client{Transport: transport}, rpc.URL(address)))
+			})
+		}
+		calls.Wait()
+		cancel()
+	}
+	return nil
+}
+
+func (c *groupClock) read(ctx context.Context, peer kestrelv1.NodeServiceClient) {
+	ctx, call := connect.NewClientContext(ctx)
+	asked := time.Now()
+	node, err := peer.GetNode(ctx, &kestrelv1.GetNodeRequest{})
+	if err != nil {
+		return
+	}
+	said, err := http.ParseTime(call.ResponseHeader().Get("Date"))
+	if err != nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readings[raft.ID(node.GetReplica().GetId())] = clockReading{said: said, asked: asked, answered: time.Now()}
+}
