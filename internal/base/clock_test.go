@@ -25,10 +25,12 @@ func TestOneWrongClockDoesNotGetIntoTheChain(t *testing.T) {
 			return isRight()
 		})
 		wrongBy[n.configs[i].ID].Store(int64(-24 * time.Hour))
-		if must(n.base.Mine(n.ctx, n.tip().Height+1))(t); !isRight() {
+		must(n.base.Mine(n.ctx, n.tip().Height+1))(t)
+		if !isRight() {
 			t.Errorf("node %d gave a block the time of its own slow clock", i)
 		}
-		if must(n.base.Reorg(n.ctx, client.Reorg{Depth: 1, Growth: 1}))(t); !isRight() {
+		must(n.base.Reorg(n.ctx, client.Reorg{Depth: 1, Growth: 1}))(t)
+		if !isRight() {
 			t.Errorf("node %d gave a reorg the time of its own slow clock", i)
 		}
 	}

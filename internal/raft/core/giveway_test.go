@@ -280,7 +280,8 @@ func TestAFaultAfterACalmIsNotTakenForTheLoadThatCameBefore(t *testing.T) {
 		w.halt = func(*node, part) int { return 0 }
 		w.run(10*electionTicks, 2)
 		first.TransferLeadership(1)
-		if w.run(30*electionTicks, 2); !first.Status().Leading {
+		w.run(30*electionTicks, 2)
+		if !first.Status().Leading {
 			t.Fatalf("it has not got the lead back:%s", w.statuses())
 		}
 	}
