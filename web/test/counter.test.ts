@@ -92,6 +92,93 @@ test("a waiting bill outlasts other bills of its payee (V9)", async (t) => {
   await rider.sees("You have yet to pay $800.00");
 });
 
+/** A rider who had $5.00 when she tried to pay $9.00, and has $25.00 now. */
+async function fallShort(t: TestContext, link: string) {
+  const signer = new Signer();
+  await cluster.console.faucet({ key: signer.key });
+  const wallet = new Wallet(cluster.network, signer, memoryStore());
+  await wallet.topUp(5_00n);
+  await cluster.mineUntil(() => cluster.network.services.gateway.getConfirmedAccount({ key: signer.key }));
+  const rider = await visit(t);
+  await rider.restore(signer);
+  link ||= await billOf("9.00");
+  await rider.open(link);
+  await rider.see("You have $5.00 to spend");
+  await rider.press("Pay $9.00");
+  await rider.see("You have only");
+  await device("frank").pay(signer.key, 20_00n);
+  await rider.open("/");
+  await rider.see("You have enough now");
+  return { rider, wallet, link, wayOn: () => rider.page.getByRole("button", { name: "Go on to pay" }) };
+}
+
+test("a waiting bill is not offered once she has paid one that may have replaced it (N1246)", async (t) => {
+  const { rider, wallet, link, wayOn } = await fallShort(t, "");
+  await rider.open(await billOf("9.00"));
+  await rider.press("Pay $9.00");
+  await rider.see(/· (Confirmed|Posted)/);
+  await rider.open("/");
+  await rider.seeAmount("Spendable", "$16.00");
+  assert.equal(await wayOn().count(), 0);
+  assert.equal(await rider.page.getByText("You have yet to pay").count(), 0);
+  await rider.check("waiting-replaced");
+  await rider.page.getByLabel("still owe this one").check();
+  await wayOn().waitFor();
+  await wallet.pay(kiosk, 9_00n, { order: orderIn(link) });
+  await wayOn().waitFor({ state: "detached" });
+});
+
+test("a waiting code that she pays in base money waits no more (N1246)", async (t) => {
+  const { rider, link } = await fallShort(t, printed("9.00"));
+  await rider.open("/exit.html");
+  await rider.press("Send base money");
+  await rider.page.getByLabel("Their address").fill(link);
+  await rider.press("Continue");
+  await rider.press("Send $9.00");
+  await rider.see("It is in a block");
+  await rider.open("/");
+  await rider.seeAmount("Spendable", "$25.00");
+  assert.equal(await rider.page.getByRole("button", { name: /Go on to pay|Forget it/ }).count(), 0);
+});
+
+test("a waiting code is not offered once another device has paid its payee (N1246)", async (t) => {
+  const { rider, wallet, wayOn } = await fallShort(t, printed("9.00"));
+  await wallet.pay(kiosk, 9_00n);
+  await rider.see("−$9.00");
+  assert.equal(await wayOn().count(), 0);
+});
+
+test("a new price is a new bill, and the till tells when the old one is paid (N1246)", async (t) => {
+  const { till, order } = await openTill(t, "9.00");
+  await till.page.getByLabel("Price").fill("2.00");
+  const next = orderIn(await scan(till, "Payment link"));
+  assert.notEqual(next, order);
+  await device("bob").pay(kiosk, 2_00n, { order: next });
+  await device("dave").pay(kiosk, 9_00n, { order });
+  await till.see("$9.00 has come for an earlier bill of $9.00");
+  await till.see("Paid $2.00");
+  await till.check("till-paid-late");
+  assert.equal(await till.page.getByText("Bill paid twice").count(), 0);
+  await till.press("Dismiss");
+  await till.page.reload();
+  await till.see(/From \d+ posted payments/);
+  assert.equal(await till.page.getByText("has come for").count(), 0);
+});
+
+test("a bill outlasts a visit to another page, and once final it stays so offline (N1246)", async (t) => {
+  const { till, order } = await openTill(t, "1.10");
+  await device("dave").pay(kiosk, 1_10n, { order });
+  await till.see("It is posted");
+  await cluster.mineUntil(() => till.sees("It is posted, and final"));
+  const address = till.page.url();
+  await till.page.goto("/");
+  await till.page.goto(address);
+  await till.see("Paid $1.10");
+  await till.context.setOffline(true);
+  await till.see("this page keeps trying");
+  assert.doesNotMatch(await till.page.innerText(".request"), /not final/);
+});
+
 test("a printed code, and no old payment, is shown after a reload (V4)", async (t) => {
   const { till, order } = await openTill(t, "3.20");
   await device("bob").pay(kiosk, 3_20n, { order });
@@ -129,8 +216,13 @@ test("a vendor who pays his own bill is not shown as paid (V7)", async (t) => {
 test("the till says that a payment was undone, and then dropped, also after the next sale (V4)", async (t) => {
   await cluster.mineTo(41n);
   const { till, order } = await openTill(t, "3.00");
-  await device("carol").pay(kiosk, 3_00n, { order });
+  const payer = device("carol");
+  const first = await payer.pay(kiosk, 3_00n, { order });
   await till.see("It is posted");
+  const { till: closed, order: other } = await openTill(t, "4.00");
+  await device("carol").pay(kiosk, 4_00n, { order: other });
+  await closed.see("It is posted");
+  await closed.open(`/vendor.html#${addressOf(kiosk)}`);
   await cluster.console.setOperator({ running: false });
   await cluster.console.reorg({ depth: 40n, drop: true });
   await till.see(/\$3.00 .* was undone/);
@@ -147,4 +239,13 @@ test("the till says that a payment was undone, and then dropped, also after the 
   await cluster.console.setOperator({ running: true });
   await cluster.mineUntil(() => till.sees(/\$3.00 .* was dropped/));
   await till.check("till-dropped");
+
+  await t.test("so does a new tab (N1246)", () => closed.see(/\$4.00 .* was dropped/));
+  await t.test("until its next try has paid it (N1246)", async () => {
+    await device("dave").pay(named("carol").key, 5_00n);
+    await payer.tend(await cluster.network.tip());
+    assert.equal((await payer.tryAgain(first.id)).state, "confirmed");
+    await till.page.getByText("You have not been paid").waitFor({ state: "detached" });
+    await till.see("$3.00 has come for an earlier bill");
+  });
 });

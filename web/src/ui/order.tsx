@@ -26,6 +26,7 @@ import { money } from "./format";
 import { awaitGlance, isSeen } from "./guard";
 import { type Bill, rememberName } from "./links";
 import { storage } from "./storage";
+import { WaitingBills } from "./waiting";
 
 const notePrefix = "kestrel.unanswered.";
 /** When a form that sends money last came before the rider, in any tab. */
@@ -125,6 +126,7 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
           form.hasSent = true;
           putInAddress(kind, from, { ...bill, amount, order });
           rememberName(bill, order);
+          new WaitingBills(chain, from).notePayment({ ...bill, amount });
           note.keep(id);
         },
       });
@@ -184,12 +186,13 @@ class NoteKeeper {
 /** Sending again puts a request in doubt anew, so it leaves a note too, unless she is there to see the answer. */
 export async function sendNoted(
   chain: Hash,
-  { id, from, kind, to, amount }: Activity,
+  { id, from, kind, to, amount, order }: Activity,
   send: (willSend: (id: Hash) => void) => Promise<Activity>,
   isInSight: () => boolean,
 ): Promise<Activity> {
   const note = new NoteKeeper({ chain, from, kind, to, amount, pressedMs: Date.now() });
   beingResent.add(id);
+  new WaitingBills(chain, from).notePayment({ to, amount, order });
   const answer = await send((id) => note.keep(id)).finally(() => beingResent.delete(id));
   if (answer.state !== "sending" && isSeen.value && isInSight()) note.drop();
   return answer;

@@ -7,10 +7,10 @@ import { money, wait } from "../ui/format";
 import { type Bill, linkOf, parseBill } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
 import { Receipt, SendForm } from "../ui/send";
+import type { WaitingBills } from "../ui/waiting";
 import { reason } from "../ui/words";
 import { Funding } from "./funding";
 import { OfferTicket } from "./ticket";
-import type { WaitingBill } from "./waiting";
 
 export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) {
   const { fees, blockMs, overdueAfter } = account.network.params;
@@ -63,7 +63,7 @@ interface PayProps {
   account: LiveAccount;
   /** The payment link or address as it was given, or empty until there is one. */
   link: Signal<string>;
-  waiting: WaitingBill;
+  waiting: WaitingBills;
   topUp: () => void;
   agency?: Agency;
   showRide: () => void;
@@ -134,7 +134,7 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
       fixed={asked.amount !== undefined}
       before={payee}
       fellShort={(amount) => {
-        waiting.keep({ ...asked, amount });
+        waiting.keep({ ...asked, amount, height: account.tip.value?.height });
         isShort.value = true;
       }}
       instead={
@@ -151,15 +151,7 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
           />
         )
       }
-      send={(wallet, amount, intent) =>
-        wallet.pay(asked.to, amount, {
-          ...intent,
-          willSend(id, order) {
-            waiting.forget({ ...asked, amount });
-            intent.willSend?.(id, order);
-          },
-        })
-      }
+      send={(wallet, amount, intent) => wallet.pay(asked.to, amount, intent)}
     />
   );
 }

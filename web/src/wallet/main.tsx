@@ -18,6 +18,7 @@ import { WithdrawForm } from "../ui/send";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
 import { storage } from "../ui/storage";
 import { OperatorAway } from "../ui/tiers";
+import type { WaitingBills } from "../ui/waiting";
 import { Balance } from "./balance";
 import { Pay, Receive, TopUp } from "./forms";
 import { GiftUndone, watchGift } from "./funding";
@@ -25,7 +26,7 @@ import { KeyCard, Welcome } from "./key";
 import { LiveRide } from "./liveride";
 import { RowNote } from "./notes";
 import { Ride } from "./ride";
-import { WaitingBill, WaitingNotice } from "./waiting";
+import { WaitingNotice, watchWaitingBills } from "./waiting";
 import "../ui/account.css";
 
 const titles = {
@@ -93,7 +94,7 @@ function Home({
 }) {
   // One who came to pay a bill is not at a gate, and each ride that goes unused leaves her account a gap.
   const ride = useMemo(() => new LiveRide(account, signer, dialog.peek() === undefined), []);
-  const waiting = useMemo(() => new WaitingBill(account), []);
+  const waiting = useMemo(() => watchWaitingBills(account), []);
   return (
     <div class="columns">
       <div class="stack">
@@ -173,7 +174,7 @@ function Action({ opens, icon }: { opens: keyof typeof titles; icon: IconName })
   );
 }
 
-function Dialogs({ account, waiting, ride }: { account: LiveAccount; waiting: WaitingBill; ride: LiveRide }) {
+function Dialogs({ account, waiting, ride }: { account: LiveAccount; waiting: WaitingBills; ride: LiveRide }) {
   const open = dialog.value;
   if (!open) return null;
   function close() {

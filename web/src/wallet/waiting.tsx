@@ -1,79 +1,71 @@
-// A bill that she had too little for. A top-up takes minutes, so the wallet keeps the bill until she pays or drops it.
+// What the wallet says of the bills that wait for a top-up.
 
-import { Saved } from "@kestrel-transit/client";
-import { forgiving } from "@kestrel-transit/client/store";
-import { signal } from "@preact/signals";
+import { effect, untracked, useSignal } from "@preact/signals";
 import { money, shortAddress } from "../ui/format";
-import { type Bill, linkOf } from "../ui/links";
+import { linkOf } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
-import { storage } from "../ui/storage";
+import { type WaitingBill, WaitingBills } from "../ui/waiting";
 
-export class WaitingBill {
-  /** Earlier releases stored one bill, or null. */
-  readonly #saved: Saved<Bill[] | Bill | null>;
-  readonly bills = signal<Bill[]>([]);
-
-  constructor({ network, key }: LiveAccount) {
-    this.#saved = new Saved(forgiving(storage), `kestrel.waiting.${network.params.chain}.${key}`, null);
-    this.bills.value = this.#read();
-    addEventListener("storage", () => (this.bills.value = this.#read()));
-  }
-
-  keep(bill: Bill): void {
-    this.#write([...this.#others(bill), bill]);
-  }
-
-  /** Call it also for each payment that is sent. From then on the activity has it. */
-  forget(bill: Bill): void {
-    const others = this.#others(bill);
-    if (others.length < this.#read().length) this.#write(others);
-  }
-
-  /** A printed code has no order, so only its amount tells it from the payee's other codes. */
-  #others({ to, order, amount }: Bill): Bill[] {
-    const isSame = (kept: Bill) =>
-      kept.to === to && kept.order === order && (order !== undefined || kept.amount === amount);
-    return this.#read().filter((kept) => !isSame(kept));
-  }
-
-  #read(): Bill[] {
-    return [this.#saved.get() ?? []].flat();
-  }
-
-  #write(bills: Bill[]): void {
-    this.#saved.set(bills);
-    this.bills.value = bills;
-  }
+/** A form tells of what it sends. Her history tells of the rest: other devices' payments, and tickets. */
+export function watchWaitingBills(account: LiveAccount): WaitingBills {
+  const waiting = new WaitingBills(account.network.params.chain, account.key);
+  effect(() => {
+    for (const item of account.activity.value ?? []) {
+      const isPaid = item.from === account.key && item.batchHeight !== undefined && !item.failure;
+      if (isPaid && item.order !== undefined) untracked(() => waiting.notePayment(item, item.batchHeight));
+    }
+  });
+  return waiting;
 }
 
 interface NoticeProps {
-  waiting: WaitingBill;
+  waiting: WaitingBills;
   account: LiveAccount;
 }
 
 export function WaitingNotice(props: NoticeProps) {
   return (
     <>
-      {props.waiting.bills.value.map((bill) => (
-        <BillNotice {...props} bill={bill} />
+      {props.waiting.list().map((bill) => (
+        <BillNotice key={`${bill.to} ${bill.order} ${bill.amount}`} {...props} bill={bill} />
       ))}
     </>
   );
 }
 
-function BillNotice({ waiting, account, bill }: NoticeProps & { bill: Bill }) {
+function BillNotice({ waiting, account, bill }: NoticeProps & { bill: WaitingBill }) {
+  const isTicked = useSignal(false);
   if (!bill.amount) return null;
   const isCovered = (account.spendable ?? 0n) >= bill.amount;
+  const isOwed = bill.sentSince === undefined || isTicked.value;
   return (
     <div class="notice info stack tight" role="status">
       <p>
-        You have yet to pay {money(bill.amount)} to {bill.name || shortAddress(bill.to)}.{" "}
-        {isCovered ? "You have enough now." : "It waits here until you have enough."}
+        {describe(bill)} {isOwed && (isCovered ? "You have enough now." : "It waits here until you have enough.")}
       </p>
+      {bill.sentSince !== undefined && (
+        <label class="consent">
+          <input
+            type="checkbox"
+            checked={isTicked.value}
+            onChange={(event) => (isTicked.value = event.currentTarget.checked)}
+          />
+          That was another purchase, and I still owe this one too.
+        </label>
+      )}
       <div class="row">
-        {isCovered && <button onClick={() => (location.hash = new URL(linkOf(bill)).hash)}>Go on to pay</button>}
+        {isCovered && isOwed && (
+          <button onClick={() => (location.hash = new URL(linkOf(bill)).hash)}>Go on to pay</button>
+        )}
         <button onClick={() => waiting.forget(bill)}>Forget it</button>
       </div>
     </div>
   );
+}
+
+function describe({ to, name, amount = 0n, sentSince }: WaitingBill): string {
+  const bill = `${money(amount)} to ${name || shortAddress(to)}`;
+  if (sentSince === undefined) return `You have yet to pay ${bill}.`;
+  if (sentSince === amount) return `You have sent ${bill} since you had too little for a bill of that amount.`;
+  return `You have yet to pay ${bill}, unless the ${money(sentSince)} that you have sent them since took its place.`;
 }
