@@ -5,13 +5,29 @@ import type { Key } from "./bytes";
 import type { Header } from "./chain";
 import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
-import { briefly, type Network } from "./network";
+import { type AccountState, briefly, type Network } from "./network";
 import { checkReceipts, isWellFormed } from "./receipts";
 import { withRetries } from "./rpc";
 import { burns } from "./transactions";
 
 const maxHistoryPages = 5;
 const largestPage = 1000;
+
+/** An account after one block. */
+export interface ChainBalance extends Pick<
+  Header,
+  "height" | "hash" | "fork" | "clock" | "batchClock" | "batchNumber"
+> {
+  balance: bigint;
+  /** It changes whenever the account uses a nonce. */
+  nonces: string;
+}
+
+export function chainBalance(header: Header, account?: AccountState): ChainBalance {
+  const { height, hash, fork, clock, batchClock, batchNumber } = header;
+  const { balance = 0n, nextNonce = 0n, gapsHash = "" } = account ?? {};
+  return { height, hash, fork, clock, batchClock, batchNumber, balance, nonces: `${nextNonce} ${gapsHash}` };
+}
 
 export interface Balances {
   /** The operator's word, and what a gate lets you spend. Absent while the operator does not answer. */
@@ -23,9 +39,8 @@ export interface Balances {
    * that is some 24 blocks newer, but also out of any reorg's reach.
    */
   final: bigint;
-  /** The block that `posted` is of, or else `final`, and the rollup's clock there. */
-  height: bigint;
-  clock: bigint;
+  /** `posted`, with the block that it is of. */
+  onChain?: ChainBalance;
   /** The code, if the follower gave no answer that the base chain backs up. */
   followerFailure?: string;
   /** Deposits that are not yet spendable, by the follower's word. */
@@ -62,10 +77,10 @@ async function readPostedAndFinal(network: Network, key: Key, tip: Header) {
     const { header, posted, final, observedDeposits } = await withRetries(() => network.account(key, tip));
     const opened = posted !== undefined;
     const tiers = { posted: posted?.balance ?? 0n, final: final?.balance ?? 0n };
-    return { ...tiers, height: header.height, clock: header.clock, arriving: observedDeposits, opened };
+    return { ...tiers, onChain: chainBalance(header, posted), arriving: observedDeposits, opened };
   } catch (error) {
-    const { balance, height, clock } = await network.rollupAccount(key);
-    return { final: balance, height, clock, arriving: 0n, followerFailure: codeOf(error), opened: undefined };
+    const { balance } = await network.rollupAccount(key);
+    return { final: balance, arriving: 0n, followerFailure: codeOf(error), opened: undefined };
   }
 }
 

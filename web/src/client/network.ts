@@ -33,13 +33,19 @@ const stalestProof = 8n;
 /** What a block may say of a sound claim, to be proved and sent again. Whoever claims a burn, its recipient is paid. */
 export const claimSetbacks = ["busy", "quota_exceeded", "already_claimed", "stale_proof", "unknown_burn_root"];
 
+export interface AccountState {
+  balance: bigint;
+  nextNonce: bigint;
+  gapsHash: Hash;
+}
+
 export interface ProvedAccount {
   /** The header that the proof was checked against. */
   header: Header;
   /** Absent if the account was not yet open, which a base node has confirmed. */
   final?: { index: bigint; balance: bigint; nextNonce: bigint };
   /** These two are the follower's word alone. */
-  posted?: { balance: bigint; nextNonce: bigint };
+  posted?: AccountState;
   observedDeposits: bigint;
 }
 
@@ -196,12 +202,13 @@ export class Network {
   /** A rollup account as a base node has executed it, some 40 blocks below the tip, and that block and its clock. */
   async rollupAccount(
     key: Key,
-  ): Promise<{ height: bigint; clock: bigint; open: boolean; balance: bigint; nextNonce: bigint }> {
-    const account = await this.services.base.getRollupAccount({ key });
-    const { height, clock, proof, stateRoot, balance, nextNonce } = account;
-    if (!proof) return { height, clock, open: false, balance: 0n, nextNonce: 0n };
+    withGaps = false,
+  ): Promise<AccountState & NonceWindow & { height: bigint; open: boolean }> {
+    const account = await this.services.base.getRollupAccount({ key, withGaps });
+    const { height, clock, proof, stateRoot, balance, nextNonce, gapsHash, gaps } = account;
+    if (!proof) return { height, clock, open: false, balance: 0n, nextNonce: 0n, gapsHash: "", gaps: [] };
     checkProof(accountLeaf(key, account), proof, proof.size, stateRoot);
-    return { height, clock, open: true, balance, nextNonce };
+    return { height, clock, open: true, balance, nextNonce, gapsHash, gaps };
   }
 
   async nonceWindow(key: Key): Promise<NonceWindow & { height: bigint; position?: bigint }> {

@@ -6,7 +6,8 @@ import { type Activity, depthOf } from "./activity";
 import { type Hash, type Key, max, min, sum } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
 import type { Network } from "./network";
-import { burns, everything } from "./transactions";
+import { afterConfirmed, debitsAmong, isIn, readSpending, runInTurn, type Spending } from "./spending";
+import { burns } from "./transactions";
 import { type Transit, TransitReader } from "./transit";
 
 /** How far back a history is read for withdrawals that are not yet final. */
@@ -17,6 +18,8 @@ export interface Whereabouts {
   spendable: bigint;
   /** The part of that which its requests in the queue will take. */
   leaving: bigint;
+  /** The part of that, and of `arriving`, which they will pay to other keys. */
+  promised: bigint;
   /** In fares that gates have let her ride on, and have yet to charge. */
   owed: bigint;
   /** In top-ups that cannot be spent yet. */
@@ -31,43 +34,38 @@ export interface Whereabouts {
   isWhole: boolean;
 }
 
-/** What the operator and a follower last said together of a balance. */
-export interface LastWord {
-  confirmed: bigint;
-  posted: bigint;
-  /** The tip then, and its clock. */
-  height: bigint;
-  clock: bigint;
-  /** When they were asked, by this device's clock. */
-  atMs: number;
-}
-
 export interface MoneyFacts {
   key: Key;
   tip: Header;
-  balances: Pick<Balances, "confirmed" | "posted" | "final" | "arriving" | "base" | "height" | "clock">;
+  balances: Pick<Balances, "confirmed" | "posted" | "arriving" | "base">;
   transit: Transit;
   /** Whatever else is known of requests, from an outbox or from any key's history. */
   activity: Activity[];
-  lastWord?: LastWord;
+  spending: Spending;
 }
 
 export function locate(facts: MoneyFacts): Whereabouts {
   const { key, tip, balances, transit, activity } = facts;
-  const { spendable, clock } = newestBalance(facts);
+  const spending = { ...facts.spending, debits: debitsAmong(key, tip, activity, facts.spending.debits) };
+  const clock = clockOf(facts);
   const sentHere = activity
     .filter(({ state }) => state === "queued")
     .map((item) => ({ ...item, height: tip.height - item.depth }));
   const waiting = distinct([...sentHere, ...transit.entries]).filter(({ height }) => height > clock);
   const deposits = total(waiting.filter(({ kind, to }) => kind === "deposit" && to === key));
-  const debits = waiting.filter(({ kind, from }) => kind !== "deposit" && from === key);
+  const spendable = balances.confirmed ?? afterConfirmed(key, tip, spending, waiting);
+  // The operator may have run a request that is in the queue too.
+  const hasRun = (id: Hash) => spending.debits.some((debit) => debit.id === id && isIn(spending.onChain, debit));
+  const toRun = waiting.filter(({ id }) => !hasRun(id)).sort((a, b) => Number(a.height - b.height));
+  const { taken } = runInTurn(key, spendable, toRun);
   const isRecent = ({ state, batchHeight = tip.height }: Activity) =>
     state === "confirmed" || (state === "posted" && batchHeight > transit.finalHeight);
   const reported = activity.filter((item) => burns(item.kind) && item.to === key && isRecent(item));
   const executed = transit.burns.map(({ burn, amount }) => ({ id: burn, amount }));
   return {
     spendable,
-    leaving: debits.some(({ amount }) => amount === everything) ? spendable : min(spendable, total(debits)),
+    leaving: min(spendable, total(taken)),
+    promised: total(taken.filter(({ to }) => to !== key)),
     owed: total(activity.filter(({ from, state }) => from === key && state === "held")),
     arriving: transit.isWhole ? deposits : max(deposits, balances.arriving),
     withdrawn: total(distinct([...reported, ...executed])),
@@ -78,15 +76,15 @@ export function locate(facts: MoneyFacts): Whereabouts {
 }
 
 /** All that has yet to reach the base account. */
-export function notYetOut({ spendable, arriving, withdrawn, unclaimed }: Whereabouts): bigint {
-  return spendable + arriving + withdrawn + unclaimed;
+export function notYetOut({ spendable, promised, arriving, withdrawn, unclaimed }: Whereabouts): bigint {
+  return spendable + arriving - promised + withdrawn + unclaimed;
 }
 
 /** The key's top-ups and its own requests in the queue, as rows. Anyone can queue it a payment that will fail. */
-export function queuedActivity({ key, tip, balances, transit }: Omit<MoneyFacts, "activity">): Activity[] {
+export function queuedActivity({ key, tip, spending, transit }: Omit<MoneyFacts, "activity">): Activity[] {
   return transit.entries
     .filter(({ kind, from, to }) => (kind === "deposit" ? to === key : kind !== "exit" && from === key))
-    .filter(({ height }) => height > balances.clock)
+    .filter(({ height }) => height > spending.onChain.clock)
     .map(({ height, ...request }) => ({
       ...request,
       state: height > tip.clock ? "queued" : "processed",
@@ -97,32 +95,21 @@ export function queuedActivity({ key, tip, balances, transit }: Omit<MoneyFacts,
 /** Asks everyone, once. It needs an answer only from the base chain. */
 export async function readMoneyFacts(network: Network, key: Key, tip: Header): Promise<MoneyFacts> {
   const balances = await readBalances(network, key, tip);
+  const heardMs = Date.now();
   // These are read second, so that they have whatever has just left the balance.
   const [transit, history] = await Promise.all([
     new TransitReader(network, key).read(tip),
     readHistory(network, key, recentRows, tip).catch(() => undefined),
   ]);
-  return { key, tip, balances, transit, activity: history?.activity ?? [] };
+  const seen = { key, tip, balances, activity: history?.activity ?? [] };
+  return { ...seen, transit, spending: await readSpending(network, { ...seen, heardMs, entries: transit.entries }) };
 }
 
-/**
- * The balance, and the clock up to which it has the queue's entries. When the operator falls silent the chain's word is
- * older than its last one, and must not give back what she has spent.
- */
-function newestBalance({ key, tip, balances, activity, lastWord }: MoneyFacts): { spendable: bigint; clock: bigint } {
-  const { confirmed, posted, final, height, clock } = balances;
-  const onChain = posted ?? final;
-  if (confirmed === onChain) return { spendable: confirmed, clock };
+/** The clock up to which what is spendable has the queue's entries. */
+function clockOf({ tip, balances: { confirmed }, spending: { onChain } }: MoneyFacts): bigint {
+  if (confirmed === undefined || confirmed === onChain.balance) return onChain.clock;
   // The operator runs an entry as soon as it is eligible, and posts that a little later.
-  if (confirmed !== undefined) return { spendable: confirmed, clock: max(clock, tip.height - finalityDepth) };
-
-  const unposted = activity.filter(({ from, state }) => from === key && state === "confirmed");
-  const less = (balance: bigint, debits: Activity[]) =>
-    debits.some(({ amount }) => amount === everything) ? 0n : max(0n, balance - total(debits));
-  const hasMovedOn = !lastWord || (height >= lastWord.height && onChain !== lastWord.posted);
-  if (hasMovedOn) return { spendable: less(onChain, unposted), clock };
-  const since = unposted.filter(({ timeMs }) => timeMs >= lastWord.atMs);
-  return { spendable: less(min(lastWord.confirmed, lastWord.posted), since), clock: max(clock, lastWord.clock) };
+  return max(onChain.clock, tip.height - finalityDepth);
 }
 
 /** Of several with one ID, the last. */

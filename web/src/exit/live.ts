@@ -1,4 +1,5 @@
 import {
+  type Activity,
   deepestReorg,
   Exit,
   type ExitProgress,
@@ -11,6 +12,7 @@ import {
   type Whereabouts,
 } from "@kestrel-transit/client";
 import { max, sum } from "@kestrel-transit/client/bytes";
+import { readSpending } from "@kestrel-transit/client/spending";
 import { TransitReader } from "@kestrel-transit/client/transit";
 import { signal } from "@preact/signals";
 import { Poll } from "../ui/session";
@@ -34,6 +36,7 @@ export class LiveExit {
     readonly network: Network,
     signers: Signer[],
     private readonly findSigners = async () => signers,
+    private readonly burnsOfOthers = (): Activity[] => [],
   ) {
     this.#add(signers);
     this.#checking = new Poll(network, () => this.#check());
@@ -56,6 +59,7 @@ export class LiveExit {
     return {
       spendable: total("spendable"),
       leaving: total("leaving"),
+      promised: total("promised"),
       owed: total("owed"),
       arriving: total("arriving"),
       withdrawn: total("withdrawn"),
@@ -121,7 +125,7 @@ export class LiveExit {
   #add(signers: Signer[]): void {
     const known = this.#keys.value;
     const added = signers.filter(({ key }) => !known.some(({ signer }) => signer.key === key));
-    this.#keys.value = [...known, ...added.map((signer) => new KeyExit(this.network, signer))];
+    this.#keys.value = [...known, ...added.map((signer) => new KeyExit(this.network, signer, this.burnsOfOthers))];
   }
 
   /**
@@ -160,6 +164,7 @@ class KeyExit {
   constructor(
     private readonly network: Network,
     readonly signer: Signer,
+    private readonly burnsOfOthers: () => Activity[],
   ) {
     this.exit = new Exit(network, signer, storage);
     this.#transit = new TransitReader(network, signer.key);
@@ -184,13 +189,13 @@ class KeyExit {
   async #locate(): Promise<void> {
     const { network } = this;
     const { key } = this.signer;
-    const [{ balance: final, height, clock }, { balance: base }] = await Promise.all([
-      network.rollupAccount(key),
-      network.baseAccount(key),
-    ]);
-    const tip = await network.tip();
+    const [tip, { balance: base }] = await Promise.all([network.tip(), network.baseAccount(key)]);
+    const entries = (await this.#transit.readQueue(tip).catch(() => undefined)) ?? [];
+    const spending = await readSpending(network, { key, tip, balances: {}, heardMs: 0, entries, activity: [] });
+    // This is read second, so that it has whatever has just left the balance.
     const transit = await this.#transit.read(tip);
-    const found = locate({ key, tip, balances: { final, height, clock, base, arriving: 0n }, transit, activity: [] });
+    const activity = this.burnsOfOthers();
+    const found = locate({ key, tip, balances: { base, arriving: 0n }, spending, transit, activity });
     const { stage = "done", amount = 0n, expected = 0n } = this.exit.progress() ?? {};
     const paid = stage === "done" ? 0n : max(0n, amount - found.unclaimed);
     this.whereabouts.value = found;

@@ -13,7 +13,12 @@ void start("exit", (network) => {
   const signer = savedSigner();
   if (!signer) return <NoWallet />;
   const others = new OtherPhones(network, signer.key);
-  const exit = new LiveExit(network, [signer], () => others.lookEverywhere().then(() => [signer]));
+  const exit = new LiveExit(
+    network,
+    [signer],
+    () => others.lookEverywhere().then(() => [signer]),
+    () => others.burnsHere,
+  );
   return <Page exit={exit} others={others} base={new LiveBase(network, signer, exitStorage)} />;
 });
 

@@ -1,8 +1,8 @@
 // What a wallet last saw of its account, to show with no signal or no operator. Nothing is signed by it.
 
 import { type Activity, type Hash, type Key, Saved } from "@kestrel-transit/client";
+import type { Spending } from "@kestrel-transit/client/spending";
 import { forgiving, toText } from "@kestrel-transit/client/store";
-import type { LastWord } from "@kestrel-transit/client/whereabouts";
 import { storage } from "./storage";
 
 const rowsKept = 10;
@@ -15,26 +15,28 @@ export interface Sight {
   atMs: number;
 }
 
+type Dated = Spending & { atMs: number };
+
 export class LastSeen {
   readonly #saved: Saved<Sight | undefined>;
-  readonly #savedWord: Saved<LastWord | undefined>;
-  #word?: LastWord;
+  readonly #savedSpending: Saved<Dated | undefined>;
+  #spending?: Dated;
 
   constructor(chain: Hash, key: Key) {
     this.#saved = new Saved(forgiving(storage), `kestrel.seen.${chain}.${key}`, undefined);
-    this.#savedWord = new Saved(forgiving(storage), `kestrel.word.${chain}.${key}`, undefined);
+    this.#savedSpending = new Saved(forgiving(storage), `kestrel.spending.${chain}.${key}`, undefined);
   }
 
   /** The newest that any tab has heard. */
-  word(): LastWord | undefined {
-    const saved = this.#savedWord.get();
-    return saved && saved.atMs > (this.#word?.atMs ?? 0) ? saved : this.#word;
+  spending(): Spending | undefined {
+    const saved = this.#savedSpending.get();
+    return saved && saved.atMs > (this.#spending?.atMs ?? 0) ? saved : this.#spending;
   }
 
-  keepWord(word: LastWord): void {
-    const saved = this.#savedWord.get();
-    this.#word = word;
-    if (saved?.confirmed !== word.confirmed || saved.posted !== word.posted) this.#savedWord.set(word);
+  keepSpending(spending: Spending): void {
+    const saved = this.#savedSpending.get();
+    this.#spending = { ...spending, atMs: Date.now() };
+    if (!saved || gistOfSpending(saved) !== gistOfSpending(spending)) this.#savedSpending.set(this.#spending);
   }
 
   get(): Sight | undefined {
@@ -47,6 +49,11 @@ export class LastSeen {
     const isNews = !before || gist(before) !== gist(sight) || Math.abs(sight.atMs - before.atMs) >= rewriteMs;
     if (isNews) this.#saved.set(sight);
   }
+}
+
+/** A later block of the same fork, with the same account, is no news. */
+function gistOfSpending({ onChain: { fork, balance, nonces }, debits, unposted }: Spending): string {
+  return toText([fork, balance, nonces, debits.map(({ id, word, ranBy }) => [id, word, ranBy]), unposted?.amount]);
 }
 
 function gist({ spendable, history }: Sight): string {

@@ -13,6 +13,7 @@ import {
   type Wallet,
   type Whereabouts,
 } from "@kestrel-transit/client";
+import { debitsAmong, readSpending } from "@kestrel-transit/client/spending";
 import { burns } from "@kestrel-transit/client/transactions";
 import { TransitReader } from "@kestrel-transit/client/transit";
 import { queuedActivity } from "@kestrel-transit/client/whereabouts";
@@ -37,6 +38,8 @@ export class LiveAccount {
     const [listed, facts] = [this.#listed.value, this.#facts.value];
     return listed && merge(this.#withRides(listed), facts ? queuedActivity(facts) : []);
   });
+  /** Until a base node has run a burn to this key, only its sender's history has it. */
+  burnsOfOthers: () => Activity[] = () => [];
   /** The tip, each time that it is read. */
   readonly tip = signal<Header | undefined>(undefined);
   readonly hasMore = signal(false);
@@ -67,7 +70,8 @@ export class LiveAccount {
 
   get whereabouts(): Whereabouts | undefined {
     const facts = this.#facts.value;
-    return facts && locate({ ...facts, activity: this.#withRides(this.#listed.value ?? this.wallet?.list() ?? []) });
+    const own = this.#withRides(this.#listed.value ?? this.wallet?.list() ?? []);
+    return facts && locate({ ...facts, activity: merge(own, this.burnsOfOthers()) });
   }
 
   get spendable(): bigint | undefined {
@@ -76,19 +80,20 @@ export class LiveAccount {
 
   /** Reads the balances, and then whatever may just have left them. */
   async readMoney(tip: Header): Promise<void> {
-    const [read, atMs] = [++this.#reads.begun, Date.now()];
-    const balances = await readBalances(this.network, this.key, tip);
+    const { network, key } = this;
+    const read = ++this.#reads.begun;
+    const balances = await readBalances(network, key, tip);
+    const heardMs = Date.now();
     const transit = await this.#transit.read(tip);
+    const activity = merge(this.#listed.value ?? [], this.wallet?.list() ?? []);
+    const seen = { key, tip, balances, heardMs, entries: transit.entries, activity };
+    const spending = await readSpending(network, seen, this.#lastSeen?.spending() ?? this.#facts.value?.spending);
     if (read < this.#reads.shown) return;
     this.#reads.shown = read;
-    const { confirmed, posted, height, clock } = balances;
-    const word =
-      confirmed !== undefined && posted !== undefined ? { confirmed, posted, height, clock, atMs } : undefined;
-    if (word) this.#lastSeen?.keepWord(word);
-    const lastWord = word ?? this.#lastSeen?.word() ?? this.#facts.value?.lastWord;
+    this.#lastSeen?.keepSpending(spending);
     batch(() => {
       this.balances.value = balances;
-      this.#facts.value = { key: this.key, tip, balances, transit, lastWord };
+      this.#facts.value = { key, tip, balances, transit, spending };
     });
   }
 
@@ -127,7 +132,9 @@ export class LiveAccount {
         throw error;
       });
     this.tip.value = tip;
-    for (const half of await Promise.allSettled([this.readMoney(tip), this.#refreshActivity(tip)])) {
+    const halves = await Promise.allSettled([this.readMoney(tip), this.#refreshActivity(tip)]);
+    this.#keepDebits(tip);
+    for (const half of halves) {
       if (half.status === "rejected") throw half.reason;
     }
     // Another device may have queued it, and be gone.
@@ -136,6 +143,15 @@ export class LiveAccount {
     const failure = this.balances.value?.followerFailure;
     if (failure) throw followerTrouble(failure);
     this.#lastSeen?.keep(this.spendable!, this.#history);
+  }
+
+  /** A payment that the history has shown only once still counts, if a reorg then takes it. */
+  #keepDebits(tip: Header): void {
+    const facts = this.#facts.value;
+    if (!facts) return;
+    const debits = debitsAmong(this.key, tip, this.#listed.value ?? [], facts.spending.debits);
+    this.#facts.value = { ...facts, spending: { ...facts.spending, debits } };
+    this.#lastSeen?.keepSpending(this.#facts.value.spending);
   }
 
   /** With no signal she must still find her balance, her rides and her tickets. */

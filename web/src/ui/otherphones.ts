@@ -1,6 +1,6 @@
 // The other phones of her words: finds them, watches their money, and carries on moving that of the lost ones here.
 
-import { findUsed, type Key, Move, type Network, notYetOut } from "@kestrel-transit/client";
+import { type Activity, findUsed, type Key, Move, type Network, notYetOut } from "@kestrel-transit/client";
 import { sum } from "@kestrel-transit/client/bytes";
 import { batch, signal } from "@preact/signals";
 import { LiveAccount } from "./live";
@@ -52,6 +52,12 @@ export class OtherPhones {
 
   get isMoving(): boolean {
     return this.all.value.some(({ move }) => move.value === "under way");
+  }
+
+  /** What they have burnt to this phone's key, as a move does. */
+  get burnsHere(): Activity[] {
+    const activity = this.all.value.flatMap(({ account }) => account.activity.value ?? []);
+    return activity.filter(({ kind, to, state }) => kind === "burn" && to === this.own && state === "posted");
   }
 
   /** What they all hold, once that is known. */

@@ -54,6 +54,7 @@ void start("wallet", (network) => {
   followLink();
   addEventListener("hashchange", followLink);
   const others = new OtherPhones(network, signer.key);
+  account.burnsOfOthers = () => others.burnsHere;
   return <Home account={account} base={new LiveBase(network, signer, storage)} signer={signer} others={others} />;
 });
 

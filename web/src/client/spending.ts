@@ -1,0 +1,172 @@
+// What an account has to spend while the operator is silent: the newest balance whose block is still on the chain, less
+// the confirmed payments that this block lacks, run in turn as the operator will run them. Whether a block has a
+// payment is asked of the chain, and never read from an amount. journal/decisions/380 has the reasons.
+
+import { type Balances, type ChainBalance, chainBalance } from "./account";
+import { type Activity, setbacks, type State } from "./activity";
+import { type Key, max, sum } from "./bytes";
+import { finalityDepth, type Header } from "./chain";
+import { briefly, type Network } from "./network";
+import { isClosed } from "./orders";
+import { isProcessed } from "./receipts";
+import { everything, lifetime } from "./transactions";
+import type { Entry } from "./transit";
+
+const vouched: State[] = ["confirmed", "posted", "final", "claimed"];
+const disowned: State[] = [...setbacks, "exited", "repeat"];
+
+export type Movement = Pick<Activity, "id" | "kind" | "from" | "to" | "amount" | "order">;
+
+/** A payment or a withdrawal of the account's. */
+export interface Debit extends Movement {
+  /** Whether the operator or a batch has vouched for it, and whether that was taken back. */
+  word: "none" | "given" | "withdrawn";
+  /** The tip when it was first known. It has expired a lifetime later. */
+  knownAt: bigint;
+  /** A block that had run it, or closed its order, when the chain was last asked. */
+  ranBy?: bigint;
+  /** By this device's clock, if it was signed here. */
+  signedMs?: number;
+}
+
+/** The operator names no payments. Its balance only shows that some were still to be posted, and their sum. */
+export interface Unposted extends Pick<ChainBalance, "height" | "batchNumber" | "nonces"> {
+  amount: bigint;
+  heardMs: number;
+}
+
+/** It can be stored, and given to the next `readSpending`. */
+export interface Spending {
+  onChain: ChainBalance;
+  /** Oldest first. */
+  debits: Debit[];
+  unposted?: Unposted;
+}
+
+interface Seen {
+  key: Key;
+  tip: Header;
+  balances: Pick<Balances, "confirmed" | "onChain">;
+  /** When the operator had answered. */
+  heardMs: number;
+  entries: Entry[];
+  /** As it stood after the balances were read. */
+  activity: Activity[];
+}
+
+export async function readSpending(network: Network, seen: Seen, before?: Spending): Promise<Spending> {
+  const { key, tip, balances, entries, activity } = seen;
+  const { confirmed } = balances;
+  // The operator's own balance takes the place of all that it has said before.
+  const kept = confirmed === undefined ? (before?.debits ?? []) : [];
+  const queued = entries.map((entry) => ({ ...entry, state: "queued", depth: 0n }) as const);
+  let debits = debitsAmong(key, tip, [...activity, ...queued], kept).map((debit): Debit => ({
+    ...debit,
+    ranBy: before?.debits.find(({ id }) => id === debit.id)?.ranBy ?? debit.ranBy,
+  }));
+
+  const located = balances.onChain && (await askFollower(network, debits).catch(() => undefined));
+  let onChain = located ? balances.onChain : await unlessUndone(network, tip, before?.onChain);
+  debits = located ?? debits;
+  if (!onChain || !located || (confirmed === undefined && debits.length > 0)) {
+    ({ onChain, debits } = await askBaseNode(network, key, debits, onChain));
+  }
+  const unposted = confirmed === undefined ? before?.unposted : unpostedOf(seen, confirmed, onChain);
+  return { onChain, debits, unposted };
+}
+
+/** Adds a key's debits in some activity to those that are known, and brings each up to date. */
+export function debitsAmong(key: Key, tip: Header, activity: Activity[], known: Debit[]): Debit[] {
+  const debits = new Map(known.map((debit) => [debit.id, debit]));
+  for (const item of activity.toSorted((a, b) => a.timeMs - b.timeMs)) {
+    const { id, kind, from, to, amount, order, state, batchHeight, forced, over, timeMs } = item;
+    if (from !== key || (kind !== "pay" && kind !== "burn")) continue;
+    const old = debits.get(id);
+    if (!old && (over || (batchHeight ?? tip.height) <= tip.settled.height)) continue;
+    let word = vouched.includes(state) ? "given" : (old?.word ?? "none");
+    if (word === "given" && disowned.includes(state)) word = "withdrawn";
+    const first = { knownAt: tip.height, ranBy: batchHeight, signedMs: forced === undefined ? undefined : timeMs };
+    debits.set(id, { id, kind, from, to, amount, order, ...first, ...old, word });
+  }
+  return [...debits.values()].filter(({ knownAt }) => tip.height <= knownAt + lifetime);
+}
+
+async function askFollower(network: Network, debits: Debit[]): Promise<Debit[]> {
+  if (debits.length === 0) return [];
+  const { receipts } = await network.services.follower.getStatus({ ids: debits.map(({ id }) => id) }, briefly);
+  return debits.map((debit, i) => ({
+    ...debit,
+    ranBy: isProcessed(receipts[i]!) ? receipts[i]!.batchHeight : undefined,
+  }));
+}
+
+async function unlessUndone(network: Network, tip: Header, known?: ChainBalance): Promise<ChainBalance | undefined> {
+  if (!known || known.height > tip.height || known.height <= tip.settled.height) return undefined;
+  return (await network.header(known.height)).hash === known.hash ? known : undefined;
+}
+
+/** Its balance and its orders are of one block. It gives that balance, unless the known one is newer. */
+async function askBaseNode(network: Network, key: Key, debits: Debit[], known?: ChainBalance): Promise<Spending> {
+  const account = await network.rollupAccount(key, true);
+  const isKnownNewer = known !== undefined && known.height >= account.height;
+  const ranBy = ({ order, ranBy }: Debit) => {
+    if (order === undefined) return ranBy;
+    if (isClosed(account, order)) return ranBy !== undefined && ranBy < account.height ? ranBy : account.height;
+    return isKnownNewer && ranBy !== undefined && ranBy > account.height ? ranBy : undefined;
+  };
+  return {
+    onChain: isKnownNewer ? known : chainBalance(await network.header(account.height), account),
+    debits: debits.map((debit) => ({ ...debit, ranBy: ranBy(debit) })),
+  };
+}
+
+function unpostedOf({ key, tip, entries, heardMs }: Seen, confirmed: bigint, onChain: ChainBalance) {
+  const { balance, height, clock, batchClock, batchNumber, nonces } = onChain;
+  // An operator that has yet to follow a fallback speaks of another history.
+  if (batchClock < clock) return undefined;
+  const eligible = entries.filter(
+    (entry) => entry.kind !== "deposit" && clock < entry.height && entry.height + finalityDepth <= tip.height,
+  );
+  const amount = runInTurn(key, balance, eligible).balance - confirmed;
+  return amount > 0n ? { amount, height, batchNumber, nonces, heardMs } : undefined;
+}
+
+export function isIn({ height }: Pick<ChainBalance, "height">, { ranBy }: Debit): boolean {
+  return ranBy !== undefined && ranBy <= height;
+}
+
+/** The balance once the operator has run what it has confirmed. The queue's entries are run by the chain, and not here. */
+export function afterConfirmed(key: Key, tip: Header, spending: Spending, entries: Pick<Entry, "id">[]): bigint {
+  const { onChain, debits } = spending;
+  const isOwed = (debit: Debit) =>
+    debit.word === "given" && !isIn(onChain, debit) && !entries.some(({ id }) => id === debit.id);
+  const { balance } = runInTurn(key, onChain.balance, debits.filter(isOwed));
+  const rest = unnamed(tip, spending);
+  return rest <= balance ? balance - rest : balance;
+}
+
+/** The part of the unposted sum that is no known debit, until a later batch has used one of the account's nonces. */
+function unnamed(tip: Header, { onChain, debits, unposted }: Spending): bigint {
+  if (!unposted || tip.height > unposted.height + lifetime) return 0n;
+  if (onChain.batchNumber > unposted.batchNumber && onChain.nonces !== unposted.nonces) return 0n;
+  const named = debits.filter(
+    (debit) => debit.word !== "none" && !isIn(unposted, debit) && (debit.signedMs ?? 0) <= unposted.heardMs,
+  );
+  const amounts = named.map(({ amount }) => amount);
+  return amounts.includes(everything) ? 0n : max(0n, unposted.amount - sum(amounts));
+}
+
+/** Runs a key's requests, and deposits to it, as the rules do: one that is not covered takes nothing. */
+export function runInTurn(key: Key, balance: bigint, requests: Movement[]): { balance: bigint; taken: Movement[] } {
+  const taken: Movement[] = [];
+  for (const request of requests) {
+    const { kind, from, to, order } = request;
+    const amount = request.amount === everything ? balance : request.amount;
+    if (kind === "deposit" && to === key) balance += amount;
+    if (kind === "deposit" || from !== key || (kind === "pay" && to === key) || amount > balance) continue;
+    if (order !== undefined && taken.some((earlier) => earlier.order === order)) continue;
+    balance -= amount;
+    taken.push({ ...request, amount });
+  }
+  return { balance, taken };
+}
