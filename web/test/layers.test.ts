@@ -149,7 +149,7 @@ test("a store that is put back does not give a new purchase a used order (W6)", 
   assert.notEqual(next.order, lost.order);
 });
 
-test("a store and its copy are not both told that one payment is theirs", knownBug("N432"), async (t) => {
+test("a store and its copy are not both told that one payment is theirs", async (t) => {
   const network = await Network.open(cluster.network.services);
   const open = (store: Store) => new Wallet(network, named("erin"), store);
   const { balance } = await network.services.gateway.getConfirmedAccount({ key: named("erin").key });
@@ -164,6 +164,17 @@ test("a store and its copy are not both told that one payment is theirs", knownB
   t.after(() => new Wallet(cluster.network, named("kiosk"), memoryStore()).pay(named("erin").key, balance));
   const second = await open(copy).pay(kiosk, price);
   assert(second.id !== first.id || second.state !== "confirmed", "both are told that one payment is theirs");
+});
+
+test("nor are they if nobody took its first try (N432)", async () => {
+  const { services } = cluster.network;
+  const pay = () => Promise.reject(new KestrelError("unavailable"));
+  const store = memoryStore();
+  const cutOff = await Network.open({ ...services, gateway: { ...services.gateway, pay } });
+  assert.equal((await new Wallet(cutOff, named("erin"), store).pay(kiosk, 7n)).state, "unsent");
+  const repeat = async () => (await new Wallet(cluster.network, named("erin"), copyOf(store)).pay(kiosk, 7n)).state;
+  assert.equal(await repeat(), "confirmed");
+  assert.match(await repeat(), /unknown|repeat/);
 });
 
 test("a transfer whose order was paid is not called declined (W6)", async () => {

@@ -11,12 +11,17 @@ import type { Request } from "./transactions";
 
 export interface StoredRequest extends Omit<Request, "from"> {
   id: Hash;
+  /** To send it, take its bytes from `Purchases.release`. */
   encoded: string;
   /** Its order came with a link, or it is a ticket. Either way, no later purchase is taken for its next try. */
   bill?: boolean;
   /** Its expiry was named, and `tryAgain` keeps it. */
   deadline?: bigint;
+  /** The tip when it was signed, if its life was cut short. */
+  signedAt?: bigint;
   isRefund?: boolean;
+  /** She has said that no other device pays its order on the other layer. */
+  isUnpaidElsewhere?: boolean;
   failure?: string;
   /** A base node has shown that its order is closed, whether by this request or not. */
   closed?: boolean;

@@ -1,14 +1,14 @@
 // What the requests of both layers share: a turn to sign, the run of orders, and the rule that a bill is paid on one
 // layer only. journal/decisions/128 and 129 have the reasons.
 
-import { type Hash, type Key, randomU64, toHex } from "./bytes";
+import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import type { Header } from "./chain";
 import { type Choice, choose, type Facts, type Purchase } from "./choose";
 import { codeOf, KestrelError } from "./errors";
 import { fateOfOrder, isTakenUnposted } from "./fate";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
-import { endsTry, isClosed, type Order, orderAfter, orderOf } from "./orders";
+import { endsTry, isClosed, isPlain, type Order, orderAfter, orderOf } from "./orders";
 import { Outbox, type Outgoing, type StoredRequest, type StoredTransfer, storageFailed } from "./outbox";
 import { Saved, type Store } from "./store";
 import { idOf, isOnBase, lifetime, signRequest } from "./transactions";
@@ -55,6 +55,11 @@ interface Run {
 
 /** The last order that this program gave each run in a store. Any other may be from a copy, or a backup that was put back. */
 const lastChosen = new WeakMap<Store, Map<string, Order>>();
+/** The orders in a store that this program began. A copy of the store may have any other. */
+const signedHere = new WeakMap<Store, Order[]>();
+const maxSignedHere = 256;
+/** How many lifetimes the copies of a store choose among. */
+const sharedLifetimes = 4096n;
 /** The most orders that a ticket leaps over, to be clear of those that another copy of its store has counted. */
 const longestLeap = 1n << 24n;
 /** Each leap leaves a gap. An account keeps at least eight, and must not forget the fares that gates still hold. */
@@ -64,6 +69,8 @@ export class Purchases {
   readonly outbox: Outbox<Outgoing>;
   readonly transfers: Outbox<StoredTransfer>;
   readonly #account: string;
+  /** The request whose order it has just chosen, which no other device can know yet. */
+  #untold?: Hash;
 
   constructor(
     private readonly network: Network,
@@ -108,7 +115,10 @@ export class Purchases {
     const { kind, to, amount, height, order, drawn, expiry: deadline } = question;
     const lastTry = question.earlier.findLast((request) => orderOf(request.nonce) === orderOf(chosen));
     const nonce = lastTry ? chosen : (order ?? drawn ?? chosen);
-    const request = { kind, to, amount, nonce, expiry: deadline ?? height + lifetime };
+    // Two copies that signed the same bytes would both be told that the one payment is theirs.
+    const mayBeShared = lastTry !== undefined && order === undefined && this.mayBeShared(lastTry);
+    const life = mayBeShared ? lifetime - 1n - (randomU64() % sharedLifetimes) : lifetime;
+    const request = { kind, to, amount, nonce, expiry: deadline ?? height + life };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
     const bill = isBill(question);
     try {
@@ -120,15 +130,24 @@ export class Purchases {
     if (!lastTry) lastChosen.set(this.store, new Map(lastChosen.get(this.store)).set(this.#runName(kind), nonce));
     if (!question.ticket) this.#overtake(to, orderOf(nonce));
     const id = idOf(encoded);
+    if (!lastTry) signedHere.set(this.store, [...(signedHere.get(this.store) ?? []), nonce].slice(-maxSignedHere));
+    if (!bill && !lastTry) this.#untold = id;
     question.willSend?.(id, orderOf(nonce));
     return {
       ...request,
       id,
       encoded: toHex(encoded),
       bill,
+      ...(mayBeShared && { signedAt: height }),
       ...(deadline !== undefined && { deadline }),
+      ...(question.isUnpaidElsewhere && { isUnpaidElsewhere: true }),
       ...(question.isRefund && { isRefund: true }),
     };
+  }
+
+  /** Whether a copy of the store may take this request's order for a purchase of its own. A reload looks the same. */
+  mayBeShared({ nonce, bill }: Pick<StoredRequest, "nonce" | "bill">): boolean {
+    return !bill && !signedHere.get(this.store)?.includes(orderOf(nonce));
   }
 
   /** After `nonce_used`: the account may have forgotten the gap that the run lies in. It never throws. */
@@ -140,36 +159,64 @@ export class Purchases {
     }
   }
 
+  /** Throws where `release` would, so that nothing is signed for a bill that cannot be sent. */
+  async checkBeforeSigning(question: Question, tip: Header): Promise<void> {
+    this.#checkStored(question);
+    const { kind, to, order, isUnpaidElsewhere } = question;
+    if (order === undefined || !isBill(question) || question.isRefund) return;
+    await this.#checkOtherLayer({ kind, to, order }, tip, isUnpaidElsewhere);
+    if (isUnpaidElsewhere) this.#mark(order, { isUnpaidElsewhere });
+  }
+
+  #mark(order: Order, marks: Pick<StoredRequest, "bill" | "isUnpaidElsewhere">): void {
+    const isTry = ({ nonce }: StoredRequest) => orderOf(nonce) === order;
+    for (const item of this.outbox.list().filter(isTry)) this.outbox.update(item, marks);
+    for (const item of this.transfers.list().filter(isTry)) this.transfers.update(item, marks);
+  }
+
+  /**
+   * Gives a stored request's bytes, for one sending, unless its order may be paid on the other layer.
+   * Every sending begins here: the first, a retry, a put-back after a reorg, and one that is forced. It never throws.
+   */
+  async release(request: StoredRequest): Promise<Uint8Array | "closed_on_other_layer" | "other_layer_unknown"> {
+    const { id, kind, to, amount, nonce, bill, isRefund, isUnpaidElsewhere, encoded } = request;
+    const isUntold = this.#untold === id;
+    if (isUntold) this.#untold = undefined;
+    // A wallet's own plain nonces mean nothing on the other layer, and what she sends to herself pays nobody.
+    if (isRefund || (!bill && (isUntold || isPlain(nonce) || to === this.signer.key))) return fromHex(encoded);
+    const purchase = { kind, to, amount, order: orderOf(nonce) };
+    // Her base money must move with no operator, and nobody has billed her for an order that she drew.
+    const needsNoProof = isUnpaidElsewhere || (!bill && isOnBase(kind));
+    try {
+      this.#checkStored({ ...purchase, earlier: [], height: 0n, ordersOn: true });
+      await this.#checkOtherLayer(purchase, await this.network.tip(), needsNoProof);
+      return fromHex(encoded);
+    } catch (error) {
+      if (!["other_layer", "closed_on_other_layer"].includes(codeOf(error))) return "other_layer_unknown";
+      this.#mark(purchase.order, { bill: true }); // so that her next purchase is no try of it
+      return "closed_on_other_layer";
+    }
+  }
+
   /**
    * Throws unless a purchase is unpaid on the other layer, where its order has a window of its own.
    * It goes by the layer alone, so it holds for every kind of request.
    */
-  async checkOtherLayer(question: Question, tip: Header): Promise<void> {
-    this.#checkStored(question);
-    const { kind, to, order } = question;
-    if (order === undefined || !isBill(question) || question.isRefund) return;
+  async #checkOtherLayer(
+    { kind, to, order }: Pick<Purchase, "kind" | "to"> & { order: Order },
+    tip: Header,
+    needsNoProof = false,
+  ): Promise<void> {
     const [payer, onBase] = [this.signer.key, !isOnBase(kind)];
     const fate = await fateOfOrder(this.network, { payer, order, onBase, payee: to }, tip);
     if (fate.is === "paid" && fate.payment.to === to) throw new Repeat("other_layer", fate.payment);
-    let isTaken: boolean | undefined = true;
-    if (fate.is === "unpaid") isTaken = !onBase && (await isTakenUnposted(this.network, payer, order, tip));
-    if (fate.is === "unknown") isTaken = (await this.#isClosed(order, onBase)) || undefined;
-    if (isTaken === false) return;
+    const isTaken =
+      fate.is === "paid" ||
+      (fate.is === "unknown" && (await this.#isClosed(order, onBase))) ||
+      (!onBase && (await isTakenUnposted(this.network, payer, order, tip)));
     if (isTaken) throw new KestrelError("closed_on_other_layer", "the bill may have been paid there");
-    if (question.isUnpaidElsewhere) return;
+    if (needsNoProof || (fate.is === "unpaid" && isTaken === false)) return;
     throw new KestrelError("other_layer_unknown", "no node shows whether the bill has been paid there");
-  }
-
-  /** Whether some node shows that another device may have paid a stored bill on the other layer, since it was signed. */
-  async isTakenElsewhere({ kind, to, amount, nonce, bill, isRefund }: StoredRequest): Promise<boolean> {
-    if (!bill || isRefund) return false;
-    const question = { kind, to, amount, order: orderOf(nonce), earlier: [], height: 0n, ordersOn: true };
-    try {
-      await this.checkOtherLayer(question, await this.network.tip());
-      return false;
-    } catch (error) {
-      return ["other_layer", "closed_on_other_layer"].includes(codeOf(error));
-    }
   }
 
   async #isClosed(order: Order, onBase: boolean): Promise<boolean> {
@@ -234,6 +281,6 @@ function isBill({ order, earlier }: Question): boolean {
 }
 
 /** "Failed" is a base node's word. A decline is only the operator's until then. */
-function hasFailedForGood({ state, nonce, failure }: Outgoing): boolean {
+export function hasFailedForGood({ state, nonce, failure }: Outgoing): boolean {
   return state === "failed" && endsTry(nonce, failure);
 }

@@ -266,7 +266,7 @@ function isOpenWithdrawal({ kind, from, to, forced, state }: Outgoing): boolean 
 /** One that is confirmed runs before the exit, unless its batch is lost. That shows once a base node has run the exit. */
 function isOvertakenByExit(item: Outgoing, exitHeight: bigint, executedClock: bigint): boolean {
   if (exitHeight === 0n || item.deadline !== undefined || !isOpenWithdrawal(item)) return false;
-  const signedAt = item.expiry - lifetime;
+  const signedAt = item.signedAt ?? item.expiry - lifetime;
   return signedAt < exitHeight + finalityDepth && (item.state === "sending" || exitHeight <= executedClock);
 }
 

@@ -3,7 +3,7 @@
 // A transfer is stored before it is sent. It is kept until no reorg can reach it, and sent again if one takes it.
 // One that is declined is kept for as long as it could be charged, since a refusal is in no block and uses no try.
 
-import { fromHex, type Hash, type Key, randomU64 } from "./bytes";
+import { type Hash, type Key, randomU64 } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import type { Told } from "./choose";
 import { classOf, codeOf, KestrelError } from "./errors";
@@ -49,6 +49,12 @@ export class Transfers {
     if (transfer) this.#stored.update(transfer, { dismissed: true });
   }
 
+  /** She says that a bill which waits as `other_layer_unknown` is not paid on the rollup. The next `tend` sends it. */
+  vouch(id: Hash): void {
+    const transfer = this.#stored.get(id);
+    if (transfer) this.#stored.update(transfer, { isUnpaidElsewhere: true });
+  }
+
   /** What a transfer to a key costs on top of its amount, at most. */
   async feeTo(to: Key): Promise<bigint> {
     const { exists, opened } = await this.network.baseAccount(to);
@@ -67,7 +73,7 @@ export class Transfers {
         const earlier = live.reverse().map((transfer) => ({ ...transfer, told: toldOf(transfer) }));
         return { kind: "transfer", to, amount, ...intent, ...terms, earlier } satisfies Question;
       };
-      await this.#purchases.checkOtherLayer(ask(), tip);
+      await this.#purchases.checkBeforeSigning(ask(), tip);
       await this.#lookAtLastTry(ask(), tip);
       for (;;) {
         intent.checkStillWanted?.();
@@ -120,15 +126,7 @@ export class Transfers {
       return this.#stored.update(transfer, { state, failure: undefined, height, ...(isLate && setBack) });
     }
     if (transfer.state === "sent") this.#stored.update(transfer, setBack);
-    if (transfer.state !== "declined") {
-      if (!(await this.#purchases.isTakenElsewhere(transfer))) return this.#submit(transfer);
-      return this.#stored.update(transfer, {
-        state: "declined",
-        failure: "closed_on_other_layer",
-        height: undefined,
-        ...setBack,
-      });
-    }
+    if (transfer.state !== "declined") return this.#submit(transfer);
     const isReplaced = this.#stored.list().some(({ nonce, state }) => nonce === transfer.nonce && state === "final");
     const isOver = isReplaced || tip.height > transfer.expiry + deepestReorg;
     // It stays listed: she may not have seen it yet.
@@ -139,8 +137,12 @@ export class Transfers {
     const inDoubt = { state: "sending", failure: undefined } as const;
     // Another tab may send it, and this one tries again at each `tend`, so it is not declined.
     if (!(await this.#stored.flush())) return this.#stored.update(transfer, inDoubt);
+    const marks = { state: "declined", setBack: true, dismissed: false, height: undefined } as const;
+    const request = await this.#purchases.release(transfer);
+    if (request === "other_layer_unknown") return this.#stored.update(transfer, { ...inDoubt, failure: request });
+    if (request === "closed_on_other_layer") return this.#stored.update(transfer, { ...marks, failure: request });
     try {
-      const height = await this.network.submit(fromHex(transfer.encoded), { series: randomU64(), try: 0n });
+      const height = await this.network.submit(request, { series: randomU64(), try: 0n });
       return this.#stored.update(transfer, { state: "sent", failure: undefined, height });
     } catch (error) {
       const request = { ...transfer, from: this.signer.key };
@@ -148,8 +150,7 @@ export class Transfers {
       if (!isVerdict) return this.#stored.update(transfer, inDoubt);
       const closed = codeOf(error) === "nonce_used";
       if (closed) this.#purchases.endRun("transfer");
-      const marks = { closed, setBack: true, dismissed: false, height: undefined };
-      return this.#stored.update(transfer, { state: "declined", failure: codeOf(error), ...marks });
+      return this.#stored.update(transfer, { ...marks, failure: codeOf(error), closed });
     }
   }
 }

@@ -12,9 +12,9 @@ import { isVerdictOfBase } from "./fate";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { isBeforeOpening } from "./opening";
-import { heightOf, isPlain, lastTry, nonceOf, orderOf } from "./orders";
+import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
 import { type Outbox, type Outgoing, storageFailed } from "./outbox";
-import { type Intent, Purchases, type Question, Repeat } from "./purchases";
+import { hasFailedForGood, type Intent, Purchases, type Question, Repeat } from "./purchases";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
 import { KnownTerms, openingOf } from "./terms";
@@ -76,7 +76,8 @@ export class Wallet {
 
   /** Sends the same bytes again: if `forced`, through the base chain, where the operator cannot ignore them. */
   async sendAgain(id: Hash, forced = false): Promise<Activity> {
-    if (await this.#purchases.isTakenElsewhere(this.#find(id))) throw new KestrelError("closed_on_other_layer");
+    const released = await this.#purchases.release(this.#find(id));
+    if (released === "closed_on_other_layer") throw new KestrelError(released); // and it keeps its state
     const item = this.#find(id);
     const isRival = ({ id, nonce, state }: Outgoing) =>
       id !== item.id && orderOf(nonce) === orderOf(item.nonce) && state === "queued";
@@ -166,7 +167,7 @@ export class Wallet {
       const terms = await this.#terms.hear(tip);
       if (isOnBase(purchase.kind)) terms.opening = 0n;
       const question = { ...purchase, ...intent, ...terms, runEnded, earlier: this.#earlier(purchase.kind) };
-      await this.#purchases.checkOtherLayer(question, tip);
+      await this.#purchases.checkBeforeSigning(question, tip);
       await this.#checkOpening(question);
 
       const closed = await this.#lookAtLastTry(question, tip);
@@ -228,6 +229,12 @@ export class Wallet {
 
     const item = earlier[choice.earlier]!;
     if (item.kind !== question.kind || item.to !== question.to) throw new KestrelError("order_taken");
+    if (item.told === "untaken" && question.order === undefined && this.#purchases.mayBeShared(item)) {
+      const next = isOnBase(item.kind)
+        ? item.nonce
+        : nonceOf(orderOf(item.nonce), min(tryOf(item.nonce) + 1n, lastTry));
+      return this.#send(this.#sign(question, next, { burnsFrom: item.burnsFrom }));
+    }
     if (item.told === "untaken") {
       question.willSend?.(item.id, orderOf(item.nonce));
       return this.#sendAgain(item);
@@ -260,7 +267,7 @@ export class Wallet {
     const replaced = all.filter((old) => old.kind === kind && old.to === to && orderOf(old.nonce) === orderOf(nonce));
     if (replaced.length === 0 && all.length >= maxOutbox) {
       // What can never run is kept only to be seen, and so must not keep her from paying.
-      const ended = all.findLast(({ cancelled }) => cancelled);
+      const ended = all.findLast((old) => old.cancelled || hasFailedForGood(old));
       if (!ended) throw new KestrelError("busy", "too many requests are not yet final");
       replaced.push(ended);
     }
@@ -299,15 +306,12 @@ export class Wallet {
    * Takes up a request that is in doubt. It is not awaited, so that a silent operator holds up no news of the rest.
    * Only a turn shows that no other tab is waiting for its first answer, which a write from here could undo.
    */
-  async #resend(inDoubt: Outgoing): Promise<void> {
-    const { id } = inDoubt;
+  async #resend({ id }: Outgoing): Promise<void> {
     if (this.#sending.has(id)) return;
-    const isTaken = await this.#purchases.isTakenElsewhere(inDoubt);
     await this.#purchases.inTurn(async () => {
       const item = this.#outbox.get(id);
       if (item?.state !== "sending" || this.#sending.has(id)) return;
-      if (isTaken) this.#outbox.update(item, { state: "unknown", replaceable: true });
-      else void this.#send(this.#outbox.update(item, { resent: true }));
+      void this.#send(this.#outbox.update(item, { resent: true }));
     });
   }
 
@@ -322,10 +326,18 @@ export class Wallet {
     let answer: Partial<Outgoing> = { state: "unsent" };
     for (const pauseMs of [0, ...retryPausesMs]) {
       await sleep(pauseMs);
+      const request = await this.#purchases.release(item);
       item = this.#outbox.get(item.id) ?? item;
+      if (typeof request === "string") {
+        if (answer.state === "unsent") answer.failure = request;
+        if (request === "other_layer_unknown") continue;
+        if (answer.state === "sending" || item.resent) answer = { state: "unknown" };
+        break;
+      }
+      delete answer.failure;
       if (item.forced) item = this.#outbox.update(item, { tries: item.tries + 1n });
       try {
-        answer = await this.#deliver(item);
+        answer = await this.#deliver(item, request);
         break;
       } catch (error) {
         if (isWithheld(error)) {
@@ -343,8 +355,7 @@ export class Wallet {
     return this.#recordAnswer(item, answer);
   }
 
-  async #deliver({ encoded, forced, attempt, tries }: Outgoing): Promise<Partial<Outgoing>> {
-    const request = fromHex(encoded);
+  async #deliver({ forced, attempt, tries }: Outgoing, request: Uint8Array): Promise<Partial<Outgoing>> {
     if (forced) {
       await this.network.submit(request, { series: attempt, try: tries - 1n });
       return { state: "queued", failure: undefined };

@@ -111,12 +111,26 @@ function TransferRow({ transfer, base, isLost }: { transfer: Transfer; base: Liv
         <span class={`badge ${tone}`}>{label}</span>
       </p>
       <p class="muted">{next}</p>
+      {isHeld(transfer) && (
+        <div class="row remedies">
+          <button onClick={() => (base.transfers.vouch(transfer.id), base.poll.now())}>I have not: send it</button>
+        </div>
+      )}
       <code class="order muted">{formatOrder(transfer.order)}</code>
     </div>
   );
 }
 
-function statusOf({ state, failure, cancelled, setBack }: Transfer, { params }: Network) {
+function isHeld({ failure, bill, isUnpaidElsewhere }: Transfer): boolean {
+  return failure === "other_layer_unknown" && bill === true && !isUnpaidElsewhere;
+}
+
+function statusOf(transfer: Transfer, { params }: Network) {
+  const { state, failure, cancelled, setBack } = transfer;
+  if (isHeld(transfer)) {
+    const next = "No block has it. It is sent once a node shows that you have not paid this bill from your balance.";
+    return { label: "Waiting", tone: "warn", next };
+  }
   const late = setBack ? "It went through late, so its payee may have missed it. " : "";
   switch (state) {
     case "sending":

@@ -99,7 +99,7 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
         next: "No answer yet. It may have gone through, so don’t send another.",
       };
     case "unsent":
-      if (failure === "storage_failed") return { label: "Not sent", tone: "bad", next: reason(failure) };
+      if (failure) return { label: "Not sent", tone: "bad", next: reason(failure) };
       return { label: "Not sent", tone: "bad", next: `The ${party} could not be reached.${replace}` };
     case "declined":
       return { label: "Declined", tone: "bad", next: `${reason(failure)} The ${party} says no money moved.${replace}` };

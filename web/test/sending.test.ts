@@ -1,0 +1,128 @@
+// The other layer is checked whenever a request is sent, and not only when it is signed (N1270).
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  addressOf,
+  codeOf,
+  formatOrder,
+  KestrelError,
+  memoryStore,
+  Network,
+  sleep,
+  Transfers,
+  Wallet,
+} from "../src/client";
+import { min } from "../src/client/bytes";
+import { newBill } from "./bills";
+import { Visitor } from "./browser";
+import { browser, cluster } from "./exits";
+import { eventually, named } from "./harness";
+
+const kiosk = named("kiosk").key;
+const transfersOf = (name: string, network = cluster.network) => new Transfers(network, named(name), memoryStore());
+const base = async (name: string) => (await eventually(() => cluster.network.baseAccount(named(name).key))).balance;
+const confirmed = async (name: string) =>
+  (await cluster.network.services.gateway.getConfirmedAccount({ key: named(name).key })).balance;
+
+/** A wallet whose payments fail for as long as `fault` gives a code. */
+async function faultyWallet(name: string, fault: () => Promise<string>): Promise<Wallet> {
+  const { services } = cluster.network;
+  const pay: typeof services.gateway.pay = async (call) => {
+    const code = await fault();
+    if (code) throw new KestrelError(code);
+    return services.gateway.pay(call);
+  };
+  return new Wallet(
+    await Network.open({ ...services, gateway: { ...services.gateway, pay } }),
+    named(name),
+    memoryStore(),
+  );
+}
+
+const resends: Record<string, [string, (wallet: Wallet, id: string) => Promise<unknown>]> = {
+  "a poll": ["outcome_unknown", async (wallet) => wallet.tend(await cluster.network.tip()).then(() => sleep(3000))],
+  "her next payment, after no answer": ["outcome_unknown", (wallet) => wallet.pay(kiosk, 2_00n)],
+  "her next payment, after a refusal": ["unknown_payee", (wallet) => wallet.pay(kiosk, 2_00n)],
+  "her next payment, after nobody took it": ["unavailable", (wallet) => wallet.pay(kiosk, 2_00n)],
+  "Try again": ["unknown_payee", (wallet, id) => wallet.tryAgain(id)],
+  "Send again": ["unavailable", (wallet, id) => wallet.sendAgain(id)],
+  "the queue": ["unavailable", (wallet, id) => wallet.sendAgain(id, true)],
+};
+for (const [way, [code, resend]] of Object.entries(resends)) {
+  test(`an order that she drew, and has since paid in base money, is not sent by ${way}`, async () => {
+    let fault = code;
+    const wallet = await faultyWallet("alice", async () => fault);
+    const before = await confirmed("alice");
+    const { id, order } = await wallet.pay(kiosk, 2_00n);
+    assert.equal((await eventually(() => transfersOf("alice").send(kiosk, 2_00n, { order }))).state, "sent");
+    fault = "";
+    await resend(wallet, id).catch((error) => assert.match(codeOf(error), /already_sent|closed_on_other_layer/));
+    assert.equal(await confirmed("alice"), before);
+    assert.equal(await cluster.network.find(id), undefined);
+    assert.equal((await wallet.pay(kiosk, 3_00n)).state, "confirmed");
+  });
+}
+
+test("a bill that is paid in base money between two tries of one sending is not sent again", async () => {
+  const bill = await newBill(cluster);
+  let tries = 0;
+  const wallet = await faultyWallet("bob", async () => {
+    if (tries++ > 0) return "";
+    await eventually(() => transfersOf("bob").send(kiosk, 2_00n, bill));
+    return "unavailable";
+  });
+  assert.equal((await wallet.pay(kiosk, 2_00n, bill)).failure, "closed_on_other_layer");
+  assert.equal(await confirmed("bob"), 100_00n);
+});
+
+test("a wallet with 256 declines can pay again once a base node has shown them (N1271)", async () => {
+  const wallet = new Wallet(cluster.network, named("erin"), memoryStore());
+  for (let i = 0; i < 256; i++) await wallet.pay(kiosk, 900_00n, { isNew: true });
+  await cluster.mineUntil(async () => {
+    const states = (await wallet.tend(await cluster.network.tip())).map(({ state }) => state);
+    assert(states.includes("failed"), "no base node has shown a decline");
+  });
+  assert.equal((await wallet.pay(kiosk, 1_00n, { isNew: true })).state, "confirmed");
+});
+
+test("a bill's transfer that a reorg took waits while nobody shows whether the rollup has paid it", async () => {
+  await cluster.mine(41n);
+  const riders: Visitor[] = [];
+  const bill = await newBill(cluster);
+  const start = await cluster.height();
+  const before = [await base("carol"), await base("dave")];
+  for (const name of ["carol", "dave"]) {
+    const rider = await Visitor.at(browser, cluster.report.web);
+    await rider.restore(named(name));
+    await rider.press("Send base money");
+    await rider.page
+      .getByLabel("Their address")
+      .fill(`#pay=${addressOf(kiosk)}&amount=4&order=${formatOrder(bill.order)}`);
+    await rider.press("Continue");
+    riders.push(rider);
+  }
+  await Promise.all(
+    riders.map(async (rider) => {
+      await rider.press("Send $4.00");
+      await rider.see("It is in a block");
+      await rider.open("about:blank");
+    }),
+  );
+  await cluster.console.reorg({ depth: min(40n, (await cluster.height()) - start), drop: true });
+  const otherDevice = new Wallet(cluster.network, named("carol"), memoryStore());
+  assert.equal((await eventually(() => otherDevice.pay(kiosk, 4_00n, bill))).state, "confirmed");
+  for (const rider of riders) {
+    await rider.context.route(/GatewayService|FollowerService/, (route) => route.abort());
+    await rider.open("/");
+    await rider.see(/No block has it|It went through late/);
+  }
+  assert.deepEqual([await base("carol"), await base("dave")], before);
+  const [carol, dave] = riders as [Visitor, Visitor];
+  await dave.check("transfer-waiting");
+  await dave.press("I have not: send it");
+  await dave.see("It went through late");
+  await carol.context.unrouteAll();
+  await carol.see("This bill may have been paid already");
+  assert.deepEqual([await base("carol"), await base("dave")], [before[0], before[1]! - 4_01n]);
+});
