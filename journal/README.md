@@ -227,6 +227,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [290](decisions/290-a-lost-site-at-full-size-again.md) | Does a lost site now cost no tap 500 ms? |
 | [357](decisions/357-how-a-phone-learns-of-its-fares.md) | How does a phone learn what a gate did with its code? |
 | [356](decisions/356-where-is-her-money.md) | How does a page know where her money is? |
+| [380](decisions/380-what-is-spendable-with-no-operator.md) | What is ready to spend while the operator is silent? |
+| [381](decisions/381-is-a-new-price-a-new-bill.md) | Is a new price a new bill? |
 | [325](decisions/325-what-became-of-an-order.md) | How does a caller learn what became of an order? |
 | [350](decisions/350-whose-clock-ages-a-gap.md) | By whose clock does a nonce gap age? |
 | [351](decisions/351-refusals-that-no-batch-records.md) | What may be said of a refusal that no batch records? |

@@ -1,7 +1,5 @@
 # N1246: more false figures and second charges in the pages
 
-Open. No fix has been tried, and there is no marked test yet.
-
 ## How it showed
 
 An internal review of the fixes of V1 to V9 showed each of these at least twice, in Chromium with real fees. Rows 3, 8, 9 and 11 had no control. Paths are under `web/src`.
@@ -19,3 +17,23 @@ An internal review of the fixes of V1 to V9 showed each of these at least twice,
 | 9 | Another device pays $40, the operator dies, and a reorg drops the batch. The $40 is spendable again | It takes a rollback for newer news |
 | 10 | With $30 queued to a vendor, the exit page promises $100.00 and pays $70.00 | `notYetOut` ignores `leaving` |
 | 11 | A till that goes offline says "That was not final" of a final payment | `vendor/notices.tsx` does not check |
+
+## Fix
+
+| Rows | |
+| --- | --- |
+| 1, 2 | Every form tells `ui/waiting.ts` of what it sends, and her history tells of other devices. The bill's own payment ends it. After any other to its payee, she must tick that she still owes it |
+| 3, 11 | `stateOf` in `vendor/bill.ts` is all that a till says of a bill. A lost payment is not reported once another has made it good |
+| 4 | Paid bills are in the browser's storage, and any till follows them. The bill that is shown is in the tab's |
+| 5 | A bill has one price ([decision 381](../decisions/381-is-a-new-price-a-new-bill.md)) |
+| 6, 7, 9, 10 | The chain is asked which payments a balance has, and the rest are run in turn ([decision 380](../decisions/380-what-is-spendable-with-no-operator.md)) |
+| 8 | The sum also takes the burns to her key in her other phones' histories |
+
+## Cost
+
+One more call to the follower at each poll while she has a payment that is not final, and up to three to a base node in an outage.
+A printed code that another device pays in base money still waits, since no node lists transfers.
+
+## Tests
+
+Those that name N1246 in `web/test/counter.test.ts`, and `web/test/outage.test.ts`.

@@ -51,4 +51,5 @@ Two copies of one directory shared its unpaid orders. If both then paid that pay
 A wallet that finds itself copied now shortens the life of such a try by a random 1 to 4,096 blocks. One is charged, and the other stops. Two copies that are both not the original still collide 1 time in 4,096.
 Stopping at every inherited order was rejected, since a reboot looks like a copy. The test is `TestAWalletAndItsCopyAreNotBothToldThatOnePaymentIsTheirs`.
 
-This is still open in TypeScript, where a store and its copy sign the same next try. Expected to fail: "a store and its copy are not both told that one payment is theirs" in `web/test/layers.test.ts`.
+TypeScript does the same for an order that the running program did not begin, since a browser cannot tell a copy from a reload. A first try that nobody took had the same fault, as both copies sent its bytes again, so that is signed anew too.
+Two reloaded copies collide 1 time in 4,096, and such a try lives up to 4,096 blocks less. Both cases are in `web/test/layers.test.ts`.

@@ -15,4 +15,4 @@ A page searches each block of a fork once. It does not search a queue of over 25
 The words are not kept, so a wallet could not see another phone's key. It now keeps their addresses. A thief learns from that which accounts are hers, and can spend from none.
 
 When the operator falls silent, the chain's balance is older than its last word. That word stands until the chain shows the account to have changed.
-Keeping the lower of the two for ever would have hidden every top-up made during an outage.
+Keeping the lower of the two for ever would have hidden every top-up made during an outage. That guess failed too, and [decision 380](380-what-is-spendable-with-no-operator.md) replaces it.

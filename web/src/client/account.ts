@@ -5,6 +5,7 @@ import type { Key } from "./bytes";
 import type { Header } from "./chain";
 import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
+import { keyOf } from "./keys";
 import { type AccountState, briefly, type Network } from "./network";
 import { checkReceipts, isWellFormed } from "./receipts";
 import { withRetries } from "./rpc";
@@ -54,6 +55,7 @@ export interface Balances {
 }
 
 export async function readBalances(network: Network, key: Key, tip: Header): Promise<Balances> {
+  key = keyOf(key);
   const [confirmed, { opened, ...tiers }, base] = await Promise.all([
     network.services.gateway.getConfirmedAccount({ key }, briefly).then(
       (account) => ({ balance: account.balance, open: true }),
@@ -89,6 +91,7 @@ async function readPostedAndFinal(network: Network, key: Key, tip: Header) {
  * Each one that is final has been checked, but only a statement can show that the follower left none out.
  */
 export async function readHistory(network: Network, key: Key, limit: number, tip: Header) {
+  key = keyOf(key);
   const { listed, more } = await readReceipts(network, key, limit);
   const distinct = [...new Map(listed.map((receipt) => [receipt.id, receipt])).values()];
   const checked = await checkReceipts(network, distinct, tip);

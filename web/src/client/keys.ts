@@ -49,6 +49,11 @@ export function parseAddress(text: string): Key {
   return key;
 }
 
+/** A key that a program gave. Nodes take an address or upper case too, but their answers would not compare equal to it. */
+export function keyOf(text: string): Key {
+  return /^[0-9a-f]{66}$/i.test(text) ? text.toLowerCase() : parseAddress(text);
+}
+
 export class Signer {
   readonly key: Key;
   readonly #seed: Uint8Array;

@@ -26,11 +26,17 @@ export interface Intent {
   /** From `prepareRefund`: its order is no bill, and is only ever paid on the rollup. */
   isRefund?: boolean;
   /** Called after the last wait, and before anything is signed. If it throws, nothing is sent. */
-  checkStillWanted?(): void;
+  checkStillWanted?: () => void;
   /** Called just before a request is stored or sent again. From then on it is seen through, whoever is waiting. */
-  willSend?(id: Hash, order: Order): void;
+  willSend?: (id: Hash, order: Order) => void;
   /** From `Network.drawOrder`, to be taken if this is a new purchase. */
   drawn?: Order;
+}
+
+/** A bill or a row of activity fits `Intent` too, and its other fields must not pass for the purchase's. */
+export function onlyIntent(intent: Intent): Intent {
+  const { order, expiry, isNew, isUnpaidElsewhere, isRefund, checkStillWanted, willSend, drawn } = intent;
+  return { order, expiry, isNew, isUnpaidElsewhere, isRefund, checkStillWanted, willSend, drawn };
 }
 
 /** Nothing new was sent, because an earlier request is this purchase, or may be. */
@@ -185,8 +191,8 @@ export class Purchases {
     // A wallet's own plain nonces mean nothing on the other layer, and what she sends to herself pays nobody.
     if (isRefund || (!bill && (isUntold || isPlain(nonce) || to === this.signer.key))) return fromHex(encoded);
     const purchase = { kind, to, amount, order: orderOf(nonce) };
-    // Her base money must move with no operator, and nobody has billed her for an order that she drew.
-    const needsNoProof = isUnpaidElsewhere || (!bill && isOnBase(kind));
+    // Nobody has billed her for an order that she drew, so her own money moves whichever nodes are down.
+    const needsNoProof = isUnpaidElsewhere || !bill;
     try {
       this.#checkStored({ ...purchase, earlier: [], height: 0n, ordersOn: true });
       await this.#checkOtherLayer(purchase, await this.network.tip(), needsNoProof);

@@ -3,6 +3,7 @@
 import type { Key } from "./bytes";
 import { KestrelError } from "./errors";
 import type { StatementLine } from "./gen/kestrel/v1/follower_pb";
+import { keyOf } from "./keys";
 import type { Network } from "./network";
 import { withRetries } from "./rpc";
 
@@ -38,6 +39,7 @@ export async function readStatement(
   fromMs = 0,
   toMs = 0,
 ): Promise<Statement> {
+  key = keyOf(key);
   const { header, final } = await network.account(key, await network.tip());
   const { height, position } = header.settled;
   const proved = final?.balance ?? 0n;

@@ -4,6 +4,7 @@ import { type Key, sum } from "./bytes";
 import type { Header } from "./chain";
 import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
+import { keyOf } from "./keys";
 import type { Network } from "./network";
 import { isWellFormed } from "./receipts";
 
@@ -22,14 +23,17 @@ export interface Tally {
 export class Takings {
   /** The tally of all that is below a position, which is final, and so is never read again. */
   #final = { below: 0n, total: 0n, count: 0, refunded: 0n, partial: false };
+  private readonly key: Key;
   /** Each read starts from the tally that the last one left, so they take turns. */
   #lastRead: Promise<unknown> = Promise.resolve();
 
   constructor(
     private readonly network: Network,
-    private readonly key: Key,
+    key: Key,
     readonly sinceMs: number,
-  ) {}
+  ) {
+    this.key = keyOf(key);
+  }
 
   /** Adds up what is posted. `newest` has each payment that was not yet final at the last read, newest first. */
   read(tip: Header): Promise<Tally & { newest: Receipt[] }> {

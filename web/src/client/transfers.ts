@@ -8,11 +8,11 @@ import { deepestReorg, type Header } from "./chain";
 import type { Told } from "./choose";
 import { classOf, codeOf, KestrelError } from "./errors";
 import { isVerdictOfBase } from "./fate";
-import type { Signer } from "./keys";
+import { keyOf, type Signer } from "./keys";
 import type { Network } from "./network";
 import { type Order, orderOf } from "./orders";
 import { type Outbox, storageFailed, type StoredTransfer } from "./outbox";
-import { type Intent, Purchases, type Question, Repeat } from "./purchases";
+import { type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
 import type { Store } from "./store";
 
 /** The most that may be under way, and the most that are listed once they have ended. */
@@ -63,15 +63,16 @@ export class Transfers {
   }
 
   /** It throws only if nothing new was sent. Otherwise the answer says how far the transfer got. */
-  send(to: Key, amount: bigint, intent: Intent = {}): Promise<Transfer> {
+  send(payee: Key, amount: bigint, intent: Intent = {}): Promise<Transfer> {
     return this.#purchases.inTurn(async (runEnded) => {
+      const to = keyOf(payee);
       await this.store.flush?.().catch((error) => Promise.reject(storageFailed(error)));
       const tip = await this.network.tip();
       const terms = { height: tip.height, ordersOn: this.network.ordersOn, opening: 0n, runEnded };
       const ask = () => {
         const live = this.#stored.list().filter(({ cancelled }) => !cancelled);
         const earlier = live.reverse().map((transfer) => ({ ...transfer, told: toldOf(transfer) }));
-        return { kind: "transfer", to, amount, ...intent, ...terms, earlier } satisfies Question;
+        return { ...onlyIntent(intent), kind: "transfer", to, amount, ...terms, earlier } satisfies Question;
       };
       await this.#purchases.checkBeforeSigning(ask(), tip);
       await this.#lookAtLastTry(ask(), tip);

@@ -9,17 +9,17 @@ import { deepestReorg, finalityDepth, type Header } from "./chain";
 import type { Purchase, Told } from "./choose";
 import { classOf, codeOf, isWithheld, KestrelError } from "./errors";
 import { isVerdictOfBase } from "./fate";
-import type { Signer } from "./keys";
+import { keyOf, type Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { isBeforeOpening } from "./opening";
 import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
 import { type Outbox, type Outgoing, storageFailed } from "./outbox";
-import { hasFailedForGood, type Intent, Purchases, type Question, Repeat } from "./purchases";
+import { hasFailedForGood, type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
 import { KnownTerms, openingOf } from "./terms";
 import { summarize, Tracker } from "./tracker";
-import { everything, isOnBase, ticketOf } from "./transactions";
+import { everything, isOnBase, lifetime, ticketOf } from "./transactions";
 
 const maxOutbox = 256;
 /** Every open wallet asks for this many burns at every poll, and a relay charges by the size of the page. */
@@ -90,7 +90,7 @@ export class Wallet {
     return this.#purchases.inTurn(async (runEnded) => {
       const terms = this.#terms.guess();
       if (terms?.opening === undefined) throw new KestrelError("no_account_seen");
-      const question: Question = { kind: "pay", to, amount, ticket: true, earlier: [], runEnded, ...terms };
+      const question: Question = { kind: "pay", to: keyOf(to), amount, ticket: true, earlier: [], runEnded, ...terms };
       const choice = this.#purchases.choose(question);
       if (choice.do !== "sign") throw new Error("a ticket is always signed");
       const item = this.#sign(question, choice.nonce, { state: "ticket", ticket: true, bill: true });
@@ -166,7 +166,14 @@ export class Wallet {
       const tip = await this.network.tip();
       const terms = await this.#terms.hear(tip);
       if (isOnBase(purchase.kind)) terms.opening = 0n;
-      const question = { ...purchase, ...intent, ...terms, runEnded, earlier: this.#earlier(purchase.kind) };
+      const question = {
+        ...onlyIntent(intent),
+        ...purchase,
+        to: keyOf(purchase.to),
+        ...terms,
+        runEnded,
+        earlier: this.#earlier(purchase.kind),
+      };
       await this.#purchases.checkBeforeSigning(question, tip);
       await this.#checkOpening(question);
 
@@ -229,7 +236,11 @@ export class Wallet {
 
     const item = earlier[choice.earlier]!;
     if (item.kind !== question.kind || item.to !== question.to) throw new KestrelError("order_taken");
-    if (item.told === "untaken" && question.order === undefined && this.#purchases.mayBeShared(item)) {
+    const needsOtherBytes =
+      item.expiry !== (question.expiry ?? item.expiry) ||
+      (question.expiry === undefined && item.expiry > question.height + lifetime + deepestReorg) ||
+      (question.order === undefined && this.#purchases.mayBeShared(item));
+    if (item.told === "untaken" && needsOtherBytes) {
       const next = isOnBase(item.kind)
         ? item.nonce
         : nonceOf(orderOf(item.nonce), min(tryOf(item.nonce) + 1n, lastTry));

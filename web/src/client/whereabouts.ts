@@ -5,6 +5,7 @@ import { type Balances, readBalances, readHistory } from "./account";
 import { type Activity, depthOf } from "./activity";
 import { type Hash, type Key, max, min, sum } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
+import { keyOf } from "./keys";
 import type { Network } from "./network";
 import { afterConfirmed, debitsAmong, isIn, readSpending, runInTurn, type Spending } from "./spending";
 import { burns } from "./transactions";
@@ -94,6 +95,7 @@ export function queuedActivity({ key, tip, spending, transit }: Omit<MoneyFacts,
 
 /** Asks everyone, once. It needs an answer only from the base chain. */
 export async function readMoneyFacts(network: Network, key: Key, tip: Header): Promise<MoneyFacts> {
+  key = keyOf(key);
   const balances = await readBalances(network, key, tip);
   const heardMs = Date.now();
   // These are read second, so that they have whatever has just left the balance.
