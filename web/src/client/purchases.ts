@@ -70,6 +70,8 @@ const sharedLifetimes = 4096n;
 const longestLeap = 1n << 24n;
 /** Each leap leaves a gap. An account keeps at least eight, and must not forget the fares that gates still hold. */
 const maxLeaps = 4;
+/** How long a sending waits for news of the other layer. It leaves time for a base node after a silent operator and follower. */
+const checkTimeoutMs = 15_000;
 
 export class Purchases {
   readonly outbox: Outbox<Outgoing>;
@@ -195,10 +197,11 @@ export class Purchases {
     const needsNoProof = isUnpaidElsewhere || !bill;
     try {
       this.#checkStored({ ...purchase, earlier: [], height: 0n, ordersOn: true });
-      await this.#checkOtherLayer(purchase, await this.network.tip(), needsNoProof);
+      await inTime(this.network.tip().then((tip) => this.#checkOtherLayer(purchase, tip)));
       return fromHex(encoded);
     } catch (error) {
-      if (!["other_layer", "closed_on_other_layer"].includes(codeOf(error))) return "other_layer_unknown";
+      const isTaken = ["other_layer", "closed_on_other_layer"].includes(codeOf(error));
+      if (!isTaken) return needsNoProof ? fromHex(encoded) : "other_layer_unknown";
       this.#mark(purchase.order, { bill: true }); // so that her next purchase is no try of it
       return "closed_on_other_layer";
     }
@@ -268,6 +271,13 @@ export class Purchases {
   #run(kind: Purchase["kind"]): Saved<Run> {
     return new Saved(this.store, this.#runName(kind), {});
   }
+}
+
+function inTime(check: Promise<void>): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => reject(new KestrelError("other_layer_unknown")), checkTimeoutMs);
+    check.finally(() => clearTimeout(timer)).then(resolve, reject);
+  });
 }
 
 function strideOf(order: Order): bigint {
