@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 )
@@ -18,7 +17,7 @@ type bookmark struct {
 	Through  uint64        `json:"through"` // the office has the whole of this segment, and of all before it
 	Shown    []fingerprint `json:"shown"`
 	Piece    pieceSize     `json:"piece"`
-	HandedIn []time.Time   `json:"handedIn"`
+	HandedIn []handover    `json:"handedIn"`
 }
 
 // bookmarkSeed ties the file to the gate's key, by which the office knows its segments.

@@ -121,6 +121,12 @@ func (b *Bulletin) count(now time.Time) (height, counted protocol.Height) {
 	return b.height + counted, counted
 }
 
+func (b *Bulletin) heardHeight() protocol.Height {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.height
+}
+
 func (b *Bulletin) heightIsOlder(now time.Time, blocks time.Duration) bool {
 	b.mu.RLock()
 	defer b.mu.RUnlock()

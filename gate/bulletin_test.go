@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,12 +22,14 @@ type scriptedOffice struct {
 	agency  *Agency
 	file    []byte
 	answers sync.Map
+	skew    atomic.Int64 // of its clock
 }
 
 func newScriptedOffice(t *testing.T) *scriptedOffice {
 	o := &scriptedOffice{T: t, agency: testAgency()}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		answer, _ := o.answers.LoadOrStore(r.URL.Path, []byte{})
+		w.Header().Set("Date", time.Now().Add(time.Duration(o.skew.Load())).UTC().Format(http.TimeFormat))
 		_, _ = w.Write(answer.([]byte))
 	}))
 	server.Config.Protocols = new(http.Protocols)

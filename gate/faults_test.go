@@ -150,6 +150,7 @@ func TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted(t *testing.T) {
 		expiry := w.records[0].Payment.Expiry
 		had := maps.Clone(w.have)
 		time.Sleep(26 * time.Hour)
+		w.runOnce(dir, w, nil) // it hears the height
 		w.runOnce(dir, w, nil)
 		w.loseBooks()
 		w.runOnce(dir, w, nil)
@@ -222,5 +223,49 @@ func TestRidersPassThroughTwelveHoursWithNoBlock(t *testing.T) {
 			g.expect(w.ride(hour), atRisk)
 			g.expect(w.ride(hour, func(p *protocol.Request) { p.Expiry = w.height() + MinLife - 1 }), ShortTicket)
 		}
+	})
+}
+
+// N1316.
+func TestAClockThatWasAheadCostsAGateNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		used := w.ride(0)
+		for _, r := range []ride{used, w.ride(1)} {
+			w.runOnce(dir, w, func(g *running) { g.expect(r, confirmed) })
+		}
+		ahead := 48 * time.Hour
+		config := w.open(dir, w).config
+		config.Now = func() time.Time { return time.Now().Add(ahead) }
+		g := &running{w: w, Gate: must(Open(config))}
+		_ = g.Report(w.Context()) // the office's records are looked at below
+		ahead = 0
+		w.down = true
+		g.expect(used, protocol.AlreadyUsed)
+		w.loseBooks()
+		_ = g.Report(w.Context()) // likewise
+		w.expectEvents(Sent, Opened, Passed, Sent, Opened, Passed, Shut)
+	})
+}
+
+// N1317.
+func TestAGateThatRunsBrieflySettlesAFareBehindManyThatAreUncovered(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const uncovered = 70
+		dir := new(disktest.Disk)
+		w.runOnce(dir, w, nil)
+		w.down = true
+		w.runOnce(dir, w, func(g *running) {
+			for rider := range uncovered {
+				g.expect(w.ride(rider), atRisk)
+				w.balances[riders()[rider].Key()] = 0
+			}
+			g.expect(w.ride(uncovered), atRisk)
+		})
+		w.down = false
+		for range 3 {
+			w.runOnce(dir, w, nil)
+		}
+		w.expectCharges(1)
 	})
 }

@@ -20,35 +20,41 @@ const memoryBlocks = 45_000
 type memory struct {
 	attempts  map[protocol.Hash]keptAttempt // that have had no verdict, and have not opened the gate
 	unpassed  map[protocol.Hash]opening     // the gate decided to open, and the barrier may not have heard
-	used      map[fingerprint]int64         // the orders that have opened the gate, or the payments if no more is known
-	refused   map[fingerprint]int64         // the payments that the operator has refused, and the orders that it has called used
+	used      map[fingerprint]lifetime      // the orders that have opened the gate, or the payments if no more is known
+	refused   map[fingerprint]lifetime      // the payments that the operator has refused, and the orders that it has called used
 	unsettled map[protocol.Hash]unsettledFare
 	ofKey     map[fingerprint]int // counts unsettled by payer
+}
+
+// lifetime says until when a record matters.
+type lifetime struct {
+	since  int64
+	expiry protocol.Height
 }
 
 type keptAttempt struct {
 	attempt client.Attempt
 	order   fingerprint
-	since   int64
+	lifetime
 }
 
 // opening is a decision to open.
 type opening struct {
-	id     protocol.Hash
-	order  fingerprint
-	expiry protocol.Height
-	since  int64
-	void   bool // the operator has since refused its fare, as when another gate has had the passage
+	id    protocol.Hash
+	order fingerprint
+	lifetime
+	void bool // the operator has since refused its fare, as when another gate has had the passage
 }
 
 type unsettledFare struct {
 	at     place
 	payer  fingerprint
 	expiry protocol.Height
+	heldIn uint32 // one more than the last segment in which it was held, so that turns go round from run to run
 
 	// These are not replayed: after a restart the gate just looks again.
-	heldUntil protocol.Height
 	uncovered bool
+	heldUntil protocol.Height
 }
 
 // fingerprint stands for something longer. Two that collide never add a passage.
@@ -67,35 +73,40 @@ func newMemory() *memory {
 	return &memory{
 		attempts:  map[protocol.Hash]keptAttempt{},
 		unpassed:  map[protocol.Hash]opening{},
-		refused:   map[fingerprint]int64{},
-		used:      map[fingerprint]int64{},
+		refused:   map[fingerprint]lifetime{},
+		used:      map[fingerprint]lifetime{},
 		unsettled: map[protocol.Hash]unsettledFare{},
 		ofKey:     map[fingerprint]int{},
 	}
 }
 
 func (m *memory) apply(e *entry, at place) {
-	now := e.Time.Unix()
+	life := lifetime{since: e.Time.Unix(), expiry: e.Payment.Expiry}
 	switch e.Event {
 	case Sent:
-		m.attempts[e.ID] = keptAttempt{attempt: e.attempt, order: orderOf(&e.Payment), since: now}
+		m.attempts[e.ID] = keptAttempt{attempt: e.attempt, order: orderOf(&e.Payment), lifetime: life}
 	case Declined:
 		delete(m.attempts, e.ID)
-		m.refused[fingerprintOf(e.ID[:])] = now
+		m.refused[fingerprintOf(e.ID[:])] = life
 		if e.Code == protocol.AlreadyUsed || e.Code == protocol.Spent {
-			m.refused[orderOf(&e.Payment)] = now
+			m.refused[orderOf(&e.Payment)] = life
 		}
 	case Opened, OpenedAtRisk:
 		delete(m.attempts, e.ID)
-		m.unpassed[e.ID] = opening{id: e.ID, order: orderOf(&e.Payment), expiry: e.Payment.Expiry, since: now}
-		m.used[orderOf(&e.Payment)] = now
+		m.unpassed[e.ID] = opening{id: e.ID, order: orderOf(&e.Payment), lifetime: life}
+		m.used[orderOf(&e.Payment)] = life
 		if e.Event == OpenedAtRisk {
 			payer := fingerprintOf(e.Payment.From[:])
 			m.unsettled[e.ID] = unsettledFare{at: at, payer: payer, expiry: e.Payment.Expiry}
 			m.ofKey[payer]++
 		}
 	case Passed:
-		m.notePassage(e.ID, now)
+		m.notePassage(e.ID, life)
+	case Held:
+		if fare, found := m.unsettled[e.ID]; found {
+			fare.heldIn = at.segment + 1
+			m.unsettled[e.ID] = fare
+		}
 	case Settled:
 		if o, found := m.unpassed[e.ID]; found && e.Code != "" {
 			o.void = true // it stays, since a page may yet say that it opened
@@ -106,11 +117,11 @@ func (m *memory) apply(e *entry, at place) {
 }
 
 // notePassage believes a passage even if the disk has damaged its opening.
-func (m *memory) notePassage(id protocol.Hash, now int64) {
+func (m *memory) notePassage(id protocol.Hash, life lifetime) {
 	if kept, found := m.attempts[id]; found {
-		m.used[kept.order] = now
+		m.used[kept.order] = life
 	} else if _, found := m.unpassed[id]; !found {
-		m.used[fingerprintOf(id[:])] = now
+		m.used[fingerprintOf(id[:])] = life
 	}
 	delete(m.attempts, id)
 	delete(m.unpassed, id)
@@ -145,13 +156,16 @@ func (m *memory) pastOf(id protocol.Hash, payment *protocol.Request) past {
 	return found
 }
 
-// forget drops what happened before a time. An unsettled fare stays until it has a verdict.
-func (m *memory) forget(before time.Time) {
-	limit := before.Unix()
-	maps.DeleteFunc(m.attempts, func(_ protocol.Hash, kept keptAttempt) bool { return kept.since < limit })
-	maps.DeleteFunc(m.unpassed, func(_ protocol.Hash, o opening) bool { return o.since < limit })
-	maps.DeleteFunc(m.refused, func(_ fingerprint, since int64) bool { return since < limit })
-	maps.DeleteFunc(m.used, func(_ fingerprint, since int64) bool { return since < limit })
+// forget drops what happened before a time, unless its ticket was still valid at a height that was heard of, since the clock may be ahead.
+// An unsettled fare stays until it has a verdict.
+func (m *memory) forget(before time.Time, heard protocol.Height) {
+	isOver := func(l lifetime) bool {
+		return l.since < before.Unix() && (l.expiry < heard || l.expiry > heard+2*memoryBlocks)
+	}
+	maps.DeleteFunc(m.attempts, func(_ protocol.Hash, kept keptAttempt) bool { return isOver(kept.lifetime) })
+	maps.DeleteFunc(m.unpassed, func(_ protocol.Hash, o opening) bool { return isOver(o.lifetime) })
+	maps.DeleteFunc(m.refused, func(_ fingerprint, l lifetime) bool { return isOver(l) })
+	maps.DeleteFunc(m.used, func(_ fingerprint, l lifetime) bool { return isOver(l) })
 }
 
 // hold puts a fare off, and reports whether it is news that the balance does not cover it.
@@ -174,15 +188,17 @@ type dueFare struct {
 // have had no turn, and then those that have waited longest. So no run of fares that cannot be settled keeps back the rest.
 func (m *memory) due(height protocol.Height, most int) []dueFare {
 	var first []dueFare
-	turn := func(fare dueFare) protocol.Height {
+	turn := func(fare dueFare) (protocol.Height, uint32) {
 		if height <= fare.expiry && fare.expiry <= height+LastChance {
-			return 0
+			return 0, 0
 		}
-		return fare.heldUntil
+		return fare.heldUntil, fare.heldIn
 	}
 	byUrgency := func(a, b dueFare) int {
+		aUntil, aIn := turn(a)
+		bUntil, bIn := turn(b)
 		return cmp.Or(
-			cmp.Compare(turn(a), turn(b)), cmp.Compare(a.expiry, b.expiry),
+			cmp.Compare(aUntil, bUntil), cmp.Compare(aIn, bIn), cmp.Compare(a.expiry, b.expiry),
 			cmp.Compare(a.at.segment, b.at.segment), cmp.Compare(a.at.offset, b.at.offset),
 		)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -42,6 +43,8 @@ func NewOfficeClient(agency func() *Agency) Office { return &officeClient{agency
 
 type officeClient struct {
 	agency func() *Agency
+	// lag is at least how far the office's clock was behind the system's, by the Date of its last answer.
+	lag atomic.Int64
 
 	mu        sync.Mutex
 	transport *http.Transport
@@ -70,11 +73,15 @@ func (c *officeClient) call(ctx context.Context, method, path string, body []byt
 	if err != nil {
 		return nil, protocol.Malformed.With("the office's address: %v", err)
 	}
+	asked := time.Now()
 	response, err := c.transportFor(agency).RoundTrip(request)
 	if err != nil {
 		return nil, protocol.Unavailable.With("calling the office: %v", err)
 	}
 	defer response.Body.Close()
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		c.lag.Store(int64(max(0, asked.Sub(date)-time.Second))) // a date has whole seconds
+	}
 	if err := FailureOf(response); err != nil {
 		return nil, err
 	}

@@ -39,13 +39,17 @@ func (b *Bulletin) reading(update *Update, asked time.Time) (protocol.Height, ti
 	slack := max(time.Second, b.Agency().Round())
 	now := b.config.Now()
 	hasOwn := !b.heightAt.IsZero() && b.heightAt.Before(now.Add(slack))
+	seen := update.Time
+	if office, isOverHTTP := b.config.Office.(*officeClient); isOverHTTP {
+		seen = seen.Add(time.Duration(office.lag.Load()))
+	}
 	switch {
 	case hasOwn && !update.Time.After(b.stamp.time): // the office has not seen the chain since
 		return b.height, b.heightAt
-	case update.Time.After(now.Add(slack)), update.Time.Before(b.asked.Add(-slack)): // it did so since the last question
+	case seen.After(now.Add(slack)), seen.Before(b.asked.Add(-slack)): // it did so since the last question
 		return update.Height, asked
-	case hasOwn && update.Time.Before(b.heightAt.Add(-slack)):
+	case hasOwn && seen.Before(b.heightAt.Add(-slack)):
 		return b.height, b.heightAt
 	}
-	return update.Height, update.Time
+	return update.Height, seen
 }

@@ -29,3 +29,19 @@ func TestAWrongClockAtTheOfficeKeepsNoStandingOut(t *testing.T) {
 		}
 	}
 }
+
+// N1315.
+func TestAGatesFirstAnswerTellsASlowClockFromAnOldHeight(t *testing.T) {
+	const age = 5 * time.Minute
+	for skew, blocks := range map[time.Duration]int{0: 150, -age: 0} {
+		o := newScriptedOffice(t)
+		o.skew.Store(int64(skew))
+		b := o.open(new(disktest.Disk))
+		update := o.whole(Standing{1})
+		update.Time = time.Now().Add(-age)
+		o.offer(b, update.Sign(named("agency")), nil)
+		if got := int(b.Height(time.Now()) - update.Height); got < blocks || got > blocks+int(newsLag) {
+			t.Errorf("with the office's clock off by %v, it counts on %d blocks, want %d", skew, got, blocks)
+		}
+	}
+}

@@ -30,7 +30,7 @@ type reporter struct {
 	complete  protocol.Height      // when it last had everything
 	completed bool                 // this run has been told so, and lately
 	timeout   time.Duration        // of one call
-	handedIn  []time.Time          // when an office had everything: about one an hour, and the last
+	handedIn  []handover           // when an office had everything: about one an hour, and the last
 	piece     pieceSize
 	stuckAt   time.Time // when the disk first failed to give what is next, or zero
 }
@@ -54,7 +54,7 @@ func (g *Gate) keepReporting(ctx context.Context) error {
 		if now := g.config.Now(); now.Sub(tidied).Abs() > tidyInterval {
 			tidied = now
 			g.mu.Lock()
-			g.memory.forget(g.horizon())
+			g.memory.forget(g.horizon(), g.config.Bulletin.heardHeight())
 			g.mu.Unlock()
 			if err == nil {
 				err = r.prune()
@@ -196,16 +196,27 @@ func (r *reporter) send(ctx context.Context, upload *Upload) (Received, error) {
 	return ParseReceived(agency.Key, signed, answer)
 }
 
+// handover is when an office had the whole journal.
+type handover struct {
+	Time   time.Time       `json:"time"`
+	Height protocol.Height `json:"height"` // the last that had been heard of
+}
+
+// isLongAgo goes by the chain too, since the clock may be ahead.
+func (g *Gate) isLongAgo(h handover) bool {
+	return h.Time.Before(g.horizon()) && g.config.Bulletin.heardHeight() > h.Height+protocol.MaxTapLifetime
+}
+
 func (r *reporter) noteHandedIn(now time.Time) {
 	horizon := r.gate.horizon()
-	times := slices.DeleteFunc(r.handedIn, now.Before) // the clock has been set back
-	for len(times) > 1 && times[1].Before(horizon) {
+	times := slices.DeleteFunc(r.handedIn, func(h handover) bool { return now.Before(h.Time) }) // the clock has been set back
+	for len(times) > 1 && r.gate.isLongAgo(times[1]) {
 		times = times[1:]
 	}
-	if last := len(times) - 1; last > 0 && times[last].Sub(times[last-1]) < now.Sub(horizon)/24 {
+	if last := len(times) - 1; last > 0 && times[last].Time.Sub(times[last-1].Time) < now.Sub(horizon)/24 {
 		times = times[:last]
 	}
-	r.handedIn = append(times, now)
+	r.handedIn = append(times, handover{now, r.gate.config.Bulletin.heardHeight()})
 }
 
 // prune deletes the oldest segments, if the office has had them for so long that its backups do, and
@@ -218,8 +229,9 @@ func (r *reporter) prune() error {
 		g.mu.Lock()
 		needed := g.memory.needs(s.number)
 		g.mu.Unlock()
-		isRipe := func(at time.Time) bool { return !s.newest.After(at) && at.Before(g.horizon()) }
-		if needed || r.have[s.name] < s.size || !slices.ContainsFunc(r.handedIn, isRipe) {
+		isRipe := func(h handover) bool { return !s.newest.After(h.Time) && g.isLongAgo(h) }
+		isLive := s.passedExpiry >= g.config.Bulletin.heardHeight()
+		if needed || isLive || r.have[s.name] < s.size || !slices.ContainsFunc(r.handedIn, isRipe) {
 			break
 		}
 		if err := g.deleteSegment(s); err != nil {

@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -39,8 +42,9 @@ func (a *app) rideCommand() *cobra.Command {
 		}
 		asking, stopAsking := context.WithTimeout(ctx, passTimeout)
 		defer stopAsking()
-		agency = newestFile(asking, agency)
-		pass, err := fetchPass(asking, agency, signer.Key())
+		kept := keptFromOffice{r.Store.Dir}
+		agency = kept.newestFile(asking, agency)
+		pass, err := kept.pass(asking, agency, signer.Key())
 		if err != nil {
 			r.Note("This code has no pass, and so needs the operator: %v", err)
 		}
@@ -72,16 +76,45 @@ func rideHeight(terms *wallet.Terms) protocol.Height {
 	return terms.HeardHeight + protocol.Height(max(time.Since(terms.HeardAt), 0)/terms.Params.BlockTime).Minus(rideTrail)
 }
 
-// newestFile returns the office's present terms, or those given if it does not answer.
-func newestFile(ctx context.Context, given *gate.Agency) *gate.Agency {
-	file, err := gate.NewOfficeClient(func() *gate.Agency { return given }).File(ctx)
-	if later, badFile := given.ParseOther(file); err == nil && badFile == nil && later.Serial > given.Serial {
-		return later
-	}
-	return given
+// keptFromOffice is what a wallet has last heard from an office. It is signed, and checked each time that it is read.
+type keptFromOffice struct{ dir string }
+
+func (k keptFromOffice) path(agency *gate.Agency, name string) string {
+	return filepath.Join(k.dir, "agencies", agency.Chain.String(), agency.Key.String(), name)
 }
 
-func fetchPass(ctx context.Context, agency *gate.Agency, key protocol.Key) (*gate.Pass, error) {
+// keep lets her ride even if nothing can be stored.
+func (k keptFromOffice) keep(path string, content []byte) {
+	if disk.MakeDirs(filepath.Dir(path), 0o700) == nil {
+		_ = disk.WriteBytes(path, content, 0o600) // the office will give it again
+	}
+}
+
+// newestFile returns the office's present terms, or the last that are known if it does not answer.
+func (k keptFromOffice) newestFile(ctx context.Context, newest *gate.Agency) *gate.Agency {
+	path := k.path(newest, office.FileName)
+	take := func(file []byte, err error) bool {
+		later, badFile := newest.ParseOther(file)
+		isLater := err == nil && badFile == nil && later.Serial > newest.Serial
+		if isLater {
+			newest = later
+		}
+		return isLater
+	}
+	take(os.ReadFile(path))
+	if file, err := gate.NewOfficeClient(func() *gate.Agency { return newest }).File(ctx); take(file, err) {
+		k.keep(path, file)
+	}
+	return newest
+}
+
+// pass asks the office only once, since an account keeps its number.
+func (k keptFromOffice) pass(ctx context.Context, agency *gate.Agency, key protocol.Key) (*gate.Pass, error) {
+	path := k.path(agency, key.String()+".pass")
+	kept, _ := os.ReadFile(path) // with none, it asks
+	if pass, err := gate.DecodePass(kept); err == nil && pass.Verify(agency.Chain, agency.Key, key) {
+		return pass, nil
+	}
 	var described office.Rider
 	if err := (office.Client{Agency: agency}).GetJSON(ctx, office.RidersPath+key.String(), &described); err != nil {
 		return nil, err // as it is: it names the office
@@ -89,5 +122,6 @@ func fetchPass(ctx context.Context, agency *gate.Agency, key protocol.Key) (*gat
 	if described.Pass == nil {
 		return nil, protocol.UnknownAccount.With("the account's opening is not final")
 	}
+	k.keep(path, described.Pass)
 	return gate.DecodePass(described.Pass)
 }

@@ -86,6 +86,8 @@ type fare struct {
 	searched protocol.Height
 	// untraced is set while her order for the repayment is closed, and no follower keeps the blocks that would say why.
 	untraced bool
+	// untold is set while it has expired with its order closed, and no follower keeps the blocks that would say whether it paid.
+	untold bool
 	// outlived is set if a refund was due, and a gate may have deleted a passage that only lost books had.
 	outlived bool
 	// amends is how far her repayment, or else the agency's refund, has come.
@@ -136,7 +138,7 @@ func (f *fare) furtherRides() uint32 { return max(1, f.openings-f.unpassed) - 1 
 // exposure is how many rides count against her limit. Those of a ticket that was shown twice do until it expires.
 func (f *fare) exposure() int32 {
 	switch {
-	case f.due == 0 || f.dead || f.atRisk == 0:
+	case f.due == 0 || f.dead || f.untold || f.atRisk == 0:
 		return 0
 	case f.paid || f.hasFailed():
 		return int32(min(f.atRisk, f.furtherRides()))
@@ -285,6 +287,7 @@ func (now moment) hasWaitedOut(since protocol.Height) bool {
 
 // review takes in the fare's receipt, and sets when it is next due, which is after now or never.
 func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
+	f.untold = false
 	switch stage := receipt.GetStage(); {
 	case f.paid:
 	case stage == kestrelv1.Stage_STAGE_OBSERVED, stage == kestrelv1.Stage_STAGE_POSTED:

@@ -98,8 +98,7 @@ func senderRow(upload *gate.Upload) []byte {
 	if upload.From != 0 || len(upload.Records) == 0 {
 		return nil
 	}
-	first := &upload.Records[0]
-	return tableSenders.key(number(upload.Segment), first.ID[:], number(uint64(first.Time.UnixMilli())))
+	return tableSenders.key(number(upload.Segment))
 }
 
 // have returns how much of an upload's segment is in the log, also under a key that its gate had before.

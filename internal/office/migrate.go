@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 )
 
-// format 2 sets aside the records of an unknown price, notes each fare's first refusal, and knows a segment by its first record.
+// format 2 sets aside the records of an unknown price, notes each fare's first refusal, and knows a segment under any key.
 const format = 2
 
 // conversion is what format 1 left in the log alone.

@@ -112,3 +112,28 @@ func TestRestoredBooksDoNotRepeatARefundThatIsPruned(t *testing.T) {
 		t.Errorf("after one fare and its refund she has %v, and the office says %q", balance, w.office.Fault())
 	}
 }
+
+// N1318.
+func TestFaresThatNobodyCanLookUpAreNeitherRefusedNorHeldAgainstHer(t *testing.T) {
+	w := newWorld(t)
+	w.office.config.Follower = forgetful{w}
+	w.balances[rider(0).Key()] = 2 * testFare
+	ridden := w.ticket(0)
+	keptOut := w.ticket(1)
+	w.execute(ridden)
+	w.execute(keptOut)
+	w.pass(4 * protocol.DefaultLifetime) // with the gate away
+	w.journal(0, ridden, gate.OpenedAtRisk, gate.Passed, gate.Settled)
+	w.journal(0, keptOut, gate.Sent, gate.Shut)
+	w.pass(untilFinal)
+	w.expectStanding(0, Good)
+	w.expect(Figures{Unsettled: fares(2)})
+	w.expectRowsToAddUp()
+	if stuck := w.office.Report().Stuck; len(stuck) != 1 {
+		t.Errorf("it is stuck at %q", stuck)
+	}
+	w.office.config.Follower = w
+	w.pass(seldom)
+	w.pass(untilFinal)
+	w.expect(Figures{Refused: 1, Paid: fares(1), KeptOut: fares(1), Refunded: fares(1)})
+}

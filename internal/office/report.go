@@ -1,6 +1,7 @@
 package office
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -32,6 +33,7 @@ type totals struct {
 	Figures
 	Entered   arrival // the last upload that is in the books
 	Lists     uint64  // of fares that are due, ever written
+	Untold    int64   // fares
 	Converted bool    // to format 2
 }
 
@@ -49,7 +51,7 @@ func (t *Figures) count(event gate.Event) {
 }
 
 // add counts a fare, or with a sign of -1 takes it out again.
-func (t *Figures) add(f *fare, sign int64) {
+func (t *totals) add(f *fare, sign int64) {
 	if f.unplaced {
 		return
 	}
@@ -62,6 +64,11 @@ func (t *Figures) add(f *fare, sign int64) {
 		add(&t.Paid, 1)
 	case Unsettled:
 		add(&t.Unsettled, 1)
+		if f.isCutOff() {
+			t.Taps += sign
+		} else if f.openings == 0 {
+			t.Refused -= sign
+		}
 	case Owed:
 		add(&t.Owed, 1)
 	case Repaid:
@@ -78,6 +85,9 @@ func (t *Figures) add(f *fare, sign int64) {
 	}
 	add(&t.ShownTwice, f.furtherRides())
 	t.Refused += sign * int64(max(1, f.openings)-1-f.furtherRides())
+	if f.untold {
+		t.Untold += sign
+	}
 	if f.inferred {
 		t.Taps += sign
 	}
@@ -108,6 +118,8 @@ func (f *fare) outcome() Outcome {
 		return Refunded
 	case f.isKeptOut():
 		return KeptOut
+	case f.openings == 0 && f.untold: // she may have been charged
+		return Unsettled
 	case f.openings == 0:
 		return Refused
 	case f.paysForRide():
@@ -142,6 +154,9 @@ func (o *Office) Report() Report {
 	report := Report{Figures: totals.Figures, Height: o.Height(), Entering: totals.Entered < arrived, Gates: len(gates), Silent: []string{}}
 	for duty, why := range o.stuck() {
 		report.Stuck = append(report.Stuck, duty+": "+why)
+	}
+	if totals.Untold > 0 {
+		report.Stuck = append(report.Stuck, fmt.Sprintf("looking up %d unsettled fares: %v, so list one that does", totals.Untold, errPruned))
 	}
 	slices.Sort(report.Stuck)
 	for name, height := range o.books.heardFrom(gates) {

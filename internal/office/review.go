@@ -147,21 +147,25 @@ func (o *Office) review(ctx context.Context, due turn, now moment) (map[errand][
 // askBase is for fares that have finally expired, in blocks that no follower keeps. One whose order is open was never paid.
 func (o *Office) askBase(ctx context.Context, tasks []task, now moment) error {
 	base := windows{base: o.config.Base}
-	unpaid := slices.DeleteFunc(tasks, func(t task) bool {
+	if len(tasks) == 0 {
+		return nil
+	}
+	isOpen := make([]bool, len(tasks))
+	for i, t := range tasks {
 		last := t.payment.Nonce
 		if last.IsTry() {
 			last = last.Order().Try(protocol.Tries - 1)
 		}
 		nonces, isKnown := base.of(ctx, t.payment.From)
-		return !isKnown || !nonces.Unused(last)
-	})
-	if len(unpaid) == 0 {
-		return base.failure
+		isOpen[i] = isKnown && nonces.Unused(last)
 	}
-	return errors.Join(base.failure, o.books.update(idsOf(unpaid), func(fares []*fare, _ *totals, _ change) {
-		for _, f := range fares {
-			f.review(nil, now)
-			f.lookBy(now.height) // for its errand
+	return errors.Join(base.failure, o.books.update(idsOf(tasks), func(fares []*fare, _ *totals, _ change) {
+		for i, f := range fares {
+			f.untold = !isOpen[i]
+			if isOpen[i] {
+				f.review(nil, now)
+				f.lookBy(now.height) // for its errand
+			}
 		}
 	}))
 }

@@ -30,7 +30,7 @@ const (
 	tableDue        table = 'd' // by height and number, lists of the fares to look up
 	tableEditions   table = 'e' // by number, the flips since an edition of the standing
 	tableFares      table = 'f' // by period and ID
-	tableSenders    table = 'g' // by a segment's name and first record, the gate that last began to send it
+	tableSenders    table = 'g' // by a segment's name, the gate that last began to send it
 	tableHeard      table = 'h' // by gate, the height at which its journal was last complete
 	tableLog        table = 'j' // by time of arrival, the journals as they were signed
 	tableAccounts   table = 'k' // by key, its account's index

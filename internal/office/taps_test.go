@@ -74,6 +74,9 @@ func TestAJournalCountsOnceUnderANewKey(t *testing.T) {
 		w.gates[gateKey(n).Key()] = "north"
 		w.sent[n] = w.sent[last]
 		w.written[n] = w.written[last]
+		if n == 4 { // its first record is damaged too (N1319)
+			w.sent[n][0].Records = w.sent[n][2].Records
+		}
 		w.journal(n, w.ticket(n), gate.OpenedAtRisk, gate.Passed)
 	}
 	w.pass(1)

@@ -1,0 +1,17 @@
+# N1318: pruned fares were called refused, or held against her for good
+
+## How it showed
+
+An internal review of the gate found it on real processes. A gate was off for longer than followers kept blocks. Three paid fares then cost their rider his standing, and a charge with no passage was listed as `refused`.
+
+## Cause
+
+A fare with a closed order and no receipt stayed as if it could yet be paid.
+
+## Fix
+
+It counts against nobody, its row is `unsettled`, and `kestrel books` asks for a follower that has the blocks. With one, it is booked and refunded as usual. The office does not search base nodes' blocks itself.
+
+## Tests
+
+`TestFaresThatNobodyCanLookUpAreNeitherRefusedNorHeldAgainstHer`.
