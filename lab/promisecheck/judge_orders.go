@@ -53,6 +53,9 @@ func isDecline(code protocol.Code) bool {
 func (t *tapCourt) judgeDeclinedTry(signed *Signed, tap *Tap) {
 	effect := t.final.effect(signed.ID)
 	held := effect == nil
+	if tap.Code == protocol.UnknownAccount {
+		t.check(noAccountLasts, held, "it was charged", "%v", t.tell(signed.ID))
+	}
 	if !held && tap.Code != protocol.Expired && t.rebaseExpected(tap, effect) {
 		ranBefore := slices.ContainsFunc(t.tapsOf[signed.ID], func(other *Tap) bool {
 			return other.Start < tap.End && (other.Code == "" || other.Code.Class() == protocol.Unknown)
@@ -119,8 +122,7 @@ func (t *tapCourt) judgeDevices() {
 		mayHavePaid := 0
 		told := map[protocol.Hash]bool{}
 		for _, command := range commands {
-			const refused, tryAgain = 1, 3
-			if command.Status != refused && command.Status != tryAgain {
+			if command.Status != statusRefused && command.Status != statusTryAgain {
 				mayHavePaid++
 			}
 			if command.Status != 0 {

@@ -69,7 +69,7 @@ func (w *world) learnOfOrders(ctx context.Context, random *rand.Rand) {
 	if w.ordersOn.Load() {
 		return
 	}
-	gateway := kestrelv1.NewGatewayServiceClient(w.operatorHTTP, "https://"+pick(random, w.gateways).api)
+	gateway := w.gatewayService(pick(random, w.gateways))
 	if terms, err := gateway.GetTerms(ctx, &kestrelv1.GetTermsRequest{}); err == nil && terms.GetOrders() {
 		w.ordersOn.Store(true)
 	}

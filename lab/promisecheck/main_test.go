@@ -40,6 +40,15 @@ func check(t *testing.T, flags ...string) string {
 	return string(output)
 }
 
+func wantEvents(t *testing.T, output string, patterns ...string) {
+	t.Helper()
+	for _, event := range patterns {
+		if !regexp.MustCompile(event).MatchString(output) {
+			t.Errorf("the run has no %q", event)
+		}
+	}
+}
+
 func TestAShortRunHoldsAndEveryCorruptionOfItIsCaught(t *testing.T) {
 	if strings.Contains(check(t, "-duration", "30s", "-faults", "reorg,kill,appoint", "-selftest"), "selftest: no case") {
 		t.Error("a corruption had nothing to work on")
@@ -47,21 +56,21 @@ func TestAShortRunHoldsAndEveryCorruptionOfItIsCaught(t *testing.T) {
 }
 
 func TestPausesAmongKillsAndReorgsBreakNoPromise(t *testing.T) {
-	if !strings.Contains(check(t, "-duration", "30s", "-faults", "reorg,kill,pause"), "over: pause") {
+	if !strings.Contains(check(t, "-duration", "30s", "-faults", "reorg,kill,pause", "-agency=false"), "over: pause") {
 		t.Error("no node was paused")
 	}
 }
 
 func TestASequencerThatIsKilledPausedAndPassedOverBreaksNoPromise(t *testing.T) {
-	output := check(t, "-duration", "30s", "-faults", "leader-killed,leader-paused,fallback")
-	for _, event := range []string{
-		`leader-killed: \S+ has taken over`,
-		`leader-paused: \S+ has taken over`,
-		`; [1-9]\d* blocks have a fallback`,
-	} {
-		if !regexp.MustCompile(event).MatchString(output) {
-			t.Errorf("the run has no %q", event)
-		}
+	output := check(t, "-duration", "30s", "-faults", "leader-killed,leader-paused,fallback", "-agency=false")
+	wantEvents(t, output, `leader-killed: \S+ has taken over`, `leader-paused: \S+ has taken over`, `; [1-9]\d* blocks have a fallback`)
+}
+
+func TestAnAgencyAndNodesThatPruneBreakNoPromise(t *testing.T) {
+	output := check(t, "-prune", "-duration", "30s", "-faults", "agency,fallback,leader-killed", "-snapshot-after-bytes", "200000", "-selftest")
+	wantEvents(t, output, `over: old-books`, `over: gate-restart`, `[1-9]\d* opened at risk`, `base nodes said pruned [1-9]`, `followers said pruned [1-9]`)
+	if strings.Contains(output, "selftest: no case") {
+		t.Error("a corruption had nothing to work on")
 	}
 }
 

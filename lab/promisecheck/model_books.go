@@ -20,6 +20,16 @@ func (l *ledger) bookAnswer(read *Read, final *protocol.Commitment) (answer stri
 	case "closed order":
 		closed := func(a baseAccount) bool { return a.nonces.refusal(protocol.Nonce(read.Number)) == protocol.NonceUsed }
 		return fmt.Sprint(closed(l.base[read.Key]), closed(l.baseAt(read.Key, fixed))), true
+	case "own burns":
+		var list []string
+		for index := range final.Burns {
+			burn := &l.burns[index]
+			paid := l.paid[index].height
+			if burn.Recipient == read.Key && !burn.Exit && uint64(burn.Sender) == read.Number && (paid == 0 || paid > fixed) {
+				list = append(list, burnText(index, burn.Amount, paid))
+			}
+		}
+		return fmt.Sprint(list), true
 	case "payments":
 		var list []string
 		for _, r := range cmp.Or(l.account(read.Key), &account{}).history {

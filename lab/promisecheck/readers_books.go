@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc64"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -38,6 +39,7 @@ func (w *world) startBookkeepers() {
 	for _, m := range w.base {
 		base := w.newBase(addresses(m))
 		keepAsking(func(ctx context.Context, random *rand.Rand) { w.readFixed(ctx, random, base, m) })
+		keepAsking(func(ctx context.Context, random *rand.Rand) { w.readOwnBurns(ctx, random, base, m) })
 	}
 	for _, m := range w.followers {
 		follower := client.NewFollower(addresses(m), w.operatorRoots)
@@ -72,6 +74,19 @@ func (w *world) readFixed(ctx context.Context, random *rand.Rand, base *client.B
 	if err == nil {
 		read.Answer = fmt.Sprint(accounts[0].Balance, " fixed ", accounts[0].FixedBalance)
 	}
+	w.keepAnswer(read, start, err)
+}
+
+func (w *world) readOwnBurns(ctx context.Context, random *rand.Rand, base *client.Base, m *machine) {
+	request := w.someSubmitted(random, protocol.KindBurn).Request
+	sender := slices.Index(w.genesis.Keys, request.From)
+	if sender < 0 {
+		return
+	}
+	start := w.now()
+	page, err := base.BurnsBy(ctx, protocol.AccountIndex(sender), request.To, 0, 256)
+	read := Read{Kind: "own burns", Node: m.name, Key: request.To, Number: uint64(sender), Answer: fmt.Sprint(openBurns(page.Burns, page.Tip.Height))}
+	read.dated(page.Tip.Height, page.Tip.Height)
 	w.keepAnswer(read, start, err)
 }
 

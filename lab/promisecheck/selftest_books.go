@@ -2,7 +2,11 @@
 
 package main
 
-import "github.com/kestrel-transit/kestrel/protocol"
+import (
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
 
 var bookCorruptions = []corruption{
 	{name: "a statement had another length", breaks: statementIsWhole, corrupt: changeRead("statement", " lines", "1 lines")},
@@ -11,6 +15,36 @@ var bookCorruptions = []corruption{
 		for i := range r.Reads {
 			if r.Reads[i].Kind == "balances" { // all of them, since none near a rebase is judged
 				r.Reads[i].Answer += "1"
+				found = true
+			}
+		}
+		return found
+	}},
+	{name: "a live backup failed", breaks: liveBackupIsWhole, corrupt: func(r *Record) bool {
+		r.Commands = append(r.Commands, Command{Name: "backup", Status: statusRefused})
+		return true
+	}},
+	{name: "a fork had a fallback too soon", breaks: noEarlyFallback, corrupt: forgeFork(func(b *protocol.Block) {
+		b.Txs = append(b.Txs, protocol.NewFallback(chainOf(b), b.Height))
+	})},
+	{name: "a tap with no attempt was confirmed", breaks: malformedIsRefused, corrupt: changeRead("malformed", "malformed", "")},
+	{name: "a refusal had the status of a failure", breaks: codesHaveTheirStatus, corrupt: changeRead("wire status", "400", "500")},
+	{name: "a busy sender's nonce was used", breaks: busySenderIsServed, corrupt: changeTap("busy", "", func(_ *Record, t *Tap) { t.Code = protocol.NonceUsed })},
+	{name: "a bill was paid with another amount", breaks: watchedBillIsTrue, corrupt: changeRead("bill", ".", "1.")},
+	{name: "both gates opened across a loss of disks", breaks: knownLossOpensNothing, corrupt: changeTap("resend", "", func(r *Record, t *Tap) {
+		other := &r.Taps[len(r.Taps)-1]
+		*other = *t
+		other.Admit = true
+		other.Attempt++
+		other.Span = stallAfterTheRun(r, 0, 1)
+		r.Faults = append(r.Faults, Fault{Span: Span{Start: t.End, End: t.End + time.Second}, DisksLost: true})
+	})},
+	{name: "a try was charged after unknown_account", breaks: noAccountLasts, corrupt: answerTries("bill", "", protocol.UnknownAccount)},
+	{name: "a sender had another burn", breaks: ownBurnsAreListed, corrupt: changeRead("own burns", "[", "[#0")},
+	{name: "a feed from a time began late", breaks: timedFeedIsWhole, corrupt: func(r *Record) (found bool) {
+		for _, s := range r.Streams {
+			if s.Since != 0 {
+				s.Events = s.Events[len(s.Events)/2:]
 				found = true
 			}
 		}
