@@ -12,6 +12,7 @@ Why Kestrel is the way it is. An entry describes the code as it was when the ent
 | [Memory](runs/memory.md) | with full lanes, a long queue and an old chain |
 | [Faults on separate machines](runs/separate-machines.md) | what each cost a rider |
 | [The drills](runs/drills.md) | with protocols 1 to 3 |
+| [`promisecheck` at first](runs/promisecheck-c93af6f.md) | each of its first 85 rows |
 | [Internal reviews](runs/reviews.md) | each promise's result, and the findings |
 
 ## Bugs

@@ -28,6 +28,4 @@ A fact was stated in several places, and a change rewrote only one.
 
 The README lists every open bug, and `lab/knownbug` fails unless that list and the marked tests agree.
 
-## What is left
-
-The sources that `lab/promisecheck/PROMISES.md` cites for some rows are sections that have gone.
+`lab/promisecheck/PROMISES.md` cited sections that had gone. Its sources are now links, which a test follows.

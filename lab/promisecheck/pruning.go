@@ -58,13 +58,29 @@ func prunable(tip protocol.Height) protocol.Height {
 	return tip.Minus(keptBlocks+protocol.MaxReorgDepth) / segmentBlocks * segmentBlocks
 }
 
-// firstKeptPosition returns a position from which on every base node must have the receipts for a while yet.
-func (w *world) firstKeptPosition(ctx context.Context, tip protocol.Height) protocol.Position {
-	if !w.prune {
-		return 0
+// auditEachReceipt asks for receipts one at a time, since a call that has any which is pruned gives none.
+func (w *world) auditEachReceipt(ctx context.Context, m *machine, positions []protocol.Position) {
+	base := w.newBase(addresses(m))
+	for _, position := range positions {
+		read := Read{Kind: "receipt", Node: m.name, Number: uint64(position), Answer: "missing"}
+		start := w.now()
+		receipts, err := base.Receipts(ctx, position)
+		if err == nil {
+			read.describeReceipt(&receipts[0])
+		} else if protocol.CodeOf(err) == protocol.Pruned {
+			read.Answer = string(protocol.Pruned)
+		}
+		w.keepRead(read, start)
 	}
-	header, _ := w.admin.Header(ctx, prunable(tip+deadline)+protocol.FinalityDepth) // then all are asked for
-	return header.Settled.Position
+}
+
+// mayBePruned reports whether base nodes may by some time have moved away the block that holds a receipt's request.
+func (c *court) mayBePruned(r *receipt, by time.Duration) bool {
+	held := r.height
+	if r.entry != nil {
+		held = r.entry.height
+	}
+	return len(c.Pruners) > 0 && held < prunable(min(c.tips.ceiling(by).Height, c.final.header.Height))
 }
 
 // readFromEachArchive asks a base node for the first segment while all archives but one are away.
@@ -85,7 +101,7 @@ func (c *court) judgePruned(read *Read) {
 	prunes := slices.Contains(c.Pruners, read.Node)
 	text := fmt.Sprintf("%v %s, asked for %s %s by block %d", read.Span, read.Node, read.Kind, read.subject(), tip)
 	if !read.ofFollower() {
-		old := read.Kind == "receipt" && int(read.Number) < len(c.final.receipts) && c.final.receipts[read.Number].height < prunable(tip)
+		old := read.Kind == "receipt" && int(read.Number) < len(c.final.receipts) && c.mayBePruned(c.final.receipts[read.Number], read.End)
 		c.check(prunedBlocksAreKept, prunes && old, "a base node says pruned of a "+read.Kind+" that it must have", "%s", text)
 		return
 	}
