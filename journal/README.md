@@ -230,6 +230,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [356](decisions/356-where-is-her-money.md) | How does a page know where her money is? |
 | [380](decisions/380-what-is-spendable-with-no-operator.md) | What is ready to spend while the operator is silent? |
 | [381](decisions/381-is-a-new-price-a-new-bill.md) | Is a new price a new bill? |
+| [395](decisions/395-judging-the-agency-and-pruning.md) | How are gates, books and pruning judged while nodes fail? |
 | [325](decisions/325-what-became-of-an-order.md) | How does a caller learn what became of an order? |
 | [350](decisions/350-whose-clock-ages-a-gap.md) | By whose clock does a nonce gap age? |
 | [351](decisions/351-refusals-that-no-batch-records.md) | What may be said of a refusal that no batch records? |
