@@ -26,9 +26,9 @@ import (
 )
 
 const (
-	ridePrice      protocol.Amount = 2_75
-	keyLimitAtGate                 = 3
-	turnstileCount                 = 3
+	ridePrice      = protocol.Amount(2_75)
+	keyLimitAtGate = 3
+	turnstileCount = 3
 	// scanLimit is how long a gate may be silent about a code before it counts as hung.
 	scanLimit = time.Minute
 )
