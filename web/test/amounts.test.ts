@@ -40,5 +40,7 @@ test("a bill of 0 does not become a bill of any amount", () => {
   const link = (amount?: bigint) => paymentLink("https://example.org", { to: partner, amount });
   assert.throws(() => link(0n), { code: "zero_amount" });
   assert.throws(() => link(-1n), { code: "overflow" });
+  assert.throws(() => link(0 as never), { code: "malformed" });
+  assert.throws(() => paymentLink("https://example.org", { to: "abcd" }), { code: "bad_address" });
   assert.doesNotMatch(link(), /amount/);
 });

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { addressOf, memoryStore, readBalances, readHistory, Takings, Transfers, Wallet } from "../src/client";
+import { Purchases } from "../src/client/purchases";
 import { newBill } from "./bills";
 import { Cluster, named } from "./harness";
 
@@ -38,6 +39,14 @@ test("a bill whose expiry was too far off can be paid with another, or with none
     assert.equal((await wallet.pay(kiosk, 1_00n, { ...bill, expiry: height + 1_000_000n })).state, "unsent");
     assert.equal((await wallet.pay(kiosk, 1_00n, { ...bill, expiry })).state, "confirmed");
   }
+});
+
+test("the next try has the expiry that it is given", async () => {
+  const store = memoryStore();
+  const wallet = new Wallet(cluster.network, named("dave"), store);
+  const expiry = (await cluster.height()) + 30_000n;
+  await wallet.tryAgain((await wallet.pay(kiosk, 900_00n)).id, { expiry });
+  assert.equal(new Purchases(cluster.network, named("dave"), store).outbox.list()[0]!.expiry, expiry);
 });
 
 test("an address, or a key in upper case, is read as the key", async () => {

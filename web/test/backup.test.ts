@@ -196,3 +196,34 @@ test("a restore that is locked from the start takes a lost phone's money at once
   const { gateway } = cluster.network.services;
   await eventually(async () => assert.equal((await gateway.getConfirmedAccount({ key: lost.key })).balance, 0n));
 });
+
+test("a lock that came late is finished by moving her money to a key that was never in the clear (C12)", async (t) => {
+  const rider = await Visitor.at(browser, cluster.report.web.replace("127.0.0.1", "localhost"));
+  t.after(() => rider.context.close());
+  const written: string[] = [];
+  await rider.context.exposeFunction("noteWrite", (text: string) => written.push(text));
+  await rider.context.addInitScript(`{
+    const { setItem } = Storage.prototype;
+    Storage.prototype.setItem = function (name, text) { noteWrite(text); setItem.call(this, name, text); };
+  }`);
+  const words = await rider.create();
+  const seed = await Seed.fromWords(words);
+  const old = await seed.phone(0);
+  await cluster.kestrel(`deposit alice 50 --to ${addressOf(old.key)}`);
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(old.key)).balance, 50_00n));
+  await plugInPasskey(rider);
+  await rider.press("Lock with a passkey");
+  await rider.press("Finish locking");
+  await rider.page.getByLabel("Type your words").fill(words);
+  await rider.press("Continue");
+  await rider.see("This phone gets a new address");
+  await rider.check("finish-locking");
+  await rider.press("Move to a new key");
+  await rider.press("Unlock");
+  await cluster.mineUntil(async () => assert.equal(await rider.amount("Base"), "$49.00"));
+  const [emptied, next] = await findPhones(cluster.network, seed);
+  assert.deepEqual([emptied!.balance, emptied!.base, next!.base], [0n, 0n, 49_00n]);
+  const wasWritten = (secret: string) => written.some((text) => text.includes(secret));
+  assert.deepEqual([wasWritten(old.secret()), wasWritten(next!.signer.secret())], [true, false]);
+  assert.equal(await rider.page.getByText("Finish locking").count(), 0);
+});

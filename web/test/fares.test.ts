@@ -20,6 +20,17 @@ async function pressForNewTicket(rider: Visitor, button: string): Promise<void> 
   await eventually(async () => assert(!isSameTicket(await code(rider), before), "the ticket is the same"));
 }
 
+/** Opens the wallet as if its code had been out of sight for three minutes. */
+async function pocket(rider: Visitor): Promise<void> {
+  await rider.open("/manifest.json");
+  await rider.page.evaluate(() => {
+    const name = Object.keys(localStorage).find((name) => name.startsWith("kestrel.rideShown."))!;
+    localStorage.setItem(name, `${Date.now() - 180_000}`);
+  });
+  await rider.page.goto("/");
+  await rider.see("It did not open");
+}
+
 test("a new rider is told that her top-up has not arrived, and not that the network is down", async () => {
   const signer = new Signer();
   await new Wallet(cluster.network, named("frank"), memoryStore()).topUp(20_00n, signer.key);
@@ -52,7 +63,7 @@ test("a declined fare does not say that there is too little once she has enough"
   assert.match(await card(rider), /You have enough now/);
 });
 
-test("a rider who was charged and kept out is told that a refund is due", async () => {
+test("a rider who was charged and kept out is told that a refund is due", async (t) => {
   const rider = await walletOf(named("carol"), { hasPass: false });
   const shown = await code(rider);
   // The operator takes the tap, and its answer comes too late for the gate.
@@ -65,6 +76,34 @@ test("a rider who was charged and kept out is told that a refund is due", async 
   await cluster.mineUntil(() => rider.sees(/You were charged \$2\.75 .* no gate opened.* refunded/));
   assert.doesNotMatch(await card(rider), /Fare taken|good ride/);
   await rider.check("ride-kept-out");
+
+  await t.test("and pays no second fare after her phone has been in her pocket (J6)", async () => {
+    await pocket(rider);
+    assert.equal(await rider.page.getByRole("img", { name: "Your ride code" }).count(), 0, "it shows a new fare");
+    await rider.check("ride-unfinished");
+    await rider.press("It did not open");
+    assert.equal((await showAt("south", await code(rider))).open, true);
+    const { balance } = await cluster.network.services.gateway.getConfirmedAccount({ key: named("carol").key });
+    assert.equal(balance, 97_25n);
+  });
+});
+
+test("with no word from anyone she can go back to the code from before her pocket, or on to the next (J6)", async () => {
+  const rider = await walletOf(named("ferry"));
+  const first = await code(rider);
+  await rider.context.route(/Service|agency/, (route) => route.abort());
+  await pocket(rider);
+  assert(!isSameTicket(await code(rider), first), "the usual next ride needs a press");
+  await rider.press("It did not open");
+  assert.match(await card(rider), /The one before it may have been charged/);
+  await rider.press("Show the one before");
+  await eventually(async () => assert(isSameTicket(await code(rider), first), "it is another ticket"));
+  await pocket(rider);
+  await rider.sees("Did your last code get you through?");
+  await rider.press("Next ride");
+  assert(!isSameTicket(await code(rider), first), "two rides have one ticket");
+  await pocket(rider);
+  await code(rider);
 });
 
 test("a fare that waits for money is shown, and a ride has the time at which she took it", async () => {

@@ -76,6 +76,29 @@ test("a bill that is paid in base money between two tries of one sending is not 
   assert.equal(await confirmed("bob"), 100_00n);
 });
 
+test("two calls with one store do not both pay a bill, and one does (N1274)", async () => {
+  const [bill, store] = [await newBill(cluster), memoryStore()];
+  const network = await Network.open(cluster.network.services);
+  let transfer: Promise<{ state: string }> | undefined;
+  network.isOpenOnBase = async () => {
+    await (transfer ??= new Transfers(cluster.network, named("frank"), store).send(kiosk, 1_00n, bill));
+    return true; // as it was when the question was asked
+  };
+  await assert.rejects(new Wallet(network, named("frank"), store).pay(kiosk, 1_00n, bill), { code: "other_layer" });
+  assert.equal((await transfer)!.state, "sent");
+});
+
+test("a confirmed payment that the queue turns away is still confirmed (N1275)", async () => {
+  const wallet = new Wallet(cluster.network, named("frank"), memoryStore());
+  const { id } = await wallet.pay(kiosk, 1_00n);
+  await cluster.mineUntil(async () =>
+    assert.equal((await wallet.tend(await cluster.network.tip()))[0]!.state, "posted"),
+  );
+  assert.equal((await wallet.sendAgain(id, true)).state, "confirmed");
+  const next = await wallet.pay(kiosk, 1_00n);
+  assert(next.id !== id && next.state === "confirmed", "her next purchase was taken for it");
+});
+
 test("a wallet with 256 declines can pay again once a base node has shown them (N1271)", async () => {
   const wallet = new Wallet(cluster.network, named("erin"), memoryStore());
   for (let i = 0; i < 256; i++) await wallet.pay(kiosk, 900_00n, { isNew: true });

@@ -3,7 +3,7 @@
 
 import type { Key } from "./bytes";
 import { KestrelError } from "./errors";
-import { addressOf } from "./keys";
+import { addressOf, keyOf } from "./keys";
 import { decimal } from "./money";
 import { formatOrder, type Order } from "./orders";
 import { largest } from "./transactions";
@@ -20,9 +20,10 @@ export interface Bill {
 
 /** The link that opens a bill in the wallet of a site. */
 export function paymentLink(site: string, { to, amount, name, order }: Bill): string {
+  if (!["bigint", "undefined"].includes(typeof amount)) throw new KestrelError("malformed", "an amount is a bigint");
   if (amount === 0n) throw new KestrelError("zero_amount", "for a bill of any amount, leave the amount out");
   if (amount !== undefined && (amount < 0n || amount > largest)) throw new KestrelError("overflow");
-  const fields = new URLSearchParams({ pay: addressOf(to) });
+  const fields = new URLSearchParams({ pay: addressOf(keyOf(to)) });
   if (amount) fields.set("amount", decimal(amount));
   if (name) fields.set("name", name);
   if (order !== undefined) fields.set("order", formatOrder(order));

@@ -8,25 +8,31 @@ import { fateOfBill, orderLead } from "./fate";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { heightOf, isClosed, isUsed, numberOf, orderOf } from "./orders";
+import { PaidLog } from "./paidlog";
 import { isProcessed } from "./receipts";
 import { amendsNumber } from "./refunds";
-import { idOf, signRequest } from "./transactions";
+import { memoryStore, type Store } from "./store";
+import { idOf, type Request, signRequest } from "./transactions";
 
 /** Each costs a signature to check. Any more are offered once these are repaid. */
 const debtsAtOnce = 16;
 
 /**
  * Those of the debts that are borne out, each with the order that repays it. `outbox` is from `Wallet.list`: a repayment
- * that she has begun keeps its order, whatever the office names later.
+ * that she has begun keeps its order, whatever the office names later. `store` is the wallet's, which knows where she has paid.
  */
 export async function checkDebts(
   network: Network,
   signer: Signer,
   claimed: Debt[],
   outbox: Activity[],
+  store: Store = memoryStore(),
 ): Promise<Debt[]> {
   const distinct = [...new Map(claimed.map((debt) => [debt.id, debt])).values()];
-  const own = distinct.slice(0, debtsAtOnce).filter((debt) => isHers(network, signer, debt));
+  const signed = distinct.slice(0, debtsAtOnce).filter((debt) => isHers(network, signer, debt));
+  const log = new PaidLog(store, network.params.chain, signer.key);
+  const settled = await Promise.all(signed.map((debt) => settlementOf(network, signer, debt, log)));
+  const own = signed.filter((_, i) => settled[i] !== "paid");
   if (own.length === 0) return [];
   const window = await network.nonceWindow(signer.key);
   const status = await network.services.follower.getStatus({ ids: own.map(({ id }) => id) }, briefly);
@@ -50,11 +56,27 @@ export async function checkDebts(
     const since = max(0n, heightOf(orderOf(debt.nonce)) - orderLead);
     const search = { payee: debt.to, order: debt.repayOrder, anyHeight: true, since, accept: repays };
     // Where the follower cannot tell, the office's word stands: the order that it names is charged once.
-    const isShown = (await fateOfBill(network, search, tip)).is === "paid";
+    const isShown =
+      settled[signed.indexOf(debt)] === "repaid" || (await fateOfBill(network, search, tip)).is === "paid";
     const repaying = debt.repaying || isShown || begun?.state === "confirmed";
     return { ...debt, repayOrder: begun?.order ?? debt.repayOrder, repaying };
   };
   return Promise.all(unpaid.map(withRepayment));
+}
+
+/** What a base node shows at the places where this device has seen a debt's ticket, or its repayment, charged. */
+async function settlementOf(network: Network, { key }: Signer, debt: Debt, log: PaidLog) {
+  const positions = log.positionsOf(amendsNumber(debt.id));
+  const found = positions.length > 0 ? [...(await network.executedAt(positions)).values()] : [];
+  const runs = found.filter((run) => run !== "missing").filter(({ failure }) => !failure);
+  if (runs.some(({ id }) => id === debt.id)) return "paid";
+  const repays = ({ kind, from, to, amount, nonce }: Request) =>
+    kind === "pay" &&
+    from === key &&
+    to === debt.to &&
+    amount >= debt.amount &&
+    numberOf(orderOf(nonce)) === amendsNumber(debt.id);
+  return runs.some(({ request }) => repays(request)) ? "repaid" : undefined;
 }
 
 /** Signing is deterministic, and an ID covers the signature, so only a ticket that she has shown has this ID. */

@@ -1,5 +1,5 @@
 // What became of the tickets that a phone has shown, by the office's books. A phone hears nothing from a gate, and the
-// chain has neither a fare that a gate still holds nor the time of a ride. It is news for the screen, and decides nothing.
+// chain has neither a fare that a gate still holds nor the time of a ride. Nothing is signed or paid by it.
 
 import { type FareNews, type Office, parseFares } from "./agency";
 import type { Key } from "./bytes";
@@ -12,6 +12,8 @@ const ticketsKept = 16;
 
 export interface ShownTicket extends StoredRequest {
   news?: FareNews;
+  /** What she has said of it: that it opened no gate, or that she wants another ride. */
+  said?: "stuck" | "over";
 }
 
 export class ShownTickets {
@@ -32,6 +34,18 @@ export class ShownTickets {
     const seen = all.filter(({ news }) => news).slice(-ticketsKept);
     const unseen = all.filter(({ news }) => !news).slice(-ticketsKept);
     this.#saved.set(all.filter((one) => seen.includes(one) || unseen.includes(one)));
+  }
+
+  say(said: ShownTicket["said"], isMeant: (ticket: ShownTicket) => boolean): void {
+    this.#saved.update((all) => all.map((ticket) => (isMeant(ticket) ? { ...ticket, said } : ticket)));
+  }
+
+  /** The ticket that she may have paid and not ridden on, if she has not ridden since. Its gate still opens for it. */
+  unfinished(height: bigint): ShownTicket | undefined {
+    const all = this.list();
+    const lastRide = all.findLastIndex(({ news, said }) => said === "over" || (news && news.state !== "kept_out"));
+    const since = all.slice(lastRide + 1).filter(({ expiry }) => height <= expiry);
+    return since.findLast(({ news }) => news) ?? since.findLast(({ said }) => said === "stuck");
   }
 
   /** Asks about those of which there can still be news. */

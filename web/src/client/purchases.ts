@@ -121,6 +121,7 @@ export class Purchases {
   /** Signs what has just been chosen, and moves the run on. Store the request before anything is awaited. */
   sign(question: Question, chosen: bigint): StoredRequest {
     const { kind, to, amount, height, order, drawn, expiry: deadline } = question;
+    if (!question.ticket) this.#checkStored(question); // another call may have stored one while this waited for nodes
     const lastTry = question.earlier.findLast((request) => orderOf(request.nonce) === orderOf(chosen));
     const nonce = lastTry ? chosen : (order ?? drawn ?? chosen);
     // Two copies that signed the same bytes would both be told that the one payment is theirs.

@@ -9,13 +9,15 @@ import { fromHex, type Hash, type Key } from "./bytes";
 import { deepestReorg } from "./chain";
 import { ChainClock } from "./clock";
 import { KestrelError } from "./errors";
-import { ShownTickets } from "./fares";
+import { type ShownTicket, ShownTickets } from "./fares";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { heightOf, isPlain, lastTry, orderOf, tryOf } from "./orders";
 import { type StoredRequest, storageFailed } from "./outbox";
+import { PaidLog } from "./paidlog";
 import { Purchases, type Question } from "./purchases";
 import { isProcessed } from "./receipts";
+import { amendsNumber } from "./refunds";
 import { forgiving, Saved, type Store } from "./store";
 import { KnownTerms, type Terms } from "./terms";
 import { lifetime, ticketOf } from "./transactions";
@@ -44,6 +46,7 @@ export class Rides {
   readonly clock: ChainClock;
   readonly tickets: ShownTickets;
   readonly #purchases: Purchases;
+  readonly #paid: PaidLog;
   readonly #terms: KnownTerms;
   readonly #agency: Saved<Agency | undefined>;
   readonly #pass: Saved<string | undefined>;
@@ -62,6 +65,7 @@ export class Rides {
     this.clock = new ChainClock(chain, store);
     this.tickets = new ShownTickets(store, account);
     this.#purchases = new Purchases(network, signer, store);
+    this.#paid = new PaidLog(store, chain, signer.key);
     this.#terms = new KnownTerms(network, signer.key, store);
     this.#agency = new Saved(forgiving(store), `kestrel.agency.${chain}`, undefined);
     this.#pass = new Saved(forgiving(store), `kestrel.pass.${account}`, undefined);
@@ -100,6 +104,7 @@ export class Rides {
   async show(wish?: Wish): Promise<{ code: string; ride: StoredRequest }> {
     let ride = this.#ride.get();
     if (!ride || this.#need(ride, wish)) ride = await this.#purchases.inTurn((runEnded) => this.#sign(wish, runEnded));
+    if (wish?.for === "next ride") this.leaveEarlier();
     this.tickets.add(ride);
     if (!(await this.#purchases.outbox.flush())) throw storageFailed("a crash could give two rides one order");
     if (Math.abs(Date.now() - this.#shownMs.get()) >= noteShownMs) this.#shownMs.set(Date.now());
@@ -115,6 +120,38 @@ export class Rides {
   /** The gate did not open, so the last ride goes on, however long ago it was shown. */
   resume(): void {
     this.#shownMs.set(Date.now());
+  }
+
+  /** An earlier ride that ended only because its code was out of sight. Ask her before showing another fare. */
+  unfinished(): ShownTicket | undefined {
+    const ticket = this.tickets.unfinished(this.#terms.guess(0n)?.height ?? 0n);
+    return ticket && !this.#isCurrent(ticket) ? ticket : undefined;
+  }
+
+  /** The ride before this one, if it ended out of sight, and nothing has been heard of it. */
+  pocketed(): ShownTicket | undefined {
+    const all = this.tickets.list();
+    const ticket = all[all.findIndex((other) => this.#isCurrent(other)) - 1];
+    const isOpen = ticket && !ticket.news && ticket.said !== "over" && this.#terms.guess(0n)!.height <= ticket.expiry;
+    return isOpen ? ticket : undefined;
+  }
+
+  /** Takes up an earlier ride again. */
+  goBack(ticket: StoredRequest): void {
+    this.tickets.say(undefined, (other) => this.#isCurrent(other));
+    this.tickets.say("stuck", ({ id }) => id === ticket.id);
+    this.#ride.set(ticket);
+    this.resume();
+  }
+
+  /** She wants a new fare, whatever became of the earlier ones. */
+  leaveEarlier(): void {
+    this.tickets.say("over", (ticket) => !this.#isCurrent(ticket));
+  }
+
+  #isCurrent({ nonce }: StoredRequest): boolean {
+    const ride = this.#ride.get();
+    return ride !== undefined && orderOf(ride.nonce) === orderOf(nonce);
   }
 
   /** She has put the device's clock right, with no signal. */
@@ -145,6 +182,8 @@ export class Rides {
     if (!receipt && !confirmation) return undefined;
     const failure = receipt ? receipt.failure : confirmation?.dropped;
     if (failure === "expired") return undefined; // another fork may yet pay it from the queue
+    const position = confirmation?.position ?? receipt?.position;
+    if (!failure && position !== undefined) this.#paid.add(amendsNumber(id), position);
     return failure ? { paid: false, failure } : { paid: true };
   }
 
@@ -165,7 +204,10 @@ export class Rides {
     const signedAt = ride.expiry - lifetime;
     const isInDate = signedAt <= terms.height + deepestReorg && this.#terms.guess(0n)!.height < signedAt + resignAfter;
     const isCurrent = ride.to === agency.payee && ride.amount === agency.fare && isInDate;
-    if (isCurrent && !wished) return undefined;
+    // Only the very bytes that were charged open her gate.
+    const unfinished = this.tickets.unfinished(terms.height);
+    const isCharged = unfinished?.id === ride.id && unfinished.news !== undefined;
+    if ((isCurrent || isCharged) && !wished) return undefined;
     return tryOf(ride.nonce) < lastTry ? "next try" : "next ride";
   }
 

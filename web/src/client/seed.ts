@@ -143,12 +143,12 @@ function searchEnd(phones: Phone[]): number {
 /**
  * A number for a new phone, which a later search will reach from a lasting phone, whatever becomes of those between.
  * The chain cannot show a phone that has yet to hold money, so this is drawn at random: two such phones would
- * otherwise always share a key. It is never 0, the first phone's.
+ * otherwise always share a key. It is never 0, the first phone's, nor `own`.
  */
-export function unusedPhone(phones: Phone[]): number {
+export function unusedPhone(phones: Phone[], own?: number): number {
   const afterLast = (phones.at(-1)?.number ?? -1) + 1;
   const end = Math.min(afterLast + gapLimit, searchEnd(phones.filter(({ lasting }) => lasting)), maxPhones);
-  const used = new Set(phones.map(({ number }) => number));
+  const used = new Set([own, ...phones.map(({ number }) => number)]);
   const unused = Array.from({ length: end - 1 }, (_, i) => i + 1).filter((number) => !used.has(number));
   const choices = unused.slice(-gapLimit);
   if (choices.length === 0) throw new KestrelError("too_large", "this backup has no number left for another phone");

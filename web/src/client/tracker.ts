@@ -8,8 +8,9 @@ import { saysRecordsLost, unless } from "./errors";
 import { fateOfOrder, isPastEveryFork } from "./fate";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
-import { endsTry, isClosed, orderOf } from "./orders";
+import { endsTry, isClosed, numberOf, orderOf } from "./orders";
 import type { Outbox, Outgoing } from "./outbox";
+import type { PaidLog } from "./paidlog";
 import { describeExecution, isProcessed } from "./receipts";
 import { burns, isOnBase, lifetime } from "./transactions";
 
@@ -30,6 +31,8 @@ interface Evidence {
   exited: boolean;
   /** Where a base node executed these very bytes: with effect, if it ever did. */
   execution?: Execution;
+  /** The position at which they took effect, if a hint led there. */
+  position?: bigint;
   /** Whether a base node had no record of a place where it may have run. */
   missing?: boolean;
 }
@@ -39,6 +42,7 @@ export class Tracker {
     private readonly network: Network,
     private readonly key: Key,
     private readonly outbox: Outbox,
+    private readonly paid: PaidLog,
     /** Takes up a request that has no verdict. */
     private readonly resend: (item: Outgoing) => void,
   ) {}
@@ -113,6 +117,7 @@ export class Tracker {
       const own = (execution: typeof queued) =>
         execution !== "missing" && execution?.id === item.id ? execution : undefined;
       const success = [queued, ...found].map(own).find((execution) => execution && !execution.failure);
+      known.position = positions.get(item)!.find((_, i) => own(found[i]) && !own(found[i])!.failure);
       known.missing = [queued, ...found].includes("missing");
       // A failure at the operator does not decide a request that has since been forced.
       known.execution =
@@ -136,7 +141,7 @@ export class Tracker {
   async #judge(item: Outgoing, evidence: Evidence, tip: Header): Promise<Activity> {
     const { execution, receipt, entry, closed, expired, exited, missing } = evidence;
     if (closed) item = this.outbox.update(item, { closed });
-    if (execution && !execution.failure) return this.#followExecution(item, execution, tip);
+    if (execution && !execution.failure) return this.#followExecution(item, execution, tip, evidence.position);
     if (closed && item.dismissed) this.outbox.remove(item.id);
 
     const waitsInQueue = entry !== undefined && !execution && !missing && !closed;
@@ -194,13 +199,14 @@ export class Tracker {
   }
 
   /** Follows a request that took effect, until it is final and, if it is a burn, paid for good. */
-  async #followExecution(item: Outgoing, execution: Execution, tip: Header): Promise<Activity> {
+  async #followExecution(item: Outgoing, execution: Execution, tip: Header, position?: bigint): Promise<Activity> {
     let activity: Activity = { ...describeExecution(execution, tip), timeMs: item.timeMs };
     if (activity.state === "final" && burns(item.kind)) {
       activity = { ...activity, ...(await this.#followBurn(item, execution)) };
     }
     const { state, depth } = activity;
     const settled = burns(item.kind) ? state === "claimed" && depth >= deepestReorg : state === "final";
+    if (item.bill && position !== undefined) this.paid.add(numberOf(orderOf(item.nonce)), position);
     if (settled) this.outbox.remove(item.id);
     return activity;
   }

@@ -14,6 +14,7 @@ import { briefly, type Network } from "./network";
 import { isBeforeOpening } from "./opening";
 import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
 import { type Outbox, type Outgoing, storageFailed } from "./outbox";
+import { PaidLog } from "./paidlog";
 import { hasFailedForGood, type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
@@ -45,7 +46,8 @@ export class Wallet {
     this.#purchases = new Purchases(network, signer, store);
     this.#outbox = this.#purchases.outbox;
     this.#terms = new KnownTerms(network, signer.key, store);
-    this.#tracker = new Tracker(network, signer.key, this.#outbox, (item) => void this.#resend(item));
+    const paid = new PaidLog(store, network.params.chain, signer.key);
+    this.#tracker = new Tracker(network, signer.key, this.#outbox, paid, (item) => void this.#resend(item));
   }
 
   // These four throw only if nothing new was sent. Otherwise the answer says how far the request got.
@@ -71,7 +73,10 @@ export class Wallet {
   /** Signs the next try of a request that was turned away. */
   async tryAgain(id: Hash, intent: Intent = {}): Promise<Activity> {
     const { kind, to, amount, nonce, deadline, isRefund } = this.#find(id);
-    return this.#buy({ kind, to, amount }, { ...intent, order: orderOf(nonce), expiry: deadline, isRefund });
+    return this.#buy(
+      { kind, to, amount },
+      { ...intent, order: orderOf(nonce), expiry: intent.expiry ?? deadline, isRefund },
+    );
   }
 
   /** Sends the same bytes again: if `forced`, through the base chain, where the operator cannot ignore them. */
@@ -307,10 +312,16 @@ export class Wallet {
     return canRun ? item : this.#outbox.update(item, { cancelled: true, closed: true });
   }
 
-  #sendAgain(item: Outgoing, forced = false): Promise<Outgoing> {
-    const attempt = item.state === "sending" ? { resent: true } : { attempt: randomU64(), tries: 0n, resent: false };
+  /** What this sending hears takes back nothing that an earlier one may have done. */
+  async #sendAgain(item: Outgoing, forced = false): Promise<Outgoing> {
+    const { state, replaceable } = item;
+    const attempt = {
+      resent: !setbacks.includes(state),
+      ...(state !== "sending" && { attempt: randomU64(), tries: 0n }),
+    };
     const renewed = { state: "sending", failure: undefined, replaceable: false, dismissed: false } as const;
-    return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }));
+    const stands = state === "confirmed" ? { state, replaceable, forced: item.forced } : undefined;
+    return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }), stands);
   }
 
   /**
@@ -326,13 +337,16 @@ export class Wallet {
     });
   }
 
-  /** Tries a few times, and never throws. A request is called unsent only if no try, by any tab, can have arrived. */
-  async #send(item: Outgoing): Promise<Outgoing> {
+  /**
+   * Tries a few times, and never throws. A request is called unsent only if no try, by any tab, can have arrived.
+   * `stands` is what holds if nobody takes it now.
+   */
+  async #send(item: Outgoing, stands?: Partial<Outgoing>): Promise<Outgoing> {
     this.#sending.add(item.id);
     const isDurable = await this.#outbox.flush();
     if (!isDurable) {
       this.#sending.delete(item.id);
-      return this.#recordAnswer(item, { state: "unsent", failure: "storage_failed" });
+      return this.#recordAnswer(item, stands ?? { state: "unsent", failure: "storage_failed" });
     }
     let answer: Partial<Outgoing> = { state: "unsent" };
     for (const pauseMs of [0, ...retryPausesMs]) {
@@ -363,7 +377,7 @@ export class Wallet {
       }
     }
     this.#sending.delete(item.id);
-    return this.#recordAnswer(item, answer);
+    return this.#recordAnswer(item, stands && setbacks.includes(answer.state!) ? stands : answer);
   }
 
   async #deliver({ forced, attempt, tries }: Outgoing, request: Uint8Array): Promise<Partial<Outgoing>> {

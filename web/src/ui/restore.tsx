@@ -105,10 +105,21 @@ interface Opened {
   phones: FoundPhone[];
   /** This phone, if it is one of the seed's. */
   own?: { number: number; signer: Signer };
+  /** The key that this phone gives up, and the number that it takes. */
+  renewal?: { old: Signer; number: number };
 }
 
-/** With `ownOnly`, it takes no backup but that of the wallet which is in this browser. `lost` is marked as that. */
-export function Restore({ network, ownOnly = false, lost }: { network: Network; ownOnly?: boolean; lost?: Key }) {
+interface RestoreProps {
+  network: Network;
+  /** It takes no backup but that of the wallet which is in this browser. */
+  ownOnly?: boolean;
+  /** It is marked as that. */
+  lost?: Key;
+  /** This phone takes a new key, locked from the start, and its present one is emptied as a lost phone's is. */
+  renew?: boolean;
+}
+
+export function Restore({ network, ownOnly = false, lost, renew = false }: RestoreProps) {
   const opened = useSignal<Opened | undefined>(undefined);
   const loneKey = useSignal<Signer | undefined>(undefined);
   async function open(fields: FormData) {
@@ -128,13 +139,19 @@ export function Restore({ network, ownOnly = false, lost }: { network: Network; 
         "No money has ever been held under those words. Check each of them. If you never topped up, create a new wallet.",
       );
     }
-    opened.value = { words, seed, own, phones: phones.filter(({ number }) => number !== own?.number) };
+    const others = phones.filter(({ number }) => number !== own?.number);
+    const renewal = renew ? { old: own!.signer, number: unusedPhone(phones, own!.number) } : undefined;
+    opened.value = { words, seed, own, phones: others, renewal };
   }
   if (opened.value) return <ChoosePhones network={network} opened={opened.value} lost={lost} />;
   if (loneKey.value) return <UseLoneKey signer={loneKey.value} />;
   return (
     <Form verb="Continue" act={open}>
-      {ownOnly && <p class="muted">This phone cannot see your other phones without your backup.</p>}
+      {ownOnly && (
+        <p class="muted">
+          This phone cannot {renew ? "make another key" : "see your other phones"} without your backup.
+        </p>
+      )}
       <BackupFields />
     </Form>
   );
@@ -199,7 +216,7 @@ function UseLoneKey({ signer }: { signer: Signer }) {
 }
 
 function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; opened: Opened; lost?: Key }) {
-  const { words, seed, phones, own } = opened;
+  const { words, seed, phones, own, renewal } = opened;
   const { blockMs, fees } = network.params;
   const marked = [lostKey, ...(own ? lostPhones(own.signer.key) : [])];
   async function act(fields: FormData) {
@@ -208,11 +225,11 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
       throw new Mistake(`First say what has become of ${phones.length > 1 ? "each" : "that"} phone.`);
     }
     if (chosen("keep").length > 1) throw new Mistake("Only one of them can be this phone.");
-    const number = own?.number ?? chosen("keep")[0]?.number ?? unusedPhone(phones);
+    const number = renewal?.number ?? own?.number ?? chosen("keep")[0]?.number ?? unusedPhone(phones);
     const signer = await seed.phone(number);
     const addresses = await addressesThrough(seed, Math.max(number, phones.at(-1)?.number ?? 0));
     if (!own) checkConsent(fields);
-    if (!own || isLocked()) await adopt(signer, number, fields.has("lock"));
+    if (!own || renewal || isLocked()) await adopt(signer, number, renewal !== undefined || fields.has("lock"));
     const keys = (some: Phone[]) => some.map((phone) => phone.signer.key);
     phoneBookOf(signer.key).set({ addresses, used: keys(phones), kept: keys(chosen("leave")) });
     for (const found of chosen("leave")) {
@@ -220,11 +237,12 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
       forgetLost(found.signer.key, signer.key);
     }
     const firstSteps: Promise<unknown>[] = [];
-    for (const lost of chosen("empty")) {
-      if (lostPhones(signer.key).includes(lost.signer.key) && isEmpty(lost.whereabouts)) continue;
-      const move = new Move(network, lost.signer, signer.key, storage);
+    const isDone = (lost: FoundPhone) => lostPhones(signer.key).includes(lost.signer.key) && isEmpty(lost.whereabouts);
+    const toEmpty = chosen("empty").flatMap((lost) => (isDone(lost) ? [] : [lost.signer]));
+    for (const lost of renewal ? [renewal.old, ...toEmpty] : toEmpty) {
+      const move = new Move(network, lost, signer.key, storage);
       move.begin();
-      await keepUntilEmptied(lost.signer, signer.key);
+      await keepUntilEmptied(lost, signer.key);
       if (hasLock()) firstSteps.push(move.step());
     }
     // After the reload a locked wallet does nothing until she unlocks it, and a thief would not wait for that.
@@ -232,7 +250,7 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
     await flushAndReload();
   }
   return (
-    <Form verb={own ? "Done" : "Restore"} act={act}>
+    <Form verb={renewal ? "Move to a new key" : own ? "Done" : "Restore"} act={act}>
       <p tabIndex={-1} ref={useFocus<HTMLParagraphElement>()}>
         {own && "That is this wallet’s backup. "}
         {phones.length > 0
@@ -249,7 +267,13 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
           isLost={marked.includes(phone.signer.key)}
         />
       ))}
-      {phones.length > 0 && fees.flat + fees.opening > 0n && (
+      {renewal && (
+        <p class="notice warn">
+          This phone gets a new address and a new passkey. Your money comes to its base account in a few minutes, while
+          the wallet is open. Top up to ride again.
+        </p>
+      )}
+      {(phones.length > 0 || renewal) && fees.flat + fees.opening > 0n && (
         <p class="small muted">
           A move costs up to {money(2n * fees.flat)}, and {money(fees.opening)} more if this phone has never held money.
           {fees.opening > 0n &&

@@ -19,6 +19,8 @@ interface Vault {
   /** The addresses of those that have been emptied. */
   emptied?: Key[];
   lock?: Passkey;
+  /** The lock came after the key had been stored. */
+  wasClear?: boolean;
 }
 
 const saved = new Saved<Vault | null>(storage, storageName, null);
@@ -120,6 +122,11 @@ export function hasLock(): boolean {
   return saved.get()?.lock !== undefined;
 }
 
+/** Whether the browser's files may still have the key from before it was locked. */
+export function isLockLate(): boolean {
+  return hasLock() && saved.get()!.wasClear === true;
+}
+
 export function isLocked(): boolean {
   return hasLock() && !unlocked;
 }
@@ -154,5 +161,5 @@ async function rewrite(convert: (secret: string) => Promise<string>, lock: Passk
   const changedMeanwhile = JSON.stringify(saved.get()) !== JSON.stringify(before);
   const alreadyDone = Boolean(before.lock) === Boolean(lock);
   if (changedMeanwhile || alreadyDone) throw new Mistake("The wallet changed meanwhile. Reload, and try again.");
-  saved.set({ ...before, secret, emptying, lock });
+  saved.set({ ...before, secret, emptying, lock, wasClear: true });
 }

@@ -172,8 +172,10 @@ function ShowWords({ words, done }: { words: string; done: () => void }) {
   );
 }
 
+const keyDialogs = { phones: "Your other phones", restore: "Restore from a backup", renew: "Finish locking" };
+
 export function KeyCard({ network, signer }: { network: Network; signer: Signer }) {
-  const dialog = useSignal<"phones" | "restore" | undefined>(undefined);
+  const dialog = useSignal<keyof typeof keyDialogs | undefined>(undefined);
   const close = () => (dialog.value = undefined);
   const hasSeed = vault.savedPhone() !== undefined;
   function saveKey() {
@@ -197,17 +199,17 @@ export function KeyCard({ network, signer }: { network: Network; signer: Signer 
         )}
         <button onClick={() => (dialog.value = "restore")}>Restore</button>
       </div>
-      {hasSeed && canUsePasskeys() && <Lock />}
+      {hasSeed && canUsePasskeys() && <Lock finish={() => (dialog.value = "renew")} />}
       {dialog.value && (
-        <Dialog title={dialog.value === "phones" ? "Your other phones" : "Restore from a backup"} close={close}>
-          <Restore network={network} ownOnly={dialog.value === "phones"} />
+        <Dialog title={keyDialogs[dialog.value]} close={close}>
+          <Restore network={network} ownOnly={dialog.value !== "restore"} renew={dialog.value === "renew"} />
         </Dialog>
       )}
     </section>
   );
 }
 
-function Lock() {
+function Lock({ finish }: { finish: () => void }) {
   const { busy, fault, run } = useAction();
   const locked = vault.hasLock();
   return (
@@ -220,6 +222,12 @@ function Lock() {
           ? "The wallet asks for your passkey each time it opens. Your backup works without it."
           : "Anyone who can open this browser can spend from it. A lock stops that, but the browser’s files may keep a copy of the key from before."}
       </p>
+      {vault.isLockLate() && (
+        <div class="notice warn stack tight">
+          The browser’s files may keep your key from before the lock. Move your money to one that they never had.
+          <button onClick={finish}>Finish locking</button>
+        </div>
+      )}
       {fault}
     </>
   );

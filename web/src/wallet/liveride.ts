@@ -45,6 +45,9 @@ export class LiveRide {
   readonly standing = signal<Rider["standing"] | undefined>(undefined);
   readonly debts = signal<Debt[]>([]);
   readonly tickets = signal<ShownTicket[]>([]);
+  /** While there is one, she is asked about it, and no code is shown. */
+  readonly unfinished = signal<ShownTicket | undefined>(undefined);
+  readonly #faresPoll: Poll;
   /** Those last borne out, for while the office cannot be reached. */
   readonly #savedDebts: Saved<Debt[]>;
   #agencyHeardMs = -Infinity;
@@ -68,7 +71,7 @@ export class LiveRide {
     account.tip.subscribe((tip) => tip && this.rides.clock.hear(tip));
     new Poll(network, () => this.#askForNews());
     new Poll(network, () => this.#askOffice(), officeSlowness);
-    new Poll(network, () => this.#askAboutFares(), officeSlowness);
+    this.#faresPoll = new Poll(network, () => this.#askAboutFares(), officeSlowness);
   }
 
   /** Whether the screen says that the ride is paid, in place of its code. */
@@ -87,7 +90,18 @@ export class LiveRide {
 
   didNotOpen(): void {
     this.isStuck.value = true;
+    this.rides.tickets.say("stuck", ({ id }) => id === this.shown.value?.id);
     this.rides.resume();
+    this.#renew();
+  }
+
+  showEarlier(ticket: ShownTicket): void {
+    this.rides.goBack(ticket);
+    this.#renew(undefined, true);
+  }
+
+  leaveUnfinished(): void {
+    this.rides.leaveEarlier();
     this.#renew();
   }
 
@@ -98,6 +112,7 @@ export class LiveRide {
 
   /** A phone that comes out of a pocket after a paid ride is at the next gate. */
   #comeBack(): void {
+    this.#faresPoll.now();
     if (!document.hidden && this.isDone && this.rides.isOver()) this.ask("next ride");
     else this.#renew();
   }
@@ -110,6 +125,7 @@ export class LiveRide {
 
   #readTickets(): void {
     this.tickets.value = this.rides.tickets.list();
+    this.unfinished.value = this.rides.unfinished();
     this.account.rides.value = this.tickets.value.flatMap(({ id, kind, to, amount, nonce, news }): Activity[] => {
       if (!news) return [];
       const state = news.state === "waiting" ? "held" : "ticket";
@@ -125,15 +141,16 @@ export class LiveRide {
     this.#renew();
   }
 
-  #renew(wish?: Wish): void {
+  #renew(wish?: Wish, isStuck = false): void {
     this.#renewed = this.#renewed.then(async () => {
       if (document.hidden || !this.isWanted.value || !this.agency.value || (this.isDone && !wish)) return;
       try {
         const { code, ride } = await this.rides.show(wish);
         if (wish || ride.id !== this.shown.value?.id) {
           this.news.value = undefined;
-          this.isStuck.value = false;
+          this.isStuck.value = isStuck;
         }
+        this.unfinished.value = this.rides.unfinished();
         this.shown.value = { code, id: ride.id, order: orderOf(ride.nonce) };
         this.failure.value = "";
       } catch (error) {
@@ -167,7 +184,13 @@ export class LiveRide {
     }
     this.standing.value = standing;
     const claimed = debts ?? this.debts.value;
-    this.debts.value = await checkDebts(this.account.network, this.signer, claimed, this.account.wallet!.list());
+    this.debts.value = await checkDebts(
+      this.account.network,
+      this.signer,
+      claimed,
+      this.account.wallet!.list(),
+      storage,
+    );
     if (toText(this.debts.value) !== toText(this.#savedDebts.get())) this.#savedDebts.set(this.debts.value);
     if (this.debts.value.some(({ id }) => id === this.shown.value?.id)) this.ask("next ride");
   }

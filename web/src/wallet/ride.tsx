@@ -28,6 +28,7 @@ const standingNotes: Record<Rider["standing"], string> = {
 export function Ride({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
   const agency = ride.agency.value;
   if (!agency) return null;
+  const unfinished = ride.shown.value && !ride.news.value?.paid ? ride.unfinished.value : undefined;
   return (
     <section class="card ride" aria-labelledby="ride">
       <div class="line">
@@ -35,8 +36,8 @@ export function Ride({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
         <b class="number">{money(agency.fare)}</b>
       </div>
       <Funds ride={ride} />
-      <Stage ride={ride} topUp={topUp} />
-      {ride.shown.value && <Choices ride={ride} fare={agency.fare} />}
+      {unfinished ? <Unfinished ride={ride} ticket={unfinished} /> : <Stage ride={ride} topUp={topUp} />}
+      {ride.shown.value && !unfinished && <Choices ride={ride} fare={agency.fare} />}
       {ride.tickets.value.map((ticket) => (
         <FareNotice key={ticket.id} ticket={ticket} />
       ))}
@@ -108,6 +109,24 @@ function Stage({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
   );
 }
 
+/** Only she knows which gate she is at. */
+function Unfinished({ ride, ticket }: { ride: LiveRide; ticket: ShownTicket }) {
+  return (
+    <>
+      <Message icon="ride" tone="warn" title="Did your last code get you through?">
+        <p class="small muted">
+          {ticket.news ? "It was charged" : "It may have been charged"}. If you are at the same gate, show it again, and
+          pay no second fare.
+        </p>
+      </Message>
+      <div class="row even">
+        <button onClick={() => ride.showEarlier(ticket)}>It did not open</button>
+        <button onClick={() => ride.leaveUnfinished()}>Next ride</button>
+      </div>
+    </>
+  );
+}
+
 function Message(props: { icon: IconName; tone: string; title: string; children?: ComponentChildren }) {
   return (
     <div class="stage" role="status">
@@ -165,6 +184,12 @@ function Help({ ride }: { ride: LiveRide }) {
   return (
     <div class="notice info stack tight" role="status">
       <p>Show it again at the same gate. It is the same fare, and cannot be charged twice.</p>
+      {!ride.news.value && ride.rides.pocketed() && (
+        <>
+          <p>This code is new since you put the phone away. The one before it may have been charged.</p>
+          <button onClick={() => ride.showEarlier(ride.rides.pocketed()!)}>Show the one before</button>
+        </>
+      )}
       {ride.news.value?.paid && (
         <p>
           This fare is paid. If that gate calls it used, show this screen to the staff. If no gate opened for it, it is

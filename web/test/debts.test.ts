@@ -1,0 +1,69 @@
+// An office and a follower that lie together cannot have her pay one fare twice (J5).
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { checkDebts, type Debt, dialOffice, memoryStore, Network, Rides, type Store, Wallet } from "../src/client";
+import { fromHex } from "../src/client/bytes";
+import { newOrder } from "../src/client/orders";
+import { amendsNumber } from "../src/client/refunds";
+import { Cluster, eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
+
+let cluster: Cluster;
+
+before(async () => (cluster = await Cluster.start()));
+after(() => cluster?.stop());
+
+async function riderWithTicket(name: string) {
+  const [signer, store] = [named(name), memoryStore()];
+  const wallet = new Wallet(cluster.network, signer, store);
+  const rides = new Rides(cluster.network, signer, store, dialOffice(cluster.report.web));
+  await wallet.tend(await cluster.network.tip());
+  await eventually(() => rides.hearAgency());
+  const { ride } = await rides.show();
+  const debt = async (): Promise<Debt> => {
+    const repayOrder = newOrder(await cluster.height(), amendsNumber(ride.id));
+    return { ...ride, timeMs: 0, repayOrder, repaying: false };
+  };
+  /** How many repayments she is offered, by a follower that knows of no payment. */
+  async function offers(kept: Store): Promise<number> {
+    const { services } = cluster.network;
+    const follower: typeof services.follower = {
+      ...services.follower,
+      getStatus: ({ ids = [] }) => services.follower.getStatus({ ids: ids.map(() => "00".repeat(32)) }),
+      findPayments: async (call) => ({ ...(await services.follower.findPayments(call)), receipts: [] }),
+    };
+    const debts = await checkDebts(await Network.open({ ...services, follower }), signer, [await debt()], [], kept);
+    return debts.filter(({ repaying }) => !repaying).length;
+  }
+  return { store, wallet, rides, ride, debt, offers };
+}
+
+async function riderWhoPaid(name: string) {
+  const rider = await riderWithTicket(name);
+  await eventually(() => cluster.network.services.gateway.pay({ request: fromHex(rider.ride.encoded), attempt: 1n }));
+  assert.deepEqual(await rider.rides.newsOf(rider.ride.id), { paid: true });
+  await cluster.mine(70n);
+  return rider;
+}
+
+test("a fare that she has seen paid is not offered as a debt", async () => {
+  const { store, offers } = await riderWhoPaid("alice");
+  assert.equal(await offers(store), 0);
+});
+
+test("nor is it on a phone that did not see that", knownBug("J5"), async () => {
+  const { offers } = await riderWhoPaid("carol");
+  assert.equal(await offers(memoryStore()), 0);
+});
+
+test("a debt that she has repaid is not offered again under another order", async () => {
+  const { store, wallet, ride, debt, offers } = await riderWithTicket("bob");
+  const isFinal = async () => assert.deepEqual(await wallet.tend(await cluster.network.tip()), []);
+  await wallet.pay(named("kiosk").key, 1n, { order: ride.nonce });
+  await cluster.mineUntil(isFinal);
+  assert.equal(await offers(store), 1);
+  await wallet.pay(ride.to, ride.amount, { order: (await debt()).repayOrder });
+  await cluster.mineUntil(isFinal);
+  assert.equal(await offers(store), 0);
+});
