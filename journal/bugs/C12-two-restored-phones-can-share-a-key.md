@@ -36,14 +36,17 @@ with a nonce that may void that phone's own requests, and a seed with no money c
 An internal review of that, in a real browser, found that a restore which was locked from the start left a lost phone's money alone until she unlocked the wallet. It now takes the first step before it locks,
 and the locked page says that the move is not over ("a restore that is locked from the start", in `web/test/backup.test.ts`). A lone key can be locked from the start too.
 
+A late lock now asks her to finish it, by moving her money to a new key that is locked from the start. The old key stays on the disk, and holds nothing.
+The lock cannot do that by itself: a key that her backup finds needs her words, which the phone does not keep. Nor should it, since her address changes.
+
 ## Cost
 
-One more choice on two forms.
+One more choice on two forms. Finishing a late lock costs a move and both opening fees.
 
 ## Tests
 
 "a wallet that is locked from the start never has its key on the disk in the clear" is in `web/test/device.test.ts`.
-"a new phone is within reach of the search in a backup file that is already saved", in `web/test/backup.test.ts`, keeps the draw from being widened. These are expected to fail:
+"a new phone is within reach of the search in a backup file that is already saved", in `web/test/backup.test.ts`, keeps the draw from being widened. "a lock that came late is finished" is there too. These are expected to fail:
 
 - "two phones that are restored before either holds money hardly ever share a key", in `web/test/backup.test.ts`
 - "a wallet that is locked with a passkey does not have its key on the disk in the clear", in `web/test/device.test.ts`

@@ -28,4 +28,6 @@ Showing both times in turn would fail half the taps of a phone whose clock is st
 A base node proves a declined or expired ticket unpaid. Of a closed order it cannot say what closed it, so there the follower must have got as far and know of no payment.
 An office and a follower that lie together can therefore ask her for one fare twice. So can an office alone, for a debt whose repayment is over 100 rows back in her history. She sees its date, and must press Pay.
 
+[J5](../bugs/J5-a-paid-fare-was-offered-as-a-debt.md) and [J6](../bugs/J6-a-pocketed-phone-paid-a-second-fare.md) have since narrowed both of those costs.
+
 `web/test/rides.test.ts` has each case.
