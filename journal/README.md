@@ -219,6 +219,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [340](decisions/340-how-an-office-knows-that-it-was-restored.md) | How does an office know that it was restored? |
 | [390](decisions/390-what-restored-books-may-say.md) | What may books say before they have heard every gate? |
 | [360](decisions/360-a-denial-that-needs-no-follower.md) | What shows that a closed order was never paid? |
+| [375](decisions/375-where-the-other-layer-is-asked.md) | Where does a wallet ask the other layer? |
+| [376](decisions/376-the-orders-of-a-payout-row.md) | Which order does a forgotten row of a payout get? |
+| [377](decisions/377-a-payout-that-signed-nothing.md) | What does the repeat of a payout that signed nothing mean? |
 | [280](decisions/280-how-near-the-edge-is-to-its-floor.md) | Can a tap cost the gateways and the generator half as much? |
 | [284](decisions/284-a-whole-batch-at-once.md) | How does a node verify a whole batch more cheaply? |
 | [285](decisions/285-what-a-block-costs-a-node.md) | What in executing and hashing a block is not the work itself? |

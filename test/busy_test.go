@@ -87,3 +87,17 @@ func TestABurstAtTheStartOfAnOutageDoesNotEndAsBusy(t *testing.T) {
 		t.Errorf("after 10 s with no majority of the replicas, %d taps of %d were told busy", busy.Load(), len(fares))
 	}
 }
+
+// N1245. A rider's silence does not age her gaps, so the whole minute passes while the command waits.
+func TestACommandOutlastsTheMinuteForWhichOldGapsHoldIt(t *testing.T) {
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.Fees.GapBond = 1_00
+	s := newWorld(t, config).shell()
+	order := protocol.NewOrder(s.tip().Height, 0)
+	for range protocol.FreeGaps + 4 {
+		order = order.Next().Next()
+		s.tap(s.sign(protocol.KindPay, s.alice, s.metro, 1, func(r *protocol.Request) { r.Nonce = order.Try(0) }))
+	}
+	s.run("withdraw alice %v", startRollup-50)
+}

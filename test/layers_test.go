@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/base64"
+	"syscall"
 	"testing"
 	"time"
 
@@ -156,8 +157,8 @@ func TestARepeatReportsTheFeeThatWasCharged(t *testing.T) {
 	}
 }
 
+// N1242.
 func TestABillThatWasSignedEarlierIsNotSentOnceTheOtherLayerHasPaidIt(t *testing.T) {
-	knownbug.Open(t, "N1242")
 	s := newWorld(t, oneNodeOfEach()).shell()
 	order := s.run("order").Order
 	earlier := s.run("pay alice metro 2 --order %s --sign-only", order)
@@ -166,4 +167,91 @@ func TestABillThatWasSignedEarlierIsNotSentOnceTheOtherLayerHasPaidIt(t *testing
 	s.wantBase(s.alice, startBase-2_00)
 	s.wantConfirmed(s.alice, startRollup)
 	s.check(status == 1, last)
+	for _, flag := range []string{"", "--force", "--insist"} {
+		s.world.shell().fails(1, wallet.WrongLayer, "send %s %s", base64.StdEncoding.EncodeToString(earlier.Request), flag)
+	}
+}
+
+// N1245.
+func TestAnOrderThatTheWalletDrewIsNotSentAgainOnceTheOtherLayerHasPaidIt(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	gateway, held := s.holdingGateway()
+	first := s.start("pay alice metro 2 --dir %s --gateway %s", s.net.File().Dir(), gateway)
+	unanswered := s.orderOf((<-held).bytes)
+	s.must(first.process.Process.Kill())
+	_ = first.process.Wait()
+	declined := s.fails(1, protocol.InsufficientFunds, "pay alice bob %v", startRollup+1).Order
+	for payee, order := range map[string]string{"metro": unanswered.String(), "bob": declined} {
+		s.world.shell().run("transfer alice %s 2 --order %s", payee, order)
+		s.fails(1, wallet.WrongLayer, "pay alice %s 2", payee)
+		s.run("pay alice %s 3", payee)
+	}
+	s.wantConfirmed(s.alice, startRollup-6_00)
+}
+
+// dropWhileItSleeps runs a command that waits for a request on the base chain, and pauses it while a reorg drops that and something else happens.
+func (s shell) dropWhileItSleeps(line string, meanwhile func()) stream {
+	s.waitBlocks(1) // the genesis cannot be replaced
+	waiting := s.start("%s --wait=final", line)
+	s.until("its block", func() bool {
+		accounts, err := s.base.Accounts(s.ctx, s.alice.Key())
+		return err == nil && accounts[0].Balance < startBase
+	})
+	s.waitBlocks(2)
+	s.must(waiting.process.Process.Signal(syscall.SIGSTOP))
+	s.world.shell().run("reorg --depth %d --orphans drop", min(protocol.MaxReorgDepth, s.tip().Height))
+	s.wantBase(s.alice, startBase)
+	meanwhile()
+	s.must(waiting.process.Process.Signal(syscall.SIGCONT))
+	return waiting
+}
+
+func unhurried() devnet.Config {
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.BlockTime = 200 * time.Millisecond
+	return config
+}
+
+// N1245.
+func TestAWaitingTransferIsNotPutBackOnceTheRollupHasPaidItsBill(t *testing.T) {
+	s := newWorld(t, unhurried()).shell()
+	order := s.run("order").Order
+	waiting := s.dropWhileItSleeps("transfer alice metro 7 --order "+order, func() { s.world.shell().run("pay alice metro 7 --order %s", order) })
+	waiting.wantStatus(4)
+	s.wantBase(s.alice, startBase)
+}
+
+// N1245.
+func TestAWaitingTransferThatCannotBePutBackIsNotCalledRefused(t *testing.T) {
+	s := newWorld(t, unhurried(), "base").laptop()
+	base := s.baseNodesFlag()
+	waiting := s.dropWhileItSleeps("transfer alice metro 7 "+base, func() { s.laptop().run("transfer alice bob all %s", base) })
+	waiting.wantStatus(4)
+}
+
+// J18.
+func TestABillThatTheOtherLayerHasOnlyForgottenIsPaid(t *testing.T) {
+	s := newWorld(t, forgetful()).shell()
+	order := s.run("order").Order
+	height := s.tip().Height
+	for number := range uint32(protocol.FreeGaps + 2) {
+		s.post(s.sign(protocol.KindTransfer, s.alice, s.bob, 1, func(r *protocol.Request) { r.Nonce = protocol.NewOrder(height+1, 2*number).Try(0) }).bytes)
+	}
+	s.waitBlocks(protocol.MaxReorgDepth)
+	s.run("pay alice metro 2 --order %s", order)
+	s.wantConfirmed(s.alice, startRollup-2_00)
+}
+
+// N1250.
+func TestABillThatOneLayerHasRefusedForGoodIsPaidOnTheOther(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	refused := s.fails(1, protocol.InsufficientFunds, "transfer alice metro %v --order %s", startBase+1, s.run("order").Order)
+	s.run("pay alice metro %v --order %s", startBase+1, refused.Order)
+	s.fails(1, wallet.WrongLayer, "transfer alice metro 1 --order %s", refused.Order)
+
+	declined := s.fails(1, protocol.InsufficientFunds, "pay alice bob %v --order %s", startBase, s.run("order").Order)
+	s.run("pay carol metro 1 --wait=final")
+	s.run("transfer alice bob %v --order %s", startBase, declined.Order)
+	s.wantBase(s.alice, 0)
 }

@@ -3,10 +3,13 @@ package test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/payout"
+	"github.com/kestrel-transit/kestrel/internal/wallet"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -59,12 +62,17 @@ func (s shell) signPayout(rows int) (string, protocol.Order) {
 	return list, request.Nonce.Order()
 }
 
-// J10. With so large a bond, the payer's window keeps only eight gaps.
-func TestAPayoutPaysTheRowsThatItsAccountForgotAndNoOthers(t *testing.T) {
+// forgetful has so large a bond that every window keeps only eight gaps.
+func forgetful() devnet.Config {
 	config := oneNodeOfEach()
 	config.Genesis = testGenesis()
 	config.Genesis.Params.Fees.GapBond = 10 * startBase
-	s := newWorld(t, config).shell()
+	return config
+}
+
+// J10.
+func TestAPayoutPaysTheRowsThatItsAccountForgotAndNoOthers(t *testing.T) {
+	s := newWorld(t, forgetful()).shell()
 	list, first := s.signPayout(3)
 	s.world.shell().run("pay alice bob 1 --order %v", first)
 	paid := s.crowdOut(s.alice, first.Next().Next())
@@ -75,17 +83,82 @@ func TestAPayoutPaysTheRowsThatItsAccountForgotAndNoOthers(t *testing.T) {
 	}
 }
 
-// N1243. A wallet that is restored has lost the order with which it renewed a row, as if another had paid it.
-func TestAPayoutDoesNotRenewAForgottenRowThatAnUnknownOrderMayHavePaid(t *testing.T) {
-	config := oneNodeOfEach()
-	config.Genesis = testGenesis()
-	config.Genesis.Params.Fees.GapBond = 10 * startBase
-	s := newWorld(t, config).shell()
+// N1243.
+func TestAForgottenRowIsPaidOnceThoughItsRecordIsRestored(t *testing.T) {
+	dir := t.TempDir()
+	s := newWorld(t, forgetful()).shell().with("KESTREL_WALLET=" + dir)
 	list, order := s.signPayout(1)
 	paid := s.crowdOut(s.alice, order)
-	s.tap(s.sign(protocol.KindPay, s.alice, s.bob, 1_00, func(r *protocol.Request) { r.Nonce = protocol.NewOrder(order.Height()+11, 0).Try(0) }))
-	s.fails(4, protocol.OutcomeUnknown, "payout alice %s", list)
-	s.wantConfirmed(s.alice, startRollup-paid-1_00)
+	s.tap(s.sign(protocol.KindPay, s.alice, s.bob, 1_00, func(r *protocol.Request) { r.Nonce = protocol.NewOrder(order.Height()+11, 0).Try(0) })) // for something else
+	for _, wait := range []string{"confirmed", "final", "confirmed"} {
+		restored := t.TempDir()
+		s.must(os.CopyFS(restored, os.DirFS(dir)))
+		s.with("KESTREL_WALLET="+restored).run("payout alice %s --wait=%s", list, wait)
+		s.wantConfirmed(s.alice, startRollup-paid-2_00)
+	}
+}
+
+// refusedDeposit has alice sign a row of 2.00 for metro, which the base chain refuses. It returns the list, and the row's order.
+func (s shell) refusedDeposit() (list, order string) {
+	list = s.writeFile("list.csv", "account,amount\nmetro,2\n")
+	full := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceSubmitProcedure: refuses(protocol.AccountLimit)})
+	return list, s.firstRow(1, "payout alice %s --top-up --base %s", list, full).Order
+}
+
+func (s shell) firstRow(status int, format string, args ...any) answer {
+	s.Helper()
+	run := s.start(format, args...)
+	row := run.next("its row", func(line answer) bool { return line.Order != "" })
+	run.wantStatus(status)
+	return row
+}
+
+// N1245.
+func TestARowThatWasPaidByHandOnEitherLayerIsNotPaidAgain(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	rerun := func(s shell, list string, byHand answer) {
+		for _, wait := range []string{"confirmed", "final", "final"} {
+			row := s.firstRow(0, "payout alice %s --wait=%s", list, wait)
+			s.check(row.ID == byHand.ID, row)
+		}
+	}
+	for _, kind := range []string{"transfer", "pay"} {
+		s := w.shell()
+		list, order := s.refusedDeposit()
+		rerun(s, list, s.run("%s alice metro 2 --order %s", kind, order))
+		list, first := s.signPayout(1)
+		rerun(s, list, w.shell().run("%s alice bob 1 --order %v --expiry 40000", kind, first))
+	}
+	w.wantBase(w.alice, startBase-3_00)
+	w.wantConfirmed(w.alice, startRollup-3_00)
+}
+
+// N1245.
+func TestARowIsNotCalledPaidBecauseItsOrderIsUsed(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	list, order := s.signPayout(1)
+	s.run("pay alice bob 0.20 --order %v --wait=final", order)
+	pruned := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetReceiptsProcedure: refuses(protocol.Pruned)})
+	s.fails(4, protocol.OutcomeUnknown, "payout alice %s --base %s --gateway %s", list, pruned, s.net.File().Gateways[0])
+	s.fails(1, wallet.AlreadyPaid, "payout alice %s", list)
+}
+
+// N1245.
+func TestNothingThatFollowsAFailedStartLetsItsRepeatPassForTheLastPayout(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	for _, flag := range []string{"--new", "--name april"} {
+		s := w.shell()
+		list, _ := s.signPayout(1) // which is unfinished
+		status, _ := s.try("payout alice %s.missing %s", list, flag)
+		s.check(status == 1, status)
+		stop := s.fails(1, payout.CheckPayout, "payout alice %s", list)
+		_, march, _ := strings.Cut(stop.Error.Detail, "--name ")
+		s.run("payout alice %s --name %s", list, march)
+		s.fails(1, payout.CheckPayout, "payout alice %s", list)
+		s.run("payout alice %s %s", list, flag)
+		s.run("payout alice %s", list)
+	}
+	w.wantConfirmed(w.bob, startRollup+4_00)
 }
 
 // N1123.
@@ -99,12 +172,8 @@ func TestAPayoutDoesNotPayARowWhoseOrderAnotherRequestHasPaid(t *testing.T) {
 	s.run("payout alice %s", list)
 	s.wantConfirmed(s.alice, 4_00)
 
-	list = s.writeFile("list.csv", "account,amount\nmetro,2\n")
-	full := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceSubmitProcedure: refuses(protocol.AccountLimit)})
-	first := s.start("payout alice %s --top-up --base %s", list, full)
-	row := first.next("its row", func(line answer) bool { return line.Order != "" })
-	_ = first.process.Wait()
-	s.run("deposit alice 2 --to metro --order %s --expiry 40000", row.Order)
+	list, deposit := s.refusedDeposit()
+	s.run("deposit alice 2 --to metro --order %s --expiry 40000", deposit)
 	s.run("payout alice %s --top-up", list)
 	s.wantBase(s.alice, startBase-2_00)
 }

@@ -66,7 +66,8 @@ func TestAPayoutThatIsKilledAndReorgedGoesOnWhereItWas(t *testing.T) {
 	s.run("reorg --depth %d --orphans drop", min(40, s.tip().Height))
 
 	s.wantDetail(s.fails(1, payout.CheckPayout, "payout alice %s --new", list), "unfinished", "--name")
-	s.run("payout alice %s --wait final", list)
+	_, name, _ := strings.Cut(s.fails(1, payout.CheckPayout, "payout alice %s", list).Error.Detail, "--name ") // it may repeat either run
+	s.run("payout alice %s --name %s --wait final", list, name)
 	s.wantFinal(s.bob, startRollup+3_00)
 	s.wantBase(s.alice, startBase-3_00)
 }

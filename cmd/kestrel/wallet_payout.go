@@ -43,24 +43,22 @@ func (a *app) payoutCommand() *cobra.Command {
 	yes := flags.Bool("yes", false, "do not ask first")
 	wait := choiceFlag(command, "wait", string(wallet.TierConfirmed), []string{string(wallet.TierConfirmed), string(wallet.TierFinal)}, "return only once every row has got this far")
 
+	var start payout.Start
+	command.PreRunE = func(*cobra.Command, []string) (err error) { // before anything else can fail
+		if !*dryRun && (choice.New || flags.Changed("name")) {
+			start, err = payout.Begin(command.Flag("wallet").Value.String(), choice.Name)
+		}
+		return err // as it is: it says what was being done
+	}
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if flags.Changed("name") && choice.Name == "" {
 			return cli.Usagef("--name is empty")
-		}
-		intent := payout.IntentOf(r.Store.Dir, args[0], args[1])
-		if choice.New && !*dryRun {
-			if err := intent.Store(); err != nil {
-				return fmt.Errorf("nothing was sent: %w", err)
-			}
 		}
 		p, err := r.openPayout(ctx, args[0], args[1], choice)
 		if err != nil {
 			return err
 		}
 		defer p.Close()
-		if err := intent.Check(p); err != nil && choice == (payout.Choice{}) {
-			return err // as it is: it says what to do
-		}
 		plan, err := r.planPayout(ctx, p, *topUp)
 		if err != nil || *dryRun {
 			return err
@@ -73,7 +71,7 @@ func (a *app) payoutCommand() *cobra.Command {
 		if err := p.Sign(promptly); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		intent.End()
+		start.End()
 		sometimes := rate.Sometimes{Interval: time.Second}
 		err = p.Run(ctx, wallet.Tier(wait.value) == wallet.TierFinal, func(done payout.Progress) {
 			sometimes.Do(func() { r.Note("%s", describeProgress(done)) })

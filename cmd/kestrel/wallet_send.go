@@ -270,6 +270,8 @@ func (a *app) sendCommand() *cobra.Command {
 	// default. Turn it on when the operator is down or censors. The bound is a rule, not a measurement
 	// (journal/decisions/003).
 	force := command.Flags().Bool("force", false, "send a payment or burn to the base chain's queue, not to the operator")
+	// It needs no answer from the other layer. It is off because a bill could then be paid on both (journal/decisions/375).
+	insist := command.Flags().Bool("insist", false, "send it even if no node can show that its order is unpaid on the other layer")
 	wait := waitFlag(command, wallet.TierConfirmed)
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		encoded, err := base64.StdEncoding.DecodeString(args[0])
@@ -285,6 +287,7 @@ func (a *app) sendCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("reading the signed request: %w", err)
 		}
+		signed.Insist = *insist
 		sending, stop := r.promptly(ctx)
 		defer stop()
 		status, err := r.Send(sending, signed)
@@ -325,11 +328,19 @@ func (r *rider) printSigned(signer protocol.Signer, signed *wallet.Signed) error
 	return r.Print(printed, "%s", base64.StdEncoding.EncodeToString(shown))
 }
 
+// busyResends, with the first sending, outlast the minute for which the operator holds a request that would void its sender's earlier ones.
+const busyResends = 2
+
 // report shows the answer to a request, and if it was taken, its progress up to a tier.
 func (r *rider) report(ctx context.Context, signed *wallet.Signed, status *wallet.Status, err error, tier wallet.Tier) error {
+	for resends := 0; resends < busyResends && protocol.CodeOf(err) == protocol.Busy && !signed.ToBase && ctx.Err() == nil; resends++ {
+		promptly, cancel := r.promptly(ctx)
+		status, err = r.Send(promptly, signed)
+		cancel()
+	}
 	if err == nil {
 		err = r.await(ctx, status, signed, tier)
-	} else {
+	} else if !wallet.IsHeld(err) {
 		err = r.withRemedy(signed, err)
 	}
 	if err == nil {
@@ -355,6 +366,9 @@ func (r *rider) withRemedy(signed *wallet.Signed, err error) error {
 	resend := "kestrel send " + base64.StdEncoding.EncodeToString(signed.Encoded)
 	if signed.ToBase && signed.Kind.OnRollup() {
 		resend += " --force"
+	}
+	if signed.Insist {
+		resend += " --insist"
 	}
 	if r.JSON {
 		_ = r.Print(sealedOf(signed), "") // the error follows

@@ -1,12 +1,15 @@
 package fate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -20,6 +23,8 @@ const (
 	hedgeDelay = 100 * time.Millisecond
 	// grace is how long the other followers have to dispute an answer that rests on one's word.
 	grace = 2 * time.Second
+	// callsAtOnce bounds the questions that [AskEach] has open.
+	callsAtOnce = 16
 )
 
 // Follower is one follower, alone. [client.Follower] implements it.
@@ -60,6 +65,8 @@ type Asker struct {
 	// Base checks what followers say, and all of them are asked before one's denial counts.
 	// If it is nil they are believed, and the first that can tell gives the answer.
 	Base *client.Base
+	// Audits has an [Audit] answer for a closed order that no follower explains. It takes as long as the context allows.
+	Audits bool
 }
 
 // inquiry is one question, and what has been shown so far.
@@ -128,6 +135,23 @@ func (a Asker) tip(ctx context.Context) (protocol.Header, error) {
 // briefly bounds one call.
 func briefly(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(client.WithHedging(ctx), callTimeout)
+}
+
+// AskEach makes a number of brief calls, several at a time, until one fails.
+func AskEach(ctx context.Context, count int, ask func(ctx context.Context, i int) error) error {
+	calls, asking := errgroup.WithContext(ctx)
+	calls.SetLimit(callsAtOnce)
+	for i := range count {
+		if asking.Err() != nil {
+			return cmp.Or(calls.Wait(), ctx.Err())
+		}
+		calls.Go(func() error {
+			ctx, cancel := briefly(asking)
+			defer cancel()
+			return ask(ctx, i)
+		})
+	}
+	return calls.Wait()
 }
 
 // silence is the evidence of a party that gave no answer.

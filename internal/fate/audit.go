@@ -11,17 +11,24 @@ import (
 // ErrNotKept is why an audit fails if every base node has pruned some of its blocks.
 var ErrNotKept = protocol.OutcomeUnknown.With("no base node keeps the receipts of those blocks")
 
+// ErrReorged is why an audit fails if its blocks were not all of one fork.
+var ErrReorged = protocol.OutcomeUnknown.With("a reorg came while the blocks were read")
+
 // Audit is a search that needs no follower: it reads every run of some blocks from base nodes. It is for a denial on which
 // money will be paid again. Its cost grows with the whole chain's traffic, so ask the followers first (journal/decisions/360).
 type Audit struct {
-	Payer protocol.Key
-	Since protocol.Height
-	Most  protocol.Position  // how many runs are worth reading; 0 for any number
-	Visit func(Payment) bool // is given each of the payer's payments and burns, oldest first, and returns whether to go on
+	Payer  protocol.Key
+	OnBase bool // read the transfers and deposits, and not the payments and burns
+	Since  protocol.Height
+	Most   protocol.Position  // how many runs are worth reading; 0 for any number
+	Visit  func(Payment) bool // is given each of the payer's, oldest first, and returns whether to go on
 }
 
 // Audit returns the last block whose payments have all been visited.
 func (a Asker) Audit(ctx context.Context, audit Audit) (through protocol.Height, err error) {
+	if audit.OnBase {
+		return a.auditBlocks(ctx, &audit)
+	}
 	from, below, through, err := a.positions(ctx, &audit)
 	if err != nil {
 		return 0, protocol.OutcomeUnknown.With("no base node says what ran from block %d on: %v", audit.Since, err)
@@ -57,6 +64,43 @@ func (a Asker) Audit(ctx context.Context, audit Audit) (through protocol.Height,
 		}
 	}
 	return through, nil
+}
+
+// auditBlocks reads up to the tip. A block holds only the transfers and deposits that took effect.
+func (a Asker) auditBlocks(ctx context.Context, audit *Audit) (through protocol.Height, err error) {
+	tip, err := a.tip(ctx)
+	if err != nil {
+		return 0, protocol.OutcomeUnknown.With("no base node gives the tip: %v", err)
+	}
+	first := max(audit.Since, 1)
+	var parent protocol.Hash
+	for height := first; height <= tip.Height; height++ {
+		block, err := a.Base.Block(ctx, height)
+		switch {
+		case errors.Is(err, protocol.Pruned):
+			return 0, ErrNotKept
+		case err != nil:
+			return 0, protocol.OutcomeUnknown.With("no base node shows block %d: %v", height, err)
+		case height > first && block.Parent != parent:
+			return 0, ErrReorged
+		}
+		parent = block.Hash()
+		for _, tx := range block.Txs {
+			r := tx.Request
+			if r == nil || r.From != audit.Payer || r.Kind != protocol.KindTransfer && r.Kind != protocol.KindDeposit {
+				continue
+			}
+			payment := Payment{ID: tx.ID, Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Order: new(r.Nonce.Order()), Height: height, Proved: true}
+			payment.Final = height <= tip.Settled.Clock || r.Kind == protocol.KindTransfer && height <= tip.Settled.Height
+			if !audit.Visit(payment) {
+				return height - 1, nil
+			}
+		}
+	}
+	if first <= tip.Height && parent != tip.Hash() {
+		return 0, ErrReorged
+	}
+	return tip.Height, nil
 }
 
 // positions returns the runs that an audit must read, and the last block that they cover.

@@ -57,7 +57,7 @@ func Open(w *wallet.Wallet, terms *wallet.Terms, signer protocol.Signer, list *L
 		return nil, protocol.Malformed.With("a payout's name has up to 64 small letters, digits, dots and dashes")
 	}
 	p := &Payout{wallet: w, signer: signer, terms: terms, chain: terms.Params.Chain()}
-	p.dir = filepath.Join(w.Store.Dir, "payouts", p.chain.String(), signer.Key().String())
+	p.dir = filepath.Join(payoutsDir(w.Store.Dir), p.chain.String(), signer.Key().String())
 	if err := disk.MakeDirs(p.dir, 0o700); err != nil {
 		return nil, fmt.Errorf("making the directory of payouts: %w", err)
 	}
@@ -99,6 +99,9 @@ func (p *Payout) find(list *List, choice Choice) (*record, error) {
 	p.Name = choice.Name
 	if choice == (Choice{}) {
 		p.Name, err = p.recognize(list, names)
+		if p.Name != "" {
+			err = p.checkLatest()
+		}
 	} else if choice.New {
 		err = p.checkFinished(names)
 	}

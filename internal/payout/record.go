@@ -42,13 +42,16 @@ type Row struct {
 	Final  bool
 	// Confirmed says that the operator took its last request. That outlives the nodes' receipts.
 	Confirmed bool
+	// PaidWith is the ID of the request that has paid it for good, if that was found by its order. It may be none of Signed.
+	PaidWith *protocol.Hash
 
 	line     int
-	isNew    bool            // this run signed it
+	isNew    bool            // this run drew its order, and has not sent it yet
 	isPosted bool            // a block had paid it before this run, so it needs no money
 	isClosed bool            // a base node shows its order closed, so sending it would tell nothing
+	isByHand bool            // another request has paid it, and a reorg could yet undo that
 	paidBy   protocol.Height // it was paid in this block or before, beyond a reorg's reach
-	looks    int             // how often the operator has called its order closed while base nodes did not
+	looks    int             // how often its order was said to be closed while base nodes did not show why
 	id       protocol.Hash
 	encoded  []byte
 	failure  error  // why it is not paid

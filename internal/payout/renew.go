@@ -2,9 +2,10 @@ package payout
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -17,11 +18,22 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 	if refused == nil {
 		return nil, nil, nil
 	}
-	forgotten, undecided, err := p.judgeClosed(ctx, where(refused, func(row *Row) bool { return row.failure == errClosed }))
+	_, tip, err := p.wallet.Base.Chain(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("asking for the height: %w", err)
 	}
-	refused = where(refused, func(row *Row) bool { return row.isUnpaid() && row.failure != errClosed })
+	nonces := map[*Row]protocol.Nonce{}
+	closed := where(refused, func(row *Row) bool { return row.failure == errClosed })
+	for _, kind := range []protocol.Kind{protocol.KindPay, protocol.KindDeposit} {
+		some, err := p.judgeClosed(ctx, ofKind(closed, kind), tip.Height, nonces)
+		if err != nil {
+			return nil, nil, err
+		}
+		undecided = append(undecided, some...)
+	}
+	undecided = append(undecided, where(refused, func(row *Row) bool { return row.failure == wallet.ErrClosedElsewhere && row.mayLookAgain() })...)
+	spent := []protocol.Code{protocol.Declined, protocol.Expired, protocol.TooOld}
+	refused = where(refused, func(row *Row) bool { return slices.Contains(spent, protocol.CodeOf(row.failure)) })
 	var balance protocol.Amount
 	if ofKind(refused, protocol.KindPay) != nil {
 		balance, err = p.balance(ctx)
@@ -29,85 +41,25 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 			return nil, nil, err
 		}
 	}
-	var closedDeposits []*Row
-	nonces := map[*Row]protocol.Nonce{}
 	for _, row := range refused {
-		switch protocol.CodeOf(row.failure) {
-		case protocol.Declined, protocol.Expired, protocol.TooOld:
-			if row.Kind == protocol.KindPay && row.Amount > balance { // another try would only be used up
-				row.failure = protocol.InsufficientFunds.With("the rollup account holds %v", balance)
-				continue
-			}
+		if row.Kind == protocol.KindPay && row.Amount > balance { // another try would only be used up
+			row.failure = protocol.InsufficientFunds.With("the rollup account holds %v", balance)
+		} else {
 			nonces[row] = row.nonce().Order().Try(row.nonce().Try() + 1)
-		case protocol.NonceUsed:
-			unpaid, err := p.isClosedUnpaid(ctx, row)
-			if err != nil {
-				return nil, nil, err
-			} else if unpaid {
-				closedDeposits = append(closedDeposits, row)
-			} else {
-				undecided = append(undecided, row)
-			}
-		}
-	}
-	found, unpaid, err := p.findDeposits(ctx, closedDeposits)
-	if err != nil {
-		return nil, nil, err
-	}
-	undecided = append(undecided, found...)
-	forgotten = append(forgotten, unpaid...)
-	for _, kind := range []protocol.Kind{protocol.KindPay, protocol.KindDeposit} {
-		some := ofKind(forgotten, kind)
-		if some == nil {
-			continue
-		}
-		order, err := p.wallet.TakeOrders(ctx, p.signer.Key(), kind, len(some))
-		if err != nil {
-			return nil, nil, fmt.Errorf("drawing new orders: %w", err)
-		}
-		for _, row := range some {
-			nonces[row] = order.Try(0)
-			order = order.Next()
 		}
 	}
 	if len(nonces) == 0 {
 		return nil, undecided, nil
-	}
-	_, tip, err := p.wallet.Base.Chain(ctx)
-	if err != nil {
-		return nil, nil, fmt.Errorf("asking for the height: %w", err)
 	}
 	for row, nonce := range nonces {
 		row.Signed = append(row.Signed, terms{Nonce: nonce, Expiry: tip.Height + protocol.DefaultLifetime})
 		row.Confirmed = false
 		row.isClosed = false
 		row.isPosted = false
+		row.looks = 0
 		renewed = append(renewed, row)
 	}
 	p.Complete = false
 	p.encode(renewed)
 	return renewed, undecided, p.write(p.path(p.Name))
-}
-
-// isClosedUnpaid reports whether a base node shows that a deposit's order is closed for good, by none of its requests.
-// A reorg that shuffles thousands of deposits does that, by overfilling their sender's window.
-func (p *Payout) isClosedUnpaid(ctx context.Context, row *Row) (bool, error) {
-	_, forGood, err := p.wallet.Base.OrderClosed(ctx, p.signer.Key(), row.nonce().Order())
-	if err != nil {
-		return false, fmt.Errorf("asking whether an order is closed: %w", err)
-	} else if !forGood {
-		return false, nil
-	}
-	for _, signed := range row.Signed {
-		request := p.request(row, signed)
-		_, err := p.wallet.Base.FindRequest(ctx, request.ID(p.chain))
-		if err == nil { // so this is the one to send, and the chain will repeat its answer
-			row.Signed = append(row.Signed, signed)
-			p.encode([]*Row{row})
-			return false, nil
-		} else if !errors.Is(err, protocol.NotFound) {
-			return false, fmt.Errorf("looking for a deposit: %w", err)
-		}
-	}
-	return true, nil
 }

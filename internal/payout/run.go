@@ -141,7 +141,8 @@ func (p *Payout) settle(ctx context.Context) (unseen []*Row, err error) {
 	for _, row := range p.rows {
 		row.Final = row.Final || row.paidBy != 0 && row.paidBy <= tip.Settled.Height
 	}
-	rows := where(p.rows, func(row *Row) bool { return !row.Final && !row.isUnpaid() && row.paidBy == 0 })
+	unseen = where(p.rows, func(row *Row) bool { return row.isByHand })
+	rows := where(p.rows, func(row *Row) bool { return !row.Final && !row.isUnpaid() && row.paidBy == 0 && !row.isByHand })
 	for _, kind := range []protocol.Kind{protocol.KindPay, protocol.KindDeposit} {
 		some := ofKind(rows, kind)
 		var receipts []client.Receipt

@@ -40,7 +40,7 @@ func (p *Payout) encode(rows []*Row) {
 	parallel.EveryCore().Chunks(len(rows), signedAtOnce, func(from, to int) {
 		for _, row := range rows[from:to] {
 			request := p.request(row, row.Signed[len(row.Signed)-1])
-			row.id = request.ID(p.chain)
+			row.id = *cmp.Or(row.PaidWith, new(request.ID(p.chain)))
 			row.encoded = request.Encode(p.chain)
 		}
 	})
@@ -56,13 +56,15 @@ type answer struct {
 
 // send sends payments and deposits side by side, each in the order of their nonces, which leaves no gaps in the payer's windows.
 func (p *Payout) send(ctx context.Context, rows []*Row, show func(Progress)) {
+	p.encode(where(rows, func(row *Row) bool { return row.isByHand }))
 	for _, row := range rows {
 		row.failure = errUnsent
+		row.isByHand = false
 		if row.isClosed {
 			row.failure = errClosed
 		}
 	}
-	rows = where(rows, func(row *Row) bool { return !row.isClosed })
+	rows = p.release(ctx, where(rows, func(row *Row) bool { return !row.isClosed }))
 	slices.SortFunc(rows, func(a, b *Row) int { return cmp.Compare(a.nonce(), b.nonce()) })
 	progress := p.Progress()
 	answers := make(chan answer, len(rows))
@@ -74,6 +76,9 @@ func (p *Payout) send(ctx context.Context, rows []*Row, show func(Progress)) {
 		both.Wait()
 	}()
 	for a := range answers {
+		if errors.Is(a.failure, protocol.NonceUsed) {
+			a.failure = errClosed
+		}
 		a.row.place = a.place
 		a.row.failure = a.failure
 		a.row.Final = a.isFinal
@@ -126,9 +131,6 @@ func (p *Payout) sendPayments(ctx context.Context, rows []*Row, answers chan<- a
 			}
 			if isUnanswered(err) || errors.Is(err, protocol.InsufficientFunds) || isShort && errors.Is(err, protocol.Declined) {
 				stop()
-			}
-			if errors.Is(err, protocol.NonceUsed) {
-				err = errClosed
 			}
 			answers <- answer{row: row, place: uint64(position), failure: err}
 			room.Release(share)

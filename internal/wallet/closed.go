@@ -77,7 +77,9 @@ func (b *buyer) reportPaid(refused *Signed, paid *Status, own *outgoing) (*Signe
 		return refused, nil, CheckDeclined.With("an order that was shown as unpaid has been charged after all: %s; see `kestrel status %v`. Nothing more was paid. %s",
 			paid.summary(b.Names()), paid.ID, sameOrNew(*paid.Order))
 	case own != nil && own.request.Amount == b.Amount:
-		return newSigned(b.payer.chain, own.request, paid.QueueHeight != 0 && b.Base != nil, b.fee), paid, nil
+		signed := b.wrap(own.request)
+		signed.ToBase = b.payer.onBase || paid.QueueHeight != 0 && b.Base != nil
+		return signed, paid, nil
 	}
 	return refused, nil, b.errPaidBy(paid)
 }
@@ -152,11 +154,8 @@ func (b *buyer) findPayment(ctx context.Context, order protocol.Order, patient b
 
 // isVoid reports whether a base node shows that a request's order is from before its account's opening.
 func (b *buyer) isVoid(ctx context.Context, signed *Signed) bool {
-	return !b.payer.onBase && b.isBeforeOpening(ctx, signed.Nonce.Order())
-}
-
-func (b *buyer) isBeforeOpening(ctx context.Context, order protocol.Order) bool {
-	return !order.IsPlain() && b.terms.fromBase && order.Height() < b.askOpening(ctx, b.terms, b.payer.key).voidBelow
+	order := signed.Nonce.Order()
+	return !b.payer.onBase && !order.IsPlain() && b.terms.fromBase && order.Height() < b.askOpening(ctx, b.terms, b.payer.key).voidBelow
 }
 
 // isShownClosed reports whether an order is closed in a block that no reorg can reach.

@@ -6,145 +6,182 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// operatorPatience outlasts a sequencer's failover.
-const operatorPatience = 6 * time.Second
+// Each layer has its own window, so no rule keeps an order to one of them. The wallet does, by
+// asking the other layer each time that a request is about to leave it (journal/decisions/375).
 
-// checkLayer keeps a named order to one layer. Each has its own window, so no rule does (journal/decisions/129).
-func (b *buyer) checkLayer(ctx context.Context) error {
-	if b.Order == nil || b.isRefund {
-		return nil
-	}
-	other := b.payer
-	other.onBase = !other.onBase
-	box, _ := b.Store.readOutbox() // decide reads it again, and reports a failure
-	here := box.tries(b.payer, *b.Order)
-	if elsewhere := box.tries(other, *b.Order); len(elsewhere) > 0 {
-		if len(here) > 0 && b.Order.IsPlain() { // an outbox of version 2 counted both layers from 0
-			return nil
-		}
-		first := describe(elsewhere[0].id, &elsewhere[0].request)
-		return &OrderError{Order: *b.Order, Err: WrongLayer.With("this order was signed as %s, and the rollup and the base chain could each charge it. "+
-			"Repeat that command, or use --new for another purchase", first.summary(b.Names()))}
-	}
+// Proof says who must have shown an order unpaid on the other layer.
+type Proof int
 
-	// An order that this wallet drew is no bill, which another device could have been given.
-	mayGoUnshown := b.Insist || len(here) > 0 && !here[0].Bill
-	asking, cancel := halfOfTime(ctx)
-	if mayGoUnshown {
-		defer cancel()
-		asking, cancel = context.WithTimeout(ctx, shareOfTime(ctx, 4))
-	}
-	defer cancel()
-	cannotTell := func(why error) error {
-		switch {
-		case errors.Is(why, fate.ErrClosed) && !b.Insist:
-			return WrongLayer.With("this order is closed on the other layer, where another device may have paid it. Nothing was sent. If its payee has not been paid, add --insist")
-		case mayGoUnshown:
-			return nil
-		}
-		return protocol.OutcomeUnknown.With("nothing was sent, since another device may have paid this order on the other layer: %v. "+
-			"It takes a base node (--base) to rule that out, and before a transfer or deposit a follower and a gateway too. If you know that none has, add --insist", why)
-	}
-	stop := fate.Match(b.asker().Order(asking, fate.Order{Payer: other.key, Order: *b.Order, OnBase: other.onBase, Payee: b.To}),
-		func(paid fate.Paid) error {
-			return WrongLayer.With("this order has been paid on the other layer; see `kestrel status %v`", paid.ID)
-		},
-		func(unpaid fate.Unpaid) error {
-			if other.onBase || unpaid.Through == protocol.Never || b.isBeforeOpening(asking, *b.Order) {
-				return nil
-			}
-			switch id, err := b.findQueued(asking); {
-			case err != nil:
-				return cannotTell(err)
-			case id != nil:
-				return WrongLayer.With("a forced request for this order waits in the queue; see `kestrel status %v`", id)
-			}
-			if err := b.checkUnconfirmed(asking); err != nil {
-				return cannotTell(err)
-			}
-			return nil
-		},
-		cannotTell,
-	)
-	if stop == nil || slices.ContainsFunc(b.statuses(ctx, here), (*Status).isTaken) { // and so a repeat charges nothing
-		return nil
-	}
-	return &OrderError{Order: *b.Order, Err: stop}
+const (
+	FromAll    Proof = iota // every party that could know
+	FromGiven               // the same, if the wallet has their addresses
+	FromNobody              // it goes unless somebody shows otherwise
+	Insisted                // it goes even if it is closed there, unless somebody shows a request that pays its payee
+)
+
+// Hold is why an order must not leave. The zero value lets it go.
+type Hold struct {
+	Err     error
+	Payment *fate.Payment // what has paid it on the other layer, if anybody shows that
 }
 
-// checkUnconfirmed fails unless the operator shows the order open. Nobody else knows of a payment that is in no block yet.
-func (b *buyer) checkUnconfirmed(ctx context.Context) error {
-	if b.Gate == nil {
-		return errors.New("no gateway was asked")
+// ErrClosedElsewhere is the [Hold] of an order whose payment nobody shows or rules out. A base node may in 40 blocks.
+var ErrClosedElsewhere = WrongLayer.With("this order is closed on the other layer, where another device may have paid it")
+
+// CheckLayer says which of some different orders must be held. They are all of one payer, and name the layer that is to be asked.
+func (w *Wallet) CheckLayer(ctx context.Context, proof Proof, orders ...fate.Order) []Hold {
+	other := account{chain: w.terms.Params.Chain(), key: orders[0].Payer, onBase: orders[0].OnBase}
+	hasAddresses := w.Base != nil && (other.onBase || w.Gate != nil && w.Follower != nil)
+	cannotTell := func(why error) Hold {
+		switch {
+		case errors.Is(why, fate.ErrClosed) && proof != Insisted:
+			return Hold{Err: ErrClosedElsewhere}
+		case proof == FromAll, proof == FromGiven && hasAddresses:
+			return Hold{Err: protocol.OutcomeUnknown.With("another device may have paid this order on the other layer: %v. "+
+				"It takes a base node (--base) to rule that out, and before a transfer or deposit a follower and a gateway too", why)}
+		}
+		return Hold{}
 	}
-	ctx, cancel := context.WithTimeout(client.WithHedging(ctx), operatorPatience)
-	defer cancel()
-	isClosed, err := b.Gate.OrderClosed(ctx, b.payer.key, *b.Order)
-	switch {
-	case err != nil:
-		return Unanswered("the operator", err)
-	case isClosed:
-		return fate.ErrClosed
+
+	var unposted unposted
+	if !other.onBase { // first, so that no payment passes from there into a block unseen
+		unposted = w.askUnposted(ctx, other, orders)
+	}
+	asker := w.asker()
+	asker.Audits = true
+	holds := make([]Hold, len(orders))
+	for i, answer := range asker.Orders(ctx, orders...) {
+		order := orders[i].Order
+		unlessUnposted := func(doubt error) Hold {
+			switch id, isQueued := unposted.queued[order]; {
+			case !order.IsPlain() && order.Height() < unposted.voidBelow:
+				return Hold{}
+			case isQueued:
+				return Hold{Err: WrongLayer.With("a forced request for this order waits in the queue; see `kestrel status %v`", id)}
+			case unposted.closed[order]:
+				return cannotTell(fate.ErrClosed)
+			case doubt != nil, unposted.err != nil:
+				return cannotTell(cmp.Or(doubt, unposted.err))
+			}
+			return Hold{}
+		}
+		holds[i] = fate.Match(answer,
+			func(paid fate.Paid) Hold {
+				if proof == Insisted && paid.To != orders[i].Payee {
+					return Hold{}
+				}
+				return Hold{Payment: &paid.Payment, Err: WrongLayer.With("this order has been paid on the other layer; see `kestrel status %v`", paid.ID)}
+			},
+			func(unpaid fate.Unpaid) Hold {
+				if unpaid.Through == protocol.Never {
+					return Hold{}
+				}
+				return unlessUnposted(nil)
+			},
+			unlessUnposted,
+		)
+	}
+	box, _ := w.Store.readOutbox() // whoever adds to it reads it again, and reports a failure
+	own := map[protocol.Order]outbox{}
+	for _, item := range box.where(func(item *outgoing) bool { return item.account == other }) {
+		order := item.request.Nonce.Order()
+		own[order] = append(own[order], item)
+	}
+	for i, order := range orders {
+		if !errors.Is(holds[i].Err, WrongLayer) {
+			holds[i].Err = cmp.Or(w.checkOwn(ctx, own[order.Order]), holds[i].Err)
+		}
+	}
+	return holds
+}
+
+// checkOwn fails if one of the wallet's requests on the other layer can be charged. No node need know of it.
+func (w *Wallet) checkOwn(ctx context.Context, tries outbox) error {
+	for _, item := range tries {
+		switch {
+		case item.Unseen:
+		case item.Told != choose.Taken && w.terms.fromBase && item.request.Expiry < w.terms.deadBelow():
+		case item.Told == choose.Unpaid && slices.ContainsFunc(w.statuses(ctx, outbox{item}), (*Status).endsTry):
+		default:
+			return WrongLayer.With("this order was signed as %s, and the rollup and the base chain could each charge it. "+
+				"Repeat that command, or use --new for another purchase", describe(item.id, &item.request).summary(w.Names()))
+		}
 	}
 	return nil
 }
 
-// checkLayerOf is checkLayer for an earlier request that is about to be sent again.
-func (b *buyer) checkLayerOf(ctx context.Context, earlier *Signed) error {
-	box, _ := b.Store.readOutbox() // decide has just read it
-	if item := box.find(earlier.ID); item == nil || !item.Bill {
+// heldError is the failure of a request that the wallet did not let go.
+type heldError struct{ error }
+
+func (e heldError) Unwrap() error { return e.error }
+
+// IsHeld reports whether a failure is the wallet's own, on account of the other layer.
+func IsHeld(err error) bool {
+	_, is := errors.AsType[heldError](err)
+	return is
+}
+
+// release fails unless a request may leave. Its signature need not have been made yet.
+func (w *Wallet) release(ctx context.Context, payer account, signed *Signed) error {
+	order := signed.Nonce.Order()
+	box, _ := w.Store.readOutbox() // whoever adds to it reads it again, and reports a failure
+	tries := box.tries(payer, order)
+	isBill := signed.bill
+	if len(tries) > 0 {
+		isBill = tries[0].Bill
+	}
+	isCount := !isBill && order.IsPlain() && order.Height() == 0 // older wallets count both layers from 0
+	if signed.anyLayer || signed.drawn || isCount {
 		return nil
 	}
-	same := *b
-	same.Order = new(earlier.Nonce.Order())
-	err := same.checkLayer(ctx)
+	proof := FromAll
 	switch {
-	case errors.Is(err, WrongLayer):
-		return cmp.Or(b.noteClosed(earlier), fmt.Errorf("%v had no verdict, and was not sent again: %w", earlier.ID, err))
-	case err != nil:
-		_ = b.Store.noteTold(earlier.ID, choose.Unanswered) // or else the next command finds it so
+	case signed.Insist:
+		proof = Insisted
+	case !isBill: // so that neither layer's outage stops her own purchases on the other
+		proof = FromNobody
+	case signed.asGiven:
+		proof = FromGiven
 	}
-	return err
+	asking, cancel := halfOfTime(ctx)
+	defer cancel()
+	if proof >= FromNobody {
+		asking, cancel = context.WithTimeout(asking, shareOfTime(ctx, 4))
+		defer cancel()
+	}
+	other := account{chain: payer.chain, key: payer.key, onBase: !payer.onBase}
+	err := w.checkOwn(asking, box.tries(other, order)) // which spares her the wait for a silent node
+	if err == nil {
+		err = w.CheckLayer(asking, proof, fate.Order{Payer: other.key, Order: order, OnBase: other.onBase, Payee: signed.To})[0].Err
+	}
+	if err == nil || slices.ContainsFunc(w.statuses(ctx, tries), (*Status).isTaken) { // and so a repeat charges nothing
+		return nil
+	}
+	if err == ErrClosedElsewhere || !errors.Is(err, WrongLayer) {
+		err = fmt.Errorf("%w. If you know that its payee has not been paid for %v, name that order or its bytes, and add --insist", err, order)
+	}
+	return &OrderError{Order: order, Err: heldError{fmt.Errorf("nothing was sent: %w", err)}}
 }
 
-// findQueued returns the ID of a forced payment or burn of the order that no batch had processed when the command began, or nil.
-func (b *buyer) findQueued(ctx context.Context) (*protocol.Hash, error) {
-	_, tip, err := b.Base.Chain(ctx)
-	if err != nil {
-		return nil, Unanswered("the base chain", err)
-	}
-	began, err := b.Base.Header(ctx, min(b.terms.Height, tip.Height))
-	if err != nil {
-		return nil, Unanswered("the base chain", err)
-	}
-	for from := began.Inbox.Clock + 1; from <= tip.Height && began.Inbox.Processed < tip.Queue.Length; {
-		entries, through, err := b.Base.Queue(ctx, from, tip.Height, 0)
-		if err != nil {
-			return nil, Unanswered("the base chain", err)
-		}
-		for _, entry := range entries {
-			r := &entry.Request
-			if r.From == b.payer.key && (r.Kind == protocol.KindPay || r.Kind == protocol.KindBurn) && r.Nonce.Order() == *b.Order {
-				return new(r.ID(b.payer.chain)), nil
+// noteHeld takes back the record that a request is leaving. An order that belongs to the other layer stops no later purchase.
+func (w *Wallet) noteHeld(signed *Signed, held error) {
+	_ = w.Store.updateOutbox(func(file *outboxFile) { // or else the next command holds it again
+		if item := file.Requests.find(signed.ID); item != nil && signed.was != "" && w.isSending(item) {
+			item.tell(signed.was)
+			if signed.fresh && signed.was == choose.Untaken {
+				file.Requests.remove(func(other *outgoing) bool { return other == item })
 			}
 		}
-		from = through + 1
-	}
-	return nil, nil
-}
-
-// halfOfTime bounds a question that the wallet needs answered, and leaves time to act on the answer.
-func halfOfTime(ctx context.Context) (context.Context, context.CancelFunc) {
-	if deadline, ok := ctx.Deadline(); ok {
-		return context.WithTimeout(ctx, time.Until(deadline)/2)
-	}
-	return context.WithCancel(ctx)
+		tries := file.Requests.tries(signed.account(), signed.Nonce.Order())
+		if len(tries) > 0 && errors.Is(held, WrongLayer) {
+			tries[len(tries)-1].tell(choose.Closed)
+		}
+	})
+	signed.was = ""
 }

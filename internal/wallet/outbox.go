@@ -50,6 +50,10 @@ type outgoing struct {
 	PostedAt protocol.Height `json:"posted_at,omitempty"`
 	// Fee is what a transfer or deposit cost, if the wallet knows.
 	Fee protocol.Amount `json:"fee,omitempty"`
+	// AsGiven says that the wallet was given its bytes or its nonce, and so cannot tell whether it pays a bill.
+	AsGiven bool `json:"as_given,omitempty"`
+	// Unseen says that nobody has had its bytes but a base node, which refused them.
+	Unseen bool `json:"unseen,omitempty"`
 	// Inherited says that another copy of this wallet may have it too.
 	Inherited bool `json:"inherited,omitempty"`
 
@@ -74,6 +78,7 @@ func (o *outgoing) tell(told choose.Told) {
 	}
 	o.Sender = ""
 	o.Retracted = false
+	o.Unseen = false
 }
 
 // account is a key on one layer of one chain, which has nonces of its own.
@@ -113,7 +118,7 @@ func (box outbox) tries(payer account, order protocol.Order) outbox {
 
 // add returns the record of a request, which it makes the newest. A new one has no Told.
 func (box *outbox) add(signed *Signed) *outgoing {
-	item := cmp.Or(box.find(signed.ID), &outgoing{Encoded: signed.Encoded, Bill: signed.bill, request: signed.Request, id: signed.ID, account: signed.account()})
+	item := cmp.Or(box.find(signed.ID), &outgoing{Encoded: signed.Encoded, Bill: signed.bill, AsGiven: signed.asGiven, request: signed.Request, id: signed.ID, account: signed.account()})
 	box.remove(func(other *outgoing) bool { return other == item })
 	*box = append(*box, item)
 	return item

@@ -84,9 +84,6 @@ func (w *Wallet) newBuyer(ctx context.Context, signer protocol.Signer, purchase 
 	if purchase.Nonce != nil {
 		return b, nil
 	}
-	if err := b.checkLayer(ctx); err != nil {
-		return nil, err
-	}
 	if !b.hearsVerdict() && purchase.Order == nil && terms.Orders && terms.HeardAt.IsZero() {
 		file, _ := w.Store.readOutboxFile() // decide reads it again, and reports a failure
 		if !file.runOf(b.payer).isSeenOpen(terms) {
@@ -108,6 +105,12 @@ func (w *Wallet) SignOnly(ctx context.Context, signer protocol.Signer, purchase 
 		signed := b.signByHand()
 		_ = w.Store.updateOutbox(func(file *outboxFile) { b.record(file, signed) }) // she keeps her own count
 		return signed, nil
+	}
+	if b.Order != nil {
+		unsigned := &Signed{Request: protocol.Request{To: b.To, Nonce: b.Order.Try(0)}, Insist: b.Insist, bill: true}
+		if err := w.release(ctx, b.payer, unsigned); err != nil {
+			return nil, err
+		}
 	}
 	_, signed, err := b.next(ctx, b.Order)
 	return signed, err
@@ -136,13 +139,12 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 		if action == choose.Sign {
 			announceOnce()
 		}
-		if action == choose.Settle {
-			if err := b.checkLayerOf(ctx, signed); err != nil {
-				return nil, nil, err
-			}
-		}
 		status, err := w.Send(ctx, signed)
 		switch {
+		case IsHeld(err) && action == choose.Settle:
+			return nil, nil, fmt.Errorf("%v had no verdict, and %w", signed.ID, err)
+		case IsHeld(err):
+			return nil, nil, err
 		case b.hopeless != nil && isSpentTry(action, signed, status, err) && !protocol.IsWithheld(err):
 			return signed, status, explain(protocol.InsufficientFunds, signed)
 		case action == choose.Settle && !isRefusal(status, err):
@@ -223,13 +225,13 @@ func (b *buyer) decide(order *protocol.Order) (action choose.Action, signed *Sig
 		choice := choose.Next(&facts)
 		action = choice.Do
 		if action != choose.Sign {
-			signed = newSigned(b.payer.chain, earlier[choice.Earlier].request, b.Force, b.fee)
+			signed = b.wrap(earlier[choice.Earlier].request)
 			b.record(file, signed)
 			return
 		}
 		if b.hopeless != nil {
 			action = choose.Resend
-			signed = newSigned(b.payer.chain, b.hopeless.request, b.Force, b.fee)
+			signed = b.wrap(b.hopeless.request)
 			b.record(file, signed)
 			return
 		}
@@ -242,6 +244,7 @@ func (b *buyer) decide(order *protocol.Order) (action choose.Action, signed *Sig
 			signed.bill = true
 			run.Ended = true
 		default:
+			signed.drawn = true
 			run.Last = new(choice.Nonce.Order())
 			run.Ended = false
 		}
@@ -290,11 +293,18 @@ func (b *buyer) lifetime(tries outbox) protocol.Height {
 	return protocol.DefaultLifetime
 }
 
+func (b *buyer) wrap(request protocol.Request) *Signed {
+	signed := newSigned(b.payer.chain, request, b.Force, b.fee)
+	signed.Insist = b.Insist
+	signed.anyLayer = b.isRefund || b.Nonce != nil
+	return signed
+}
+
 func (b *buyer) sign(nonce protocol.Nonce, lifetime protocol.Height) *Signed {
 	expiry := cmp.Or(b.Expiry, new(b.terms.Height+lifetime))
 	request := protocol.Request{Kind: b.Kind, To: b.To, Amount: b.Amount, Nonce: nonce, Expiry: *expiry}
 	request.Sign(b.payer.chain, b.signer)
-	signed := newSigned(b.payer.chain, request, b.Force, b.fee)
+	signed := b.wrap(request)
 	signed.fresh = true
 	signed.unsent = b.Expiry == nil && b.Order == nil // or else the very same bytes may have been signed elsewhere
 	return signed
@@ -303,6 +313,7 @@ func (b *buyer) sign(nonce protocol.Nonce, lifetime protocol.Height) *Signed {
 func (b *buyer) signByHand() *Signed {
 	signed := b.sign(*b.Nonce, protocol.DefaultLifetime)
 	signed.bill = b.Nonce.IsTry()
+	signed.asGiven = true
 	return signed
 }
 

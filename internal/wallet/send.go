@@ -17,11 +17,15 @@ type Signed struct {
 	Encoded []byte
 	ToBase  bool
 	Fee     protocol.Amount // what it will cost on top of its amount, unless its payee's account is opened meanwhile
+	Insist  bool            // send it though nobody shows its order unpaid on the other layer
 
-	unsent bool // it has just been signed, so the answer to it is of its only run
-	first  bool // that was so when it was last sent
-	fresh  bool // this command signed it
-	bill   bool // the wallet did not choose its order
+	unsent   bool // it has just been signed, so the answer to it is of its only run
+	first    bool // that was so when it was last sent
+	fresh    bool // this command signed it
+	bill     bool // the wallet did not choose its order
+	drawn    bool // its order has just been chosen, so nobody else knows it
+	asGiven  bool // she gave its bytes or its nonce
+	anyLayer bool // its nonce means nothing on the other layer
 	// was is what stands if nobody takes it this time. It is set while the outbox has it as being sent.
 	was choose.Told
 }
@@ -56,6 +60,9 @@ func (w *Wallet) Decode(ctx context.Context, encoded []byte, force bool) (*Signe
 	}
 	signed := newSigned(chain, request, force, fee)
 	signed.bill = request.Nonce.IsTry()
+	box, _ := w.Store.readOutbox() // Send reads it again, and reports a failure
+	item := box.find(signed.ID)
+	signed.asGiven = item == nil || item.AsGiven
 	return signed, nil
 }
 
@@ -71,6 +78,10 @@ func (w *Wallet) needRoute(toBase bool) error {
 func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 	terms, err := w.Terms(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := w.release(ctx, signed.account(), signed); err != nil {
+		w.noteHeld(signed, err)
 		return nil, err
 	}
 	if signed.was == "" {
@@ -104,6 +115,7 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 	err = w.noteAnswer(signed, status, explain(err, signed))
 	signed.first = signed.unsent
 	signed.unsent = false
+	signed.drawn = false
 	signed.was = ""
 	return status.advise(), err
 }
@@ -135,6 +147,7 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error 
 		switch {
 		case refused:
 			item.tell(choose.Unpaid)
+			item.Unseen = signed.ToBase && signed.fresh && signed.was == choose.Untaken
 			if isClosed(answer) && !item.Bill {
 				file.runOf(item.account).Ended = true
 			}

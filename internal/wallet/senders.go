@@ -35,6 +35,11 @@ func (w *Wallet) markSending(item *outgoing) {
 	item.Sender = strings.TrimPrefix(filepath.Base(w.presence.Path()), "sender-")
 }
 
+// isSending reports whether this process was the last to mark a request so.
+func (w *Wallet) isSending(item *outgoing) bool {
+	return w.presence != nil && w.presence.Path() == w.Store.senderPath(item.Sender)
+}
+
 func (w *Wallet) leave() {
 	if w.presence != nil {
 		discard(w.presence)

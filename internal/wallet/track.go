@@ -418,6 +418,7 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
 	patience := patientPolls
 	heard := w.lastWordAt(last)
+	resender := resender{Wallet: w, signed: signed}
 	for unreverted := time.Now(); ; {
 		if w.isAnswer(last, tier) {
 			if patience == 0 || last.doubted != doubtBase && last.doubted != doubtOperator {
@@ -460,11 +461,11 @@ func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier T
 		if last.Source == SourceBase {
 			heard = w.lastWordAt(last)
 		}
-		if last.State == StateReverted && signed != nil && signed.ToBase {
+		if last.State != StateReverted {
+			resender.refusal = ""
+		} else if signed != nil && signed.ToBase {
 			report(last)
-			if status, err = w.Send(ctx, signed); err == nil {
-				last = status
-			} else if protocol.CodeOf(err).Class() == protocol.Refused || errors.Is(err, ErrNonceUsed) {
+			if last, err = resender.putBack(ctx, last); err != nil {
 				return last, err
 			}
 		}

@@ -192,6 +192,14 @@ func shareOfTime(ctx context.Context, parts time.Duration) time.Duration {
 	return optionalTimeout
 }
 
+// halfOfTime bounds a question that the wallet needs answered, and leaves time to act on the answer.
+func halfOfTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		return context.WithTimeout(ctx, time.Until(deadline)/2)
+	}
+	return context.WithCancel(ctx)
+}
+
 // Unanswered restates the failure of a question. Asking changes nothing, so its
 // outcome is never unknown: it was refused, or may be tried again.
 func Unanswered(party string, err error) error {

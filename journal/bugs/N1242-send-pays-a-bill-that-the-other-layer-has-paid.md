@@ -10,8 +10,12 @@ The chain charges an order once on each layer. The commands that sign a bill ask
 
 ## Fix
 
-It is open, and no fix has been tried.
+The check is in `Wallet.Send`, through which every request leaves ([decision 375](../decisions/375-where-the-other-layer-is-asked.md)).
+
+## What it costs
+
+`send` asks one to three more nodes first. For a bill it fails with status 4 while one of them is silent, unless she insists.
 
 ## Tests
 
-Expected to fail: `TestABillThatWasSignedEarlierIsNotSentOnceTheOtherLayerHasPaidIt` in `test`.
+`TestABillThatWasSignedEarlierIsNotSentOnceTheOtherLayerHasPaidIt` in `test`.

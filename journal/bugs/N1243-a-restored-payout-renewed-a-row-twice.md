@@ -10,12 +10,13 @@ The new order is drawn at random, and only the record ties it to the row.
 
 ## Fix
 
-A forgotten row is not renewed if the payer has since paid its payee its amount with an order that the record lacks. It ends as `outcome_unknown`, and names that payment.
+The new order is derived from the first ([decision 376](../decisions/376-the-orders-of-a-payout-row.md)), for payments and deposits alike.
+A first fix refused to renew a row if any unknown order had paid its payee its amount. That left deposits out, and stranded a row whenever such a payment was for something else.
 
 ## What it costs
 
-If that payment was for something else, the row must be paid by hand. Deriving the new order from the first, as refunds do, would give an exact answer, and has not been built. Deposit rows are not covered: see N1245.
+A row waits until its order is 64 blocks old. A deposit that `8ffac259` renewed has a random order, which a record from before that cannot find.
 
 ## Tests
 
-`TestAPayoutDoesNotRenewAForgottenRowThatAnUnknownOrderMayHavePaid`.
+`TestAForgottenRowIsPaidOnceThoughItsRecordIsRestored`.

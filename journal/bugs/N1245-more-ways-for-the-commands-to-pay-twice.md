@@ -1,7 +1,5 @@
 # N1245: more ways for the commands to pay twice, or to answer wrongly
 
-Open. No fix has been tried, and there is no marked test yet.
-
 ## How it showed
 
 An internal review of the fixes of W2, W3, W7 and S6 showed each of these on real processes. All but the last repeated, and passed without their triggers.
@@ -21,3 +19,21 @@ An internal review of the fixes of W2, W3, W7 and S6 showed each of these on rea
 | 11 | After 12 wasted codes and 65 s of silence, a withdrawal ends as `busy` | A pause ages a gap by at most 10 of its 60 s |
 
 Rows 1 to 4 and N1242 are one mistake: the other layer is checked where a bill is signed, and not wherever one is sent.
+
+## Fixes and tests
+
+| | Fix | Test |
+| --- | --- | --- |
+| 1 | One audit judges closed rows of both kinds. On the base chain it reads blocks, which have the transfers | `TestARowThatWasPaidByHandOnEitherLayerIsNotPaidAgain` |
+| 2 to 4 | The other layer is asked wherever a request leaves ([decision 375](../decisions/375-where-the-other-layer-is-asked.md)) | The same, `TestAnOrderThatTheWalletDrewIsNotSentAgainOnceTheOtherLayerHasPaidIt`, `TestAWaitingTransferIsNotPutBackOnceTheRollupHasPaidItsBill` |
+| 5 | A start that signs nothing holds every earlier payout to its name ([decision 377](../decisions/377-a-payout-that-signed-nothing.md)) | `TestNothingThatFollowsAFailedStartLetsItsRepeatPassForTheLastPayout` |
+| 6 | A used order is no evidence of the row's payment | `TestARowIsNotCalledPaidBecauseItsOrderIsUsed` |
+| 7 | A put-back is tried for 40 blocks. Its refusal is a verdict only if it is then `nonce_used` or `expired` | `TestAWaitingTransferThatCannotBePutBackIsNotCalledRefused` |
+| 8 | `GapsAround` takes 0 for the whole balance. Only level 3 asks it about burns | `TestABurnOfEverythingWaitsForTheFaresThatItWouldClose` |
+| 10 | The record keeps `PaidWith` | That of row 1 |
+| 11 | A command that is told `busy` sends twice more, which outlasts the minute | `TestACommandOutlastsTheMinuteForWhichOldGapsHoldIt` |
+
+## What it costs
+
+A row whose confirmation was never stored ends with 4 once every node has pruned its receipt. With no `--timeout`, a command takes 90 s to say `busy`, and not 30.
+A payout's record and the outbox have new fields, which older files simply lack.

@@ -101,6 +101,9 @@ func (t *Table) GapsAround(i protocol.AccountIndex, nonce protocol.Nonce, amount
 	}
 	used := protocol.Gap{From: protocol.Nonce(nonce.Order()), To: nonce + 1}
 	balance := t.Balance(i)
+	if amount == protocol.Everything {
+		amount = balance
+	}
 	if amount <= balance {
 		used.To = protocol.Nonce(nonce.Order().Next())
 		balance -= amount
