@@ -67,6 +67,8 @@ func TestWhatAReorgDroppedIsNotChargedBesideItsRepeat(t *testing.T) {
 		first := s.run("transfer alice bob 40 %s", base)
 		s.reorg(deepReorg)
 		s.fails(1, protocol.NotFound, "status %s %s", first.ID, base)
+		s.laptop().fails(4, protocol.OutcomeUnknown, "transfer alice carol 1 --order %s %s", first.Order, base) // there is no operator to ask
+		s.wantBase(s.carol, startBase)
 		s.laptop().run("transfer alice carol 1 --order %s --insist %s", first.Order, base)
 		s.fails(1, protocol.NonceUsed, "transfer alice bob 40 %s", base) // a reorg could free the nonce again
 		s.run("transfer alice dave 1 %s", base)

@@ -26,6 +26,7 @@ func TestWhatAReorgDroppedUnseenIsNotChargedBesideItsRepeat(t *testing.T) {
 		for how, signal := range map[string]os.Signal{"interrupted": os.Interrupt, "killed": os.Kill, "only signed": nil} {
 			t.Run(strings.Fields(line)[0]+"/"+how, func(t *testing.T) {
 				s, base := slowShell(t)
+				insist := signal != nil && !strings.HasPrefix(line, "force") // base money for another wallet's order, with no operator to ask
 				var first answer
 				if signal == nil {
 					first = s.run("%s --sign-only %s", line, base)
@@ -33,7 +34,7 @@ func TestWhatAReorgDroppedUnseenIsNotChargedBesideItsRepeat(t *testing.T) {
 				} else {
 					first = s.laptop().run("%s --expiry 40000 --sign-only %s", line, base) // the same bytes
 					submitted := make(chan struct{})
-					command := s.start("%s --expiry 40000 --order %s --insist --base %s", line, first.Order, s.unansweringBase(submitted))
+					command := s.start("%s --expiry 40000 --order %s --insist=%t --base %s", line, first.Order, insist, s.unansweringBase(submitted))
 					select {
 					case <-submitted:
 					case <-s.ctx.Done():
@@ -43,7 +44,11 @@ func TestWhatAReorgDroppedUnseenIsNotChargedBesideItsRepeat(t *testing.T) {
 					_ = command.process.Wait()
 				}
 				s.reorg(deepReorg)
-				repeat := s.bytesOnChain(s.run("%s --order %s --insist=%t %s", line, first.Order, signal != nil, base))
+				if insist {
+					s.fails(4, protocol.OutcomeUnknown, "%s --order %s %s", line, first.Order, base)
+					s.wantBase(s.alice, startBase)
+				}
+				repeat := s.bytesOnChain(s.run("%s --order %s --insist=%t %s", line, first.Order, insist, base))
 				s.check(s.orderOf(repeat) == s.orderOf(first.Request), "the repeat has an order of its own")
 				next := s.bytesOnChain(s.run("%s %s", line, base))
 				s.check(s.orderOf(next) != s.orderOf(repeat), "a further one has the repeat's order")
