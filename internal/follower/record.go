@@ -20,6 +20,7 @@ type pending struct {
 	parties [2]history.Party
 
 	mayRefund bool
+	hadSale   bool
 }
 
 // post executes a block at the tip, and records all that it did.
@@ -98,12 +99,20 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 	c.declined = 0
 	c.posted.Enqueue(kept.entries)
 	settlement.ExecuteBlock(c.posted, batches, verify, func(batch *protocol.Tx, receipt rollup.Receipt) {
+		try := tryOf(&receipt.Request, cmp.Or(receipt.QueuedAt, batches.Height), c.posted.OrdersFrom())
+		mayRefund := try != 0 && c.mayRefund(&receipt, batches.Height)
+		hadSale := false
+		if mayRefund && c.isLowestOpen(&receipt) {
+			receipts.finish() // so that nothing writes to the history while it is read
+			hadSale = c.mayHaveSale(receipt.Request)
+		}
 		p := receipts.next()
 		p.poster = batch.Kind
 		p.receipt = receipt
-		p.try = tryOf(&p.receipt.Request, cmp.Or(receipt.QueuedAt, batches.Height), c.posted.OrdersFrom())
+		p.try = try
 		p.parties = c.partiesOf(&p.receipt)
-		p.mayRefund = p.try != 0 && c.mayRefund(&p.receipt, batches.Height)
+		p.mayRefund = mayRefund
+		p.hadSale = hadSale
 		c.incoming.remove(&p.receipt.Request)
 		if receipt.Failure != "" && !receipt.Queued {
 			c.declined++
@@ -145,6 +154,7 @@ func (c *Core) executed(p *pending, record *history.Record) {
 		UsedTry:    receipt.UsedTry,
 		Poster:     p.poster,
 		MayRefund:  p.mayRefund,
+		HadSale:    p.hadSale,
 		Parties:    p.parties,
 		Burn:       receipt.Burn,
 		Attempt:    receipt.Attempt,

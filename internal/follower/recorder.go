@@ -84,7 +84,7 @@ func (r *recorder) link(some *round) {
 	spareRounds.Put(some)
 }
 
-// finish returns once the draft has every receipt.
+// finish returns once the draft has every receipt. More may follow.
 func (r *recorder) finish() {
 	if r.filling == nil {
 		return
@@ -95,4 +95,6 @@ func (r *recorder) finish() {
 		r.stages.Wait()
 	}
 	r.link(r.filling)
+	r.filling = nil
+	r.executed = nil
 }

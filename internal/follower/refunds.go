@@ -3,6 +3,7 @@ package follower
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
@@ -15,8 +16,25 @@ import (
 // mayRefund reports whether the try that was last executed looks like a refund. No gate admits one.
 func (c *Core) mayRefund(receipt *rollup.Receipt, block protocol.Height) bool {
 	r := &receipt.Request
-	followsUsed := func() bool { return !c.posted.Unused(receipt.Sender, r.Nonce.Order().Try(0)-1) }
+	followsUsed := func() bool { return c.followsUsed(receipt) }
 	return r.Kind == protocol.KindPay && receipt.Failure == "" && receipt.Attempt == 0 && amends.MayRefund(r, block, followsUsed)
+}
+
+// isLowestOpen reports whether a try has the order that a wallet takes for a refund once the sale's first is closed. Its sale may then be of any age.
+func (c *Core) isLowestOpen(receipt *rollup.Receipt) bool {
+	order := receipt.Request.Nonce.Order()
+	below := protocol.NewOrder(order.Height().Minus(1), order.Number())
+	return below != order && !c.posted.Unused(receipt.Sender, below.Try(protocol.Tries-1)) && !c.followsUsed(receipt)
+}
+
+// mayHaveSale reports whether an earlier block has the sale that a payment refunds, or may have.
+func (c *Core) mayHaveSale(r protocol.Request) bool {
+	sale, _, err := c.findSale(&history.Record{From: r.From, To: r.To, Amount: r.Amount, Nonce: r.Nonce, Position: math.MaxUint64})
+	return sale != "" || err != nil || c.syncedFrom != nil
+}
+
+func (c *Core) followsUsed(receipt *rollup.Receipt) bool {
+	return !c.posted.Unused(receipt.Sender, receipt.Request.Nonce.Order().Try(0)-1)
 }
 
 // findSale returns the ID of the sale that a payment refunds, if any, and how many records it read.
@@ -36,6 +54,8 @@ func (c *Core) findSale(r *history.Record) (id string, tried int, err error) {
 	switch {
 	case err != nil:
 		return "", tried, fmt.Errorf("looking for the sale that %v refunds: %w", r.ID, err)
+	case len(twins) == 0 && r.HadSale:
+		return "", tried, c.needAfter(0)
 	case len(twins) == 0 && r.MayRefund:
 		return "", tried, c.needAfter(order.Height().Minus(amends.MaxRefundLead))
 	case len(twins) == 0:

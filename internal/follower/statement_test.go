@@ -30,19 +30,25 @@ func wholeStatement(c *Core, key protocol.Key, bounds *kestrelv1.GetStatementReq
 
 // auditStatement compares the statement from a height on with the chain's own receipts and states.
 func auditStatement(t interface{ Fatalf(string, ...any) }, w *scenario.World, c *Core, key protocol.Key, from protocol.Height) {
+	auditPeriod(t, w, c, key, from, protocol.Never)
+}
+
+// auditPeriod ends at a final block, or else never.
+func auditPeriod(t interface{ Fatalf(string, ...any) }, w *scenario.World, c *Core, key protocol.Key, from, through protocol.Height) {
 	balanceAfter := func(height protocol.Height) uint64 {
 		if i, open := w.Fork[height].Engine.State.Find(&key); open {
 			return uint64(w.Fork[height].Engine.State.Balance(i))
 		}
 		return 0
 	}
-	closing := max(from-1, w.Tip().Block.Settled.Height)
+	closing := min(through, max(from-1, w.Tip().Block.Settled.Height))
 	period := &kestrelv1.StatementPeriod{
 		OpeningHeight: uint64(from - 1), OpeningBalance: balanceAfter(from - 1),
 		ClosingHeight: uint64(closing), ClosingBalance: balanceAfter(closing), PostedBalance: balanceAfter(w.Height()),
 	}
 	var want []string
 	var doubt error // why it cannot tell whether one of the lines is a refund
+	var lastDoubt protocol.Height
 	for _, frame := range w.Fork[from:] {
 		for _, r := range frame.Receipts {
 			switch {
@@ -53,16 +59,32 @@ func auditStatement(t interface{ Fatalf(string, ...any) }, w *scenario.World, c 
 				want = append(want, fmt.Sprint(r.Request.ID(w.Genesis.Chain), " ", uint64(r.Moved)))
 				isTry := r.Request.Kind == protocol.KindPay && r.Request.Nonce.IsTry() && r.Attempt == 0
 				if isTry && amends.MayRefund(&r.Request, frame.Block.Height, func() bool { return false }) {
-					doubt = errors.Join(doubt, c.needAfter(r.Request.Nonce.Order().Height().Minus(amends.MaxRefundLead)))
+					if err := c.needAfter(r.Request.Nonce.Order().Height().Minus(amends.MaxRefundLead)); err != nil {
+						doubt = errors.Join(doubt, err)
+						lastDoubt = frame.Block.Height
+					}
 				}
 			}
 		}
 	}
-	_, err := c.Statement(&key, &kestrelv1.GetStatementRequest{FromHeight: uint64(from)}, maxLines)
-	if err != nil && errors.Is(doubt, protocol.CodeOf(err)) {
+	bounds := &kestrelv1.GetStatementRequest{FromHeight: uint64(from)}
+	if through != protocol.Never {
+		bounds.ToHeight = new(uint64(through))
+		period.Complete = true
+		period.Pending = 0
+		period.PostedBalance = period.ClosingBalance
+	}
+	_, err := c.Statement(&key, bounds, maxLines)
+	if err != nil && errors.Is(doubt, protocol.CodeOf(err)) { // every other block must still be answered, and rightly
+		if from < lastDoubt {
+			auditPeriod(t, w, c, key, from, lastDoubt-1)
+		}
+		if lastDoubt < through {
+			auditPeriod(t, w, c, key, lastDoubt+1, through)
+		}
 		return
 	}
-	got := wholeStatement(c, key, &kestrelv1.GetStatementRequest{FromHeight: uint64(from)}, 3)
+	got := wholeStatement(c, key, bounds, 3)
 	same := slices.EqualFunc(got.Lines, want, func(line *kestrelv1.StatementLine, want string) bool {
 		return fmt.Sprint(line.Id, " ", line.Amount) == want
 	})

@@ -6,6 +6,10 @@
 
 **Cause.** Such a record does not say that its sale could be below the floor.
 
-**Fix.** **Open.** It takes a search for every payment, when it is recorded or pruned. Saying `pruned` for any bill that was paid slowly would refuse most vendors' statements.
+**Fix.** A wallet takes the lowest order that is open, so a late refund's order has a closed one a height below it. For such a payment the follower looks for the sale while it records it, and keeps the flag `HadSale`. A period with one is `pruned` once its sale is gone.
 
-**Test.** `TestARefundWithALateOrderIsNotCalledAPaymentOnceItsSaleIsPruned`, marked.
+**Cost.** One more look at the window for a payment that may be a refund. Each search stops the block's pipeline. Neither was measured.
+
+**Still open.** An older program's records have no flags, and another wallet may skip open orders. Searching for every payment would cover the second, at an index read for each on the follower's busiest path. Saying `pruned` for any bill that was paid slowly would refuse most vendors' statements.
+
+**Tests.** `TestARefundWhoseFirstOrderWasForgottenIsNotCalledAPaymentOnceItsSaleIsPruned`. `TestARefundWithALateOrderIsNotCalledAPaymentOnceItsSaleIsPruned` is marked.
