@@ -97,8 +97,10 @@ func TestNoRefundIsPaidTwiceThoughEveryFollowerHidesTheFirst(t *testing.T) {
 
 	// From its expiry on, an office may have refunded it from a key that nobody here knows.
 	w.until("the sale's expiry", func() bool { return w.tip().Height > old.Expiry })
-	byHand := w.shell().fails(1, wallet.RefundUnknown, "refund %v --follower %s --dir %s", old.id, hiding, dir)
+	w.final(w.tapped(w.sign(protocol.KindPay, w.metro, w.carol, 3_20, func(r *protocol.Request) {
+		r.Nonce = protocol.NewOrder(w.tip().Height, amends.Number(old.id)).Try(0)
+	})))
+	w.shell().fails(1, wallet.RefundUnknown, "refund %v --follower %s --dir %s", old.id, hiding, dir)
 	w.wantConfirmed(w.bob, startRollup+3_20)
-	w.shell().run("%s", strings.TrimPrefix(strings.Split(byHand.Error.Detail, "`")[1], "kestrel "))
 	w.wantConfirmed(w.carol, startRollup)
 }

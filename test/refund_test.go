@@ -3,7 +3,9 @@ package test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
@@ -96,14 +98,52 @@ func TestOnlyThePayeesOfficeCanRefundInHerPlace(t *testing.T) {
 	s.check(offices.ID == paid.ID, offices)
 }
 
+// N771.
 func TestASaleThatHasExpiredIsRefundedOnce(t *testing.T) {
-	knownbug.Open(t, "N771")
 	w := newWorld(t, oneNodeOfEach())
-	sale := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 3_20, func(r *protocol.Request) { r.Expiry = w.tip().Height + 100 }))
-	w.final(sale)
-	w.until("the sale's expiry", func() bool { return w.tip().Height > sale.Expiry })
+	sale := w.expiredSale(w.bob)
 	for range 2 {
 		w.shell().run("refund %v --wait=final", sale.id)
 	}
+	w.wantConfirmed(w.alice, startRollup)
+}
+
+func TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce(t *testing.T) {
+	knownbug.Open(t, "N771")
+	a := newWorld(t, oneNodeOfEach()).localAgency()
+	sale := a.expiredSale(a.metro)
+	for range 2 {
+		a.run("refund %v --agency %s --wait=final", sale.id, a.file)
+	}
+	a.wantConfirmed(a.alice, startRollup)
+}
+
+// expiredSale has alice pay 3.20, and waits until that is final and has expired.
+func (w *world) expiredSale(payee *rider) signed {
+	sale := w.tapped(w.sign(protocol.KindPay, w.alice, payee, 3_20, func(r *protocol.Request) { r.Expiry = w.tip().Height + 100 }))
+	w.final(sale)
+	w.until("the sale's expiry", func() bool { return w.tip().Height > sale.Expiry })
+	return sale
+}
+
+// N771.
+func TestAnExpiredSaleIsLeftToThePayeesOffice(t *testing.T) {
+	a := newWorld(t, oneNodeOfEach()).localAgency()
+	byHand := a.fails(1, wallet.RefundUnknown, "refund %v --agency %s", a.expiredSale(a.metro).id, a.file)
+	a.wantConfirmed(a.alice, startRollup-3_20)
+	a.run("%s", strings.TrimPrefix(strings.Split(byHand.Error.Detail, "`")[1], "kestrel "))
+	a.wantConfirmed(a.alice, startRollup)
+}
+
+// N1245.
+func TestARefundWhoseFirstOrderWasForgottenCanBeRepeatedAtOnce(t *testing.T) {
+	config := forgetful()
+	config.Genesis.Params.BlockTime = 100 * time.Millisecond
+	w := newWorld(t, config)
+	sale := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 3_20))
+	w.crowdOut(w.bob, protocol.NewOrder(protocol.Height(w.final(sale)[0].GetBatchHeight()), amends.Number(sale.id)))
+	first := w.shell().run("refund %v --wait=posted", sale.id)
+	again := w.shell().run("refund %v", sale.id)
+	w.shell().check(again.ID == first.ID, again)
 	w.wantConfirmed(w.alice, startRollup)
 }

@@ -14,7 +14,7 @@ import (
 
 const refundHelp = `Pay a sale back in full, once it is final. The refund is tied to the sale on the chain,
 so this is safe to run again, on any device: it then shows the first refund.
-After about a day the chain cannot rule out an earlier refund, and this only says how to pay by hand.
+If an office refunds for the payee, give --agency. After about a day this then leaves the sale to that.
 KEY is the payee's, and is needed only if the wallet does not hold it under a name.`
 
 func (a *app) refundCommand() *cobra.Command {
@@ -73,6 +73,9 @@ func (r *rider) finalSale(ctx context.Context, id protocol.Hash) (*wallet.Status
 	if !sale.Reached(wallet.TierFinal) {
 		r.Note("waiting for the sale to be final, which takes up to %s", (&countdown{blockTime: r.BlockTime()}).blocks(protocol.FinalityDepth+1))
 		sale, err = r.Await(ctx, sale, nil, wallet.TierFinal, func(*wallet.Status) {})
+	}
+	if sale.State == wallet.StateUnverified {
+		return nil, protocol.Unavailable.With("nothing was refunded, since no base node that answered has the sale's receipt. If all have pruned it, refund it by hand")
 	}
 	if err != nil && sale.Failure == "" {
 		return nil, protocol.TooEarly.With("nothing was refunded, since the sale is not final (%v)", wallet.Cause(err))

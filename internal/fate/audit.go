@@ -18,7 +18,8 @@ var ErrReorged = protocol.OutcomeUnknown.With("a reorg came while the blocks wer
 // money will be paid again. Its cost grows with the whole chain's traffic, so ask the followers first (journal/decisions/360).
 type Audit struct {
 	Payer  protocol.Key
-	OnBase bool // read the transfers and deposits, and not the payments and burns
+	Payee  protocol.Key // on the rollup, anybody's payments to this key are visited too
+	OnBase bool         // read the transfers and deposits, and not the payments and burns
 	Since  protocol.Height
 	Most   protocol.Position  // how many runs are worth reading; 0 for any number
 	Visit  func(Payment) bool // is given each of the payer's, oldest first, and returns whether to go on
@@ -53,7 +54,7 @@ func (a Asker) Audit(ctx context.Context, audit Audit) (through protocol.Height,
 			if receipt.ID == (protocol.Hash{}) {
 				return 0, protocol.OutcomeUnknown.With("no base node shows what ran at position %d", page[i])
 			}
-			if receipt.Failure != "" || receipt.Request.From != audit.Payer || !receipt.Request.Kind.OnRollup() {
+			if receipt.Failure != "" || receipt.Request.From != audit.Payer && receipt.Request.To != audit.Payee || !receipt.Request.Kind.OnRollup() {
 				continue
 			}
 			payment := Payment{Position: page[i]}

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,14 +23,15 @@ var ErrRefundPending = protocol.TooEarly.With("the refund's order has just been 
 const maxRunsAudited = 1 << 18
 
 // Refund pays a sale back in full. It keeps nothing, believes no follower, and pays at most once from any
-// number of devices, and never beside an office (see [amends.Sale]).
+// number of devices, and never beside her Office (see [amends.Sale]).
 type Refund struct {
 	*Wallet
 	Signer protocol.Signer
 	Sale   *Status      // which must be final
 	Office protocol.Key // the key with which the payee's office refunds, if she has one
 
-	closed protocol.Order // the operator has refused it as closed
+	closed protocol.Order  // the operator has refused it as closed
+	began  protocol.Height // the tip at the first Try
 }
 
 // CheckSale fails unless a request is a payment that a key could refund.
@@ -67,23 +69,40 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	}
 	standing := sale.Judge(nonces.Orders(), tip.Height)
 	if standing == amends.Refundable {
-		return r.pay(ctx, sale, sale.RefundOrder())
+		return r.pay(ctx, sale.RefundOrder(), sale.RefundExpiry())
 	}
 
 	// Every device chooses this order until a base node shows it closed, and then sees what closed it.
 	order := amends.LowestOpen(sale.ID, sale.RefundOrder().Height(), nonces.Orders())
 	earlier := refundSearch{Refund: r, sale: sale}
 	earlier.askFollowers(ctx)
-	isRuledOut := earlier.own == nil && (earlier.wentElsewhere(ctx, order) || earlier.audit(ctx, height))
+	isLate := tip.Height > sale.RefundExpiry()
+	var isRuledOut bool
+	switch {
+	case earlier.own != nil:
+	case isLate: // only an audit shows that followers hide no payment of another key, but it may have too much to read
+		isRuledOut = earlier.audit(ctx, height) || earlier.silence == nil && earlier.wentElsewhere(ctx, order)
+	default:
+		isRuledOut = earlier.wentElsewhere(ctx, order) || earlier.audit(ctx, height)
+	}
+	r.began = cmp.Or(r.began, tip.Height)
 	isOwnOrder, _ := sale.Claims(order)
 	why := "the base chain can no longer show that nobody has refunded this sale"
 	switch {
 	case earlier.own != nil:
 		return nil, r.statusOf(ctx, *earlier.own), nil
+	case earlier.unproved != nil && height < min(earlier.unproved.Height, r.began+protocol.MaxReorgDepth):
+		return nil, nil, ErrRefundPending
+	case earlier.unproved != nil:
+		why = fmt.Sprintf("a follower says that %v is its refund, and no base node shows that", earlier.unproved.ID)
 	case earlier.doubtful != nil:
 		why = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", earlier.doubtful.ID, earlier.doubtful.From)
-	case isRuledOut && isOwnOrder && tip.Height <= sale.RefundExpiry():
-		return r.pay(ctx, sale, order)
+	case isRuledOut && isOwnOrder && !isLate:
+		return r.pay(ctx, order, sale.RefundExpiry())
+	case isRuledOut && isOwnOrder && r.Office == (protocol.Key{}):
+		return r.pay(ctx, order, amends.LateExpiry(tip.Height))
+	case isRuledOut && isOwnOrder:
+		why = "the sale has expired, and your office may refund it at any moment"
 	case earlier.silence != nil:
 		return nil, nil, fmt.Errorf("nothing was sent, since nobody shows whether it has been refunded: %w", earlier.silence)
 	case !isRuledOut && standing == amends.Used:
@@ -93,11 +112,11 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 		"If your own books have no refund, and no office has made one, `kestrel pay %s %v %v --order %v` pays it back", why, r.Names()(r.Sale.To), r.Sale.From, r.Sale.Amount, order)}
 }
 
-func (r *Refund) pay(ctx context.Context, sale amends.Sale, order protocol.Order) (*Signed, *Status, error) {
+func (r *Refund) pay(ctx context.Context, order protocol.Order, expiry protocol.Height) (*Signed, *Status, error) {
 	if r.closed == order {
 		return nil, nil, ErrRefundPending
 	}
-	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, Expiry: new(sale.RefundExpiry()), isRefund: true}
+	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, Expiry: &expiry, isRefund: true}
 	signed, status, err := r.Pay(ctx, r.Signer, purchase, func(protocol.Amount) {})
 	if _, ofOrder := errors.AsType[*OrderError](err); ofOrder || errors.Is(err, protocol.NonceUsed) {
 		r.closed = order

@@ -15,6 +15,7 @@ type refundSearch struct {
 	sale amends.Sale
 
 	own      *fate.Payment // a base node shows that this is it
+	unproved *fate.Payment // a follower says so
 	doubtful *fate.Payment // this may be it, or may be a stranger's payment, a twin's refund or a follower's invention
 	silence  error         // why the followers cannot say that there is none
 }
@@ -29,10 +30,12 @@ func (s *refundSearch) weigh(p fate.Payment) bool {
 	mayBeOffices := p.From != p.To && p.Height > s.sale.Expiry
 	switch {
 	case !s.isTied(&p), p.From == s.Sale.To && isTwins, p.From != s.Sale.To && !mayBeOffices:
-	case p.Proved && isOwn && (p.From == s.Sale.To || p.From == s.Office):
+	case !isOwn, p.From != s.Sale.To && p.From != s.Office:
+		s.doubtful = &p
+	case p.Proved:
 		s.own = cmp.Or(s.own, &p)
 	default:
-		s.doubtful = &p
+		s.unproved = &p
 	}
 	return s.own == nil
 }
@@ -66,10 +69,10 @@ func (s *refundSearch) wentElsewhere(ctx context.Context, open protocol.Order) b
 	return true
 }
 
-// audit reports whether base nodes have shown all the payee's payments from the sale up to a block.
+// audit reports whether base nodes have shown all the payments to the sale's payer, from the sale up to a block.
 func (s *refundSearch) audit(ctx context.Context, height protocol.Height) bool {
 	ctx, cancel := halfOfTime(ctx)
 	defer cancel()
-	through, err := s.asker().Audit(ctx, fate.Audit{Payer: s.Sale.To, Since: s.sale.Block, Most: maxRunsAudited, Visit: s.weigh})
+	through, err := s.asker().Audit(ctx, fate.Audit{Payee: s.Sale.From, Since: s.sale.Block, Most: maxRunsAudited, Visit: s.weigh})
 	return err == nil && through >= height
 }

@@ -30,6 +30,7 @@ Rows 1 to 4 and N1242 are one mistake: the other layer is checked where a bill i
 | 6 | A used order is no evidence of the row's payment | `TestARowIsNotCalledPaidBecauseItsOrderIsUsed` |
 | 7 | A put-back is tried for 40 blocks. Its refusal is a verdict only if it is then `nonce_used` or `expired` | `TestAWaitingTransferThatCannotBePutBackIsNotCalledRefused` |
 | 8 | `GapsAround` takes 0 for the whole balance. Only level 3 asks it about burns | `TestABurnOfEverythingWaitsForTheFaresThatItWouldClose` |
+| 9 | It waits up to 80 blocks for a base node to execute what a follower shows | `TestARefundWhoseFirstOrderWasForgottenCanBeRepeatedAtOnce` |
 | 10 | The record keeps `PaidWith` | That of row 1 |
 | 11 | A command that is told `busy` sends twice more, which outlasts the minute | `TestACommandOutlastsTheMinuteForWhichOldGapsHoldIt` |
 

@@ -16,7 +16,14 @@ A sale has one order, and its refund has the sale's expiry, which an office wait
 
 `TestNoRefundIsPaidTwiceThoughEveryFollowerHidesTheFirst` in `test`, `TestTheOfficeRefundsNothingWhileThePayeesRefundCanStillRun` in `internal/office`, the table in `internal/amends/sale_test.go`, and `web/test/refunds.test.ts`.
 
+## After the sale's expiry
+
+That fix left every expired sale to be refunded by hand. A payee with no office now refunds it with the same order and a later expiry, so her devices still pay once.
+First an audit looks for another key's refund. If it has too much to read, all the followers must deny one.
+`TestASaleThatHasExpiredIsRefundedOnce` and `TestAnExpiredSaleIsLeftToThePayeesOffice` show it.
+
 ## What is still open
 
-After the sale's expiry an office may have paid, so a sale that nobody has refunded gets `refund_unknown`, and must be refunded by hand.
-Expected to fail: `TestASaleThatHasExpiredIsRefundedOnce` in `test`.
+A payee with an office still gets `refund_unknown`, since the two keys share no window. Only `--agency` tells the wallet of an office, so without it both can pay before either refund is posted.
+Taking turns by height would end that, and was not built: each turn must outlast an office's refund of 900 blocks, so every rider who was kept out would wait up to an hour more.
+Expected to fail: `TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce` in `test`.
