@@ -92,6 +92,12 @@ func (g *Gate) InService() (serving bool) {
 	return serving
 }
 
+// Starting reports whether the gate has no connection only because its first dials are still under way.
+func (g *Gate) Starting() (starting bool) {
+	g.step(nil, func(flow.Time) { starting = g.machine.Starting() })
+	return starting
+}
+
 // Send collects an encoded request or ticket: it asks for it to be confirmed, and returns at once. It
 // sends the same bytes again as often as need be until deadline. It calls done
 // exactly once, and done must be quick, as it holds up the answers behind it.

@@ -269,3 +269,29 @@ func TestAGateThatRunsBrieflySettlesAFareBehindManyThatAreUncovered(t *testing.T
 		w.expectCharges(1)
 	})
 }
+
+// distant is a line that takes a while to open.
+type distant struct {
+	*world
+	openAt time.Time
+}
+
+func (o distant) Starting() bool { return time.Now().Before(o.openAt) }
+
+func (o distant) SendAdmit(ticket []byte, attempt client.Attempt, deadline time.Time, done func(protocol.Position, error)) {
+	time.Sleep(min(time.Until(o.openAt), time.Until(deadline)))
+	punctual{o.world}.SendAdmit(ticket, attempt, deadline, done)
+}
+
+// N1321.
+func TestAGatesFirstDialIsNoOutage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		used := w.ride(0)
+		w.newGate().expect(used, confirmed)
+		for dial, want := range map[time.Duration]protocol.Code{time.Second: protocol.AlreadyUsed, time.Hour: NoStanding} {
+			g := w.open(new(disktest.Disk), w)
+			g.operator = distant{w, time.Now().Add(dial)}
+			g.expect(used, want)
+		}
+	})
+}

@@ -34,6 +34,7 @@ type Config struct {
 type Gate struct {
 	config  Config
 	journal *journal
+	started time.Time
 	doubt   chan struct{}   // wakes watchOperator
 	probed  protocol.Height // what the operator told its last probe, or 0
 
@@ -64,7 +65,7 @@ func Open(config Config) (*Gate, error) {
 		config.Office = config.Bulletin.config.Office
 	}
 	agency := config.Bulletin.Agency()
-	g := &Gate{config: config, doubt: make(chan struct{}, 1), memory: newMemory(), connected: agency}
+	g := &Gate{config: config, started: time.Now(), doubt: make(chan struct{}, 1), memory: newMemory(), connected: agency}
 	g.showing = map[fingerprint]bool{}
 	g.awaited = map[fingerprint]awaitedScan{}
 	var err error

@@ -15,6 +15,8 @@ const (
 	watchInterval = time.Second
 	// questionTimeout bounds a call to the operator for which no rider waits.
 	questionTimeout = 5 * time.Second
+	// firstDialTime is how long after its start a gate takes the lack of a connection for its own doing.
+	firstDialTime = 2 * time.Second
 	// backlogPause is how long a gate believes backlog_full. An operator in that state still answers questions.
 	backlogPause = 10 * time.Second
 	// heightRefresh is how many blocks a gate counts by its clock, with no word from the office, before it asks the operator.
@@ -48,6 +50,13 @@ func (g *Gate) link() (operator Operator, outage bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.operator, g.outage
+}
+
+func (g *Gate) awaitFirstDial(operator Operator) {
+	dialler, dials := operator.(interface{ Starting() bool })
+	for dials && time.Since(g.started) < firstDialTime && dialler.Starting() {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // suspectOutage spares the next riders the wait that one has had, until the operator answers a question.

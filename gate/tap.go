@@ -126,9 +126,10 @@ func (t *tap) judge() (Verdict, error) {
 	return t.judgeAtRisk()
 }
 
-// admit gives the operator all of the patience, however long the gate's own disk has taken.
+// admit gives the operator all of the patience, however long the gate's own disk and first dial have taken.
 func (t *tap) admit(operator Operator, fare *entry) error {
 	answered := make(chan error, 1)
+	t.gate.awaitFirstDial(operator)
 	deadline := time.Now().Add(t.gate.config.Patience)
 	operator.SendAdmit(fare.ticket(t.agency.Chain), fare.attempt, deadline, func(_ protocol.Position, err error) { answered <- err })
 	return <-answered

@@ -171,9 +171,15 @@ func (m *Machine) downWith(l *Line) (others int) {
 
 // Connected reports whether a line is open, and none is being dialled for the first time.
 func (m *Machine) Connected() bool {
-	untried := func(l *Line) bool { return l.state == dialling && l.retryAt == 0 }
-	return slices.ContainsFunc(m.lines, (*Line).isOpen) && !slices.ContainsFunc(m.lines, untried)
+	return slices.ContainsFunc(m.lines, (*Line).isOpen) && !slices.ContainsFunc(m.lines, (*Line).isUntried)
 }
+
+// Starting reports whether no line is open, and one is being dialled for the first time.
+func (m *Machine) Starting() bool {
+	return !slices.ContainsFunc(m.lines, (*Line).isOpen) && slices.ContainsFunc(m.lines, (*Line).isUntried)
+}
+
+func (l *Line) isUntried() bool { return l.state == dialling && l.retryAt == 0 }
 
 // InService reports whether some line is open, and has neither failed a ping nor left one long unanswered.
 func (m *Machine) InService(now Time) bool {

@@ -26,6 +26,7 @@ func (o *Office) Run(ctx context.Context) error {
 		"reading the balances":        o.sweep,
 		"entering the journals":       o.enterJournals,
 		"looking up the fares":        o.reviewFares,
+		"searching old blocks":        o.searchBlocks,
 		"saving the fares that lapse": o.collectUnreviewed,
 	} {
 		tasks.Go(func() error { return o.repeat(ctx, name, duty) })

@@ -88,6 +88,7 @@ type fare struct {
 	untraced bool
 	// untold is set while it has expired with its order closed, and no follower keeps the blocks that would say whether it paid.
 	untold bool
+	sought bool // the base chain's blocks have been searched for it, in vain
 	// outlived is set if a refund was due, and a gate may have deleted a passage that only lost books had.
 	outlived bool
 	// amends is how far her repayment, or else the agency's refund, has come.
@@ -328,7 +329,7 @@ func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 
 // reviewUntold is review for a fare of which no follower keeps all the blocks.
 func (f *fare) reviewUntold(now moment) errand {
-	if f.paid || f.dead {
+	if f.paid || f.dead || f.judged {
 		return f.review(nil, now)
 	}
 	f.due = now.height + seldom // another follower may answer then

@@ -39,8 +39,8 @@ func (f *fare) flags() [8]*bool {
 }
 
 // laterFlags are those that format 2 added. With its other fields they end the row, and are always shorter than a refund.
-func (f *fare) laterFlags() [5]*bool {
-	return [...]*bool{&f.unplaced, &f.untraced, &f.outlived, &f.inferred, &f.untold}
+func (f *fare) laterFlags() [6]*bool {
+	return [...]*bool{&f.unplaced, &f.untraced, &f.outlived, &f.inferred, &f.untold, &f.sought}
 }
 
 func packFlags(flags []*bool) (packed byte) {

@@ -66,6 +66,7 @@ type Config struct {
 	Gates func() map[protocol.Key]string
 
 	Base     Base
+	Blocks   Blocks // nil to search none
 	Follower Follower
 	Each     func() []fate.Follower // the followers, one by one; nil if Follower is the only one
 	Operator gate.Operator
@@ -89,6 +90,7 @@ type Office struct {
 	collectAt protocol.Height // when collectUnreviewed next looks
 	catchUp   catchUp
 	troubles  troubles
+	search    blockSearch
 	lastSight sight // of the run before this one
 	terms     atomic.Pointer[terms]
 	view      atomic.Pointer[view] // nil until a base node has answered

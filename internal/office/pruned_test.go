@@ -18,21 +18,11 @@ type forgetful struct{ *world }
 func (f forgetful) floor() protocol.Height { return f.height.Minus(3 * protocol.DefaultLifetime) }
 
 func (f forgetful) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
-	status := must(f.world.Status(ctx, ids...))
-	status.PrunedHeight = uint64(f.floor())
-	for i, id := range ids {
-		if at, found := f.ran[id]; found && f.runs[at].height <= f.floor() {
-			status.Receipts[i] = nil
-		}
-	}
-	return status, nil
+	return floored{f.world, f.floor()}.Status(ctx, ids...)
 }
 
 func (f forgetful) FindPayments(ctx context.Context, search client.PaymentSearch) (*kestrelv1.FindPaymentsResponse, error) {
-	if f.floor() > 0 && search.FromHeight <= f.floor() {
-		return nil, protocol.Pruned
-	}
-	return f.world.FindPayments(ctx, search)
+	return floored{f.world, f.floor()}.FindPayments(ctx, search)
 }
 
 func TestAFareThatAFollowerHasPrunedIsNotBilledAgainAndAnOldDebtCanBeRepaid(t *testing.T) {

@@ -85,7 +85,7 @@ func (t *totals) add(f *fare, sign int64) {
 	}
 	add(&t.ShownTwice, f.furtherRides())
 	t.Refused += sign * int64(max(1, f.openings)-1-f.furtherRides())
-	if f.untold {
+	if f.untold || f.untraced {
 		t.Untold += sign
 	}
 	if f.inferred {

@@ -165,6 +165,8 @@ func (o *Office) askBase(ctx context.Context, tasks []task, now moment) error {
 			if isOpen[i] {
 				f.review(nil, now)
 				f.lookBy(now.height) // for its errand
+			} else if !f.sought && o.config.Blocks != nil {
+				o.search.add(&tasks[i])
 			}
 		}
 	}))

@@ -155,6 +155,7 @@ func (w *world) tryToPass(blocks protocol.Height) error {
 	}
 	w.check(o.enterJournals(w.Context()))
 	_ = o.reviewFares(w.Context()) // and so may the operator
+	w.check(o.searchBlocks(w.Context()))
 	_ = o.collectUnreviewed(w.Context())
 	w.check(o.followChain(w.Context()))
 	return w.bulletin.Refresh(w.Context())

@@ -10,8 +10,13 @@ A fare with a closed order and no receipt stayed as if it could yet be paid.
 
 ## Fix
 
-It counts against nobody, its row is `unsettled`, and `kestrel books` asks for a follower that has the blocks. With one, it is booked and refunded as usual. The office does not search base nodes' blocks itself.
+The office reads the base nodes' blocks for it, and books and refunds it as usual if they have its payment.
+Otherwise it counts against nobody, its row is `unsettled`, and `kestrel books` asks for a follower that has the blocks.
+
+## Cost
+
+Such a search reads up to a day of blocks, one at a time.
 
 ## Tests
 
-`TestFaresThatNobodyCanLookUpAreNeitherRefusedNorHeldAgainstHer`.
+`TestFaresThatNobodyCanLookUpAreNeitherRefusedNorHeldAgainstHer` and `TestTheOfficesDutiesAgreeWithTheFloorAtEveryHeight`.

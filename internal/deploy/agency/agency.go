@@ -68,6 +68,7 @@ func Open(env *node.Env, config Config) (*Service, error) {
 		Terms:    terms,
 		Gates:    config.Gates,
 		Base:     base,
+		Blocks:   fate.FinalBlocks{Base: base},
 		Follower: follower,
 		Each:     func() []fate.Follower { return fate.Each(follower) },
 		Operator: operator,
