@@ -18,6 +18,9 @@ type election struct {
 func (c *Core) resetElection() {
 	c.election.since = c.now
 	c.election.due = c.now + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2 + c.stagger()
+	if c.role == raft.StateCandidate { // two that differ on who the members are can have the same turn, and split every vote
+		c.election.due += c.random.Uint64N(uint64(c.config.ElectionTicks) / 2)
+	}
 }
 
 // takeTurn is for when a candidate's log is shorter than ours. It cannot have our vote, so we do not wait for it to fail.

@@ -31,6 +31,7 @@ type haltingWorld struct {
 	*world
 	// halt is asked each time that a part has had a tick, and returns for how many it then stops.
 	halt     func(*node, part) int
+	lags     func(packet) bool // nil if no packet is ever on its way for a tick
 	now      int
 	until    map[*node]*[parts]int
 	longest  int // the most ticks for which a command has waited
@@ -52,7 +53,7 @@ func (w *haltingWorld) runs(n *node, p part) bool {
 func (w *haltingWorld) passes(p packet) bool {
 	from := w.nodes[p.From-1]
 	to := w.nodes[p.To-1]
-	return w.runs(to, process) && (!inEntriesLane(p) || w.runs(from, uplink) && w.runs(to, downlink))
+	return (w.lags == nil || !w.lags(p)) && w.runs(to, process) && (!inEntriesLane(p) || w.runs(from, uplink) && w.runs(to, downlink))
 }
 
 // run proposes to the leader once in so many ticks, and returns by how much the term rose.
@@ -283,6 +284,31 @@ func TestAFaultAfterACalmIsNotTakenForTheLoadThatCameBefore(t *testing.T) {
 		w.run(30*electionTicks, 2)
 		if !first.Status().Leading {
 			t.Fatalf("it has not got the lead back:%s", w.statuses())
+		}
+	}
+}
+
+// jitter delays each packet by up to so many ticks, and keeps those of a link in order.
+func (w *haltingWorld) jitter(most int) {
+	random := rand.New(rand.NewPCG(1, 3))
+	due := map[*wire.Message]int{}
+	last := map[[2]wire.ID]int{}
+	w.lags = func(p packet) bool {
+		if _, known := due[p.Message]; !known {
+			link := [2]wire.ID{p.From, p.To}
+			last[link] = max(last[link], w.now+random.IntN(most+1))
+			due[p.Message] = last[link]
+		}
+		return w.now < due[p.Message]
+	}
+}
+
+func TestJitterCausesNoElection(t *testing.T) {
+	for _, most := range []int{core.TicksPerHeartbeat, 3 * core.TicksPerHeartbeat} {
+		w := halting(3, func(*node, part) int { return 0 })
+		w.jitter(most)
+		if elections := w.run(2000*electionTicks, 20); elections > 0 {
+			t.Errorf("with up to %d ticks of it there were %d elections", most, elections)
 		}
 	}
 }

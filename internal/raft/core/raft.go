@@ -122,7 +122,7 @@ func (c *Core) receiveRaft(m *wire.Message) {
 	if m.From == c.leader && fields.Term == c.hard.Term {
 		c.resetElection()
 		if kind == raftpb.MsgHeartbeat {
-			c.witness.heartbeatAt = c.now
+			c.noteHeartbeat()
 		}
 	}
 }

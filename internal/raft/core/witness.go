@@ -12,6 +12,9 @@ const (
 	// overdueWeight is how many ticks on time make up for one in which a heartbeat is overdue. A sound leader's
 	// hardly ever is, and that of one with a quarter of a core is for a sixth of the time (journal entry 254).
 	overdueWeight = 12
+	// earlyWeight is what each tick by which a heartbeat is early takes off the wait. A link that delays some loses
+	// none, as a leader that does not run does. So a link is held against it only if they are overdue for a third of the time.
+	earlyWeight = overdueWeight - 2
 	// missWeight is what a tick that a witness misses takes off its wait. So it complains only of a leader that is four times worse.
 	missWeight = 4 * overdueWeight
 )
@@ -64,6 +67,13 @@ func (c *Core) tickWitness() {
 		w.probeAt = c.now + timeout/2
 		c.sendProbes()
 	}
+}
+
+func (c *Core) noteHeartbeat() {
+	w := &c.witness
+	early := max(TicksPerHeartbeat-1-int(c.now-w.heartbeatAt), 0)
+	w.waited = max(w.waited-earlyWeight*early, 0)
+	w.heartbeatAt = c.now
 }
 
 // sendProbes forwards padding to every peer, by the way that entries take.
