@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/level"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
 // sayFarewell tells one peer where this incarnation's log ends, so that the next need not wait for all of them.
@@ -40,12 +41,24 @@ func (n *Node) sayFarewell() error {
 			again = time.After(n.config.Heartbeat)
 		case answer := <-n.lastAnswers:
 			if farewell := n.core.Farewell(answer, nowMs()); farewell != nil {
-				return n.transport.Deliver(farewell)
+				return n.deliver(farewell)
 			}
 		case <-ctx.Done():
 			return errors.New("no recovered member answers")
 		}
 	}
+}
+
+// deliver tries one keeper a few times, since a lost packet can cost a connection. It may have got
+// the farewell all the same, so no other is asked, and a second copy changes nothing there.
+func (n *Node) deliver(farewell *wire.Message) (err error) {
+	const tries = 5
+	for range tries {
+		if err = n.transport.Deliver(farewell); err == nil {
+			break
+		}
+	}
+	return err // as it is: it names the member
 }
 
 func nowMs() uint64 { return uint64(max(time.Now().UnixMilli(), 0)) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,4 +92,27 @@ func TestAStopThatTheMachineHearsOfFirstStillSaysFarewell(t *testing.T) {
 	g.start(2)
 	g.commit("third")
 	g.agree("first", "second", "third")
+}
+
+func TestAFarewellOutlastsALostConnection(t *testing.T) {
+	var toLose atomic.Int32
+	g := newGroup(t, 3, func(config *raft.Config) {
+		config.FarewellLifetime = time.Hour
+		config.Level = func() level.Level { return level.Newest }
+		dial := config.Dial
+		from := config.ID
+		config.Dial = func(ctx context.Context, to string) (net.Conn, error) {
+			if from == 1 && to == named(2).Address && toLose.Add(-1) >= 0 {
+				return nil, context.DeadlineExceeded
+			}
+			return dial(ctx, to)
+		}
+	})
+	g.commit("first")
+	g.agree("first")
+	g.stop(3)
+	toLose.Store(2)
+	g.stop(1)
+	g.start(1)
+	g.commit("second")
 }
