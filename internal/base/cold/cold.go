@@ -124,12 +124,27 @@ type reader struct {
 	sizes []uint64 // of those that are left
 }
 
-// open costs two requests, however many blocks are to be read.
-func (s *Segment) open(from, to protocol.Height) (*reader, error) {
-	badTable := fmt.Errorf("%w of the table in %s", ErrMissing, s.name())
+// Find fails unless the file is there. It costs one small read.
+func (s *Segment) Find() error {
+	_, err := s.table()
+	return err
+}
+
+func (s *Segment) table() ([]byte, error) {
 	table, err := s.Archive.tail(s.name(), tableSize)
 	if err != nil || len(table) != tableSize {
-		return nil, cmp.Or(err, badTable)
+		return nil, cmp.Or(err, s.badTable())
+	}
+	return table, nil
+}
+
+func (s *Segment) badTable() error { return fmt.Errorf("%w of the table in %s", ErrMissing, s.name()) }
+
+// open costs two requests, however many blocks are to be read.
+func (s *Segment) open(from, to protocol.Height) (*reader, error) {
+	table, err := s.table()
+	if err != nil {
+		return nil, err
 	}
 	offsetOf := func(height protocol.Height) uint64 {
 		return binary.BigEndian.Uint64(table[(height-s.First())*offsetSize:])
@@ -138,7 +153,7 @@ func (s *Segment) open(from, to protocol.Height) (*reader, error) {
 	for height := from; height <= to; height++ {
 		size := offsetOf(height+1) - offsetOf(height)
 		if size == 0 || size > maxBlockSize || offsetOf(height) > archive.SegmentBlocks*maxBlockSize {
-			return nil, badTable
+			return nil, s.badTable()
 		}
 		r.sizes = append(r.sizes, size)
 	}

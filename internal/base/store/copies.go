@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// archiveRetry is how often a directory is looked for while nothing has been moved there.
+// archiveRetry is how often an archive is looked for while nothing has been moved there.
 const archiveRetry = 10 * time.Second
 
 // curator keeps the copies in one archive sound. Each archive has its own, so that none waits for another.
@@ -27,7 +27,7 @@ type curator struct {
 	place   int // among the archives
 	writing sync.Mutex
 
-	unsound, unwritten prometheus.Gauge
+	unsound, unwritten, unfilled prometheus.Gauge
 
 	// The scrub's own.
 	unrepaired []protocol.Height // the damaged segments that it could not write again, the longest ago first
@@ -36,7 +36,12 @@ type curator struct {
 
 func (p *pruner) newCurator(place int) *curator {
 	failing := p.store.metrics.failingArchives.MustCurryWith(prometheus.Labels{"archive": p.Archives[place].String()})
-	return &curator{pruner: p, place: place, unsound: failing.WithLabelValues("read"), unwritten: failing.WithLabelValues("write")}
+	c := &curator{pruner: p, place: place}
+	c.unsound = failing.WithLabelValues("read")
+	c.unwritten = failing.WithLabelValues("write")
+	c.unfilled = failing.WithLabelValues("fill")
+	c.unfilled.Set(1) // it may be another archive than at the last start
+	return c
 }
 
 func setFlag(gauge prometheus.Gauge, on bool) {
@@ -94,11 +99,12 @@ func untilDone[T any](ctx context.Context, read func(protocol.Height) (T, error)
 // scrub reads the archive's copies of the pruned blocks round and round, and makes a damaged one again from the others.
 func (c *curator) scrub(ctx context.Context) error {
 	rest := scrubRest * c.store.genesis.Params.BlockTime
+	c.fill(ctx)
 	for pause := time.Duration(0); await.Sleep(ctx, pause); {
 		pruned, err := c.store.local.Pruned()
 		if len(pruned) == 0 {
 			if c.Keep > 0 && err == nil { // the first write may be weeks and many reboots away
-				c.note(ctx, c.checkMounted(c.Archives[c.place]))
+				c.note(ctx, c.probe())
 			}
 			pause = min(rest, archiveRetry)
 			continue
@@ -106,7 +112,9 @@ func (c *curator) scrub(ctx context.Context) error {
 		start := rand.N(len(pruned)) // or a node that restarts often would never reach the end
 		for _, first := range slices.Concat(pruned[start:], pruned[:start]) {
 			if c.isDamaged(ctx, first) {
+				c.unfilled.Set(1) // the others may have gone with it
 				c.repair(ctx, first)
+				c.fill(ctx)
 			} else if len(c.unrepaired) > 0 {
 				c.repair(ctx, c.unrepaired[0])
 			}
@@ -114,6 +122,53 @@ func (c *curator) scrub(ctx context.Context) error {
 		pause = rest
 	}
 	return nil
+}
+
+// probe fails unless the archive is there, and can say that it lacks a file.
+func (c *curator) probe() error {
+	absent := cold.Segment{Archive: c.Archives[c.place], Last: protocol.Header{Height: archive.SegmentBlocks - 1}}
+	if err := absent.Find(); err != nil && !cold.MayLack(err) {
+		return err // as it is: the note names the archive
+	}
+	return c.checkMounted(absent.Archive)
+}
+
+// fill looks for every moved segment, and writes those that are absent. Until
+// then the archive counts as failing, so that nobody gives up another for it.
+func (c *curator) fill(ctx context.Context) {
+	retry := min(c.store.genesis.Params.BlockTime, prunePoll)
+	pruned, err := c.store.local.Pruned()
+	for err != nil && await.Sleep(ctx, retry) {
+		pruned, err = c.store.local.Pruned()
+	}
+	for len(pruned) > 0 && ctx.Err() == nil {
+		switch err := c.find(pruned[0]); {
+		case err == nil, slices.Contains(c.unrepaired, pruned[0]):
+		case cold.MayLack(err):
+			c.repair(ctx, pruned[0])
+		default:
+			if !errors.Is(err, protocol.Unavailable) {
+				c.note(ctx, err)
+			}
+			await.Sleep(ctx, retry)
+			continue
+		}
+		pruned = pruned[1:]
+	}
+	c.note(ctx, nil)
+	c.unfilled.Set(0)
+}
+
+// find says that a segment is absent only once this node could write it, which it cannot while it starts.
+func (c *curator) find(first protocol.Height) error {
+	copies, err := c.store.History.copiesOf(first)
+	if err == nil {
+		err = copies[c.place].Find()
+	}
+	if cold.MayLack(err) {
+		return cmp.Or(c.store.History.fixedBlocks().checkHas(first+archive.SegmentBlocks-1), err)
+	}
+	return err // as it is: the note names the archive
 }
 
 // isDamaged reads a segment slowly, a block at a time.

@@ -2,15 +2,22 @@ package store
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/kestrel-transit/kestrel/internal/base/archive"
+	"github.com/kestrel-transit/kestrel/internal/base/cold"
 	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestAnArchiveThatIsAwayHoldsUpNoOthersRepair(t *testing.T) {
@@ -78,5 +85,87 @@ func TestOnlyTheArchiveThatFailsIsNamed(t *testing.T) {
 	mount()
 	if after := failing(); during != [2]float64{1, 0} || after != [2]float64{} {
 		t.Errorf("they are %v while the first is away, and then %v", during, after)
+	}
+}
+
+func TestAnArchiveIsNamedUntilItHasEveryMovedBlock(t *testing.T) {
+	replaced := t.TempDir()
+	s := storeOfOneSegment(t, disk.Dir(replaced), disk.Dir(t.TempDir()))
+	must(0, errors.Join(s.pruner.secure(t.Context(), 0), s.local.Prune(0)))(t)
+	file := must(filepath.Glob(filepath.Join(replaced, "*.blocks")))(t)[0]
+	must(0, os.Remove(file))(t)
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(s.metrics.failingArchives)
+	isNamed := func() bool {
+		return slices.ContainsFunc(must(metrics.Gather())(t)[0].Metric, func(m *dto.Metric) bool { return m.GetGauge().GetValue() > 0 })
+	}
+	var scrubs sync.WaitGroup
+	t.Cleanup(scrubs.Wait)
+	for _, c := range s.pruner.curators {
+		scrubs.Go(func() { _ = c.scrub(t.Context()) })
+	}
+	for deadline := time.Now().Add(time.Minute); isNamed() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	if _, err := os.Stat(file); err != nil || isNamed() {
+		t.Errorf("an archive is named: %v; and looking for the file gives %v", isNamed(), err)
+	}
+}
+
+// refusing is a directory that asks the test whether to fail each write.
+type refusing struct {
+	disk.SharedDir
+	refuses func() bool
+}
+
+func (r refusing) Create(name string) (disk.File, error) {
+	if !r.refuses() {
+		return r.SharedDir.Create(name)
+	}
+	return nil, os.ErrDeadlineExceeded
+}
+
+func TestARefillWaitsOnlyOnceForAnArchiveThatFails(t *testing.T) {
+	var s *Store
+	held := make(chan bool, 100)
+	s = storeOfOneSegment(t, disk.Dir(t.TempDir()), refusing{disk.SharedDir{Dir: disk.Dir(t.TempDir())}, func() bool {
+		if s.pruner.Keep > 0 {
+			held <- s.pruner.horizon.Load() > 0
+		}
+		return s.pruner.Keep > 0
+	}})
+	must(0, s.pruner.checkMounted(s.pruner.Archives...))(t)
+	fixed := protocol.Header{Height: archive.SegmentBlocks + 1}
+	s.History.Follow(fixed, fixed, nil)
+	s.pruner.Keep = 1
+	s.pruner.covered.Store(uint64(fixed.Height))
+	var pruning sync.WaitGroup
+	t.Cleanup(pruning.Wait)
+	pruning.Go(func() { _ = s.pruner.run(t.Context()) })
+	if first, second := <-held, <-held; !first || second {
+		t.Errorf("a refill waits for the first try: %v, and for the second: %v", first, second)
+	}
+}
+
+func TestABucketThatDoesNotExistIsNamedBeforeTheFirstWrite(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>NoSuchBucket</Code></Error>", http.StatusNotFound)
+	}))
+	defer server.Close()
+	keys := filepath.Join(t.TempDir(), "keys")
+	must(0, os.WriteFile(keys, []byte("access\nsecret\n"), 0o600))(t)
+	s := storeOfOneSegment(t, disk.Dir(t.TempDir()))
+	s.pruner.Keep = 1
+	s.pruner.Archives[0] = must(cold.OpenBucket(t.Context(), server.URL+"/absent?region=north&keys="+keys))(t)
+	c := s.pruner.curators[0]
+	var scrub sync.WaitGroup
+	t.Cleanup(scrub.Wait)
+	scrub.Go(func() { _ = c.scrub(t.Context()) })
+	var flag dto.Metric
+	for deadline := time.Now().Add(30 * time.Second); flag.GetGauge().GetValue() == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it is not named")
+		}
+		must(0, c.unsound.Write(&flag))(t)
 	}
 }

@@ -75,7 +75,7 @@ type pruner struct {
 	store *Store
 
 	covered atomic.Uint64 // that block's height; 0 at level 1
-	horizon atomic.Uint64 // while a pass is under way, the height below which it prunes
+	horizon atomic.Uint64 // the height below which a pass is pruning, unless the last one failed
 
 	curators []*curator
 	adopting sync.Mutex
@@ -99,6 +99,7 @@ func (s *Store) Covered(fixed protocol.Height) {
 // run never fails: while it cannot prune, the node only keeps more.
 func (p *pruner) run(ctx context.Context) error {
 	done := protocol.Height(math.MaxUint64) // the first pass finds what earlier processes pruned
+	failing := false
 	for pause := time.Duration(0); await.Sleep(ctx, pause); {
 		var horizon protocol.Height
 		if p.Keep > 0 {
@@ -108,7 +109,12 @@ func (p *pruner) run(ctx context.Context) error {
 		if horizon == done {
 			continue
 		}
+		if !failing {
+			p.horizon.Store(uint64(horizon))
+		}
 		left, err := p.pass(ctx, horizon)
+		p.horizon.Store(0)
+		failing = err != nil
 		p.store.metrics.unprunedBlocks.Set(float64(left * archive.SegmentBlocks))
 		switch {
 		case err != nil && ctx.Err() == nil:
@@ -125,8 +131,6 @@ func (p *pruner) run(ctx context.Context) error {
 
 // pass returns how many segments below the horizon are still on the node, or have yet to come.
 func (p *pruner) pass(ctx context.Context, horizon protocol.Height) (left int, err error) {
-	p.horizon.Store(uint64(horizon))
-	defer p.horizon.Store(0)
 	pruned, err := p.store.local.Pruned()
 	if err == nil && len(pruned) > 0 {
 		err = p.forgetReceipts(pruned[len(pruned)-1])

@@ -151,8 +151,8 @@ func (r *Report) shortDisks() (found []Finding) {
 func (r *Report) failingArchives() (found []Finding) {
 	for _, node := range r.Nodes {
 		for _, archive := range node.vitals.failingArchives {
-			found = slices.Concat(found, problem("%s cannot use the archive %q, so old blocks have one copy fewer", node.Name, archive).
-				so("its log says why; mount or repair the archive, and no restart is needed"))
+			found = slices.Concat(found, problem("%s cannot use the archive %q, or has yet to check and fill it, so old blocks may have one copy fewer", node.Name, archive).
+				so("give up no other archive until this ends; if its log names a fault, mount or repair the archive, and no restart is needed"))
 		}
 	}
 	return found
