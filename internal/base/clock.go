@@ -15,8 +15,12 @@ import (
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
-// clockPoll is how often each peer's clock is read, and how long it has to answer.
-const clockPoll = time.Second
+const (
+	// clockPoll is how often each peer's clock is read, and how long it has to answer.
+	clockPoll = time.Second
+	// clockPatience is how long after its start a node believes no clock until it has read most.
+	clockPatience = 10 * time.Second
+)
 
 // groupClock is the median of the members' clocks. Statements go by the times of
 // blocks, which can never be put right, so one wrong clock must not get into the chain.
@@ -24,6 +28,8 @@ type groupClock struct {
 	own     func() time.Time // the wall clock
 	self    raft.ID
 	members func() []raft.Member
+	tipMs   func() uint64 // the time of the last block; 0 for the genesis
+	started time.Time
 
 	mutex    sync.Mutex
 	readings map[raft.ID]clockReading
@@ -34,17 +40,36 @@ type groupClock struct {
 type clockReading struct{ said, asked, answered time.Time }
 
 func (c *groupClock) now() time.Time {
+	votes, enough := c.votes()
+	tip := time.UnixMilli(int64(c.tipMs()))
+	if !enough && tip.UnixMilli() > 0 {
+		return tip
+	}
+	return median(votes, tip)
+}
+
+// median breaks a tie by the chain: the earlier clock is right, unless it would take the time back.
+func median(votes []time.Time, tip time.Time) time.Time {
+	slices.SortFunc(votes, time.Time.Compare)
+	if earlier := votes[(len(votes)-1)/2]; !earlier.Before(tip.Add(-2 * clockPoll)) { // readings are only so exact
+		return earlier
+	}
+	return votes[len(votes)/2]
+}
+
+// votes has, for each member whose clock has been read, the time that it may show and that is nearest to this node's.
+func (c *groupClock) votes() (_ []time.Time, enough bool) {
+	members := c.members()
 	own := c.own().Round(0)
 	votes := []time.Time{own}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, member := range c.members() {
+	for _, member := range members {
 		if r, found := c.readings[member.ID]; found && member.ID != c.self {
 			votes = append(votes, nearest(own, r.said.Add(time.Since(r.answered)), r.said.Add(time.Second+time.Since(r.asked))))
 		}
 	}
-	slices.SortFunc(votes, time.Time.Compare)
-	return nearest(own, votes[(len(votes)-1)/2], votes[len(votes)/2])
+	return votes, len(votes) > len(members)/2 || time.Since(c.started) > clockPatience
 }
 
 // nearest returns the time from earliest to latest that is nearest to t.
@@ -60,7 +85,7 @@ func nearest(t, earliest, latest time.Time) time.Time {
 
 // poll reads the peers' clocks until ctx ends.
 func (c *groupClock) poll(ctx context.Context, transport http.RoundTripper, addresses func() []string) error {
-	for ok := true; ok; ok = await.Sleep(ctx, clockPoll) {
+	for pause := time.Duration(0); await.Sleep(ctx, pause); {
 		asking, cancel := context.WithTimeout(ctx, clockPoll)
 		var calls sync.WaitGroup
 		for _, address := range addresses() {
@@ -70,6 +95,10 @@ func (c *groupClock) poll(ctx context.Context, transport http.RoundTripper, addr
 		}
 		calls.Wait()
 		cancel()
+		pause = clockPoll
+		if _, enough := c.votes(); !enough {
+			pause /= 20
+		}
 	}
 	return nil
 }

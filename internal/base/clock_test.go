@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 )
 
 func TestOneWrongClockDoesNotGetIntoTheChain(t *testing.T) {
@@ -32,6 +33,25 @@ func TestOneWrongClockDoesNotGetIntoTheChain(t *testing.T) {
 		must(n.base.Reorg(n.ctx, client.Reorg{Depth: 1, Growth: 1}))(t)
 		if !isRight() {
 			t.Errorf("node %d gave a reorg the time of its own slow clock", i)
+		}
+	}
+}
+
+func TestAWrongClockIsNotBelievedWhileFewAreKnown(t *testing.T) {
+	now := time.Now()
+	for _, readings := range []map[raft.ID]clockReading{nil, {2: {said: now.Truncate(time.Second), asked: now, answered: now}}} {
+		for _, wrongBy := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+			clock := groupClock{
+				own:      func() time.Time { return now.Add(wrongBy) },
+				self:     1,
+				members:  func() []raft.Member { return []raft.Member{{ID: 1}, {ID: 2}, {ID: 3}} },
+				tipMs:    func() uint64 { return uint64(now.Add(-time.Minute).UnixMilli()) },
+				started:  now.Add(time.Hour), // however slowly this runs
+				readings: readings,
+			}
+			if off := clock.now().Sub(now); off.Abs() > time.Hour {
+				t.Errorf("with %d peers' clocks read and its own %v off, a block is %v off", len(readings), wrongBy, off)
+			}
 		}
 	}
 }

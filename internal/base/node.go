@@ -160,7 +160,14 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer transport.CloseIdleConnections()
 	addresses := func() []string { return slices.Concat(cfg.Peers, env.AddedNodes(role)) }
 	direct := store.NewDirectPeers(cfg.Genesis.Chain, transport, addresses)
-	clock := &groupClock{own: cfg.now, self: cfg.ID, members: func() []raft.Member { return group.Status().Members }, readings: map[raft.ID]clockReading{}}
+	clock := &groupClock{
+		own:      cfg.now,
+		self:     cfg.ID,
+		members:  func() []raft.Member { return group.Status().Members },
+		tipMs:    func() uint64 { return m.View().Tip.TimeMs },
+		started:  time.Now(),
+		readings: map[raft.ID]clockReading{},
+	}
 	fence := loadFenceNote(cfg.Dir)
 	producer := &miner{machine: m, indexer: kept.Indexer, params: &cfg.Genesis.Params, log: env.Log, group: group, clock: clock}
 	s := api.New(api.Config{
