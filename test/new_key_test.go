@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -32,12 +33,31 @@ func (s *site) leadingReplica() string {
 	return replicas[leader]
 }
 
-// The administrator appoints a key before any machine has it, and then forgets one machine.
+// C16.
+func TestAKeyThatTheReplicasLackIsNotAppointed(t *testing.T) {
+	s := newSite(t)
+	replicas := s.named(deploy.Sequencer)
+	before := s.chainState().Mandate
+	for _, name := range replicas[:2] {
+		status, said := s.try("appoint --new-sequencer-key")
+		s.check(status != 0 && said.Error.Code == admin.KeyNotDelivered, said)
+		s.check(s.chainState().Mandate == before, "the mandate")
+		s.tap(s.sign(protocol.KindPay, s.alice, s.alice, 1))
+		s.giveKeys(name)
+	}
+	s.run("appoint --new-sequencer-key")
+	s.check(s.chainState().Mandate.Epoch == before.Epoch+1, "one appointment")
+	s.final(s.tapped(s.sign(protocol.KindPay, s.alice, s.alice, 1)))
+}
+
+// The administrator appoints a key while the replicas are down, before any machine has it, and then forgets one machine.
 func TestReplicasThatLackTheAppointedKeySaySoAndGoOnOnceTheyHaveIt(t *testing.T) {
 	const lacks = "lacks the sequencer's key"
 	s := newSite(t)
 	before := s.tapped(s.sign(protocol.KindPay, s.alice, s.alice, 1))
+	s.kill(s.named(deploy.Sequencer)...)
 	s.run("appoint --new-sequencer-key")
+	s.boot(s.named(deploy.Sequencer)...)
 	for _, name := range s.named(deploy.Sequencer) {
 		s.untilSays(name, lacks)
 	}

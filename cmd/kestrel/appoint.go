@@ -19,9 +19,9 @@ Appoint stores any new key, then stores the signed appointment in --dir as
 appointment.json, and then sends it until it is final, through any reorg. If it is
 interrupted, run it again: it goes on with the same appointment.
 
---new-sequencer-key appends a key to secrets/operator/sequencer.key. The replicas
-confirm nothing until they have that file. To keep the gates open, add --sign-only,
-copy the file to every replica, and run appoint again.
+--new-sequencer-key appends a key to secrets/operator/sequencer.key. While most
+replicas lack it, the appointment is not sent, and the command ends with
+key_not_delivered. Copy the file to every replica, and run appoint again.
 
 On a chain that began without a cold key, the first appointment makes one, as
 secrets/cold.key, and turns orders on. It needs kestrel upgrade finalize first, the
@@ -71,7 +71,7 @@ func (a *app) appointCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&appointer.ColdKey, "cold-key", "", "the `file` of the cold key (default: secrets/cold.key in --dir)")
 	flags.StringVar(&appointer.NewColdKey, "new-cold-key", "", "replace the cold key by the one in this `file`, which is made if it is absent")
-	// It ends a thief's hold on the gates. It is off because the replicas stand still until they are given the new key.
+	// It ends a thief's hold on the gates. It is off because the replicas must first be given the new key.
 	// Turn it on when the key is lost or stolen (journal/decisions/121).
 	flags.BoolVar(&appointer.NewSequencerKey, "new-sequencer-key", false, "replace the key that signs batches by a new one")
 	// It lets the replicas have a new key before it is needed. It is off because it leaves the job half done. Turn it on

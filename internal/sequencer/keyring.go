@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// keyPause is how often a replica that lacks a key looks for it.
+// keyPause is how often a replica looks for new keys.
 const keyPause = 100 * time.Millisecond
 
 // keyring has every private key that this process has ever read. Any goroutine may use it.
@@ -50,12 +50,16 @@ func (s *sequencer) readKeys() error {
 	return nil
 }
 
+func (s *sequencer) lookForKeys() {
+	if err := s.readKeys(); err != nil {
+		s.env.Log.Debug("found no new key", "error", err) // the file may be half copied
+	}
+}
+
 // obtain reports whether the replica has a key, after reading its keys again if need be.
 func (s *sequencer) obtain(key protocol.Key) bool {
 	if s.keys.find(key) == nil {
-		if err := s.readKeys(); err != nil {
-			s.env.Log.Debug("found no new key", "error", err) // the file may be half copied
-		}
+		s.lookForKeys()
 	}
 	return s.keys.find(key) != nil
 }
@@ -80,13 +84,11 @@ func (s *sequencer) keyFault() string {
 	return ordering.MissingKeyError{Key: key}.Error() + ": give it the sequencer.key that holds it"
 }
 
-// watchKeys picks up a key that is copied to this machine after it was appointed.
+// watchKeys picks up a key that is copied to this machine, before or after it is appointed.
 func (s *sequencer) watchKeys(ctx context.Context) {
 	var reported string
 	for await.Sleep(ctx, keyPause) {
-		if key, lacked := s.lackedKey(); lacked {
-			s.obtain(key)
-		}
+		s.lookForKeys()
 		fault := s.keyFault()
 		if fault != "" && fault != reported {
 			s.env.Log.Error("cannot sign", "why", fault)

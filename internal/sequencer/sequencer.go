@@ -628,6 +628,9 @@ func (s *sequencer) describe() *kestrelv1.GetNodeResponse {
 		Height:  uint64(s.height()),
 		Replica: membership.Describe(s.replica),
 	}
+	for _, signer := range s.keys.all() {
+		described.SequencerKeys = append(described.SequencerKeys, signer.Key().String())
+	}
 	if audited := s.audited.Load(); audited != nil {
 		described.FinalHeight = uint64(audited.Height)
 		described.StateRoot = audited.StateRoot.String()

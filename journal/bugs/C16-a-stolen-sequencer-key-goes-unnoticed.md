@@ -34,3 +34,9 @@ It used to ask once, after 220 blocks, what became of a fare. A leader that is r
 
 `TestTheGatesOpenAgainAfterTheSequencerKeyIsStolen` was expected to fail. It keeps its thief and its limit of 220 blocks, and now runs `kestrel appoint` once the gates are shut.
 It also wants a fare from before the theft to become final.
+
+## Replicas that lack the new key
+
+`kestrel appoint --new-sequencer-key` on a deployment made the appointment final before any replica had the key, which shuts the gates. Replicas now look for new keys all the time, and `GetNode` lists those that they have.
+The command, with a file too, sends nothing and ends with `key_not_delivered` while most say that they lack it. Silent ones do not count, or a thief could stay in office. `TestAKeyThatTheReplicasLackIsNotAppointed` fails without that.
+The older test of such replicas now appoints while they are down. A replica still needs its former keys to replay its log, and names the one that it lacks.

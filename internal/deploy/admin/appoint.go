@@ -202,6 +202,7 @@ func verdict(sent *protocol.Appointment, final protocol.Mandate) (Appointed, err
 func (a *Appointer) land(ctx context.Context, tx *protocol.Tx) (protocol.Mandate, error) {
 	epoch := tx.Appointment.Epoch
 	var noted protocol.Mandate
+	checked := false
 	for {
 		tip, final, err := a.mandates(ctx)
 		switch {
@@ -213,6 +214,11 @@ func (a *Appointer) land(ctx context.Context, tx *protocol.Tx) (protocol.Mandate
 			return final, nil
 		case tip.Epoch+1 < epoch:
 			return final, protocol.WrongEpoch.With("the appointment begins epoch %d, and the chain is only at epoch %d", epoch, tip.Epoch)
+		case tip.Epoch < epoch && !checked && noted.Epoch == 0 && tip.Sequencer != tx.Appointment.Sequencer:
+			if err := a.checkDelivered(ctx, tx.Appointment.Sequencer); err != nil {
+				return final, err
+			}
+			checked = true
 		case tip.Epoch < epoch:
 			if err := a.submit(ctx, tx); err != nil {
 				return final, err

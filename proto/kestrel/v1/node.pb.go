@@ -70,10 +70,11 @@ type GetNodeResponse struct {
 	// A base node's only: how long ago it last saw a block made, or else started. No wall clock has a part in it.
 	TipAgeMs uint64 `protobuf:"varint,8,opt,name=tip_age_ms,json=tipAgeMs,proto3" json:"tip_age_ms,omitempty"`
 	// The sequencer's leader's only: why it turns every tap away, though it may be ready; empty if it has no such reason.
-	NotConfirming string `protobuf:"bytes,9,opt,name=not_confirming,json=notConfirming,proto3" json:"not_confirming,omitempty"`
-	Release       string `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`                    // of the program, as `kestrel version` gives it
-	MaxLevel      uint32 `protobuf:"varint,11,opt,name=max_level,json=maxLevel,proto3" json:"max_level,omitempty"` // the highest level that the program supports; 0 stands for 1
-	Level         uint32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`                       // of a base node's or a replica's group, as far as it has applied the log; 0 stands for 1
+	NotConfirming string   `protobuf:"bytes,9,opt,name=not_confirming,json=notConfirming,proto3" json:"not_confirming,omitempty"`
+	Release       string   `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`                                  // of the program, as `kestrel version` gives it
+	MaxLevel      uint32   `protobuf:"varint,11,opt,name=max_level,json=maxLevel,proto3" json:"max_level,omitempty"`               // the highest level that the program supports; 0 stands for 1
+	Level         uint32   `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`                                     // of a base node's or a replica's group, as far as it has applied the log; 0 stands for 1
+	SequencerKeys []string `protobuf:"bytes,13,rep,name=sequencer_keys,json=sequencerKeys,proto3" json:"sequencer_keys,omitempty"` // a replica's only: the addresses of the keys that it can sign with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +191,13 @@ func (x *GetNodeResponse) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *GetNodeResponse) GetSequencerKeys() []string {
+	if x != nil {
+		return x.SequencerKeys
+	}
+	return nil
 }
 
 type Replica struct {
@@ -910,7 +918,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x15kestrel/v1/node.proto\x12\n" +
 	"kestrel.v1\"\x10\n" +
-	"\x0eGetNodeRequest\"\xf3\x02\n" +
+	"\x0eGetNodeRequest\"\x9a\x03\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x1b\n" +
@@ -926,7 +934,8 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12\x1b\n" +
 	"\tmax_level\x18\v \x01(\rR\bmaxLevel\x12\x14\n" +
-	"\x05level\x18\f \x01(\rR\x05level\"\x82\x02\n" +
+	"\x05level\x18\f \x01(\rR\x05level\x12%\n" +
+	"\x0esequencer_keys\x18\r \x03(\tR\rsequencerKeys\"\x82\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
