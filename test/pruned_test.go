@@ -3,6 +3,8 @@ package test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -56,4 +58,43 @@ func TestAnOperatorAndAWatcherComeBackAfterLongerThanBaseNodesKeep(t *testing.T)
 	})
 	status := w.laptop().run("status %v %s", burn.id, w.baseNodesFlag())
 	s.check(status.State == "final", status)
+}
+
+// J7.
+func TestAnOperatorComesBackThoughNoCopyIsLeftOfWhatItMissed(t *testing.T) {
+	const keep = time.Duration(protocol.MinDeadline+2*protocol.FinalityDepth) * testBlockTime
+	archives := []string{t.TempDir(), t.TempDir()}
+	w := newWorld(t, devnet.Config{
+		Base:               1,
+		Sequencers:         1,
+		Gateways:           1,
+		Followers:          1,
+		SnapshotAfterBytes: 8 << 10,
+		Flags:              map[string][]string{deploy.Base: {fmt.Sprint("--keep=", keep), "--archive", archives[0], "--archive", archives[1]}},
+	})
+	before := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1_00))
+	w.do("kill", deploy.Sequencer)
+	queued := w.post(w.sign(protocol.KindDeposit, w.bob, w.bob, 5_00).bytes)
+	w.until("that block to be pruned", func() bool {
+		_, err := w.base.Reorg(w.ctx, client.Reorg{Depth: 1, Growth: 8})
+		w.must(err)
+		_, err = w.base.QueueReceipt(w.ctx, 0)
+		return errors.Is(err, protocol.Pruned)
+	})
+	w.do("kill", deploy.Base)
+	for _, archive := range archives {
+		files, err := filepath.Glob(filepath.Join(archive, "*.blocks"))
+		w.must(err)
+		for _, file := range files {
+			w.must(os.Remove(file))
+		}
+	}
+	w.do("start", deploy.Base)
+	if _, _, err := w.base.Queue(w.ctx, queued, queued, 0); !errors.Is(err, protocol.Pruned) {
+		t.Fatalf("with the archives gone, its queue gives: %v", err)
+	}
+
+	w.do("start", deploy.Sequencer)
+	w.final(before, w.tapped(w.sign(protocol.KindPay, w.carol, w.metro, 3_00)))
+	w.wantConfirmed(w.bob, startRollup+5_00)
 }

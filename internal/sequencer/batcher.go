@@ -159,7 +159,7 @@ func (b *batcher) round(ctx context.Context, term uint64, tip *protocol.Header) 
 		return false, b.postUnheard(ctx, tip)
 	case ordering.Stale, ordering.Diverged, ordering.Unfinished:
 		least, _ := ordering.RebaseClocks(b.params, tip, 0)
-		if syncStatus == ordering.Stale && !view.Rebasing && b.feed.endsBelow(least) {
+		if syncStatus == ordering.Stale && !view.Rebasing && b.feed.endsBelow(least) && !(b.feed.isPruned() && tip.Height >= b.checkpointAt) {
 			b.setAccepting(term, false) // no rebase could make a batch that the inbox takes
 			return false, nil
 		}

@@ -1,8 +1,10 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sort"
 	"sync"
@@ -28,7 +30,7 @@ type feed struct {
 	held  int
 	end   ordering.Cursor
 	moves uint64 // how often end has been moved other than by a page
-	ended bool   // the subscription has ended, and no page has come since
+	ended error  // why the subscription has ended, if no page has come since
 	// ordersFrom is as in ordering.Step. It comes with the pages, and so from a fixed block.
 	ordersFrom protocol.Height
 
@@ -55,6 +57,9 @@ func (f *feed) follow(known ordering.Cursor) {
 		f.held = 0
 		f.end = known
 		f.moves++
+		if errors.Is(f.ended, protocol.Pruned) {
+			f.ended = nil
+		}
 		return
 	}
 	for f.start() < known.Next {
@@ -101,7 +106,14 @@ func (f *feed) ordersBegin() protocol.Height {
 func (f *feed) endsBelow(height protocol.Height) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.ended && f.end.Through < height
+	return f.ended != nil && f.end.Through < height
+}
+
+// isPruned reports whether no copy is left of the next entries.
+func (f *feed) isPruned() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return errors.Is(f.ended, protocol.Pruned)
 }
 
 // reach returns the height up to which the queue has been read, and whether there is no room for more.
@@ -135,15 +147,15 @@ func (f *feed) add(moves uint64, page client.QueuePage) (taken bool, err error) 
 	if page.OrdersFrom != protocol.Never {
 		f.ordersFrom = page.OrdersFrom
 	}
-	f.ended = false
+	f.ended = nil
 	f.changed()
 	return true, nil
 }
 
-func (f *feed) markEnded() {
+func (f *feed) markEnded(cause error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.ended = true
+	f.ended = cmp.Or(cause, io.EOF)
 	f.changed()
 }
 
@@ -157,7 +169,7 @@ func (s *sequencer) watchQueue(ctx context.Context) {
 		}
 		// The client outlasts every failure of a node. So this is a refusal, which only a new block may cure.
 		s.env.Log.Debug("the subscription to the queue has ended", "error", err)
-		s.feed.markEnded()
+		s.feed.markEnded(err)
 		s.await(ctx, tipChanged)
 	}
 }

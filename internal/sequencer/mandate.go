@@ -99,3 +99,42 @@ func (b *batcher) rewindToSign(ctx context.Context, view *ordering.View, tip *pr
 	b.env.Log.Info("signing with the appointed key", "height", tip.Height, "key", view.Key, "after_batch", tip.Inbox.Batch.Number)
 	return nil
 }
+
+// beginsWith reports whether some batches of ours first do just what some posted ones do, from a clock on. That is
+// so if a reorg has mined the batches that ours only signed again, and no tap need then wait for the next reorg.
+func beginsWith(ours []*ordering.Sealed, posted []*protocol.Tx, clock protocol.Height) (bool, error) {
+	var unmatched []protocol.Op // of ours
+	ourClock := clock
+	for _, batch := range posted {
+		for _, op := range effectiveOps(batch, &clock) {
+			for len(unmatched) == 0 && len(ours) > 0 {
+				tx, err := ours[0].Load()
+				if err != nil {
+					return false, fmt.Errorf("loading batch %d: %w", ours[0].BatchRef().Number, err)
+				}
+				unmatched = effectiveOps(tx, &ourClock)
+				ours = ours[1:]
+			}
+			if len(unmatched) == 0 || unmatched[0] != op {
+				return false, nil
+			}
+			unmatched = unmatched[1:]
+		}
+	}
+	return true, nil
+}
+
+// effectiveOps leaves out what signing again changes: encrypted attempts, and advances that do not raise the clock.
+func effectiveOps(batch *protocol.Tx, clock *protocol.Height) (ops []protocol.Op) {
+	for _, op := range batch.Batch.Ops.All() {
+		if op.Kind != protocol.KindAdvance {
+			request := *op
+			request.Attempt = 0
+			ops = append(ops, request)
+		} else if op.Clock > *clock {
+			*clock = op.Clock
+			ops = append(ops, protocol.Advance(op.Clock))
+		}
+	}
+	return ops
+}

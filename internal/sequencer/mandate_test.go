@@ -94,7 +94,7 @@ func TestANewKeyLosesNoConfirmationThroughAReorgAndACrash(t *testing.T) {
 								told[fare] = verdict.Position
 							} else if verdict.Failure == protocol.InsufficientFunds {
 								declined = append(declined, fare)
-							} else if name == "none" {
+							} else if name == "none" || strings.Contains(name, "mined") { // the others leave batches nearly stale
 								t.Fatalf("in block %d a fare got %s", w.tip().Height, verdict.Failure)
 							}
 						}

@@ -61,8 +61,9 @@ func (b *batcher) rebase(ctx context.Context, view *ordering.View, why ordering.
 
 // backlogIsLong reports whether a checkpoint is the way to catch up with the fallbacks. Nothing limits
 // how many entries they process in an outage, and the finalized state would hold them all until a batch is final.
+// It is the only way if the entries are gone.
 func (b *batcher) backlogIsLong(view *ordering.View, tip *protocol.Header) bool {
-	return view.FinalByFallbacks(tip) > cmp.Or(b.CheckpointAfter, defaultCheckpointAfter)
+	return b.feed.isPruned() || view.FinalByFallbacks(tip) > cmp.Or(b.CheckpointAfter, defaultCheckpointAfter)
 }
 
 // rewind abandons the batches that are not posted, and adopts the posted ones that the machine lacks.
@@ -114,6 +115,12 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 	adopt, err := b.postedAfter(ctx, from, tip)
 	if err != nil {
 		return fmt.Errorf("fetching the posted batches after %d: %w", from.Number, err)
+	}
+	if rewind.InOrder && !rewind.ToCheckpoint && !b.neverHeld(tip.Inbox.Batch) {
+		rewind.OnlyToSign, err = beginsWith(view.After(rewind.Keep), adopt, view.ClockAfter(rewind.Keep))
+		if err != nil {
+			return err
+		}
 	}
 	b.env.Log.Warn("rebasing", "why", why.String(), "height", tip.Height, "keep", rewind.Keep.Number,
 		"from_checkpoint", rewind.ToCheckpoint, "adopt", len(adopt))

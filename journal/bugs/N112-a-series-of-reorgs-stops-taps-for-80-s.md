@@ -20,6 +20,13 @@ That is the worse bug, so it was not kept.
 
 A fix would have to confirm, during the hold, those taps that succeed in every order that a reorg could bring about. That was not built, and it would still hold the others.
 
+## A second look
+
+On real processes, with D = 192, a cut of 85 blocks and one reorg, taps waited 31 blocks after the cut had healed. That hold stays.
+
+The wait after a reorg of an appointment had another cause, and is fixed. The reorg mined batches under the old key in place of their twins, and the rebase held taps as if the two could differ.
+The leader now compares their operations, and holds nothing if they are the same. `TestANewKeyLosesNoConfirmationThroughAReorgAndACrash` now demands that every fare is answered in that case. We did not rerun it on real processes.
+
 ## Cost
 
 None.
