@@ -20,6 +20,9 @@ const (
 	forcedPage = 16 << 10
 	// readingTime is how long after a tip such refusals wait for its entries to be read.
 	readingTime = 100 * time.Millisecond
+	// A leader counts as cut off once the chain may have gone on unseen for both of these.
+	cutOffBlocks = 4 * askEvery
+	cutOffTime   = 2 * time.Second
 )
 
 // forcedRequests has those that any fork has queued, until the queue is final up to their heights.
@@ -115,10 +118,24 @@ func (s *sequencer) mayBeForced(request ordering.Tag) bool {
 	return !read || s.forced.has(request)
 }
 
+// isCutOff reports whether this replica should expect neither to see new entries, nor to get a batch in before them.
+func (s *sequencer) isCutOff() bool {
+	_, unseen, _ := s.silence.at(s.now())
+	return unseen > max(cutOffTime, time.Duration(cutOffBlocks)*s.params.BlockTime)
+}
+
+// mayBeOverturned lets a gate hear, even in an outage, a refusal that only ever bound its own attempt.
+func (s *sequencer) mayBeOverturned(tap ordering.Unbound) bool {
+	if tap.Request != 0 {
+		return s.mayBeForced(tap.Request) || tap.Purpose == ordering.Collect && s.isCutOff()
+	}
+	return tap.Unposted && s.isCutOff()
+}
+
 // withholdForced takes back each refusal that the queue may overturn.
 func (s *sequencer) withholdForced(verdicts []ordering.Verdict) {
 	for i := range verdicts {
-		if tap := verdicts[i].UnlessForced; tap.Request != 0 && s.mayBeForced(tap.Request) {
+		if tap := verdicts[i].UnlessForced; s.mayBeOverturned(tap) {
 			verdicts[i] = ordering.LeftToTheQueue(tap.Purpose)
 		}
 	}

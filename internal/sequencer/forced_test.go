@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
@@ -107,4 +108,32 @@ func TestATryThatIsSignedAfterARebaseUndidItsDeclineIsPaid(t *testing.T) {
 	w.confirm(w.signed(&fromAnotherDevice))
 	w.run(untilFinal)
 	w.wantUncharged(fare)
+}
+
+// N1100 and J2.
+func TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn(t *testing.T) {
+	w := newWorldWithOrders(t)
+	refusals := map[*protocol.Request]protocol.Code{
+		w.order(pay, alice, newcomer, 1):              protocol.UnknownPayee,
+		w.order(pay, alice, bob, startingBalance+1):   protocol.InsufficientFunds,
+		w.request(pay, alice, bob, startingBalance+1): protocol.InsufficientFunds,
+	}
+	w.batcher.Now = func() time.Time { return time.Time{}.Add(time.Minute) }
+	for request, wantAdmit := range refusals {
+		if request.Nonce.IsTry() && wantAdmit == protocol.InsufficientFunds {
+			wantAdmit = protocol.Busy
+		}
+		collect := w.tell(ordering.Tap{Request: *request, Attempt: 1})
+		admit := w.tell(ordering.Tap{Request: *request, Attempt: 2, Purpose: ordering.Admit})
+		if collect != protocol.OutcomeUnknown || admit != wantAdmit {
+			t.Errorf("a collect hears %q, and an admit %q", collect, admit)
+		}
+	}
+	w.must(w.offer(w.order(pay, bob, carol, 1)))
+	w.batcher.askIfDue(t.Context())
+	for request, want := range refusals {
+		if said := w.tell(ordering.Tap{Request: *request, Attempt: 1}); said != want {
+			t.Errorf("back in touch, it says %q, not %q", said, want)
+		}
+	}
 }

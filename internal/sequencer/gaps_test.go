@@ -5,13 +5,18 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // busySender returns a world in which Alice has signed so many fares, counting, and has the money for them.
 func busySender(t *testing.T, sign func(*world, protocol.Kind, int, int, protocol.Amount) *protocol.Request, count int) (*world, []*protocol.Request) {
-	w := newWorldWithOrders(t)
+	return busySenderAt(t, level.Newest, sign, count)
+}
+
+func busySenderAt(t *testing.T, at level.Level, sign func(*world, protocol.Kind, int, int, protocol.Amount) *protocol.Request, count int) (*world, []*protocol.Request) {
+	w := newWorldAt(t, at)
 	w.submit(w.request(protocol.KindDeposit, alice, alice, protocol.Amount(count)))
 	w.run(untilFinal)
 	fares := make([]*protocol.Request, count)
@@ -57,9 +62,37 @@ func TestAnOverloadVoidsNoneOfABusySendersPayments(t *testing.T) {
 }
 
 func TestGapsThatNobodyFillsHoldASenderOnlyForAWhile(t *testing.T) {
+	wantHeldFor(t, level.Orders, map[ordering.Purpose]int{ordering.Admit: 6, ordering.Collect: 31})
+	wantHeldFor(t, level.Newest, map[ordering.Purpose]int{ordering.Admit: 31, ordering.Collect: 31})
+}
+
+// S6. A gate sends a fare for a minute, which is 30 blocks. In whichever of those it gets through, only the hold has saved it.
+func TestEachBlockThatAnAdmitIsHeldSavesAFareThatIsStillBeingSent(t *testing.T) {
+	for _, c := range []struct {
+		level   level.Level
+		arrives int
+		want    protocol.Code
+	}{{level.Orders, 6, protocol.Spent}, {level.Newest, 6, ""}, {level.Newest, 30, ""}, {level.Newest, 31, protocol.Spent}} {
+		w, fares := busySenderAt(t, c.level, (*world).order, 2*protocol.MaxGaps+8)
+		for i := range protocol.MaxGaps {
+			w.admitOnce(fares[2*i])
+		}
+		for range c.arrives {
+			w.run(1)
+			for i := 2 * protocol.MaxGaps; i < len(fares); i += 2 {
+				w.admitOnce(fares[i])
+			}
+		}
+		if said := w.admitOnce(fares[1]); said != c.want {
+			t.Errorf("at level %d, a fare that comes after %d blocks is told %q, not %q", c.level, c.arrives, said, c.want)
+		}
+	}
+}
+
+func wantHeldFor(t *testing.T, at level.Level, holds map[ordering.Purpose]int) {
 	for name, sign := range signers {
-		for purpose, blocks := range map[ordering.Purpose]int{ordering.Admit: 31, ordering.Collect: 31} {
-			w, fares := busySender(t, sign, 2*protocol.MaxGaps+2)
+		for purpose, blocks := range holds {
+			w, fares := busySenderAt(t, at, sign, 2*protocol.MaxGaps+2)
 			for i := range protocol.MaxGaps {
 				w.confirm(fares[2*i])
 			}
@@ -69,7 +102,7 @@ func TestGapsThatNobodyFillsHoldASenderOnlyForAWhile(t *testing.T) {
 				w.run(1)
 			}
 			if held != blocks {
-				t.Errorf("with %s, purpose %d was held for %d blocks, and not %d", name, purpose, held, blocks)
+				t.Errorf("at level %d, with %s, purpose %d was held for %d blocks, and not %d", at, name, purpose, held, blocks)
 			}
 		}
 	}

@@ -55,3 +55,23 @@ func TestABatchStolenWhileTheReplicasAreDownIsNotTakenForLostRecords(t *testing.
 	w.wantUnrecorded(unsent.ID(w.genesis.Chain), protocol.NotFound)
 	w.wantAdmit(unsent, firstGate, "")
 }
+
+func TestAForgottenRefusalKeepsItsReasonAfterATopUp(t *testing.T) {
+	knownbug.Open(t, "N314")
+	w, fare := forgottenOverdraft(t)
+	w.confirm(w.request(pay, carol, alice, 2))
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+}
+
+func TestAConfirmationOutlivesAnOutageThatIsLongerThanItsLife(t *testing.T) {
+	knownbug.Open(t, "J7")
+	w := newWorldWithOrders(t)
+	fare := w.order(pay, alice, bob, 1)
+	fare.Expiry = w.tip().Height + 10
+	id := w.confirm(w.signed(fare))
+	w.mine(20)
+	w.submit(w.request(deposit, carol, carol, 1)) // whose last call takes the clock past the expiry
+	w.mine(int(protocol.MinDeadline) + 1)
+	w.run(2 * untilFinal)
+	w.wantFinal(id)
+}

@@ -386,3 +386,19 @@ func TestALateCopyIsNeverChargedAfterAFloodOfKeys(t *testing.T) {
 	w.wantAdmit(w.order(pay, newcomer, bob, 275), firstGate, "")
 	w.wantAdmit(w.nextTry(overdrawn), firstGate, "")
 }
+
+// forgottenOverdraft returns a fare of which the sequencer has only a trace.
+func forgottenOverdraft(t *testing.T) (*world, *protocol.Request) {
+	w := newWorld(t)
+	fare := w.request(pay, alice, bob, startingBalance+1)
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+	w.flood(fare)
+	w.flood(w.request(pay, dave, bob, startingBalance+1))
+	return w, fare
+}
+
+// N314.
+func TestAForgottenRefusalKeepsItsReasonWhileThatIsTrue(t *testing.T) {
+	w, fare := forgottenOverdraft(t)
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+}

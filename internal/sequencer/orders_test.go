@@ -14,9 +14,11 @@ import (
 var coldKey = protocol.NewSigner([32]byte{98})
 
 // newWorldWithOrders is a new chain, 100 blocks in.
-func newWorldWithOrders(t *testing.T) *world {
+func newWorldWithOrders(t *testing.T) *world { return newWorldAt(t, level.Newest) }
+
+func newWorldAt(t *testing.T, at level.Level) *world {
 	w := newWorldOwnedBy(t, coldKey.Key(), protocol.MinDeadline)
-	w.apply(ordering.RaiseLevel(level.Newest))
+	w.apply(ordering.RaiseLevel(at))
 	w.run(100)
 	w.round()
 	return w
@@ -144,12 +146,29 @@ func TestADeclineOutlivesARebaseThatPutsATopUpFirst(t *testing.T) {
 		w.run(untilFinal)
 		w.confirm(w.order(pay, dave, carol, 1))
 		w.restart(w.snapshot())
-		w.wantCollect(first, protocol.OutcomeUnknown) // the queue could pay either, so neither is called declined
-		w.wantCollect(second, protocol.OutcomeUnknown)
+		for _, try := range []*protocol.Request{first, second} {
+			w.wantStillDeclined(try)
+		}
 		w.wantUnrecorded(second.ID(w.genesis.Chain), protocol.NotFound)
 		w.wantDead(hopeless)
 		w.wantUncharged(second)
 		w.wantAdmit(w.nextTry(second), firstGate, "")
+		w.wantDead(first, second)
+	}
+}
+
+// wantStillDeclined requires that the machine declines a try. Since the queue could pay it, a sender must
+// not be told so: a gate stays shut, and a wallet is told to sign the next try.
+func (w *world) wantStillDeclined(try *protocol.Request) {
+	w.t.Helper()
+	for purpose, told := range map[ordering.Purpose]protocol.Code{ordering.Collect: protocol.OutcomeUnknown, ordering.Admit: protocol.Busy} {
+		w.attempts++
+		entry := ordering.Order([]ordering.Tap{{Request: *try, Attempt: w.attempts, Purpose: purpose}}, w.tip().Height)
+		decided := w.standby.Apply(entry).(ordering.Verdicts).Each[0]
+		said := w.batcher.Apply(entry).(ordering.Verdicts).Each[0]
+		if decided.Failure != protocol.Declined || said != (ordering.Verdict{Failure: told, UnlessFinal: protocol.Declined}) {
+			w.t.Fatalf("for purpose %d the machine decides %+v, and says %+v", purpose, decided, said)
+		}
 	}
 }
 

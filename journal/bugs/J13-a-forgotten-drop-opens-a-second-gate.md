@@ -9,10 +9,15 @@ After a top-up the same ticket opened a second gate, and was charged once.
 
 No batch holds a dropped plain request, so only the bounded book of drops keeps its attempt.
 
-## What is left
+## Fix
 
-No fix has been tried. The machine could doubt every admit of a plain nonce up to the last expiry that it has pushed out. That changes what replicas compute.
+At level 3 each drop also leaves a trace with its sender, as a forgotten refusal does. Once the book has filled, an admit that it lacks and that matches such a trace is `too_old`. A collect is still paid.
+The book of declines that a rebase undid had the same fault, and a gate charged the try. It leaves the same traces.
+
+## Cost
+
+Up to 24 bytes for each account. After a book has filled, another old ticket of the same sender can be `too_old` too.
 
 ## Tests
 
-`TestADropThatMillionsHaveFollowedOpensNoSecondGate`, marked.
+`TestADropThatMillionsHaveFollowedOpensNoSecondGate`, and `TestAnUndoneDeclineThatManyHaveFollowedIsChargedAtNoGate`.

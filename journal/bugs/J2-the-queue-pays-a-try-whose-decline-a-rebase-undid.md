@@ -15,6 +15,13 @@ The sequencer gives no verdict on such a try, and never says `declined` again: r
 The first decline can still be overturned. Once a fallback has credited the top-up, the inbox takes no batch that runs the try ahead of it, and no batch can void a funded try.
 Only a decline that waits for its batch to be fixed would last, and a rider with no money would then stand at the gate for 80 s. That was not built.
 
+## A second look
+
+That argument does not cover a decline that is given during the outage, for up to 26 minutes. A leader that has had no word of the base chain for 16 blocks now gives no verdict in its place. It still posts the decline, and tells it once it is back.
+On real processes, a try that came 2.5 s into a cut was declined and then charged, and is now told `busy`. The cost is that an overdraft has no verdict while the base chain is out of reach.
+
+The rest stands. If the operator vanishes just after a decline, the chain is the same as if the try had never been sent, and P3 then demands that the queue runs it. A cut that began a moment before looks no different.
+
 ## Tests
 
-`TestADeclineOutlivesARebaseThatPutsATopUpFirst`, and the marked `TestTheQueueDoesNotPayATryWhoseDeclineARebaseUndid`.
+`TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn`, `TestADeclineOutlivesARebaseThatPutsATopUpFirst`, and the marked `TestTheQueueDoesNotPayATryWhoseDeclineARebaseUndid`.

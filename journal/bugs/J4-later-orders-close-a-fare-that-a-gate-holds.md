@@ -15,6 +15,13 @@ To the sequencer and to her phone, a code that she wasted and one that an offlin
 
 Only the chain's rule could give her more room, which means more memory for every account on every node, and a new protocol. Any bound can still be outrun. That was not built.
 
+## A second look
+
+We had the sequencer keep each narrow gap for a ticket's life. Her ninth ride was then told `busy`, which would last for a day, in the marked test and in `TestARiderWithTheNarrowestWindowNeverWaitsForAWastedCode`. That needs no outage at all, so it was undone.
+
+A lower default for the gap bond needs no new protocol. At 0.01, a rider who can pay a fare of 2.75 keeps 283 gaps. But then 10.16 buys 2 × 1,024 gaps of 16 bytes, so 1,000,000.00 buys 3 GB in every copy of the state, on the nodes
+that exits depend on. It would also help no chain that exists. We kept the default. No choice of orders by the phone helps, since n codes that may each be held take n bits to tell apart.
+
 ## Tests
 
 `TestLaterRidesDoNotCloseAFareThatAnOfflineGateHolds`, marked.

@@ -11,6 +11,8 @@ No batch can record that refusal, nor `too_old`, nor the decline of a plain nonc
 ## Fix
 
 None is told while the queue may have the request ([decision 351](../decisions/351-refusals-that-no-batch-records.md)). The same goes for a `nonce_used` whose rival a rebase has dropped.
+Nor is a collect told one by a leader that has had no word of the base chain for 16 blocks, and so cannot know the queue.
+We withheld it from admits too, at first. `TestABaseOutageThatIsLongerThanTheDeadlineShutsTheGatesUntilItEnds` failed: a gate must keep its verdict through an outage.
 
 ## Cost
 
@@ -18,9 +20,12 @@ Each replica reads the queue twice. A group of taps that holds one waits up to 1
 
 ## What is left
 
-Bytes that are forced or sent again after the refusal, or that the sequencer has not yet seen in a block, as when it is cut off, are judged afresh. Only never giving these refusals would end that, and we judged that to be worse. Our wallets pay again with the same order.
+Bytes that are forced or sent again after the refusal, or that the sequencer has not yet seen in a block, are judged afresh. The chain must run any signed request that is forced (P3), and no batch can name a payee who has no account.
+
+We built the one rule that ends it: never give these refusals. The marked test passed. But a mistyped payee, and every overdraft on a chain without orders, then has no verdict until its expiry, a day later, and the four "fails" cases of
+`TestARequestThatWaitsInTheQueueIsNotRefused` failed. That is the worse bug, so it was undone. Our wallets pay again with the same order.
 
 ## Tests
 
-`TestARequestThatWaitsInTheQueueIsNotRefused`, `TestALeaderThatHasNotReadTheQueueGivesOnlyRefusalsThatBindIt` and `TestNobodyIsToldOfARefusalThatMayNotLast`.
+`TestARequestThatWaitsInTheQueueIsNotRefused`, `TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn`, `TestALeaderThatHasNotReadTheQueueGivesOnlyRefusalsThatBindIt` and `TestNobodyIsToldOfARefusalThatMayNotLast`.
 The simulation excuses no charge of a request that was refused while it was queued. `TestATryThatWasRefusedForItsPayeeCannotBeForcedLater` is marked.

@@ -13,7 +13,10 @@ Two replicas come back on old or empty disks. The third cannot know that they el
 
 ## Fix
 
-None was tried. A plain `not_found` could be false. A leader that never lost its lease might prove that there was no other, and a question that carried the request could be answered by its date.
+We had a survivor that kept running ignore its peers' word of a loss. But cut the leader off, let the others elect one and commit, and then put their disks back. It sees just what it sees when they are killed: silence, and then two copies.
+It went on without the entry and knew of no loss, which opens a second gate. So that was undone, and `TestALeaderThatKeptItsDiskMayStillLackWhatWasCommitted` keeps the history. A lease proves nothing here, since it ends when the two stop.
+
+Two ways remain, and were not built. A new leader could leave a note on the base chain before it confirms, and then no failover fits in a tap. Or every gateway could swear that it heard nothing more, but the sequencer cannot know that it has asked them all.
 
 ## Test
 

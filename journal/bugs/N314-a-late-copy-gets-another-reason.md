@@ -1,6 +1,6 @@
 # N314: after a flood, a declined tap's copy is declined for another reason
 
-It cannot be fixed in bounded memory, and is now a stated limit. An internal review reran the case that showed it. Riders with up to three later declines of their own now keep their reason, and 17 copies of others still got `too_old`.
+It cannot be fixed in bounded memory, and is a known issue. An internal review reran the case that showed it. Riders with up to three later declines of their own now keep their reason, and 17 copies of others still got `too_old`.
 
 ## How it showed
 
@@ -44,3 +44,8 @@ The flood in B11's tests now has 65,536 keys as well, so that they still reach t
 A try's decline is now posted, and an account's opening closes its older orders, so neither needs any memory ([decision 111](../decisions/111-declines-and-drops-on-the-chain.md)).
 The promise is that a copy is never charged, and no longer that it hears the first reason. `TestALateCopyIsNeverChargedAfterAFloodOfKeys` takes the place of the test that could never pass.
 It keeps the flood, and adds an overdraft, empty disks and the queue. `unknown_payee`, a closed order and plain nonces still use the old memory.
+
+## A second look
+
+The argument needs the first reason to have become false. While it is true, it takes no memory, and a tap that matches a trace now hears it: `TestAForgottenRefusalKeepsItsReasonWhileThatIsTrue`.
+After a top-up the argument stands, and promise 90 is broken for a plain nonce. `TestAForgottenRefusalKeepsItsReasonAfterATopUp` is marked.

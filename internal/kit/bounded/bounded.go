@@ -76,6 +76,9 @@ func NewMap[K, V comparable](limit int) Map[K, V] { return Map[K, V]{limit: limi
 // Limit returns how many writes are remembered.
 func (m *Map[K, V]) Limit() int { return m.limit }
 
+// Len returns how many are so far.
+func (m *Map[K, V]) Len() int { return m.writes.Len() }
+
 // Grow raises the limit, unless it is that high already.
 func (m *Map[K, V]) Grow(limit int) { m.limit = max(m.limit, limit) }
 

@@ -1,6 +1,11 @@
 package core_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
 
 // newWaryWorld returns a group like the sequencer's, which has committed something.
 func newWaryWorld(seed uint64, size int) *world {
@@ -143,5 +148,32 @@ func TestALeaderKnowsSinceWhenMostMembersHaveRun(t *testing.T) {
 		if status := survivor.Status(); !status.Leading || (status.MostRunSince <= before[survivor]) != keptRunning || status.MostRunSince > status.Meetings {
 			t.Errorf("%d restarted after meeting %d, and the status is %+v", restarted, before[survivor], status)
 		}
+	}
+}
+
+// N1230. The leader sees its peers fall silent and come back as copies, whether or not they went on without it.
+func TestALeaderThatKeptItsDiskMayStillLackWhatWasCommitted(t *testing.T) {
+	w := newWaryWorld(0, 3)
+	survivor := w.leader()
+	backups := map[*node]*disktest.Disk{}
+	for _, n := range w.nodes {
+		backups[n] = n.disk.AfterPowerCut(w.random)
+	}
+	without := func(p packet) bool { return p.From != survivor.id && p.To != survivor.id }
+	w.run(100, without)
+	w.propose(w.leader())
+	w.run(10, without)
+	if w.leader().Status().Committed <= survivor.Status().Committed {
+		t.Fatalf("the others have committed nothing:%s", w.statuses())
+	}
+	w.copied = true
+	for _, n := range w.nodes {
+		if n != survivor {
+			w.restore(n, backups[n])
+		}
+	}
+	w.run(300, func(p packet) bool { return p.Kind != wire.KindRaft })
+	if !survivor.Status().WentBack {
+		t.Fatalf("the survivor knows of no loss:%s", w.statuses())
 	}
 }

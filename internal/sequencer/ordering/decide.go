@@ -59,7 +59,7 @@ func (m *Machine) decide(tap *Tap, id protocol.Hash, now protocol.Height, kind b
 		return m.admitInDoubt(tap, id)
 	case tap.Purpose == Collect && m.mayHaveDeclined(tap):
 		return Verdict{Failure: protocol.OutcomeUnknown}
-	case m.matchesTrace(&tap.Request, this):
+	case m.matchesTrace(&tap.Request, this), m.mayRepeatUndone(tap, id):
 		if mayBePaid {
 			return Verdict{Failure: protocol.Unavailable}
 		}

@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -29,10 +30,17 @@ func (m *Machine) keepLasting(p *Prepared, result any) any {
 // lasting returns what a sender may be told of a verdict on her tap.
 func (m *Machine) lasting(tap *Tap, id protocol.Hash, verdict Verdict) Verdict {
 	request := &tap.Request
+	if verdict.Failure == protocol.TooOld { // a trace has no reason, but the first one may still hold (journal/bugs/N314)
+		if _, receipt := m.unsafeState.Preview(request, 0); m.bindsOnlyTheAttempt(request, receipt.Failure) {
+			verdict.Failure = receipt.Failure
+		}
+	}
 	switch failure := verdict.Failure; {
 	case failure == protocol.Declined && m.isUnpaid(request): // a rebase has undone the decline, so only gates refuse it
 		verdict = LeftToTheQueue(tap.Purpose)
 		verdict.UnlessFinal = protocol.Declined
+	case m.isUnfinalDecline(request, failure):
+		verdict.UnlessForced = Unbound{Purpose: tap.Purpose, Unposted: true}
 	case failure != protocol.Expired && !m.bindsOnlyTheAttempt(request, failure):
 	case m.isOutdated(request, id, failure):
 		return m.answerUsed(tap, id)
@@ -67,10 +75,19 @@ func LeftToTheQueue(purpose Purpose) Verdict {
 	return Verdict{Failure: protocol.OutcomeUnknown}
 }
 
-// Unbound is a tap whose refusal must not be told while some fork's queue may pay its request. The zero value is none.
+// Unbound is a tap whose refusal does not bind the queue, or not yet. The zero value is none.
 type Unbound struct {
-	Request Tag
+	Request Tag // if no batch can record it. It must not be told while some fork's queue may have this request
 	Purpose Purpose
+	// Unposted says that a batch records it which may not be final. It must not be told while none can be posted.
+	Unposted bool
+}
+
+func (m *Machine) isUnfinalDecline(request *protocol.Request, failure protocol.Code) bool {
+	if !m.isTry(request) || failure != protocol.InsufficientFunds && failure != protocol.BelowFee && failure != protocol.Declined {
+		return false
+	}
+	return len(m.openFailed.tries) > 0 || slices.ContainsFunc(m.unfinalized, func(b batch) bool { return len(b.failed.tries) > 0 })
 }
 
 // Tag is part of a request's ID, and is never 0. Two requests that share one can only have a refusal withheld.

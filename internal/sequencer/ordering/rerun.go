@@ -114,6 +114,7 @@ func (r *rerun) offer(request *protocol.Request, i int, forged bool) {
 		failure = r.collect(request, id, 0).Failure
 	}
 	if failure != "" {
+		r.traceUndone(request, request.Expiry)
 		r.markDropped(id, drop{failure: failure, instead: r.rebase.instead, sender: op.From, nonce: op.Nonce})
 	}
 }

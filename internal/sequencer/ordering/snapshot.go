@@ -66,7 +66,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		dropped:     m.dropped.History(),
 		dropLimit:   m.dropped.Limit(),
 		declined:    m.declined.capture(),
-		traces:      m.traces.capture(),
+		traces:      m.traces.capture(m.level),
 		allowances:  m.allowances.capture(),
 		losses:      m.losses.capture(),
 		staged:      m.staged,
@@ -178,7 +178,7 @@ func (m *Machine) readBooks(r *codec.Reader) {
 		})
 	}
 	m.declined.read(r)
-	m.traces.read(r)
+	m.traces.read(r, m.level)
 	m.allowances = readAllowances(r)
 	m.losses.read(r)
 	for range r.Each {

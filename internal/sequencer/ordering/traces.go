@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -26,6 +27,8 @@ type traces struct {
 	own       traceTable // by account
 	unopened  traceTable // of senders that have no account, by two bytes of their keys
 	inherited traceTable // by account: what unopened had for its key when it was opened
+	// undone has, by account, what rebases have dropped or withheld and no batch records. The books of those are bounded too.
+	undone traceTable
 }
 
 // trace stands for any number of refused attempts, and the zero value for none.
@@ -96,6 +99,37 @@ func (m *Machine) matchesTrace(request *protocol.Request, of attempt) bool {
 	return m.hasFreshNonce(account, request)
 }
 
+// undoneTrace is the same for all the tries of an order, but for how high it goes.
+func undoneTrace(nonce protocol.Nonce, expiry protocol.Height) trace {
+	return traceOf(attempt{number: uint64(nonce.Order())}, nonce, expiry)
+}
+
+// traceUndone takes a request as it goes in Machine.dropped or Machine.withheld, and the last expiry that this covers.
+func (m *Machine) traceUndone(request *protocol.Request, expiry protocol.Height) {
+	if account, open := m.unsafeState.Find(&request.From); open && m.level > level.Orders {
+		m.traces.undone.add(int(account), undoneTrace(request.Nonce, expiry), m.unsafeState.Clock())
+	}
+}
+
+// mayRepeatUndone reports whether one of those books may have let go of what keeps a tap from being
+// executed: that its payment has opened a gate, or that its try was declined (journal/bugs/J13).
+func (m *Machine) mayRepeatUndone(tap *Tap, id protocol.Hash) bool {
+	request := &tap.Request
+	if m.isTry(request) {
+		if m.withheld.Len() < maxWithheld || m.withheld.Get(sendersOrder{request.From, request.Nonce.Order()}) > 0 {
+			return false
+		}
+	} else if m.dropped.Len() < maxDropped || tap.Purpose != Admit || m.dropped.Get(id) != (drop{}) {
+		return false
+	}
+	account, open := m.unsafeState.Find(&request.From)
+	if !open {
+		return false
+	}
+	undone := m.traces.undone.get(int(account))
+	return request.Expiry <= undone.expiry && undone.covers(undoneTrace(request.Nonce, request.Expiry)) && m.hasFreshNonce(account, request)
+}
+
 func (m *Machine) hasFreshNonce(account protocol.AccountIndex, request *protocol.Request) bool {
 	return m.unsafeState.Unused(account, m.nonceToCheck(request.Nonce))
 }
@@ -132,8 +166,11 @@ func (table *traceTable) add(i int, t trace, clock protocol.Height) {
 }
 
 // capture returns a function that writes the traces as they are now, from any goroutine.
-func (t *traces) capture() func(*codec.Writer) {
+func (t *traces) capture(at level.Level) func(*codec.Writer) {
 	tables := []traceTable{slices.Clone(t.own), slices.Clone(t.unopened), slices.Clone(t.inherited)}
+	if at > level.Orders {
+		tables = append(tables, slices.Clone(t.undone))
+	}
 	return func(w *codec.Writer) {
 		for _, table := range tables {
 			table.write(w)
@@ -141,10 +178,14 @@ func (t *traces) capture() func(*codec.Writer) {
 	}
 }
 
-func (t *traces) read(r *codec.Reader) {
+func (t *traces) read(r *codec.Reader, at level.Level) {
+	*t = traces{}
 	t.own = readTraceTable(r)
 	t.unopened = readTraceTable(r)
 	t.inherited = readTraceTable(r)
+	if at > level.Orders {
+		t.undone = readTraceTable(r)
+	}
 }
 
 func (table traceTable) write(w *codec.Writer) {

@@ -168,6 +168,7 @@ func (m *Machine) failAgain(try *protocol.Request, op *protocol.Op, id protocol.
 	if !receipt.UsedTry {
 		if m.level > level.Orders {
 			m.withheld.signedLater = max(m.highest+protocol.MaxTapLifetime, m.losses.lastExpiry) + 1
+			m.traceUndone(try, m.withheld.signedLater-1)
 		}
 		m.withheld.add(try)
 	}
