@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
@@ -9,10 +10,27 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// overviewPatience is how long an overview waits for the newest block. The explorer gives a call only a few seconds.
+const overviewPatience = time.Second
+
 // GetOverview implements kestrelv1.ExplorerServiceHandler. A follower that is
 // behind still answers, and says so: how the chain stood is worth seeing.
 func (f *follower) GetOverview(ctx context.Context, request *kestrelv1.GetOverviewRequest) (*kestrelv1.GetOverviewResponse, error) {
 	unheard := f.awaitTip(ctx, 0)
+	height := f.freshness.baseTip().Height
+	for deadline := time.Now().Add(overviewPatience); ; pause(ctx, nil, overviewPatience/20) {
+		answer, err := f.readOverview(request, unheard)
+		if err != nil || answer.Behind != "" || answer.GetTip().GetHeight() >= uint64(height) {
+			return answer, err
+		}
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			answer.Behind = fmt.Sprintf("catching up: at block %d of %d", answer.GetTip().GetHeight(), height)
+			return answer, nil
+		}
+	}
+}
+
+func (f *follower) readOverview(request *kestrelv1.GetOverviewRequest, unheard error) (*kestrelv1.GetOverviewResponse, error) {
 	behind := f.freshness.Behind(f.progress(), time.Now()) // first, for it may catch up after the overview is read
 	if unheard != nil && behind == "" {
 		behind = tipUnconfirmed

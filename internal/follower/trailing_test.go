@@ -123,6 +123,30 @@ func TestAFollowerThatTrailsGivesNoOldBalance(t *testing.T) {
 	}
 }
 
+// N1330.
+func TestTheOverviewOfAFollowerThatTrailsSaysSo(t *testing.T) {
+	n := newNetwork(t, time.Second)
+	var held atomic.Bool
+	n.followerNode.stop()
+	cfg := n.cfg
+	n.followerNode.start(t, n.slowBlocks(&held), func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
+	must(n.follower.Account(n.ctx, scenario.Bob.Key(), nil))
+	transport := rpc.NewTransport(n.followerNode.dial)
+	defer transport.CloseIdleConnections()
+	explorer := kestrelv1.NewExplorerServiceClient(&http.Client{Transport: transport}, rpc.URL(n.followerNode.address))
+	n.until("a current overview", func() bool {
+		overview, err := explorer.GetOverview(n.ctx, &kestrelv1.GetOverviewRequest{})
+		return err == nil && overview.Behind == ""
+	})
+
+	held.Store(true)
+	defer held.Store(false)
+	at := must(n.base.FindRequest(n.ctx, n.submit(protocol.KindDeposit, scenario.Carol, scenario.Bob, 300, 0)))
+	if overview := must(explorer.GetOverview(n.ctx, &kestrelv1.GetOverviewRequest{})); overview.Behind == "" {
+		t.Errorf("the chain has block %d, and it calls block %d current", at.Height, overview.GetTip().GetHeight())
+	}
+}
+
 // The checkpoint has been downloaded, and only the header that vouches for it has yet to come.
 func TestTheWalletWaitsForNoSecondCheckpointAfterAFollowerIsStopped(t *testing.T) {
 	n := newNetwork(t, 100*time.Millisecond)
