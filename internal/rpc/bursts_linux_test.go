@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"fmt"
 	"net"
+	"os"
 	"strings"
 	"testing"
 
@@ -23,11 +25,17 @@ func TestAConnectionThatExpectsBurstsHasRoomAndNoBBR(t *testing.T) {
 		controlSocket(conn, func(fd uintptr) { value, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, name) })
 		return value
 	}
+	// The kernel heeds a low-water mark up to half of its greatest buffer, which may be no more than the first.
+	var least, first, greatest int
+	sizes, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_rmem")
+	if _, err := fmt.Sscan(string(sizes), &least, &first, &greatest); err != nil {
+		t.Fatalf("reading the kernel's sizes of buffers: %v", err)
+	}
 	before := option(unix.SO_RCVBUF)
 	ExpectBursts(conn)
 	var control string
 	controlSocket(conn, func(fd uintptr) { control, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
-	if option(unix.SO_RCVBUF) <= before || option(unix.SO_RCVLOWAT) != 1 || strings.HasPrefix(control, "bbr") {
+	if option(unix.SO_RCVBUF) < max(before, min(backlogBytes, greatest/2)) || option(unix.SO_RCVLOWAT) != 1 || strings.HasPrefix(control, "bbr") {
 		t.Errorf("its buffer went from %d to %d, it wakes at %d bytes, and it uses %q", before, option(unix.SO_RCVBUF), option(unix.SO_RCVLOWAT), control)
 	}
 }
