@@ -75,7 +75,7 @@ func (r *rider) finalSale(ctx context.Context, id protocol.Hash) (*wallet.Status
 		sale, err = r.Await(ctx, sale, nil, wallet.TierFinal, func(*wallet.Status) {})
 	}
 	if sale.State == wallet.StateUnverified {
-		return nil, protocol.Unavailable.With("nothing was refunded, since no base node that answered has the sale's receipt. If all have pruned it, refund it by hand")
+		return nil, protocol.OutcomeUnknown.With("nothing was refunded, since no base node that answered has the sale's receipt. If all have pruned it, refund it by hand")
 	}
 	if err != nil && sale.Failure == "" {
 		return nil, protocol.TooEarly.With("nothing was refunded, since the sale is not final (%v)", wallet.Cause(err))

@@ -192,6 +192,9 @@ func silence(party string, err error) error {
 	if errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) {
 		return err
 	}
+	if errors.Is(err, protocol.Pruned) { // asking again will not help
+		return protocol.OutcomeUnknown.With("%s no longer shows it (%v)", party, Cause(err))
+	}
 	return protocol.Unavailable.With("no answer from %s (%v)", party, Cause(err))
 }
 
@@ -252,6 +255,9 @@ func (w *Wallet) askBase(ctx context.Context, id protocol.Hash, known *Signed) (
 		return nil, Unanswered("the base chain", err)
 	}
 	status, err := w.followIncluded(ctx, &params, &tip, id, at, known)
+	if errors.Is(err, protocol.Pruned) {
+		return nil, silence("the base chain", err)
+	}
 	return status, Unanswered("the base chain", err)
 }
 
