@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"strings"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -37,6 +39,22 @@ func (c crampedFile) WriteAt(p []byte, offset int64) (int, error) {
 		return 0, syscall.ENOSPC
 	}
 	return c.File.WriteAt(p, offset)
+}
+
+func (c crampedFile) Reserve(end, bytes int64) error {
+	_, err := c.WriteAt(make([]byte, bytes), end)
+	return err
+}
+
+func TestARealFileTakesTheRoomThatItReserves(t *testing.T) {
+	const room = 1 << 20
+	dir := t.TempDir()
+	file := must(disk.Dir(dir).Create("journal"))
+	var info syscall.Stat_t
+	err := errors.Join(file.(Reserver).Reserve(0, room), file.Sync(), syscall.Stat(dir+"/journal", &info), file.Close())
+	if err != nil || info.Blocks*512 < room {
+		t.Errorf("it has %d blocks: %v", info.Blocks, err)
+	}
 }
 
 // N1154.

@@ -17,7 +17,7 @@ const (
 	maxSegmentSize = 4 << 20
 	maxEntrySize   = 288
 	maxFrameSize   = frameHeadSize + maxEntrySize
-	// spareRoom is the zeros that may follow the last entry. They hold a passage, and what other scans write before it.
+	// spareRoom is taken beyond the last entry, and may read as zeros. It holds a passage, and what other scans write before it.
 	spareRoom = 1 << 10
 )
 
@@ -157,8 +157,8 @@ func (j *journal) append(e *entry) (place, error) {
 func (j *journal) syncWithRoom() error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.failure == nil {
-		_, j.failure = j.file.WriteAt(make([]byte, spareRoom), int64(j.last().size))
+	if file, canFill := j.file.(Reserver); canFill && j.failure == nil {
+		j.failure = file.Reserve(int64(j.last().size), spareRoom)
 	}
 	return j.syncLocked()
 }
@@ -186,7 +186,7 @@ func (j *journal) close() error {
 	if j.failure == errClosed {
 		return nil
 	}
-	if j.failure == nil {
+	if _, hasRoom := j.file.(Reserver); hasRoom && j.failure == nil {
 		j.failure = j.file.Truncate(int64(j.last().size))
 	}
 	err := errors.Join(j.syncLocked(), j.file.Close())

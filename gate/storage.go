@@ -12,6 +12,8 @@ type (
 	FS = disk.FS
 	// File is an open file of an FS.
 	File = disk.File
+	// Reserver is a File on a disk that can fill. A gate takes room there for a passage, before it opens.
+	Reserver = disk.Reserver
 )
 
 // A frame is length: u32 ‖ checksum: u32 ‖ payload. The checksum starts from a seed, so

@@ -104,6 +104,17 @@ func Punch(file File, size int64) error {
 	return nil
 }
 
+func (f *osFile) allocate(offset, bytes int64) error {
+	for {
+		err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, bytes)
+		if err == nil {
+			return nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: "fallocate", Path: f.Name(), Err: err}
+		}
+	}
+}
+
 // FirstData returns an offset below which a file has only a hole.
 func FirstData(file *os.File) int64 {
 	offset, _ := file.Seek(0, unix.SEEK_DATA) // 0 is always right

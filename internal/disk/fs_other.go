@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"syscall"
 )
@@ -19,6 +20,8 @@ func (f *osFile) finishWriteback() error {
 	}
 	return nil
 }
+
+func (f *osFile) allocate(int64, int64) error { return errors.ErrUnsupported }
 
 func reopenDirect(*os.File) *os.File { return nil }
 

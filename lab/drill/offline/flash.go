@@ -16,7 +16,7 @@ import (
 
 var errNoPower = errors.New("the power is off")
 
-// flash is a gate's disk, in memory. It takes only appends, which may replace spare room at the end, so that a sync is free: one of package disktest copies the file.
+// flash is a gate's disk, in memory. It takes only appends, so that a sync is free: one of package disktest copies the file.
 type flash struct {
 	gate.FS // what a gate does not call
 
@@ -27,11 +27,7 @@ type flash struct {
 	fuse  int // if above 0, how many more writes and syncs begin before the power fails
 }
 
-const (
-	pageSize = 8 << 10
-	// openSize is how much of a file's end can be written again.
-	openSize = 1 << 10
-)
+const pageSize = 8 << 10
 
 // flashFile compresses its full pages, since the journals of a whole run come to 12 GB.
 type flashFile struct {
@@ -119,17 +115,7 @@ func (d *flash) List() ([]string, error) {
 }
 
 func (f *flashFile) WriteAt(data []byte, offset int64) (int, error) {
-	return len(data), f.disk.change(func() {
-		f.cut(offset)
-		f.tail = append(f.tail, data...)
-	})
-}
-
-func (f *flashFile) Truncate(size int64) error { return f.disk.change(func() { f.cut(size) }) }
-
-func (f *flashFile) cut(size int64) {
-	f.tail = f.tail[:int(size)-len(f.pages)*pageSize]
-	f.synced = min(f.synced, len(f.tail))
+	return len(data), f.disk.change(func() { f.tail = append(f.tail[:int(offset)-len(f.pages)*pageSize], data...) })
 }
 
 func (f *flashFile) ReadAt(buffer []byte, offset int64) (read int, err error) {
@@ -164,7 +150,7 @@ func (f *flashFile) Size() (int64, error) {
 
 func (f *flashFile) Sync() error {
 	return f.disk.change(func() {
-		for len(f.tail) >= pageSize+openSize {
+		for len(f.tail) >= pageSize {
 			f.pages = append(f.pages, slices.Clone(s2.Encode(nil, f.tail[:pageSize])))
 			f.tail = slices.Delete(f.tail, 0, pageSize)
 		}
