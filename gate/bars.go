@@ -2,10 +2,13 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // OnlyBars is asked for in place of an edition, when restored books have no standing to give yet. The
@@ -14,26 +17,63 @@ const OnlyBars Edition = math.MaxUint64
 
 // refreshBars takes standing away, and gives none.
 func (b *Bulletin) refreshBars(ctx context.Context) error {
-	signed, err := b.config.Office.Standing(ctx, OnlyBars)
+	asked := b.config.Now()
+	bars, err := b.ask(ctx, OnlyBars)
 	if err != nil {
 		return err
 	}
-	bars, err := ParseUpdate(b.Agency(), signed)
-	if err != nil || bars.From != OnlyBars || bars.Serial < b.Agency().Serial {
+	allowed := bars.Apply(nil)
+	for i := range allowed {
+		allowed[i] = ^allowed[i]
+	}
+	if err := errors.Join(b.takeHeightOf(bars, asked), b.keepOnly(allowed)); err != nil || b.maskedBy.Load() == bars.Serial {
 		return err
 	}
-	barred := bars.Apply(nil)
+	// Bars are only what these books have seen change. They do not know who had standing in the lost ones.
+	whole, err := b.ask(ctx, 0)
+	if err != nil {
+		return err
+	}
+	b.maskedBy.Store(whole.Serial)
+	return b.keepOnly(whole.Apply(nil))
+}
+
+func (b *Bulletin) ask(ctx context.Context, from Edition) (*Update, error) {
+	signed, err := b.config.Office.Standing(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	update, err := ParseUpdate(b.Agency(), signed)
+	if err == nil && (update.From != from || update.Serial < b.Agency().Serial) {
+		return nil, protocol.Superseded.With("that is not the update of the standing that was asked for")
+	}
+	return update, err
+}
+
+func (b *Bulletin) takeHeightOf(bars *Update, asked time.Time) error {
+	b.changing.Lock()
+	defer b.changing.Unlock()
+	if b.hasLater(bars) {
+		return nil
+	}
+	height, at := b.reading(bars, asked)
+	b.stamp = stamp{bars.Serial, bars.Time}
+	b.asked = asked
+	return b.takeHeight(at, height)
+}
+
+func (b *Bulletin) keepOnly(allowed Standing) error {
 	b.changing.Lock()
 	defer b.changing.Unlock()
 	left := slices.Clone(b.standing)
-	for i := range min(len(left), len(barred)) {
-		left[i] &^= barred[i]
+	for i := range min(len(left), len(allowed)) {
+		left[i] &= allowed[i]
 	}
 	if slices.Equal(left, b.standing) {
 		return nil
 	}
 	// No books have published this edition, so none will send flips to it.
-	own := &Update{Chain: bars.Chain, Time: b.heightAt, Height: b.height, To: Edition(client.NewAttempt()), Size: uint32(len(left)), Body: left}
+	own := &Update{Chain: b.Agency().Chain, Time: b.heightAt, Height: b.height, To: Edition(client.NewAttempt()), Size: uint32(len(left)), Body: left}
 	b.apply(own)
 	return b.store.save(own, left)
 }

@@ -40,6 +40,7 @@ type Bulletin struct {
 	agency atomic.Pointer[Agency]
 	// isAtOdds is set while the office gives no standing that goes with this file, as when it has been restored.
 	isAtOdds atomic.Bool
+	maskedBy atomic.Uint64 // the serial of the last whole standing by which it has meanwhile cut its own
 
 	changing sync.Mutex // held, before mu, by whoever changes what follows
 	store    standingStore

@@ -15,13 +15,16 @@ type stamp struct {
 	time   time.Time
 }
 
+func (b *Bulletin) hasLater(update *Update) bool {
+	serial := min(b.stamp.serial, b.Agency().Serial) // the office goes above only the files that it is shown
+	return update.Serial < serial || update.Serial == b.stamp.serial && update.Time.Before(b.stamp.time)
+}
+
 // takeIfNewer takes the answer to a question that was asked at some time.
 func (b *Bulletin) takeIfNewer(update *Update, asked time.Time) error {
 	b.changing.Lock()
 	defer b.changing.Unlock()
-	serial := min(b.stamp.serial, b.Agency().Serial) // the office goes above only the files that it is shown
-	isOlder := update.Serial < serial || update.Serial == b.stamp.serial && update.Time.Before(b.stamp.time)
-	if isOlder || update.From != 0 && update.From != b.edition {
+	if b.hasLater(update) || update.From != 0 && update.From != b.edition {
 		return protocol.Superseded.With("the update of the standing does not follow the one that the gate has")
 	}
 	height, at := b.reading(update, asked)

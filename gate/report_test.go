@@ -189,3 +189,15 @@ func TestTheStandingMayTakeLongToCome(t *testing.T) {
 		}
 	})
 }
+
+// N1324.
+func TestAFileWithNoNoteOfDeletionsIsReadWhole(t *testing.T) {
+	agency := testAgency()
+	file := must(agency.Sign(named("agency")))
+	question := new(Upload).Sign(agency.Chain, named("gate"))
+	shown := append(appendUint64(append(question[:len(question)-signatureSize], 0), Edition(7)), file...)
+	got := must(RereadUpload(agency.Chain, appendSignature(shown, named("gate"), protocol.TopicJournal)))
+	if string(got.File) != string(file) || got.Deleted != (Deleted{}) {
+		t.Errorf("it is read as %+v and %q", got.Deleted, got.File)
+	}
+}

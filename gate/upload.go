@@ -30,8 +30,11 @@ type Upload struct {
 	Deleted   Deleted // with a file too
 }
 
-// fileMark is in the place of the first record's event, if a file follows.
-const fileMark = 0
+// One of these is in the place of the first record's event, if a file follows.
+const (
+	fileMark    = 0
+	deletedMark = 255 // and before it what the gate has deleted
+)
 
 // Sign returns what a gate sends, in which Gate is the signer's key.
 func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
@@ -40,7 +43,12 @@ func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, u.From), u.To)
 	b = slices.Grow(appendUint64(b, u.Completes), 2*usualRecordSize*len(u.Records))
 	if u.File != nil {
-		b = append(u.Deleted.append(appendUint64(append(b, fileMark), u.Edition)), u.File...)
+		if u.Deleted == (Deleted{}) {
+			b = appendUint64(append(b, fileMark), u.Edition)
+		} else {
+			b = u.Deleted.append(appendUint64(append(b, deletedMark), u.Edition))
+		}
+		b = append(b, u.File...)
 	}
 	for i := range u.Records {
 		b = u.Records[i].append(b)
@@ -91,10 +99,12 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 	}
 	rest := d.TakeRest()
 	d = fields.NewDecoder(rest)
-	if len(rest) > 1+8+deletedSize && rest[0] == fileMark && u.From == u.To {
-		d.Byte()
+	if len(rest) > 1+8+deletedSize && (rest[0] == fileMark || rest[0] == deletedMark) && u.From == u.To {
+		mark := d.Byte()
 		u.Edition = Edition(readUint64(&d))
-		u.Deleted = readDeleted(&d)
+		if mark == deletedMark {
+			u.Deleted = readDeleted(&d)
+		}
 		u.File = d.TakeRest()
 		return u, nil
 	}

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -108,7 +109,14 @@ func (o *Office) have(upload *gate.Upload) (uint64, error) {
 	if err != nil || had > 0 || row == nil {
 		return had, err
 	}
-	sender, err := o.store.get(row)
+	var sender []byte
+	name := number(upload.Segment)
+	err = o.store.scan(tableSenders, name, func(key, value []byte) bool {
+		if bytes.HasPrefix(key, name) { // older rows go on with the first record
+			sender = slices.Clone(value)
+		}
+		return false
+	})
 	if sender == nil {
 		return 0, err
 	}

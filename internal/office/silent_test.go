@@ -94,3 +94,19 @@ func TestRestoredBooksGiveUpAGateAfterADayOrOnceItIsStruckOff(t *testing.T) {
 		w.expectStanding(0, Good)
 	}
 }
+
+// N1323.
+func TestAGateThatWaitsForASilentOneHearsOfEmptyAccountsAndTheHeight(t *testing.T) {
+	w := newWorld(t)
+	w.balances[rider(1).Key()] = 0
+	w.dir = t.TempDir()
+	w.silent[0] = true
+	w.restart()
+	for range 3 {
+		w.passRefused(100)
+	}
+	w.expectStanding(1, LowBalance)
+	if height := w.bulletin.Height(w.now()); height != w.height || !w.bulletin.InGoodStanding(2) {
+		t.Errorf("the gate counts %d blocks of %d, or has barred a good rider", height, w.height)
+	}
+}

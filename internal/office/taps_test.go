@@ -74,7 +74,13 @@ func TestAJournalCountsOnceUnderANewKey(t *testing.T) {
 		w.gates[gateKey(n).Key()] = "north"
 		w.sent[n] = w.sent[last]
 		w.written[n] = w.written[last]
-		if n == 4 { // its first record is damaged too (N1319)
+		if n == 2 { // as 2d76c37c wrote that row (N1324)
+			c := w.office.store.begin()
+			c.delete(tableSenders.key(number(uint64(1))))
+			first := gateKey(0).Key()
+			c.set(tableSenders.key(number(uint64(1)), make([]byte, 40)), first[:])
+			w.check(c.commit())
+		} else { // its first record is damaged too (N1319)
 			w.sent[n][0].Records = w.sent[n][2].Records
 		}
 		w.journal(n, w.ticket(n), gate.OpenedAtRisk, gate.Passed)

@@ -240,7 +240,7 @@ func (w *world) expectStanding(n int, want Standing) Rider {
 func (w *world) File(ctx context.Context) ([]byte, error) { return w.office.File(ctx) }
 
 func (w *world) Standing(ctx context.Context, from gate.Edition) ([]byte, error) {
-	if from != gate.OnlyBars {
+	if from != gate.OnlyBars && from != 0 {
 		w.edition = from
 	}
 	if w.isAway {
