@@ -3,6 +3,7 @@ package office
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -28,12 +29,14 @@ func TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint(t *testing.T) {
 		t.Skip("it lives one day some hundreds of times")
 	}
 	for seed := range *modelDays {
-		points := liveADay(t, seed, 1, func(int64) bool { return false })
-		for struck := range points {
-			t.Run(fmt.Sprintf("seed %d point %d", seed, struck), func(t *testing.T) {
-				t.Parallel()
-				liveADay(t, seed, 1, func(point int64) bool { return point == struck+1 })
-			})
+		for _, isWider := range []bool{false, true} {
+			points := liveADay(t, seed, 1, isWider, func(int64) bool { return false })
+			for struck := range points {
+				t.Run(fmt.Sprintf("seed %d wider %t point %d", seed, isWider, struck), func(t *testing.T) {
+					t.Parallel()
+					liveADay(t, seed, 1, isWider, func(point int64) bool { return point == struck+1 })
+				})
+			}
 		}
 	}
 }
@@ -42,7 +45,9 @@ func TestGatesAndTheOfficeKeepTheRulesThroughManyFaults(t *testing.T) {
 	for seed := range 30 * *modelDays {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			liveADay(t, seed, 3, func(point int64) bool { return rand.NewPCG(seed, uint64(point)).Uint64()%25 == 0 })
+			for _, isWider := range []bool{false, true} {
+				liveADay(t, seed, 3, isWider, func(point int64) bool { return rand.NewPCG(seed, uint64(point)).Uint64()%25 == 0 })
+			}
 		})
 	}
 }
@@ -59,6 +64,8 @@ type model struct {
 	firstFile []byte
 	stiles    [2]*turnstile
 	settling  bool
+	// isWider gives the second gate a page, lets answers to that and to the office be lost, and ends with a restore after gates have deleted.
+	isWider bool
 
 	files        *vfs.MemFS
 	wreck        atomic.Pointer[vfs.MemFS] // the office's disk, once it has lost power
@@ -88,12 +95,13 @@ type shownTicket struct {
 }
 
 // liveADay does each deed so many times, in a seeded order, and returns how many writes and answers there were.
-func liveADay(t *testing.T, seed uint64, times int, strike func(point int64) bool) int64 {
+func liveADay(t *testing.T, seed uint64, times int, isWider bool, strike func(point int64) bool) int64 {
 	m := &model{
 		world: newWorldOf(t, time.Millisecond), random: rand.New(rand.NewPCG(seed, 49)), acknowledged: map[string]uint64{},
 		attempts: map[protocol.Hash]client.Attempt{}, byID: map[protocol.Hash]*shownTicket{}, passed: map[string]bool{},
 	}
 	m.strike = strike
+	m.isWider = isWider
 	m.calm.Store(true)
 	m.terms.Payee = rider(9).Key()
 	m.backups = []backup{{vfs.NewCrashableMem(), testFare}} // an empty disk
@@ -124,6 +132,9 @@ func liveADay(t *testing.T, seed uint64, times int, strike func(point int64) boo
 		m.wait(2 * refundLife)
 	}
 	m.audit()
+	if isWider {
+		m.restoreTooLate()
+	}
 	return m.points.Load()
 }
 
@@ -153,14 +164,22 @@ func (m *model) show(t *turnstile, ticket *shownTicket) {
 	pass := gate.NewPass(chain, agencyKey, ticket.From, protocol.AccountIndex(ticket.rider))
 	code := gate.NewRideCode(chain, rider(ticket.rider), protocol.NewTicket(chain, rider(ticket.rider), &ticket.Request), m.now(), pass)
 	var verdict gate.Verdict
-	t.Show(code.Text(chain), func(told gate.Verdict) {
-		if !t.isDead.Load() {
-			verdict = told
-		}
-	})
+	isPage := m.isWider && t.number == 1
+	if isPage {
+		verdict = m.scanOnPage(t, code.Text(chain))
+	} else {
+		t.Show(code.Text(chain), func(told gate.Verdict) {
+			if !t.isDead.Load() {
+				verdict = told
+			}
+		})
+	}
 	defer m.revive(t)
 	if t.sawOutage {
 		t.doubted[ticket.Nonce.Order()] = true
+	}
+	for isPage && verdict.Open && !m.post(t, "passed", verdict.ID.String(), new(struct{})) {
+		m.revive(t)
 	}
 	if !verdict.Open {
 		return
@@ -246,6 +265,27 @@ func (m *model) restore() {
 	m.terms.Fare = from.fare
 	m.bootOffice(from.files)
 	m.round()
+}
+
+// restoreTooLate goes back to a backup once the gates have deleted their journals. That may lose taps, but must move no money.
+func (m *model) restoreTooLate() {
+	for _, t := range m.stiles {
+		m.check(t.Close())
+		m.bootGate(t)
+	}
+	m.wait(2 * protocol.DefaultLifetime)
+	for _, t := range m.stiles {
+		clear(t.debtors)
+	}
+	before := maps.Clone(m.balances)
+	m.restore()
+	m.bootOffice(m.snapshot())
+	for range 3 {
+		m.wait(2 * refundLife)
+	}
+	if !maps.Equal(m.balances, before) {
+		m.Errorf("rule 1: after a late restore the office has sent %+v", m.runs[len(m.runs)-1])
+	}
 }
 
 func (m *model) wait(blocks protocol.Height) {

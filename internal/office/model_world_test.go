@@ -2,8 +2,12 @@ package office
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +19,7 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/lab/bubble"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -49,6 +54,10 @@ func (m *model) bootOffice(image *vfs.MemFS) {
 			return nil
 		}))
 		config.Operator = line{m, func() bool { return m.wreck.Load() != nil }, new(bool)}
+		if m.isWider {
+			config.Base = chainLink{m}
+			config.Follower = chainLink{m}
+		}
 		m.wreck.Store(nil)
 		m.office = must(Open(config))
 	}
@@ -102,6 +111,37 @@ func (u uplink) Upload(ctx context.Context, signed []byte) ([]byte, error) {
 		u.acknowledged[segment] = uint64(must(gate.ParseReceived(agencyKey.Key(), signed, answer)).Have)
 	}
 	return answer, err
+}
+
+// chainLink is the office's way to base nodes and followers. It can lose each answer that says what became of a payment.
+type chainLink struct{ *model }
+
+func (c chainLink) loss() error {
+	if c.strikes() {
+		return protocol.Unavailable
+	}
+	return nil
+}
+
+func (c chainLink) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
+	if err := c.loss(); err != nil {
+		return nil, err
+	}
+	return c.world.Status(ctx, ids...)
+}
+
+func (c chainLink) FindPayments(ctx context.Context, search client.PaymentSearch) (*kestrelv1.FindPaymentsResponse, error) {
+	if err := c.loss(); err != nil {
+		return nil, err
+	}
+	return c.world.FindPayments(ctx, search)
+}
+
+func (c chainLink) Nonces(ctx context.Context, key protocol.Key) (protocol.Nonces, error) {
+	if err := c.loss(); err != nil {
+		return protocol.Nonces{}, err
+	}
+	return c.world.Nonces(ctx, key)
 }
 
 // line is a way to the operator.
@@ -218,6 +258,32 @@ func (m *model) revive(t *turnstile) {
 	if t.isDead.Load() {
 		m.bootGate(t)
 	}
+}
+
+// post makes a page's call, and reports whether its answer arrived. It decodes the answer even if not.
+func (m *model) post(t *turnstile, call, body string, into any) bool {
+	answer := httptest.NewRecorder()
+	gate.Handler(map[string]*gate.Gate{"g": t.Gate}).ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/gates/g/"+call, strings.NewReader(body)))
+	m.check(json.Unmarshal(answer.Body.Bytes(), into))
+	return answer.Code == http.StatusOK && !t.isDead.Load() && !m.strikes()
+}
+
+// scanOnPage repeats a scan until it has the verdict, or the gate has lost power.
+func (m *model) scanOnPage(t *turnstile, text string) gate.Verdict {
+	var lost gate.Verdict
+	for !t.isDead.Load() {
+		var verdict gate.Verdict
+		hasArrived := m.post(t, "scan?scan=only", text, &verdict)
+		// One at risk is put to the operator again, if that is back (N1150).
+		if lost.Open && !lost.AtRisk && verdict != lost && !t.isDead.Load() {
+			m.Fatalf("rule 1: a scan gets %+v, and its repeat %+v", lost, verdict)
+		}
+		if hasArrived {
+			return verdict
+		}
+		lost = verdict
+	}
+	return gate.Verdict{}
 }
 
 // settle restarts a gate, and lets it run for some seconds of virtual time.

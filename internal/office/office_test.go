@@ -1,6 +1,7 @@
 package office
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -344,9 +345,15 @@ func TestANewFareReachesGatesAndTheOldOneStillCounts(t *testing.T) {
 	old := w.ticket(0)
 	serial := w.office.Agency().Serial
 	w.pass(5)
+	w.check(w.office.signTerms())
+	if w.office.Agency().Serial != serial {
+		t.Error("a turn with the same terms has made a new file")
+	}
+	want := *w.office.Agency()
+	want.Serial = uint64(w.now().Unix()) // the books may be a backup's, and gates must take this file over any that was lost (G1)
 	w.restart()
-	if w.office.Agency().Serial <= serial {
-		t.Error("a restart has made no later file, though the books may be a backup's")
+	if !bytes.Equal(must(w.File(t.Context())), must(want.Sign(agencyKey))) || want.Serial <= serial {
+		t.Error("a restart has not made the same file with a later serial")
 	}
 	w.terms.Fare = 3_00
 	w.restart()

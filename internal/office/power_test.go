@@ -1,6 +1,7 @@
 package office
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,6 +39,11 @@ func TestAFileThatWasServedSurvivesAPowerCut(t *testing.T) {
 	w.reopenOn(vfs.NewCrashableMem())
 	served := *w.office.Agency()
 	ticket := w.ticket(0)
+	w.losePower() // no time has passed, so only the stored file can raise the serial
+	served.Serial++
+	if !bytes.Equal(must(w.File(t.Context())), must(served.Sign(agencyKey))) {
+		t.Error("it serves another file than the next of the one that it had")
+	}
 	w.terms.Fare++
 	w.losePower()
 	if w.office.Agency().Serial != served.Serial+1 || !w.office.terms.Load().isFare(&ticket) {
