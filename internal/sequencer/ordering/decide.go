@@ -84,7 +84,7 @@ func (m *Machine) decide(tap *Tap, id protocol.Hash, now protocol.Height, kind b
 	}
 	for _, gap := range live {
 		if m.unsafeState.Position() > position { // it ran
-			m.liveGaps.Set(gap, m.timeOf(gap.sender)+1)
+			m.liveGaps.Set(gap.gapEnd, gap.date)
 		}
 	}
 	if m.mustRemember(&tap.Request, id, verdict.Failure) {

@@ -16,6 +16,7 @@ import (
 //
 // A gap ages by its sender's clock, which is the base height less most of each pause in that sender's taps. From here
 // an outage of the sequencer, the gateways or the sender's own link is such a pause (journal/decisions/350).
+// One that has aged, and that a late payment revives, goes by the base height, or it would hold up her next ride however late that came.
 
 const (
 	// A gap is kept for as long as the Go client tries a tap.
@@ -28,6 +29,8 @@ const (
 	// A gap of more than mostOvertaken payments is taken for a jump, which overtakes nothing.
 	mostOvertaken = 1 << 12
 	maxLiveGaps   = 1 << 18
+	// revived is added to the date of such a gap.
+	revived protocol.Height = 1 << 63
 )
 
 // liveGaps has, for a narrow gap, its sender's time after that at which a payment last ran beside it.
@@ -39,6 +42,12 @@ type liveGaps struct {
 type senderClock struct {
 	heardBefore protocol.Height // the height after that of the sender's last tap, so never 0
 	uncounted   protocol.Height
+}
+
+// datedGap is an entry of liveGaps.
+type datedGap struct {
+	gapEnd
+	date protocol.Height
 }
 
 // gapEnd names a gap by its To, which is never 0.
@@ -75,7 +84,7 @@ func (m *Machine) timeOf(sender protocol.AccountIndex) protocol.Height {
 
 // checkGaps reports whether a tap must wait for its sender's earlier payments. If not,
 // it returns the narrow gaps that it would leave beside it, which are live once it has run.
-func (m *Machine) checkGaps(tap *Tap, now protocol.Height) (live []gapEnd, mustWait bool) {
+func (m *Machine) checkGaps(tap *Tap, now protocol.Height) (live []datedGap, mustWait bool) {
 	request := &tap.Request
 	if m.level == level.Released || m.level == level.Orders && request.Kind != protocol.KindPay {
 		return nil, false
@@ -86,9 +95,13 @@ func (m *Machine) checkGaps(tap *Tap, now protocol.Height) (live []gapEnd, mustW
 	}
 	beside, atRisk := m.unsafeState.GapsAround(sender, request.Nonce, request.Amount)
 	order := request.Nonce.Order()
+	isNarrow := func(gap protocol.Gap) bool {
+		width := protocol.Order(gap.To - gap.From)
+		return width > 0 && width <= mostOvertaken*(order.Next()-order)
+	}
 	for _, gap := range beside {
-		if width := protocol.Order(gap.To - gap.From); width > 0 && width <= mostOvertaken*(order.Next()-order) {
-			live = append(live, gapEnd{sender, gap.To})
+		if isNarrow(gap) {
+			live = append(live, datedGap{gapEnd: gapEnd{sender, gap.To}})
 		}
 	}
 	keepMs := int64(keepGapMs)
@@ -99,13 +112,42 @@ func (m *Machine) checkGaps(tap *Tap, now protocol.Height) (live []gapEnd, mustW
 	}
 	awaited := func(gap protocol.Gap) bool {
 		since := m.liveGaps.Get(gapEnd{sender, gap.To})
-		return since > 0 && m.timeOf(sender) < since+protocol.Height(keepMs/m.genesis.Params.BlockTime.Milliseconds())
+		time := m.timeOf(sender)
+		if since > revived {
+			time = revived + m.highest
+		}
+		return since > 0 && time < since+protocol.Height(keepMs/m.genesis.Params.BlockTime.Milliseconds())
 	}
 	if slices.ContainsFunc(atRisk, awaited) {
 		_, receipt := m.unsafeState.Preview(request, now)
 		return nil, receipt.Failure == "" || receipt.UsedTry
 	}
+	if len(live) == 0 {
+		return nil, false
+	}
+	date := m.timeOf(sender) + 1
+	if old := m.gapThatHolds(sender, order, beside); m.level > level.Orders && isNarrow(old) {
+		if !awaited(old) || m.liveGaps.Get(gapEnd{sender, old.To}) > revived {
+			date = revived + m.highest + 1
+		}
+	}
+	for i := range live {
+		live[i].date = date
+	}
 	return live, false
+}
+
+// gapThatHolds takes the gaps that an order would leave beside it. It returns none for an order that is above all the others.
+func (m *Machine) gapThatHolds(sender protocol.AccountIndex, order protocol.Order, beside [2]protocol.Gap) protocol.Gap {
+	end := protocol.Nonce(order.Next())
+	if beside[1].To == 0 && m.unsafeState.Unused(sender, end) {
+		return protocol.Gap{}
+	}
+	gap := protocol.Gap{From: protocol.Nonce(order), To: max(end, beside[1].To)}
+	if beside[0].To > 0 {
+		gap.From = beside[0].From
+	}
+	return gap
 }
 
 // capture returns a function that writes the book as it is now, from any goroutine.
