@@ -13,6 +13,7 @@ Why Kestrel is the way it is. An entry describes the code as it was when the ent
 | [Faults on separate machines](runs/separate-machines.md) | what each cost a rider |
 | [The drills](runs/drills.md) | with protocols 1 to 3 |
 | [`promisecheck` at first](runs/promisecheck-c93af6f.md) | each of its first 85 rows |
+| [The leads on the gate and the office](runs/agency-leads.md) | what came of each |
 | [Internal reviews](runs/reviews.md) | each promise's result, and the findings |
 
 ## Bugs

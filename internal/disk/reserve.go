@@ -13,5 +13,5 @@ func (f *osFile) Reserve(end, bytes int64) error {
 	if errors.Is(err, errors.ErrUnsupported) {
 		_, err = f.WriteAt(make([]byte, bytes), end)
 	}
-	return err
+	return err // as it is: it names the operation and the file
 }

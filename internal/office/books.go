@@ -26,6 +26,7 @@ type books struct {
 	totals     totals
 	heard      map[protocol.Key]heard
 	gaps       []gap // which do not overlap
+	absences   []absence
 	repayments map[protocol.Hash]bool
 	dueFrom    []byte // nothing below this is due, and a scan need not step over what was
 }

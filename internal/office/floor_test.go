@@ -70,7 +70,11 @@ type ending struct {
 func TestTheOfficesDutiesAgreeWithTheFloorAtEveryHeight(t *testing.T) {
 	for seed := range uint64(3) {
 		whole := liveAHistory(t, seed, 0, 0)
-		if got := slices.Compact(slices.Sorted(maps.Values(whole.outcomes))); !slices.Equal(got, []Outcome{Owed, Paid, Refunded, Refused, Repaid}) {
+		want := []Outcome{KeptOut, Owed, Paid, Refunded, Refused, Repaid}
+		if seed%3 == 2 { // only books that were not lost refund so old a charge
+			want = want[1:]
+		}
+		if got := slices.Compact(slices.Sorted(maps.Values(whole.outcomes))); !slices.Equal(got, want) {
 			t.Fatalf("with whole nodes the outcomes are %v", got)
 		}
 		var floors []protocol.Height

@@ -2,6 +2,7 @@ package office
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -36,7 +37,48 @@ func (b *books) noteDeleted(from protocol.Key, deleted gate.Deleted) error {
 	return c.commit()
 }
 
+// keptBlocks is a little less than the time for which every gate keeps a record.
+const keptBlocks = 44_900
+
+// absence is over a day that the books have not seen. If lost books saw it, those may have heard gates
+// that have since been retired or emptied, and which cannot say what they have deleted.
+type absence struct {
+	From   protocol.Height
+	Kept   time.Time // gates still had the taps from then on, when it ended
+	IsLoss bool      // a gate has since shown that the books went back
+}
+
+func (o *Office) noteAbsence() error {
+	b := o.books
+	kept := o.config.Now().Add(-keptBlocks * o.Agency().BlockTime())
+	if err := o.store.getState("absences", &b.absences); err != nil || !o.lastSight.Time.Before(kept) {
+		return err
+	}
+	b.absences = append(b.absences, absence{From: o.lastSight.Height, Kept: kept})
+	return b.keepAbsences()
+}
+
+func (b *books) noteLoss() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.absences) == 0 || b.absences[len(b.absences)-1].IsLoss {
+		return nil
+	}
+	for i := range b.absences {
+		b.absences[i].IsLoss = true
+	}
+	return b.keepAbsences()
+}
+
+func (b *books) keepAbsences() error {
+	c := b.store.begin()
+	c.setState("absences", b.absences)
+	return c.commit()
+}
+
 // mayLackPassage is called within update.
-func (b *books) mayLackPassage(f *fare) bool {
-	return slices.ContainsFunc(b.gaps, func(g gap) bool { return g.From <= f.expiry && f.expiry <= g.Through })
+func (b *books) mayLackPassage(f *fare, tapped time.Time) bool {
+	isIn := func(a absence) bool { return a.IsLoss && a.From <= f.expiry && tapped.Before(a.Kept) }
+	return slices.ContainsFunc(b.absences, isIn) ||
+		slices.ContainsFunc(b.gaps, func(g gap) bool { return g.From <= f.expiry && f.expiry <= g.Through })
 }

@@ -71,6 +71,11 @@ func (o *Office) Upload(_ context.Context, signed []byte) ([]byte, error) {
 	o.noteUpload(upload.Gate, 0, false)
 	if upload.File != nil {
 		o.noteEdition(upload.Gate, upload.Edition)
+		if o.catchUp.wentBack.Load() != 0 {
+			if err := o.books.noteLoss(); err != nil {
+				return nil, err
+			}
+		}
 		if err := o.books.noteDeleted(upload.Gate, upload.Deleted); err != nil {
 			return nil, err
 		}

@@ -123,7 +123,8 @@ func Open(config Config) (_ *Office, err error) {
 	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}}
 	o.books = &books{chain: o.chain, store: o.store, riders: o.riders}
 	steps := []func() error{
-		o.loadTerms, o.riders.load, o.books.load, o.migrate, o.signTerms, o.loadIntake, o.loadEditions, o.loadSight, o.reviewDebts, o.beginCatchUp,
+		o.loadTerms, o.riders.load, o.books.load, o.migrate, o.signTerms, o.loadIntake, o.loadEditions, o.loadSight,
+		o.noteAbsence, o.reviewDebts, o.beginCatchUp,
 	}
 	for _, load := range steps {
 		if err := load(); err != nil {

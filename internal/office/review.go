@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -15,6 +16,7 @@ type task struct {
 	fareKey
 	fare
 	payment protocol.Request
+	tapped  time.Time
 }
 
 func idsOf(tasks []task) []fareKey {
@@ -74,6 +76,7 @@ func (o *Office) readPayments(tasks []task) error {
 	records, err := o.store.readRecords(o.chain, places)
 	for i := range records {
 		tasks[i].payment = records[i].Payment
+		tasks[i].tapped = records[i].Time
 	}
 	return err
 }

@@ -110,3 +110,26 @@ func TestAGateThatWaitsForASilentOneHearsOfEmptyAccountsAndTheHeight(t *testing.
 		t.Errorf("the gate counts %d blocks of %d, or has barred a good rider", height, w.height)
 	}
 }
+
+// N1158. Her gate has since lost its own disk, and so cannot say what is gone.
+func TestEmptyBooksRefundNoOldRideAtAGateThatKnowsNothingOfIt(t *testing.T) {
+	w := newWorld(t)
+	ride := w.ticket(0)
+	w.execute(ride)
+	w.journal(0, ride, gate.Sent, gate.Shut)
+	w.journal(1, ride, gate.OpenedAtRisk, gate.Passed)
+	w.pass(50_000)
+	w.sent[1] = nil
+	w.written[1] = 0
+	w.dir = t.TempDir()
+	w.restart()
+	w.check(w.office.followChain(t.Context()))
+	for range 2 {
+		w.restart()
+		w.pass(1)
+		w.pass(2 * refundLife)
+	}
+	if got := w.balances[ride.From]; got != 100_00-testFare {
+		t.Errorf("a rider who made one ride has %v of her 100.00", got)
+	}
+}

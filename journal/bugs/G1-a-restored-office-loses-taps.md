@@ -21,3 +21,6 @@ The books are of format 2, which `8ffac259` refuses. Wallets wait up to 20 block
 ## Tests
 
 `restore_test.go`. `TestBooksOfFormat1OpenWhole` opens books that `8ffac259` wrote, and gets back the taps that it had dropped.
+
+`TestAFileThatWasServedSurvivesAPowerCut` and `TestANewFareReachesGatesAndTheOldOneStillCounts` had asked that a start keep the file's serial, which is what left gates on a lost fare.
+They now ask for one exact later serial, and otherwise for the same bytes.

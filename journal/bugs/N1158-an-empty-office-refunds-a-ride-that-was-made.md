@@ -13,13 +13,14 @@ Gates delete whole segments, each in its own time. The first still had her tap, 
 The first fix guessed from the books' age and the tap's. It forgot that age at a restart, and missed a tap that the backup had.
 
 Now a gate notes what it deletes, and tells each run of the office. Books that lack that segment store the range of expiries, and refund no ticket in it ([390](../decisions/390-what-restored-books-may-say.md)).
+We took that to replace the guess by age, and a review showed otherwise: a gate that has been retired says nothing. So the books also store each absence of over a day, and once a gate shows that they went back, refund no tap that was by then 25 hours old.
 A sibling: old books took a gate that had called lost ones for silent all that time, and gave it up an hour after the restore. Its day now begins with the restore.
 
 ## Cost
 
-A rider who was kept out over a day before such a loss, and not yet refunded, must ask the agency. What a gate of `8ffac259` has deleted is not known.
+A rider who was kept out over a day before such a loss, and not yet refunded, must ask the agency.
 
 ## Tests
 
-`TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted`, `TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade`, `TestRestoredBooksRefundNoRideAtAGateThatHasDeletedItOrIsSilent`
-and `TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted`. In the first two, the stand-in for a gate now says what it has deleted, as a real one does.
+`TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted`, `TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade`, `TestRestoredBooksRefundNoRideAtAGateThatHasDeletedItOrIsSilent`,
+`TestEmptyBooksRefundNoOldRideAtAGateThatKnowsNothingOfIt` and `TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted`. In the first two, the stand-in for a gate now says what it has deleted, as a real one does.

@@ -10,7 +10,7 @@ The gate and the office both ignored a `Passed` whose opening they lacked.
 
 ## Fix
 
-Both believe it. The books list the ride at the first record that they have of its payment. Damage to `Passed` itself still loses the passage, as a power cut does (N661).
+Both believe it. The books list the ride at the first record that they have of its payment. In an outage the opening is the only record with the payment, so that ride goes unbilled, and another try of its order can open the gate. Damage to `Passed` itself still loses the passage, as a power cut does (N661).
 
 ## Tests
 

@@ -26,3 +26,11 @@ The same ticket also opens that gate once more: it did in 19 of 100 tries, on a 
 The first demands that she gets through or is refunded, and the second that she does not. Only a barrier that remembers can tell them apart. The page does (`TestAPageThatOutlivesItsGateReportsThePassage`), and a pipe cannot.
 
 We tried writing `Passed` first. `TestAPowerCutNeverLeavesARiderChargedAndRefused` then fails, since the rider bears the loss, so that was undone. `TestAGateThatDiesAsItsBarrierMovesOpensNoSecondTime` is marked.
+
+A second review tried to refute this, and could not. The two tests cut the power at the same point, inside the call that works the barrier, and demand opposite verdicts of the same disk. These ways round it were reasoned about, and not built.
+
+| | |
+| --- | --- |
+| Note "about to tell", and after a crash stay shut and refund | It is the only way to open at most once. But a rider who never passed is then charged and refused for a day, and one who did is still refunded, so the agency loses the same fare |
+| Have the kernel note the write to the pipe, as `sendfile` does in a mapped offset | It would outlast a kill, but no power cut, and a line in a pipe has not moved a barrier |
+| Ask the operator or the office | Neither sees the barrier |

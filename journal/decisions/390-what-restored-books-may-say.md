@@ -1,7 +1,7 @@
 # 390. What may books say before they have heard every gate?
 
 Restored books told a debtor that she owed nothing ([N1241](../bugs/N1241-wallets-are-told-a-backups-standing.md)), and refunded a ride ([N1158](../bugs/N1158-an-empty-office-refunds-a-ride-that-was-made.md)).
-Both took the lack of a record for the lack of an event. Only the chosen options and the guess by age were built.
+Both took the lack of a record for the lack of an event. Only the chosen options were built.
 
 | A gate is silent | |
 | --- | --- |
@@ -11,7 +11,7 @@ Both took the lack of a record for the lack of an event. Only the chosen options
 
 | A gate has deleted a passage | |
 | --- | --- |
-| Guess from the ages of the books and the tap | Built first. It needed two clocks, and an edition that had changed |
+| Guess from the ages of the books and the tap | Kept too, for gates that are gone. It needs two clocks, and an edition that has changed |
 | Keep journals for longer | It only moves the day |
 | The gate says what it has deleted | Chosen. It costs one small file, and 20 bytes for each run of the office |
 
