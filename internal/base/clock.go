@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -18,7 +19,7 @@ import (
 const (
 	// clockPoll is how often each peer's clock is read, and how long it has to answer.
 	clockPoll = time.Second
-	// clockPatience is how long after its start a node believes no clock until it has read most.
+	// clockPatience is for how long a node that has not read most clocks makes blocks before it believes fewer.
 	clockPatience = 10 * time.Second
 )
 
@@ -29,10 +30,10 @@ type groupClock struct {
 	self    raft.ID
 	members func() []raft.Member
 	tipMs   func() uint64 // the time of the last block; 0 for the genesis
-	started time.Time
 
 	mutex    sync.Mutex
 	readings map[raft.ID]clockReading
+	firstUse time.Time
 }
 
 // clockReading is the Date of a peer's answer, which is rounded down to a second.
@@ -42,10 +43,17 @@ type clockReading struct{ said, asked, answered time.Time }
 func (c *groupClock) now() time.Time {
 	votes, enough := c.votes()
 	tip := time.UnixMilli(int64(c.tipMs()))
-	if !enough && tip.UnixMilli() > 0 {
+	if c.sinceFirstUse() < clockPatience && !enough && tip.UnixMilli() > 0 {
 		return tip
 	}
 	return median(votes, tip)
+}
+
+func (c *groupClock) sinceFirstUse() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.firstUse = cmp.Or(c.firstUse, time.Now())
+	return time.Since(c.firstUse)
 }
 
 // median breaks a tie by the chain: the earlier clock is right, unless it would take the time back.
@@ -69,7 +77,7 @@ func (c *groupClock) votes() (_ []time.Time, enough bool) {
 			votes = append(votes, nearest(own, r.said.Add(time.Since(r.answered)), r.said.Add(time.Second+time.Since(r.asked))))
 		}
 	}
-	return votes, len(votes) > len(members)/2 || time.Since(c.started) > clockPatience
+	return votes, len(votes) > len(members)/2
 }
 
 // nearest returns the time from earliest to latest that is nearest to t.
@@ -97,7 +105,7 @@ func (c *groupClock) poll(ctx context.Context, transport http.RoundTripper, addr
 		cancel()
 		pause = clockPoll
 		if _, enough := c.votes(); !enough {
-			pause /= 20
+			pause /= 10
 		}
 	}
 	return nil

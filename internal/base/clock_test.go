@@ -46,7 +46,6 @@ func TestAWrongClockIsNotBelievedWhileFewAreKnown(t *testing.T) {
 				self:     1,
 				members:  func() []raft.Member { return []raft.Member{{ID: 1}, {ID: 2}, {ID: 3}} },
 				tipMs:    func() uint64 { return uint64(now.Add(-time.Minute).UnixMilli()) },
-				started:  now.Add(time.Hour), // however slowly this runs
 				readings: readings,
 			}
 			if off := clock.now().Sub(now); off.Abs() > time.Hour {

@@ -165,7 +165,6 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		self:     cfg.ID,
 		members:  func() []raft.Member { return group.Status().Members },
 		tipMs:    func() uint64 { return m.View().Tip.TimeMs },
-		started:  time.Now(),
 		readings: map[raft.ID]clockReading{},
 	}
 	fence := loadFenceNote(cfg.Dir)

@@ -16,6 +16,7 @@ A reading is good to a second, and within that the proposer's own clock stands.
 
 The review then got one clock past that in two ways: a node led before it had read any peer's, or it restarted with one peer dead, and a tie went to itself.
 Now a node that has not read most clocks repeats the last block's time, and a tie goes to the earlier clock unless that would take the time back.
+Its patience first counted from its start, and so ran out in a node that booted before its peers. It counts from its first block.
 
 ## Cost
 

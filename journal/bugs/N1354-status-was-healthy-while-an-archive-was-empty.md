@@ -12,6 +12,7 @@ The alarm meant only that the last repair had failed. A segment that was absent 
 ## Fix
 
 After a start, and whenever the scrub finds damage, a node looks for every segment's file and writes those that are absent. The archive counts as failing until that is done.
+The first version read only that a file had a tail, and the review passed half a file through it. The table there must now be sound.
 Until anything has been moved, it asks each archive for an absent file every 10 s.
 
 ## Cost

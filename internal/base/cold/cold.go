@@ -124,41 +124,40 @@ type reader struct {
 	sizes []uint64 // of those that are left
 }
 
-// Find fails unless the file is there. It costs one small read.
+// Find fails unless the file is there, up to the table at its end. It costs one small read.
 func (s *Segment) Find() error {
-	_, err := s.table()
+	_, _, _, err := s.locate(s.First(), s.Last.Height)
 	return err
 }
 
-func (s *Segment) table() ([]byte, error) {
-	table, err := s.Archive.tail(s.name(), tableSize)
-	if err != nil || len(table) != tableSize {
-		return nil, cmp.Or(err, s.badTable())
-	}
-	return table, nil
-}
-
-func (s *Segment) badTable() error { return fmt.Errorf("%w of the table in %s", ErrMissing, s.name()) }
-
 // open costs two requests, however many blocks are to be read.
 func (s *Segment) open(from, to protocol.Height) (*reader, error) {
-	table, err := s.table()
+	offset, length, sizes, err := s.locate(from, to)
 	if err != nil {
 		return nil, err
+	}
+	section, err := s.Archive.section(s.name(), offset, length)
+	return &reader{ReadCloser: section, chain: s.Chain, sizes: sizes}, err
+}
+
+// locate reads from the table where some blocks are.
+func (s *Segment) locate(from, to protocol.Height) (offset, length int64, sizes []uint64, err error) {
+	badTable := fmt.Errorf("%w of the table in %s", ErrMissing, s.name())
+	table, err := s.Archive.tail(s.name(), tableSize)
+	if err != nil || len(table) != tableSize {
+		return 0, 0, nil, cmp.Or(err, badTable)
 	}
 	offsetOf := func(height protocol.Height) uint64 {
 		return binary.BigEndian.Uint64(table[(height-s.First())*offsetSize:])
 	}
-	r := &reader{chain: s.Chain}
 	for height := from; height <= to; height++ {
 		size := offsetOf(height+1) - offsetOf(height)
 		if size == 0 || size > maxBlockSize || offsetOf(height) > archive.SegmentBlocks*maxBlockSize {
-			return nil, s.badTable()
+			return 0, 0, nil, badTable
 		}
-		r.sizes = append(r.sizes, size)
+		sizes = append(sizes, size)
 	}
-	r.ReadCloser, err = s.Archive.section(s.name(), int64(offsetOf(from)), int64(offsetOf(to+1)-offsetOf(from)))
-	return r, err
+	return int64(offsetOf(from)), int64(offsetOf(to+1) - offsetOf(from)), sizes, nil
 }
 
 func (r *reader) next(header *protocol.Header) (*protocol.Block, error) {

@@ -89,11 +89,19 @@ func TestOnlyTheArchiveThatFailsIsNamed(t *testing.T) {
 }
 
 func TestAnArchiveIsNamedUntilItHasEveryMovedBlock(t *testing.T) {
+	t.Run("absent", func(t *testing.T) { expectNamedUntilMended(t, os.Remove) })
+	t.Run("cut short", func(t *testing.T) {
+		expectNamedUntilMended(t, func(file string) error { return os.Truncate(file, must(os.Stat(file))(t).Size()/2) })
+	})
+}
+
+func expectNamedUntilMended(t *testing.T, spoil func(file string) error) {
 	replaced := t.TempDir()
 	s := storeOfOneSegment(t, disk.Dir(replaced), disk.Dir(t.TempDir()))
 	must(0, errors.Join(s.pruner.secure(t.Context(), 0), s.local.Prune(0)))(t)
 	file := must(filepath.Glob(filepath.Join(replaced, "*.blocks")))(t)[0]
-	must(0, os.Remove(file))(t)
+	sound := must(os.ReadFile(file))(t)
+	must(0, spoil(file))(t)
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(s.metrics.failingArchives)
 	isNamed := func() bool {
@@ -107,8 +115,8 @@ func TestAnArchiveIsNamedUntilItHasEveryMovedBlock(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); isNamed() && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
-	if _, err := os.Stat(file); err != nil || isNamed() {
-		t.Errorf("an archive is named: %v; and looking for the file gives %v", isNamed(), err)
+	if now, _ := os.ReadFile(file); !slices.Equal(now, sound) || isNamed() {
+		t.Errorf("the file has %d bytes of %d, and an archive is named: %v", len(now), len(sound), isNamed())
 	}
 }
 
