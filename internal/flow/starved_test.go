@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // host runs a gateway for a third of the time, in random slices.
@@ -77,5 +79,21 @@ func TestGatesLeaveAStarvedGateway(t *testing.T) {
 		if longest := slices.Max(waits(withLoss)); longest > 1500*ms || sent.copies > (len(alone)+len(withLoss))*11/10 {
 			t.Errorf("with %v and a lost site, the longest wait is %v, and the gates sent %+v", c, longest, sent)
 		}
+	}
+}
+
+func TestAnOverloadChargesNoTapThatGetsNoVerdict(t *testing.T) {
+	knownbug.Open(t, "J3")
+	const gates, every, patience = 100, 50 * ms, 400 * ms
+	w := newWorld(t, 1, "a", "b", "c", "a")
+	w.addGates(gates, len(w.gateways), 1)
+	w.starved = map[string]*host{}
+	for _, gateway := range w.gateways {
+		w.starved[gateway.URL] = &host{slice: 2 * ms, cost: ms / 2, shedsAfter: 200 * ms}
+	}
+	fares := w.ride(10*time.Second, every, patience, nil)
+	w.run(time.Minute)
+	if untold := slices.DeleteFunc(slices.Clone(fares), func(f *fare) bool { return !f.charged || f.Err == nil }); len(untold) > 0 {
+		t.Errorf("%d taps of %d were charged, and their gates did not hear so in time", len(untold), len(fares))
 	}
 }

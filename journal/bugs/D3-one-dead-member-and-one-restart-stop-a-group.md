@@ -30,6 +30,10 @@ That flaw is older (N342), but the rule made it far easier to reach. The third v
 
 Each loss needed a group that had once gone on from a survivor. No such rule can help if the restart comes before the excuse is committed.
 
+A second reading of "no rule can prevent" finds it true of a machine that has lost power: its peers see the same as if it had come back on an old disk.
+It is too strong for a process that crashes on a machine that stays up. Memory that outlives the process, and that no restore of a disk puts back, could hold where its log ended.
+With a peer's word that it has met no later incarnation, that would serve as a farewell. This has been neither modelled nor built.
+
 ## Tests
 
 - `TestOneDeadMemberAndOneRestart` and `TestAFarewellLetsNoBackupIn`, in `test/operating_test.go`

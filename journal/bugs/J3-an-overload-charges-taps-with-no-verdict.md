@@ -1,0 +1,30 @@
+# J3, J20, J23 and J24: what an overload does to taps
+
+[293](../decisions/293-who-should-shed-an-overload.md) and [147](../decisions/147-gates-on-a-full-link.md) admitted these. J3 and J20 are open.
+
+## How it showed
+
+`lab/stress -accounts 200000 -capacity 20000 -duration 40s overload`, alone on an EPYC without IFMA, the two commits in turn. Each surge had about 895,000 taps, and every audit passed.
+
+| | `8ffac259` | `3e1a4ecc` |
+| --- | --- | --- |
+| Charged with no verdict in time (J3), thousands | 36, 33, 33 | 31, 33, 34 |
+| `unavailable` (J20) | 1,682, 0, 2,456 | 1,065, 0, 0 |
+| Slow after the surge (J24), s | 19.5, 1, 0.75 | 0.5, 2.25, 4 |
+
+So J24's 11 to 53 s did not come again. In the first run the host took the cores away, and taps were slow before the surge too. 293's long times were likewise of a later load that was itself near the limit.
+
+## Cause
+
+Gateways that lack the cores to refuse in time also lack them to pass on a confirmation in time.
+
+## What was tried
+
+293's next step was a gateway's window of 50 ms, for 100. With all nodes on one core and 7,500 taps a second, it left 10,918 and 5,304 such taps, against 8,532 and 7,343. That is noise, and it was not kept.
+
+No rule can bring this to 0, since an answer can always be late after its payment is committed. `kestrel gate` lets such a rider ride at risk, or has her refunded.
+J23, a full link that gates share, has not been run again.
+
+## Tests
+
+`TestAnOverloadChargesNoTapThatGetsNoVerdict`, marked.
