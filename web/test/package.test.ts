@@ -62,7 +62,7 @@ test("a till of thirty lines passes its types, and follows one sale though its f
   await eventually(async () => assert.equal(printed, "POSTED\n"));
   await cluster.console.setOperator({ running: false, followers: true });
   await cluster.console.setOperator({ running: true, followers: true });
-  await cluster.mineUntil(async () => assert.notEqual(till.exitCode, null));
+  await cluster.mineUntil(async () => assert.notEqual(till.exitCode, null, `it runs on after: ${printed}`));
   assert.deepEqual([till.exitCode, printed], [0, "POSTED\nFINAL\n"]);
 });
 
