@@ -7,5 +7,7 @@
 **Cause.** With no signal, a browser cannot tell a restored store from its own.
 
 **Fix.** **Open.** A leap at every start would end it, but each leaves a gap, and over eight can close a fare that a gate still holds. That takes no restore at all.
+It was tried on a real cluster, with a balance of 0.90. After ten counted orders a held fare was paid, and after ten leaps it was refused as `nonce_used`.
+Nor does a smaller step help. The copy has the same state, so it must choose at random, and the only orders that add no gap are the ends of those that there are. With eight gaps two copies would still agree about 1 time in 17.
 
 **Test.** The marked test in `web/test/layers.test.ts`.

@@ -52,4 +52,4 @@ A wallet that finds itself copied now shortens the life of such a try by a rando
 Stopping at every inherited order was rejected, since a reboot looks like a copy. The test is `TestAWalletAndItsCopyAreNotBothToldThatOnePaymentIsTheirs`.
 
 TypeScript does the same for an order that the running program did not begin, since a browser cannot tell a copy from a reload. A first try that nobody took had the same fault, as both copies sent its bytes again, so that is signed anew too.
-Two reloaded copies collide 1 time in 4,096, and such a try lives up to 4,096 blocks less. Both cases are in `web/test/layers.test.ts`.
+Two reloaded copies collide 1 time in 4,096, and such a try lives up to 4,096 blocks less. An expiry that she names is cut short too, by at most half of what is left. The cases are in `web/test/layers.test.ts`.

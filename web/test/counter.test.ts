@@ -6,7 +6,7 @@ import type { Browser } from "playwright-core";
 import { addressOf, formatOrder, memoryStore, parseOrder, Signer, Wallet } from "../src/client";
 import { failWith, newBill } from "./bills";
 import { launch, scan, Visitor } from "./browser";
-import { Cluster, named } from "./harness";
+import { Cluster, eventually, named } from "./harness";
 
 const kiosk = named("kiosk").key;
 const printed = (amount: string) => `/#pay=${addressOf(kiosk)}&amount=${amount}`;
@@ -145,7 +145,35 @@ test("a waiting code is not offered once another device has paid its payee (N124
   const { rider, wallet, wayOn } = await fallShort(t, printed("9.00"));
   await wallet.pay(kiosk, 9_00n);
   await rider.see("−$9.00");
+  await wayOn().waitFor({ state: "detached" });
+});
+
+test("nor if later rows hide that payment (N1278)", async (t) => {
+  const { rider, wallet, wayOn } = await fallShort(t, printed("9.00"));
+  await rider.open("about:blank");
+  await wallet.pay(kiosk, 9_00n);
+  for (let i = 0; i < 12; i++) await wallet.pay(named("ferry").key, 1n);
+  await cluster.mine(4n);
+  await rider.open("/");
+  await rider.see("You have sent $9.00");
   assert.equal(await wayOn().count(), 0);
+});
+
+test("the till tells of a bill that is paid while it shows a code to print (N1278)", async (t) => {
+  const { till, order } = await openTill(t, "1.30");
+  await till.unlocked();
+  await till.page.getByLabel("A code to print").check();
+  await device("bob").pay(kiosk, 1_30n, { order });
+  await till.see("$1.30 has come for an earlier bill");
+});
+
+test("a duplicated till has a bill of its own (N1278)", async (t) => {
+  const { till, order } = await openTill(t, "1.40");
+  const [copy] = await Promise.all([till.context.waitForEvent("page"), till.page.evaluate("void open(location.href)")]);
+  const link = async (page: typeof copy) => (await page.locator(".request a").getAttribute("href"))!;
+  await eventually(async () => assert.notEqual(orderIn(await link(copy)), order));
+  assert.match(await link(copy), /amount=1.40/);
+  assert.equal(orderIn(await link(till.page)), order);
 });
 
 test("a new price is a new bill, and the till tells when the old one is paid (N1246)", async (t) => {
@@ -221,7 +249,8 @@ test("the till says that a payment was undone, and then dropped, also after the 
   await till.see("It is posted");
   const { till: closed, order: other } = await openTill(t, "4.00");
   await device("carol").pay(kiosk, 4_00n, { order: other });
-  await closed.see("It is posted");
+  await device("bob").pay(kiosk, 4_00n, { order: other }); // which does not make good hers
+  await closed.see(/by 2 payers. It is posted/);
   await closed.open(`/vendor.html#${addressOf(kiosk)}`);
   await cluster.console.setOperator({ running: false });
   await cluster.console.reorg({ depth: 40n, drop: true });

@@ -15,6 +15,7 @@ import {
   watch,
 } from "../src/client";
 import { orderAfter } from "../src/client/orders";
+import { Purchases } from "../src/client/purchases";
 import { namesIn, type Store } from "../src/client/store";
 import { newBill } from "./bills";
 import { Cluster, eventually, named, testTimeoutMs } from "./harness";
@@ -175,6 +176,17 @@ test("nor are they if nobody took its first try (N432)", async () => {
   const repeat = async () => (await new Wallet(cluster.network, named("erin"), copyOf(store)).pay(kiosk, 7n)).state;
   assert.equal(await repeat(), "confirmed");
   assert.match(await repeat(), /unknown|repeat/);
+});
+
+test("nor if they name an expiry (N432)", async () => {
+  const [store, payer] = [memoryStore(), named("ferry")];
+  const intent = { expiry: (await cluster.height()) + 40_000n };
+  const pay = async (kept: Store) => (await new Wallet(cluster.network, payer, kept).pay(kiosk, 900_00n, intent)).id;
+  await pay(store);
+  const copy = copyOf(store);
+  assert.notEqual(await pay(store), await pay(copy));
+  const [own, other] = [store, copy].map((kept) => new Purchases(cluster.network, payer, kept).outbox.list()[0]!);
+  assert(other!.expiry < own!.expiry, "the copy would sign the same bytes");
 });
 
 test("a transfer whose order was paid is not called declined (W6)", async () => {

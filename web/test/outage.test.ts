@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { addressOf, memoryStore, sleep, Wallet } from "../src/client";
+import { addressOf, locate, memoryStore, readMoneyFacts, Signer, sleep, Wallet } from "../src/client";
 import { lifetime, signRequest } from "../src/client/transactions";
 import { Visitor } from "./browser";
 import { browser, cluster, firstPhone, give, headline, isPosted, listPhones, sayOfPhones, typeWords } from "./exits";
@@ -48,6 +48,56 @@ test("money that a move has sent here is shown once the move is called off", asy
     const { balance } = await cluster.network.rollupAccount(first.key);
     assert.equal(balance, 100_00n, "it was shown only once a base node had run the burn");
   }
+});
+
+test("a waiting bill is not offered once another phone of her words has paid its payee (N1278)", async () => {
+  const { words, first } = await firstPhone();
+  await give(first, 20_00n);
+  const rider = await listPhones(words);
+  await sayOfPhones(rider, "I still use it");
+  await rider.open(`/#pay=${addressOf(kiosk)}&amount=9`);
+  await rider.see("You have $0.00 to spend");
+  await rider.press("Pay $9.00");
+  await rider.see("You have only");
+  await rider.open("/");
+  await rider.see("You have yet to pay");
+  await new Wallet(cluster.network, first, memoryStore()).pay(kiosk, 9_00n);
+  await rider.see("You have sent $9.00");
+});
+
+test("a queued payment takes nothing if its order is paid, or its payee has no account (N1278)", async () => {
+  const { network } = cluster;
+  const payer = named("alice");
+  const { order } = await device("alice").pay(kiosk, 30_00n);
+  await cluster.mineUntil(async () => assert(await isPosted(payer), "it is not posted"));
+  const tip = await network.tip();
+  for (const [to, nonce] of [
+    [kiosk, order! + 1n],
+    [new Signer().key, network.drawOrder(tip)],
+  ] as const) {
+    const payment = { kind: "pay", to, amount: 30_00n, nonce, expiry: tip.height + lifetime } as const;
+    await network.submit(signRequest(network.params.chain, payer, payment));
+  }
+  const { spendable, leaving, promised } = locate(await readMoneyFacts(network, payer.key, await network.tip()));
+  assert.deepEqual([spendable, leaving, promised], [70_00n, 0n, 0n]);
+});
+
+test("a payment that needed a top-up is not spendable once a reorg has taken the batches of both (N1278)", async (t) => {
+  await cluster.mine(41n);
+  const rider = await walletOf("ferry");
+  await device("frank").topUp(10_00n, named("ferry").key);
+  await cluster.mine(66n);
+  await rider.seeAmount("Spendable", "$110.00");
+  await pay(rider, "109.00");
+  await cluster.console.setOperator({ running: false });
+  t.after(async () => {
+    await cluster.console.setOperator({ running: true });
+    await cluster.mineUntil(async () => assert(await isPosted(named("ferry")), "it is not posted again"));
+  });
+  await cluster.console.reorg({ depth: 40n, drop: true });
+  await rider.seeAmount("Posted", "$100.00");
+  assert.equal(await rider.amount("Spendable"), "$1.00");
+  assert.doesNotMatch(await headline(rider), /on its way/);
 });
 
 test("with the operator dead", async (t) => {

@@ -9,6 +9,7 @@ import {
   KestrelError,
   memoryStore,
   Network,
+  Signer,
   sleep,
   Transfers,
   Wallet,
@@ -16,7 +17,7 @@ import {
 import { min } from "../src/client/bytes";
 import { newBill } from "./bills";
 import { Visitor } from "./browser";
-import { browser, cluster } from "./exits";
+import { browser, cluster, give } from "./exits";
 import { eventually, named } from "./harness";
 
 const kiosk = named("kiosk").key;
@@ -26,18 +27,14 @@ const confirmed = async (name: string) =>
   (await cluster.network.services.gateway.getConfirmedAccount({ key: named(name).key })).balance;
 
 /** A wallet whose payments fail for as long as `fault` gives a code. */
-async function faultyWallet(name: string, fault: () => Promise<string>): Promise<Wallet> {
+async function faultyWallet(signer: Signer, fault: () => Promise<string>): Promise<Wallet> {
   const { services } = cluster.network;
   const pay: typeof services.gateway.pay = async (call) => {
     const code = await fault();
     if (code) throw new KestrelError(code);
     return services.gateway.pay(call);
   };
-  return new Wallet(
-    await Network.open({ ...services, gateway: { ...services.gateway, pay } }),
-    named(name),
-    memoryStore(),
-  );
+  return new Wallet(await Network.open({ ...services, gateway: { ...services.gateway, pay } }), signer, memoryStore());
 }
 
 const resends: Record<string, [string, (wallet: Wallet, id: string) => Promise<unknown>]> = {
@@ -52,7 +49,7 @@ const resends: Record<string, [string, (wallet: Wallet, id: string) => Promise<u
 for (const [way, [code, resend]] of Object.entries(resends)) {
   test(`an order that she drew, and has since paid in base money, is not sent by ${way}`, async () => {
     let fault = code;
-    const wallet = await faultyWallet("alice", async () => fault);
+    const wallet = await faultyWallet(named("alice"), async () => fault);
     const before = await confirmed("alice");
     const { id, order } = await wallet.pay(kiosk, 2_00n);
     assert.equal((await eventually(() => transfersOf("alice").send(kiosk, 2_00n, { order }))).state, "sent");
@@ -67,7 +64,7 @@ for (const [way, [code, resend]] of Object.entries(resends)) {
 test("a bill that is paid in base money between two tries of one sending is not sent again", async () => {
   const bill = await newBill(cluster);
   let tries = 0;
-  const wallet = await faultyWallet("bob", async () => {
+  const wallet = await faultyWallet(named("bob"), async () => {
     if (tries++ > 0) return "";
     await eventually(() => transfersOf("bob").send(kiosk, 2_00n, bill));
     return "unavailable";
@@ -97,6 +94,37 @@ test("a confirmed payment that the queue turns away is still confirmed (N1275)",
   assert.equal((await wallet.sendAgain(id, true)).state, "confirmed");
   const next = await wallet.pay(kiosk, 1_00n);
   assert(next.id !== id && next.state === "confirmed", "her next purchase was taken for it");
+});
+
+test("an order that she drew is not taken for paid because the other layer has forgotten it (N1277)", async () => {
+  const signer = new Signer();
+  await give(signer, 50n);
+  await transfersOf("frank").send(signer.key, 90n);
+  let fault = "unavailable";
+  const wallet = await faultyWallet(signer, async () => fault);
+  const { id, order } = await wallet.pay(kiosk, 20n);
+  await cluster.mine(1n);
+  for (let i = 0; i < 10; i++) await new Transfers(cluster.network, signer, memoryStore()).send(kiosk, 1n);
+  assert.equal(await cluster.network.isOpenOnBase(signer.key, order!), false);
+  fault = "";
+  assert.equal((await wallet.sendAgain(id)).state, "confirmed");
+});
+
+test("a transfer that waits is not sent unasked once she has paid its payee another bill (N1277)", async (t) => {
+  const [network, store] = [await Network.open(cluster.network.services), memoryStore()];
+  const transfers = new Transfers(network, named("ferry"), store);
+  t.mock.method(network, "submit", () => Promise.reject(new KestrelError("unavailable")));
+  const { id } = await transfers.send(kiosk, 3_00n, await newBill(cluster));
+  t.mock.method(network, "nonceWindow", () => Promise.reject(new KestrelError("unavailable")));
+  await transfers.tend();
+  assert.equal(transfers.list()[0]!.failure, "other_layer_unknown");
+  t.mock.restoreAll();
+  await new Wallet(network, named("ferry"), store).pay(kiosk, 3_00n, await newBill(cluster));
+  await transfers.tend();
+  assert.equal(await network.find(id), undefined);
+  transfers.vouch(id);
+  await transfers.tend();
+  assert.equal(transfers.list()[0]!.state, "sent");
 });
 
 test("a wallet with 256 declines can pay again once a base node has shown them (N1271)", async () => {

@@ -7,7 +7,7 @@ import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { type Evidence, judge, type Sighting, type Verdict } from "./judge";
 import { briefly, type Network } from "./network";
 import { isBeforeOpening } from "./opening";
-import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order, orderOf } from "./orders";
+import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order, orderAfter, orderOf } from "./orders";
 import { checkReceipts, describeExecution, isWellFormed, type Outcome } from "./receipts";
 import { callTimeoutMs, withRetries } from "./rpc";
 import { isOnBase, type Request } from "./transactions";
@@ -17,6 +17,8 @@ import { TransitReader } from "./transit";
 export const orderLead = 128n;
 /** Most searches of a history end within the first page. */
 const [firstPageSize, pageSize] = [100, 1000];
+/** More orders than a wallet counts from one draw. */
+const farBelow = 1n << 16n;
 const noRequest = "00".repeat(32);
 
 export type Payment = Outcome & Sighting;
@@ -60,6 +62,23 @@ export async function fateOfOrder(network: Network, question: OrderQuestion, tip
   return judge(possible, [ofBase, await askHistory(network, question, since, tip).catch(silence)]);
 }
 
+/** Asks one window whether an order is closed. */
+export type AskClosed = (order: Order) => Promise<boolean | undefined>;
+
+/**
+ * Whether a window shows that it has not merely forgotten an order. It forgets whole gaps, and the lowest first.
+ * So an order was used if it is closed while the next, or any lower one, is open.
+ */
+export async function showsUsed(ask: AskClosed, order: Order): Promise<boolean | undefined> {
+  const closed = await ask(order);
+  if (!closed) return closed;
+  const lower = order - (orderAfter(order) - order) * farBelow;
+  return (
+    (await Promise.all([orderAfter(order), lower].filter((other) => !isPlain(other)).map(ask))).includes(false) ||
+    undefined
+  );
+}
+
 /**
  * For an order that no batch has paid: whether the operator has closed it, or a forced request for it is in the queue.
  * It is undefined if either is not known.
@@ -69,10 +88,11 @@ export async function isTakenUnposted(
   payer: Key,
   order: Order,
   tip: Header,
+  weigh = (ask: AskClosed) => ask(order),
 ): Promise<boolean | undefined> {
   if (isClosed(await network.nonceWindow(payer), order) || (await isBeforeOpening(network, payer, order))) return false;
-  const isConfirmed = async () => {
-    const asking = network.services.gateway.getConfirmedAccount({ key: payer, order: formatOrder(order) }, briefly);
+  const isConfirmed = async (asked: Order) => {
+    const asking = network.services.gateway.getConfirmedAccount({ key: payer, order: formatOrder(asked) }, briefly);
     const account = await unless("unknown_account", asking);
     return account ? account.orderClosed : false;
   };
@@ -83,7 +103,7 @@ export async function isTakenUnposted(
       (entry) => entry.height > tip.clock && entry.from === payer && entry.order === order && entry.kind !== "deposit",
     );
   };
-  const answers = await Promise.all([isConfirmed(), isQueued()].map((answer) => answer.catch(() => undefined)));
+  const answers = await Promise.all([weigh(isConfirmed), isQueued()].map((answer) => answer.catch(() => undefined)));
   return answers.includes(true) || (answers.includes(undefined) ? undefined : false);
 }
 

@@ -22,6 +22,8 @@ export interface StoredRequest extends Omit<Request, "from"> {
   isRefund?: boolean;
   /** She has said that no other device pays its order on the other layer. */
   isUnpaidElsewhere?: boolean;
+  /** She has since signed another order to its payee, which may be the same purchase under a new bill. */
+  overtaken?: boolean;
   failure?: string;
   /** A base node has shown that its order is closed, whether by this request or not. */
   closed?: boolean;
@@ -50,8 +52,6 @@ export interface Outgoing extends StoredRequest {
   position?: bigint;
   /** No burn below this index can be its own. */
   burnsFrom: bigint;
-  /** She has since signed another order to its payee, which may be the same purchase under a new bill. */
-  overtaken?: boolean;
   /** A second sender has taken up this attempt, so neither can say that nothing arrived. */
   resent?: boolean;
   /**

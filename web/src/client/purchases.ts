@@ -1,11 +1,11 @@
 // What the requests of both layers share: a turn to sign, the run of orders, and the rule that a bill is paid on one
 // layer only. journal/decisions/128 and 129 have the reasons.
 
-import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
+import { fromHex, type Hash, type Key, min, randomU64, toHex } from "./bytes";
 import type { Header } from "./chain";
 import { type Choice, choose, type Facts, type Purchase } from "./choose";
 import { codeOf, KestrelError } from "./errors";
-import { fateOfOrder, isTakenUnposted } from "./fate";
+import { type AskClosed, fateOfOrder, isTakenUnposted, showsUsed } from "./fate";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
 import { endsTry, isClosed, isPlain, type Order, orderAfter, orderOf } from "./orders";
@@ -126,8 +126,9 @@ export class Purchases {
     const nonce = lastTry ? chosen : (order ?? drawn ?? chosen);
     // Two copies that signed the same bytes would both be told that the one payment is theirs.
     const mayBeShared = lastTry !== undefined && order === undefined && this.mayBeShared(lastTry);
-    const life = mayBeShared ? lifetime - 1n - (randomU64() % sharedLifetimes) : lifetime;
-    const request = { kind, to, amount, nonce, expiry: deadline ?? height + life };
+    const latest = deadline ?? height + lifetime;
+    const choices = mayBeShared ? min(sharedLifetimes, (latest - height) / 2n) : 0n;
+    const request = { kind, to, amount, nonce, expiry: choices > 0n ? latest - 1n - (randomU64() % choices) : latest };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
     const bill = isBill(question);
     try {
@@ -173,7 +174,7 @@ export class Purchases {
     this.#checkStored(question);
     const { kind, to, order, isUnpaidElsewhere } = question;
     if (order === undefined || !isBill(question) || question.isRefund) return;
-    await this.#checkOtherLayer({ kind, to, order }, tip, isUnpaidElsewhere);
+    await this.#checkOtherLayer({ kind, to, order, bill: true }, tip, isUnpaidElsewhere);
     if (isUnpaidElsewhere) this.#mark(order, { isUnpaidElsewhere });
   }
 
@@ -198,7 +199,7 @@ export class Purchases {
     const needsNoProof = isUnpaidElsewhere || !bill;
     try {
       this.#checkStored({ ...purchase, earlier: [], height: 0n, ordersOn: true });
-      await inTime(this.network.tip().then((tip) => this.#checkOtherLayer(purchase, tip)));
+      await inTime(this.network.tip().then((tip) => this.#checkOtherLayer({ ...purchase, bill }, tip)));
       return fromHex(encoded);
     } catch (error) {
       const isTaken = ["other_layer", "closed_on_other_layer"].includes(codeOf(error));
@@ -213,17 +214,18 @@ export class Purchases {
    * It goes by the layer alone, so it holds for every kind of request.
    */
   async #checkOtherLayer(
-    { kind, to, order }: Pick<Purchase, "kind" | "to"> & { order: Order },
+    { kind, to, order, bill }: Pick<StoredRequest, "kind" | "to" | "bill"> & { order: Order },
     tip: Header,
     needsNoProof = false,
   ): Promise<void> {
     const [payer, onBase] = [this.signer.key, !isOnBase(kind)];
     const fate = await fateOfOrder(this.network, { payer, order, onBase, payee: to }, tip);
     if (fate.is === "paid" && fate.payment.to === to) throw new Repeat("other_layer", fate.payment);
+    const weigh = (ask: AskClosed) => (bill ? ask(order) : showsUsed(ask, order));
     const isTaken =
       fate.is === "paid" ||
-      (fate.is === "unknown" && (await this.#isClosed(order, onBase))) ||
-      (!onBase && (await isTakenUnposted(this.network, payer, order, tip)));
+      (fate.is === "unknown" && (await weigh((asked) => this.#isClosed(asked, onBase)))) ||
+      (!onBase && (await isTakenUnposted(this.network, payer, order, tip, weigh)));
     if (isTaken) throw new KestrelError("closed_on_other_layer", "the bill may have been paid there");
     if (needsNoProof || (fate.is === "unpaid" && isTaken === false)) return;
     throw new KestrelError("other_layer_unknown", "no node shows whether the bill has been paid there");
@@ -239,6 +241,10 @@ export class Purchases {
     for (const item of this.outbox.list()) {
       const isOther = item.kind === "pay" && item.to === payee && orderOf(item.nonce) !== order;
       if (isOther && !item.ticket && !item.overtaken) this.outbox.update(item, { overtaken: true });
+    }
+    for (const item of this.transfers.list()) {
+      const isOther = item.bill && item.to === payee && orderOf(item.nonce) !== order;
+      if (isOther && item.state !== "final") this.transfers.update(item, { overtaken: true });
     }
   }
 

@@ -45,6 +45,7 @@ export function dial<Service extends DescService>(service: Service, baseUrl: str
 
 export function transportTo(baseUrl: string): Transport {
   const wire = createConnectTransport({ baseUrl });
+  const streams = createConnectTransport({ baseUrl, fetch: fetchStream });
   return {
     async unary(method, signal, timeoutMs, ...rest) {
       const response = await wire.unary(method, signal, timeoutMs ?? callTimeoutMs, ...rest).catch(rethrow);
@@ -52,10 +53,17 @@ export function transportTo(baseUrl: string): Transport {
       return response;
     },
     async stream(...call) {
-      const response = await wire.stream(...call).catch(rethrow);
+      const response = await streams.stream(...call).catch(rethrow);
       return { ...response, message: withCodes(response.message) };
     },
   };
+}
+
+/** After a garbage collection, Node.js 20's fetch no longer heeds its signal, so the body is tied to that here. */
+async function fetchStream(...[url, options]: Parameters<typeof fetch>): Promise<Response> {
+  const response = await fetch(url, options);
+  const body = response.body?.pipeThrough(new TransformStream(), { signal: options?.signal ?? undefined });
+  return new Response(body, response);
 }
 
 async function* withCodes<Message>(messages: AsyncIterable<Message>): AsyncIterable<Message> {

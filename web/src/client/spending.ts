@@ -4,9 +4,9 @@
 
 import { type Balances, type ChainBalance, chainBalance } from "./account";
 import { type Activity, setbacks, type State } from "./activity";
-import { type Key, max, sum } from "./bytes";
+import { type Hash, type Key, max, sum } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
-import { briefly, type Network } from "./network";
+import { briefly, inCalls, type Network } from "./network";
 import { isClosed } from "./orders";
 import { isProcessed } from "./receipts";
 import { everything, lifetime } from "./transactions";
@@ -25,6 +25,8 @@ export interface Debit extends Movement {
   knownAt: bigint;
   /** A block that had run it, or closed its order, when the chain was last asked. */
   ranBy?: bigint;
+  /** It is in the queue, and its payee cannot be paid. */
+  willFail?: boolean;
   /** By this device's clock, if it was signed here. */
   signedMs?: number;
 }
@@ -68,9 +70,12 @@ export async function readSpending(network: Network, seen: Seen, before?: Spendi
   const located = balances.onChain && (await askFollower(network, debits).catch(() => undefined));
   let onChain = located ? balances.onChain : await unlessUndone(network, tip, before?.onChain);
   debits = located ?? debits;
-  if (!onChain || !located || (confirmed === undefined && debits.length > 0)) {
+  const inQueue = debits.filter(({ id }) => entries.some((entry) => entry.id === id));
+  if (!onChain || !located || (confirmed === undefined ? debits : inQueue).length > 0) {
     ({ onChain, debits } = await askBaseNode(network, key, debits, onChain));
   }
+  const failing = await unpayable(network, inQueue);
+  debits = debits.map((debit) => ({ ...debit, willFail: failing.includes(debit.id) }));
   const unposted = confirmed === undefined ? before?.unposted : unpostedOf(seen, confirmed, onChain);
   return { onChain, debits, unposted };
 }
@@ -98,6 +103,17 @@ async function askFollower(network: Network, debits: Debit[]): Promise<Debit[]> 
     ...debit,
     ranBy: isProcessed(receipts[i]!) ? receipts[i]!.batchHeight : undefined,
   }));
+}
+
+async function unpayable(network: Network, debits: Debit[]): Promise<Hash[]> {
+  const ids: Hash[] = [];
+  for (const some of inCalls(debits.filter(({ from, to }) => from !== to))) {
+    const { accounts } = await network.services.base.getBaseAccounts({ keys: some.map(({ to }) => to) });
+    const fails = ({ kind, amount }: Debit, i: number) =>
+      kind === "pay" ? !accounts[i]!.opened : amount !== everything && amount < network.params.fees.opening;
+    ids.push(...some.filter(fails).map(({ id }) => id));
+  }
+  return ids;
 }
 
 async function unlessUndone(network: Network, tip: Header, known?: ChainBalance): Promise<ChainBalance | undefined> {
@@ -135,14 +151,31 @@ export function isIn({ height }: Pick<ChainBalance, "height">, { ranBy }: Debit)
   return ranBy !== undefined && ranBy <= height;
 }
 
-/** The balance once the operator has run what it has confirmed. The queue's entries are run by the chain, and not here. */
-export function afterConfirmed(key: Key, tip: Header, spending: Spending, entries: Pick<Entry, "id">[]): bigint {
+/**
+ * What is spendable, and those of some waiting entries that can still change it. With no word from the operator it runs
+ * what that has confirmed, each payment after the deposits that were eligible by then.
+ */
+export function settle(key: Key, tip: Header, spending: Spending, waiting: Entry[], confirmed?: bigint) {
   const { onChain, debits } = spending;
-  const isOwed = (debit: Debit) =>
-    debit.word === "given" && !isIn(onChain, debit) && !entries.some(({ id }) => id === debit.id);
-  const { balance } = runInTurn(key, onChain.balance, debits.filter(isOwed));
+  const given = debits.filter(({ word }) => word === "given");
+  const hasRun = (entry: Entry) =>
+    debits.some((debit) => debit.id === entry.id && (debit.willFail || isIn(onChain, debit))) ||
+    given.some((debit) => isSamePurchase(debit, entry) && (confirmed !== undefined || isIn(onChain, debit)));
+  const toRun = waiting.filter((entry) => !hasRun(entry)).sort((a, b) => Number(a.height - b.height));
+  if (confirmed !== undefined) return { spendable: confirmed, toRun };
+
+  const owed = given.filter((debit) => !isIn(onChain, debit) && !toRun.some((entry) => isSamePurchase(debit, entry)));
+  const isSpent = ({ kind, height }: Entry) =>
+    kind === "deposit" && owed.some(({ knownAt }) => height + finalityDepth <= knownAt);
+  const deposits = toRun.filter(isSpent).map((entry) => ({ ...entry, knownAt: entry.height + finalityDepth }));
+  const inOrder = [...deposits, ...owed].sort((a, b) => Number(a.knownAt - b.knownAt));
+  const { balance } = runInTurn(key, onChain.balance, inOrder);
   const rest = unnamed(tip, spending);
-  return rest <= balance ? balance - rest : balance;
+  return { spendable: rest <= balance ? balance - rest : balance, toRun: toRun.filter((entry) => !isSpent(entry)) };
+}
+
+function isSamePurchase(debit: Debit, { id, kind, from, order }: Entry): boolean {
+  return id === debit.id || (kind !== "deposit" && from === debit.from && order !== undefined && order === debit.order);
 }
 
 /** The part of the unposted sum that is no known debit, until a later batch has used one of the account's nonces. */

@@ -52,7 +52,14 @@ export class Transfers {
   /** She says that a bill which waits as `other_layer_unknown` is not paid on the rollup. The next `tend` sends it. */
   vouch(id: Hash): void {
     const transfer = this.#stored.get(id);
-    if (transfer) this.#stored.update(transfer, { isUnpaidElsewhere: true });
+    if (transfer) this.#stored.update(transfer, { isUnpaidElsewhere: true, overtaken: false });
+  }
+
+  /** Such a bill is sent no more. Like any that is declined, it is looked for until it expires. */
+  callOff(id: Hash): void {
+    const transfer = this.#stored.get(id);
+    if (transfer && isHeld(transfer))
+      this.#stored.update(transfer, { state: "declined", failure: "called_off", height: undefined });
   }
 
   /** What a transfer to a key costs on top of its amount, at most. */
@@ -140,6 +147,9 @@ export class Transfers {
     if (!(await this.#stored.flush())) return this.#stored.update(transfer, inDoubt);
     const marks = { state: "declined", setBack: true, dismissed: false, height: undefined } as const;
     const request = await this.#purchases.release(transfer);
+    const now = this.#stored.get(transfer.id) ?? transfer;
+    // She has been told that it is not paid, and may have paid its replacement.
+    if (now.failure === "called_off" || (isHeld(now) && now.overtaken && typeof request !== "string")) return now;
     if (request === "other_layer_unknown") return this.#stored.update(transfer, { ...inDoubt, failure: request });
     if (request === "closed_on_other_layer") return this.#stored.update(transfer, { ...marks, failure: request });
     try {
@@ -154,6 +164,11 @@ export class Transfers {
       return this.#stored.update(transfer, { ...marks, failure: codeOf(error), closed });
     }
   }
+}
+
+/** Whether a bill is not being sent, for want of news of the rollup. */
+export function isHeld({ failure, isUnpaidElsewhere }: Pick<Transfer, "failure" | "isUnpaidElsewhere">): boolean {
+  return failure === "other_layer_unknown" && !isUnpaidElsewhere;
 }
 
 function isOpen({ state, cancelled }: StoredTransfer): boolean {

@@ -7,7 +7,7 @@ import { type Hash, type Key, max, min, sum } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
 import { keyOf } from "./keys";
 import type { Network } from "./network";
-import { afterConfirmed, debitsAmong, isIn, readSpending, runInTurn, type Spending } from "./spending";
+import { debitsAmong, readSpending, runInTurn, settle, type Spending } from "./spending";
 import { burns } from "./transactions";
 import { type Transit, TransitReader } from "./transit";
 
@@ -53,11 +53,8 @@ export function locate(facts: MoneyFacts): Whereabouts {
     .filter(({ state }) => state === "queued")
     .map((item) => ({ ...item, height: tip.height - item.depth }));
   const waiting = distinct([...sentHere, ...transit.entries]).filter(({ height }) => height > clock);
-  const deposits = total(waiting.filter(({ kind, to }) => kind === "deposit" && to === key));
-  const spendable = balances.confirmed ?? afterConfirmed(key, tip, spending, waiting);
-  // The operator may have run a request that is in the queue too.
-  const hasRun = (id: Hash) => spending.debits.some((debit) => debit.id === id && isIn(spending.onChain, debit));
-  const toRun = waiting.filter(({ id }) => !hasRun(id)).sort((a, b) => Number(a.height - b.height));
+  const { spendable, toRun } = settle(key, tip, spending, waiting, balances.confirmed);
+  const deposits = total(toRun.filter(({ kind, to }) => kind === "deposit" && to === key));
   const { taken } = runInTurn(key, spendable, toRun);
   const isRecent = ({ state, batchHeight = tip.height }: Activity) =>
     state === "confirmed" || (state === "posted" && batchHeight > transit.finalHeight);

@@ -3,7 +3,7 @@
 import { addressOf, deepestReorg, formatOrder, type Network, type Order, type Signer } from "@kestrel-transit/client";
 import { max } from "@kestrel-transit/client/bytes";
 import type { Store } from "@kestrel-transit/client/store";
-import { type Transfer, Transfers } from "@kestrel-transit/client/transfers";
+import { isHeld, type Transfer, Transfers } from "@kestrel-transit/client/transfers";
 import { signal, useSignal } from "@preact/signals";
 import { Fragment } from "preact";
 import { useEffect, useRef } from "preact/hooks";
@@ -114,6 +114,7 @@ function TransferRow({ transfer, base, isLost }: { transfer: Transfer; base: Liv
       {isHeld(transfer) && (
         <div class="row remedies">
           <button onClick={() => (base.transfers.vouch(transfer.id), base.poll.now())}>I have not: send it</button>
+          <button onClick={() => (base.transfers.callOff(transfer.id), base.poll.now())}>Do not send it</button>
         </div>
       )}
       <code class="order muted">{formatOrder(transfer.order)}</code>
@@ -121,14 +122,12 @@ function TransferRow({ transfer, base, isLost }: { transfer: Transfer; base: Liv
   );
 }
 
-function isHeld({ failure, bill, isUnpaidElsewhere }: Transfer): boolean {
-  return failure === "other_layer_unknown" && bill === true && !isUnpaidElsewhere;
-}
-
 function statusOf(transfer: Transfer, { params }: Network) {
   const { state, failure, cancelled, setBack } = transfer;
   if (isHeld(transfer)) {
-    const next = "No block has it. It is sent once a node shows that you have not paid this bill from your balance.";
+    const next = transfer.overtaken
+      ? "No block has it. You have paid this payee since, so it is sent only if you say that you have not paid this purchase."
+      : "No block has it. It is sent once a node shows that you have not paid this bill from your balance.";
     return { label: "Waiting", tone: "warn", next };
   }
   const late = setBack ? "It went through late, so its payee may have missed it. " : "";

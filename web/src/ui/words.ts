@@ -18,6 +18,7 @@ const reasons: Record<string, string> = {
     "Nothing was sent. This bill may have been paid already, from your balance or your base account. " +
     "If you still owe it, ask for a new link.",
   other_layer_unknown: "Nothing was sent, because nobody can show just now whether another device has paid this.",
+  called_off: "You chose not to send it.",
   before_opening:
     "Nothing was charged. This bill is older than your account, so it cannot be paid from it. " +
     "Ask for a new bill once your first top-up is ready to spend.",

@@ -95,7 +95,7 @@ function Home({
 }) {
   // One who came to pay a bill is not at a gate, and each ride that goes unused leaves her account a gap.
   const ride = useMemo(() => new LiveRide(account, signer, dialog.peek() === undefined), []);
-  const waiting = useMemo(() => watchWaitingBills(account), []);
+  const waiting = useMemo(() => watchWaitingBills(account, others), []);
   return (
     <div class="columns">
       <div class="stack">

@@ -1,21 +1,44 @@
 // What the wallet says of the bills that wait for a top-up.
 
-import { effect, untracked, useSignal } from "@preact/signals";
+import { type Activity, deepestReorg, type Header, type Key, type Network, readHistory } from "@kestrel-transit/client";
+import { max, min } from "@kestrel-transit/client/bytes";
+import { useSignal } from "@preact/signals";
 import { money, shortAddress } from "../ui/format";
 import { linkOf } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
+import type { OtherPhones } from "../ui/otherphones";
+import { Poll } from "../ui/session";
 import { type WaitingBill, WaitingBills } from "../ui/waiting";
 
-/** A form tells of what it sends. Her history tells of the rest: other devices' payments, and tickets. */
-export function watchWaitingBills(account: LiveAccount): WaitingBills {
-  const waiting = new WaitingBills(account.network.params.chain, account.key);
-  effect(() => {
-    for (const item of account.activity.value ?? []) {
-      const isPaid = item.from === account.key && item.batchHeight !== undefined && !item.failure;
-      if (isPaid && item.order !== undefined) untracked(() => waiting.notePayment(item, item.batchHeight));
+const historyRows = [10, 100, 1000];
+
+/** A form tells of what it sends. Her phones' histories tell of the rest: other devices' payments, and tickets. */
+export function watchWaitingBills({ network, key: own }: LiveAccount, others: OtherPhones): WaitingBills {
+  const waiting = new WaitingBills(network.params.chain, own);
+  const searched = new Map<Key, bigint>();
+  new Poll(network, async () => {
+    const heights = waiting.list().map(({ height }) => height ?? 0n);
+    if (document.hidden || heights.length === 0) return;
+    const tip = await network.tip();
+    for (const key of [own, ...others.all.value.map((phone) => phone.key)]) {
+      const rows = await readBackTo(network, key, max(heights.reduce(min), searched.get(key) ?? 0n), tip);
+      for (const row of rows.filter(({ from, order }) => from === key && order !== undefined)) {
+        waiting.notePayment(row, row.batchHeight);
+      }
+      searched.set(key, tip.height - deepestReorg);
     }
   });
   return waiting;
+}
+
+async function readBackTo(network: Network, key: Key, height: bigint, tip: Header): Promise<Activity[]> {
+  let rows: Activity[] = [];
+  for (const limit of historyRows) {
+    const { activity, more } = await readHistory(network, key, limit, tip);
+    rows = activity;
+    if (!more || (rows.at(-1)?.batchHeight ?? 0n) <= height) break;
+  }
+  return rows;
 }
 
 interface NoticeProps {
