@@ -68,6 +68,7 @@ test("a waiting bill is not offered once another phone of her words has paid its
 test("a queued payment takes nothing if its order is paid, or its payee has no account (N1278)", async () => {
   const { network } = cluster;
   const payer = named("alice");
+  const { balance } = await network.services.gateway.getConfirmedAccount({ key: payer.key });
   const { order } = await device("alice").pay(kiosk, 30_00n);
   await cluster.mineUntil(async () => assert(await isPosted(payer), "it is not posted"));
   const tip = await network.tip();
@@ -79,7 +80,7 @@ test("a queued payment takes nothing if its order is paid, or its payee has no a
     await network.submit(signRequest(network.params.chain, payer, payment));
   }
   const { spendable, leaving, promised } = locate(await readMoneyFacts(network, payer.key, await network.tip()));
-  assert.deepEqual([spendable, leaving, promised], [70_00n, 0n, 0n]);
+  assert.deepEqual([spendable, leaving, promised], [balance - 30_00n, 0n, 0n]);
 });
 
 test("a payment that needed a top-up is not spendable once a reorg has taken the batches of both (N1278)", async (t) => {
