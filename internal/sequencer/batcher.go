@@ -42,8 +42,7 @@ type batcher struct {
 	verified protocol.BatchRef // neither it nor an ancestor holds a forgery that the machine has executed
 	forged   protocol.BatchRef // the last that was found to hold one
 
-	heard       *heardMandate   // as it was when this round began
-	lostThrough protocol.Height // the lastLostClock, in a round that has met an unknown batch
+	heard *heardMandate // as it was when this round began
 
 	checkpointAt protocol.Height // before which an unfinished rebase asks for no other checkpoint
 }
@@ -127,16 +126,8 @@ func (b *batcher) round(ctx context.Context, term uint64, tip *protocol.Header) 
 	}
 	view := b.view()
 	syncStatus := view.SyncStatus(b.params, tip)
-	orphan, orphaned := b.lostOnEndedFork(&view, tip)
-	b.lostThrough = protocol.Never
-	if orphaned || syncStatus == ordering.Diverged {
-		b.lostThrough, err = b.lastLostClock(ctx)
-		if err != nil {
-			return false, err
-		}
-	}
-	if orphaned && syncStatus != ordering.Ahead {
-		return true, b.recordOrphan(ctx, &view, tip, orphan)
+	if lost, found := b.lostOnEndedFork(&view, tip); found && syncStatus != ordering.Ahead {
+		return true, b.replicate(ctx, &view, tip, &ordering.Step{Header: *tip, Orphaned: lost})
 	}
 	b.heard, _ = b.mandate.get()
 	if b.heard != nil && b.heard.Epoch > 0 {

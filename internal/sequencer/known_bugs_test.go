@@ -47,7 +47,7 @@ func TestAnUndeclaredRestoreOpensNoSecondGate(t *testing.T) {
 	}
 }
 
-func TestABatchStolenWhileTheReplicasAreDownIsNotTakenForLostRecords(t *testing.T) {
+func TestAThiefsBatchIsNotTakenForLostRecords(t *testing.T) {
 	knownbug.Open(t, "S11")
 	w := newWorldWithOrders(t)
 	unsent := w.order(pay, alice, bob, 1)

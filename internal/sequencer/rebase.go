@@ -78,7 +78,6 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 		if err != nil {
 			return fmt.Errorf("finding our newest posted batch: %w", err)
 		}
-		rewind.Stolen = view.ClockAfter(rewind.Keep) > b.lostThrough
 		// If they parted before the final batch, there may be any amount of history to
 		// catch up on. The base chain's checkpoint costs the same however much it is.
 		// But batches that were only signed again are few, and adopting them keeps every position.
@@ -159,22 +158,7 @@ func (b *batcher) recordLoss(ctx context.Context, view *ordering.View, tip *prot
 	if !b.neverHeld(tip.Inbox.Batch) {
 		return nil
 	}
-	return b.replicate(ctx, view, tip, &ordering.Step{Header: *tip, Stolen: tip.Inbox.BatchClock > b.lostThrough})
-}
-
-// recordOrphan is recordLoss for a batch of an ended fork, of whose clock only this is known:
-// the fork had the block that was fixed when the machine last saw the chain.
-func (b *batcher) recordOrphan(ctx context.Context, view *ordering.View, tip *protocol.Header, orphan protocol.BatchRef) error {
-	step := ordering.Step{Header: *tip, Orphaned: orphan}
-	if b.lostThrough != protocol.Never {
-		height := view.Seen.Height.Minus(b.params.Depths.Reorg)
-		fixed, err := b.base.Header(ctx, height)
-		if err != nil && protocol.CodeOf(err) != protocol.Pruned {
-			return fmt.Errorf("fetching header %d: %w", height, err)
-		}
-		step.Stolen = fixed.Inbox.BatchClock > b.lostThrough
-	}
-	return b.replicate(ctx, view, tip, &step)
+	return b.replicate(ctx, view, tip, &ordering.Step{Header: *tip})
 }
 
 // lostOnEndedFork looks for a batch that the machine never held, and that a reorg has dropped since it last saw the chain.
@@ -279,7 +263,7 @@ func (b *batcher) adopt(ctx context.Context, view *ordering.View, tip *protocol.
 	keys := b.machine.Keys()
 	b.mu.Unlock()
 	forged := settlement.FindForgeries(parallel.Workers(b.Workers), keys, []*protocol.Tx{batch})[0]
-	adopt := ordering.Adopt{Tx: batch, Forged: forged, Stolen: max(view.Clock, batch.Batch.Shape.ClosingClock) > b.lostThrough}
+	adopt := ordering.Adopt{Tx: batch, Forged: forged}
 	key, found := b.signerOf(batch)
 	adopt.Unreadable = !found
 	if key != view.Key {

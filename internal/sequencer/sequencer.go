@@ -184,7 +184,6 @@ type sequencer struct {
 	posts        pendingPost
 	gatewayHeard lastGateway
 	silence      silence
-	meetings     meetings
 
 	// queueUnchecked holds taps from a start until the entries in its log have been found on the chain.
 	queueUnchecked atomic.Bool

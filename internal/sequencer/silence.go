@@ -89,13 +89,11 @@ func (s *sequencer) askBase(ctx context.Context) {
 func (s *sequencer) askIfDue(ctx context.Context) {
 	for s.hasNoWordFor(askEvery) {
 		asked := s.now()
-		met := s.group.Status().Meetings
 		params, tip, err := s.base.Chain(ctx)
 		if err != nil || params != *s.params {
 			return
 		}
 		s.silence.answered(asked, tip.Height)
-		s.meetings.date(meeting{number: met, by: tip.Height})
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -108,64 +107,25 @@ func TestAFareThatAThiefKeepsOutIsNotCalledConfirmed(t *testing.T) {
 
 func (promptGroup) ReadIndex(context.Context) error { return nil }
 
-// newWorldThatKeptRunning has a leader that has known most of its group since long before its last final batch.
-func newWorldThatKeptRunning(t *testing.T) *world {
+// N1291. No key is stolen. The first group was only frozen, and a second took its place for a while.
+func TestAGroupThatThawsOpensNoSecondGateForItsStandInsFare(t *testing.T) {
 	w := newWorldWithOrders(t)
-	w.dateMeetings()
-	w.run(2 * untilFinal)
-	return w
-}
-
-func (w *world) dateMeetings() {
 	w.batcher.Now = func() time.Time { return time.Time{}.Add(time.Minute) }
-	w.batcher.askIfDue(w.t.Context())
-}
+	w.batcher.askIfDue(t.Context())
+	w.run(2 * untilFinal)
+	frozen := w.batcher
+	frozenStandby := w.standby
 
-// S11.
-func TestAGroupThatKeptRunningTakesNoThiefsBatchForLostRecords(t *testing.T) {
-	thefts := map[string]func(*world){
-		"seen at once": func(w *world) { w.steal(3) },
-		"seen once it is final": func(w *world) {
-			w.stealOne()
-			w.mine(untilFinal)
-		},
-		"dropped by a reorg unseen": func(w *world) {
-			w.stealOne()
-			w.mine(2)
-			w.reorg(chain.Reorg{Depth: 2, Orphans: chain.Drop})
-		},
-	}
-	for name, theft := range thefts {
-		t.Run(name, func(t *testing.T) {
-			w := newWorldThatKeptRunning(t)
-			unsent := w.order(pay, alice, bob, 1)
-			plain := w.confirm(w.request(pay, alice, bob, 1))
-			w.mine(1)
-			theft(w)
-			w.run(2 * untilFinal)
-			w.restart(w.snapshot())
-			w.wantUnrecorded(unsent.ID(w.genesis.Chain), protocol.NotFound)
-			w.wantAdmit(unsent, firstGate, "")
-			w.wantFinal(plain)
-		})
-	}
-}
+	w.loseDisks(nil)
+	w.run(2)
+	fare := w.order(pay, alice, bob, 1)
+	w.wantAdmit(fare, firstGate, "")
 
-func TestAThiefsBatchHidesNoLostOneBeneathIt(t *testing.T) {
-	for _, unseenFor := range []int{1, untilFinal} {
-		w := newWorldThatKeptRunning(t)
-		backup := w.snapshot()
-		w.run(1)
-		fare := w.order(pay, alice, bob, 1)
-		w.wantAdmit(fare, firstGate, "")
-		w.restart(backup)
-		w.dateMeetings()
-		w.mine(2)
-		w.stealOne()
-		w.mine(unseenFor)
-		w.run(untilFinal)
-		w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
-	}
+	w.batcher = frozen
+	w.standby = frozenStandby
+	w.run(untilFinal)
+	w.wantUnrecorded(fare.ID(w.genesis.Chain), protocol.RecordsLost)
+	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
 }
 
 // N476. The sequencer knows that it confirmed this fare, and that it has left it out.

@@ -6,24 +6,22 @@ An internal review of a cluster's record saw it after a thief's batch (J14), and
 
 ## Cause
 
-Every batch that the machine never held counted as a loss. A follower answered from up to four blocks back, unless the answer was a denial.
+Every batch that the machine never held counts as a loss. A follower answered from up to four blocks back, unless the answer was a denial.
 
 ## Fix
 
-- A group that has kept running knows such a batch for a thief's ([decision 385](../decisions/385-a-thief-or-lost-disks.md)). `promisecheck -faults stolen-key -seed 560100 -rate 200 -duration 10s` broke row 32 in 5,616 of 10,444 checks, and now holds.
 - A plain fare that a rebase leaves out in doubt ([N476](N476-a-thiefs-final-batch-looks-like-a-backup.md)) is `dropped`, which the machine knows to be true. It was `records_lost`.
 - Every read of a follower waits until that has executed a tip that it asked for during the call. `promisecheck` no longer allows row 48 any lag.
 
 ## Cost
 
-The first two need level 3. A follower that keeps up at the peak is about two blocks behind, and its reads then wait that long. We did not measure that.
+The first needs level 3. A follower that keeps up at the peak is about two blocks behind, and its reads then wait that long. We did not measure that.
 
 ## What is left
 
-A batch that is posted while most replicas are down. Take a backup, run on until one more batch is posted and one more fare has opened a gate, and put the volumes back. Or stop at the same moment, and let a thief post the same batch.
-Disks and chain are the same bit for bit, and in the first `not_found` opens a second gate. A leader that has itself just restarted cannot tell either, nor can any in the chain's first 105 blocks.
+The thief's batch. `promisecheck -faults stolen-key -seed 560100 -rate 200 -duration 10s` breaks row 32 in 5,616 of 10,444 checks. We built a rule that ended that, and undid it, since it let a fare open a second gate
+([decision 385](../decisions/385-a-thief-or-lost-disks.md)).
 
 ## Tests
 
-`TestAGroupThatKeptRunningTakesNoThiefsBatchForLostRecords`, `TestAThiefsBatchHidesNoLostOneBeneathIt`, `TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped`, `TestALeaderKnowsSinceWhenMostMembersHaveRun`,
-`TestAFollowerThatTrailsGivesNoOldBalance`, and with real processes `TestATicketFromBeforeATheftOpensAGateAfterIt`. `TestABatchStolenWhileTheReplicasAreDownIsNotTakenForLostRecords` is marked.
+`TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped` and `TestAFollowerThatTrailsGivesNoOldBalance`. `TestAThiefsBatchIsNotTakenForLostRecords` is marked.

@@ -80,7 +80,6 @@ func (c *Core) receiveRaft(m *wire.Message) {
 	}
 	if kind == raftpb.MsgHeartbeatResp {
 		c.peer(m.From).followed = c.now
-		c.peer(m.From).followedIn = max(c.peer(m.From).followedIn, fields.Term)
 	}
 	if kind == raftpb.MsgVoteResp {
 		c.peer(m.From).votedWith = fields.Hint

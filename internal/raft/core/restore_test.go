@@ -125,32 +125,6 @@ func TestNobodyIsElectedAmongCopiesWithoutKnowingIt(t *testing.T) {
 	}
 }
 
-func TestALeaderKnowsSinceWhenMostMembersHaveRun(t *testing.T) {
-	restart := func(w *world, nodes ...*node) {
-		for _, n := range nodes {
-			w.crash(n)
-		}
-		for _, n := range nodes {
-			w.start(n)
-		}
-		w.run(300, everything)
-	}
-	for restarted, keptRunning := range []bool{true, true, false} {
-		w := newWaryWorld(0, 3)
-		before := map[*node]uint64{}
-		for _, n := range w.nodes {
-			before[n] = n.Status().Meetings
-		}
-		restart(w, w.nodes[:restarted]...)
-		survivor := w.nodes[2]
-		w.leader().TransferLeadership(survivor.id)
-		w.run(100, everything)
-		if status := survivor.Status(); !status.Leading || (status.MostRunSince <= before[survivor]) != keptRunning || status.MostRunSince > status.Meetings {
-			t.Errorf("%d restarted after meeting %d, and the status is %+v", restarted, before[survivor], status)
-		}
-	}
-}
-
 // N1230. The leader sees its peers fall silent and come back as copies, whether or not they went on without it.
 func TestALeaderThatKeptItsDiskMayStillLackWhatWasCommitted(t *testing.T) {
 	w := newWaryWorld(0, 3)

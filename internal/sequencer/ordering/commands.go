@@ -135,8 +135,6 @@ type Step struct {
 	Header   protocol.Header   // the tip
 	Posted   protocol.BatchRef // the newest batch that has been seen on any fork
 	Orphaned protocol.BatchRef // if any, a batch of a fork that has ended
-	// Stolen says that lost disks cannot have sealed any batch that the command shows, so an unknown one is a thief's.
-	Stolen bool
 }
 
 func (s *Step) apply(m *Machine) error {
@@ -163,7 +161,7 @@ func (s *Step) apply(m *Machine) error {
 		m.advance(s.Clock)
 	}
 	if m.NeverHeld(s.Header.Inbox.Batch) || m.NeverHeld(s.Orphaned) {
-		m.noteShown(s.Stolen)
+		m.noteShown()
 		return nil
 	}
 	if m.rebase != nil {

@@ -103,7 +103,6 @@ func (s *Step) encode(into *orderingpb.Command) {
 		Orphaned: encodeBatchRef(s.Orphaned),
 
 		OrdersFrom: uint64(s.OrdersFrom),
-		Stolen:     s.Stolen,
 	}}
 }
 
@@ -134,7 +133,6 @@ func decodeStep(message *orderingpb.Step) (*Step, error) {
 		Orphaned: orphaned,
 
 		OrdersFrom: protocol.Height(message.GetOrdersFrom()),
-		Stolen:     message.GetStolen(),
 	}, nil
 }
 
@@ -152,7 +150,6 @@ func (c *Rewind) encode(into *orderingpb.Command) {
 		Key:          encodeKey(c.Key),
 		InOrder:      c.InOrder,
 		OnlyToSign:   c.OnlyToSign,
-		Stolen:       c.Stolen,
 	}}
 }
 
@@ -178,7 +175,6 @@ func decodeRewind(message *orderingpb.Rewind) (*Rewind, error) {
 		Key:          key,
 		InOrder:      message.GetInOrder(),
 		OnlyToSign:   message.GetOnlyToSign(),
-		Stolen:       message.GetStolen(),
 	}, nil
 }
 
@@ -188,7 +184,6 @@ func (a *Adopt) encode(into *orderingpb.Command) {
 		Forged:     forgedPlaces(a.Forged),
 		Key:        encodeKey(a.Key),
 		Unreadable: a.Unreadable,
-		Stolen:     a.Stolen,
 	}}
 }
 
@@ -205,7 +200,7 @@ func decodeAdopt(message *orderingpb.Adopt, chain protocol.Hash) (*Adopt, error)
 	if err != nil {
 		return nil, fmt.Errorf("decoding the key of a batch to adopt: %w", err)
 	}
-	return &Adopt{Tx: tx, Forged: forged, Key: key, Unreadable: message.GetUnreadable(), Stolen: message.GetStolen()}, nil
+	return &Adopt{Tx: tx, Forged: forged, Key: key, Unreadable: message.GetUnreadable()}, nil
 }
 
 func (c *Rerun) encode(into *orderingpb.Command) {

@@ -10,7 +10,7 @@ import (
 const maxAbandoned = 1 << 16
 
 // losses is what the machine knows of the answers that it has lost, with most of its disks. A posted batch
-// that it never held is the proof, unless it is known to be a thief's: whoever sealed that also answered taps, up to a moment ago.
+// that it never held is the proof: whoever sealed that also answered taps, up to a moment ago.
 //
 // No request is judged while it has more than protocol.MaxTapLifetime to live, so one that expires later
 // than that after the loss had no verdict before it. The argument, and what it leaves out, is in journal/bugs/B10.
@@ -28,15 +28,15 @@ func newLosses() losses {
 }
 
 // noteAdopted follows the taking of the head from the base chain, by itself or in a checkpoint.
-func (m *Machine) noteAdopted(stolen bool) {
+func (m *Machine) noteAdopted() {
 	if !m.losses.abandoned.Get(m.Head().ID) {
-		m.noteUnknown(stolen)
+		m.noteLoss()
 	} else if m.fence() > 0 { // it may be from before the loss, and have lost successors
 		m.losses.fence = m.Head().Number + 1
 	}
 }
 
-// NeverHeld reports whether a posted batch shows that the machine has lost answers, or its key.
+// NeverHeld reports whether a posted batch shows that the machine has lost answers.
 func (m *Machine) NeverHeld(posted protocol.BatchRef) bool {
 	if posted.Number <= m.final.Number || m.losses.abandoned.Get(posted.ID) {
 		return false
@@ -46,18 +46,15 @@ func (m *Machine) NeverHeld(posted protocol.BatchRef) bool {
 }
 
 // noteShown follows the naming of such a batch. A reorg may take that before it can be adopted, or have done so.
-func (m *Machine) noteShown(stolen bool) {
-	m.noteUnknown(stolen)
+func (m *Machine) noteShown() {
+	m.noteLoss()
 	if m.rebase == nil {
 		m.advance(m.unsafeState.Clock()) // as a Rerun does, so that the fence gets sealed, and differs from the lost batch of its number
 	}
 }
 
-// noteUnknown doubts no answer for a thief's batch. It needs the fence all the same, since he may have more.
-func (m *Machine) noteUnknown(stolen bool) {
-	if !stolen {
-		m.losses.lastExpiry = max(m.losses.lastExpiry, m.seen.Height+protocol.MaxTapLifetime)
-	}
+func (m *Machine) noteLoss() {
+	m.losses.lastExpiry = max(m.losses.lastExpiry, m.seen.Height+protocol.MaxTapLifetime)
 	m.losses.fence = m.Head().Number + 1
 }
 
@@ -93,12 +90,12 @@ func (m *Machine) isUnpaid(request *protocol.Request) bool {
 // mayHaveDroppedForCertain reports whether lost disks may have said that of a request which the machine has yet
 // to post, given the last final batch. It takes the first batch of a rebase to be final, so that is one which
 // the machine never held, or else the disks were copied after that rebase had sealed it (journal/bugs/N472).
-func (m *Machine) mayHaveDroppedForCertain(settled protocol.BatchRef, stolen bool) bool {
-	if m.NeverHeld(settled) && !stolen {
+func (m *Machine) mayHaveDroppedForCertain(settled protocol.BatchRef) bool {
+	if m.NeverHeld(settled) {
 		return true
 	}
 	r := m.rebase
-	return m.losses.lastExpiry > 0 && m.fence() > 0 && r != nil && r.rerunning && r.instead <= settled.Number
+	return m.fence() > 0 && r != nil && r.rerunning && r.instead <= settled.Number
 }
 
 // capture returns a function that writes the losses as they are now, from any goroutine.

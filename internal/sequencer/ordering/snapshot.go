@@ -42,6 +42,7 @@ type snapshot struct {
 	// and these for later ones.
 	withheld func(*codec.Writer)
 	liveGaps func(*codec.Writer)
+	undone   traceTable
 }
 
 type openBatch struct {
@@ -66,7 +67,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		dropped:     m.dropped.History(),
 		dropLimit:   m.dropped.Limit(),
 		declined:    m.declined.capture(),
-		traces:      m.traces.capture(m.level),
+		traces:      m.traces.capture(),
 		allowances:  m.allowances.capture(),
 		losses:      m.losses.capture(),
 		staged:      m.staged,
@@ -81,6 +82,8 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	s.open.effects = m.encodeEffects(m.EndOf(m.Head()), m.unsafeState.Position())
 	s.withheld = m.withheld.capture(m.level)
 	s.liveGaps = m.liveGaps.capture(m.level)
+	s.undone = slices.Clone(m.traces.undone)
+	s.head.HasUndone = len(s.undone) > 0
 	return s.write
 }
 
@@ -139,6 +142,9 @@ func (s *snapshot) write(out io.Writer) error {
 		s.writeBooks(w)
 		s.withheld(w)
 		s.liveGaps(w)
+		if s.head.GetHasUndone() {
+			s.undone.write(w)
+		}
 		w.Fixed(naming)
 	})
 }
@@ -178,7 +184,7 @@ func (m *Machine) readBooks(r *codec.Reader) {
 		})
 	}
 	m.declined.read(r)
-	m.traces.read(r, m.level)
+	m.traces.read(r)
 	m.allowances = readAllowances(r)
 	m.losses.read(r)
 	for range r.Each {
@@ -233,6 +239,9 @@ func (m *Machine) restore(r *namedReader) (rest named) {
 	m.readBooks(r.Reader)
 	m.withheld.read(r.Reader, m.level)
 	m.liveGaps.read(r.Reader, m.level)
+	if head.GetHasUndone() {
+		m.traces.undone = readTraceTable(r.Reader)
+	}
 	return m.readNaming(r, head)
 }
 

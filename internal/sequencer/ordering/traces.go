@@ -166,11 +166,8 @@ func (table *traceTable) add(i int, t trace, clock protocol.Height) {
 }
 
 // capture returns a function that writes the traces as they are now, from any goroutine.
-func (t *traces) capture(at level.Level) func(*codec.Writer) {
+func (t *traces) capture() func(*codec.Writer) {
 	tables := []traceTable{slices.Clone(t.own), slices.Clone(t.unopened), slices.Clone(t.inherited)}
-	if at > level.Orders {
-		tables = append(tables, slices.Clone(t.undone))
-	}
 	return func(w *codec.Writer) {
 		for _, table := range tables {
 			table.write(w)
@@ -178,14 +175,11 @@ func (t *traces) capture(at level.Level) func(*codec.Writer) {
 	}
 }
 
-func (t *traces) read(r *codec.Reader, at level.Level) {
+func (t *traces) read(r *codec.Reader) {
 	*t = traces{}
 	t.own = readTraceTable(r)
 	t.unopened = readTraceTable(r)
 	t.inherited = readTraceTable(r)
-	if at > level.Orders {
-		t.undone = readTraceTable(r)
-	}
 }
 
 func (table traceTable) write(w *codec.Writer) {

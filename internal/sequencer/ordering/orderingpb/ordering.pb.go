@@ -289,9 +289,7 @@ type Step struct {
 	Posted   *BatchRef `protobuf:"bytes,6,opt,name=posted,proto3" json:"posted,omitempty"`
 	Orphaned *BatchRef `protobuf:"bytes,7,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
 	// Absent at level 1.
-	OrdersFrom uint64 `protobuf:"varint,8,opt,name=orders_from,json=ordersFrom,proto3" json:"orders_from,omitempty"`
-	// Absent below level 3.
-	Stolen        bool `protobuf:"varint,9,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	OrdersFrom    uint64 `protobuf:"varint,8,opt,name=orders_from,json=ordersFrom,proto3" json:"orders_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,13 +380,6 @@ func (x *Step) GetOrdersFrom() uint64 {
 	return 0
 }
 
-func (x *Step) GetStolen() bool {
-	if x != nil {
-		return x.Stolen
-	}
-	return false
-}
-
 // Stage carries a piece of a checkpoint.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -451,11 +442,9 @@ type Rewind struct {
 	Forged       bool                   `protobuf:"varint,4,opt,name=forged,proto3" json:"forged,omitempty"`
 	Settled      *BatchRef              `protobuf:"bytes,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	// These are absent at level 1.
-	Key        []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
-	InOrder    bool   `protobuf:"varint,7,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
-	OnlyToSign bool   `protobuf:"varint,8,opt,name=only_to_sign,json=onlyToSign,proto3" json:"only_to_sign,omitempty"`
-	// Absent below level 3.
-	Stolen        bool `protobuf:"varint,9,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Key           []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	InOrder       bool   `protobuf:"varint,7,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	OnlyToSign    bool   `protobuf:"varint,8,opt,name=only_to_sign,json=onlyToSign,proto3" json:"only_to_sign,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,13 +535,6 @@ func (x *Rewind) GetOnlyToSign() bool {
 	return false
 }
 
-func (x *Rewind) GetStolen() bool {
-	if x != nil {
-		return x.Stolen
-	}
-	return false
-}
-
 // Adopt takes a batch from the base chain.
 type Adopt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -561,10 +543,8 @@ type Adopt struct {
 	// The places in it of the requests whose signatures are forged.
 	Forged []uint64 `protobuf:"varint,2,rep,packed,name=forged,proto3" json:"forged,omitempty"`
 	// These are absent at level 1.
-	Key        []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Unreadable bool   `protobuf:"varint,4,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
-	// Absent below level 3.
-	Stolen        bool `protobuf:"varint,5,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Unreadable    bool   `protobuf:"varint,4,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,13 +603,6 @@ func (x *Adopt) GetKey() []byte {
 func (x *Adopt) GetUnreadable() bool {
 	if x != nil {
 		return x.Unreadable
-	}
-	return false
-}
-
-func (x *Adopt) GetStolen() bool {
-	if x != nil {
-		return x.Stolen
 	}
 	return false
 }
@@ -693,9 +666,11 @@ type SnapshotHead struct {
 	// Absent unless a rebase is under way.
 	Rebase *Rebase `protobuf:"bytes,8,opt,name=rebase,proto3" json:"rebase,omitempty"`
 	// Absent at level 1, as are all the fields after it.
-	Level         uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
-	Key           []byte `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
-	Highest       uint64 `protobuf:"varint,11,opt,name=highest,proto3" json:"highest,omitempty"`
+	Level   uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
+	Key     []byte `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
+	Highest uint64 `protobuf:"varint,11,opt,name=highest,proto3" json:"highest,omitempty"`
+	// The traces of what rebases have undone follow the gaps. Absent if there are none.
+	HasUndone     bool `protobuf:"varint,12,opt,name=has_undone,json=hasUndone,proto3" json:"has_undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +782,13 @@ func (x *SnapshotHead) GetHighest() uint64 {
 	return 0
 }
 
+func (x *SnapshotHead) GetHasUndone() bool {
+	if x != nil {
+		return x.HasUndone
+	}
+	return false
+}
+
 type Rebase struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Clock     uint64                 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -903,7 +885,7 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"2\n" +
 	"\bBatchRef\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\xb1\x02\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\x99\x02\n" +
 	"\x04Step\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
@@ -913,11 +895,10 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x06posted\x18\x06 \x01(\v2\".kestrel.private.ordering.BatchRefR\x06posted\x12>\n" +
 	"\borphaned\x18\a \x01(\v2\".kestrel.private.ordering.BatchRefR\borphaned\x12\x1f\n" +
 	"\vorders_from\x18\b \x01(\x04R\n" +
-	"ordersFrom\x12\x16\n" +
-	"\x06stolen\x18\t \x01(\bR\x06stolen\"3\n" +
+	"ordersFrom\"3\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12\x14\n" +
-	"\x05piece\x18\x02 \x01(\fR\x05piece\"\xba\x02\n" +
+	"\x05piece\x18\x02 \x01(\fR\x05piece\"\xa2\x02\n" +
 	"\x06Rewind\x126\n" +
 	"\x04keep\x18\x01 \x01(\v2\".kestrel.private.ordering.BatchRefR\x04keep\x12#\n" +
 	"\rto_checkpoint\x18\x02 \x01(\bR\ftoCheckpoint\x12\x16\n" +
@@ -927,18 +908,16 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\fR\x03key\x12\x19\n" +
 	"\bin_order\x18\a \x01(\bR\ainOrder\x12 \n" +
 	"\fonly_to_sign\x18\b \x01(\bR\n" +
-	"onlyToSign\x12\x16\n" +
-	"\x06stolen\x18\t \x01(\bR\x06stolen\"\x7f\n" +
+	"onlyToSign\"g\n" +
 	"\x05Adopt\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x16\n" +
 	"\x06forged\x18\x02 \x03(\x04R\x06forged\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x04 \x01(\bR\n" +
-	"unreadable\x12\x16\n" +
-	"\x06stolen\x18\x05 \x01(\bR\x06stolen\"\x1d\n" +
+	"unreadable\"\x1d\n" +
 	"\x05Rerun\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\x03R\x05limit\"\x82\x03\n" +
+	"\x05limit\x18\x01 \x01(\x03R\x05limit\"\xa1\x03\n" +
 	"\fSnapshotHead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rknown_through\x18\x02 \x01(\x04R\fknownThrough\x12\x1d\n" +
@@ -953,7 +932,9 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x05level\x18\t \x01(\rR\x05level\x12\x10\n" +
 	"\x03key\x18\n" +
 	" \x01(\fR\x03key\x12\x18\n" +
-	"\ahighest\x18\v \x01(\x04R\ahighest\"\x8f\x01\n" +
+	"\ahighest\x18\v \x01(\x04R\ahighest\x12\x1d\n" +
+	"\n" +
+	"has_undone\x18\f \x01(\bR\thasUndone\"\x8f\x01\n" +
 	"\x06Rebase\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x04R\x05clock\x12\x18\n" +
 	"\ainstead\x18\x02 \x01(\x04R\ainstead\x12\x1c\n" +
