@@ -35,7 +35,8 @@ func TestAConnectionThatExpectsBurstsHasRoomAndNoBBR(t *testing.T) {
 	ExpectBursts(conn)
 	var control string
 	controlSocket(conn, func(fd uintptr) { control, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
-	if option(unix.SO_RCVBUF) < max(before, min(backlogBytes, greatest/2)) || option(unix.SO_RCVLOWAT) != 1 || strings.HasPrefix(control, "bbr") {
+	want := max(min(before+1, greatest), min(backlogBytes, greatest/2))
+	if option(unix.SO_RCVBUF) < want || option(unix.SO_RCVLOWAT) != 1 || strings.HasPrefix(control, "bbr") {
 		t.Errorf("its buffer went from %d to %d, it wakes at %d bytes, and it uses %q", before, option(unix.SO_RCVBUF), option(unix.SO_RCVLOWAT), control)
 	}
 }
