@@ -5,14 +5,18 @@ import { execFile } from "node:child_process";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 import { addressOf } from "../src/client";
 import { launch, Visitor } from "./browser";
 import { Cluster, named, repository } from "./harness";
 
-test("the last release's wallet opens after an upgrade, and its backup file gets the money out", async (t) => {
+test("the last release's wallet opens after an upgrade, and its backup file gets the money out", (t) =>
+  upgradeFrom("level2/kestrel", t));
+test("so do those of the release before it", (t) => upgradeFrom("kestrel", t));
+
+async function upgradeFrom(program: string, t: TestContext): Promise<void> {
   const folder = mkdtempSync(join(tmpdir(), "kestrel-web-"));
   t.after(() => rmSync(folder, { recursive: true }));
   const released =
@@ -20,7 +24,7 @@ test("the last release's wallet opens after an upgrade, and its backup file gets
     (await promisify(execFile)("go", ["run", "./lab/released/build", folder], { cwd: repository })).stdout.trim();
   const browser = await launch();
   t.after(() => browser.close());
-  let cluster = await Cluster.startWith(join(released, "kestrel"));
+  let cluster = await Cluster.startWith(join(released, program));
   t.after(() => cluster.stop());
 
   const site = cluster.report.web;
@@ -57,4 +61,4 @@ test("the last release's wallet opens after an upgrade, and its backup file gets
   await elsewhere.press("Get my money out");
   await cluster.mineUntil(() => elsewhere.sees("Your money is out"));
   assert.equal((await cluster.network.tip()).claimed, 16_25n);
-});
+}
