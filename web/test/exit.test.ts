@@ -31,6 +31,16 @@ test("all the money comes out with the operator killed, through closed pages and
       assert.equal(tip.queueLength, 1n);
       return Buffer.from(entries).readBigUInt64BE();
     });
+  /** Waits until the page shows the time from the tip, wherever that is by now, to a block. */
+  const seeCountdownTo = (goal: bigint) =>
+    eventually(async () => {
+      const seconds = 2n * (goal - (await network.tip()).height);
+      const minutes = seconds < 60n ? "(?<!min\\s|\\d)" : "1\\smin ";
+      assert.match(
+        await rider.page.innerText("[aria-current=step]"),
+        new RegExp(`${minutes}${seconds % 60n}\\ss left`),
+      );
+    });
 
   await rider.open("/exit.html");
   await rider.see("There is no key in this browser");
@@ -59,7 +69,7 @@ test("all the money comes out with the operator killed, through closed pages and
   await rider.open("/exit.html");
   const entry = await burnHeight();
   await cluster.mineTo(entry + 90n);
-  await rider.see(/1\smin \d+\ss left/);
+  await seeCountdownTo(entry + network.params.overdueAfter);
   await rider.check("exit-waiting");
 
   // Nobody else will post the fallback.
@@ -71,7 +81,7 @@ test("all the money comes out with the operator killed, through closed pages and
   const processed = await network.processedAt(entry, await network.tip());
   assert(processed < entry + network.params.deadline, "it was left to the last call");
   await cluster.mine(20n);
-  await rider.see(/1\smin \d+\ss left/);
+  await seeCountdownTo(processed + finalityDepth);
   await rider.check("exit-fell-back");
 
   // The wallet page carries the exit on as well.

@@ -15,6 +15,7 @@ import { connect, deepestReorg, finalityDepth, Network, sleep } from "../src/cli
 import { BaseService } from "../src/client/gen/kestrel/v1/base_pb";
 import { ConsoleService } from "../src/client/gen/kestrel/v1/console_pb";
 import { dial, transportTo } from "../src/client/rpc";
+import { watchStarvation } from "./starvation";
 
 export { named } from "../src/client/keys";
 
@@ -152,11 +153,17 @@ export class Cluster {
     await this.mineTo((await this.height()) + blocks);
   }
 
-  /** Makes blocks until a check passes. A busy machine makes few in the timeout, so it first makes all that any needs. */
+  /**
+   * Makes blocks until a check passes. It goes on past the timeout only for as long as the test or a node was
+   * starved of a processor, and only until it has made all the blocks that any check needs.
+   */
   async mineUntil<Answer>(check: () => Promise<Answer>): Promise<Answer> {
     let height = await this.height();
     const enough = height + longestExit;
+    const deadline = Date.now() + testTimeoutMs;
+    const starvedMs = watchStarvation([process.pid, ...Object.values(this.report.pids)]);
     const isTooSoon = async () => {
+      if (Date.now() > deadline + starvedMs()) return false;
       const before = height;
       height = await this.height();
       return before < height && height < enough; // a chain that has stopped is not waited for
