@@ -1,6 +1,7 @@
 # N1351: a statement by dates can change if most base nodes' clocks are wrong
 
-Open. It is what [N1350](N1350-one-wrong-clock-changed-closed-statements.md) leaves, with chains that already have such times. Statements by height are right.
+Open. It is what [N1350](N1350-one-wrong-clock-changed-closed-statements.md) leaves, with chains that already have such times.
+Half is enough in a tie: the review had a node restart beside one dead peer and one that was 10 s slow, and the slow clock won. Statements by height are right.
 
 ## Cause
 
