@@ -15,20 +15,14 @@ const maxMeasuredTrip = 400 * time.Millisecond
 func heartbeatFor(roundTrip time.Duration) time.Duration { return roundTrip * 3 / 4 }
 
 // roundTrips returns those to the members that are connected, the shortest first.
-func (n *Node) roundTrips() (trips []time.Duration) {
+func (n *Node) roundTrips() []time.Duration {
 	n.mutex.Lock()
 	transport := n.transport
 	n.mutex.Unlock()
 	if transport == nil {
 		return nil
 	}
-	for _, conn := range transport.Connections(slices.Concat(n.Status().Members, n.config.Members)) {
-		if trip, known := n.config.measure(conn); known {
-			trips = append(trips, trip)
-		}
-	}
-	slices.Sort(trips)
-	return trips
+	return transport.RoundTrips(slices.Concat(n.Status().Members, n.config.Members), n.config.measure)
 }
 
 func (n *Node) roundTripSeconds() float64 {

@@ -12,3 +12,15 @@
 
 The median of the processor time is 2.8% higher, which is inside the older commit's range.
 That covers the changes to the sequencer, the gateways and the Go client, such as S1, S6 and S8. It does not cover `kestrel gate`'s journal, which the benchmark does not use, or national rates.
+
+The same, on another such machine, whose host was busier. Its virtual cores waited 0.3, 12 and 2 s in the older commit's runs, and 1, 18 and 8 s in the newer's.
+
+| | `8ffac259` | `acfb1954` |
+| --- | --- | --- |
+| Wait, p50, ms | 3.38, 3.58, 3.61 | 3.43, 3.94, 4.17 |
+| Wait, p99, ms | 8.45, 9.53, 7.76 | 7.35, 12.96, 11.23 |
+| Sequencer, µs a payment | 523, 525, 550 | 531, 519, 588 |
+| Gateways, µs a payment | 241, 244, 242 | 239, 247, 273 |
+| All processor time, s | 115.5, 117.3, 120.2 | 116.8, 116.9, 128.8 |
+
+The median of the processor time is the same. That of the p99 is 2.8 ms higher, and these runs cannot tell whether the host or the fixes did that. [A2](../bugs/A2-base-nodes-never-compared-their-blocks.md) adds a sync for each block, on a disk that all nodes share here.

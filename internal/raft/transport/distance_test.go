@@ -22,13 +22,13 @@ func TestOnlyOpenConnectionsAreMeasured(t *testing.T) {
 	peers := &Transport{config: Config{Dial: rpc.DialTCP, Timeout: time.Minute}, links: map[wire.ID]*link{2: l}}
 	peers.goroutines.Go(func() { peers.runLane(l, l.control) })
 	l.control <- &wire.Message{Kind: wire.KindPing} // it is taken once the lane is connected
-	conn := peers.Connections([]wire.Member{l.peer})[0]
-	if roundTrip, _ := rpc.RoundTrip(conn); (roundTrip > 0) != (runtime.GOOS == "linux") {
-		t.Errorf("the peer is %v away", roundTrip)
+	trips := peers.RoundTrips([]wire.Member{l.peer}, rpc.RoundTrip)
+	if measured := len(trips) == 1 && trips[0] > 0; measured != (runtime.GOOS == "linux") {
+		t.Errorf("the peer is %v away", trips)
 	}
 	l.cancel()
 	peers.goroutines.Wait()
-	if _, known := rpc.RoundTrip(conn); known {
+	if len(peers.RoundTrips([]wire.Member{l.peer}, rpc.RoundTrip)) > 0 {
 		t.Error("a closed connection is measured")
 	}
 }

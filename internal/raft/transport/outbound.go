@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
@@ -41,16 +42,19 @@ type link struct {
 	cancelTransfer context.CancelFunc
 }
 
-// Connections returns the newest to each of some peers that has one. It may have been closed.
-func (t *Transport) Connections(peers []wire.Member) (newest []net.Conn) {
+// RoundTrips returns those to each of some peers that is connected, the shortest first.
+func (t *Transport) RoundTrips(peers []wire.Member, measure func(net.Conn) (time.Duration, bool)) (trips []time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, l := range t.links {
 		if c := l.newest.Load(); c != nil && slices.ContainsFunc(peers, func(peer wire.Member) bool { return peer.ID == l.peer.ID }) {
-			newest = append(newest, c.conn)
+			if trip, isOpen := measure(c.conn); isOpen {
+				trips = append(trips, trip)
+			}
 		}
 	}
-	return newest
+	slices.Sort(trips)
+	return trips
 }
 
 // runLane keeps one connection to a peer, and sends the queue through it.
