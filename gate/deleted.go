@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	deletedName = "deleted"
-	deletedSeed = 1
-	deletedSize = 8 + 4 + 8
+	deletedName     = "deleted"
+	deletedCopyName = "deleted-copy"
+	deletedSeed     = 1
+	deletedSize     = 8 + 4 + 8
 )
 
 // Deleted describes the passages that a gate can no longer send again. An office takes a journal
@@ -34,15 +35,19 @@ func readDeleted(d *fields.Decoder) Deleted {
 	return Deleted{Segment: readUint64(d), Size: binary.BigEndian.Uint32(d.Fixed(4)), Expiry: protocol.Height(readUint64(d))}
 }
 
-// deleted reads the gate's note. If that is damaged, the passage of any expired ticket may be gone.
+// deleted reads the gate's note. If both copies are damaged, the passage of any expired ticket may be gone.
 func (g *Gate) deleted() Deleted {
-	stored, err := disk.ReadFile(g.config.Dir, deletedName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return Deleted{}
+	hasNone := true
+	for _, name := range []string{deletedName, deletedCopyName} {
+		stored, err := disk.ReadFile(g.config.Dir, name)
+		hasNone = hasNone && errors.Is(err, fs.ErrNotExist)
+		d := fields.NewDecoder(readFrame(deletedSeed, stored))
+		if deleted := readDeleted(&d); !d.Failed() {
+			return deleted
+		}
 	}
-	d := fields.NewDecoder(readFrame(deletedSeed, stored))
-	if deleted := readDeleted(&d); !d.Failed() {
-		return deleted
+	if hasNone {
+		return Deleted{}
 	}
 	return Deleted{Size: math.MaxUint32, Expiry: g.config.Bulletin.Height(g.config.Now())}
 }
@@ -51,8 +56,10 @@ func (g *Gate) deleted() Deleted {
 func (g *Gate) deleteSegment(s segment) error {
 	if s.passedExpiry != 0 {
 		note := Deleted{Segment: s.name, Size: s.size, Expiry: max(s.passedExpiry, g.deleted().Expiry)}.append(nil)
-		if err := disk.Replace(g.config.Dir, deletedName, disk.Throttle{}, disk.Bytes(append(frameHead(deletedSeed, note), note...))); err != nil {
-			return fmt.Errorf("noting what is deleted of the journal: %w", err)
+		for _, name := range []string{deletedName, deletedCopyName} {
+			if err := disk.Replace(g.config.Dir, name, disk.Throttle{}, disk.Bytes(append(frameHead(deletedSeed, note), note...))); err != nil {
+				return fmt.Errorf("noting what is deleted of the journal: %w", err)
+			}
 		}
 	}
 	return g.journal.remove(s)

@@ -176,6 +176,10 @@ func TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted(t *testing.T) {
 			w.Errorf("it says %+v of a ticket that expired at %d", got, expiry)
 		}
 		must(must(dir.Open(deletedName)).WriteAt([]byte("damage"), frameHeadSize))
+		if got := w.open(dir, w).deleted(); got != w.deleted {
+			w.Errorf("with one copy of its note damaged it says %+v", got)
+		}
+		must(must(dir.Open(deletedCopyName)).WriteAt([]byte("damage"), frameHeadSize))
 		w.loseBooks()
 		w.runOnce(dir, w, nil)
 		if got := w.deleted; got.Expiry < expiry || got.Size <= had[got.Segment] {

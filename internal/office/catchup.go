@@ -150,7 +150,7 @@ func (o *Office) noteUpload(from protocol.Key, at arrival, completes bool) {
 		c.backlog = max(c.backlog, at)
 	}
 	if completes {
-		delete(c.unheard, from)
+		c.unheard[from] = false
 		delete(c.awaited, from)
 	}
 }
@@ -167,15 +167,18 @@ func (o *Office) hasHeardGates(entered arrival) bool {
 	return c.awaited != nil && len(c.awaited) == 0 && entered >= c.backlog
 }
 
-// unheardGates returns the gates that were enrolled at the start and still are, and whose whole journal this run lacks.
+// unheardGates returns the gates that were enrolled at the start, or since a restore, and whose whole journal this run lacks.
 func (o *Office) unheardGates() (unheard []protocol.Key, hasList bool) {
 	enrolled := o.config.Gates()
 	c := &o.catchUp
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	o.awaitGates()
-	for key := range c.unheard {
-		if enrolled[key] != "" {
+	for key := range enrolled {
+		if _, isKnown := c.unheard[key]; !isKnown && c.wentBack.Load() != 0 { // a lost list may come back in parts
+			c.unheard[key] = true
+		}
+		if c.unheard[key] {
 			unheard = append(unheard, key)
 		}
 	}

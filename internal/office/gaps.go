@@ -14,6 +14,9 @@ type gap struct{ From, Through protocol.Height }
 // noteDeleted takes in what a gate has deleted, which it says before it hands in any of its journal.
 func (b *books) noteDeleted(from protocol.Key, deleted gate.Deleted) error {
 	have, err := b.store.getNumber(tableSegments.key(from[:], number(deleted.Segment)))
+	if err == nil && have == 0 {
+		have, err = b.store.haveOfLastSender(deleted.Segment)
+	}
 	if err != nil || have >= uint64(deleted.Size) {
 		return err
 	}

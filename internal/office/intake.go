@@ -114,9 +114,13 @@ func (o *Office) have(upload *gate.Upload) (uint64, error) {
 	if err != nil || had > 0 || row == nil {
 		return had, err
 	}
+	return o.store.haveOfLastSender(upload.Segment)
+}
+
+func (s *store) haveOfLastSender(segment uint64) (uint64, error) {
 	var sender []byte
-	name := number(upload.Segment)
-	err = o.store.scan(tableSenders, name, func(key, value []byte) bool {
+	name := number(segment)
+	err := s.scan(tableSenders, name, func(key, value []byte) bool {
 		if bytes.HasPrefix(key, name) { // older rows go on with the first record
 			sender = slices.Clone(value)
 		}
@@ -125,7 +129,7 @@ func (o *Office) have(upload *gate.Upload) (uint64, error) {
 	if sender == nil {
 		return 0, err
 	}
-	return o.store.getNumber(tableSegments.key(sender, number(upload.Segment)))
+	return s.getNumber(tableSegments.key(sender, name))
 }
 
 // appendToLog takes an upload only if it starts where the last of its segment ended, so no record counts twice.

@@ -89,7 +89,7 @@ func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, now 
 		if now.clock > f.refund.Expiry {
 			f.refund = protocol.Request{}
 		}
-		f.outlived = f.refund.Kind == 0 && o.books.mayLackPassage(f, t.tapped)
+		f.outlived = f.refund.Kind == 0 && (f.outlived || o.books.mayLackPassage(f, t.tapped))
 		if f.outlived && !f.mayHaveLostARefund(now) { // it stays kept out, for the agency to judge
 			f.due = 0
 			return

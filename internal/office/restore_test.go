@@ -184,7 +184,8 @@ func TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted(t *testing.T) {
 		want := protocol.Amount(100_00)
 		if isLost {
 			want -= testFare
-			w.deleteJournal(1)
+			w.sent[1] = nil
+			w.written[1] = 0
 			w.dir = t.TempDir()
 		} else {
 			w.upload(0, late) // of a gate that was away, and she was kept out
@@ -208,7 +209,8 @@ func TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade(t *testing.T) {
 		w.journal(1, ride, gate.OpenedAtRisk, gate.Passed)
 		w.pass(0)
 		w.pass(50_000)
-		w.deleteJournal(1)
+		w.sent[1] = nil // that gate has deleted her passage
+		w.written[1] = 0
 		w.dir = t.TempDir()
 		for range starts {
 			w.restart()

@@ -41,7 +41,7 @@ func (o *Office) reviewFares(ctx context.Context) error {
 		if len(due.lists) == 0 {
 			if now.hasHeardGates {
 				o.catchUp.reviewed.Store(lap)
-				o.catchUp.isWhole.CompareAndSwap(false, hasHeardAll)
+				o.catchUp.isWhole.Store(hasHeardAll)
 			}
 			return failed
 		}

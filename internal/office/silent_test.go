@@ -133,3 +133,36 @@ func TestEmptyBooksRefundNoOldRideAtAGateThatKnowsNothingOfIt(t *testing.T) {
 		t.Errorf("a rider who made one ride has %v of her 100.00", got)
 	}
 }
+
+// N1325.
+func TestWhatAGateDeletedUnderItsOldKeyIsNotLost(t *testing.T) {
+	w := newWorld(t)
+	w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
+	keptOut := w.ticket(1)
+	w.journal(1, keptOut, gate.Sent, gate.Shut)
+	w.execute(keptOut)
+	w.gates[gateKey(2).Key()] = "north"
+	shown := gate.Upload{File: must(w.File(t.Context())), Deleted: gate.Deleted{Segment: 1, Size: w.written[0], Expiry: keptOut.Expiry}}
+	must(w.Upload(t.Context(), shown.Sign(w.terms.Chain, gateKey(2))))
+	delete(w.gates, gateKey(2).Key())
+	w.pass(44_000)
+	if got := w.balances[keptOut.From]; got != 100_00 {
+		t.Errorf("a rider who was kept out has %v", got)
+	}
+}
+
+// N1325.
+func TestRestoredBooksWaitForAGateThatIsEnrolledAgainLate(t *testing.T) {
+	w := newWorld(t)
+	w.owe()
+	w.silent[0] = true
+	delete(w.gates, gateKey(0).Key())
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	w.gates[gateKey(0).Key()] = "north"
+	w.pass(1)
+	if got := must(w.office.Rider(rider(0).Key())); got.Standing != Unknown {
+		t.Errorf("a debtor is told that her standing is %v", got.Standing)
+	}
+}

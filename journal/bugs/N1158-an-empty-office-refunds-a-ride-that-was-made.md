@@ -23,4 +23,4 @@ A rider who was kept out over a day before such a loss, and not yet refunded, mu
 ## Tests
 
 `TestEmptyBooksRefundNoChargeWhosePassageMayHaveBeenDeleted`, `TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade`, `TestRestoredBooksRefundNoRideAtAGateThatHasDeletedItOrIsSilent`,
-`TestEmptyBooksRefundNoOldRideAtAGateThatKnowsNothingOfIt` and `TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted`. In the first two, the stand-in for a gate now says what it has deleted, as a real one does.
+`TestEmptyBooksRefundNoOldRideAtAGateThatKnowsNothingOfIt` and `TestAGateTellsEachRunOfTheOfficeWhichPassagesItHasDeleted`.
