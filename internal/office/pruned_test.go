@@ -127,3 +127,15 @@ func TestFaresThatNobodyCanLookUpAreNeitherRefusedNorHeldAgainstHer(t *testing.T
 	w.pass(untilFinal)
 	w.expect(Figures{Refused: 1, Paid: fares(1), KeptOut: fares(1), Refunded: fares(1)})
 }
+
+// N1318.
+func TestAFareThatIsPrunedBeforeItExpiresIsFoundInTheBlocks(t *testing.T) {
+	w := newWorld(t)
+	ticket := w.ticket(0)
+	w.execute(ticket)
+	w.office.config.Follower = floored{w, w.height}
+	w.office.config.Blocks = floored{w, 0}
+	w.journal(0, ticket, gate.OpenedAtRisk, gate.Passed, gate.Settled)
+	w.pass(1000)
+	w.expect(Figures{Paid: fares(1)})
+}

@@ -138,7 +138,12 @@ func (o *Office) review(ctx context.Context, due turn, now moment) (map[errand][
 			next := fate.Match(answers[i],
 				func(paid fate.Paid) errand { return f.review(paid.Receipt, now) },
 				func(unpaid fate.Unpaid) errand { return f.review(unpaid.Failed, now) },
-				func(error) errand { return f.reviewUntold(now) },
+				func(error) errand {
+					if f.isUnsettled() && f.confirmed && now.clock <= f.expiry { // as well as collecting it
+						errands[askBase] = append(errands[askBase], task{fareKey: ids[i], fare: *f})
+					}
+					return f.reviewUntold(now)
+				},
 			)
 			if next != nothing {
 				errands[next] = append(errands[next], task{fareKey: ids[i], fare: *f})
@@ -147,7 +152,7 @@ func (o *Office) review(ctx context.Context, due turn, now moment) (map[errand][
 	})
 }
 
-// askBase is for fares that have finally expired, in blocks that no follower keeps. One whose order is open was never paid.
+// askBase is for fares in blocks that no follower keeps. One that has finally expired with its order open was never paid.
 func (o *Office) askBase(ctx context.Context, tasks []task, now moment) error {
 	base := windows{base: o.config.Base}
 	if len(tasks) == 0 {
@@ -165,10 +170,10 @@ func (o *Office) askBase(ctx context.Context, tasks []task, now moment) error {
 	return errors.Join(base.failure, o.books.update(idsOf(tasks), func(fares []*fare, _ *totals, _ change) {
 		for i, f := range fares {
 			f.untold = !isOpen[i]
-			if isOpen[i] {
+			if isOpen[i] && now.clock > f.expiry {
 				f.review(nil, now)
 				f.lookBy(now.height) // for its errand
-			} else if !f.sought && o.config.Blocks != nil {
+			} else if f.untold && !f.sought && o.config.Blocks != nil {
 				o.search.add(&tasks[i])
 			}
 		}

@@ -19,4 +19,4 @@ Such a search reads up to a day of blocks, one at a time.
 
 ## Tests
 
-`TestFaresThatNobodyCanLookUpAreNeitherRefusedNorHeldAgainstHer` and `TestTheOfficesDutiesAgreeWithTheFloorAtEveryHeight`.
+`TestFaresThatNobodyCanLookUpAreNeitherRefusedNorHeldAgainstHer`, `TestAFareThatIsPrunedBeforeItExpiresIsFoundInTheBlocks` and `TestTheOfficesDutiesAgreeWithTheFloorAtEveryHeight`.
