@@ -22,3 +22,5 @@ Two internal reviews left suspicions that they had only read in the code. This i
 | What gates have deleted may undo a repayment | Not run for a repayment. The model's late restore moves no money, and pruning at followers gave [N1322](../bugs/N1322-a-young-debt-could-never-be-repaid-once-pruned.md) |
 
 A gate of `8ffac259` shows neither its earlier fares nor its edition. After a restore, its taps at a fare that the books never saw stay set aside until the office is started with that fare, and its standing is not replaced for 90 s.
+
+With its disk put back, `drill offline --scale 0.03 --duration 60s --block-time 500ms --base-nodes 1` used two of three cores, and kept every promise through 55 power cuts. The books and the chain both had 307,763.50, for 111,914 rides.
