@@ -48,6 +48,8 @@ type buyer struct {
 	fee     protocol.Amount
 	ticket  bool
 	opening opening
+	// overtaken is the order at which the wallet's run had stopped, if a node says that the next is closed.
+	overtaken *protocol.Order
 	// hopeless is sent again in the place of a new try, which the balance would not cover.
 	hopeless *outgoing
 }
@@ -84,10 +86,14 @@ func (w *Wallet) newBuyer(ctx context.Context, signer protocol.Signer, purchase 
 	if purchase.Nonce != nil {
 		return b, nil
 	}
-	if !b.hearsVerdict() && purchase.Order == nil && terms.Orders && terms.HeardAt.IsZero() {
+	if purchase.Order == nil && terms.HeardAt.IsZero() && (!b.hearsVerdict() || !terms.Orders) {
 		file, _ := w.Store.readOutboxFile() // decide reads it again, and reports a failure
-		if !file.runOf(b.payer).isSeenOpen(terms) {
+		run := file.runOf(b.payer)
+		if terms.Orders && !run.isSeenOpen(terms) {
 			b.opening = w.askOpening(ctx, terms, signer.Key())
+		}
+		if run.Last != nil && !run.Ended && b.isSaidClosed(ctx, run.Last.Next()) {
+			b.overtaken = run.Last
 		}
 	}
 	return b, w.makeRoom(ctx, terms, b.payer)
@@ -261,7 +267,7 @@ func (b *buyer) gather(box outbox, run *orderRun, order *protocol.Order) (outbox
 	facts := choose.Facts{
 		Purchase: choose.Purchase{Kind: b.Kind, To: b.To, Amount: b.Amount},
 		Order:    order, New: b.New, Ticket: b.ticket,
-		Last: run.Last, RunEnded: run.Ended,
+		Last: run.Last, RunEnded: run.Ended || b.overtaken != nil && run.Last != nil && *b.overtaken == *run.Last,
 		OrdersOn: b.terms.Orders, Height: b.terms.Height,
 		Opening: run.learn(b.terms, b.opening, b.hearsVerdict()),
 		Random:  rand.Uint32(),

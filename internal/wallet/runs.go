@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -42,6 +43,26 @@ func (f *outboxFile) runOf(payer account) *orderRun {
 // isSeenOpen disregards an opening that a node's height shows to have been a lie.
 func (r *orderRun) isSeenOpen(terms *Terms) bool {
 	return r.Opening != nil && (!terms.HeardAt.IsZero() || *r.Opening <= terms.Height+gatewayLag)
+}
+
+// isSaidClosed asks about the order that the wallet would count to. The key's other devices may have crowded it out, and an
+// older wallet takes the next plain nonce. Silence costs at most a refusal, and a lie one draw.
+func (b *buyer) isSaidClosed(ctx context.Context, order protocol.Order) bool {
+	ctx, cancel := context.WithTimeout(client.WithHedging(ctx), shareOfTime(ctx, 4))
+	defer cancel()
+	switch {
+	case b.payer.onBase:
+		accounts, err := b.Base.Accounts(ctx, b.payer.key)
+		return err == nil && accounts[0].NextNonce > order.Try(0)
+	case b.terms.fromBase && !b.hearsVerdict():
+		nonces, err := b.Base.Nonces(ctx, b.payer.key)
+		return err == nil && !nonces.Unused(lastTry(order))
+	case order.IsPlain():
+		_, next, err := b.Gate.Account(ctx, b.payer.key)
+		return err == nil && next > order.Try(0)
+	}
+	isClosed, err := b.Gate.OrderClosed(ctx, b.payer.key, order)
+	return err == nil && isClosed
 }
 
 // NewOrder draws an order for a bill, which any wallet can pay.

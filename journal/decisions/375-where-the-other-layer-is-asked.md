@@ -14,3 +14,5 @@ A payout has too many rows for the outbox, so its one sending function asks the 
 
 A window also closes the orders that it forgets, and asking more often would have refused more unpaid bills (J18). So a closed order that no follower explains is now audited, which on the base chain means reading its blocks.
 If that outlasts the command's patience, the answer is `wrong_layer`, as it was.
+
+A rerun of a payout makes one more call for each row that it sends. In one run on four busy cores, 5,000 payments took 0.5 s and their rerun 1.8 s; as many deposits took 0.4 s and 3.1 s.

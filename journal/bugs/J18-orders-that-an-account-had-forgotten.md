@@ -1,0 +1,15 @@
+# J18: good tickets were `spent`, and unpaid bills `wrong_layer`
+
+**Found by** reasoning, in decisions [124](../decisions/124-what-a-wallet-signs.md) and [129](../decisions/129-one-bill-on-two-layers.md), and then shown on real processes.
+
+**How it showed.** After the key's other devices had filled its window, every ticket of a wallet was `spent` for twelve hours. After ten transfers, an earlier bill could not be paid on the rollup.
+
+**Cause.** A window closes the orders that it forgets. A ticket hears no verdict, so the wallet counted on among them. And a closed order on the other layer was taken as perhaps paid.
+
+**Fix.** Before it counts on for a ticket or a forced request, the command line asks the node that has just answered it, and draws if the order is closed. It audits a bill that is closed on the other layer ([decision 375](../decisions/375-where-the-other-layer-is-asked.md)).
+
+**Cost.** One more call for each ticket that is signed with a network.
+
+**What is left.** With no network nothing can tell the wallet, and a base node tells it 40 blocks late; that is J4. With only a gateway, an order that is said to be closed still holds its payee until `--new`, since the operator could otherwise have a purchase paid twice.
+
+**Tests.** `TestATicketDoesNotTakeAnOrderThatOtherDevicesHaveCrowdedOut` and `TestABillThatTheOtherLayerHasOnlyForgottenIsPaid`.

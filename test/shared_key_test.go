@@ -1,0 +1,35 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// J19.
+func TestAWalletDoesNotCountOnToANonceThatAnOlderOneHasTaken(t *testing.T) {
+	config := oneNodeOfEach()
+	config.Ownerless = true
+	s := newWorld(t, config).shell()
+	for _, kind := range []string{"pay", "transfer"} {
+		last, err := protocol.ParseOrder(s.run("%s alice metro 1", kind).Order)
+		s.must(err)
+		s.world.shell().run("%s alice metro 2 --nonce %d", kind, last.Next().Try(0))
+		s.run("%s alice metro 3", kind)
+	}
+	s.wantConfirmed(s.alice, startRollup-6_00)
+	s.wantBase(s.alice, startBase-6_00)
+}
+
+// J18.
+func TestATicketDoesNotTakeAnOrderThatOtherDevicesHaveCrowdedOut(t *testing.T) {
+	w := newWorld(t, forgetful())
+	for _, nodes := range []string{"--gateway " + w.net.File().Gateways[0], "--dir " + w.net.File().Dir()} {
+		s := w.laptop()
+		first := s.run("pay alice metro 1 --sign-only %s", nodes)
+		s.crowdOut(s.alice, s.orderOf(first.Request).Next())
+		s.final(s.tapped(s.sign(protocol.KindPay, s.bob, s.metro, 1)))
+		_, err := s.gate.Tap(s.ctx, s.run("pay alice metro 1 --sign-only %s", nodes).Request)
+		s.must(err)
+	}
+}
