@@ -234,13 +234,32 @@ func TestAWaitingTransferThatCannotBePutBackIsNotCalledRefused(t *testing.T) {
 func TestABillThatTheOtherLayerHasOnlyForgottenIsPaid(t *testing.T) {
 	s := newWorld(t, forgetful()).shell()
 	order := s.run("order").Order
+	s.crowdBaseWindow()
+	s.waitBlocks(protocol.MaxReorgDepth)
+	s.run("pay alice metro 2 --order %s", order)
+	s.wantConfirmed(s.alice, startRollup-2_00)
+}
+
+// crowdBaseWindow has alice's base account forget every order so far, on a forgetful chain.
+func (s shell) crowdBaseWindow() {
 	height := s.tip().Height
 	for number := range uint32(protocol.FreeGaps + 2) {
 		s.post(s.sign(protocol.KindTransfer, s.alice, s.bob, 1, func(r *protocol.Request) { r.Nonce = protocol.NewOrder(height+1, 2*number).Try(0) }).bytes)
 	}
+}
+
+// N1252.
+func TestARepeatThatIsHeldKeepsItsOrder(t *testing.T) {
+	s := newWorld(t, forgetful()).shell()
+	declined := s.fails(1, protocol.InsufficientFunds, "pay alice metro %v", startRollup+1)
+	s.crowdBaseWindow()
 	s.waitBlocks(protocol.MaxReorgDepth)
-	s.run("pay alice metro 2 --order %s", order)
-	s.wantConfirmed(s.alice, startRollup-2_00)
+	pruned := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetBlockProcedure: refuses(protocol.Pruned)})
+	for range 2 {
+		s.fails(1, wallet.WrongLayer, "pay alice metro 2 --base %s --dir %s", pruned, s.net.File().Dir())
+	}
+	repeat := s.run("pay alice metro 2")
+	s.check(repeat.Order == declined.Order, repeat)
 }
 
 // N1250.

@@ -192,3 +192,12 @@ func (w *world) crowdOut(payer *rider, order protocol.Order) (paid protocol.Amou
 		w.tap(w.sign(protocol.KindPay, payer, w.metro, 1, func(r *protocol.Request) { r.Nonce = later.Try(0) }))
 	}
 }
+
+// N1252.
+func TestARerunWithOnlyABaseNodeSeesARowThatWasJustPaidByHand(t *testing.T) {
+	s := newWorld(t, unhurried()).shell()
+	list, order := s.refusedDeposit()
+	s.world.shell().run("pay alice metro 2 --order %s --wait=posted", order)
+	s.run("payout alice %s --top-up %s", list, s.baseNodesFlag())
+	s.wantBase(s.alice, startBase)
+}

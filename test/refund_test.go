@@ -147,3 +147,12 @@ func TestARefundWhoseFirstOrderWasForgottenCanBeRepeatedAtOnce(t *testing.T) {
 	w.shell().check(again.ID == first.ID, again)
 	w.wantConfirmed(w.alice, startRollup)
 }
+
+// N1252.
+func TestARefundThatWasPaidInBaseMoneyIsNotPaidAgain(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	sale := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 3_20))
+	w.shell().run("transfer bob alice 3.20 --order %v", protocol.NewOrder(protocol.Height(w.final(sale)[0].GetBatchHeight()), amends.Number(sale.id)))
+	w.shell().fails(1, wallet.WrongLayer, "refund %v", sale.id)
+	w.wantConfirmed(w.bob, startRollup+3_20)
+}

@@ -5,8 +5,13 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-transit/kestrel/protocol"
 )
+
+// blocksAtOnce hides the distance to a base node, and bounds the memory that full blocks take.
+const blocksAtOnce = 8
 
 // ErrNotKept is why an audit fails if every base node has pruned some of its blocks.
 var ErrNotKept = protocol.OutcomeUnknown.With("no base node keeps the receipts of those blocks")
@@ -75,16 +80,21 @@ func (a Asker) auditBlocks(ctx context.Context, audit *Audit) (through protocol.
 	}
 	first := max(audit.Since, 1)
 	var parent protocol.Hash
+	var ahead []*protocol.Block
 	for height := first; height <= tip.Height; height++ {
-		block, err := a.Base.Block(ctx, height)
+		if len(ahead) == 0 {
+			ahead, err = a.blocks(ctx, height, min(blocksAtOnce, tip.Height+1-height))
+		}
 		switch {
 		case errors.Is(err, protocol.Pruned):
 			return 0, ErrNotKept
 		case err != nil:
 			return 0, protocol.OutcomeUnknown.With("no base node shows block %d: %v", height, err)
-		case height > first && block.Parent != parent:
+		case height > first && ahead[0].Parent != parent:
 			return 0, ErrReorged
 		}
+		block := ahead[0]
+		ahead = ahead[1:]
 		parent = block.Hash()
 		for _, tx := range block.Txs {
 			r := tx.Request
@@ -102,6 +112,18 @@ func (a Asker) auditBlocks(ctx context.Context, audit *Audit) (through protocol.
 		return 0, ErrReorged
 	}
 	return tip.Height, nil
+}
+
+func (a Asker) blocks(ctx context.Context, from, count protocol.Height) ([]*protocol.Block, error) {
+	blocks := make([]*protocol.Block, count)
+	calls, ctx := errgroup.WithContext(ctx)
+	for i := range count {
+		calls.Go(func() (err error) {
+			blocks[i], err = a.Base.Block(ctx, from+i)
+			return err // as it is: the caller says whose it is
+		})
+	}
+	return blocks, calls.Wait()
 }
 
 // positions returns the runs that an audit must read, and the last block that they cover.

@@ -2,6 +2,7 @@ package payout
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
@@ -34,7 +35,18 @@ func (p *Payout) checkLayer(ctx context.Context, rows []*Row, proof wallet.Proof
 			}
 		}
 	}
-	for i, hold := range p.wallet.CheckLayer(ctx, proof, orders...) {
+	holds := p.wallet.CheckLayer(ctx, proof, orders...)
+	if slices.ContainsFunc(holds, func(hold wallet.Hold) bool { return hold.Err == nil && hold.Unshown }) && !p.areInBlocks(ctx, rows) {
+		// With no follower, only base nodes can show what the newest batches have paid, once they have executed them.
+		if err := p.awaitBlocks(ctx, protocol.MaxReorgDepth+1); err != nil {
+			for _, row := range rows {
+				row.failure = protocol.OutcomeUnknown.With("it was not sent this time (%v)", err)
+			}
+			return
+		}
+		holds = p.wallet.CheckLayer(ctx, proof, orders...)
+	}
+	for i, hold := range holds {
 		switch row := owners[orders[i].Order]; {
 		case hold.Err == nil, row.failure == nil:
 		case hold.Payment == nil:
@@ -45,4 +57,12 @@ func (p *Payout) checkLayer(ctx context.Context, rows []*Row, proof wallet.Proof
 			row.notePayment(hold.Payment)
 		}
 	}
+}
+
+// areInBlocks reports whether a base node shows all of some deposits, so that sending them again charges nothing.
+func (p *Payout) areInBlocks(ctx context.Context, rows []*Row) bool {
+	return fate.AskEach(ctx, len(rows), func(ctx context.Context, i int) error {
+		_, err := p.wallet.Base.FindRequest(ctx, rows[i].id)
+		return err // as it is: it only stops the search
+	}) == nil
 }

@@ -29,6 +29,7 @@ const (
 type Hold struct {
 	Err     error
 	Payment *fate.Payment // what has paid it on the other layer, if anybody shows that
+	Unshown bool          // nobody has shown all the blocks that could have paid it
 }
 
 // ErrClosedElsewhere is the [Hold] of an order whose payment nobody shows or rules out. A base node may in 40 blocks.
@@ -84,7 +85,7 @@ func (w *Wallet) CheckLayer(ctx context.Context, proof Proof, orders ...fate.Ord
 				}
 				return unlessUnposted(nil)
 			},
-			unlessUnposted,
+			func(why error) Hold { return Hold{Err: unlessUnposted(why).Err, Unshown: true} },
 		)
 	}
 	box, _ := w.Store.readOutbox() // whoever adds to it reads it again, and reports a failure
@@ -117,7 +118,10 @@ func (w *Wallet) checkOwn(ctx context.Context, tries outbox) error {
 }
 
 // heldError is the failure of a request that the wallet did not let go.
-type heldError struct{ error }
+type heldError struct {
+	error
+	isPaid bool // its payee has been paid there
+}
 
 func (e heldError) Unwrap() error { return e.error }
 
@@ -137,7 +141,7 @@ func (w *Wallet) release(ctx context.Context, payer account, signed *Signed) err
 		isBill = tries[0].Bill
 	}
 	isCount := !isBill && order.IsPlain() && order.Height() == 0 // older wallets count both layers from 0
-	if signed.anyLayer || signed.drawn || isCount {
+	if signed.byHand || signed.drawn || isCount {
 		return nil
 	}
 	proof := FromAll
@@ -151,25 +155,37 @@ func (w *Wallet) release(ctx context.Context, payer account, signed *Signed) err
 	}
 	asking, cancel := halfOfTime(ctx)
 	defer cancel()
-	if proof >= FromNobody {
-		asking, cancel = context.WithTimeout(asking, shareOfTime(ctx, 4))
-		defer cancel()
-	}
 	other := account{chain: payer.chain, key: payer.key, onBase: !payer.onBase}
-	err := w.checkOwn(asking, box.tries(other, order)) // which spares her the wait for a silent node
-	if err == nil {
-		err = w.CheckLayer(asking, proof, fate.Order{Payer: other.key, Order: order, OnBase: other.onBase, Payee: signed.To})[0].Err
+	hold := Hold{Err: w.checkOwn(asking, box.tries(other, order))} // which spares her the wait for a silent node
+	if hold.Err == nil {
+		hold = w.checkOne(asking, proof, fate.Order{Payer: other.key, Order: order, OnBase: other.onBase, Payee: signed.To})
 	}
+	isPaid := hold.Payment != nil && hold.Payment.To == signed.To ||
+		slices.ContainsFunc(box.tries(other, order), func(item *outgoing) bool { return item.Told == choose.Taken && item.request.To == signed.To })
+	err := hold.Err
 	if err == nil || slices.ContainsFunc(w.statuses(ctx, tries), (*Status).isTaken) { // and so a repeat charges nothing
 		return nil
 	}
 	if err == ErrClosedElsewhere || !errors.Is(err, WrongLayer) {
 		err = fmt.Errorf("%w. If you know that its payee has not been paid for %v, name that order or its bytes, and add --insist", err, order)
 	}
-	return &OrderError{Order: order, Err: heldError{fmt.Errorf("nothing was sent: %w", err)}}
+	return &OrderError{Order: order, Err: heldError{error: fmt.Errorf("nothing was sent: %w", err), isPaid: isPaid}}
 }
 
-// noteHeld takes back the record that a request is leaving. An order that belongs to the other layer stops no later purchase.
+// checkOne waits only briefly for answers that it can do without. An audit, which alone can free the order, gets all the time.
+func (w *Wallet) checkOne(ctx context.Context, proof Proof, order fate.Order) Hold {
+	if proof >= FromNobody {
+		briefly, cancel := context.WithTimeout(ctx, shareOfTime(ctx, 2))
+		defer cancel()
+		if hold := w.CheckLayer(briefly, proof, order)[0]; hold.Err != ErrClosedElsewhere {
+			return hold
+		}
+		proof = FromAll
+	}
+	return w.CheckLayer(ctx, proof, order)[0]
+}
+
+// noteHeld takes back the record that a request is leaving. Only an order that the other layer has paid is over: any other may yet be charged here.
 func (w *Wallet) noteHeld(signed *Signed, held error) {
 	_ = w.Store.updateOutbox(func(file *outboxFile) { // or else the next command holds it again
 		if item := file.Requests.find(signed.ID); item != nil && signed.was != "" && w.isSending(item) {
@@ -179,7 +195,7 @@ func (w *Wallet) noteHeld(signed *Signed, held error) {
 			}
 		}
 		tries := file.Requests.tries(signed.account(), signed.Nonce.Order())
-		if len(tries) > 0 && errors.Is(held, WrongLayer) {
+		if why, _ := errors.AsType[heldError](held); why.isPaid && len(tries) > 0 {
 			tries[len(tries)-1].tell(choose.Closed)
 		}
 	})

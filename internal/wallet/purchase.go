@@ -32,8 +32,7 @@ type Purchase struct {
 	Nonce  *protocol.Nonce  // sign just this, whatever the wallet remembers
 	Expiry *protocol.Height // nil: about a day of 2 s blocks ahead
 
-	Insist   bool // pay the Order though nobody shows it unpaid on the other layer
-	isRefund bool // its Order is no bill, and is only ever paid on the rollup
+	Insist bool // pay the Order though nobody shows it unpaid on the other layer
 }
 
 // paysLike reports whether a request is of the same kind, and to the same payee.
@@ -148,7 +147,9 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 		status, err := w.Send(ctx, signed)
 		switch {
 		case IsHeld(err) && action == choose.Settle:
-			return nil, nil, fmt.Errorf("%v had no verdict, and %w", signed.ID, err)
+			return nil, nil, fmt.Errorf("%v had no verdict, and %w. If this is another purchase, add --new", signed.ID, err)
+		case IsHeld(err) && b.Order == nil:
+			return nil, nil, fmt.Errorf("an earlier order to this payee is unpaid here, and %w. If this is another purchase, add --new", err)
 		case IsHeld(err):
 			return nil, nil, err
 		case b.hopeless != nil && isSpentTry(action, signed, status, err) && !protocol.IsWithheld(err):
@@ -302,7 +303,7 @@ func (b *buyer) lifetime(tries outbox) protocol.Height {
 func (b *buyer) wrap(request protocol.Request) *Signed {
 	signed := newSigned(b.payer.chain, request, b.Force, b.fee)
 	signed.Insist = b.Insist
-	signed.anyLayer = b.isRefund || b.Nonce != nil
+	signed.byHand = b.Nonce != nil
 	return signed
 }
 

@@ -32,6 +32,7 @@ type Refund struct {
 
 	closed protocol.Order  // the operator has refused it as closed
 	began  protocol.Height // the tip at the first Try
+	tip    protocol.Height // and at the last
 }
 
 // CheckSale fails unless a request is a payment that a key could refund.
@@ -67,6 +68,8 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	if err != nil {
 		return nil, nil, Unanswered("the base chain", err)
 	}
+	r.began = cmp.Or(r.began, tip.Height)
+	r.tip = tip.Height
 	standing := sale.Judge(nonces.Orders(), tip.Height)
 	if standing == amends.Refundable {
 		return r.pay(ctx, sale.RefundOrder(), sale.RefundExpiry())
@@ -85,7 +88,6 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	default:
 		isRuledOut = earlier.wentElsewhere(ctx, order) || earlier.audit(ctx, height)
 	}
-	r.began = cmp.Or(r.began, tip.Height)
 	isOwnOrder, _ := sale.Claims(order)
 	why := "the base chain can no longer show that nobody has refunded this sale"
 	switch {
@@ -116,8 +118,13 @@ func (r *Refund) pay(ctx context.Context, order protocol.Order, expiry protocol.
 	if r.closed == order {
 		return nil, nil, ErrRefundPending
 	}
-	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, Expiry: &expiry, isRefund: true}
+	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, Expiry: &expiry}
 	signed, status, err := r.Pay(ctx, r.Signer, purchase, func(protocol.Amount) {})
+	if errors.Is(err, ErrClosedElsewhere) && r.tip <= r.began+protocol.MaxReorgDepth {
+		return nil, nil, ErrRefundPending
+	} else if IsHeld(err) {
+		return nil, nil, err
+	}
 	if _, ofOrder := errors.AsType[*OrderError](err); ofOrder || errors.Is(err, protocol.NonceUsed) {
 		r.closed = order
 		return nil, nil, ErrRefundPending

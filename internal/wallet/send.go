@@ -19,13 +19,13 @@ type Signed struct {
 	Fee     protocol.Amount // what it will cost on top of its amount, unless its payee's account is opened meanwhile
 	Insist  bool            // send it though nobody shows its order unpaid on the other layer
 
-	unsent   bool // it has just been signed, so the answer to it is of its only run
-	first    bool // that was so when it was last sent
-	fresh    bool // this command signed it
-	bill     bool // the wallet did not choose its order
-	drawn    bool // its order has just been chosen, so nobody else knows it
-	asGiven  bool // she gave its bytes or its nonce
-	anyLayer bool // its nonce means nothing on the other layer
+	unsent  bool // it has just been signed, so the answer to it is of its only run
+	first   bool // that was so when it was last sent
+	fresh   bool // this command signed it
+	bill    bool // the wallet did not choose its order
+	drawn   bool // its order has just been chosen, so nobody else knows it
+	asGiven bool // she gave its bytes or its nonce
+	byHand  bool // she has just chosen its nonce, which no check binds
 	// was is what stands if nobody takes it this time. It is set while the outbox has it as being sent.
 	was choose.Told
 }

@@ -9,7 +9,7 @@
 | The same proof for every request | A plain transfer could not be put back while the operator is dead, and a collector with only a gateway could send no ticket |
 | **In `Wallet.Send`, with a proof that depends on where the order came from** | While the other layer is silent, an order that the wallet drew goes unproved |
 
-Only the first and the last were built. `Send` skips the question for an order that it has just drawn, for a refund and for `--nonce`.
+Only the first and the last were built. `Send` skips the question for an order that it has just drawn, and for `--nonce`.
 A payout has too many rows for the outbox, so its one sending function asks the same `CheckLayer`, for all rows at once.
 
 A window also closes the orders that it forgets, and asking more often would have refused more unpaid bills (J18). So a closed order that no follower explains is now audited, which on the base chain means reading its blocks.
