@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/payout"
@@ -200,4 +201,17 @@ func TestARerunWithOnlyABaseNodeSeesARowThatWasJustPaidByHand(t *testing.T) {
 	s.world.shell().run("pay alice metro 2 --order %s --wait=posted", order)
 	s.run("payout alice %s --top-up %s", list, s.baseNodesFlag())
 	s.wantBase(s.alice, startBase)
+}
+
+// N1253.
+func TestARerunDoesNotHoldARowThatItsOwnLayerHasTaken(t *testing.T) {
+	config := forgetful()
+	config.Genesis.Params.BlockTime = 200 * time.Millisecond
+	s := newWorld(t, config).shell()
+	list := s.writeFile("list.csv", "account,amount\nbob,1\n")
+	s.run("payout alice %s", list)
+	s.crowdBaseWindow()
+	pruned := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetBlockProcedure: refuses(protocol.Pruned)})
+	s.run("payout alice %s --base %s --gateway %s", list, pruned, s.net.File().Gateways[0])
+	s.wantConfirmed(s.alice, startRollup-1_00)
 }

@@ -2,6 +2,7 @@ package payout
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/fate"
@@ -11,7 +12,7 @@ import (
 
 // release returns the rows that may be sent. Once its order has been printed, a row may have been paid by hand on the other layer.
 func (p *Payout) release(ctx context.Context, rows []*Row) []*Row {
-	known := where(rows, func(row *Row) bool { return !row.isNew })
+	known := where(rows, func(row *Row) bool { return !row.isNew && !row.isPosted })
 	p.checkLayer(ctx, ofKind(known, protocol.KindPay), wallet.FromAll)
 	p.checkLayer(ctx, ofKind(known, protocol.KindDeposit), wallet.FromNobody) // deposits need no operator
 	for _, row := range rows {
@@ -36,7 +37,15 @@ func (p *Payout) checkLayer(ctx context.Context, rows []*Row, proof wallet.Proof
 		}
 	}
 	holds := p.wallet.CheckLayer(ctx, proof, orders...)
-	if slices.ContainsFunc(holds, func(hold wallet.Hold) bool { return hold.Err == nil && hold.Unshown }) && !p.areInBlocks(ctx, rows) {
+	isTaken := make([]bool, len(holds))
+	_ = fate.AskEach(ctx, len(holds), func(ctx context.Context, i int) (err error) { // silence leaves the rest held
+		if holds[i].Err != nil || holds[i].Unshown {
+			isTaken[i], err = p.isTaken(ctx, owners[orders[i].Order])
+		}
+		holds[i].Unshown = holds[i].Unshown && !isTaken[i]
+		return err
+	})
+	if slices.ContainsFunc(holds, func(hold wallet.Hold) bool { return hold.Err == nil && hold.Unshown }) {
 		// With no follower, only base nodes can show what the newest batches have paid, once they have executed them.
 		if err := p.awaitBlocks(ctx, protocol.MaxReorgDepth+1); err != nil {
 			for _, row := range rows {
@@ -48,7 +57,7 @@ func (p *Payout) checkLayer(ctx context.Context, rows []*Row, proof wallet.Proof
 	}
 	for i, hold := range holds {
 		switch row := owners[orders[i].Order]; {
-		case hold.Err == nil, row.failure == nil:
+		case hold.Err == nil, isTaken[i], row.failure == nil:
 		case hold.Payment == nil:
 			row.failure = hold.Err
 		case !hold.Payment.Proved:
@@ -59,10 +68,18 @@ func (p *Payout) checkLayer(ctx context.Context, rows []*Row, proof wallet.Proof
 	}
 }
 
-// areInBlocks reports whether a base node shows all of some deposits, so that sending them again charges nothing.
-func (p *Payout) areInBlocks(ctx context.Context, rows []*Row) bool {
-	return fate.AskEach(ctx, len(rows), func(ctx context.Context, i int) error {
-		_, err := p.wallet.Base.FindRequest(ctx, rows[i].id)
-		return err // as it is: it only stops the search
-	}) == nil
+// isTaken reports whether a row's own layer has its request, so that sending it again charges nothing.
+func (p *Payout) isTaken(ctx context.Context, row *Row) (is bool, err error) {
+	if row.Kind.OnRollup() {
+		confirmation, failure := p.wallet.Gate.Confirmation(ctx, row.id)
+		err = failure
+		is = err == nil && confirmation.Dropped == ""
+	} else {
+		_, err = p.wallet.Base.FindRequest(ctx, row.id)
+		is = err == nil
+	}
+	if errors.Is(err, protocol.NotFound) {
+		return false, nil
+	}
+	return is, err // as it is: it only stops the search
 }
