@@ -114,7 +114,7 @@ func (a Asker) canvass(ctx context.Context, inquiries []*inquiry, ask func(conte
 			for i, q := range inquiries {
 				q.add(evidence[i])
 			}
-			if a.Base != nil && len(inquiries) == 1 && inquiries[0].answer().why == nil {
+			if a.Base != nil && len(inquiries) == 1 && inquiries[0].answer().isKnown() {
 				time.AfterFunc(grace, cancel)
 			}
 		}

@@ -50,6 +50,8 @@ type Unpaid struct {
 	Failed *kestrelv1.Receipt
 }
 
+func (a Answer) isKnown() bool { return a.paid != nil || a.unpaid != nil }
+
 var errUnasked = protocol.OutcomeUnknown.With("no node was asked")
 
 // Match calls the function for the answer that a is. The error has the code [protocol.OutcomeUnknown].

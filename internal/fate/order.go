@@ -61,12 +61,12 @@ func (a Asker) Orders(ctx context.Context, orders ...Order) []Answer {
 		a.canvass(ctx, inquiries, func(ctx context.Context, follower Follower) []Evidence { return a.askOrders(ctx, follower, all) })
 	}
 	if a.Audits {
-		a.auditOrders(ctx, slices.DeleteFunc(slices.Clone(all), func(q *orderInquiry) bool { return !q.isClosed || q.answer().why == nil }))
+		a.auditOrders(ctx, slices.DeleteFunc(slices.Clone(all), func(q *orderInquiry) bool { return !q.isClosed || q.answer().isKnown() }))
 	}
 	answers := make([]Answer, len(all))
 	for i, q := range all {
 		answers[i] = q.answer()
-		if q.isClosed && answers[i].why != nil {
+		if q.isClosed && !answers[i].isKnown() {
 			answers[i].why = ErrClosed
 		}
 	}

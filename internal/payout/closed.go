@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sort"
 
 	"github.com/kestrel-transit/kestrel/internal/fate"
@@ -93,10 +95,15 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row, tip protocol.Heig
 		return len(sought) > 0
 	}
 	through, err := p.asker().Audit(ctx, audit)
+	skips := func(i int) bool { return open[i].Height() > rows[i].nonce().Order().Height()+renewalStep }
+	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(sought)), skips) { // an order that another copy of the record may have printed
+		audit.OnBase = !audit.OnBase
+		_, err = p.asker().Audit(ctx, audit)
+	}
 	var unkept []*Row
 	for _, i := range sought {
 		switch row := rows[i]; {
-		case errors.Is(err, fate.ErrNotKept) && !audit.OnBase:
+		case errors.Is(err, fate.ErrNotKept) && row.Kind.OnRollup():
 			unkept = append(unkept, row)
 		case err != nil && !errors.Is(err, fate.ErrReorged):
 			return nil, fmt.Errorf("looking for the payments of closed orders: %w", err)

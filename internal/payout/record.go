@@ -29,6 +29,7 @@ type summary struct {
 	Lists    []protocol.Hash // the fingerprint of each that it has had
 	SignedAt time.Time       // when it last gained a row
 	Complete bool            // a run has succeeded, and no row has been refused since
+	Renewed  bool            // a row has had more than one order
 }
 
 // Row is one payment or deposit. Its exported fields are stored.
@@ -44,11 +45,14 @@ type Row struct {
 	Confirmed bool
 	// PaidWith is the ID of the request that has paid it for good, if that was found by its order. It may be none of Signed.
 	PaidWith *protocol.Hash
+	// Idle says that no request of it is on its way: the last run has ended, and it was refused or has never left.
+	Idle bool
 
 	line     int
 	isNew    bool            // this run drew its order, and has not sent it yet
 	isPosted bool            // a block had paid it before this run, so it needs no money
 	isClosed bool            // a base node shows its order closed, so sending it would tell nothing
+	isIdle   bool            // what Idle will be if this run ends now
 	isByHand bool            // another request has paid it, and a reorg could yet undo that
 	paidBy   protocol.Height // it was paid in this block or before, beyond a reorg's reach
 	looks    int             // how often its order was said to be closed while base nodes did not show why

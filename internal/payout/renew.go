@@ -31,7 +31,12 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 		}
 		undecided = append(undecided, some...)
 	}
-	undecided = append(undecided, where(refused, func(row *Row) bool { return row.failure == wallet.ErrClosedElsewhere && row.mayLookAgain() })...)
+	for _, row := range where(refused, func(row *Row) bool { return row.failure == wallet.ErrClosedElsewhere }) {
+		row.failure = errClosedElsewhere
+		if row.mayLookAgain() {
+			undecided = append(undecided, row)
+		}
+	}
 	spent := []protocol.Code{protocol.Declined, protocol.Expired, protocol.TooOld}
 	refused = where(refused, func(row *Row) bool { return slices.Contains(spent, protocol.CodeOf(row.failure)) })
 	var balance protocol.Amount
@@ -52,6 +57,7 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 		return nil, undecided, nil
 	}
 	for row, nonce := range nonces {
+		p.Renewed = p.Renewed || nonce.Order() != row.nonce().Order()
 		row.Signed = append(row.Signed, terms{Nonce: nonce, Expiry: tip.Height + protocol.DefaultLifetime})
 		row.Confirmed = false
 		row.isClosed = false

@@ -58,13 +58,33 @@ func (r *Row) isUnpaid() bool { return r.failure != nil }
 
 // Run sends every row that is not known to be final. It returns nil once all are paid, and if asked, final.
 func (p *Payout) Run(ctx context.Context, untilFinal bool, show func(Progress)) error {
+	if err := p.noteRunning(); err != nil {
+		return p.cutShort(err)
+	}
 	p.encode(p.rows)
 	p.recall(ctx)
 	err := p.run(ctx, untilFinal, show)
+	for _, row := range p.rows {
+		row.Idle = row.isIdle
+	}
 	isRefused := func(row *Row) bool { return row.isUnpaid() && !isUnanswered(row.failure) }
 	p.Complete = err == nil || p.Complete && !slices.ContainsFunc(p.rows, isRefused) // silence undoes nothing
 	_ = p.write(p.path(p.Name))                                                      // without it, the next run only has more to ask
 	return err
+}
+
+// noteRunning stores that any row may be on its way, in case this run is killed.
+func (p *Payout) noteRunning() error {
+	wasIdle := false
+	for _, row := range p.rows {
+		wasIdle = wasIdle || row.Idle
+		row.isIdle = row.Idle || row.isNew
+		row.Idle = false
+	}
+	if !wasIdle {
+		return nil
+	}
+	return p.write(p.path(p.Name))
 }
 
 func (p *Payout) run(ctx context.Context, untilFinal bool, show func(Progress)) error {

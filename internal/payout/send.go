@@ -30,6 +30,8 @@ var errUnsent = protocol.OutcomeUnknown.With("it was not sent this time")
 
 var errClosed = protocol.OutcomeUnknown.With("its order is closed, and no base node shows whether by its payment; ask its payee before you put it in another list")
 
+var errClosedElsewhere = protocol.OutcomeUnknown.With("its order is closed on the other layer, and no base node shows whether by its payment; ask its payee before you put it in another list")
+
 func (p *Payout) request(row *Row, signed terms) protocol.Request {
 	request := protocol.Request{Kind: row.Kind, To: row.To, Amount: row.Amount, Nonce: signed.Nonce, Expiry: signed.Expiry}
 	request.Sign(p.chain, p.signer)
@@ -84,6 +86,7 @@ func (p *Payout) send(ctx context.Context, rows []*Row, show func(Progress)) {
 		a.row.Final = a.isFinal
 		if !isUnanswered(a.failure) {
 			a.row.Confirmed = a.failure == nil
+			a.row.isIdle = a.failure != nil
 		}
 		if a.failure == nil {
 			progress.Paid++
@@ -125,6 +128,7 @@ func (p *Payout) sendPayments(ctx context.Context, rows []*Row, answers chan<- a
 			return
 		}
 		open.Add(1)
+		row.isIdle = false
 		p.wallet.Gate.Send(row.encoded, time.Now().Add(answerTime), func(position protocol.Position, err error) {
 			if protocol.IsWithheld(err) {
 				err = protocol.Declined // the row keeps its order, so it is paid once whichever try does that
@@ -144,6 +148,7 @@ func (p *Payout) sendDeposits(ctx context.Context, rows []*Row, answers chan<- a
 		deposits := make([][]byte, len(page))
 		for i, row := range page {
 			deposits[i] = row.encoded
+			row.isIdle = false
 		}
 		briefly, cancel := context.WithTimeout(ctx, answerTime+answerBlocks*p.terms.Params.BlockTime)
 		results := p.wallet.Base.Submit(briefly, deposits...)

@@ -160,6 +160,9 @@ func (w *Wallet) release(ctx context.Context, payer account, signed *Signed) err
 	if hold.Err == nil {
 		hold = w.checkOne(asking, proof, fate.Order{Payer: other.key, Order: order, OnBase: other.onBase, Payee: signed.To})
 	}
+	if hold.Err == nil && isBill && !signed.Insist && w.CheckRows != nil {
+		hold.Err = w.CheckRows(w.Store.Dir, payer.chain, &signed.Request)
+	}
 	isPaid := hold.Payment != nil && hold.Payment.To == signed.To ||
 		slices.ContainsFunc(box.tries(other, order), func(item *outgoing) bool { return item.Told == choose.Taken && item.request.To == signed.To })
 	err := hold.Err

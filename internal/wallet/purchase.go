@@ -112,7 +112,7 @@ func (w *Wallet) SignOnly(ctx context.Context, signer protocol.Signer, purchase 
 		return signed, nil
 	}
 	if b.Order != nil {
-		unsigned := &Signed{Request: protocol.Request{To: b.To, Nonce: b.Order.Try(0)}, Insist: b.Insist, bill: true}
+		unsigned := &Signed{Request: protocol.Request{Kind: b.Kind, From: b.payer.key, To: b.To, Nonce: b.Order.Try(0)}, Insist: b.Insist, bill: true}
 		if err := w.release(ctx, b.payer, unsigned); err != nil {
 			return nil, err
 		}

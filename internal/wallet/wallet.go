@@ -55,6 +55,8 @@ type Wallet struct {
 	Chain    protocol.Hash // the only chain to accept, unless it is zero
 	// Addresses are those of the nodes. With no Chain, they tell which chain is meant while none answers.
 	Addresses []string
+	// CheckRows, if set, fails if the payouts in a directory have a request's order on the other layer. Their rows are not in the outbox.
+	CheckRows func(dir string, chain protocol.Hash, request *protocol.Request) error
 
 	terms    *Terms
 	heard    *heardTerms  // the terms, until they are stored

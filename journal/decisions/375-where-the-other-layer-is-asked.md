@@ -16,3 +16,4 @@ A window also closes the orders that it forgets, and asking more often would hav
 If that outlasts the command's patience, the answer is `wrong_layer`, as it was.
 
 A rerun of a payout makes one more call for each row that it sends. In one run on four busy cores, 5,000 payments took 0.5 s and their rerun 1.8 s; as many deposits took 0.4 s and 3.1 s.
+With the nodes 50 ms away, one run of 3,000 rows with `--wait final` took 35 s, against 17 s before.

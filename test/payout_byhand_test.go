@@ -1,0 +1,59 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// N1254.
+func TestAPayoutOfWhichOneRowWasPaidByTransferIsFinished(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	list, first := s.signPayout(3)
+	s.world.shell().run("transfer alice bob 1 --order %v", first)
+	s.run("payout alice %s", list)
+	s.wantConfirmed(s.alice, startRollup-2_00)
+}
+
+// N1254.
+func TestAWalletWithNoFollowerSeesWhatBaseMoneyHasPaid(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).laptop()
+	nodes := s.baseNodesFlag() + " --gateway " + s.net.File().Gateways[0]
+	declined := s.fails(1, protocol.InsufficientFunds, "pay alice metro %v %s", startRollup+1, nodes)
+	s.world.shell().run("transfer alice metro 2 --order %s", declined.Order)
+	s.fails(1, wallet.WrongLayer, "pay alice metro 2 --order %s %s", declined.Order, nodes)
+}
+
+// N1255.
+func TestAWalletDoesNotPayItsOwnPayoutsRowWhileThatIsOnItsWay(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	list, first := s.signPayout(1)
+	s.fails(1, wallet.WrongLayer, "transfer alice bob 1 --order %v", first)
+	s.run("pay alice carol %v", startRollup)
+	s.fails(1, protocol.InsufficientFunds, "payout alice %s", list)
+	s.run("transfer alice bob 1 --order %v", first)
+	s.run("payout alice %s", list)
+	s.wantBase(s.alice, startBase-1_00)
+}
+
+// N1255.
+func TestTheFirstOrderOfARenewedRowDoesNotPayItAgain(t *testing.T) {
+	s := newWorld(t, forgetful()).shell()
+	list, first := s.signPayout(1)
+	s.crowdOut(s.alice, first)
+	s.run("payout alice %s", list)
+	s.fails(1, wallet.WrongLayer, "transfer alice bob 1 --order %v", first)
+}
+
+// N1255. Another copy of the record would have printed the second order.
+func TestARowIsNotRenewedPastAnOrderThatWasPaidByHand(t *testing.T) {
+	s := newWorld(t, forgetful()).shell()
+	list, first := s.signPayout(1)
+	second := protocol.NewOrder(first.Height()+protocol.FinalityDepth, first.Number())
+	s.waitBlocks(protocol.FinalityDepth)
+	s.world.shell().run("transfer alice bob 1 --order %v", second)
+	paid := s.crowdOut(s.alice, second)
+	s.run("payout alice %s", list)
+	s.wantConfirmed(s.alice, startRollup-paid)
+}
