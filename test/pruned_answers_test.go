@@ -34,7 +34,7 @@ type steppedChain struct {
 func newSteppedChain(t *testing.T) *steppedChain {
 	config := devnet.Config{Base: 1, Sequencers: 1, Gateways: 1, Followers: 2, Genesis: testGenesis(), Flags: map[string][]string{"follower:0": {"--keep=1ms"}}}
 	config.Genesis.Params.BlockTime = time.Hour
-	c := &steppedChain{shell: newWorld(t, config).shell()}
+	c := &steppedChain{shell: newWorld(t, config).shell().with("GORACE=atexit_sleep_ms=0")} // or each command sleeps a second under the race detector
 	const receipts = kestrelv1.BaseServiceGetReceiptsProcedure
 	whole := kestrelv1.NewBaseServiceClient(&http.Client{Transport: rpc.NewTransport(nil)}, rpc.URL(c.api("base:0")))
 	c.prunedBase = c.liar(c.api("base:0"), lies{receipts: connect.NewUnaryHandlerSimple(receipts,
