@@ -21,4 +21,5 @@ Each of these was the check's mistake.
 - **A receipt is `pruned` with the block that holds its request.** For a forced one that is up to D blocks before the batch that ran it.
 - **`kestrel status` says `unverified`** once base nodes have pruned a receipt. That is accepted only of a receipt that is so old.
 - **Honest riders met `key_limit`.** There were 101, each riding every 10 s, at a gate that settled five fares a second and was cut off half the time. There are now 301, and a gate may say it only after three rides at risk of hers.
+- **An honest rider met `no_standing`.** She had also ridden on a ticket of 64 blocks, which a reorg and an outage let expire, so she did owe. Such tickets now have riders of their own.
 - **With a snapshot every 4 MB no base node pruned until about block 1,900,** since a node prunes only below a snapshot.

@@ -39,9 +39,10 @@ type agency struct {
 	turnstiles []*turnstile // the last has a bad line
 	payee      *person
 	// Commuters have money. The broke have less than a fare. Each of the greedy and the cheats does her mischief once.
-	commuters, broke, greedy, cheats []*person
-	passes                           map[protocol.Key]*gate.Pass
-	rides                            sync.WaitGroup
+	// Visitors have no pass, and tickets so short that an outage can leave them owing.
+	commuters, broke, greedy, cheats, visitors []*person
+	passes                                     map[protocol.Key]*gate.Pass
+	rides                                      sync.WaitGroup
 }
 
 // turnstile is a kestrel gate on a host of its own.

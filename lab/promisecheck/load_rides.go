@@ -49,7 +49,7 @@ func (w *world) spoilLine() {
 	for turn := 0; w.awaitBlocks(w.loading, 10+random.IntN(60)); turn++ {
 		heal := w.cut(bothWays(hostsOf(w.gateways...), []string{remote.host.Address})[:1+turn%2]...)
 		start := w.now()
-		w.show(remote, w.newShortRide(random, pick(random, a.commuters)))
+		w.show(remote, w.newShortRide(random))
 		if turn < len(a.greedy) {
 			for range keyLimitAtGate + 2 {
 				w.show(remote, w.newRide("greedy", random, a.greedy[turn]))
@@ -71,8 +71,8 @@ func (w *world) newRide(story string, random *rand.Rand, rider *person) ride {
 }
 
 // newShortRide has no pass, so it can be charged and kept out, and it expires soon enough for the office to refund it.
-func (w *world) newShortRide(random *rand.Rand, rider *person) ride {
-	r := w.newRide("no pass", random, rider)
+func (w *world) newShortRide(random *rand.Rand) ride {
+	r := w.newRide("no pass", random, pick(random, w.agency.visitors))
 	r.HasPass = false
 	r.Request.Expiry = w.tip() + protocol.FinalityDepth
 	return r
@@ -162,8 +162,8 @@ func (w *world) rideBroke(random *rand.Rand, _ *person) {
 	}
 }
 
-func (w *world) rideWithNoPass(random *rand.Rand, rider *person) {
-	w.show(pick(random, w.agency.turnstiles), w.newShortRide(random, rider))
+func (w *world) rideWithNoPass(random *rand.Rand, _ *person) {
+	w.show(pick(random, w.agency.turnstiles), w.newShortRide(random))
 }
 
 // cheat rides at the agency's risk, and closes the order with another payment before the gate can settle.
