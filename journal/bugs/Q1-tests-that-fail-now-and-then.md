@@ -27,12 +27,35 @@ The run on a real cluster stays, as `TestAFloodAndALaterExitAreAllApplied`, and 
 
 **`TestAStolenSequencerKeyDoesNotGoUnnoticed` (J47)** failed again at a load of over 300, and this time its log was kept. A rebase adopts one batch in each round of the sequencer's log, and the thief posts one in each block of 200 ms.
 Rebases took 2 s for 10 batches, and later 23 s for 27, so the sequencer never caught up. With blocks of 2 s a round would have to take 2 s.
-The test is unchanged. CI now gives it cores that no other job uses, which is no help against work from outside CI.
+CI gave it cores that no other job uses, which is no help against work from outside CI.
+
+The test now mines its own blocks, on a chain of 2 s. They come every 200 ms, or after five times as long as the base chain took to make the last one. Its 220 blocks and its assertions are unchanged.
+
+| One run each, on one shared core | Before | After |
+| --- | --- | --- |
+| Beside 4 busy loops | Failed, with 37 batches in one rebase | Passed, in 254 s |
+| Beside 10 | Failed, with up to 56 | Kept up, with 1 or 2, and ran out of the 5 minutes that every such test has, at block 257 of about 290 |
+
+**`TestAConnectionThatExpectsBurstsHasRoomAndNoBBR` (J50)** wanted a socket's buffer to grow. With `tcp_rmem` at `4096 131072 131072` none can, and it failed. It now reads that setting, and wants all the growth that it allows.
+A greatest size of 212,992 was the first guess, and the old test passed with that.
+
+**The page of an exit (J49)** had 28 s in which to show "1 min … left". The test now compares the countdown with the tip, to the second.
+
+**`promisecheck`'s self-test** had nothing to work on for four corruptions, if a slow run drew no status of a final payment. Each run now asks for one at its end.
+All four of its tests also failed on busy cores through a bug of the product, [N1330](N1330-an-old-overview-was-called-current.md).
 
 ## What is left
 
 These still rest on the wall clock or the machine, and were not changed:
 
-- `TestOneAddressThatForgesCannotStopTheWallets` (N731), whose promise is a time. It has such cores already.
-- The offline drill's slow run (J48, incident 275), and the pages' tests of incident 214 (J49).
-- The upgrade's one hang (J50, incident 210). `TestAConnectionThatExpectsBurstsHasRoomAndNoBBR` depends on the kernel's settings, and on no clock.
+- `TestOneAddressThatForgesCannotStopTheWallets` (N731), whose promise is a time. It has quiet cores.
+- The pages' tests `ride`, `demo`, `explorer`, `twice` and `crowd` (J49, incident 214), which wait within the product's own timeouts.
+- The offline drill's slow run (J48, incident 275) and the upgrade's one hang (J50, incident 210). Their causes are still inferred.
+
+Three more failed in one full run, while the 32 cores had a load of up to 460:
+
+| Test | Cause |
+| --- | --- |
+| The drill `overload` | Its load generator sent 1% of the payments over 8 s late, and it rightly calls such a run void |
+| `TestTheWalletRemembersAFailedPaymentThroughManyOthers` | One of its 256 commands was killed, presumably at the test's 5 minutes |
+| The drill `outage-backlog` | 6 confirmed taps did not become final. Its nodes' logs were not kept. We infer that the rebase came so late that some riders' burns were overdue, which is P7's exception. Two more runs, without the race detector, passed |

@@ -20,12 +20,20 @@ Most followed a failure, with an argument that the test was wrong.
 | `fbb5454a` | The gate's jitter was seeded | See [Q2](Q2-a-far-gate-kept-riders-out-beside-a-full-gateway.md) |
 | `303353bc` | The simulation's limit for an exit grew by a finality, and a wait may begin again | Kept. 2 × (D + 64) is the protocol's own bound for two exits. A wait begins again only if she has nothing sent or pooled |
 | `771863ac` | After a theft the simulation accepts `records_lost` | Put back at level 3, which most runs now reach ([S11](S11-records-lost-with-nothing-lost.md)). Below it replicas must compute what the released programs do |
-| `79a78c0e` | `mineUntil` waits for 90 s and 296 blocks | Not put back. The promises are in blocks, and the 90 s alone measured the machine |
+| `79a78c0e` | `mineUntil` waits for 90 s and 296 blocks | The 90 s are back. They grow only by the time for which Linux says that the threads of the test or of a node waited for a processor, and only until those blocks are made |
 | `ace71c9c` | N112's 30 s became a test that the hold is needed | Kept. That test shows that a tap confirmed sooner can be dropped |
 | S6's fix | `TestGapsThatNobodyFillsHoldASenderOnlyForAWhile` let an admit wait 31 blocks, not 6 | 6 is back for level 2. `TestEachBlockThatAnAdmitIsHeldSavesAFareThatIsStillBeingSent` shows that it voids a fare, and that the hold ends when gates stop sending |
 | J2's fix | `TestADeclineOutlivesARebaseThatPutsATopUpFirst` took `outcome_unknown` | It demands that the machine still declines, the exact answers to a collect and an admit, and that neither try is charged in the end |
 
-Not looked at again: the restated tests of B8, B10 and N314, row 96's start at block 64, and the wider draws of `TestADeclinedOrderThatHasBeenClosedUnpaidStopsNothing`.
+These were read again, and kept:
+
+- **Row 96 counts from block 64.** No entry is eligible before that, so no fallback can have run unseen.
+- **The wider draws of `TestADeclinedOrderThatHasBeenClosedUnpaidStopsNothing`.** The protocol promises `busy` for gaps as narrow as the old draws left, and the test is about a closed order.
+- **One thread for a virtual clock under the race detector,** which crashes with more. Without the detector those tests have every thread, but CI does not run them so.
+- **The offline drill's ballast.** A district holds many gates in one process, so its collections are not a gate's.
+- **The tests that need a flag,** such as `-full-size` and `-floods`. They measure, or need hours or a machine to themselves.
+
+Not looked at again: the restated tests of B8, B10 and N314, the restored tests of the follower, and the bench's hurried audit. No fault has been planted for rows 100 and 101, or in `drill years`.
 
 ## Cost
 

@@ -17,18 +17,22 @@ The faults were drawn by a seed, and nothing asserted that the run had met what 
 - CI says of each marked test that it still fails, passed or did not run, and lists and counts them at the end. None of those fails the run, since a bug that rests on a race does not show every time.
 - `drill years` judges its shortest run by the limits of the longest. The slack is 32 MiB, so at that size it catches only a leak of about 13 KB a block or more.
 - From a tester's stricter checker, `promisecheck` took rows 119, 207, 217, 229, 235 and 238, each with a corruption that it must catch. It also took two stories: a payment forced just before it expires, and an attempt sent again long after it is final.
+- It now runs an office, three gates, payouts, refunds and bills on both layers, and with `-prune` archives and `--keep` ([395](../decisions/395-judging-the-agency-and-pruning.md)).
+  From that checker it also took rows 124, 125, 201, 211 to 213, 218, 219, 222, 230 and 236, and the faults `live-backup` and `copied-disks`. That makes 26 more rows, and 41 more corruptions.
+  That checker's row 218 compared an old confirmation's position with the final order, and so fired after a rebase.
 
 ## What is left
 
-- `promisecheck` has no gate, office, pruning, payouts or refunds.
-- Not taken from that checker, as wrong: its row 3 took `posted` for credited. Its rows 15, 48, 54 and 72 drop exceptions that the promises themselves state.
-- Not taken, for lack of time: rows 124, 125, 201, 211 to 213, 218, 219, 222 and 236, its six faults, and its settings for large runs. Row 217, like 31, was once seen to fire shortly before a rebase, probably by a mistake of the check.
+- Not taken from that checker, as wrong: its row 3 took `posted` for credited. Its rows 15, 54 and 72 drop exceptions that the promises themselves state.
+- Not taken: its faults `snapshots` and `dead-and-crash`, which show known issues, `overload` and `swap`, its row 80, and its settings for large runs. So row 213 is judged with no overload.
+- Row 217, like 31, was once seen to fire shortly before a rebase, probably by a mistake of the check.
+- The new rows have met corrupted records, and no fault that was planted in the product. Nobody repays a debt in these runs.
 - CI's drills judge no speed, the nodes of the long runs have no race detector, and the planted faults are not tried in CI. D13's test still needs `-full-size`.
 
 ## Cost
 
-One more run in CI, of about 100 s.
+Two more runs in CI, of about 100 s and 300 s, on three cores each. The self-test judges its record 34 more times.
 
 ## Tests
 
-`TestASequencerThatIsKilledPausedAndPassedOverBreaksNoPromise`, `TestAMarkedTestThatPassesOrSkipsIsReportedAsSuch`, `TestTheShortestYearsFailANodeThatGrows`, and the corruptions in `selftest_books.go`.
+`TestASequencerThatIsKilledPausedAndPassedOverBreaksNoPromise`, `TestAMarkedTestThatPassesOrSkipsIsReportedAsSuch`, `TestTheShortestYearsFailANodeThatGrows`, `TestAnAgencyAndNodesThatPruneBreakNoPromise`, and the corruptions in `selftest_books.go` and `selftest_agency.go`.
