@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ type steppedChain struct {
 func newSteppedChain(t *testing.T) *steppedChain {
 	config := devnet.Config{Base: 1, Sequencers: 1, Gateways: 1, Followers: 2, Genesis: testGenesis(), Flags: map[string][]string{"follower:0": {"--keep=1ms"}}}
 	config.Genesis.Params.BlockTime = time.Hour
-	c := &steppedChain{shell: newWorld(t, config).shell().with("GORACE=atexit_sleep_ms=0")} // or each command sleeps a second under the race detector
+	c := &steppedChain{shell: newWorld(t, config).shell()}
 	const receipts = kestrelv1.BaseServiceGetReceiptsProcedure
 	whole := kestrelv1.NewBaseServiceClient(&http.Client{Transport: rpc.NewTransport(nil)}, rpc.URL(c.api("base:0")))
 	c.prunedBase = c.liar(c.api("base:0"), lies{receipts: connect.NewUnaryHandlerSimple(receipts,
@@ -135,9 +136,13 @@ func TestEveryCommandAnswersAsOnAWholeClusterOrSaysThatItCannotTell(t *testing.T
 			continue
 		}
 		questions = slices.DeleteFunc(questions, func(question string) bool {
-			want, _ := ask(question, followers[1:], base[1:])
-			pruned, cannotTell := ask(question, followers[:1], base[:1])
-			both, _ := ask(question, followers, base)
+			var want, pruned, both string
+			var cannotTell bool
+			var asking sync.WaitGroup // the chain stands still meanwhile
+			asking.Go(func() { want, _ = ask(question, followers[1:], base[1:]) })
+			asking.Go(func() { pruned, cannotTell = ask(question, followers[:1], base[:1]) })
+			asking.Go(func() { both, _ = ask(question, followers, base) })
+			asking.Wait()
 			isWrong := both != want || pruned != want && !cannotTell
 			if isWrong {
 				t.Errorf("with the floor at %d, %s gives\n%swith pruned nodes\n%sand with both\n%s", tip.Settled.Height-1, question, want, pruned, both)
