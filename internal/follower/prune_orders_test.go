@@ -97,18 +97,37 @@ func TestARefundWhoseFirstOrderWasForgottenIsNotCalledAPaymentOnceItsSaleIsPrune
 	s.mine(70, s.appointment())
 	sale := s.pay(5, bill.Try(0))
 	s.mine(200, s.batch(sale))
-	var crowd []*protocol.Tx // which has the vendor's account forget every order below height 190
-	for number := range uint32(protocol.MaxGaps + 1) {
-		order := protocol.NewOrder(190, 2*number)
-		crowd = append(crowd, request(s.genesis.Chain, protocol.KindPay, scenario.Bob, scenario.Bob, 1, order.Try(0)))
-	}
-	s.mine(240, s.batch(crowd...))
+	s.mine(240, s.batch(s.crowd()...))
 	s.mine(310, s.batch(s.payBack(sale, 190)))
 	whole := must(s.Statement(new(scenario.Bob.Key()), &kestrelv1.GetStatementRequest{FromHeight: 202}, maxLines))
 	if whole.Lines[0].RefundOf != sale.ID.String() {
 		t.Fatalf("before pruning, the statement is %v", whole)
 	}
 	s.past.SetFloor(must(s.past.Prune(100, math.MaxUint64)))
+	page, err := s.Statement(new(scenario.Bob.Key()), &kestrelv1.GetStatementRequest{FromHeight: 202}, maxLines)
+	if !errors.Is(err, protocol.Pruned) && page.Lines[0].Kind != "refund" {
+		t.Errorf("the statement is %v", page)
+	}
+}
+
+// crowd has the vendor's account forget every order below height 190.
+func (s *stage) crowd() (crowd []*protocol.Tx) {
+	for number := range uint32(protocol.MaxGaps + 1) {
+		order := protocol.NewOrder(190, 2*number)
+		crowd = append(crowd, request(s.genesis.Chain, protocol.KindPay, scenario.Bob, scenario.Bob, 1, order.Try(0)))
+	}
+	return crowd
+}
+
+func TestALateRefundOfASaleThatIsPrunedAlreadyIsNotCalledAPayment(t *testing.T) {
+	knownbug.Open(t, "N1121")
+	s := newStage(t)
+	s.mine(70, s.appointment())
+	sale := s.pay(5, bill.Try(0))
+	s.mine(200, s.batch(sale))
+	s.mine(240, s.batch(s.crowd()...))
+	s.past.SetFloor(must(s.past.Prune(100, math.MaxUint64)))
+	s.mine(310, s.batch(s.payBack(sale, 190)))
 	page, err := s.Statement(new(scenario.Bob.Key()), &kestrelv1.GetStatementRequest{FromHeight: 202}, maxLines)
 	if !errors.Is(err, protocol.Pruned) && page.Lines[0].Kind != "refund" {
 		t.Errorf("the statement is %v", page)

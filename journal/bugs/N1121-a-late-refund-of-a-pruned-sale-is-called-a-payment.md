@@ -10,6 +10,8 @@
 
 **Cost.** One more look at the window for a payment that may be a refund. Each search stops the block's pipeline. Neither was measured.
 
-**Still open.** An older program's records have no flags, and another wallet may skip open orders. Searching for every payment would cover the second, at an index read for each on the follower's busiest path. Saying `pruned` for any bill that was paid slowly would refuse most vendors' statements.
+**Still open.** An internal review showed that this misses two cases of our own wallets. If the vendor's window is still full, the refund has it forget the orders just below, and so passes for a counted order: the window must be read before the run.
+And a sale that was pruned before its refund is not found. Taking that for a sale would make a statement `pruned` for any ticket that has its account's first height and is collected late.
+An older program's records have no flags, and another wallet may skip open orders. Searching for every payment would cover the second, at an index read for each on the follower's busiest path. Saying `pruned` for any bill that was paid slowly would refuse most vendors' statements.
 
-**Tests.** `TestARefundWhoseFirstOrderWasForgottenIsNotCalledAPaymentOnceItsSaleIsPruned`. `TestARefundWithALateOrderIsNotCalledAPaymentOnceItsSaleIsPruned` is marked.
+**Tests.** `TestARefundWhoseFirstOrderWasForgottenIsNotCalledAPaymentOnceItsSaleIsPruned`. `TestARefundWithALateOrderIsNotCalledAPaymentOnceItsSaleIsPruned` and `TestALateRefundOfASaleThatIsPrunedAlreadyIsNotCalledAPayment` are marked.
