@@ -265,7 +265,8 @@ func TestARepeatThatIsHeldKeepsItsOrder(t *testing.T) {
 // N1250.
 func TestABillThatOneLayerHasRefusedForGoodIsPaidOnTheOther(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()
-	refused := s.fails(1, protocol.InsufficientFunds, "transfer alice metro %v --order %s", startBase+1, s.run("order").Order)
+	refused := s.fails(1, protocol.InsufficientFunds, "transfer alice metro %v --order %s --expiry 40000", startBase+1, s.run("order").Order)
+	s.fails(1, protocol.InsufficientFunds, "transfer alice metro %v --order %s --expiry 40000", startBase+1, refused.Order) // the same bytes
 	s.run("pay alice metro %v --order %s", startBase+1, refused.Order)
 	s.fails(1, wallet.WrongLayer, "transfer alice metro 1 --order %s", refused.Order)
 

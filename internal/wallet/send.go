@@ -26,6 +26,7 @@ type Signed struct {
 	drawn   bool // its order has just been chosen, so nobody else knows it
 	asGiven bool // she gave its bytes or its nonce
 	byHand  bool // she has just chosen its nonce, which no check binds
+	unseen  bool // nobody has had its bytes from this wallet, but for a base node that refused them
 	// was is what stands if nobody takes it this time. It is set while the outbox has it as being sent.
 	was choose.Told
 }
@@ -123,6 +124,7 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 // noteSending records a request that is about to leave.
 func (w *Wallet) noteSending(file *outboxFile, signed *Signed) {
 	item := file.Requests.add(signed)
+	signed.unseen = signed.fresh && item.Told == "" || item.Unseen
 	signed.unsent = signed.unsent && item.Told == ""
 	switch {
 	case signed.fresh && item.Told == "":
@@ -147,7 +149,7 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error 
 		switch {
 		case refused:
 			item.tell(choose.Unpaid)
-			item.Unseen = signed.ToBase && signed.fresh && signed.was == choose.Untaken
+			item.Unseen = signed.ToBase && signed.unseen
 			if isClosed(answer) && !item.Bill {
 				file.runOf(item.account).Ended = true
 			}

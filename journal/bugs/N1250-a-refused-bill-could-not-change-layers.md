@@ -6,6 +6,6 @@
 
 **Cause.** Any request of the other layer in the outbox stopped the order, whatever had become of it.
 
-**Fix.** One does not count if only a base node has seen it, and refused it; if a base node shows that its try has failed; or if it has expired beyond doubt. The other layer is still asked.
+**Fix.** One does not count if only a base node has seen it, and refused it; if a base node shows that its try has failed; or if it has expired beyond doubt. The other layer is still asked. A first version forgot the first case once the same bytes were refused again.
 
 **Test.** `TestABillThatOneLayerHasRefusedForGoodIsPaidOnTheOther`.
