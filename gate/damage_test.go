@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -74,4 +75,18 @@ func TestNoDamagedFileBringsBackAnOlderStandingOrFare(t *testing.T) {
 	if o.open(dir).InGoodStanding(0) {
 		t.Error("with every copy damaged, a debtor has her standing back")
 	}
+}
+
+func TestADamagedOpeningAtRiskLetsNoOtherTryOfItsOrderThrough(t *testing.T) {
+	knownbug.Open(t, "N1326")
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		w.runOnce(dir, w, nil)
+		g := w.open(dir, w)
+		g.setOutage(true)
+		first := w.ride(0)
+		g.expect(first, atRisk)
+		next := w.ride(0, func(p *protocol.Request) { p.Nonce = first.ticket.Request.Nonce + 1 })
+		w.open(flipped(dir, g.journal.last().file(), frameHeadSize), w).expect(next, protocol.AlreadyUsed)
+	})
 }
