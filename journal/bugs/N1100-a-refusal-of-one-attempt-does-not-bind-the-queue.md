@@ -25,6 +25,9 @@ Bytes that are forced or sent again after the refusal, or that the sequencer has
 We built the one rule that ends it: never give these refusals. The marked test passed. But a mistyped payee, and every overdraft on a chain without orders, then has no verdict until its expiry, a day later, and the four "fails" cases of
 `TestARequestThatWaitsInTheQueueIsNotRefused` failed. That is the worse bug, so it was undone. Our wallets pay again with the same order.
 
+The simulation does not excuse a refusal in an outage, and failed at one of 1,500 new seeds. In 4801086 the replicas are cut off from block 25, and a request that is queued after that is told `unknown_payee` in block 49, and then paid.
+By the code that must be an admit, which we did not trace.
+
 ## Tests
 
 `TestARequestThatWaitsInTheQueueIsNotRefused`, `TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn`, `TestALeaderThatHasNotReadTheQueueGivesOnlyRefusalsThatBindIt` and `TestNobodyIsToldOfARefusalThatMayNotLast`.
