@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -164,5 +165,21 @@ func TestRestoredBooksWaitForAGateThatIsEnrolledAgainLate(t *testing.T) {
 	w.pass(1)
 	if got := must(w.office.Rider(rider(0).Key())); got.Standing != Unknown {
 		t.Errorf("a debtor is told that her standing is %v", got.Standing)
+	}
+}
+
+func TestAListThatLacksAGateGivesItsDebtorNoStanding(t *testing.T) {
+	knownbug.Open(t, "N1327")
+	w := newWorld(t)
+	w.owe()
+	w.silent[0] = true
+	delete(w.gates, gateKey(0).Key())
+	w.dir = t.TempDir()
+	w.restart()
+	w.passRefused(1)
+	w.gates[gateKey(0).Key()] = "north"
+	w.passRefused(1)
+	if w.bulletin.InGoodStanding(0) {
+		t.Error("a debtor has standing at the other gate")
 	}
 }
