@@ -12,6 +12,9 @@ Members take turns by their rank among the members, with no randomness. One had 
 
 A candidate adds up to half a timeout at random before it tries again. A first election is as quick as it was.
 
+Six hundred seeds of each kind then found a second way. A removed member with a short log asked for votes in every term, and each time three others took their turns at once.
+A member that has just stood in vain no longer takes its turn early.
+
 ## Tests
 
-That history, with its seed unchanged.
+That history, with its seed unchanged, and `TestAStaleCandidateDoesNotSplitEveryVote`.

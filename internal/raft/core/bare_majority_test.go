@@ -138,3 +138,11 @@ func TestRandomHistoriesOfBareMajorities(t *testing.T) {
 		})
 	}
 }
+
+// In this history a removed member asks for votes again and again, with a shorter log than three others.
+func TestAStaleCandidateDoesNotSplitEveryVote(t *testing.T) {
+	b := bareMajorities{chaos: chaos{size: 5, reshape: true}}
+	if failure := b.play(334); failure != nil {
+		t.Error(failure)
+	}
+}

@@ -24,7 +24,11 @@ func (c *Core) resetElection() {
 }
 
 // takeTurn is for when a candidate's log is shorter than ours. It cannot have our vote, so we do not wait for it to fail.
+// Several may do that at once, so whoever has just stood in vain waits for its own turn.
 func (c *Core) takeTurn() {
+	if c.hard.Vote == c.config.ID && c.leader == 0 {
+		return
+	}
 	if first := c.election.since + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2; c.role == raft.StateFollower && c.fitToLead() {
 		c.election.due = min(c.election.due, first)
 	}
