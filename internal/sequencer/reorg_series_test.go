@@ -2,8 +2,10 @@ package sequencer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -43,5 +45,18 @@ func TestAfterASeriesOfReorgsTapsWaitJustAsLongAsOneCouldBeDropped(t *testing.T)
 		if held == paid {
 			t.Errorf("after %d blocks: held %v, and it would have been paid %v", waited, held, paid)
 		}
+	}
+}
+
+// Dave's fare rests on nothing that one more reorg could change.
+func TestTapsAreConfirmedWithin30SecondsOfASeriesOfReorgs(t *testing.T) {
+	knownbug.Open(t, "N112")
+	w, _ := reorgUntilStale(t)
+	waited := time.Duration(0)
+	for ; w.offer(w.request(pay, dave, bob, 1)) != nil && waited < time.Hour; waited += protocol.DefaultBlockTime {
+		w.run(1)
+	}
+	if waited > 30*time.Second {
+		t.Fatalf("after the last reorg, taps were turned away for %v", waited)
 	}
 }

@@ -34,3 +34,4 @@ None.
 ## Tests
 
 `TestAfterASeriesOfReorgsTapsWaitJustAsLongAsOneCouldBeDropped`, in `internal/sequencer`.
+`TestTapsAreConfirmedWithin30SecondsOfASeriesOfReorgs` asks for the promised 30 s, and is marked.
