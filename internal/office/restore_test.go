@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -43,6 +44,21 @@ func TestRestoredBooksGiveGatesTheirFareButNotTheirStanding(t *testing.T) {
 	if fare := w.bulletin.Agency().Fare; fare != testFare {
 		t.Errorf("gates charge %v", fare)
 	}
+}
+
+func TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare(t *testing.T) {
+	knownbug.Open(t, "N1361")
+	w := newWorld(t)
+	w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
+	w.terms.Fare = 3_00
+	w.restart()
+	w.pass(1)
+	w.expect(Figures{Unsettled: fares(1)})
+	w.dir = t.TempDir()
+	w.restart()
+	w.upload(0) // a gate of 8ffac259 hands in its journal again, but none of the agency's files
+	w.check(w.office.enterJournals(t.Context()))
+	w.expect(Figures{Unsettled: fares(1)})
 }
 
 func TestBooksOfFormat1OpenWhole(t *testing.T) {
