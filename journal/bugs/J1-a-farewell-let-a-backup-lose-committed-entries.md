@@ -21,7 +21,7 @@ An excuse or vouch takes up to 75 s for a retired machine too.
 
 ## What is left
 
-The second way still works if the clocks of both machines are set back to that minute. The two then see exactly what they would after a quick clean restart.
+The second way still works if the clocks of both machines are set back to that minute. The two then see exactly what they would after a quick clean restart. That is [N1362](N1362-two-clocks-set-back-revive-a-farewell.md).
 
 ## Tests
 

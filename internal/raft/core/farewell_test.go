@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/recovery"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 const (
@@ -200,6 +201,27 @@ func TestAFarewellExpiresThoughItsKeeperIsFrozenAndTheClockIsSetBack(t *testing.
 	keeper.clockMs += w.elapsedMs - then
 	w.elapsedMs = then
 	w.wantKeptOut(t, backup, among(2, 3))
+}
+
+func TestAFarewellExpiresThoughBothClocksAreSetBack(t *testing.T) {
+	knownbug.Open(t, "N1362")
+	w, backup := leftWithThird(3)
+	then := w.elapsedMs
+	keeper := w.nodes[2]
+	frozen := keeper.Core
+	keeper.Core = nil
+	w.start(w.nodes[1])
+	w.run(2*farewellTicks, everything)
+	must(w.nodes[1].Excuse(3))
+	w.run(100, everything)
+	w.wantCommit(t, everything)
+	keeper.Core = frozen // its clock reads what it did when it froze
+	w.elapsedMs = then
+	w.restore(w.nodes[1], backup)
+	w.run(200, func(p packet) bool { return among(2, 3)(p) && onlyPolls(p) })
+	if !w.nodes[1].Status().Polling {
+		t.Fatal("member 2 has joined on a backup that lacks a committed entry:", w.statuses())
+	}
 }
 
 // Member 2 rejoins without asking the keeper, which does not know that it has been removed.
