@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -45,6 +46,25 @@ func TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo(t *testing.T) {
 	_, err = a.gate.Admit(a.ctx, used.ticket(), attempt) // S7
 	a.must(err)
 	a.do("resume", deploy.Follower)
+}
+
+func TestATicketOpensOnlyOneGateJustAfterLostDisks(t *testing.T) {
+	knownbug.Open(t, "N1360")
+	a := newWorld(t, devnet.Config{}).localAgency()
+	north := a.startGateWith("1s", t.TempDir()) // a longer wait would use up the 296 blocks
+	south := a.startGateWith("1s", t.TempDir())
+	earlier := a.fare(a.bob)
+	_, err := a.gate.Admit(a.ctx, earlier.ticket(), client.NewAttempt())
+	a.must(err)
+	a.final(earlier)
+	doubted := a.fare(a.alice)
+	a.do("wipe", deploy.Sequencer)
+	a.do("start", deploy.Sequencer)
+	a.tap(a.sign(protocol.KindPay, a.bob, a.metro, 1))
+	first := north.show(doubted)
+	if second := south.show(doubted); first.Open && second.Open {
+		t.Errorf("the operator confirms payments again, and one ticket opens two gates: %+v, %+v", first, second)
+	}
 }
 
 // G7.
