@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, formatOrder, memoryStore, parseOrder, Signer, Wallet } from "../src/client";
+import { addressOf, formatOrder, memoryStore, parseOrder, Signer, Transfers, Wallet } from "../src/client";
 import { failWith, newBill } from "./bills";
 import { launch, scan, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
 
 const kiosk = named("kiosk").key;
 const printed = (amount: string) => `/#pay=${addressOf(kiosk)}&amount=${amount}`;
@@ -109,7 +110,7 @@ async function fallShort(t: TestContext, link: string) {
   await device("frank").pay(signer.key, 20_00n);
   await rider.open("/");
   await rider.see("You have enough now");
-  return { rider, wallet, link, wayOn: () => rider.page.getByRole("button", { name: "Go on to pay" }) };
+  return { rider, signer, wallet, link, wayOn: () => rider.page.getByRole("button", { name: "Go on to pay" }) };
 }
 
 test("a waiting bill is not offered once she has paid one that may have replaced it (N1246)", async (t) => {
@@ -157,6 +158,13 @@ test("nor if later rows hide that payment (N1278)", async (t) => {
   await rider.open("/");
   await rider.see("You have sent $9.00");
   assert.equal(await wayOn().count(), 0);
+});
+
+test("nor if another device has paid it in base money", knownBug("N1365"), async (t) => {
+  const { rider, signer, wayOn } = await fallShort(t, printed("9.00"));
+  assert.equal((await new Transfers(cluster.network, signer, memoryStore()).send(kiosk, 9_00n)).state, "sent");
+  await rider.seeAmount("Base", "$86.00");
+  await eventually(async () => assert.equal(await wayOn().count(), 0, "the paid code is still offered"));
 });
 
 test("the till tells of a bill that is paid while it shows a code to print (N1278)", async (t) => {
