@@ -19,6 +19,7 @@ import {
 import { GetConfirmationResponseSchema, PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
 import { cash, isToldOfEarlier } from "./bills";
 import { Cluster, eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
 
 const metro = named("metro").key;
 const kiosk = named("kiosk").key;
@@ -314,4 +315,25 @@ test("two transfers that were declined and then charged stop two repeats of one 
   for (const { order } of sent) await assert.rejects(send(21_00n, order), { code: "already_sent" });
   await send(21_00n);
   await eventually(async () => (await transfers.tend(), assert.equal(await baseBalance(shop), 56_00n)));
+});
+
+test("a transfer is not called declined while a second reorg can mine it", knownBug("N1366"), async () => {
+  await cluster.mine(deepestReorg + 1n); // so the reorg takes nothing of an earlier test's
+  const { node, network } = await watched();
+  const [payer, shop] = [new Signer(), new Signer().key];
+  await new Transfers(network, named("erin"), memoryStore()).send(payer.key, 10_00n);
+  const transfers = new Transfers(network, payer, memoryStore());
+  const { id, state } = await transfers.send(shop, 6_00n);
+  assert.equal(state, "sent");
+  const both = [...node.seen];
+
+  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  await eventually(async () => assert.equal(await network.find(id), undefined));
+  await eventually(() => transfers.tend());
+  const told = transfers.list()[0]!;
+
+  await cluster.console.reorg({ depth: 1n, drop: true });
+  await submitAgain(both, [id]);
+  assert.equal(await baseBalance(shop), 6_00n);
+  assert.notEqual(told.state, "declined", `it was declined as ${told.failure}, and then charged`);
 });
