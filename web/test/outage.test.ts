@@ -2,11 +2,13 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { addressOf, locate, memoryStore, readMoneyFacts, Signer, sleep, Wallet } from "../src/client";
+import { addressOf, locate, memoryStore, readBalances, readMoneyFacts, Signer, sleep, Wallet } from "../src/client";
+import { readSpending, settle } from "../src/client/spending";
 import { lifetime, signRequest } from "../src/client/transactions";
 import { Visitor } from "./browser";
 import { browser, cluster, firstPhone, give, headline, isPosted, listPhones, sayOfPhones, typeWords } from "./exits";
 import { eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
 
 const kiosk = named("kiosk").key;
 const device = (name: string) => new Wallet(cluster.network, named(name), memoryStore());
@@ -99,6 +101,42 @@ test("a payment that needed a top-up is not spendable once a reorg has taken the
   await rider.seeAmount("Posted", "$100.00");
   assert.equal(await rider.amount("Spendable"), "$1.00");
   assert.doesNotMatch(await headline(rider), /on its way/);
+});
+
+test("no payment of another device is spendable when a batch has only some of them", knownBug("N1367"), async (t) => {
+  const { network } = cluster;
+  const [payer, other] = [named("frank"), device("frank")];
+  const { key } = payer;
+  const look = async () => {
+    const tip = await network.tip();
+    const balances = await readBalances(network, key, tip);
+    return { key, tip, balances, heardMs: Date.now(), entries: [], activity: [] };
+  };
+  const post = async (amount: bigint) => {
+    assert.equal((await other.pay(kiosk, amount)).state, "confirmed");
+    await eventually(async () => assert(await isPosted(payer), "it is not posted"));
+  };
+  const onChain = await eventually(async () => (await look()).balances.onChain ?? assert.fail("no posted balance"));
+  await post(10_00n);
+  const firstPosted = await cluster.height();
+  await cluster.mine(10n); // so the reorg takes the second batch, though blocks come meanwhile
+  await post(20_00n);
+
+  // She last heard the operator when it had confirmed both, and the follower showed neither.
+  const heard = await look();
+  const before = await readSpending(network, { ...heard, balances: { ...heard.balances, onChain } });
+  assert.equal(before.unposted?.amount, 30_00n);
+
+  await cluster.console.setOperator({ running: false });
+  t.after(async () => {
+    await cluster.console.setOperator({ running: true });
+    await cluster.mineUntil(async () => assert(await isPosted(payer), "it is not posted again"));
+  });
+  await cluster.console.reorg({ depth: (await cluster.height()) - firstPosted, drop: true });
+  await eventually(async () => assert.equal((await look()).balances.posted, onChain.balance - 10_00n));
+  const seen = await look();
+  const { spendable } = settle(key, seen.tip, await readSpending(network, seen, before), []);
+  assert.equal(spendable, onChain.balance - 30_00n);
 });
 
 test("with the operator dead", async (t) => {
