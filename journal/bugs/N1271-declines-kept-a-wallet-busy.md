@@ -9,3 +9,5 @@
 **Fix.** It also gives up the oldest whose try a base node shows to have failed for good, which takes 40 blocks. It costs that row in her list.
 
 **Test.** `web/test/sending.test.ts`.
+It first wanted the new payment confirmed at once, and failed a full run with `unsent`. So many declines also fill her window, and the sequencer then puts off 7 to 41 of the 256 too.
+The test still wants the payment signed at once, and now sends it again until it is confirmed.

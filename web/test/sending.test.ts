@@ -134,7 +134,12 @@ test("a wallet with 256 declines can pay again once a base node has shown them (
     const states = (await wallet.tend(await cluster.network.tip())).map(({ state }) => state);
     assert(states.includes("failed"), "no base node has shown a decline");
   });
-  assert.equal((await wallet.pay(kiosk, 1_00n, { isNew: true })).state, "confirmed");
+  let payment = await wallet.pay(kiosk, 1_00n, { isNew: true }); // a full outbox throws here
+  // The declines have filled her window too, so the sequencer may say `busy` until its oldest gap is a minute old.
+  await cluster.mineUntil(async () => {
+    if (payment.state === "unsent") payment = await wallet.sendAgain(payment.id);
+    assert.equal(payment.state, "confirmed");
+  });
 });
 
 test("a bill's transfer that a reorg took waits while nobody shows whether the rollup has paid it", async () => {
