@@ -155,12 +155,13 @@ func (b *Bulletin) takeHeight(now time.Time, height protocol.Height) error {
 // Run calls Refresh every few blocks, until ctx ends.
 func (b *Bulletin) Run(ctx context.Context) {
 	var asking trouble
+	waits := newJitter()
 	for isFirst := true; ; isFirst = false {
 		// Gates often start before their network or their office is ready, which is worth a warning only if it lasts.
 		if err := b.Refresh(ctx); !isFirst || !errors.Is(err, protocol.Unavailable) {
 			asking.note(ctx, b.config.Log, "asking the office for the standing", err)
 		}
-		if !await.Sleep(ctx, about(b.Agency().Round())) {
+		if !await.Sleep(ctx, waits.about(b.Agency().Round())) {
 			return
 		}
 	}

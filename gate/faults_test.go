@@ -114,7 +114,7 @@ func TestATicketThatIsTooEarlyRidesAtRiskOnlyWhileTheOperatorStandsStill(t *test
 			w.Fatal(err)
 		}
 		g.operator = trailing{w, func() protocol.Height { return max(firstHeight, w.height()-stall) }}
-		go g.watchOperator(w.Context())
+		go g.watchOperator(w.Context(), newJitter())
 		for rider := range 11 {
 			time.Sleep(5 * time.Minute)
 			g.expect(w.ride(rider), atRisk)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -86,12 +85,10 @@ func Open(config Config) (*Gate, error) {
 // nil when ctx ends. If the journal cannot be written it returns why, and the gate stays shut until it is opened anew.
 func (g *Gate) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error {
-		g.watchOperator(ctx)
-		return nil
-	})
-	tasks.Go(func() error { return g.keepSettling(ctx) })
-	tasks.Go(func() error { return g.keepReporting(ctx) })
+	for _, task := range []func(context.Context, jitter) error{g.watchOperator, g.keepSettling, g.keepReporting} {
+		waits := newJitter()
+		tasks.Go(func() error { return task(ctx, waits) })
+	}
 	if err := tasks.Wait(); err != nil {
 		return fmt.Errorf("keeping the gate's journal: %w", err)
 	}
@@ -135,9 +132,6 @@ func (g *Gate) record(e entry, event Event, code protocol.Code) error {
 func (g *Gate) horizon() time.Time {
 	return g.config.Now().Add(-memoryBlocks * g.config.Bulletin.Agency().BlockTime())
 }
-
-// about returns a time that is d on average, so that the gates of a network do not keep step.
-func about(d time.Duration) time.Duration { return d/2 + rand.N(d+1) }
 
 // trouble logs that a repeated task has begun to fail, or to work again, and not each try.
 type trouble struct{ last protocol.Code }

@@ -86,12 +86,13 @@ func (g *Gate) setOutage(outage bool) {
 	}
 }
 
-func (g *Gate) watchOperator(ctx context.Context) {
-	for interval := watchInterval; idle(ctx, g.doubt, interval); {
+func (g *Gate) watchOperator(ctx context.Context, waits jitter) error {
+	for interval := watchInterval; idle(ctx, g.doubt, waits.about(interval)); {
 		g.probe(ctx)
 		g.followGateways()
 		interval = g.probeInterval()
 	}
+	return nil
 }
 
 // probeInterval is short while an outage is young, since most are over in a moment.
@@ -109,13 +110,13 @@ func (g *Gate) calmInterval() time.Duration {
 	return max(watchInterval, g.config.Bulletin.Agency().Round()/2)
 }
 
-// idle waits for about so long, or until it is woken. It returns false if ctx has ended.
+// idle waits for so long, or until it is woken. It returns false if ctx has ended.
 func idle(ctx context.Context, wake <-chan struct{}, interval time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false
 	case <-wake:
-	case <-time.After(about(interval)):
+	case <-time.After(interval):
 	}
 	return true
 }

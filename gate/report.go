@@ -41,12 +41,12 @@ func (g *Gate) newReporter() *reporter {
 	return r
 }
 
-func (g *Gate) keepReporting(ctx context.Context) error {
+func (g *Gate) keepReporting(ctx context.Context, waits jitter) error {
 	r := g.newReporter()
 	defer r.suspend()
 	var reporting trouble
 	var tidied time.Time
-	for await.Sleep(ctx, about(g.config.Bulletin.Agency().Round())) {
+	for await.Sleep(ctx, waits.about(g.config.Bulletin.Agency().Round())) {
 		if err := g.journal.sync(); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package gate
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -33,7 +32,7 @@ const (
 )
 
 // keepSettling sends the fares at risk to the operator, a few at a time.
-func (g *Gate) keepSettling(ctx context.Context) error {
+func (g *Gate) keepSettling(ctx context.Context, waits jitter) error {
 	var rest time.Duration
 	var tried int // since it resumed
 	for resuming := true; await.Sleep(ctx, rest); {
@@ -43,11 +42,11 @@ func (g *Gate) keepSettling(ctx context.Context) error {
 		switch {
 		case len(due) == 0:
 			resuming = true
-			rest = about(watchInterval)
+			rest = waits.about(watchInterval)
 		case resuming: // an outage ends for all gates at once, and at first the gateways are busy with handshakes
 			resuming = false
 			tried = 0
-			rest = rand.N(pace + min(2*pace, g.config.Bulletin.Agency().Round()))
+			rest = waits.upTo(pace + min(2*pace, g.config.Bulletin.Agency().Round()))
 		default:
 			sent, waited, err := g.settle(ctx, due, flights{size: min(firstFlight+tried/faresPerGrowth, largestFlight), within: pace / flightsShare})
 			if err != nil {

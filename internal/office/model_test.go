@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,39 +17,73 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/lab/bubble"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Two real gates and a real office live through a seeded day, and are held to the gate's three rules, and as rule 4 to the
-// office's first. The seed fixes the riders, outages, fares and restores. The machines' own random names may shift a fault a little.
+// office's first. The seed fixes all that happens: the clock is virtual, and the machines' random names come from it too.
 
-var modelDays = flag.Uint64("days", 1, "how many seeds get a fault at each point; 30 times as many get faults at random")
+var (
+	modelDays = flag.Uint64("days", 1, "how many seeds get a fault at each point; 30 times as many get faults at random")
+	firstSeed = flag.Uint64("first", 0, "the first of those seeds")
+)
 
 func TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it lives one day some hundreds of times")
 	}
-	for seed := range *modelDays {
-		for _, isWider := range []bool{false, true} {
-			points := liveADay(t, seed, 1, isWider, func(int64) bool { return false })
-			for struck := range points {
-				t.Run(fmt.Sprintf("seed %d wider %t point %d", seed, isWider, struck), func(t *testing.T) {
-					t.Parallel()
-					liveADay(t, seed, 1, isWider, func(point int64) bool { return point == struck+1 })
-				})
+	inParts(t, func(t *testing.T, part int) {
+		for day := range *modelDays {
+			seed := *firstSeed + day
+			for _, isWider := range []bool{false, true} {
+				points := len(liveADay(t, seed, 1, isWider, func(int) bool { return false }))
+				for struck := part; struck < points; struck += modelParts {
+					t.Run(fmt.Sprintf("seed %d wider %t point %d", seed, isWider, struck), func(t *testing.T) {
+						liveADay(t, seed, 1, isWider, func(point int) bool { return point == struck+1 })
+					})
+				}
 			}
 		}
+	})
+}
+
+// modelParts is how many jobs lab/ci/plan.go makes of a test. A process lives one day at a time, since a day seeds crypto/rand.
+const modelParts = 4
+
+func inParts(t *testing.T, test func(t *testing.T, part int)) {
+	for part := range modelParts {
+		t.Run(fmt.Sprint(part), func(t *testing.T) { test(t, part) })
 	}
 }
 
+func atRandom(seed uint64) func(point int) bool {
+	return func(point int) bool { return rand.NewPCG(seed, uint64(point)).Uint64()%25 == 0 }
+}
+
 func TestGatesAndTheOfficeKeepTheRulesThroughManyFaults(t *testing.T) {
-	for seed := range 30 * *modelDays {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			for _, isWider := range []bool{false, true} {
-				liveADay(t, seed, 3, isWider, func(point int64) bool { return rand.NewPCG(seed, uint64(point)).Uint64()%25 == 0 })
+	inParts(t, func(t *testing.T, part int) {
+		for day := uint64(part); day < 30**modelDays; day += modelParts {
+			seed := *firstSeed + day
+			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+				for _, isWider := range []bool{false, true} {
+					liveADay(t, seed, 3, isWider, atRandom(seed))
+				}
+			})
+		}
+	})
+}
+
+func TestASeedOfTheModelRepeats(t *testing.T) {
+	for day := range *modelDays {
+		seed := *firstSeed + day
+		first := liveADay(t, seed, 3, true, atRandom(seed))
+		again := liveADay(t, seed, 3, true, atRandom(seed))
+		for i := range min(len(first), len(again)) {
+			if first[i] != again[i] {
+				t.Fatalf("step %d of seed %d was %s, and is now %s", i, seed, first[i], again[i])
 			}
-		})
+		}
 	}
 }
 
@@ -68,6 +103,7 @@ type model struct {
 	isWider bool
 
 	files        *vfs.MemFS
+	isOpening    atomic.Bool
 	wreck        atomic.Pointer[vfs.MemFS] // the office's disk, once it has lost power
 	acknowledged map[string]uint64         // by row of tableSegments, since the last restore
 	backups      []backup
@@ -94,8 +130,18 @@ type shownTicket struct {
 	unnoted int
 }
 
-// liveADay does each deed so many times, in a seeded order, and returns how many writes and answers there were.
-func liveADay(t *testing.T, seed uint64, times int, isWider bool, strike func(point int64) bool) int64 {
+// liveADay does each deed so many times, in a seeded order, and returns the writes and answers that there were.
+func liveADay(t *testing.T, seed uint64, times int, isWider bool, strike func(point int) bool) (steps []string) {
+	cryptotest.SetGlobalRandom(t, seed)
+	bubble.Test(t, func(t *testing.T) {
+		m := newModel(t, seed, isWider, strike)
+		m.live(times)
+		steps = m.steps
+	})
+	return steps
+}
+
+func newModel(t *testing.T, seed uint64, isWider bool, strike func(point int) bool) *model {
 	m := &model{
 		world: newWorldOf(t, time.Millisecond), random: rand.New(rand.NewPCG(seed, 49)), acknowledged: map[string]uint64{},
 		attempts: map[protocol.Hash]client.Attempt{}, byID: map[protocol.Hash]*shownTicket{}, passed: map[string]bool{},
@@ -114,7 +160,10 @@ func liveADay(t *testing.T, seed uint64, times int, isWider bool, strike func(po
 	m.round()
 	m.backUp()
 	m.calm.Store(false)
+	return m
+}
 
+func (m *model) live(times int) {
 	var deeds []func()
 	for range times {
 		deeds = append(deeds, m.ride, m.ride, m.showAgain, m.showNextTry, m.dateAhead, m.rideInAnOutage, m.cheat, m.changeFare, m.backUp, m.restore)
@@ -132,10 +181,9 @@ func liveADay(t *testing.T, seed uint64, times int, isWider bool, strike func(po
 		m.wait(2 * refundLife)
 	}
 	m.audit()
-	if isWider {
+	if m.isWider {
 		m.restoreTooLate()
 	}
-	return m.points.Load()
 }
 
 func (m *model) anyGate() *turnstile { return m.stiles[m.random.IntN(len(m.stiles))] }

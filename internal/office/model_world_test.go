@@ -4,35 +4,45 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
-	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
-	"github.com/kestrel-transit/kestrel/lab/bubble"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // This file has the machines of model_test.go, and the faults between them.
 
-// faults numbers every write and every answer, and says which of them fail.
+// faults numbers every write and every answer, and says which of them fail. It has no lock,
+// so that the race detector reports two that could come in either order.
 type faults struct {
-	points atomic.Int64
-	strike func(point int64) bool
+	strike func(point int) bool
 	calm   atomic.Bool
+	steps  []string // what happened at each point
 }
 
-func (f *faults) strikes() bool { return !f.calm.Load() && f.strike(f.points.Add(1)) }
+func (f *faults) strikes(step string) bool {
+	if f.calm.Load() {
+		return false
+	}
+	f.steps = append(f.steps, fmt.Sprint(step, " at ", time.Now().UnixNano()))
+	return f.strike(len(f.steps))
+}
+
+// luck is the same whenever a day comes to this point.
+func (f *faults) luck() *rand.Rand { return rand.New(rand.NewPCG(uint64(len(f.steps)), 0)) }
 
 var errPower = errors.New("the power has failed")
 
@@ -41,30 +51,75 @@ var errPower = errors.New("the power has failed")
 func (m *model) bootOffice(image *vfs.MemFS) {
 	for ; image != nil; image = m.wreck.Load() {
 		config := m.office.config
-		m.wreck.Store(image) // so that nothing strikes while it closes
 		m.check(m.office.Close())
 		files := image.CrashClone(vfs.CrashCloneCfg{})
 		m.files = files
-		config.files = errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			isWrite := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
-			if isWrite && m.wreck.Load() == nil && m.strikes() {
-				point := uint64(m.points.Load())
-				m.wreck.Store(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * int(point%3/2), RNG: rand.New(rand.NewPCG(point, 0))}))
-			}
-			return nil
-		}))
+		m.wreck.Store(nil)
+		m.isOpening.Store(true)
+		config.files = m.cutWhileOpening(files)
+		config.wrap = func(books pebble.Writer) pebble.Writer {
+			m.isOpening.Store(false)
+			return mains{books, m}
+		}
 		config.Operator = line{m, func() bool { return m.wreck.Load() != nil }, new(bool)}
 		if m.isWider {
 			config.Base = chainLink{m}
 			config.Follower = chainLink{m}
 		}
-		m.wreck.Store(nil)
 		m.office = must(Open(config))
 	}
 	for segment, want := range m.acknowledged {
 		if have := must(m.office.store.getNumber([]byte(segment))); have < want {
 			m.Fatalf("rule 4: the office acknowledged %d bytes of a segment, and has %d", want, have)
 		}
+	}
+}
+
+// cutWhileOpening may cut the power at one of Pebble's own first writes. Whichever that is, the disk holds the same rows.
+func (m *model) cutWhileOpening(files *vfs.MemFS) vfs.FS {
+	if !m.strikes("opening the books") {
+		return files
+	}
+	luck := m.luck()
+	var left atomic.Int64
+	left.Store(1 + luck.Int64N(12))
+	m.wreck.Store(m.snapshot())
+	return errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		isWrite := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+		if isWrite && m.isOpening.Load() && left.Add(-1) == 0 {
+			m.wreck.Store(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * luck.IntN(2), RNG: luck}))
+		}
+		return nil
+	}))
+}
+
+// mains may cut the office's power after any change to the books, and before any sync. It counts those, and not
+// the writes to files, which Pebble makes on a goroutine of its own, in as many pieces as the scheduler likes.
+type mains struct {
+	pebble.Writer
+	m *model
+}
+
+func (p mains) Apply(batch *pebble.Batch, options *pebble.WriteOptions) error {
+	defer p.mayFail(fmt.Sprintf("a change of %d bytes", batch.Len()))
+	return p.Writer.Apply(batch, options)
+}
+
+func (p mains) LogData(data []byte, options *pebble.WriteOptions) error {
+	p.mayFail("a sync of the books")
+	return p.Writer.LogData(data, options)
+}
+
+func (p mains) mayFail(step string) {
+	if p.m.wreck.Load() != nil {
+		return
+	}
+	isCut := p.m.strikes(step)
+	if !p.m.calm.Load() && p.m.luck().IntN(4) == 0 { // the kernel writes back unasked
+		p.m.check(p.Writer.LogData(nil, pebble.Sync))
+	}
+	if isCut {
+		p.m.wreck.Store(p.m.snapshot())
 	}
 }
 
@@ -88,7 +143,7 @@ func (m *model) work() {
 type uplink struct{ *model }
 
 func (u uplink) answer(answer []byte, err error) ([]byte, error) {
-	if u.wreck.Load() != nil || u.settling || u.strikes() {
+	if u.wreck.Load() != nil || u.settling || u.strikes("an answer of the office") {
 		return nil, protocol.Unavailable
 	}
 	return answer, err
@@ -101,7 +156,7 @@ func (u uplink) Standing(ctx context.Context, from gate.Edition) ([]byte, error)
 }
 
 func (u uplink) Upload(ctx context.Context, signed []byte) ([]byte, error) {
-	if u.settling { // the office cannot be called in virtual time
+	if u.settling { // a gate reports only in a round
 		return nil, protocol.Unavailable
 	}
 	answer, err := u.answer(u.office.Upload(ctx, signed))
@@ -117,7 +172,7 @@ func (u uplink) Upload(ctx context.Context, signed []byte) ([]byte, error) {
 type chainLink struct{ *model }
 
 func (c chainLink) loss() error {
-	if c.strikes() {
+	if c.strikes("an answer from the chain") {
 		return protocol.Unavailable
 	}
 	return nil
@@ -161,7 +216,7 @@ func (l line) ask(judge func() error) error {
 		return protocol.Unavailable
 	}
 	verdict := judge()
-	if l.strikes() {
+	if l.strikes("an answer of the operator") {
 		*l.hasFailed = true
 		return protocol.OutcomeUnknown
 	}
@@ -231,10 +286,10 @@ type turnstile struct {
 func (m *model) bootGate(t *turnstile) {
 	for {
 		if t.isDead.Swap(false) {
-			t.disk = t.disk.AfterPowerCut(rand.New(rand.NewPCG(uint64(m.points.Load()), 0)))
+			t.disk = t.disk.AfterPowerCut(m.luck())
 		}
 		t.disk.Fault = func() error {
-			if t.isDead.Load() || m.strikes() {
+			if t.isDead.Load() || m.strikes("a write at a gate") {
 				t.isDead.Store(true)
 				return errPower
 			}
@@ -265,7 +320,7 @@ func (m *model) post(t *turnstile, call, body string, into any) bool {
 	answer := httptest.NewRecorder()
 	gate.Handler(map[string]*gate.Gate{"g": t.Gate}).ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/gates/g/"+call, strings.NewReader(body)))
 	m.check(json.Unmarshal(answer.Body.Bytes(), into))
-	return answer.Code == http.StatusOK && !t.isDead.Load() && !m.strikes()
+	return answer.Code == http.StatusOK && !t.isDead.Load() && !m.strikes("an answer to the page")
 }
 
 // scanOnPage repeats a scan until it has the verdict, or the gate has lost power.
@@ -290,13 +345,11 @@ func (m *model) scanOnPage(t *turnstile, text string) gate.Verdict {
 func (m *model) settle(t *turnstile) {
 	_ = t.Close() // its power may fail, here and below
 	m.settling = true
-	bubble.Test(m.TB.(*testing.T), func(test *testing.T) {
-		m.bootGate(t)
-		ctx, stop := context.WithTimeout(test.Context(), 8*time.Second)
-		defer stop()
-		_ = t.Run(ctx)
-		_ = t.Close()
-	})
+	m.bootGate(t)
+	ctx, stop := context.WithTimeout(m.Context(), 8*time.Second)
+	defer stop()
+	_ = t.Run(ctx)
+	_ = t.Close()
 	m.settling = false
 	m.bootGate(t)
 }

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -74,7 +75,8 @@ type Config struct {
 	Now func() time.Time // nil for the system's time
 	Log *slog.Logger     // nil for none
 
-	files vfs.FS // of the books; nil for the system's
+	files vfs.FS                            // of the books; nil for the system's
+	wrap  func(pebble.Writer) pebble.Writer // around their writes; nil for nothing
 }
 
 // Office implements [gate.Office]. It is safe for concurrent use.
@@ -118,6 +120,9 @@ func Open(config Config) (_ *Office, err error) {
 	o.store, err = openStore(config.files, config.Dir, terms.Round()/syncsPerRound, config.Log)
 	if err != nil {
 		return nil, errors.Join(err, o.lock.Close())
+	}
+	if config.wrap != nil {
+		o.store.writer = config.wrap(o.store.writer)
 	}
 	o.troubles.byDuty = map[string]trouble{}
 	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}}

@@ -50,9 +50,10 @@ func number[N ~uint64](n N) []byte { return binary.BigEndian.AppendUint64(nil, u
 
 // store is the office's database. journal/decisions/171 says why it is Pebble.
 type store struct {
-	db    *pebble.DB
-	sound context.Context // ends, with the cause, when the disk fails
-	fail  context.CancelCauseFunc
+	db     *pebble.DB
+	writer pebble.Writer   // db, unless a test has wrapped it
+	sound  context.Context // ends, with the cause, when the disk fails
+	fail   context.CancelCauseFunc
 
 	mu     sync.RWMutex // read-locked by each call from outside, which may outlast Run
 	closed bool
@@ -86,6 +87,7 @@ func openStore(files vfs.FS, dir string, betweenSyncs time.Duration, log *slog.L
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	return s, s.write(func() (err error) {
 		s.db, err = pebble.Open(filepath.Join(dir, "books"), options)
+		s.writer = s.db
 		return err // as it is: write says what failed
 	})
 }
@@ -176,7 +178,7 @@ func (s *store) scan(t table, from []byte, visit func(key, value []byte) bool) e
 
 // sync makes every change so far durable. Without it a crash may lose the last few, but only whole.
 func (s *store) sync() error {
-	return s.write(func() error { return s.db.LogData(nil, pebble.Sync) })
+	return s.write(func() error { return s.writer.LogData(nil, pebble.Sync) })
 }
 
 // change is writes that take effect together.
@@ -197,5 +199,5 @@ func (c change) setState(name string, value any) {
 }
 
 func (c change) commit() error {
-	return c.store.write(func() error { return errors.Join(c.batch.Commit(pebble.NoSync), c.batch.Close()) })
+	return c.store.write(func() error { return errors.Join(c.store.writer.Apply(c.batch, pebble.NoSync), c.batch.Close()) })
 }

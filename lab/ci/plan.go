@@ -58,7 +58,8 @@ var rules = []rule{
 	{pattern: `(lab/(sim|scenario|planted)|internal/rules/\w+|internal/sequencer/ordering) \w+`, traits: timeless},
 	// The same model with many faults runs under the race detector.
 	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint`, traits: plain},
-	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRules\w+`, traits: timeless},
+	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRules\w+`, traits: timeless, parts: []string{"0", "1", "2", "3"}},
+	{pattern: `internal/office TestASeedOfTheModelRepeats`, traits: timeless},
 
 	{pattern: `lab/drill TestEveryDrillKeepsItsPromises`, parts: drillNames()},
 	// A run fails if its load generator is starved.
