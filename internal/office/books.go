@@ -97,7 +97,7 @@ func (b *books) update(ids []fareKey, edit func(fares []*fare, totals *totals, c
 	b.markRepayments(distinct, after)
 	edit(fares, &b.totals, c)
 	b.markRepayments(distinct, after) // those that are new
-	if err := b.writeDebts(c, before, after); err != nil {
+	if err := errors.Join(b.writeDebts(c, before, after), b.countDoubts(before, after)); err != nil {
 		return err
 	}
 	for i, id := range distinct { // in order, since such keys are far cheaper to insert
@@ -173,6 +173,31 @@ func (b *books) writeDebts(c change, before, after []fare) error {
 			c.delete(row)
 			b.riders.addDebts(payer, -1)
 		}
+	}
+	return nil
+}
+
+// countDoubts comes after writeDebts, so that she has no standing between the doubt and the debt.
+func (b *books) countDoubts(before, after []fare) error {
+	var begun, ended []tapRef
+	for i := range after {
+		switch was, is := before[i].isInDoubt(), after[i].isInDoubt(); {
+		case is && !was:
+			begun = append(begun, after[i].shown)
+		case was && !is:
+			ended = append(ended, before[i].shown)
+		}
+	}
+	return errors.Join(b.addDoubts(begun, 1), b.addDoubts(ended, -1))
+}
+
+func (b *books) addDoubts(shown []tapRef, doubts int) error {
+	records, err := b.store.readRecords(b.chain, shown)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		b.riders.changeBar(record.Payment.From, func(b *bar) { b.doubts += doubts })
 	}
 	return nil
 }

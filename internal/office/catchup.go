@@ -31,12 +31,13 @@ const (
 )
 
 type catchUp struct {
-	openAt   time.Time    // when every gate that was enrolled at the start has had time to show its edition
-	lap      atomic.Int64 // from 1
-	reviewed atomic.Int64 // the last lap in which the gates were heard, and all that was then due was looked up
-	wentBack atomic.Int64 // the lap that wallets wait for, if any
-	isWhole  atomic.Bool  // as reviewed, but no gate was passed over unless it has been given up
-	isBlank  bool         // at the start the books had heard of no gate
+	openAt      time.Time    // when every gate that was enrolled at the start has had time to show its edition
+	lap         atomic.Int64 // from 1
+	reviewed    atomic.Int64 // the last lap in which the gates were heard, and all that was then due was looked up
+	wentBack    atomic.Int64 // the lap that wallets wait for, if any
+	isWhole     atomic.Bool  // as reviewed, but no gate was passed over unless it has been given up
+	hasHastened bool         // reviewFares has brought the rides at risk forward
+	isBlank     bool         // at the start the books had heard of no gate
 
 	mu      sync.Mutex
 	awaited map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled

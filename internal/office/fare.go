@@ -114,6 +114,12 @@ func (f *fare) isUnpaid() bool { return f.openings > 0 && f.hasFailed() && !f.no
 
 func (f *fare) isDebt() bool { return f.isUnpaid() && !f.isRepaid() && !f.untraced }
 
+// isInDoubt reports whether a ride's fare has been refused, and will be a debt unless a follower shows it paid after all.
+// One that no follower can show is never billed, so it must not bar her for ever.
+func (f *fare) isInDoubt() bool {
+	return f.openings > 0 && f.passed && f.refusal != "" && !f.judged && !f.paid && !f.untold
+}
+
 func (f *fare) isRepaid() bool { return f.amends == kestrelv1.Stage_STAGE_FINAL }
 
 func (f *fare) isKeptOut() bool {

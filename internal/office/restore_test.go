@@ -258,3 +258,56 @@ func TestRestoredBooksThatHearNoGateTellNoDebtorThatSheOwesNothing(t *testing.T)
 	w.pass(1)
 	w.expectStanding(0, Owing)
 }
+
+// N1370. Only the office had heard the refusal, which left no receipt.
+func TestADebtThatLostBooksFoundByCollectingGivesNoStanding(t *testing.T) {
+	w := newWorld(t)
+	ridden := w.ticket(0)
+	w.journal(0, ridden, gate.OpenedAtRisk, gate.Passed)
+	w.refusal = protocol.Spent
+	w.pass(ridden.Expiry - collectBefore - w.height)
+	w.pass(untilFinal)
+	w.expectStanding(0, Owing)
+	w.dir = t.TempDir()
+	for range 2 {
+		w.restart()
+		w.pass(1)
+		if told := w.expectStanding(0, Unknown); told.Debts != nil {
+			t.Error("she is told that she owes nothing")
+		}
+		w.expectStanding(1, Good)
+	}
+	w.pass(untilFinal)
+	w.expectStanding(0, Owing)
+}
+
+// N1370. When a fare is due depends on the order in which its gates are heard.
+func TestRestoredBooksLookUpARideThatLostOnesFoundToHaveFailed(t *testing.T) {
+	w := newWorld(t)
+	ridden := w.ticket(0)
+	w.balances[ridden.From] = 0
+	declined := []gate.Record{w.record(gate.Sent, ridden, ""), w.record(gate.Declined, ridden, w.execute(ridden))}
+	w.balances[ridden.From] = 100_00
+	w.pass(100)
+	w.journal(1, ridden, gate.OpenedAtRisk, gate.Passed)
+	w.upload(0, declined...)
+	w.pass(0)
+	w.expectStanding(0, Owing)
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	w.expectStanding(0, Owing)
+}
+
+func TestARefusedFareThatProvesPaidGivesHerStandingBack(t *testing.T) {
+	w := newWorld(t)
+	ridden := w.ticket(0)
+	w.journal(0, ridden, gate.OpenedAtRisk, gate.Passed)
+	w.upload(0, w.record(gate.Settled, ridden, protocol.InsufficientFunds))
+	w.execute(ridden)
+	w.pass(1)
+	w.expectStanding(0, Unknown)
+	w.restart()
+	w.pass(untilFinal)
+	w.expectStanding(0, Good)
+}

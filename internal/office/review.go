@@ -34,6 +34,12 @@ func (o *Office) reviewFares(ctx context.Context) error {
 		lap := o.catchUp.lap.Load()
 		hasHeardAll := o.hasHeardAll() // before the moment, which then waits for their journals to be entered
 		now := o.moment()
+		if c := &o.catchUp; hasHeardAll && now.hasHeardGates && c.wentBack.Load() != 0 && !c.hasHastened {
+			c.hasHastened = true
+			if err := o.books.hastenRidesAtRisk(now.height); err != nil {
+				return err
+			}
+		}
 		due, err := o.books.due(now.height)
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ const (
 	Exiting        Standing = "exiting"
 	LowBalance     Standing = "low_balance"
 	AtLimit        Standing = "at_limit"
-	Unknown        Standing = "unknown" // nothing in the books is against her, but a gate that they have not heard may hold a debt
+	Unknown        Standing = "unknown" // she may owe: a fare of hers is in doubt, or the books have not heard every gate
 )
 
 // riders holds what standing depends on, in five bytes for each account.
@@ -44,6 +44,7 @@ type riders struct {
 type bar struct {
 	account account // zero until it has been found
 	debts   int
+	doubts  int             // fares in doubt
 	exit    protocol.Height // of its latest queued exit or burn, until covers takes that into account
 }
 
@@ -132,6 +133,12 @@ func (r *riders) judgeBar(b *bar) Standing {
 	return Good
 }
 
+func (r *riders) isInDoubt(key protocol.Key) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.barred[key] != nil && r.barred[key].doubts > 0
+}
+
 func judgeFunds(covers uint8, exposure int32, limit int) Standing {
 	switch {
 	case int(exposure) >= limit:
@@ -166,7 +173,7 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 		}
 	}
 	for key, b := range r.barred {
-		if r.judgeBar(b) == Good {
+		if r.judgeBar(b) == Good && b.doubts == 0 {
 			delete(r.barred, key)
 			continue
 		}
@@ -196,7 +203,7 @@ func (r *riders) bars(size, limit int, withDebts bool) gate.Standing {
 		}
 	}
 	for _, b := range r.barred {
-		isBarred := b.exit > r.swept.Clock || withDebts && b.debts > 0
+		isBarred := b.exit > r.swept.Clock || withDebts && b.debts+b.doubts > 0
 		if b.account != 0 && int(b.account) <= 8*size && isBarred && !bars.Has(b.account.index()) {
 			bars.Flip(b.account.index())
 		}

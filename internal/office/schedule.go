@@ -92,9 +92,27 @@ func (b *books) overdue(from []byte, height protocol.Height, isWanted func(fareK
 	return slices.Compact(ids), next, err
 }
 
-// loadExposure counts each fare that is in the schedule once. No other has any exposure.
+// hastenRidesAtRisk makes every ride that has had no verdict due. Lost books heard the gates
+// in another order, and so may have looked one up sooner than these would, and found a debt.
+func (b *books) hastenRidesAtRisk(height protocol.Height) (err error) {
+	for from := []byte{}; from != nil && err == nil; {
+		var ids []fareKey
+		ids, from, err = b.overdue(from, protocol.Never, func(fareKey) bool { return true })
+		err = errors.Join(err, b.update(ids, func(fares []*fare, _ *totals, _ change) {
+			for _, f := range fares {
+				if f.isUnsettled() && !f.confirmed {
+					f.lookBy(height)
+				}
+			}
+		}))
+	}
+	return err
+}
+
+// loadExposure counts each fare that is in the schedule once. No other has any exposure, or is in doubt.
 func (b *books) loadExposure() (failure error) {
 	var height protocol.Height
+	var doubted []tapRef
 	counted := map[fareKey]bool{} // at that height
 	err := b.store.scan(tableDue, nil, func(key, list []byte) bool {
 		if next := protocol.Height(binary.BigEndian.Uint64(key)); next != height {
@@ -105,12 +123,15 @@ func (b *books) loadExposure() (failure error) {
 		var fares []fare
 		fares, failure = b.read(ids)
 		for i, id := range ids {
-			if f := &fares[i]; f.due == height && f.exposure() != 0 && !counted[id] {
+			if f := &fares[i]; f.due == height && (f.exposure() != 0 || f.isInDoubt()) && !counted[id] {
 				counted[id] = true
 				b.riders.expose(f.account, f.exposure())
+				if f.isInDoubt() {
+					doubted = append(doubted, f.shown)
+				}
 			}
 		}
 		return failure == nil
 	})
-	return errors.Join(err, failure)
+	return errors.Join(err, failure, b.addDoubts(doubted, 1))
 }

@@ -63,7 +63,7 @@ func (o *Office) describe(key protocol.Key) (Rider, error) {
 		return Rider{}, err
 	}
 	defer o.store.leave()
-	knowsAllDebts := o.knowsAllDebts() // before her standing, which then has them
+	knowsAllDebts := o.knowsAllDebts() && !o.riders.isInDoubt(key) // before her standing, which then has them
 	account, err := o.riders.accountOf(key)
 	if err != nil {
 		return Rider{}, err

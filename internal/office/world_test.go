@@ -38,6 +38,7 @@ type world struct {
 	fork      uint64
 	down      protocol.Height // since when the operator is, which stops the clock; 0 if it is up
 	alone     bool            // no follower answers
+	refusal   protocol.Code   // if set, the operator gives it to every collect, and no receipt shows that
 	keys      []protocol.Key
 	balances  map[protocol.Key]protocol.Amount
 	runs      []run
@@ -385,7 +386,9 @@ func (w *world) Balances(_ context.Context, keys ...protocol.Key) (balances []pr
 }
 
 func (w *world) Send(request []byte, _ time.Time, done func(protocol.Position, error)) {
-	if failure := w.execute(must(protocol.DecodeRequest(w.terms.Chain, request))); failure != "" {
+	if w.refusal != "" {
+		done(0, w.refusal)
+	} else if failure := w.execute(must(protocol.DecodeRequest(w.terms.Chain, request))); failure != "" {
 		done(0, failure)
 	} else {
 		done(0, nil)

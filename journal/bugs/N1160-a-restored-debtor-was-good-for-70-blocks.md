@@ -10,7 +10,7 @@ A refusal makes a debt 70 blocks later, and those were counted from when the rec
 
 ## Fix
 
-A record counts from the height at which it arrived, less its wait at the gate. A debt that came of the office's own collecting, with no receipt, is still found again only 70 blocks after a restore. Its ride counts against her limit meanwhile.
+A record counts from the height at which it arrived, less its wait at the gate. A debt that came of the office's own collecting was left to [N1370](N1370-restored-books-called-a-debtor-good.md).
 
 ## Tests
 
