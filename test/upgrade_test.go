@@ -128,6 +128,9 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 
 	appointment := s.run("appoint --sign-only").Path
 	s.fails(1, protocol.Forbidden, "appoint")
+	sent, err := os.ReadFile(appointment)
+	s.must(err)
+	s.must(os.WriteFile(appointment, append([]byte("\uFEFF"), sent...), 0o600)) // as an editor may save it
 	baseOffice.run("appoint %s", appointment)
 	s.untilOrdersRun()
 	s.check(s.run("appoint").State == "final" && s.run("appoint").State == "unchanged", "another appointment")

@@ -21,7 +21,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/kit/textfile"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
@@ -265,7 +264,6 @@ func (s *Store) read(name string) (keyFile, error) {
 	if err != nil {
 		return keyFile{}, fmt.Errorf("opening the key file: %w", err)
 	}
-	text = textfile.Decode(text)
 	notKeyFile := protocol.Malformed.With("%s is not a key file; if it is a backup file, see `kestrel key restore`", path)
 
 	switch {

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/kit/textfile"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -26,7 +26,7 @@ type signedAppointment struct {
 }
 
 func (a *Appointer) read(path string) (*signedAppointment, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the appointment: %w", err)
 	}

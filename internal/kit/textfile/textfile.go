@@ -13,16 +13,14 @@ import (
 // Reader returns the text of r as UTF-8.
 func Reader(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
 
-// Decode returns saved text as UTF-8.
-func Decode(saved []byte) []byte {
-	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), saved) // it replaces what it cannot read
-	return text
-}
-
 // Read returns the text of a file as UTF-8.
 func Read(path string) ([]byte, error) {
-	saved, err := os.ReadFile(path)
-	return Decode(saved), err // as it is: it names the file
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err // as it is: it names the file
+	}
+	defer file.Close()
+	return io.ReadAll(Reader(file))
 }
 
 // Tidy undoes what copying does to a text. Each line ends in a line feed with no space before it, and neither the first nor the last is blank.

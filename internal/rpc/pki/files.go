@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/textfile"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -16,7 +17,7 @@ const KeyExposed protocol.Code = "key_exposed"
 
 const maxSecretSize = 64 << 10
 
-// ReadSecret reads a file that only its owner may have access to.
+// ReadSecret reads the text of a file that only its owner may have access to.
 func ReadSecret(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -28,7 +29,7 @@ func ReadSecret(path string) ([]byte, error) {
 	} else if info.Mode().IsRegular() && isExposed(info.Mode().Perm(), isRoots(info)) {
 		return nil, KeyExposed.With("other users can get at %s; run `chmod 600 %[1]s`", path)
 	}
-	return io.ReadAll(io.LimitReader(file, maxSecretSize))
+	return io.ReadAll(io.LimitReader(textfile.Reader(file), maxSecretSize))
 }
 
 // isExposed lets root give a secret to a group to read, as Kubernetes and systemd do, where the reader cannot change that.
@@ -45,7 +46,7 @@ func ReadCertificate(chainPath, keyPath string) (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain, err := os.ReadFile(chainPath)
+	chain, err := textfile.Read(chainPath)
 	if err != nil {
 		return nil, fmt.Errorf("reading a certificate chain: %w", err)
 	}
@@ -60,7 +61,7 @@ func ReadCertificate(chainPath, keyPath string) (*tls.Certificate, error) {
 func ReadRoots(paths ...string) (*x509.CertPool, error) {
 	roots := x509.NewCertPool()
 	for _, path := range paths {
-		encoded, err := os.ReadFile(path)
+		encoded, err := textfile.Read(path)
 		if err != nil {
 			return nil, fmt.Errorf("reading an authority's certificate: %w", err)
 		}

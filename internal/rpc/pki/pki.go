@@ -21,11 +21,12 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/textfile"
 )
 
 const (
@@ -151,7 +152,7 @@ func sign(issuer *pair, lifetime time.Duration, template *x509.Certificate) (pai
 // HostsOf returns the hosts that name's certificate in a file is good for, expired or not.
 // It returns none if the file is missing, or holds no certificate of that node.
 func HostsOf(path string, name Name) (hosts []string, err error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := textfile.Read(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("reading the certificate of %v: %w", name, err)
 	}
