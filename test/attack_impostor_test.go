@@ -150,7 +150,7 @@ func TestNoTokenGoesToARevokedNode(t *testing.T) {
 		if given := tokens.Swap(0) > 0; given != (revoked == nil) {
 			t.Errorf("with %v revoked, `members vouch` gave the token: %t", revoked, given)
 		}
-		base := client.NewBase(file.BaseAPIs(), file.Trust(deploy.Base), client.WithToken("secret"), client.WithRevoked(revoked...))
+		base := client.NewBase(file.BaseAPIs(), file.Trust(deploy.Base), client.WithToken("secret"))
 		briefly, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 		_, _ = base.Block(briefly, 1)
 		cancel()

@@ -112,12 +112,15 @@ func (a *app) booksCommand() *cobra.Command {
 		if err != nil {
 			return err // as it is: it names the cluster file, and the remedy
 		}
+		if len(file.WithoutRetired(deploy.Office, []string{terms.Office})) == 0 {
+			return protocol.Forbidden.With("the office at %s is revoked, so it gets no token; give --agency the %s of the one that replaced it", terms.Office, office.FileName)
+		}
 		token, err := file.AdminToken(deploy.Office)
 		if err != nil {
 			return fmt.Errorf("reading the administrator's token: %w", err)
 		}
 		terms.Authority = file.Parties[deploy.Operator].Authority // so that no other file can say who is shown the token
-		asker := office.Client{Agency: terms, Token: token}
+		asker := office.Client{Agency: terms, Token: token, Revoked: file.Revoked}
 		if *day != "" {
 			return asker.Get(command.Context(), office.TapsPath+query, func(taps io.Reader) error {
 				_, err := io.Copy(a.Stdout, taps)

@@ -95,8 +95,17 @@ func (f *File) Roots(role string) *x509.CertPool {
 	return f.Authority(role)
 }
 
-// Trust is Roots, as an option for a client.
-func (f *File) Trust(role string) client.Option { return client.WithRoots(f.Roots(role)) }
+// Trust has a client believe Roots, but no revoked node.
+func (f *File) Trust(role string) client.Option {
+	return both(client.WithRoots(f.Roots(role)), client.WithRevoked(f.Revoked...))
+}
+
+func both[T any](first, second func(T)) func(T) {
+	return func(options T) {
+		first(options)
+		second(options)
+	}
+}
 
 func (f *File) addAuthority(roots *x509.CertPool, role string) *x509.CertPool {
 	roots.AppendCertsFromPEM([]byte(f.Parties[PartyOf(role)].Authority)) // if it is damaged, no certificate will pass

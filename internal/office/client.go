@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -17,8 +18,9 @@ const maxJSONAnswer = 16 << 20
 
 // Client asks an office what a wallet or its administrator may.
 type Client struct {
-	Agency *gate.Agency
-	Token  string // the administrator's, if any
+	Agency  *gate.Agency
+	Token   string   // the administrator's, if any
+	Revoked []string // the nodes whose certificates it refuses
 }
 
 // Get hands the answer at a path to read.
@@ -28,6 +30,7 @@ func (c Client) Get(ctx context.Context, path string, read func(io.Reader) error
 		return protocol.Malformed.With("the office's address: %v", err)
 	}
 	plain := rpc.WithRoots(c.Agency.Roots(), rpc.NewTransport(nil))
+	plain.TLSClientConfig.VerifyConnection = pki.Require("office", c.Revoked)
 	defer plain.CloseIdleConnections()
 	var transport http.RoundTripper = plain
 	if c.Token != "" {

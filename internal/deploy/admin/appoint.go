@@ -122,7 +122,7 @@ func (a *Appointer) Send(ctx context.Context, path string) (Appointed, error) {
 }
 
 func (a *Appointer) dial(opts ...client.Option) *client.Base {
-	return client.NewBase(a.File.ServingAPIs(deploy.Base), append(opts, client.WithRevoked(a.File.Revoked...), a.File.Trust(deploy.Base))...)
+	return client.NewBase(a.File.ServingAPIs(deploy.Base), append(opts, a.File.Trust(deploy.Base))...)
 }
 
 func (a *Appointer) mandates(ctx context.Context) (tip, final protocol.Mandate, err error) {

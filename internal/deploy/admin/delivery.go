@@ -49,7 +49,7 @@ func (a *Appointer) checkDelivered(ctx context.Context, key protocol.Key) error 
 // lacks returns a replica's last word by the time that ctx ends.
 func (a *Appointer) lacks(ctx context.Context, address string, key protocol.Key) (lacked bool) {
 	for {
-		said, err := client.Describe(ctx, address, client.WithRevoked(a.File.Revoked...), a.File.Trust(deploy.Sequencer))
+		said, err := client.Describe(ctx, address, a.File.Trust(deploy.Sequencer))
 		if err == nil {
 			lacked = len(said.GetSequencerKeys()) > 0 && !slices.Contains(said.GetSequencerKeys(), key.String())
 		}
