@@ -233,6 +233,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [290](decisions/290-a-lost-site-at-full-size-again.md) | Does a lost site now cost no tap 500 ms? |
 | [357](decisions/357-how-a-phone-learns-of-its-fares.md) | How does a phone learn what a gate did with its code? |
 | [356](decisions/356-where-is-her-money.md) | How does a page know where her money is? |
+| [405](decisions/405-how-a-page-finds-a-transfer.md) | How does a page find another device's transfer? |
 | [380](decisions/380-what-is-spendable-with-no-operator.md) | What is ready to spend while the operator is silent? |
 | [381](decisions/381-is-a-new-price-a-new-bill.md) | Is a new price a new bill? |
 | [395](decisions/395-judging-the-agency-and-pruning.md) | How are gates, books and pruning judged while nodes fail? |

@@ -37,17 +37,39 @@ func (r *resender) putBack(ctx context.Context, reverted *Status) (*Status, erro
 		return reverted, nil
 	}
 	_, tip, err := r.Base.Chain(sending)
-	switch {
-	case err != nil: // silence costs only time
-	case code != r.refusal:
+	if err != nil { // silence costs only time
+		return reverted, nil
+	}
+	if code != r.refusal {
 		r.refusal = code
 		r.since = tip.Height
-	case tip.Height <= r.since+protocol.MaxReorgDepth:
-	case code == protocol.NonceUsed:
+	}
+	switch judgePutBack(code, r.since, tip.Height) {
+	case putBackAgain:
+	case putBackRefused:
 		return reverted, answer
 	default:
 		return reverted, protocol.OutcomeUnknown.With("a reorg took %v back, and it could not be put back (%v). Whoever has its bytes can have it charged up to block %d, so pay again only with --order %v",
 			reverted.ID, answer, r.signed.Expiry, r.signed.Nonce.Order())
 	}
 	return reverted, nil
+}
+
+type putBackVerdict string
+
+const (
+	putBackAgain   putBackVerdict = "again"
+	putBackRefused putBackVerdict = "refused"
+	putBackUnknown putBackVerdict = "unknown" // it is sent no more, and can still be charged
+)
+
+// judgePutBack says what a refusal means that has been given since a block.
+func judgePutBack(code protocol.Code, since, tip protocol.Height) putBackVerdict {
+	switch {
+	case tip <= since+protocol.MaxReorgDepth:
+		return putBackAgain
+	case code == protocol.NonceUsed:
+		return putBackRefused
+	}
+	return putBackUnknown
 }

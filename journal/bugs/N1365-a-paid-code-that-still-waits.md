@@ -10,8 +10,13 @@ An internal review of the pages found it. She has too little for a printed code 
 
 ## Fix
 
-Open, and none has been tried. The wallet would have to search the blocks since the code began to wait.
+The wallet also reads the blocks since the bill began to wait ([decision 405](../decisions/405-how-a-page-finds-a-transfer.md)). It offers a bill only once both searches have ended, and asks her if either could not be made.
+It used to offer it before the history had come, and with the follower down. A reorg can move a later payment into an earlier block, so after one the search begins 40 blocks sooner.
+
+## Cost
+
+A call for each block while a bill waits, and up to about 2 MiB. On a busy chain, or after an hour, she must tick a box.
 
 ## Tests
 
-In `web/test/counter.test.ts`, "nor if another device has paid it in base money" is marked.
+The two that name it in `web/test/counter.test.ts`.

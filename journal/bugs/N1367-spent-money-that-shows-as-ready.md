@@ -6,12 +6,17 @@ It was left by the fix of N1246 ([decision 380](../decisions/380-what-is-spendab
 
 ## Cause
 
-The operator's balance gives only the sum of the unposted payments. `unnamed`, in `client/spending.ts`, drops all of that sum once a later batch has changed the account's nonces.
+The operator's balance gives only the sum of the unposted payments. `unnamed`, in `client/spending.ts`, dropped all of that sum once a later batch had changed the account's nonces.
 
 ## Fix
 
-Open, and none has been tried. The figure is right again once the operator is back.
+The operator's last balance is now a ceiling, which the queue's entries and her later payments move. It does not matter which of the payments a batch has.
+The ceiling goes once a batch has a clock that was not yet due when the operator spoke, since it posts in order. This also covers a payment to her that is posted while her own is not.
+
+## Cost
+
+A payment to her that the page never heard of, and that was posted within a block of the operator's end, shows as posted but not yet as ready to spend.
 
 ## Tests
 
-In `web/test/outage.test.ts`, "no payment of another device is spendable when a batch has only some of them" is marked. It calls the functions behind that figure on a real cluster, and no page.
+The one that names it in `web/test/outage.test.ts`, on a real cluster, and the table in `spending.test.ts`.

@@ -13,5 +13,5 @@ That was wrong in three ways ([N1246](../bugs/N1246-more-false-figures-and-secon
 `client/spending.ts` starts from the newest balance whose block is still on the chain, by its hash. A follower's receipt, or else a base node's window of that same block, says whether it has each payment.
 Those that it lacks are run in turn, as a rebase runs them, so one that is not covered takes nothing. The queue is run by the same function, for what an exit will leave.
 
-One part cannot be exact. The operator's balance shows only the sum of another device's unposted payments. That sum stands until a later batch has changed the account's nonces, or it has expired.
-If a batch has only some of them, the rest show as spendable until the operator is back. So does a payment that a reorg took, and that was never among the rows which the page had read.
+One part cannot be exact. The operator's balance shows only the sum of another device's unposted payments. Its last balance is therefore a ceiling, until a batch shows that all of them are posted ([N1367](../bugs/N1367-spent-money-that-shows-as-ready.md)).
+Going by a change in the account's nonces was tried first, and failed when a batch had only some.

@@ -7,7 +7,6 @@ import { addressOf, formatOrder, memoryStore, parseOrder, Signer, Transfers, Wal
 import { failWith, newBill } from "./bills";
 import { launch, scan, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
-import { knownBug } from "./knownbug";
 
 const kiosk = named("kiosk").key;
 const printed = (amount: string) => `/#pay=${addressOf(kiosk)}&amount=${amount}`;
@@ -107,8 +106,10 @@ async function fallShort(t: TestContext, link: string) {
   await rider.see("You have $5.00 to spend");
   await rider.press("Pay $9.00");
   await rider.see("You have only");
-  await device("frank").pay(signer.key, 20_00n);
+  await device("kiosk").pay(signer.key, 9_00n);
+  await device("frank").pay(signer.key, 11_00n);
   await rider.open("/");
+  await rider.seeAmount("Spendable", "$25.00");
   await rider.see("You have enough now");
   return { rider, signer, wallet, link, wayOn: () => rider.page.getByRole("button", { name: "Go on to pay" }) };
 }
@@ -160,11 +161,45 @@ test("nor if later rows hide that payment (N1278)", async (t) => {
   assert.equal(await wayOn().count(), 0);
 });
 
-test("nor if another device has paid it in base money", knownBug("N1365"), async (t) => {
+test("nor if another device has paid it in base money (N1365)", async (t) => {
   const { rider, signer, wayOn } = await fallShort(t, printed("9.00"));
   assert.equal((await new Transfers(cluster.network, signer, memoryStore()).send(kiosk, 9_00n)).state, "sent");
   await rider.seeAmount("Base", "$86.00");
   await eventually(async () => assert.equal(await wayOn().count(), 0, "the paid code is still offered"));
+});
+
+test("nor before the blocks are searched, nor unasked if they cannot be (N1365)", async (t) => {
+  const { rider, wayOn } = await fallShort(t, printed("9.00"));
+  await rider.open("about:blank");
+  await cluster.mine(1n);
+  let answer = () => {};
+  const held = new Promise<void>((resolve) => (answer = resolve));
+  await rider.context.route("**/GetBlock", async (route) => {
+    if (route.request().postDataJSON().headerOnly) return route.continue();
+    await held;
+    await route.abort();
+  });
+  await rider.open("/");
+  await rider.seeAmount("Spendable", "$25.00");
+  assert.equal(await wayOn().count(), 0);
+  answer();
+  await rider.see("cannot see whether another device has paid it");
+  assert.equal(await wayOn().count(), 0);
+  await rider.unlocked();
+  await rider.page.getByLabel("I have not paid this since").check();
+  await wayOn().waitFor();
+});
+
+test("her word that a waiting code is still owed does not outlast her next payment (N1390)", async (t) => {
+  const { rider, wallet, wayOn } = await fallShort(t, printed("9.00"));
+  await wallet.pay(kiosk, 1_00n);
+  await rider.see("unless the $1.00");
+  await rider.unlocked();
+  await rider.page.getByLabel("still owe this one").check();
+  await wayOn().waitFor();
+  await wallet.pay(kiosk, 9_00n);
+  await rider.see("You have sent $9.00");
+  assert.equal(await wayOn().count(), 0);
 });
 
 test("the till tells of a bill that is paid while it shows a code to print (N1278)", async (t) => {

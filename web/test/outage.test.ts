@@ -8,7 +8,6 @@ import { lifetime, signRequest } from "../src/client/transactions";
 import { Visitor } from "./browser";
 import { browser, cluster, firstPhone, give, headline, isPosted, listPhones, sayOfPhones, typeWords } from "./exits";
 import { eventually, named } from "./harness";
-import { knownBug } from "./knownbug";
 
 const kiosk = named("kiosk").key;
 const device = (name: string) => new Wallet(cluster.network, named(name), memoryStore());
@@ -103,7 +102,7 @@ test("a payment that needed a top-up is not spendable once a reorg has taken the
   assert.doesNotMatch(await headline(rider), /on its way/);
 });
 
-test("no payment of another device is spendable when a batch has only some of them", knownBug("N1367"), async (t) => {
+test("no payment of another device is spendable when a batch has only some of them (N1367)", async (t) => {
   const { network } = cluster;
   const [payer, other] = [named("frank"), device("frank")];
   const { key } = payer;
@@ -113,7 +112,12 @@ test("no payment of another device is spendable when a batch has only some of th
     return { key, tip, balances, heardMs: Date.now(), entries: [], activity: [] };
   };
   const post = async (amount: bigint) => {
-    assert.equal((await other.pay(kiosk, amount)).state, "confirmed");
+    let payment = await other.pay(kiosk, amount);
+    // The last test has only just started the operator again.
+    await eventually(async () => {
+      if (payment.state !== "confirmed") payment = await other.sendAgain(payment.id);
+      assert.equal(payment.state, "confirmed");
+    });
     await eventually(async () => assert(await isPosted(payer), "it is not posted"));
   };
   const onChain = await eventually(async () => (await look()).balances.onChain ?? assert.fail("no posted balance"));

@@ -19,7 +19,6 @@ import {
 import { GetConfirmationResponseSchema, PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
 import { cash, isToldOfEarlier } from "./bills";
 import { Cluster, eventually, named } from "./harness";
-import { knownBug } from "./knownbug";
 
 const metro = named("metro").key;
 const kiosk = named("kiosk").key;
@@ -317,7 +316,7 @@ test("two transfers that were declined and then charged stop two repeats of one 
   await eventually(async () => (await transfers.tend(), assert.equal(await baseBalance(shop), 56_00n)));
 });
 
-test("a transfer is not called declined while a second reorg can mine it", knownBug("N1366"), async () => {
+test("a transfer is not called declined while a second reorg can mine it (N1366)", async () => {
   await cluster.mine(deepestReorg + 1n); // so the reorg takes nothing of an earlier test's
   const { node, network } = await watched();
   const [payer, shop] = [new Signer(), new Signer().key];
@@ -336,4 +335,52 @@ test("a transfer is not called declined while a second reorg can mine it", known
   await submitAgain(both, [id]);
   assert.equal(await baseBalance(shop), 6_00n);
   assert.notEqual(told.state, "declined", `it was declined as ${told.failure}, and then charged`);
+});
+
+/** A key whose 10.00 of base money the next reorg drops, a way to bring that back, and a shop. */
+async function fundedForNow() {
+  await cluster.mine(deepestReorg + 1n); // so the reorg takes nothing of an earlier test's
+  const { node, network } = await watched();
+  const payer = new Signer();
+  const { id } = await new Transfers(network, named("erin"), memoryStore()).send(payer.key, 10_00n);
+  const funding = [...node.seen];
+  const fund = () => submitAgain(funding, [id]);
+  await fund();
+  return { network, payer, fund, shop: new Signer().key };
+}
+
+test("a refused put-back is tried again, unless she has since paid its payee (N1366)", async () => {
+  const { network, payer, fund, shop } = await fundedForNow();
+  const transfers = new Transfers(network, payer, memoryStore());
+  const ids = [(await transfers.send(shop, 2_00n)).id, (await transfers.send(kiosk, 3_00n)).id];
+  await drop(ids, () => transfers.tend().then(() => transfers.list()));
+  await fund();
+  await transfers.send(kiosk, 3_00n, { isNew: true });
+  await eventually(async () => (await transfers.tend(), assert.equal(await baseBalance(shop), 2_00n)));
+  assert.equal(await network.find(ids[1]!), undefined);
+});
+
+test("a transfer whose answer was lost before a reorg is not called declined either (N1366)", async (t) => {
+  const { network, payer, shop } = await fundedForNow();
+  const transfers = new Transfers(network, payer, memoryStore());
+  const lost = (request: Uint8Array) =>
+    eventually(() => cluster.network.submit(request)).then(refuse("outcome_unknown"));
+  t.mock.method(network, "submit", lost, { times: 1 });
+  assert.equal((await transfers.send(shop, 6_00n)).state, "sending");
+  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  await eventually(
+    async () => (await transfers.tend(), assert.equal(transfers.list()[0]!.failure, "insufficient_funds")),
+  );
+  assert.equal(transfers.list()[0]!.state, "reverted");
+});
+
+test("nor is a top-up that she sends again (N1366)", async () => {
+  const { network, payer } = await fundedForNow();
+  const wallet = new Wallet(network, payer, memoryStore());
+  const { id } = await wallet.topUp(6_00n, kiosk);
+  await drop([id], () => tend(wallet));
+  for (const again of [() => wallet.sendAgain(id), () => wallet.tryAgain(id)]) {
+    const { state, failure } = await again();
+    assert.deepEqual([state, failure], ["reverted", "insufficient_funds"]);
+  }
 });

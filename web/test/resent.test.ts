@@ -53,7 +53,7 @@ for (const [who, url] of [
   });
 }
 
-test("base money that was shown as sent and is then declined stays in sight, behind three later transfers", async () => {
+test("base money that was shown as sent and cannot be put back stays in sight, behind three later transfers", async () => {
   const rider = await Visitor.at(browser, cluster.report.web);
   await cluster.kestrel("key restore rider", await rider.create());
   await cluster.kestrel("transfer alice rider 10");
@@ -72,12 +72,24 @@ test("base money that was shown as sent and is then declined stays in sight, beh
   }
   await cluster.console.reorg({ depth: 40n, drop: true });
   await rider.seeAmount("Base", "$7.00");
+  await cluster.mineUntil(() => rider.sees("This page no longer sends it"));
   await cluster.kestrel("transfer bob rider 100"); // bob repeats his
   await cluster.mine(45n);
   assert.equal(await base("kiosk"), before);
   const row = rider.page.locator(".line", { hasText: "$80.00 to" });
-  await row.getByText("Declined").waitFor();
+  await row.getByText("Reverted").waitFor();
   await rider.check("declined-base");
   await rider.press("Dismiss");
   await row.waitFor({ state: "detached" });
+
+  // N1366: the kiosk, which saw nothing come, gives her a bill.
+  const bill = `#pay=${addressOf(named("kiosk").key)}&amount=80&order=${formatOrder((await newBill(cluster)).order)}`;
+  await openBill(rider, bill);
+  await rider.press("Send $80.00");
+  await rider.see("an earlier payment to this address can still be charged");
+  assert.equal(await base("kiosk"), before);
+  await rider.unlocked();
+  await rider.page.getByLabel("Pay this as well").check();
+  await rider.press("Send $80.00");
+  await eventually(async () => assert.equal((await base("kiosk")) - before, 80_00n));
 });

@@ -249,7 +249,7 @@ test("a transfer is charged once though a larger one between its tries is lost (
   await drop(larger.id);
   await eventually(async () => {
     await transfers.tend();
-    for (const { state } of transfers.list()) assert.equal(state, "declined");
+    for (const { id, state } of transfers.list()) assert.equal(state, id === larger.id ? "reverted" : "declined");
   });
   await fund("carol", 20_00n);
   assert.equal((await transfers.send(shop, 5_00n, bill)).state, "sent");

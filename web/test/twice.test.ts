@@ -63,7 +63,7 @@ test("base money that is sent again after it was declined is paid once", async (
   await cluster.console.reorg({ depth: 20n, drop: true });
   await eventually(async () => {
     await transfers.tend();
-    assert.equal(transfers.list()[0]!.state, "declined"); // "No money moved."
+    assert.equal(transfers.list()[0]!.state, "reverted");
   });
   await cluster.console.faucet({ key: rider.key }); // as when the exit page collects again
   await eventually(async () => assert.equal(await baseBalance(rider.key), 100_00n));

@@ -15,19 +15,13 @@ const maxHistoryPages = 5;
 const largestPage = 1000;
 
 /** An account after one block. */
-export interface ChainBalance extends Pick<
-  Header,
-  "height" | "hash" | "fork" | "clock" | "batchClock" | "batchNumber"
-> {
+export interface ChainBalance extends Pick<Header, "height" | "hash" | "fork" | "clock" | "batchClock"> {
   balance: bigint;
-  /** It changes whenever the account uses a nonce. */
-  nonces: string;
 }
 
 export function chainBalance(header: Header, account?: AccountState): ChainBalance {
-  const { height, hash, fork, clock, batchClock, batchNumber } = header;
-  const { balance = 0n, nextNonce = 0n, gapsHash = "" } = account ?? {};
-  return { height, hash, fork, clock, batchClock, batchNumber, balance, nonces: `${nextNonce} ${gapsHash}` };
+  const { height, hash, fork, clock, batchClock } = header;
+  return { height, hash, fork, clock, batchClock, balance: account?.balance ?? 0n };
 }
 
 export interface Balances {

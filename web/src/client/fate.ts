@@ -1,15 +1,15 @@
 // Asks what became of an order. These gather the evidence, and judge.ts weighs it. A node's failure is never thrown.
 
-import { type Hash, type Key, max, min } from "./bytes";
-import { deepestReorg, finalityDepth, type Header } from "./chain";
+import { type Hash, type Key, max } from "./bytes";
+import { deepestReorg, type Header } from "./chain";
 import { codeOf, KestrelError, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { type Evidence, judge, type Sighting, type Verdict } from "./judge";
 import { briefly, type Network } from "./network";
 import { isBeforeOpening } from "./opening";
 import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order, orderAfter, orderOf } from "./orders";
-import { checkReceipts, describeExecution, isWellFormed, type Outcome } from "./receipts";
-import { callTimeoutMs, withRetries } from "./rpc";
+import { checkReceipts, isWellFormed, type Outcome } from "./receipts";
+import { callTimeoutMs } from "./rpc";
 import { isOnBase, type Request } from "./transactions";
 import { TransitReader } from "./transit";
 
@@ -123,28 +123,6 @@ export async function fateOfBill(network: Network, question: PaymentQuestion, ti
   const since = max(question.since ?? 0n, question.anyHeight ? 0n : earliestRun(question.order));
   const shown = await askIndex(network, { ...question, since }, tip).catch(silence);
   return judge({ from: since, through: tip.height }, [shown]);
-}
-
-/**
- * All that a key has paid from a block on and below a position, by a base node's receipts of every run.
- * It is undefined if there are more than `most` runs, or the node lacks one (journal/decisions/360).
- */
-export async function auditPayments(
-  network: Network,
-  { payer, since, below, most }: { payer: Key; since: bigint; below?: bigint; most: bigint },
-  tip: Header,
-): Promise<Outcome[] | undefined> {
-  if (below === undefined) return undefined;
-  const first = (await network.header(min(since - 1n + finalityDepth, tip.height))).settled.position;
-  if (below - first > most) return undefined;
-  const positions = Array.from({ length: Number(below - first) }, (_, i) => first + BigInt(i));
-  const runs = [...(await withRetries(() => network.executedAt(positions))).values()].filter(
-    (run) => run !== "missing",
-  );
-  if (runs.length < positions.length) return undefined;
-  return runs
-    .filter(({ request, failure }) => request.from === payer && !failure)
-    .map((run) => describeExecution(run, tip));
 }
 
 async function askBase(network: Network, { payer, order, onBase }: OrderQuestion, tip: Header): Promise<Shown> {

@@ -6,6 +6,7 @@
 import type { State } from "./activity";
 import type { Hash, Key } from "./bytes";
 import { KestrelError } from "./errors";
+import type { Refusal } from "./putback";
 import { forgiving, fromText, namesIn, type Store, toText } from "./store";
 import type { Request } from "./transactions";
 
@@ -25,6 +26,8 @@ export interface StoredRequest extends Omit<Request, "from"> {
   /** She has since signed another order to its payee, which may be the same purchase under a new bill. */
   overtaken?: boolean;
   failure?: string;
+  /** A block that a reorg took has had it, or may have. Another reorg can mine it, whatever a base node says now. */
+  orphaned?: boolean;
   /** A base node has shown that its order is closed, whether by this request or not. */
   closed?: boolean;
   /** The base chain has shown that it can never run from now on, and nothing more will be learnt of it. */
@@ -70,6 +73,10 @@ export interface StoredTransfer extends StoredRequest {
   rank: number;
   /** Of the block that last had it. If another has it now, a reorg took it, whoever has put it back. */
   height?: bigint;
+  /** The tip's, when it was signed. */
+  fork?: bigint;
+  /** It is still being put back, though that has been refused. */
+  refusal?: Refusal;
 }
 
 export function storageFailed(error: unknown): KestrelError {
@@ -138,4 +145,8 @@ export class Outbox<Item extends StoredRequest = Outgoing> {
   remove(id: Hash): void {
     this.#store.removeItem(this.prefix + id);
   }
+}
+
+export function storedTransfers(store: Store, chain: Hash, key: Key): Outbox<StoredTransfer> {
+  return new Outbox(store, `kestrel.transfers.${chain}.${key}.`, ({ rank }) => rank);
 }

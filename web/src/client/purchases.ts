@@ -9,7 +9,14 @@ import { type AskClosed, fateOfOrder, isTakenUnposted, showsUsed } from "./fate"
 import type { Signer } from "./keys";
 import type { Network } from "./network";
 import { endsTry, isClosed, isPlain, type Order, orderAfter, orderOf } from "./orders";
-import { Outbox, type Outgoing, type StoredRequest, type StoredTransfer, storageFailed } from "./outbox";
+import {
+  Outbox,
+  type Outgoing,
+  type StoredRequest,
+  type StoredTransfer,
+  storageFailed,
+  storedTransfers,
+} from "./outbox";
 import { Saved, type Store } from "./store";
 import { idOf, isOnBase, lifetime, signRequest } from "./transactions";
 
@@ -87,7 +94,7 @@ export class Purchases {
   ) {
     this.#account = `${network.params.chain}.${signer.key}`;
     this.outbox = new Outbox(store, `kestrel.outbox.${this.#account}.`, ({ timeMs }) => timeMs);
-    this.transfers = new Outbox(store, `kestrel.transfers.${this.#account}.`, ({ rank }) => rank);
+    this.transfers = storedTransfers(store, network.params.chain, signer.key);
   }
 
   /** Signs and sends while no other tab does. If it cannot be sure of that, `work` must not count on from the run. */
@@ -245,6 +252,7 @@ export class Purchases {
     for (const item of this.transfers.list()) {
       const isOther = item.bill && item.to === payee && orderOf(item.nonce) !== order;
       if (isOther && item.state !== "final") this.transfers.update(item, { overtaken: true });
+      if (item.to === payee) this.transfers.update(item, { refusal: undefined });
     }
   }
 
@@ -262,7 +270,7 @@ export class Purchases {
       if (order !== undefined) return isBill(question) && orderOf(other.nonce) === order;
       return (
         !isNew &&
-        !other.dismissed &&
+        (!other.dismissed || other.orphaned) &&
         !other.closed &&
         !["confirmed", "sent", "final"].includes(other.state) &&
         !(other.kind === "deposit" && other.state === "queued")

@@ -2,10 +2,11 @@
 // the chain: its order's number is the beginning of the sale's ID. journal/decisions/218 says why it is paid once.
 
 import type { Activity } from "./activity";
+import { auditPayments } from "./audit";
 import { type Hash, type Key, max, min } from "./bytes";
 import type { Header } from "./chain";
 import { KestrelError } from "./errors";
-import { auditPayments, fateOfBill, fateOfOrder } from "./fate";
+import { fateOfBill, fateOfOrder } from "./fate";
 import type { Execution, Network } from "./network";
 import { heightOf, isPlain, newOrder, type NonceWindow, numberOf, type Order, orderOf } from "./orders";
 import type { Intent } from "./purchases";
@@ -15,8 +16,6 @@ import { isOnBase, lifetime } from "./transactions";
 
 /** How many heights' orders are a sale's own, before those of its next twin. */
 const ordersPerTwin = 4n;
-/** How much of the chain a refund reads from a base node. */
-const maxRunsAudited = 4096n;
 
 type Payment = Pick<Activity, "id" | "kind" | "from" | "to" | "amount" | "order">;
 
@@ -83,7 +82,7 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   if (found.some(isOwn)) return undefined;
   const audited = (await wentElsewhere(network, sale, first, order, tip))
     ? []
-    : await auditPayments(network, { payer: to, since, below: window.position, most: maxRunsAudited }, tip);
+    : await auditPayments(network, { payer: to, since, below: window.position }, tip);
   if (audited?.some(isOwn)) return undefined;
 
   const doubtful = [...found, ...(audited ?? [])].find(accept);

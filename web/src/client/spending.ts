@@ -4,13 +4,13 @@
 
 import { type Balances, type ChainBalance, chainBalance } from "./account";
 import { type Activity, setbacks, type State } from "./activity";
-import { type Hash, type Key, max, sum } from "./bytes";
+import { type Hash, type Key, max, min } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
 import { briefly, inCalls, type Network } from "./network";
-import { isClosed } from "./orders";
+import { isClosed, type Order } from "./orders";
 import { isProcessed } from "./receipts";
 import { everything, lifetime } from "./transactions";
-import type { Entry } from "./transit";
+import { type Entry, searchQueue } from "./transit";
 
 const vouched: State[] = ["confirmed", "posted", "final", "claimed"];
 const disowned: State[] = [...setbacks, "exited", "repeat"];
@@ -32,9 +32,18 @@ export interface Debit extends Movement {
 }
 
 /** The operator names no payments. Its balance only shows that some were still to be posted, and their sum. */
-export interface Unposted extends Pick<ChainBalance, "height" | "batchNumber" | "nonces"> {
+export interface Unposted {
+  /** The operator's balance, and how far that was below the chain's. */
+  confirmed: bigint;
   amount: bigint;
   heardMs: number;
+  /** The tip then, and the clock of the chain's balance. */
+  height: bigint;
+  clock: bigint;
+  /** The orders that the operator's balance is known to have paid. */
+  counted: Order[];
+  /** The account's entries that the queue has run since, up to a clock. */
+  queue?: { clock: bigint; entries: Entry[] };
 }
 
 /** It can be stored, and given to the next `readSpending`. */
@@ -76,8 +85,12 @@ export async function readSpending(network: Network, seen: Seen, before?: Spendi
   }
   const failing = await unpayable(network, inQueue);
   debits = debits.map((debit) => ({ ...debit, willFail: failing.includes(debit.id) }));
-  const unposted = confirmed === undefined ? before?.unposted : unpostedOf(seen, confirmed, onChain);
-  return { onChain, debits, unposted };
+  if (confirmed !== undefined) return { onChain, debits, unposted: unpostedOf(seen, confirmed, { onChain, debits }) };
+  return {
+    onChain,
+    debits,
+    unposted: before?.unposted?.counted && (await withQueue(network, key, before.unposted, onChain)),
+  };
 }
 
 /** Adds a key's debits in some activity to those that are known, and brings each up to date. */
@@ -136,15 +149,35 @@ async function askBaseNode(network: Network, key: Key, debits: Debit[], known?: 
   };
 }
 
-function unpostedOf({ key, tip, entries, heardMs }: Seen, confirmed: bigint, onChain: ChainBalance) {
-  const { balance, height, clock, batchClock, batchNumber, nonces } = onChain;
+function unpostedOf(
+  { key, tip, entries, heardMs }: Seen,
+  confirmed: bigint,
+  { onChain, debits }: Spending,
+): Unposted | undefined {
+  const { balance, clock, batchClock } = onChain;
   // An operator that has yet to follow a fallback speaks of another history.
   if (batchClock < clock) return undefined;
   const eligible = entries.filter(
     (entry) => entry.kind !== "deposit" && clock < entry.height && entry.height + finalityDepth <= tip.height,
   );
-  const amount = runInTurn(key, balance, eligible).balance - confirmed;
-  return amount > 0n ? { amount, height, batchNumber, nonces, heardMs } : undefined;
+  const expected = runInTurn(key, balance, eligible);
+  const amount = expected.balance - confirmed;
+  const given = debits.filter(({ word, signedMs = 0 }) => word === "given" && signedMs <= heardMs);
+  const counted = [...expected.taken, ...given].flatMap(({ order }) => order ?? []);
+  const height = max(tip.height, onChain.height);
+  return amount === 0n ? undefined : { confirmed, amount, heardMs, height, clock, counted };
+}
+
+/** The operator posts in order, so a batch whose clock was not due when it spoke comes after all that it had confirmed. */
+function isAllPosted(unposted: Unposted, { batchClock }: ChainBalance): boolean {
+  return batchClock > max(0n, unposted.height - finalityDepth);
+}
+
+async function withQueue(network: Network, key: Key, unposted: Unposted, onChain: ChainBalance): Promise<Unposted> {
+  const { clock, entries } = unposted.queue ?? { clock: unposted.clock, entries: [] };
+  if (onChain.clock <= clock || isAllPosted(unposted, onChain)) return unposted;
+  const added = await searchQueue(network, key, clock + 1n, onChain.clock).catch(() => undefined);
+  return added ? { ...unposted, queue: { clock: onChain.clock, entries: [...entries, ...added] } } : unposted;
 }
 
 export function isIn({ height }: Pick<ChainBalance, "height">, { ranBy }: Debit): boolean {
@@ -170,23 +203,40 @@ export function settle(key: Key, tip: Header, spending: Spending, waiting: Entry
   const deposits = toRun.filter(isSpent).map((entry) => ({ ...entry, knownAt: entry.height + finalityDepth }));
   const inOrder = [...deposits, ...owed].sort((a, b) => Number(a.knownAt - b.knownAt));
   const { balance } = runInTurn(key, onChain.balance, inOrder);
-  const rest = unnamed(tip, spending);
-  return { spendable: rest <= balance ? balance - rest : balance, toRun: toRun.filter((entry) => !isSpent(entry)) };
+  return {
+    spendable: min(balance, ceiling(key, tip, spending, deposits) ?? balance),
+    toRun: toRun.filter((entry) => !isSpent(entry)),
+  };
 }
 
 function isSamePurchase(debit: Debit, { id, kind, from, order }: Entry): boolean {
   return id === debit.id || (kind !== "deposit" && from === debit.from && order !== undefined && order === debit.order);
 }
 
-/** The part of the unposted sum that is no known debit, until a later batch has used one of the account's nonces. */
-function unnamed(tip: Header, { onChain, debits, unposted }: Spending): bigint {
-  if (!unposted || tip.height > unposted.height + lifetime) return 0n;
-  if (onChain.batchNumber > unposted.batchNumber && onChain.nonces !== unposted.nonces) return 0n;
-  const named = debits.filter(
-    (debit) => debit.word !== "none" && !isIn(unposted, debit) && (debit.signedMs ?? 0) <= unposted.heardMs,
+/**
+ * The most that she can have while some of what the operator had confirmed may be unposted: its last balance, with what
+ * the queue has done and she has paid since. It does not matter which of those payments a batch has.
+ */
+function ceiling(key: Key, tip: Header, { onChain, debits, unposted }: Spending, spent: Entry[]): bigint | undefined {
+  if (!unposted || tip.height > unposted.height + lifetime || isAllPosted(unposted, onChain)) return undefined;
+  const later = debits.filter(({ signedMs = 0 }) => signedMs > unposted.heardMs);
+  // Whoever holds a confirmed payment forces it when the operator goes.
+  const isForcedCopy = ({ id, height, expiry = 0n }: Entry) =>
+    height > unposted.height && expiry <= unposted.height + lifetime && !later.some((debit) => debit.id === id);
+  const isCounted = (entry: Entry) =>
+    entry.from === key && entry.order !== undefined && (unposted.counted.includes(entry.order) || isForcedCopy(entry));
+  const run = (unposted.queue?.entries ?? []).filter(({ height }) => height <= onChain.clock);
+  const entries = [...run, ...spent.filter(({ height }) => height > unposted.clock)]
+    .filter((entry) => entry.kind === "deposit" || !isCounted(entry))
+    .map((entry) => ({
+      ...entry,
+      kind: entry.kind === "pay" && entry.from !== key ? ("deposit" as const) : entry.kind,
+      knownAt: entry.height + finalityDepth,
+    }));
+  const inOrder = [...entries, ...later.filter(({ word }) => word === "given")].sort((a, b) =>
+    Number(a.knownAt - b.knownAt),
   );
-  const amounts = named.map(({ amount }) => amount);
-  return amounts.includes(everything) ? 0n : max(0n, unposted.amount - sum(amounts));
+  return runInTurn(key, unposted.confirmed, inOrder).balance;
 }
 
 /** Runs a key's requests, and deposits to it, as the rules do: one that is not covered takes nothing. */

@@ -227,7 +227,8 @@ export class Tracker {
   }
 
   async #followQueue(item: Outgoing, entry: QueueEntry | undefined, tip: Header): Promise<Activity> {
-    if (!entry) return summarize(item.state === "queued" ? this.#news(item, { state: "reverted" }) : item);
+    const reverted = { state: "reverted", orphaned: true } as const;
+    if (!entry) return summarize(item.state === "queued" ? this.#news(item, reverted) : item);
     await this.network.fallBack(entry.height, tip);
     const queued = summarize(this.#news(item, { state: "queued" }));
     if (entry.height <= tip.clock) return { ...queued, state: "processed" };

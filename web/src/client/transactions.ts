@@ -1,6 +1,6 @@
 // What a wallet sends: docs/protocol.md, section 5.
 
-import { concat, fromHex, type Hash, hash, type Key, Reader, tags, u32, u64 } from "./bytes";
+import { concat, fromHex, type Hash, hash, hashSize, type Key, Reader, tags, u32, u64 } from "./bytes";
 import type { Header } from "./chain";
 import { KestrelError } from "./errors";
 import { isUsableKey, type Signer, verify } from "./keys";
@@ -52,6 +52,10 @@ export function burns(kind: string): boolean {
 /** Whether requests of a kind spend from the base account, whose orders are apart from the rollup account's. */
 export function isOnBase(kind: string): boolean {
   return kind === "transfer" || kind === "deposit";
+}
+
+export function spendsBaseMoney(transaction: Uint8Array): boolean {
+  return transaction[hashSize] === kinds.transfer || transaction[hashSize] === kinds.deposit;
 }
 
 export function idOf(transaction: Uint8Array): Hash {

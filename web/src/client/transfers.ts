@@ -11,17 +11,22 @@ import { isVerdictOfBase } from "./fate";
 import { keyOf, type Signer } from "./keys";
 import type { Network } from "./network";
 import { type Order, orderOf } from "./orders";
-import { type Outbox, storageFailed, type StoredTransfer } from "./outbox";
+import { type Outbox, storageFailed, type StoredTransfer, storedTransfers } from "./outbox";
 import { type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
+import { judgePutBack } from "./putback";
 import type { Store } from "./store";
 
 /** The most that may be under way, and the most that are listed once they have ended. */
 const maxTransfers = 32;
 const maxDeclined = 256;
+const setBack = { setBack: true, dismissed: false };
 
 export interface Transfer extends Omit<StoredTransfer, "encoded" | "rank" | "nonce" | "state"> {
-  /** It is "unknown" if its order is closed: by an earlier payment, or by none. */
-  state: StoredTransfer["state"] | "unknown";
+  /**
+   * It is "unknown" if its order is closed: by an earlier payment, or by none. It is "reverted" if a reorg took it and
+   * it has not been put back. It can then still be charged, so pay again only with its order.
+   */
+  state: StoredTransfer["state"] | "unknown" | "reverted";
   order: Order;
 }
 
@@ -46,7 +51,7 @@ export class Transfers {
   /** Lets a transfer that had a setback leave her sight. It is kept for as long as it would have been. */
   dismiss(id: Hash): void {
     const transfer = this.#stored.get(id);
-    if (transfer) this.#stored.update(transfer, { dismissed: true });
+    if (transfer) this.#stored.update(transfer, { dismissed: true, refusal: undefined });
   }
 
   /** She says that a bill which waits as `other_layer_unknown` is not paid on the rollup. The next `tend` sends it. */
@@ -87,7 +92,7 @@ export class Transfers {
         intent.checkStillWanted?.();
         const question = ask();
         const choice = this.#purchases.choose(question);
-        if (choice.do === "sign") return summarize(await this.#submit(this.#sign(question, choice.nonce)));
+        if (choice.do === "sign") return summarize(await this.#submit(this.#sign(question, choice.nonce, tip), tip));
         const earlier = question.earlier[choice.earlier]!;
         const { state } = await this.#tend(earlier, tip);
         if (state === "declined") continue;
@@ -107,10 +112,10 @@ export class Transfers {
   async #lookAtLastTry(question: Question & { earlier: StoredTransfer[] }, tip: Header): Promise<void> {
     const last = this.#purchases.lastTryOf(question, question.earlier);
     if (last?.state !== "declined" || last.to !== question.to) return;
-    if ((await this.#tend(last, tip)).state !== "declined") throw new Repeat("already_sent", last);
+    if (await this.#find(last, tip)) throw new Repeat("already_sent", last);
   }
 
-  #sign(question: Question, nonce: bigint): StoredTransfer {
+  #sign(question: Question, nonce: bigint, { fork }: Header): StoredTransfer {
     const earlier = this.#stored.list();
     const open = earlier.filter(isOpen);
     const declined = open.filter(({ state }) => state === "declined");
@@ -119,51 +124,72 @@ export class Transfers {
     }
     for (const { id } of earlier.filter((other) => !isOpen(other)).slice(maxTransfers)) this.#stored.remove(id);
     const rank = (earlier[0]?.rank ?? 0) + 1;
-    const transfer: StoredTransfer = { ...this.#purchases.sign(question, nonce), state: "sending", rank };
+    const signed = this.#purchases.sign(question, nonce);
+    const orphaned = this.#stored.get(signed.id)?.orphaned; // with an expiry that is named, these are the same bytes
+    const transfer: StoredTransfer = { ...signed, state: "sending", rank, fork, orphaned };
     this.#stored.add(transfer);
     return transfer;
   }
 
+  async #find(transfer: StoredTransfer, tip: Header): Promise<StoredTransfer | undefined> {
+    const height = await this.network.find(transfer.id);
+    if (height === undefined) return undefined;
+    const isLate = transfer.state === "declined" || height !== (transfer.height ?? height);
+    const state = tip.height >= height + deepestReorg ? "final" : "sent";
+    const news = { state, failure: undefined, refusal: undefined, closed: false, height } as const;
+    return this.#stored.update(transfer, { ...news, ...(isLate && setBack) });
+  }
+
   async #tend(transfer: StoredTransfer, tip: Header): Promise<StoredTransfer> {
     // Whoever has seen a declined transfer can submit it later, so that too is looked for until it expires.
-    const height = await this.network.find(transfer.id);
-    const setBack = { setBack: true, dismissed: false };
-    if (height !== undefined) {
-      const isLate = transfer.state === "declined" || height !== (transfer.height ?? height);
-      const state = tip.height >= height + deepestReorg ? "final" : "sent";
-      return this.#stored.update(transfer, { state, failure: undefined, height, ...(isLate && setBack) });
-    }
-    if (transfer.state === "sent") this.#stored.update(transfer, setBack);
-    if (transfer.state !== "declined") return this.#submit(transfer);
+    const found = await this.#find(transfer, tip);
+    if (found) return found;
+    const { state, refusal, fork = tip.fork } = transfer;
+    if (state === "sent") transfer = this.#stored.update(transfer, { ...setBack, orphaned: true });
+    if (state === "sending" && fork !== tip.fork) transfer = this.#stored.update(transfer, { orphaned: true });
+    const isPutBack = refusal !== undefined && judgePutBack(refusal, tip.height) === "again";
+    if (state !== "declined" || isPutBack) return this.#submit(transfer, tip);
     const isReplaced = this.#stored.list().some(({ nonce, state }) => nonce === transfer.nonce && state === "final");
     const isOver = isReplaced || tip.height > transfer.expiry + deepestReorg;
     // It stays listed: she may not have seen it yet.
-    return isOver ? this.#stored.update(transfer, { cancelled: true }) : transfer;
+    return this.#stored.update(transfer, { refusal: undefined, ...(isOver && { cancelled: true }) });
   }
 
-  async #submit(transfer: StoredTransfer): Promise<StoredTransfer> {
+  async #submit(transfer: StoredTransfer, tip: Header): Promise<StoredTransfer> {
     const inDoubt = { state: "sending", failure: undefined } as const;
+    // She has been told that it did not go through, so silence must not have it sent for ever.
+    const unanswered = (news: Partial<StoredTransfer>) => this.#stored.update(transfer, transfer.refusal ? {} : news);
     // Another tab may send it, and this one tries again at each `tend`, so it is not declined.
-    if (!(await this.#stored.flush())) return this.#stored.update(transfer, inDoubt);
-    const marks = { state: "declined", setBack: true, dismissed: false, height: undefined } as const;
+    if (!(await this.#stored.flush())) return unanswered(inDoubt);
+    const marks = { state: "declined", height: undefined, ...(!transfer.refusal && setBack) } as const;
     const request = await this.#purchases.release(transfer);
     const now = this.#stored.get(transfer.id) ?? transfer;
     // She has been told that it is not paid, and may have paid its replacement.
-    if (now.failure === "called_off" || (isHeld(now) && now.overtaken && typeof request !== "string")) return now;
-    if (request === "other_layer_unknown") return this.#stored.update(transfer, { ...inDoubt, failure: request });
-    if (request === "closed_on_other_layer") return this.#stored.update(transfer, { ...marks, failure: request });
+    const isCalledOff = now.failure === "called_off" || (transfer.refusal && !now.refusal);
+    if (isCalledOff || (isHeld(now) && now.overtaken && typeof request !== "string")) return now;
+    if (request === "other_layer_unknown") return unanswered({ ...inDoubt, failure: request });
+    if (request === "closed_on_other_layer") {
+      return this.#stored.update(transfer, { ...marks, failure: request, refusal: undefined });
+    }
     try {
       const height = await this.network.submit(request, { series: randomU64(), try: 0n });
-      return this.#stored.update(transfer, { state: "sent", failure: undefined, height });
+      return this.#stored.update(transfer, { state: "sent", failure: undefined, refusal: undefined, height });
     } catch (error) {
-      const request = { ...transfer, from: this.signer.key };
-      const isVerdict = classOf(error) === "refused" && (await isVerdictOfBase(this.network, codeOf(error), request));
-      if (!isVerdict) return this.#stored.update(transfer, inDoubt);
-      const closed = codeOf(error) === "nonce_used";
+      const [code, request] = [codeOf(error), { ...transfer, from: this.signer.key }];
+      const isVerdict = classOf(error) === "refused" && (await isVerdictOfBase(this.network, code, request));
+      if (!isVerdict) return unanswered(inDoubt);
+      const closed = code === "nonce_used";
       if (closed) this.#purchases.endRun("transfer");
-      return this.#stored.update(transfer, { ...marks, failure: codeOf(error), closed });
+      const isFirst = now.orphaned && !now.refusal && !now.overtaken && code !== "expired";
+      const refusal = isFirst && { refusal: { code, since: tip.height } };
+      return this.#stored.update(transfer, { ...marks, failure: code, closed, ...refusal });
     }
   }
+}
+
+/** What `Transfers.list` gives, for a caller that has no signer. */
+export function listTransfers(store: Store, chain: Hash, key: Key): Transfer[] {
+  return storedTransfers(store, chain, key).list().map(summarize);
 }
 
 /** Whether a bill is not being sent, for want of news of the rollup. */
@@ -180,7 +206,12 @@ function toldOf({ state, closed }: StoredTransfer): Told {
   return state === "sending" ? "unanswered" : "taken";
 }
 
+function stateOf({ state, failure, orphaned, cancelled }: StoredTransfer): Transfer["state"] {
+  if (state !== "declined") return state;
+  if (failure === "nonce_used") return "unknown";
+  return orphaned && !cancelled && failure !== "expired" ? "reverted" : "declined";
+}
+
 function summarize(transfer: StoredTransfer): Transfer {
-  const state = transfer.state === "declined" && transfer.failure === "nonce_used" ? "unknown" : transfer.state;
-  return { ...transfer, state, order: orderOf(transfer.nonce) };
+  return { ...transfer, state: stateOf(transfer), order: orderOf(transfer.nonce) };
 }

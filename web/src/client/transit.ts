@@ -20,6 +20,8 @@ const finalPages = [8, 64, 64, 64];
 
 export interface Entry extends Pick<Activity, "id" | "kind" | "from" | "to" | "amount" | "order" | "timeMs"> {
   height: bigint;
+  /** It is known of those that were read from the queue. */
+  expiry?: bigint;
 }
 
 export interface Transit {
@@ -132,9 +134,9 @@ function decodeEntries(chain: Hash, encoded: Uint8Array): Omit<Entry, "timeMs">[
   for (const read = new Reader(encoded); read.left > 0;) {
     const height = read.u64();
     const request = concat(fromHex(chain), read.bytes(requestBodySize));
-    const { kind, from, to, amount, nonce } = decodeRequest(chain, request);
+    const { kind, from, to, amount, nonce, expiry } = decodeRequest(chain, request);
     const order = kind === "exit" ? undefined : orderOf(nonce);
-    entries.push({ id: idOf(request), kind, from, to, amount, order, height });
+    entries.push({ id: idOf(request), kind, from, to, amount, order, height, expiry });
   }
   return entries;
 }

@@ -27,6 +27,8 @@ const maxOutbox = 256;
 const burnsAtOnce = 8;
 /** A sequencer's failover is over well within these pauses between tries. */
 const retryPausesMs = [200, 500, 1000];
+/** A base node gives these by blocks that no reorg can reach. */
+const endsOnEveryFork = ["expired", "declined"];
 
 export class Wallet {
   readonly #purchases: Purchases;
@@ -296,6 +298,8 @@ export class Wallet {
       tries: 0n,
       state: "sending",
       burnsFrom: 0n,
+      // On the base chain a next try does not end the last.
+      ...(isOnBase(kind) && replaced.some((old) => old.orphaned && old.nonce === nonce) && { orphaned: true }),
       ...marks,
     };
     this.#outbox.add(item);
@@ -395,7 +399,10 @@ export class Wallet {
     if (answer.state === "confirmed" || answer.state === "queued") return this.#outbox.update(item, answer);
     if (item.state !== "sending" || item.attempt !== sent.attempt) return item;
     if (answer.state === "sending" || (answer.state === "unsent" && item.resent)) return item;
-    if (answer.failure !== "nonce_used") return this.#outbox.update(item, { ...answer, replaceable: true });
+    if (answer.failure !== "nonce_used") {
+      const canBeMined = item.orphaned && answer.state === "declined" && !endsOnEveryFork.includes(answer.failure!);
+      return this.#outbox.update(item, { ...answer, replaceable: true, ...(canBeMined && { state: "reverted" }) });
+    }
     // Its order is closed, by this try, by another or by none. Of a top-up that is a base node's word.
     this.#purchases.endRun(item.kind);
     return this.#outbox.update(item, { ...answer, state: "unknown", replaceable: true, closed: isOnBase(item.kind) });

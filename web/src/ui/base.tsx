@@ -91,7 +91,7 @@ function isNews({ state, setBack, dismissed }: Transfer): boolean {
 }
 
 function isUnpaid({ state, closed, cancelled }: Transfer): boolean {
-  return state === "sending" || (state === "declined" && !closed && !cancelled);
+  return state === "sending" || ((state === "declined" || state === "reverted") && !closed && !cancelled);
 }
 
 const unlisted = {
@@ -150,6 +150,13 @@ function statusOf(transfer: Transfer, { params }: Network) {
         "Look at your base balance before you send another.";
       return { label: "Not sent again", tone: "warn", next };
     }
+    case "reverted": {
+      const next =
+        `The base chain undid its block, and it has not been put back. ${reason(failure)} ` +
+        (transfer.refusal ? "This page keeps trying for a little while. " : "This page no longer sends it. ") +
+        "It can still be charged for up to a day, so pay again only with the same link or address, from here.";
+      return { label: "Reverted", tone: "warn", next };
+    }
     case "declined": {
       const advice = cancelled ? "" : repeatIsSafe;
       return { label: "Declined", tone: "bad", next: `${reason(failure)} No money has moved.${advice}` };
@@ -201,7 +208,7 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
   const { to } = bill;
   const findSent = (order: Order) =>
     base.recent.value.find(
-      (other) => other.order === order && other.to === to && !["declined", "unknown"].includes(other.state),
+      (other) => other.order === order && other.to === to && !["declined", "unknown", "reverted"].includes(other.state),
     );
   const order = useOrder({
     network: base.network,
@@ -260,6 +267,7 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
         </div>
         <p class="small muted">{fee > 0n ? `The fee is ${money(fee)}, on top.` : "There is no fee."}</p>
       </div>
+      {order.reverted}
       {order.vouch}
       {most !== undefined && (
         <button type="button" onClick={() => (text.value = decimal(most))}>

@@ -52,8 +52,14 @@ export class LastSeen {
 }
 
 /** A later block of the same fork, with the same account, is no news. */
-function gistOfSpending({ onChain: { fork, balance, nonces }, debits, unposted }: Spending): string {
-  return toText([fork, balance, nonces, debits.map(({ id, word, ranBy }) => [id, word, ranBy]), unposted?.amount]);
+function gistOfSpending({ onChain: { fork, balance }, debits, unposted }: Spending): string {
+  return toText([
+    fork,
+    balance,
+    debits.map(({ id, word, ranBy }) => [id, word, ranBy]),
+    unposted?.confirmed,
+    unposted?.queue?.entries.length,
+  ]);
 }
 
 function gist({ spendable, history }: Sight): string {

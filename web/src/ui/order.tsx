@@ -17,6 +17,7 @@ import {
 import type { Purchase } from "@kestrel-transit/client/choose";
 import { forgiving, fromText, namesIn, toText } from "@kestrel-transit/client/store";
 import { lifetime } from "@kestrel-transit/client/transactions";
+import { listTransfers } from "@kestrel-transit/client/transfers";
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo } from "preact/hooks";
@@ -106,10 +107,25 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
     return () => removeEventListener("storage", dropIfShown);
   }, []);
 
+  // A payee who saw nothing come gives her a new bill, whose order does not keep the old one from being charged.
+  const findReverted = () =>
+    listTransfers(store, chain, from).find((other) => {
+      const { order, isNew } = named.value;
+      const isRepeated = order === undefined ? !other.bill && !isNew : order === other.order;
+      return other.to === to && other.state === "reverted" && !isRepeated;
+    });
+  /** The reverted transfer that she knows may be charged as well. */
+  const accepted = useSignal<Hash | undefined>(undefined);
+  const rival = useSignal(useMemo(findReverted, []));
+
   /** Gives undefined if it sent nothing new, because there is an earlier request to show. */
   async function send<Answer>(amount: bigint, buy: (intent: Intent) => Promise<Answer>) {
     earlier.value = findNote((note) => note.amount === amount || isUnderWay(note.id));
     if (earlier.value) return undefined;
+    rival.value = findReverted();
+    if (rival.value && rival.value.id !== accepted.value) {
+      throw new Mistake("Nothing was sent, because an earlier payment to this address can still be charged.");
+    }
     const pressedMs = Date.now();
     const note = new NoteKeeper({ chain, from, kind, to, amount, pressedMs });
     form.sending = true;
@@ -126,7 +142,7 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
           form.hasSent = true;
           putInAddress(kind, from, { ...bill, amount, order });
           rememberName(bill, order);
-          new WaitingBills(chain, from).notePayment({ ...bill, amount });
+          new WaitingBills(chain, from).notePayment({ ...bill, amount }, order);
           note.keep(id);
         },
       });
@@ -163,7 +179,17 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
       paid this before, on any device.
     </label>
   );
-  return { named, vouch, earlier: shown, send, sendAnother, goOn: mayGoOn ? goOn : undefined };
+  const reverted = rival.value && (
+    <label class="notice consent">
+      <input
+        type="checkbox"
+        checked={accepted.value === rival.value.id}
+        onInput={(event) => (accepted.value = event.currentTarget.checked ? rival.value!.id : undefined)}
+      />
+      Pay this as well as the {money(rival.value.amount)} of base money that was reverted, and can still be charged.
+    </label>
+  );
+  return { named, vouch, reverted, earlier: shown, send, sendAnother, goOn: mayGoOn ? goOn : undefined };
 }
 
 /** The note of one press. It moves from each try to the next. */
@@ -192,7 +218,7 @@ export async function sendNoted(
 ): Promise<Activity> {
   const note = new NoteKeeper({ chain, from, kind, to, amount, pressedMs: Date.now() });
   beingResent.add(id);
-  new WaitingBills(chain, from).notePayment({ to, amount, order });
+  new WaitingBills(chain, from).notePayment({ to, amount, order }, order);
   const answer = await send((id) => note.keep(id)).finally(() => beingResent.delete(id));
   if (answer.state !== "sending" && isSeen.value && isInSight()) note.drop();
   return answer;

@@ -119,7 +119,7 @@ export function SendForm(props: SendProps) {
           <input
             type="checkbox"
             checked={!order.named.value.isNew}
-            onChange={(event) => (order.named.value = { isNew: !event.currentTarget.checked })}
+            onInput={(event) => (order.named.value = { isNew: !event.currentTarget.checked })}
           />
           This is in place of the {money(unpaid.amount)} that did not go through, so only one of the two can be charged.
         </label>
@@ -130,6 +130,7 @@ export function SendForm(props: SendProps) {
           pay again.
         </p>
       )}
+      {order.reverted}
       {order.vouch}
       {children}
     </Form>

@@ -1,15 +1,20 @@
 // The bills that she had too little for. A top-up takes minutes, so each is kept until she pays or drops it.
 
-import { type Bill, type Hash, type Key, Saved } from "@kestrel-transit/client";
+import { type Bill, deepestReorg, type Hash, type Header, type Key, type Order, Saved } from "@kestrel-transit/client";
+import { max } from "@kestrel-transit/client/bytes";
 import { forgiving, toText } from "@kestrel-transit/client/store";
 import { computed, signal } from "@preact/signals";
 import { storage } from "./storage";
 
 export interface WaitingBill extends Bill {
-  /** The tip when it began to wait. */
+  /** Whatever she has paid since it began to wait is in a later block than this. */
   height?: bigint;
+  /** The fork on which that holds, unless it does on all. */
+  fork?: bigint;
   /** The amount of a payment to its payee since then. Only she knows whether that was the same purchase. */
   sentSince?: bigint;
+  /** The orders of all such payments. */
+  ordersSince?: Order[];
 }
 
 const writes = signal(0);
@@ -20,6 +25,9 @@ export class WaitingBills {
   readonly #saved: Saved<WaitingBill[] | WaitingBill | null>;
   /** Reading this has a page drawn again at each write. */
   readonly #latest = computed(() => ({ write: writes.value, bills: [this.#saved.get() ?? []].flat() }));
+
+  /** Whether this page's last search for her other payments left nothing out. It is undefined until one has ended. */
+  readonly isSearched = signal<boolean | undefined>(undefined);
 
   constructor(chain: Hash, key: Key) {
     this.#saved = new Saved(forgiving(storage), `kestrel.waiting.${chain}.${key}`, null);
@@ -37,11 +45,17 @@ export class WaitingBills {
     this.#write(this.#others(bill));
   }
 
+  /** A reorg can move a later payment into an earlier block. */
+  noteTip(tip: Header): void {
+    const moved = (bill: WaitingBill) => ({ ...bill, fork: undefined, height: max(0n, bill.height! - deepestReorg) });
+    this.#write(this.list().map((bill) => ((bill.fork ?? tip.fork) < tip.fork ? moved(bill) : bill)));
+  }
+
   /** Takes in a payment of hers, on either layer, and the block that has it, if any. From then on her activity has it. */
-  notePayment(paid: Bill, height?: bigint): void {
+  notePayment(paid: Bill, order?: Order, height?: bigint): void {
     const isOvertaken = (bill: WaitingBill) =>
       bill.to === paid.to && (height === undefined || height > (bill.height ?? height));
-    this.#write(this.#others(paid).map((bill) => (isOvertaken(bill) ? overtaken(bill, paid.amount) : bill)));
+    this.#write(this.#others(paid).map((bill) => (isOvertaken(bill) ? overtaken(bill, paid.amount, order) : bill)));
   }
 
   /** A printed code has no order, so only its amount tells it from the payee's other codes. */
@@ -59,6 +73,7 @@ export class WaitingBills {
 }
 
 /** Of several payments, it names one of the bill's own amount. */
-function overtaken(bill: WaitingBill, amount?: bigint): WaitingBill {
-  return { ...bill, sentSince: amount === bill.amount ? amount : (bill.sentSince ?? amount) };
+function overtaken(bill: WaitingBill, amount?: bigint, order = 0n): WaitingBill {
+  const ordersSince = [...new Set(bill.ordersSince).add(order)];
+  return { ...bill, ordersSince, sentSince: amount === bill.amount ? amount : (bill.sentSince ?? amount) };
 }

@@ -141,7 +141,8 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
       };
     case "reverted": {
       const place = kind === "deposit" ? "base account" : "balance";
-      const next = `The base chain undid its block, so it has taken nothing from your ${place}.${replace}`;
+      const why = failure ? ` It could not be sent again. ${reason(failure)}` : "";
+      const next = `The base chain undid its block, so it has taken nothing from your ${place}. It still can.${why}${replace}`;
       return { label: "Reverted", tone: "bad", next };
     }
     case "confirmed":

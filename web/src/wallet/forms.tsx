@@ -134,7 +134,7 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
       fixed={asked.amount !== undefined}
       before={payee}
       fellShort={(amount) => {
-        waiting.keep({ ...asked, amount, height: account.tip.value?.height });
+        waiting.keep({ ...asked, amount, height: account.tip.value?.height, fork: account.tip.value?.fork });
         isShort.value = true;
       }}
       instead={

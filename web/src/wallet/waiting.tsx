@@ -1,7 +1,9 @@
 // What the wallet says of the bills that wait for a top-up.
 
 import { type Activity, deepestReorg, type Header, type Key, type Network, readHistory } from "@kestrel-transit/client";
+import { Allowance, auditBlocks } from "@kestrel-transit/client/audit";
 import { max, min } from "@kestrel-transit/client/bytes";
+import { withRetries } from "@kestrel-transit/client/rpc";
 import { useSignal } from "@preact/signals";
 import { money, shortAddress } from "../ui/format";
 import { linkOf } from "../ui/links";
@@ -12,33 +14,62 @@ import { type WaitingBill, WaitingBills } from "../ui/waiting";
 
 const historyRows = [10, 100, 1000];
 
-/** A form tells of what it sends. Her phones' histories tell of the rest: other devices' payments, and tickets. */
+interface Found {
+  rows: Omit<Activity, "timeMs">[];
+  isWhole: boolean;
+}
+
+/** A form tells of what it sends. The chain tells of the rest: other devices' payments on both layers, and tickets. */
 export function watchWaitingBills({ network, key: own }: LiveAccount, others: OtherPhones): WaitingBills {
   const waiting = new WaitingBills(network.params.chain, own);
-  const searched = new Map<Key, bigint>();
-  new Poll(network, async () => {
-    const heights = waiting.list().map(({ height }) => height ?? 0n);
-    if (document.hidden || heights.length === 0) return;
+  let allowance = new Allowance();
+  /** The tip up to which each search has been whole. */
+  const searched = new Map<string, Header>();
+
+  async function search(name: string, tip: Header, read: (after: bigint) => Promise<Found>): Promise<boolean> {
+    const last = searched.get(name);
+    const known = last ? last.height - (last.fork === tip.fork ? 0n : deepestReorg) : 0n;
+    const oldest = waiting.list().reduce((lowest, { height = 0n }) => min(lowest, height), tip.height);
+    const { rows, isWhole } = await read(max(oldest, known)).catch(() => ({ rows: [], isWhole: false }));
+    for (const row of rows) waiting.notePayment(row, row.order, row.batchHeight);
+    if (isWhole) searched.set(name, tip);
+    return isWhole;
+  }
+
+  async function searchAll(): Promise<boolean> {
     const tip = await network.tip();
-    for (const key of [own, ...others.all.value.map((phone) => phone.key)]) {
-      const rows = await readBackTo(network, key, max(heights.reduce(min), searched.get(key) ?? 0n), tip);
-      for (const row of rows.filter(({ from, order }) => from === key && order !== undefined)) {
-        waiting.notePayment(row, row.batchHeight);
-      }
-      searched.set(key, tip.height - deepestReorg);
-    }
+    waiting.noteTip(tip);
+    const payers = [own, ...others.all.value.map((phone) => phone.key)];
+    const readBlocks = async (after: bigint) => {
+      const rows = await auditBlocks(network, { payers, since: after + 1n }, tip, allowance);
+      return { rows: rows ?? [], isWhole: rows !== undefined };
+    };
+    const histories = payers.map((key) => search(key, tip, (after) => readBackTo(network, key, after, tip)));
+    return (await Promise.all([search(`blocks of ${payers}`, tip, readBlocks), ...histories])).every(Boolean);
+  }
+
+  const poll = new Poll(network, async () => {
+    if (waiting.list().length === 0) allowance = new Allowance();
+    const isWanted = !document.hidden && waiting.list().length > 0;
+    waiting.isSearched.value = isWanted ? await searchAll().catch(() => false) : undefined;
+  });
+  document.addEventListener("visibilitychange", () => {
+    waiting.isSearched.value = undefined;
+    poll.now();
   });
   return waiting;
 }
 
-async function readBackTo(network: Network, key: Key, height: bigint, tip: Header): Promise<Activity[]> {
-  let rows: Activity[] = [];
+/** A follower may have been a few blocks behind when it was last asked, so this reads further back. */
+async function readBackTo(network: Network, key: Key, height: bigint, tip: Header): Promise<Found> {
+  const found: Found = { rows: [], isWhole: false };
   for (const limit of historyRows) {
-    const { activity, more } = await readHistory(network, key, limit, tip);
-    rows = activity;
-    if (!more || (rows.at(-1)?.batchHeight ?? 0n) <= height) break;
+    const { activity, more } = await withRetries(() => readHistory(network, key, limit, tip));
+    found.rows = activity.filter(({ from, order }) => from === key && order !== undefined);
+    found.isWhole = !more || (activity.at(-1)?.batchHeight ?? tip.height) + deepestReorg <= height;
+    if (found.isWhole) break;
   }
-  return rows;
+  return found;
 }
 
 interface NoticeProps {
@@ -57,23 +88,31 @@ export function WaitingNotice(props: NoticeProps) {
 }
 
 function BillNotice({ waiting, account, bill }: NoticeProps & { bill: WaitingBill }) {
-  const isTicked = useSignal(false);
+  /** How many payments to its payee she had been told of when she ticked the box. */
+  const tickedAt = useSignal<number | undefined>(undefined);
   if (!bill.amount) return null;
   const isCovered = (account.spendable ?? 0n) >= bill.amount;
-  const isOwed = bill.sentSince === undefined || isTicked.value;
+  const payments = bill.ordersSince?.length ?? 0;
+  const isTicked = tickedAt.value === payments;
+  const isSearched = waiting.isSearched.value;
+  const mustAsk = bill.sentSince !== undefined || isSearched === false;
+  const isOwed = isSearched !== undefined && (!mustAsk || isTicked);
   return (
     <div class="notice info stack tight" role="status">
       <p>
-        {describe(bill)} {isOwed && (isCovered ? "You have enough now." : "It waits here until you have enough.")}
+        {describe(bill, isSearched)}{" "}
+        {isOwed && (isCovered ? "You have enough now." : "It waits here until you have enough.")}
       </p>
-      {bill.sentSince !== undefined && (
+      {mustAsk && (
         <label class="consent">
           <input
             type="checkbox"
-            checked={isTicked.value}
-            onChange={(event) => (isTicked.value = event.currentTarget.checked)}
+            checked={isTicked}
+            onChange={(event) => (tickedAt.value = event.currentTarget.checked ? payments : undefined)}
           />
-          That was another purchase, and I still owe this one too.
+          {bill.sentSince === undefined
+            ? "I have not paid this since, on any device."
+            : "That was another purchase, and I still owe this one too."}
         </label>
       )}
       <div class="row">
@@ -86,9 +125,13 @@ function BillNotice({ waiting, account, bill }: NoticeProps & { bill: WaitingBil
   );
 }
 
-function describe({ to, name, amount = 0n, sentSince }: WaitingBill): string {
+function describe({ to, name, amount = 0n, sentSince }: WaitingBill, isSearched?: boolean): string {
   const bill = `${money(amount)} to ${name || shortAddress(to)}`;
-  if (sentSince === undefined) return `You have yet to pay ${bill}.`;
+  if (sentSince === undefined && isSearched) return `You have yet to pay ${bill}.`;
+  if (sentSince === undefined) {
+    const doubt = isSearched === false ? " This page cannot see whether another device has paid it." : "";
+    return `You had too little for ${bill}.${doubt}`;
+  }
   if (sentSince === amount) return `You have sent ${bill} since you had too little for a bill of that amount.`;
   return `You have yet to pay ${bill}, unless the ${money(sentSince)} that you have sent them since took its place.`;
 }

@@ -1,0 +1,19 @@
+// The tables of cases that hold this client and the command line to the same rules. It needs no cluster.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { judgePutBack } from "../src/client/putback";
+import { repository } from "./harness";
+
+function readCases<Case>(path: string): (Case & { name: string; want: string })[] {
+  const text = readFileSync(join(repository, path), "utf8");
+  return JSON.parse(text, (_, value) => (typeof value === "number" ? BigInt(value) : value));
+}
+
+test("a refused put-back is a verdict only if nothing can undo it (N1366)", () => {
+  for (const c of readCases<{ code: string; since: bigint; tip: bigint }>("internal/wallet/testdata/putback.json")) {
+    assert.equal(judgePutBack(c, c.tip), c.want, c.name);
+  }
+});
