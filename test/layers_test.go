@@ -189,6 +189,38 @@ func TestAnOrderThatTheWalletDrewIsNotSentAgainOnceTheOtherLayerHasPaidIt(t *tes
 	s.wantConfirmed(s.alice, startRollup-6_00)
 }
 
+// N562.
+func TestAnOrderThatTheWalletDrewIsNotSentAgainWhileTheOtherLayerIsSilent(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	dir := s.net.File().Dir()
+	gateway, held := s.holdingGateway()
+	first := s.start("pay alice metro 2 --dir %s --gateway %s", dir, gateway)
+	unanswered := s.orderOf((<-held).bytes)
+	s.must(first.process.Process.Kill())
+	_ = first.process.Wait()
+	declined := s.fails(1, protocol.InsufficientFunds, "pay alice bob %v", startRollup+1).Order
+	deaf := s.liar(s.api("base:0"), lies{
+		kestrelv1.BaseServiceGetBaseAccountsProcedure: always(&kestrelv1.GetBaseAccountsResponse{Accounts: []*kestrelv1.BaseAccount{{}}}),
+	})
+	for payee, order := range map[string]string{"metro": unanswered.String(), "bob": declined} {
+		s.world.shell().run("transfer alice %s 2 --order %s", payee, order)
+		status, stop := s.try("pay alice %s 2 --dir %s --base %s", payee, dir, deaf)
+		s.check(status != 0 && stop.Order == order, stop)
+		s.fails(4, protocol.OutcomeUnknown, "pay alice %s 2 --order %s --dir %s --base %s", payee, order, dir, deaf)
+		s.run("pay alice %s 3 --new --dir %s --base %s", payee, dir, deaf)
+		s.fails(1, wallet.WrongLayer, "pay alice %s 2", payee)
+	}
+	s.wantConfirmed(s.alice, startRollup-6_00)
+
+	refused := s.fails(1, protocol.InsufficientFunds, "transfer alice carol %v", startBase).Order
+	mute := s.liar(s.net.File().Followers[0], lies{kestrelv1.FollowerServiceFindPaymentsProcedure: refuses(protocol.Pruned)})
+	s.world.shell().run("pay alice carol 2 --order %s", refused)
+	s.do("kill", "sequencer")
+	status, last := s.try("transfer alice carol 2 --dir %s --follower %s --timeout 4s", dir, mute)
+	s.check(status != 0, last)
+	s.wantBase(s.alice, startBase-4_00)
+}
+
 // dropWhileItSleeps runs a command that waits for a request on the base chain, and pauses it while a reorg drops that and something else happens.
 func (s shell) dropWhileItSleeps(line string, meanwhile func()) stream {
 	s.waitBlocks(1) // the genesis cannot be replaced

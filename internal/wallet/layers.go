@@ -148,9 +148,10 @@ func (w *Wallet) release(ctx context.Context, payer account, signed *Signed) err
 	switch {
 	case signed.Insist:
 		proof = Insisted
-	case !isBill: // so that neither layer's outage stops her own purchases on the other
+	case !isBill && signed.wasMined: // so anybody can put it back
 		proof = FromNobody
-	case signed.asGiven:
+	case signed.unasked:
+	case !isBill, signed.asGiven:
 		proof = FromGiven
 	}
 	asking, cancel := halfOfTime(ctx)

@@ -144,8 +144,11 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 		if action == choose.Sign {
 			announceOnce()
 		}
+		signed.unasked = action == choose.Settle
 		status, err := w.Send(ctx, signed)
 		switch {
+		case IsHeld(err) && action == choose.Settle && !errors.Is(err, WrongLayer):
+			return nil, nil, b.errUnsettled(signed, err)
 		case IsHeld(err) && action == choose.Settle:
 			return nil, nil, fmt.Errorf("%v had no verdict, and %w. If this is another purchase, add --new", signed.ID, err)
 		case IsHeld(err) && b.Order == nil:
@@ -332,14 +335,16 @@ func (b *buyer) record(file *outboxFile, signed *Signed) {
 	}
 }
 
-// errUnsettled stops a purchase that may repeat an earlier one, which has just been sent again and was not refused.
+// errUnsettled stops a purchase that may repeat an earlier one, which has not been refused.
 func (b *buyer) errUnsettled(earlier *Signed, answer error) error {
-	fate := "has now been taken"
-	if answer != nil {
-		fate = fmt.Sprintf("still has none (%v)", Cause(answer))
+	fate := "It was sent again, and has now been taken"
+	if IsHeld(answer) {
+		fate = "It was not sent again, since no node shows it unpaid on the other layer"
+	} else if answer != nil {
+		fate = fmt.Sprintf("It was sent again, and still has none (%v)", Cause(answer))
 	}
 	order := earlier.Nonce.Order()
-	return &OrderError{Order: order, Err: CheckUnanswered.With("%s had no verdict. It was sent again, and %s. %s",
+	return &OrderError{Order: order, Err: CheckUnanswered.With("%s had no verdict. %s. %s",
 		describe(earlier.ID, &earlier.Request).summary(b.Names()), fate, sameOrNew(order))}
 }
 

@@ -25,6 +25,7 @@ type resender struct {
 func (r *resender) putBack(ctx context.Context, reverted *Status) (*Status, error) {
 	sending, cancel := context.WithTimeout(ctx, putBackTime+revertedTimeoutBlocks*r.BlockTime())
 	defer cancel()
+	r.signed.wasMined = true
 	status, answer := r.Send(sending, r.signed)
 	code := protocol.CodeOf(answer)
 	switch {

@@ -17,8 +17,12 @@ Both wallets look at the other layer before they sign a bill ([decision 129](../
 A payment that was confirmed and in no block was still unseen. So before base money pays a bill, the wallets now ask the operator whether the order is closed, and search the queue.
 A bill with no verdict is checked again before it is sent again.
 
+An order that the wallet had drawn was still sent again while the other layer was silent. Now silence holds it too. An earlier purchase with no verdict, which she has not asked to send, is held even if the wallet has no address to ask.
+Two cases go unasked. A payment that she types into a wallet with no such address is sent, or a wallet with only a gateway could never repeat a decline. And a request that a block has held is put back, as anybody could do.
+
 ## Cost
 
+In an outage of one layer, a purchase on the other needs `--new` if an earlier one to its payee is unpaid.
 With no operator, base money pays a bill only if she insists. A window also closes what it has forgotten, so a bill that nobody paid can be refused until she does.
 
 ## Still open
