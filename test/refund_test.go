@@ -3,14 +3,12 @@ package test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -99,22 +97,12 @@ func TestOnlyThePayeesOfficeCanRefundInHerPlace(t *testing.T) {
 }
 
 // N771.
-func TestASaleThatHasExpiredIsRefundedOnce(t *testing.T) {
-	w := newWorld(t, oneNodeOfEach())
-	sale := w.expiredSale(w.bob)
-	for range 2 {
-		w.shell().run("refund %v --wait=final", sale.id)
-	}
-	w.wantConfirmed(w.alice, startRollup)
-}
-
 func TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce(t *testing.T) {
-	knownbug.Open(t, "N771")
 	a := newWorld(t, oneNodeOfEach()).localAgency()
 	sale := a.expiredSale(a.metro)
-	for range 2 {
-		a.run("refund %v --agency %s --wait=final", sale.id, a.file)
-	}
+	a.run("refund %v --agency %s --wait=final", sale.id, a.file)
+	a.run("refund %v --agency %s", sale.id, a.file)
+	a.world.shell().run("refund %v", sale.id)
 	a.wantConfirmed(a.alice, startRollup)
 }
 
@@ -126,13 +114,18 @@ func (w *world) expiredSale(payee *rider) signed {
 	return sale
 }
 
-// N771.
-func TestAnExpiredSaleIsLeftToThePayeesOffice(t *testing.T) {
-	a := newWorld(t, oneNodeOfEach()).localAgency()
-	byHand := a.fails(1, wallet.RefundUnknown, "refund %v --agency %s", a.expiredSale(a.metro).id, a.file)
-	a.wantConfirmed(a.alice, startRollup-3_20)
-	a.run("%s", strings.TrimPrefix(strings.Split(byHand.Error.Detail, "`")[1], "kestrel "))
-	a.wantConfirmed(a.alice, startRollup)
+// N771. Carol's key stands for the office, whose refund is slow to reach the operator.
+func TestAPayeeWhoDoesNotNameHerOfficeDoesNotRefundBesideIt(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	sale := w.expiredSale(w.bob)
+	w.until("the office's turn", func() bool { return w.tip().Settled.Clock > sale.Expiry })
+	offices := w.sign(protocol.KindPay, w.carol, w.alice, 3_20, func(r *protocol.Request) {
+		r.Nonce = protocol.NewOrder(w.tip().Height, amends.Number(sale.id)).Try(0)
+		r.Expiry = amends.TurnAt(sale.Expiry, sale.Expiry+1).End
+	})
+	w.shell().run("refund %v", sale.id)
+	_, _ = w.gate.Tap(w.ctx, offices.bytes) // her balance tells
+	w.wantConfirmed(w.alice, startRollup)
 }
 
 // N1245.

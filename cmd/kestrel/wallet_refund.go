@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -14,7 +15,8 @@ import (
 
 const refundHelp = `Pay a sale back in full, once it is final. The refund is tied to the sale on the chain,
 so this is safe to run again, on any device: it then shows the first refund.
-If an office refunds for the payee, give --agency. After about a day this then leaves the sale to that.
+A sale that is over a day old can take a quarter of an hour, since an office may be refunding it.
+If one refunds for the payee, --agency tells its refunds from a stranger's payments.
 KEY is the payee's, and is needed only if the wallet does not hold it under a name.`
 
 func (a *app) refundCommand() *cobra.Command {
@@ -84,7 +86,8 @@ func (r *rider) finalSale(ctx context.Context, id protocol.Hash) (*wallet.Status
 }
 
 func (r *rider) refund(ctx context.Context, refund *wallet.Refund, tier wallet.Tier) error {
-	for first := true; ; first = false {
+	var awaited error
+	for {
 		promptly, cancel := r.promptly(ctx)
 		signed, status, err := refund.Try(promptly)
 		cancel()
@@ -96,11 +99,15 @@ func (r *rider) refund(ctx context.Context, refund *wallet.Refund, tier wallet.T
 		case err == nil:
 			r.Note("It has been refunded already.")
 			return r.await(ctx, status, nil, tier)
-		case err != wallet.ErrRefundPending:
-			return err // as it is: it says what to do
-		case first:
+		case err == awaited:
+		case err == wallet.ErrRefundPending:
 			r.Note("waiting to learn whether another device has just refunded it")
+		case err == wallet.ErrOfficesTurn:
+			r.Note("the sale has expired; waiting until no office can be refunding it, which takes up to %s", (&countdown{blockTime: r.BlockTime()}).blocks(amends.LongestWait))
+		default:
+			return err // as it is: it says what to do
 		}
+		awaited = err
 		if refund.Pause(ctx) != nil {
 			return err // as it is: it says what to do
 		}

@@ -14,8 +14,8 @@ const (
 
 // Sale is a final payment, as a base node's receipt has it.
 //
-// Its payee refunds it with one order, which the chain charges once. If she has an office, she does so only until the sale's own expiry.
-// An office pays from another key, and signs only once that expiry has finally passed (journal/decisions/218).
+// Its payee refunds it with one order, which the chain charges once (journal/decisions/218). Her office
+// pays from another key, so the two take turns: see [Turn].
 type Sale struct {
 	ID     protocol.Hash
 	Block  protocol.Height // of its batch
@@ -59,11 +59,6 @@ func MayRefund(payment *protocol.Request, block protocol.Height, followsUsed fun
 
 // RefundExpiry returns the expiry of every try of that order. No operator takes one that is further ahead than a lifetime.
 func (s Sale) RefundExpiry() protocol.Height { return min(s.Expiry, s.Block+protocol.DefaultLifetime) }
-
-// LateExpiry takes its place once it has passed. It changes seldom, so that the payee's devices sign the same bytes and use up no tries.
-func LateExpiry(tip protocol.Height) protocol.Height {
-	return tip - tip%(protocol.DefaultLifetime/2) + protocol.DefaultLifetime
-}
 
 // Standing is what the base chain alone shows of a sale's refund.
 type Standing int

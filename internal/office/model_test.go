@@ -337,8 +337,13 @@ func (m *model) restoreTooLate() {
 }
 
 func (m *model) wait(blocks protocol.Height) {
-	m.height += blocks
+	steps := stepsOf(blocks)
+	m.height += steps[0]
 	m.round()
+	for _, step := range steps[1:] {
+		m.height += step
+		m.work()
+	}
 }
 
 // round has each gate call until the office has its journal, and then until it has the office's terms and standing.

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -264,7 +265,7 @@ func TestADeadGateDelaysRefundsByADayAndAnEmptyPurseUntilItIsFilled(t *testing.T
 		blocks protocol.Height
 		purse  protocol.Amount
 		runs   int
-	}{{0, 10_00, 1}, {86_300, 10_00, 1}, {200, 0, 1}, {200, 10_00, 2}} {
+	}{{0, 10_00, 1}, {86_300, 10_00, 1}, {amends.Round, 0, 1}, {amends.Round, 10_00, 2}} {
 		w.balances[agencyKey.Key()] = step.purse
 		w.pass(step.blocks)
 		if len(w.runs) != step.runs {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/fate"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -72,6 +73,7 @@ func TestAmendsOutliveAnOfficeThatWasAway(t *testing.T) {
 	w.pass(100)
 	w.execute(w.pay(0, repaid.RepayOrder))
 	w.pass(5 * protocol.DefaultLifetime)
+	w.pass(amends.Round)
 	w.pass(100)
 	w.expectStanding(0, Good) // nobody can tell that she has repaid, or that she has not
 	w.expectStanding(2, Owing)

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// refundLife is short, since a refund that has gone astray is signed again only once it has expired.
+// refundLife is the most that any release gives a refund.
 const refundLife protocol.Height = 900
 
 // giveRefunds pays back those who were charged and kept out. A refund is on disk before it
@@ -61,9 +61,9 @@ func (o *Office) findRefund(ctx context.Context, t *task, base *windows, now mom
 		}
 		return isOpen
 	}
-	// The payee's order has the height of the fare's batch, and any search has come after its expiry.
+	// The payee's order has the height of the fare's batch.
 	charged := max(t.payment.FirstTap(), fate.Earliest(t.payment.Nonce))
-	if t.searched == 0 && !hasUsedNoOrder(t.payment.To, charged, t.expiry+protocol.OrderLead) {
+	if !hasUsedNoOrder(t.payment.To, charged, t.expiry+protocol.OrderLead) {
 		return nil, err
 	}
 	if !hasUsedNoOrder(purse, t.expiry, now.height) {
@@ -98,12 +98,16 @@ func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, now 
 			return
 		}
 		if f.refund.Kind == 0 {
+			turn := amends.TurnAt(t.payment.Expiry, now.clock)
+			if !turn.IsOffices || !turn.IsOpen(now.height) {
+				return
+			}
 			f.refund = protocol.Request{
 				Kind:   protocol.KindPay,
 				To:     t.payment.From,
 				Amount: f.amount,
 				Nonce:  protocol.NewOrder(now.height, amends.Number(t.id)).Try(0),
-				Expiry: now.height + refundLife,
+				Expiry: turn.Expiry(now.height),
 			}
 			f.refund.Sign(o.chain, o.config.Key)
 		}

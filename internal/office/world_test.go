@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -138,6 +139,25 @@ func (w *world) pass(blocks protocol.Height) {
 
 // tryToPass returns why the gates then get no standing, if so.
 func (w *world) tryToPass(blocks protocol.Height) error {
+	w.Helper()
+	steps := stepsOf(blocks)
+	err := w.step(steps[0])
+	for _, step := range steps[1:] {
+		err = w.step(step)
+	}
+	return err
+}
+
+// stepsOf divides a wait for refunds, so that the office works in a turn of every fare, as one that runs does. A longer wait is an absence.
+func stepsOf(blocks protocol.Height) []protocol.Height {
+	const steps, step = 5, amends.Round / 5
+	if blocks < amends.Round || blocks > 2*refundLife {
+		return []protocol.Height{blocks}
+	}
+	return append([]protocol.Height{blocks - steps*step}, slices.Repeat([]protocol.Height{step}, steps)...)
+}
+
+func (w *world) step(blocks protocol.Height) error {
 	w.Helper()
 	w.check(w.office.enterJournals(w.Context()))
 	w.height += blocks

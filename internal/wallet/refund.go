@@ -19,11 +19,14 @@ import (
 // Until one does, nobody can tell whether another device has paid it.
 var ErrRefundPending = protocol.TooEarly.With("the refund's order has just been closed, perhaps by another device's refund; try again within %d blocks", protocol.MaxReorgDepth+postingBlocks)
 
+// ErrOfficesTurn says that the sale has expired, and that for now only an office may refund it.
+var ErrOfficesTurn = protocol.TooEarly.With("nothing was sent, since the sale has expired, and it is an office's turn to refund it, should you have one. Yours comes within %d blocks", amends.LongestWait)
+
 // maxRunsAudited is how much of the chain a refund reads from base nodes: a thousand calls.
 const maxRunsAudited = 1 << 18
 
 // Refund pays a sale back in full. It keeps nothing, believes no follower, and pays at most once from any
-// number of devices, and never beside her Office (see [amends.Sale]).
+// number of devices, and never beside her office (see [amends.Sale]).
 type Refund struct {
 	*Wallet
 	Signer protocol.Signer
@@ -60,11 +63,11 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	nonces, height, err := r.Base.NoncesAndHeight(ctx, r.Sale.To)
+	_, tip, err := r.Base.Chain(ctx)
 	if err != nil {
 		return nil, nil, Unanswered("the base chain", err)
 	}
-	_, tip, err := r.Base.Chain(ctx)
+	nonces, height, err := r.Base.NoncesAndHeight(ctx, r.Sale.To)
 	if err != nil {
 		return nil, nil, Unanswered("the base chain", err)
 	}
@@ -80,11 +83,15 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	earlier := refundSearch{Refund: r, sale: sale}
 	earlier.askFollowers(ctx)
 	isLate := tip.Height > sale.RefundExpiry()
+	turn := amends.TurnAt(sale.Expiry, tip.Settled.Clock)
+	isHerTurn := !turn.IsOffices && turn.IsOpen(tip.Height)
 	var isRuledOut bool
 	switch {
 	case earlier.own != nil:
+	case isLate && !isHerTurn && earlier.isEmpty():
+		return nil, nil, ErrOfficesTurn
 	case isLate: // only an audit shows that followers hide no payment of another key, but it may have too much to read
-		isRuledOut = earlier.audit(ctx, height) || earlier.silence == nil && earlier.wentElsewhere(ctx, order)
+		isRuledOut = earlier.audit(ctx, max(height, tip.Settled.Height)) || earlier.silence == nil && earlier.wentElsewhere(ctx, order)
 	default:
 		isRuledOut = earlier.wentElsewhere(ctx, order) || earlier.audit(ctx, height)
 	}
@@ -101,10 +108,10 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 		why = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", earlier.doubtful.ID, earlier.doubtful.From)
 	case isRuledOut && isOwnOrder && !isLate:
 		return r.pay(ctx, order, sale.RefundExpiry())
-	case isRuledOut && isOwnOrder && r.Office == (protocol.Key{}):
-		return r.pay(ctx, order, amends.LateExpiry(tip.Height))
+	case isRuledOut && isOwnOrder && !isHerTurn:
+		return nil, nil, ErrOfficesTurn
 	case isRuledOut && isOwnOrder:
-		why = "the sale has expired, and your office may refund it at any moment"
+		return r.pay(ctx, order, turn.Expiry(tip.Height))
 	case earlier.silence != nil:
 		return nil, nil, fmt.Errorf("nothing was sent, since nobody shows whether it has been refunded: %w", earlier.silence)
 	case !isRuledOut && standing == amends.Used:

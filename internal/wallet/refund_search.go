@@ -20,6 +20,11 @@ type refundSearch struct {
 	silence  error         // why the followers cannot say that there is none
 }
 
+// isEmpty reports whether the followers have answered, and shown nothing like a refund.
+func (s *refundSearch) isEmpty() bool {
+	return cmp.Or(s.own, s.unproved, s.doubtful) == nil && s.silence == nil
+}
+
 func (s *refundSearch) isTied(p *fate.Payment) bool {
 	return p.Kind == protocol.KindPay && p.To == s.Sale.From && p.Amount == s.Sale.Amount && p.Order.Number() == amends.Number(s.Sale.ID)
 }

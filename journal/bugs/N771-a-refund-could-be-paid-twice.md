@@ -18,12 +18,10 @@ A sale has one order, and its refund has the sale's expiry, which an office wait
 
 ## After the sale's expiry
 
-That fix left every expired sale to be refunded by hand. A payee with no office now refunds it with the same order and a later expiry, so her devices still pay once.
+That fix left every expired sale to be refunded by hand. The payee now refunds it with the same order and a later expiry, so her devices still pay once.
 First an audit looks for another key's refund. If it has too much to read, all the followers must deny one.
-`TestASaleThatHasExpiredIsRefundedOnce` and `TestAnExpiredSaleIsLeftToThePayeesOffice` show it.
 
-## What is still open
+At first only `--agency` kept her from paying beside her office, so the default could pay twice, and with the flag she could not refund at all.
+Now the two take turns, whether or not she names an office ([decision 416](../decisions/416-a-payee-and-her-office-take-turns.md)). The till, which has one follower, still sends nothing for an expired sale.
 
-A payee with an office still gets `refund_unknown`, since the two keys share no window. Only `--agency` tells the wallet of an office, so without it both can pay before either refund is posted.
-Taking turns by height would end that, and was not built: each turn must outlast an office's refund of 900 blocks, so every rider who was kept out would wait up to an hour more.
-Expected to fail: `TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce` in `test`.
+`TestAPayeeWhoDoesNotNameHerOfficeDoesNotRefundBesideIt`, `TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce`, `TestTheOfficeRefundsOnlyInItsTurn` and `TestNobodySignsARefundWhileTheOthersCanStillRun` show it.
