@@ -1,10 +1,14 @@
 package test
 
 import (
+	"context"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -40,4 +44,25 @@ func TestNoFollowerTalksAStatementOutOfItsProof(t *testing.T) {
 	}
 	closing := s.run("statement metro --dir %s --follower %s,%s", file.Dir(), hiding(1<<30, forged), file.Followers[0])
 	s.check(closing.Proved, closing)
+}
+
+// N1351.
+func TestAStatementThatHasEndedIsBelievedThoughTheTimeGoesBack(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	w.waitBlocks(2)
+	end := time.UnixMilli(int64(w.tip().TimeMs)).Add(time.Second).Truncate(time.Second)
+	w.until("the period's end", func() bool { return int64(w.tip().TimeMs) >= end.UnixMilli() })
+	lastRight := w.tip().Height
+	w.waitBlocks(protocol.FinalityDepth + 1)
+	backdate := func(ctx context.Context, request *kestrelv1.GetBlockRequest) (*kestrelv1.GetBlockResponse, error) {
+		header, err := w.base.Header(ctx, protocol.Height(request.Height))
+		if header.Height > lastRight {
+			header.TimeMs -= uint64(time.Hour.Milliseconds())
+		}
+		return &kestrelv1.GetBlockResponse{Header: rpc.Header(&header)}, err
+	}
+	const procedure = kestrelv1.BaseServiceGetBlockProcedure
+	slow := w.liar(w.api("base:0"), lies{procedure: connect.NewUnaryHandlerSimple(procedure, backdate)})
+	closing := w.shell().run("statement metro --to %s --dir %s --base %s", end.Format(time.RFC3339), w.net.File().Dir(), slow)
+	w.shell().check(closing.Complete, closing)
 }

@@ -26,9 +26,9 @@ type stage struct {
 	t     *testing.T
 }
 
-func newStage(t *testing.T) *stage {
+func newStage(t *testing.T, tweaks ...func(*protocol.Genesis)) *stage {
 	t.Parallel()
-	world := scenario.NewWorld(scenario.Genesis())
+	world := scenario.NewWorld(scenario.Genesis(tweaks...))
 	s := &stage{newMachine(world.Genesis), world, t}
 	t.Cleanup(s.stop)
 	return s

@@ -55,10 +55,11 @@ func (c *Core) Events(after string, filter Filter, limit uint64) (Page, error) {
 // EventsAt returns a page with only a cursor, after which come the events from a time on.
 func (c *Core) EventsAt(timeMs uint64) (Page, error) {
 	return readTip(c, func() (Page, error) {
-		height, err := c.history.LastBefore(timeMs)
+		boundary, err := c.boundaryAt(timeMs)
 		if err != nil {
 			return Page{}, fmt.Errorf("finding the block of a time: %w", err)
 		}
+		height := boundary.Last
 		final := c.genesis.Params.Eligible(height) // the blocks above it become final after that time
 		if err := c.needAfter(final); err != nil {
 			return Page{}, err

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -77,8 +77,8 @@ func TestSalesAndRefundsReadAlikeWithTheFloorAtEveryHeight(t *testing.T) {
 	}
 }
 
+// N1121.
 func TestARefundWithALateOrderIsNotCalledAPaymentOnceItsSaleIsPruned(t *testing.T) {
-	knownbug.Open(t, "N1121")
 	s := newStage(t)
 	s.mine(70, s.appointment())
 	sale := s.pay(5, bill.Try(0))
@@ -119,8 +119,8 @@ func (s *stage) crowd() (crowd []*protocol.Tx) {
 	return crowd
 }
 
+// N1121.
 func TestALateRefundOfASaleThatIsPrunedAlreadyIsNotCalledAPayment(t *testing.T) {
-	knownbug.Open(t, "N1121")
 	s := newStage(t)
 	s.mine(70, s.appointment())
 	sale := s.pay(5, bill.Try(0))
@@ -131,5 +131,47 @@ func TestALateRefundOfASaleThatIsPrunedAlreadyIsNotCalledAPayment(t *testing.T) 
 	page, err := s.Statement(new(scenario.Bob.Key()), &kestrelv1.GetStatementRequest{FromHeight: 202}, maxLines)
 	if !errors.Is(err, protocol.Pruned) && page.Lines[0].Kind != "refund" {
 		t.Errorf("the statement is %v", page)
+	}
+}
+
+// N1121. With so large a bond, the refund itself has the vendor's account forget the orders below it.
+func TestARefundFromAFullWindowIsNotCalledAPaymentIfItsSaleIsPruned(t *testing.T) {
+	s := newStage(t, scenario.WithFees(0, 0, 1_000_000))
+	s.mine(70, s.appointment())
+	sale := s.pay(5, bill.Try(0))
+	s.mine(200, s.batch(sale))
+	s.mine(240, s.batch(s.crowd()...))
+	s.past.SetFloor(must(s.past.Prune(100, math.MaxUint64)))
+	s.mine(310, s.batch(s.payBack(sale, 190)))
+	for _, key := range []protocol.Key{scenario.Alice.Key(), scenario.Bob.Key()} {
+		if page, err := s.Statement(&key, &kestrelv1.GetStatementRequest{FromHeight: 202}, maxLines); !errors.Is(err, protocol.Pruned) {
+			t.Errorf("the statement is %v", page)
+		}
+	}
+}
+
+// N1121.
+func TestALateTicketIsNotTakenForTheRefundOfAPrunedSale(t *testing.T) {
+	s := newStage(t)
+	s.mine(70, s.appointment())
+	s.mine(200, s.batch(s.pay(5, bill.Try(0))))
+	s.mine(240, s.batch(s.crowd()...))
+	s.past.SetFloor(must(s.past.Prune(100, math.MaxUint64)))
+	counted := protocol.NewOrder(190, 2*protocol.MaxGaps+3)
+	s.mine(310, s.batch(request(s.genesis.Chain, protocol.KindPay, scenario.Bob, scenario.Alice, 5, counted.Try(0))))
+	page, err := s.Statement(new(scenario.Alice.Key()), &kestrelv1.GetStatementRequest{FromHeight: 202}, maxLines)
+	if err != nil || page.Lines[0].Kind != "payment" {
+		t.Errorf("the answer is %v, with %v", err, page)
+	}
+}
+
+// N1121.
+func TestARefundThatWasRecordedWithNoFlagIsNotCalledAPayment(t *testing.T) {
+	s := newStage(t)
+	s.mine(200, s.appointment())
+	s.past.SetFloor(must(s.past.Prune(100, math.MaxUint64)))
+	refund := history.Record{Step: history.Executed, Kind: protocol.KindPay, Nonce: protocol.NewOrder(71, 9).Try(0), Height: 150}
+	if sale, _, err := s.findSale(&refund); !errors.Is(err, protocol.Pruned) {
+		t.Errorf("its sale is %q, %v", sale, err)
 	}
 }

@@ -20,6 +20,7 @@ type pending struct {
 	parties [2]history.Party
 
 	mayRefund bool
+	noRefund  bool
 	hadSale   bool
 }
 
@@ -98,20 +99,25 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 	defer receipts.finish()
 	c.declined = 0
 	c.posted.Enqueue(kept.entries)
+	var like likeness
+	c.posted.BeforeSpend(func(op protocol.Op) { like = c.liken(&op, batches.Height) })
+	defer c.posted.BeforeSpend(nil)
 	settlement.ExecuteBlock(c.posted, batches, verify, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		try := tryOf(&receipt.Request, cmp.Or(receipt.QueuedAt, batches.Height), c.posted.OrdersFrom())
-		mayRefund := try != 0 && c.mayRefund(&receipt, batches.Height)
 		hadSale := false
-		if mayRefund && c.isLowestOpen(&receipt) {
+		if try != 0 && like.mayBeLate {
 			receipts.finish() // so that nothing writes to the history while it is read
-			hadSale = c.mayHaveSale(receipt.Request)
+			hadSale = c.mayHaveSale(receipt.Request, like)
 		}
+		mayRefund := try != 0 && like.mayRefund || hadSale
+		like = likeness{}
 		p := receipts.next()
 		p.poster = batch.Kind
 		p.receipt = receipt
 		p.try = try
 		p.parties = c.partiesOf(&p.receipt)
 		p.mayRefund = mayRefund
+		p.noRefund = !mayRefund && hasOldOrder(try, receipt.Attempt, batches.Height)
 		p.hadSale = hadSale
 		c.incoming.remove(&p.receipt.Request)
 		if receipt.Failure != "" && !receipt.Queued {
@@ -154,6 +160,7 @@ func (c *Core) executed(p *pending, record *history.Record) {
 		UsedTry:    receipt.UsedTry,
 		Poster:     p.poster,
 		MayRefund:  p.mayRefund,
+		NoRefund:   p.noRefund,
 		HadSale:    p.hadSale,
 		Parties:    p.parties,
 		Burn:       receipt.Burn,

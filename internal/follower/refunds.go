@@ -8,33 +8,66 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
-	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// mayRefund reports whether the try that was last executed looks like a refund. No gate admits one.
-func (c *Core) mayRefund(receipt *rollup.Receipt, block protocol.Height) bool {
-	r := &receipt.Request
-	followsUsed := func() bool { return c.followsUsed(receipt) }
-	return r.Kind == protocol.KindPay && receipt.Failure == "" && receipt.Attempt == 0 && amends.MayRefund(r, block, followsUsed)
+// likeness is how a payment looks like a refund.
+type likeness struct {
+	mayRefund    bool // see [amends.MayRefund]
+	mayBeLate    bool // it could refund a sale that is much older than its order
+	isLowestOpen bool // it has the order that a wallet takes once a sale's first is closed
 }
 
-// isLowestOpen reports whether a try has the order that a wallet takes for a refund once the sale's first is closed. Its sale may then be of any age.
-func (c *Core) isLowestOpen(receipt *rollup.Receipt) bool {
-	order := receipt.Request.Nonce.Order()
-	below := protocol.NewOrder(order.Height().Minus(1), order.Number())
-	return below != order && !c.posted.Unused(receipt.Sender, below.Try(protocol.Tries-1)) && !c.followsUsed(receipt)
+// countedOrders is how far above a used order a wallet may have counted. A refund's lies so near 1 time in 250,000.
+const countedOrders = 1024
+
+// liken judges a payment by its sender's window, which its run is about to change. No gate admits a refund.
+func (c *Core) liken(op *protocol.Op, block protocol.Height) (like likeness) {
+	order := op.Nonce.Order()
+	isClosed := func(order protocol.Order) bool { return !c.posted.Unused(op.From, order.Try(protocol.Tries-1)) }
+	followsUsed := func() bool { return isClosed(order - protocol.Tries) }
+	if op.Kind != protocol.KindPay || op.Attempt != 0 || !op.Nonce.IsTry() {
+		return like
+	}
+	like.mayRefund = amends.MayRefund(&protocol.Request{Nonce: op.Nonce, Expiry: op.Expiry}, block, followsUsed)
+	if isJustDrawn := op.Expiry == order.Height()+protocol.DefaultLifetime; isJustDrawn || followsUsed() {
+		return like
+	}
+	payees := c.posted.Nonces(op.To)
+	like.mayBeLate = payees.Next > 0 || len(payees.Gaps) > 0 // or else he has never bought anything
+	if like.mayRefund && isClosed(protocol.NewOrder(order.Height().Minus(1), order.Number())) {
+		from := openFrom(c.posted.Nonces(op.From).Orders(), order)
+		isAtOpening := from.Number() == 0 // of the account, before which it had no sale
+		like.isLowestOpen = !isAtOpening && order-from > countedOrders*protocol.Tries
+	}
+	return like
 }
 
-// mayHaveSale reports whether an earlier block has the sale that a payment refunds, or may have.
-func (c *Core) mayHaveSale(r protocol.Request) bool {
-	sale, _, err := c.findSale(&history.Record{From: r.From, To: r.To, Amount: r.Amount, Nonce: r.Nonce, Position: math.MaxUint64})
-	return sale != "" || err != nil || c.syncedFrom != nil
+// openFrom returns where the open orders begin that lead up to an order.
+func openFrom(window protocol.Orders, order protocol.Order) protocol.Order {
+	for _, gap := range window.Gaps {
+		if gap.To >= order.Try(0) {
+			return gap.From.Order()
+		}
+	}
+	return window.Next.Order()
 }
 
-func (c *Core) followsUsed(receipt *rollup.Receipt) bool {
-	return !c.posted.Unused(receipt.Sender, receipt.Request.Nonce.Order().Try(0)-1)
+// mayHaveSale reports whether an earlier block has the sale that a payment refunds, or is likely to and is missing.
+func (c *Core) mayHaveSale(r protocol.Request, like likeness) bool {
+	sale, _, err := c.findSale(&history.Record{From: r.From, To: r.To, Amount: r.Amount, Nonce: r.Nonce, Position: math.MaxUint64, HadSale: like.isLowestOpen})
+	return sale != "" || err != nil
+}
+
+// hasOldOrder reports whether a record alone leaves it open that it is a refund, which comes once its sale is final.
+func hasOldOrder(try protocol.Nonce, attempt protocol.EncryptedAttempt, block protocol.Height) bool {
+	return try != 0 && attempt == 0 && try.Order().Height()+amends.MaxRefundLead <= block
+}
+
+// mayRefund also doubts the payments that were recorded with no flag.
+func mayRefund(r *history.Record) bool {
+	return r.MayRefund || !r.NoRefund && r.IsPayment() && hasOldOrder(r.Nonce, r.Attempt, r.Height)
 }
 
 // findSale returns the ID of the sale that a payment refunds, if any, and how many records it read.
@@ -56,7 +89,7 @@ func (c *Core) findSale(r *history.Record) (id string, tried int, err error) {
 		return "", tried, fmt.Errorf("looking for the sale that %v refunds: %w", r.ID, err)
 	case len(twins) == 0 && r.HadSale:
 		return "", tried, c.needAfter(0)
-	case len(twins) == 0 && r.MayRefund:
+	case len(twins) == 0 && mayRefund(r):
 		return "", tried, c.needAfter(order.Height().Minus(amends.MaxRefundLead))
 	case len(twins) == 0:
 		return "", tried, nil
@@ -72,7 +105,7 @@ func (c *Core) findSale(r *history.Record) (id string, tried int, err error) {
 // describeWithSale is describe, with the sale that a refund is for.
 func (c *Core) describeWithSale(r *history.Record) *kestrelv1.Receipt {
 	receipt := describe(&c.genesis.Params, r, c.tip.Height)
-	if r.MayRefund {
+	if mayRefund(r) {
 		if sale, _, err := c.findSale(r); sale != "" || err != nil {
 			receipt.RefundOf = &sale
 		}

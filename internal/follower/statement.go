@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/node"
@@ -83,33 +84,42 @@ func (s *statement) resume(cursor string) error {
 	return s.needFrom(s.from)
 }
 
-// blocks returns the one before a period, and its last so far.
-func (s *statement) blocks(request *kestrelv1.GetStatementRequest) (before, last protocol.Height, err error) {
+// blocks returns the one before a period, its last so far, and the one that fixes both.
+func (s *statement) blocks(request *kestrelv1.GetStatementRequest) (before, last, decided protocol.Height, err error) {
 	if request.ToMs != 0 && request.ToMs < request.FromMs || request.ToHeight != nil && *request.ToHeight < request.FromHeight {
-		return 0, 0, protocol.Malformed.With("the period ends before it begins")
+		return 0, 0, 0, protocol.Malformed.With("the period ends before it begins")
 	}
+	from, to := history.Boundary{}, history.Boundary{Last: s.tip.Height}
 	if request.FromMs != 0 {
-		before, err = s.history.LastBefore(request.FromMs)
+		from, err = s.boundaryAt(request.FromMs)
 	}
-	last = s.tip.Height
 	if request.ToMs != 0 && err == nil {
-		last, err = s.history.LastBefore(request.ToMs)
+		to, err = s.boundaryAt(request.ToMs)
 	}
 	if err != nil {
-		return 0, 0, fmt.Errorf("finding a period's blocks: %w", err)
+		return 0, 0, 0, fmt.Errorf("finding a period's blocks: %w", err)
 	}
-	if request.ToHeight != nil {
-		last = min(last, protocol.Height(*request.ToHeight))
+	if request.ToHeight != nil && protocol.Height(*request.ToHeight) < to.Last {
+		to = history.Boundary{Last: protocol.Height(*request.ToHeight)}
 	}
-	before = min(max(before, protocol.Height(request.FromHeight).Minus(1)), s.tip.Height)
+	before = min(max(from.Last, protocol.Height(request.FromHeight).Minus(1)), s.tip.Height)
 	if request.FromMs == 0 && request.FromHeight == 0 {
-		before = min(s.history.Floor().Height, last)
+		before = min(s.history.Floor().Height, to.Last)
 	}
-	return before, max(last, before), s.needAfter(before)
+	return before, max(to.Last, before), max(from.Decided, to.Decided), s.needAfter(before)
+}
+
+// boundaryAt gives the base nodes a day to put a wrong year right.
+func (c *Core) boundaryAt(timeMs uint64) (history.Boundary, error) {
+	boundary, err := c.history.BoundaryAt(timeMs, protocol.Height(24*time.Hour/c.genesis.Params.BlockTime))
+	if err == nil && boundary.Belied {
+		err = protocol.OutcomeUnknown.With("for over a day, the blocks after %d were dated far ahead of the newest, so no date can be placed there; ask by height", boundary.Last)
+	}
+	return boundary, err
 }
 
 func (s *statement) begin(request *kestrelv1.GetStatementRequest) (*kestrelv1.StatementPeriod, error) {
-	before, last, err := s.blocks(request)
+	before, last, decided, err := s.blocks(request)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +146,7 @@ func (s *statement) begin(request *kestrelv1.GetStatementRequest) (*kestrelv1.St
 		OpeningBalance: uint64(balances[0]),
 		ClosingHeight:  uint64(closing),
 		ClosingBalance: uint64(balances[1]),
-		Complete:       last <= s.settled.Height && last < s.tip.Height,
+		Complete:       last <= s.settled.Height && last < s.tip.Height && decided <= s.settled.Height+1,
 		Pending:        uint32(len(withoutFailures(pending))),
 		PostedBalance:  uint64(balances[2]),
 	}, nil
@@ -201,7 +211,7 @@ func (s *statement) line(r *history.Record) (*kestrelv1.StatementLine, error) {
 		return line, nil
 	}
 	line.Change = r.Change(s.holder.Account)
-	if !r.IsPayment() || r.Nonce == 0 || r.To == s.holder.Key && !r.MayRefund {
+	if !r.IsPayment() || r.Nonce == 0 || r.To == s.holder.Key && !mayRefund(r) {
 		return line, nil
 	}
 	sale, tried, err := s.findSale(r)

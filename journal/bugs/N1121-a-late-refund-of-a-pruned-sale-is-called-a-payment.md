@@ -6,12 +6,17 @@
 
 **Cause.** Such a record does not say that its sale could be below the floor.
 
-**Fix.** A wallet takes the lowest order that is open, so a late refund's order has a closed one a height below it. For such a payment the follower looks for the sale while it records it, and keeps the flag `HadSale`. A period with one is `pruned` once its sale is gone.
+**Fix.** The follower looks for a payment's sale while it records it, and keeps the flag `HadSale`. A period with one is `pruned` once its sale is gone.
+It skips the search for what no refund is: a payment that a gate admitted, whose order was counted or just drawn, or whose payee has never paid.
+If the sale may be gone already, it sets the flag for the order that a wallet takes for a late refund, which is the lowest that is open.
+A record of `8ffac259` has no flags, so it is doubted if its order is old. New records that are no refunds say so, with `NoRefund`.
 
-**Cost.** One more look at the window for a payment that may be a refund. Each search stops the block's pipeline. Neither was measured.
+**What went wrong on the way.** The first fix read the window after the run. An internal review showed that a full window then forgets the orders just below, so the refund passed for a counted order. It is now read before the run.
+It also took a sale that was not found for no sale. Doubting every lowest open order would have made an agency's statement `pruned` for a late ticket, so those at an account's opening, or just above a used order, are left out.
 
-**Still open.** An internal review showed that this misses two cases of our own wallets. If the vendor's window is still full, the refund has it forget the orders just below, and so passes for a counted order: the window must be read before the run.
-And a sale that was pruned before its refund is not found. Taking that for a sale would make a statement `pruned` for any ticket that has its account's first height and is collected late.
-An older program's records have no flags, and another wallet may skip open orders. Searching for every payment would cover the second, at an index read for each on the follower's busiest path. Saying `pruned` for any bill that was paid slowly would refuse most vendors' statements.
+**Cost.** An index read for each bill that is paid, which stops the block's pipeline. That was not measured. Gates' payments cost one comparison.
+In old records, the twelve hours above the floor are more often `pruned`.
 
-**Tests.** `TestARefundWhoseFirstOrderWasForgottenIsNotCalledAPaymentOnceItsSaleIsPruned`. `TestARefundWithALateOrderIsNotCalledAPaymentOnceItsSaleIsPruned` and `TestALateRefundOfASaleThatIsPrunedAlreadyIsNotCalledAPayment` are marked.
+**What no follower can tell.** A wallet that breaks the protocol's rule can refund, with any order, a sale that is pruned already. That looks like any bill.
+
+**Tests.** The six in `internal/follower/prune_orders_test.go` that name this bug.

@@ -25,4 +25,4 @@ The first block after an outage may have the time of the last before it.
 
 ## Tests
 
-`TestOneWrongClockDoesNotGetIntoTheChain` and `TestAWrongClockIsNotBelievedWhileFewAreKnown`. What is left is [N1351](N1351-statements-change-if-most-clocks-are-wrong.md).
+`TestOneWrongClockDoesNotGetIntoTheChain` and `TestAWrongClockIsNotBelievedWhileFewAreKnown`. What that left is [N1351](N1351-statements-change-if-most-clocks-are-wrong.md).

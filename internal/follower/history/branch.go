@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -131,37 +130,6 @@ func (b *branch) search(from, to uint64, lateEnough func(span) bool) (number uin
 		return lateEnough(s)
 	})
 	return from + uint64(steps), failure
-}
-
-// lastBefore returns the number of the last span before a time, or 0.
-//
-// A block's time is its producer's word, and goes back when a clock that was wrong is put right. So this
-// searches each stretch in which times rise, and takes the one that has a block nearest to the time.
-func (b *branch) lastBefore(timeMs uint64) (best uint64, err error) {
-	nearest := uint64(math.MaxUint64)
-	for end := b.len(); end > 1; {
-		last, err := b.at(end - 1)
-		if err != nil {
-			return 0, err
-		}
-		from := max(last.rising, 1) // the genesis has no time
-		first, err := b.search(from, end, func(s span) bool { return s.timeMs >= timeMs })
-		if err != nil {
-			return 0, err
-		}
-		for number := max(first-1, from); number <= min(first, end-1); number++ {
-			s, err := b.at(number)
-			if err != nil {
-				return 0, err
-			}
-			if distance := max(s.timeMs, timeMs) - min(s.timeMs, timeMs); distance < nearest {
-				nearest = distance
-				best = first - 1
-			}
-		}
-		end = from
-	}
-	return best, nil
 }
 
 func appendCounter[N ~uint64](b []byte, n N) []byte {

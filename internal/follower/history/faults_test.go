@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -315,33 +314,5 @@ func TestAStartNeedsNoOldSegment(t *testing.T) {
 	next := o.chain[len(o.chain)-1].child(random, 100)
 	if err := errors.Join(next.addTo(o.History), next.auditRecords(o.History, random)); err != nil || len(names) < 3 {
 		t.Fatalf("with the last of %d segments: %v", len(names), err)
-	}
-}
-
-func TestATimeIsFoundWhereverAClockWasWrong(t *testing.T) {
-	const now, future = 1_800_000_000_000, 4_000_000_000_000
-	h := must(Open(new(disktest.Disk), nil))
-	defer h.Close()
-	for height, timeMs := range []uint64{0, now, now + 10, future, future + 10, now + 40, now + 50, 5, 15, now + 80, now + 80, now + 90} {
-		check(must(h.Begin(&protocol.Header{Height: protocol.Height(height), TimeMs: timeMs})).Commit())
-		check(h.Finalize(protocol.Height(height).Minus(3)))
-	}
-	for timeMs, want := range map[uint64]protocol.Height{now - 1000: 0, now: 0, now + 1: 1, now + 11: 2, now + 45: 5, now + 80: 8, now + 81: 10, now + 1e9: 11} {
-		if got := must(h.LastBefore(timeMs)); got != want {
-			t.Errorf("the last block before %d is %d, not %d", int64(timeMs-now), got, want)
-		}
-	}
-}
-
-func TestAPeriodThatHasEndedOutlastsClocksThatGoBack(t *testing.T) {
-	knownbug.Open(t, "N1351")
-	const now = 1_800_000_000_000
-	h := must(Open(new(disktest.Disk), nil))
-	defer h.Close()
-	for height, timeMs := range []uint64{0, now, now + 10, now + 20, now + 5, now + 15, now + 25} {
-		check(must(h.Begin(&protocol.Header{Height: protocol.Height(height), TimeMs: timeMs})).Commit())
-		if got := must(h.LastBefore(now + 15)); height >= 3 && got != 2 {
-			t.Fatalf("the period ended with block 2, and after block %d it ends with %d", height, got)
-		}
 	}
 }

@@ -167,12 +167,6 @@ func (h *History) PositionAfter(height protocol.Height) (protocol.Position, erro
 	return s.position, err
 }
 
-// LastBefore returns the branch's last block before a time, or its first if there is none.
-func (h *History) LastBefore(timeMs uint64) (protocol.Height, error) {
-	number, err := h.branch.lastBefore(timeMs)
-	return h.base + protocol.Height(number), h.checked(err)
-}
-
 // OnBranch reports whether a block is part of the current chain.
 func (h *History) OnBranch(block *Block) (bool, error) {
 	s, reached, err := h.spanAt(block.Height)

@@ -96,6 +96,9 @@ func (s *State) carryOut(op *protocol.Op, time protocol.Height, receipt *Receipt
 	if receipt.Failure != "" {
 		return
 	}
+	if s.beforeSpend != nil {
+		s.beforeSpend(*op)
+	}
 	receipt.Moved = s.amount(op)
 	s.accounts.Spend(op.From, op.Nonce, receipt.Moved, time, s.fees)
 	if op.Kind == protocol.KindPay {

@@ -43,6 +43,7 @@ type State struct {
 	burned protocol.Amount
 	onBurn func(protocol.Burn)
 
+	beforeSpend   func(protocol.Op)
 	omitsRequests bool
 }
 
@@ -169,6 +170,9 @@ func (s *State) BurnRoot() protocol.Hash { return s.burns.Root() }
 // OnBurn has each burn from now on handed to keep, which may be nil. Clones do not inherit it.
 func (s *State) OnBurn(keep func(protocol.Burn)) { s.onBurn = keep }
 
+// BeforeSpend has look called for each payment or burn that is about to take effect. It may be nil, and clones do not inherit it.
+func (s *State) BeforeSpend(look func(protocol.Op)) { s.beforeSpend = look }
+
 // OmitRequests leaves the Request out of the receipt of each operation from now on, which spares it two keys from memory. Clones do not inherit it.
 func (s *State) OmitRequests() { s.omitsRequests = true }
 
@@ -183,6 +187,7 @@ func (s *State) Clone() *State {
 	clone.accounts = s.accounts.Clone()
 	clone.waiting = s.waiting.clone()
 	clone.onBurn = nil
+	clone.beforeSpend = nil
 	clone.omitsRequests = false
 	return &clone
 }

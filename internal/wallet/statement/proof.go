@@ -36,12 +36,15 @@ func (s *Statement) prove(ctx context.Context, follower *client.Follower) (*prov
 	if err != nil {
 		return nil, wallet.Unanswered("a follower", err)
 	}
-	final, err := s.Base.Header(ctx, protocol.Height(account.Height).Minus(protocol.FinalityDepth))
-	if err != nil {
-		return nil, wallet.Unanswered("the base chain", err)
+	final := protocol.Height(account.Height).Minus(protocol.FinalityDepth)
+	if hasEnded, err := s.hasEndedBy(ctx, final); hasEnded || err != nil {
+		return nil, err
 	}
-	if !s.To.IsZero() && !time.UnixMilli(int64(final.TimeMs)).Before(s.To) {
-		return nil, nil
-	}
-	return &proved{height: uint64(final.Height), balance: account.GetFinal().GetBalance()}, nil
+	return &proved{height: uint64(final), balance: account.GetFinal().GetBalance()}, nil
+}
+
+// hasEndedBy reports whether a base node dates a block at the period's end, or later.
+func (s *Statement) hasEndedBy(ctx context.Context, height protocol.Height) (bool, error) {
+	header, err := s.Base.Header(ctx, height)
+	return err == nil && !s.To.IsZero() && !time.UnixMilli(int64(header.TimeMs)).Before(s.To), wallet.Unanswered("the base chain", err)
 }

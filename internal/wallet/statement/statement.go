@@ -82,15 +82,7 @@ func (s *Statement) begin(ctx context.Context) (beginning, error) {
 	followers := s.Follower.Each()
 	answers := make(chan beginning, len(followers))
 	for _, follower := range followers {
-		go func() {
-			var b beginning
-			b.proved, b.err = s.prove(ctx, follower)
-			if b.err == nil {
-				b.page, b.err = follower.Statement(ctx, s.request(""))
-				b.err = wallet.Unanswered("a follower", b.err)
-			}
-			answers <- b
-		}()
+		go func() { answers <- s.ask(ctx, follower) }()
 	}
 	var worst error
 	for range followers {
@@ -101,6 +93,23 @@ func (s *Statement) begin(ctx context.Context) (beginning, error) {
 		worst = protocol.LessCertain(worst, b.err)
 	}
 	return beginning{}, worst
+}
+
+func (s *Statement) ask(ctx context.Context, follower *client.Follower) beginning {
+	proved, err := s.prove(ctx, follower)
+	if err != nil {
+		return beginning{err: err}
+	}
+	page, err := follower.Statement(ctx, s.request(""))
+	if err != nil {
+		return beginning{err: wallet.Unanswered("a follower", err)}
+	}
+	if period := page.GetPeriod(); proved != nil && period.GetClosingHeight() < proved.height { // the blocks' time may have gone back since
+		if hasEnded, err := s.hasEndedBy(ctx, protocol.Height(period.GetClosingHeight()+1)); hasEnded || err != nil {
+			return beginning{page: page, err: err}
+		}
+	}
+	return beginning{proved: proved, page: page}
 }
 
 // request always has a lower bound, without which a follower that has pruned begins where it likes.

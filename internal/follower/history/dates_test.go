@@ -1,0 +1,83 @@
+package history
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestATimeIsFoundWhereverAClockWasWrong(t *testing.T) {
+	const now, future = 1_800_000_000_000, 4_000_000_000_000
+	h := must(Open(new(disktest.Disk), nil))
+	defer h.Close()
+	for height, timeMs := range []uint64{0, now, now + 10, future, future + 10, now + 40, now + 50, 5, 15, now + 80, now + 80, now + 90} {
+		check(must(h.Begin(&protocol.Header{Height: protocol.Height(height), TimeMs: timeMs})).Commit())
+		check(h.Finalize(protocol.Height(height).Minus(3)))
+	}
+	for timeMs, want := range map[uint64]protocol.Height{now - 1000: 0, now: 0, now + 1: 1, now + 11: 2, now + 45: 5, now + 80: 8, now + 81: 10, now + 1e9: 11} {
+		if got := must(h.BoundaryAt(timeMs, 4)).Last; got != want {
+			t.Errorf("the last block before %d is %d, not %d", int64(timeMs-now), got, want)
+		}
+	}
+}
+
+// N1351.
+func TestAPeriodThatHasEndedOutlastsClocksThatGoBack(t *testing.T) {
+	const now = 1_800_000_000_000
+	h := must(Open(new(disktest.Disk), nil))
+	defer h.Close()
+	for height, timeMs := range []uint64{0, now, now + 10, now + 20, now + 5, now + 15, now + 25} {
+		check(must(h.Begin(&protocol.Header{Height: protocol.Height(height), TimeMs: timeMs})).Commit())
+		if got := must(h.BoundaryAt(now+15, 2)).Last; height >= 3 && got != 2 {
+			t.Fatalf("the period ended with block 2, and after block %d it ends with %d", height, got)
+		}
+	}
+}
+
+// N1351.
+func TestBoundariesKeepTheirOrderAndNeverMoveOnceDecidedWhateverTheClocksDo(t *testing.T) {
+	const now, blocks, probation = 1_800_000_000_000, 60, 6
+	skews := []int64{0, 0, 0, 35, -35, int64(maxLeapMs), -int64(maxLeapMs), now, -now}
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 1351))
+		h := must(Open(new(disktest.Disk), nil))
+		decided := map[uint64]protocol.Height{}
+		var skew int64
+		for height := range protocol.Height(blocks) {
+			if random.IntN(4) == 0 {
+				skew = skews[random.IntN(len(skews))]
+			}
+			check(must(h.Begin(&protocol.Header{Height: height, TimeMs: uint64(now + 10*int64(height) + skew)})).Commit())
+			var earlier protocol.Height
+			for timeMs := uint64(now); timeMs < now+10*blocks; timeMs += 7 {
+				got := must(h.BoundaryAt(timeMs, probation))
+				if want, is := decided[timeMs]; is && got.Last != want || got.Last < earlier {
+					t.Fatalf("seed %d, block %d: %d is at %+v. It was at %d, and an earlier time is at %d", seed, height, timeMs-now, got, want, earlier)
+				}
+				earlier = got.Last
+				if got.Decided <= height {
+					decided[timeMs] = got.Last
+				}
+			}
+		}
+		if len(decided) == 0 {
+			t.Errorf("seed %d: no boundary was decided", seed)
+		}
+		check(h.Close())
+	}
+}
+
+// N1351.
+func TestAWrongYearThatOutlastsItsProbationIsNotTakenForTheEndOfEveryPeriod(t *testing.T) {
+	const now, future = 1_800_000_000_000, 4_000_000_000_000
+	h := must(Open(new(disktest.Disk), nil))
+	defer h.Close()
+	for height, timeMs := range []uint64{0, now, now + 10, future, future + 10, future + 20, now + 50} {
+		check(must(h.Begin(&protocol.Header{Height: protocol.Height(height), TimeMs: timeMs})).Commit())
+		if before, after := must(h.BoundaryAt(now+5, 2)), must(h.BoundaryAt(now+60, 2)); before.Belied || after.Belied != (height == 6) {
+			t.Errorf("after block %d, the boundaries are %+v and %+v", height, before, after)
+		}
+	}
+}
