@@ -146,7 +146,7 @@ func TestWhatAGateDeletedUnderItsOldKeyIsNotLost(t *testing.T) {
 	shown := gate.Upload{File: must(w.File(t.Context())), Deleted: gate.Deleted{Segment: 1, Size: w.written[0], Expiry: keptOut.Expiry}}
 	must(w.Upload(t.Context(), shown.Sign(w.terms.Chain, gateKey(2))))
 	delete(w.gates, gateKey(2).Key())
-	w.pass(44_000)
+	w.pass(43_400)
 	if got := w.balances[keptOut.From]; got != 100_00 {
 		t.Errorf("a rider who was kept out has %v", got)
 	}
