@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
@@ -115,7 +116,9 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 
 // markHalt tells a service manager which failures a restart would only repeat.
 func markHalt(err error) error {
-	for _, disagreement := range []error{sequencer.ErrHalted, follower.ErrDiverged, store.ErrDiverged, bridge.ErrBroken, archive.ErrConflict, raft.ErrOtherHistory} {
+	for _, disagreement := range []error{
+		sequencer.ErrHalted, follower.ErrDiverged, office.ErrFinalityLost, store.ErrDiverged, bridge.ErrBroken, archive.ErrConflict, raft.ErrOtherHistory,
+	} {
 		if errors.Is(err, disagreement) {
 			return cli.CodeHalted.With("%v; keep its directory, and see docs/runbook.md", err)
 		}

@@ -54,6 +54,16 @@ func (o *Office) readState(ctx context.Context) (client.ChainState, error) {
 	return state, nil
 }
 
+func (o *Office) readHeader(ctx context.Context, height protocol.Height) (protocol.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	header, err := o.config.Base.Header(ctx, height)
+	if err != nil {
+		return header, fmt.Errorf("asking for the header of block %d: %w", height, err)
+	}
+	return header, nil
+}
+
 // followChain learns the tip and the latest exits, and publishes the standing. It needs only a base node.
 func (o *Office) followChain(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -127,11 +137,9 @@ func (o *Office) sweep(ctx context.Context) error {
 	if err := o.placeRiders(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	header, err := o.config.Base.Header(ctx, oldest)
+	header, err := o.readHeader(ctx, oldest)
 	if err != nil {
-		return fmt.Errorf("asking for the header of block %d: %w", oldest, err)
+		return err
 	}
 	return o.riders.noteSweep(oldest, header.Inbox.Clock)
 }

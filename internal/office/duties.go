@@ -15,13 +15,14 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 )
 
-// Run does the office's work until ctx ends, or its disk fails. No duty waits for another.
+// Run does the office's work until ctx ends, its disk fails or the chain loses final blocks. No duty waits for another.
 func (o *Office) Run(ctx context.Context) error {
 	o.config.Operator.InService() // which begins to dial
 	tasks, ctx := errgroup.WithContext(ctx)
 	for name, duty := range map[string]func(context.Context) error{
 		"signing the agency's file":   func(context.Context) error { return o.signTerms() },
 		"following the base chain":    o.followChain,
+		"checking the final blocks":   o.checkFinality,
 		"publishing the standing":     func(context.Context) error { return o.publish() },
 		"reading the balances":        o.sweep,
 		"entering the journals":       o.enterJournals,
@@ -44,7 +45,7 @@ func (o *Office) Run(ctx context.Context) error {
 func (o *Office) repeat(ctx context.Context, name string, duty func(context.Context) error) error {
 	for {
 		err := duty(ctx)
-		if errors.Is(err, errStore) {
+		if errors.Is(err, errStore) || errors.Is(err, ErrFinalityLost) {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		if ctx.Err() == nil {
