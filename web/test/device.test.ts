@@ -24,7 +24,10 @@ built.set("config.json", JSON.stringify({ params, baseNodes: [], accounts: {} })
 let files = built;
 /** While this is set, the site is slow to send one file. */
 let slow: { asked: () => void; released: Promise<unknown> } | undefined;
+/** Where the site's address leads, if not to the wallet. */
+let home: string | undefined;
 const server = createServer(async (request, response) => {
+  if (request.url === "/" && home) return void response.writeHead(302, { Location: home }).end();
   const name = request.url!.slice(1) || "index.html";
   if (name === "recover.html" && slow) await (slow.asked(), slow.released);
   const type = files.has(name) ? types[extname(name)] : undefined;
@@ -138,4 +141,38 @@ test("with site data blocked, each page says so or works", async (t) => {
   await rider.check("storage-blocked");
   await rider.page.getByRole("link", { name: "get your money out" }).click();
   await rider.see("Find my money");
+});
+
+// N1372.
+test("a gate's address still leads to its page once the browser has kept the site", async (t) => {
+  home = "/gate.html";
+  files = built;
+  t.after(() => (home = undefined));
+  const { rider: kiosk } = await withDisk(t);
+  await kiosk.open("/");
+  await kiosk.page.evaluate(async () => (await navigator.serviceWorker.ready).scope);
+  home = undefined; // so that only the browser can know
+  await kiosk.open("/#north");
+  assert.equal(kiosk.page.url(), `${origin}/gate.html#north`);
+});
+
+// N1371.
+test("only the newest tab of a gate's page has the camera, and the other takes it back", async (t) => {
+  files = new Map(built).set("gates", JSON.stringify([{ name: "a", agency: "Metro", fare: 1, online: true }]));
+  t.after(() => (files = built));
+  const { rider: kiosk } = await withDisk(t);
+  const tabs = [await kiosk.context.newPage(), await kiosk.context.newPage()];
+  const haveCamera = (...want: number[]) =>
+    eventually(async () => assert.deepEqual(await Promise.all(tabs.map((tab) => tab.locator("video").count())), want));
+  await tabs[0]!.goto(`${origin}/gate.html`);
+  await haveCamera(1, 0);
+  await eventually(async () =>
+    assert.equal(await tabs[0]!.evaluate(async () => (await navigator.locks.query()).held?.length), 1),
+  );
+  await tabs[1]!.goto(`${origin}/gate.html`);
+  await haveCamera(0, 1);
+  await tabs[0]!.getByText("Show your code").click();
+  await haveCamera(1, 0);
+  await tabs.shift()!.close();
+  await haveCamera(1);
 });

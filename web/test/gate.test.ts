@@ -71,3 +71,12 @@ test("a code that lingers is one tap, and one that is taken away and shown again
   }
   assert.equal(page.verdict.value?.code, "already_used");
 });
+
+// N1371.
+test("a verdict that comes once the page is out of sight is no passage", async (t) => {
+  const gate = fakeGate(t);
+  const page = new LiveGate("east", () => gate.scans.length === 0);
+  await page.scan(code);
+  await page.scan(code);
+  assert.deepEqual([gate.scans.length, gate.hasPassed], [1, false]);
+});

@@ -61,7 +61,10 @@ export class LiveGate {
   readonly #path: string;
   readonly #passages: Passages;
 
-  constructor(readonly name: string) {
+  constructor(
+    readonly name: string,
+    private readonly isSeen = () => true,
+  ) {
     this.#path = `gates/${encodeURIComponent(name)}`;
     this.#passages = new Passages(name, (id) => fetchJson(`${this.#path}/passed`, { method: "POST", body: id }));
   }
@@ -87,11 +90,12 @@ export class LiveGate {
 
   /** A scan whose answer was lost is repeated under its name. The gate notes a passage only when this page says that it has opened. */
   async scan(code: string): Promise<void> {
-    if (this.#isAsking) return;
+    if (this.#isAsking || !this.isSeen()) return;
     this.#isAsking = true;
     const isRepeat = this.#last.isLost && isSameTicket(code, this.#last.code);
     const name = isRepeat ? this.#last.name : crypto.getRandomValues(new Uint32Array(3)).join("-");
-    const verdict = await this.#ask(code, name).catch(() => noAnswer);
+    const answer = await this.#ask(code, name).catch(() => noAnswer);
+    const verdict = this.isSeen() ? answer : noAnswer; // one that she cannot see is no passage
     if (verdict.open && verdict.id) this.#passages.add(verdict.id);
     this.verdict.value = verdict;
     this.#last = { code, name, atMs: performance.now(), isLost: verdict === noAnswer };

@@ -1,11 +1,12 @@
 // The gate page: it reads ride codes with a camera, and opens or says why not. gate.html#NAME is one of a site's gates.
 
 import { render } from "preact";
-import { useMemo, useRef } from "preact/hooks";
+import { useEffect, useMemo, useRef } from "preact/hooks";
 import { keepOffline, Update } from "../offline/install";
 import { Camera } from "./camera";
 import { Display } from "./display";
 import { gates, type GateStatus, LiveGate, watchGates } from "./live";
+import { isOurTurn, takeTurns } from "./turn";
 import "./gate.css";
 
 const wanted = location.hash.slice(1);
@@ -39,10 +40,15 @@ function Page() {
 }
 
 function Gate({ status, isSilent }: { status: GateStatus; isSilent: boolean }) {
-  const gate = useMemo(() => new LiveGate(status.name), []);
+  const gate = useMemo(() => new LiveGate(status.name, () => isOurTurn.value && !document.hidden), []);
+  useEffect(() => takeTurns(status.name), []);
   return (
     <Display gate={gate} status={status} isSilent={isSilent}>
-      <Camera read={(text) => gate.see(text)} />
+      {isOurTurn.value ? (
+        <Camera read={(text) => gate.see(text)} />
+      ) : (
+        <p class="notice warn">This gate is open in another window. Click here to read codes in this one.</p>
+      )}
     </Display>
   );
 }

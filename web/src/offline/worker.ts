@@ -28,7 +28,10 @@ async function install(): Promise<void> {
   const requests = Object.entries(build.files).map(([name, integrity]) => new Request(root + name, { integrity }));
   const cache = await caches.open(cacheName);
   try {
+    const home = await fetch(root, { method: "HEAD" }); // a gate's site leads to its own page, and not the wallet
     await cache.addAll(requests);
+    if (home.redirected && home.url !== root && fileFor(new Request(home.url)))
+      await cache.put(root, Response.redirect(home.url));
   } catch (error) {
     if ((await cache.keys()).length === 0) await caches.delete(cacheName);
     throw error;
@@ -53,7 +56,8 @@ function fileFor(request: Request): string | undefined {
 }
 
 async function serve(name: string, request: Request): Promise<Response> {
-  const kept = await caches.match(root + name, { cacheName, ignoreVary: true });
+  const options = { cacheName, ignoreVary: true, ignoreSearch: true };
+  const kept = (await caches.match(request, options)) ?? (await caches.match(root + name, options));
   return kept ?? fetch(request);
 }
 
