@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -15,10 +14,13 @@ import (
 // answer goes from OnlyBars to OnlyBars, and its flips are the accounts that must lose theirs meanwhile.
 const OnlyBars Edition = math.MaxUint64
 
+// OnlyMask asks such books for their whole standing, in which a debtor may be good. So it too only takes standing away.
+const OnlyMask = OnlyBars - 1
+
 // refreshBars takes standing away, and gives none.
 func (b *Bulletin) refreshBars(ctx context.Context) error {
 	asked := b.config.Now()
-	bars, err := b.ask(ctx, OnlyBars)
+	bars, err := b.ask(ctx, OnlyBars, OnlyBars)
 	if err != nil {
 		return err
 	}
@@ -30,7 +32,7 @@ func (b *Bulletin) refreshBars(ctx context.Context) error {
 		return err
 	}
 	// Bars are only what these books have seen change. They do not know who had standing in the lost ones.
-	whole, err := b.ask(ctx, 0)
+	whole, err := b.ask(ctx, OnlyMask, 0)
 	if err != nil {
 		return err
 	}
@@ -38,8 +40,8 @@ func (b *Bulletin) refreshBars(ctx context.Context) error {
 	return b.keepOnly(whole.Apply(nil))
 }
 
-func (b *Bulletin) ask(ctx context.Context, from Edition) (*Update, error) {
-	signed, err := b.config.Office.Standing(ctx, from)
+func (b *Bulletin) ask(ctx context.Context, question, from Edition) (*Update, error) {
+	signed, err := b.config.Office.Standing(ctx, question)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +75,7 @@ func (b *Bulletin) keepOnly(allowed Standing) error {
 		return nil
 	}
 	// No books have published this edition, so none will send flips to it.
-	own := &Update{Chain: b.Agency().Chain, Time: b.heightAt, Height: b.height, To: Edition(client.NewAttempt()), Size: uint32(len(left)), Body: left}
+	own := &Update{Chain: b.Agency().Chain, Time: b.heightAt, Height: b.height, To: drawEdition(byGate, b.edition.Gates()), Size: uint32(len(left)), Body: left}
 	b.apply(own)
 	return b.store.save(own, left)
 }

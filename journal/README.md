@@ -220,6 +220,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [340](decisions/340-how-an-office-knows-that-it-was-restored.md) | How does an office know that it was restored? |
 | [390](decisions/390-what-restored-books-may-say.md) | What may books say before they have heard every gate? |
 | [400](decisions/400-how-does-a-seed-of-the-offices-model-repeat.md) | How does a seed of the office's model repeat? |
+| [401](decisions/401-how-do-restored-books-know-that-their-list-is-short.md) | How do restored books know that their list of gates is short? |
 | [360](decisions/360-a-denial-that-needs-no-follower.md) | What shows that a closed order was never paid? |
 | [375](decisions/375-where-the-other-layer-is-asked.md) | Where does a wallet ask the other layer? |
 | [376](decisions/376-the-orders-of-a-payout-row.md) | Which order does a forgotten row of a payout get? |

@@ -39,13 +39,14 @@ type catchUp struct {
 	hasHastened bool         // reviewFares has brought the rides at risk forward
 	isBlank     bool         // at the start the books had heard of no gate
 
-	mu      sync.Mutex
-	awaited map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled
-	unheard map[protocol.Key]bool      // those whose whole journal has not come, silent or not
-	called  map[protocol.Key]bool
-	strays  map[gate.Edition]stray
-	lapOf   map[protocol.Key]int64 // the lap that each gate began
-	backlog arrival                // the last of their uploads that had records
+	mu       sync.Mutex
+	awaited  map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled
+	unheard  map[protocol.Key]bool      // of each that has been listed, whether its whole journal has yet to come
+	called   map[protocol.Key]bool
+	strays   map[gate.Edition]stray
+	lapOf    map[protocol.Key]int64 // the lap that each gate began
+	enrolled int                    // the most gates that any stray edition has counted
+	backlog  arrival                // the last of their uploads that had records
 }
 
 // stray is an edition that the books lack.
@@ -73,6 +74,7 @@ func (o *Office) noteEdition(from protocol.Key, edition gate.Edition) {
 	if edition == 0 || isOurs || c.awaited == nil {
 		return
 	}
+	c.enrolled = max(c.enrolled, edition.Gates())
 	if lap := c.lapOf[from]; lap != 0 { // bars change a gate's edition, and the laps must end
 		c.noteStray(edition, stray{lap: max(lap, c.strays[edition].lap)})
 		return
@@ -97,13 +99,18 @@ func (o *Office) mayReplace(edition gate.Edition, p *publication) bool {
 		s.asked = o.config.Now()
 		c.noteStray(edition, s)
 	}
-	if c.wentBack.Load() != 0 && !p.isWhole {
+	if o.mayLackDebts(p) {
 		return false
 	}
 	if s.lap != 0 {
 		return p.laps >= s.lap
 	}
 	return p.laps >= c.lap.Load() && o.config.Now().Sub(s.asked) > pieceSilence
+}
+
+// mayLackDebts reports whether a publication is of books that went back, and have yet to hear some gate.
+func (o *Office) mayLackDebts(p *publication) bool {
+	return o.catchUp.wentBack.Load() != 0 && !p.isWhole
 }
 
 func (o *Office) silence() time.Duration { return max(leastSilence, silentRounds*o.Agency().Round()) }
@@ -186,11 +193,25 @@ func (o *Office) unheardGates() (unheard []protocol.Key, hasList bool) {
 	return unheard, c.awaited != nil
 }
 
+// unlistedGates returns how many more gates the lost books had than this run's list has ever named.
+func (o *Office) unlistedGates() int {
+	c := &o.catchUp
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.wentBack.Load() == 0 {
+		return 0
+	}
+	return max(0, c.enrolled-len(c.unheard))
+}
+
 // hasHeardAll reports whether every gate has been heard or given up.
 func (o *Office) hasHeardAll() bool {
 	view := o.view.Load()
 	now := moment{height: view.Height, watched: view.Watched}
 	unheard, hasList := o.unheardGates()
+	if o.unlistedGates() > 0 && !now.hasWaitedOut(0) {
+		return false
+	}
 	return hasList && !slices.ContainsFunc(unheard, func(key protocol.Key) bool { return !now.hasWaitedOut(o.books.lastHeard(key)) })
 }
 

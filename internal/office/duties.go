@@ -118,6 +118,9 @@ func (o *Office) Fault() string {
 	if o.publisher.current.Load().laps < o.catchUp.wentBack.Load() {
 		return "its books are older than what gates have had, and it is catching up"
 	}
+	if unlisted := o.unlistedGates(); unlisted > 0 && !o.catchUp.isWhole.Load() {
+		return fmt.Sprintf("its books are older than what gates have had, and %s lacks %d of the gates that were enrolled", GatesFileName, unlisted)
+	}
 	if o.catchUp.wentBack.Load() != 0 && !o.catchUp.isWhole.Load() {
 		return "its books are older than what gates have had, and it waits for silent gates: `kestrel books` names them"
 	}

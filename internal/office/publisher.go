@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -111,8 +110,12 @@ func (o *Office) publish() error {
 		wasGood = p.wasGood
 	}
 	isReviewed := laps == o.catchUp.lap.Load()
-	if p.edition == 0 || !slices.Equal(standing, p.standing) {
-		if err := p.advance(o.store.begin(), standing); err != nil {
+	gates := min(len(o.config.Gates()), gate.MaxCountedGates)
+	if !isWhole { // the list may be short
+		gates = max(gates, p.edition.Gates())
+	}
+	if p.edition == 0 || gates != p.edition.Gates() || !slices.Equal(standing, p.standing) {
+		if err := p.advance(o.store.begin(), standing, gates); err != nil {
 			return err
 		}
 		if err := o.store.sync(); err != nil {
@@ -161,7 +164,7 @@ func (p *publication) mayShareWhole(last *publication, round time.Duration) bool
 }
 
 // advance makes a new edition, and keeps only the names of those from which the flips would take more bytes than the whole.
-func (p *publisher) advance(c change, standing gate.Standing) error {
+func (p *publisher) advance(c change, standing gate.Standing, gates int) error {
 	if p.edition != 0 {
 		next := step{from: p.edition, flips: standing.Since(p.standing)}
 		if len(p.steps) > 0 {
@@ -187,7 +190,7 @@ func (p *publisher) advance(c change, standing gate.Standing) error {
 		p.steps = p.steps[1:]
 	}
 	p.standing = standing
-	p.edition = gate.Edition(client.NewAttempt()) // at random, since books from a backup would count the same numbers again
+	p.edition = gate.NewEdition(gates)
 	c.set(standingKey, append(number(p.edition), standing...))
 	return c.commit()
 }
@@ -225,9 +228,12 @@ func (o *Office) signedUpdate(from gate.Edition) ([]byte, error) {
 			first--
 		}
 	}
-	if from == 0 {
+	if from == 0 || from == gate.OnlyMask {
 		if err := o.checkCurrent(current); err != nil {
 			return nil, err
+		}
+		if from == 0 && o.mayLackDebts(current) {
+			return nil, errWentBack
 		}
 	} else if first < 0 && !o.mayReplace(from, current) {
 		return nil, errWentBack

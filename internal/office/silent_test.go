@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -160,16 +160,16 @@ func TestRestoredBooksWaitForAGateThatIsEnrolledAgainLate(t *testing.T) {
 	delete(w.gates, gateKey(0).Key())
 	w.dir = t.TempDir()
 	w.restart()
-	w.pass(1)
+	w.passRefused(1)
 	w.gates[gateKey(0).Key()] = "north"
-	w.pass(1)
+	w.passRefused(1)
 	if got := must(w.office.Rider(rider(0).Key())); got.Standing != Unknown {
 		t.Errorf("a debtor is told that her standing is %v", got.Standing)
 	}
 }
 
+// N1327.
 func TestAListThatLacksAGateGivesItsDebtorNoStanding(t *testing.T) {
-	knownbug.Open(t, "N1327")
 	w := newWorld(t)
 	w.owe()
 	w.silent[0] = true
@@ -182,4 +182,71 @@ func TestAListThatLacksAGateGivesItsDebtorNoStanding(t *testing.T) {
 	if w.bulletin.InGoodStanding(0) {
 		t.Error("a debtor has standing at the other gate")
 	}
+}
+
+// N1327.
+func TestRestoredBooksWaitForAsManyGatesAsTheLostOnesHad(t *testing.T) {
+	for _, end := range []string{"it reports", "it is listed and struck off", "a day passes"} {
+		w := newWorld(t)
+		w.owe()
+		w.silent[0] = true
+		delete(w.gates, gateKey(0).Key())
+		w.dir = t.TempDir()
+		for n := 1; n < 3; n++ {
+			w.balances[rider(n).Key()] = 0 // so that the other gate makes an edition of its own
+			w.restart()
+			w.passRefused(1)
+			w.passRefused(1)
+			w.expectStanding(0, Unknown)
+			w.expectStanding(n, LowBalance)
+		}
+		if fault := w.office.Fault(); !strings.Contains(fault, "lacks 1") {
+			t.Errorf("the office says %q", fault)
+		}
+		w.balances[rider(1).Key()] = 100_00
+		switch end {
+		case "it reports":
+			w.gates[gateKey(0).Key()] = "north"
+			w.silent[0] = false
+		case "it is listed and struck off":
+			w.gates[gateKey(0).Key()] = "north"
+			w.passRefused(1)
+			delete(w.gates, gateKey(0).Key())
+		default:
+			w.height += silenceBlocks
+		}
+		w.pass(1)
+		w.expectStanding(1, Good)
+	}
+}
+
+func TestAGateThatWasStruckOffBeforeARestoreIsNotWaitedFor(t *testing.T) {
+	w := newWorld(t)
+	w.silent[0] = true
+	delete(w.gates, gateKey(0).Key())
+	w.pass(1)
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	w.expectStanding(0, Good)
+}
+
+// N1373.
+func TestANewGateGetsNoStandingWhileRestoredBooksWaitForASilentOne(t *testing.T) {
+	w := newWorld(t)
+	w.owe()
+	w.dir = t.TempDir()
+	w.silent[0] = true
+	w.restart()
+	w.passRefused(100)
+	w.passRefused(100)
+	w.bulletin = must(gate.OpenBulletin(gate.BulletinConfig{Dir: new(disktest.Disk), File: must(w.File(t.Context())), Now: w.now, Office: w}))
+	w.passRefused(1)
+	w.expectStanding(0, Unknown)
+	if height := w.bulletin.Height(w.now()); height != w.height {
+		t.Errorf("the gate counts %d blocks of %d", height, w.height)
+	}
+	w.silent[0] = false
+	w.pass(1)
+	w.expectStanding(1, Good)
 }

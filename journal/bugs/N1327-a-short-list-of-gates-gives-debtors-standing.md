@@ -10,8 +10,13 @@ The office had heard every gate that it knew of, and replaced their standing.
 
 ## Fix
 
-Open. N1325 mends what wallets are told. The office cannot tell a gate that is yet to be listed from one that was struck off, and gates keep no earlier standing to go back to.
+An edition of the standing says how many gates were enrolled, and gates show theirs. Restored books are not whole until their list has named that many ([401](../decisions/401-how-do-restored-books-know-that-their-list-is-short.md)).
+
+## Cost
+
+If a gate is left out on purpose, riders gain no standing for a day, unless it is listed and then struck off. A list in which one gate stands in the place of another is not noticed.
 
 ## Tests
 
-`TestAListThatLacksAGateGivesItsDebtorNoStanding` is marked.
+`TestAListThatLacksAGateGivesItsDebtorNoStanding`, `TestRestoredBooksWaitForAsManyGatesAsTheLostOnesHad` and `TestAGateThatWasStruckOffBeforeARestoreIsNotWaitedFor`.
+`TestRestoredBooksWaitForAGateThatIsEnrolledAgainLate` demanded that the other gate get a new standing from the short list, which was the bug. It demands the same of wallets as before.

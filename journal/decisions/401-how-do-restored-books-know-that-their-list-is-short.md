@@ -1,0 +1,13 @@
+# 401. How do restored books know that their list of gates is short?
+
+A gate that is missing from a restored `gates.csv` may hold a debt ([N1327](../bugs/N1327-a-short-list-of-gates-gives-debtors-standing.md)). Only the other gates have outlived the loss. Only the last option was built.
+
+| Option | |
+| --- | --- |
+| Gates keep their earlier standing, and go back to it when a gate is listed late | The debtor rides until then, and for good if the list is a backup's |
+| The agency's file has the count | A gate may replace its file by the restored office's before it has shown it |
+| A new field in the standing | Gates of `8ffac259` would refuse it, and it is stored |
+| The edition's name has the count | Chosen. Gates already keep and show it, and to older ones it means nothing |
+
+That leaves 40 random bits. Books keep 20,000 editions, so one lost edition in 55 million is taken for theirs. The editions that gates make have another first byte, and never are.
+One edition of `8ffac259` in 128 seems to have a count. If a gate shows such a one to restored books, they wait for a day.
