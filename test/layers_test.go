@@ -307,3 +307,11 @@ func TestABillThatOneLayerHasRefusedForGoodIsPaidOnTheOther(t *testing.T) {
 	s.run("transfer alice bob %v --order %s", startBase, declined.Order)
 	s.wantBase(s.alice, 0)
 }
+
+// N1430.
+func TestAWalletWithOnlyABaseNodeSeesAnOrderThatHasJustBeenPosted(t *testing.T) {
+	s := newWorld(t, unhurried()).laptop()
+	refused := s.fails(1, protocol.InsufficientFunds, "transfer alice metro %v %s", startBase+1, s.baseNodesFlag())
+	s.world.shell().run("pay alice metro 2 --order %s --wait=posted", refused.Order)
+	s.fails(1, wallet.WrongLayer, "transfer alice metro 2 %s", s.baseNodesFlag())
+}

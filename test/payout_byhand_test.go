@@ -57,3 +57,39 @@ func TestARowIsNotRenewedPastAnOrderThatWasPaidByHand(t *testing.T) {
 	s.run("payout alice %s", list)
 	s.wantConfirmed(s.alice, startRollup-paid)
 }
+
+// N1430.
+func TestNoRerunDepositsARowThatAForcedPaymentHasPaid(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	list, order := s.refusedDeposit()
+	s.run("force pay alice metro 2 --order %s --wait=posted", order)
+	for range 2 {
+		s.run("payout alice %s --top-up", list)
+	}
+	s.wantBase(s.alice, startBase)
+}
+
+// N1430.
+func TestARowOfACompletePayoutIsNotPaidByHandWhileItCanComeBack(t *testing.T) {
+	s := newWorld(t, unhurried()).shell()
+	s.waitBlocks(1) // the genesis cannot be replaced
+	row := s.firstRow(0, "payout alice %s --top-up", s.writeFile("list.csv", "account,amount\nmetro,2\n"))
+	s.run("reorg --depth %d --orphans drop", min(protocol.MaxReorgDepth, s.tip().Height))
+	s.fails(1, wallet.WrongLayer, "pay alice metro 2 --order %s", row.Order)
+}
+
+// N1430.
+func TestADepositIsNotRenewedPastAnOrderThatHasJustBeenPaidByHand(t *testing.T) {
+	s := newWorld(t, forgetful()).shell()
+	list, printed := s.refusedDeposit()
+	first, err := protocol.ParseOrder(printed)
+	s.must(err)
+	s.waitBlocks(protocol.FinalityDepth)
+	s.crowdBaseWindow()
+	s.waitBlocks(protocol.FinalityDepth + 1)
+	s.untilPosted(s.tapped(s.sign(protocol.KindPay, s.alice, s.metro, 2_00, func(r *protocol.Request) {
+		r.Nonce = protocol.NewOrder(first.Height()+protocol.FinalityDepth, first.Number()).Try(0)
+	})))
+	s.run("payout alice %s --top-up", list)
+	s.wantBase(s.alice, startBase-protocol.FreeGaps-2)
+}

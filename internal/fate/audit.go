@@ -74,11 +74,29 @@ func (a Asker) Audit(ctx context.Context, audit Audit) (through protocol.Height,
 
 // auditBlocks reads up to the tip. A block holds only the transfers and deposits that took effect.
 func (a Asker) auditBlocks(ctx context.Context, audit *Audit) (through protocol.Height, err error) {
+	return a.readBlocks(ctx, audit.Since, func(block *protocol.Block, tip *protocol.Header) bool {
+		for _, tx := range block.Txs {
+			r := tx.Request
+			if r == nil || r.From != audit.Payer || r.Kind != protocol.KindTransfer && r.Kind != protocol.KindDeposit {
+				continue
+			}
+			payment := Payment{ID: tx.ID, Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Order: new(r.Nonce.Order()), Height: block.Height, Proved: true}
+			payment.Final = block.Height <= tip.Settled.Clock || r.Kind == protocol.KindTransfer && block.Height <= tip.Settled.Height
+			if !audit.Visit(payment) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// readBlocks visits the blocks of one fork up to the tip, and returns the last after which a visit went on.
+func (a Asker) readBlocks(ctx context.Context, since protocol.Height, visit func(block *protocol.Block, tip *protocol.Header) bool) (through protocol.Height, err error) {
 	tip, err := a.tip(ctx)
 	if err != nil {
 		return 0, protocol.OutcomeUnknown.With("no base node gives the tip: %v", err)
 	}
-	first := max(audit.Since, 1)
+	first := max(since, 1)
 	var parent protocol.Hash
 	var ahead []*protocol.Block
 	for height := first; height <= tip.Height; height++ {
@@ -96,16 +114,8 @@ func (a Asker) auditBlocks(ctx context.Context, audit *Audit) (through protocol.
 		block := ahead[0]
 		ahead = ahead[1:]
 		parent = block.Hash()
-		for _, tx := range block.Txs {
-			r := tx.Request
-			if r == nil || r.From != audit.Payer || r.Kind != protocol.KindTransfer && r.Kind != protocol.KindDeposit {
-				continue
-			}
-			payment := Payment{ID: tx.ID, Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Order: new(r.Nonce.Order()), Height: height, Proved: true}
-			payment.Final = height <= tip.Settled.Clock || r.Kind == protocol.KindTransfer && height <= tip.Settled.Height
-			if !audit.Visit(payment) {
-				return height - 1, nil
-			}
+		if !visit(block, &tip) {
+			return height - 1, nil
 		}
 	}
 	if first <= tip.Height && parent != tip.Hash() {

@@ -24,6 +24,12 @@ type Order struct {
 	OnBase bool
 	Payee  protocol.Key    // whom it was meant for, which makes the search quick if he was paid
 	Since  protocol.Height // the caller knows that no earlier block has paid it
+	// Renewals, for a single order that is closed, counts its payee's payment of a later one with its number. A refund or a payout's row takes that in its place.
+	Renewals bool
+}
+
+func (o Order) isRenewedBy(p Payment) bool {
+	return o.Renewals && !o.Order.IsPlain() && p.To == o.Payee && *p.Order > o.Order && p.Order.Number() == o.Order.Number()
 }
 
 // Order answers an [Order].
@@ -34,6 +40,8 @@ type orderInquiry struct {
 	Order
 	inquiry
 	isClosed, forGood bool
+	isOpen            bool // on the rollup
+	isPending         bool // a block holds a try that base nodes have yet to run
 }
 
 // Orders returns an answer for each of some different orders, which are all of one payer and layer.
@@ -62,11 +70,12 @@ func (a Asker) Orders(ctx context.Context, orders ...Order) []Answer {
 	}
 	if a.Audits {
 		a.auditOrders(ctx, slices.DeleteFunc(slices.Clone(all), func(q *orderInquiry) bool { return !q.isClosed || q.answer().isKnown() }))
+		a.askPending(ctx, slices.DeleteFunc(slices.Clone(all), func(q *orderInquiry) bool { return !q.isOpen || q.answer().isKnown() }))
 	}
 	answers := make([]Answer, len(all))
 	for i, q := range all {
 		answers[i] = q.answer()
-		if q.isClosed && !answers[i].isKnown() {
+		if (q.isClosed || q.isPending) && !answers[i].isKnown() {
 			answers[i].why = ErrClosed
 		}
 	}
@@ -97,6 +106,7 @@ func (a Asker) askRollupWindow(ctx context.Context, all []*orderInquiry, tip *pr
 		q.isClosed = shown.None != nil && shown.None.From > 0
 		q.forGood = q.isClosed
 		if shown.None != nil && !q.isClosed {
+			q.isOpen = true
 			q.Since = max(q.Since, shown.None.Through+1)
 			if isIdle {
 				shown.None.Through = max(shown.None.Through, tip.Height)
@@ -113,9 +123,9 @@ func (a Asker) auditOrders(ctx context.Context, closed []*orderInquiry) {
 	}
 	sought, since := indexOrders(closed)
 	through, err := a.Audit(ctx, Audit{Payer: closed[0].Payer, OnBase: closed[0].OnBase, Since: since, Visit: func(payment Payment) bool {
-		if i, isSought := sought[*payment.Order]; isSought {
+		if i, isSought := sought[*payment.Order]; isSought || closed[0].isRenewedBy(payment) {
 			closed[i].add(Evidence{OfBase: true, Payments: []Payment{payment}})
-			delete(sought, *payment.Order)
+			delete(sought, closed[i].Order.Order)
 		}
 		return len(sought) > 0
 	}})
@@ -149,7 +159,7 @@ func (a Asker) isIdleSince(ctx context.Context, height protocol.Height, tip *pro
 // Either first call makes a follower that trails catch up.
 func (a Asker) askOrders(ctx context.Context, follower Follower, all []*orderInquiry) []Evidence {
 	if order := all[0].Order; len(all) == 1 && !order.Order.IsPlain() {
-		indexed := a.askPayments(ctx, follower, Search{Payee: order.Payee, Order: order.Order, Since: order.Since, Accept: order.isOfAccount})
+		indexed := a.askPayments(ctx, follower, Search{Payee: order.Payee, Order: order.Order, AnyHeight: order.Renewals && all[0].isClosed, Since: order.Since, Accept: order.isOfAccount})
 		if indexed.None == nil {
 			return []Evidence{indexed}
 		}

@@ -17,7 +17,7 @@ func CheckByHand(walletDir string, chain protocol.Hash, request *protocol.Reques
 	files, _ := fs.Glob(os.DirFS(dir), "*"+recordSuffix) // the pattern is good
 	order := request.Nonce.Order()
 	for _, file := range files {
-		payout, err := readRecord(filepath.Join(dir, file), func(s summary) bool { return !s.Complete || s.Renewed })
+		payout, err := readRecord(filepath.Join(dir, file), func(s summary) bool { return s.Highest == 0 && !s.Complete || s.Lowest <= order && order <= s.Highest })
 		if err != nil { // which the next payout reports. It must not stop every bill
 			continue
 		}
@@ -28,7 +28,7 @@ func CheckByHand(walletDir string, chain protocol.Hash, request *protocol.Reques
 			case !slices.ContainsFunc(row.Signed, func(signed terms) bool { return signed.Nonce.Order() == order }):
 			case row.nonce().Order() != order:
 				return wallet.WrongLayer.With("the payout %s has replaced this order with %v; name that", name, row.nonce().Order())
-			case !row.Idle:
+			case !row.Idle && row.PaidWith == nil:
 				return wallet.WrongLayer.With("the payout %s has sent this order on the other layer, and heard no refusal. "+
 					"Run it again; or if you know that the row will never arrive, add --insist", name)
 			}

@@ -95,10 +95,15 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row, tip protocol.Heig
 		return len(sought) > 0
 	}
 	through, err := p.asker().Audit(ctx, audit)
+	var mayRun map[rowKey]bool
 	skips := func(i int) bool { return open[i].Height() > rows[i].nonce().Order().Height()+renewalStep }
 	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(sought)), skips) { // an order that another copy of the record may have printed
 		audit.OnBase = !audit.OnBase
-		_, err = p.asker().Audit(ctx, audit)
+		var executed protocol.Height
+		executed, err = p.asker().Audit(ctx, audit)
+		if err == nil && !audit.OnBase && len(sought) > 0 {
+			mayRun, err = p.findPending(ctx, executed)
+		}
 	}
 	var unkept []*Row
 	for _, i := range sought {
@@ -107,7 +112,7 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row, tip protocol.Heig
 			unkept = append(unkept, row)
 		case err != nil && !errors.Is(err, fate.ErrReorged):
 			return nil, fmt.Errorf("looking for the payments of closed orders: %w", err)
-		case err != nil, through < height, open[i] == row.nonce().Order(), open[i].Height() > tip:
+		case err != nil, through < height, open[i] == row.nonce().Order(), open[i].Height() > tip, mayRun[keyOf(open[i], protocol.Key{})]:
 			undecided = append(undecided, row)
 		default:
 			renewals[row] = open[i].Try(0)
@@ -115,6 +120,16 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row, tip protocol.Heig
 	}
 	p.goByOwnRecord(ctx, unkept, height)
 	return undecided, nil
+}
+
+// findPending returns, with no payees, the rows that requests may pay which had not run after a block.
+func (p *Payout) findPending(ctx context.Context, after protocol.Height) (map[rowKey]bool, error) {
+	pending, _, err := p.asker().Pending(ctx, p.signer.Key(), after)
+	mayRun := map[rowKey]bool{}
+	for _, order := range pending {
+		mayRun[keyOf(order, protocol.Key{})] = true
+	}
+	return mayRun, err // as it is: the caller says what was asked
 }
 
 // mayLookAgain counts a wait for base nodes to bear out what others say of a row's order.

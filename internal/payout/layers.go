@@ -3,18 +3,19 @@ package payout
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+var errUnshown = protocol.OutcomeUnknown.With("it was not sent this time, since no node shows whether its order has been paid on the other layer")
+
 // release returns the rows that may be sent. Once its order has been printed, a row may have been paid by hand on the other layer.
 func (p *Payout) release(ctx context.Context, rows []*Row) []*Row {
 	known := where(rows, func(row *Row) bool { return !row.isNew && !row.isPosted })
 	p.checkLayer(ctx, ofKind(known, protocol.KindPay), wallet.FromAll)
-	p.checkLayer(ctx, ofKind(known, protocol.KindDeposit), wallet.FromNobody) // deposits need no operator
+	p.checkLayer(ctx, ofKind(known, protocol.KindDeposit), wallet.FromGiven) // so that deposits can do with base nodes alone
 	for _, row := range rows {
 		row.isNew = false
 	}
@@ -42,22 +43,14 @@ func (p *Payout) checkLayer(ctx context.Context, rows []*Row, proof wallet.Proof
 		if holds[i].Err != nil || holds[i].Unshown {
 			isTaken[i], err = p.isTaken(ctx, owners[orders[i].Order])
 		}
-		holds[i].Unshown = holds[i].Unshown && !isTaken[i]
 		return err
 	})
-	if slices.ContainsFunc(holds, func(hold wallet.Hold) bool { return hold.Err == nil && hold.Unshown }) {
-		// With no follower, only base nodes can show what the newest batches have paid, once they have executed them.
-		if err := p.awaitBlocks(ctx, protocol.MaxReorgDepth+1); err != nil {
-			for _, row := range rows {
-				row.failure = protocol.OutcomeUnknown.With("it was not sent this time (%v)", err)
-			}
-			return
-		}
-		holds = p.wallet.CheckLayer(ctx, proof, orders...)
-	}
 	for i, hold := range holds {
 		switch row := owners[orders[i].Order]; {
-		case hold.Err == nil, isTaken[i], row.failure == nil:
+		case isTaken[i], row.failure == nil:
+		case hold.Err == nil && hold.Unshown:
+			row.failure = errUnshown
+		case hold.Err == nil:
 		case hold.Payment == nil:
 			row.failure = hold.Err
 		case !hold.Payment.Proved:
@@ -70,12 +63,14 @@ func (p *Payout) checkLayer(ctx context.Context, rows []*Row, proof wallet.Proof
 
 // isTaken reports whether a row's own layer has its request, so that sending it again charges nothing.
 func (p *Payout) isTaken(ctx context.Context, row *Row) (is bool, err error) {
+	request := p.request(row, row.Signed[len(row.Signed)-1])
+	id := request.ID(p.chain) // and not row.id, which may be that of a payment by hand
 	if row.Kind.OnRollup() {
-		confirmation, failure := p.wallet.Gate.Confirmation(ctx, row.id)
+		confirmation, failure := p.wallet.Gate.Confirmation(ctx, id)
 		err = failure
 		is = err == nil && confirmation.Dropped == ""
 	} else {
-		_, err = p.wallet.Base.FindRequest(ctx, row.id)
+		_, err = p.wallet.Base.FindRequest(ctx, id)
 		is = err == nil
 	}
 	if errors.Is(err, protocol.NotFound) {

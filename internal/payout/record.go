@@ -1,11 +1,13 @@
 package payout
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"time"
 
@@ -29,7 +31,8 @@ type summary struct {
 	Lists    []protocol.Hash // the fingerprint of each that it has had
 	SignedAt time.Time       // when it last gained a row
 	Complete bool            // a run has succeeded, and no row has been refused since
-	Renewed  bool            // a row has had more than one order
+	// Lowest and Highest bound the orders of its rows. Both are 0 in a record that does not say.
+	Lowest, Highest protocol.Order
 }
 
 // Row is one payment or deposit. Its exported fields are stored.
@@ -71,6 +74,10 @@ func (r *Row) nonce() protocol.Nonce { return r.Signed[len(r.Signed)-1].Nonce }
 
 func (r *record) write(path string) error {
 	r.Version = recordVersion
+	for _, row := range r.rows {
+		r.Lowest = min(cmp.Or(r.Lowest, math.MaxUint64), row.Signed[0].Nonce.Order())
+		r.Highest = max(r.Highest, row.nonce().Order())
+	}
 	err := disk.WriteFile(path, func(file io.Writer) error {
 		checked, _ := gzip.NewWriterLevel(file, gzip.NoCompression) // the level exists
 		out := gob.NewEncoder(checked)

@@ -15,8 +15,9 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 	refused := where(p.rows, func(row *Row) bool {
 		return row.isUnpaid() && (!isUnanswered(row.failure) || row.failure == errClosed) && len(row.Signed) < protocol.Tries
 	})
+	undecided = where(p.rows, func(row *Row) bool { return row.failure == errUnshown && row.mayLookAgain() })
 	if refused == nil {
-		return nil, nil, nil
+		return nil, undecided, nil
 	}
 	_, tip, err := p.wallet.Base.Chain(ctx)
 	if err != nil {
@@ -57,7 +58,6 @@ func (p *Payout) renew(ctx context.Context) (renewed, undecided []*Row, err erro
 		return nil, undecided, nil
 	}
 	for row, nonce := range nonces {
-		p.Renewed = p.Renewed || nonce.Order() != row.nonce().Order()
 		row.Signed = append(row.Signed, terms{Nonce: nonce, Expiry: tip.Height + protocol.DefaultLifetime})
 		row.Confirmed = false
 		row.isClosed = false

@@ -159,7 +159,7 @@ func (w *Wallet) release(ctx context.Context, payer account, signed *Signed) err
 	other := account{chain: payer.chain, key: payer.key, onBase: !payer.onBase}
 	hold := Hold{Err: w.checkOwn(asking, box.tries(other, order))} // which spares her the wait for a silent node
 	if hold.Err == nil {
-		hold = w.checkOne(asking, proof, fate.Order{Payer: other.key, Order: order, OnBase: other.onBase, Payee: signed.To})
+		hold = w.checkOne(asking, proof, fate.Order{Payer: other.key, Order: order, OnBase: other.onBase, Payee: signed.To, Renewals: true})
 	}
 	if hold.Err == nil && isBill && !signed.Insist && w.CheckRows != nil {
 		hold.Err = w.CheckRows(w.Store.Dir, payer.chain, &signed.Request)

@@ -106,12 +106,16 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 		why = fmt.Sprintf("a follower says that %v is its refund, and no base node shows that", earlier.unproved.ID)
 	case earlier.doubtful != nil:
 		why = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", earlier.doubtful.ID, earlier.doubtful.From)
-	case isRuledOut && isOwnOrder && !isLate:
-		return r.pay(ctx, order, sale.RefundExpiry())
-	case isRuledOut && isOwnOrder && !isHerTurn:
+	case isRuledOut && isOwnOrder && isLate && !isHerTurn:
 		return nil, nil, ErrOfficesTurn
 	case isRuledOut && isOwnOrder:
-		return r.pay(ctx, order, turn.Expiry(tip.Height))
+		if err := earlier.checkBaseMoney(ctx, order); err != nil {
+			return nil, nil, err
+		}
+		if isLate {
+			return r.pay(ctx, order, turn.Expiry(tip.Height))
+		}
+		return r.pay(ctx, order, sale.RefundExpiry())
 	case earlier.silence != nil:
 		return nil, nil, fmt.Errorf("nothing was sent, since nobody shows whether it has been refunded: %w", earlier.silence)
 	case !isRuledOut && standing == amends.Used:

@@ -3,6 +3,8 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/fate"
@@ -18,6 +20,9 @@ type refundSearch struct {
 	unproved *fate.Payment // a follower says so
 	doubtful *fate.Payment // this may be it, or may be a stranger's payment, a twin's refund or a follower's invention
 	silence  error         // why the followers cannot say that there is none
+
+	// offered are the sale's orders that may once have been the lowest open one, and so have been shown to her.
+	offered []protocol.Order
 }
 
 // isEmpty reports whether the followers have answered, and shown nothing like a refund.
@@ -31,6 +36,9 @@ func (s *refundSearch) isTied(p *fate.Payment) bool {
 
 // weigh takes in a payment, and reports whether the search must go on.
 func (s *refundSearch) weigh(p fate.Payment) bool {
+	if p.From == s.Sale.To && !p.Order.IsPlain() { // her account forgets orders up to one that it has used
+		s.offered = append(s.offered, amends.LowestOpen(s.sale.ID, s.sale.RefundOrder().Height(), protocol.Orders{Next: p.Order.Next().Try(0)}))
+	}
 	isOwn, isTwins := s.sale.Claims(*p.Order)
 	mayBeOffices := p.From != p.To && p.Height > s.sale.Expiry
 	switch {
@@ -62,6 +70,7 @@ func (s *refundSearch) askFollowers(ctx context.Context) {
 // wentElsewhere reports whether base nodes show that each of the sale's orders, below an open one, paid for something else.
 func (s *refundSearch) wentElsewhere(ctx context.Context, open protocol.Order) bool {
 	for order := s.sale.RefundOrder(); order < open; order = protocol.NewOrder(order.Height()+1, order.Number()) {
+		s.offered = append(s.offered, order)
 		isOther := fate.Match(s.asker().Order(ctx, fate.Order{Payer: s.Sale.To, Order: order, Payee: s.Sale.From}),
 			func(paid fate.Paid) bool { return paid.Proved && !s.isTied(&paid.Payment) },
 			func(fate.Unpaid) bool { return false },
@@ -80,4 +89,23 @@ func (s *refundSearch) audit(ctx context.Context, height protocol.Height) bool {
 	defer cancel()
 	through, err := s.asker().Audit(ctx, fate.Audit{Payee: s.Sale.From, Since: s.sale.Block, Most: maxRunsAudited, Visit: s.weigh})
 	return err == nil && through >= height
+}
+
+// checkBaseMoney fails unless a base node shows that none of the orders that were offered, below an open one, has paid the sale's payer.
+func (s *refundSearch) checkBaseMoney(ctx context.Context, open protocol.Order) error {
+	var orders []fate.Order
+	for _, order := range slices.Compact(slices.Sorted(slices.Values(append(s.offered, s.sale.RefundOrder())))) {
+		if order < open {
+			orders = append(orders, fate.Order{Payer: s.Sale.To, Order: order, OnBase: true, Payee: s.Sale.From})
+		}
+	}
+	if orders == nil {
+		return nil
+	}
+	for i, hold := range s.CheckLayer(ctx, FromAll, orders...) {
+		if hold.Err != nil && (hold.Payment == nil || hold.Payment.To == s.Sale.From) {
+			return fmt.Errorf("nothing was sent, since %v refunds the sale too: %w", orders[i].Order, hold.Err)
+		}
+	}
+	return nil
 }
