@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -81,4 +82,25 @@ func TestReplicasThatLackTheAppointedKeySaySoAndGoOnOnceTheyHaveIt(t *testing.T)
 	s.boot(leader)
 	s.final(before)
 	s.finish(load)
+}
+
+// N1209.
+func TestReplicasRestartThoughAFileWithOnlyTheNewKeyWasCopiedOverTheirs(t *testing.T) {
+	s := newSite(t)
+	replicas := s.named(deploy.Sequencer)
+	s.tap(s.sign(protocol.KindPay, s.alice, s.alice, 1))
+	s.must(os.Remove(s.net.File().SequencerKeyPath()))
+	s.run("appoint --new-sequencer-key --sign-only")
+	s.giveKeys(replicas...)
+	s.run("appoint")
+	s.kill(replicas...)
+	s.boot(replicas...)
+	for _, name := range replicas {
+		s.until(name+" to be ready", func() bool {
+			node := s.describe(name)
+			s.check(!strings.Contains(node.GetNotReady(), "lacks the sequencer's key"), node)
+			return node != nil && node.NotReady == ""
+		})
+	}
+	s.tap(s.sign(protocol.KindPay, s.alice, s.alice, 1))
 }

@@ -366,8 +366,8 @@ func TestNoSecretReachesALog(t *testing.T) {
 		public = append(public, text...)
 	}
 	secrets := w.secretLines(filepath.Join(file.Dir(), "secrets"))
-	if !bytes.Contains(public, []byte("claims to be member")) || len(secrets) != 15 {
-		t.Fatalf("the logs lack the refusal, or %d secrets are not the 15 that a cluster has", len(secrets))
+	if !bytes.Contains(public, []byte("claims to be member")) || len(secrets) != 16 {
+		t.Fatalf("the logs lack the refusal, or %d secrets are not the 16 that a cluster has", len(secrets))
 	}
 	for path, line := range secrets {
 		if bytes.Contains(public, []byte(line)) {

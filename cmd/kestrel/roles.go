@@ -122,7 +122,7 @@ func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int) error {
 	config := sequencer.Config{
 		Genesis:            genesis,
 		Dir:                n.data,
-		Signers:            n.file.SequencerSigners,
+		Signers:            n.file.ReplicaSigners,
 		Base:               n.base,
 		Workers:            n.workers,
 		ID:                 deploy.MemberID(n.number),

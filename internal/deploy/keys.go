@@ -20,7 +20,23 @@ func (f *File) SequencerKeyPath() string { return f.secretPath(Sequencer, sequen
 // SequencerSigners reads every key that the sequencer has been given. The chain's mandate says which must sign.
 func (f *File) SequencerSigners() ([]protocol.Signer, error) { return ReadKeys(f.SequencerKeyPath()) }
 
-// SequencerSigner reads the newest of them.
+// ReplicaSigners is SequencerSigners with every key that a replica has read before, since its log needs those. It
+// keeps a copy beside the file, in case one that has only a new key is copied over that.
+func (f *File) ReplicaSigners() ([]protocol.Signer, error) {
+	given, err := readSeeds(f.SequencerKeyPath())
+	if err != nil {
+		return nil, err
+	}
+	path := f.SequencerKeyPath() + ".kept"
+	kept, _ := readSeeds(path) // there may be none yet
+	all := withOlder(kept, given)
+	if len(all) > len(kept) {
+		_ = writeSeeds(path, all...) // the directory may be read-only
+	}
+	return signersOf(all), nil
+}
+
+// SequencerSigner reads the newest key that it has been given.
 func (f *File) SequencerSigner() (protocol.Signer, error) { return NewestKey(f.SequencerKeyPath()) }
 
 // AgencyKeyPath returns where the office's key is. Gates and wallets know the agency by it, so an office that replaces another has the same.
@@ -45,12 +61,16 @@ func NewestKey(path string) (protocol.Signer, error) {
 }
 
 // ReadKeys reads a file of keys, which must hold at least one.
-func ReadKeys(path string) (signers []protocol.Signer, err error) {
+func ReadKeys(path string) ([]protocol.Signer, error) {
 	seeds, err := readSeeds(path)
+	return signersOf(seeds), err
+}
+
+func signersOf(seeds []protocol.Hash) (signers []protocol.Signer) {
 	for _, seed := range seeds {
 		signers = append(signers, protocol.NewSigner(seed))
 	}
-	return signers, err
+	return signers
 }
 
 // AddKey makes a key, and durably appends it to a file of keys, which need not exist.
@@ -78,11 +98,16 @@ func keepKeys(replaced, successor string) error {
 	if err != nil {
 		return err
 	}
-	lost := slices.DeleteFunc(old, func(seed protocol.Hash) bool { return slices.Contains(seeds, seed) })
-	if len(lost) == 0 {
+	all := withOlder(old, seeds)
+	if len(all) == len(seeds) {
 		return nil
 	}
-	return writeSeeds(successor, append(lost, seeds...)...)
+	return writeSeeds(successor, all...)
+}
+
+// withOlder puts before some seeds those of the old ones that they lack.
+func withOlder(old, seeds []protocol.Hash) []protocol.Hash {
+	return append(slices.DeleteFunc(slices.Clone(old), func(seed protocol.Hash) bool { return slices.Contains(seeds, seed) }), seeds...)
 }
 
 func readSeeds(path string) (seeds []protocol.Hash, err error) {

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An internal review found it by reading. It was not shown on real processes.
+An internal review found it by reading. On real processes, replicas whose files had been replaced were never ready again after a restart.
 
 ## Cause
 
@@ -11,7 +11,8 @@ If `sequencer.key` was lost, `appoint --new-sequencer-key` made one with the new
 ## Fix
 
 Writing a replica's folder first takes back the keys that only it has. The command cannot refuse, since a lost key is a reason to appoint. For files that are copied by hand, it says to append.
+That left it to a reader of the note, so each replica now keeps the keys that it has read beside the file. It cannot if that directory is read-only. Its data directory would not do, since backups would then hold the key.
 
 ## Tests
 
-`TestAFolderKeepsAKeyThatTheAdministratorHasLost`.
+`TestAFolderKeepsAKeyThatTheAdministratorHasLost` and `TestReplicasRestartThoughAFileWithOnlyTheNewKeyWasCopiedOverTheirs`.
