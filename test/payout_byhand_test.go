@@ -2,6 +2,7 @@ package test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -60,9 +61,13 @@ func TestARowIsNotRenewedPastAnOrderThatWasPaidByHand(t *testing.T) {
 
 // N1430.
 func TestNoRerunDepositsARowThatAForcedPaymentHasPaid(t *testing.T) {
-	s := newWorld(t, oneNodeOfEach()).shell()
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.BlockTime = 100 * time.Millisecond
+	s := newWorld(t, config).shell()
 	list, order := s.refusedDeposit()
 	s.run("force pay alice metro 2 --order %s --wait=posted", order)
+	s.waitBlocks(protocol.MaxReorgDepth + 1) // so that it is proved, and not yet final
 	for range 2 {
 		s.run("payout alice %s --top-up", list)
 	}

@@ -33,3 +33,11 @@ func TestATicketDoesNotTakeAnOrderThatOtherDevicesHaveCrowdedOut(t *testing.T) {
 		s.must(err)
 	}
 }
+
+// J18. Base nodes learn of it only 40 blocks later.
+func TestATicketDoesNotTakeAnOrderThatHasJustBeenCrowdedOut(t *testing.T) {
+	s := newWorld(t, forgetful()).shell()
+	s.crowdOut(s.alice, s.orderOf(s.run("pay alice metro 1 --sign-only").Request).Next())
+	_, err := s.gate.Tap(s.ctx, s.run("pay alice metro 1 --sign-only").Request)
+	s.must(err)
+}

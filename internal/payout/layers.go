@@ -15,7 +15,12 @@ var errUnshown = protocol.OutcomeUnknown.With("it was not sent this time, since 
 func (p *Payout) release(ctx context.Context, rows []*Row) []*Row {
 	known := where(rows, func(row *Row) bool { return !row.isNew && !row.isPosted })
 	p.checkLayer(ctx, ofKind(known, protocol.KindPay), wallet.FromAll)
-	p.checkLayer(ctx, ofKind(known, protocol.KindDeposit), wallet.FromGiven) // so that deposits can do with base nodes alone
+	deposits := ofKind(known, protocol.KindDeposit)
+	for _, row := range deposits {
+		row.wasMined = row.wasMined || row.Confirmed
+	}
+	p.checkLayer(ctx, where(deposits, func(row *Row) bool { return !row.wasMined }), wallet.FromGiven)
+	p.checkLayer(ctx, where(deposits, func(row *Row) bool { return row.wasMined }), wallet.FromNobody) // anybody can put these back
 	for _, row := range rows {
 		row.isNew = false
 	}

@@ -54,6 +54,7 @@ type Row struct {
 	line     int
 	isNew    bool            // this run drew its order, and has not sent it yet
 	isPosted bool            // a block had paid it before this run, so it needs no money
+	wasMined bool            // a block has held its deposit
 	isClosed bool            // a base node shows its order closed, so sending it would tell nothing
 	isIdle   bool            // what Idle will be if this run ends now
 	isByHand bool            // another request has paid it, and a reorg could yet undo that

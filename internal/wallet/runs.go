@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
@@ -45,6 +46,9 @@ func (r *orderRun) isSeenOpen(terms *Terms) bool {
 	return r.Opening != nil && (!terms.HeardAt.IsZero() || *r.Opening <= terms.Height+gatewayLag)
 }
 
+// secondOpinionTime is how long a ticket waits for an operator that may be down.
+const secondOpinionTime = time.Second
+
 // isSaidClosed asks about the order that the wallet would count to. The key's other devices may have crowded it out, and an
 // older wallet takes the next plain nonce. Silence costs at most a refusal, and a lie one draw.
 func (b *buyer) isSaidClosed(ctx context.Context, order protocol.Order) bool {
@@ -56,8 +60,13 @@ func (b *buyer) isSaidClosed(ctx context.Context, order protocol.Order) bool {
 		return err == nil && accounts[0].NextNonce > order.Try(0)
 	case b.terms.fromBase && !b.hearsVerdict():
 		nonces, err := b.Base.Nonces(ctx, b.payer.key)
-		return err == nil && !nonces.Unused(lastTry(order))
-	case order.IsPlain():
+		if isClosed := err == nil && !nonces.Unused(lastTry(order)); isClosed || b.Gate == nil || b.Force {
+			return isClosed
+		}
+		ctx, cancel = context.WithTimeout(ctx, secondOpinionTime) // the operator knows 40 blocks more
+		defer cancel()
+	}
+	if order.IsPlain() {
 		_, next, err := b.Gate.Account(ctx, b.payer.key)
 		return err == nil && next > order.Try(0)
 	}

@@ -6,10 +6,10 @@
 
 **Cause.** A window closes the orders that it forgets. A ticket hears no verdict, so the wallet counted on among them. And a closed order on the other layer was taken as perhaps paid.
 
-**Fix.** Before it counts on for a ticket or a forced request, the command line asks the node that has just answered it, and draws if the order is closed. It audits a bill that is closed on the other layer ([decision 375](../decisions/375-where-the-other-layer-is-asked.md)).
+**Fix.** Before it counts on for a ticket or a forced request, the command line asks the node that has just answered it, and draws if the order is closed. A base node knows that 40 blocks late, so for a ticket the operator is asked too. It audits a bill that is closed on the other layer ([decision 375](../decisions/375-where-the-other-layer-is-asked.md)).
 
-**Cost.** One more call for each ticket that is signed with a network.
+**Cost.** Two more calls for each ticket that is signed with a network, and a second's wait while the operator is down.
 
-**What is left.** With no network nothing can tell the wallet, and a base node tells it 40 blocks late; that is J4. With only a gateway, an order that is said to be closed still holds its payee until `--new`, since the operator could otherwise have a purchase paid twice.
+**What is left.** With no network nothing can tell the wallet; that is J4. With only a gateway, an order that is said to be closed still holds its payee until `--new`, since the operator could otherwise have a purchase paid twice.
 
-**Tests.** `TestATicketDoesNotTakeAnOrderThatOtherDevicesHaveCrowdedOut` and `TestABillThatTheOtherLayerHasOnlyForgottenIsPaid`.
+**Tests.** `TestATicketDoesNotTakeAnOrderThatOtherDevicesHaveCrowdedOut`, `TestATicketDoesNotTakeAnOrderThatHasJustBeenCrowdedOut` and `TestABillThatTheOtherLayerHasOnlyForgottenIsPaid`.
