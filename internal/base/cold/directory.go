@@ -32,6 +32,18 @@ func (d Directory) Stat() (os.FileInfo, error) {
 	return watched(d.calls, func(func() error) (os.FileInfo, error) { return os.Stat(d.String()) })
 }
 
+// CheckWritable makes an empty file, and removes it.
+func (d Directory) CheckWritable() error {
+	return d.calls.do(func(func() error) error {
+		name := ".trial-by-" + d.writer
+		file, err := d.files.Create(name)
+		if err != nil {
+			return err // as it is: it names the operation and the path
+		}
+		return errors.Join(file.Close(), d.files.Remove(name))
+	})
+}
+
 func (d Directory) put(name string, write func(io.Writer) error) error {
 	return d.calls.do(func(alive func() error) error {
 		own := "writing-" + d.writer

@@ -124,13 +124,17 @@ func (c *curator) scrub(ctx context.Context) error {
 	return nil
 }
 
-// probe fails unless the archive is there, and can say that it lacks a file.
+// probe fails unless the archive is there, and can say that it lacks a file. A directory must take one too.
 func (c *curator) probe() error {
 	absent := cold.Segment{Archive: c.Archives[c.place], Last: protocol.Header{Height: archive.SegmentBlocks - 1}}
 	if err := absent.Find(); err != nil && !cold.MayLack(err) {
 		return err // as it is: the note names the archive
 	}
-	return c.checkMounted(absent.Archive)
+	err := c.checkMounted(absent.Archive)
+	if directory, is := absent.Archive.(cold.Directory); is && err == nil {
+		return directory.CheckWritable()
+	}
+	return err
 }
 
 // fill looks for every moved segment, and writes those that are absent. Until

@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -175,5 +177,30 @@ func TestABucketThatDoesNotExistIsNamedBeforeTheFirstWrite(t *testing.T) {
 			t.Fatal("it is not named")
 		}
 		must(0, c.unsound.Write(&flag))(t)
+	}
+}
+
+type remounted struct {
+	disk.FS
+	isReadOnly bool
+}
+
+func (r *remounted) String() string { return fmt.Sprint(r.FS) }
+
+func (r *remounted) Create(name string) (disk.File, error) {
+	if r.isReadOnly {
+		return nil, syscall.EROFS
+	}
+	return r.FS.Create(name)
+}
+
+// N1474.
+func TestAReadOnlyDirectoryIsNamedBeforeTheFirstWrite(t *testing.T) {
+	volume := &remounted{FS: disk.Dir(t.TempDir())}
+	c := storeOfOneSegment(t, volume).pruner.curators[0]
+	must(0, c.probe())(t)
+	volume.isReadOnly = true
+	if err := c.probe(); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("the probe gives %v", err)
 	}
 }
