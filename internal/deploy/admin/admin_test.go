@@ -162,3 +162,13 @@ func TestAReplacementIsRefusedBeforeAnybodyIsExcused(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+// N1475. A program of level 1 names no level.
+func TestARestoreNamesTheLeaderThatCannotRecordIt(t *testing.T) {
+	replica := &kestrelv1.Replica{Id: 1, Leader: 1, Leading: true}
+	file := &deploy.File{}
+	file.Sequencers = append(file.Sequencers, serveNode(t, &kestrelv1.GetNodeResponse{Role: deploy.Sequencer, Chain: file.Chain.String(), Replica: replica}))
+	if _, err := Restored(t.Context(), file); protocol.CodeOf(err) != NotUpgraded {
+		t.Errorf("it gives %v", err)
+	}
+}
