@@ -14,12 +14,8 @@ import (
 // storeWithLastRelease writes storedArchive. Nothing of this tree's writes a file in it but facts.json.
 func (w *world) storeWithLastRelease() {
 	root := w.TempDir()
-	dir := filepath.Join(root, "chain")
 	program, _ := w.lastRelease()
-	s := w.laptop().running(program).with("KESTREL_DIR=" + dir).with("KESTREL_WALLET=" + filepath.Join(root, "wallet"))
-	s.run("init --development --block-time 50ms --deadline 900 --gateways 127.0.0.1:9403 --followers 127.0.0.1:9404 " +
-		"--base 127.0.0.1:9400,127.0.0.1:9401,127.0.0.1:9402 --sequencers 127.0.0.1:9405,127.0.0.1:9406,127.0.0.1:9407")
-	w.net = devnettest.Create(w, devnet.Config{Dir: dir, SnapshotAfterBytes: frequentSnapshots})
+	s := w.initWithLastRelease(program, root)
 	w.net.SetBinary("all", program)
 	w.startAll()
 
@@ -77,4 +73,14 @@ func (w *world) outside(dir, program string, args ...string) {
 	if output, err := command.CombinedOutput(); err != nil {
 		w.Fatalf("%v: %v\n%s", command.Args, err, output)
 	}
+}
+
+// initWithLastRelease has that program make a chain under root, and starts no node.
+func (w *world) initWithLastRelease(program, root string) shell {
+	dir := filepath.Join(root, "chain")
+	s := w.laptop().running(program).with("KESTREL_DIR=" + dir).with("KESTREL_WALLET=" + filepath.Join(root, "wallet"))
+	s.run("init --development --block-time 50ms --deadline 900 --gateways 127.0.0.1:9403 --followers 127.0.0.1:9404 " +
+		"--base 127.0.0.1:9400,127.0.0.1:9401,127.0.0.1:9402 --sequencers 127.0.0.1:9405,127.0.0.1:9406,127.0.0.1:9407")
+	w.net = devnettest.Create(w, devnet.Config{Dir: dir, SnapshotAfterBytes: frequentSnapshots})
+	return s
 }

@@ -19,8 +19,9 @@ In the middle of an upgrade, a loss of most disks stops the sequencer until the 
 
 ## What is left
 
-If most replicas are old, they go on by themselves, as that release did.
+If most replicas are old, they go on by themselves, as that release did. A gateway that stayed up and had heard of the fare refuses their answers.
+The one new replica cannot stop them, since they are a majority and ignore word of a loss.
 
 ## Tests
 
-`TestCopiesDoNotJoinBesideAMemberThatWouldNotRecordTheLoss`.
+`TestCopiesDoNotJoinBesideAMemberThatWouldNotRecordTheLoss`. `TestAFareOpensNoSecondGateAfterARestoreEarlyInAnUpgrade` is marked, and passes if no replica is old.
