@@ -13,3 +13,6 @@
 **What is left.** With no network nothing can tell the wallet; that is J4. With only a gateway, an order that is said to be closed still holds its payee until `--new`, since the operator could otherwise have a purchase paid twice.
 
 **Tests.** `TestATicketDoesNotTakeAnOrderThatOtherDevicesHaveCrowdedOut`, `TestATicketDoesNotTakeAnOrderThatHasJustBeenCrowdedOut` and `TestABillThatTheOtherLayerHasOnlyForgottenIsPaid`.
+
+**In TypeScript** the same audit frees a bill, within a phone's bounds ([decision 405](../decisions/405-how-a-page-finds-a-transfer.md)). A ticket is signed with no network, so `tend` asks instead, every eight blocks.
+The tests that name it are in `web/test/sending.test.ts` and `layers.test.ts`.

@@ -10,7 +10,11 @@ This bug is partly fixed, and is still open.
 
 **Fix.** The device keeps the positions of its last 1,024 fares and bills, and asks a base node about those first.
 
-**Still open** for a fare whose payment this phone never saw, or whose receipt base nodes have pruned. Reading every receipt is bounded at 4,096 runs, which is seconds of a busy chain.
-Offering no closed ticket at all would leave an honest debtor (J4) with no way back into good standing. A fix needs an index by request at base nodes.
+For any other fare it reads a base node's receipts, if there are at most 4,096. Failing that it goes by her window: an order that is closed above an open one was paid, so the follower must show by what.
+
+**Cost.** Up to 64 calls for a debt whose order is closed.
+
+**Still open** on a busy or pruned chain, for a fare that this phone never saw paid, once her account has forgotten all its lower orders.
+Offering no such ticket would leave an honest debtor (J4) with no way back into good standing. A fix needs an index by request at base nodes.
 
 **Tests.** `web/test/debts.test.ts`, where one is marked.

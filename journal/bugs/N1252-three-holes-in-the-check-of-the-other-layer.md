@@ -11,3 +11,6 @@
 **Cost.** Such a rerun, and a refund whose order the base account has just forgotten, take 40 blocks more.
 
 **Tests.** `TestARepeatThatIsHeldKeepsItsOrder`, `TestARefundThatWasPaidInBaseMoneyIsNotPaidAgain` and `TestARerunWithOnlyABaseNodeSeesARowThatWasJustPaidByHand`.
+
+**In TypeScript** the till's Refund had the second hole too, which an internal review showed. It is checked now, and asks the vendor if his base account has forgotten the order and the blocks are too many.
+The test is in `web/test/sending.test.ts`. By reading, that client has no twin of the other rows, nor of N1253 to N1255.

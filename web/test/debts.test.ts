@@ -26,14 +26,20 @@ async function riderWithTicket(name: string) {
     return { ...ride, timeMs: 0, repayOrder, repaying: false };
   };
   /** How many repayments she is offered, by a follower that knows of no payment. */
-  async function offers(kept: Store): Promise<number> {
+  async function offers(
+    kept: Store,
+    window: Partial<Awaited<ReturnType<Network["nonceWindow"]>>> = {},
+  ): Promise<number> {
     const { services } = cluster.network;
     const follower: typeof services.follower = {
       ...services.follower,
       getStatus: ({ ids = [] }) => services.follower.getStatus({ ids: ids.map(() => "00".repeat(32)) }),
       findPayments: async (call) => ({ ...(await services.follower.findPayments(call)), receipts: [] }),
+      getHistory: async (call) => ({ ...(await services.follower.getHistory(call)), receipts: [] }),
     };
-    const debts = await checkDebts(await Network.open({ ...services, follower }), signer, [await debt()], [], kept);
+    const network = await Network.open({ ...services, follower });
+    network.nonceWindow = async (key) => ({ ...(await cluster.network.nonceWindow(key)), ...window });
+    const debts = await checkDebts(network, signer, [await debt()], [], kept);
     return debts.filter(({ repaying }) => !repaying).length;
   }
   return { store, wallet, rides, ride, debt, offers };
@@ -52,9 +58,19 @@ test("a fare that she has seen paid is not offered as a debt", async () => {
   assert.equal(await offers(store), 0);
 });
 
-test("nor is it on a phone that did not see that", knownBug("J5"), async () => {
+/** More has run than a phone can read. */
+const busy = { position: 1_000_000n };
+/** Her account has forgotten all the orders up to the ticket's. */
+const forgetful = async () => ({ gaps: [{ from: newOrder(await cluster.height(), 0n), to: 2n ** 64n - 1n }] });
+
+test("nor is it on a phone that did not see that", async () => {
   const { offers } = await riderWhoPaid("carol");
-  assert.equal(await offers(memoryStore()), 0);
+  for (const window of [{}, busy, await forgetful()]) assert.equal(await offers(memoryStore(), window), 0);
+});
+
+test("nor on a busy chain, once her account has forgotten its order", knownBug("J5"), async () => {
+  const { offers } = await riderWhoPaid("dave");
+  assert.equal(await offers(memoryStore(), { ...busy, ...(await forgetful()) }), 0);
 });
 
 test("a debt that she has repaid is not offered again under another order", async () => {

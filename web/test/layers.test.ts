@@ -14,7 +14,7 @@ import {
   Wallet,
   watch,
 } from "../src/client";
-import { orderAfter } from "../src/client/orders";
+import { isClosed, orderAfter } from "../src/client/orders";
 import { Purchases } from "../src/client/purchases";
 import { namesIn, type Store } from "../src/client/store";
 import { newBill } from "./bills";
@@ -138,6 +138,18 @@ test("a store that is put back does not give a ticket a used order, and tickets 
 test("nor does one whose run has left all the gaps that it may", knownBug("N1120"), async () => {
   const { orders, restored } = await ticketsAndRestore(6);
   assert(!orders.includes(restored), "two tickets have one order");
+});
+
+test("a wallet with a signal does not count on among closed orders (J18, N1120)", async () => {
+  const wallet = new Wallet(cluster.network, named("dave"), memoryStore());
+  await wallet.tend(await cluster.network.tip());
+  const next = orderAfter((await wallet.ticket(kiosk, 1n)).order!);
+  await waysToPay("dave").pay({ order: next });
+  await cluster.mineUntil(async () =>
+    assert(isClosed(await cluster.network.nonceWindow(named("dave").key), next), "open"),
+  );
+  await wallet.tend(await cluster.network.tip());
+  assert.notEqual((await wallet.ticket(kiosk, 1n)).order, next);
 });
 
 test("a store that is put back does not give a new purchase a used order (W6)", async () => {

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { findPhones, memoryStore, Seed, sleep, Wallet } from "../src/client";
+import { dialOffice, Exit, findPhones, memoryStore, Move, Rides, Seed, sleep, Transfers, Wallet } from "../src/client";
 import { sum } from "../src/client/bytes";
+import { orderOf } from "../src/client/orders";
+import { signExit } from "../src/client/transactions";
 import type { Visitor } from "./browser";
 import { browser, cluster, firstPhone, give, headline, isPosted, listPhones, sayOfPhones, typeWords } from "./exits";
 import { eventually, named } from "./harness";
@@ -115,7 +117,7 @@ test("a restore tells of both opening fees, and which phone was her first", asyn
   await rider.sees(/1\. kes1.*, your first/);
 });
 
-// It comes last, since it leaves no operator.
+// These come last, since this leaves no operator.
 test("the exit page carries a move on, and ends only once the lost phone's money is here", async () => {
   const { words, first } = await firstPhone();
   await give(first, 100_00n);
@@ -127,4 +129,40 @@ test("the exit page carries a move on, and ends only once the lost phone's money
   await cluster.mine(cluster.network.params.overdueAfter);
   await cluster.mineUntil(() => rider.sees(/Your money is out|Nothing left to take out/));
   assert.equal(await rider.amount("Base"), "$98.99", await headline(rider));
+});
+
+test("a move sends on an exit that somebody else claimed while it was not running (N1396)", async () => {
+  const { network } = cluster;
+  const [lost, next, store] = [named("bob"), named("dave"), memoryStore()];
+  await cluster.console.setOperator({ running: false });
+  const move = new Move(network, lost, next.key, store);
+  const leftBehind = async () => (await network.baseAccount(lost.key)).balance;
+  move.begin();
+  await cluster.mineUntil(async () => {
+    await move.step();
+    assert.equal(new Exit(network, lost, store).progress()?.stage, "finality");
+  });
+  await eventually(() => new Transfers(network, next, memoryStore()).send(named("carol").key, 3_00n));
+  await cluster.mineUntil(async () => {
+    await network.claimPage(lost.key, 0n);
+    assert.equal(await leftBehind(), 100_00n);
+  });
+  await cluster.mineUntil(async () => assert.deepEqual((await network.burnsFor(lost.key, 0n)).burns, []));
+  await cluster.mineUntil(async () => assert(await move.step(), "the move has not ended"));
+  assert.equal(await leftBehind(), 0n);
+});
+
+test("a ride keeps its order on a phone that is restored just after an exit (N1395)", async () => {
+  const { network } = cluster;
+  const [signer, store] = [named("erin"), memoryStore()];
+  await eventually(async () => network.submit(signExit(network.params.chain, signer, await cluster.height())));
+  const rides = new Rides(network, signer, store, dialOffice(cluster.report.web));
+  await eventually(() => rides.hearAgency());
+  async function shownOrder() {
+    await cluster.mine(3n);
+    await new Wallet(network, signer, store).tend(await network.tip());
+    rides.resume();
+    return orderOf((await rides.show()).ride.nonce);
+  }
+  assert.equal(await shownOrder(), await shownOrder());
 });

@@ -2,7 +2,17 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { addressOf, locate, memoryStore, readBalances, readMoneyFacts, Signer, sleep, Wallet } from "../src/client";
+import {
+  addressOf,
+  decimal,
+  locate,
+  memoryStore,
+  readBalances,
+  readMoneyFacts,
+  Signer,
+  sleep,
+  Wallet,
+} from "../src/client";
 import { readSpending, settle } from "../src/client/spending";
 import { lifetime, signRequest } from "../src/client/transactions";
 import { Visitor } from "./browser";
@@ -73,13 +83,16 @@ test("a queued payment takes nothing if its order is paid, or its payee has no a
   const { order } = await device("alice").pay(kiosk, 30_00n);
   await cluster.mineUntil(async () => assert(await isPosted(payer), "it is not posted"));
   const tip = await network.tip();
+  const late = new Signer().key;
   for (const [to, nonce] of [
+    [late, network.drawOrder(tip)],
     [kiosk, order! + 1n],
     [new Signer().key, network.drawOrder(tip)],
   ] as const) {
     const payment = { kind: "pay", to, amount: 30_00n, nonce, expiry: tip.height + lifetime } as const;
     await network.submit(signRequest(network.params.chain, payer, payment));
   }
+  await device("frank").topUp(1_00n, late); // which is behind her payment in the queue (N1394)
   const { spendable, leaving, promised } = locate(await readMoneyFacts(network, payer.key, await network.tip()));
   assert.deepEqual([spendable, leaving, promised], [balance - 30_00n, 0n, 0n]);
 });
@@ -91,6 +104,12 @@ test("a payment that needed a top-up is not spendable once a reorg has taken the
   await cluster.mine(66n);
   await rider.seeAmount("Spendable", "$110.00");
   await pay(rider, "109.00");
+  const paid = await walletOf("metro");
+  const { balance } = await cluster.network.services.gateway.getConfirmedAccount({ key: named("metro").key });
+  await device("kiosk").pay(named("metro").key, 10_00n);
+  await paid.seeAmount("Spendable", `$${decimal(balance + 10_00n)}`);
+  await pay(paid, decimal(balance + 9_00n));
+  await paid.seeAmount("Posted", "$1.00");
   await cluster.console.setOperator({ running: false });
   t.after(async () => {
     await cluster.console.setOperator({ running: true });
@@ -100,6 +119,11 @@ test("a payment that needed a top-up is not spendable once a reorg has taken the
   await rider.seeAmount("Posted", "$100.00");
   assert.equal(await rider.amount("Spendable"), "$1.00");
   assert.doesNotMatch(await headline(rider), /on its way/);
+
+  await t.test("nor one that needed a payment to her (N1393)", async () => {
+    await paid.seeAmount("Posted", `$${decimal(balance)}`);
+    assert.equal(await paid.amount("Spendable"), "$1.00");
+  });
 });
 
 test("no payment of another device is spendable when a batch has only some of them (N1367)", async (t) => {

@@ -17,7 +17,7 @@ import {
 import { min } from "../src/client/bytes";
 import { newBill } from "./bills";
 import { Visitor } from "./browser";
-import { browser, cluster, give } from "./exits";
+import { browser, cluster, give, isPosted } from "./exits";
 import { eventually, named } from "./harness";
 
 const kiosk = named("kiosk").key;
@@ -96,18 +96,26 @@ test("a confirmed payment that the queue turns away is still confirmed (N1275)",
   assert(next.id !== id && next.state === "confirmed", "her next purchase was taken for it");
 });
 
-test("an order that she drew is not taken for paid because the other layer has forgotten it (N1277)", async () => {
+test("an order that she drew is not taken for paid because the other layer has forgotten it (N1277)", async (t) => {
   const signer = new Signer();
   await give(signer, 50n);
   await transfersOf("frank").send(signer.key, 90n);
   let fault = "unavailable";
   const wallet = await faultyWallet(signer, async () => fault);
   const { id, order } = await wallet.pay(kiosk, 20n);
+  const [paid, unpaid] = [await newBill(cluster), await newBill(cluster)];
+  await new Transfers(cluster.network, signer, memoryStore()).send(kiosk, 1n, { ...paid, isUnpaidElsewhere: true });
   await cluster.mine(1n);
   for (let i = 0; i < 10; i++) await new Transfers(cluster.network, signer, memoryStore()).send(kiosk, 1n);
   assert.equal(await cluster.network.isOpenOnBase(signer.key, order!), false);
   fault = "";
   assert.equal((await wallet.sendAgain(id)).state, "confirmed");
+
+  await t.test("nor is a bill, unless a block has its payment (J18)", async () => {
+    await cluster.mine(41n);
+    assert.equal((await wallet.pay(kiosk, 1n, unpaid)).state, "confirmed");
+    await assert.rejects(wallet.pay(kiosk, 1n, paid), { code: "other_layer" });
+  });
 });
 
 test("a transfer that waits is not sent unasked once she has paid its payee another bill (N1277)", async (t) => {
@@ -125,6 +133,50 @@ test("a transfer that waits is not sent unasked once she has paid its payee anot
   transfers.vouch(id);
   await transfers.tend();
   assert.equal(transfers.list()[0]!.state, "sent");
+});
+
+test("nor once another device has, on either layer (N1392)", async (t) => {
+  const payer = named("bob");
+  const others = [
+    async () => new Wallet(cluster.network, payer, memoryStore()).pay(kiosk, 3_00n, await newBill(cluster)),
+    () => eventually(async () => transfersOf("bob").send(kiosk, 3_00n, await newBill(cluster))),
+  ];
+  for (const payNextBill of others) {
+    const network = await Network.open(cluster.network.services);
+    const transfers = transfersOf("bob", network);
+    t.mock.method(network, "submit", () => Promise.reject(new KestrelError("unavailable")), { times: 1 });
+    const bill = { ...(await newBill(cluster)), mayBeReplaced: true, isUnpaidElsewhere: true };
+    const { id } = await transfers.send(kiosk, 3_00n, bill);
+    await payNextBill();
+    await cluster.mineUntil(async () => assert(await isPosted(payer), "it is not posted"));
+    await transfers.tend();
+    assert.equal(await network.find(id), undefined);
+    transfers.vouch(id);
+    await eventually(async () => (await transfers.tend(), assert.equal(transfers.list()[0]!.state, "sent")));
+  }
+});
+
+test("a bill with no answer is not sent again unasked once she has paid the next (N1391)", async () => {
+  let fault = "outcome_unknown";
+  const wallet = await faultyWallet(named("ferry"), async () => fault);
+  const before = await confirmed("ferry");
+  const pay = async () => wallet.pay(kiosk, 3_00n, { ...(await newBill(cluster)), mayBeReplaced: true });
+  const { id, state } = await pay();
+  assert.equal(state, "sending");
+  fault = "";
+  await pay();
+  await wallet.tend(await cluster.network.tip());
+  assert.equal((await wallet.pay(kiosk, 1_00n)).state, "confirmed");
+  assert.equal(before - (await confirmed("ferry")), 4_00n);
+  assert.equal((await wallet.sendAgain(id)).state, "confirmed");
+});
+
+test("a refund whose order base money has paid is not sent (N1252)", async () => {
+  const { order } = await newBill(cluster);
+  await eventually(() => transfersOf("erin").send(kiosk, 1_00n, { order }));
+  await cluster.mine(1n);
+  const refund = new Wallet(cluster.network, named("erin"), memoryStore()).pay(kiosk, 1_00n, { order, isRefund: true });
+  await assert.rejects(refund, { code: /other_layer$/ });
 });
 
 test("a wallet with 256 declines can pay again once a base node has shown them (N1271)", async () => {

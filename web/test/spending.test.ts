@@ -9,7 +9,7 @@ import type { Entry } from "../src/client/transit";
 
 const key = "hers";
 /** The operator said 70 in block 200, when the chain had 100. */
-const heard = { confirmed: 70n, amount: 30n, heardMs: 1000, height: 200n, clock: 135n, counted: [] };
+const heard = { confirmed: 70n, amount: 30n, heardMs: 1000, height: 200n, clock: 135n, fork: 0n, counted: [] };
 
 function queued(kind: Entry["kind"], amount: bigint, signedAt = 205n, from = key, to = key): Entry {
   return { id: kind, kind, from, to, amount, order: amount, height: 210n, expiry: signedAt + lifetime, timeMs: 0 };

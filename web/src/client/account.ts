@@ -1,13 +1,12 @@
 // What anyone may read about an account: its money at each tier, and what it has sent and received.
 
-import type { Activity } from "./activity";
 import type { Key } from "./bytes";
-import type { Header } from "./chain";
+import { deepestReorg, type Header } from "./chain";
 import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { keyOf } from "./keys";
 import { type AccountState, briefly, type Network } from "./network";
-import { checkReceipts, isWellFormed } from "./receipts";
+import { checkReceipts, isWellFormed, type Outcome } from "./receipts";
 import { withRetries } from "./rpc";
 import { burns } from "./transactions";
 
@@ -91,8 +90,26 @@ export async function readHistory(network: Network, key: Key, limit: number, tip
   const checked = await checkReceipts(network, distinct, tip);
   const outcomes = checked.filter(({ from, to, failure }) => !failure && (from === key || to === key));
   const times = await network.timesOf(outcomes.map(({ batchHeight }) => batchHeight));
-  const activity: Activity[] = outcomes.map((outcome) => ({ ...outcome, timeMs: times.get(outcome.batchHeight)! }));
+  const activity = outcomes.map((outcome) => ({ ...outcome, timeMs: times.get(outcome.batchHeight)! }));
   return { activity, more };
+}
+
+export interface Found {
+  rows: Outcome[];
+  /** If not, there may be more. */
+  isWhole: boolean;
+}
+
+/** What a key has paid after a block, and a little before: the follower may have been behind when it was last asked. */
+export async function readPaymentsAfter(network: Network, key: Key, height: bigint, tip: Header): Promise<Found> {
+  const found: Found = { rows: [], isWhole: false };
+  for (const limit of [10, 100, largestPage]) {
+    const { activity, more } = await withRetries(() => readHistory(network, key, limit, tip));
+    found.rows = activity.filter(({ from, kind }) => from === key && kind !== "exit");
+    found.isWhole = !more || (activity.at(-1)?.batchHeight ?? tip.height) + deepestReorg <= height;
+    if (found.isWhole) break;
+  }
+  return found;
 }
 
 /** Tries that were declined are posted too, and take up no row. */

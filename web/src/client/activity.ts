@@ -51,6 +51,8 @@ export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount
   over?: boolean;
   /** Whether this wallet has since signed another order to its payee, perhaps for the same purchase. */
   overtaken?: boolean;
+  /** It has no answer, and is no longer sent for that reason. `Wallet.sendAgain` goes on with it. */
+  paused?: boolean;
   /** Of a repeat: the amount of the try that paid. */
   paid?: bigint;
   /** Its place in the burn log, once a base node shows it there as final. */

@@ -4,10 +4,11 @@
 import type { Activity } from "./activity";
 import type { Debt } from "./agency";
 import { max } from "./bytes";
-import { fateOfBill, orderLead } from "./fate";
+import type { Header } from "./chain";
+import { auditOrder, fateOfBill, fateOfOrder, orderLead } from "./fate";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
-import { heightOf, isClosed, isUsed, numberOf, orderOf } from "./orders";
+import { heightOf, isClosed, isUsed, isUsedUp, lastTry, type NonceWindow, numberOf, orderOf, tryOf } from "./orders";
 import { PaidLog } from "./paidlog";
 import { isProcessed } from "./receipts";
 import { amendsNumber } from "./refunds";
@@ -36,15 +37,19 @@ export async function checkDebts(
   if (own.length === 0) return [];
   const window = await network.nonceWindow(signer.key);
   const status = await network.services.follower.getStatus({ ids: own.map(({ id }) => id) }, briefly);
-  const unpaid = own.filter(({ nonce, expiry }, i) => {
+  const denied = own.filter(({ nonce, expiry }, i) => {
     if (!isClosed(window, orderOf(nonce))) return isUsed(window, nonce) || expiry < window.clock;
     // A base node does not say what closed an order. A follower that has got as far would have the payment.
     if (status.prunedHeight > 0n && heightOf(orderOf(nonce)) <= status.prunedHeight + orderLead) return false;
     const receipt = status.receipts[i];
     return status.height >= window.height && receipt !== undefined && (!isProcessed(receipt) || receipt.failure !== "");
   });
-  if (unpaid.length === 0) return [];
+  if (denied.length === 0) return [];
   const tip = await network.tip();
+  const unpaid: Debt[] = [];
+  for (const debt of denied) {
+    if (!(await mayBePaid(network, signer, debt, window, tip))) unpaid.push(debt);
+  }
   const withRepayment = async (debt: Debt) => {
     const repays = ({ kind, from, to, order }: Pick<Activity, "kind" | "from" | "to" | "order">) =>
       kind === "pay" &&
@@ -62,6 +67,24 @@ export async function checkDebts(
     return { ...debt, repayOrder: begun?.order ?? debt.repayOrder, repaying };
   };
   return Promise.all(unpaid.map(withRepayment));
+}
+
+/** Whether base nodes contradict a follower that knows of no payment of a debt's ticket. */
+async function mayBePaid(
+  network: Network,
+  { key }: Signer,
+  debt: Debt,
+  window: NonceWindow,
+  tip: Header,
+): Promise<boolean> {
+  const order = orderOf(debt.nonce);
+  if (!isClosed(window, order)) return false;
+  const question = { payer: key, order, onBase: false, payee: debt.to };
+  let fate = await fateOfOrder(network, question, tip);
+  if (fate.is !== "paid" || !fate.payment.proved) fate = await auditOrder(network, question, tip);
+  if (fate.is === "paid") return fate.payment.id === debt.id;
+  // An order that its account has not forgotten was closed by a payment, or else by the decline of its last try.
+  return fate.is === "unknown" && tryOf(debt.nonce) < lastTry && isUsedUp(window, order);
 }
 
 /** What a base node shows at the places where this device has seen a debt's ticket, or its repayment, charged. */

@@ -1,5 +1,6 @@
 // Asks what became of an order. These gather the evidence, and judge.ts weighs it. A node's failure is never thrown.
 
+import { auditBlocks, auditPayments } from "./audit";
 import { type Hash, type Key, max } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import { codeOf, KestrelError, unless } from "./errors";
@@ -60,6 +61,29 @@ export async function fateOfOrder(network: Network, question: OrderQuestion, tip
     if (payments) return judge(possible, [ofBase, { payments }]);
   }
   return judge(possible, [ofBase, await askHistory(network, question, since, tip).catch(silence)]);
+}
+
+/** What base nodes alone show of an order that is closed: its payment, or that its account has only forgotten it. */
+export async function auditOrder(network: Network, question: OrderQuestion, tip: Header): Promise<Fate> {
+  const since = earliestRun(question.order);
+  const paid = await auditClosed(network, question, since, tip).catch(() => undefined);
+  const payments = paid?.all
+    .filter(({ order }) => order === question.order)
+    .map((found) => ({ ...found, position: 0n, proved: true }));
+  const possible = { from: since, through: tip.height };
+  return judge(possible, [{ ofBase: true, payments, none: paid?.isClosedForGood ? possible : undefined }]);
+}
+
+/** Unless it is closed for good, a reorg may just have taken its payment. */
+async function auditClosed(network: Network, { payer, order, onBase }: OrderQuestion, since: bigint, tip: Header) {
+  if (onBase) {
+    const { accounts } = await network.services.base.getBaseAccounts({ keys: [payer], order: formatOrder(order) });
+    const all = await auditBlocks(network, { payers: [payer], since }, tip);
+    return all && { all, isClosedForGood: accounts[0]!.orderClosedForGood };
+  }
+  const window = await network.nonceWindow(payer);
+  const all = await auditPayments(network, { payer, since: max(since, 1n), below: window.position }, tip);
+  return all && { all, isClosedForGood: isClosed(window, order) };
 }
 
 /** Asks one window whether an order is closed. */

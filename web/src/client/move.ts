@@ -31,6 +31,8 @@ interface Sent {
   payment?: { expected: bigint };
   /** `height` is the tip whose balance it took. */
   transfer?: { id: Hash; height: bigint; expected: bigint };
+  /** Whether the exit had been paid at the last step. */
+  isExitPaid?: boolean;
 }
 
 /** What it costs to send base money to an account. */
@@ -86,6 +88,11 @@ export class Move {
     if (stage === "send" || stage === "queue") {
       await this.#askOperator(tip).catch(() => {}); // the exit takes whatever this does not
     }
+    // What the exit brings is new money, also if somebody else claimed it so long ago that no node lists that.
+    const isExitPaid = stage === "deepen" || stage === "done";
+    if (isExitPaid !== Boolean(this.#sent.get().isExitPaid)) {
+      this.#sent.update((sent) => ({ ...sent, isExitPaid, transfer: isExitPaid ? undefined : sent.transfer }));
+    }
     // One that keeps failing must not hold up the other.
     const [exit, look] = await Promise.allSettled([this.#exit.step(), this.#moveRest(tip)]);
     if (exit.status === "rejected") throw exit.reason;
@@ -93,7 +100,7 @@ export class Move {
     const exitAgain = stage === "done" && (await this.#hasRollupMoney());
     if (exitAgain) this.#beginExit();
     if (look.status === "rejected") throw look.reason;
-    if (exitAgain || look.value.moved || (stage !== "deepen" && stage !== "done")) {
+    if (exitAgain || look.value.moved || !isExitPaid) {
       this.#emptyAt.set(null);
       return false;
     }

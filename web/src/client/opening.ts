@@ -3,9 +3,9 @@
 import { type Key, max, min } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
 import { KestrelError } from "./errors";
-import type { Network } from "./network";
+import type { ExitStatus, Network } from "./network";
 import { heightOf, isPlain, type Order } from "./orders";
-import { searchQueue } from "./transit";
+import { type Entry, searchQueue } from "./transit";
 
 /** Whether the deposit that opens a key's rollup account closes an order before it can run, or will do so. */
 export async function isBeforeOpening(network: Network, key: Key, order: Order): Promise<boolean> {
@@ -18,6 +18,23 @@ export async function isBeforeOpening(network: Network, key: Key, order: Order):
   if ((opened && depositHeight === 0n) || depositHeight <= lastInTime) return false;
   const { mandate } = await network.services.base.getChain({});
   return mandate?.ordersFrom !== undefined && depositHeight >= mandate.ordersFrom;
+}
+
+/** Whether the deposit that opens a queued payment's payee is ahead of it. */
+export async function isOpenFor(network: Network, { id, to, height }: Entry): Promise<boolean> {
+  const { tip, opened, turn, exitHeight } = await network.exitStatus(to);
+  if (!opened || turn < height) return opened;
+  const depositHeight = exitHeight > 0n ? await findOpening(network, to, height, tip).catch(() => 0n) : turn;
+  if (depositHeight !== height) return depositHeight < height;
+  const block = await searchQueue(network, to, height, height);
+  return block?.find((entry) => entry.id === id || (entry.kind === "deposit" && entry.to === to))?.id !== id;
+}
+
+/** For an account that has exited: a height from which its opening closes no order, and which does not move with the tip. */
+export async function openingAfterExit(network: Network, key: Key, { tip, turn }: ExitStatus): Promise<bigint> {
+  if (turn + finalityDepth < tip.height) return turn + finalityDepth;
+  const { open, height } = await network.rollupAccount(key);
+  return open ? height : (await findOpening(network, key, 0n, tip)) + finalityDepth;
 }
 
 /**

@@ -92,6 +92,11 @@ export function isClosed(window: NonceWindow, order: Order): boolean {
   return isUsed(window, nonceOf(order, lastTry));
 }
 
+/** Whether an order is closed, and not merely forgotten. An account forgets its lowest orders first. */
+export function isUsedUp(window: NonceWindow, order: Order): boolean {
+  return isClosed(window, order) && window.gaps.some(({ from }) => isPlain(from) === isPlain(order) && from < order);
+}
+
 /** Whether one try can run no more. While its order is open, that shows that it was declined. */
 export function isUsed({ nextNonce, gaps }: NonceWindow, nonce: bigint): boolean {
   if (gaps.some(({ from, to }) => from <= nonce && nonce < to)) return false;

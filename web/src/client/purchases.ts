@@ -5,7 +5,7 @@ import { fromHex, type Hash, type Key, min, randomU64, toHex } from "./bytes";
 import type { Header } from "./chain";
 import { type Choice, choose, type Facts, type Purchase } from "./choose";
 import { codeOf, KestrelError } from "./errors";
-import { type AskClosed, fateOfOrder, isTakenUnposted, showsUsed } from "./fate";
+import { type AskClosed, auditOrder, fateOfOrder, isTakenUnposted, showsUsed } from "./fate";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
 import { endsTry, isClosed, isPlain, type Order, orderAfter, orderOf } from "./orders";
@@ -30,7 +30,12 @@ export interface Intent {
   isNew?: boolean;
   /** She knows that no other device has paid this order on the other layer: go on after `other_layer_unknown`. */
   isUnpaidElsewhere?: boolean;
-  /** From `prepareRefund`: its order is no bill, and is only ever paid on the rollup. */
+  /**
+   * Its payee gives a new bill for a purchase if nothing comes, as a till does. So once she has begun another payment
+   * to him, this one is not sent again unasked.
+   */
+  mayBeReplaced?: boolean;
+  /** From `prepareRefund`: its order is old, so her base account may well have forgotten it. */
   isRefund?: boolean;
   /** Called after the last wait, and before anything is signed. If it throws, nothing is sent. */
   checkStillWanted?: () => void;
@@ -42,8 +47,9 @@ export interface Intent {
 
 /** A bill or a row of activity fits `Intent` too, and its other fields must not pass for the purchase's. */
 export function onlyIntent(intent: Intent): Intent {
-  const { order, expiry, isNew, isUnpaidElsewhere, isRefund, checkStillWanted, willSend, drawn } = intent;
-  return { order, expiry, isNew, isUnpaidElsewhere, isRefund, checkStillWanted, willSend, drawn };
+  const { order, expiry, isNew, isUnpaidElsewhere, mayBeReplaced, isRefund, checkStillWanted, willSend, drawn } =
+    intent;
+  return { order, expiry, isNew, isUnpaidElsewhere, mayBeReplaced, isRefund, checkStillWanted, willSend, drawn };
 }
 
 /** Nothing new was sent, because an earlier request is this purchase, or may be. */
@@ -77,6 +83,7 @@ const sharedLifetimes = 4096n;
 const longestLeap = 1n << 24n;
 /** Each leap leaves a gap. An account keeps at least eight, and must not forget the fares that gates still hold. */
 const maxLeaps = 4;
+const blocksPerRunCheck = 8n;
 /** How long a sending waits for news of the other layer. It leaves time for a base node after a silent operator and follower. */
 const checkTimeoutMs = 15_000;
 
@@ -86,6 +93,7 @@ export class Purchases {
   readonly #account: string;
   /** The request whose order it has just chosen, which no other device can know yet. */
   #untold?: Hash;
+  #nextRunCheck = 0n;
 
   constructor(
     private readonly network: Network,
@@ -145,7 +153,7 @@ export class Purchases {
       throw storageFailed(error);
     }
     if (!lastTry) lastChosen.set(this.store, new Map(lastChosen.get(this.store)).set(this.#runName(kind), nonce));
-    if (!question.ticket) this.#overtake(to, orderOf(nonce));
+    if (!question.ticket) this.#overtake(to, orderOf(nonce), bill);
     const id = idOf(encoded);
     if (!lastTry) signedHere.set(this.store, [...(signedHere.get(this.store) ?? []), nonce].slice(-maxSignedHere));
     if (!bill && !lastTry) this.#untold = id;
@@ -158,6 +166,7 @@ export class Purchases {
       ...(mayBeShared && { signedAt: height }),
       ...(deadline !== undefined && { deadline }),
       ...(question.isUnpaidElsewhere && { isUnpaidElsewhere: true }),
+      ...(question.mayBeReplaced && { mayBeReplaced: true }),
       ...(question.isRefund && { isRefund: true }),
     };
   }
@@ -176,12 +185,25 @@ export class Purchases {
     }
   }
 
+  /**
+   * A ticket hears no verdict. So this ends a run whose next order a base node shows as closed: other devices have crowded
+   * it out, or this store was put back and has used it already. It never throws.
+   */
+  async checkRun({ height }: Header): Promise<void> {
+    const { last, ended } = this.#run("pay").get();
+    if (last === undefined || ended || height < this.#nextRunCheck) return;
+    const window = await this.network.nonceWindow(this.signer.key).catch(() => undefined);
+    if (!window) return;
+    this.#nextRunCheck = height + blocksPerRunCheck;
+    if (isClosed(window, orderAfter(last)) && this.#run("pay").get().last === last) this.endRun("pay");
+  }
+
   /** Throws where `release` would, so that nothing is signed for a bill that cannot be sent. */
   async checkBeforeSigning(question: Question, tip: Header): Promise<void> {
     this.#checkStored(question);
-    const { kind, to, order, isUnpaidElsewhere } = question;
-    if (order === undefined || !isBill(question) || question.isRefund) return;
-    await this.#checkOtherLayer({ kind, to, order, bill: true }, tip, isUnpaidElsewhere);
+    const { kind, to, order, isUnpaidElsewhere, isRefund } = question;
+    if (order === undefined || !isBill(question)) return;
+    await this.#checkOtherLayer({ kind, to, order, bill: true, isRefund }, tip, isUnpaidElsewhere);
     if (isUnpaidElsewhere) this.#mark(order, { isUnpaidElsewhere });
   }
 
@@ -200,13 +222,13 @@ export class Purchases {
     const isUntold = this.#untold === id;
     if (isUntold) this.#untold = undefined;
     // A wallet's own plain nonces mean nothing on the other layer, and what she sends to herself pays nobody.
-    if (isRefund || (!bill && (isUntold || isPlain(nonce) || to === this.signer.key))) return fromHex(encoded);
+    if (!bill && (isUntold || isPlain(nonce) || to === this.signer.key)) return fromHex(encoded);
     const purchase = { kind, to, amount, order: orderOf(nonce) };
     // Nobody has billed her for an order that she drew, so her own money moves whichever nodes are down.
     const needsNoProof = isUnpaidElsewhere || !bill;
     try {
       this.#checkStored({ ...purchase, earlier: [], height: 0n, ordersOn: true });
-      await inTime(this.network.tip().then((tip) => this.#checkOtherLayer({ ...purchase, bill }, tip)));
+      await inTime(this.network.tip().then((tip) => this.#checkOtherLayer({ ...purchase, bill, isRefund }, tip)));
       return fromHex(encoded);
     } catch (error) {
       const isTaken = ["other_layer", "closed_on_other_layer"].includes(codeOf(error));
@@ -221,17 +243,21 @@ export class Purchases {
    * It goes by the layer alone, so it holds for every kind of request.
    */
   async #checkOtherLayer(
-    { kind, to, order, bill }: Pick<StoredRequest, "kind" | "to" | "bill"> & { order: Order },
+    { kind, to, order, bill, isRefund }: Pick<StoredRequest, "kind" | "to" | "bill" | "isRefund"> & { order: Order },
     tip: Header,
     needsNoProof = false,
   ): Promise<void> {
     const [payer, onBase] = [this.signer.key, !isOnBase(kind)];
-    const fate = await fateOfOrder(this.network, { payer, order, onBase, payee: to }, tip);
+    const question = { payer, order, onBase, payee: to };
+    const askWindow = (asked: Order) => this.#isClosed(asked, onBase);
+    let fate = await fateOfOrder(this.network, question, tip);
+    const mayBeForgotten = fate.is === "unknown" && (await showsUsed(askWindow, order)) === undefined;
+    if (mayBeForgotten) fate = await auditOrder(this.network, question, tip);
     if (fate.is === "paid" && fate.payment.to === to) throw new Repeat("other_layer", fate.payment);
-    const weigh = (ask: AskClosed) => (bill ? ask(order) : showsUsed(ask, order));
+    const weigh = (ask: AskClosed) => (bill && !isRefund ? ask(order) : showsUsed(ask, order));
     const isTaken =
       fate.is === "paid" ||
-      (fate.is === "unknown" && (await weigh((asked) => this.#isClosed(asked, onBase)))) ||
+      (fate.is === "unknown" && (await weigh(askWindow))) ||
       (!onBase && (await isTakenUnposted(this.network, payer, order, tip, weigh)));
     if (isTaken) throw new KestrelError("closed_on_other_layer", "the bill may have been paid there");
     if (needsNoProof || (fate.is === "unpaid" && isTaken === false)) return;
@@ -244,14 +270,17 @@ export class Purchases {
   }
 
   /** A payee can replace a bill, and the chain cannot tell that the two orders are one purchase. */
-  #overtake(payee: Key, order: Order): void {
+  #overtake(payee: Key, order: Order, isBill: boolean): void {
     for (const item of this.outbox.list()) {
       const isOther = item.kind === "pay" && item.to === payee && orderOf(item.nonce) !== order;
       if (isOther && !item.ticket && !item.overtaken) this.outbox.update(item, { overtaken: true });
+      // Of one that has been confirmed, its payee was told that it holds.
+      const isUnanswered = item.state === "sending" && item.position === undefined;
+      if (isOther && item.mayBeReplaced && isUnanswered) this.outbox.update(item, { paused: true });
     }
     for (const item of this.transfers.list()) {
-      const isOther = item.bill && item.to === payee && orderOf(item.nonce) !== order;
-      if (isOther && item.state !== "final") this.transfers.update(item, { overtaken: true });
+      const isOther = (item.bill || isBill) && item.to === payee && orderOf(item.nonce) !== order;
+      if (isOther && item.state !== "final") this.transfers.update(item, { overtaken: true, isOwed: false });
       if (item.to === payee) this.transfers.update(item, { refusal: undefined });
     }
   }

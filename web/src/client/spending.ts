@@ -7,6 +7,7 @@ import { type Activity, setbacks, type State } from "./activity";
 import { type Hash, type Key, max, min } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
 import { briefly, inCalls, type Network } from "./network";
+import { isOpenFor } from "./opening";
 import { isClosed, type Order } from "./orders";
 import { isProcessed } from "./receipts";
 import { everything, lifetime } from "./transactions";
@@ -37,9 +38,10 @@ export interface Unposted {
   confirmed: bigint;
   amount: bigint;
   heardMs: number;
-  /** The tip then, and the clock of the chain's balance. */
+  /** The tip then, and the clock and fork of the chain's balance. */
   height: bigint;
   clock: bigint;
+  fork: bigint;
   /** The orders that the operator's balance is known to have paid. */
   counted: Order[];
   /** The account's entries that the queue has run since, up to a clock. */
@@ -83,7 +85,10 @@ export async function readSpending(network: Network, seen: Seen, before?: Spendi
   if (!onChain || !located || (confirmed === undefined ? debits : inQueue).length > 0) {
     ({ onChain, debits } = await askBaseNode(network, key, debits, onChain));
   }
-  const failing = await unpayable(network, inQueue);
+  const failing = await unpayable(
+    network,
+    entries.filter(({ id }) => inQueue.some((debit) => debit.id === id)),
+  );
   debits = debits.map((debit) => ({ ...debit, willFail: failing.includes(debit.id) }));
   if (confirmed !== undefined) return { onChain, debits, unposted: unpostedOf(seen, confirmed, { onChain, debits }) };
   return {
@@ -118,13 +123,15 @@ async function askFollower(network: Network, debits: Debit[]): Promise<Debit[]> 
   }));
 }
 
-async function unpayable(network: Network, debits: Debit[]): Promise<Hash[]> {
+async function unpayable(network: Network, entries: Entry[]): Promise<Hash[]> {
   const ids: Hash[] = [];
-  for (const some of inCalls(debits.filter(({ from, to }) => from !== to))) {
-    const { accounts } = await network.services.base.getBaseAccounts({ keys: some.map(({ to }) => to) });
-    const fails = ({ kind, amount }: Debit, i: number) =>
-      kind === "pay" ? !accounts[i]!.opened : amount !== everything && amount < network.params.fees.opening;
-    ids.push(...some.filter(fails).map(({ id }) => id));
+  for (const some of inCalls(entries.filter(({ from, to }) => from !== to))) {
+    const fails = async (entry: Entry) =>
+      entry.kind === "pay"
+        ? !(await isOpenFor(network, entry))
+        : entry.amount !== everything && entry.amount < network.params.fees.opening;
+    const failing = await Promise.all(some.map(fails));
+    ids.push(...some.filter((_, i) => failing[i]).map(({ id }) => id));
   }
   return ids;
 }
@@ -154,7 +161,7 @@ function unpostedOf(
   confirmed: bigint,
   { onChain, debits }: Spending,
 ): Unposted | undefined {
-  const { balance, clock, batchClock } = onChain;
+  const { balance, clock, batchClock, fork } = onChain;
   // An operator that has yet to follow a fallback speaks of another history.
   if (batchClock < clock) return undefined;
   const eligible = entries.filter(
@@ -165,11 +172,12 @@ function unpostedOf(
   const given = debits.filter(({ word, signedMs = 0 }) => word === "given" && signedMs <= heardMs);
   const counted = [...expected.taken, ...given].flatMap(({ order }) => order ?? []);
   const height = max(tip.height, onChain.height);
-  return amount === 0n ? undefined : { confirmed, amount, heardMs, height, clock, counted };
+  return { confirmed, amount, heardMs, height, clock, fork, counted };
 }
 
 /** The operator posts in order, so a batch whose clock was not due when it spoke comes after all that it had confirmed. */
-function isAllPosted(unposted: Unposted, { batchClock }: ChainBalance): boolean {
+function isAllPosted(unposted: Unposted, { batchClock, fork }: ChainBalance): boolean {
+  if (unposted.amount === 0n && fork === unposted.fork) return true;
   return batchClock > max(0n, unposted.height - finalityDepth);
 }
 

@@ -4,6 +4,7 @@ import { type Key, min } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
 import { type Drawing, guessHeight } from "./choose";
 import type { ExitStatus, Network } from "./network";
+import { openingAfterExit } from "./opening";
 import { forgiving, Saved, type Store } from "./store";
 
 /** A write waits for the disk, so a height is stored only once it has moved by this much. */
@@ -34,14 +35,20 @@ export class KnownTerms {
     const before = this.#saved.get();
     // A reorg can move an opening that has not been passed.
     const isPassed = before?.opening !== undefined && before.opening < before.height;
-    // The status may have a later tip, by which an account that has exited would seem not to be open yet.
-    const opening = isPassed ? before.opening : openingOf({ ...(await this.network.exitStatus(this.key)), tip });
+    const opening = isPassed ? before.opening : await this.#askOpening(tip);
     const terms = { height, ordersOn: this.network.ordersOn, opening };
     const isNews = !before || before.opening !== opening || before.ordersOn !== terms.ordersOn;
     if (isNews || height < before.height || height >= before.height + blocksPerWrite) {
       this.#saved.set({ ...terms, atMs });
     }
     return terms;
+  }
+
+  async #askOpening(tip: Header): Promise<bigint | undefined> {
+    // The status may have a later tip, by which an account that has exited would seem not to be open yet.
+    const status = { ...(await this.network.exitStatus(this.key)), tip };
+    if (status.exitHeight === 0n) return openingOf(status);
+    return openingAfterExit(this.network, this.key, status).catch(() => openingOf(status));
   }
 
   /** The terms now, with a height that errs low. It asks nobody. */

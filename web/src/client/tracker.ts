@@ -167,7 +167,7 @@ export class Tracker {
     if (exited && !saidToHavePaid) item = this.#news(item, { state: "exited", replaceable: true });
 
     // These go on whatever the follower says, or a false receipt could keep a request from ever arriving.
-    if (item.state === "sending" && !closed) this.resend(item);
+    if (item.state === "sending" && !closed && !item.paused) this.resend(item);
     const queued = item.forced && !closed ? await this.#followQueue(item, entry, tip) : undefined;
     if (saidToHavePaid && depth < finalityDepth && queued?.state !== "queued") return posted;
 
@@ -236,7 +236,7 @@ export class Tracker {
   }
 
   async #followOperator(item: Outgoing, closed: boolean): Promise<Activity> {
-    if (!["confirmed", "dropped", "ticket"].includes(item.state) && !closed) return summarize(item);
+    if (!["confirmed", "dropped", "ticket"].includes(item.state) && !closed && !item.paused) return summarize(item);
     return summarize((await this.#askOperator(item, closed)) ?? item);
   }
 
@@ -252,7 +252,7 @@ export class Tracker {
     if (item.state !== "confirmed" || closed) return item;
     if (item.ticket) return this.#news(item, { state: "ticket" }); // only a gate knows whether she rode
     // The operator has lost a confirmation (P7), and the payee was told that it holds.
-    return this.#news(item, { state: "sending", resent: true });
+    return this.#news(item, { state: "sending", resent: true, paused: false });
   }
 
   /** Records what was learnt about an item, unless it has been sent again while the question was out. */
@@ -294,6 +294,7 @@ export function summarize(item: Outgoing): Activity {
     paid,
     over,
     ...(item.overtaken && { overtaken: true }),
+    ...(item.paused && state === "sending" && { paused: true }),
     timeMs,
     depth: 0n,
   };

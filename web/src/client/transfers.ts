@@ -3,7 +3,9 @@
 // A transfer is stored before it is sent. It is kept until no reorg can reach it, and sent again if one takes it.
 // One that is declined is kept for as long as it could be charged, since a refusal is in no block and uses no try.
 
-import { type Hash, type Key, randomU64 } from "./bytes";
+import { readPaymentsAfter } from "./account";
+import { auditBlocks } from "./audit";
+import { type Hash, type Key, max, randomU64 } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import type { Told } from "./choose";
 import { classOf, codeOf, KestrelError } from "./errors";
@@ -14,11 +16,14 @@ import { type Order, orderOf } from "./orders";
 import { type Outbox, storageFailed, type StoredTransfer, storedTransfers } from "./outbox";
 import { type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
 import { judgePutBack } from "./putback";
+import type { Outcome } from "./receipts";
 import type { Store } from "./store";
+import { lifetime } from "./transactions";
 
 /** The most that may be under way, and the most that are listed once they have ended. */
 const maxTransfers = 32;
 const maxDeclined = 256;
+const mined = { failure: undefined, refusal: undefined, closed: false, paused: false, isOwed: false };
 const setBack = { setBack: true, dismissed: false };
 
 export interface Transfer extends Omit<StoredTransfer, "encoded" | "rank" | "nonce" | "state"> {
@@ -57,14 +62,15 @@ export class Transfers {
   /** She says that a bill which waits as `other_layer_unknown` is not paid on the rollup. The next `tend` sends it. */
   vouch(id: Hash): void {
     const transfer = this.#stored.get(id);
-    if (transfer) this.#stored.update(transfer, { isUnpaidElsewhere: true, overtaken: false });
+    if (transfer)
+      this.#stored.update(transfer, { isUnpaidElsewhere: true, overtaken: false, paused: false, isOwed: true });
   }
 
   /** Such a bill is sent no more. Like any that is declined, it is looked for until it expires. */
   callOff(id: Hash): void {
     const transfer = this.#stored.get(id);
     if (transfer && isHeld(transfer))
-      this.#stored.update(transfer, { state: "declined", failure: "called_off", height: undefined });
+      this.#stored.update(transfer, { state: "declined", failure: "called_off", paused: false, height: undefined });
   }
 
   /** What a transfer to a key costs on top of its amount, at most. */
@@ -136,7 +142,7 @@ export class Transfers {
     if (height === undefined) return undefined;
     const isLate = transfer.state === "declined" || height !== (transfer.height ?? height);
     const state = tip.height >= height + deepestReorg ? "final" : "sent";
-    const news = { state, failure: undefined, refusal: undefined, closed: false, height } as const;
+    const news = { ...mined, state, height } as const;
     return this.#stored.update(transfer, { ...news, ...(isLate && setBack) });
   }
 
@@ -148,32 +154,52 @@ export class Transfers {
     if (state === "sent") transfer = this.#stored.update(transfer, { ...setBack, orphaned: true });
     if (state === "sending" && fork !== tip.fork) transfer = this.#stored.update(transfer, { orphaned: true });
     const isPutBack = refusal !== undefined && judgePutBack(refusal, tip.height) === "again";
-    if (state !== "declined" || isPutBack) return this.#submit(transfer, tip);
+    if (state !== "declined" || isPutBack) return this.#submit(transfer, tip, true);
     const isReplaced = this.#stored.list().some(({ nonce, state }) => nonce === transfer.nonce && state === "final");
     const isOver = isReplaced || tip.height > transfer.expiry + deepestReorg;
     // It stays listed: she may not have seen it yet.
     return this.#stored.update(transfer, { refusal: undefined, ...(isOver && { cancelled: true }) });
   }
 
-  async #submit(transfer: StoredTransfer, tip: Header): Promise<StoredTransfer> {
+  /** Its payee has seen nothing come, and she may have paid his next bill on any device. */
+  async #pauseIfReplaced(transfer: StoredTransfer, tip: Header): Promise<void> {
+    const { to, expiry, signedAt = max(0n, expiry - lifetime), paused, isOwed, mayBeReplaced } = transfer;
+    if (paused || isOwed || !(mayBeReplaced || isHeld(transfer))) return;
+    const payer = this.signer.key;
+    const [history, blocks] = await Promise.all([
+      readPaymentsAfter(this.network, payer, signedAt, tip).catch(() => undefined),
+      auditBlocks(this.network, { payers: [payer], since: signedAt + 1n }, tip).catch(() => undefined),
+    ]);
+    const isOwn = ({ order }: Outcome) => this.#stored.list().some((own) => orderOf(own.nonce) === order);
+    const isReplaced = [...(history?.rows ?? []), ...(blocks ?? [])].some(
+      (paid) => paid.to === to && paid.batchHeight > signedAt && !isOwn(paid),
+    );
+    // One that has waited was shown as unpaid, so it goes only if that can be ruled out.
+    if (!isReplaced && !transfer.overtaken && (blocks || !isHeld(transfer))) return;
+    this.#stored.update(transfer, transfer.refusal ? { refusal: undefined } : { state: "sending", paused: true });
+  }
+
+  async #submit(transfer: StoredTransfer, tip: Header, isUnasked = false): Promise<StoredTransfer> {
     const inDoubt = { state: "sending", failure: undefined } as const;
     // She has been told that it did not go through, so silence must not have it sent for ever.
     const unanswered = (news: Partial<StoredTransfer>) => this.#stored.update(transfer, transfer.refusal ? {} : news);
     // Another tab may send it, and this one tries again at each `tend`, so it is not declined.
     if (!(await this.#stored.flush())) return unanswered(inDoubt);
-    const marks = { state: "declined", height: undefined, ...(!transfer.refusal && setBack) } as const;
+    const marks = { state: "declined", height: undefined, paused: false, ...(!transfer.refusal && setBack) } as const;
     const request = await this.#purchases.release(transfer);
+    if (isUnasked && typeof request !== "string") await this.#pauseIfReplaced(transfer, tip);
     const now = this.#stored.get(transfer.id) ?? transfer;
     // She has been told that it is not paid, and may have paid its replacement.
-    const isCalledOff = now.failure === "called_off" || (transfer.refusal && !now.refusal);
-    if (isCalledOff || (isHeld(now) && now.overtaken && typeof request !== "string")) return now;
+    const isCalledOff = now.state === "declined" && !now.refusal;
+    const isPaused = now.paused || (isHeld(now) && now.overtaken);
+    if (isCalledOff || (isPaused && request !== "closed_on_other_layer")) return now;
     if (request === "other_layer_unknown") return unanswered({ ...inDoubt, failure: request });
     if (request === "closed_on_other_layer") {
       return this.#stored.update(transfer, { ...marks, failure: request, refusal: undefined });
     }
     try {
       const height = await this.network.submit(request, { series: randomU64(), try: 0n });
-      return this.#stored.update(transfer, { state: "sent", failure: undefined, refusal: undefined, height });
+      return this.#stored.update(transfer, { ...mined, state: "sent", height });
     } catch (error) {
       const [code, request] = [codeOf(error), { ...transfer, from: this.signer.key }];
       const isVerdict = classOf(error) === "refused" && (await isVerdictOfBase(this.network, code, request));
@@ -192,9 +218,13 @@ export function listTransfers(store: Store, chain: Hash, key: Key): Transfer[] {
   return storedTransfers(store, chain, key).list().map(summarize);
 }
 
-/** Whether a bill is not being sent, for want of news of the rollup. */
-export function isHeld({ failure, isUnpaidElsewhere }: Pick<Transfer, "failure" | "isUnpaidElsewhere">): boolean {
-  return failure === "other_layer_unknown" && !isUnpaidElsewhere;
+/** Whether it is not being sent, for want of news of the rollup, or of her word that she still owes it. */
+export function isHeld({
+  failure,
+  isUnpaidElsewhere,
+  paused,
+}: Pick<Transfer, "failure" | "isUnpaidElsewhere" | "paused">): boolean {
+  return paused || (failure === "other_layer_unknown" && !isUnpaidElsewhere);
 }
 
 function isOpen({ state, cancelled }: StoredTransfer): boolean {

@@ -74,10 +74,10 @@ export class Wallet {
 
   /** Signs the next try of a request that was turned away. */
   async tryAgain(id: Hash, intent: Intent = {}): Promise<Activity> {
-    const { kind, to, amount, nonce, deadline, isRefund } = this.#find(id);
+    const { kind, to, amount, nonce, deadline, isRefund, mayBeReplaced } = this.#find(id);
     return this.#buy(
       { kind, to, amount },
-      { ...intent, order: orderOf(nonce), expiry: intent.expiry ?? deadline, isRefund },
+      { ...intent, order: orderOf(nonce), expiry: intent.expiry ?? deadline, isRefund, mayBeReplaced },
     );
   }
 
@@ -146,7 +146,11 @@ export class Wallet {
   /** Says where each request in the outbox stands, newest first, and sends whatever they need next. */
   async tend(tip: Header): Promise<Activity[]> {
     this.#height = tip.height;
-    const [activity] = await Promise.all([this.#tracker.follow(tip), this.#terms.hear(tip)]);
+    const [activity] = await Promise.all([
+      this.#tracker.follow(tip),
+      this.#terms.hear(tip),
+      this.#purchases.checkRun(tip),
+    ]);
     return activity;
   }
 
@@ -269,12 +273,13 @@ export class Wallet {
     return items.reverse().map((item) => ({ ...item, told: this.#toldOf(item) }));
   }
 
-  #toldOf({ id, state, replaceable, resent, closed }: Outgoing): Told {
+  #toldOf({ id, state, replaceable, resent, closed, paused }: Outgoing): Told {
     if (state === "queued" || (state === "confirmed" && !replaceable)) return "taken";
     if (closed) return "closed";
     if (state === "ticket") return "handed_out";
     if (state === "unsent") return "untaken";
     if (state !== "sending") return "unpaid";
+    if (paused) return "handed_out"; // so that no later purchase sends it
     return this.#sending.has(id) && !resent ? "sending" : "unanswered";
   }
 
@@ -323,7 +328,13 @@ export class Wallet {
       resent: !setbacks.includes(state),
       ...(state !== "sending" && { attempt: randomU64(), tries: 0n }),
     };
-    const renewed = { state: "sending", failure: undefined, replaceable: false, dismissed: false } as const;
+    const renewed = {
+      state: "sending",
+      failure: undefined,
+      replaceable: false,
+      dismissed: false,
+      paused: false,
+    } as const;
     const stands = state === "confirmed" ? { state, replaceable, forced: item.forced } : undefined;
     return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }), stands);
   }
@@ -336,7 +347,7 @@ export class Wallet {
     if (this.#sending.has(id)) return;
     await this.#purchases.inTurn(async () => {
       const item = this.#outbox.get(id);
-      if (item?.state !== "sending" || this.#sending.has(id)) return;
+      if (item?.state !== "sending" || item.paused || this.#sending.has(id)) return;
       void this.#send(this.#outbox.update(item, { resent: true }));
     });
   }
@@ -357,6 +368,7 @@ export class Wallet {
       await sleep(pauseMs);
       const request = await this.#purchases.release(item);
       item = this.#outbox.get(item.id) ?? item;
+      if (item.paused) break;
       if (typeof request === "string") {
         if (answer.state === "unsent") answer.failure = request;
         if (request === "other_layer_unknown") continue;

@@ -182,10 +182,10 @@ export function Remedies(props: RemediesProps) {
             checked={isOwed.value}
             onChange={(event) => (isOwed.value = event.currentTarget.checked)}
           />
-          I have sent this payee another payment since, and still owe this one too.
+          I have begun another payment to this payee since, and still owe this one too.
         </label>
       )}
-      {isOpen && offer("Send again", ["unsent", "reverted"], () => sendAgain(false))}
+      {isOpen && offer("Send again", props.item.paused ? ["sending"] : ["unsent", "reverted"], () => sendAgain(false))}
       {isOpen && offer("Try again", ["declined", "dropped", "failed"], tryAgain)}
       {isOpen && kind !== "deposit" && offer("Send without the operator", forceable, () => sendAgain(true))}
       {props.dismissable && isInOutbox && offer("Dismiss", dismissable, () => wallet.forget(id))}

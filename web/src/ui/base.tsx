@@ -125,9 +125,10 @@ function TransferRow({ transfer, base, isLost }: { transfer: Transfer; base: Liv
 function statusOf(transfer: Transfer, { params }: Network) {
   const { state, failure, cancelled, setBack } = transfer;
   if (isHeld(transfer)) {
-    const next = transfer.overtaken
-      ? "No block has it. You have paid this payee since, so it is sent only if you say that you have not paid this purchase."
-      : "No block has it. It is sent once a node shows that you have not paid this bill from your balance.";
+    const next =
+      transfer.overtaken || transfer.paused
+        ? "No block has it. Another payment to this payee may have taken its place, so it is sent only if you say that you have not paid this purchase."
+        : "No block has it. It is sent once a node shows that you have not paid this bill from your balance.";
     return { label: "Waiting", tone: "warn", next };
   }
   const late = setBack ? "It went through late, so its payee may have missed it. " : "";

@@ -132,6 +132,7 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
     try {
       return await buy({
         ...named.value,
+        mayBeReplaced: true,
         isUnpaidElsewhere: isUnpaidElsewhere.value,
         checkStillWanted() {
           if (form.gone || isSince(pressedMs, Number(store.getItem(latestFormName)))) {

@@ -97,7 +97,9 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
       return {
         label: "Sending",
         tone: "warn",
-        next: "No answer yet. It may have gone through, so don’t send another.",
+        next: item.paused
+          ? "No answer came, so it may have gone through. This page no longer sends it, since you have begun another payment to this payee."
+          : "No answer yet. It may have gone through, so don’t send another.",
       };
     case "unsent":
       if (failure) return { label: "Not sent", tone: "bad", next: reason(failure) };

@@ -1,9 +1,9 @@
 // What the wallet says of the bills that wait for a top-up.
 
-import { type Activity, deepestReorg, type Header, type Key, type Network, readHistory } from "@kestrel-transit/client";
+import { deepestReorg, type Header } from "@kestrel-transit/client";
+import { type Found, readPaymentsAfter } from "@kestrel-transit/client/account";
 import { Allowance, auditBlocks } from "@kestrel-transit/client/audit";
 import { max, min } from "@kestrel-transit/client/bytes";
-import { withRetries } from "@kestrel-transit/client/rpc";
 import { useSignal } from "@preact/signals";
 import { money, shortAddress } from "../ui/format";
 import { linkOf } from "../ui/links";
@@ -11,13 +11,6 @@ import type { LiveAccount } from "../ui/live";
 import type { OtherPhones } from "../ui/otherphones";
 import { Poll } from "../ui/session";
 import { type WaitingBill, WaitingBills } from "../ui/waiting";
-
-const historyRows = [10, 100, 1000];
-
-interface Found {
-  rows: Omit<Activity, "timeMs">[];
-  isWhole: boolean;
-}
 
 /** A form tells of what it sends. The chain tells of the rest: other devices' payments on both layers, and tickets. */
 export function watchWaitingBills({ network, key: own }: LiveAccount, others: OtherPhones): WaitingBills {
@@ -44,7 +37,7 @@ export function watchWaitingBills({ network, key: own }: LiveAccount, others: Ot
       const rows = await auditBlocks(network, { payers, since: after + 1n }, tip, allowance);
       return { rows: rows ?? [], isWhole: rows !== undefined };
     };
-    const histories = payers.map((key) => search(key, tip, (after) => readBackTo(network, key, after, tip)));
+    const histories = payers.map((key) => search(key, tip, (after) => readPaymentsAfter(network, key, after, tip)));
     return (await Promise.all([search(`blocks of ${payers}`, tip, readBlocks), ...histories])).every(Boolean);
   }
 
@@ -58,18 +51,6 @@ export function watchWaitingBills({ network, key: own }: LiveAccount, others: Ot
     poll.now();
   });
   return waiting;
-}
-
-/** A follower may have been a few blocks behind when it was last asked, so this reads further back. */
-async function readBackTo(network: Network, key: Key, height: bigint, tip: Header): Promise<Found> {
-  const found: Found = { rows: [], isWhole: false };
-  for (const limit of historyRows) {
-    const { activity, more } = await withRetries(() => readHistory(network, key, limit, tip));
-    found.rows = activity.filter(({ from, order }) => from === key && order !== undefined);
-    found.isWhole = !more || (activity.at(-1)?.batchHeight ?? tip.height) + deepestReorg <= height;
-    if (found.isWhole) break;
-  }
-  return found;
 }
 
 interface NoticeProps {
