@@ -22,6 +22,11 @@ That fix left every expired sale to be refunded by hand. The payee now refunds i
 First an audit looks for another key's refund. If it has too much to read, all the followers must deny one.
 
 At first only `--agency` kept her from paying beside her office, so the default could pay twice, and with the flag she could not refund at all.
-Now the two take turns, whether or not she names an office ([decision 416](../decisions/416-a-payee-and-her-office-take-turns.md)). The till, which has one follower, still sends nothing for an expired sale.
+Now the two take turns, whether or not she names an office ([decision 416](../decisions/416-a-payee-and-her-office-take-turns.md)).
 
 `TestAPayeeWhoDoesNotNameHerOfficeDoesNotRefundBesideIt`, `TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce`, `TestTheOfficeRefundsOnlyInItsTurn` and `TestNobodySignsARefundWhileTheOthersCanStillRun` show it.
+
+## In TypeScript
+
+The till takes the same turns, and both languages pass `internal/amends/testdata/turns.json`. It has one follower and a small audit, so it takes that follower's denial only for a payee with no office.
+It also says that her own refund is pending while no base node has executed it. The tests are in `web/test/refunds.test.ts`.

@@ -2,16 +2,19 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Network, prepareRefund } from "../src/client";
+import { type Network, prepareRefund, Stage } from "../src/client";
+import { concat, u32 } from "../src/client/bytes";
 import type { Execution } from "../src/client/network";
-import { newOrder, orderAfter } from "../src/client/orders";
+import { formatOrder, newOrder, orderAfter } from "../src/client/orders";
 import { amendsNumber } from "../src/client/refunds";
+import { signRequest } from "../src/client/transactions";
 import { named } from "./harness";
 
 const [rider, kiosk, office] = [named("alice"), named("kiosk"), named("metro")];
 const sale = { id: "0000005".padEnd(64, "f"), kind: "pay", from: rider.key, to: kiosk.key, amount: 3_20n } as const;
 const [block, expiry] = [1000n, 5000n];
 const order = newOrder(block, amendsNumber(sale.id));
+const chain = "00".repeat(32);
 const top = 2n ** 64n - 1n;
 const windows = {
   untouched: [],
@@ -32,6 +35,10 @@ interface Scene {
   office?: string;
   /** The base node says how many runs there are, so that all can be read. */
   isAudited?: boolean;
+  /** What the follower says of the refund, if not what it says of the sale. */
+  receipt?: object;
+  /** Every block has this transaction. */
+  mined?: Uint8Array;
 }
 
 /** The follower says that there is a refund at position 2, or not. The base node has `executed` there. */
@@ -43,13 +50,19 @@ function prepare(window: keyof typeof windows, height: bigint, says: boolean, ex
   const follower = {
     getStatus: async () => ({ receipts: [{ position: 1n }] }),
     getStatement: async () => ({ lines: [] }),
-    findPayments: async () => ({ height, receipts: says ? [{ ...sale, id: "refund", position: 2n }] : [] }),
+    findPayments: async () => ({
+      height,
+      receipts: says ? [{ ...sale, id: "refund", position: 2n, ...scene.receipt }] : [],
+    }),
   };
+  const body = concat(new Uint8Array(368), ...(scene.mined ? [u32(scene.mined.length), scene.mined] : []));
   const network = {
-    services: { follower },
-    tip: async () => ({ height }),
+    params: { chain },
+    services: { follower, base: { getBlock: async () => ({ block: body, size: BigInt(body.length) }) } },
+    tip: async () => ({ height, fork: 0n, settled: { height: height - 64n, clock: height - 128n } }),
     payouts: async () => [],
     nonceWindow: async () => ({
+      height: height - 40n,
       nextNonce: 0n,
       gaps: windows[window],
       position: scene.isAudited ? BigInt(runs.size + 1) : undefined,
@@ -78,7 +91,36 @@ test("a refund that is hidden is not paid again", async () => {
 
   const offices = refundBy(office.key, expiry + 200n);
   assert.equal(await prepare("untouched", expiry + 300n, true, offices, { office: office.key }), undefined);
-  await assert.rejects(prepare("untouched", expiry + 1n, false), { code: "refund_unknown", order });
+  await assert.rejects(prepare("untouched", expiry + 1n, false), { code: "too_early" });
+  const hidden = (isAudited: boolean) =>
+    prepare("untouched", expiry + 500n, false, offices, { office: office.key, isAudited });
+  await assert.rejects(hidden(false), { code: "refund_unknown", order });
+  assert.equal(await hidden(true), undefined);
+});
+
+test("a sale that has expired is refunded in the payee's turn (N771)", async () => {
+  assert.deepEqual(await prepare("untouched", expiry + 500n, false), { order, expiry: expiry + 768n, isRefund: true });
+  await assert.rejects(prepare("untouched", expiry + 900n, false), { why: "office's turn" });
+  const hidden = prepare("untouched", expiry + 500n, false, refundBy(office.key, expiry + 200n), { isAudited: true });
+  await assert.rejects(hidden, { code: "refund_unknown" });
+});
+
+test("her own refund that no base node has executed yet is pending (N1245)", async () => {
+  const receipt = {
+    from: kiosk.key,
+    to: rider.key,
+    order: formatOrder(newOrder(2000n, 5n)),
+    stage: Stage.POSTED,
+    batchHeight: 2990n,
+  };
+  await assert.rejects(prepare("forgotten", 3000n, true, undefined, { receipt }), { why: "pending" });
+});
+
+test("a refund gets no new order once base money has paid its first (N1252)", async () => {
+  const mined = signRequest(chain, kiosk, { kind: "transfer", to: rider.key, amount: 3_20n, nonce: order, expiry });
+  await assert.rejects(prepare("forgotten", 3000n, false, undefined, { isAudited: true, mined }), {
+    code: "refund_unknown",
+  });
 });
 
 test("a refund that is invented, or a stranger's payment, is not taken for one", async () => {

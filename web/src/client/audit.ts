@@ -21,12 +21,12 @@ export class Allowance {
 }
 
 /**
- * All that a key has paid from a block on and below a position, by a base node's receipts of every run.
+ * All that a key has paid, or been paid, from a block on and below a position, by a base node's receipts of every run.
  * It is undefined if there are too many runs, or the node lacks one (journal/decisions/360).
  */
 export async function auditPayments(
   network: Network,
-  { payer, since, below }: { payer: Key; since: bigint; below?: bigint },
+  { payer, payee, since, below }: { payer?: Key; payee?: Key; since: bigint; below?: bigint },
   tip: Header,
 ): Promise<Outcome[] | undefined> {
   if (below === undefined) return undefined;
@@ -38,7 +38,7 @@ export async function auditPayments(
   );
   if (runs.length < positions.length) return undefined;
   return runs
-    .filter(({ request, failure }) => request.from === payer && !failure)
+    .filter(({ request, failure }) => (request.from === payer || request.to === payee) && !failure)
     .map((run) => describeExecution(run, tip));
 }
 

@@ -19,7 +19,7 @@ export { Move } from "./move";
 export { Network } from "./network";
 export { formatOrder, type Order, parseOrder } from "./orders";
 export { type Intent, Repeat } from "./purchases";
-export { isRefundOf, prepareRefund, RefundUnknown } from "./refunds";
+export { isRefundOf, prepareRefund, RefundUnknown, RefundWaits } from "./refunds";
 export { type RideNews, Rides, type Wish } from "./rides";
 export { connect, type Endpoints, type Services, sleep } from "./rpc";
 export { findPhones, findUsed, newWords, parseWords, type Phone, Seed, unusedPhone } from "./seed";

@@ -2,17 +2,18 @@
 // the chain: its order's number is the beginning of the sale's ID. journal/decisions/218 says why it is paid once.
 
 import type { Activity } from "./activity";
-import { auditPayments } from "./audit";
+import { auditBlocks, auditPayments } from "./audit";
 import { type Hash, type Key, max, min } from "./bytes";
 import type { Header } from "./chain";
 import { KestrelError } from "./errors";
 import { fateOfBill, fateOfOrder } from "./fate";
 import type { Execution, Network } from "./network";
-import { heightOf, isPlain, newOrder, type NonceWindow, numberOf, type Order, orderOf } from "./orders";
+import { heightOf, isPlain, isUsedUp, newOrder, type NonceWindow, numberOf, type Order, orderOf } from "./orders";
 import type { Intent } from "./purchases";
 import { describeExecution, type Outcome } from "./receipts";
 import { withRetries } from "./rpc";
 import { isOnBase, lifetime } from "./transactions";
+import { expiryInHerTurn } from "./turns";
 
 /** How many heights' orders are a sale's own, before those of its next twin. */
 const ordersPerTwin = 4n;
@@ -43,6 +44,13 @@ export class RefundUnknown extends KestrelError {
   }
 }
 
+/** Nothing can be sent yet. It is "pending" if a follower shows a refund that no base node has executed so far. */
+export class RefundWaits extends KestrelError {
+  constructor(readonly why: "pending" | "office's turn") {
+    super("too_early", why === "pending" ? "a refund has just been posted" : "for now only an office may refund it");
+  }
+}
+
 /**
  * What to give `Wallet.pay` so that it pays a sale back, or undefined if a base node shows that that has been done.
  * The follower only says where to look. The sale must be final.
@@ -54,7 +62,7 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   const { from, to } = sale;
   const since = run.batchHeight;
 
-  // One order at a time, which is charged once; and only until the sale's expiry, after which an office may refund it.
+  // One order at a time, which is charged once. After the sale's expiry, an office may refund it too.
   const twins = await twinsOf(network, sale, since);
   const rank = BigInt(twins.filter((id) => id < sale.id).length);
   const first = newOrder(since + rank * ordersPerTwin, amendsNumber(sale.id));
@@ -80,16 +88,39 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   const fate = await fateOfBill(network, { payee: from, order: first, anyHeight: true, since, accept }, tip);
   const found = fate.is === "paid" ? await provedAmong(network, fate.all, tip) : [];
   if (found.some(isOwn)) return undefined;
-  const audited = (await wentElsewhere(network, sale, first, order, tip))
-    ? []
-    : await auditPayments(network, { payer: to, since, below: window.position }, tip);
+  const unproved = fate.is === "paid" ? fate.all.filter(({ id }) => !found.some((other) => other.id === id)) : [];
+  if (unproved.some((other) => isOwn(other) && other.batchHeight > window.height)) throw new RefundWaits("pending");
+
+  const isLate = tip.height > expiry;
+  const lastBlock = isLate ? expiryInHerTurn(run.request.expiry, tip.settled.clock, tip.height) : expiry;
+  if (lastBlock === undefined && fate.is === "unpaid") throw new RefundWaits("office's turn");
+  const isUnused = await wentElsewhere(network, sale, first, order, tip);
+  // Only an audit shows that the follower hides no refund of her office's, but it may have too much to read.
+  const audited =
+    isUnused && !isLate ? [] : await auditPayments(network, { payee: from, since, below: window.position }, tip);
   if (audited?.some(isOwn)) return undefined;
 
-  const doubtful = [...found, ...(audited ?? [])].find(accept);
-  if (audited && !doubtful && whose(order) === "own" && tip.height <= expiry) return { order, expiry, isRefund: true };
-  // An account forgets its lowest orders first, so one that is closed above an open one has been used.
-  const isUsed = order !== first && window.gaps.some((gap) => !isPlain(gap.from) && gap.from < first);
-  throw new RefundUnknown(isUsed && !audited ? undefined : order, doubtful);
+  const onBase = order === first ? [] : await paidInBaseMoney(network, sale, first, tip);
+  const doubtful =
+    [...found, ...(audited ?? unproved)].find(accept) ?? onBase?.find((other) => whose(other.order!) !== "twin's");
+  const isRuledOut = audited !== undefined || (isUnused && fate.is === "unpaid" && office === undefined);
+  if (isRuledOut && onBase && !doubtful && whose(order) === "own") {
+    if (lastBlock === undefined) throw new RefundWaits("office's turn");
+    return { order, expiry: lastBlock, isRefund: true };
+  }
+  throw new RefundUnknown(isUsedUp(window, first) && !audited && !isUnused ? undefined : order, doubtful);
+}
+
+/** Each sending checks its own order on the other layer. This looks for the sale's earlier ones, or gives undefined. */
+async function paidInBaseMoney(
+  network: Network,
+  sale: Payment,
+  first: Order,
+  tip: Header,
+): Promise<Outcome[] | undefined> {
+  const paid = await auditBlocks(network, { payers: [sale.to], since: heightOf(first) }, tip);
+  if (paid) return paid.filter((other) => isRefundOf(sale, { ...other, kind: "pay" }));
+  return (await network.isOpenOnBase(sale.to, first)) ? [] : undefined;
 }
 
 async function finalRunOf(network: Network, sale: Payment, tip: Header): Promise<Execution> {
