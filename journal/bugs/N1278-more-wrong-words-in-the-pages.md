@@ -12,3 +12,8 @@
 | A queued payment was subtracted though its order was paid, or its payee had no account | It went by the ID and the amount | It goes by the order, and asks about the payee |
 
 **Tests.** Those that name it in `web/test/counter.test.ts` and `web/test/outage.test.ts`, and "so does a new tab" in the first.
+
+## A lead that did not reproduce
+
+The back-forward cache might bring back a till with an old bill. With that cache on in Chromium 156, a tab showed one bill, left, showed another, and went back to the first page. It had the latest bill, since the newer till's message to other tabs evicts the old page.
+A wallet whose key had been replaced meanwhile was loaded again too. No other browser was tried.

@@ -53,3 +53,9 @@ Stopping at every inherited order was rejected, since a reboot looks like a copy
 
 TypeScript does the same for an order that the running program did not begin, since a browser cannot tell a copy from a reload. A first try that nobody took had the same fault, as both copies sent its bytes again, so that is signed anew too.
 Two reloaded copies collide 1 time in 4,096, and such a try lives up to 4,096 blocks less. An expiry that she names is cut short too, by at most half of what is left. The cases are in `web/test/layers.test.ts`.
+
+## What is still open
+
+That 1 in 4,096. A signature with a random nonce was tried on a real cluster, and ends it: the second copy's request has another ID, and gets `nonce_used`.
+It was not kept. Neither client's library signs Ed25519 that way, so it takes arithmetic of our own on her secret key, where a mistake gives that key away.
+"nor are any two of many copies", in `web/test/layers.test.ts`, is marked.

@@ -201,6 +201,16 @@ test("nor if they name an expiry (N432)", async () => {
   assert(other!.expiry < own!.expiry, "the copy would sign the same bytes");
 });
 
+test("nor are any two of many copies", knownBug("N432"), async () => {
+  const tip = await cluster.network.tip();
+  const [purchase, nonce] = [{ kind: "pay", to: kiosk, amount: 7n } as const, cluster.network.drawOrder(tip)];
+  const earlier = [{ ...purchase, nonce, told: "unpaid" } as const];
+  const question = { ...purchase, earlier, height: tip.height, ordersOn: true };
+  const signInCopy = () => new Purchases(cluster.network, named("ferry"), memoryStore()).sign(question, nonce + 1n).id;
+  const ids = Array.from({ length: 500 }, signInCopy);
+  assert.equal(new Set(ids).size, ids.length, "two copies signed the same bytes");
+});
+
 test("a transfer whose order was paid is not called declined (W6)", async () => {
   const bill = await newBill(cluster);
   await eventually(() => waysToPay("erin").transfer(bill));
