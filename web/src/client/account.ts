@@ -94,7 +94,7 @@ export async function readHistory(network: Network, key: Key, limit: number, tip
   return { activity, more };
 }
 
-export interface Found {
+interface Found {
   rows: Outcome[];
   /** If not, there may be more. */
   isWhole: boolean;

@@ -1,8 +1,8 @@
 // Searches that need no follower. Their cost grows with the whole chain's traffic, so each has a bound, and gives
 // undefined where it cannot tell.
 
-import { type Key, min, Reader } from "./bytes";
-import { decodeHeader, finalityDepth, type Header } from "./chain";
+import { type Key, max, min, Reader } from "./bytes";
+import { decodeHeader, deepestReorg, finalityDepth, type Header } from "./chain";
 import { unless } from "./errors";
 import type { Network } from "./network";
 import { describeExecution, type Outcome } from "./receipts";
@@ -15,7 +15,7 @@ const headerSize = 368;
 const blocksAtOnce = 8n;
 
 /** What a phone may still download for a search. */
-export class Allowance {
+class Allowance {
   blocks = 2048n;
   bytes = 2 << 20;
 }
@@ -75,4 +75,26 @@ export async function auditBlocks(
     }
   }
   return paid;
+}
+
+/** The last block that a search up to an earlier tip still covers. */
+export function stillSearched(earlier: Header | undefined, tip: Header): bigint {
+  return earlier ? earlier.height - (earlier.fork === tip.fork ? 0n : deepestReorg) : 0n;
+}
+
+/** An audit of blocks that is made at each poll. All its reads share one allowance. */
+export class BlockSearch {
+  readonly #allowance = new Allowance();
+  #last?: { tip: Header; payers: Key[] };
+
+  constructor(private readonly network: Network) {}
+
+  /** What some keys have paid after a block, leaving out the blocks that an earlier call gave. */
+  async read(payers: Key[], after: bigint, tip: Header): Promise<Outcome[] | undefined> {
+    const earlier = payers.every((key) => this.#last?.payers.includes(key)) ? this.#last?.tip : undefined;
+    const since = max(after, stillSearched(earlier, tip)) + 1n;
+    const paid = await auditBlocks(this.network, { payers, since }, tip, this.#allowance).catch(() => undefined);
+    if (paid) this.#last = { tip, payers };
+    return paid;
+  }
 }

@@ -32,7 +32,7 @@ function earliestRun(order: Order): bigint {
   return isPlain(order) ? 0n : max(0n, heightOf(order) - orderLead);
 }
 
-interface OrderQuestion {
+export interface OrderQuestion {
   payer: Key;
   order: Order;
   onBase: boolean;

@@ -5,7 +5,15 @@ import { fromHex, type Hash, type Key, min, randomU64, toHex } from "./bytes";
 import type { Header } from "./chain";
 import { type Choice, choose, type Facts, type Purchase } from "./choose";
 import { codeOf, KestrelError } from "./errors";
-import { type AskClosed, auditOrder, fateOfOrder, isTakenUnposted, showsUsed } from "./fate";
+import {
+  type AskClosed,
+  auditOrder,
+  type Fate,
+  fateOfOrder,
+  isTakenUnposted,
+  type OrderQuestion,
+  showsUsed,
+} from "./fate";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
 import { endsTry, isClosed, isPlain, type Order, orderAfter, orderOf } from "./orders";
@@ -84,6 +92,7 @@ const longestLeap = 1n << 24n;
 /** Each leap leaves a gap. An account keeps at least eight, and must not forget the fares that gates still hold. */
 const maxLeaps = 4;
 const blocksPerRunCheck = 8n;
+const blocksPerAudit = 20n;
 /** How long a sending waits for news of the other layer. It leaves time for a base node after a silent operator and follower. */
 const checkTimeoutMs = 15_000;
 
@@ -94,6 +103,7 @@ export class Purchases {
   /** The request whose order it has just chosen, which no other device can know yet. */
   #untold?: Hash;
   #nextRunCheck = 0n;
+  #lastAudit?: { name: string; height: bigint; fate: Promise<Fate> };
 
   constructor(
     private readonly network: Network,
@@ -252,7 +262,7 @@ export class Purchases {
     const askWindow = (asked: Order) => this.#isClosed(asked, onBase);
     let fate = await fateOfOrder(this.network, question, tip);
     const mayBeForgotten = fate.is === "unknown" && (await showsUsed(askWindow, order)) === undefined;
-    if (mayBeForgotten) fate = await auditOrder(this.network, question, tip);
+    if (mayBeForgotten) fate = await this.#audit(question, tip);
     if (fate.is === "paid" && fate.payment.to === to) throw new Repeat("other_layer", fate.payment);
     const weigh = (ask: AskClosed) => (bill && !isRefund ? ask(order) : showsUsed(ask, order));
     const isTaken =
@@ -262,6 +272,15 @@ export class Purchases {
     if (isTaken) throw new KestrelError("closed_on_other_layer", "the bill may have been paid there");
     if (needsNoProof || (fate.is === "unpaid" && isTaken === false)) return;
     throw new KestrelError("other_layer_unknown", "no node shows whether the bill has been paid there");
+  }
+
+  /** Each try of a sending asks, and an audit is dear. Nothing more can pay a closed order on one fork. */
+  #audit(question: OrderQuestion, tip: Header): Promise<Fate> {
+    const name = `${question.order} ${question.onBase} ${tip.fork}`;
+    if (this.#lastAudit?.name !== name || tip.height >= this.#lastAudit.height + blocksPerAudit) {
+      this.#lastAudit = { name, height: tip.height, fate: auditOrder(this.network, question, tip) };
+    }
+    return this.#lastAudit.fate;
   }
 
   async #isClosed(order: Order, onBase: boolean): Promise<boolean> {

@@ -11,7 +11,7 @@ import { isOpenFor } from "./opening";
 import { isClosed, type Order } from "./orders";
 import { isProcessed } from "./receipts";
 import { everything, lifetime } from "./transactions";
-import { type Entry, searchQueue } from "./transit";
+import { type Entry, isCrowded, searchQueue } from "./transit";
 
 const vouched: State[] = ["confirmed", "posted", "final", "claimed"];
 const disowned: State[] = [...setbacks, "exited", "repeat"];
@@ -94,7 +94,7 @@ export async function readSpending(network: Network, seen: Seen, before?: Spendi
   return {
     onChain,
     debits,
-    unposted: before?.unposted?.counted && (await withQueue(network, key, before.unposted, onChain)),
+    unposted: before?.unposted?.counted && (await withQueue(network, seen, before.unposted, onChain)),
   };
 }
 
@@ -181,9 +181,14 @@ function isAllPosted(unposted: Unposted, { batchClock, fork }: ChainBalance): bo
   return batchClock > max(0n, unposted.height - finalityDepth);
 }
 
-async function withQueue(network: Network, key: Key, unposted: Unposted, onChain: ChainBalance): Promise<Unposted> {
+async function withQueue(
+  network: Network,
+  { key, tip }: Seen,
+  unposted: Unposted,
+  onChain: ChainBalance,
+): Promise<Unposted> {
   const { clock, entries } = unposted.queue ?? { clock: unposted.clock, entries: [] };
-  if (onChain.clock <= clock || isAllPosted(unposted, onChain)) return unposted;
+  if (onChain.clock <= clock || isAllPosted(unposted, onChain) || isCrowded(tip)) return unposted;
   const added = await searchQueue(network, key, clock + 1n, onChain.clock).catch(() => undefined);
   return added ? { ...unposted, queue: { clock: onChain.clock, entries: [...entries, ...added] } } : unposted;
 }
@@ -227,6 +232,7 @@ function isSamePurchase(debit: Debit, { id, kind, from, order }: Entry): boolean
  */
 function ceiling(key: Key, tip: Header, { onChain, debits, unposted }: Spending, spent: Entry[]): bigint | undefined {
   if (!unposted || tip.height > unposted.height + lifetime || isAllPosted(unposted, onChain)) return undefined;
+  if ((unposted.queue ?? unposted).clock < onChain.clock) return undefined; // it could hide a top-up
   const later = debits.filter(({ signedMs = 0 }) => signedMs > unposted.heardMs);
   // Whoever holds a confirmed payment forces it when the operator goes.
   const isForcedCopy = ({ id, height, expiry = 0n }: Entry) =>

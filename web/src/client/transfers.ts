@@ -4,7 +4,7 @@
 // One that is declined is kept for as long as it could be charged, since a refusal is in no block and uses no try.
 
 import { readPaymentsAfter } from "./account";
-import { auditBlocks } from "./audit";
+import { BlockSearch } from "./audit";
 import { type Hash, type Key, max, randomU64 } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import type { Told } from "./choose";
@@ -38,6 +38,7 @@ export interface Transfer extends Omit<StoredTransfer, "encoded" | "rank" | "non
 export class Transfers {
   readonly #purchases: Purchases;
   readonly #stored: Outbox<StoredTransfer>;
+  readonly #searches = new Map<Hash, BlockSearch>();
 
   constructor(
     private readonly network: Network,
@@ -129,6 +130,7 @@ export class Transfers {
       throw new KestrelError("busy", "too many transfers are not yet final");
     }
     for (const { id } of earlier.filter((other) => !isOpen(other)).slice(maxTransfers)) this.#stored.remove(id);
+    for (const id of this.#searches.keys()) if (!open.some((other) => other.id === id)) this.#searches.delete(id);
     const rank = (earlier[0]?.rank ?? 0) + 1;
     const signed = this.#purchases.sign(question, nonce);
     const orphaned = this.#stored.get(signed.id)?.orphaned; // with an expiry that is named, these are the same bytes
@@ -166,9 +168,11 @@ export class Transfers {
     const { to, expiry, signedAt = max(0n, expiry - lifetime), paused, isOwed, mayBeReplaced } = transfer;
     if (paused || isOwed || !(mayBeReplaced || isHeld(transfer))) return;
     const payer = this.signer.key;
+    const search = this.#searches.get(transfer.id) ?? new BlockSearch(this.network);
+    this.#searches.set(transfer.id, search);
     const [history, blocks] = await Promise.all([
       readPaymentsAfter(this.network, payer, signedAt, tip).catch(() => undefined),
-      auditBlocks(this.network, { payers: [payer], since: signedAt + 1n }, tip).catch(() => undefined),
+      search.read([payer], signedAt, tip),
     ]);
     const isOwn = ({ order }: Outcome) => this.#stored.list().some((own) => orderOf(own.nonce) === order);
     const isReplaced = [...(history?.rows ?? []), ...(blocks ?? [])].some(
@@ -206,7 +210,7 @@ export class Transfers {
       if (!isVerdict) return unanswered(inDoubt);
       const closed = code === "nonce_used";
       if (closed) this.#purchases.endRun("transfer");
-      const isFirst = now.orphaned && !now.refusal && !now.overtaken && code !== "expired";
+      const isFirst = now.orphaned && now.state !== "declined" && !now.overtaken && code !== "expired";
       const refusal = isFirst && { refusal: { code, since: tip.height } };
       return this.#stored.update(transfer, { ...marks, failure: code, closed, ...refusal });
     }

@@ -66,7 +66,7 @@ export class TransitReader {
     const before = this.#searched?.tip.fork === tip.fork ? this.#searched.tip : undefined;
     const entries = this.#known(tip);
     if (tip.queueLength > (before?.queueLength ?? 0n)) {
-      if (tip.queueLength - tip.processed > longestQueue) return undefined;
+      if (isCrowded(tip)) return undefined;
       const after = max(before?.height ?? 0n, tip.settled.clock, tip.settled.height - this.network.params.deadline);
       const added = await searchQueue(this.network, this.key, after + 1n, tip.height);
       if (!added) return undefined;
@@ -107,6 +107,10 @@ export class TransitReader {
       isWhole: nextFinal === undefined && fromIndex === undefined,
     };
   }
+}
+
+export function isCrowded(tip: Header): boolean {
+  return tip.queueLength - tip.processed > longestQueue;
 }
 
 /** The entries from or to a key in some blocks, or undefined if those have too many to search. */

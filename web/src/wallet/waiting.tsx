@@ -1,9 +1,10 @@
 // What the wallet says of the bills that wait for a top-up.
 
-import { deepestReorg, type Header } from "@kestrel-transit/client";
-import { type Found, readPaymentsAfter } from "@kestrel-transit/client/account";
-import { Allowance, auditBlocks } from "@kestrel-transit/client/audit";
+import type { Header, Key } from "@kestrel-transit/client";
+import { readPaymentsAfter } from "@kestrel-transit/client/account";
+import { BlockSearch, stillSearched } from "@kestrel-transit/client/audit";
 import { max, min } from "@kestrel-transit/client/bytes";
+import type { Outcome } from "@kestrel-transit/client/receipts";
 import { useSignal } from "@preact/signals";
 import { money, shortAddress } from "../ui/format";
 import { linkOf } from "../ui/links";
@@ -15,34 +16,36 @@ import { type WaitingBill, WaitingBills } from "../ui/waiting";
 /** A form tells of what it sends. The chain tells of the rest: other devices' payments on both layers, and tickets. */
 export function watchWaitingBills({ network, key: own }: LiveAccount, others: OtherPhones): WaitingBills {
   const waiting = new WaitingBills(network.params.chain, own);
-  let allowance = new Allowance();
-  /** The tip up to which each search has been whole. */
-  const searched = new Map<string, Header>();
+  let blocks = new BlockSearch(network);
+  /** The tip up to which each key's history has been read. */
+  const searched = new Map<Key, Header>();
+  const note = (rows?: Outcome[]) => rows?.forEach((row) => waiting.notePayment(row, row.order, row.batchHeight));
 
-  async function search(name: string, tip: Header, read: (after: bigint) => Promise<Found>): Promise<boolean> {
-    const last = searched.get(name);
-    const known = last ? last.height - (last.fork === tip.fork ? 0n : deepestReorg) : 0n;
-    const oldest = waiting.list().reduce((lowest, { height = 0n }) => min(lowest, height), tip.height);
-    const { rows, isWhole } = await read(max(oldest, known)).catch(() => ({ rows: [], isWhole: false }));
-    for (const row of rows) waiting.notePayment(row, row.order, row.batchHeight);
-    if (isWhole) searched.set(name, tip);
+  async function searchHistory(key: Key, after: bigint, tip: Header): Promise<boolean> {
+    const { rows, isWhole } = await readPaymentsAfter(
+      network,
+      key,
+      max(after, stillSearched(searched.get(key), tip)),
+      tip,
+    );
+    note(rows);
+    if (isWhole) searched.set(key, tip);
     return isWhole;
   }
 
   async function searchAll(): Promise<boolean> {
     const tip = await network.tip();
     waiting.noteTip(tip);
+    const after = waiting.list().reduce((lowest, { height = 0n }) => min(lowest, height), tip.height);
     const payers = [own, ...others.all.value.map((phone) => phone.key)];
-    const readBlocks = async (after: bigint) => {
-      const rows = await auditBlocks(network, { payers, since: after + 1n }, tip, allowance);
-      return { rows: rows ?? [], isWhole: rows !== undefined };
-    };
-    const histories = payers.map((key) => search(key, tip, (after) => readPaymentsAfter(network, key, after, tip)));
-    return (await Promise.all([search(`blocks of ${payers}`, tip, readBlocks), ...histories])).every(Boolean);
+    const histories = payers.map((key) => searchHistory(key, after, tip).catch(() => false));
+    const onBase = await blocks.read(payers, after, tip);
+    note(onBase);
+    return (await Promise.all(histories)).every(Boolean) && onBase !== undefined;
   }
 
   const poll = new Poll(network, async () => {
-    if (waiting.list().length === 0) allowance = new Allowance();
+    if (waiting.list().length === 0) blocks = new BlockSearch(network);
     const isWanted = !document.hidden && waiting.list().length > 0;
     waiting.isSearched.value = isWanted ? await searchAll().catch(() => false) : undefined;
   });
