@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/payout"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
@@ -214,4 +216,27 @@ func TestARerunDoesNotHoldARowThatItsOwnLayerHasTaken(t *testing.T) {
 	pruned := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetBlockProcedure: refuses(protocol.Pruned)})
 	s.run("payout alice %s --base %s --gateway %s", list, pruned, s.net.File().Gateways[0])
 	s.wantConfirmed(s.alice, startRollup-1_00)
+}
+
+// N1432.
+func TestARerunPaysTheRowsOfFinalBlocksThatWereLost(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	data, backup := filepath.Join(s.net.File().Dir(), "data"), t.TempDir()
+	whileStopped := func(change func() error) {
+		roles := []string{deploy.Base, deploy.Sequencer, deploy.Gateway, deploy.Follower}
+		for _, role := range roles {
+			s.do("kill", role)
+		}
+		s.must(change())
+		for _, role := range roles {
+			s.do("start", role)
+		}
+		s.untilReady("base:0", "sequencer:0", "gateway:0", "follower:0")
+	}
+	whileStopped(func() error { return os.CopyFS(backup, os.DirFS(data)) })
+	list := s.writeFile("list.csv", "account,amount\nbob,1\n")
+	s.run("payout alice %s --wait=final", list)
+	whileStopped(func() error { return errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(backup))) })
+	s.run("payout alice %s", list)
+	s.wantConfirmed(s.bob, startRollup+1_00)
 }

@@ -165,6 +165,7 @@ func (p *Payout) recognize(list *List, names []string) (same string, err error) 
 func (p *Payout) match(list *List, signed *record) error {
 	p.SignedAt = signed.SignedAt
 	p.Complete = signed.Complete
+	p.Anchor = signed.Anchor
 	p.Lists = slices.Compact(append(signed.Lists, p.Lists...))
 	unmatched := map[due][]*Row{}
 	for _, row := range signed.rows {

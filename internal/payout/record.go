@@ -33,6 +33,7 @@ type summary struct {
 	Complete bool            // a run has succeeded, and no row has been refused since
 	// Lowest and Highest bound the orders of its rows. Both are 0 in a record that does not say.
 	Lowest, Highest protocol.Order
+	Anchor          anchor
 }
 
 // Row is one payment or deposit. Its exported fields are stored.

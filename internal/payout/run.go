@@ -58,7 +58,10 @@ func (r *Row) isUnpaid() bool { return r.failure != nil }
 
 // Run sends every row that is not known to be final. It returns nil once all are paid, and if asked, final.
 func (p *Payout) Run(ctx context.Context, untilFinal bool, show func(Progress)) error {
-	if err := p.noteRunning(); err != nil {
+	if err := cmp.Or(p.checkAnchor(ctx), p.noteRunning()); err != nil {
+		for _, row := range p.rows {
+			row.failure = errUnsent
+		}
 		return p.cutShort(err)
 	}
 	p.encode(p.rows)
@@ -67,6 +70,7 @@ func (p *Payout) Run(ctx context.Context, untilFinal bool, show func(Progress)) 
 	for _, row := range p.rows {
 		row.Idle = row.isIdle
 	}
+	p.moveAnchor(ctx)
 	isRefused := func(row *Row) bool { return row.isUnpaid() && !isUnanswered(row.failure) }
 	p.Complete = err == nil || p.Complete && !slices.ContainsFunc(p.rows, isRefused) // silence undoes nothing
 	_ = p.write(p.path(p.Name))                                                      // without it, the next run only has more to ask

@@ -408,7 +408,7 @@ func (w *Wallet) isOverdue(ctx context.Context, since lastWord) (protocol.Height
 	return blocks, err == nil && tip.Height >= since.height+blocks
 }
 
-// patientPolls is how often a wait asks again, if only somebody's silence leaves a request unjudged.
+// patientPolls is how often a wait asks again, if only somebody's silence leaves a request unjudged, or may have made it overdue.
 const patientPolls = 2
 
 // Await reports a request's status until it reaches a tier, or is dropped for
@@ -423,6 +423,7 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 
 func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
 	patience := patientPolls
+	overduePolls := 0
 	heard := w.lastWordAt(last)
 	resender := resender{Wallet: w, signed: signed}
 	for unreverted := time.Now(); ; {
@@ -440,7 +441,9 @@ func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier T
 		} else if time.Since(unreverted) > revertedTimeoutBlocks*w.BlockTime() {
 			return last, protocol.OutcomeUnknown.With("%v was reverted, and has not come back in %d blocks; it still can, if the same bytes are sent again", last.ID, revertedTimeoutBlocks)
 		}
-		if blocks, overdue := w.isOverdue(ctx, heard); overdue {
+		if blocks, overdue := w.isOverdue(ctx, heard); !overdue {
+			overduePolls = 0
+		} else if overduePolls++; overduePolls > patientPolls+1 { // it may be the wallet that has been away
 			return last, protocol.OutcomeUnknown.With("%v was said to be %s, but the base chain has not borne that out in %d blocks; it still can, so send the same bytes again or ask later", last.ID, last.State, blocks)
 		}
 		report(last)
