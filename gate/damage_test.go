@@ -1,13 +1,13 @@
 package gate
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -34,7 +34,8 @@ func TestAPassageOutlivesDamageToTheRecordsBeforeIt(t *testing.T) {
 		s := g.journal.list()[0]
 		must(g.journal.scan(s, 0, s.size, func(e *entry, at place) {
 			if e.Event != Passed {
-				after := w.open(flipped(dir, s.file(), int(at.offset)+frameHeadSize), w)
+				offset := int(at.offset) + frameHeadSize
+				after := w.open(flipped(flipped(dir, s.files()[0], offset), s.files()[1], offset), w)
 				for _, r := range rides {
 					after.expect(r, protocol.AlreadyUsed)
 				}
@@ -77,8 +78,8 @@ func TestNoDamagedFileBringsBackAnOlderStandingOrFare(t *testing.T) {
 	}
 }
 
+// N1326.
 func TestADamagedOpeningAtRiskLetsNoOtherTryOfItsOrderThrough(t *testing.T) {
-	knownbug.Open(t, "N1326")
 	inWorld(t, func(w *world) {
 		dir := new(disktest.Disk)
 		w.runOnce(dir, w, nil)
@@ -88,5 +89,35 @@ func TestADamagedOpeningAtRiskLetsNoOtherTryOfItsOrderThrough(t *testing.T) {
 		g.expect(first, atRisk)
 		next := w.ride(0, func(p *protocol.Request) { p.Nonce = first.ticket.Request.Nonce + 1 })
 		w.open(flipped(dir, g.journal.last().file(), frameHeadSize), w).expect(next, protocol.AlreadyUsed)
+	})
+}
+
+// N1326.
+func TestNoDamageToOneFileOfAJournalLosesARecord(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		w.runOnce(dir, w, nil)
+		g := w.open(dir, w)
+		g.expect(w.ride(0), confirmed)
+		g.setOutage(true)
+		g.expect(w.ride(1), atRisk)
+		replay := func(dir FS) (entries []entry) {
+			must(openJournal(dir, g.journal.chain, g.config.Log, func(e *entry, _ place) { entries = append(entries, *e) }))
+			return entries
+		}
+		want := replay(dir.Synced())
+		for _, name := range g.journal.last().files() {
+			for offset := range int(g.journal.last().size) {
+				short := dir.Synced()
+				if err := must(short.Open(name)).Truncate(int64(offset)); err != nil {
+					w.Fatal(err)
+				}
+				for _, damaged := range []FS{short, flipped(dir, name, offset)} {
+					if got := replay(damaged); len(got) != 5 || !reflect.DeepEqual(got, want) {
+						w.Fatalf("with %s damaged at %d, the journal has %d records", name, offset, len(got))
+					}
+				}
+			}
+		}
 	})
 }

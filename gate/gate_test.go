@@ -254,7 +254,9 @@ func TestDamageToAJournalCostsOnlyWhatItHits(t *testing.T) {
 		}
 		_ = g.stop()
 		third := g.memory.due(0, 3)[2].at
-		must(must(dir.Open(g.journal.last().file())).WriteAt([]byte("damage"), int64(third.offset)))
+		for _, name := range g.journal.last().files() {
+			must(must(dir.Open(name)).WriteAt([]byte("damage"), int64(third.offset)))
+		}
 		w.with(func() { w.down = false })
 		w.start(dir).expect(w.ride(20), confirmed)
 		time.Sleep(time.Minute)

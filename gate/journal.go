@@ -3,6 +3,7 @@ package gate
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -47,10 +48,13 @@ func (s *segment) note(e *entry) {
 
 func (s *segment) file() string { return fmt.Sprintf(segmentName, s.number, s.name) }
 
+// files returns its two copies, which have each entry at the same offset. Earlier releases wrote only the first.
+func (s *segment) files() [2]string { return [2]string{s.file(), s.file() + "-copy"} }
+
 // place is where an entry is.
 type place struct{ segment, offset uint32 }
 
-// journal is a gate's log on disk. After a write or a sync has failed, nobody knows what the
+// journal is a gate's log, which is on disk twice. After a write or a sync has failed, nobody knows what the
 // disk holds, so every later one fails too. It is safe for concurrent use.
 type journal struct {
 	dir   FS
@@ -58,7 +62,8 @@ type journal struct {
 
 	mu       sync.Mutex
 	segments []segment // the last is being written
-	file     File
+	files    [2]File
+	copied   uint32 // how much of the second is synced
 	failure  error
 }
 
@@ -77,7 +82,7 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 		if err := j.seal(&s); err != nil {
 			return nil, err
 		}
-		if s.size == 0 && dir.Remove(name) == nil { // a run that had no tap
+		if s.size == 0 && j.unlink(s) == nil { // a run that had no tap
 			continue
 		}
 		found, err := j.scan(s, 0, s.size, func(e *entry, at place) {
@@ -92,6 +97,8 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 			log.Error("part of the journal cannot be read, and is passed over", "bytes", found.damaged, "error", found.unreadable)
 		} else if found.damaged > 0 {
 			log.Warn("part of the journal is damaged, or was cut short by a loss of power", "file", name, "bytes", found.damaged)
+		} else if found.mended > 0 {
+			log.Warn("part of the journal is damaged or missing, and was read from its copy", "file", name, "bytes", found.mended)
 		}
 		j.segments = append(j.segments, s)
 	}
@@ -100,14 +107,26 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 
 // seal measures a segment that an earlier run left, and syncs it, since that run may have died first.
 func (j *journal) seal(s *segment) error {
-	file, err := j.dir.Open(s.file())
-	if err != nil {
-		return fmt.Errorf("opening the journal: %w", err)
+	for i, name := range s.files() {
+		size, err := j.sealFile(name)
+		if err != nil && i == 0 {
+			return err
+		}
+		if err == nil {
+			s.size = max(s.size, uint32(min(size, maxSegmentSize)))
+		}
 	}
-	size, err := file.Size()
-	s.size = uint32(min(size, maxSegmentSize))
 	s.synced = s.size
-	return errors.Join(err, file.Sync(), file.Close())
+	return nil
+}
+
+func (j *journal) sealFile(name string) (size int64, err error) {
+	file, err := j.dir.Open(name)
+	if err != nil {
+		return 0, fmt.Errorf("opening the journal: %w", err)
+	}
+	size, err = file.Size()
+	return size, errors.Join(err, file.Sync(), file.Close())
 }
 
 func (j *journal) beginSegment() error {
@@ -115,16 +134,28 @@ func (j *journal) beginSegment() error {
 	if len(j.segments) > 0 {
 		next.number = j.last().number + 1
 	}
-	file, err := j.dir.Create(next.file())
-	if err != nil {
-		return fmt.Errorf("extending the journal: %w", err)
+	for i, name := range next.files() {
+		file, err := j.dir.Create(name)
+		if err != nil {
+			return fmt.Errorf("extending the journal: %w", err)
+		}
+		if j.files[i] != nil {
+			_ = j.files[i].Close() // it has been synced
+		}
+		j.files[i] = file
 	}
-	if j.file != nil {
-		err = j.file.Close()
-	}
-	j.file = file
 	j.segments = append(j.segments, next)
-	return errors.Join(err, j.dir.Sync())
+	j.copied = 0
+	return j.dir.Sync()
+}
+
+// onBoth does something to each file of the last segment, unless anything has failed.
+func (j *journal) onBoth(change func(File) error) {
+	for _, file := range j.files {
+		if j.failure == nil {
+			j.failure = change(file)
+		}
+	}
 }
 
 func (j *journal) last() *segment { return &j.segments[len(j.segments)-1] }
@@ -147,20 +178,33 @@ func (j *journal) append(e *entry) (place, error) {
 	s := j.last()
 	at := place{segment: s.number, offset: s.size}
 	frame := append(frameHead(uint32(s.name), payload), payload...)
-	_, j.failure = j.file.WriteAt(frame, int64(s.size))
+	j.onBoth(func(file File) error {
+		_, err := file.WriteAt(frame, int64(s.size))
+		return err // as it is: it names the file
+	})
 	s.size += uint32(len(frame))
 	s.note(e)
 	return at, j.failure
 }
 
-// syncWithRoom is sync, after taking room on the disk for the next few entries.
+// syncWithRoom is syncFirst, after taking room on the disk for the next few entries.
 func (j *journal) syncWithRoom() error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if file, canFill := j.file.(Reserver); canFill && j.failure == nil {
-		j.failure = file.Reserve(int64(j.last().size), spareRoom)
-	}
-	return j.syncLocked()
+	j.onBoth(func(file File) error {
+		if file, canFill := file.(Reserver); canFill {
+			return file.Reserve(int64(j.last().size), spareRoom)
+		}
+		return nil
+	})
+	return j.syncFirstLocked()
+}
+
+// syncFirst is for a rider who waits. It leaves the copy to the next sync, which follows her passage.
+func (j *journal) syncFirst() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.syncFirstLocked()
 }
 
 func (j *journal) sync() error {
@@ -169,15 +213,24 @@ func (j *journal) sync() error {
 	return j.syncLocked()
 }
 
+func (j *journal) syncFirstLocked() error {
+	j.syncFile(j.files[0], &j.last().synced)
+	return j.failure
+}
+
 func (j *journal) syncLocked() error {
-	s := j.last()
-	if j.failure == nil && s.synced < s.size {
-		j.failure = j.file.Sync()
+	j.syncFile(j.files[0], &j.last().synced)
+	j.syncFile(j.files[1], &j.copied)
+	return j.failure
+}
+
+func (j *journal) syncFile(file File, synced *uint32) {
+	if j.failure == nil && *synced < j.last().size {
+		j.failure = file.Sync()
 	}
 	if j.failure == nil {
-		s.synced = s.size
+		*synced = j.last().size
 	}
-	return j.failure
 }
 
 func (j *journal) close() error {
@@ -186,10 +239,10 @@ func (j *journal) close() error {
 	if j.failure == errClosed {
 		return nil
 	}
-	if _, hasRoom := j.file.(Reserver); hasRoom && j.failure == nil {
-		j.failure = j.file.Truncate(int64(j.last().size))
+	if _, hasRoom := j.files[0].(Reserver); hasRoom {
+		j.onBoth(func(file File) error { return file.Truncate(int64(j.last().size)) })
 	}
-	err := errors.Join(j.syncLocked(), j.file.Close())
+	err := errors.Join(j.syncLocked(), j.files[0].Close(), j.files[1].Close())
 	j.failure = errClosed
 	return err
 }
@@ -203,11 +256,18 @@ func (j *journal) list() []segment {
 
 // remove deletes a segment, which must not be the last.
 func (j *journal) remove(gone segment) error {
-	if err := j.dir.Remove(gone.file()); err != nil {
+	if err := j.unlink(gone); err != nil {
 		return fmt.Errorf("deleting an old part of the journal: %w", err)
 	}
 	j.mu.Lock()
 	j.segments = slices.DeleteFunc(j.segments, func(s segment) bool { return s.name == gone.name })
 	j.mu.Unlock()
 	return j.dir.Sync()
+}
+
+func (j *journal) unlink(gone segment) error {
+	if err := j.dir.Remove(gone.files()[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err // as it is: it names the file
+	}
+	return j.dir.Remove(gone.file())
 }

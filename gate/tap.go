@@ -100,7 +100,7 @@ func (t *tap) judge() (Verdict, error) {
 	if err := t.note(Sent, ""); err != nil {
 		return Verdict{}, err
 	}
-	if err := g.journal.sync(); err != nil {
+	if err := g.journal.syncFirst(); err != nil {
 		return Verdict{}, err
 	}
 	sent := time.Now()

@@ -10,8 +10,14 @@ In a known outage the opening is the only record with the payment. The passage h
 
 ## Fix
 
-Open, and not yet tried. The journal would need each such record twice, far enough apart that one fault spares a copy.
+Each segment is written twice, to two files, with every entry at the same offset. A scan takes from the second whatever the first lacks. Journals of `8ffac259` have only the first, and open as before.
+
+## Cost
+
+A journal takes twice the room and the writes. A rider waits for no further sync, since the copy is synced with her passage. That is one more sync for each tap, after the barrier has been told.
+Damage to the same entry in both files still loses it.
 
 ## Tests
 
-`TestADamagedOpeningAtRiskLetsNoOtherTryOfItsOrderThrough` is marked.
+`TestADamagedOpeningAtRiskLetsNoOtherTryOfItsOrderThrough`, and `TestNoDamageToOneFileOfAJournalLosesARecord`, which flips and cuts each file at every byte.
+`TestDamageToAJournalCostsOnlyWhatItHits` and `TestAPassageOutlivesDamageToTheRecordsBeforeIt` now damage both files, and demand what they did.
