@@ -73,7 +73,7 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 				record := &upload.Records[i]
 				age := lateness(terms.agency, upload.Time.Sub(record.Time))
 				fares[next].countPassages(record.Event, passed[next])
-				enterRecord(c, totals, terms, fares[next], record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], arrived.Minus(age))
+				enterRecord(c, totals, terms.mayBeFare, fares[next], record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], arrived.Minus(age))
 				next++
 			}
 			if upload.Completes == o.run {
@@ -99,8 +99,8 @@ func lateness(agency *gate.Agency, waited time.Duration) protocol.Height {
 	return blocks
 }
 
-func enterRecord(c change, totals *totals, terms *terms, f *fare, record *gate.Record, at tapRef, payer account, height protocol.Height) {
-	if record.Event.HasPayment() && !terms.isFare(&record.Payment) {
+func enterRecord(c change, totals *totals, counts func(*protocol.Request) bool, f *fare, record *gate.Record, at tapRef, payer account, height protocol.Height) {
+	if record.Event.HasPayment() && !counts(&record.Payment) {
 		totals.Foreign++
 		setAside(c, f, record, at)
 	} else {

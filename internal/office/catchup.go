@@ -31,13 +31,14 @@ const (
 )
 
 type catchUp struct {
-	openAt      time.Time    // when every gate that was enrolled at the start has had time to show its edition
-	lap         atomic.Int64 // from 1
-	reviewed    atomic.Int64 // the last lap in which the gates were heard, and all that was then due was looked up
-	wentBack    atomic.Int64 // the lap that wallets wait for, if any
-	isWhole     atomic.Bool  // as reviewed, but no gate was passed over unless it has been given up
-	hasHastened bool         // reviewFares has brought the rides at risk forward
-	isBlank     bool         // at the start the books had heard of no gate
+	openAt       time.Time    // when every gate that was enrolled at the start has had time to show its edition
+	lap          atomic.Int64 // from 1
+	reviewed     atomic.Int64 // the last lap in which the gates were heard, and all that was then due was looked up
+	wentBack     atomic.Int64 // the lap that wallets wait for, if any
+	isWhole      atomic.Bool  // as reviewed, but no gate was passed over unless it has been given up
+	hasEveryGate atomic.Bool  // and none has been
+	hasHastened  bool         // reviewFares has brought the rides at risk forward
+	isBlank      bool         // at the start the books had heard of no gate
 
 	mu       sync.Mutex
 	awaited  map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled
@@ -89,7 +90,7 @@ func (o *Office) noteEdition(from protocol.Key, edition gate.Edition) {
 	}
 }
 
-// mayReplace reports whether a publication has all that a stray edition can have. Its gate first gets time to show it.
+// mayReplace reports whether a publication has all that a stray edition can have. Its gate first gets time to show it, unless all have reported.
 func (o *Office) mayReplace(edition gate.Edition, p *publication) bool {
 	c := &o.catchUp
 	c.mu.Lock()
@@ -105,7 +106,7 @@ func (o *Office) mayReplace(edition gate.Edition, p *publication) bool {
 	if s.lap != 0 {
 		return p.laps >= s.lap
 	}
-	return p.laps >= c.lap.Load() && o.config.Now().Sub(s.asked) > pieceSilence
+	return p.laps >= c.lap.Load() && (p.hasEveryGate || o.config.Now().Sub(s.asked) > pieceSilence)
 }
 
 // mayLackDebts reports whether a publication is of books that went back, and have yet to hear some gate.

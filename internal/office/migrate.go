@@ -40,7 +40,7 @@ func (o *Office) migrate() error {
 		totals.Refused += v.keptOut
 		for i, f := range fares {
 			if v.leftOut[v.ids[i]] {
-				enterRecord(c, totals, v.terms, f, &v.records[i], v.places[i], 0, 0)
+				enterRecord(c, totals, v.terms.isFare, f, &v.records[i], v.places[i], 0, 0)
 			} else {
 				f.noteShut(v.places[i])
 			}

@@ -43,15 +43,16 @@ type step struct {
 
 // publication is what gates are told until the next.
 type publication struct {
-	update   gate.Update // but for its From and Body
-	hasExits bool
-	laps     int64         // of catching up
-	isWhole  bool          // the books were
-	bars     func() []byte // signed
-	entered  arrival       // the last upload that it takes into account
-	steps    []step
-	whole    func() []byte // signed
-	wholeOf  gate.Update   // what that is, but for its Body
+	update       gate.Update // but for its From and Body
+	hasExits     bool
+	laps         int64 // of catching up
+	isWhole      bool  // the books were
+	hasEveryGate bool
+	bars         func() []byte // signed
+	entered      arrival       // the last upload that it takes into account
+	steps        []step
+	whole        func() []byte // signed
+	wholeOf      gate.Update   // what that is, but for its Body
 }
 
 func (o *Office) loadEditions() error {
@@ -85,6 +86,7 @@ func (o *Office) publish() error {
 	}
 	laps := o.lapsDone(view) // before the standing, which then has all that it stands for
 	isWhole := o.catchUp.isWhole.Load()
+	hasEveryGate := o.catchUp.hasEveryGate.Load()
 	entered := o.books.summary().Entered
 	agency := o.Agency()
 	limit := agency.Limits.Key
@@ -126,6 +128,7 @@ func (o *Office) publish() error {
 	whole := update
 	whole.Body = p.standing
 	next := &publication{update: update, hasExits: view.hasExits, laps: laps, isWhole: isWhole, entered: entered, steps: p.steps, wholeOf: update}
+	next.hasEveryGate = hasEveryGate
 	next.whole = sync.OnceValue(func() []byte { return whole.Sign(o.config.Key) })
 	next.bars = sync.OnceValue(func() []byte {
 		bars := update

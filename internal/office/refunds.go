@@ -19,6 +19,7 @@ const refundLife protocol.Height = 900
 // giveRefunds pays back those who were charged and kept out. A refund is on disk before it
 // is sent, and another is signed only when the final clock has passed its expiry with no trace of it.
 func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (failure error) {
+	tasks = slices.DeleteFunc(tasks, func(t task) bool { return !o.terms.Load().isFare(&t.payment) })
 	if len(tasks) == 0 {
 		return nil
 	}

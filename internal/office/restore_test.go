@@ -46,11 +46,20 @@ func TestRestoredBooksGiveGatesTheirFareButNotTheirStanding(t *testing.T) {
 	}
 }
 
+// N1361.
 func TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare(t *testing.T) {
+	loseBooksAfterFareBecomes(t, 3_00)
+}
+
+func TestEmptyBooksCountAnOldGatesTapsAtAFareThatWasCut(t *testing.T) {
 	knownbug.Open(t, "N1361")
+	loseBooksAfterFareBecomes(t, 2_50)
+}
+
+func loseBooksAfterFareBecomes(t *testing.T, fare protocol.Amount) {
 	w := newWorld(t)
 	w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
-	w.terms.Fare = 3_00
+	w.terms.Fare = fare
 	w.restart()
 	w.pass(1)
 	w.expect(Figures{Unsettled: fares(1)})
@@ -59,6 +68,42 @@ func TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare(t *testing.T) {
 	w.upload(0) // a gate of 8ffac259 hands in its journal again, but none of the agency's files
 	w.check(w.office.enterJournals(t.Context()))
 	w.expect(Figures{Unsettled: fares(1)})
+}
+
+// N1361.
+func TestAStolenGateGetsNoSmallerPaymentToTheAgencyRefunded(t *testing.T) {
+	w := newWorld(t)
+	w.terms.Fare = 1_00
+	sale := w.ticket(0)
+	w.terms.Fare = testFare
+	w.execute(sale)
+	w.journal(0, sale, gate.Sent, gate.Shut)
+	for _, want := range []protocol.Amount{99_00, 100_00} {
+		for _, blocks := range []protocol.Height{1, 44_000, 2 * refundLife, 2 * refundLife} {
+			w.pass(blocks)
+		}
+		if got := w.balances[sale.From]; got != want {
+			t.Fatalf("with a fare of %v, she has %v", w.terms.Fare, got)
+		}
+		w.terms.Fare = sale.Amount
+		w.restart()
+	}
+}
+
+// N1361. Gates of 8ffac259 show no edition.
+func TestOldGatesGetTheStandingOfEmptyBooksOnceAllHaveReported(t *testing.T) {
+	w := newWorld(t)
+	w.dir = t.TempDir()
+	w.restart()
+	for n := range 2 {
+		w.upload(n)
+		w.height += 10
+		o := w.office
+		w.check(errors.Join(o.sweep(t.Context()), o.followChain(t.Context()), o.enterJournals(t.Context()), o.reviewFares(t.Context()), o.publish()))
+		if err := w.bulletin.Refresh(t.Context()); (err == nil) != (n == 1) {
+			t.Errorf("with %d gates of 2 heard, a gate gets %v", n+1, err)
+		}
+	}
 }
 
 func TestBooksOfFormat1OpenWhole(t *testing.T) {

@@ -32,6 +32,7 @@ func (o *Office) reviewFares(ctx context.Context) error {
 	var failed error
 	for ctx.Err() == nil && o.view.Load() != nil && !errors.Is(failed, errStore) {
 		lap := o.catchUp.lap.Load()
+		unheard, _ := o.unheardGates()
 		hasHeardAll := o.hasHeardAll() // before the moment, which then waits for their journals to be entered
 		now := o.moment()
 		if c := &o.catchUp; hasHeardAll && now.hasHeardGates && c.wentBack.Load() != 0 && !c.hasHastened {
@@ -48,6 +49,7 @@ func (o *Office) reviewFares(ctx context.Context) error {
 			if now.hasHeardGates {
 				o.catchUp.reviewed.Store(lap)
 				o.catchUp.isWhole.Store(hasHeardAll)
+				o.catchUp.hasEveryGate.Store(hasHeardAll && len(unheard) == 0)
 			}
 			return failed
 		}

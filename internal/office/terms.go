@@ -33,6 +33,12 @@ func (t *terms) isFare(payment *protocol.Request) bool {
 	return slices.Contains(t.Prices, priceOf(payment))
 }
 
+// mayBeFare also takes a smaller payment to the same payee, since a fare may have risen under books that are lost.
+// That is counted and billed, but not refunded.
+func (t *terms) mayBeFare(payment *protocol.Request) bool {
+	return slices.ContainsFunc(t.Prices, func(p price) bool { return p.Payee == payment.To && payment.Amount <= p.Fare })
+}
+
 func (o *Office) loadTerms() error {
 	stored := new(terms)
 	o.terms.Store(stored)

@@ -10,8 +10,15 @@ Empty books learn of earlier fares from the agency's files that gates show, and 
 
 ## Fix
 
-Open. None was tried.
+A payment to the agency's payee now counts unless it is above every fare that the books know. It is refunded only at a known fare, so a stolen gate can have no other sale refunded.
+A gate that shows no edition gets the standing as soon as every gate has reported.
+
+## Still open
+
+If the fare was cut, the earlier taps stay `foreign` until the office is started once with that fare. To count any amount would let a stolen gate have a rider billed for any payment to the agency that she had signed and that failed.
+While some gate is silent, old gates still wait 90 s, and then get a standing that may lack its debts. They cannot prove that the books went back.
 
 ## Tests
 
-`TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare` is marked. It imitates an old gate's uploads. No test shows the wait for the standing.
+`TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare`, `TestAStolenGateGetsNoSmallerPaymentToTheAgencyRefunded` and `TestOldGatesGetTheStandingOfEmptyBooksOnceAllHaveReported`.
+`TestEmptyBooksCountAnOldGatesTapsAtAFareThatWasCut` is marked.
