@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -48,8 +47,8 @@ func TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo(t *testing.T) {
 	a.do("resume", deploy.Follower)
 }
 
+// N1360.
 func TestATicketOpensOnlyOneGateJustAfterLostDisks(t *testing.T) {
-	knownbug.Open(t, "N1360")
 	a := newWorld(t, devnet.Config{}).localAgency()
 	north := a.startGateWith("1s", t.TempDir()) // a longer wait would use up the 296 blocks
 	south := a.startGateWith("1s", t.TempDir())

@@ -148,6 +148,7 @@ type sequencer struct {
 	metrics *metrics
 	feed    feed
 	forced  forcedRequests
+	doubted doubtedOrders
 	bills   bills
 	// directory is nil in a simulation.
 	directory *disk.Locked

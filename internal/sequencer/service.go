@@ -165,6 +165,9 @@ func (s *service) describeVerdicts(group uint64, verdicts ordering.Verdicts, err
 			}
 			described.Failures[uint32(i)] = string(verdict.FailureWith(s.keys.all))
 		}
+		if s.doubted.wasShownBefore(verdict.Doubt) {
+			described.ShownBefore = append(described.ShownBefore, uint32(i))
+		}
 		if verdict.UnlessFinal != "" {
 			if described.UnlessFinal == nil {
 				described.UnlessFinal = map[uint32]string{}

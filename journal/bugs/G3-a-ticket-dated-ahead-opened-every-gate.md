@@ -24,6 +24,4 @@ The first fix missed three more: a ticket in doubt after lost disks or a rebase,
 
 ## After lost disks
 
-For 296 blocks a ticket that is in doubt still rides at risk ([N1360](N1360-a-doubted-ticket-rides-at-risk-after-lost-disks.md)). A second review looked for a way to close that, and found none that is better. In that time the operator judges no ride that a wallet signs,
-and a used ticket differs from a fresh one in nothing that outlived the disks. So the operator is failing, a cheat gets what any outage of ten minutes gives her, and no ticket makes it last longer.
-Staying shut would keep every rider out. Wallets that dated their rides less far back would shorten it, but get `too_early` after each stall of the chain.
+A second review found no way to keep a ticket from opening every gate for 296 blocks after a loss. [N1360](N1360-a-doubted-ticket-rides-at-risk-after-lost-disks.md) has one.

@@ -12,8 +12,15 @@ Wallets date a ride 256 blocks back, so for 296 blocks the sequencer doubts ever
 
 ## Fix
 
-Open. Staying shut would keep every rider out ([336](../decisions/336-when-is-no-verdict-an-outage.md)).
+The leader remembers the first attempt that it doubts of each order. It tells the gateway of any other, and of a ticket whose order is used, and the gate then stays shut. So a fresh ticket still rides at risk, at one gate.
+
+Staying shut for all would keep every rider out ([336](../decisions/336-when-is-no-verdict-an-outage.md)). Executing the first attempt could charge one that the lost disks had declined. So nothing is executed, and the machine's state is unchanged.
+
+## Cost
+
+A leader keeps up to two million orders, and only after a loss. A ticket can open a second gate if the leader changes before the first gate has collected it, as in any outage of the operator.
+One that had its passage just before the loss, and was never posted, gets one more: nothing that outlived the disks shows it.
 
 ## Tests
 
-`TestATicketOpensOnlyOneGateJustAfterLostDisks` is marked.
+`TestOnlyOneAttemptOfADoubtedOrderCountsAsANewFare`, and with real processes `TestATicketOpensOnlyOneGateJustAfterLostDisks`.

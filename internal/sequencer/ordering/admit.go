@@ -1,6 +1,8 @@
 package ordering
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/level"
@@ -98,7 +100,23 @@ func (m *Machine) admitInDoubt(tap *Tap, id protocol.Hash) Verdict {
 	if m.mayBeFinal(&tap.Request, id) { // inside a checkpoint, which has no attempts
 		return m.unlessPosted(protocol.OutcomeUnknown, tap, id)
 	}
-	return Verdict{Failure: protocol.OutcomeUnknown}
+	return Verdict{Failure: protocol.OutcomeUnknown, Doubt: m.doubtOf(tap)}
+}
+
+// Doubt is what can still be told of such an admit.
+type Doubt struct {
+	Order   Tag // of its sender, and its order or plain nonce
+	Attempt uint64
+	IsSpent bool // it can be no new fare: its nonce is used, or its sender has no account
+}
+
+func (m *Machine) doubtOf(tap *Tap) Doubt {
+	nonce := tap.Request.Nonce
+	if nonce.IsTry() {
+		nonce = nonce.Order().Try(0)
+	}
+	order := sha256.Sum256(binary.BigEndian.AppendUint64(tap.Request.From[:], uint64(nonce)))
+	return Doubt{Order: TagOf(order), Attempt: tap.Attempt, IsSpent: !m.isUnpaid(&tap.Request)}
 }
 
 // OrPostedWith returns ConfirmIfPostedWith, which must be set, as the sequencer's other keys would have

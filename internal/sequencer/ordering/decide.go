@@ -17,6 +17,8 @@ type Verdict struct {
 	UnlessFinal protocol.Code
 	// UnlessForced comes with a refusal that no batch records, and so does not bind the queue.
 	UnlessForced Unbound
+	// Doubt comes with the protocol.OutcomeUnknown of an admit that may be older than a loss of the disks.
+	Doubt Doubt
 
 	doubted    attempt // the admit, if it has a ConfirmIfPostedWith
 	formerKeys string  // under which it may have been posted

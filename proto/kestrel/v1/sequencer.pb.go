@@ -365,7 +365,10 @@ type Verdicts struct {
 	// if a follower has it as final. Otherwise it gets this code, or outcome_unknown if it has none.
 	UnlessFinal map[uint32]string `protobuf:"bytes,7,rep,name=unless_final,json=unlessFinal,proto3" json:"unless_final,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By place, what else would do for confirm_if_posted_with: the same attempt under the sequencer's other keys.
-	OrPostedWith  map[uint32]*EncryptedAttempts `protobuf:"bytes,8,rep,name=or_posted_with,json=orPostedWith,proto3" json:"or_posted_with,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	OrPostedWith map[uint32]*EncryptedAttempts `protobuf:"bytes,8,rep,name=or_posted_with,json=orPostedWith,proto3" json:"or_posted_with,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The places of the admits that are outcome_unknown after a loss of the disks, and are no new
+	// fare all the same: the order is used, or another attempt has asked this replica for it.
+	ShownBefore   []uint32 `protobuf:"varint,9,rep,packed,name=shown_before,json=shownBefore,proto3" json:"shown_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +455,13 @@ func (x *Verdicts) GetUnlessFinal() map[uint32]string {
 func (x *Verdicts) GetOrPostedWith() map[uint32]*EncryptedAttempts {
 	if x != nil {
 		return x.OrPostedWith
+	}
+	return nil
+}
+
+func (x *Verdicts) GetShownBefore() []uint32 {
+	if x != nil {
+		return x.ShownBefore
 	}
 	return nil
 }
@@ -712,7 +722,7 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"term_start\x18\x01 \x01(\x04R\ttermStart\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03run\"\xe2\x05\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\"\x85\x06\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1c\n" +
@@ -721,7 +731,8 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\x0fforgotten_below\x18\x05 \x01(\x04R\x0eforgottenBelow\x12b\n" +
 	"\x16confirm_if_posted_with\x18\x06 \x03(\v2-.kestrel.v1.Verdicts.ConfirmIfPostedWithEntryR\x13confirmIfPostedWith\x12H\n" +
 	"\funless_final\x18\a \x03(\v2%.kestrel.v1.Verdicts.UnlessFinalEntryR\vunlessFinal\x12L\n" +
-	"\x0eor_posted_with\x18\b \x03(\v2&.kestrel.v1.Verdicts.OrPostedWithEntryR\forPostedWith\x1a;\n" +
+	"\x0eor_posted_with\x18\b \x03(\v2&.kestrel.v1.Verdicts.OrPostedWithEntryR\forPostedWith\x12!\n" +
+	"\fshown_before\x18\t \x03(\rR\vshownBefore\x1a;\n" +
 	"\rFailuresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aF\n" +
