@@ -112,7 +112,9 @@ func TestNoDamageToOneFileOfAJournalLosesARecord(t *testing.T) {
 				if err := must(short.Open(name)).Truncate(int64(offset)); err != nil {
 					w.Fatal(err)
 				}
-				for _, damaged := range []FS{short, flipped(dir, name, offset)} {
+				long := dir.Synced() // as a power cut may leave it
+				must(must(long.Open(name)).WriteAt(make([]byte, g.journal.last().size), int64(offset)))
+				for _, damaged := range []FS{short, long, flipped(dir, name, offset)} {
 					if got := replay(damaged); len(got) != 5 || !reflect.DeepEqual(got, want) {
 						w.Fatalf("with %s damaged at %d, the journal has %d records", name, offset, len(got))
 					}

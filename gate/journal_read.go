@@ -89,10 +89,11 @@ func readAround(file File, content []byte, offset int) (failure error) {
 		page := content[:min(len(content), pageSize-offset%pageSize)]
 		if n, err := file.ReadAt(page, int64(offset)); n < len(page) {
 			failure = err
-			clear(page)
-			if !errors.Is(err, syscall.EIO) {
+			if !errors.Is(err, syscall.EIO) { // as at its end, before which all is good
+				clear(content[n:])
 				break
 			}
+			clear(page)
 		}
 		content = content[len(page):]
 		offset += len(page)
