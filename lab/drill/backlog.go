@@ -36,6 +36,7 @@ func (f *findings) judgeBacklog(found *lockout.BacklogReport, requests int) {
 	f.promise(atLeast("Taps confirmed after the operator's return, and before the reorg", 1, found.ConfirmedBeforeReorg))
 	f.promise(atLeast("Taps confirmed after the reorg began", 1, confirmed-found.ConfirmedBeforeReorg))
 	f.promise(exactly("Confirmed taps that did not become final", 0, confirmed-found.Final))
+	f.notes = found.Lost
 
 	returned := &found.Returned
 	var inOutage, afterReorg int

@@ -41,6 +41,7 @@ type findings struct {
 	outcome
 	run   *lockout.Run
 	marks []report.Mark // by height
+	notes []string      // on the promises that were missed
 }
 
 // production makes a script of a function that plays a drill of package lockout, and judges it.
@@ -56,7 +57,7 @@ func production(name, story string, play func(context.Context, lockout.Config, *
 			return nil, nil, errors.Join(err, removeCluster(config.Dir))
 		}
 		v := verdictOf(name, f.targets, c.fullSize(), time.Since(began))
-		v.Violations = f.run.Failures
+		v.Violations = slices.Concat(f.run.Failures, f.notes)
 		if v.OK && !c.Keep {
 			err = removeCluster(config.Dir)
 		} else {

@@ -2,6 +2,7 @@ package lockout
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ const (
 	fallbackPosters                 = 2
 	// recoveryTimeout is in blocks, which may be short.
 	recoveryTimeout protocol.Height = 2000
+	// mostDescribed is how many lost taps a report describes.
+	mostDescribed = 32
 )
 
 // BacklogReport is what [Backlog] saw.
@@ -44,6 +47,8 @@ type BacklogReport struct {
 	ConfirmedBeforeReorg int
 	// Final counts the confirmed taps that a follower shows as final, and as having taken effect.
 	Final int
+	// Lost describes the first few of the others.
+	Lost []string
 }
 
 // Backlog kills the operator until so many requests have been forced, starts it again
@@ -57,6 +62,7 @@ func Backlog(ctx context.Context, config Config, requests int) (*BacklogReport, 
 		return nil, err
 	}
 	b := &backlog{world: w, tappers: config.scaled(fullTappers, 100), report: BacklogReport{Taps: Verdicts{}}}
+	b.burns = map[protocol.Key]protocol.Hash{}
 	w.start(deploy.Roles...)
 	for _, act := range []func(){func() { b.outage(requests) }, b.recovery, b.audit} {
 		if w.going() {
@@ -72,8 +78,15 @@ type backlog struct {
 	tappers int
 
 	mu        sync.Mutex // guards these, while taps are being answered
-	confirmed []protocol.Hash
+	confirmed []confirmedTap
 	report    BacklogReport
+	burns     map[protocol.Key]protocol.Hash // of the cheats
+}
+
+type confirmedTap struct {
+	id     protocol.Hash
+	rider  protocol.Key
+	height protocol.Height // the tip's, when the answer came
 }
 
 func (b *backlog) outage(requests int) {
@@ -115,11 +128,21 @@ func (b *backlog) cheats(requests int) *flood {
 		for cheat := made.Load(); cheat < due && len(txs) < count; cheat = made.Load() {
 			if made.CompareAndSwap(cheat, cheat+1) {
 				rider := b.people.firstRider() + 2*int(cheat)
-				txs = append(txs, b.encode(order{kind: protocol.KindBurn, from: rider, to: rider, amount: protocol.Everything}))
+				txs = append(txs, b.burnAll(rider))
 			}
 		}
 		return txs
 	}}
+}
+
+func (b *backlog) burnAll(rider int) []byte {
+	encoded := b.encode(order{kind: protocol.KindBurn, from: rider, to: rider, amount: protocol.Everything})
+	burn, err := protocol.DecodeRequest(b.chain, encoded)
+	b.check("reading a burn back", err)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.burns[burn.From] = burn.ID(b.chain)
+	return encoded
 }
 
 func (b *backlog) recovery() {
@@ -200,7 +223,7 @@ func (b *backlog) answered(encoded []byte, verdict error, after time.Duration) {
 		b.report.FirstConfirmation = after
 		b.say("the first tap is confirmed, %.1f s after the start", after.Seconds())
 	}
-	b.confirmed = append(b.confirmed, id)
+	b.confirmed = append(b.confirmed, confirmedTap{id: id, rider: request.From, height: b.headers.tip().Height})
 }
 
 // audit waits until all that was confirmed has had time to become final, and asks a
@@ -212,25 +235,60 @@ func (b *backlog) audit() {
 	defer follower.Close()
 	open := b.confirmed
 	for limit := b.headers.tip().Height + timeout; len(open) > 0 && b.going(); {
-		status, err := follower.Status(b.ctx, open...)
+		ids := make([]protocol.Hash, len(open))
+		for i, tap := range open {
+			ids[i] = tap.id
+		}
+		status, err := follower.Status(b.ctx, ids...)
 		if err != nil {
 			b.check("asking a follower about the taps", err)
 			return
 		}
-		var later []protocol.Hash
+		var later []confirmedTap
 		for i, receipt := range status.Receipts {
-			if receipt.Stage != kestrelv1.Stage_STAGE_FINAL {
-				later = append(later, open[i])
-			} else if receipt.Failure == "" {
+			switch final := receipt.Stage == kestrelv1.Stage_STAGE_FINAL; {
+			case final && receipt.Failure == "":
 				b.report.Final++
+			case !final && protocol.Height(status.Height) <= limit:
+				later = append(later, open[i])
+			case len(b.report.Lost) < mostDescribed:
+				b.report.Lost = append(b.report.Lost, b.describeLoss(follower, open[i], receipt))
 			}
 		}
 		open = later
-		if protocol.Height(status.Height) > limit {
-			return
-		}
 		if len(open) > 0 {
 			b.awaitHeight(b.headers.tip().Height + tapsAfterReorg)
 		}
 	}
+}
+
+// describeLoss says whose a tap was, what a follower and the sequencer say of it, and what ran its rider's burn.
+func (b *backlog) describeLoss(follower *client.Follower, tap confirmedTap, receipt *kestrelv1.Receipt) string {
+	gate := client.NewGate(b.net.File().Gateways)
+	defer gate.Close()
+	confirmation, err := gate.Confirmation(b.ctx, tap.id)
+	said := fmt.Sprintf("%+v", confirmation)
+	if err != nil {
+		said = err.Error()
+	}
+	loss := fmt.Sprintf("tap %v of %v was confirmed in block %d. Its receipt: %s. The sequencer: %s",
+		tap.id, tap.rider, tap.height, describeReceipt(receipt), said)
+	b.mu.Lock()
+	burn, cheated := b.burns[tap.rider]
+	b.mu.Unlock()
+	if !cheated {
+		return loss + ". She forced no burn"
+	}
+	status, err := follower.Status(b.ctx, burn)
+	if err != nil {
+		return fmt.Sprintf("%s. Her burn: %v", loss, err)
+	}
+	return fmt.Sprintf("%s. Her burn, queued in block %d: %s", loss, status.Receipts[0].GetQueueHeight(), describeReceipt(status.Receipts[0]))
+}
+
+func describeReceipt(receipt *kestrelv1.Receipt) string {
+	if receipt.BatchHeight == nil {
+		return receipt.Stage.String()
+	}
+	return fmt.Sprintf("%v, by a %s in block %d, failure %q", receipt.Stage, receipt.Poster, receipt.GetBatchHeight(), receipt.Failure)
 }
