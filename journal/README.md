@@ -242,6 +242,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [350](decisions/350-whose-clock-ages-a-gap.md) | By whose clock does a nonce gap age? |
 | [351](decisions/351-refusals-that-no-batch-records.md) | What may be said of a refusal that no batch records? |
 | [385](decisions/385-a-thief-or-lost-disks.md) | Is an unknown batch a thief's, or from lost disks? |
+| [410](decisions/410-which-entries-go-first-in-a-rebase.md) | Which entries go first in a rebase? |
+| [411](decisions/411-who-must-wait-in-a-hold.md) | Who must wait in a hold? |
+| [412](decisions/412-money-that-the-queue-will-take.md) | May a tap spend money that the queue will take? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 
 ## Incidents

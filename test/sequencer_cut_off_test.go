@@ -159,17 +159,23 @@ func TestABaseOutageThatIsLongerThanTheDeadlineShutsTheGatesUntilItEnds(t *testi
 	paid := w.sign(protocol.KindPay, w.bob, w.metro, gateFare)
 	overdrawn := w.sign(protocol.KindPay, w.bob, w.metro, startRollup)
 	attempt := client.NewAttempt()
-	wantVerdicts := func() {
-		_, err := w.gate.Admit(w.briefly(), paid.ticket(), attempt)
-		w.must(err)
-		_, err = w.gate.Admit(w.briefly(), overdrawn.ticket(), attempt)
-		w.wantCode("an overdrawn fare", err, protocol.InsufficientFunds)
+	admit := func(fare signed) error {
+		_, err := w.gate.Admit(w.briefly(), fare.ticket(), attempt)
+		return err
 	}
+	w.wantCode("an overdrawn fare", admit(overdrawn), protocol.InsufficientFunds)
 	w.do("kill", deploy.Base)
-	wantVerdicts()
+	w.must(admit(paid))
 	time.Sleep(time.Duration(protocol.MinDeadline) * testBlockTime)
 
-	wantVerdicts()
+	w.must(admit(paid))
+	w.until("its copy to be put off, since the queue may have paid it", func() bool {
+		err := admit(overdrawn)
+		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
+			t.Fatalf("in the outage the overdrawn fare is told %v", err)
+		}
+		return protocol.IsPutOff(err)
+	})
 	w.wantNothingJudged(w.sign(protocol.KindPay, w.bob, w.metro, gateFare))
 	w.until("the leader to say why", func() bool {
 		return slices.ContainsFunc(w.net.File().SequencerAPIs(), func(address string) bool {
@@ -180,6 +186,7 @@ func TestABaseOutageThatIsLongerThanTheDeadlineShutsTheGatesUntilItEnds(t *testi
 
 	w.do("start", deploy.Base)
 	w.final(paid, w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, gateFare)))
+	w.wantCode("its copy after the outage", admit(overdrawn), protocol.InsufficientFunds)
 	w.wantFinal(w.bob, startRollup-1-gateFare)
 }
 

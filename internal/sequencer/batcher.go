@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -146,7 +147,7 @@ func (b *batcher) round(ctx context.Context, term uint64, tip *protocol.Header) 
 	}
 	switch syncStatus {
 	case ordering.Ahead:
-		b.setAccepting(term, !view.Rebasing && b.caughtUp(term, tip))
+		b.setAccepting(term, !view.Rebasing && b.caughtUp(term, b.standInFor(view.Seen, tip)))
 		return false, b.postUnheard(ctx, tip)
 	case ordering.Stale, ordering.Diverged, ordering.Unfinished:
 		least, _ := ordering.RebaseClocks(b.params, tip, 0)
@@ -188,6 +189,16 @@ func (b *batcher) caughtUp(term uint64, tip *protocol.Header) bool {
 	return !progress.MayLack(b.params.Eligible(tip.Height), tip)
 }
 
+// standInFor returns what an older header shows of the tip that the machine last acted on, as far as caughtUp needs it.
+func (b *batcher) standInFor(seen ordering.Tip, older *protocol.Header) *protocol.Header {
+	header := *older
+	header.Height = seen.Height
+	if b.params.Eligible(seen.Height) > older.Height.Minus(b.params.Depths.Reorg) {
+		header.Queue.Length = math.MaxUint64 // an eligible entry may be in a block that it does not cover
+	}
+	return &header
+}
+
 func (b *batcher) setAccepting(term uint64, caughtUp bool) {
 	// A drill's fault hooks may have it confirm though it is behind, but never in the middle of a rebase.
 	if caughtUp || (b.unlessOverruled(errCatchingUp) == nil && !b.view().Rebasing) {
@@ -215,10 +226,12 @@ func (b *batcher) step(ctx context.Context, term uint64, view *ordering.View, ti
 	step.Seal = step.Clock == eligible || requestsAreDue
 	step.Header = *tip
 	step.Posted = b.everPosted(tip)
+	heldUntil := b.heldUntil()
 	err = b.replicate(ctx, view, tip, &step)
 	if err != nil {
 		return false, err
 	}
+	b.listContested(term, tip.Height, heldUntil)
 	b.rebased = false
 	return progresses && step.Clock < eligible, nil
 }
@@ -252,6 +265,7 @@ func (b *batcher) replicate(ctx context.Context, view *ordering.View, tip *proto
 			return err
 		}
 	}
+	b.hold.note(command, tip.Height)
 	revision := view.Revision
 	err := b.commit(ctx, ordering.Encode(revision, ordering.TipOf(tip), command))
 	if err != nil {

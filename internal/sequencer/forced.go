@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -37,15 +38,10 @@ type forcedRequests struct {
 	tip     ordering.Tip
 }
 
-func (f *forcedRequests) add(entries []protocol.Entry, chain protocol.Hash) {
-	for i := range entries {
-		if entry := &entries[i]; entry.Request.Kind.OnRollup() {
-			key := ordering.TagOf(entry.Request.ID(chain))
-			f.mu.Lock()
-			f.heights[key] = max(f.heights[key], entry.Height)
-			f.mu.Unlock()
-		}
-	}
+func (f *forcedRequests) add(request ordering.Tag, height protocol.Height) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.heights[request] = max(f.heights[request], height)
 }
 
 // forgetThrough makes a new map, so that no tap waits for the sweep, and that of a flood is freed.
@@ -75,6 +71,7 @@ func (s *sequencer) watchForced(ctx context.Context) {
 			if err := s.readForced(ctx, tip); err != nil {
 				s.env.Log.Debug("could not read the newest entries; the next tip brings another try", "error", err)
 			}
+			s.forcedUnasked.Store(false)
 		}
 		s.await(ctx, tipChanged)
 	}
@@ -84,6 +81,7 @@ func (s *sequencer) readForced(ctx context.Context, tip *protocol.Header) error 
 	f := &s.forced
 	progress, _ := s.progress.get()
 	f.forgetThrough(progress.QueueFinalThrough)
+	s.earmarks.forgetThrough(progress.Clock)
 	if read, _ := f.read.get(); read == tip.Queue {
 		f.through = tip.Height
 	} else if tip.Fork != f.tip.Fork {
@@ -99,11 +97,28 @@ func (s *sequencer) readForced(ctx context.Context, tip *protocol.Header) error 
 		if err != nil {
 			return fmt.Errorf("reading the queue after block %d: %w", f.through, err)
 		}
-		f.add(entries, s.Genesis.Chain)
+		s.noteEntries(entries, progress.Clock)
 		f.through = through
 	}
 	f.read.set(tip.Queue)
 	return nil
+}
+
+// noteEntries takes some that have just been read, and the machine's clock.
+func (s *sequencer) noteEntries(entries []protocol.Entry, clock protocol.Height) {
+	for i := range entries {
+		entry := &entries[i]
+		if entry.Request.Kind == protocol.KindDeposit {
+			continue
+		}
+		tag := ordering.TagOf(entry.Request.ID(s.Genesis.Chain))
+		if entry.Request.Kind.OnRollup() {
+			s.forced.add(tag, entry.Height)
+		}
+		if entry.Height > clock {
+			s.earmarks.add(entry, tag)
+		}
+	}
 }
 
 // hasReadQueue reports whether the book has the entries of the newest tip that has been heard of.
@@ -121,15 +136,36 @@ func (s *sequencer) mayBeForced(request ordering.Tag) bool {
 // isCutOff reports whether this replica should expect neither to see new entries, nor to get a batch in before them.
 func (s *sequencer) isCutOff() bool {
 	_, unseen, _ := s.silence.at(s.now())
-	return unseen > max(cutOffTime, time.Duration(cutOffBlocks)*s.params.BlockTime)
+	return unseen > s.cutOffAfter()
 }
 
-// mayBeOverturned lets a gate hear, even in an outage, a refusal that only ever bound its own attempt.
+// hearsNothing is isCutOff, but false while most base nodes say that the chain stands still, whatever it did before.
+func (s *sequencer) hearsNothing() bool {
+	_, _, age := s.silence.at(s.now())
+	return age > s.cutOffAfter()
+}
+
+func (s *sequencer) cutOffAfter() time.Duration {
+	return max(cutOffTime, time.Duration(cutOffBlocks)*s.params.BlockTime)
+}
+
+// mayPutOff is false for an admit until the upgrade is finalized. An older gate, or one
+// behind an older gateway, takes an admit that is put off for an outage, and opens at risk.
+func (s *sequencer) mayPutOff(purpose ordering.Purpose) bool {
+	return purpose == ordering.Collect || s.Level() > level.Orders
+}
+
 func (s *sequencer) mayBeOverturned(tap ordering.Unbound) bool {
-	if tap.Request != 0 {
-		return s.mayBeForced(tap.Request) || tap.Purpose == ordering.Collect && s.isCutOff()
+	unrecorded := tap.Request != 0
+	switch {
+	case unrecorded && s.mayBeForced(tap.Request):
+		return true
+	case !unrecorded && !tap.Unposted, !s.mayPutOff(tap.Purpose):
+		return false
+	case unrecorded && tap.Purpose == ordering.Admit:
+		return s.hearsNothing()
 	}
-	return tap.Unposted && s.isCutOff()
+	return s.isCutOff()
 }
 
 // withholdForced takes back each refusal that the queue may overturn.

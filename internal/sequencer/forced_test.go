@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -119,13 +120,10 @@ func TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn(t *testing.T
 		w.request(pay, alice, bob, startingBalance+1): protocol.InsufficientFunds,
 	}
 	w.batcher.Now = func() time.Time { return time.Time{}.Add(time.Minute) }
-	for request, wantAdmit := range refusals {
-		if request.Nonce.IsTry() && wantAdmit == protocol.InsufficientFunds {
-			wantAdmit = protocol.Busy
-		}
+	for request := range refusals {
 		collect := w.tell(ordering.Tap{Request: *request, Attempt: 1})
 		admit := w.tell(ordering.Tap{Request: *request, Attempt: 2, Purpose: ordering.Admit})
-		if collect != protocol.OutcomeUnknown || admit != wantAdmit {
+		if collect != protocol.OutcomeUnknown || admit != protocol.Busy {
 			t.Errorf("a collect hears %q, and an admit %q", collect, admit)
 		}
 	}
@@ -135,5 +133,18 @@ func TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn(t *testing.T
 		if said := w.tell(ordering.Tap{Request: *request, Attempt: 1}); said != want {
 			t.Errorf("back in touch, it says %q, not %q", said, want)
 		}
+	}
+}
+
+// N1411.
+func TestNoAdmitIsPutOffForACutOrAnEarmarkUntilTheUpgradeIsFinalized(t *testing.T) {
+	w := newWorldAt(t, level.Orders)
+	w.submit(w.request(burn, carol, carol, protocol.Everything))
+	w.follow(1)
+	w.wantFromLeader(w.order(pay, carol, bob, 1), ordering.Admit, firstGate, "")
+	w.batcher.Now = func() time.Time { return time.Time{}.Add(time.Minute) }
+	overdraft := w.order(pay, alice, bob, startingBalance+1)
+	if said := w.tell(ordering.Tap{Request: *overdraft, Attempt: 1, Purpose: ordering.Admit}); said != protocol.InsufficientFunds {
+		t.Errorf("an overdraft is told %q", said)
 	}
 }

@@ -14,7 +14,7 @@ var (
 	errCatchingUp  = protocol.Unavailable.With("the sequencer is catching up with the base chain's queue")
 	errNotPosting  = protocol.BacklogFull.With("the sequencer's batches are not reaching the base chain")
 	errNoKey       = protocol.Unavailable.With("the sequencer lacks the key that must sign its batches")
-	errReorgHold   = protocol.Unavailable.With("the sequencer is back from an outage, and waits until no reorg can change its state")
+	errReorgHold   = protocol.Unavailable.With("the sequencer is back from an outage, and some taps wait until no reorg can undo them")
 	errLostBatches = protocol.Unavailable.With("the sequencer has lost its disks, and waits until no reorg can bring back the batches that were on them")
 )
 
@@ -38,10 +38,10 @@ func (s *sequencer) pauseReason() error {
 		return errCatchingUp
 	case progress.PostBy != 0 && known.Height >= progress.PostBy:
 		return errNotPosting
-	case tip.Height < progress.HeldUntil:
-		return errReorgHold
 	case s.fixedBatch.Load() < progress.Fence:
 		return errLostBatches
+	case tip.Height < progress.HeldUntil: // last, since some taps pass it
+		return errReorgHold
 	}
 	return nil
 }

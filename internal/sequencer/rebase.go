@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -15,14 +14,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
-)
-
-const (
-	// firstMargin is how many blocks a few rebased batches are given to get posted.
-	firstMargin protocol.Height = 16
-	// rebaseRate is the bytes a second that we count on running again and posting.
-	// It is about half of what a rented machine managed.
-	rebaseRate = 4 << 20
 )
 
 var errMoved = errors.New("the base chain moved while it was being read")
@@ -50,13 +41,14 @@ func (b *batcher) rebase(ctx context.Context, view *ordering.View, why ordering.
 			return nil
 		}
 	}
+	_, wanted := b.rebaseClocks(view, tip)
 	for view.Rebasing {
 		err := b.replicate(ctx, view, tip, &ordering.Rerun{Limit: b.stepEntries()})
 		if err != nil {
 			return fmt.Errorf("running confirmed requests again: %w", err)
 		}
 	}
-	return nil
+	return b.advanceThroughKnown(ctx, view, tip, wanted) // or the batch could close below an overdue entry
 }
 
 // backlogIsLong reports whether a checkpoint is the way to catch up with the fallbacks. Nothing limits
@@ -272,27 +264,6 @@ func (b *batcher) adopt(ctx context.Context, view *ordering.View, tip *protocol.
 	return b.replicate(ctx, view, tip, &adopt)
 }
 
-// advanceFirst takes a step through the entries that go ahead of the abandoned requests, and reports whether
-// that was the last. A long backlog takes many blocks, so each step is for the newest tip and a later clock.
-func (b *batcher) advanceFirst(ctx context.Context, view *ordering.View, tip *protocol.Header) (ready bool, err error) {
-	_, wanted := ordering.RebaseClocks(b.params, tip, b.margin(view))
-	if view.InOrder {
-		wanted = 0 // if that has stopped being true, its batches are stale, and another rebase follows
-	}
-	needed := max(wanted, view.RerunClock)
-	arrived := func() bool { return view.Clock >= wanted && view.Known.Through >= needed }
-	if arrived() {
-		return true, nil
-	}
-	_, fed := b.feed.changes.get()
-	step, progresses := b.planStep(view, needed, wanted)
-	if !progresses && b.feed.endsBelow(wanted) && view.Known.Through >= view.RerunClock {
-		return true, nil // this is as far as the queue can be read
-	}
-	err = b.replicateOrAwait(ctx, view, tip, &step, progresses, fed)
-	return arrived(), err
-}
-
 // replicateOrAwait commits a Step if it gets any further, and otherwise waits for more entries.
 func (b *batcher) replicateOrAwait(
 	ctx context.Context, view *ordering.View, tip *protocol.Header, step *ordering.Step, progresses bool, fed <-chan struct{},
@@ -305,15 +276,6 @@ func (b *batcher) replicateOrAwait(
 		return ordering.ErrOvertaken
 	}
 	return ctx.Err()
-}
-
-// margin returns the blocks to allow for running again and posting what was abandoned. The rebased
-// batches share one clock, so they go stale together, and the last has to be in by
-// then. It doubles whenever not even the first was.
-func (b *batcher) margin(view *ordering.View) protocol.Height {
-	work := time.Duration(view.RerunBytes) * time.Second / rebaseRate
-	doublings := min(max(b.misses-1, 0), 8)
-	return (firstMargin + protocol.Height(work/b.params.BlockTime)) << doublings
 }
 
 // lastShared returns the newest batch of ours that is posted.

@@ -45,6 +45,11 @@ func (w *world) fallbacks(by protocol.Height) (txs []*protocol.Tx) {
 // worstReorg drops the last 40 blocks, and gives every fallback that is due its chance before the sequencer hears of it.
 func (w *world) worstReorg(inject ...*protocol.Tx) {
 	w.reorg(chain.Reorg{Depth: protocol.MaxReorgDepth, Growth: protocol.MaxReorgGrowth, Orphans: chain.Drop, Inject: inject})
+	w.mineFallbacks()
+}
+
+// mineFallbacks mines a block with every fallback that is due.
+func (w *world) mineFallbacks() {
 	for _, fallback := range w.fallbacks(w.tip().Height + 1) {
 		w.Post(w.t.Context(), fallback.Encoded)
 	}
@@ -350,5 +355,24 @@ func (w *world) tapAfterOutage(outage, reorgAfter int, riches map[int]protocol.A
 	}
 	for _, id := range confirmed {
 		w.wantFinal(id)
+	}
+}
+
+// N1410. The old leader crashes as its rebase ends, and the new one has yet to hear of the outage's last blocks.
+func TestALeaderWithAnOldTipAppliesWhatWasEligibleAtTheRebase(t *testing.T) {
+	for commands, crashed := 1, true; crashed; commands++ {
+		w := newWorldWithOrders(t)
+		w.confirm(w.order(pay, carol, dave, 1))
+		w.mine(20)
+		old := w.tip()
+		fare := w.order(pay, alice, bob, 1)
+		w.submit(w.request(burn, alice, alice, protocol.Everything))
+		w.mine(int(protocol.FinalityDepth) + 1)
+		crashed = w.crashAfter(commands)
+		w.batcher.tip.set(&old)
+		w.must(w.batcher.rounds(t.Context(), 1))
+		if w.offer(fare) == nil {
+			t.Fatalf("after %d commands a tap was confirmed ahead of its payer's burn", commands)
+		}
 	}
 }

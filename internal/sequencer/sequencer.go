@@ -140,16 +140,18 @@ type FaultHooks interface {
 
 type sequencer struct {
 	Config
-	env     *node.Env
-	params  *protocol.Params
-	replica *raft.Node
-	group   Group // the same, as far as confirming and answering need it
-	base    Base
-	metrics *metrics
-	feed    feed
-	forced  forcedRequests
-	doubted doubtedOrders
-	bills   bills
+	env      *node.Env
+	params   *protocol.Params
+	replica  *raft.Node
+	group    Group // the same, as far as confirming and answering need it
+	base     Base
+	metrics  *metrics
+	feed     feed
+	forced   forcedRequests
+	doubted  doubtedOrders
+	bills    bills
+	hold     holdList
+	earmarks earmarks
 	// directory is nil in a simulation.
 	directory *disk.Locked
 	// await returns once changed is closed or ctx has ended. A simulation has its own.
@@ -188,7 +190,9 @@ type sequencer struct {
 
 	// queueUnchecked holds taps from a start until the entries in its log have been found on the chain.
 	queueUnchecked atomic.Bool
-	headers        recentHeaders
+	// forcedUnasked holds them until it has tried to read the newest entries.
+	forcedUnasked atomic.Bool
+	headers       recentHeaders
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -218,6 +222,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer base.Close()
 	s.base = base
 	s.queueUnchecked.Store(true)
+	s.forcedUnasked.Store(true)
 	s.silence.asked = s.now()
 	s.mandateUnasked.Store(true)
 	stopMachine := s.startMachine()
@@ -531,7 +536,7 @@ func (s *sequencer) view() ordering.View {
 func (s *sequencer) accepting() (term uint64, accepting bool) {
 	status := s.group.Status()
 	caughtUpTerm, _ := s.caughtUpTerm.get()
-	checked := !s.queueUnchecked.Load() && !s.mandateUnasked.Load() || s.unlessOverruled(errCatchingUp) == nil
+	checked := !s.queueUnchecked.Load() && !s.mandateUnasked.Load() && !s.forcedUnasked.Load() || s.unlessOverruled(errCatchingUp) == nil
 	return status.Term, status.Leading && !status.WentBack && caughtUpTerm == status.Term && checked
 }
 
@@ -542,10 +547,10 @@ func (s *sequencer) height() protocol.Height {
 	return 0
 }
 
-// refusal says why a leader that is accepting turns every tap away, or is nil.
+// refusal says why a leader that is accepting turns taps away, or is nil. It is errReorgHold only if there is no other reason.
 func (s *sequencer) refusal() error {
 	pauseReason := s.unlessOverruled(s.pauseReason())
-	if pauseReason == nil && s.backlog.Load() > s.backlogLimit() {
+	if (pauseReason == nil || pauseReason == errReorgHold) && s.backlog.Load() > s.backlogLimit() {
 		return protocol.BacklogFull
 	}
 	return pauseReason
@@ -589,15 +594,25 @@ func (s *sequencer) encodeOrder(taps []ordering.Tap) []byte {
 
 // order is the honest Order.
 func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
-	if _, accepting := s.accepting(); !accepting {
+	s.hold.mu.Lock()
+	defer s.hold.mu.Unlock()
+	term, accepting := s.accepting()
+	if !accepting {
 		done(ordering.Verdicts{}, protocol.Unavailable)
 		return
 	}
-	refusal := s.refusal()
-	if refusal != nil {
+	switch refusal := s.refusal(); refusal {
+	case nil:
+		s.orderUnlessEarmarked(taps, done)
+	case errReorgHold:
+		s.orderInHold(term, taps, done)
+	default:
 		done(ordering.Verdicts{}, refusal)
-		return
 	}
+}
+
+// propose is the Order for taps that need not wait.
+func (s *sequencer) propose(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 	if s.unanswered.Load() >= s.peak().Unanswered() {
 		done(ordering.Verdicts{}, protocol.Busy)
 		return

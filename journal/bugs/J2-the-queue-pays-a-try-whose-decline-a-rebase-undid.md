@@ -20,8 +20,11 @@ Only a decline that waits for its batch to be fixed would last, and a rider with
 That argument does not cover a decline that is given during the outage, for up to 26 minutes. A leader that has had no word of the base chain for 16 blocks now gives no verdict in its place. It still posts the decline, and tells it once it is back.
 On real processes, a try that came 2.5 s into a cut was declined and then charged, and is now told `busy`. The cost is that an overdraft has no verdict while the base chain is out of reach.
 
-The rest stands. If the operator vanishes just after a decline, the chain is the same as if the try had never been sent, and P3 then demands that the queue runs it. A cut that began a moment before looks no different.
+The rest stands. If the operator vanishes just after a decline, the chain is the same as if the try had never been sent, and P3 then demands that the queue runs it. A cut that began a moment before looks no different, short of a call to the base chain for every decline.
+That would shorten the window and not close it, so it was not built.
+
+A rebase no longer undoes a decline by its own choice. It keeps it ahead of any top-up that no fallback has run ([410](../decisions/410-which-entries-go-first-in-a-rebase.md)).
 
 ## Tests
 
-`TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn`, `TestADeclineOutlivesARebaseThatPutsATopUpFirst`, and the marked `TestTheQueueDoesNotPayATryWhoseDeclineARebaseUndid`.
+`TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn`, `TestARebaseOverturnsNoVerdictForAnEntryThatStillWaits`, `TestADeclineOutlivesARebaseThatPutsATopUpFirst`, and the marked `TestTheQueueDoesNotPayATryWhoseDeclineARebaseUndid`.

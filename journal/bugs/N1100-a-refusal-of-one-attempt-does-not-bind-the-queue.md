@@ -11,8 +11,11 @@ No batch can record that refusal, nor `too_old`, nor the decline of a plain nonc
 ## Fix
 
 None is told while the queue may have the request ([decision 351](../decisions/351-refusals-that-no-batch-records.md)). The same goes for a `nonce_used` whose rival a rebase has dropped.
-Nor is a collect told one by a leader that has had no word of the base chain for 16 blocks, and so cannot know the queue.
-We withheld it from admits too, at first. `TestABaseOutageThatIsLongerThanTheDeadlineShutsTheGatesUntilItEnds` failed: a gate must keep its verdict through an outage.
+Nor is one told by a leader that has had no word of the base chain for 16 blocks, and so cannot know the queue.
+
+For a time admits were excepted, since `TestABaseOutageThatIsLongerThanTheDeadlineShutsTheGatesUntilItEnds` wanted a gate to keep its refusal through an outage. The simulation then failed at one of 1,500 new seeds.
+In 4801086 the replicas are cut off from block 25. A request that is queued after that comes as an admit in block 49, is told `unknown_payee`, and is paid by a fallback in block 65.
+A leader cannot tell that cut from the test's outage, so the test asked for a wrong answer. It now demands `busy` in the outage, and the first refusal after it. The seed passes.
 
 ## Cost
 
@@ -25,8 +28,10 @@ Bytes that are forced or sent again after the refusal, or that the sequencer has
 We built the one rule that ends it: never give these refusals. The marked test passed. But a mistyped payee, and every overdraft on a chain without orders, then has no verdict until its expiry, a day later, and the four "fails" cases of
 `TestARequestThatWaitsInTheQueueIsNotRefused` failed. That is the worse bug, so it was undone. Our wallets pay again with the same order.
 
-The simulation does not excuse a refusal in an outage, and failed at one of 1,500 new seeds. In 4801086 the replicas are cut off from block 25, and a request that is queued after that is told `unknown_payee` in block 49, and then paid.
-By the code that must be an admit, which we did not trace.
+No other rule of the sequencer's can do it. Such a refusal leaves nothing on the chain, so base nodes cannot tell refused bytes from bytes that the operator has ignored, which they must run.
+A new kind of operation that names a payee by key would let a batch record `unknown_payee` for a try. That changes the protocol for every node and replayer, does nothing for a plain nonce, and was not built.
+
+An admit is still refused by a leader that is cut off if the upgrade is not finalized ([N1411](N1411-old-gates-opened-for-a-withheld-decline.md)), or if most base nodes say that the chain stands still. The simulation excuses neither.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # N112: after a series of reorgs, taps wait for up to 80 s
 
-This is a known limit, and the price of a right answer ([152](../decisions/152-the-hold-after-a-series-of-reorgs.md)).
+Fixed for riders whom no reorg could affect. For money that one could take back, the wait is the price of a right answer ([152](../decisions/152-the-hold-after-a-series-of-reorgs.md)).
 
 ## How it showed
 
@@ -15,23 +15,25 @@ An outage of about D − 112 blocks does the same. With the default D of 900 the
 
 ## Fix
 
-None. We cut both holds to 14 blocks. The test below then passed, but in 27 of the 180 histories of `TestNoTapAfterAnOutageIsDroppedByAReorg` a single reorg undid a confirmed tap.
+We first cut both holds to 14 blocks. The test below then passed, but in 27 of the 180 histories of `TestNoTapAfterAnOutageIsDroppedByAReorg` a single reorg undid a confirmed tap.
 That is the worse bug, so it was not kept.
 
-A fix would have to confirm, during the hold, those taps that succeed in every order that a reorg could bring about. That was not built, and it would still hold the others.
+The leader now confirms, during the hold, the taps of accounts that are the same in every order that a reorg could bring about ([411](../decisions/411-who-must-wait-in-a-hold.md)).
+Some must still wait: if Carol has the money in only one order, then to confirm her tap and to decline it can each turn out wrong for 40 blocks.
 
 ## A second look
 
-On real processes, with D = 192, a cut of 85 blocks and one reorg, taps waited 31 blocks after the cut had healed. That hold stays.
+On real processes, with D = 192, a cut of 85 blocks and one reorg, taps waited 31 blocks after the cut had healed. That was before the fix above.
 
 The wait after a reorg of an appointment had another cause, and is fixed. The reorg mined batches under the old key in place of their twins, and the rebase held taps as if the two could differ.
 The leader now compares their operations, and holds nothing if they are the same. `TestANewKeyLosesNoConfirmationThroughAReorgAndACrash` now demands that every fare is answered in that case. We did not rerun it on real processes.
 
 ## Cost
 
-None.
+Decision 411 has it.
 
 ## Tests
 
 `TestAfterASeriesOfReorgsTapsWaitJustAsLongAsOneCouldBeDropped`, in `internal/sequencer`.
-`TestTapsAreConfirmedWithin30SecondsOfASeriesOfReorgs` asks for the promised 30 s, and is marked.
+`TestTapsAreConfirmedWithin30SecondsOfASeriesOfReorgs` asks for the promised 30 s, and `TestNoTapThatPassesAHoldIsDroppedByAReorg` that this is safe.
+`TestMoneyThatAReorgCouldTakeBackIsSpentWithin30Seconds` is marked.

@@ -7,13 +7,18 @@ Open.
 In an internal review a rider queued a withdrawal of everything, and then paid 90.00 while the sequencer was cut off from the base chain. The payment was confirmed. After the deadline a fallback ran the withdrawal, and the payment was `dropped`.
 The brief allows a confirmation to be lost only in a crash.
 
-## Why it stays
+## What is fixed
+
+That very case is: the sequencer had read her withdrawal, and now confirms nothing on that money ([412](../decisions/412-money-that-the-queue-will-take.md)). We had first left this out, since she need only queue it a moment later.
+Nor does a rebase drop a payment for an entry that no fallback has run, if its batch can land first ([410](../decisions/410-which-entries-go-first-in-a-rebase.md)).
+
+## Why the rest stays
 
 A sequencer that is cut off cannot tell whether a rider has since queued an exit, and the base chain must run that exit by its deadline whatever the operator does. So a confirmation that is given before its batch is beyond any reorg can always be overtaken.
 The alternatives are to confirm only after 40 blocks, which no gate can wait for, or to let the operator hold up an exit.
 
-The case in which the sequencer has already read the entry could be avoided, by confirming nothing that a queued request could leave unfunded. That would keep her from the gates for 64 blocks on a healthy chain,
-and she need only queue the withdrawal a moment later. So it was not built.
+Take two histories in which she pays, and the operator is then cut off for good before any block has the batch. In one she queues an exit a moment later. The sequencer has seen the same in both when it answers,
+and in the second the chain has only the exit, which P3 makes it run. So whatever confirms before a batch is fixed loses some payment.
 
 The same goes for a sequencer that confirms while it is cut off ([N411](N411-a-replica-cannot-check-its-queue-in-a-base-outage.md)). To stop sooner would drop fewer payments, but not none, and would give up riding through an outage of the base chain.
 

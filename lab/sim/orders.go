@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -112,7 +113,7 @@ func (w *world) noteRefusal(request *protocol.Request, code protocol.Code) {
 const newsTime = 15 * time.Second
 
 // noteUnrecorded is noteRefusal for those that bind only their attempt.
-func (n *sequencerNode) noteUnrecorded(request *protocol.Request, code protocol.Code) {
+func (n *sequencerNode) noteUnrecorded(purpose ordering.Purpose, request *protocol.Request, code protocol.Code) {
 	plainDecline := !request.Nonce.IsTry() && (code == protocol.InsufficientFunds || code == protocol.BelowFee || code == protocol.UnknownAccount)
 	if !plainDecline && code != protocol.UnknownPayee && code != protocol.TooOld {
 		return
@@ -122,6 +123,8 @@ func (n *sequencerNode) noteUnrecorded(request *protocol.Request, code protocol.
 	}
 	if holds(n.fork.known[n.inline.Tip().Hash()]) || holds(n.fork.tip()) && n.now > n.orders.minedAt[request.Signature]+newsTime {
 		n.reach("queued request refused")
+		n.tell("%s, at block %d and level %d, refuses the queued %v as %s; an admit: %v",
+			n.name, n.inline.Tip().Height, n.inline.Level(), request.ID(n.genesis.Chain), string(code), purpose == ordering.Admit)
 		n.orders.whileQueued = append(n.orders.whileQueued, decline{request: request, code: code, height: n.fork.height()})
 	}
 }

@@ -173,7 +173,7 @@ func (w *world) send(purpose ordering.Purpose, request *protocol.Request, attemp
 					if err == nil && verdicts.Each[0].Failure != "" {
 						err = verdicts.Each[0].Failure
 						w.noteRefusal(request, verdicts.Each[0].Failure)
-						n.noteUnrecorded(request, verdicts.Each[0].Failure)
+						n.noteUnrecorded(purpose, request, verdicts.Each[0].Failure)
 					} else if err == nil {
 						check()
 						w.confirm(request, verdicts.Each[0].Position)

@@ -1,0 +1,70 @@
+package ordering
+
+import (
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// An entry that a rebase puts ahead of an abandoned request can overturn its verdict, and so can a clock that is past its expiry.
+// This file finds how far the clock can go without either, and changes no state (journal/decisions/410).
+
+// stakes has, for each account, the lowest clock at which a verdict rested on it.
+type stakes map[protocol.AccountIndex]protocol.Height
+
+func (s stakes) add(account protocol.AccountIndex, clock protocol.Height) {
+	if _, found := s[account]; !found {
+		s[account] = clock
+	}
+}
+
+// HarmlessClock returns the highest clock, up to a limit, that a rebase can put ahead of what it
+// has abandoned and be sure to overturn no more verdicts. The queue must be known up to the limit.
+func (m *Machine) HarmlessClock(limit protocol.Height) (protocol.Height, error) {
+	if m.rebase == nil {
+		return 0, ErrOvertaken
+	}
+	state := m.unsafeState
+	parties := stakes{}  // what these force may take the money for a payment, or fail for want of one
+	declined := stakes{} // money for these may make a decline untrue
+	var clock protocol.Height
+	for _, old := range m.rebase.abandoned {
+		err := old.each(func(op *protocol.Op, failed bool) {
+			if op.Kind == protocol.KindAdvance {
+				clock = max(clock, op.Clock)
+				return
+			}
+			parties.add(op.From, clock)
+			if op.Kind == protocol.KindPay {
+				parties.add(op.To, clock)
+			}
+			if failed {
+				declined.add(op.From, clock)
+			} else if op.Expiry >= state.Clock() {
+				limit = min(limit, op.Expiry)
+			}
+		})
+		if err != nil {
+			return 0, err
+		}
+		if clock >= limit {
+			break
+		}
+	}
+	overtakes := func(staked stakes, key *protocol.Key, height protocol.Height) bool {
+		account, open := state.Find(key)
+		since, found := staked[account]
+		return open && found && since < height
+	}
+	for entry := range state.Waiting() {
+		if entry.Height > limit {
+			break
+		}
+		r := &entry.Request
+		if r.Kind != protocol.KindDeposit && overtakes(parties, &r.From, entry.Height) || overtakes(declined, &r.To, entry.Height) {
+			return entry.Height - 1, nil
+		}
+	}
+	return limit, nil
+}
+
+// RerunFitsOneBatch reports whether a Rerun will seal nothing, and leave room for the advances that follow.
+func (v *View) RerunFitsOneBatch() bool { return v.RerunBytes < sealAtBytes*7/8 }

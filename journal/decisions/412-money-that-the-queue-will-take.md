@@ -1,0 +1,21 @@
+# 412: May a tap spend money that the queue will take?
+
+A rider could queue an exit, and pay with the same money for 64 more blocks. If those batches were then kept off the chain, a fallback ran the exit first ([N1358](../bugs/N1358-a-starved-drill-lost-six-confirmed-taps.md)).
+Each replica already read the queue up to the tip ([351](351-refusals-that-no-batch-records.md)).
+
+| Option | |
+| --- | --- |
+| Confirm it, as before | The stalled drill lost 14 to 19 taps a run |
+| Decline it | Not built. She has the money, and a reorg may drop her exit |
+| Execute it, and say so only once its batch is fixed | Not built. A gate would charge her and stay shut, and balances and bills would have to hide it too |
+| **`busy`, until the entry has run** | Chosen |
+
+A tap waits only if it would succeed, and her balance less all that her waiting entries ask for does not cover it and her unanswered taps. So a repeat keeps its answer, an overdraft is declined, and a forced request may still come through a gate.
+An entry that a reorg has dropped counts until the clock has passed its height. No replicated state changes.
+
+## Cost
+
+- She cannot spend that money for about two minutes, even if the entry will fail.
+- A fare that a gate holds is no longer collected ahead of an exit that is already queued. She owes it, as if she had left two minutes sooner.
+- Each tap takes one more lookup while any such entry waits, and a replica that starts reads the queue before it confirms. We measured neither.
+- Beyond 262,144 waiting entries, the rest earmark nothing.
