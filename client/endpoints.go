@@ -178,19 +178,21 @@ func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], delay ti
 		}
 	}
 	stubs := e.learn(nil)
-	first := e.current.Load() % uint64(max(len(stubs), 1)) // with no node, retry has the error to give
+	known := uint64(max(len(stubs), 1)) // with no node, retry has the error to give
+	first := e.current.Load()
 	var worst result
 	started := 0
 	ended := 0
 	for {
-		var next <-chan time.Time
-		if started < len(stubs) && ctx.Err() == nil || started == 0 {
-			go run(stubs, first+uint64(started))
+		if node := uint64(started); started < len(stubs) && ctx.Err() == nil || started == 0 {
+			if node < known { // those that were discovered since come last
+				node = (first + node) % known
+			}
+			go run(stubs, node)
 			started++
-			next = time.After(delay)
 		}
 		select {
-		case <-next:
+		case <-time.After(delay):
 			stubs = e.rediscover()
 		case r := <-results:
 			if r.err == nil {

@@ -107,8 +107,8 @@ func (r *rider) connect(useDir bool) error {
 			r.retired = file.Revoked
 			given.Sites = file.Sites
 		}
-		named := *given
-		toCall = func(role string) []string { return orElse(named.APIs(role), file.ServingAPIs(role)) }
+		named, current := *given, file.Current()
+		toCall = func(role string) []string { return orElse(named.APIs(role), current().ServingAPIs(role)) }
 		given.Base = orElse(given.Base, file.Base)
 		given.Gateways = orElse(given.Gateways, file.Gateways)
 		given.Followers = orElse(given.Followers, file.Followers)
@@ -117,14 +117,17 @@ func (r *rider) connect(useDir bool) error {
 		return err
 	}
 	r.Addresses = slices.Concat(toCall(deploy.Base), toCall(deploy.Gateway))
+	options := func(role string) []client.Option { // a command may outlive the machines that it began with
+		return []client.Option{r.trust(role), client.WithDiscovery(func() []string { return toCall(role) })}
+	}
 	if addresses := toCall(deploy.Base); len(addresses) > 0 {
-		r.Base = client.NewBase(addresses, r.trust(deploy.Base))
+		r.Base = client.NewBase(addresses, options(deploy.Base)...)
 	}
 	if addresses := toCall(deploy.Gateway); len(addresses) > 0 {
-		r.Gate = client.NewGate(addresses, r.trust(deploy.Gateway))
+		r.Gate = client.NewGate(addresses, options(deploy.Gateway)...)
 	}
 	if addresses := toCall(deploy.Follower); len(addresses) > 0 {
-		r.Follower = client.NewFollower(addresses, r.trust(deploy.Follower))
+		r.Follower = client.NewFollower(addresses, options(deploy.Follower)...)
 	}
 	return nil
 }
