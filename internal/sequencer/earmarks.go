@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -11,97 +12,118 @@ import (
 // A fallback may run a queued request ahead of any batch that is not yet fixed. So money that
 // such a request will take is earmarked, and no tap is confirmed on it (journal/decisions/412).
 
-// maxDebits bounds the book, to some 50 MB. A request that finds it full earmarks nothing.
-const maxDebits = 1 << 18
+const (
+	// maxWaiting bounds the book, to some 80 MB. An entry that finds it full earmarks nothing.
+	maxWaiting = 1 << 18
+	// maxListedDebits bounds the work for one tap.
+	maxListedDebits = 64
+	// allMoney is more than any balance.
+	allMoney protocol.Amount = math.MaxUint64
+)
 
-// debit is a forced request or an exit that some fork has queued, and that the machine has yet to reach.
+// waitingEntry is one that some fork has queued, and that the machine has yet to reach.
+type waitingEntry struct {
+	kind     protocol.Kind
+	from, to protocol.Key
+	amount   protocol.Amount
+	height   protocol.Height
+	tag      ordering.Tag
+}
+
 type debit struct {
-	sender protocol.Key
-	amount protocol.Amount // or protocol.Everything
-	height protocol.Height
+	tag    ordering.Tag
+	amount protocol.Amount // allMoney if it takes whatever she has
 }
 
-// earmark is the sum of a sender's debits.
+// earmark is what the waiting entries ask of one account, and may bring it.
 type earmark struct {
-	amount     protocol.Amount
-	everything int // how many take all that she has, or more than amount can count
+	debits   []debit
+	unlisted protocol.Amount // the sum of those for which the list had no room
+	credits  protocol.Amount
 }
 
-func (e earmark) plus(amount protocol.Amount) earmark {
-	if sum, fits := e.amount.Plus(amount); fits && amount != protocol.Everything {
-		e.amount = sum
+func cappedSum(a, b protocol.Amount) protocol.Amount { return a + min(b, allMoney-a) }
+
+// leaves returns what all debits but one are sure to leave of a balance. One that she cannot cover takes nothing.
+func (e earmark) leaves(balance protocol.Amount, except ordering.Tag) protocol.Amount {
+	taken := e.unlisted
+	for _, d := range e.debits {
+		if d.tag != except && (d.amount == allMoney || d.amount <= cappedSum(balance, e.credits)) {
+			taken = cappedSum(taken, d.amount)
+		}
+	}
+	return balance - min(balance, taken)
+}
+
+type earmarksByKey map[protocol.Key]earmark
+
+func (all earmarksByKey) add(entry *waitingEntry) {
+	amount := entry.amount
+	if entry.kind == protocol.KindDeposit || entry.kind == protocol.KindPay {
+		payee := all[entry.to]
+		payee.credits = cappedSum(payee.credits, amount)
+		all[entry.to] = payee
+	} else if amount == protocol.Everything {
+		amount = allMoney
+	}
+	if entry.kind == protocol.KindDeposit {
+		return
+	}
+	sender := all[entry.from]
+	if len(sender.debits) < maxListedDebits {
+		sender.debits = append(sender.debits, debit{tag: entry.tag, amount: amount})
 	} else {
-		e.everything++
+		sender.unlisted = cappedSum(sender.unlisted, amount)
 	}
-	return e
-}
-
-// minus takes back an amount that was added.
-func (e earmark) minus(amount protocol.Amount) earmark {
-	if amount == protocol.Everything {
-		e.everything--
-	} else {
-		e.amount -= min(amount, e.amount)
-	}
-	return e
-}
-
-// leaves returns what the debits are sure to leave of a balance.
-func (e earmark) leaves(balance protocol.Amount) protocol.Amount {
-	if e.everything > 0 {
-		return 0
-	}
-	return balance - min(balance, e.amount)
+	all[entry.from] = sender
 }
 
 type earmarks struct {
-	mu sync.Mutex
-	// Only the goroutine that reads the queue changes these two.
-	debits   map[ordering.Tag]debit
-	bySender map[protocol.Key]earmark
-	// proposed is what those senders spend in taps that have no answer yet.
+	waiting map[ordering.Tag]waitingEntry // only the goroutine that reads the queue uses it
+
+	mu    sync.Mutex
+	byKey earmarksByKey
+	// proposed is what senders with debits spend in taps that have no answer yet.
 	proposed map[protocol.Key]protocol.Amount
 }
 
 func (e *earmarks) add(entry *protocol.Entry, tag ordering.Tag) {
-	request := &entry.Request
-	if request.Kind == protocol.KindPay && request.Amount == 0 { // it will fail
+	earlier, known := e.waiting[tag]
+	if !known && len(e.waiting) >= maxWaiting {
 		return
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	earlier, known := e.debits[tag]
+	r := &entry.Request
+	waiting := waitingEntry{kind: r.Kind, from: r.From, to: r.To, amount: r.Amount, height: max(earlier.height, entry.Height), tag: tag}
+	e.waiting[tag] = waiting
 	if !known {
-		if len(e.debits) >= maxDebits {
-			return
-		}
-		e.bySender[request.From] = e.bySender[request.From].plus(request.Amount)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.byKey.add(&waiting)
 	}
-	e.debits[tag] = debit{sender: request.From, amount: request.Amount, height: max(earlier.height, entry.Height)}
 }
 
 // forgetThrough makes new maps, so that no tap waits for the sweep.
 func (e *earmarks) forgetThrough(clock protocol.Height) {
-	debits := map[ordering.Tag]debit{}
-	bySender := map[protocol.Key]earmark{}
-	for tag, d := range e.debits {
-		if d.height > clock {
-			debits[tag] = d
-			bySender[d.sender] = bySender[d.sender].plus(d.amount)
+	waiting := map[ordering.Tag]waitingEntry{}
+	byKey := earmarksByKey{}
+	for tag, entry := range e.waiting {
+		if entry.height > clock {
+			waiting[tag] = entry
+			byKey.add(&entry)
 		}
 	}
+	e.waiting = waiting
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.debits = debits
-	e.bySender = bySender
+	e.byKey = byKey
 }
 
 // concerns reports whether any of the taps' senders has a debit.
 func (e *earmarks) concerns(taps []ordering.Tap) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for i := 0; i < len(taps) && len(e.bySender) > 0; i++ {
-		if _, found := e.bySender[taps[i].Request.From]; found {
+	for i := 0; i < len(taps) && len(e.byKey) > 0; i++ {
+		if len(e.byKey[taps[i].Request.From].debits) > 0 {
 			return true
 		}
 	}
@@ -134,19 +156,17 @@ func (s *sequencer) findEarmarked(taps []ordering.Tap) (places []int, spent map[
 	spent = map[protocol.Key]protocol.Amount{}
 	for place := range taps {
 		request := &taps[place].Request
-		earmarked, found := e.bySender[request.From]
-		if !found || !s.mayPutOff(taps[place].Purpose) {
+		earmarked := e.byKey[request.From]
+		if len(earmarked.debits) == 0 || !s.mayPutOff(taps[place].Purpose) {
 			continue
 		}
 		balance, succeeds := s.machine.BalanceFor(request)
 		if !succeeds {
 			continue
 		}
-		if _, queued := e.debits[ordering.TagOf(request.ID(s.Genesis.Chain))]; queued {
-			earmarked = earmarked.minus(request.Amount)
-		}
+		free := earmarked.leaves(balance, ordering.TagOf(request.ID(s.Genesis.Chain)))
 		needed := max(request.Amount, 1) // a burn of everything takes what is left
-		if free := earmarked.leaves(balance); free < needed || free-needed < e.proposed[request.From] {
+		if free < needed || free-needed < e.proposed[request.From] {
 			places = append(places, place)
 			continue
 		}

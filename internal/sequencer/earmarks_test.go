@@ -24,6 +24,10 @@ func TestNoTapIsConfirmedOnMoneyThatAQueuedRequestWillTake(t *testing.T) {
 		},
 		"a withdrawal of everything": func(w *world) *protocol.Request { return w.request(burn, alice, alice, protocol.Everything) },
 		"a payment of most":          func(w *world) *protocol.Request { return w.request(pay, alice, carol, startingBalance-9) },
+		"a withdrawal that needs a deposit": func(w *world) *protocol.Request {
+			w.submit(w.request(deposit, alice, alice, 500))
+			return w.request(burn, alice, alice, startingBalance+500)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorldWithOrders(t)
@@ -46,6 +50,7 @@ func TestAnEarmarkHoldsOnlyItsMoneyAndOnlyUntilItsBlockIsReached(t *testing.T) {
 	w := newWorldWithOrders(t)
 	earlier := w.order(pay, alice, bob, 100)
 	w.must(w.offer(earlier))
+	w.submit(w.request(pay, alice, carol, startingBalance+1)) // it will fail
 	forced := w.order(pay, alice, carol, startingBalance-110)
 	w.submit(forced)
 	w.follow(1)

@@ -108,7 +108,7 @@ func (s *sequencer) readForced(ctx context.Context, tip *protocol.Header) error 
 func (s *sequencer) noteEntries(entries []protocol.Entry, clock protocol.Height) {
 	for i := range entries {
 		entry := &entries[i]
-		if entry.Request.Kind == protocol.KindDeposit {
+		if !entry.Request.Kind.OnRollup() && entry.Height <= clock {
 			continue
 		}
 		tag := ordering.TagOf(entry.Request.ID(s.Genesis.Chain))

@@ -11,11 +11,12 @@ Each replica already read the queue up to the tip ([351](351-refusals-that-no-ba
 | **`busy`, until the entry has run** | Chosen |
 
 A tap waits only if it would succeed, and her balance less all that her waiting entries ask for does not cover it and her unanswered taps. So a repeat keeps its answer, an overdraft is declined, and a forced request may still come through a gate.
+At first every entry counted, and a test of the wallet failed: an overdrawn forced payment stopped her next one. One that neither her balance nor what is queued for her could cover now counts for nothing.
 An entry that a reorg has dropped counts until the clock has passed its height. No replicated state changes.
 
 ## Cost
 
-- She cannot spend that money for about two minutes, even if the entry will fail.
+- She cannot spend that money for about two minutes, even if the entry fails for its nonce or payee.
 - A fare that a gate holds is no longer collected ahead of an exit that is already queued. She owes it, as if she had left two minutes sooner.
 - Each tap takes one more lookup while any such entry waits, and a replica that starts reads the queue before it confirms. We measured neither.
 - Beyond 262,144 waiting entries, the rest earmark nothing.
