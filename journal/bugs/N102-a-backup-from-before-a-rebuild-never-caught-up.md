@@ -20,6 +20,11 @@ Base nodes do not. After `--regroup` the odd disk may hold final blocks that the
 Bootstrap IDs have no order. If most replicas are put on backups from before a rebuild, the one current replica gives way to them when it next starts, where all used to wait. Its unposted payments are then lost, which P7 allows, though its files are kept.
 If no group has most of the listed replicas, they still wait for a person.
 
+## Could the current replica win?
+
+The argument above is too weak, since a group's terms start from the clock and so do show which log is later. The conclusion stands for another reason. Two replicas on backups are a majority of their own group,
+and may confirm before they meet the third, which could as well be dead. By then each log has confirmations that the other lacks, so one must lose some. That is P7's exception for most disks.
+
 ## Tests
 
 `TestABackupFromBeforeARebuildGivesWay` and `TestAGroupThatWaitsForAVouchDiscardsNothing` on the core, and `TestAReplicaOnABackupFromBeforeARebuildCatchesUp` on real processes.

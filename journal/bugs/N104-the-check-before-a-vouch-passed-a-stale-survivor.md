@@ -18,6 +18,11 @@ The runbook goes by what Prometheus recorded while the chain ran, and says to tr
 
 None. Nothing that is left can prove what the lost disks held, so a vouch is still the administrator's word. The query for Prometheus has not been run.
 
+## Could anything prove it?
+
+No. Cut the survivor and every other node off from two base nodes, which are a majority. In one history those make 100 more blocks and tell a rider of them, and in the other they make none. Then lose both disks.
+All that is left is the same in both, so archives, followers and the sequencer's log can only ever show that the survivor is behind.
+
 ## Tests
 
 `TestHeightsNeverShowThatASurvivorIsCurrent`.

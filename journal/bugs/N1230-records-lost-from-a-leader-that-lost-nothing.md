@@ -18,6 +18,11 @@ It went on without the entry and knew of no loss, which opens a second gate. So 
 
 Two ways remain, and were not built. A new leader could leave a note on the base chain before it confirms, and then no failover fits in a tap. Or every gateway could swear that it heard nothing more, but the sequencer cannot know that it has asked them all.
 
+## Why no rule can do it
+
+Take a leader, and a request R that it never saw. In one history both peers are killed, and come back on copies. In the other they are cut off from it, elect one of themselves, confirm R, and are then put back on those copies, before any batch is posted.
+Every disk, and every message that the leader has had, is then the same in both. `not_found` is wrong in the second, and to admit R opens a second gate. So the answer must be `records_lost` in the first too, unless a fourth party has a part in every election.
+
 ## Test
 
 `TestALeaderThatKeptItsDiskBreaksNoPromise`, in `lab/promisecheck`, is expected to fail.

@@ -22,6 +22,9 @@ The first needs level 3. A follower that keeps up at the peak is about two block
 The thief's batch. `promisecheck -faults stolen-key -seed 560100 -rate 200 -duration 10s` breaks row 32 in 5,616 of 10,444 checks. We built a rule that ended that, and undid it, since it let a fare open a second gate
 ([decision 385](../decisions/385-a-thief-or-lost-disks.md)).
 
+No other rule can. A thief has the key and the program, so he can run a real group from empty disks. His batches are then those of an honest stand-in, which may have opened a gate for a ticket and never posted it.
+The returning replicas see only the batches. So to judge that ticket after a theft is to open a second gate after a stand-in. Only an administrator's word could tell the two apart, and she cannot know which gates the other group reached.
+
 ## Tests
 
 `TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped` and `TestAFollowerThatTrailsGivesNoOldBalance`. `TestAThiefsBatchIsNotTakenForLostRecords` is marked.
