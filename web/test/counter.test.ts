@@ -217,6 +217,24 @@ test("a duplicated till has a bill of its own (N1278)", async (t) => {
   await eventually(async () => assert.notEqual(orderIn(await link(copy)), order));
   assert.match(await link(copy), /amount=1.40/);
   assert.equal(orderIn(await link(till.page)), order);
+
+  await t.test("also if the tab was on another page (N1397)", async () => {
+    const address = till.page.url();
+    await copy.close();
+    await till.page.reload();
+    assert.equal(orderIn(await link(till.page)), order);
+    await till.page.goto("/explorer.html");
+    const [next] = await Promise.all([
+      till.context.waitForEvent("page"),
+      till.page.evaluate(`void open("${address}")`),
+    ]);
+    assert.equal(orderIn(await link(next)), order);
+    const resumed = 'localStorage.getItem("kestrel.resumed")'; // tabs see each other's writes late
+    await eventually(async () => assert.equal(await till.page.evaluate(resumed), await next.evaluate(resumed)));
+    await next.close();
+    await till.page.goto(address);
+    assert.notEqual(orderIn(await link(till.page)), order);
+  });
 });
 
 test("a new price is a new bill, and the till tells when the old one is paid (N1246)", async (t) => {
