@@ -33,6 +33,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func start(t *testing.T, under string) (*exec.Cmd, io.Closer, *bufio.Scanner) {
+	command := exec.CommandContext(t.Context(), under, os.Args[0])
+	command.Env = append(os.Environ(), asProgram+"=1")
+	input, _ := command.StdinPipe() // Start fails if these did
+	output, _ := command.StdoutPipe()
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	return command, input, bufio.NewScanner(output)
+}
+
 // N1471.
 func TestAHangUpAndARepeatedSIGTERMLeaveTimeForATidyEnd(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -48,14 +59,7 @@ func TestAHangUpAndARepeatedSIGTERMLeaveTimeForATidyEnd(t *testing.T) {
 			// Catching a signal undoes a nohup that the tests themselves may run under, for the programs that they start.
 			_, stop := signal.NotifyContext(t.Context(), syscall.SIGHUP)
 			defer stop()
-			command := exec.CommandContext(t.Context(), test.under, os.Args[0])
-			command.Env = append(os.Environ(), asProgram+"=1")
-			input, _ := command.StdinPipe() // Start fails if these did
-			output, _ := command.StdoutPipe()
-			if err := command.Start(); err != nil {
-				t.Fatal(err)
-			}
-			lines := bufio.NewScanner(output)
+			command, input, lines := start(t, test.under)
 			for _, signals := range [][]syscall.Signal{test.first, test.later} {
 				lines.Scan()
 				for _, each := range signals {
@@ -67,5 +71,19 @@ func TestAHangUpAndARepeatedSIGTERMLeaveTimeForATidyEnd(t *testing.T) {
 				t.Errorf("it said %q, and ended with %v", lines.Text(), err)
 			}
 		})
+	}
+}
+
+func TestSIGTERMEndsACommandThatIsStuck(t *testing.T) {
+	command, _, lines := start(t, "env")
+	lines.Scan()
+	go func() {
+		for deadline := time.Now().Add(6 * repeatTime); time.Now().Before(deadline) && command.Process.Signal(syscall.SIGTERM) == nil; {
+			time.Sleep(100 * time.Millisecond)
+		}
+		_ = command.Process.Kill() // unless it has ended
+	}()
+	if err := command.Wait(); command.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGTERM {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -10,12 +10,12 @@ SIGHUP was not caught. The handler was given up after the first signal, so that 
 
 ## Fix
 
-SIGTERM and SIGHUP are caught for as long as the process lasts. A SIGHUP that was ignored at the start stays so, since `os/signal` would otherwise undo `nohup`.
+SIGTERM and SIGHUP are caught until 10 s after the first. A SIGHUP that was ignored at the start stays so, since `os/signal` would otherwise undo `nohup`.
 
 ## Cost
 
-Only Ctrl-C, SIGQUIT or SIGKILL cuts a tidy end short.
+The first fix caught them for good. An internal review then showed that no SIGTERM ended a command that waited to open a pipe. Such a one now needs a second, 10 s later.
 
 ## Tests
 
-`TestAHangUpAndARepeatedSIGTERMLeaveTimeForATidyEnd`.
+`TestAHangUpAndARepeatedSIGTERMLeaveTimeForATidyEnd` and `TestSIGTERMEndsACommandThatIsStuck`.
