@@ -23,7 +23,10 @@ Gateways that lack the cores to refuse in time also lack them to pass on a confi
 293's next step was a gateway's window of 50 ms, for 100. With all nodes on one core and 7,500 taps a second, it left 10,918 and 5,304 such taps, against 8,532 and 7,343. That is noise, and it was not kept.
 
 No rule can bring this to 0, since an answer can always be late after its payment is committed. `kestrel gate` lets such a rider ride at risk, or has her refunded.
-J23, a full link that gates share, has not been run again.
+
+**A full link that gates share (J23).** `lab/checker/narrow.py` ran at 147's three tenths, with seeds 1 to 3, on three cores of a busy machine at `a0d29113`. The longest waits were 9.4, 9.0 and 8.9 s.
+Between faults that come 6 to 12 s apart the link often did not clear. After the last, a pause of 4 s, the waits were under 0.5 s within 10 s in all three. So no collapse outlasted its cause for long, and nothing was changed.
+One run had a further spell of 5 s waits with no fault, which was falling when the run ended. Its cause is not known. The waits themselves are as bad as in 147.
 
 ## Tests
 

@@ -58,4 +58,4 @@ All of [182](182-trusting-the-verifier.md) runs down the new paths too. **Only i
 The fuzzer ran on the verifier of 08c50d11 with seeds 2840 and 2841, and **no verdict differed** in 249,136,028 signatures with IFMA, 49,489,997 with AVX2 and 9,650,580 with neither. 298,641 of its 700,255 groups held a forgery.
 Seed 3120 then added 377,708,078, 75,158,719 and 15,116,462, and none differed.
 Seeds 3950 to 3956 and 3960 to 3970 added 139,525,436, 28,089,772 and 5,545,890 on the verifier of fd560167, on one shared core, and none differed.
-**The billion of 182 was on the older code,** so 234 million are still owed: `go test ./internal/lanes -run Differential -for 9m -seed N`.
+Seeds 4000 to 4007 added 422,329,855, 84,503,754 and 17,060,497 on the same verifier, and none differed. That makes 1.19 billion since the older code of 182, by `go test ./internal/lanes -run Differential -for 6m -seed N`.
