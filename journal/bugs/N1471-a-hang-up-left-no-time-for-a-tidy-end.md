@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An internal review looked for more stops that leave no farewell, after S4. SIGHUP killed any command at once, and so did a second SIGTERM during its tidy end. To a group, either was a crash.
+An internal review looked for more stops that leave no farewell, after S4. A second SIGTERM killed any command during its tidy end, which to a group is a crash. SIGHUP killed a gate or a wallet's command at once. Nodes ignore it, and still do.
 
 ## Cause
 
