@@ -41,9 +41,7 @@ func TestALyingGatewayAndOneFareCannotVoidAnExit(t *testing.T) {
 	w.must(err)
 	queued := entries[0].Request
 
-	w.must(w.net.Censor(w.ctx, nil, true)) // an honest sequencer would keep the money for the exit
 	fare := s.run("pay alice metro 2.75 --base %s --gateway %s", base, w.lyingGateway(queued.Nonce))
-	w.must(w.net.Censor(w.ctx, nil, false))
 	s.check(fare.State == "confirmed", fare)
 	result := exit.next("the result", func(line answer) bool { return line.Step == "" })
 	s.check(result.Complete && result.Claimed == startRollup-2_75, result)

@@ -38,10 +38,15 @@ type forcedRequests struct {
 	tip     ordering.Tip
 }
 
-func (f *forcedRequests) add(request ordering.Tag, height protocol.Height) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.heights[request] = max(f.heights[request], height)
+func (f *forcedRequests) add(entries []protocol.Entry, chain protocol.Hash) {
+	for i := range entries {
+		if entry := &entries[i]; entry.Request.Kind.OnRollup() {
+			key := ordering.TagOf(entry.Request.ID(chain))
+			f.mu.Lock()
+			f.heights[key] = max(f.heights[key], entry.Height)
+			f.mu.Unlock()
+		}
+	}
 }
 
 // forgetThrough makes a new map, so that no tap waits for the sweep, and that of a flood is freed.
@@ -71,7 +76,6 @@ func (s *sequencer) watchForced(ctx context.Context) {
 			if err := s.readForced(ctx, tip); err != nil {
 				s.env.Log.Debug("could not read the newest entries; the next tip brings another try", "error", err)
 			}
-			s.forcedUnasked.Store(false)
 		}
 		s.await(ctx, tipChanged)
 	}
@@ -81,7 +85,6 @@ func (s *sequencer) readForced(ctx context.Context, tip *protocol.Header) error 
 	f := &s.forced
 	progress, _ := s.progress.get()
 	f.forgetThrough(progress.QueueFinalThrough)
-	s.earmarks.forgetThrough(progress.Clock)
 	if read, _ := f.read.get(); read == tip.Queue {
 		f.through = tip.Height
 	} else if tip.Fork != f.tip.Fork {
@@ -97,28 +100,11 @@ func (s *sequencer) readForced(ctx context.Context, tip *protocol.Header) error 
 		if err != nil {
 			return fmt.Errorf("reading the queue after block %d: %w", f.through, err)
 		}
-		s.noteEntries(entries, progress.Clock)
+		f.add(entries, s.Genesis.Chain)
 		f.through = through
 	}
 	f.read.set(tip.Queue)
 	return nil
-}
-
-// noteEntries takes some that have just been read, and the machine's clock.
-func (s *sequencer) noteEntries(entries []protocol.Entry, clock protocol.Height) {
-	for i := range entries {
-		entry := &entries[i]
-		if !entry.Request.Kind.OnRollup() && entry.Height <= clock {
-			continue
-		}
-		tag := ordering.TagOf(entry.Request.ID(s.Genesis.Chain))
-		if entry.Request.Kind.OnRollup() {
-			s.forced.add(tag, entry.Height)
-		}
-		if entry.Height > clock {
-			s.earmarks.add(entry, tag)
-		}
-	}
 }
 
 // hasReadQueue reports whether the book has the entries of the newest tip that has been heard of.

@@ -137,11 +137,8 @@ func TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn(t *testing.T
 }
 
 // N1411.
-func TestNoAdmitIsPutOffForACutOrAnEarmarkUntilTheUpgradeIsFinalized(t *testing.T) {
+func TestNoAdmitIsPutOffForACutUntilTheUpgradeIsFinalized(t *testing.T) {
 	w := newWorldAt(t, level.Orders)
-	w.submit(w.request(burn, carol, carol, protocol.Everything))
-	w.follow(1)
-	w.wantFromLeader(w.order(pay, carol, bob, 1), ordering.Admit, firstGate, "")
 	w.batcher.Now = func() time.Time { return time.Time{}.Add(time.Minute) }
 	overdraft := w.order(pay, alice, bob, startingBalance+1)
 	if said := w.tell(ordering.Tap{Request: *overdraft, Attempt: 1, Purpose: ordering.Admit}); said != protocol.InsufficientFunds {

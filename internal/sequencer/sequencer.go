@@ -140,18 +140,17 @@ type FaultHooks interface {
 
 type sequencer struct {
 	Config
-	env      *node.Env
-	params   *protocol.Params
-	replica  *raft.Node
-	group    Group // the same, as far as confirming and answering need it
-	base     Base
-	metrics  *metrics
-	feed     feed
-	forced   forcedRequests
-	doubted  doubtedOrders
-	bills    bills
-	hold     holdList
-	earmarks earmarks
+	env     *node.Env
+	params  *protocol.Params
+	replica *raft.Node
+	group   Group // the same, as far as confirming and answering need it
+	base    Base
+	metrics *metrics
+	feed    feed
+	forced  forcedRequests
+	doubted doubtedOrders
+	bills   bills
+	hold    holdList
 	// directory is nil in a simulation.
 	directory *disk.Locked
 	// await returns once changed is closed or ctx has ended. A simulation has its own.
@@ -190,9 +189,7 @@ type sequencer struct {
 
 	// queueUnchecked holds taps from a start until the entries in its log have been found on the chain.
 	queueUnchecked atomic.Bool
-	// forcedUnasked holds them until it has tried to read the newest entries.
-	forcedUnasked atomic.Bool
-	headers       recentHeaders
+	headers        recentHeaders
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -222,7 +219,6 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer base.Close()
 	s.base = base
 	s.queueUnchecked.Store(true)
-	s.forcedUnasked.Store(true)
 	s.silence.asked = s.now()
 	s.mandateUnasked.Store(true)
 	stopMachine := s.startMachine()
@@ -536,7 +532,7 @@ func (s *sequencer) view() ordering.View {
 func (s *sequencer) accepting() (term uint64, accepting bool) {
 	status := s.group.Status()
 	caughtUpTerm, _ := s.caughtUpTerm.get()
-	checked := !s.queueUnchecked.Load() && !s.mandateUnasked.Load() && !s.forcedUnasked.Load() || s.unlessOverruled(errCatchingUp) == nil
+	checked := !s.queueUnchecked.Load() && !s.mandateUnasked.Load() || s.unlessOverruled(errCatchingUp) == nil
 	return status.Term, status.Leading && !status.WentBack && caughtUpTerm == status.Term && checked
 }
 
@@ -603,7 +599,7 @@ func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, erro
 	}
 	switch refusal := s.refusal(); refusal {
 	case nil:
-		s.orderUnlessEarmarked(taps, done)
+		s.propose(taps, done)
 	case errReorgHold:
 		s.orderInHold(term, taps, done)
 	default:

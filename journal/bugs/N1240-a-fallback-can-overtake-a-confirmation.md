@@ -9,8 +9,8 @@ The brief allows a confirmation to be lost only in a crash.
 
 ## What is fixed
 
-That very case is: the sequencer had read her withdrawal, and now confirms nothing on that money ([412](../decisions/412-money-that-the-queue-will-take.md)). We had first left this out, since she need only queue it a moment later.
-Nor does a rebase drop a payment for an entry that no fallback has run, if its batch can land first ([410](../decisions/410-which-entries-go-first-in-a-rebase.md)).
+A rebase drops no payment for an entry that no fallback has run, if its batch can land first ([410](../decisions/410-which-entries-go-first-in-a-rebase.md)).
+To confirm nothing on money that a queued request will take was built, and undone ([412](../decisions/412-money-that-the-queue-will-take.md)).
 
 ## Why the rest stays
 

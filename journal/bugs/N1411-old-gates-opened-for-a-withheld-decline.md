@@ -10,7 +10,7 @@ The fix of [J2](J2-the-queue-pays-a-try-whose-decline-a-rebase-undid.md) answers
 
 ## Fix
 
-Below level 3, no admit is put off for a cut, an earmark or a contested account. `kestrel upgrade finalize` checks the gateways. It cannot see gates, so the steps say to upgrade them first.
+Below level 3, no admit is put off for a cut or a contested account. `kestrel upgrade finalize` checks the gateways. It cannot see gates, so the steps say to upgrade them first.
 
 ## Cost
 
@@ -18,4 +18,4 @@ Until then, gates get the answers that `8ffac259` gave, with their faults. An ol
 
 ## Test
 
-`TestNoAdmitIsPutOffForACutOrAnEarmarkUntilTheUpgradeIsFinalized`.
+`TestNoAdmitIsPutOffForACutUntilTheUpgradeIsFinalized`.
