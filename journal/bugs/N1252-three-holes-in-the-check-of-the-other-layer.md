@@ -14,3 +14,4 @@
 
 **In TypeScript** the till's Refund had the second hole too, which an internal review showed. It is checked now, and asks the vendor if his base account has forgotten the order and the blocks are too many.
 The test is in `web/test/sending.test.ts`. By reading, that client has no twin of the other rows, nor of N1253 to N1255.
+A test in `takings.test.ts` had held that a refund asks nothing of the base account. It now has the refund sent once the order is forgotten for good.

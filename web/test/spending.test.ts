@@ -39,6 +39,9 @@ for (const { name, posted, batchClock = 136n, entries = [], debits = [], spendab
   test(name, () => {
     const onChain = { height: 400n, hash: "", fork: 0n, clock: 210n, batchClock, balance: posted };
     const unposted = { ...heard, queue: { clock: 210n, entries } };
-    assert.equal(settle(key, { height: 400n } as Header, { onChain, debits, unposted }, []).spendable, spendable);
+    assert.equal(
+      settle(key, { height: 400n + lifetime, clock: 210n } as Header, { onChain, debits, unposted }, []).spendable,
+      spendable,
+    );
   });
 }

@@ -90,7 +90,7 @@ test("a period that has only just begun is too early, and the one before it clos
   assert.deepEqual([ended.entries, ended.closing, ended.complete], [entries + 1, closing + 1_00n, true]);
 });
 
-test("a refund needs nothing of the base account, and is not called made while it has no verdict (W7)", async () => {
+test("a refund whose order the base account has forgotten is sent, and is not called made while it has no verdict (W7)", async () => {
   const vendor = named("frank");
   const till = await Visitor.at(browser, cluster.report.web);
   await till.restore(vendor);
@@ -102,13 +102,18 @@ test("a refund needs nothing of the base account, and is not called made while i
   await page.getByLabel("Price").fill("1");
   await page.getByText(/order=(\w+)/.exec(idleBill)![1]!).waitFor({ state: "detached" });
 
+  const forgotten = { orderClosed: true, orderClosedForGood: false };
   await till.context.route("**/GetBaseAccounts*", async (route) => {
     const { accounts } = await (await route.fetch()).json();
-    await route.fulfill({ json: { accounts: [{ ...accounts[0], orderClosed: true }] } }); // as once it has forgotten the order
+    await route.fulfill({ json: { accounts: [{ ...accounts[0], ...forgotten }] } });
   });
   await till.context.route("**/Pay", (route) => route.abort());
   await till.unlocked();
   await refund.click();
+  await till.press("Refund $3.20");
+  await till.see("I have not paid it back in base money"); // a reorg may just have taken such a payment
+  forgotten.orderClosedForGood = true;
+  await cluster.mine(40n);
   await till.press("Refund $3.20");
   await till.see("· Sending");
   await till.press("Done");

@@ -111,7 +111,7 @@ export function debitsAmong(key: Key, tip: Header, activity: Activity[], known: 
     const first = { knownAt: tip.height, ranBy: batchHeight, signedMs: forced === undefined ? undefined : timeMs };
     debits.set(id, { id, kind, from, to, amount, order, ...first, ...old, word });
   }
-  return [...debits.values()].filter(({ knownAt }) => tip.height <= knownAt + lifetime);
+  return [...debits.values()].filter(({ knownAt }) => tip.settled.clock <= knownAt + lifetime);
 }
 
 async function askFollower(network: Network, debits: Debit[]): Promise<Debit[]> {
@@ -231,7 +231,7 @@ function isSamePurchase(debit: Debit, { id, kind, from, order }: Entry): boolean
  * the queue has done and she has paid since. It does not matter which of those payments a batch has.
  */
 function ceiling(key: Key, tip: Header, { onChain, debits, unposted }: Spending, spent: Entry[]): bigint | undefined {
-  if (!unposted || tip.height > unposted.height + lifetime || isAllPosted(unposted, onChain)) return undefined;
+  if (!unposted || tip.clock > unposted.height + lifetime || isAllPosted(unposted, onChain)) return undefined;
   if ((unposted.queue ?? unposted).clock < onChain.clock) return undefined; // it could hide a top-up
   const later = debits.filter(({ signedMs = 0 }) => signedMs > unposted.heardMs);
   // Whoever holds a confirmed payment forces it when the operator goes.
