@@ -82,32 +82,3 @@ func TestAFareThatIsRefusedAfterARebaseIsNeverCharged(t *testing.T) {
 		t.Errorf("one reorg has dropped a fare that opened a gate after the outage")
 	}
 }
-
-// J7. Nothing is queued in the outage, so the clock stands still. A gateway with no follower must then look further for the fare.
-func TestAFareThatExpiresInAQuietOutageIsPaidAndFound(t *testing.T) {
-	genesis := testGenesis()
-	genesis.Params.BlockTime = time.Hour
-	w := newWorld(t, devnet.Config{Genesis: genesis, Base: 1, Sequencers: 1}, deploy.Base, deploy.Sequencer, deploy.Gateway)
-	mineOne := func() {
-		_, err := w.base.Mine(w.ctx, w.tip().Height+1)
-		w.must(err)
-	}
-	fare := w.sign(protocol.KindPay, w.alice, w.metro, gateFare, func(r *protocol.Request) { r.Expiry = 5 })
-	w.tap(fare)
-	w.do("kill", deploy.Sequencer)
-	for range fare.Expiry + protocol.MinDeadline + protocol.FinalityDepth {
-		mineOne()
-	}
-	w.do("start", deploy.Sequencer)
-	w.until("the fare to be final, and forgotten", func() bool {
-		found, err := w.gate.Confirmation(w.ctx, fare.id)
-		if found.Dropped != "" {
-			t.Fatalf("it is dropped as %s", found.Dropped)
-		}
-		if err == nil {
-			mineOne()
-		}
-		return protocol.CodeOf(err) == protocol.NotFound
-	})
-	w.tap(fare)
-}

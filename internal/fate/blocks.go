@@ -26,10 +26,6 @@ func (f FinalBlocks) Span(ctx context.Context, request Request) (Blocks, error) 
 	}
 	final := tip.Settled.Height
 	span := Blocks{From: request.Signed.FirstTap(), Through: min(final, min(request.Signed.Expiry, final)+params.Deadline+protocol.FinalityDepth)}
-	span.Through, err = f.clockPassed(ctx, request.Signed.Expiry, span.Through, final)
-	if err != nil {
-		return Blocks{}, err
-	}
 	queued, err := f.Base.FindRequest(ctx, request.ID)
 	if err == nil {
 		span.From = min(span.From, queued.Height)
@@ -37,25 +33,6 @@ func (f FinalBlocks) Span(ctx context.Context, request Request) (Blocks, error) 
 		return Blocks{}, fmt.Errorf("looking for a request in the queue: %w", err)
 	}
 	return span, nil
-}
-
-// clockPassed returns the first block from low on in which the rollup's clock passed an expiry, or else high.
-// That is low, unless the operator was away and nothing in the queue moved the clock.
-func (f FinalBlocks) clockPassed(ctx context.Context, expiry, low, high protocol.Height) (protocol.Height, error) {
-	for height := low; low < high; height = (low + high) / 2 {
-		header, err := f.Base.Header(ctx, height)
-		switch {
-		case errors.Is(err, protocol.Pruned): // the search will say so
-			return high, nil
-		case err != nil:
-			return 0, fmt.Errorf("fetching header %d: %w", height, err)
-		case header.Inbox.Clock > expiry:
-			high = height
-		default:
-			low = height + 1
-		}
-	}
-	return high, nil
 }
 
 // Find returns the payments that a final block made of some requests.

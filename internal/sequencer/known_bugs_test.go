@@ -75,3 +75,16 @@ func TestAConfirmationOutlivesAnOutageThatIsLongerThanItsLife(t *testing.T) {
 	w.run(2 * untilFinal)
 	w.wantFinal(id)
 }
+
+func TestARefusalKeepsItsReasonOnceItsNonceIsUsed(t *testing.T) {
+	knownbug.Open(t, "N314")
+	w := newWorldWithOrders(t)
+	fare := w.request(pay, alice, bob, startingBalance+1)
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+	for range 2 * protocol.MaxGaps { // each leaves a gap
+		w.nonce++
+		w.confirm(w.request(pay, alice, alice, 1))
+		w.mine(1)
+	}
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+}

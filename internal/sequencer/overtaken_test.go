@@ -59,15 +59,15 @@ func TestARebaseOverturnsNoVerdictForAnEntryThatStillWaits(t *testing.T) {
 	}
 }
 
-// J7.
-func TestAConfirmationOutlivesItsExpiryIfNothingHasMovedTheClock(t *testing.T) {
+// N1412. Wallets have taken it for dead, and may have paid the bill in base money.
+func TestARebaseRunsNothingLongAfterItsExpiry(t *testing.T) {
 	w := newWorldWithOrders(t)
 	fare := w.order(pay, alice, bob, 1)
 	fare.Expiry = w.tip().Height + 10
-	id := w.confirm(w.signed(fare))
+	w.confirm(w.signed(fare))
 	w.mine(3 * int(protocol.MinDeadline))
 	w.run(untilFinal)
-	w.wantFinal(id)
+	w.wantUncharged(fare)
 }
 
 // Alice has an entry in every block, so each rebase stops at the first that it may. Its batch takes five blocks to arrive.

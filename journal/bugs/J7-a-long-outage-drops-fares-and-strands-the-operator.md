@@ -13,16 +13,14 @@ A last call moves the rollup's clock past the fare's expiry, and no batch may be
 
 A rebase that is told `pruned` starts from a base node's checkpoint. It costs nothing otherwise.
 
-A rebase also keeps the clock below a confirmed fare's expiry, if nothing in the queue has moved it past that ([410](../decisions/410-which-entries-go-first-in-a-rebase.md)).
-So a search of the blocks for a payment now goes on until the clock has passed its expiry.
-
 ## What is left
 
 An entry from after the expiry must be run by its deadline (P3), which takes the clock past it. Once that is final, wallets and offices know the fare to be dead, and may pay or bill it anew. To charge it then would charge twice, so no fix is possible.
 
-On a quiet chain, a backlog of over 448 KiB is dropped too. Only the first batch may begin at an old clock, and the machine seals at 512 KiB. The protocol would allow 8 MiB, which was not built.
+With an idle queue the clock stands still, and the inbox would take the fare. We built that, and it was paid on real processes.
+But wallets, the released ones too, go by the height, and one then paid twice ([N1412](N1412-a-dead-payment-ran-after-all.md)). So it was undone.
 
 ## Tests
 
-`TestAnOperatorComesBackThoughNoCopyIsLeftOfWhatItMissed` and `TestAFareThatExpiresInAQuietOutageIsPaidAndFound`, with real processes.
+`TestAnOperatorComesBackThoughNoCopyIsLeftOfWhatItMissed`, with real processes.
 `TestAConfirmationOutlivesAnOutageThatIsLongerThanItsLife` is marked.

@@ -49,3 +49,6 @@ It keeps the flood, and adds an overdraft, empty disks and the queue. `unknown_p
 
 The argument needs the first reason to have become false. While it is true, it takes no memory, and a tap that matches a trace now hears it: `TestAForgottenRefusalKeepsItsReasonWhileThatIsTrue`.
 After a top-up the argument stands, and promise 90 is broken for a plain nonce. `TestAForgottenRefusalKeepsItsReasonAfterATopUp` is marked.
+
+An internal review also saw a copy told `spent`, once later payments had pushed its nonce out of her window. The sequencer cannot tell that from a payment that the queue made and that is final,
+for which the first reason would be a wrong answer ([N1100](N1100-a-refusal-of-one-attempt-does-not-bind-the-queue.md)). So it was left. `TestARefusalKeepsItsReasonOnceItsNonceIsUsed` is marked.

@@ -7,7 +7,8 @@ The inbox asks for less. A batch must begin at the last fallback's clock, and on
 | --- | --- |
 | Always the least clock | Not built. Every long outage would end in races with fallbacks, and in a hold |
 | Run the requests at several clocks, and compare | Not built. It is exact, but each trial takes as long as the rebase |
-| **Stop before the first entry or expiry that could overturn a verdict** | Chosen. It takes one pass over what was abandoned |
+| Stop before an expiry too | Built (3198bbf2), and undone: a bill was paid twice ([N1412](../bugs/N1412-a-dead-payment-ran-after-all.md)) |
+| **Stop before the first entry that could overturn a verdict** | Chosen. It takes one pass over what was abandoned |
 
 An entry could do so if its sender was a party to an earlier abandoned request, or if it pays someone who was declined. The other entries follow in the same batch.
 The leader only chooses its commands, so replicas compute as before. The hold for a batch that is posted late already covers the result.

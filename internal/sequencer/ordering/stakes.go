@@ -4,8 +4,9 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// An entry that a rebase puts ahead of an abandoned request can overturn its verdict, and so can a clock that is past its expiry.
-// This file finds how far the clock can go without either, and changes no state (journal/decisions/410).
+// An entry that a rebase puts ahead of an abandoned request can overturn its verdict. This file finds how far the
+// clock can go without one, and changes no state (journal/decisions/410). It does not wait for a request that would
+// expire: wallets take one for dead a deadline after its expiry, and only a waiting entry's last call would ensure that.
 
 // stakes has, for each account, the lowest clock at which a verdict rested on it.
 type stakes map[protocol.AccountIndex]protocol.Height
@@ -17,7 +18,7 @@ func (s stakes) add(account protocol.AccountIndex, clock protocol.Height) {
 }
 
 // HarmlessClock returns the highest clock, up to a limit, that a rebase can put ahead of what it
-// has abandoned and be sure to overturn no more verdicts. The queue must be known up to the limit.
+// has abandoned and run no entry that could overturn a verdict. The queue must be known up to the limit.
 func (m *Machine) HarmlessClock(limit protocol.Height) (protocol.Height, error) {
 	if m.rebase == nil {
 		return 0, ErrOvertaken
@@ -38,8 +39,6 @@ func (m *Machine) HarmlessClock(limit protocol.Height) (protocol.Height, error) 
 			}
 			if failed {
 				declined.add(op.From, clock)
-			} else if op.Expiry >= state.Clock() {
-				limit = min(limit, op.Expiry)
 			}
 		})
 		if err != nil {
