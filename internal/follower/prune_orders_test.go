@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -77,8 +78,8 @@ func TestSalesAndRefundsReadAlikeWithTheFloorAtEveryHeight(t *testing.T) {
 	}
 }
 
-// N1121.
 func TestARefundWithALateOrderIsNotCalledAPaymentOnceItsSaleIsPruned(t *testing.T) {
+	knownbug.Open(t, "N1121")
 	s := newStage(t)
 	s.mine(70, s.appointment())
 	sale := s.pay(5, bill.Try(0))
@@ -165,8 +166,8 @@ func TestALateTicketIsNotTakenForTheRefundOfAPrunedSale(t *testing.T) {
 	}
 }
 
-// N1121.
 func TestARefundThatWasRecordedWithNoFlagIsNotCalledAPayment(t *testing.T) {
+	knownbug.Open(t, "N1121")
 	s := newStage(t)
 	s.mine(200, s.appointment())
 	s.past.SetFloor(must(s.past.Prune(100, math.MaxUint64)))

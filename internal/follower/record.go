@@ -20,7 +20,6 @@ type pending struct {
 	parties [2]history.Party
 
 	mayRefund bool
-	noRefund  bool
 	hadSale   bool
 }
 
@@ -105,11 +104,11 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 	settlement.ExecuteBlock(c.posted, batches, verify, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		try := tryOf(&receipt.Request, cmp.Or(receipt.QueuedAt, batches.Height), c.posted.OrdersFrom())
 		hadSale := false
-		if try != 0 && like.mayBeLate {
+		if try != 0 && like.isLowestOpen {
 			receipts.finish() // so that nothing writes to the history while it is read
-			hadSale = c.mayHaveSale(receipt.Request, like)
+			hadSale = c.mayHaveSale(receipt.Request)
 		}
-		mayRefund := try != 0 && like.mayRefund || hadSale
+		mayRefund := try != 0 && like.mayRefund
 		like = likeness{}
 		p := receipts.next()
 		p.poster = batch.Kind
@@ -117,7 +116,6 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 		p.try = try
 		p.parties = c.partiesOf(&p.receipt)
 		p.mayRefund = mayRefund
-		p.noRefund = !mayRefund && hasOldOrder(try, receipt.Attempt, batches.Height)
 		p.hadSale = hadSale
 		c.incoming.remove(&p.receipt.Request)
 		if receipt.Failure != "" && !receipt.Queued {
@@ -160,7 +158,6 @@ func (c *Core) executed(p *pending, record *history.Record) {
 		UsedTry:    receipt.UsedTry,
 		Poster:     p.poster,
 		MayRefund:  p.mayRefund,
-		NoRefund:   p.noRefund,
 		HadSale:    p.hadSale,
 		Parties:    p.parties,
 		Burn:       receipt.Burn,

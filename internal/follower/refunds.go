@@ -15,7 +15,6 @@ import (
 // likeness is how a payment looks like a refund.
 type likeness struct {
 	mayRefund    bool // see [amends.MayRefund]
-	mayBeLate    bool // it could refund a sale that is much older than its order
 	isLowestOpen bool // it has the order that a wallet takes once a sale's first is closed
 }
 
@@ -34,8 +33,6 @@ func (c *Core) liken(op *protocol.Op, block protocol.Height) (like likeness) {
 	if isJustDrawn := op.Expiry == order.Height()+protocol.DefaultLifetime; isJustDrawn || followsUsed() {
 		return like
 	}
-	payees := c.posted.Nonces(op.To)
-	like.mayBeLate = payees.Next > 0 || len(payees.Gaps) > 0 // or else he has never bought anything
 	if like.mayRefund && isClosed(protocol.NewOrder(order.Height().Minus(1), order.Number())) {
 		from := openFrom(c.posted.Nonces(op.From).Orders(), order)
 		isAtOpening := from.Number() == 0 // of the account, before which it had no sale
@@ -54,20 +51,10 @@ func openFrom(window protocol.Orders, order protocol.Order) protocol.Order {
 	return window.Next.Order()
 }
 
-// mayHaveSale reports whether an earlier block has the sale that a payment refunds, or is likely to and is missing.
-func (c *Core) mayHaveSale(r protocol.Request, like likeness) bool {
-	sale, _, err := c.findSale(&history.Record{From: r.From, To: r.To, Amount: r.Amount, Nonce: r.Nonce, Position: math.MaxUint64, HadSale: like.isLowestOpen})
+// mayHaveSale reports whether an earlier block has the sale that a payment refunds, or may have.
+func (c *Core) mayHaveSale(r protocol.Request) bool {
+	sale, _, err := c.findSale(&history.Record{From: r.From, To: r.To, Amount: r.Amount, Nonce: r.Nonce, Position: math.MaxUint64, HadSale: true})
 	return sale != "" || err != nil
-}
-
-// hasOldOrder reports whether a record alone leaves it open that it is a refund, which comes once its sale is final.
-func hasOldOrder(try protocol.Nonce, attempt protocol.EncryptedAttempt, block protocol.Height) bool {
-	return try != 0 && attempt == 0 && try.Order().Height()+amends.MaxRefundLead <= block
-}
-
-// mayRefund also doubts the payments that were recorded with no flag.
-func mayRefund(r *history.Record) bool {
-	return r.MayRefund || !r.NoRefund && r.IsPayment() && hasOldOrder(r.Nonce, r.Attempt, r.Height)
 }
 
 // findSale returns the ID of the sale that a payment refunds, if any, and how many records it read.
@@ -89,7 +76,7 @@ func (c *Core) findSale(r *history.Record) (id string, tried int, err error) {
 		return "", tried, fmt.Errorf("looking for the sale that %v refunds: %w", r.ID, err)
 	case len(twins) == 0 && r.HadSale:
 		return "", tried, c.needAfter(0)
-	case len(twins) == 0 && mayRefund(r):
+	case len(twins) == 0 && r.MayRefund:
 		return "", tried, c.needAfter(order.Height().Minus(amends.MaxRefundLead))
 	case len(twins) == 0:
 		return "", tried, nil
@@ -105,7 +92,7 @@ func (c *Core) findSale(r *history.Record) (id string, tried int, err error) {
 // describeWithSale is describe, with the sale that a refund is for.
 func (c *Core) describeWithSale(r *history.Record) *kestrelv1.Receipt {
 	receipt := describe(&c.genesis.Params, r, c.tip.Height)
-	if mayRefund(r) {
+	if r.MayRefund {
 		if sale, _, err := c.findSale(r); sale != "" || err != nil {
 			receipt.RefundOf = &sale
 		}

@@ -109,9 +109,13 @@ func (s *statement) blocks(request *kestrelv1.GetStatementRequest) (before, last
 	return before, max(to.Last, before), max(from.Decided, to.Decided), s.needAfter(before)
 }
 
-// boundaryAt gives the base nodes a day to put a wrong year right.
+// boundaryAt gives the base nodes five minutes to put a wrong hour right, and a day for a wrong year.
 func (c *Core) boundaryAt(timeMs uint64) (history.Boundary, error) {
-	boundary, err := c.history.BoundaryAt(timeMs, protocol.Height(24*time.Hour/c.genesis.Params.BlockTime))
+	const day = 24 * time.Hour
+	pace := c.genesis.Params.BlockTime
+	boundary, err := c.history.BoundaryAt(timeMs,
+		history.Leap{Over: 10 * time.Minute, Probation: protocol.Height(5 * time.Minute / pace)},
+		history.Leap{Over: 7 * day, Probation: protocol.Height(day / pace)})
 	if err == nil && boundary.Belied {
 		err = protocol.OutcomeUnknown.With("for over a day, the blocks after %d were dated far ahead of the newest, so no date can be placed there; ask by height", boundary.Last)
 	}
@@ -211,7 +215,7 @@ func (s *statement) line(r *history.Record) (*kestrelv1.StatementLine, error) {
 		return line, nil
 	}
 	line.Change = r.Change(s.holder.Account)
-	if !r.IsPayment() || r.Nonce == 0 || r.To == s.holder.Key && !mayRefund(r) {
+	if !r.IsPayment() || r.Nonce == 0 || r.To == s.holder.Key && !r.MayRefund {
 		return line, nil
 	}
 	sale, tried, err := s.findSale(r)

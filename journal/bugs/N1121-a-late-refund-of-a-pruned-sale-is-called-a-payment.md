@@ -6,17 +6,18 @@
 
 **Cause.** Such a record does not say that its sale could be below the floor.
 
-**Fix.** The follower looks for a payment's sale while it records it, and keeps the flag `HadSale`. A period with one is `pruned` once its sale is gone.
-It skips the search for what no refund is: a payment that a gate admitted, whose order was counted or just drawn, or whose payee has never paid.
-If the sale may be gone already, it sets the flag for the order that a wallet takes for a late refund, which is the lowest that is open.
-A record of `8ffac259` has no flags, so it is doubted if its order is old. New records that are no refunds say so, with `NoRefund`.
+**Fix.** A wallet takes the lowest order that is open. For such a payment the follower looks for the sale while it records it, and keeps the flag `HadSale` if it finds one or lacks some blocks. A period with one is `pruned` once its sale is gone.
 
-**What went wrong on the way.** The first fix read the window after the run. An internal review showed that a full window then forgets the orders just below, so the refund passed for a counted order. It is now read before the run.
-It also took a sale that was not found for no sale. Doubting every lowest open order would have made an agency's statement `pruned` for a late ticket, so those at an account's opening, or just above a used order, are left out.
+The first fix read the window after the run. An internal review showed that a full window then forgets the orders just below, so the refund passed for a counted order. It is now read before the run.
+That fix also took a sale that was not found for no sale. Doubting every lowest open order would have made an agency's statement `pruned` for a late ticket, so those that were just drawn, or lie at an account's opening or just above a used order, are left out.
 
-**Cost.** An index read for each bill that is paid, which stops the block's pipeline. That was not measured. Gates' payments cost one comparison.
-In old records, the twelve hours above the floor are more often `pruned`.
+**Cost.** A few looks at the window for a payment that no gate admitted.
 
-**What no follower can tell.** A wallet that breaks the protocol's rule can refund, with any order, a sale that is pruned already. That looks like any bill.
+**Still open.** Both cases had a fix, which another review showed to be worse than a wrong label, and which was undone.
 
-**Tests.** The six in `internal/follower/prune_orders_test.go` that name this bug.
+| Case | What was built | Why it was undone |
+| --- | --- | --- |
+| Another wallet skips open orders | A search for the sale of every bill | A follower replayed 108,000 bills a second, and not 230,000 |
+| `8ffac259` recorded the refund, with no flag | Doubting every such record whose order is old | An upgraded follower called plain sales `pruned`, since wallets count on from one draw |
+
+**Tests.** Six in `internal/follower/prune_orders_test.go` name this bug, and two of them are marked.

@@ -9,6 +9,8 @@
 **Fix.** A period ends before the first block that is dated at its end or later ([decision 415](../decisions/415-where-a-time-falls-in-the-chain.md)).
 `kestrel statement` checks that block's time too. It went by the newest final block alone, and so called an honest follower's statement `bad_proof`.
 
-**Cost.** After clocks were fast, sales go to the period that the chain has reached until the real time gets there. Each is still in exactly one period.
+The first fix believed any leap of under a week at once, and a review closed three days with one second of a fast clock. A leap of over ten minutes now has five to come back.
+
+**Still open.** After a smaller or a longer error, sales go to the period that the chain has reached until the real time gets there. Each is still in exactly one. `TestClocksThatWereFastForLongEndNoPeriod` is marked.
 
 **Tests.** `internal/follower/history/dates_test.go`, and `TestAStatementThatHasEndedIsBelievedThoughTheTimeGoesBack`.

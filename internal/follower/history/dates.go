@@ -11,9 +11,12 @@ import (
 // A block's time is its producer's word, and may go back. So a time's place in the chain is the first
 // block that is dated at or after it, which no later block can change (journal/decisions/415).
 
-// maxLeapMs is how far the time may leap and be believed at once. A longer leap is an outage or a wrong
-// year. Its blocks are passed over if the time comes back within their probation, or they would end every period.
-const maxLeapMs = uint64(7 * 24 * time.Hour / time.Millisecond)
+// Leap is a jump of the time that is an outage or a wrong clock. Its blocks are passed over if the time comes back
+// within their probation, or they would end every period up to their date.
+type Leap struct {
+	Over      time.Duration
+	Probation protocol.Height // which takes less time than Over
+}
 
 // Boundary is where a time falls on the branch.
 type Boundary struct {
@@ -24,9 +27,9 @@ type Boundary struct {
 	Belied bool
 }
 
-// BoundaryAt finds a time. The probation is in blocks, and must be the same for all of a chain's followers.
-func (h *History) BoundaryAt(timeMs uint64, probation protocol.Height) (Boundary, error) {
-	d := dates{branch: &h.branch, probation: uint64(probation)}
+// BoundaryAt finds a time. The leaps, smallest first, must be the same for all of a chain's followers.
+func (h *History) BoundaryAt(timeMs uint64, leaps ...Leap) (Boundary, error) {
+	d := dates{branch: &h.branch, leaps: leaps}
 	for end := h.branch.len(); end > 1 && d.err == nil; {
 		end = max(d.at(end-1).rising, 1) // the genesis has no time
 		d.starts = append(d.starts, end)
@@ -34,7 +37,7 @@ func (h *History) BoundaryAt(timeMs uint64, probation protocol.Height) (Boundary
 	slices.Reverse(d.starts)
 	first, decided := d.find(timeMs)
 	tip := h.branch.len() - 1
-	isBelied := first < decided && decided <= tip && d.at(tip).timeMs+maxLeapMs < d.at(first).timeMs
+	isBelied := first < decided && decided <= tip && d.at(tip).timeMs+uint64(leaps[len(leaps)-1].Over.Milliseconds()) < d.at(first).timeMs
 	for _, number := range slices.Backward(d.passedOver) { // each goes with the next that is believed
 		if number == first-1 {
 			first = number
@@ -46,7 +49,7 @@ func (h *History) BoundaryAt(timeMs uint64, probation protocol.Height) (Boundary
 // dates is one search of a branch by time. It keeps the first failure of a read.
 type dates struct {
 	branch     *branch
-	probation  uint64
+	leaps      []Leap
 	starts     []uint64 // of the stretches in which the time does not go back, lowest first
 	passedOver []uint64 // the spans that were not believed
 	err        error
@@ -85,19 +88,25 @@ func (d *dates) find(timeMs uint64) (first, decided uint64) {
 // judge reports whether a span's time is believed, and which span decides that.
 func (d *dates) judge(number uint64) (isBelieved bool, by uint64) {
 	timeMs := d.at(number).timeMs
-	if _, hasLeapt := d.findFarBefore(timeMs, number-min(d.probation, number-1), number); !hasLeapt {
-		return true, number
+	by = number
+	for _, leap := range d.leaps {
+		probation := uint64(leap.Probation)
+		earlier := timeMs - min(timeMs, uint64(leap.Over.Milliseconds()))
+		if _, hasLeapt := d.findBefore(earlier, number-min(probation, number-1), number); !hasLeapt {
+			continue
+		}
+		if back, hasComeBack := d.findBefore(earlier, number, number+probation); hasComeBack {
+			return false, back
+		}
+		by = number + probation
 	}
-	if back, hasComeBack := d.findFarBefore(timeMs, number, number+d.probation); hasComeBack {
-		return false, back
-	}
-	return true, number + d.probation
+	return true, by
 }
 
-// findFarBefore returns the first span in from..through that is more than a leap before a time.
-func (d *dates) findFarBefore(timeMs, from, through uint64) (number uint64, found bool) {
+// findBefore returns the first span in from..through that is dated before a time.
+func (d *dates) findBefore(timeMs, from, through uint64) (number uint64, found bool) {
 	next, _ := slices.BinarySearch(d.starts, from+1)
-	for number = from; d.at(number).timeMs+maxLeapMs >= timeMs; next++ {
+	for number = from; d.at(number).timeMs >= timeMs; next++ {
 		if next == len(d.starts) || d.starts[next] > through {
 			return 0, false
 		}

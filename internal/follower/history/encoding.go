@@ -26,7 +26,6 @@ const (
 	flagBurn
 	flagMayRefund
 	flagHadSale
-	flagNoRefund
 
 	// trailerFlags are those of no record, since only an open party is listed.
 	trailerFlags = flagListed
@@ -57,7 +56,7 @@ func (r *Record) append(b []byte, at address) []byte {
 	b = binary.AppendUvarint(b, r.Parties[0].flags()|r.Parties[1].flags()<<1|
 		flagIf(r.Nonce != 0, flagNonce)|flagIf(r.Attempt != 0, flagAttempt)|flagIf(unusual, flagUnusual)|
 		flagIf(r.UsedTry, flagUsedTry)|flagIf(r.Queued, flagQueued)|flagIf(r.Burn != 0, flagBurn)|
-		flagIf(r.MayRefund, flagMayRefund)|flagIf(r.HadSale, flagHadSale)|flagIf(r.NoRefund, flagNoRefund))
+		flagIf(r.MayRefund, flagMayRefund)|flagIf(r.HadSale, flagHadSale))
 	b = append(b, r.ID[:]...)
 	b = r.Parties[0].append(b, &r.From, at)
 	b = r.Parties[1].append(b, &r.To, at)
@@ -123,7 +122,6 @@ func (r *Record) decode(found *item) bool {
 	}
 	r.UsedTry = flags&flagUsedTry != 0
 	r.MayRefund = flags&flagMayRefund != 0
-	r.NoRefund = flags&flagNoRefund != 0
 	r.HadSale = flags&flagHadSale != 0
 	r.Queued = flags&flagQueued != 0
 	if r.Queued {
