@@ -315,3 +315,13 @@ func TestAWalletWithOnlyABaseNodeSeesAnOrderThatHasJustBeenPosted(t *testing.T) 
 	s.world.shell().run("pay alice metro 2 --order %s --wait=posted", refused.Order)
 	s.fails(1, wallet.WrongLayer, "transfer alice metro 2 %s", s.baseNodesFlag())
 }
+
+// N1434.
+func TestAPaymentWhoseExpiryWasTooFarAheadDoesNotStopItsRepeat(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	for _, flag := range []string{"", "--expiry 40000"} {
+		early := s.fails(3, protocol.TooEarly, "pay alice metro 2 --expiry 4000000")
+		repeat := s.run("pay alice metro 2 %s", flag)
+		s.check(repeat.Order == early.Order, repeat)
+	}
+}

@@ -100,7 +100,8 @@ func TestOnlyThePayeesOfficeCanRefundInHerPlace(t *testing.T) {
 func TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce(t *testing.T) {
 	a := newWorld(t, oneNodeOfEach()).localAgency()
 	sale := a.expiredSale(a.metro)
-	a.run("refund %v --agency %s --wait=final", sale.id, a.file)
+	refund := a.run("refund %v --agency %s", sale.id, a.file)
+	a.check(refund.State == "final", refund)
 	a.run("refund %v --agency %s", sale.id, a.file)
 	a.world.shell().run("refund %v", sale.id)
 	a.wantConfirmed(a.alice, startRollup)

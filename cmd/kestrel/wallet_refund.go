@@ -91,6 +91,9 @@ func (r *rider) refund(ctx context.Context, refund *wallet.Refund, tier wallet.T
 		promptly, cancel := r.promptly(ctx)
 		signed, status, err := refund.Try(promptly)
 		cancel()
+		if refund.IsLate() {
+			tier = wallet.TierFinal
+		}
 		switch {
 		case signed != nil && err != nil:
 			return fmt.Errorf("%w. It is safe to run this again", err)

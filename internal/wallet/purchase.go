@@ -284,12 +284,20 @@ func (b *buyer) gather(box outbox, run *orderRun, order *protocol.Order) (outbox
 		r := &item.request
 		purchase := choose.Purchase{Kind: r.Kind, To: r.To, Amount: r.Amount}
 		told := item.Told
-		if told == choose.Untaken && b.mayShare(item) { // so that it gets a try of its own, and not the same bytes
+		if told == choose.Untaken && (b.mayShare(item) || b.hasOtherExpiry(r)) { // so that it gets a try of its own, and not the same bytes
 			told = choose.Unpaid
 		}
 		facts.Earlier = append(facts.Earlier, choose.Request{Purchase: purchase, Nonce: r.Nonce, Told: told, Bill: item.Bill})
 	}
 	return earlier, facts
+}
+
+// hasOtherExpiry reports whether a request's is not the one that she asks for, or one that the wallet would never choose.
+func (b *buyer) hasOtherExpiry(r *protocol.Request) bool {
+	if b.Expiry != nil {
+		return r.Expiry != *b.Expiry
+	}
+	return r.Expiry > b.terms.Height+protocol.MaxTapLifetime
 }
 
 // mayShare reports whether another copy of the wallet could take an unpaid request's order for a purchase of its own.

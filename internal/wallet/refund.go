@@ -143,6 +143,9 @@ func (r *Refund) pay(ctx context.Context, order protocol.Order, expiry protocol.
 	return signed, status, err
 }
 
+// IsLate reports whether the sale had expired at the last Try. Its refund then expires within minutes, so an outage can drop it until it is final.
+func (r *Refund) IsLate() bool { return r.tip > r.Sale.expiry }
+
 // Pause waits until another Try is worth making.
 func (r *Refund) Pause(ctx context.Context) error { return light.Pause(ctx, r.BlockTime()) }
 

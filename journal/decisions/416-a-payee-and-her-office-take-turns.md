@@ -14,4 +14,5 @@ The final clock trails the tip by some 128 blocks, which each turn loses. An off
 A round of 1,280 blocks was tried first. With the 900 that an office waits after a restart, it missed the 1,800 that the office's tests allow, so a round is 768.
 
 **Cost.** A vendor waits up to 466 blocks for a sale that is over a day old, even with no office. An office's first turn begins at the expiry, so most of its refunds are as prompt as before, and a later one waits up to 600 blocks.
+A refund now expires with its turn, and an internal review had an outage drop one that was confirmed. So the command waits until it is final. An office signs another by itself.
 An office of `8ffac259` keeps no turns. The office's tests jumped over whole turns, and now take a wait for refunds in steps.
