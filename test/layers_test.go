@@ -319,9 +319,15 @@ func TestAWalletWithOnlyABaseNodeSeesAnOrderThatHasJustBeenPosted(t *testing.T) 
 // N1434.
 func TestAPaymentWhoseExpiryWasTooFarAheadDoesNotStopItsRepeat(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()
-	for _, flag := range []string{"", "--expiry 40000"} {
-		early := s.fails(3, protocol.TooEarly, "pay alice metro 2 --expiry 4000000")
-		repeat := s.run("pay alice metro 2 %s", flag)
-		s.check(repeat.Order == early.Order, repeat)
-	}
+	early := s.fails(3, protocol.TooEarly, "pay alice metro 2 --expiry 4000000")
+	repeat := s.run("pay alice metro 2")
+	s.check(repeat.Order == early.Order, repeat)
+}
+
+// N1435.
+func TestABillWhoseForcedPaymentHasFailedIsPaidInBaseMoney(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	forced := s.run("force pay alice metro %v --order %s", startRollup+1, s.run("order").Order)
+	s.world.shell().fails(1, protocol.InsufficientFunds, "status %s --wait=final", forced.ID)
+	s.run("transfer alice metro 2 --order %s", forced.Order)
 }

@@ -89,11 +89,34 @@ func TestOnlyThePayeesOfficeCanRefundInHerPlace(t *testing.T) {
 	paid := s.run("pay carol alice 3.20 --order %v --wait=final", protocol.NewOrder(s.tip().Height, amends.Number(sale.id)))
 	s.wantDetail(s.fails(1, wallet.RefundUnknown, "refund %v", sale.id), paid.ID, "kestrel pay")
 
+	offices := s.run("refund %v --agency %s", sale.id, s.carolAsBobsOffice())
+	s.check(offices.ID == paid.ID, offices)
+}
+
+// carolAsBobsOffice returns the path of an agency's file.
+func (s shell) carolAsBobsOffice() string {
 	terms := gate.Agency{Name: "Bob's", BlockTimeMs: 50, Payee: s.bob.Key(), Fare: 3_20, Limits: gate.DefaultLimits, Gateways: s.net.File().Gateways, Office: "127.0.0.1:1"}
 	file, err := terms.Sign(s.carol.Signer)
 	s.must(err)
-	offices := s.run("refund %v --agency %s", sale.id, s.writeFile("agency.txt", string(file)))
-	s.check(offices.ID == paid.ID, offices)
+	return s.writeFile("agency.txt", string(file))
+}
+
+// N771.
+func TestARefundThatWaitsForItsTurnShowsTheOfficesRefund(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	sale := s.expiredSale(s.bob)
+	waiting := s.start("refund %v --agency %s", sale.id, s.carolAsBobsOffice())
+	s.until("the office's turn", func() bool { return s.tip().Settled.Clock > sale.Expiry })
+	_, _ = s.gate.Tap(s.ctx, s.officesRefund(sale).bytes) // if it misses its turn, she pays
+	waiting.wantStatus(0)
+	s.wantConfirmed(s.alice, startRollup)
+}
+
+func (w *world) officesRefund(sale signed) signed {
+	return w.sign(protocol.KindPay, w.carol, w.alice, sale.Amount, func(r *protocol.Request) {
+		r.Nonce = protocol.NewOrder(w.tip().Height, amends.Number(sale.id)).Try(0)
+		r.Expiry = amends.TurnAt(sale.Expiry, sale.Expiry+1).End
+	})
 }
 
 // N771.
@@ -120,10 +143,7 @@ func TestAPayeeWhoDoesNotNameHerOfficeDoesNotRefundBesideIt(t *testing.T) {
 	w := newWorld(t, oneNodeOfEach())
 	sale := w.expiredSale(w.bob)
 	w.until("the office's turn", func() bool { return w.tip().Settled.Clock > sale.Expiry })
-	offices := w.sign(protocol.KindPay, w.carol, w.alice, 3_20, func(r *protocol.Request) {
-		r.Nonce = protocol.NewOrder(w.tip().Height, amends.Number(sale.id)).Try(0)
-		r.Expiry = amends.TurnAt(sale.Expiry, sale.Expiry+1).End
-	})
+	offices := w.officesRefund(sale)
 	w.shell().run("refund %v", sale.id)
 	_, _ = w.gate.Tap(w.ctx, offices.bytes) // her balance tells
 	w.wantConfirmed(w.alice, startRollup)

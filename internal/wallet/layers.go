@@ -108,7 +108,7 @@ func (w *Wallet) checkOwn(ctx context.Context, tries outbox) error {
 		switch {
 		case item.Unseen:
 		case item.Told != choose.Taken && w.terms.fromBase && item.request.Expiry < w.terms.deadBelow():
-		case item.Told == choose.Unpaid && slices.ContainsFunc(w.statuses(ctx, outbox{item}), (*Status).endsTry):
+		case (item.Told == choose.Unpaid || item.InBlock && !item.account.onBase) && slices.ContainsFunc(w.statuses(ctx, outbox{item}), (*Status).endsTry):
 		default:
 			return WrongLayer.With("this order was signed as %s, and the rollup and the base chain could each charge it. "+
 				"Repeat that command, or use --new for another purchase", describe(item.id, &item.request).summary(w.Names()))

@@ -34,7 +34,7 @@ type Refund struct {
 	Office protocol.Key // the key with which the payee's office refunds, if she has one
 
 	closed protocol.Order  // the operator has refused it as closed
-	began  protocol.Height // the tip at the first Try
+	began  protocol.Height // the tip at the first Try, or the first after a wait for her turn
 	tip    protocol.Height // and at the last
 }
 
@@ -89,6 +89,7 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	switch {
 	case earlier.own != nil:
 	case isLate && !isHerTurn && earlier.isEmpty():
+		r.began = 0
 		return nil, nil, ErrOfficesTurn
 	case isLate: // only an audit shows that followers hide no payment of another key, but it may have too much to read
 		isRuledOut = earlier.audit(ctx, max(height, tip.Settled.Height)) || earlier.silence == nil && earlier.wentElsewhere(ctx, order)
@@ -107,6 +108,7 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	case earlier.doubtful != nil:
 		why = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", earlier.doubtful.ID, earlier.doubtful.From)
 	case isRuledOut && isOwnOrder && isLate && !isHerTurn:
+		r.began = 0
 		return nil, nil, ErrOfficesTurn
 	case isRuledOut && isOwnOrder:
 		if err := earlier.checkBaseMoney(ctx, order); err != nil {

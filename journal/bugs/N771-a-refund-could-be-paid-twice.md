@@ -23,8 +23,9 @@ First an audit looks for another key's refund. If it has too much to read, all t
 
 At first only `--agency` kept her from paying beside her office, so the default could pay twice, and with the flag she could not refund at all.
 Now the two take turns, whether or not she names an office ([decision 416](../decisions/416-a-payee-and-her-office-take-turns.md)).
+A review found that the wait used up the command's patience, so that it doubted the refund which the office had just made. The patience now begins after the wait.
 
-`TestAPayeeWhoDoesNotNameHerOfficeDoesNotRefundBesideIt`, `TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce`, `TestTheOfficeRefundsOnlyInItsTurn` and `TestNobodySignsARefundWhileTheOthersCanStillRun` show it.
+`TestARefundThatWaitsForItsTurnShowsTheOfficesRefund`, `TestAPayeeWhoDoesNotNameHerOfficeDoesNotRefundBesideIt`, `TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce`, `TestTheOfficeRefundsOnlyInItsTurn` and `TestNobodySignsARefundWhileTheOthersCanStillRun` show it.
 
 ## In TypeScript
 
