@@ -45,7 +45,7 @@ var rules = []rule{
 	{pattern: `test TestUnreadAnswersCannotCutOffOneThatIsRead`, traits: plain | quiet | usualToo},
 	{pattern: `test TestUnreadAnswersWithNoPagesCannotCutOffOneThatIsRead`, traits: plain | quiet},
 	{pattern: `internal/rules/settlement TestAFullBlockOfPaymentsIsExecutedInABlocksTime`, traits: plain | quiet},
-	// Only on such cores does its thief keep his full pace, of a batch every 200 ms.
+	// Its thief posts a batch every 200 ms, and the sequencer never catches up if a round of its log takes longer.
 	{pattern: `test TestAStolenSequencerKeyDoesNotGoUnnoticed`, traits: quiet},
 
 	// These search code that has no goroutines. TestASeedRepeats runs the simulation under the race detector.
