@@ -104,3 +104,15 @@ func TestNoRefundIsPaidTwiceThoughEveryFollowerHidesTheFirst(t *testing.T) {
 	w.wantConfirmed(w.bob, startRollup+3_20)
 	w.wantConfirmed(w.carol, startRollup)
 }
+
+func TestNoExpiredSaleIsRefundedTwiceThoughEveryFollowerHidesTheFirstRefund(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	hiding := w.liar(w.net.File().Followers[0], lies{
+		kestrelv1.FollowerServiceFindPaymentsProcedure: always(&kestrelv1.FindPaymentsResponse{Height: 1 << 30}),
+	})
+	sale := w.expiredSale(w.bob)
+	first := w.shell().run("refund %v --wait=final", sale.id)
+	status, again := w.shell().try("refund %v --follower %s --dir %s", sale.id, hiding, w.net.File().Dir())
+	w.shell().check(status == 0 && again.ID == first.ID || again.Error.Code == wallet.RefundUnknown, again)
+	w.wantConfirmed(w.alice, startRollup)
+}

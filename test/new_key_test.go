@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -51,14 +52,14 @@ func TestAKeyThatTheReplicasLackIsNotAppointed(t *testing.T) {
 	s.final(s.tapped(s.sign(protocol.KindPay, s.alice, s.alice, 1)))
 }
 
-// The administrator appoints a key while the replicas are down, before any machine has it, and then forgets one machine.
+// The administrator appoints a key while the replicas are paused, before any machine has it, and then forgets one machine.
 func TestReplicasThatLackTheAppointedKeySaySoAndGoOnOnceTheyHaveIt(t *testing.T) {
 	const lacks = "lacks the sequencer's key"
 	s := newSite(t)
 	before := s.tapped(s.sign(protocol.KindPay, s.alice, s.alice, 1))
-	s.kill(s.named(deploy.Sequencer)...)
+	s.signal(syscall.SIGSTOP, s.named(deploy.Sequencer)...)
 	s.run("appoint --new-sequencer-key")
-	s.boot(s.named(deploy.Sequencer)...)
+	s.signal(syscall.SIGCONT, s.named(deploy.Sequencer)...)
 	for _, name := range s.named(deploy.Sequencer) {
 		s.untilSays(name, lacks)
 	}

@@ -52,8 +52,8 @@ func TestAPayoutShowsItsCostFirstAndPaysEachRowOnce(t *testing.T) {
 	s.wantConfirmed(s.alice, startRollup-17_00)
 }
 
-func TestAPayoutThatIsKilledAndReorgedGoesOnWhereItWas(t *testing.T) {
-	s := newWorld(t, devnet.Config{}).shell()
+// killAndReorgAPayout returns its list, which has 3.00 for bob, and 3.00 for a key with no account.
+func (s shell) killAndReorgAPayout() string {
 	list := s.writeFile("list.csv", fmt.Sprintf("account,amount\n%s%v,3\n", strings.Repeat("bob,0.01\n", 300), unlisted(1<<40).Key()))
 	gateway, held := s.holdingGatewayShowing(startRollup)
 	first := s.start("payout alice %s --dir %s --gateway %s", list, s.net.File().Dir(), gateway)
@@ -64,7 +64,19 @@ func TestAPayoutThatIsKilledAndReorgedGoesOnWhereItWas(t *testing.T) {
 	_ = first.process.Wait()
 	s.tap(signed{bytes: kept.bytes})
 	s.run("reorg --depth %d --orphans drop", min(40, s.tip().Height))
+	return list
+}
 
+func TestAPayoutThatIsKilledAndReorgedGoesOnWhereItWas(t *testing.T) {
+	s := newWorld(t, devnet.Config{}).shell()
+	s.run("payout alice %s --wait final", s.killAndReorgAPayout())
+	s.wantFinal(s.bob, startRollup+3_00)
+	s.wantBase(s.alice, startBase-3_00)
+}
+
+func TestAPayoutThatIsKilledAndReorgedGoesOnByNameAfterANewOneWasRefused(t *testing.T) {
+	s := newWorld(t, devnet.Config{}).shell()
+	list := s.killAndReorgAPayout()
 	s.wantDetail(s.fails(1, payout.CheckPayout, "payout alice %s --new", list), "unfinished", "--name")
 	_, name, _ := strings.Cut(s.fails(1, payout.CheckPayout, "payout alice %s", list).Error.Detail, "--name ") // it may repeat either run
 	s.run("payout alice %s --name %s --wait final", list, name)

@@ -122,6 +122,8 @@ func TestATicketDoesNotTakeTheNonceOfADeclinedPaymentThatIsNowConfirmed(t *testi
 	w.must(err)
 	_, err = w.gate.Tap(w.ctx, w.shell().run("pay alice metro 20 --sign-only --order %v", s.orderOf(declined.bytes)).Request)
 	s.wantCode("a ticket for the same order", err, protocol.NonceUsed)
+	_, err = w.gate.Tap(w.ctx, w.laptop().run("pay alice metro 20 --sign-only --insist --order %v %s", s.orderOf(declined.bytes), gateway).Request)
+	s.wantCode("one from a wallet that knows only a gateway", err, protocol.NonceUsed)
 	_, err = w.gate.Tap(w.ctx, s.run("pay alice carol 1 --sign-only %s", gateway).Request)
 	w.must(err)
 	s.stops("pay alice metro 19 %s", gateway)

@@ -117,6 +117,11 @@ func TestATryStaysExpiredUnderALeaderThatIsABlockBehind(t *testing.T) {
 	}
 	w.run(untilFinal)
 	w.wantCollect(fare, protocol.Expired)
+	w.restart(w.snapshot())
+	late = w.apply(ordering.Order([]ordering.Tap{{Request: *fare}}, fare.Expiry)).(ordering.Verdicts)
+	if late.Each[0].Failure != protocol.Expired {
+		t.Fatalf("once it was called expired, its copy got %+v", late.Each[0])
+	}
 }
 
 // No batch can name such a payee, so this refusal uses no try.
