@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -400,11 +401,13 @@ func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
 
 // The next payment to that payee is the next try of an order that status has shown as failed.
 func TestTheWalletRemembersAFailedPaymentThroughManyOthers(t *testing.T) {
-	w := newWorld(t, devnet.Config{})
-	s := w.shell().with("GORACE=atexit_sleep_ms=0") // or each command sleeps a second under the race detector
+	w := newWorld(t, oneNodeOfEach())
+	s := w.shell()
 	forced := s.run("force pay alice metro 10001")
+	// Under the race detector, starting so many commands would take most of the test's time.
+	quickly := s.running(devnettest.ShippedBinary(t))
 	for range 256 { // of any key in the wallet
-		s.run("pay bob carol 0.01")
+		quickly.run("pay bob carol 0.01")
 	}
 	s.fails(1, protocol.InsufficientFunds, "status %s --wait=final", forced.ID)
 	receipt, err := w.base.QueueReceipt(w.ctx, 0)
