@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/lab/hosts"
@@ -81,6 +82,19 @@ func (w *world) setUpAgency() {
 
 func (w *world) agencyFile() string { return filepath.Join(w.dir, "agency.txt") }
 
+// fundOffice deposits the money for refunds, and sends that again after each reorg that drops it.
+func (w *world) fundOffice() {
+	deposit := w.sign("first deposit", w.riders[0], w.draft(protocol.KindDeposit, w.riders[0], w.record.Agency.Office, 500_00))
+	w.submit(w.random(50), deposit)
+	signed := w.request(deposit)
+	w.clients.Go(func() {
+		isFixed := func(at client.Inclusion, tip protocol.Height) bool { return at.Height+protocol.MaxReorgDepth <= tip }
+		if _, err := w.admin.Land(w.living, signed.Request.Encode(w.chain), isFixed); err != nil {
+			w.say("funding the office: %v", err)
+		}
+	})
+}
+
 // openAgency does what docs/office.md says once the office runs, and gives the riders their passes.
 func (w *world) openAgency() {
 	a := w.agency
@@ -95,7 +109,7 @@ func (w *world) openAgency() {
 	for _, t := range a.turnstiles {
 		w.startTurnstile(t)
 	}
-	w.submit(w.random(50), w.sign("first deposit", w.riders[0], w.draft(protocol.KindDeposit, w.riders[0], w.record.Agency.Office, 500_00)))
+	w.fundOffice()
 	a.passes = map[protocol.Key]*gate.Pass{}
 	limit := w.now() + readyFromEmptyDisk
 	await := func(what string, done func() bool) {

@@ -50,3 +50,32 @@ func (in *injection) copiedDisks() {
 	}
 	in.startAll(in.sequencers...)
 }
+
+// snapshots takes every replica's whole volume back some seconds, in which nothing was posted.
+// Only the gateways can notice that, until the administrator at last says so.
+func (in *injection) snapshots() {
+	if !in.takeDisk("sequencer") {
+		return
+	}
+	defer own(in.sequencers...)()
+	in.fault.DisksLost = true
+	defer in.begin("of every replica")()
+	reconnect := in.cutOffSequencer()
+	time.Sleep(in.blocks(3)) // for the batches that were on their way
+	for _, m := range in.sequencers {
+		backUp(m)
+	}
+	time.Sleep(in.between(time.Second, 2*time.Second))
+	in.killAll(in.sequencers...)
+	for _, m := range in.sequencers {
+		// Unlike a copy, a snapshot keeps the time of birth of the file `origin`.
+		origin := filepath.Join(m.data, "origin")
+		must(os.Rename(origin, m.data+".origin"))
+		restore(m)
+		must(os.Rename(m.data+".origin", origin))
+	}
+	reconnect()
+	in.startAll(in.sequencers...)
+	time.Sleep(in.between(5*time.Second, 10*time.Second))
+	in.administer("members", "restored")
+}

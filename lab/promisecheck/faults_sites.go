@@ -77,6 +77,19 @@ func (in *injection) farewell() {
 	time.Sleep(in.longEnoughToJudge())
 }
 
+// deadAndCrash leaves one member dead, while another is killed and starts again on its own disk. A majority then runs.
+func (in *injection) deadAndCrash() {
+	group := pick(in.random, [][]*machine{in.base, in.sequencers})
+	dead := in.victim(group)
+	crashed := pick(in.random, others(group, dead))
+	in.killAll(dead)
+	defer in.start(dead)
+	time.Sleep(2 * time.Second)
+	in.killAll(crashed)
+	in.start(crashed)
+	in.bear("%s is dead, and %s has crashed", dead.name, crashed.name)
+}
+
 // falseFarewell leaves the only copy of some commits with a dead member. The other
 // that had them has lately said a farewell or two, and comes back without them.
 func (in *injection) falseFarewell() {

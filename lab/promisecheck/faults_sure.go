@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/lab/hosts"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -60,6 +61,13 @@ func (in *injection) fallback() {
 	}
 	end()
 	in.startAll(in.sequencers...)
+}
+
+// unposted loses the sequencer's batches on their way to the base chain, whose blocks it still hears.
+func (in *injection) unposted() {
+	defer in.begin("")()
+	defer in.cut(hosts.From(hostsOf(in.sequencers...), hostsOf(in.base...)) + " ip length > 1000")()
+	time.Sleep(in.blocks(2 * int(protocol.FinalityDepth)))
 }
 
 // inTurn reports whether the faults are all lone, and so each gets a round.

@@ -55,7 +55,7 @@ func (t *tapCourt) judgeUpgrade() {
 	}
 	for _, read := range t.Reads {
 		if read.Kind == "early level" {
-			t.check(finalizeWaitsForAll, read.Number <= 1, "a level rose", "%v %s is at %d", read.Span, read.Node, read.Number)
+			t.check(finalizeWaitsForAll, read.Number <= uint64(max(1, t.OldLevel)), "a level rose", "%v %s is at %d", read.Span, read.Node, read.Number)
 		}
 	}
 }

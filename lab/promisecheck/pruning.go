@@ -59,18 +59,23 @@ func prunable(tip protocol.Height) protocol.Height {
 }
 
 // auditEachReceipt asks for receipts one at a time, since a call that has any which is pruned gives none.
-func (w *world) auditEachReceipt(ctx context.Context, m *machine, positions []protocol.Position) {
+func (w *world) auditEachReceipt(m *machine, positions []protocol.Position) {
 	base := w.newBase(addresses(m))
 	for _, position := range positions {
 		read := Read{Kind: "receipt", Node: m.name, Number: uint64(position), Answer: "missing"}
 		start := w.now()
+		ctx, cancel := context.WithTimeout(w.living, auditPatience)
 		receipts, err := base.Receipts(ctx, position)
+		cancel()
 		if err == nil {
 			read.describeReceipt(&receipts[0])
 		} else if protocol.CodeOf(err) == protocol.Pruned {
 			read.Answer = string(protocol.Pruned)
 		}
 		w.keepRead(read, start)
+		if read.Answer == "missing" {
+			return // one breaks the promise, and each may take all of the patience
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ var bookCorruptions = []corruption{
 	{name: "a tap with no attempt was confirmed", breaks: malformedIsRefused, corrupt: changeRead("malformed", "malformed", "")},
 	{name: "a refusal had the status of a failure", breaks: codesHaveTheirStatus, corrupt: changeRead("wire status", "400", "500")},
 	{name: "a busy sender's nonce was used", breaks: busySenderIsServed, corrupt: changeTap("busy", "", func(_ *Record, t *Tap) { t.Code = protocol.NonceUsed })},
+	{name: "an overload lost a confirmation", breaks: overloadIsShed, corrupt: changeTap("fare", "", loseToAnOverload)},
 	{name: "a bill was paid with another amount", breaks: watchedBillIsTrue, corrupt: changeRead("bill", ".", "1.")},
 	{name: "both gates opened across a loss of disks", breaks: knownLossOpensNothing, corrupt: changeTap("resend", "", func(r *Record, t *Tap) {
 		other := &r.Taps[len(r.Taps)-1]

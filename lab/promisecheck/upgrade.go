@@ -13,12 +13,19 @@ func (w *world) upgradeSteps() []faultKind {
 	if w.released == "" {
 		return nil
 	}
+	for _, m := range w.base {
+		node, _ := w.describe(m) // any one is enough
+		w.note(func(r *Record) { r.OldLevel = max(r.OldLevel, node.GetMaxLevel()) })
+	}
 	return []faultKind{
 		{name: "rolling upgrade", inject: (*injection).upgradeSome},
 		{name: "rolling upgrade", inject: (*injection).upgradeAll},
 		{name: "finalize", inject: (*injection).finalize},
 	}
 }
+
+// beganWithOrders reports whether the released program has level 2, and so made a chain with a cold key.
+func (w *world) beganWithOrders() bool { return w.record.OldLevel >= 2 }
 
 // duringUpgrade returns the faults that may share a round with a step of the upgrade.
 func (m *mix) duringUpgrade() *mix {
@@ -61,7 +68,11 @@ func (in *injection) upgradeAll() {
 	for _, i := range in.random.Perm(len(in.all)) {
 		in.switchTo(!in.all[i].released.Load(), in.all[i])
 	}
-	last := pick(in.random, slices.DeleteFunc(slices.Clone(in.all), func(m *machine) bool { return !m.released.Load() }))
+	concerned := in.all
+	if in.beganWithOrders() {
+		concerned = in.sequencers // no other role needs a higher level
+	}
+	last := pick(in.random, slices.DeleteFunc(slices.Clone(concerned), func(m *machine) bool { return !m.released.Load() }))
 	for _, m := range others(in.all, last) {
 		in.switchTo(false, m)
 	}
@@ -86,7 +97,11 @@ func (in *injection) finalize() {
 		return
 	}
 	in.newThief().tryKeys(true)
-	in.changeKeys(true, pick(in.random, [][]string{nil, {"--new-sequencer-key"}})...)
+	if in.beganWithOrders() {
+		in.replaceKeys(true)
+	} else {
+		in.changeKeys(true, pick(in.random, [][]string{nil, {"--new-sequencer-key"}})...)
+	}
 	in.awaitBlocks(in.living, 20)
 	in.note(func(r *Record) { r.Upgraded = in.now() })
 }
