@@ -84,6 +84,9 @@ func TestASeedOfTheModelRepeats(t *testing.T) {
 				t.Fatalf("step %d of seed %d was %s, and is now %s", i, seed, first[i], again[i])
 			}
 		}
+		if len(first) != len(again) {
+			t.Fatalf("seed %d had %d steps, and now has %d", seed, len(first), len(again))
+		}
 	}
 }
 
