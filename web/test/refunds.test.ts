@@ -123,6 +123,12 @@ test("a refund gets no new order once base money has paid its first (N1252)", as
   });
 });
 
+test("nor once a withdrawal to the buyer has (N1398)", async () => {
+  const burn = refundBy(kiosk.key, 1100n);
+  burn.request.kind = "burn";
+  assert.equal(await prepare("used", 1200n, false, burn, { isAudited: true }), undefined);
+});
+
 test("a refund that is invented, or a stranger's payment, is not taken for one", async () => {
   await assert.rejects(prepare("forgotten", 3000n, true), { code: "refund_unknown" });
   await assert.rejects(prepare("forgotten", 3000n, true, refundBy(office.key, 1100n)), { code: "refund_unknown" });

@@ -15,6 +15,7 @@ import {
   Wallet,
 } from "../src/client";
 import { min } from "../src/client/bytes";
+import { lifetime, signRequest } from "../src/client/transactions";
 import { newBill } from "./bills";
 import { Visitor } from "./browser";
 import { browser, cluster, give, isPosted } from "./exits";
@@ -35,6 +36,19 @@ async function faultyWallet(signer: Signer, fault: () => Promise<string>): Promi
     return services.gateway.pay(call);
   };
   return new Wallet(await Network.open({ ...services, gateway: { ...services.gateway, pay } }), signer, memoryStore());
+}
+
+async function forceNextBill(payer: Signer): Promise<void> {
+  const { network } = cluster;
+  const tip = await network.tip();
+  const payment = {
+    kind: "pay",
+    to: kiosk,
+    amount: 3_00n,
+    nonce: network.drawOrder(tip),
+    expiry: tip.height + lifetime,
+  } as const;
+  await eventually(() => network.submit(signRequest(network.params.chain, payer, payment)));
 }
 
 const resends: Record<string, [string, (wallet: Wallet, id: string) => Promise<unknown>]> = {
@@ -138,6 +152,7 @@ test("a transfer that waits is not sent unasked once she has paid its payee anot
 test("nor once another device has, on either layer (N1392)", async (t) => {
   const payer = named("bob");
   const others = [
+    () => forceNextBill(payer),
     async () => new Wallet(cluster.network, payer, memoryStore()).pay(kiosk, 3_00n, await newBill(cluster)),
     () => eventually(async () => transfersOf("bob").send(kiosk, 3_00n, await newBill(cluster))),
   ];
@@ -169,6 +184,27 @@ test("a bill with no answer is not sent again unasked once she has paid the next
   assert.equal((await wallet.pay(kiosk, 1_00n)).state, "confirmed");
   assert.equal(before - (await confirmed("ferry")), 4_00n);
   assert.equal((await wallet.sendAgain(id)).state, "confirmed");
+});
+
+test("nor once another device has, and she can then buy something else there (N1398)", async (t) => {
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(named("ferry"));
+  const before = await confirmed("ferry");
+  await rider.context.route("**/Pay", (route) => route.abort());
+  await rider.open(`/#pay=${addressOf(kiosk)}&amount=3&order=${formatOrder((await newBill(cluster)).order)}`);
+  await rider.press("Pay $3.00");
+  await rider.see("· Sending");
+  await rider.press("Done");
+  await eventually(async () => transfersOf("ferry").send(kiosk, 3_00n, await newBill(cluster)));
+  await rider.see("This page no longer sends it");
+  await rider.context.unrouteAll({ behavior: "ignoreErrors" });
+  await rider.open(`/#pay=${addressOf(kiosk)}&amount=1`);
+  await rider.press("Pay $1.00");
+  await rider.press("I want to send another");
+  await rider.press("Pay $1.00");
+  await rider.see(/· (Confirmed|Posted)/);
+  assert.equal(before - (await confirmed("ferry")), 1_00n);
 });
 
 test("a refund whose order base money has paid is not sent (N1252)", async () => {

@@ -7,7 +7,7 @@ import { unless } from "./errors";
 import type { Network } from "./network";
 import { describeExecution, type Outcome } from "./receipts";
 import { withRetries } from "./rpc";
-import { decodeRequest, idOf, spendsBaseMoney } from "./transactions";
+import { decodeRequest, hasOrder, idOf } from "./transactions";
 
 /** How much of the rollup is worth reading from a base node. */
 const maxRuns = 4096n;
@@ -42,7 +42,7 @@ export async function auditPayments(
     .map((run) => describeExecution(run, tip));
 }
 
-/** The transfers and deposits of some keys, from a block up to a tip. No node has an index of transfers. */
+/** The transfers, deposits and forced requests of some keys, from a block up to a tip. A forced one may yet fail. */
 export async function auditBlocks(
   network: Network,
   { payers, since }: { payers: Key[]; since: bigint },
@@ -67,7 +67,7 @@ export async function auditBlocks(
       if (fork > tip.fork) return undefined;
       while (block.left > 0) {
         const encoded = block.bytes(block.u32());
-        if (!spendsBaseMoney(encoded)) continue;
+        if (!hasOrder(encoded)) continue;
         const request = decodeRequest(network.params.chain, encoded);
         if (!payers.includes(request.from)) continue;
         paid.push(describeExecution({ id: idOf(encoded), request, encoded, batchHeight: height }, tip));

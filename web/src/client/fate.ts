@@ -79,7 +79,7 @@ async function auditClosed(network: Network, { payer, order, onBase }: OrderQues
   if (onBase) {
     const { accounts } = await network.services.base.getBaseAccounts({ keys: [payer], order: formatOrder(order) });
     const all = await auditBlocks(network, { payers: [payer], since }, tip);
-    return all && { all, isClosedForGood: accounts[0]!.orderClosedForGood };
+    return all && { all: all.filter(({ kind }) => isOnBase(kind)), isClosedForGood: accounts[0]!.orderClosedForGood };
   }
   const window = await network.nonceWindow(payer);
   const all = await auditPayments(network, { payer, since: max(since, 1n), below: window.position }, tip);

@@ -28,6 +28,8 @@ export interface StoredRequest extends Omit<Request, "from"> {
   mayBeReplaced?: boolean;
   /** Another payment may have taken its place, so it is sent no more until she says that she still owes it. */
   paused?: boolean;
+  /** She has said so. */
+  isOwed?: boolean;
   failure?: string;
   /** A block that a reorg took has had it, or may have. Another reorg can mine it, whatever a base node says now. */
   orphaned?: boolean;
@@ -80,8 +82,6 @@ export interface StoredTransfer extends StoredRequest {
   fork?: bigint;
   /** It is still being put back, though that has been refused. */
   refusal?: Refusal;
-  /** She has said that she still owes it, and no block has had it since. */
-  isOwed?: boolean;
 }
 
 export function storageFailed(error: unknown): KestrelError {

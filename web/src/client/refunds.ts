@@ -30,6 +30,11 @@ export function isRefundOf(sale: Payment, { kind, to, amount, order }: Payment):
   return paysBack && order !== undefined && numberOf(order) === amendsNumber(sale.id);
 }
 
+/** By hand she can pay a refund's order with any kind of request. */
+function givesBack(sale: Payment, other: Payment): boolean {
+  return isRefundOf(sale, { ...other, kind: "pay" });
+}
+
 /** Nothing can be sent, because the base chain cannot rule out an earlier refund, and the follower shows none. */
 export class RefundUnknown extends KestrelError {
   /**
@@ -79,7 +84,7 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   };
   const accept = (other: Outcome) =>
     !other.failure &&
-    isRefundOf(sale, other) &&
+    givesBack(sale, other) &&
     (other.from === to
       ? whose(other.order!) !== "twin's"
       : other.from !== from && other.batchHeight > run.request.expiry);
@@ -119,7 +124,7 @@ async function paidInBaseMoney(
   tip: Header,
 ): Promise<Outcome[] | undefined> {
   const paid = await auditBlocks(network, { payers: [sale.to], since: heightOf(first) }, tip);
-  if (paid) return paid.filter((other) => isRefundOf(sale, { ...other, kind: "pay" }));
+  if (paid) return paid.filter((other) => isOnBase(other.kind) && givesBack(sale, other));
   return (await network.isOpenOnBase(sale.to, first)) ? [] : undefined;
 }
 
@@ -184,7 +189,7 @@ async function wentElsewhere(
   for (let order = first; order < open; order = newOrder(heightOf(order) + 1n, numberOf(order))) {
     const fate = await fateOfOrder(network, { payer: sale.to, order, onBase: false, payee: sale.from }, tip);
     const [paid] = fate.is === "paid" ? await provedAmong(network, [fate.payment], tip) : [];
-    if (paid?.from !== sale.to || paid.order !== order || isOnBase(paid.kind) || isRefundOf(sale, paid)) return false;
+    if (paid?.from !== sale.to || paid.order !== order || isOnBase(paid.kind) || givesBack(sale, paid)) return false;
   }
   return true;
 }

@@ -54,8 +54,9 @@ export function isOnBase(kind: string): boolean {
   return kind === "transfer" || kind === "deposit";
 }
 
-export function spendsBaseMoney(transaction: Uint8Array): boolean {
-  return transaction[hashSize] === kinds.transfer || transaction[hashSize] === kinds.deposit;
+/** Whether a transaction is a request that has an order. */
+export function hasOrder(transaction: Uint8Array): boolean {
+  return [kinds.pay, kinds.burn, kinds.transfer, kinds.deposit].some((kind) => kind === transaction[hashSize]);
 }
 
 export function idOf(transaction: Uint8Array): Hash {

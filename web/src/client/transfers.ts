@@ -3,9 +3,7 @@
 // A transfer is stored before it is sent. It is kept until no reorg can reach it, and sent again if one takes it.
 // One that is declined is kept for as long as it could be charged, since a refusal is in no block and uses no try.
 
-import { readPaymentsAfter } from "./account";
-import { BlockSearch } from "./audit";
-import { type Hash, type Key, max, randomU64 } from "./bytes";
+import { type Hash, type Key, randomU64 } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import type { Told } from "./choose";
 import { classOf, codeOf, KestrelError } from "./errors";
@@ -16,9 +14,8 @@ import { type Order, orderOf } from "./orders";
 import { type Outbox, storageFailed, type StoredTransfer, storedTransfers } from "./outbox";
 import { type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
 import { judgePutBack } from "./putback";
-import type { Outcome } from "./receipts";
+import { Replacements } from "./replaced";
 import type { Store } from "./store";
-import { lifetime } from "./transactions";
 
 /** The most that may be under way, and the most that are listed once they have ended. */
 const maxTransfers = 32;
@@ -38,7 +35,7 @@ export interface Transfer extends Omit<StoredTransfer, "encoded" | "rank" | "non
 export class Transfers {
   readonly #purchases: Purchases;
   readonly #stored: Outbox<StoredTransfer>;
-  readonly #searches = new Map<Hash, BlockSearch>();
+  readonly #replacements: Replacements;
 
   constructor(
     private readonly network: Network,
@@ -46,6 +43,7 @@ export class Transfers {
     private readonly store: Store,
   ) {
     this.#purchases = new Purchases(network, signer, store);
+    this.#replacements = new Replacements(network, signer.key);
     this.#stored = this.#purchases.transfers;
   }
 
@@ -130,7 +128,6 @@ export class Transfers {
       throw new KestrelError("busy", "too many transfers are not yet final");
     }
     for (const { id } of earlier.filter((other) => !isOpen(other)).slice(maxTransfers)) this.#stored.remove(id);
-    for (const id of this.#searches.keys()) if (!open.some((other) => other.id === id)) this.#searches.delete(id);
     const rank = (earlier[0]?.rank ?? 0) + 1;
     const signed = this.#purchases.sign(question, nonce);
     const orphaned = this.#stored.get(signed.id)?.orphaned; // with an expiry that is named, these are the same bytes
@@ -163,23 +160,12 @@ export class Transfers {
     return this.#stored.update(transfer, { refusal: undefined, ...(isOver && { cancelled: true }) });
   }
 
-  /** Its payee has seen nothing come, and she may have paid his next bill on any device. */
   async #pauseIfReplaced(transfer: StoredTransfer, tip: Header): Promise<void> {
-    const { to, expiry, signedAt = max(0n, expiry - lifetime), paused, isOwed, mayBeReplaced } = transfer;
+    const { paused, isOwed, mayBeReplaced } = transfer;
     if (paused || isOwed || !(mayBeReplaced || isHeld(transfer))) return;
-    const payer = this.signer.key;
-    const search = this.#searches.get(transfer.id) ?? new BlockSearch(this.network);
-    this.#searches.set(transfer.id, search);
-    const [history, blocks] = await Promise.all([
-      readPaymentsAfter(this.network, payer, signedAt, tip).catch(() => undefined),
-      search.read([payer], signedAt, tip),
-    ]);
-    const isOwn = ({ order }: Outcome) => this.#stored.list().some((own) => orderOf(own.nonce) === order);
-    const isReplaced = [...(history?.rows ?? []), ...(blocks ?? [])].some(
-      (paid) => paid.to === to && paid.batchHeight > signedAt && !isOwn(paid),
-    );
+    const isReplaced = transfer.overtaken || (await this.#replacements.find(transfer, this.#stored.list(), tip));
     // One that has waited was shown as unpaid, so it goes only if that can be ruled out.
-    if (!isReplaced && !transfer.overtaken && (blocks || !isHeld(transfer))) return;
+    if (!(isReplaced ?? isHeld(transfer))) return;
     this.#stored.update(transfer, transfer.refusal ? { refusal: undefined } : { state: "sending", paused: true });
   }
 

@@ -16,6 +16,7 @@ import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
 import { type Outbox, type Outgoing, storageFailed } from "./outbox";
 import { PaidLog } from "./paidlog";
 import { hasFailedForGood, type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
+import { Replacements } from "./replaced";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
 import { KnownTerms, openingOf } from "./terms";
@@ -35,6 +36,8 @@ export class Wallet {
   readonly #outbox: Outbox;
   readonly #terms: KnownTerms;
   readonly #tracker: Tracker;
+  readonly #replacements: Replacements;
+  readonly #searching = new Set<Hash>();
   readonly #sending = new Set<Hash>();
   #collectFrom = 0n;
   /** The newest base height that it has heard of. It shows an operator that has lost records that a request is no late copy. */
@@ -48,8 +51,9 @@ export class Wallet {
     this.#purchases = new Purchases(network, signer, store);
     this.#outbox = this.#purchases.outbox;
     this.#terms = new KnownTerms(network, signer.key, store);
+    this.#replacements = new Replacements(network, signer.key);
     const paid = new PaidLog(store, network.params.chain, signer.key);
-    this.#tracker = new Tracker(network, signer.key, this.#outbox, paid, (item) => void this.#resend(item));
+    this.#tracker = new Tracker(network, signer.key, this.#outbox, paid, (item, tip) => void this.#resend(item, tip));
   }
 
   // These four throw only if nothing new was sent. Otherwise the answer says how far the request got.
@@ -334,6 +338,7 @@ export class Wallet {
       replaceable: false,
       dismissed: false,
       paused: false,
+      isOwed: item.isOwed || item.paused,
     } as const;
     const stands = state === "confirmed" ? { state, replaceable, forced: item.forced } : undefined;
     return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }), stands);
@@ -343,8 +348,15 @@ export class Wallet {
    * Takes up a request that is in doubt. It is not awaited, so that a silent operator holds up no news of the rest.
    * Only a turn shows that no other tab is waiting for its first answer, which a write from here could undo.
    */
-  async #resend({ id }: Outgoing): Promise<void> {
-    if (this.#sending.has(id)) return;
+  async #resend(doubted: Outgoing, tip: Header): Promise<void> {
+    const { id, kind, mayBeReplaced, isOwed, position } = doubted;
+    if (this.#sending.has(id) || this.#searching.has(id)) return;
+    if (kind === "pay" && mayBeReplaced && !isOwed && position === undefined) {
+      this.#searching.add(id);
+      const isReplaced = await this.#replacements.find(doubted, this.#outbox.list(), tip);
+      this.#searching.delete(id);
+      if (isReplaced) this.#outbox.update(doubted, { paused: true, overtaken: true });
+    }
     await this.#purchases.inTurn(async () => {
       const item = this.#outbox.get(id);
       if (item?.state !== "sending" || item.paused || this.#sending.has(id)) return;

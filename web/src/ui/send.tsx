@@ -79,7 +79,7 @@ export function SendForm(props: SendProps) {
   if (sent.value) return <Receipt key={sent.value.id} sent={sent.value} {...{ account, retried, sendAnother }} />;
   if (order.earlier) {
     const item = account.activity.value?.find(({ id }) => id === order.earlier!.id);
-    const inDoubt = account.activity.value === undefined || item?.state === "sending";
+    const inDoubt = account.activity.value === undefined || (item?.state === "sending" && !item.paused);
     return (
       <Earlier earlier={order.earlier} inDoubt={inDoubt} isSettled={isSettled(item)} goOn={order.goOn}>
         {item && <Standing {...{ account, item, retried }} />}
@@ -162,7 +162,7 @@ export function Receipt({ account, sent, retried, sendAnother }: ReceiptProps) {
   const isLost = hasLeft && item.state !== "final" && item.state !== "claimed";
   const tone = isLost ? "warn" : statusOf(item, account.network.params).tone;
   const [, icon] = titleOf(item, account.key);
-  useAnswerShown(item.id, item.state);
+  useAnswerShown(item.id, item.paused ? "paused" : item.state);
   return (
     <>
       <div class="receipt stack tight" tabIndex={-1} ref={useFocus<HTMLDivElement>()}>
