@@ -31,6 +31,8 @@ At 0.4 of the full size, from the fifth minute to the fourteenth, gaps added 80 
 
 N380 to N383. The botnet reads the burn log from its 16 addresses at once, which only makes it harder. No limit, workload or judgement of a drill was changed.
 
+`lockout --scale 0.05 --replicas 1 --seed 4101` passed at `a0d29113`, on three shared cores. All 500 riders were paid, no header was late, and the base node took 1.3 GiB. That says nothing of the full size, or of the manual's table of memory (J42).
+
 Left to try:
 
 - `lockout` and `soak-honest` at full size, on 32 quiet cores with 150 GB free. They have not been run so since these fixes.

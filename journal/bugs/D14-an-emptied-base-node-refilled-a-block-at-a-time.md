@@ -33,6 +33,9 @@ exits and claims, on a node that can fetch no old block. A nearly empty chain co
 
 That is now closed: such a node also lists and proves burns, so a whole exit goes through it ([193](../decisions/193-serving-before-the-old-blocks.md)).
 
+Wider runs were tried. On three shared cores and loopback, a node refilled 100,000 empty blocks in 7 s with runs of 128, and in 6 s with runs of 1,024, twice each, timed to a second.
+So with no distance and no payments at all, a year's 15.8 million blocks would still take about a quarter of an hour. That was not kept.
+
 ## Cost
 
 A refill holds up to 64 MiB of blocks, where it held one block. The first 256 KiB of a larger block are sent twice. No format or protocol changed.

@@ -24,3 +24,16 @@ The same, on another such machine, whose host was busier. Its virtual cores wait
 | All processor time, s | 115.5, 117.3, 120.2 | 116.8, 116.9, 128.8 |
 
 The median of the processor time is the same. That of the p99 is 2.8 ms higher, and these runs cannot tell whether the host or the fixes did that. [A2](../bugs/A2-base-nodes-never-compared-their-blocks.md) adds a sync for each block, on a disk that all nodes share here.
+
+The same on a quiet host. Each run then started `kestrel up`, and timed 120 scans at `kestrel gate`, one at a time, from the code on its input to `open` on its output.
+
+| | `8ffac259` | `501009b5` |
+| --- | --- | --- |
+| Wait, p50, ms | 2.97, 3.27, 2.93 | 2.93, 2.98, 3.06 |
+| Wait, p99, ms | 37.55, 6.05, 5.57 | 5.77, 5.63, 6.16 |
+| Sequencer, µs a payment | 455, 504, 455 | 461, 468, 476 |
+| Gateways, µs a payment | 208, 228, 205 | 202, 208, 209 |
+| A scan, p50, ms | 2.79, 3.12, 3.07 | 3.32, 3.09, 3.09 |
+| All processor time, s | 124.2, 134.2, 125.5 | 130.3, 130.5, 131.2 |
+
+Each median is inside the older commit's range. This disk syncs quickly. With 50 ms a sync, one review saw scans that came back to back take 221 ms, against 173 before [the journal's second copy](../bugs/N1326-a-damaged-opening-at-risk-loses-its-order.md).
