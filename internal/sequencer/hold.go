@@ -79,5 +79,5 @@ func (s *sequencer) orderInHold(term uint64, taps []ordering.Tap, done func(orde
 		return
 	}
 	mustWait := func(place int) bool { return contested.Has(&taps[place].Request.From) }
-	Order(s.propose).Except(mustWait, protocol.Busy, taps, done)
+	Order(s.propose).Except(mustWait, protocol.OutcomeUnknown, taps, done)
 }

@@ -19,6 +19,14 @@ func TestAConfirmationOutlivesAFallbackThatRunsAQueuedWithdrawal(t *testing.T) {
 	w.wantFinal(fare.ID(w.genesis.Chain))
 }
 
+// It is what a starved drill still meets (N1358).
+func TestAConfirmationOutlivesAFallbackThatRunsAnEarlierWithdrawal(t *testing.T) {
+	knownbug.Open(t, "N1240")
+	w, doomed, _ := overtaken(t)
+	w.run(3 * untilFinal)
+	w.wantFinal(doomed)
+}
+
 // N1358. The batch goes stale, and is overtaken by Carol's entries or not, but nothing has run Alice's.
 func TestARebaseOverturnsNoVerdictForAnEntryThatStillWaits(t *testing.T) {
 	for name, judge := range map[string]func(*world) (check func()){

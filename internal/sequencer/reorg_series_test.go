@@ -158,7 +158,7 @@ func TestAnEntryThatRunsDuringAHoldMakesItsPayeeWait(t *testing.T) {
 	for w.batcher.view().Processed.Length < 2 {
 		w.run(1)
 	}
-	if said := w.offer(w.request(pay, dave, bob, 2*startingBalance)); said != protocol.Busy {
+	if said := w.offer(w.request(pay, dave, bob, 2*startingBalance)); said != protocol.OutcomeUnknown {
 		t.Fatalf("Dave spends it, and is told %v", said)
 	}
 }

@@ -26,4 +26,4 @@ A review of a cluster's record found promises 15, 54, 72 and 80 broken in this w
 
 ## Tests
 
-`TestAConfirmationOutlivesAFallbackThatRunsAQueuedWithdrawal`, marked, queues the withdrawal after the confirmation.
+`TestAConfirmationOutlivesAFallbackThatRunsAQueuedWithdrawal`, marked, queues the withdrawal after the confirmation, and `TestAConfirmationOutlivesAFallbackThatRunsAnEarlierWithdrawal` before it.

@@ -12,7 +12,7 @@ A dropped payment to her can only come back, which gives her more. Every other a
 | Keep the list in the machine | Not built. It would have to be in snapshots |
 | **The leader makes the list, and adds each new entry before it proposes that** | Chosen. A new leader, a rebase or a longer hold stops everybody until the next block |
 
-A contested tap hears `busy`. We first wrote `unavailable`, but a gate takes that for the end of all service.
+A contested tap hears `outcome_unknown`. We first wrote `unavailable`, which a gate takes for the end of all service, and then `busy`, which must not stand for an outage.
 
 ## Cost
 

@@ -137,10 +137,8 @@ test("a gateway's lie and one fare cannot void an exit (P9)", async () => {
     route.fulfill({ json: { balance: "10000", nextNonce: `${nextNonce}` } }),
   );
   await rider.open(`/#pay=${addressOf(named("metro").key)}&amount=2.75&name=Metro`);
-  await cluster.console.censor({ queue: true }); // an honest sequencer would keep the money for the exit
   await rider.press("Pay $2.75");
   await rider.see(/To Metro · (Confirmed|Posted)/);
-  await cluster.console.censor({});
   await rider.context.unrouteAll();
 
   await rider.open("/exit.html");
