@@ -60,7 +60,8 @@ func TestBooksGivesNoTokenToARevokedOffice(t *testing.T) {
 		"replaced elsewhere":      {"https://127.0.0.1:4", []string{"office:0"}},
 		"replaced at its address": {address, []string{"office:0"}},
 	} {
-		file.Offices, file.Revoked = []string{address, test.next}, test.revoked
+		file.Offices = []string{address, test.next}
+		file.Revoked = test.revoked
 		encoded, err := json.Marshal(file)
 		check(err)
 		check(os.WriteFile(filepath.Join(dir, "cluster.json"), encoded, 0o600))

@@ -32,7 +32,9 @@ func TestARunningCommandFindsTheBaseNodesThatReplaceItsOwn(t *testing.T) {
 		check(err)
 		call.Close()
 	}
-	old, replacement, dir := listen(), listen(), t.TempDir()
+	old := listen()
+	replacement := listen()
+	dir := t.TempDir()
 	run(t.Context(), []string{"init", "--development", "--dir", dir, "--base", old.Addr().String()}, io.Discard, io.Discard)
 
 	var watch sync.WaitGroup

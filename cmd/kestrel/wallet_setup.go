@@ -107,7 +107,8 @@ func (r *rider) connect(useDir bool) error {
 			r.retired = file.Revoked
 			given.Sites = file.Sites
 		}
-		named, current := *given, file.Current()
+		named := *given
+		current := file.Current()
 		toCall = func(role string) []string { return orElse(named.APIs(role), current().ServingAPIs(role)) }
 		given.Base = orElse(given.Base, file.Base)
 		given.Gateways = orElse(given.Gateways, file.Gateways)

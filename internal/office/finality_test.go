@@ -10,8 +10,11 @@ import (
 // N1473.
 func TestTheOfficeHaltsIfTheChainHasLostAFinalBlock(t *testing.T) {
 	for name, lose := range map[string]func(*world){
-		"it is shorter":      func(w *world) { w.height-- },
-		"it has grown again": func(w *world) { w.height, w.fork = w.height+500, 1 },
+		"it is shorter": func(w *world) { w.height-- },
+		"it has grown again": func(w *world) {
+			w.height += 500
+			w.fork++
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

@@ -13,7 +13,8 @@ import (
 
 // N1470.
 func TestSecretsAndCertificatesAreReadAsEditorsSaveThem(t *testing.T) {
-	authority, name := must(NewAuthority("test")), Name{Role: "base"}
+	authority := must(NewAuthority("test"))
+	name := Name{Role: "base"}
 	for title, saver := range map[string]encoding.Encoding{"UTF-8": unicode.UTF8BOM, "UTF-16": unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
 		t.Run(title, func(t *testing.T) {
 			save := func(text []byte) string {
