@@ -287,3 +287,4 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [308](incidents/308-review-of-the-last-changes-to-storage.md) | `promisecheck` could not have seen a gate that stayed stuck |
 | [210](incidents/210-the-go-tests-failed-now-and-then.md) | The Go tests failed now and then, and three times the product was at fault |
 | [214](incidents/214-the-pages-tests-failed-now-and-then.md) | The pages' tests failed now and then, and one was right: a second tab was told it had paid |
+| [420](incidents/420-a-second-reading-of-changed-tests.md) | A second reading of changed tests found eight that asked less |

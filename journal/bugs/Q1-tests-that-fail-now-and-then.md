@@ -29,9 +29,9 @@ The run on a real cluster stays, as `TestAFloodAndALaterExitAreAllApplied`, and 
 Rebases took 2 s for 10 batches, and later 23 s for 27, so the sequencer never caught up. With blocks of 2 s a round would have to take 2 s.
 CI gave it cores that no other job uses, which is no help against work from outside CI.
 
-The test now mines its own blocks, on a chain of 2 s. They come every 200 ms, or after five times as long as the base chain took to make the last one. Its 220 blocks and its assertions are unchanged.
+For a while the test mined its own blocks: every 200 ms, or after five times as long as the last one took. That asked less, and was undone ([420](../incidents/420-a-second-reading-of-changed-tests.md)). So it still needs its quiet cores.
 
-| One run each, on one shared core | Before | After |
+| One run each, on one shared core | At 200 ms | At the slower pace |
 | --- | --- | --- |
 | Beside 4 busy loops | Failed, with 37 batches in one rebase | Passed, in 254 s |
 | Beside 10 | Failed, with up to 56 | Kept up, with 1 or 2, and ran out of the 5 minutes that every such test has, at block 257 of about 290 |
@@ -44,18 +44,32 @@ A greatest size of 212,992 was the first guess, and the old test passed with tha
 **`promisecheck`'s self-test** had nothing to work on for four corruptions, if a slow run drew no status of a final payment. Each run now asks for one at its end.
 All four of its tests also failed on busy cores through a bug of the product, [N1330](N1330-an-old-overview-was-called-current.md).
 
+**`TestTheWalletRemembersAFailedPaymentThroughManyOthers`** ran out of its five minutes again, on one core beside a compiler. It started 256 commands under the race detector, at 0.13 s each, beside ten such nodes.
+Those commands now use the shipped build, and the cluster has one node of each role. It takes 40 s on one core, and took 90 s on a shared one.
+
+**`promisecheck`** could lose a deposit of its own ([N1450](N1450-promisecheck-lost-its-own-deposit.md)). Its run with pruning used 4.1 cores in CI, which set 3 aside, and now sets aside 4.1.
+That run passed on two cores, where one recovery took 48 s. On one core another run failed, as its probes of 1 s timed out.
+
 ## What is left
 
-These still rest on the wall clock or the machine, and were not changed:
+These still rest on the wall clock or the machine. Each was starved on one core, and none was changed.
 
-- `TestOneAddressThatForgesCannotStopTheWallets` (N731), whose promise is a time. It has quiet cores.
-- The pages' tests `ride`, `demo`, `explorer`, `twice` and `crowd` (J49, incident 214), which wait within the product's own timeouts.
-- The offline drill's slow run (J48, incident 275) and the upgrade's one hang (J50, incident 210). Their causes are still inferred.
+| Test | Beside | Result |
+| --- | --- | --- |
+| `demo` | 4 busy loops | Passed, in 123 s |
+| `ride` | 3 | Passed, in 1,010 s, which is eight times its usual |
+| `explorer` | 3 | Passed, in 456 s |
+| `crowd` | 2 | Passed, in 389 s |
+| `twice`, its two tests that sleep | 2 | Passed |
+| `TestOneAddressThatForgesCannotStopTheWallets` (N731) | 0, 1 and 4 | 100%, 100% and 0% in time. We infer that its share of that core cannot check the 2,000 forgeries a second that the address may send. CI gives it eight cores |
+| The offline drill (J48) | Nothing | Three runs of 85 to 107 s, with no slow one. That came once in 30, so this shows little |
+| The upgrade under load (J50), without the race detector | 1,181 pauses of its processes, of up to 0.6 s | Six runs passed, with no hang |
 
-Three more failed in one full run, while the 32 cores had a load of up to 460:
+`ride` and `demo` want a verdict within a local gate's 2 s, and `explorer` a fallback within five blocks (incident 214).
+
+Two more failed in one full run, while the 32 cores had a load of up to 460:
 
 | Test | Cause |
 | --- | --- |
 | The drill `overload` | Its load generator sent 1% of the payments over 8 s late, and it rightly calls such a run void |
-| `TestTheWalletRemembersAFailedPaymentThroughManyOthers` | One of its 256 commands was killed, presumably at the test's 5 minutes |
 | The drill `outage-backlog` | 6 confirmed taps did not become final. Its nodes' logs were not kept. We infer that the rebase came so late that some riders' burns were overdue, which is P7's exception. Two more runs, without the race detector, passed |
