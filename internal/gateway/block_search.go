@@ -28,7 +28,7 @@ type finalBlocks interface {
 // blockSearch looks in the base chain's blocks for final payments that no follower can tell of. Base nodes have no index
 // of them, so that can take longer than a tap waits: it goes on by itself, and a later copy gets the result.
 //
-// It reads one block at a time for all requests, newest first, and so costs base nodes no more than one
+// It reads one block at a time for all requests, from both ends of their spans, and so costs base nodes no more than one
 // follower that is catching up. It never denies a payment (journal/decisions/338).
 type blockSearch struct {
 	blocks finalBlocks
@@ -76,6 +76,7 @@ func (b *blockSearch) forget(id protocol.Hash) {
 
 func (b *blockSearch) run(ctx context.Context) {
 	// The newest and the oldest block that anyone needs take turns, so that neither a long search nor new ones hold up the rest.
+	// Most payments are just above the oldest, where they were signed.
 	for newest := true; ctx.Err() == nil; newest = !newest {
 		if !b.step(ctx, newest) && !b.step(ctx, !newest) {
 			select {
@@ -96,14 +97,18 @@ func (b *blockSearch) step(ctx context.Context, newest bool) bool {
 	for _, s := range b.unfound() {
 		if s.left == nil {
 			if span, err := b.blocks.Span(ctx, s.request); err == nil {
-				s.left = &span
+				s.left = &fate.Blocks{From: max(span.From, 1), Through: span.Through}
 			} else {
 				b.forget(s.request.ID) // its next copy begins again
 				continue
 			}
 		}
-		switch next := s.left.Through; {
-		case next < max(s.left.From, 1):
+		next := s.left.From
+		if newest {
+			next = s.left.Through
+		}
+		switch {
+		case s.left.Through < s.left.From:
 		case next == height:
 			turn = append(turn, s)
 		case turn == nil, next > height == newest:
@@ -136,7 +141,11 @@ func (b *blockSearch) read(ctx context.Context, height protocol.Height, turn []*
 		return false
 	}
 	for _, s := range turn {
-		s.left.Through--
+		if height == s.left.Through {
+			s.left.Through--
+		} else {
+			s.left.From++
+		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -51,3 +51,17 @@ func TestAHopelessSearchHoldsUpNoOther(t *testing.T) {
 		})
 	}
 }
+
+// N1376.
+func TestAnOldPaymentIsFoundNearWhereItWasSigned(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		search := newBlockSearch(stubBlocks{final: 40_000})
+		go search.run(t.Context())
+		old := fate.Request{ID: protocol.Hash{1}, Signed: &protocol.Request{Amount: 45}}
+		search.ask(old)
+		time.Sleep(time.Second)
+		if search.ask(old) == nil {
+			t.Error("it is not found")
+		}
+	})
+}
