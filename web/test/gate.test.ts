@@ -80,3 +80,12 @@ test("a verdict that comes once the page is out of sight is no passage", async (
   await page.scan(code);
   assert.deepEqual([gate.scans.length, gate.hasPassed], [1, false]);
 });
+
+test("the last rider's verdict is gone while the next one's is awaited", async (t) => {
+  fakeGate(t);
+  const page = new LiveGate("east");
+  await page.scan(code);
+  const next = page.scan(`KR1:${"B".repeat(600)}`);
+  assert.equal(page.verdict.value, undefined);
+  await next;
+});

@@ -92,6 +92,7 @@ export class LiveGate {
   async scan(code: string): Promise<void> {
     if (this.#isAsking || !this.isSeen()) return;
     this.#isAsking = true;
+    if (!isSameTicket(code, this.#last.code)) this.verdict.value = undefined;
     const isRepeat = this.#last.isLost && isSameTicket(code, this.#last.code);
     const name = isRepeat ? this.#last.name : crypto.getRandomValues(new Uint32Array(3)).join("-");
     const answer = await this.#ask(code, name).catch(() => noAnswer);
