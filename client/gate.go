@@ -88,7 +88,12 @@ func (g *Gate) Connect(ctx context.Context) error {
 // InService reports, without waiting, whether some gateway is connected, answers, and is in touch with the sequencer.
 // Only a tap shows that a connection has fallen silent. The gate finds out by itself when service is back.
 func (g *Gate) InService() (serving bool) {
-	g.step(nil, func(now flow.Time) { serving = g.machine.InService(now) })
+	g.step(nil, func(now flow.Time) {
+		serving = g.machine.InService(now)
+		if !serving {
+			g.machine.AskAfter(now)
+		}
+	})
 	return serving
 }
 

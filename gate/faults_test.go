@@ -317,3 +317,32 @@ func TestAGatesFirstDialIsNoOutage(t *testing.T) {
 		}
 	})
 }
+
+// N1375.
+func TestAGateSoonNoticesThatItsLineIsBackAfterALongOutage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		g := w.newGate()
+		for rider := range 20 {
+			w.with(func() { w.down = true })
+			w.unconnected.Store(true)
+			g.expect(w.ride(rider), atRisk)
+			time.Sleep(time.Minute)
+			w.with(func() { w.down = false })
+			w.unconnected.Store(false)
+			time.Sleep(400 * time.Millisecond)
+			g.expect(w.ride(rider), confirmed)
+		}
+	})
+}
+
+// N1374.
+func TestAClockThatIsAheadKillsNoUncoveredFare(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, height, _ := w.Terms(w.Context())
+		fares := []*protocol.Request{{Amount: 1_000_00, Expiry: height + MinLife}, {Amount: 1_000_00, Expiry: height + LastChance}}
+		sent := must(WorthSending(w.Context(), w, height+MinLife, fares, func(fare *protocol.Request) *protocol.Request { return fare }))
+		if len(sent) != 1 || sent[0] != fares[1] {
+			w.Errorf("it sends %d fares, and one is at its last chance", len(sent))
+		}
+	})
+}

@@ -102,7 +102,11 @@ func (g *Gate) probeInterval() time.Duration {
 	if !g.outage {
 		return g.calmInterval()
 	}
-	return min(max(time.Since(g.outageAt)/4, watchInterval/10), watchInterval)
+	longest := watchInterval
+	if !g.operator.InService() { // a probe then asks nothing of anyone
+		longest /= 4
+	}
+	return min(max(time.Since(g.outageAt)/4, watchInterval/10), longest)
 }
 
 // calmInterval is how often a task with nothing to do looks at the bulletin, which changes once in a round.

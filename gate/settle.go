@@ -150,11 +150,19 @@ func WorthSending[Fare any](
 	if err != nil {
 		return nil, err
 	}
+	isAtLastChance := func(fare Fare) bool { return paymentOf(fare).Expiry <= height+LastChance }
+	if slices.ContainsFunc(fares, isAtLastChance) { // the height may only have been counted, by a clock that is ahead
+		_, heard, err := operator.Terms(ctx)
+		if err != nil {
+			return nil, err
+		}
+		height = min(height, heard)
+	}
 	var worth []Fare
 	taken := map[protocol.Key]protocol.Amount{}
 	for i, fare := range fares {
 		payment := paymentOf(fare)
-		if balances[i] >= taken[payment.From]+payment.Amount || payment.Expiry <= height+LastChance {
+		if balances[i] >= taken[payment.From]+payment.Amount || isAtLastChance(fare) {
 			worth = append(worth, fare)
 			taken[payment.From] += payment.Amount
 		}

@@ -49,6 +49,7 @@ type record struct {
 	firstFault, lastFault Time // answers that came too late, or were no verdict; 0 if there was none
 	cutOff                bool // it failed its last ping
 	cutOffAt              Time // when it failed the first of those
+	isAskedAfter          bool // since it failed the last
 	trustedUntil          Time // a ping has shown that it is only waiting, so until then its taps stay
 }
 
@@ -174,6 +175,9 @@ func (m *Machine) probe(l *Line, now Time) {
 		at = now
 	case l.cutOff: // with no tap too, or the gate would not know when an outage is over
 		at = l.roundTrip.sampled + min(max(l.roundTrip.sampled-l.cutOffAt, mostSlack), deadTime)
+		if l.isAskedAfter {
+			at = min(at, l.roundTrip.sampled+answerTime)
+		}
 	case l.idle():
 		return
 	case len(l.copies) == 0, l != m.inUse && m.inUse.well(now) && l.copies[0].tap.copies.tagOn(m.inUse) != 0:
@@ -194,6 +198,16 @@ func (m *Machine) probe(l *Line, now Time) {
 	m.due(m.deadAt(l), now)
 }
 
+// AskAfter says that somebody is waiting for an outage to end, so each line that is cut off is pinged within answerTime of its last ping.
+func (m *Machine) AskAfter(now Time) {
+	for _, l := range m.lines {
+		if l.cutOff {
+			l.isAskedAfter = true
+			m.probe(l, now)
+		}
+	}
+}
+
 // Echoed takes in the answer to the machine's ping. An error says that the gateway is cut off.
 func (m *Machine) Echoed(l *Line, err error, now Time) {
 	sentAt := l.pinged
@@ -203,6 +217,7 @@ func (m *Machine) Echoed(l *Line, err error, now Time) {
 		l.cutOffAt = now
 	}
 	l.cutOff = err != nil
+	l.isAskedAfter = false
 	if err == nil && now >= m.window.busyUntil {
 		m.window.answered(l, sentAt, now)
 	} else if protocol.CodeOf(err) == protocol.Unavailable {

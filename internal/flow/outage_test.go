@@ -52,3 +52,21 @@ func TestALineThatIsCutOffIsPingedSoonAndThenSeldom(t *testing.T) {
 		t.Errorf("it is pinged %d times in the first second, and %d in the next minute", soon, later)
 	}
 }
+
+// N1375.
+func TestALineThatIsCutOffIsPingedEachSecondWhileSomebodyAsksAfterIt(t *testing.T) {
+	s := newScript("only")
+	s.lines[0].pinged = s.now
+	s.Echoed(s.lines[0], protocol.Unavailable, s.now)
+	pings := 0
+	for end := s.now + time.Minute; s.now < end; s.now += 10 * ms {
+		s.AskAfter(s.now)
+		for range s.Output(s.now).Messages {
+			s.Echoed(s.lines[0], protocol.Unavailable, s.now)
+			pings++
+		}
+	}
+	if pings < 59 || pings > 63 {
+		t.Errorf("it is pinged %d times in a minute", pings)
+	}
+}

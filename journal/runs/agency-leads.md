@@ -13,9 +13,9 @@ Two internal reviews left suspicions that they had only read in the code. This i
 | One `EIO` keeps a gate from starting or reporting | [N1152](../bugs/N1152-one-bad-page-stopped-a-gate.md) |
 | One failure of `Base.Nonces` ends the search for repayments | Fixed: `TestARepaymentIsFoundThoughBaseNodesShowNoOrders` |
 | A debtor chooses how many rows `isTaken` reads | Only read: the range now begins two days before her ticket's expiry at the earliest |
-| The sequencer confirms the attempt that paid, after its expiry | Only read: that is true of the payment, and the gate refuses an expired ticket first ([G4](../bugs/G4-one-charge-gave-two-passages.md)) |
+| The sequencer confirms the attempt that paid, after its expiry | On real processes it did, which is true of the payment. Another attempt got `spent`, and a gate that had kept its attempt said `expired` |
 | A base outage gives `too_early` to phones that count on | They ride at risk: [N1156](../bugs/N1156-honest-riders-stayed-out-while-the-sequencer-stood-still.md) |
-| A gate's clock steps forward | [N1316](../bugs/N1316-a-clock-that-was-ahead-emptied-a-gate.md). Only read: while it is a day ahead, uncovered fares are sent as at their last chance, and become debts |
+| A gate's clock steps forward | [N1316](../bugs/N1316-a-clock-that-was-ahead-emptied-a-gate.md). It also made debts: [N1374](../bugs/N1374-a-fast-clock-made-uncovered-fares-debts.md) |
 | A gate that runs once for each scan believes a slow office | [N1315](../bugs/N1315-a-slow-clock-at-the-office-let-a-cheat-through.md) |
 | A review counts as done though an errand failed | The seeded model now loses each answer of a follower, and broke no rule |
 | A failed collect leaves `status` at the next turn | With no gateway it stays: `TestTheOfficeDoesNotWaitForADeadOperatorAndCollectsOnItsReturn` |
