@@ -106,7 +106,7 @@ func (o *Office) mayReplace(edition gate.Edition, p *publication) bool {
 	if s.lap != 0 {
 		return p.laps >= s.lap
 	}
-	return p.laps >= c.lap.Load() && (p.hasEveryGate || o.config.Now().Sub(s.asked) > pieceSilence)
+	return p.laps >= c.lap.Load() && (p.hasEveryGate || p.isWhole && o.config.Now().Sub(s.asked) > pieceSilence)
 }
 
 // mayLackDebts reports whether a publication is of books that went back, and have yet to hear some gate.

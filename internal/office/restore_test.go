@@ -92,12 +92,17 @@ func TestAStolenGateGetsNoSmallerPaymentToTheAgencyRefunded(t *testing.T) {
 
 // N1361. Gates of 8ffac259 show no edition.
 func TestOldGatesGetTheStandingOfEmptyBooksOnceAllHaveReported(t *testing.T) {
+	hearOldGates(t, 10)
+	hearOldGates(t, 100)
+}
+
+func hearOldGates(t *testing.T, blocks protocol.Height) {
 	w := newWorld(t)
 	w.dir = t.TempDir()
 	w.restart()
-	for n := range 2 {
+	for _, n := range []int{0, 0, 1} {
 		w.upload(n)
-		w.height += 10
+		w.height += blocks
 		o := w.office
 		w.check(errors.Join(o.sweep(t.Context()), o.followChain(t.Context()), o.enterJournals(t.Context()), o.reviewFares(t.Context()), o.publish()))
 		if err := w.bulletin.Refresh(t.Context()); (err == nil) != (n == 1) {
