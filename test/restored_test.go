@@ -130,6 +130,18 @@ func TestAFareOpensNoSecondGateAfterARestore(t *testing.T) {
 
 // B10.
 func TestAGatewayThatStayedUpPassesOnNothingAfterAnUndeclaredRestore(t *testing.T) {
+	restoreUndeclared(t, func(*world) {})
+}
+
+// B10.
+func TestAGatewayThatRestartedPassesOnNothingAfterAnUndeclaredRestore(t *testing.T) {
+	restoreUndeclared(t, func(w *world) {
+		w.do("stop", deploy.Gateway)
+		w.do("start", deploy.Gateway)
+	})
+}
+
+func restoreUndeclared(t *testing.T, meanwhile func(*world)) {
 	w := newWorld(t, devnet.Config{Genesis: patientGenesis()})
 	w.gate = client.NewGate(w.net.File().Gateways[:1]) // another may not hear of the fare before the replicas die
 	defer w.gate.Close()
@@ -138,6 +150,7 @@ func TestAGatewayThatStayedUpPassesOnNothingAfterAnUndeclaredRestore(t *testing.
 		w.putBack(name, ".copy")
 		w.must(disk.MarkOriginal(w.disk(name)))
 	}
+	meanwhile(w)
 	w.do("start", deploy.Sequencer)
 	gateway := kestrelv1.NewGatewayServiceClient(http.DefaultClient, rpc.URL(w.net.File().Gateways[0]))
 	second := &kestrelv1.PayRequest{Request: fare.ticket(), Attempt: uint64(client.NewAttempt()), Purpose: kestrelv1.Purpose_PURPOSE_ADMIT}

@@ -158,9 +158,7 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags.Lookup("isolated").Hidden = true
 	n.access.addFlags(command, n.role)
 	n.crypto.addFlag(flags)
-	if n.role != deploy.Gateway {
-		flags.StringVar(&n.data, "data", "", "the node's data `directory` (default: data/"+n.role+"-N beside the cluster file)")
-	}
+	flags.StringVar(&n.data, "data", "", "the node's data `directory` (default: data/"+n.role+"-N beside the cluster file)")
 	if n.role == deploy.Base || n.role == deploy.Sequencer {
 		flags.StringVar(&n.peerListen, "peer-listen", "", "the `address` to accept peers on (default: as in the cluster file)")
 		flags.Int64Var(&n.snapshotAfterBytes, "snapshot-after-bytes", 0, "how much log lies between snapshots (default 256 MiB)")

@@ -144,6 +144,7 @@ func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int) error {
 func (a *app) gatewayCommand() *cobra.Command {
 	return a.roleCommand(deploy.Gateway, "Run a gateway, where gates connect", func(ctx context.Context, n *nodeSetup) error {
 		return gateway.Run(ctx, n.env, gateway.Config{
+			Dir:        n.data,
 			Params:     n.params,
 			Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()),
 			Followers:  n.file.Tunnelled(n.file.ServingAPIs(deploy.Follower)),

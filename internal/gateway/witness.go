@@ -17,6 +17,7 @@ type witness struct {
 	height, doubtsThrough protocol.Height
 
 	wentBack bool // it lasts, since the restored log soon grows as long as the lost one
+	isBehind bool // the last leader to be heard had an earlier term
 }
 
 // believes takes in the message of a replica that is accepting, and reports whether its answers may be passed on.
@@ -34,6 +35,8 @@ func (w *witness) believes(said *kestrelv1.OrderResponse) bool {
 		return true
 	case said.GetTerm() >= w.term: // an earlier one may only have been paused
 		w.wentBack = true
+	default:
+		w.isBehind = true
 	}
 	return false
 }
@@ -42,7 +45,7 @@ func (w *witness) believes(said *kestrelv1.OrderResponse) bool {
 func (u *uplink) whyNoLeader() error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.witness.wentBack {
+	if u.witness.wentBack || u.witness.isBehind {
 		return errWentBack
 	}
 	return errNoSequencer

@@ -34,3 +34,19 @@ func TestAGatewayFollowsNoLeaderThatHasGoneBack(t *testing.T) {
 		}
 	}
 }
+
+// B10.
+func TestAWitnessIsRecalledOnlyFromAWholeFileOfItsChain(t *testing.T) {
+	file := witnessFile{dir: t.TempDir()}
+	heard := witness{term: 1, committed: 2, run: 3, height: 4, doubtsThrough: 5}
+	if err := file.write(heard); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := file.read(); got != heard || err != nil {
+		t.Errorf("it recalls %+v: %v", got, err)
+	}
+	file.chain[0]++
+	if got, err := file.read(); got != (witness{}) || err == nil {
+		t.Errorf("on another chain it recalls %+v", got)
+	}
+}

@@ -120,7 +120,9 @@ These could never pass, and now declare the restore and demand the same answers:
 ## Still open
 
 `TestAnUndeclaredRestoreOpensNoSecondGate`, marked, shows a restore that nobody declares. A gateway that stayed up now notices one, and withholds the sequencer's answers ([337](../decisions/337-how-a-gateway-notices-a-restore.md)):
-`TestAGatewayFollowsNoLeaderThatHasGoneBack`, and with real processes `TestAGatewayThatStayedUpPassesOnNothingAfterAnUndeclaredRestore`. One that has restarted is back in the pair of histories above.
+`TestAGatewayFollowsNoLeaderThatHasGoneBack`, and with real processes `TestAGatewayThatStayedUpPassesOnNothingAfterAnUndeclaredRestore`.
+It now writes what it has heard to a file, ten times a second and with no sync, so a restart changes nothing: `TestAGatewayThatRestartedPassesOnNothingAfterAnUndeclaredRestore`.
+One that is new, was restored too, or heard none of the lost entries is back in the pair of histories above. So is one that was away until the restored group had grown a longer log and changed its leader, for which we built nothing.
 
 A second look tried the only rule that needs no witness: a group that starts from its disks doubts all that is older. The marked test passed, and `TestARestartAndAReorgAreNotTakenForALoss` and `TestReorgsDuringAPowerCutAreNotTakenForALoss` failed.
-Every power cut would void every ticket, so it was undone. A gateway has no data directory in which to keep what it has heard, and one that asked its peers would let a stolen gateway stop them all.
+Every power cut would void every ticket, so it was undone. A gateway that asked its peers would let a stolen gateway stop them all.

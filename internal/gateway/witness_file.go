@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// noteInterval is how far a witness's file may be behind, unless the machine loses power. No tap waits for it, and it is not synced.
+const noteInterval = 100 * time.Millisecond
+
+// witnessFile lets a witness outlast a restart. It is less than a sector, and is overwritten in place.
+// A gateway serves without it, as a new one must.
+type witnessFile struct {
+	dir   string
+	chain protocol.Hash
+}
+
+func (f witnessFile) path() string { return filepath.Join(f.dir, "heard") }
+
+// encode leaves out what it has concluded, so that a restart judges the leader afresh.
+func (f witnessFile) encode(w witness) (record []byte) {
+	for _, field := range []uint64{w.term, w.committed, w.run, uint64(w.height), uint64(w.doubtsThrough)} {
+		record = binary.BigEndian.AppendUint64(record, field)
+	}
+	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(slices.Concat(f.chain[:], record)))
+}
+
+func (f witnessFile) read() (witness, error) {
+	record, err := os.ReadFile(f.path())
+	if errors.Is(err, fs.ErrNotExist) {
+		return witness{}, nil
+	} else if err != nil {
+		return witness{}, err // as it is: it names the file
+	}
+	var fields [5]uint64
+	_, err = binary.Decode(record, binary.BigEndian, &fields)
+	w := witness{term: fields[0], committed: fields[1], run: fields[2], height: protocol.Height(fields[3]), doubtsThrough: protocol.Height(fields[4])}
+	if err != nil || !slices.Equal(record, f.encode(w)) {
+		return witness{}, protocol.Malformed.With("%s is damaged, or of another chain", f.path())
+	}
+	return w, nil
+}
+
+func (f witnessFile) write(w witness) error {
+	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+		return err // as it is: it names the directory
+	}
+	file, err := os.OpenFile(f.path(), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err // as it is: it names the file
+	}
+	_, err = file.Write(f.encode(w))
+	return errors.Join(err, file.Close())
+}
+
+// recall is called before the uplink runs.
+func (u *uplink) recall(file witnessFile) {
+	var err error
+	if u.witness, err = file.read(); err != nil {
+		u.env.Log.Warn("cannot tell whether the sequencer has gone back since this gateway last ran", "error", err)
+	}
+}
+
+func (u *uplink) keepNoting(ctx context.Context, file witnessFile) error {
+	var noted witness
+	hasWarned := false
+	for goesOn := true; goesOn; {
+		goesOn = await.Sleep(ctx, noteInterval)
+		u.mu.Lock()
+		heard := u.witness
+		u.mu.Unlock()
+		if heard == noted {
+			continue
+		}
+		if err := file.write(heard); err == nil {
+			noted = heard
+		} else if !hasWarned {
+			hasWarned = true
+			u.env.Log.Warn("after a restart this gateway may not notice that the sequencer has gone back", "error", err)
+		}
+	}
+	return nil
+}
