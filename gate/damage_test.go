@@ -123,3 +123,23 @@ func TestNoDamageToOneFileOfAJournalLosesARecord(t *testing.T) {
 		}
 	})
 }
+
+// N1326.
+func TestEitherFileOfASegmentMayBeGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		w.runOnce(dir, w, nil)
+		g := w.open(dir, w)
+		g.setOutage(true)
+		g.expect(w.ride(0), atRisk)
+		for _, name := range g.journal.last().files() {
+			left := dir.Synced()
+			must(0, left.Remove(name))
+			after := w.open(left, w)
+			if fares := must(after.readTickets(after.dueFares())); len(fares) != 1 {
+				w.Fatalf("without %s the gate has %d fares to settle", name, len(fares))
+			}
+			must(0, after.journal.remove(after.journal.list()[0]))
+		}
+	})
+}

@@ -74,11 +74,13 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 	if err != nil {
 		return nil, fmt.Errorf("looking for the journal: %w", err)
 	}
+	seen := map[segment]bool{}
 	for _, name := range names {
 		var s segment
-		if _, err := fmt.Sscanf(name, segmentName, &s.number, &s.name); err != nil || name != s.file() {
+		if _, err := fmt.Sscanf(name, segmentName, &s.number, &s.name); err != nil || name != s.files()[0] && name != s.files()[1] || seen[s] {
 			continue
 		}
+		seen[s] = true
 		if err := j.seal(&s); err != nil {
 			return nil, err
 		}
@@ -107,9 +109,9 @@ func openJournal(dir FS, chain protocol.Hash, log *slog.Logger, replay func(*ent
 
 // seal measures a segment that an earlier run left, and syncs it, since that run may have died first.
 func (j *journal) seal(s *segment) error {
-	for i, name := range s.files() {
+	for _, name := range s.files() {
 		size, err := j.sealFile(name)
-		if err != nil && i == 0 {
+		if err != nil && s.size == 0 && !errors.Is(err, fs.ErrNotExist) { // a copy that fails beside its original stops nothing
 			return err
 		}
 		if err == nil {
@@ -266,8 +268,10 @@ func (j *journal) remove(gone segment) error {
 }
 
 func (j *journal) unlink(gone segment) error {
-	if err := j.dir.Remove(gone.files()[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err // as it is: it names the file
+	for _, name := range gone.files() {
+		if err := j.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err // as it is: it names the file
+		}
 	}
-	return j.dir.Remove(gone.file())
+	return nil
 }

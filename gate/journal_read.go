@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync"
 	"syscall"
 )
@@ -32,8 +33,15 @@ func (j *journal) scan(s segment, from, bytes uint32, visit func(*entry, place))
 		if _, spareErr := spare(); spareErr != nil {
 			found.unreadable = err
 		}
-	} else if err != nil && !errors.Is(err, io.EOF) { // the copy may be the longer
+	} else if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) { // the copy may be the longer, or the only one
 		return found, err
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, spareErr := spare(); errors.Is(spareErr, syscall.EIO) {
+			found.unreadable = spareErr
+		} else if spareErr != nil {
+			return found, spareErr
+		}
 	}
 	written := from + length
 	for written > from && content[written-from-1] == 0 { // spare room is no damage
