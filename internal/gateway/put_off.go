@@ -15,6 +15,8 @@ func (u *uplink) explain(t *tap, failure protocol.Code) error {
 		failure == protocol.OutcomeUnknown && !u.doubtsNewRides(),
 		failure == protocol.TooEarly && t.Request.Nonce.IsTry() && !u.orders.Load():
 		return failure.PutOff()
+	case failure == protocol.OutcomeUnknown:
+		return protocol.ErrAllDoubted
 	}
 	return failure
 }

@@ -51,5 +51,8 @@ func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
 		if told == nil || protocol.IsPutOff(told) != c.putOff || interim != c.interim {
 			t.Errorf("%s: the gate is told %v, with an interim answer %v", name, told, interim)
 		}
+		if c.doubtsThrough != 0 && protocol.PutOffWith(told) == "" { // N1360
+			t.Errorf("%s: the gate would take %v for an outage, and not ask about the next ticket", name, told)
+		}
 	}
 }

@@ -16,9 +16,11 @@ The leader remembers the first attempt that it doubts of each order. It tells th
 
 Staying shut for all would keep every rider out ([336](../decisions/336-when-is-no-verdict-an-outage.md)). Executing the first attempt could charge one that the lost disks had declined. So nothing is executed, and the machine's state is unchanged.
 
+A review got round that with a decoy: a fresh ticket's doubt began an outage at the gate, which then did not ask about the next. That answer now has a detail of its own, and begins none.
+
 ## Cost
 
-A leader keeps up to two million orders, and only after a loss. A ticket can open a second gate if the leader changes before the first gate has collected it, as in any outage of the operator.
+In those ten minutes each rider waits out the gate's patience. A leader keeps up to two million orders, and only after a loss. A ticket can open a second gate if the leader changes before the first gate has collected it, as in any outage of the operator.
 One that had its passage just before the loss, and was never posted, gets one more: nothing that outlived the disks shows it.
 
 ## Tests
