@@ -22,6 +22,15 @@ Gateways that lack the cores to refuse in time also lack them to pass on a confi
 
 293's next step was a gateway's window of 50 ms, for 100. With all nodes on one core and 7,500 taps a second, it left 10,918 and 5,304 such taps, against 8,532 and 7,343. That is noise, and it was not kept.
 
+Three more changes were run on the marked test's simulation, of 19,999 taps. None was kept: the first two keep out about as many riders as they spare, and the third broke two other tests.
+
+| | Confirmed in time | Charged too late |
+| --- | --- | --- |
+| As it is: a gateway sheds what is 200 ms old | 3,749 | 2,354 |
+| At 100 ms | 1,899 | 273 |
+| At 50 ms | 1,107 | 4 |
+| A gate halves its window for a `busy` that took 100 ms, and not 300 | 3,798 | 2,047 |
+
 No rule can bring this to 0, since an answer can always be late after its payment is committed. `kestrel gate` lets such a rider ride at risk, or has her refunded.
 
 **A full link that gates share (J23).** `lab/checker/narrow.py` ran at 147's three tenths, with seeds 1 to 3, on three cores of a busy machine at `a0d29113`. The longest waits were 9.4, 9.0 and 8.9 s.

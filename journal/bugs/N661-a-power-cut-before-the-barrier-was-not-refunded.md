@@ -34,3 +34,5 @@ A second review tried to refute this, and could not. The two tests cut the power
 | Note "about to tell", and after a crash stay shut and refund | It is the only way to open at most once. But a rider who never passed is then charged and refused for a day, and one who did is still refunded, so the agency loses the same fare |
 | Have the kernel note the write to the pipe, as `sendfile` does in a mapped offset | It would outlast a kill, but no power cut, and a line in a pipe has not moved a barrier |
 | Ask the operator or the office | Neither sees the barrier |
+
+The first was later run in its simplest form, in which a gate stays shut for any opening of an earlier run. The marked test passed, and three others failed. In two of those a rider who was charged never got through, so it was undone.
