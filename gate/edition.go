@@ -1,10 +1,6 @@
 package gate
 
-import (
-	"math"
-
-	"github.com/kestrel-transit/kestrel/client"
-)
+import "github.com/kestrel-transit/kestrel/client"
 
 // Edition is the office's name for the standing at some time. Zero is none.
 //
@@ -12,11 +8,11 @@ import (
 // The rest is random, since books from a backup would count the same numbers again.
 type Edition uint64
 
-// An edition is author: u8 ‖ gates: u16 ‖ 40 random bits.
+// An edition is its author in 16 bits, the gates in 14, and 34 random ones.
 const (
-	byOffice, byGate = 0xe4, 0xe5
-	randomBits       = 40
-	authorShift      = randomBits + 16
+	byOffice, byGate = 0xe4d0, 0xe4d1
+	randomBits       = 34
+	authorShift      = randomBits + 14
 )
 
 // NewEdition names a standing of an office that has so many gates.
@@ -27,12 +23,12 @@ func drawEdition(author Edition, gates int) Edition {
 }
 
 // MaxCountedGates stands for that many gates or more.
-const MaxCountedGates = math.MaxUint16
+const MaxCountedGates = 1<<14 - 1
 
 // Gates returns how many were enrolled, or 0 if the edition does not say.
 func (e Edition) Gates() int {
 	if author := e >> authorShift; author != byOffice && author != byGate {
 		return 0
 	}
-	return int(uint16(e >> randomBits))
+	return int(e >> randomBits & MaxCountedGates)
 }

@@ -40,14 +40,15 @@ type catchUp struct {
 	hasHastened  bool         // reviewFares has brought the rides at risk forward
 	isBlank      bool         // at the start the books had heard of no gate
 
-	mu       sync.Mutex
-	awaited  map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled
-	unheard  map[protocol.Key]bool      // of each that has been listed, whether its whole journal has yet to come
-	called   map[protocol.Key]bool
-	strays   map[gate.Edition]stray
-	lapOf    map[protocol.Key]int64 // the lap that each gate began
-	enrolled int                    // the most gates that any stray edition has counted
-	backlog  arrival                // the last of their uploads that had records
+	mu      sync.Mutex
+	awaited map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled
+	unheard map[protocol.Key]bool      // of each that has been listed, whether its whole journal has yet to come
+	called  map[protocol.Key]bool
+	strays  map[gate.Edition]stray
+	lapOf   map[protocol.Key]int64 // the lap that each gate began
+	loss    loss
+	kept    loss    // as it is in the store
+	backlog arrival // the last of their uploads that had records
 }
 
 // stray is an edition that the books lack.
@@ -75,7 +76,7 @@ func (o *Office) noteEdition(from protocol.Key, edition gate.Edition) {
 	if edition == 0 || isOurs || c.awaited == nil {
 		return
 	}
-	c.enrolled = max(c.enrolled, edition.Gates())
+	c.loss.Enrolled = max(c.loss.Enrolled, edition.Gates())
 	if lap := c.lapOf[from]; lap != 0 { // bars change a gate's edition, and the laps must end
 		c.noteStray(edition, stray{lap: max(lap, c.strays[edition].lap)})
 		return
@@ -86,7 +87,9 @@ func (o *Office) noteEdition(from protocol.Key, edition gate.Edition) {
 	c.lapOf[from] = lap
 	c.noteStray(edition, stray{lap: lap})
 	if hasAll || c.reviewed.Load() == 0 { // or else it may only have been away for longer than editions are kept
-		c.wentBack.Store(lap)
+		if c.wentBack.Swap(lap) == 0 {
+			c.loss.Since = 0 // watched dates it
+		}
 	}
 }
 
@@ -100,13 +103,16 @@ func (o *Office) mayReplace(edition gate.Edition, p *publication) bool {
 		s.asked = o.config.Now()
 		c.noteStray(edition, s)
 	}
-	if o.mayLackDebts(p) {
-		return false
-	}
 	if s.lap != 0 {
 		return p.laps >= s.lap
 	}
-	return p.laps >= c.lap.Load() && (p.hasEveryGate || p.isWhole && o.config.Now().Sub(s.asked) > pieceSilence)
+	wait := pieceSilence
+	if edition.Gates() > len(c.unheard) {
+		wait += time.Duration(silenceBlocks) * o.Agency().BlockTime()
+	} else if edition.Gates() > 0 && p.hasEveryGate {
+		wait = 0
+	}
+	return p.laps >= c.lap.Load() && p.isWhole && o.config.Now().Sub(s.asked) >= wait
 }
 
 // mayLackDebts reports whether a publication is of books that went back, and have yet to hear some gate.
@@ -128,7 +134,7 @@ func (o *Office) beginCatchUp() error {
 	if o.catchUp.awaited != nil {
 		o.catchUp.openAt = o.config.Now().Add(o.silence())
 	}
-	return nil
+	return o.recallLoss()
 }
 
 // awaitGates begins the wait once there is a list, which a new machine may get late. The caller holds the lock.
@@ -202,13 +208,13 @@ func (o *Office) unlistedGates() int {
 	if c.wentBack.Load() == 0 {
 		return 0
 	}
-	return max(0, c.enrolled-len(c.unheard))
+	return max(0, c.loss.Enrolled-len(c.unheard))
 }
 
 // hasHeardAll reports whether every gate has been heard or given up.
 func (o *Office) hasHeardAll() bool {
 	view := o.view.Load()
-	now := moment{height: view.Height, watched: view.Watched}
+	now := moment{height: view.Height, watched: o.watched(view)}
 	unheard, hasList := o.unheardGates()
 	if o.unlistedGates() > 0 && !now.hasWaitedOut(0) {
 		return false

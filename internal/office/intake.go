@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -72,7 +73,7 @@ func (o *Office) Upload(_ context.Context, signed []byte) ([]byte, error) {
 	if upload.File != nil {
 		o.noteEdition(upload.Gate, upload.Edition)
 		if o.catchUp.wentBack.Load() != 0 {
-			if err := o.books.noteLoss(); err != nil {
+			if err := errors.Join(o.books.noteLoss(), o.keepLoss()); err != nil {
 				return nil, err
 			}
 		}

@@ -235,10 +235,10 @@ func (o *Office) signedUpdate(from gate.Edition) ([]byte, error) {
 		if err := o.checkCurrent(current); err != nil {
 			return nil, err
 		}
-		if from == 0 && o.mayLackDebts(current) {
-			return nil, errWentBack
-		}
 	} else if first < 0 && !o.mayReplace(from, current) {
+		return nil, errWentBack
+	}
+	if from != gate.OnlyMask && o.mayLackDebts(current) {
 		return nil, errWentBack
 	}
 	if first < 0 || from != update.To && len(current.steps[first].flips) == 0 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/lab/knownbug"
@@ -68,6 +69,7 @@ func loseBooksAfterFareBecomes(t *testing.T, fare protocol.Amount) {
 	w.upload(0) // a gate of 8ffac259 hands in its journal again, but none of the agency's files
 	w.check(w.office.enterJournals(t.Context()))
 	w.expect(Figures{Unsettled: fares(1)})
+	w.expectRowsToAddUp()
 }
 
 // N1361.
@@ -92,15 +94,21 @@ func TestAStolenGateGetsNoSmallerPaymentToTheAgencyRefunded(t *testing.T) {
 
 // N1361. Gates of 8ffac259 show no edition.
 func TestOldGatesGetTheStandingOfEmptyBooksOnceAllHaveReported(t *testing.T) {
-	hearOldGates(t, 10)
-	hearOldGates(t, 100)
+	for _, isListedLate := range []bool{false, true} {
+		hearOldGates(t, 1000, isListedLate)
+		hearOldGates(t, 10_000, isListedLate)
+	}
 }
 
-func hearOldGates(t *testing.T, blocks protocol.Height) {
-	w := newWorld(t)
+func hearOldGates(t *testing.T, blocks protocol.Height, isListedLate bool) {
+	w := newWorldOf(t, 10*time.Millisecond)
+	if isListedLate {
+		delete(w.gates, gateKey(1).Key())
+	}
 	w.dir = t.TempDir()
 	w.restart()
 	for _, n := range []int{0, 0, 1} {
+		w.gates[gateKey(n).Key()] = []string{"north", "south"}[n]
 		w.upload(n)
 		w.height += blocks
 		o := w.office

@@ -47,11 +47,11 @@ func (o *Office) reviewFares(ctx context.Context) error {
 		}
 		if len(due.lists) == 0 {
 			if now.hasHeardGates {
-				o.catchUp.reviewed.Store(lap)
 				o.catchUp.isWhole.Store(hasHeardAll)
 				o.catchUp.hasEveryGate.Store(hasHeardAll && len(unheard) == 0)
+				o.catchUp.reviewed.Store(lap) // last, since publish reads it first
 			}
-			return failed
+			return errors.Join(failed, o.keepLoss())
 		}
 		errands, err := o.review(ctx, due, now)
 		if err != nil {
@@ -91,10 +91,10 @@ func (o *Office) readPayments(tasks []task) error {
 
 func (o *Office) moment() moment {
 	view := o.view.Load()
-	now := moment{height: view.tip.Height, clock: view.tip.Settled.Clock, heard: view.tip.Height, started: view.started, watched: view.Watched}
+	now := moment{height: view.tip.Height, clock: view.tip.Settled.Clock, heard: view.tip.Height, started: view.started, watched: o.watched(view)}
 	now.hasHeardGates = o.hasHeardGates(o.books.summary().Entered)
 	gates := o.config.Gates()
-	if len(gates) == 0 { // as on a new machine, until the list is put back
+	if len(gates) == 0 || o.unlistedGates() > 0 && !now.hasWaitedOut(0) { // as on a new machine, until the list is put back
 		now.heard = 0
 	}
 	for _, height := range o.books.heardFrom(gates) {

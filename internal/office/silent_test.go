@@ -250,3 +250,102 @@ func TestANewGateGetsNoStandingWhileRestoredBooksWaitForASilentOne(t *testing.T)
 	w.pass(1)
 	w.expectStanding(1, Good)
 }
+
+// waitForNorth starts the office while that gate is silent.
+func (w *world) waitForNorth() {
+	w.silent[0] = true
+	w.restart()
+	w.passRefused(100)
+	w.passRefused(100)
+}
+
+func (w *world) newBulletin() *gate.Bulletin {
+	return must(gate.OpenBulletin(gate.BulletinConfig{Dir: new(disktest.Disk), File: must(w.File(w.Context())), Now: w.now, Office: w}))
+}
+
+// N1378.
+func TestAFreshBackupOfAnOldOfficeWaitsForAGateThatItNeverHeard(t *testing.T) {
+	for _, isListed := range []bool{true, false} {
+		w := newWorld(t)
+		w.pass(2 * silenceBlocks)
+		backup := w.restart()
+		w.gates[gateKey(2).Key()] = "east"
+		w.pass(1)
+		if !isListed {
+			delete(w.gates, gateKey(2).Key())
+		}
+		w.dir = backup
+		w.restart()
+		w.passRefused(100)
+		w.expectStandingTold(0, Unknown)
+		w.pass(silenceBlocks + 1)
+		w.expectStanding(0, Good)
+	}
+}
+
+func (w *world) expectStandingTold(n int, want Standing) {
+	w.Helper()
+	if got := must(w.office.Rider(rider(n).Key())).Standing; got != want {
+		w.Errorf("rider %d is told %v, want %v", n, got, want)
+	}
+}
+
+// N1378.
+func TestBooksWhoseListIsShortRefundNothing(t *testing.T) {
+	w := newWorld(t)
+	ride := w.ticket(0)
+	ride.Expiry = w.height + 1000
+	ride.Sign(w.terms.Chain, rider(0))
+	w.execute(ride)
+	w.journal(0, ride, gate.Sent, gate.Opened, gate.Passed)
+	w.journal(1, ride, gate.Sent, gate.Shut)
+	w.pass(0)
+	delete(w.gates, gateKey(0).Key())
+	w.dir = t.TempDir()
+	w.waitForNorth()
+	for range 8 {
+		w.passRefused(refundLife)
+	}
+	if got := w.balances[ride.From]; got != 100_00-testFare {
+		t.Errorf("a rider who made one ride has %v of her 100.00", got)
+	}
+}
+
+// N1378.
+func TestAGateWithTheBackupsEditionGainsNoStandingWhileTheBooksWait(t *testing.T) {
+	w := newWorld(t)
+	w.balances[rider(0).Key()] = 0
+	w.pass(1)
+	away := w.newBulletin()
+	w.check(away.Refresh(t.Context()))
+	backup := w.restart()
+	w.owe()
+	w.balances[rider(2).Key()] = 0 // for an edition that the backup lacks
+	w.pass(1)
+	w.dir = backup
+	w.waitForNorth()
+	if _ = away.Refresh(t.Context()); away.InGoodStanding(0) || !away.InGoodStanding(1) {
+		t.Error("a debtor has gained standing, or another has lost it")
+	}
+}
+
+// N1378.
+func TestBooksRememberThroughARestartThatTheyWentBack(t *testing.T) {
+	w := newWorld(t)
+	w.owe()
+	w.dir = t.TempDir()
+	w.waitForNorth()
+	w.silent[1] = true
+	w.waitForNorth()
+	fresh := w.newBulletin()
+	if _ = fresh.Refresh(t.Context()); fresh.InGoodStanding(0) {
+		t.Error("a debtor has standing at a new gate")
+	}
+	clear(w.silent)
+	w.pass(1)
+	w.pass(1)
+	w.alone = true
+	w.restart()
+	w.pass(1) // whole books need no follower
+	w.expectStanding(0, Owing)
+}

@@ -11,12 +11,13 @@ Empty books learn of earlier fares from the agency's files that gates show, and 
 ## Fix
 
 A payment to the agency's payee now counts unless it is above every fare that the books know. It is refunded only at a known fare, so a stolen gate can have no other sale refunded.
-A gate that shows no edition gets the standing as soon as every gate has reported.
+A gate that shows no edition gets the standing as soon as all the gates that its edition counts have reported, and no sooner.
+A review found that our first version listed no row for those taps, and went by a list that came back in parts.
 
 ## Still open
 
 If the fare was cut, the earlier taps stay `foreign` until the office is started once with that fare. To count any amount would let a stolen gate have a rider billed for any payment to the agency that she had signed and that failed.
-While some gate is silent, old gates still wait 90 s, and then get a standing that may lack its debts. They cannot prove that the books went back.
+While some gate is silent, old gates keep the standing that they have, since they cannot ask who has lost it.
 
 ## Tests
 

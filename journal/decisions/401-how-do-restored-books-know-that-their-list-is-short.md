@@ -9,5 +9,5 @@ A gate that is missing from a restored `gates.csv` may hold a debt ([N1327](../b
 | A new field in the standing | Gates of `8ffac259` would refuse it, and it is stored |
 | The edition's name has the count | Chosen. Gates already keep and show it, and to older ones it means nothing |
 
-That leaves 40 random bits. Books keep 20,000 editions, so one lost edition in 55 million is taken for theirs. The editions that gates make have another first byte, and never are.
-One edition of `8ffac259` in 128 seems to have a count. If a gate shows such a one to restored books, they wait for a day.
+That leaves 34 random bits. Books keep 20,000 editions, so one lost edition in 860,000 is taken for theirs. The editions that gates make begin otherwise, and never are.
+One edition of `8ffac259` in 32,768 seems to have a count. If a gate shows such a one to restored books, they wait for a day. At first that was one in 128, and a review met it.
