@@ -37,6 +37,8 @@ At 5.5 s the reorg came so late that it dropped no batch. Every lost tap that we
 A rebase stops short of an entry that could overturn a verdict ([410](../decisions/410-which-entries-go-first-in-a-rebase.md)). That mends the second cause.
 The first is [N1240](N1240-a-fallback-can-overtake-a-confirmation.md), and stays open: a fix for it was undone ([412](../decisions/412-money-that-the-queue-will-take.md)). So a drill that is starved until a fallback runs a burn still loses that tap.
 
+With the fix, a stop of 4.8 s lost no tap in two runs. One of 7 s lost 10, and a fallback had run the burn in each of the eight that we read.
+
 ## Tests
 
 `TestARebaseOverturnsNoVerdictForAnEntryThatStillWaits`.
