@@ -36,6 +36,7 @@ The product passes all eight.
   With the office's sync taken out, seed 0 fails. `TestASeedOfTheModelRepeats` compared only the steps that both days had, and now compares their number too.
 - **The office's waits for a late refund** are longer by a round of turns, which is what N771's fix costs.
 - **The gate's tests of damage** hit both copies of a record, and expect what they did.
+- **`reorgUntilStale`** now adds a fallback for the test of the hold, which also demands a hold in its first 16 blocks. The old series has two tests of its own.
 - **Other answers, as exact as the old:** `busy` for an admit at a leader that is cut off, and `reverted` for a transfer that a reorg can still mine.
 - **`TestASaleThatHasExpiredIsRefundedOnce`** is gone. Three other tests refund such a sale without naming an office, and two of them repeat the refund.
 - **The tests of fixes that were undone** (N1358, J7) went with them, and two of N1121's are marked again.
