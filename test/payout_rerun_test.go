@@ -221,7 +221,8 @@ func TestARerunDoesNotHoldARowThatItsOwnLayerHasTaken(t *testing.T) {
 // N1432.
 func TestARerunPaysTheRowsOfFinalBlocksThatWereLost(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()
-	data, backup := filepath.Join(s.net.File().Dir(), "data"), t.TempDir()
+	data := filepath.Join(s.net.File().Dir(), "data")
+	backup := t.TempDir()
 	whileStopped := func(change func() error) {
 		roles := []string{deploy.Base, deploy.Sequencer, deploy.Gateway, deploy.Follower}
 		for _, role := range roles {

@@ -89,7 +89,8 @@ func (s *statement) blocks(request *kestrelv1.GetStatementRequest) (before, last
 	if request.ToMs != 0 && request.ToMs < request.FromMs || request.ToHeight != nil && *request.ToHeight < request.FromHeight {
 		return 0, 0, 0, protocol.Malformed.With("the period ends before it begins")
 	}
-	from, to := history.Boundary{}, history.Boundary{Last: s.tip.Height}
+	var from history.Boundary
+	to := history.Boundary{Last: s.tip.Height}
 	if request.FromMs != 0 {
 		from, err = s.boundaryAt(request.FromMs)
 	}

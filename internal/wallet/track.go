@@ -441,9 +441,10 @@ func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier T
 		} else if time.Since(unreverted) > revertedTimeoutBlocks*w.BlockTime() {
 			return last, protocol.OutcomeUnknown.With("%v was reverted, and has not come back in %d blocks; it still can, if the same bytes are sent again", last.ID, revertedTimeoutBlocks)
 		}
+		overduePolls++
 		if blocks, overdue := w.isOverdue(ctx, heard); !overdue {
 			overduePolls = 0
-		} else if overduePolls++; overduePolls > patientPolls+1 { // it may be the wallet that has been away
+		} else if overduePolls > patientPolls+1 { // it may be the wallet that has been away
 			return last, protocol.OutcomeUnknown.With("%v was said to be %s, but the base chain has not borne that out in %d blocks; it still can, so send the same bytes again or ask later", last.ID, last.State, blocks)
 		}
 		report(last)
