@@ -3,15 +3,11 @@
 package amends
 
 import (
-	"context"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/fate"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -32,22 +28,6 @@ func IDs(order protocol.Order) (least, greatest protocol.Hash) {
 func Search(id protocol.Hash, to protocol.Key, amount protocol.Amount, since protocol.Height) fate.Search {
 	isOfAmount := func(p fate.Payment) bool { return p.Amount == amount }
 	return fate.Search{Payee: to, Order: protocol.NewOrder(0, Number(id)), AnyHeight: true, Since: since, Accept: isOfAmount}
-}
-
-// Follower is what Find needs of a [client.Follower].
-type Follower interface {
-	FindPayments(context.Context, client.PaymentSearch) (*kestrelv1.FindPaymentsResponse, error)
-}
-
-// Find returns all the amends that anyone has made to a key for a payment of some amount, from a block on,
-// oldest first, and the height up to which the follower has looked.
-func Find(ctx context.Context, follower Follower, id protocol.Hash, to protocol.Key, amount protocol.Amount, since protocol.Height) ([]*kestrelv1.Receipt, protocol.Height, error) {
-	found, err := follower.FindPayments(ctx, client.PaymentSearch{Payee: to, Order: protocol.NewOrder(0, Number(id)), AnyHeight: true, FromHeight: since})
-	if err != nil {
-		return nil, 0, fmt.Errorf("asking a follower for a refund or repayment: %w", err)
-	}
-	isOther := func(r *kestrelv1.Receipt) bool { return r.GetAmount() != uint64(amount) }
-	return slices.DeleteFunc(found.Receipts, isOther), protocol.Height(found.Height), nil
 }
 
 // LowestOpen returns the lowest order for a payment's amends, from a height on, that is open in a window. If that
