@@ -186,3 +186,14 @@ func TestARefundIsPaidOnceOnBothLayersThoughItsOrderChanges(t *testing.T) {
 	w.shell().fails(1, wallet.WrongLayer, "transfer bob alice 1.10 --order %v", first[1])
 	w.wantConfirmed(w.alice, startRollup-3_20)
 }
+
+// N1436.
+func TestARefundThatWasPaidByAWithdrawalIsNotPaidAgain(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	sale := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 3_20))
+	order := protocol.NewOrder(protocol.Height(w.final(sale)[0].GetBatchHeight()), amends.Number(sale.id))
+	burn := w.shell().run("withdraw bob 3.20 --to alice --order %v --wait=final", order)
+	shown := w.shell().run("refund %v", sale.id)
+	w.shell().check(shown.ID == burn.ID, shown)
+	w.wantConfirmed(w.bob, startRollup)
+}

@@ -31,7 +31,7 @@ func (s *refundSearch) isEmpty() bool {
 }
 
 func (s *refundSearch) isTied(p *fate.Payment) bool {
-	return p.Kind == protocol.KindPay && p.To == s.Sale.From && p.Amount == s.Sale.Amount && p.Order.Number() == amends.Number(s.Sale.ID)
+	return p.To == s.Sale.From && p.Amount == s.Sale.Amount && p.Order.Number() == amends.Number(s.Sale.ID)
 }
 
 // weigh takes in a payment, and reports whether the search must go on.
