@@ -66,7 +66,8 @@ func (f witnessFile) write(w witness) error {
 // recall is called before the uplink runs.
 func (u *uplink) recall(file witnessFile) {
 	var err error
-	if u.witness, err = file.read(); err != nil {
+	u.witness, err = file.read()
+	if err != nil {
 		u.env.Log.Warn("cannot tell whether the sequencer has gone back since this gateway last ran", "error", err)
 	}
 }

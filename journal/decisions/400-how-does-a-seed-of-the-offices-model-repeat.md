@@ -14,3 +14,4 @@ We had believed that Pebble could not run in a bubble. It can, if it is opened a
 A process can live only one day at a time, since the random source is its own. So CI runs each test as four jobs. Passing a source down would have put an option for tests in the public `gate` and `client`.
 
 The rules and their checks are unchanged. A day with one fault has over 700 points, where it had 500 to 700. `TestASeedOfTheModelRepeats` compares the steps of two runs, with their times.
+After the fix of N1370, over 2,200 further seeds broke no rule.
