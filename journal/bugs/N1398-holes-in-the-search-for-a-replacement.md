@@ -9,6 +9,9 @@
 | A waiting transfer or code missed a payment that she had sent without the operator | The search of blocks left out forced requests | It has them |
 | The till refunded a sale whose order had been paid by a withdrawal to the buyer | That passed for another purchase | Any kind of request counts |
 
-**Cost.** While a page's payment has no answer, each poll reads her history and the new blocks. On a busy chain it cannot see another device's transfer, and still sends the payment.
+**Cost.** While a page's payment has no answer, each poll reads her history and the new blocks.
+
+**Still open.** On a busy chain it cannot see another device's transfer or queued payment, and sends the request again. Asking her instead would stop every retry there. It needs an index by key at base nodes.
+A test in `web/test/replaced.test.ts` is marked.
 
 **Tests.** Those that name it in `web/test/sending.test.ts` and `refunds.test.ts`, and the first case of N1392's.

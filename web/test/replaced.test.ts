@@ -1,0 +1,33 @@
+// A transfer with no answer is not sent again once another device has paid its payee (N1398). It needs no cluster.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { KestrelError, memoryStore, type Network, Transfers } from "../src/client";
+import { concat, u32, u64 } from "../src/client/bytes";
+import { signRequest } from "../src/client/transactions";
+import { named } from "./harness";
+import { knownBug } from "./knownbug";
+
+/** The next block has the other device's transfer, and a node gives so many of its bytes in one call. */
+async function countSendings(pieceSize: number): Promise<number> {
+  const [chain, payer, to] = ["00".repeat(32), named("alice"), named("kiosk").key];
+  const other = signRequest(chain, payer, { kind: "transfer", to, amount: 3_00n, nonce: 1n, expiry: 900n });
+  const block = concat(u64(101n), new Uint8Array(360), u32(other.length), other);
+  let [height, sendings] = [100n, 0];
+  const network = {
+    params: { chain },
+    services: { base: { getBlock: async () => ({ block: block.subarray(0, pieceSize), size: BigInt(block.length) }) } },
+    tip: async () => ({ height, fork: 0n }),
+    find: async () => undefined,
+    submit: () => (sendings++, Promise.reject(new KestrelError("outcome_unknown"))),
+  };
+  const transfers = new Transfers(network as unknown as Network, payer, memoryStore());
+  await transfers.send(to, 3_00n, { mayBeReplaced: true });
+  height++;
+  await transfers.tend();
+  return sendings;
+}
+
+test("where a phone can read the blocks", async () => assert.equal(await countSendings(1000), 1));
+
+test("where they are too large", knownBug("N1398"), async () => assert.equal(await countSendings(400), 1));
