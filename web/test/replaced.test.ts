@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { KestrelError, memoryStore, type Network, Transfers } from "../src/client";
+import { type Header, KestrelError, memoryStore, type Network, Transfers } from "../src/client";
 import { concat, u32, u64 } from "../src/client/bytes";
+import type { StoredRequest } from "../src/client/outbox";
+import { Replacements } from "../src/client/replaced";
 import { signRequest } from "../src/client/transactions";
 import { named } from "./harness";
 import { knownBug } from "./knownbug";
@@ -31,3 +33,9 @@ async function countSendings(pieceSize: number): Promise<number> {
 test("where a phone can read the blocks", async () => assert.equal(await countSendings(1000), 1));
 
 test("where they are too large", knownBug("N1398"), async () => assert.equal(await countSendings(400), 1));
+
+test("a history that cannot be read rules nothing out", async () => {
+  const follower = { getHistory: () => Promise.reject(new KestrelError("outcome_unknown")) };
+  const replacements = new Replacements({ services: { follower } } as unknown as Network, named("alice").key);
+  assert.equal(await replacements.find({ signedAt: 100n } as StoredRequest, [], { height: 100n } as Header), undefined);
+});

@@ -19,7 +19,7 @@ export class Replacements {
     private readonly payer: Key,
   ) {}
 
-  /** Whether she has since sent its payee anything but the `known` requests. It is undefined if the blocks are too many. */
+  /** Whether she has since sent its payee anything but the `known` requests. It is undefined if that cannot be told. */
   async find(request: StoredRequest, known: StoredRequest[], tip: Header): Promise<boolean | undefined> {
     const { id, to, expiry, signedAt = max(0n, expiry - lifetime) } = request;
     const search = this.#searches.get(id) ?? new BlockSearch(this.network);
@@ -31,6 +31,7 @@ export class Replacements {
     ]);
     const replaces = (paid: Outcome) =>
       paid.to === to && paid.batchHeight > signedAt && !known.some(({ nonce }) => orderOf(nonce) === paid.order);
-    return history?.rows.some(replaces) || blocks?.some(replaces);
+    if (history?.rows.some(replaces) || blocks?.some(replaces)) return true;
+    return history?.isWhole && blocks ? false : undefined;
   }
 }
