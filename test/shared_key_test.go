@@ -2,6 +2,7 @@ package test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -37,7 +38,15 @@ func TestATicketDoesNotTakeAnOrderThatOtherDevicesHaveCrowdedOut(t *testing.T) {
 // J18. Base nodes learn of it only 40 blocks later.
 func TestATicketDoesNotTakeAnOrderThatHasJustBeenCrowdedOut(t *testing.T) {
 	s := newWorld(t, forgetful()).shell()
-	s.crowdOut(s.alice, s.orderOf(s.run("pay alice metro 1 --sign-only").Request).Next())
-	_, err := s.gate.Tap(s.ctx, s.run("pay alice metro 1 --sign-only").Request)
+	next := s.orderOf(s.run("pay alice metro 1 --sign-only").Request).Next()
+	s.until("the height of the other devices' orders", func() bool { return s.tip().Height > next.Height()+10 })
+	s.crowdOut(s.alice, next)
+	var ticket answer
+	s.until("a ticket that did not give up on the operator", func() bool {
+		began := time.Now()
+		ticket = s.run("pay alice metro 1 --sign-only")
+		return time.Since(began) < time.Second || s.orderOf(ticket.Request).Height() != next.Height()
+	})
+	_, err := s.gate.Tap(s.ctx, ticket.Request)
 	s.must(err)
 }
