@@ -7,12 +7,22 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // N564.
 func TestAFareThatThePayeeHasRefundedIsNotRefundedAgain(t *testing.T) {
+	expectOneRefundAfterThePayees(t, protocol.KindPay)
+}
+
+func TestAFareThatThePayeeHasRefundedByAWithdrawalIsNotRefundedAgain(t *testing.T) {
+	knownbug.Open(t, "N1477")
+	expectOneRefundAfterThePayees(t, protocol.KindBurn)
+}
+
+func expectOneRefundAfterThePayees(t *testing.T, kind protocol.Kind) {
 	w := newWorld(t)
 	w.terms.Payee = rider(9).Key()
 	w.restart()
@@ -23,7 +33,7 @@ func TestAFareThatThePayeeHasRefundedIsNotRefundedAgain(t *testing.T) {
 	w.pass(0)
 	w.pass(100)
 	order := protocol.NewOrder(keptOut.Nonce.Order().Height(), amends.Number(keptOut.ID(w.office.chain)))
-	w.execute(protocol.Request{Kind: protocol.KindPay, From: keptOut.To, To: keptOut.From, Amount: keptOut.Amount, Nonce: order.Try(0), Expiry: keptOut.Expiry})
+	w.execute(protocol.Request{Kind: kind, From: keptOut.To, To: keptOut.From, Amount: keptOut.Amount, Nonce: order.Try(0), Expiry: keptOut.Expiry})
 	w.pass(43_300)
 	w.pass(2 * refundLife)
 	if balance := w.balances[keptOut.From]; balance != 100_00 {

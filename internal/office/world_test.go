@@ -381,7 +381,7 @@ func (w *world) FindPayments(_ context.Context, search client.PaymentSearch) (*k
 	history := &kestrelv1.FindPaymentsResponse{Height: uint64(w.height)}
 	for _, r := range w.runs {
 		hasOrder := r.Nonce.IsTry() && (r.Nonce.Order() == search.Order || search.AnyHeight && r.Nonce.Order().Number() == search.Order.Number())
-		if r.To == search.Payee && hasOrder && r.height >= search.FromHeight && w.receipt(r).Failure == "" {
+		if r.Kind == protocol.KindPay && r.To == search.Payee && hasOrder && r.height >= search.FromHeight && w.receipt(r).Failure == "" {
 			receipt := w.receipt(r)
 			receipt.Id = r.ID(w.terms.Chain).String()
 			receipt.Kind = "pay"
