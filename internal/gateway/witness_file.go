@@ -59,8 +59,8 @@ func (f witnessFile) write(w witness) error {
 	if err != nil {
 		return err // as it is: it names the file
 	}
-	_, err = file.Write(f.encode(w))
-	return errors.Join(err, file.Close())
+	size, err := file.Write(f.encode(w))
+	return errors.Join(err, file.Truncate(int64(size)), file.Close())
 }
 
 // recall is called before the uplink runs.

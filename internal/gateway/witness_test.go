@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -39,7 +41,8 @@ func TestAGatewayFollowsNoLeaderThatHasGoneBack(t *testing.T) {
 func TestAWitnessIsRecalledOnlyFromAWholeFileOfItsChain(t *testing.T) {
 	file := witnessFile{dir: t.TempDir()}
 	heard := witness{term: 1, committed: 2, run: 3, height: 4, doubtsThrough: 5}
-	if err := file.write(heard); err != nil {
+	damaged := make([]byte, 100)
+	if err := errors.Join(os.WriteFile(file.path(), damaged, 0o600), file.write(heard)); err != nil {
 		t.Fatal(err)
 	}
 	if got, err := file.read(); got != heard || err != nil {
