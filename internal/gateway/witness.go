@@ -5,8 +5,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-var errWentBack = protocol.Unavailable.With("the sequencer has forgotten what it told this gateway: if its disks were restored, run `kestrel members restored`; if the right ones are back, restart the gateway; " +
-	"if the base chain has gone back too, restart it with an empty data directory")
+var errWentBack = protocol.Unavailable.With("the sequencer has forgotten what it told this gateway: if its disks were restored, run `kestrel members restored`; " +
+	"if the right ones are back, or the base chain has gone back too, restart the gateway with an empty data directory")
 
 // witness notices a sequencer whose disks have gone back, and which does not know that. It would admit a fare that
 // has opened a gate. The gateway only withholds its answers, so nobody need believe the gateway (journal/decisions/337).

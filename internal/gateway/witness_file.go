@@ -27,9 +27,12 @@ type witnessFile struct {
 
 func (f witnessFile) path() string { return filepath.Join(f.dir, "heard") }
 
-// encode leaves out what it has concluded, so that a restart judges the leader afresh.
 func (f witnessFile) encode(w witness) (record []byte) {
-	for _, field := range []uint64{w.term, w.committed, w.run, uint64(w.height), uint64(w.doubtsThrough)} {
+	var wentBack uint64
+	if w.wentBack {
+		wentBack = 1
+	}
+	for _, field := range []uint64{w.term, w.committed, w.run, uint64(w.height), uint64(w.doubtsThrough), wentBack} {
 		record = binary.BigEndian.AppendUint64(record, field)
 	}
 	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(slices.Concat(f.chain[:], record)))
@@ -42,9 +45,10 @@ func (f witnessFile) read() (witness, error) {
 	} else if err != nil {
 		return witness{}, err // as it is: it names the file
 	}
-	var fields [5]uint64
+	var fields [6]uint64
 	_, err = binary.Decode(record, binary.BigEndian, &fields)
 	w := witness{term: fields[0], committed: fields[1], run: fields[2], height: protocol.Height(fields[3]), doubtsThrough: protocol.Height(fields[4])}
+	w.wentBack = fields[5] != 0
 	if err != nil || !slices.Equal(record, f.encode(w)) {
 		return witness{}, protocol.Malformed.With("%s is damaged, or of another chain", f.path())
 	}

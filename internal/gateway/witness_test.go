@@ -40,7 +40,7 @@ func TestAGatewayFollowsNoLeaderThatHasGoneBack(t *testing.T) {
 // B10.
 func TestAWitnessIsRecalledOnlyFromAWholeFileOfItsChain(t *testing.T) {
 	file := witnessFile{dir: t.TempDir()}
-	heard := witness{term: 1, committed: 2, run: 3, height: 4, doubtsThrough: 5}
+	heard := witness{term: 1, committed: 2, run: 3, height: 4, doubtsThrough: 5, wentBack: true}
 	damaged := make([]byte, 100)
 	if err := errors.Join(os.WriteFile(file.path(), damaged, 0o600), file.write(heard)); err != nil {
 		t.Fatal(err)

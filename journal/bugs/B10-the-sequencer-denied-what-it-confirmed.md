@@ -128,3 +128,4 @@ A second look tried the only rule that needs no witness: a group that starts fro
 Every power cut would void every ticket, so it was undone. A gateway that asked its peers would let a stolen gateway stop them all.
 
 An internal review found a cost of that file. If the base chain goes back to before a loss that a gateway has heard of, it takes the next, lower one for no news, and a restart no longer frees it. The runbook's steps for that now empty the gateways too, and the error says so.
+The file at first left out that a restore had been noticed. The restored log soon outgrew it, so after a restart the gateway confirmed a fare at a second gate. It now keeps that too.
