@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -225,6 +226,22 @@ func TestAGateThatWasStruckOffBeforeARestoreIsNotWaitedFor(t *testing.T) {
 	w.silent[0] = true
 	delete(w.gates, gateKey(0).Key())
 	w.pass(1)
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	w.expectStanding(0, Good)
+}
+
+func TestAGateThatWasStruckOffWhileAnotherWasSilentIsNotWaitedFor(t *testing.T) {
+	knownbug.Open(t, "N1478")
+	w := newWorld(t)
+	w.gates[gateKey(2).Key()] = "retired"
+	w.silent[0] = true
+	w.restart()
+	w.pass(1)
+	delete(w.gates, gateKey(2).Key())
+	w.pass(1)
+	w.silent[0] = false
 	w.dir = t.TempDir()
 	w.restart()
 	w.pass(1)

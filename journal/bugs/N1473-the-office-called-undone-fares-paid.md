@@ -20,6 +20,8 @@ Looking up every paid fare again by itself was not built. Debts, repayments, ref
 
 Three small calls to a base node in each half of a round. The mark trails the chain by as much, so the runbook goes by the replicas' halt too.
 
+A ride at risk whose fare was refused only in the lost blocks stays a debt, since its gate's journal has that refusal. She is asked to repay it, though it could have been collected.
+
 ## Tests
 
 `TestTheOfficeHaltsIfTheChainHasLostAFinalBlock`.
