@@ -73,3 +73,5 @@ Two more failed in one full run, while the 32 cores had a load of up to 460:
 | --- | --- |
 | The drill `overload` | Its load generator sent 1% of the payments over 8 s late, and it rightly calls such a run void |
 | The drill `outage-backlog` | 6 confirmed taps did not become final. Its nodes' logs were not kept. We infer that the rebase came so late that some riders' burns were overdue, which is P7's exception. Two more runs, without the race detector, passed |
+
+`web/test/device.test.ts` hung in a full run. Its clean-up deleted a browser's profile before it closed the browser, which failed while that still wrote there, and so the browser was never closed. It now closes it first.

@@ -45,9 +45,11 @@ after(() => void server.close());
 /** A browser with a folder of its own, and a way to find which of its files hold a secret once it has closed. */
 async function withDisk(t: TestContext) {
   const profile = mkdtempSync(join(tmpdir(), "kestrel-profile-"));
-  t.after(() => rmSync(profile, { recursive: true, force: true, maxRetries: 5 }));
   const rider = await Visitor.withProfile(profile, origin);
-  t.after(() => rider.context.close());
+  t.after(async () => {
+    await rider.context.close(); // first, since a running browser keeps writing there
+    rmSync(profile, { recursive: true, force: true, maxRetries: 5 });
+  });
   const holdersOf = (secret: string) =>
     readdirSync(profile, { recursive: true, encoding: "utf8" }).filter((name) => {
       const path = join(profile, name);
