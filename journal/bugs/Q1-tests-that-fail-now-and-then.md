@@ -75,3 +75,5 @@ Two more failed in one full run, while the 32 cores had a load of up to 460:
 | The drill `outage-backlog` | 6 confirmed taps did not become final. Its nodes' logs were not kept. We infer that the rebase came so late that some riders' burns were overdue, which is P7's exception. Two more runs, without the race detector, passed |
 
 `web/test/device.test.ts` hung in a full run. Its clean-up deleted a browser's profile before it closed the browser, which failed while that still wrote there, and so the browser was never closed. It now closes it first.
+
+`web/test/fares.test.ts` once found one of a rider's two rides listed. It read the list as soon as the operator's balance had changed, but the rows come from the office and a follower. That cause is from reading. It now waits for the second row, and then judges the times as before.

@@ -126,7 +126,9 @@ test("a fare that waits for money is shown, and a ride has the time at which she
   await rider.seeAmount("Spendable", "$0.25");
   await rider.see("$2.75 in fares has yet to be charged");
   await rider.check("ride-waiting-fare");
-  const listed = await rider.page.locator(".activity li", { hasText: "To Metro" }).getByRole("link").allInnerTexts();
+  const rows = rider.page.locator(".activity li", { hasText: "To Metro" }).getByRole("link");
+  await rows.nth(1).waitFor(); // the balance and the rows come from different nodes
+  const listed = await rows.allInnerTexts();
   const minutes = await rider.page.evaluate(
     (times) =>
       times.map((time) => new Date(time).toLocaleTimeString(undefined, { hour: "numeric", minute: "2-digit" })),
