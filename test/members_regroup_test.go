@@ -165,6 +165,27 @@ func TestRunbookAVouchThatLosesFinalBlocks(t *testing.T) {
 	s.wantGatesToOpen()
 }
 
+// N1520. The gateways keep their directories, and have heard of a loss above the survivor's tip.
+func TestRunbookGatewaysGoOnOnceTheChainIsBackBelowAnEarlierLoss(t *testing.T) {
+	s := newSite(t)
+	s.members("lead", "base:0")
+	s.run("pay dave dave 1 --wait=final")
+	s.kill("base:2")
+	s.waitBlocks(600)
+	s.members("restored")
+	s.wantGatesToOpen()
+	operator := s.named(deploy.Sequencer, deploy.Follower)
+	s.kill(operator...)
+	s.kill("base:0", "base:1")
+	s.empty("base:0", "base:1")
+	s.vouchBeside("base:2", "base:0", "base:1")
+
+	s.empty(operator...)
+	s.boot(operator...)
+	s.members("restored")
+	s.wantGatesToOpen()
+}
+
 // N333. The survivor lacks too few blocks to lose a final one, but some of those are now within 40 of its tip.
 func TestRunbookNoReorgReachesBehindAVouchOrARegrouping(t *testing.T) {
 	for name, goOn := range map[string]func(*site){

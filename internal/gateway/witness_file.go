@@ -32,8 +32,11 @@ func (f witnessFile) encode(w witness) (record []byte) {
 	if w.wentBack {
 		wentBack = 1
 	}
-	for _, field := range []uint64{w.term, w.committed, w.run, uint64(w.height), uint64(w.doubtsThrough), wentBack} {
+	for _, field := range []uint64{w.term, w.committed, w.run, uint64(w.height), wentBack} {
 		record = binary.BigEndian.AppendUint64(record, field)
+	}
+	for _, loss := range w.losses {
+		record = binary.BigEndian.AppendUint64(record, uint64(loss))
 	}
 	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(slices.Concat(f.chain[:], record)))
 }
@@ -45,10 +48,15 @@ func (f witnessFile) read() (witness, error) {
 	} else if err != nil {
 		return witness{}, err // as it is: it names the file
 	}
-	var fields [6]uint64
+	var fields struct {
+		Term, Committed, Run uint64
+		Height               protocol.Height
+		WentBack             uint64
+		Losses               [lossesKept]protocol.Height
+	}
 	_, err = binary.Decode(record, binary.BigEndian, &fields)
-	w := witness{term: fields[0], committed: fields[1], run: fields[2], height: protocol.Height(fields[3]), doubtsThrough: protocol.Height(fields[4])}
-	w.wentBack = fields[5] != 0
+	w := witness{term: fields.Term, committed: fields.Committed, run: fields.Run, height: fields.Height, losses: fields.Losses}
+	w.wentBack = fields.WentBack != 0
 	if err != nil || !slices.Equal(record, f.encode(w)) {
 		return witness{}, protocol.Malformed.With("%s is damaged, or of another chain", f.path())
 	}

@@ -37,11 +37,41 @@ func TestAGatewayFollowsNoLeaderThatHasGoneBack(t *testing.T) {
 	}
 }
 
+// N1520. Each leader has other disks than the one before it.
+func TestAGatewayTellsANewLossFromAnOldOneAtAnyHeight(t *testing.T) {
+	file := witnessFile{dir: t.TempDir()}
+	for run, leader := range []struct {
+		what           string
+		height, lostAt protocol.Height
+		believed       bool
+	}{
+		{"a first loss", 200, 100, true},
+		{"a second", 900, 800, true},
+		{"a snapshot from between them", 900, 100, false},
+		{"the same, with the base chain of that time", 200, 100, false},
+		{"its declaration, heard once the chain has grown again", 1000, 210, true},
+		{"that snapshot again", 1000, 100, false},
+		{"a snapshot from after the declaration", 1000, 210, false},
+		{"a loss below all of them", 50, 50, true},
+	} {
+		w, err := file.read()
+		believed := w.believes(&kestrelv1.OrderResponse{
+			Term:          1,
+			Height:        uint64(leader.height),
+			DoubtsThrough: uint64(leader.lostAt + protocol.MaxTapLifetime),
+			Log:           &kestrelv1.LogPlace{TermStart: 1, Committed: 9, Run: uint64(run)},
+		})
+		if err := errors.Join(err, file.write(w)); err != nil || believed != leader.believed {
+			t.Errorf("%s is believed: %t, %v", leader.what, believed, err)
+		}
+	}
+}
+
 // B10.
 func TestAWitnessIsRecalledOnlyFromAWholeFileOfItsChain(t *testing.T) {
 	file := witnessFile{dir: t.TempDir()}
-	heard := witness{term: 1, committed: 2, run: 3, height: 4, doubtsThrough: 5, wentBack: true}
-	damaged := make([]byte, 100)
+	heard := witness{term: 1, committed: 2, run: 3, height: 4, losses: [lossesKept]protocol.Height{5, 6}, wentBack: true}
+	damaged := make([]byte, 1000)
 	if err := errors.Join(os.WriteFile(file.path(), damaged, 0o600), file.write(heard)); err != nil {
 		t.Fatal(err)
 	}

@@ -127,5 +127,5 @@ One that is new, was restored too, or heard none of the lost entries is back in 
 A second look tried the only rule that needs no witness: a group that starts from its disks doubts all that is older. The marked test passed, and `TestARestartAndAReorgAreNotTakenForALoss` and `TestReorgsDuringAPowerCutAreNotTakenForALoss` failed.
 Every power cut would void every ticket, so it was undone. A gateway that asked its peers would let a stolen gateway stop them all.
 
-An internal review found a cost of that file. If the base chain goes back to before a loss that a gateway has heard of, it takes the next, lower one for no news, and a restart no longer frees it. The runbook's steps for that now empty the gateways too, and the error says so.
+An internal review found a cost of that file. If the base chain goes back to before a loss that a gateway has heard of, it takes the next, lower one for no news, and a restart no longer frees it. That is [N1520](N1520-a-gateway-was-stuck-after-the-base-chain-went-back.md).
 The file at first left out that a restore had been noticed. The restored log soon outgrew it, so after a restart the gateway confirmed a fare at a second gate. It now keeps that too.
