@@ -173,7 +173,7 @@ func TestRunbookGatewaysGoOnOnceTheChainIsBackBelowAnEarlierLoss(t *testing.T) {
 	s.kill("base:2")
 	s.waitBlocks(600)
 	s.members("restored")
-	s.wantGatesToOpen()
+	s.tap(s.sign(protocol.KindPay, s.bob, s.metro, 1))
 	operator := s.named(deploy.Sequencer, deploy.Follower)
 	s.kill(operator...)
 	s.kill("base:0", "base:1")

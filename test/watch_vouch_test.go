@@ -8,14 +8,12 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// The follower's first stream is of blocks that the base chain has lost.
+// N1437. The follower's first stream is of blocks that the base chain has lost.
 func TestAFeedOutlastsAFollowerThatWasAheadOfARestoredChain(t *testing.T) {
-	knownbug.Open(t, "N1437")
 	w := newWorld(t, oneNodeOfEach())
 	lost := proto.CloneOf(w.final(w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 2_75)))[0])
 	lost.Position = new(lost.GetPosition() + 1000)
@@ -33,5 +31,15 @@ func TestAFeedOutlastsAFollowerThatWasAheadOfARestoredChain(t *testing.T) {
 	_, last := w.laptop().try("watch metro %s --follower %s", w.baseNodesFlag(), follower)
 	if streams.Load() < 2 {
 		t.Errorf("it asked once, and ended with %v", last.Error)
+	}
+}
+
+func TestAFeedEndsIfWhatItsFollowerCallsFinalNeverIs(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	invented := proto.CloneOf(w.final(w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 2_75)))[0])
+	invented.Position = new(invented.GetPosition() + 1000)
+	_, last := w.laptop().try("watch metro %s --follower %s", w.baseNodesFlag(), w.lyingFollower(invented))
+	if last.Error.Code != protocol.BadProof {
+		t.Errorf("it ended with %v", last.Error)
 	}
 }

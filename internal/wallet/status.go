@@ -127,6 +127,7 @@ type Status struct {
 	burnIndex     *protocol.BurnIndex // where a follower says that its burn is
 	unprovable    bool                // the base nodes have no record of its position
 	unchecked     bool                // no base node answered when it was to be verified
+	early         bool                // it is said to be final, and the base node has not reached its position
 	shownAt       protocol.Height     // the latest block that a feed names in showing it
 }
 

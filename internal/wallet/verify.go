@@ -105,6 +105,7 @@ func (w *Wallet) verify(ctx context.Context, reports ...*Status) error {
 		case receipt.ID == protocol.Hash{}:
 			// The base node was asked last, and has executed all that was final by then.
 			if report.State == StateUnverified {
+				report.early = true
 				verdict = errContradicted
 			}
 		case receipt.ID != report.ID && report.Failure != "" && namesNoAccount(receipt.Failure):

@@ -46,6 +46,9 @@ type feed struct {
 	at      cursor
 	askedAt time.Time // about at.unrecorded
 	stopped error     // no other follower can mend this
+
+	wasEarly bool            // in this round of the followers, one called final what the base chain had not reached
+	finalBy  protocol.Height // when the first such event since at.position must be final, or 0
 }
 
 // Watch hands over the events of some accounts, or everyone's, after a cursor. It checks
@@ -63,14 +66,41 @@ func (w *Wallet) Watch(ctx context.Context, after string, keys []protocol.Key, h
 	if err := f.start(ctx, after == ""); err != nil {
 		return err
 	}
+	for {
+		err := f.askEachFollower(ctx)
+		if f.stopped != nil || ctx.Err() != nil || !f.wasEarly || !f.mayBecomeFinal(ctx) {
+			return err
+		}
+		if err := light.Pause(ctx, f.pace); err != nil {
+			return err // as it is: it is the end of ctx
+		}
+	}
+}
+
+// mayBecomeFinal reports whether an early event may be an honest follower's. A base chain that goes on from
+// a disk that was behind loses nothing final if it lacks under 64 blocks, but has to mine as many again.
+func (f *feed) mayBecomeFinal(ctx context.Context) bool {
+	ctx, cancel := optional(ctx, true)
+	defer cancel()
+	_, tip, err := f.Base.Chain(ctx)
+	if err != nil {
+		return true
+	}
+	f.finalBy = cmp.Or(f.finalBy, tip.Height+protocol.FinalityDepth)
+	return tip.Height <= f.finalBy
+}
+
+// askEachFollower relays the stream of one follower after another, until all have failed.
+func (f *feed) askEachFollower(ctx context.Context) error {
+	f.wasEarly = false
 	var failures []error
-	for range w.followers() {
-		err := w.Follower.Watch(ctx, f.at.follower, keys, func(message *kestrelv1.WatchResponse) error { return f.relay(ctx, message) })
+	for range f.followers() {
+		err := f.Follower.Watch(ctx, f.at.follower, f.keys, func(message *kestrelv1.WatchResponse) error { return f.relay(ctx, message) })
 		if f.stopped != nil || ctx.Err() != nil {
 			return err // as it is: it is the handler's own, or the end of ctx
 		}
 		failures = append(failures, err)
-		w.Follower.Skip()
+		f.Follower.Skip()
 	}
 	if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, errContradicted) }) {
 		return errContradicted
@@ -120,6 +150,7 @@ func (f *feed) relay(ctx context.Context, message *kestrelv1.WatchResponse) erro
 			reported[i] = *event
 		}
 		if err := f.verifyEvents(ctx, events); err != nil {
+			f.wasEarly = f.wasEarly || slices.ContainsFunc(events, func(event *Status) bool { return event.early })
 			return err
 		}
 		if slices.ContainsFunc(events, f.isOfStranger) {
@@ -216,6 +247,7 @@ func (f *feed) admit(event *Status) bool {
 			return false
 		}
 		f.at.position = *event.Position + 1
+		f.finalBy = 0
 		if event.unprovable && len(f.at.unrecorded) < unrecordedKept {
 			f.at.unrecorded = append(f.at.unrecorded, *event.Position)
 		} else if event.unprovable {
