@@ -17,6 +17,13 @@ type doubtedOrders struct {
 	first bounded.Map[ordering.Tag, uint64]
 }
 
+// note takes the verdicts on a log entry, on standbys too, so that a change of leader forgets no order.
+func (d *doubtedOrders) note(verdicts []ordering.Verdict) {
+	for i := range verdicts {
+		d.wasShownBefore(verdicts[i].Doubt)
+	}
+}
+
 // wasShownBefore takes in a doubt, and reports whether its order is used, or another attempt has asked for it.
 func (d *doubtedOrders) wasShownBefore(doubt ordering.Doubt) bool {
 	if doubt.IsSpent || doubt.Order == 0 {

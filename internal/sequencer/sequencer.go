@@ -447,7 +447,9 @@ func (s *sequencer) applyNow(apply func() any) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	result := apply()
-	if _, taps := result.(ordering.Verdicts); !taps {
+	if verdicts, taps := result.(ordering.Verdicts); taps {
+		s.doubted.note(verdicts.Each)
+	} else {
 		err, _ := result.(error)
 		if errors.Is(err, ordering.ErrUnreadable) || errors.Is(err, blob.ErrGone) { // Raft itself stops at any other failure to read
 			s.haltBecause(err)

@@ -20,8 +20,8 @@ A review got round that with a decoy: a fresh ticket's doubt began an outage at 
 
 ## Cost
 
-In those ten minutes each rider waits out the gate's patience. A leader keeps up to two million orders, and only after a loss. A ticket can open a second gate if the leader changes before the first gate has collected it, as in any outage of the operator. So can another try of its order, if that is dated after the loss.
-One that had its passage just before the loss, and was never posted, gets one more: nothing that outlived the disks shows it.
+In those ten minutes each rider waits out the gate's patience. A replica keeps up to two million orders, and only after a loss. [N1521](N1521-a-new-leader-forgot-the-doubted-orders.md) and [N1522](N1522-a-doubted-order-can-open-a-second-gate.md) are what it left.
+A ticket that had its passage just before the loss, and was never posted, gets one more: nothing that outlived the disks shows it.
 
 ## Tests
 

@@ -1,0 +1,14 @@
+# N1522: a doubted order can open a second gate
+
+Open. It is what [N1360](N1360-a-doubted-ticket-rides-at-risk-after-lost-disks.md) and [N1521](N1521-a-new-leader-forgot-the-doubted-orders.md) leave.
+
+**Found by** an internal review of the fix of N1360.
+
+**How it shows.** Just after lost disks, an order opens one gate at risk. Before that gate has collected it, it opens another, in one of two ways. It is charged once.
+
+- Its payer signs another try that is dated after the loss, which the sequencer confirms.
+- The lead goes to a replica that has not applied the first tap, since it has started from a later snapshot. A leader that is out of date answers without the log, and so also leaves its successor nothing.
+
+**Cause.** The doubted orders are no part of the machine, so they are in no snapshot and decide no verdict.
+
+**Tests.** `TestALaterTryOfADoubtedOrderOpensNoSecondGate` and `TestADoubtedOrderOutlastsASnapshot` are marked.
