@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -24,8 +25,11 @@ func (f FinalBlocks) Span(ctx context.Context, request Request) (Blocks, error) 
 	if tip.Settled.Position < request.Below {
 		return Blocks{}, protocol.Unavailable.With("position %d is not final yet", request.Below)
 	}
-	final := tip.Settled.Height
-	span := Blocks{From: request.Signed.FirstTap(), Through: min(final, min(request.Signed.Expiry, final)+params.Deadline+protocol.FinalityDepth)}
+	last, err := f.lastBlock(ctx, &params, &tip, request.Signed.Expiry)
+	if err != nil {
+		return Blocks{}, fmt.Errorf("asking when the rollup's clock passed a request's expiry: %w", err)
+	}
+	span := Blocks{From: request.Signed.FirstTap(), Through: last}
 	queued, err := f.Base.FindRequest(ctx, request.ID)
 	if err == nil {
 		span.From = min(span.From, queued.Height)
@@ -33,6 +37,19 @@ func (f FinalBlocks) Span(ctx context.Context, request Request) (Blocks, error) 
 		return Blocks{}, fmt.Errorf("looking for a request in the queue: %w", err)
 	}
 	return span, nil
+}
+
+// lastBlock returns a final block by which the rollup's clock had passed an expiry, or else the newest that is final.
+func (f FinalBlocks) lastBlock(ctx context.Context, params *protocol.Params, tip *protocol.Header, expiry protocol.Height) (protocol.Height, error) {
+	if tip.Settled.Clock <= expiry {
+		return tip.Settled.Height, nil
+	}
+	// The clock trails by more than this only after an outage, so one header spares most searches.
+	header, err := f.Base.Header(ctx, min(tip.Settled.Height, expiry+params.Deadline+protocol.FinalityDepth))
+	if err != nil || expiry < header.Inbox.Clock {
+		return header.Height, err // as it is: the caller says what was asked
+	}
+	return light.ProcessedAt(ctx, f.Base, tip, expiry+1)
 }
 
 // Find returns the payments that a final block made of some requests.

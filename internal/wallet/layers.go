@@ -107,7 +107,7 @@ func (w *Wallet) checkOwn(ctx context.Context, tries outbox) error {
 	for _, item := range tries {
 		switch {
 		case item.Unseen:
-		case item.Told != choose.Taken && w.terms.fromBase && item.request.Expiry < w.terms.deadBelow():
+		case item.Told != choose.Taken && w.terms.isDead(&item.request):
 		case (item.Told == choose.Unpaid || item.InBlock && !item.account.onBase) && slices.ContainsFunc(w.statuses(ctx, outbox{item}), (*Status).endsTry):
 		default:
 			return WrongLayer.With("this order was signed as %s, and the rollup and the base chain could each charge it. "+

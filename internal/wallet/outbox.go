@@ -194,7 +194,7 @@ func (w *Wallet) makeRoom(ctx context.Context, terms *Terms, payer account) erro
 	}
 	isSpare := w.findSpare(ctx, terms, payer)
 	mayGo := func(item *outgoing) bool { // a program may repeat a named order for as long as it lives
-		return isSpare(item) && (!item.Bill || item.request.Expiry < terms.deadBelow() || len(box) >= outboxLimit)
+		return isSpare(item) && (!item.Bill || terms.isDead(&item.request) || len(box) >= outboxLimit)
 	}
 	_ = w.Store.updateOutbox(func(file *outboxFile) { // a failure only makes the outbox longer
 		if mayExist(w.Store.forgottenPath()) || disk.WriteFile(w.Store.forgottenPath(), disk.Bytes(nil)) == nil {
@@ -213,7 +213,7 @@ func (w *Wallet) findSpare(ctx context.Context, terms *Terms, payer account) fun
 		nonces, _ = w.Base.Nonces(briefly, payer.key) // silence only makes the outbox longer
 	}
 	return func(item *outgoing) bool {
-		return item.account.chain == payer.chain && item.request.Expiry < terms.deadBelow() ||
+		return item.account.chain == payer.chain && terms.isDead(&item.request) ||
 			item.account == payer && !nonces.Unused(lastTry(item.request.Nonce.Order()))
 	}
 }

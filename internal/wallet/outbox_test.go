@@ -50,7 +50,7 @@ func walletIn(t *testing.T, dir string) *Wallet {
 }
 
 func termsAt(height protocol.Height, fromBase bool) *Terms {
-	return &Terms{SigningTerms: client.SigningTerms{Height: height, Orders: true}, fromBase: fromBase}
+	return &Terms{SigningTerms: client.SigningTerms{Height: height, Orders: true}, fromBase: fromBase, finalClock: height.Minus(2 * protocol.FinalityDepth)}
 }
 
 // decideOn has a wallet choose and record a payment, which it does not send.
@@ -178,6 +178,20 @@ func TestAnExpiredRequestDoesNotTakeItsRepeatOutOfTheOutbox(t *testing.T) {
 	box.shrink(1, walletWith(t).findSpare(t.Context(), termsAt(protocol.DefaultLifetime, true), payer))
 	if box.find(repeat.id) == nil {
 		t.Error("a request that can still be charged was forgotten")
+	}
+}
+
+// N1480.
+func TestTheOutboxKeepsAPaymentUntilTheRollupsClockHasPassedIt(t *testing.T) {
+	terms := termsAt(protocol.DefaultLifetime, true)
+	terms.finalClock = 100
+	isSpare := walletWith(t).findSpare(t.Context(), terms, payer)
+	if isSpare(paymentUntil(100, anOrder.Try(0), 1, false)) {
+		t.Error("a payment that a batch can still run may be forgotten")
+	}
+	transfer := record(protocol.Request{Kind: protocol.KindTransfer, Amount: 1, Expiry: 100}, false)
+	if !isSpare(paymentUntil(99, anOrder.Try(0), 1, false)) || !isSpare(transfer) {
+		t.Error("a request that can never run is kept")
 	}
 }
 

@@ -24,13 +24,18 @@ type Terms struct {
 	HeardAt     time.Time
 	HeardHeight protocol.Height // what was heard then
 
-	fromBase bool // or else they are the operator's word, or remembered
+	fromBase   bool            // or else they are the operator's word, or remembered
+	finalClock protocol.Height // the rollup's, if they are from a base node
 }
 
-// deadBelow returns the expiry below which a request has run, or never will.
-// The rollup's clock trails the base chain by up to the deadline.
-func (t *Terms) deadBelow() protocol.Height {
-	return t.Height.Minus(t.Params.Deadline + protocol.FinalityDepth)
+// isDead reports whether a base node shows that a request has run in a final block, or never will.
+// The rollup goes by its own clock, which can trail the base chain by any distance while the queue is idle.
+func (t *Terms) isDead(request *protocol.Request) bool {
+	now := t.Height.Minus(protocol.FinalityDepth)
+	if request.Kind.OnRollup() {
+		now = t.finalClock
+	}
+	return t.fromBase && request.Expiry < now
 }
 
 // BlockTime returns the time between blocks, or the usual one until Terms has been called.
@@ -86,7 +91,7 @@ func (w *Wallet) askTerms(ctx context.Context) (Terms, error) {
 		go func() {
 			state, err := base.State(client.WithHedging(ctx))
 			terms := client.SigningTerms{Params: state.Params, Height: state.Tip.Height, Orders: state.FinalMandate.OrdersFrom != protocol.Never}
-			answers <- answer{terms: Terms{SigningTerms: terms, fromBase: true}, err: err}
+			answers <- answer{terms: Terms{SigningTerms: terms, fromBase: true, finalClock: state.Tip.Settled.Clock}, err: err}
 			if err != nil {
 				endHeadStart()
 			}

@@ -1,0 +1,81 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// N1480. With no operator and an idle queue the rollup's clock stands still, so no height shows that a payment is dead.
+func TestABillIsNotPaidInBaseMoneyWhileABatchCanRunItsExpiredPayment(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach(), "base").laptop()
+	payment := s.signAndOutlive()
+	order := payment.Nonce.Order()
+	s.fails(1, wallet.WrongLayer, "transfer alice metro 2 --order %v --insist %s", order, s.baseNodesFlag())
+	s.settleBatchOf(payment)
+	_, payee := s.rollupAccountOf(s.metro.Key())
+	s.check(payee == startRollup+2_00, payee)
+	s.wantBase(s.alice, startBase)
+}
+
+// N1480.
+func TestABillIsPaidInBaseMoneyOnceTheFinalClockHasPassedItsPayment(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach(), "base").laptop()
+	payment := s.signAndOutlive()
+	s.settleBatchOf()
+	s.run("transfer alice metro 2 --order %v --insist %s", payment.Nonce.Order(), s.baseNodesFlag())
+	s.wantBase(s.alice, startBase-2_00)
+}
+
+// N1480. Gateways and offices search these blocks when no follower can tell.
+func TestASearchOfBlocksReachesAPaymentThatRanLongAfterItsExpiry(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach(), "base").laptop()
+	payment := s.signAndOutlive()
+	ran := s.settleBatchOf(payment)
+	s.mineUpTo(s.tip().Height + 10)
+	span, err := fate.FinalBlocks{Base: s.base}.Span(s.ctx, fate.Request{ID: payment.ID(s.chain), Signed: &payment})
+	s.must(err)
+	s.check(span.Through == ran, span)
+}
+
+// signAndOutlive has the wallet hand out a payment, and goes on until a deadline and finality have passed since its expiry.
+func (s shell) signAndOutlive() protocol.Request {
+	printed := s.run("force pay alice metro 2 --sign-only --expiry %d %s", s.tip().Height+10, s.baseNodesFlag())
+	payment, err := protocol.DecodeRequest(s.chain, printed.Request)
+	s.must(err)
+	s.mineUpTo(payment.Expiry + protocol.MinDeadline + protocol.FinalityDepth + 1)
+	return payment
+}
+
+// settleBatchOf stands in for an operator that returns to an empty queue. Its batch runs some payments, and
+// then brings the clock up to date. It returns the batch's block, once that is final.
+func (w *world) settleBatchOf(payments ...protocol.Request) protocol.Height {
+	sequencer, err := w.net.File().SequencerSigner()
+	w.must(err)
+	batch := protocol.NewBatchBuilder(0)
+	for _, p := range payments {
+		from, _ := w.rollupAccountOf(p.From)
+		to, _ := w.rollupAccountOf(p.To)
+		batch.Add(&protocol.Op{Kind: p.Kind, From: from, To: to, Amount: p.Amount, Nonce: p.Nonce, Expiry: p.Expiry, Signature: p.Signature})
+	}
+	tip := w.tip()
+	batch.Add(&protocol.Op{Kind: protocol.KindAdvance, Clock: tip.Height - protocol.FinalityDepth})
+	posted := w.post(batch.Seal(w.chain, sequencer, tip.Inbox.Batch, tip.Queue).Encoded)
+	w.mineUpTo(posted + protocol.FinalityDepth)
+	return posted
+}
+
+func (w *world) rollupAccountOf(key protocol.Key) (protocol.AccountIndex, protocol.Amount) {
+	account, err := w.base.RollupAccount(w.ctx, key)
+	w.must(err)
+	return protocol.AccountIndex(account.Proof.Index), account.Leaf.Balance
+}
+
+func (w *world) mineUpTo(height protocol.Height) {
+	for tip := w.tip().Height; tip < height; tip = w.tip().Height {
+		_, err := w.base.MineRun(w.ctx, tip+1, height)
+		w.must(err)
+	}
+}
