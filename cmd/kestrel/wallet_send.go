@@ -155,8 +155,8 @@ func (a *app) orderCommand() *cobra.Command {
 
 // termsOrGuess lets a command that sends nothing go on while no node answers.
 func (r *rider) termsOrGuess(ctx context.Context) error {
-	ctx, cancel := r.promptly(ctx)
-	defer cancel()
+	ctx, end := r.step(ctx)
+	defer end()
 	terms, err := r.TermsOrGuess(ctx)
 	if err != nil {
 		return fmt.Errorf("asking for the chain's parameters: %w", err)
@@ -174,8 +174,8 @@ func (r *rider) noteFee(fee, amount protocol.Amount) {
 }
 
 func (r *rider) signOnly(ctx context.Context, signer protocol.Signer, purchase wallet.Purchase) error {
-	ctx, cancel := r.promptly(ctx)
-	defer cancel()
+	ctx, end := r.step(ctx)
+	defer end()
 	signed, err := r.SignOnly(ctx, signer, purchase)
 	if err != nil {
 		return err // as it is: it says what to do
@@ -188,9 +188,9 @@ func (r *rider) signOnly(ctx context.Context, signer protocol.Signer, purchase w
 }
 
 func (r *rider) pay(ctx context.Context, signer protocol.Signer, purchase wallet.Purchase, tier wallet.Tier) (*wallet.Signed, error) {
-	promptly, cancel := r.promptly(ctx)
-	defer cancel()
-	signed, status, err := r.Pay(promptly, signer, purchase, func(fee protocol.Amount) {
+	paying, end := r.step(ctx)
+	defer end()
+	signed, status, err := r.Pay(paying, signer, purchase, func(fee protocol.Amount) {
 		r.noteFee(fee, purchase.Amount)
 		if purchase.Kind == protocol.KindBurn && !purchase.Force {
 			r.Note("A burn cannot be undone. It takes %s to become final, and must then be claimed.", (&countdown{blockTime: r.BlockTime()}).blocks(protocol.FinalityDepth+1))
@@ -239,8 +239,8 @@ func parsePurchaseAmount(text string) (protocol.Amount, error) {
 
 // complete fills in a purchase's payee, and the amount of "all" on the base chain.
 func (r *rider) complete(ctx context.Context, signer protocol.Signer, from, to string, purchase *wallet.Purchase) (err error) {
-	ctx, cancel := r.promptly(ctx)
-	defer cancel()
+	ctx, end := r.step(ctx)
+	defer end()
 	purchase.To = signer.Key()
 	if to != from { // a key from a pipe can be read only once
 		purchase.To, err = r.Address(ctx, to)
@@ -288,9 +288,7 @@ func (a *app) sendCommand() *cobra.Command {
 			return fmt.Errorf("reading the signed request: %w", err)
 		}
 		signed.Insist = *insist
-		sending, stop := r.promptly(ctx)
-		defer stop()
-		status, err := r.Send(sending, signed)
+		status, err := r.Send(promptly, signed)
 		return r.report(ctx, signed, status, err, wallet.Tier(wait.value))
 	})
 }
@@ -333,7 +331,8 @@ const busyResends = 2
 
 // report shows the answer to a request, and if it was taken, its progress up to a tier.
 func (r *rider) report(ctx context.Context, signed *wallet.Signed, status *wallet.Status, err error, tier wallet.Tier) error {
-	for resends := 0; resends < busyResends && protocol.CodeOf(err) == protocol.Busy && !signed.ToBase && ctx.Err() == nil; resends++ {
+	for resends := 0; resends < busyResends && protocol.CodeOf(err) == protocol.Busy && protocol.IsPutOff(err) && ctx.Err() == nil; resends++ {
+		r.Note("the operator holds this back for about a minute, in case earlier payments of this key are still on their way")
 		promptly, cancel := r.promptly(ctx)
 		status, err = r.Send(promptly, signed)
 		cancel()

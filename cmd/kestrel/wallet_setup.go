@@ -36,6 +36,7 @@ type rider struct {
 	layout  deploy.Layout
 	retired []string // nodes of the layout
 	timeout time.Duration
+	spent   time.Duration // by the steps so far
 	// authorities are the files that --ca and --operator-ca name.
 	authorities struct{ any, operator string }
 	roots       map[string]*x509.CertPool // by party; nil for the system's
@@ -174,12 +175,23 @@ func (r *rider) promptly(ctx context.Context) (context.Context, context.CancelFu
 	return context.WithTimeout(ctx, cmp.Or(r.timeout, answerTimeout))
 }
 
+// step is promptly for questions that lead up to one answer, and so share its time. Its end stops the count.
+func (r *rider) step(ctx context.Context) (_ context.Context, end func()) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, answerTimeout)-r.spent)
+	return ctx, func() {
+		cancel()
+		r.spent += time.Since(began)
+	}
+}
+
 // signer resolves a key. The time that a person takes over a passphrase is not
 // counted against the network.
 func (r *rider) signer(ctx context.Context, who string) (protocol.Signer, error) {
-	promptly, cancel := r.promptly(ctx)
-	defer cancel()
-	if _, err := r.Terms(promptly); err != nil {
+	asking, end := r.step(ctx)
+	_, err := r.Terms(asking)
+	end()
+	if err != nil {
 		return protocol.Signer{}, fmt.Errorf("asking for the chain's parameters: %w", err)
 	}
 	return r.Signer(ctx, who)
