@@ -1,4 +1,4 @@
-# N1398: four holes in the fixes against paying twice in the pages
+# N1398: five holes in the fixes against paying twice in the pages
 
 **Found by** an internal review of N1252, N1365, N1391 and N1392, on real processes.
 
@@ -8,10 +8,12 @@
 | A bill with no answer was sent after her other device had paid the next | Only transfers searched for that | Both use `client/replaced.ts` |
 | A waiting transfer or code missed a payment that she had sent without the operator | The search of blocks left out forced requests | It has them |
 | The till refunded a sale whose order had been paid by a withdrawal to the buyer | That passed for another purchase | Any kind of request counts |
+| On a busy chain, or with no follower, the request was sent again though another device had paid | A search that could not tell counted as "no" | It waits as `replacement_unknown`, until a search can tell or she answers. A waiting payment asks the operator whether it has arrived |
 
-**Cost.** While a page's payment has no answer, each poll reads her history and the new blocks.
+**Cost.** While a page's payment has no answer, each poll reads her history and the new blocks. On a busy chain, after 2,048 blocks, or with no follower, she must press a button to send it again, or to put back a transfer that a reorg dropped.
+The four tries of a payment's first sending, which outlast a failover, need no search.
 
-**Still open.** On a busy chain it cannot see another device's transfer or queued payment, and sends the request again. Asking her instead would stop every retry there. It needs an index by key at base nodes.
-A test in `web/test/replaced.test.ts` is marked.
+**Tried.** Base nodes can search the queue by key, which would settle it for a rider with no base account. On a real cluster that spared nobody, since the deposit that opens a rollup account opens a base account too.
+Sparing her the question takes an index of transfers at base nodes. Pausing such a payment for good was rejected: her next scan of a printed code would then be a new order, with the first still in doubt.
 
-**Tests.** Those that name it in `web/test/sending.test.ts` and `refunds.test.ts`, and the first case of N1392's.
+**Tests.** Those that name it in `web/test/sending.test.ts` and `refunds.test.ts`, `replaced.test.ts`, and the first case of N1392's.

@@ -8,7 +8,6 @@ import type { StoredRequest } from "../src/client/outbox";
 import { Replacements } from "../src/client/replaced";
 import { signRequest } from "../src/client/transactions";
 import { named } from "./harness";
-import { knownBug } from "./knownbug";
 
 /** The next block has the other device's transfer, and a node gives so many of its bytes in one call. */
 async function countSendings(pieceSize: number): Promise<number> {
@@ -32,7 +31,7 @@ async function countSendings(pieceSize: number): Promise<number> {
 
 test("where a phone can read the blocks", async () => assert.equal(await countSendings(1000), 1));
 
-test("where they are too large", knownBug("N1398"), async () => assert.equal(await countSendings(400), 1));
+test("where they are too large", async () => assert.equal(await countSendings(400), 1));
 
 test("a history that cannot be read rules nothing out", async () => {
   const follower = { getHistory: () => Promise.reject(new KestrelError("outcome_unknown")) };

@@ -207,6 +207,63 @@ test("nor once another device has, and she can then buy something else there (N1
   assert.equal(before - (await confirmed("ferry")), 1_00n);
 });
 
+/** A network whose blocks are all too large for a phone to read. */
+function busyNetwork(): Promise<Network> {
+  const { services } = cluster.network;
+  const getBlock: typeof services.base.getBlock = async (call) => ({
+    ...(await services.base.getBlock(call)),
+    size: 5_000_000n,
+  });
+  return Network.open({ ...services, base: { ...services.base, getBlock }, gateway: { ...services.gateway } });
+}
+
+const noAnswer = () => Promise.reject(new KestrelError("outcome_unknown"));
+
+test("on a busy chain a transfer with no answer waits for her word (N1398)", async (t) => {
+  const network = await busyNetwork();
+  const transfers = transfersOf("bob", network);
+  t.mock.method(network, "submit", noAnswer, { times: 1 });
+  const { id } = await transfers.send(kiosk, 3_00n, { mayBeReplaced: true });
+  await eventually(() => transfersOf("bob").send(kiosk, 3_00n));
+  await cluster.mine(1n);
+  await transfers.tend();
+  assert.equal(transfers.list()[0]!.failure, "replacement_unknown");
+  assert.equal(await network.find(id), undefined);
+  transfers.vouch(id);
+  await eventually(async () => (await transfers.tend(), assert.equal(transfers.list()[0]!.state, "sent")));
+});
+
+test("so does a payment, and it still learns that it has arrived (N1398)", async (t) => {
+  const network = await busyNetwork();
+  const wallet = new Wallet(network, named("bob"), memoryStore());
+  const pay = t.mock.method(network.services.gateway, "pay", noAnswer);
+  await wallet.pay(kiosk, 3_00n, { mayBeReplaced: true });
+  const sendings = pay.mock.callCount();
+  const poll = async () => (await wallet.tend(await network.tip()))[0]!;
+  await cluster.mine(1n);
+  await eventually(async () => assert.equal((await poll()).failure, "replacement_unknown"));
+  await eventually(() => cluster.network.services.gateway.pay(pay.mock.calls[0]!.arguments[0]!));
+  await eventually(async () => (await poll(), assert.equal(wallet.list()[0]!.state, "confirmed")));
+  assert.equal(pay.mock.callCount(), sendings);
+});
+
+test("a page that cannot read her history asks whether she has paid another way (N1398)", async (t) => {
+  const payer = new Signer();
+  await give(payer, 5_00n);
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(payer);
+  await rider.context.route("**/GetHistory", (route) => route.abort());
+  await rider.context.route("**/Pay", (route) => route.abort());
+  await rider.open(`/#pay=${addressOf(kiosk)}&amount=3`);
+  await rider.press("Pay $3.00");
+  await rider.see("This page cannot see whether you have since paid");
+  await rider.page.getByRole("dialog").getByRole("button", { name: "Send again" }).waitFor();
+  await rider.check("replacement-unknown");
+  await rider.press("I have paid another way");
+  await rider.see("This page no longer sends it");
+});
+
 test("a refund whose order base money has paid is not sent (N1252)", async () => {
   const { order } = await newBill(cluster);
   await eventually(() => transfersOf("erin").send(kiosk, 1_00n, { order }));

@@ -11,6 +11,9 @@ import type { StoredRequest } from "./outbox";
 import type { Outcome } from "./receipts";
 import { lifetime } from "./transactions";
 
+/** The failure of a request that waits because such a payment cannot be ruled out. It may have gone through all the same. */
+export const replacementUnknown = "replacement_unknown";
+
 export class Replacements {
   readonly #searches = new Map<Hash, BlockSearch>();
 

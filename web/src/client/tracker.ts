@@ -12,6 +12,7 @@ import { endsTry, isClosed, numberOf, orderOf } from "./orders";
 import type { Outbox, Outgoing } from "./outbox";
 import type { PaidLog } from "./paidlog";
 import { describeExecution, isProcessed } from "./receipts";
+import { replacementUnknown } from "./replaced";
 import { burns, isOnBase, lifetime } from "./transactions";
 
 /** A request that fails like this in a batch has not run, and can still be paid. No honest operator posts one. */
@@ -236,7 +237,8 @@ export class Tracker {
   }
 
   async #followOperator(item: Outgoing, closed: boolean): Promise<Activity> {
-    if (!["confirmed", "dropped", "ticket"].includes(item.state) && !closed && !item.paused) return summarize(item);
+    const waits = item.paused || item.failure === replacementUnknown; // so no sending will bring its answer
+    if (!["confirmed", "dropped", "ticket"].includes(item.state) && !closed && !waits) return summarize(item);
     return summarize((await this.#askOperator(item, closed)) ?? item);
   }
 

@@ -14,7 +14,7 @@ import { type Order, orderOf } from "./orders";
 import { type Outbox, storageFailed, type StoredTransfer, storedTransfers } from "./outbox";
 import { type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
 import { judgePutBack } from "./putback";
-import { Replacements } from "./replaced";
+import { Replacements, replacementUnknown } from "./replaced";
 import type { Store } from "./store";
 
 /** The most that may be under way, and the most that are listed once they have ended. */
@@ -36,6 +36,8 @@ export class Transfers {
   readonly #purchases: Purchases;
   readonly #stored: Outbox<StoredTransfer>;
   readonly #replacements: Replacements;
+  /** Those whose first answer a call of `send` is waiting for. */
+  readonly #sending = new Set<Hash>();
 
   constructor(
     private readonly network: Network,
@@ -58,7 +60,7 @@ export class Transfers {
     if (transfer) this.#stored.update(transfer, { dismissed: true, refusal: undefined });
   }
 
-  /** She says that a bill which waits as `other_layer_unknown` is not paid on the rollup. The next `tend` sends it. */
+  /** She says that a transfer which waits has not been paid in another way. The next `tend` sends it. */
   vouch(id: Hash): void {
     const transfer = this.#stored.get(id);
     if (transfer)
@@ -97,7 +99,8 @@ export class Transfers {
         intent.checkStillWanted?.();
         const question = ask();
         const choice = this.#purchases.choose(question);
-        if (choice.do === "sign") return summarize(await this.#submit(this.#sign(question, choice.nonce, tip), tip));
+        if (choice.do === "sign")
+          return summarize(await this.#submitFirst(this.#sign(question, choice.nonce, tip), tip));
         const earlier = question.earlier[choice.earlier]!;
         const { state } = await this.#tend(earlier, tip);
         if (state === "declined") continue;
@@ -160,13 +163,20 @@ export class Transfers {
     return this.#stored.update(transfer, { refusal: undefined, ...(isOver && { cancelled: true }) });
   }
 
-  async #pauseIfReplaced(transfer: StoredTransfer, tip: Header): Promise<void> {
+  /** It gives false if that cannot be told. */
+  async #pauseIfReplaced(transfer: StoredTransfer, tip: Header): Promise<boolean> {
     const { paused, isOwed, mayBeReplaced } = transfer;
-    if (paused || isOwed || !(mayBeReplaced || isHeld(transfer))) return;
+    if (paused || isOwed || !(mayBeReplaced || isHeld(transfer))) return true;
     const isReplaced = transfer.overtaken || (await this.#replacements.find(transfer, this.#stored.list(), tip));
-    // One that has waited was shown as unpaid, so it goes only if that can be ruled out.
-    if (!(isReplaced ?? isHeld(transfer))) return;
-    this.#stored.update(transfer, transfer.refusal ? { refusal: undefined } : { state: "sending", paused: true });
+    if (isReplaced) {
+      this.#stored.update(transfer, transfer.refusal ? { refusal: undefined } : { state: "sending", paused: true });
+    }
+    return isReplaced !== undefined;
+  }
+
+  #submitFirst(transfer: StoredTransfer, tip: Header): Promise<StoredTransfer> {
+    this.#sending.add(transfer.id);
+    return this.#submit(transfer, tip).finally(() => this.#sending.delete(transfer.id));
   }
 
   async #submit(transfer: StoredTransfer, tip: Header, isUnasked = false): Promise<StoredTransfer> {
@@ -177,7 +187,7 @@ export class Transfers {
     if (!(await this.#stored.flush())) return unanswered(inDoubt);
     const marks = { state: "declined", height: undefined, paused: false, ...(!transfer.refusal && setBack) } as const;
     const request = await this.#purchases.release(transfer);
-    if (isUnasked && typeof request !== "string") await this.#pauseIfReplaced(transfer, tip);
+    const mustWait = isUnasked && typeof request !== "string" && !(await this.#pauseIfReplaced(transfer, tip));
     const now = this.#stored.get(transfer.id) ?? transfer;
     // She has been told that it is not paid, and may have paid its replacement.
     const isCalledOff = now.state === "declined" && !now.refusal;
@@ -186,6 +196,10 @@ export class Transfers {
     if (request === "other_layer_unknown") return unanswered({ ...inDoubt, failure: request });
     if (request === "closed_on_other_layer") {
       return this.#stored.update(transfer, { ...marks, failure: request, refusal: undefined });
+    }
+    if (mustWait) {
+      const hasNews = this.#sending.has(transfer.id) || now.state !== transfer.state;
+      return hasNews ? now : unanswered({ ...inDoubt, failure: replacementUnknown });
     }
     try {
       const height = await this.network.submit(request, { series: randomU64(), try: 0n });
@@ -212,9 +226,12 @@ export function listTransfers(store: Store, chain: Hash, key: Key): Transfer[] {
 export function isHeld({
   failure,
   isUnpaidElsewhere,
+  isOwed,
   paused,
-}: Pick<Transfer, "failure" | "isUnpaidElsewhere" | "paused">): boolean {
-  return paused || (failure === "other_layer_unknown" && !isUnpaidElsewhere);
+}: Pick<Transfer, "failure" | "isUnpaidElsewhere" | "isOwed" | "paused">): boolean {
+  return (
+    paused || (failure === "other_layer_unknown" && !isUnpaidElsewhere) || (failure === replacementUnknown && !isOwed)
+  );
 }
 
 function isOpen({ state, cancelled }: StoredTransfer): boolean {

@@ -16,7 +16,7 @@ import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
 import { type Outbox, type Outgoing, storageFailed } from "./outbox";
 import { PaidLog } from "./paidlog";
 import { hasFailedForGood, type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
-import { Replacements } from "./replaced";
+import { Replacements, replacementUnknown } from "./replaced";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
 import { KnownTerms, openingOf } from "./terms";
@@ -30,6 +30,7 @@ const burnsAtOnce = 8;
 const retryPausesMs = [200, 500, 1000];
 /** A base node gives these by blocks that no reorg can reach. */
 const endsOnEveryFork = ["expired", "declined"];
+const pausing = { paused: true, overtaken: true };
 
 export class Wallet {
   readonly #purchases: Purchases;
@@ -94,6 +95,12 @@ export class Wallet {
       id !== item.id && orderOf(nonce) === orderOf(item.nonce) && state === "queued";
     if (this.#earlier(item.kind).some(isRival)) throw new KestrelError("order_taken", "a queued request would fail");
     return summarize(await this.#sendAgain(item, forced));
+  }
+
+  /** She has paid in another way for a request that has no answer, so it is sent no more. It may have arrived already. */
+  pause(id: Hash): void {
+    const item = this.#find(id);
+    if (item.state === "sending") this.#outbox.update(item, pausing);
   }
 
   /** Signs a fare for a gate to send, with no network. Each is a new order. `ticketFor` gives its bytes. */
@@ -351,16 +358,18 @@ export class Wallet {
   async #resend(doubted: Outgoing, tip: Header): Promise<void> {
     const { id, kind, mayBeReplaced, isOwed, position } = doubted;
     if (this.#sending.has(id) || this.#searching.has(id)) return;
+    let isReplaced: boolean | undefined = false;
     if (kind === "pay" && mayBeReplaced && !isOwed && position === undefined) {
       this.#searching.add(id);
-      const isReplaced = await this.#replacements.find(doubted, this.#outbox.list(), tip);
+      isReplaced = await this.#replacements.find(doubted, this.#outbox.list(), tip);
       this.#searching.delete(id);
-      if (isReplaced) this.#outbox.update(doubted, { paused: true, overtaken: true });
+      if (isReplaced) this.#outbox.update(doubted, pausing);
     }
     await this.#purchases.inTurn(async () => {
       const item = this.#outbox.get(id);
       if (item?.state !== "sending" || item.paused || this.#sending.has(id)) return;
-      void this.#send(this.#outbox.update(item, { resent: true }));
+      if (isReplaced === undefined) this.#outbox.update(item, { failure: replacementUnknown });
+      else void this.#send(this.#outbox.update(item, { resent: true, failure: undefined }));
     });
   }
 

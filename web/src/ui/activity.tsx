@@ -13,7 +13,7 @@ import { nameOf } from "./links";
 import type { LiveAccount } from "./live";
 import { sendNoted } from "./order";
 import { isShowable, TicketCode } from "./ticket";
-import { statusOf } from "./words";
+import { awaitsHerWord, statusOf } from "./words";
 
 const dismissable: Activity["state"][] = [
   "unsent",
@@ -171,6 +171,7 @@ export function Remedies(props: RemediesProps) {
   const isInOutbox = props.item.forced !== undefined;
   const canRun = isInOutbox && !over && !ticket;
   const mayBeReplaced = canRun && overtaken && [...setbacks, ...forceable].includes(state);
+  const isAsked = awaitsHerWord(props.item);
   const isOpen = canRun && (!mayBeReplaced || isOwed.value);
   return (
     <div class="row remedies" ref={row}>
@@ -185,7 +186,11 @@ export function Remedies(props: RemediesProps) {
           I have begun another payment to this payee since, and still owe this one too.
         </label>
       )}
-      {isOpen && offer("Send again", props.item.paused ? ["sending"] : ["unsent", "reverted"], () => sendAgain(false))}
+      {isOpen &&
+        offer("Send again", props.item.paused || isAsked ? ["sending"] : ["unsent", "reverted"], () =>
+          sendAgain(false),
+        )}
+      {isOpen && isAsked && offer("I have paid another way", ["sending"], () => wallet.pause(id))}
       {isOpen && offer("Try again", ["declined", "dropped", "failed"], tryAgain)}
       {isOpen && kind !== "deposit" && offer("Send without the operator", forceable, () => sendAgain(true))}
       {props.dismissable && isInOutbox && offer("Dismiss", dismissable, () => wallet.forget(id))}

@@ -2,6 +2,7 @@
 
 import { type Activity, codeOf, deepestReorg, finalityDepth, KestrelError, type Params } from "@kestrel-transit/client";
 import { endsTry } from "@kestrel-transit/client/orders";
+import { replacementUnknown } from "@kestrel-transit/client/replaced";
 import { burns } from "@kestrel-transit/client/transactions";
 import { money, wait } from "./format";
 
@@ -18,7 +19,7 @@ const reasons: Record<string, string> = {
     "Nothing was sent. This bill may have been paid already, from your balance or your base account. " +
     "If you still owe it, ask for a new link.",
   other_layer_unknown: "Nothing was sent, because nobody can show just now whether another device has paid this.",
-  called_off: "You chose not to send it.",
+  called_off: "You chose not to send it again, though an earlier sending may still arrive.",
   before_opening:
     "Nothing was charged. This bill is older than your account, so it cannot be paid from it. " +
     "Ask for a new bill once your first top-up is ready to spend.",
@@ -62,6 +63,11 @@ export interface Status {
 /** For a request that was turned away and is still signed. */
 export const repeatIsSafe = " If you try it again, only one try can be charged.";
 
+/** Whether only she can say that a payment with no answer is still owed. */
+export function awaitsHerWord({ state, failure, paused }: Activity): boolean {
+  return state === "sending" && failure === replacementUnknown && !paused;
+}
+
 export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Status {
   const { kind, state, depth, failure, forced, ticket, over, paid = 0n } = item;
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
@@ -94,6 +100,12 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
         next: `An earlier payment of ${money(paid)} has this order${over ? "" : ", says this site"}. Nothing more is charged.`,
       };
     case "sending":
+      if (awaitsHerWord(item)) {
+        const next =
+          "No answer yet. It may have gone through, so don’t send another. This page cannot see whether you have " +
+          "since paid on another device. If you have not, send it again: it is charged only once.";
+        return { label: "Sending", tone: "warn", next };
+      }
       return {
         label: "Sending",
         tone: "warn",
