@@ -107,6 +107,20 @@ test("base money does not pay a bill that is only confirmed, or is in the queue 
   await assert.rejects(wallet.sendAgain(unsent.id, true), { code: "closed_on_other_layer" });
 });
 
+test("an order that has paid its payee by a withdrawal is not called another purchase's (N1500)", async () => {
+  const bill = await newBill(cluster);
+  const device = () => new Wallet(cluster.network, named("alice"), memoryStore());
+  const wallet = device();
+  assert.equal((await wallet.withdraw(1_00n, kiosk, bill)).state, "confirmed");
+  await assert.rejects(wallet.pay(kiosk, 1_00n, bill), { code: "already_sent" });
+  const { state, paid } = await cluster.mineUntil(async () => {
+    const answer = await device().pay(kiosk, 1_00n, bill);
+    assert(["repeat", "declined"].includes(answer.state), `it is ${answer.state}`);
+    return answer;
+  });
+  assert.deepEqual([state, paid], ["repeat", 1_00n]);
+});
+
 function copyOf(store: Store): Store {
   const copy = memoryStore();
   for (const name of namesIn(store, "")) copy.setItem(name, store.getItem(name)!);

@@ -34,6 +34,14 @@ export type Told =
 
 export type Purchase = Pick<Request, "kind" | "to" | "amount">;
 
+/** Whether a request that has a purchase's order pays for it. Any kind does, unless she is moving her own money. */
+export function paysFor(
+  request: Pick<Request, "kind" | "from" | "to">,
+  { kind, to }: Omit<Purchase, "amount">,
+): boolean {
+  return request.to === to && (request.kind === kind || request.from !== to);
+}
+
 export interface Signed extends Purchase {
   nonce: bigint;
   told: Told;

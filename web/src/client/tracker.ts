@@ -4,6 +4,7 @@
 import { type Activity, depthOf, setbacks, type State } from "./activity";
 import type { Key } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
+import { paysFor } from "./choose";
 import { saysRecordsLost, unless } from "./errors";
 import { fateOfOrder, isPastEveryFork } from "./fate";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
@@ -71,10 +72,9 @@ export class Tracker {
     // She would pay again if she were told that it is unpaid, so a follower's word for that is not passed on.
     if (fate.is !== "paid" || fate.payment.id === id) return item;
     const { payment } = fate;
-    const news =
-      payment.kind === kind && payment.to === to
-        ? ({ state: "repeat", failure: undefined, paid: payment.amount } as const)
-        : ({ state: "declined", failure: "order_taken" } as const);
+    const news = paysFor(payment, item)
+      ? ({ state: "repeat", failure: undefined, paid: payment.amount } as const)
+      : ({ state: "declined", failure: "order_taken" } as const);
     const stored = this.outbox.get(id);
     if (!stored || !payment.proved) return { ...item, ...news };
     return summarize(this.outbox.update(stored, { ...news, closed: true, cancelled: true }));

@@ -6,7 +6,7 @@
 import { type Activity, setbacks } from "./activity";
 import { fromHex, type Hash, type Key, max, min, randomU64 } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
-import type { Purchase, Told } from "./choose";
+import { paysFor, type Purchase, type Told } from "./choose";
 import { classOf, codeOf, isWithheld, KestrelError } from "./errors";
 import { isVerdictOfBase } from "./fate";
 import { keyOf, type Signer } from "./keys";
@@ -93,7 +93,9 @@ export class Wallet {
     const item = this.#find(id);
     const isRival = ({ id, nonce, state }: Outgoing) =>
       id !== item.id && orderOf(nonce) === orderOf(item.nonce) && state === "queued";
-    if (this.#earlier(item.kind).some(isRival)) throw new KestrelError("order_taken", "a queued request would fail");
+    const rival = this.#earlier(item.kind).find(isRival);
+    if (rival && paysFor(rival, item)) throw new Repeat("already_sent", rival);
+    if (rival) throw new KestrelError("order_taken", "a queued request would fail");
     return summarize(await this.#sendAgain(item, forced));
   }
 
@@ -257,7 +259,7 @@ export class Wallet {
     if (choice.do === "sign") return this.#send(this.#sign(question, choice.nonce, { burnsFrom: tip.settled.burns }));
 
     const item = earlier[choice.earlier]!;
-    if (item.kind !== question.kind || item.to !== question.to) throw new KestrelError("order_taken");
+    if (!paysFor(item, question)) throw new KestrelError("order_taken");
     const needsOtherBytes =
       item.expiry !== (question.expiry ?? item.expiry) ||
       (question.expiry === undefined && item.expiry > question.height + lifetime + deepestReorg) ||

@@ -71,7 +71,7 @@ export function awaitsHerWord({ state, failure, paused }: Activity): boolean {
 export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Status {
   const { kind, state, depth, failure, forced, ticket, over, paid = 0n } = item;
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
-  const toBase = burns(kind) ? ", then paid to your base account" : "";
+  const toBase = burns(kind) ? `, then paid to ${item.to === item.from ? "your" : "its payee’s"} base account` : "";
   const party = forced ? "base chain" : "operator";
   const replace = over || ticket || item.overtaken ? "" : repeatIsSafe;
   switch (state) {
