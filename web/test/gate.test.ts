@@ -89,3 +89,14 @@ test("the last rider's verdict is gone while the next one's is awaited", async (
   assert.equal(page.verdict.value, undefined);
   await next;
 });
+
+test("a gate that takes no reports does not shut the page for good (N1501)", async (t) => {
+  fakeGate(t);
+  t.mock.method(globalThis, "fetch", async (path: string) =>
+    path.endsWith("/passed") ? new Response("", { status: 404 }) : Response.json({ open: true, id: "ab" }),
+  );
+  const page = new LiveGate("east");
+  await page.scan(code);
+  await page.scan(`KR1:${"B".repeat(600)}`);
+  assert.equal(page.verdict.value?.open, true);
+});

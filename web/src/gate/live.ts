@@ -66,7 +66,7 @@ export class LiveGate {
     private readonly isSeen = () => true,
   ) {
     this.#path = `gates/${encodeURIComponent(name)}`;
-    this.#passages = new Passages(name, (id) => fetchJson(`${this.#path}/passed`, { method: "POST", body: id }));
+    this.#passages = new Passages(name, (id) => this.#tell(id));
   }
 
   /** Takes what the camera has read in a frame, if anything. A phone that lingers after its gate has opened is no new tap. */
@@ -108,6 +108,13 @@ export class LiveGate {
   async #ask(code: string, name: string): Promise<Verdict> {
     await this.#passages.report(); // or the gate would open again for a code that has been through
     return fetchJson<Verdict>(`${this.#path}/scan?scan=${name}`, { method: "POST", body: code });
+  }
+
+  /** A gate that has no such call notes each passage as it answers, and would never take a report. */
+  async #tell(id: string): Promise<void> {
+    const request = { method: "POST", body: id, signal: AbortSignal.timeout(callTimeoutMs) };
+    const { ok, status } = await fetch(`${this.#path}/passed`, request);
+    if (!ok && status !== 404) throw new Error(`the gate answers ${status}`);
   }
 
   #hold(): void {
