@@ -125,7 +125,7 @@ func newHTTPClient(opts []Option) (*http.Client, func()) {
 		transport = append(transport, o.newLane())
 	}
 	if o.token == "" {
-		return &http.Client{Transport: transport}, transport.CloseIdleConnections
+		return rpc.Caller(transport), transport.CloseIdleConnections
 	}
-	return &http.Client{Transport: rpc.WithToken(transport, o.token)}, transport.CloseIdleConnections
+	return rpc.Caller(rpc.WithToken(transport, o.token)), transport.CloseIdleConnections
 }

@@ -74,7 +74,7 @@ func (c *officeClient) call(ctx context.Context, method, path string, body []byt
 		return nil, protocol.Malformed.With("the office's address: %v", err)
 	}
 	asked := time.Now()
-	response, err := c.transportFor(agency).RoundTrip(request)
+	response, err := rpc.WithoutLateRetry(c.transportFor(agency)).RoundTrip(request)
 	if err != nil {
 		return nil, protocol.Unavailable.With("calling the office: %v", err)
 	}

@@ -98,7 +98,7 @@ func (c *groupClock) poll(ctx context.Context, transport http.RoundTripper, addr
 		var calls sync.WaitGroup
 		for _, address := range addresses() {
 			calls.Go(func() {
-				c.read(asking, kestrelv1.NewNodeServiceClient(&http.Client{Transport: transport}, rpc.URL(address)))
+				c.read(asking, kestrelv1.NewNodeServiceClient(rpc.Caller(transport), rpc.URL(address)))
 			})
 		}
 		calls.Wait()

@@ -3,7 +3,6 @@ package devnet
 import (
 	"context"
 	"fmt"
-	"net/http"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -57,7 +56,7 @@ func (n *Net) sendOrder(m *machine) <-chan struct{} {
 		}
 		transport := rpc.WithRoots(n.file.Roots(m.role), rpc.NewTransport(nil))
 		defer transport.CloseIdleConnections()
-		censor := kestrelv1.NewCensorServiceClient(&http.Client{Transport: rpc.WithToken(transport, n.adminToken)}, rpc.URL(m.api))
+		censor := kestrelv1.NewCensorServiceClient(rpc.Caller(rpc.WithToken(transport, n.adminToken)), rpc.URL(m.api))
 		for {
 			if _, err := censor.Censor(p.running, order); err == nil || !await.Sleep(p.running, pollInterval) {
 				return

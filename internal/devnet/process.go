@@ -21,8 +21,8 @@ import (
 const (
 	// stopTimeout is how long a node gets to stop by itself, before it is killed.
 	stopTimeout = 10 * time.Second
-	// logTailSize is enough for a panic or a race report.
-	logTailSize = 8 << 10
+	// logTailSize is enough for a panic, or for a race report with four deep stacks.
+	logTailSize = 32 << 10
 )
 
 // process is one incarnation of a node.

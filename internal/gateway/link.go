@@ -70,7 +70,7 @@ func newLink(env *node.Env, u *uplink, address string) *link {
 		url:       rpc.URL(address) + rpc.FramedOrderPath,
 		lines:     lines,
 		queries:   queries,
-		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: queries}, rpc.URL(address)),
+		sequencer: kestrelv1.NewSequencerServiceClient(rpc.Caller(queries), rpc.URL(address)),
 
 		queryTurns: fair.NewScheduler(maxQueries),
 	}

@@ -55,7 +55,7 @@ type DirectPeers struct {
 
 // NewDirectPeers calls addresses each time, since nodes may be added.
 func NewDirectPeers(chain protocol.Hash, transport http.RoundTripper, addresses func() []string) *DirectPeers {
-	return &DirectPeers{chain: chain, http: &http.Client{Transport: transport}, addresses: addresses}
+	return &DirectPeers{chain: chain, http: rpc.Caller(transport), addresses: addresses}
 }
 
 // Records returns the start of a range as a peer has it, which may be nothing. Unlike a block or a

@@ -361,7 +361,7 @@ func Apply(ctx context.Context, file *deploy.File, change Change, name string) (
 func bearing(token string, file *deploy.File, role string) *http.Client {
 	transport := rpc.WithRoots(file.Roots(role), rpc.NewTransport(nil))
 	transport.TLSClientConfig.VerifyConnection = pki.Require(role, file.Revoked)
-	return &http.Client{Transport: rpc.WithToken(transport, token)}
+	return rpc.Caller(rpc.WithToken(transport, token))
 }
 
 // Replace puts a running node in the place of a member that is dead for good. It removes

@@ -58,7 +58,7 @@ func newUpstream[Stub any](name string, nodes Nodes, maxRequest int, newStub fun
 		}
 		return conn, nil
 	}
-	client := &http.Client{Transport: rpc.WithRoots(nodes.Roots, rpc.NewTransport(dial))}
+	client := rpc.Caller(rpc.WithRoots(nodes.Roots, rpc.NewTransport(dial)))
 	u := &upstream[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, allowance: newAllowance(), stubFor: func(address string) Stub {
 		return newStub(client, rpc.URL(address), connect.WithReadMaxBytes(maxAnswer))
 	}}

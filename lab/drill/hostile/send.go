@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,7 +22,7 @@ type rawClients struct {
 }
 
 func newRawClients(addresses []string) *rawClients {
-	caller := &http.Client{Transport: rpc.NewTransport(nil)}
+	caller := rpc.Caller(rpc.NewTransport(nil))
 	d := &rawClients{close: caller.CloseIdleConnections}
 	for _, address := range addresses {
 		d.stubs = append(d.stubs, kestrelv1.NewBaseServiceClient(caller, rpc.URL(address)))

@@ -105,7 +105,7 @@ type caller struct {
 
 func (w *world) callerAt(source netip.Addr, n int) caller {
 	transport := rpc.WithRoots(w.baseRoots, rpc.NewTransport(dialFrom(source)))
-	return caller{Client: &http.Client{Transport: transport}, url: w.urls(deploy.Base, n)[0]}
+	return caller{Client: rpc.Caller(transport), url: w.urls(deploy.Base, n)[0]}
 }
 
 // takeAddresses sets aside some sixteenths of the attackers' addresses. Attacks that

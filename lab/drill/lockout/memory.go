@@ -111,7 +111,7 @@ func (d *watchdog) sample() {
 	var samplers sync.WaitGroup
 	for i, node := range w.net.Nodes() {
 		samplers.Go(func() {
-			caller := &http.Client{Transport: rpc.NewTransport(nil)}
+			caller := rpc.Caller(rpc.NewTransport(nil))
 			defer caller.CloseIdleConnections()
 			for await.Sleep(w.ctx, sampleInterval) {
 				sample, err := scrape(w.ctx, caller, node.API)

@@ -127,7 +127,7 @@ func (w *world) describe(ctx context.Context, node devnet.Node) *kestrelv1.GetNo
 func scrape(ctx context.Context, node devnet.Node) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	caller := &http.Client{Transport: rpc.NewTransport(nil)}
+	caller := rpc.Caller(rpc.NewTransport(nil))
 	defer caller.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(node.API)+"/metrics", nil)
 	if err != nil {
