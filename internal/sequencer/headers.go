@@ -39,6 +39,28 @@ func (r *recentHeaders) descend(from protocol.Header, to protocol.Height) protoc
 	return from
 }
 
+// lastingInbox returns how far the queue has been processed by batches that no reorg of some depth can take back.
+func (r *recentHeaders) lastingInbox(tip *protocol.Header, depth protocol.Height) protocol.Inbox {
+	floor := tip.Height.Minus(depth)
+	if header := r.descend(*tip, floor); header.Height == floor {
+		return header.Inbox
+	}
+	return protocol.Inbox{Clock: tip.Settled.Clock} // which gives no count, so no entry is sure
+}
+
+// processedThrough returns a height up to which an inbox has every entry: the greatest, if the headers reach it.
+func (r *recentHeaders) processedThrough(tip *protocol.Header, inbox protocol.Inbox) protocol.Height {
+	header := *tip
+	for header.Queue.Length > inbox.Processed {
+		parent := r.descend(header, header.Height.Minus(1))
+		if parent.Height == header.Height {
+			return inbox.Clock
+		}
+		header = parent
+	}
+	return header.Height
+}
+
 // fetchRecentHeaders reads the headers that are missing between a tip and its final block.
 // It stops once the log is replayed, since taps then wait for the check itself.
 func (s *sequencer) fetchRecentHeaders(ctx context.Context, tip *protocol.Header) {

@@ -104,8 +104,15 @@ func (s *sequencer) whyOutOfDate() error {
 	highest := max(s.height(), asked) + protocol.Height(unseen/s.params.BlockTime) + 2*s.params.Depths.Growth
 	progress, _ := s.progress.get()
 	processedThrough := progress.Clock
-	if tip, _ := s.tip.get(); tip != nil && progress.Processed >= tip.Queue.Length {
+	tip, _ := s.tip.get()
+	if tip != nil && progress.Processed >= tip.Queue.Length {
 		processedThrough = max(processedThrough, s.params.Eligible(tip.Height))
+	}
+	// A fallback goes by the inbox, and so can also run what the machine has processed in batches that a reorg takes back.
+	if tip != nil && s.hasNoWordFor(2*askEvery) {
+		if inbox := s.headers.lastingInbox(tip, s.params.Depths.Reorg); inbox.Processed < progress.Processed {
+			processedThrough = min(processedThrough, s.headers.processedThrough(tip, inbox))
+		}
 	}
 	if processedThrough < s.params.FallbackLimit(highest) {
 		return s.unlessOverruled(errOutOfDate)

@@ -178,3 +178,25 @@ func TestALeaderConfirmsNothingWhileItReadsManyMissedHeaders(t *testing.T) {
 		w.wantFromLeader(w.request(pay, alice, bob, 1), ordering.Admit, firstGate, "")
 	}
 }
+
+// N1583. The machine has run her withdrawal, but a reorg takes that batch back, and so a fallback can run it first.
+func TestTapsStopBeforeAFallbackThatAnUnseenReorgHasBroughtForward(t *testing.T) {
+	for _, hasHeaders := range []bool{true, false} {
+		w := cutOff(t)
+		w.submit(w.request(protocol.KindBurn, alice, alice, startingBalance))
+		w.mine(1)
+		firstFallback := w.genesis.Params.OverdueAt(w.tip().Height)
+		w.run(int(protocol.FinalityDepth) + 30)
+		for height := protocol.Height(1); hasHeaders && height <= w.tip().Height; height++ {
+			w.batcher.headers.add(&w.block(height).Header)
+		}
+		w.reconnect()
+		overdrawn := w.request(pay, bob, carol, startingBalance+1)
+		w.mine(int(firstFallback - w.tip().Height - 2*protocol.MaxReorgGrowth - 2))
+		if hasHeaders {
+			w.wantFromLeader(overdrawn, ordering.Collect, 1, protocol.InsufficientFunds)
+		}
+		w.mine(1)
+		w.wantFromLeader(overdrawn, ordering.Collect, 2, protocol.Unavailable)
+	}
+}
