@@ -87,7 +87,7 @@ func WithRevoked(names ...string) Option {
 }
 
 // WithDiscovery lets a client outlive the nodes that it was given. Whenever one fails
-// a call, it asks discover for more addresses. A gate's stream does not use it.
+// a call, or a gate's stream to it ends, it asks discover for more addresses.
 func WithDiscovery(discover func() []string) Option {
 	return func(o *options) { o.discover = discover }
 }

@@ -52,16 +52,19 @@ func NewGate(addresses []string, opts ...Option) *Gate {
 		epoch:     time.Now().Add(-time.Second),
 		streams:   map[*flow.Line]*stream{},
 	}
-	var urls []string
-	for _, address := range addresses {
-		urls = append(urls, rpc.URL(address))
-	}
-	g.machine = flow.New(urls, 1+o.standbys, o.jitter)
+	g.machine = flow.New(urlsOf(addresses), 1+o.standbys, o.jitter)
 	g.life, g.stop = context.WithCancel(context.Background())
 	g.connected, g.connect = context.WithCancel(context.Background())
 	g.timer = time.AfterFunc(time.Hour, func() { g.step(nil, g.machine.Tick) })
 	g.timer.Stop()
 	return g
+}
+
+func urlsOf(addresses []string) (urls []string) {
+	for _, address := range addresses {
+		urls = append(urls, rpc.URL(address))
+	}
+	return urls
 }
 
 // Close ends the stream. Taps that are still pending fail.

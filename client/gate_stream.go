@@ -88,6 +88,10 @@ func (g *Gate) run(ctx context.Context, s *stream) {
 		g.receive(conn, s)
 	}
 	s.hangUp()
+	if discover := g.gateways.discover; discover != nil {
+		urls := urlsOf(discover())
+		g.step(nil, func(flow.Time) { g.machine.Given(urls) })
+	}
 	g.step(s, func(now flow.Time) {
 		delete(g.streams, s.line)
 		g.machine.Closed(s.line, now)

@@ -236,3 +236,15 @@ func TestAGatewayThatIsSlowButAliveIsPingedLessAndLess(t *testing.T) {
 		t.Fatalf("it was pinged %d times", pings.Load())
 	}
 }
+
+// N1581.
+func TestAGateFindsTheGatewaysThatReplaceAllOfItsOwn(t *testing.T) {
+	retired := httptest.NewServer(http.NotFoundHandler())
+	defer retired.Close()
+	appended := newStubGateway(t, confirm)
+	gate := NewGate([]string{retired.URL}, WithDiscovery(func() []string { return []string{appended.address} }))
+	defer gate.Close()
+	if position, err := gate.Tap(t.Context(), []byte("request")); position != 7 || err != nil {
+		t.Fatalf("got %d, %v", position, err)
+	}
+}

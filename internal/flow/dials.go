@@ -188,6 +188,15 @@ func (m *Machine) InService(now Time) bool {
 	})
 }
 
+// Given adds the gateways that it does not know, after all others. No gateway's list takes them away.
+func (m *Machine) Given(urls []string) {
+	for _, url := range urls {
+		if !slices.ContainsFunc(m.lines, func(l *Line) bool { return l.URL == url }) {
+			m.lines = append(m.lines, &Line{Gateway: Gateway{URL: url}, place: 3 + m.random()})
+		}
+	}
+}
+
 // Listed takes in a gateway's list of the gateways. It replaces the last list, but for lines that are in use.
 // Sites take turns, so that a gate's standby does not fail together with its first gateway. Within
 // a turn the order is the gate's own, or one gateway would inherit all the gates of a lost site.
