@@ -136,6 +136,19 @@ func TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn(t *testing.T
 	}
 }
 
+func TestAnOverdraftIsDeclinedInTheFirst16BlocksOfACut(t *testing.T) {
+	w := newWorldWithOrders(t)
+	w.batcher.Now = func() time.Time { return time.Time{}.Add(16 * protocol.DefaultBlockTime) }
+	for _, overdraft := range []*protocol.Request{
+		w.order(pay, alice, bob, startingBalance+1),
+		w.request(pay, alice, bob, startingBalance+1),
+	} {
+		if said := w.tell(ordering.Tap{Request: *overdraft, Attempt: 1, Purpose: ordering.Admit}); said != protocol.InsufficientFunds {
+			t.Errorf("one with the nonce %v is told %q", overdraft.Nonce, said)
+		}
+	}
+}
+
 // N1411.
 func TestNoAdmitIsPutOffForACutUntilTheUpgradeIsFinalized(t *testing.T) {
 	w := newWorldAt(t, level.Orders)

@@ -20,13 +20,18 @@ var (
 
 // P7, P11 and P12. Any try that was ever signed may come to a gate or the queue at any time, among outages, fallbacks, reorgs,
 // crashes and appointments. Every third chain begins at the released level, and in every fourth history backups are put back.
-func TestRandomHistoriesOfOrders(t *testing.T) {
+func TestRandomHistoriesOfOrders(t *testing.T) { playOrderHistories(t, level.Newest) }
+
+// A cluster of 8ffac259 stays at this level until its upgrade is finalized.
+func TestRandomHistoriesAtLevel2(t *testing.T) { playOrderHistories(t, level.Orders) }
+
+func playOrderHistories(t *testing.T, top level.Level) {
 	reached := map[string]int{}
 	for seed := *orderFrom; seed < *orderFrom+*orderSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h := newOrderHistory(t, seed, reached)
 			for range 200 {
-				h.move(seed%4 == 3)
+				h.move(seed%4 == 3, top)
 				h.askAboutAll()
 			}
 			h.run(3 * untilFinal)
@@ -89,7 +94,7 @@ func newOrderHistory(t *testing.T, seed uint64, reached map[string]int) *orderHi
 	return h
 }
 
-func (h *orderHistory) move(withBackups bool) {
+func (h *orderHistory) move(withBackups bool, top level.Level) {
 	if h.IntN(4) == 0 {
 		h.crashAfter(1 + h.IntN(6))
 	}
@@ -108,7 +113,7 @@ func (h *orderHistory) move(withBackups bool) {
 		h.submit(h.request([]protocol.Kind{deposit, burn}[h.IntN(2)], rider, rider, protocol.Amount(1+h.IntN(900))))
 	case percent < 48:
 		if h.IntN(2) == 0 {
-			h.apply(ordering.RaiseLevel(level.Newest))
+			h.apply(ordering.RaiseLevel(top))
 		}
 		h.Post(h.t.Context(), h.appointment(h.keys[h.IntN(len(h.keys))]).Encoded)
 	case percent < 54: // entries that a rebase will put ahead of the taps

@@ -16,7 +16,13 @@ type page = kestrelv1.GetStatementResponse
 
 var id = strings.Repeat("ab", 32)
 
-func write(alter func(*page)) (string, error) {
+// The base chain may prove the balance at the end of the follower's period, or a little before it.
+var (
+	atTheEnd     = proved{height: 9, balance: 415}
+	beforeTheEnd = proved{height: 8, balance: 420}
+)
+
+func write(proof proved, alter func(*page)) (string, error) {
 	honest := &page{
 		Period: &kestrelv1.StatementPeriod{OpeningHeight: 4, OpeningBalance: 100, ClosingHeight: 9, ClosingBalance: 415, Pending: 2},
 		Lines: []*kestrelv1.StatementLine{
@@ -28,7 +34,7 @@ func write(alter func(*page)) (string, error) {
 	alter(honest)
 	var text strings.Builder
 	out := bufio.NewWriter(&text)
-	b := books{format: &csv{out: out, zone: time.FixedZone("", 3600)}, proved: &proved{height: 9, balance: 415}}
+	b := books{format: &csv{out: out, zone: time.FixedZone("", 3600)}, proved: &proof}
 	err := cmp.Or(b.add(honest), out.Flush())
 	return strings.NewReplacer(id, "ID", "\r\n", "\n").Replace(text.String()), err
 }
@@ -42,14 +48,24 @@ func TestAStatementAsCSV(t *testing.T) {
 ,,left out as not yet final: 2 posted so far,,,,,,,
 ,9,closing balance,,,,4.15,,,
 `
-	if got, err := write(func(*page) {}); got != want || err != nil {
+	if got, err := write(atTheEnd, func(*page) {}); got != want || err != nil {
+		t.Fatalf("%v, after\n%s", err, got)
+	}
+}
+
+func TestAStatementClosesOnTheProvedBlockThoughTheFollowerIsAhead(t *testing.T) {
+	const want = `,gift,kes1b,ID,0.00,4.20,,,7.00
+,,left out as not yet final: 3 posted so far,,,,,,,
+,8,closing balance,,,,4.20,,,
+`
+	if got, err := write(beforeTheEnd, func(*page) {}); !strings.HasSuffix(got, want) || err != nil {
 		t.Fatalf("%v, after\n%s", err, got)
 	}
 }
 
 func TestABalanceThatIsNotFinalOpensNoStatement(t *testing.T) {
 	for _, complete := range []bool{false, true} {
-		got, err := write(func(p *page) {
+		got, err := write(atTheEnd, func(p *page) {
 			p.Lines = nil
 			p.Period = &kestrelv1.StatementPeriod{OpeningHeight: 9, OpeningBalance: 415, ClosingHeight: 9, ClosingBalance: 415, Complete: complete}
 		})
@@ -74,8 +90,10 @@ func TestALyingFollowerGetsNoFormulaAndNoClosingBalanceWritten(t *testing.T) {
 			p.Period.ClosingBalance = 100
 		},
 	} {
-		if got, err := write(lie); !errors.Is(err, protocol.BadProof) || strings.Contains(got, "=") || strings.Contains(got, "closing") {
-			t.Errorf("%s gives %v, after\n%s", name, err, got)
+		for _, proof := range []proved{atTheEnd, beforeTheEnd} {
+			if got, err := write(proof, lie); !errors.Is(err, protocol.BadProof) || strings.Contains(got, "=") || strings.Contains(got, "closing") {
+				t.Errorf("with block %d proved, %s gives %v, after\n%s", proof.height, name, err, got)
+			}
 		}
 	}
 }
