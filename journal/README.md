@@ -14,13 +14,15 @@ Why Kestrel is the way it is. An entry describes the code as it was when the ent
 | [The drills](runs/drills.md) | with protocols 1 to 3 |
 | [`promisecheck` at first](runs/promisecheck-c93af6f.md) | each of its first 85 rows |
 | [The leads on the gate and the office](runs/agency-leads.md) | what came of each |
+| [Where each bug stands](runs/where-each-bug-stands.md) | fixed, narrowed or open, since `8ffac259` |
 | [Internal reviews](runs/reviews.md) | each promise's result, and the findings |
 
 ## Bugs
 
 [bugs](bugs) has a file for each bug that an internal review has found since `c93af6f`: how it showed, its cause, its fix, what that cost, and its tests.
 A name begins with the bug's ID. A is lost data, B a wrong answer, C a hole in security, D a hang or a promise not kept, and N one that was found
-while the others were fixed. [The README](../README.md#known-issues) lists those that are open.
+while the others were fixed. Of the bugs of `8ffac259`, S is the sequencer and base chain, W wallets, G the gate and office, R pruning, V the pages, Q the checks, and J what this journal had admitted.
+[The README](../README.md#known-issues) lists those that are open.
 
 What the fixes up to `a91f4d5` cost together was measured with `kestrel-lab bench --accounts 4000000 --gates 9000 --rate 30000 --duration 165s`, on a quiet 32-core EPYC.
 The two commits ran in turn, three times each, and every run was `ok`. The host withheld the cores for 306 s in all during the second old run, and for 151 s during the first new one.
@@ -245,6 +247,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [410](decisions/410-which-entries-go-first-in-a-rebase.md) | Which entries go first in a rebase? |
 | [411](decisions/411-who-must-wait-in-a-hold.md) | Who must wait in a hold? |
 | [412](decisions/412-money-that-the-queue-will-take.md) | May a tap spend money that the queue will take? |
+| [415](decisions/415-where-a-time-falls-in-the-chain.md) | Where does a time fall in a chain whose times go back? |
+| [416](decisions/416-a-payee-and-her-office-take-turns.md) | Who refunds a sale that has expired? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 
 ## Incidents
@@ -288,3 +292,4 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [210](incidents/210-the-go-tests-failed-now-and-then.md) | The Go tests failed now and then, and three times the product was at fault |
 | [214](incidents/214-the-pages-tests-failed-now-and-then.md) | The pages' tests failed now and then, and one was right: a second tab was told it had paid |
 | [420](incidents/420-a-second-reading-of-changed-tests.md) | A second reading of changed tests found eight that asked less |
+| [445](incidents/445-a-second-reading-of-the-first-changed-tests.md) | A second reading of the first changed tests found three that asked less |

@@ -17,7 +17,7 @@ The obvious one is to put the parent's hash in Mine. But if the leader is the on
 Their disks may also acknowledge many commands before their machines reach the first, and an acknowledgement says nothing about a result.
 
 So each member puts its own results in the log, in a fourth command, Attest: the hashes of its blocks, and of settlement's results, that are not yet agreed.
-The roots are compared by themselves because a header records them only when they are final already. Every machine counts the votes (`internal/base/agreement.go`).
+The roots are compared by themselves because a header records them only when they are final already. Every machine counts the votes (`internal/base/machine/agreement.go`).
 
 - A height is **agreed** once most members have attested to one hash for it. The count follows from the log alone and is in snapshots, so a node that has gone wrong gets the
   same count. The first majority in the log binds, whoever leads afterwards and whatever a member says later.
@@ -29,7 +29,7 @@ The roots are compared by themselves because a header records them only when the
 - A snapshot is finished only once the blocks and roots in it are agreed. The first version lacked this, and a test caught it on a busy machine: during a dispute the leader that differed compacted its log,
   the third member came back to that snapshot, voted for a block that it had only copied, and halted the sound one.
 - An internal review then found that a snapshot could still carry a node past the votes on its roots. One that went away during a dispute came back ready, and served as final a receipt that its peers did not have.
-  So a node notes the last result of each unbroken run of its settlement (`internal/base/results.go`). It compares that with the snapshot, or else with the header that records it once it has fetched that, and halts if they differ.
+  So a node notes the last result of each unbroken run of its settlement (`internal/base/store/results.go`). It compares that with the snapshot, or else with the header that records it once it has fetched that, and halts if they differ.
   At first it answered meanwhile, and the note was not synced, so after a power cut it could be older than the receipts. Tests of the store showed both.
   Now the headers are compared before the seam closes that withholds those receipts, and the note is synced before any receipt is written. That costs settlement one sync for each block that has requests.
 - While two members differ and no majority has decided, no block is made, and every node is not ready and says who differs about what. It still serves blocks that are fixed and agreed.

@@ -105,7 +105,7 @@ and a client that sends an attempt and never a height gets no verdict on it. A s
 In `internal/sequencer`: `TestEveryDropOfALargeRebaseIsReported`, `TestACertainDropThatWasForcedLaterIsNotReportedAsDropped`, `TestACertainDropKeepsItsReasonPastACheckpointThatCannotHoldIt`,
 `TestAConfirmationLostWithTheDisksIsNotDenied`, and those of `lost_disks_test.go` and `lost_batches_test.go`. `TestWithItsDisksLostTheSequencerAdmitsAPostedPaymentAtNoOtherGate` used to demand `already_used`.
 `TestTheSequencerRebuildsFromTheBaseChain`, in `test`, asks a gateway, a relay and the command line. `test/lost_disks_test.go` has a reorg and a late collect with real processes.
-`client` has `TestATapWhoseHeightIsRaisedIgnoresAnswersToItsEarlierCopies`. The pages have "a confirmed payment is sent again if the operator has lost records", and "a payment that an operator with lost records doubts is sent again with the current height".
+`internal/flow` has `TestATapWhoseHeightIsRaisedIgnoresRefusalsOfItsEarlierCopies`. The pages have "a confirmed payment is sent again if the operator has lost records", and "a payment that an operator with lost records doubts is sent again with the current height".
 
 The tests of `lost_disks_test.go` used to tap the machine in the block after a loss, which no gateway can since N130, and now wait until it takes taps.
 `TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks` needed such a fare to be admitted at once. It now tries lives on both sides of the limit, and counts the gates that open.

@@ -4,7 +4,7 @@ No. It costs them a fifth and a quarter less. Half of what is left is the kernel
 
 ## The problem
 
-The burst of [274](274-the-rush-hour-without-stalls.md) had no core to spare. This is `perf record -a -g` of 45 s of 1e115ef7, on a virtual 32-core EPYC with IFMA:
+The burst of [274](274-the-rush-hour-without-its-stalls.md) had no core to spare. This is `perf record -a -g` of 45 s of 1e115ef7, on a virtual 32-core EPYC with IFMA:
 
 ```sh
 kestrel-lab bench --accounts 4000000 --gates 9000 --rate 200000 --duration 60s --declined 0.1 --seed 11

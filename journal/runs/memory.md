@@ -1,6 +1,6 @@
 # The runs behind the formulas for memory
 
-These runs checked the formulas of [docs/bounds.md](../../docs/bounds.md). They were not repeated after the changes to storage of decisions 185 to 199.
+These runs checked the formulas of [docs/bounds.md](../../docs/bounds.md). They were not repeated after the changes to storage of decisions 185 to 199. [J42](../bugs/J42-the-table-of-memory-was-only-arithmetic.md) has later runs.
 
 ## The manual's table
 

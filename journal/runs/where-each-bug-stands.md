@@ -1,0 +1,50 @@
+# Where each bug stands
+
+These are the bugs of `8ffac259`, what this journal had admitted by then, and what has been found since. Each state is from the bug's file in [bugs](../bugs), whose named tests were checked to exist, and were not run for this page.
+`J15 (W4)` means that W4's file has J15 too. [The README](../../README.md#known-issues) describes what is open.
+
+| State | Meaning |
+| --- | --- |
+| Fixed | The case that showed it is gone. Its file may still name a cost, or a rare remainder |
+| Narrowed | Some cases are gone, and one is left |
+| Tried and failed | A fix was built, and was undone or did not help |
+| Not reproduced | Its file says what was tried |
+| Argued only | There is an argument that no fix is possible, or worth its price, and none was built |
+| Not reached | No fix has been tried |
+
+## The bugs of `8ffac259`
+
+| | Fixed | Narrowed, and what is left |
+| --- | --- | --- |
+| Sequencer, base chain and tools | S2 to S5, S7 to S10 | S1: N1100. S6: J4. S11: a thief's batch, and N1230 |
+| Wallets and clients | W1, W3 to W5, W7 to W11 | W2: N562. W6: N1120, N432 |
+| Gate and office | G2, G3, G5 to G13 | G1: N1361. G4: N661 |
+| Pruning | R1, R2, R4, R6 to R8 | R3: J9. R5: N1121 |
+| Pages | V2 to V9 | V1: N1398 |
+| Checks and documents | Q2, Q5, Q6 | Q1, Q3 and Q4, whose files list it |
+
+## What the journal had admitted
+
+| | |
+| --- | --- |
+| Fixed | A2, C16 as far as replicas stood still, J10, J13, J15 (W4), J16 (V7), J17 (W8), J19, J21 (W7), J26, J27, J28, J33 ([284](../decisions/284-a-whole-batch-at-once.md)), N327, N482 (S7), N520 (N1102), N582 (V7), N771 |
+| Fixed, and its case not run again | J12 (S6), at its rate; N580, on macOS |
+| Narrowed | B10, C12, J1, J2, J5, J6, J7, J8, J18, J20 (S10, J3), J30, J32 (G9), J45 (Q5), J46 (Q4), J49 (Q1), J50 (Q1), J51 (Q2, Q3), J52 (Q4), N112, N314, N432, N462 (Q3), N476, N562 |
+| Tried and failed | D14, J3, J4, J14 (S11), J47 (Q1), N661, N700. D3's tries are older than `8ffac259`, and its file has a way, for a crash of only the process, that was not built |
+| Not reproduced | J11, J22, J24 (J3), J31, J35, J42, J48 (Q1), N940 (N1001), N1001. Nor was the lasting collapse of J23 (J3), whose waits are as long as ever |
+| Argued only | J9 (R3), N102, N104, N411 (N1240), N731 (Q1). The arguments of B8, N400 and N480 have had no second reading, nor has N581's that `--new` pays afresh each time |
+| Not reached | D13, which was run only at a small size. J39's 20,000 seeds |
+
+These were left aside: waits at national rates (J25, J29, J40, J41, F29), a missing feature (J43), what could not be run (J44),
+and what [is not defended](../../SECURITY.md#what-is-not-defended) (B6, C5, J34, J36 to J38, N300, and C16's stolen keys).
+
+## Found since
+
+| | |
+| --- | --- |
+| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1360, N1365 to N1367, N1370 to N1378, N1390 to N1397, N1410 to N1412, N1430 to N1436, N1470 to N1476 |
+| Fixed, with no lasting test | N1450 |
+| Narrowed | N1100, N1120, N1121, N1240, N1351, N1358, N1361, N1398 |
+| Tried and failed | N1230 |
+| Argued only | N1362 |
+| Not reached | N1437, N1477, N1478 |
