@@ -16,8 +16,16 @@ type sight struct {
 	Height protocol.Height
 	Time   time.Time // at which the chain was there. It never falls within a run, whatever the clock does
 	Orders bool      // they are on
-	// Watched is the first tip of the last run that began after a long break, as one with old or empty books does.
+	// Watched is the first tip after the last long break: a stop, a pause or a partition, or what old or empty books lack.
 	Watched protocol.Height
+}
+
+// watchedAt returns what Watched is once the chain is next seen, at a height.
+func (s sight) watchedAt(height protocol.Height) protocol.Height {
+	if s.Time.IsZero() || height > s.Height+seldom {
+		return height
+	}
+	return s.Watched
 }
 
 func (o *Office) loadSight() error { return o.store.getState("sight", &o.lastSight) }
@@ -74,12 +82,9 @@ func (o *Office) followChain(ctx context.Context) error {
 	}
 	next := view{tip: state.Tip, started: state.Tip.Height}
 	next.sight = sight{Height: state.Tip.Height, Time: o.config.Now().Round(0), Orders: state.FinalMandate.OrdersFrom != protocol.Never}
-	next.Watched = o.lastSight.Watched
-	if o.lastSight.Time.IsZero() || next.Height > o.lastSight.Height+seldom {
-		next.Watched = next.Height
-	}
+	next.Watched = o.lastSight.watchedAt(next.Height)
 	if last := o.view.Load(); last != nil {
-		next.Watched = last.Watched
+		next.Watched = last.watchedAt(next.Height)
 		if next.Time.Before(last.Time) {
 			next.Time = last.Time.Add(time.Millisecond)
 		}

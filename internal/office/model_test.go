@@ -341,7 +341,7 @@ func (m *model) restoreTooLate() {
 
 func (m *model) wait(blocks protocol.Height) {
 	steps := stepsOf(blocks)
-	m.height += steps[0]
+	m.mine(steps[0])
 	m.round()
 	for _, step := range steps[1:] {
 		m.height += step

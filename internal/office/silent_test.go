@@ -214,7 +214,7 @@ func TestRestoredBooksWaitForAsManyGatesAsTheLostOnesHad(t *testing.T) {
 			w.passRefused(1)
 			delete(w.gates, gateKey(0).Key())
 		default:
-			w.height += silenceBlocks
+			w.mine(silenceBlocks)
 		}
 		w.pass(1)
 		w.expectStanding(1, Good)

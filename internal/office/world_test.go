@@ -148,7 +148,7 @@ func (w *world) tryToPass(blocks protocol.Height) error {
 	return err
 }
 
-// stepsOf divides a wait for refunds, so that the office works in a turn of every fare, as one that runs does. A longer wait is an absence.
+// stepsOf divides a wait for refunds, so that the office works in a turn of every fare, as one that runs does.
 func stepsOf(blocks protocol.Height) []protocol.Height {
 	const steps, step = 5, amends.Round / 5
 	if blocks < amends.Round || blocks > 2*refundLife {
@@ -157,10 +157,20 @@ func stepsOf(blocks protocol.Height) []protocol.Height {
 	return append([]protocol.Height{blocks - steps*step}, slices.Repeat([]protocol.Height{step}, steps)...)
 }
 
+// mine adds blocks under the eyes of an office that runs, and so takes them for no break of its own.
+func (w *world) mine(blocks protocol.Height) {
+	w.Helper()
+	for ; blocks > seldom/2; blocks -= seldom / 2 {
+		w.height += seldom / 2
+		w.check(w.office.followChain(w.Context()))
+	}
+	w.height += blocks
+}
+
 func (w *world) step(blocks protocol.Height) error {
 	w.Helper()
 	w.check(w.office.enterJournals(w.Context()))
-	w.height += blocks
+	w.mine(blocks)
 	o := w.office
 	_ = o.sweep(w.Context()) // a follower may be down
 	w.check(o.followChain(w.Context()))
