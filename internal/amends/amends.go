@@ -45,3 +45,14 @@ func LowestOpen(id protocol.Hash, from protocol.Height, window protocol.Orders) 
 	}
 	return order
 }
+
+// HasClosed reports whether a window has closed any order for a payment's amends, from a height on.
+func HasClosed(id protocol.Hash, from protocol.Height, window protocol.Orders) bool {
+	order := protocol.NewOrder(from, Number(id))
+	for _, gap := range window.Gaps {
+		if last := order.Try(protocol.Tries - 1); gap.From <= last && last < gap.To {
+			order = LowestOpen(id, from, protocol.Orders{Next: gap.To})
+		}
+	}
+	return order.Try(protocol.Tries-1) < window.Next
+}

@@ -93,6 +93,12 @@ func (f FinalBlocks) Find(ctx context.Context, height protocol.Height, requests 
 	return payments, nil
 }
 
+// VisitBaseMoney is an [Audit] of a key's transfers and deposits. It reads up to the tip.
+func (f FinalBlocks) VisitBaseMoney(ctx context.Context, payer protocol.Key, since protocol.Height, visit func(Payment) bool) error {
+	_, err := Asker{Base: f.Base}.Audit(ctx, Audit{Payer: payer, OnBase: true, Since: since, Visit: visit})
+	return err
+}
+
 // eachRun visits the requests and queue entries that a block ran, in the order of their positions.
 func (f FinalBlocks) eachRun(ctx context.Context, height protocol.Height, visit func(*protocol.Signature, protocol.EncryptedAttempt)) error {
 	block, err := f.Base.Block(ctx, height)

@@ -19,9 +19,13 @@ import (
 var (
 	errPruned  = errors.New("no follower keeps all the blocks")
 	errFlooded = errors.New("too many payments have its number")
+	// errUnexplained needs an order that the payee has closed in base money.
+	errUnexplained = errors.New("no base node keeps the blocks that would show what has closed its order")
 )
 
-func isOfOneFare(err error) bool { return errors.Is(err, errPruned) || errors.Is(err, errFlooded) }
+func isOfOneFare(err error) bool {
+	return errors.Is(err, errPruned) || errors.Is(err, errFlooded) || errors.Is(err, errUnexplained)
+}
 
 // findAmends returns the first payment to a key that counts as the amends for a fare, or nil if there is none.
 // It fails if nobody can tell. It goes on from where the last search ended, and moves that on if it finds nothing.

@@ -7,7 +7,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -17,8 +16,8 @@ func TestAFareThatThePayeeHasRefundedIsNotRefundedAgain(t *testing.T) {
 	expectOneRefundAfterThePayees(t, protocol.KindPay)
 }
 
+// N1477.
 func TestAFareThatThePayeeHasRefundedByAWithdrawalIsNotRefundedAgain(t *testing.T) {
-	knownbug.Open(t, "N1477")
 	expectOneRefundAfterThePayees(t, protocol.KindBurn)
 }
 

@@ -18,6 +18,7 @@ import (
 type Blocks interface {
 	Span(context.Context, fate.Request) (fate.Blocks, error)
 	Find(context.Context, protocol.Height, []fate.Request) ([]fate.Payment, error)
+	VisitBaseMoney(ctx context.Context, payer protocol.Key, since protocol.Height, visit func(fate.Payment) bool) error
 }
 
 // maxSought bounds the fares that wait for a search. Any more come up again at their next turn.
@@ -118,7 +119,7 @@ func (o *Office) searchBlock(ctx context.Context, height protocol.Height) error 
 		return isPaid
 	})
 	return o.updateEach(paid, func(f *fare) {
-		f.paid = true
+		f.notePaid(height)
 		f.untold = false
 		f.lookBy(o.Height())
 	})

@@ -20,15 +20,16 @@ func (o *Office) Run(ctx context.Context) error {
 	o.config.Operator.InService() // which begins to dial
 	tasks, ctx := errgroup.WithContext(ctx)
 	for name, duty := range map[string]func(context.Context) error{
-		"signing the agency's file":   func(context.Context) error { return o.signTerms() },
-		"following the base chain":    o.followChain,
-		"checking the final blocks":   o.checkFinality,
-		"publishing the standing":     func(context.Context) error { return o.publish() },
-		"reading the balances":        o.sweep,
-		"entering the journals":       o.enterJournals,
-		"looking up the fares":        o.reviewFares,
-		"searching old blocks":        o.searchBlocks,
-		"saving the fares that lapse": o.collectUnreviewed,
+		"signing the agency's file":     func(context.Context) error { return o.signTerms() },
+		"following the base chain":      o.followChain,
+		"checking the final blocks":     o.checkFinality,
+		"publishing the standing":       func(context.Context) error { return o.publish() },
+		"reading the balances":          o.sweep,
+		"entering the journals":         o.enterJournals,
+		"looking up the fares":          o.reviewFares,
+		"searching old blocks":          o.searchBlocks,
+		"finding refunds in base money": o.explainClosings,
+		"saving the fares that lapse":   o.collectUnreviewed,
 	} {
 		tasks.Go(func() error { return o.repeat(ctx, name, duty) })
 	}

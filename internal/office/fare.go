@@ -79,6 +79,9 @@ type fare struct {
 	dead      bool          // the final clock has passed its expiry, so paid is as it will stay
 	repays    bool          // it has been taken as the repayment of another fare, and pays for no ride
 
+	// block is that of its batch, which names the payee's order for its refund. It is kept only if no passage was known by then.
+	block protocol.Height
+
 	billed protocol.Height // when her wallet last asked about the debt
 	// repayFrom is a height below which the orders that would repay it are closed for good, and have not.
 	repayFrom protocol.Height
@@ -218,6 +221,13 @@ func (f *fare) enter(r *gate.Record, at tapRef, payer account, height protocol.H
 	}
 }
 
+func (f *fare) notePaid(block protocol.Height) {
+	f.paid = true
+	if !f.passed {
+		f.block = block
+	}
+}
+
 func (f *fare) noteShut(at tapRef) {
 	if f.isCutOff() && at.isAfter(f.shown) {
 		f.shut = at
@@ -301,7 +311,7 @@ func (f *fare) review(receipt *kestrelv1.Receipt, now moment) errand {
 		f.due = now.height + max(8, protocol.FinalityDepth.Minus(protocol.Height(receipt.GetDepth())))
 		return nothing
 	case stage == kestrelv1.Stage_STAGE_FINAL && receipt.GetFailure() == "":
-		f.paid = true
+		f.notePaid(protocol.Height(receipt.GetBatchHeight()))
 	case stage == kestrelv1.Stage_STAGE_FINAL:
 		f.noteRefusal(protocol.Code(receipt.GetFailure()))
 	}

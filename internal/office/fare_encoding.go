@@ -73,9 +73,9 @@ func (f *fare) encode() []byte {
 		b = f.refund.AppendBody(b)
 	}
 	later := f.laterFlags()
-	if packed := packFlags(later[:]); packed != 0 || f.searched != 0 || f.shut != (tapRef{}) || f.unpassed != 0 {
+	if packed := packFlags(later[:]); packed != 0 || f.searched != 0 || f.shut != (tapRef{}) || f.unpassed != 0 || f.block != 0 {
 		b = append(b, packed)
-		for _, n := range [...]uint64{uint64(f.searched), uint64(f.shut.arrival), uint64(f.shut.record), uint64(f.unpassed)} {
+		for _, n := range [...]uint64{uint64(f.searched), uint64(f.shut.arrival), uint64(f.shut.record), uint64(f.unpassed), uint64(f.block)} {
 			b = binary.AppendUvarint(b, n)
 		}
 	}
@@ -115,6 +115,9 @@ func (f *fare) decode(encoded []byte) error {
 	}
 	if d.More() {
 		f.unpassed = uint32(d.Varint())
+	}
+	if d.More() {
+		f.block = protocol.Height(d.Varint())
 	}
 	if isCut || d.Failed() || d.More() {
 		return errors.New("a fare is damaged")

@@ -57,6 +57,18 @@ func (f floored) Find(_ context.Context, height protocol.Height, requests []fate
 	return paid, nil
 }
 
+func (f floored) VisitBaseMoney(_ context.Context, payer protocol.Key, since protocol.Height, visit func(fate.Payment) bool) error {
+	if f.floor > 0 && since <= f.floor {
+		return fate.ErrNotKept
+	}
+	for _, p := range f.baseMoney {
+		if p.Kind != 0 && p.From == payer && p.Height >= since && !visit(p) {
+			break
+		}
+	}
+	return nil
+}
+
 // ending is what came of a history, by rider. Each has one ticket.
 type ending struct {
 	outcomes  map[protocol.Key]Outcome

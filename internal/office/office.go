@@ -47,6 +47,8 @@ type Base interface {
 	Header(ctx context.Context, height protocol.Height) (protocol.Header, error)
 	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
 	Nonces(ctx context.Context, key protocol.Key) (protocol.Nonces, error)
+	OrderClosed(ctx context.Context, key protocol.Key, order protocol.Order) (atTip, forGood bool, err error)
+	BurnLog(ctx context.Context, from protocol.BurnIndex, limit int) ([]protocol.Burn, error)
 	Post(ctx context.Context, txs ...[]byte) []client.Result
 }
 
@@ -93,6 +95,7 @@ type Office struct {
 	catchUp   catchUp
 	troubles  troubles
 	search    blockSearch
+	closings  closings
 	lastSight sight // of the run before this one
 	terms     atomic.Pointer[terms]
 	view      atomic.Pointer[view] // nil until a base node has answered
@@ -125,6 +128,8 @@ func Open(config Config) (_ *Office, err error) {
 		o.store.writer = config.wrap(o.store.writer)
 	}
 	o.troubles.byDuty = map[string]trouble{}
+	o.closings.waiting = map[baseOrder]bool{}
+	o.closings.known = map[baseOrder]closing{}
 	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}}
 	o.books = &books{chain: o.chain, store: o.store, riders: o.riders}
 	steps := []func() error{

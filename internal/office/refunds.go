@@ -27,9 +27,10 @@ func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (fai
 	// In this order the refunds' orders rise, so that none falls in a gap which the account may have forgotten.
 	slices.SortFunc(tasks, func(a, b task) int { return bytes.Compare(a.id[:], b.id[:]) })
 	base := windows{base: o.config.Base}
+	burns := withdrawalsFor(tasks)
 	var refunds []protocol.Request
 	for i := range tasks { // all before any is sent, for that closes old orders which could clear the others
-		refund, err := o.prepareRefund(ctx, &tasks[i], &base, now)
+		refund, err := o.prepareRefund(ctx, &tasks[i], &base, burns, now)
 		if err != nil {
 			failure = fmt.Errorf("refunding the fare %v: %w", tasks[i].id, err)
 			if !isOfOneFare(err) {
@@ -47,8 +48,30 @@ func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (fai
 	return failure
 }
 
-// findRefund is findAmends for a refund, the office's or one that the payee has made with `kestrel refund`.
-func (o *Office) findRefund(ctx context.Context, t *task, base *windows, now moment) (*fate.Payment, error) {
+// findRefund returns a fare's refund of any kind, or nil if there is none. It fails if nobody can tell.
+func (o *Office) findRefund(ctx context.Context, t *task, base *windows, burns *withdrawals, now moment) (*fate.Payment, error) {
+	if found, err := o.findRefundPayment(ctx, t, base, now); found != nil || err != nil {
+		return found, err
+	}
+	nonces, isKnown := base.of(ctx, t.payment.To)
+	if base.failure != nil {
+		return nil, base.failure
+	}
+	if !isKnown || amends.HasClosed(t.id, t.firstCharge(), nonces.Orders()) {
+		if found, err := o.findWithdrawal(ctx, t, burns, now); found != nil || err != nil {
+			return found, err
+		}
+	}
+	return o.findBaseMoney(ctx, t, nonces.Orders(), now)
+}
+
+// firstCharge is the first block in which a fare can have been paid.
+func (t *task) firstCharge() protocol.Height {
+	return max(t.payment.FirstTap(), fate.Earliest(t.payment.Nonce))
+}
+
+// findRefundPayment is findAmends for a refund, the office's or one that the payee has made with `kestrel refund`.
+func (o *Office) findRefundPayment(ctx context.Context, t *task, base *windows, now moment) (*fate.Payment, error) {
 	purse := o.config.Key.Key()
 	counts := func(p fate.Payment) bool { return p.From == purse || p.From == t.payment.To }
 	found, err := o.findAmends(ctx, t, t.payment.From, counts, now)
@@ -63,8 +86,7 @@ func (o *Office) findRefund(ctx context.Context, t *task, base *windows, now mom
 		return isOpen
 	}
 	// The payee's order has the height of the fare's batch.
-	charged := max(t.payment.FirstTap(), fate.Earliest(t.payment.Nonce))
-	if !hasUsedNoOrder(t.payment.To, charged, t.expiry+protocol.OrderLead) {
+	if !hasUsedNoOrder(t.payment.To, t.firstCharge(), t.expiry+protocol.OrderLead) {
 		return nil, err
 	}
 	if !hasUsedNoOrder(purse, t.expiry, now.height) {
@@ -75,8 +97,8 @@ func (o *Office) findRefund(ctx context.Context, t *task, base *windows, now mom
 }
 
 // prepareRefund returns the refund to send, if any.
-func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, now moment) (send protocol.Request, err error) {
-	found, err := o.findRefund(ctx, t, base, now)
+func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, burns *withdrawals, now moment) (send protocol.Request, err error) {
+	found, err := o.findRefund(ctx, t, base, burns, now)
 	if err != nil {
 		return send, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -45,6 +46,7 @@ type world struct {
 	runs      []run
 	ran       map[protocol.Hash]int
 	queue     []protocol.Entry
+	baseMoney []fate.Payment // transfers and deposits; one with no Kind is an order that is forgotten
 	orders    uint32
 	windows   map[protocol.Key][]window // each that a key has had, oldest first
 
@@ -187,6 +189,7 @@ func (w *world) step(blocks protocol.Height) error {
 	w.check(o.enterJournals(w.Context()))
 	_ = o.reviewFares(w.Context()) // and so may the operator
 	w.check(o.searchBlocks(w.Context()))
+	w.check(o.explainClosings(w.Context()))
 	_ = o.collectUnreviewed(w.Context())
 	w.check(o.followChain(w.Context()))
 	return w.bulletin.Refresh(w.Context())
@@ -374,6 +377,36 @@ func (w *world) receipt(r run) *kestrelv1.Receipt {
 	return receipt
 }
 
+func (w *world) fullReceipt(r run) *kestrelv1.Receipt {
+	receipt := w.receipt(r)
+	receipt.Id = r.ID(w.terms.Chain).String()
+	receipt.Kind = r.Kind.String()
+	receipt.From = r.From.String()
+	receipt.To = r.To.String()
+	receipt.Amount = uint64(r.Amount)
+	receipt.Order = r.Nonce.Order().String()
+	receipt.BatchHeight = new(uint64(r.height))
+	return receipt
+}
+
+func (w *world) BurnLog(_ context.Context, from protocol.BurnIndex, _ int) (burns []protocol.Burn, err error) {
+	for _, r := range w.runs {
+		if r.Kind == protocol.KindBurn && r.failure == "" && r.height+protocol.MaxReorgDepth <= w.height {
+			burns = append(burns, protocol.Burn{Recipient: r.To, Amount: r.Amount, Request: r.ID(w.terms.Chain)})
+		}
+	}
+	return burns[from:], nil
+}
+
+func (w *world) OrderClosed(_ context.Context, key protocol.Key, order protocol.Order) (atTip, forGood bool, err error) {
+	for _, p := range w.baseMoney {
+		if p.From == key && *p.Order == order {
+			return true, p.Height+protocol.MaxReorgDepth <= w.height, nil
+		}
+	}
+	return false, false, nil
+}
+
 func (w *world) Status(_ context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
 	if w.alone {
 		return nil, protocol.Unavailable
@@ -381,7 +414,7 @@ func (w *world) Status(_ context.Context, ids ...protocol.Hash) (*kestrelv1.GetS
 	status := &kestrelv1.GetStatusResponse{Height: uint64(w.height), Receipts: make([]*kestrelv1.Receipt, len(ids))}
 	for i, id := range ids {
 		if at, found := w.ran[id]; found {
-			status.Receipts[i] = w.receipt(w.runs[at])
+			status.Receipts[i] = w.fullReceipt(w.runs[at])
 		}
 	}
 	return status, nil
@@ -392,14 +425,7 @@ func (w *world) FindPayments(_ context.Context, search client.PaymentSearch) (*k
 	for _, r := range w.runs {
 		hasOrder := r.Nonce.IsTry() && (r.Nonce.Order() == search.Order || search.AnyHeight && r.Nonce.Order().Number() == search.Order.Number())
 		if r.Kind == protocol.KindPay && r.To == search.Payee && hasOrder && r.height >= search.FromHeight && w.receipt(r).Failure == "" {
-			receipt := w.receipt(r)
-			receipt.Id = r.ID(w.terms.Chain).String()
-			receipt.Kind = "pay"
-			receipt.From = r.From.String()
-			receipt.To = r.To.String()
-			receipt.Amount = uint64(r.Amount)
-			receipt.Order = r.Nonce.Order().String()
-			history.Receipts = append(history.Receipts, receipt)
+			history.Receipts = append(history.Receipts, w.fullReceipt(r))
 		}
 	}
 	return history, nil
