@@ -29,8 +29,9 @@ func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (fai
 	base := windows{base: o.config.Base}
 	burns := withdrawalsFor(tasks)
 	var refunds []protocol.Request
-	for i := range tasks { // all before any is sent, for that closes old orders which could clear the others
-		refund, err := o.prepareRefund(ctx, &tasks[i], &base, burns, now)
+	var waiting protocol.Amount // the largest refund that only waits for its turn
+	for i := range tasks {      // all before any is sent, for that closes old orders which could clear the others
+		refund, waits, err := o.prepareRefund(ctx, &tasks[i], &base, burns, now)
 		if err != nil {
 			failure = fmt.Errorf("refunding the fare %v: %w", tasks[i].id, err)
 			if !isOfOneFare(err) {
@@ -38,12 +39,17 @@ func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (fai
 			}
 		} else if refund.Kind != 0 {
 			refunds = append(refunds, refund)
+		} else if waits {
+			waiting = max(waiting, tasks[i].amount)
 		}
 	}
 	for i := range refunds {
 		if err := o.sendRefund(ctx, &refunds[i]); err != nil {
 			return errors.Join(failure, fmt.Errorf("refunding a fare to %v: %w", refunds[i].To, err))
 		}
+	}
+	if waiting > 0 {
+		return errors.Join(failure, o.checkPurse(ctx, waiting))
 	}
 	return failure
 }
@@ -96,11 +102,11 @@ func (o *Office) findRefundPayment(ctx context.Context, t *task, base *windows, 
 	return o.findAmends(ctx, t, t.payment.From, counts, now)
 }
 
-// prepareRefund returns the refund to send, if any.
-func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, burns *withdrawals, now moment) (send protocol.Request, err error) {
+// prepareRefund returns the refund to send, if any, or else whether one is due that may not be signed yet.
+func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, burns *withdrawals, now moment) (send protocol.Request, waits bool, err error) {
 	found, err := o.findRefund(ctx, t, base, burns, now)
 	if err != nil {
-		return send, err
+		return send, false, err
 	}
 	err = o.books.update([]fareKey{t.fareKey}, func(fares []*fare, _ *totals, _ change) {
 		f := fares[0]
@@ -117,6 +123,7 @@ func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, burn
 			f.due = 0
 			return
 		}
+		waits = f.isKeptOut() && !f.outlived && f.refund.Kind == 0
 		if !f.isKeptOut() || f.refund.Kind == 0 && f.mayHaveLostARefund(now) {
 			return
 		}
@@ -136,7 +143,21 @@ func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, burn
 		}
 		send = f.refund
 	})
-	return send, err
+	return send, waits, err
+}
+
+func (o *Office) checkPurse(ctx context.Context, amount protocol.Amount) error {
+	ctx, cancel := context.WithTimeout(ctx, tapTimeout)
+	defer cancel()
+	purse := o.config.Key.Key()
+	balances, err := o.config.Operator.Balances(ctx, purse)
+	if err != nil {
+		return fmt.Errorf("asking for the agency's balance: %w", err)
+	}
+	if balances[0] < amount {
+		return protocol.InsufficientFunds.With("the agency's account has %v: deposit more to %v", balances[0], purse)
+	}
+	return nil
 }
 
 func (o *Office) sendRefund(ctx context.Context, refund *protocol.Request) error {
@@ -145,12 +166,8 @@ func (o *Office) sendRefund(ctx context.Context, refund *protocol.Request) error
 	}
 	ctx, cancel := context.WithTimeout(ctx, tapTimeout)
 	defer cancel()
-	balances, err := o.config.Operator.Balances(ctx, refund.From)
-	if err != nil {
-		return fmt.Errorf("asking for the agency's balance: %w", err)
-	}
-	if balances[0] < refund.Amount {
-		return protocol.InsufficientFunds.With("the agency's account has %v: deposit more to %v", balances[0], refund.From)
+	if err := o.checkPurse(ctx, refund.Amount); err != nil {
+		return err
 	}
 	answered := make(chan error, 1)
 	o.config.Operator.Send(refund.Encode(o.chain), time.Now().Add(tapTimeout), func(_ protocol.Position, err error) { answered <- err })
