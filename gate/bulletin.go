@@ -128,6 +128,12 @@ func (b *Bulletin) heardHeight() protocol.Height {
 	return b.height
 }
 
+func (b *Bulletin) issued() time.Time {
+	b.changing.Lock()
+	defer b.changing.Unlock()
+	return b.stamp.time
+}
+
 func (b *Bulletin) heightIsOlder(now time.Time, blocks time.Duration) bool {
 	b.mu.RLock()
 	defer b.mu.RUnlock()

@@ -174,7 +174,9 @@ func (r *reporter) showFiles(ctx context.Context, now time.Time) error {
 		if next < 0 {
 			return nil
 		}
-		received, err := r.send(ctx, &Upload{Time: now, File: files[next], Edition: r.gate.config.Bulletin.presentEdition(), Deleted: r.gate.deleted()})
+		shown := &Upload{Time: now, File: files[next], Edition: r.gate.config.Bulletin.presentEdition(), Deleted: r.gate.deleted()}
+		shown.Issued = r.gate.config.Bulletin.issued() // after the edition, so that it is no earlier
+		received, err := r.send(ctx, shown)
 		if err == nil {
 			r.meet(received.Run)
 		} else if !errors.Is(err, protocol.Malformed) { // a file that it cannot read must not keep the journal from it

@@ -28,6 +28,8 @@ type Upload struct {
 	File      []byte  // instead of records, one of the agency's files that the gate has gone by
 	Edition   Edition // with a file, that of the standing which it has
 	Deleted   Deleted // with a file too
+	// Issued, with a file, is the office's time of the gate's last update of the standing, if it knows. It is sent in the place of Segment.
+	Issued time.Time
 }
 
 // One of these is in the place of the first record's event, if a file follows.
@@ -39,7 +41,11 @@ const (
 // Sign returns what a gate sends, in which Gate is the signer's key.
 func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 	key := gate.Key()
-	b := appendUint64(appendTime(slices.Concat(chain[:], key[:]), u.Time), u.Segment)
+	segment := u.Segment
+	if !u.Issued.IsZero() {
+		segment = uint64(u.Issued.UnixMilli())
+	}
+	b := appendUint64(appendTime(slices.Concat(chain[:], key[:]), u.Time), segment)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, u.From), u.To)
 	b = slices.Grow(appendUint64(b, u.Completes), 2*usualRecordSize*len(u.Records))
 	if u.File != nil {
@@ -104,6 +110,10 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 		u.Edition = Edition(readUint64(&d))
 		if mark == deletedMark {
 			u.Deleted = readDeleted(&d)
+		}
+		if u.Segment != 0 {
+			u.Issued = time.UnixMilli(int64(u.Segment))
+			u.Segment = 0
 		}
 		u.File = d.TakeRest()
 		return u, nil

@@ -47,7 +47,9 @@ type catchUp struct {
 	strays  map[gate.Edition]stray
 	lapOf   map[protocol.Key]int64 // the lap that each gate began
 	loss    loss
-	kept    loss    // as it is in the store
+	kept    loss // as it is in the store
+	// horizon is a time before which the books are known to lack editions: those that format 1 dropped, or those of a loss that is mended.
+	horizon time.Time
 	backlog arrival // the last of their uploads that had records
 }
 
@@ -67,8 +69,8 @@ func (c *catchUp) noteStray(edition gate.Edition, s stray) {
 	c.strays[edition] = s
 }
 
-// noteEdition is told which edition an enrolled gate has.
-func (o *Office) noteEdition(from protocol.Key, edition gate.Edition) {
+// noteEdition is told which edition an enrolled gate has, and when that was last issued to it.
+func (o *Office) noteEdition(from protocol.Key, edition gate.Edition, issued time.Time) {
 	isOurs, hasAll := o.publisher.hasPublished(edition)
 	c := &o.catchUp
 	c.mu.Lock()
@@ -76,7 +78,10 @@ func (o *Office) noteEdition(from protocol.Key, edition gate.Edition) {
 	if edition == 0 || isOurs || c.awaited == nil {
 		return
 	}
-	c.loss.Enrolled = max(c.loss.Enrolled, edition.Gates())
+	showsLoss := issued.IsZero() || !issued.Before(c.horizon) || c.horizon.After(o.config.Now())
+	if showsLoss {
+		c.loss.Enrolled = max(c.loss.Enrolled, edition.Gates())
+	}
 	if lap := c.lapOf[from]; lap != 0 { // bars change a gate's edition, and the laps must end
 		c.noteStray(edition, stray{lap: max(lap, c.strays[edition].lap)})
 		return
@@ -86,7 +91,7 @@ func (o *Office) noteEdition(from protocol.Key, edition gate.Edition) {
 	lap := c.lap.Add(1)
 	c.lapOf[from] = lap
 	c.noteStray(edition, stray{lap: lap})
-	if hasAll || c.reviewed.Load() == 0 { // or else it may only have been away for longer than editions are kept
+	if showsLoss && (hasAll || c.reviewed.Load() == 0) { // or else it may only have been away for longer than editions are kept
 		if c.wentBack.Swap(lap) == 0 {
 			c.loss.Since = 0 // watched dates it
 		}

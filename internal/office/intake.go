@@ -71,7 +71,7 @@ func (o *Office) Upload(_ context.Context, signed []byte) ([]byte, error) {
 	defer o.store.leave()
 	o.noteUpload(upload.Gate, 0, false)
 	if upload.File != nil {
-		o.noteEdition(upload.Gate, upload.Edition)
+		o.noteEdition(upload.Gate, upload.Edition, upload.Issued)
 		if o.catchUp.wentBack.Load() != 0 {
 			if err := errors.Join(o.books.noteLoss(), o.keepLoss()); err != nil {
 				return nil, err

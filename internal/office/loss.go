@@ -1,6 +1,11 @@
 package office
 
-import "github.com/kestrel-transit/kestrel/protocol"
+import (
+	"errors"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
 
 // loss is what gates have shown of books that are lost. It is stored, since they may be out of reach after a restart.
 type loss struct {
@@ -11,7 +16,7 @@ type loss struct {
 
 func (o *Office) recallLoss() error {
 	c := &o.catchUp
-	err := o.store.getState("loss", &c.kept)
+	err := errors.Join(o.store.getState("loss", &c.kept), o.store.getState("horizon", &c.horizon))
 	c.loss.Since = c.kept.Since
 	if c.kept.IsOpen {
 		c.loss = c.kept
@@ -30,8 +35,11 @@ func (o *Office) keepLoss() error {
 	if c.loss == c.kept {
 		return nil
 	}
-	c.kept = c.loss
 	change := o.store.begin()
+	if c.kept.IsOpen && !c.loss.IsOpen {
+		change.setState("horizon", o.view.Load().Time.Truncate(time.Millisecond)) // as an update has it
+	}
+	c.kept = c.loss
 	change.setState("loss", c.loss)
 	return change.commit()
 }

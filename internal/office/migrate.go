@@ -2,6 +2,7 @@ package office
 
 import (
 	"errors"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 )
@@ -35,6 +36,7 @@ func (o *Office) migrate() error {
 		return err
 	}
 	return o.books.update(v.ids, func(fares []*fare, totals *totals, c change) {
+		c.setState("horizon", time.Unix(0, int64(before.Entered)))
 		totals.Converted = true
 		totals.Taps += v.keptOut // each counts as cut off, until its refusal is noted
 		totals.Refused += v.keptOut

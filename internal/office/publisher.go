@@ -26,12 +26,14 @@ var standingKey = tableState.key([]byte("standing"))
 
 // publisher keeps the editions of the standing. They are on disk, or each start would have every gate fetch it whole.
 type publisher struct {
-	mu       sync.Mutex
-	standing gate.Standing
-	edition  gate.Edition
-	wasGood  gate.Standing // whoever has had standing in this run, until the books are whole
-	steps    []step        // oldest first
-	current  atomic.Pointer[publication]
+	mu        sync.Mutex
+	standing  gate.Standing
+	edition   gate.Edition
+	wasGood   gate.Standing         // whoever has had standing in this run, until the books are whole
+	steps     []step                // oldest first
+	inherited int                   // how many gates the last run's edition counts
+	listed    map[protocol.Key]bool // each gate that this run's list has named, until the books are whole
+	current   atomic.Pointer[publication]
 }
 
 // step leads from one edition to the next.
@@ -62,6 +64,8 @@ func (o *Office) loadEditions() error {
 		p.edition = gate.Edition(binary.BigEndian.Uint64(stored))
 		p.standing = stored[8:]
 	}
+	p.inherited = p.edition.Gates()
+	p.listed = map[protocol.Key]bool{}
 	return errors.Join(err, o.store.scan(tableEditions, nil, func(key, value []byte) bool {
 		p.steps = append(p.steps, step{
 			number: binary.BigEndian.Uint64(key),
@@ -112,10 +116,7 @@ func (o *Office) publish() error {
 		wasGood = p.wasGood
 	}
 	isReviewed := laps == o.catchUp.lap.Load()
-	gates := min(len(o.config.Gates()), gate.MaxCountedGates)
-	if !isWhole { // the list may be short
-		gates = max(gates, p.edition.Gates())
-	}
+	gates := p.countGates(o.config.Gates(), isWhole)
 	if p.edition == 0 || gates != p.edition.Gates() || !slices.Equal(standing, p.standing) {
 		if err := p.advance(o.store.begin(), standing, gates); err != nil {
 			return err
@@ -147,6 +148,19 @@ func (o *Office) publish() error {
 	}
 	p.current.Store(next)
 	return nil
+}
+
+// countGates returns how many an edition counts. Until the books have been whole the list may be short, but one that it has named and dropped is retired.
+func (p *publisher) countGates(enrolled map[protocol.Key]string, isWhole bool) int {
+	if isWhole {
+		p.inherited = 0
+	}
+	if len(p.listed) < p.inherited {
+		for key := range enrolled {
+			p.listed[key] = true
+		}
+	}
+	return min(len(enrolled)+max(0, p.inherited-len(p.listed)), gate.MaxCountedGates)
 }
 
 func union(a, b gate.Standing) gate.Standing {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -232,8 +232,8 @@ func TestAGateThatWasStruckOffBeforeARestoreIsNotWaitedFor(t *testing.T) {
 	w.expectStanding(0, Good)
 }
 
+// N1478.
 func TestAGateThatWasStruckOffWhileAnotherWasSilentIsNotWaitedFor(t *testing.T) {
-	knownbug.Open(t, "N1478")
 	w := newWorld(t)
 	w.gates[gateKey(2).Key()] = "retired"
 	w.silent[0] = true
@@ -246,6 +246,56 @@ func TestAGateThatWasStruckOffWhileAnotherWasSilentIsNotWaitedFor(t *testing.T) 
 	w.restart()
 	w.pass(1)
 	w.expectStanding(0, Good)
+}
+
+// N1478.
+func TestAGateThatReturnsWithTheEditionOfAMendedLossBeginsNoOther(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	lost := w.edition
+	issued := w.now()
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	w.pass(1)
+	w.waitForNorth()
+	w.showEdition(1, lost, issued)
+	w.expectRestore(false)
+	w.waitForNorth()
+	w.showEdition(1, gate.NewEdition(2), w.now())
+	w.expectRestore(true)
+}
+
+func (w *world) showEdition(n int, edition gate.Edition, issued time.Time) {
+	shown := gate.Upload{File: must(w.File(w.Context())), Edition: edition, Issued: issued}
+	must(w.Upload(w.Context(), shown.Sign(w.terms.Chain, gateKey(n))))
+}
+
+// expectRestore checks whether an office that has a silent gate takes its books for a backup's.
+func (w *world) expectRestore(want bool) {
+	w.Helper()
+	w.passRefused(1)
+	if fault := w.office.Fault(); strings.Contains(fault, "older") != want {
+		w.Errorf("the office says %q; want a restore: %t", fault, want)
+	}
+}
+
+// N1540.
+func TestConvertedBooksTakeOnlyALaterEditionForALoss(t *testing.T) {
+	for _, isLater := range []bool{false, true} {
+		w := newWorld(t)
+		issued := w.now()
+		w.pass(100)
+		w.check(w.office.books.update(nil, func(_ []*fare, totals *totals, _ change) { totals.Converted = false }))
+		w.height++
+		if isLater {
+			issued = w.now()
+		}
+		w.waitForNorth()
+		w.waitForNorth()
+		w.showEdition(1, 7, issued)
+		w.expectRestore(isLater)
+	}
 }
 
 // N1373.

@@ -1,6 +1,6 @@
 # N1478: restored books wait for a retired gate
 
-Open. It is a cost of [decision 401](../decisions/401-how-do-restored-books-know-that-their-list-is-short.md), and gives no wrong answer.
+It was a cost of [decision 401](../decisions/401-how-do-restored-books-know-that-their-list-is-short.md), and gave no wrong answer.
 
 ## How it showed
 
@@ -10,12 +10,16 @@ It also saw, once, a finished wait begin again. A gate that had been off since t
 
 ## Cause
 
-While any gate is unheard, an edition keeps the larger of its old count of gates and the list's, since the list may be short.
+While any gate is unheard, an edition kept the larger of its old count of gates and the list's, since the list may be short.
 
 ## Fix
 
-None has been tried. To list the retired gate and take it out again ends the wait.
+An edition counts the listed gates, and as many more as the last run's counted beyond all that this run's list has named. So a gate that is taken out is no longer counted.
+
+Books that have been made whole store when that was. An edition that a gate got before then shows no new loss, as in [N1540](N1540-an-upgrade-passed-for-a-restore.md).
+
+A gate that is taken out while the office is stopped still counts until every other has been heard, since that list cannot be told from a short one.
 
 ## Tests
 
-`TestAGateThatWasStruckOffWhileAnotherWasSilentIsNotWaitedFor` is marked. The second case has none.
+`TestAGateThatWasStruckOffWhileAnotherWasSilentIsNotWaitedFor` and `TestAGateThatReturnsWithTheEditionOfAMendedLossBeginsNoOther`.
