@@ -92,6 +92,25 @@ func TestAVouchForTheSurvivorSaysThatNothingIsLost(t *testing.T) {
 	w.wantGoingOn(t, false)
 }
 
+// N1523. Its own poll has found most disks lost by the time that anyone can vouch for it.
+func TestAVouchForASurvivorThatHasRestartedSaysTheSameUnlessItIsACopy(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		w := newWaryWorld(0, 3)
+		survivor := w.nodes[2]
+		w.wipe(w.nodes[0])
+		w.wipe(w.nodes[1])
+		w.crash(survivor)
+		w.copied = isCopy
+		w.start(survivor)
+		w.run(100, everything)
+		must(survivor.Vouch())
+		w.run(300, everything)
+		if w.leader() != survivor || survivor.Status().WentBack != isCopy {
+			t.Errorf("the survivor should lead, and WentBack should be %v:%s", isCopy, w.statuses())
+		}
+	}
+}
+
 func TestDisksThatAreLostOneAtATimeNeedNobody(t *testing.T) {
 	w := newWaryWorld(0, 3)
 	for _, lose := range []func(*node){w.wipe, w.restartAsCopy} {
