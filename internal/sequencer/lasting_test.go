@@ -69,3 +69,15 @@ func TestAFareThatARebaseDroppedIsNotCalledExpiredWhileItsBatchCanBeMined(t *tes
 	w.run(untilFinal)
 	w.wantCollect(fare, protocol.Expired)
 }
+
+// N314. Its first reason would tell her that she has not paid.
+func TestARefusalLosesItsReasonOnceTheQueuesPaymentIsFinal(t *testing.T) {
+	w := newWorldWithOrders(t)
+	fare := w.request(pay, alice, bob, startingBalance+1)
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+	w.confirm(w.request(pay, carol, alice, 2))
+	w.submit(fare)
+	w.run(3 * untilFinal)
+	w.wantFinal(fare.ID(w.genesis.Chain))
+	w.wantAdmit(fare, firstGate, protocol.Spent)
+}

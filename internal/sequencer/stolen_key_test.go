@@ -128,6 +128,25 @@ func TestAGroupThatThawsOpensNoSecondGateForItsStandInsFare(t *testing.T) {
 	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
 }
 
+// S11. A stand-in on snapshots of the volumes knows of no loss, so it admits even a ticket that is older than itself.
+func TestAGroupThatThawsOpensNoSecondGateForAnOldTicket(t *testing.T) {
+	w := newWorldWithOrders(t)
+	fare := w.order(pay, alice, bob, 1)
+	w.run(2)
+	frozen := w.batcher
+	frozenStandby := w.standby
+
+	w.restart(w.snapshot())
+	w.confirm(w.order(pay, bob, alice, 1))
+	w.run(2)
+	w.wantAdmit(fare, firstGate, "")
+
+	w.batcher = frozen
+	w.standby = frozenStandby
+	w.run(untilFinal)
+	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
+}
+
 // N476. The sequencer knows that it confirmed this fare, and that it has left it out.
 func TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped(t *testing.T) {
 	w := newWorldWithOrders(t)

@@ -32,7 +32,16 @@ Each loss needed a group that had once gone on from a survivor. No such rule can
 
 A second reading of "no rule can prevent" finds it true of a machine that has lost power: its peers see the same as if it had come back on an old disk.
 It is too strong for a process that crashes on a machine that stays up. Memory that outlives the process, and that no restore of a disk puts back, could hold where its log ended.
-With a peer's word that it has met no later incarnation, that would serve as a farewell. This has been neither modelled nor built.
+With a peer's word that it has met no later incarnation, that would serve as a farewell.
+
+## A note that outlives a crash
+
+We built that. Before it sent anything, a member wrote its term, the end of its log, its membership and its incarnation to a file outside its directory, with no sync. Peers named the incarnation that they had last met.
+If one named the note's, within a farewell's life, the note served as a farewell. `TestOneDeadMemberAndOneCrash` passed, for both groups.
+
+But every peer is then a keeper, and a farewell is safe because it has only one. On real processes we killed A, copied its disk and its note, as a snapshot of the whole machine would, and cut off B.
+A started again, and mined 72 blocks with C. We killed both, put A's copies back, and let it reach B, which had met no later incarnation. They went on from block 21, and replaced block 30, which was final.
+Without notes A waits for C. So it trades a stop for lost data, and was not kept.
 
 ## Tests
 

@@ -13,7 +13,7 @@ An account keeps 8 gaps, and one more for each gap bond of its balance, and forg
 The fix of [S6](S6-an-outage-voids-a-busy-senders-fares.md) covers a fare that comes within a minute of her own taps, and cannot be stretched to this.
 To the sequencer and to her phone, a code that she wasted and one that an offline gate holds are the same until the ticket expires, a day later. To keep both, it would have to stop her for that day at her ninth wasted code.
 
-Only the chain's rule could give her more room, which means more memory for every account on every node, and a new protocol. Any bound can still be outrun. That was not built.
+Only the chain's rule could give her more room, which means more memory for every account on every node, and a new protocol. Any bound can still be outrun.
 
 ## A second look
 
@@ -21,6 +21,11 @@ We had the sequencer keep each narrow gap for a ticket's life. Her ninth ride wa
 
 A lower default for the gap bond needs no new protocol. At 0.01, a rider who can pay a fare of 2.75 keeps 283 gaps. But then 10.16 buys 2 × 1,024 gaps of 16 bytes, so 1,000,000.00 buys 3 GB in every copy of the state, on the nodes
 that exits depend on. It would also help no chain that exists. We kept the default. No choice of orders by the phone helps, since n codes that may each be held take n bits to tell apart.
+
+## A wider window
+
+We built the chain's rule with 64 free gaps in place of 8. Her first fare then outlived 40 wasted codes, and was still told `spent` after 320, so that only moves the bound.
+The protocol's vectors had other outcomes from block 67 on, so no chain that exists would replay without a new protocol. And an account with no money could hold eight times as many gaps. It was undone.
 
 ## Tests
 

@@ -11,4 +11,7 @@ Open. It is what [N1360](N1360-a-doubted-ticket-rides-at-risk-after-lost-disks.m
 
 **Cause.** The doubted orders are no part of the machine, so they are in no snapshot and decide no verdict.
 
+**What was tried.** We had the machine put off every other attempt of a doubted order, whatever its date. The first test passed. But the sequencer cannot know whether the first gate opened, and a rider whom it kept out is told to pay again with the same order.
+400 blocks later her next try still had no verdict. It was undone. Putting the orders in snapshots would change their format, and was not tried.
+
 **Tests.** `TestALaterTryOfADoubtedOrderOpensNoSecondGate` and `TestADoubtedOrderOutlastsASnapshot` are marked.

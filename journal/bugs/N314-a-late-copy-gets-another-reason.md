@@ -51,4 +51,7 @@ The argument needs the first reason to have become false. While it is true, it t
 After a top-up the argument stands, and promise 90 is broken for a plain nonce. `TestAForgottenRefusalKeepsItsReasonAfterATopUp` is marked.
 
 An internal review also saw a copy told `spent`, once later payments had pushed its nonce out of her window. The sequencer cannot tell that from a payment that the queue made and that is final,
-for which the first reason would be a wrong answer ([N1100](N1100-a-refusal-of-one-attempt-does-not-bind-the-queue.md)). So it was left. `TestARefusalKeepsItsReasonOnceItsNonceIsUsed` is marked.
+for which the first reason would be a wrong answer ([N1100](N1100-a-refusal-of-one-attempt-does-not-bind-the-queue.md)). `TestARefusalKeepsItsReasonOnceItsNonceIsUsed` is marked.
+
+We then had a refusal keep its reason once its nonce is used, unless the machine holds the payment. The marked test of that case passed, and so did the tests of lasting refusals.
+But a fare that the queue had paid, and that was final, was then told `insufficient_funds`, so she would pay again. It was undone, and `TestARefusalLosesItsReasonOnceTheQueuesPaymentIsFinal` keeps the history.

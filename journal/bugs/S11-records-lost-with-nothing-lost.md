@@ -25,6 +25,13 @@ The thief's batch. `promisecheck -faults stolen-key -seed 560100 -rate 200 -dura
 No other rule can. A thief has the key and the program, so he can run a real group from empty disks. His batches are then those of an honest stand-in, which may have opened a gate for a ticket and never posted it.
 The returning replicas see only the batches. So to judge that ticket after a theft is to open a second gate after a stand-in. Only an administrator's word could tell the two apart, and she cannot know which gates the other group reached.
 
+## A second attempt
+
+A stand-in from empty disks doubts every ticket that is older than itself, so it can have admitted none. We therefore had the machine doubt only what is dated after the last block that it saw before the unknown batch.
+An older ticket then got its verdict after a theft, and the tests of lost disks, backups and thefts all passed. `records_lost` stayed, since an ID has no date.
+
+But a stand-in on snapshots of the volumes knows of no loss, and does admit older tickets. With that history one fare was confirmed at two gates, so it was undone. `TestAGroupThatThawsOpensNoSecondGateForAnOldTicket` keeps the history.
+
 ## Tests
 
 `TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped` and `TestAFollowerThatTrailsGivesNoOldBalance`. `TestAThiefsBatchIsNotTakenForLostRecords` is marked.
