@@ -341,7 +341,9 @@ func (m *model) restoreTooLate() {
 
 func (m *model) wait(blocks protocol.Height) {
 	steps := stepsOf(blocks)
+	wasCalm := m.calm.Swap(true) // it only notes the height, so a fault there would show nothing new
 	m.mine(steps[0])
+	m.calm.Store(wasCalm)
 	m.round()
 	for _, step := range steps[1:] {
 		m.height += step
