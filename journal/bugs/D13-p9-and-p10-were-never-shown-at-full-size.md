@@ -32,6 +32,8 @@ At 0.4 of the full size, from the fifth minute to the fourteenth, gaps added 80 
 N380 to N383. The botnet reads the burn log from its 16 addresses at once, which only makes it harder. No limit, workload or judgement of a drill was changed.
 
 `lockout --scale 0.05 --replicas 1 --seed 4101` passed at `a0d29113`, on three shared cores. All 500 riders were paid, no header was late, and the base node took 1.3 GiB. That says nothing of the full size, or of the manual's table of memory (J42).
+With `--scale 0.1 --seed 4453` at `dfbdb448` it **failed**: 1 header of 377 came after 2,570 ms, where 2,500 are allowed. All else was met, and all 1,000 riders were paid.
+Its three cores also ran a compiler and tests, at a low priority. By their own times no two blocks were over 2,046 ms apart. The cause was not traced, and the run was not repeated.
 
 Left to try:
 

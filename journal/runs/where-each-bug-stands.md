@@ -33,7 +33,7 @@ These are the bugs of `8ffac259`, what this journal had admitted by then, and wh
 | Tried and failed | D14, J3, J4, J14 (S11), J47 (Q1), N661, N700. D3's tries are older than `8ffac259`, and its file has a way, for a crash of only the process, that was not built |
 | Not reproduced | J11, J22, J24 (J3), J31, J35, J42, J48 (Q1), N940 (N1001), N1001. Nor was the lasting collapse of J23 (J3), whose waits are as long as ever |
 | Argued only | J9 (R3), N102, N104, N411 (N1240), N731 (Q1). The arguments of B8, N400 and N480 have had no second reading, nor has N581's that `--new` pays afresh each time |
-| Not reached | D13, which was run only at a small size. J39's 20,000 seeds. N642: `status` says `healthy` beside a starved gateway |
+| Not reached | D13, whose `lockout` was run only at up to a tenth, where it missed one limit. J39's 20,000 seeds. N642: `status` says `healthy` beside a starved gateway |
 
 These were left aside: waits at national rates (J25, J29, J40, J41, F29), a missing feature (J43), what could not be run (J44),
 and what [is not defended](../../SECURITY.md#what-is-not-defended) (B6, C5, J34, J36 to J38, N300, and C16's stolen keys).
@@ -42,7 +42,7 @@ and what [is not defended](../../SECURITY.md#what-is-not-defended) (B6, C5, J34,
 
 | | |
 | --- | --- |
-| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1365 to N1367, N1370 to N1378, N1390 to N1397, N1410 to N1412, N1430 to N1436, N1470 to N1476, N1480, N1481, N1520, N1521 |
+| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1365 to N1367, N1370 to N1378, N1390 to N1397, N1410 to N1412, N1430 to N1436, N1470 to N1476, N1480, N1481, N1500, N1501, N1520, N1521, N1580, N1581, N1583 |
 | Fixed, with no lasting test | N1450 |
 | Narrowed | N1100, N1120, N1121, N1240, N1351, N1358, N1360, N1361, N1398 |
 | Tried and failed | N1230 |
