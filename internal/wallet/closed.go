@@ -31,8 +31,7 @@ func (b *buyer) explainClosed(ctx context.Context, refused *Signed) (*Signed, *S
 	if paid == nil {
 		paid = b.findPayment(ctx, order, named)
 	}
-	toPayee := paid != nil && paid.is(b.Kind) && paid.To == b.To
-	if toPayee {
+	if paid != nil && paid.To == b.To {
 		return b.reportPaid(refused, paid, tries.find(paid.ID))
 	}
 	void := b.isVoid(ctx, refused)
@@ -76,7 +75,7 @@ func (b *buyer) reportPaid(refused *Signed, paid *Status, own *outgoing) (*Signe
 	case b.Order == nil:
 		return refused, nil, CheckDeclined.With("an order that was shown as unpaid has been charged after all: %s; see `kestrel status %v`. Nothing more was paid. %s",
 			paid.summary(b.Names()), paid.ID, sameOrNew(*paid.Order))
-	case own != nil && own.request.Amount == b.Amount:
+	case own != nil && b.paysLike(&own.request) && own.request.Amount == b.Amount:
 		signed := b.wrap(own.request)
 		signed.ToBase = b.payer.onBase || paid.QueueHeight != 0 && b.Base != nil
 		return signed, paid, nil
@@ -86,7 +85,7 @@ func (b *buyer) reportPaid(refused *Signed, paid *Status, own *outgoing) (*Signe
 
 func (b *buyer) errPaidBy(paid *Status) error {
 	err := AlreadyPaid.With("the order %v has been taken by %s; see `kestrel status %v`", paid.Order, paid.summary(b.Names()), paid.ID)
-	if !paid.is(b.Kind) || paid.To != b.To {
+	if paid.To != b.To {
 		err = protocol.NonceUsed.With("the order %v has gone to another purchase, %s, so this one needs another", paid.Order, paid.summary(b.Names()))
 	}
 	return &OrderError{Order: *paid.Order, Err: err}

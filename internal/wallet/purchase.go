@@ -145,7 +145,7 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 			announceOnce()
 		}
 		signed.unasked = action == choose.Settle
-		status, err := w.Send(ctx, signed)
+		status, err := b.sendUnlessReplaced(ctx, signed)
 		switch {
 		case IsHeld(err) && action == choose.Settle && !errors.Is(err, WrongLayer):
 			return nil, nil, b.errUnsettled(signed, err)
@@ -236,7 +236,10 @@ func (b *buyer) decide(order *protocol.Order) (action choose.Action, signed *Sig
 		action = choice.Do
 		if action != choose.Sign {
 			signed = b.wrap(earlier[choice.Earlier].request)
-			b.record(file, signed)
+			signed.mayBeReplaced = action == choose.Settle && file.Requests.mayBeReplaced(earlier[choice.Earlier])
+			if !signed.mayBeReplaced {
+				b.record(file, signed)
+			}
 			return
 		}
 		if b.hopeless != nil {
@@ -346,9 +349,14 @@ func (b *buyer) record(file *outboxFile, signed *Signed) {
 // errUnsettled stops a purchase that may repeat an earlier one, which has not been refused.
 func (b *buyer) errUnsettled(earlier *Signed, answer error) error {
 	fate := "It was sent again, and has now been taken"
-	if IsHeld(answer) {
+	switch {
+	case IsHeld(answer):
 		fate = "It was not sent again, since no node shows it unpaid on the other layer"
-	} else if answer != nil {
+	case earlier.mayBeReplaced && answer == nil:
+		fate = "It has been taken"
+	case earlier.mayBeReplaced:
+		fate = fmt.Sprintf("It was not sent again, since you may have paid for it in another way; see `kestrel status %v`", earlier.ID)
+	case answer != nil:
 		fate = fmt.Sprintf("It was sent again, and still has none (%v)", Cause(answer))
 	}
 	order := earlier.Nonce.Order()

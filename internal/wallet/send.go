@@ -28,8 +28,9 @@ type Signed struct {
 	byHand  bool // she has just chosen its nonce, which no check binds
 	unseen  bool // nobody has had its bytes from this wallet, but for a base node that refused them
 
-	unasked  bool // it is an earlier purchase's, and she has not asked to send it again
-	wasMined bool // a reorg has taken it out of a block
+	unasked       bool // it is an earlier purchase's, and she has not asked to send it again
+	mayBeReplaced bool // it is unasked, and she may have paid for it with another order
+	wasMined      bool // a reorg has taken it out of a block
 	// was is what stands if nobody takes it this time. It is set while the outbox has it as being sent.
 	was choose.Told
 }

@@ -1,0 +1,51 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+)
+
+// N1482.
+func TestAnotherPurchaseDoesNotSendABillWithNoVerdict(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	order, _ := s.payBillUnanswered()
+	s.world.shell().run("pay alice metro 2 --order %s", s.run("order").Order)
+	stop := s.fails(1, wallet.CheckUnanswered, "pay alice metro 1")
+	s.check(stop.Order == order, stop)
+	s.run("pay alice metro 1")
+	s.wantConfirmed(s.alice, startRollup-3_00)
+	s.run("pay alice metro 2 --order %s", order) // she did owe both
+	s.wantConfirmed(s.alice, startRollup-5_00)
+}
+
+// N1482.
+func TestAPaymentWithNoVerdictIsNotSentOnceHerPayeeIsPaidInAnotherWay(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	for _, other := range []string{"transfer alice metro 2", "pay alice metro 2 --order " + w.shell().run("order").Order} {
+		s := w.shell()
+		gateway, held := s.holdingGateway()
+		first := s.start("pay alice metro 2 --dir %s --gateway %s", s.net.File().Dir(), gateway)
+		<-held
+		s.must(first.process.Process.Kill())
+		_ = first.process.Wait()
+		s.run("%s", other)
+		s.fails(1, wallet.CheckUnanswered, "pay alice metro 1")
+	}
+	w.wantConfirmed(w.alice, startRollup-2_00)
+}
+
+// N1483.
+func TestABillThatAnotherKindOfRequestHasPaidIsCalledPaid(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	for first, second := range map[string]string{
+		"deposit alice 5 --to bob":  "transfer alice bob 5",
+		"transfer alice bob 5":      "deposit alice 5 --to bob",
+		"withdraw alice 5 --to bob": "pay alice bob 5",
+	} {
+		paid := s.run("%s --order %s", first, s.run("order").Order)
+		s.wantDetail(s.fails(1, wallet.AlreadyPaid, "%s --order %s", second, paid.Order), paid.ID)
+	}
+	burnt := s.run("withdraw alice 5 --to bob --wait=final")
+	s.world.shell().fails(1, wallet.AlreadyPaid, "pay alice bob 5 --order %s", burnt.Order)
+}
