@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/light"
@@ -144,6 +145,10 @@ func (f FinalBlocks) processedBy(ctx context.Context, header *protocol.Header) (
 	var entries []protocol.Entry
 	for from := parent.Inbox.Clock + 1; from <= header.Inbox.Clock; {
 		page, through, err := f.Base.Queue(ctx, from, header.Inbox.Clock, 0)
+		if errors.Is(err, protocol.Pruned) {
+			through = from
+			page, err = f.blankEntries(ctx, from, parent.Inbox.Processed+protocol.QueueIndex(len(entries)))
+		}
 		if err != nil {
 			return nil, err // as it is: the caller says what was being read
 		}
@@ -151,4 +156,13 @@ func (f FinalBlocks) processedBy(ctx context.Context, header *protocol.Header) (
 		from = through + 1
 	}
 	return entries, nil
+}
+
+// blankEntries stands in for a pruned block's entries, which begin at an index. Their receipts went with it, but they still take up positions.
+func (f FinalBlocks) blankEntries(ctx context.Context, height protocol.Height, first protocol.QueueIndex) ([]protocol.Entry, error) {
+	header, err := f.Base.Header(ctx, height)
+	if err != nil || header.Queue.Length <= first {
+		return nil, err // as it is: the caller says what was being read
+	}
+	return slices.Repeat([]protocol.Entry{{Height: height}}, int(min(header.Queue.Length-first, maxEntries))), nil
 }
