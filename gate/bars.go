@@ -75,7 +75,7 @@ func (b *Bulletin) keepOnly(allowed Standing) error {
 		return nil
 	}
 	// No books have published this edition, so none will send flips to it.
-	own := &Update{Chain: b.Agency().Chain, Time: b.heightAt, Height: b.height, To: drawEdition(byGate, b.edition.Gates()), Size: uint32(len(left)), Body: left}
+	own := &Update{Chain: b.Agency().Chain, Time: b.heightAt, Height: b.height, To: b.edition.counted().redrawn(byGate), Size: uint32(len(left)), Body: left}
 	b.apply(own)
 	return b.store.save(own, left)
 }

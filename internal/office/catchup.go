@@ -71,16 +71,21 @@ func (c *catchUp) noteStray(edition gate.Edition, s stray) {
 
 // noteEdition is told which edition an enrolled gate has, and when that was last issued to it.
 func (o *Office) noteEdition(from protocol.Key, edition gate.Edition, issued time.Time) {
-	isOurs, hasAll := o.publisher.hasPublished(edition)
+	isOurs, remembered := o.publisher.hasPublished(edition)
+	ever := o.publisher.gatesEver()
 	c := &o.catchUp
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if edition == 0 || isOurs || c.awaited == nil {
 		return
 	}
-	showsLoss := issued.IsZero() || !issued.Before(c.horizon) || c.horizon.After(o.config.Now())
+	isBefore := func(t time.Time) bool { return !issued.IsZero() && issued.Before(t) && !t.After(o.config.Now()) }
+	showsLoss := !isBefore(c.horizon) && !isBefore(remembered)
 	if showsLoss {
 		c.loss.Enrolled = max(c.loss.Enrolled, edition.Gates())
+	}
+	if showsLoss && ever > 0 {
+		c.loss.Ever = max(c.loss.Ever, edition.GatesEver(ever))
 	}
 	if lap := c.lapOf[from]; lap != 0 { // bars change a gate's edition, and the laps must end
 		c.noteStray(edition, stray{lap: max(lap, c.strays[edition].lap)})
@@ -91,10 +96,8 @@ func (o *Office) noteEdition(from protocol.Key, edition gate.Edition, issued tim
 	lap := c.lap.Add(1)
 	c.lapOf[from] = lap
 	c.noteStray(edition, stray{lap: lap})
-	if showsLoss && (hasAll || c.reviewed.Load() == 0) { // or else it may only have been away for longer than editions are kept
-		if c.wentBack.Swap(lap) == 0 {
-			c.loss.Since = 0 // watched dates it
-		}
+	if showsLoss && c.wentBack.Swap(lap) == 0 {
+		c.loss.Since = 0 // watched dates it
 	}
 }
 
@@ -205,25 +208,26 @@ func (o *Office) unheardGates() (unheard []protocol.Key, hasList bool) {
 	return unheard, c.awaited != nil
 }
 
-// unlistedGates returns how many more gates the lost books had than this run's list has ever named.
+// unlistedGates returns how many gates of the lost books the list has yet to name, at least.
 func (o *Office) unlistedGates() int {
+	ever := o.publisher.gatesEver()
 	c := &o.catchUp
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.wentBack.Load() == 0 {
 		return 0
 	}
-	return max(0, c.loss.Enrolled-len(c.unheard))
+	return max(0, c.loss.Enrolled-len(c.unheard), c.loss.Ever-ever)
 }
 
 // hasHeardAll reports whether every gate has been heard or given up.
 func (o *Office) hasHeardAll() bool {
 	view := o.view.Load()
 	now := moment{height: view.Height, watched: o.watched(view)}
-	unheard, hasList := o.unheardGates()
 	if o.unlistedGates() > 0 && !now.hasWaitedOut(0) {
 		return false
 	}
+	unheard, hasList := o.unheardGates() // second, so that a gate which is being listed is one or the other
 	return hasList && !slices.ContainsFunc(unheard, func(key protocol.Key) bool { return !now.hasWaitedOut(o.books.lastHeard(key)) })
 }
 

@@ -11,6 +11,7 @@ import (
 type loss struct {
 	Since    protocol.Height // when it was noticed. No gate is given up for its silence before that
 	Enrolled int             // the most gates that any of their editions has counted
+	Ever     int             // likewise, with the retired ones. Empty books leave it out, since they could name none of those
 	IsOpen   bool            // these books have yet to be whole
 }
 

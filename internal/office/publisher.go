@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,14 +27,23 @@ var standingKey = tableState.key([]byte("standing"))
 
 // publisher keeps the editions of the standing. They are on disk, or each start would have every gate fetch it whole.
 type publisher struct {
-	mu        sync.Mutex
-	standing  gate.Standing
-	edition   gate.Edition
-	wasGood   gate.Standing         // whoever has had standing in this run, until the books are whole
-	steps     []step                // oldest first
-	inherited int                   // how many gates the last run's edition counts
-	listed    map[protocol.Key]bool // each gate that this run's list has named, until the books are whole
-	current   atomic.Pointer[publication]
+	mu         sync.Mutex
+	standing   gate.Standing
+	edition    gate.Edition
+	wasGood    gate.Standing         // whoever has had standing in this run, until the books are whole
+	steps      []step                // oldest first
+	inherited  int                   // how many gates the last run's edition counts
+	listed     map[protocol.Key]bool // each gate that this run's list has named, until the books are whole
+	roster     map[protocol.Key]bool // each gate that has been listed since the books were first whole
+	rosterSize atomic.Int64
+	ages       ages
+	current    atomic.Pointer[publication]
+}
+
+// ages dates the editions that the books have forgotten. It goes by the gates' uploads, so it stands still while none can show a loss.
+type ages struct {
+	Forgotten arrival // what Halfway was before, so none of those was issued later
+	Halfway   arrival // the last upload when the editions last came to a multiple of half of maxEditions
 }
 
 // step leads from one edition to the next.
@@ -66,6 +76,13 @@ func (o *Office) loadEditions() error {
 	}
 	p.inherited = p.edition.Gates()
 	p.listed = map[protocol.Key]bool{}
+	var roster []protocol.Key
+	err = errors.Join(err, o.store.getState("ages", &p.ages), o.store.getState("roster", &roster))
+	p.roster = map[protocol.Key]bool{}
+	for _, key := range roster {
+		p.roster[key] = true
+	}
+	p.rosterSize.Store(int64(len(p.roster)))
 	return errors.Join(err, o.store.scan(tableEditions, nil, func(key, value []byte) bool {
 		p.steps = append(p.steps, step{
 			number: binary.BigEndian.Uint64(key),
@@ -116,9 +133,21 @@ func (o *Office) publish() error {
 		wasGood = p.wasGood
 	}
 	isReviewed := laps == o.catchUp.lap.Load()
-	gates := p.countGates(o.config.Gates(), isWhole)
-	if p.edition == 0 || gates != p.edition.Gates() || !slices.Equal(standing, p.standing) {
-		if err := p.advance(o.store.begin(), standing, gates); err != nil {
+	enrolled := o.config.Gates()
+	gates := p.countGates(enrolled, isWhole)
+	ever := len(p.roster)
+	if isWhole || ever > 0 {
+		for key := range enrolled {
+			p.roster[key] = true
+		}
+		p.rosterSize.Store(int64(len(p.roster)))
+	}
+	if p.edition == 0 || gates != p.edition.Gates() || len(p.roster) > ever || !slices.Equal(standing, p.standing) {
+		c := o.store.begin()
+		if len(p.roster) > ever {
+			c.setState("roster", slices.Collect(maps.Keys(p.roster)))
+		}
+		if err := p.advance(c, standing, gate.NewEdition(gates, len(p.roster)), entered); err != nil {
 			return err
 		}
 		if err := o.store.sync(); err != nil {
@@ -181,11 +210,15 @@ func (p *publication) mayShareWhole(last *publication, round time.Duration) bool
 }
 
 // advance makes a new edition, and keeps only the names of those from which the flips would take more bytes than the whole.
-func (p *publisher) advance(c change, standing gate.Standing, gates int) error {
+func (p *publisher) advance(c change, standing gate.Standing, edition gate.Edition, entered arrival) error {
 	if p.edition != 0 {
 		next := step{from: p.edition, flips: standing.Since(p.standing)}
 		if len(p.steps) > 0 {
 			next.number = p.steps[len(p.steps)-1].number + 1
+		}
+		if next.number%(maxEditions/2) == 0 && next.number > 0 {
+			p.ages = ages{Forgotten: p.ages.Halfway, Halfway: entered}
+			c.setState("ages", p.ages)
 		}
 		p.steps = append(p.steps, next)
 		c.set(tableEditions.key(number(next.number)), append(number(next.from), next.flips...))
@@ -207,17 +240,20 @@ func (p *publisher) advance(c change, standing gate.Standing, gates int) error {
 		p.steps = p.steps[1:]
 	}
 	p.standing = standing
-	p.edition = gate.NewEdition(gates)
+	p.edition = edition
 	c.set(standingKey, append(number(p.edition), standing...))
 	return c.commit()
 }
 
-// hasPublished reports whether an edition is one of these books', and whether they remember all of those.
-func (p *publisher) hasPublished(edition gate.Edition) (isOurs, hasAll bool) {
+// hasPublished reports whether an edition is one of these books', and from when on they remember all of those.
+func (p *publisher) hasPublished(edition gate.Edition) (isOurs bool, since time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return edition == p.edition || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == edition }), len(p.steps) < maxEditions
+	return edition == p.edition || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == edition }), time.Unix(0, int64(p.ages.Forgotten))
 }
+
+// gatesEver returns how many these books have enrolled, or 0 if they have never been whole.
+func (p *publisher) gatesEver() int { return int(p.rosterSize.Load()) }
 
 // Standing implements [gate.Office].
 func (o *Office) Standing(_ context.Context, from gate.Edition) ([]byte, error) {

@@ -93,8 +93,9 @@ func (o *Office) moment() moment {
 	view := o.view.Load()
 	now := moment{height: view.tip.Height, clock: view.tip.Settled.Clock, heard: view.tip.Height, started: view.started, watched: o.watched(view)}
 	now.hasHeardGates = o.hasHeardGates(o.books.summary().Entered)
+	unlisted := o.unlistedGates()
 	gates := o.config.Gates()
-	if len(gates) == 0 || o.unlistedGates() > 0 && !now.hasWaitedOut(0) { // as on a new machine, until the list is put back
+	if len(gates) == 0 || unlisted > 0 && !now.hasWaitedOut(0) { // as on a new machine, until the list is put back
 		now.heard = 0
 	}
 	for _, height := range o.books.heardFrom(gates) {

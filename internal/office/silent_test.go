@@ -262,7 +262,7 @@ func TestAGateThatReturnsWithTheEditionOfAMendedLossBeginsNoOther(t *testing.T) 
 	w.showEdition(1, lost, issued)
 	w.expectRestore(false)
 	w.waitForNorth()
-	w.showEdition(1, gate.NewEdition(2), w.now())
+	w.showEdition(1, gate.NewEdition(2, 2), w.now())
 	w.expectRestore(true)
 }
 

@@ -14,7 +14,7 @@ An edition of the standing says how many gates were enrolled, and gates show the
 
 ## Cost
 
-If a gate is left out on purpose, riders gain no standing for a day, unless it is listed and then struck off. A list in which one gate stands in the place of another is not noticed.
+If a gate is left out on purpose, riders gain no standing for a day, unless it is listed and then struck off. A list in which one gate stands in the place of another was not noticed ([N1543](N1543-restored-books-miss-a-replaced-gate.md)).
 
 ## Tests
 
