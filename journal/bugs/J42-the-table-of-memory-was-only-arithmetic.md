@@ -15,7 +15,7 @@ The two runs of [J31](J31-unexplained-stalls-under-load.md) had `GODEBUG=gctrace
 
 No node had over 2.4 GiB resident. The follower is nearest to its formula, so measure it first at a larger size.
 
-Under the attack of `drill lockout --scale 0.1 --replicas 1`, a base node had at most 2,297 MiB resident. The largest live heap that the drill printed was 1,078 MiB, and the formula gives about 1.3 GiB for a tenth of each lane.
+Under the attack of `drill lockout --scale 0.1 --replicas 1`, a base node had at most 2,297 MiB resident. The largest live heap that the drill printed was 1,078 MiB, and the formula gives about 1.4 GiB for a tenth of each lane.
 That run failed for one late header, as D13 says.
 
 ## What is left

@@ -30,7 +30,7 @@ These are the bugs of `8ffac259`, what this journal had admitted by then, and wh
 | Fixed | A2, C16 as far as replicas stood still, J10, J13, J15 (W4), J16 (V7), J17 (W8), J19, J21 (W7), J26, J27, J28, J33 ([284](../decisions/284-a-whole-batch-at-once.md)), N327, N482 (S7), N520 (N1102), N582 (V7), N771 |
 | Fixed, and its case not run again | J12 (S6), at its rate; N580, on macOS |
 | Narrowed | B10, C12, J1, J2, J5, J6, J7, J8, J18, J20 (S10, J3), J30, J32 (G9), J45 (Q5), J46 (Q4), J49 (Q1), J50 (Q1), J51 (Q2, Q3), J52 (Q4), N112, N314, N432, N462 (Q3), N476, N562 |
-| Tried and failed | D14, J3, J4, J14 (S11), J47 (Q1), N661, N700. D3's tries are older than `8ffac259`, and its file has a way, for a crash of only the process, that was not built |
+| Tried and failed | D3, D14, J3, J4, J14 (S11), J47 (Q1), N661, N700 |
 | Not reproduced | J11, J22, J24 (J3), J31, J35, J42, J48 (Q1), N940 (N1001), N1001. Nor was the lasting collapse of J23 (J3), whose waits are as long as ever |
 | Argued only | J9 (R3), N102, N104, N411 (N1240), N731 (Q1). The arguments of B8, N400 and N480 have had no second reading, nor has N581's that `--new` pays afresh each time |
 | Not reached | D13, whose `lockout` was run only at up to a tenth, where it missed one limit. J39's 20,000 seeds. N642: `status` says `healthy` beside a starved gateway |
@@ -42,9 +42,9 @@ and what [is not defended](../../SECURITY.md#what-is-not-defended) (B6, C5, J34,
 
 | | |
 | --- | --- |
-| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1365 to N1367, N1370 to N1378, N1390 to N1397, N1410 to N1412, N1430 to N1436, N1470 to N1476, N1480, N1481, N1500, N1501, N1520, N1521, N1580, N1581, N1583 |
+| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1365 to N1367, N1370 to N1378, N1390 to N1397, N1410 to N1412, N1430 to N1436, N1470 to N1478, N1480 to N1484, N1500, N1501, N1520, N1521, N1523, N1540, N1541, N1580 to N1583 |
 | Fixed, with no lasting test | N1450 |
 | Narrowed | N1100, N1120, N1121, N1240, N1351, N1358, N1360, N1361, N1398 |
-| Tried and failed | N1230 |
+| Tried and failed | N1230, N1522 |
 | Argued only | N1362 |
-| Not reached | N1437, N1477, N1478, N1522 |
+| Not reached | N1437 |
