@@ -88,3 +88,25 @@ func TestARefusalKeepsItsReasonOnceItsNonceIsUsed(t *testing.T) {
 	}
 	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
 }
+
+func TestAPlainFareThatFailedInTheQueueIsNotCalledUsed(t *testing.T) {
+	knownbug.Open(t, "N1525")
+	w := newWorldWithOrders(t)
+	fare := w.request(pay, alice, bob, startingBalance+1)
+	w.failInTheQueue(fare)
+	w.wantAdmit(fare, firstGate, "")
+}
+
+func TestADeclinedAttemptStaysSoOnceAnothersPaymentIsFinal(t *testing.T) {
+	knownbug.Open(t, "N1524")
+	w := newWorldWithOrders(t)
+	fare := w.request(pay, alice, bob, startingBalance+1)
+	declined := ordering.Tap{Request: *fare, Attempt: firstGate}
+	first := w.tell(declined)
+	w.confirm(w.request(pay, carol, alice, 2))
+	w.confirm(fare)
+	w.run(2 * untilFinal)
+	if again := w.tell(declined); again != first {
+		t.Errorf("it was told %s, and its copy gets %s, which a gateway looks up and confirms", first, again)
+	}
+}

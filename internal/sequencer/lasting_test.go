@@ -81,3 +81,23 @@ func TestARefusalLosesItsReasonOnceTheQueuesPaymentIsFinal(t *testing.T) {
 	w.wantFinal(fare.ID(w.genesis.Chain))
 	w.wantAdmit(fare, firstGate, protocol.Spent)
 }
+
+// failInTheQueue forces a fare that only a later payment to Alice covers, and then has a fallback run it ahead of that.
+func (w *world) failInTheQueue(fare *protocol.Request) {
+	w.submit(fare)
+	w.run(55)
+	w.confirm(w.order(pay, carol, alice, 2))
+	w.run(15)
+	w.reorg(chain.Reorg{Depth: 30, Orphans: chain.Drop})
+	w.mine(int(protocol.MinDeadline) + untilFinal)
+	w.run(2 * untilFinal)
+	w.wantUncharged(fare)
+}
+
+// N1525.
+func TestATryThatFailedInTheQueueIsNotCalledUsed(t *testing.T) {
+	w := newWorldWithOrders(t)
+	fare := w.order(pay, alice, bob, startingBalance+1)
+	w.failInTheQueue(fare)
+	w.wantAdmit(fare, firstGate, protocol.Declined)
+}

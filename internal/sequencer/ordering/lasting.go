@@ -35,6 +35,9 @@ func (m *Machine) lasting(tap *Tap, id protocol.Hash, verdict Verdict) Verdict {
 			verdict.Failure = receipt.Failure
 		}
 	}
+	if verdict.Failure == protocol.AlreadyUsed && m.failedWithNoPassage(request, id) {
+		verdict.Failure = protocol.Declined
+	}
 	switch failure := verdict.Failure; {
 	case failure == protocol.Declined && m.isUnpaid(request): // a rebase has undone the decline, so only gates refuse it
 		verdict = LeftToTheQueue(tap.Purpose)
@@ -50,6 +53,12 @@ func (m *Machine) lasting(tap *Tap, id protocol.Hash, verdict Verdict) Verdict {
 		return Verdict{Failure: protocol.OutcomeUnknown}
 	}
 	return verdict
+}
+
+// failedWithNoPassage reports whether a try is dropped for certain and declined, and no attempt ever admitted it.
+func (m *Machine) failedWithNoPassage(request *protocol.Request, id protocol.Hash) bool {
+	dropped := m.dropped.Get(id)
+	return dropped.failure != "" && dropped.admittedBy == noAttempt && !m.isProvisional(dropped) && m.whyUsed(request) == protocol.Declined
 }
 
 // isOutdated reports whether a refusal is remembered from before the request's nonce was used, as by the queue.
