@@ -38,3 +38,16 @@ test("a history that cannot be read rules nothing out", async () => {
   const replacements = new Replacements({ services: { follower } } as unknown as Network, named("alice").key);
   assert.equal(await replacements.find({ signedAt: 100n } as StoredRequest, [], { height: 100n } as Header), undefined);
 });
+
+test("unless no batch has been posted since", async () => {
+  const follower = { getHistory: () => Promise.reject(new KestrelError("outcome_unknown")) };
+  const base = { getBlock: async () => ({ block: concat(u64(101n), new Uint8Array(360)), size: 368n }) };
+  const network = { services: { follower, base }, header: async () => ({ fork: 0n, batchNumber: 7n }) };
+  const find = (batchNumber: bigint) =>
+    new Replacements(network as unknown as Network, named("alice").key).find({ signedAt: 100n } as StoredRequest, [], {
+      height: 101n,
+      fork: 0n,
+      batchNumber,
+    } as Header);
+  assert.deepEqual([await find(7n), await find(8n)], [false, undefined]);
+});

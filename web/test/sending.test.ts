@@ -9,6 +9,7 @@ import {
   KestrelError,
   memoryStore,
   Network,
+  parseAddress,
   Signer,
   sleep,
   Transfers,
@@ -18,7 +19,7 @@ import { min } from "../src/client/bytes";
 import { lifetime, signRequest } from "../src/client/transactions";
 import { newBill } from "./bills";
 import { Visitor } from "./browser";
-import { browser, cluster, give, isPosted } from "./exits";
+import { browser, cluster, firstPhone, give, isPosted, listPhones, sayOfPhones } from "./exits";
 import { eventually, named } from "./harness";
 
 const kiosk = named("kiosk").key;
@@ -261,6 +262,24 @@ test("a page that cannot read her history asks whether she has paid another way 
   await rider.page.getByRole("dialog").getByRole("button", { name: "Send again" }).waitFor();
   await rider.check("replacement-unknown");
   await rider.press("I have paid another way");
+  await rider.see("This page no longer sends it");
+});
+
+test("a bill with no answer is not sent again once another phone of her backup has paid it (N1502)", async (t) => {
+  const { words, first } = await firstPhone();
+  await give(first, 5_00n);
+  const rider = await listPhones(words);
+  t.after(() => rider.context.close());
+  await sayOfPhones(rider, "I still use it");
+  await rider.press("Receive");
+  await give({ key: parseAddress(await rider.page.locator(".payee code").innerText()) } as Signer, 5_00n);
+  const bill = await newBill(cluster);
+  await rider.context.route("**/Pay", (route) => route.abort());
+  await rider.open(`/#pay=${addressOf(kiosk)}&amount=3&order=${formatOrder(bill.order)}`);
+  await rider.press("Pay $3.00");
+  await rider.see("· Sending");
+  await rider.press("Done");
+  await new Wallet(cluster.network, first, memoryStore()).pay(kiosk, 3_00n, bill);
   await rider.see("This page no longer sends it");
 });
 

@@ -14,7 +14,7 @@ import { type Order, orderOf } from "./orders";
 import { type Outbox, storageFailed, type StoredTransfer, storedTransfers } from "./outbox";
 import { type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
 import { judgePutBack } from "./putback";
-import { Replacements, replacementUnknown } from "./replaced";
+import { type OtherKeys, Replacements, replacementUnknown } from "./replaced";
 import type { Store } from "./store";
 
 /** The most that may be under way, and the most that are listed once they have ended. */
@@ -43,9 +43,10 @@ export class Transfers {
     private readonly network: Network,
     private readonly signer: Signer,
     private readonly store: Store,
+    otherKeys?: OtherKeys,
   ) {
     this.#purchases = new Purchases(network, signer, store);
-    this.#replacements = new Replacements(network, signer.key);
+    this.#replacements = new Replacements(network, signer.key, otherKeys);
     this.#stored = this.#purchases.transfers;
   }
 

@@ -16,7 +16,7 @@ import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
 import { type Outbox, type Outgoing, storageFailed } from "./outbox";
 import { PaidLog } from "./paidlog";
 import { hasFailedForGood, type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
-import { Replacements, replacementUnknown } from "./replaced";
+import { type OtherKeys, Replacements, replacementUnknown } from "./replaced";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
 import { KnownTerms, openingOf } from "./terms";
@@ -48,11 +48,12 @@ export class Wallet {
     private readonly network: Network,
     private readonly signer: Signer,
     store: Store,
+    otherKeys?: OtherKeys,
   ) {
     this.#purchases = new Purchases(network, signer, store);
     this.#outbox = this.#purchases.outbox;
     this.#terms = new KnownTerms(network, signer.key, store);
-    this.#replacements = new Replacements(network, signer.key);
+    this.#replacements = new Replacements(network, signer.key, otherKeys);
     const paid = new PaidLog(store, network.params.chain, signer.key);
     this.#tracker = new Tracker(network, signer.key, this.#outbox, paid, (item, tip) => void this.#resend(item, tip));
   }

@@ -12,6 +12,7 @@ import { Dialog, Done, Form, Mistake, textOf, useAction } from "./controls";
 import { decimal, money, parseMoney, shortAddress, wait } from "./format";
 import { type Bill, parseBill } from "./links";
 import { Earlier, useAnswerShown, useOrder } from "./order";
+import { findOtherPhones } from "./phonebook";
 import { Poll } from "./session";
 import { reason, repeatIsSafe } from "./words";
 
@@ -29,7 +30,7 @@ export class LiveBase {
     readonly signer: Signer,
     store: Store,
   ) {
-    this.transfers = new Transfers(network, signer, store);
+    this.transfers = new Transfers(network, signer, store, () => findOtherPhones(network, signer.key));
     this.poll = new Poll(network, async () => {
       if (document.hidden) return;
       this.recent.value = this.transfers.list();

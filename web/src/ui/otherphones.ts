@@ -1,10 +1,10 @@
 // The other phones of her words: finds them, watches their money, and carries on moving that of the lost ones here.
 
-import { type Activity, findUsed, type Key, Move, type Network, notYetOut } from "@kestrel-transit/client";
+import { type Activity, type Key, Move, type Network, notYetOut } from "@kestrel-transit/client";
 import { sum } from "@kestrel-transit/client/bytes";
 import { batch, signal } from "@preact/signals";
 import { LiveAccount } from "./live";
-import { phoneBookOf } from "./phonebook";
+import { findOtherPhones, phoneBookOf } from "./phonebook";
 import { Poll } from "./session";
 import { storage } from "./storage";
 import * as vault from "./vault";
@@ -78,11 +78,7 @@ export class OtherPhones {
   }
 
   async #search(withBurns: boolean): Promise<void> {
-    const book = phoneBookOf(this.own);
-    const { addresses, used } = book.get();
-    const unused = addresses.filter((key) => key !== this.own && !used.includes(key));
-    const found = (await findUsed(this.network, unused, withBurns)).map(({ key }) => key);
-    if (found.length > 0) book.update((now) => ({ ...now, used: [...new Set([...now.used, ...found])] }));
+    await findOtherPhones(this.network, this.own, withBurns);
     this.#readMarks();
   }
 

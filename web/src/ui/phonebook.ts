@@ -1,6 +1,6 @@
 // The addresses of the other phones of a wallet's words. With them a page can find her money, though not spend it.
 
-import { type Key, Saved } from "@kestrel-transit/client";
+import { findUsed, type Key, type Network, Saved } from "@kestrel-transit/client";
 import { forgiving } from "@kestrel-transit/client/store";
 import { storage } from "./storage";
 
@@ -15,4 +15,14 @@ interface PhoneBook {
 
 export function phoneBookOf(own: Key): Saved<PhoneBook> {
   return new Saved<PhoneBook>(forgiving(storage), `kestrel.phones.${own}`, { addresses: [], used: [], kept: [] });
+}
+
+/** Notes the phones that have come into use, and gives all the others that are. */
+export async function findOtherPhones(network: Network, own: Key, withBurns = false): Promise<Key[]> {
+  const book = phoneBookOf(own);
+  const { addresses, used } = book.get();
+  const unused = addresses.filter((key) => key !== own && !used.includes(key));
+  const found = (await findUsed(network, unused, withBurns)).map(({ key }) => key);
+  if (found.length > 0) book.update((now) => ({ ...now, used: [...new Set([...now.used, ...found])] }));
+  return [...used, ...found].filter((key) => key !== own);
 }

@@ -15,6 +15,7 @@ import type { Bill } from "../ui/links";
 import { LiveAccount } from "../ui/live";
 import { OtherPhones } from "../ui/otherphones";
 import { WithdrawForm } from "../ui/send";
+import { findOtherPhones } from "../ui/phonebook";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
 import { storage } from "../ui/storage";
 import { OperatorAway } from "../ui/tiers";
@@ -47,7 +48,11 @@ const exiting = signal(false);
 void start("wallet", (network) => {
   const signer = savedSigner();
   if (!signer) return <Welcome network={network} />;
-  const account = new LiveAccount(network, signer.key, new Wallet(network, signer, storage));
+  const account = new LiveAccount(
+    network,
+    signer.key,
+    new Wallet(network, signer, storage, () => findOtherPhones(network, signer.key)),
+  );
   carryOnExit(network, signer);
   watchGift(account);
   reopenForm(signer.key);
