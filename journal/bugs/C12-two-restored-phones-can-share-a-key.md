@@ -39,9 +39,10 @@ and the locked page says that the move is not over ("a restore that is locked fr
 A late lock now asks her to finish it, by moving her money to a new key that is locked from the start. The old key stays on the disk, and holds nothing.
 The lock cannot do that by itself: a key that her backup finds needs her words, which the phone does not keep. Nor should it, since her address changes.
 
-Two more tries failed.
+Three more tries failed.
 
 - **Making the browser erase it.** After overwriting a secret in Chromium 156, a page deleted its database and cleared `localStorage`, or fetched `Clear-Site-Data: "storage"`, or wrote 90 MB of noise in over two minutes. Each removed it from IndexedDB's files, and none from those of `localStorage`.
+- **A cookie to hold a wrapping key,** which a late lock would delete. Chromium 156 cut its life to 400 days, after which a wallet with no lock could not be opened, and sent it to the site with every request.
 - **All 60 keys that the two releases search.** In 200,000 pairs of draws, two phones shared one 1 time in 60, where the test asks for 1 in 500. Choosing by the minute gave 1 in 19 for restores within ten minutes, and 1 in 59 within a week. Either would also use up the margin for a phone that ceases to count as used.
 
 ## Cost

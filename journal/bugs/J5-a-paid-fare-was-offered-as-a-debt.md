@@ -17,4 +17,7 @@ For any other fare it reads a base node's receipts, if there are at most 4,096. 
 **Still open** on a busy or pruned chain, for a fare that this phone never saw paid, once her account has forgotten all its lower orders.
 Offering no such ticket would leave an honest debtor (J4) with no way back into good standing. A fix needs an index by request at base nodes.
 
+**Tried.** A version also demanded a statement that adds up to her proved balance, with each line checked at a base node. On a real cluster it offered nothing when the follower only left the fare out.
+But a follower that claimed to have pruned, and lowered the opening balance to match, had the fare offered again: no node proves an old balance. Refusing pruned statements would strand honest debtors, so it was undone.
+
 **Tests.** `web/test/debts.test.ts`, where one is marked.

@@ -10,4 +10,12 @@
 It was tried on a real cluster, with a balance of 0.90. After ten counted orders a held fare was paid, and after ten leaps it was refused as `nonce_used`.
 Nor does a smaller step help. The copy has the same state, so it must choose at random, and the only orders that add no gap are the ends of those that there are. With eight gaps two copies would still agree about 1 time in 17.
 
+**Why no wallet can close it,** by reasoning. With no signal, a restored start and a true one see the same store, so one rule serves both, at every start. It has three choices.
+
+- An order beside a used one adds no gap. There are at most 17 with eight gaps, so neither chance nor the clock keeps two copies apart.
+- A higher order adds a gap. An account forgets its lowest gap first, so eight more starts can close a fare that a gate holds.
+- A lower order adds one too. The gap that is then forgotten is the one that all later tickets were to come from.
+
+The last two harm riders who never restore anything. So it takes a rule that keeps more gaps than a balance pays for.
+
 **Test.** The marked test in `web/test/layers.test.ts`.
