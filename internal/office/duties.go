@@ -128,5 +128,19 @@ func (o *Office) Fault() string {
 	if stuck := o.stuck(); len(stuck) > 0 {
 		return "it is stuck at " + strings.Join(slices.Sorted(maps.Keys(stuck)), ", and ") + ": `kestrel books` says why"
 	}
+	if o.isOutOfReach() {
+		return "no enrolled gate reaches it: see that they run, and that their " + FileName + " has its address"
+	}
 	return ""
+}
+
+// isOutOfReach reports whether all the gates are silent. An agency's only gate is taken to be off, if it has called this run.
+func (o *Office) isOutOfReach() bool {
+	enrolled := len(o.config.Gates())
+	called := o.intake.calledAt.Load()
+	if called == nil {
+		return enrolled > 0 && o.config.Now().Sub(o.intake.opened) > max(pieceSilence, o.silence())
+	}
+	view := o.view.Load()
+	return enrolled > 1 && view.Height > max(*called, view.started)+seldom
 }

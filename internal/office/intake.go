@@ -31,6 +31,9 @@ type intake struct {
 	mu     sync.Mutex
 	last   arrival
 	synced atomic.Uint64 // an arrival up to which the log is durable
+
+	opened   time.Time
+	calledAt atomic.Pointer[protocol.Height] // when an enrolled gate last did; nil if none has in this run
 }
 
 // logged is an upload in the log.
@@ -52,6 +55,7 @@ func (l logged) parse(chain protocol.Hash) (*gate.Upload, error) {
 }
 
 func (o *Office) loadIntake() error {
+	o.intake.opened = o.config.Now()
 	o.intake.last = o.books.totals.Entered
 	return o.store.scan(tableLog, number(o.intake.last), func(key, _ []byte) bool {
 		o.intake.last = arrival(binary.BigEndian.Uint64(key))
@@ -65,6 +69,7 @@ func (o *Office) Upload(_ context.Context, signed []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading a journal: %w", err)
 	}
+	o.intake.calledAt.Store(new(o.Height()))
 	if err := o.store.enter(); err != nil {
 		return nil, err
 	}

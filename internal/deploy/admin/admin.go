@@ -368,6 +368,9 @@ func bearing(token string, file *deploy.File, role string) *http.Client {
 // before it adds, so that the quorum never has to include the new node.
 func Replace(ctx context.Context, file *deploy.File, dead, replacement string) error {
 	role, _, _ := strings.Cut(dead, ":")
+	if file.Replicas(role) == nil {
+		return fmt.Errorf("%w %q: any other node is replaced with no command, as docs/runbook.md says", ErrUnlisted, dead)
+	}
 	nodes := Describe(ctx, file, role)
 	answers := func(name string) bool {
 		return slices.ContainsFunc(nodes, func(node Status) bool { return node.Name == name && node.Up })

@@ -172,3 +172,12 @@ func TestARestoreNamesTheLeaderThatCannotRecordIt(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+// N1601.
+func TestOnlyAMemberOfAGroupIsReplaced(t *testing.T) {
+	for _, role := range []string{deploy.Office, deploy.Gateway, deploy.Follower} {
+		if err := Replace(t.Context(), new(deploy.File), role+":0", role+":1"); !errors.Is(err, ErrUnlisted) {
+			t.Errorf("replacing %s:0 gives %v", role, err)
+		}
+	}
+}
