@@ -64,6 +64,7 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	}
 
 	height := o.Height()
+	now := o.config.Now()
 	return o.books.update(ids, func(fares []*fare, totals *totals, c change) {
 		pairs.write(c)
 		next := 0
@@ -77,7 +78,9 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 				next++
 			}
 			if upload.Completes == o.run {
-				o.books.noteHeard(c, upload.Gate, heard{Height: batch[u].height, TimeMs: upload.Time.UnixMilli()}, o.config.Now())
+				began := height.Minus(blocksIn(terms.agency, now.Sub(upload.Time)))
+				began = min(batch[u].height, max(began, batch[u].height.Minus(longestReport), 1))
+				o.books.noteHeard(c, upload.Gate, heard{Height: began, TimeMs: upload.Time.UnixMilli()}, now)
 			}
 			if len(upload.Records) == 0 {
 				c.delete(tableLog.key(number(batch[u].arrival)))
@@ -87,12 +90,20 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	})
 }
 
+// A report has what its gate had done when it began, however late it ends. Only the clocks say when that was,
+// so longestReport bounds how long a wrong one holds up refunds, and keeps its gate from counting as silent.
+const longestReport = seldom / 2
+
+func blocksIn(agency *gate.Agency, span time.Duration) protocol.Height {
+	return protocol.Height(max(0, span) / agency.BlockTime())
+}
+
 // usualWait is more than a record waits at a gate that reaches the office, and far less than a fare takes to become a debt.
 const usualWait protocol.Height = 32
 
 // lateness lets a record that comes late, or again after a restore, be due as soon as if it had come at once.
 func lateness(agency *gate.Agency, waited time.Duration) protocol.Height {
-	blocks := protocol.Height(max(0, waited) / agency.BlockTime())
+	blocks := blocksIn(agency, waited)
 	if blocks <= usualWait { // so that a batch shares a list of the schedule
 		return 0
 	}
