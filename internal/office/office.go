@@ -103,6 +103,8 @@ type Office struct {
 	books     *books
 	riders    *riders
 	publisher publisher
+
+	refundsRetriedBy protocol.Height // when every refund that has failed is due again. It is reviewFares's
 }
 
 // Open reads the books in a directory, or begins them. It needs no network.

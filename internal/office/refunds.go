@@ -16,6 +16,9 @@ import (
 // refundLife is the most that any release gives a refund.
 const refundLife protocol.Height = 900
 
+// refunding is a duty whose fares come up apart. So it works again only once each has come up since the last failure.
+const refunding = "refunding riders"
+
 // giveRefunds pays back those who were charged and kept out. A refund is on disk before it
 // is sent, and another is signed only when the final clock has passed its expiry with no trace of it.
 func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (failure error) {
@@ -23,7 +26,12 @@ func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (fai
 	if len(tasks) == 0 {
 		return nil
 	}
-	defer func() { o.noteOutcome("refunding riders", failure) }()
+	defer func() {
+		if failure != nil {
+			o.noteOutcome(refunding, failure)
+			o.refundsRetriedBy = now.height + untilFinal
+		}
+	}()
 	// In this order the refunds' orders rise, so that none falls in a gap which the account may have forgotten.
 	slices.SortFunc(tasks, func(a, b task) int { return bytes.Compare(a.id[:], b.id[:]) })
 	base := windows{base: o.config.Base}

@@ -46,6 +46,9 @@ func (o *Office) reviewFares(ctx context.Context) error {
 			return err
 		}
 		if len(due.lists) == 0 {
+			if now.height >= o.refundsRetriedBy {
+				o.noteOutcome(refunding, nil)
+			}
 			if now.hasHeardGates {
 				o.catchUp.isWhole.Store(hasHeardAll)
 				o.catchUp.hasEveryGate.Store(hasHeardAll && len(unheard) == 0)
