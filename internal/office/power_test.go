@@ -2,9 +2,12 @@ package office
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-transit/kestrel/gate"
 )
@@ -48,5 +51,47 @@ func TestAFileThatWasServedSurvivesAPowerCut(t *testing.T) {
 	w.losePower()
 	if w.office.Agency().Serial != served.Serial+1 || !w.office.terms.Load().isFare(&ticket) {
 		t.Error("it has forgotten the file, and so the fares that it has named")
+	}
+}
+
+// How Pebble divides its writes is up to the scheduler. So the power is cut before every one, and each cut must leave the same books.
+func TestTheBooksSurviveAPowerCutInAFlushOrACompaction(t *testing.T) {
+	var mu sync.Mutex
+	var answered int64 // or 0 while a journal is on its way
+	wrecks := map[*vfs.MemFS]int64{}
+	cutWith := func(fares int64) {
+		mu.Lock()
+		defer mu.Unlock()
+		answered = fares
+	}
+	files := vfs.NewCrashableMem()
+	w := newWorld(t)
+	w.reopenOn(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if answered > 0 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			for _, kept := range []int{0, 100} {
+				wrecks[files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: rand.New(rand.NewPCG(0, 0))})] = answered
+			}
+		}
+		return nil
+	})))
+	db := w.office.store.db
+	for n := range 2 { // so that the second compaction has files to merge
+		w.journal(0, w.ticket(n), gate.OpenedAtRisk, gate.Passed)
+		w.check(w.office.enterJournals(t.Context()))
+		cutWith(int64(n + 1))
+		w.check(db.Flush())
+		w.check(db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+		cutWith(0)
+	}
+	if done := db.Metrics(); len(wrecks) == 0 || done.Flush.Count == 0 || done.Compact.DefaultCount == 0 {
+		t.Fatalf("%d cuts, in %d flushes and %d merges", len(wrecks), done.Flush.Count, done.Compact.DefaultCount)
+	}
+	t.Logf("%d cuts", len(wrecks))
+	for wreck, count := range wrecks {
+		w.reopenOn(wreck)
+		w.check(w.office.enterJournals(t.Context()))
+		w.expect(Figures{Unsettled: fares(count)})
 	}
 }

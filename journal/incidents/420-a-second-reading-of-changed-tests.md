@@ -32,7 +32,7 @@ The product passes all eight.
 
 ## Changes since `58b9c53e`
 
-- **The office's model** keeps its seeds, deeds, rate of faults and audit. It now cuts the power at a change or a sync of the books, and at Pebble's own writes only while that opens. So it no longer cuts in the middle of a flush or compaction.
+- **The office's model** keeps its seeds, deeds, rate of faults and audit. It now cuts the power at a change or a sync of the books, and at Pebble's own writes only while that opens. So it no longer cuts in the middle of a flush or compaction. `TestTheBooksSurviveAPowerCutInAFlushOrACompaction` does, before each write.
   With the office's sync taken out, seed 0 fails. `TestASeedOfTheModelRepeats` compared only the steps that both days had, and now compares their number too.
 - **The office's waits for a late refund** are longer by a round of turns, which is what N771's fix costs.
 - **The gate's tests of damage** hit both copies of a record, and expect what they did.
