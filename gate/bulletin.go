@@ -51,6 +51,7 @@ type Bulletin struct {
 	terms    map[string][]byte // the files that it has gone by, by their names in Dir
 	standing Standing
 	edition  Edition
+	issuedAt time.Time // by the office, of its last update but for bars
 	height   protocol.Height
 	heightAt time.Time // zero if no height is known
 }
@@ -129,9 +130,9 @@ func (b *Bulletin) heardHeight() protocol.Height {
 }
 
 func (b *Bulletin) issued() time.Time {
-	b.changing.Lock()
-	defer b.changing.Unlock()
-	return b.stamp.time
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.issuedAt
 }
 
 func (b *Bulletin) heightIsOlder(now time.Time, blocks time.Duration) bool {
@@ -213,6 +214,9 @@ func (b *Bulletin) applyAt(update *Update, height protocol.Height, at time.Time)
 	defer b.mu.Unlock()
 	b.standing = update.Apply(b.standing)
 	b.edition = update.To
+	if update.Serial != 0 {
+		b.issuedAt = update.Time
+	}
 	b.height = height
 	b.heightAt = at
 }

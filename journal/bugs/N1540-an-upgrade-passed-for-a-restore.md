@@ -13,6 +13,7 @@ An internal review upgraded an office of `8ffac259` while two gates were off, an
 With its edition, a gate shows the office's time of its last update. Converted books store the time of their last upload, and an edition from before that shows no loss.
 
 A first version excused the gates that the books had not heard lately. But an idle gate of `8ffac259` calls only every 150 blocks, and one that was off at a backup may have come on afterwards, so that would have hidden real losses.
+The next let bars move that time on, so a second gate that came back while a third was silent would still have passed for a loss.
 
 ## Cost
 
@@ -21,4 +22,4 @@ A loss is missed if the office's clock was set back to before that upload, and e
 
 ## Tests
 
-`TestConvertedBooksTakeOnlyALaterEditionForALoss`.
+`TestConvertedBooksTakeOnlyALaterEditionForALoss` and `TestAGateShowsWhenItsStandingWasIssued`.
