@@ -100,8 +100,9 @@ func (s *sequencer) askIfDue(ctx context.Context) {
 // whyOutOfDate is nil unless a fallback could by now have overtaken the machine, if blocks have come at their usual pace.
 func (s *sequencer) whyOutOfDate() error {
 	asked, unseen, _ := s.silence.at(s.now())
+	likely := max(s.height(), asked) + protocol.Height(unseen/s.params.BlockTime)
 	// The tip may have been one reorg's growth behind when it was heard, and another may have come since.
-	highest := max(s.height(), asked) + protocol.Height(unseen/s.params.BlockTime) + 2*s.params.Depths.Growth
+	highest := likely + 2*s.params.Depths.Growth
 	progress, _ := s.progress.get()
 	processedThrough := progress.Clock
 	tip, _ := s.tip.get()
@@ -109,7 +110,7 @@ func (s *sequencer) whyOutOfDate() error {
 		processedThrough = max(processedThrough, s.params.Eligible(tip.Height))
 	}
 	// A fallback goes by the inbox, and so can also run what the machine has processed in batches that a reorg takes back.
-	if tip != nil && s.hasNoWordFor(2*askEvery) {
+	if tip != nil && likely >= tip.Height+2*askEvery {
 		if inbox := s.headers.lastingInbox(tip, s.params.Depths.Reorg); inbox.Processed < progress.Processed {
 			processedThrough = min(processedThrough, s.headers.processedThrough(tip, inbox))
 		}

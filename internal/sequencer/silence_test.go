@@ -198,5 +198,7 @@ func TestTapsStopBeforeAFallbackThatAnUnseenReorgHasBroughtForward(t *testing.T)
 		}
 		w.mine(1)
 		w.wantFromLeader(overdrawn, ordering.Collect, 2, protocol.Unavailable)
+		w.batcher.askIfDue(t.Context()) // the cut heals, and the subscription has yet to bring the tip
+		w.wantFromLeader(overdrawn, ordering.Collect, 2, protocol.Unavailable)
 	}
 }

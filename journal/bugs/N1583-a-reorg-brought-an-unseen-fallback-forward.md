@@ -10,12 +10,14 @@ The rule of [N480](N480-a-sequencer-that-is-cut-off-gives-stale-balances.md) ask
 
 ## Fix
 
-After eight block times with no answer from the base chain, the rule also counts from the oldest entry that the inbox lacked 40 blocks below the last tip.
-A replica that lacks those headers goes by the final clock. That clock alone would have been simpler, but it stands still on an idle chain, where taps would then stop as soon as a base outage began.
+Once the chain may be eight blocks beyond the last header that it has, the rule also counts from the oldest entry that the inbox lacked 40 blocks below the last tip.
+A replica that lacks those headers goes by the final clock. That clock alone would have been simpler, but with the least deadline it stops taps eight blocks into any base outage.
+
+The first form went by the age of the last answer from a base node. A second review saw fares confirmed and dropped as the cut healed, since an answer comes before the headers do.
 
 ## Cost
 
-If the queue was in use just before a cut, taps stop after 24 minutes and not 26. They stop sooner by as long as batches had already gone unposted.
+If the queue was in use just before a cut, taps stop after 24 minutes and not 26. They stop sooner by as long as batches had already gone unposted, and about 65 blocks sooner at a leader that started within 40 blocks of the cut.
 
 ## Test
 

@@ -75,7 +75,7 @@ func (w *world) checkConfirmations(machine *ordering.Machine) {
 		if w.confirmations.robbedBeforeUpgrade && !c.request.Nonce.IsTry() && protocol.CodeOf(err) == protocol.RecordsLost {
 			return true // the released programs' answer, which replicas must compute alike until the upgrade is finalized
 		}
-		w.require(err == nil, "P7: %v was confirmed in block %d, and has vanished", c.id, c.height)
+		w.require(err == nil, "P7: %v was confirmed in block %d, and has vanished: %v", c.id, c.height, err)
 		if status.Dropped == "" {
 			w.requirePosition(c, status.Position)
 			c.dropped = false
