@@ -77,3 +77,5 @@ Two more failed in one full run, while the 32 cores had a load of up to 460:
 `web/test/device.test.ts` hung in a full run. Its clean-up deleted a browser's profile before it closed the browser, which failed while that still wrote there, and so the browser was never closed. It now closes it first.
 
 `web/test/fares.test.ts` once found one of a rider's two rides listed. It read the list as soon as the operator's balance had changed, but the rows come from the office and a follower. That cause is from reading. It now waits for the second row, and then judges the times as before.
+
+Two browser tests failed once, while eight clusters with their browsers shared four cores. In `web/test/vendor.test.ts` a base node took over ten seconds to give its tip. The refund test of `takings.test.ts` never saw its question, and the cause was not found. Both passed with about half that load, and neither was changed.
