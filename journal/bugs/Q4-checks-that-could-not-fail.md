@@ -30,7 +30,7 @@ The faults were drawn by a seed, and nothing asserted that the run had met what 
 
 - Not taken from that checker, as wrong: its row 3 took `posted` for credited. Its rows 15, 54 and 72 drop exceptions that the promises themselves state.
 - Not taken: its settings for large runs, and `swap`, which could start the old program after the upgrade is finalized. The upgrade's second round already takes every upgraded node back.
-- CI runs none of the four faults above. One of three runs of `unposted` did not settle in three minutes, though no row broke. Its record was not kept, and the cause is unknown.
+- CI runs none of the four faults above. One of three runs of `unposted` did not settle in three minutes, though no row broke. Its record was not kept. Eleven more runs all settled. One broke row 56, on three crowded cores where the recorder lacked a processor for 62 s.
 - Row 217, like 31, was once seen to fire shortly before a rebase, probably by a mistake of the check.
 - But for row 80, the new rows have met corrupted records, and no fault that was planted in the product. Nobody repays a debt in these runs.
 - CI's drills judge no speed, the nodes of the long runs have no race detector, and the planted faults are not tried in CI. D13's test still needs `-full-size`.
