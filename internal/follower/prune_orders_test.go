@@ -78,8 +78,8 @@ func TestSalesAndRefundsReadAlikeWithTheFloorAtEveryHeight(t *testing.T) {
 	}
 }
 
+// N1121.
 func TestARefundWithALateOrderIsNotCalledAPaymentOnceItsSaleIsPruned(t *testing.T) {
-	knownbug.Open(t, "N1121")
 	s := newStage(t)
 	s.mine(70, s.appointment())
 	sale := s.pay(5, bill.Try(0))

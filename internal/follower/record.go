@@ -104,11 +104,11 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 	settlement.ExecuteBlock(c.posted, batches, verify, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		try := tryOf(&receipt.Request, cmp.Or(receipt.QueuedAt, batches.Height), c.posted.OrdersFrom())
 		hadSale := false
-		if try != 0 && like.isLowestOpen {
+		if try != 0 && like.mayBeLate {
 			receipts.finish() // so that nothing writes to the history while it is read
-			hadSale = c.mayHaveSale(receipt.Request)
+			hadSale = c.mayHaveSale(receipt.Request, like)
 		}
-		mayRefund := try != 0 && like.mayRefund
+		mayRefund := try != 0 && like.mayRefund || hadSale
 		like = likeness{}
 		p := receipts.next()
 		p.poster = batch.Kind

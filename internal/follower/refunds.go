@@ -15,6 +15,7 @@ import (
 // likeness is how a payment looks like a refund.
 type likeness struct {
 	mayRefund    bool // see [amends.MayRefund]
+	mayBeLate    bool // it could refund a sale that is much older than its order
 	isLowestOpen bool // it has the order that a wallet takes once a sale's first is closed
 }
 
@@ -33,6 +34,8 @@ func (c *Core) liken(op *protocol.Op, block protocol.Height) (like likeness) {
 	if isJustDrawn := op.Expiry == order.Height()+protocol.DefaultLifetime; isJustDrawn || followsUsed() {
 		return like
 	}
+	payees := c.posted.Nonces(op.To)
+	like.mayBeLate = payees.Next > 0 || len(payees.Gaps) > 0 // or else he has never bought anything
 	if like.mayRefund && isClosed(protocol.NewOrder(order.Height().Minus(1), order.Number())) {
 		from := openFrom(c.posted.Nonces(op.From).Orders(), order)
 		isAtOpening := from.Number() == 0 // of the account, before which it had no sale
@@ -51,9 +54,9 @@ func openFrom(window protocol.Orders, order protocol.Order) protocol.Order {
 	return window.Next.Order()
 }
 
-// mayHaveSale reports whether an earlier block has the sale that a payment refunds, or may have.
-func (c *Core) mayHaveSale(r protocol.Request) bool {
-	sale, _, err := c.findSale(&history.Record{From: r.From, To: r.To, Amount: r.Amount, Nonce: r.Nonce, Position: math.MaxUint64, HadSale: true})
+// mayHaveSale reports whether an earlier block has the sale that a payment refunds, or is likely to and is missing.
+func (c *Core) mayHaveSale(r protocol.Request, like likeness) bool {
+	sale, _, err := c.findSale(&history.Record{From: r.From, To: r.To, Amount: r.Amount, Nonce: r.Nonce, Position: math.MaxUint64, HadSale: like.isLowestOpen})
 	return sale != "" || err != nil
 }
 

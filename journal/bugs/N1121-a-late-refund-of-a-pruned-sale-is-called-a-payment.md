@@ -11,13 +11,15 @@
 The first fix read the window after the run. An internal review showed that a full window then forgets the orders just below, so the refund passed for a counted order. It is now read before the run.
 That fix also took a sale that was not found for no sale. Doubting every lowest open order would have made an agency's statement `pruned` for a late ticket, so those that were just drawn, or lie at an account's opening or just above a used order, are left out.
 
-**Cost.** A few looks at the window for a payment that no gate admitted.
+Another wallet may skip open orders, so the follower also looks for the sale of any other bill that no gate admitted. That was once undone for its cost, and is back, since a right answer comes first.
 
-**Still open.** Both cases had a fix, which another review showed to be worse than a wrong label, and which was undone.
+**Cost.** When that search was first built, a follower replayed 108,000 such bills a second, and not 230,000.
 
-| Case | What was built | Why it was undone |
-| --- | --- | --- |
-| Another wallet skips open orders | A search for the sale of every bill | A follower replayed 108,000 bills a second, and not 230,000 |
-| `8ffac259` recorded the refund, with no flag | Doubting every such record whose order is old | An upgraded follower called plain sales `pruned`, since wallets count on from one draw |
+**Still open.** Nothing says that these are refunds but the sale, which is gone:
 
-**Tests.** Six in `internal/follower/prune_orders_test.go` name this bug, and two of them are marked.
+| Case | Why doubt is no fix |
+| --- | --- |
+| Another wallet refunds a sale that is pruned already | It looks like any bill, so every period with a bill would be `pruned` |
+| `8ffac259` recorded the refund, with no flag | It was built, and an upgraded follower called plain sales `pruned`, since wallets count on from one draw |
+
+**Tests.** Six in `internal/follower/prune_orders_test.go` name this bug, and one of them is marked.
