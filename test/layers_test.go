@@ -221,6 +221,40 @@ func TestAnOrderThatTheWalletDrewIsNotSentAgainWhileTheOtherLayerIsSilent(t *tes
 	s.wantBase(s.alice, startBase-4_00)
 }
 
+// N562. A busy machine may use up a command's time, so only the balances are judged.
+func TestNoOrderIsPaidAgainWhileEveryNodeOfTheOtherLayerIsFrozen(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	gateway, held := s.holdingGateway()
+	first := s.start("pay alice metro 2 --dir %s --gateway %s", s.net.File().Dir(), gateway)
+	unanswered := (<-held).bytes
+	s.must(first.process.Process.Kill())
+	_ = first.process.Wait()
+	refused := s.fails(1, protocol.InsufficientFunds, "transfer alice bob %v", startBase+1).Order
+	s.world.shell().run("transfer alice metro 2 --order %v", s.orderOf(unanswered))
+	s.world.shell().run("pay alice bob 3 --order %s", refused)
+
+	whileFrozen := func(nodes []string, lines ...string) {
+		for _, node := range nodes {
+			s.do("pause", node)
+		}
+		for _, line := range lines {
+			status, last := s.try("%s --timeout 4s", line)
+			s.check(status != 0, last)
+		}
+		for _, node := range nodes {
+			s.do("resume", node)
+		}
+	}
+	whileFrozen([]string{"operator", "follower"}, "transfer alice bob 3", "transfer alice bob 3 --order "+refused)
+	whileFrozen([]string{"base"},
+		"pay alice metro 2",
+		"pay alice metro 2 --order "+s.orderOf(unanswered).String(),
+		"send "+base64.StdEncoding.EncodeToString(unanswered),
+	)
+	s.wantBase(s.alice, startBase-2_00)
+	s.wantConfirmed(s.alice, startRollup-3_00)
+}
+
 // dropWhileItSleeps runs a command that waits for a request on the base chain, and pauses it while a reorg drops that and something else happens.
 func (s shell) dropWhileItSleeps(line string, meanwhile func()) stream {
 	s.waitBlocks(1) // the genesis cannot be replaced

@@ -58,4 +58,5 @@ Two reloaded copies collide 1 time in 4,096, and such a try lives up to 4,096 bl
 
 That 1 in 4,096. A signature with a random nonce was tried on a real cluster, and ends it: the second copy's request has another ID, and gets `nonce_used`.
 It was not kept. Neither client's library signs Ed25519 that way, so it takes arithmetic of our own on her secret key, where a mistake gives that key away.
+An admit would tell two copies apart by their attempts. That was not built: it covers no burn, transfer or forced request, and would make a purchase look like a ride.
 "nor are any two of many copies", in `web/test/layers.test.ts`, is marked.

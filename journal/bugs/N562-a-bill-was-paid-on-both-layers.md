@@ -30,6 +30,7 @@ With no operator, base money pays a bill only if she insists. A window also clos
 A request that is on its way is known to no node, so no question finds it. Only a rule could refuse it, and each layer learns of the other 40 to 64 blocks late.
 Voiding the order on the rollup before every transfer was built. A last try that overdraws closes the order, and takes no money. The marked test then passed.
 But a bill whose transfer was refused, or dropped by a reorg, could never be paid on the rollup, and two tests of that failed. Every other device also saw a closed order that it could not explain. That is commoner than the race, so it was not kept.
+No wallet can do better. To keep each other out, two devices must each leave a mark before they look. The only mark that an order can have is that it is closed, and the void above was that.
 
 ## Tests
 
