@@ -185,6 +185,22 @@ func TestAClaimThatPaysTheSenderSaysSo(t *testing.T) {
 	s.wantBase(s.alice, startBase+5_00)
 }
 
+// N1485.
+func TestAWithdrawalThatWentBackIsNeverCalledPaid(t *testing.T) {
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.Space.Accounts = uint32(len(config.Genesis.Keys))
+	s := newWorld(t, config).shell()
+	s.run("key new next")
+	burn := s.run("withdraw alice 5 --to next --wait=final")
+	for _, flag := range []string{"--claim", "--claim", "--wait=final"} {
+		s.fails(1, protocol.AccountLimit, "withdraw alice 5 --to next --order %s %s", burn.Order, flag)
+	}
+	s.fails(1, protocol.AccountLimit, "claim %s", burn.ID)
+	s.says("status "+burn.ID, "went back")
+	s.wantBase(s.alice, startBase+5_00)
+}
+
 // Either way the recipient has nothing afterwards: the fee takes it all, or the sender gets it back.
 func TestAClaimOfJustTheOpeningFeeSaysWhoWasPaid(t *testing.T) {
 	genesis := testGenesis()

@@ -188,7 +188,7 @@ func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier)
 		return protocol.OutcomeUnknown.With("the claim was paid, but no base node says whether to its recipient (%v); see `kestrel balance`", wallet.Cause(markErr))
 	}
 	if slices.ContainsFunc(payouts, func(payout wallet.Payout) bool { return payout.Returned }) {
-		err = cmp.Or(err, protocol.AccountLimit.With("the chain has no room for the recipient's account, so the money went back to the base account of whoever withdrew it"))
+		err = cmp.Or(err, wallet.ErrReturned)
 	}
 	terms, _ := r.Terms(promptly) // known by now
 	printErr := r.printPayouts(payouts, account, terms.Params.Fees.Opening, more)

@@ -211,6 +211,8 @@ func (r *rider) claimBurn(ctx context.Context, burn *wallet.Signed, unjudged err
 	// The burn may have happened, so nothing that goes wrong from here on is a refusal of it.
 	err := r.claim(ctx, wallet.Burns{ID: burn.ID}, wallet.TierPosted)
 	switch {
+	case errors.Is(err, protocol.AccountLimit):
+		return err
 	case errors.Is(err, protocol.AlreadyClaimed):
 		r.Note("Somebody else sent the claim: %v", err)
 	case err != nil && unjudged != nil:

@@ -47,8 +47,9 @@ func (w *Wallet) listBurns(ctx context.Context, key protocol.Key, exits []client
 // foundBurn is the burn that a request made.
 type foundBurn struct {
 	protocol.Burn
-	paid  protocol.Height // the block that paid it; 0 if none has
-	claim *protocol.Claim // nil if it is paid for good
+	index protocol.BurnIndex // if it was read from the log
+	paid  protocol.Height    // the block that paid it; 0 if none has
+	claim *protocol.Claim    // nil if it is paid for good
 }
 
 // findBurn looks for the burn of a request that is final, among those that its block made.
@@ -125,7 +126,7 @@ func (w *Wallet) lookUpBurn(ctx context.Context, index protocol.BurnIndex, burn 
 		return foundBurn{}, fmt.Errorf("asking for the proof of burn %d: %w", index, err)
 	}
 	if len(page.Burns) > 0 && page.Burns[0].Claim.Index() == index {
-		return foundBurn{Burn: burn, paid: page.Burns[0].Paid, claim: &page.Burns[0].Claim}, nil
+		return foundBurn{Burn: burn, index: index, paid: page.Burns[0].Paid, claim: &page.Burns[0].Claim}, nil
 	}
 	paid, err := w.Base.Payouts(ctx, index)
 	if err != nil {
@@ -134,7 +135,7 @@ func (w *Wallet) lookUpBurn(ctx context.Context, index protocol.BurnIndex, burn 
 	if paid[0] == 0 {
 		return foundBurn{}, protocol.Unavailable.With("the burn is neither paid nor listed for its recipient")
 	}
-	return foundBurn{Burn: burn, paid: paid[0]}, nil
+	return foundBurn{Burn: burn, index: index, paid: paid[0]}, nil
 }
 
 // searchBurnLog looks through every final burn for that of a request, newest first. It

@@ -97,6 +97,9 @@ func (w *Wallet) proveRequest(ctx context.Context, id protocol.Hash) (protocol.C
 	case err != nil:
 		return protocol.Claim{}, Unanswered("the base chain", err)
 	case burn.paid != 0:
+		if returned, err := w.hasGoneBack(ctx, id, burn.Recipient); returned || err != nil {
+			return protocol.Claim{}, cmp.Or(err, ErrReturned)
+		}
 		return protocol.Claim{}, protocol.AlreadyClaimed.With("block %d paid out this burn of %v", burn.paid, burn.Amount)
 	}
 	return *burn.claim, nil
@@ -159,6 +162,28 @@ func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) (client.Bas
 		}
 		return accounts[0], nil
 	}
+}
+
+const wentBack = "the chain has no room for the recipient's account, so the money went back to the base account of whoever withdrew it"
+
+// ErrReturned says that a burn's claim has paid its sender.
+var ErrReturned error = protocol.AccountLimit.With(wentBack)
+
+// hasGoneBack is MarkReturned for a request whose burn was seen paid.
+func (w *Wallet) hasGoneBack(ctx context.Context, id protocol.Hash, recipient protocol.Key) (bool, error) {
+	accounts, err := w.Base.Accounts(ctx, recipient)
+	if err != nil || accounts[0].Exists {
+		return false, Unanswered("the base chain", err)
+	}
+	burn, err := w.searchBurnLog(ctx, id)
+	payouts := []Payout{{Index: burn.index, Recipient: recipient}}
+	if err == nil {
+		_, err = w.MarkReturned(ctx, payouts)
+	}
+	if err != nil {
+		return false, protocol.Unavailable.With("the burn is claimed, but no base node says whom that paid (%v)", Cause(err))
+	}
+	return payouts[0].Returned, nil
 }
 
 // AwaitPayouts reports the depth of the newest claim until all are final, and

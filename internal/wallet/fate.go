@@ -21,6 +21,10 @@ var ErrNonceUsed = protocol.OutcomeUnknown.With("its nonce is used, perhaps by t
 // fate is inquire, but leaves a request unjudged if all that is known is that one run of it failed.
 func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaBase bool) (*Status, error) {
 	status, err := w.inquire(ctx, id, known, viaBase)
+	if err == nil && status.State == StateClaimed && status.From != status.To {
+		status.Returned, err = w.hasGoneBack(ctx, id, status.To)
+		return status.advise(), err
+	}
 	if err != nil || status.Failure == "" || !status.hasNonce() || status.endsTry() {
 		return status, err
 	}

@@ -119,6 +119,7 @@ type Status struct {
 	BatchHeight protocol.Height    `json:"batch_height,omitempty"`
 	Poster      string             `json:"poster,omitempty"`
 	ClaimHeight protocol.Height    `json:"claim_height,omitempty"`
+	Returned    bool               `json:"returned,omitempty"` // as in [Payout]
 
 	nonce         protocol.Nonce      // known if the Source is the base chain
 	expiry        protocol.Height     // so is this
@@ -320,6 +321,9 @@ func (s *Status) advise() *Status {
 		if s.BlocksLeft > 0 {
 			s.Next = fmt.Sprintf("the claim is out of a reorg's reach in %d blocks", s.BlocksLeft)
 		}
+		if s.Returned {
+			s.Next = wentBack
+		}
 	case StateUnverified:
 		s.Tier = TierPosted
 		s.Next = "no base node has checked this; ask one with `kestrel status ID --base ADDRESS`"
@@ -400,6 +404,8 @@ func (s *Status) Err() error {
 		return s.Failure.With("%v was processed, and had no effect", s.ID)
 	case s.Unjudged:
 		return ErrUnjudged
+	case s.Returned:
+		return ErrReturned
 	}
 	return nil
 }
