@@ -39,6 +39,7 @@ type catchUp struct {
 	hasEveryGate atomic.Bool  // and none has been
 	hasHastened  bool         // reviewFares has brought the rides at risk forward
 	isBlank      bool         // at the start the books had heard of no gate
+	hadRoster    bool         // at the start. One that is begun later is not the one that lost editions have tallied
 
 	mu      sync.Mutex
 	awaited map[protocol.Key]time.Time // the gates, and when each will count as silent; nil until any is enrolled
@@ -84,7 +85,7 @@ func (o *Office) noteEdition(from protocol.Key, edition gate.Edition, issued tim
 	if showsLoss {
 		c.loss.Enrolled = max(c.loss.Enrolled, edition.Gates())
 	}
-	if showsLoss && ever > 0 {
+	if showsLoss && c.hadRoster {
 		c.loss.Ever = max(c.loss.Ever, edition.GatesEver(ever))
 	}
 	if lap := c.lapOf[from]; lap != 0 { // bars change a gate's edition, and the laps must end
@@ -136,6 +137,7 @@ func (o *Office) beginCatchUp() error {
 	o.catchUp.lapOf = map[protocol.Key]int64{}
 	o.catchUp.unheard = map[protocol.Key]bool{}
 	o.catchUp.isBlank = o.intake.last == 0
+	o.catchUp.hadRoster = o.publisher.gatesEver() > 0
 	o.catchUp.lap.Store(1)
 	o.catchUp.backlog = o.intake.last
 	o.awaitGates()

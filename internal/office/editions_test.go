@@ -3,6 +3,7 @@ package office
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/lab/knownbug"
@@ -101,4 +102,43 @@ func TestEmptyBooksWaitForAGateThatHasReplacedAnother(t *testing.T) {
 	delete(w.gates, gateKey(2).Key())
 	w.passRefused(1)
 	w.expectStandingTold(0, Unknown)
+}
+
+// N1544. A gate shows its lost edition at each report, until it has fetched the new standing.
+func TestEmptyBooksWaitForNoGateThatWasRetiredLongAgo(t *testing.T) {
+	for _, isDated := range []bool{true, false} {
+		w := newWorld(t)
+		w.gates[gateKey(2).Key()] = "retired"
+		w.pass(1)
+		delete(w.gates, gateKey(2).Key())
+		w.pass(1)
+		lost := w.office.publisher.edition
+		var issued time.Time
+		if isDated {
+			issued = w.now()
+		}
+		w.dir = t.TempDir()
+		w.restart()
+		w.pass(1)
+		w.showEdition(1, lost, issued)
+		w.expectRestore(false)
+		w.expectStandingTold(0, Good)
+		w.restart()
+		w.expectRestore(false)
+	}
+}
+
+func TestAGateThatIsListedAfterTheWaitCanShowThatTheListIsStillShort(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	issued := w.now()
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	w.expectRestore(false)
+	w.gates[gateKey(2).Key()] = "east"
+	w.showEdition(2, gate.NewEdition(4, 4), issued)
+	w.passRefused(1)
+	delete(w.gates, gateKey(2).Key())
+	w.expectRestore(true)
 }

@@ -38,6 +38,7 @@ func (o *Office) keepLoss() error {
 	}
 	change := o.store.begin()
 	if c.kept.IsOpen && !c.loss.IsOpen {
+		// Only for later runs. In this one, a gate that is listed late may yet show that the list is short.
 		change.setState("horizon", o.view.Load().Time.Truncate(time.Millisecond)) // as an update has it
 	}
 	c.kept = c.loss
