@@ -134,8 +134,9 @@ func (c *Core) Saved(snapshot wire.Snapshot) {
 }
 
 // prune waits for the machine to pass the snapshot, because tasks before it may read older files.
+// So may a snapshot of its own that is still being saved.
 func (c *Core) prune() {
-	if !c.machine.pruneDue || c.machine.applied.Index < c.log.snapshot.Index {
+	if !c.machine.pruneDue || c.machine.snapshotting || c.machine.applied.Index < c.log.snapshot.Index {
 		return
 	}
 	c.machine.pruneDue = false
