@@ -35,6 +35,19 @@ func TestAPaymentWithNoVerdictIsNotSentOnceHerPayeeIsPaidInAnotherWay(t *testing
 	w.wantConfirmed(w.alice, startRollup-2_00)
 }
 
+// N1584.
+func TestARepeatThatLearnsNothingOfABillDoesNotLetTheNextPayAgain(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	s.payBillUnanswered()
+	s.do("kill", "gateway:0")
+	s.do("kill", "follower:0")
+	s.fails(1, wallet.CheckUnanswered, "pay alice metro 2")
+	s.do("start", "gateway:0")
+	s.do("start", "follower:0")
+	s.must(s.net.WaitReady(t.Context()))
+	s.fails(1, wallet.CheckUnanswered, "pay alice metro 2")
+}
+
 // N1483.
 func TestABillThatAnotherKindOfRequestHasPaidIsCalledPaid(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()

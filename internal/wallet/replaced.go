@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
@@ -18,7 +19,8 @@ func (box outbox) mayBeReplaced(item *outgoing) bool {
 	})
 }
 
-// sendUnlessReplaced is Send, but only asks after a request that may have been replaced. From then on it is hers to send, and stops no other purchase.
+// sendUnlessReplaced is Send, but only asks after a request that may have been replaced.
+// Once that has an answer it is hers to send, and stops no other purchase.
 func (b *buyer) sendUnlessReplaced(ctx context.Context, signed *Signed) (*Status, error) {
 	if !signed.mayBeReplaced {
 		return b.Send(ctx, signed)
@@ -30,6 +32,9 @@ func (b *buyer) sendUnlessReplaced(ctx context.Context, signed *Signed) (*Status
 	status, err := b.fate(ctx, signed.ID, &Signed{Request: signed.Request}, false)
 	if err == nil && status.isSetback() {
 		return status, b.Store.noteUnpaid(signed.ID)
+	}
+	if err != nil && !errors.Is(err, protocol.NotFound) {
+		return nil, protocol.OutcomeUnknown
 	}
 	_ = b.Store.updateOutbox(func(file *outboxFile) { // or else she only hears the same again
 		if item := file.Requests.find(signed.ID); item != nil && item.Told == choose.Unanswered {

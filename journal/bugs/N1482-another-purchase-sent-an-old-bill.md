@@ -7,7 +7,7 @@
 **Cause.** A command with no order first settles any request to its payee that has no verdict, by sending it. [N1391](N1391-an-unanswered-bill-was-sent-beside-the-next.md) had ended that only in the pages.
 
 **Fix.** It never sends a bill so, since any device may have paid the next. Nor does it send an order of its own once she has paid that payee by a bill, or by another kind of request.
-It asks what became of the request, and stops once with `check_unanswered`.
+It asks what became of the request, and stops with `check_unanswered` until it has had an answer ([N1584](N1584-a-second-repeat-paid-again.md)).
 
 **Cost.** If she does owe the first, she must name its order.
 
