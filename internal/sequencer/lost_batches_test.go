@@ -210,3 +210,21 @@ func TestReorgsDuringAPowerCutAreNotTakenForALoss(t *testing.T) {
 		w.wantUnrecorded(protocol.Hash{1}, protocol.NotFound)
 	}
 }
+
+// neverPauses is a sequencer that censors the queue.
+type neverPauses struct{ FaultHooks }
+
+func (neverPauses) WrapPauseReason(error) error { return nil }
+
+// N1527.
+func TestACensorTooWaitsForItsFence(t *testing.T) {
+	w := newWorld(t)
+	w.confirm(w.request(pay, alice, bob, 1))
+	w.run(2)
+	w.restart(nil)
+	w.run(2)
+	w.batcher.FaultHooks = neverPauses{}
+	if refusal := w.offer(w.request(pay, alice, bob, 1)); refusal != errLostBatches {
+		t.Errorf("the tap gets %v", refusal)
+	}
+}

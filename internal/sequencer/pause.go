@@ -38,12 +38,16 @@ func (s *sequencer) pauseReason() error {
 		return errCatchingUp
 	case progress.PostBy != 0 && known.Height >= progress.PostBy:
 		return errNotPosting
-	case s.fixedBatch.Load() < progress.Fence:
+	case s.awaitsFence(progress):
 		return errLostBatches
 	case tip.Height < progress.HeldUntil: // last, since some taps pass it
 		return errReorgHold
 	}
 	return nil
+}
+
+func (s *sequencer) awaitsFence(progress ordering.Progress) bool {
+	return s.fixedBatch.Load() < progress.Fence
 }
 
 // watchFence checks the fence on standbys too, since one that is elected while the base chain has no majority can read no header.

@@ -547,7 +547,13 @@ func (s *sequencer) height() protocol.Height {
 
 // refusal says why a leader that is accepting turns taps away, or is nil. It is errReorgHold only if there is no other reason.
 func (s *sequencer) refusal() error {
-	pauseReason := s.unlessOverruled(s.pauseReason())
+	honest := s.pauseReason()
+	pauseReason := s.unlessOverruled(honest)
+	if pauseReason != honest {
+		if progress, _ := s.progress.get(); s.awaitsFence(progress) { // a censor ignores the queue, and not its lost disks
+			return errLostBatches
+		}
+	}
 	if (pauseReason == nil || pauseReason == errReorgHold) && s.backlog.Load() > s.backlogLimit() {
 		return protocol.BacklogFull
 	}
