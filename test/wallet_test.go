@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -185,13 +186,27 @@ func TestAClaimThatPaysTheSenderSaysSo(t *testing.T) {
 	s.wantBase(s.alice, startBase+5_00)
 }
 
-// N1485.
-func TestAWithdrawalThatWentBackIsNeverCalledPaid(t *testing.T) {
+// onAFullChain has no room for the account of the key "next".
+func onAFullChain(t *testing.T) shell {
 	config := oneNodeOfEach()
 	config.Genesis = testGenesis()
 	config.Genesis.Params.Space.Accounts = uint32(len(config.Genesis.Keys))
 	s := newWorld(t, config).shell()
 	s.run("key new next")
+	return s
+}
+
+func TestHistorySaysThatAWithdrawalWentBack(t *testing.T) {
+	knownbug.Open(t, "N1485")
+	s := onAFullChain(t)
+	s.fails(1, protocol.AccountLimit, "withdraw alice 5 --to next --claim")
+	s.waitBlocks(2)
+	s.says("history alice", "went back")
+}
+
+// N1485.
+func TestAWithdrawalThatWentBackIsNeverCalledPaid(t *testing.T) {
+	s := onAFullChain(t)
 	burn := s.run("withdraw alice 5 --to next --wait=final")
 	for _, flag := range []string{"--claim", "--claim", "--wait=final"} {
 		s.fails(1, protocol.AccountLimit, "withdraw alice 5 --to next --order %s %s", burn.Order, flag)

@@ -10,4 +10,4 @@
 
 **Cost.** One more call, and a search of the burn log if the payee has no account.
 
-**Test.** `TestAWithdrawalThatWentBackIsNeverCalledPaid`.
+**Test.** `TestAWithdrawalThatWentBackIsNeverCalledPaid`. `TestHistorySaysThatAWithdrawalWentBack` is marked.
