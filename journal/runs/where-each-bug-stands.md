@@ -20,7 +20,7 @@ These are the bugs of `8ffac259`, what this journal had admitted by then, and wh
 | Wallets and clients | W1, W3 to W5, W7 to W11 | W2: N562. W6: N1120, N432 |
 | Gate and office | G2, G3, G5 to G13 | G1: N1361. G4: N661 |
 | Pruning | R1, R2, R4, R6 to R8 | R3: J9. R5: N1121 |
-| Pages | V2 to V9 | V1: N1398 |
+| Pages | V1 to V9 | |
 | Checks and documents | Q2, Q5, Q6 | Q1, Q3 and Q4, whose files list it |
 
 ## What the journal had admitted
@@ -33,7 +33,7 @@ These are the bugs of `8ffac259`, what this journal had admitted by then, and wh
 | Tried and failed | D3, D14, J3, J4, J14 (S11), J47 (Q1), N661, N700 |
 | Not reproduced | J11, J22, J24 (J3), J31, J35, J42, J48 (Q1), N940 (N1001), N1001. Nor was the lasting collapse of J23 (J3), whose waits are as long as ever |
 | Argued only | J9 (R3), N102, N104, N411 (N1240), N731 (Q1). The arguments of B8, N400 and N480 have had no second reading, nor has N581's that `--new` pays afresh each time |
-| Not reached | D13, whose `lockout` was run only at up to a tenth, where it missed one limit. J39's 20,000 seeds. N642: `status` says `healthy` beside a starved gateway |
+| Not reached | D13, whose `lockout` was run only at up to a tenth, where it missed one limit. J39's 20,000 seeds. N642 (N1526) was reproduced, and no fix was tried |
 
 These were left aside: waits at national rates (J25, J29, J40, J41, F29), a missing feature (J43), what could not be run (J44),
 and what [is not defended](../../SECURITY.md#what-is-not-defended) (B6, C5, J34, J36 to J38, N300, and C16's stolen keys).
@@ -42,8 +42,9 @@ and what [is not defended](../../SECURITY.md#what-is-not-defended) (B6, C5, J34,
 
 | | |
 | --- | --- |
-| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1365 to N1367, N1370 to N1378, N1390 to N1397, N1410 to N1412, N1430 to N1437, N1470 to N1478, N1480 to N1484, N1500, N1501, N1520, N1521, N1523, N1540 to N1542, N1544, N1580 to N1583 |
-| Fixed, with no lasting test | N1450 |
-| Narrowed | N1100, N1120, N1121, N1240, N1351, N1358, N1360, N1361, N1398, N1543 |
-| Tried and failed | N1230, N1522 |
+| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1365 to N1367, N1370 to N1378, N1390 to N1398, N1410 to N1412, N1430 to N1437, N1470 to N1478, N1480 to N1484, N1500 to N1502, N1520, N1521, N1523, N1527, N1540 to N1542, N1544, N1580 to N1585, N1600, N1601, N1604 |
+| Fixed, with no lasting test | N1450, N1602 |
+| Narrowed | N1100, N1120, N1121, N1240, N1351, N1358, N1360, N1361, N1485, N1525, N1543, N1603 |
+| Tried and failed | N1230, N1522, N1524 |
 | Argued only | N1362 |
+| Not reached | N1526 |
