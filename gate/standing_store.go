@@ -39,13 +39,22 @@ func (s *standingStore) load(chain protocol.Hash, apply func(*Update)) error {
 		return err
 	}
 	for _, update := range updates {
+		s.noteStamp(update)
 		apply(update)
 	}
 	return nil
 }
 
+func (s *standingStore) noteStamp(update *Update) {
+	if update.Serial != 0 {
+		s[0].issued = Update{Serial: update.Serial, Time: update.Time, Height: update.Height}
+		s[1].issued = s[0].issued
+	}
+}
+
 // save stores an update, whose result is standing. It keeps one file whole at all times.
 func (s *standingStore) save(update *Update, standing Standing) error {
+	s.noteStamp(update)
 	files := []*standingFile{&s[0], &s[1]}
 	if s[0].size != 0 && s[1].size == 0 {
 		slices.Reverse(files)
@@ -60,10 +69,11 @@ func (s *standingStore) save(update *Update, standing Standing) error {
 // standingFile is one copy of the standing: a frame with all of it, and then a frame for each
 // update. Writing all of it each time would wear a gate's flash out.
 type standingFile struct {
-	name string
-	dir  FS
-	seed uint32 // of the frames, so that another agency's file is not read
-	size int64  // 0 unless the file is known to be whole and up to date
+	name   string
+	dir    FS
+	seed   uint32 // of the frames, so that another agency's file is not read
+	size   int64  // 0 unless the file is known to be whole and up to date
+	issued Update // the serial, time and height of the office's last
 }
 
 func (s *standingFile) read(chain protocol.Hash) (updates []*Update, err error) {
@@ -117,9 +127,18 @@ func (s *standingFile) save(update *Update, standing Standing) error {
 func (s *standingFile) rewrite(whole Update, standing Standing) (size int64, err error) {
 	whole.From = 0
 	whole.Body = standing
+	var note []byte
+	if whole.Serial == 0 && s.issued.Serial != 0 && whole.To != 0 { // the standing keeps the office's stamp, and the gate's own height follows
+		own := Update{Chain: whole.Chain, Time: whole.Time, Height: whole.Height, From: whole.To, To: whole.To, Size: whole.Size}
+		note = own.encode()
+		note = append(frameHead(s.seed, note), note...)
+		whole.Serial = s.issued.Serial
+		whole.Time = s.issued.Time
+		whole.Height = s.issued.Height
+	}
 	payload := whole.encode()
-	return int64(frameHeadSize + len(payload)), disk.Replace(s.dir, s.name, disk.Throttle{}, func(w io.Writer) error {
-		return errors.Join(disk.Bytes(frameHead(s.seed, payload))(w), disk.Bytes(payload)(w))
+	return int64(frameHeadSize + len(payload) + len(note)), disk.Replace(s.dir, s.name, disk.Throttle{}, func(w io.Writer) error {
+		return disk.Bytes(frameHead(s.seed, payload), payload, note)(w)
 	})
 }
 

@@ -16,7 +16,7 @@ While any gate is unheard, an edition kept the larger of its old count of gates 
 
 An edition counts the listed gates, and as many more as the last run's counted beyond all that this run's list has named. So a gate that is taken out is no longer counted.
 
-Books that have been made whole store when that was. An edition that a gate got before then shows no new loss, as in [N1540](N1540-an-upgrade-passed-for-a-restore.md).
+Books that have been made whole store when that was. An edition that a gate got before then shows no new loss, as in [N1540](N1540-an-upgrade-passed-for-a-restore.md). A gate that took a bar and was restarted still began one, until [N1545](N1545-a-gate-forgot-when-its-standing-was-issued.md) was fixed.
 
 A gate that is taken out while the office is stopped still counts until every other has been heard, since that list cannot be told from a short one.
 
