@@ -31,7 +31,7 @@ We built the one rule that ends it: never give these refusals. The marked test p
 No other rule of the sequencer's can do it. Such a refusal leaves nothing on the chain, so base nodes cannot tell refused bytes from bytes that the operator has ignored, which they must run.
 A new kind of operation that names a payee by key would let a batch record `unknown_payee` for a try. That changes the protocol for every node and replayer, does nothing for a plain nonce, and was not built.
 
-An admit is still refused by a leader that is cut off if the upgrade is not finalized ([N1411](N1411-old-gates-opened-for-a-withheld-decline.md)), or if most base nodes say that the chain stands still. The simulation excuses neither, and seed 52003377 fails for the first.
+An admit is still refused by a leader that is cut off if the upgrade is not finalized ([N1411](N1411-old-gates-opened-for-a-withheld-decline.md)), or if most base nodes say that the chain stands still. The simulation excuses neither, and seeds 52003377 and 52008593 fail for the first.
 Seed 52002553 fails for a leader that had missed 13 blocks, where the simulation allows it 15 s and the sequencer allows itself 16 blocks.
 
 ## Tests
