@@ -37,3 +37,13 @@ The same on a quiet host. Each run then started `kestrel up`, and timed 120 scan
 | All processor time, s | 124.2, 134.2, 125.5 | 130.3, 130.5, 131.2 |
 
 Each median is inside the older commit's range. This disk syncs quickly. With 50 ms a sync, one review saw scans that came back to back take 221 ms, against 173 before [the journal's second copy](../bugs/N1326-a-damaged-opening-at-risk-loses-its-order.md).
+
+The benchmark alone, after the last fix:
+
+| | `8ffac259` | `fe40fbc8` |
+| --- | --- | --- |
+| Wait, p50, ms | 3.43, 3.16, 3.24 | 3.41, 3.09, 3.09 |
+| Wait, p99, ms | 9.23, 6.69, 6.23 | 7.12, 6.16, 5.82 |
+| Sequencer, µs a payment | 520, 481, 501 | 518, 485, 476 |
+| Gateways, µs a payment | 241, 215, 222 | 233, 213, 212 |
+| All processor time, s | 116.2, 106.3, 109.2 | 113.5, 107.0, 105.5 |
