@@ -25,6 +25,8 @@ The thief's batch. `promisecheck -faults stolen-key -seed 560100 -rate 200 -dura
 No other rule can. A thief has the key and the program, so he can run a real group from empty disks. His batches are then those of an honest stand-in, which may have opened a gate for a ticket and never posted it.
 The returning replicas see only the batches. So to judge that ticket after a theft is to open a second gate after a stand-in. Only an administrator's word could tell the two apart, and she cannot know which gates the other group reached.
 
+Below level 3 the first fix does not apply, since replicas of both releases must compute the same state. Seed 53000121 of the simulation shows that after lost disks, and passes if the rule is made to apply at every level.
+
 ## A second attempt
 
 A stand-in from empty disks doubts every ticket that is older than itself, so it can have admitted none. We therefore had the machine doubt only what is dated after the last block that it saw before the unknown batch.
@@ -34,4 +36,4 @@ But a stand-in on snapshots of the volumes knows of no loss, and does admit olde
 
 ## Tests
 
-`TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped` and `TestAFollowerThatTrailsGivesNoOldBalance`. `TestAThiefsBatchIsNotTakenForLostRecords` is marked.
+`TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped` and `TestAFollowerThatTrailsGivesNoOldBalance`. `TestAThiefsBatchIsNotTakenForLostRecords` and `TestAFareThatIsLeftOutBeforeTheUpgradeIsReportedAsDropped` are marked.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/lab/sim"
 )
 
@@ -79,6 +80,14 @@ func TestSeeds(t *testing.T) {
 		if times[what] == 0 {
 			t.Errorf("no run reached %q", what)
 		}
+	}
+}
+
+// The seed loses every disk of the sequencer at level 1. A rebase then leaves out a plain fare that was confirmed after the loss.
+func TestAFareThatIsLeftOutBeforeTheUpgradeIsReportedAsDropped(t *testing.T) {
+	knownbug.Open(t, "S11")
+	if report := sim.Run(sim.Config{Seed: 53000121}); report.Failure != nil {
+		t.Fatal(report.Failure)
 	}
 }
 
