@@ -114,13 +114,21 @@ export class Visitor {
     return this.page.getByText(text).filter({ visible: true }).first().waitFor();
   }
 
-  /** An amount as the page shows it, by its name: Spendable, Confirmed, Posted, Final or Base. */
+  /**
+   * An amount as the page shows it, by its name: Spendable, Confirmed, Posted, Final or Base. Amounts load apart from
+   * the rest of a page, so it waits for a figure. It takes the first that it finds, so a wrong one is not waited out.
+   */
   async amount(name: string): Promise<string> {
+    return (await this.page.locator(`[data-tier="${name}"]`, { hasText: /\d/ }).textContent())!;
+  }
+
+  /** Like `amount`, for a test of whether the page has a figure at all. */
+  async amountOrDash(name: string): Promise<string> {
     return (await this.page.locator(`[data-tier="${name}"]`).textContent())!;
   }
 
   async seeAmount(name: string, amount: string): Promise<void> {
-    await eventually(async () => assert.equal(await this.amount(name), amount, name));
+    await eventually(async () => assert.equal(await this.amountOrDash(name), amount, name));
   }
 
   /** Fails at once unless some text is showing. */

@@ -209,7 +209,7 @@ test("a reopened form does not take a balance that it has yet to hear for nothin
   await rider.press("Send $3.00");
   await rider.see(/It is in a block|You can send at most/);
   await rider.sees("It is in a block");
-  assert.equal(await rider.amount("Base"), "–");
+  assert.equal(await rider.amountOrDash("Base"), "–");
 });
 
 test("the second of two lost transfers that a reorg drops is not charged beside its repeat", async () => {

@@ -39,7 +39,7 @@ async function pay(rider: Visitor, amount: string): Promise<void> {
 
 async function spendableOnceFinal(rider: Visitor, final: string): Promise<string> {
   await cluster.mineUntil(async () => assert.equal(await rider.amount("Final"), final));
-  return rider.amount("Spendable");
+  return rider.amountOrDash("Spendable");
 }
 
 test("money that a move has sent here is shown once the move is called off", async () => {
@@ -117,12 +117,12 @@ test("a payment that needed a top-up is not spendable once a reorg has taken the
   });
   await cluster.console.reorg({ depth: 40n, drop: true });
   await rider.seeAmount("Posted", "$100.00");
-  assert.equal(await rider.amount("Spendable"), "$1.00");
+  assert.equal(await rider.amountOrDash("Spendable"), "$1.00");
   assert.doesNotMatch(await headline(rider), /on its way/);
 
   await t.test("nor one that needed a payment to her (N1393)", async () => {
     await paid.seeAmount("Posted", `$${decimal(balance)}`);
-    assert.equal(await paid.amount("Spendable"), "$1.00");
+    assert.equal(await paid.amountOrDash("Spendable"), "$1.00");
   });
 });
 
@@ -194,11 +194,11 @@ test("with the operator dead", async (t) => {
   const seen = { reorg: [] as string[], exit: [] as string[] };
 
   await dave.seeAmount("Posted", "$100.00");
-  seen.reorg.push(await dave.amount("Spendable"));
+  seen.reorg.push(await dave.amountOrDash("Spendable"));
   await dave.context.route(/FollowerService/, (route) => route.abort());
   await dave.open("/");
   await dave.see("The operator is not answering");
-  seen.reorg.push(await dave.amount("Spendable"));
+  seen.reorg.push(await dave.amountOrDash("Spendable"));
   await dave.context.close();
 
   const tip = await network.tip();

@@ -188,7 +188,7 @@ test("a false balance is not shown, and a silent network is said to be", async (
   await rider.open("/");
   await rider.see("the base chain does not back up");
   await rider.sees("Says a base node");
-  assert.match(await rider.amount("Final"), /^\$(41.15|38.65)$/); // before or after the latest fare
+  assert.match(await rider.amountOrDash("Final"), /^\$(41.15|38.65)$/); // before or after the latest fare
   await rider.check("wallet-lied-to");
   await rider.context.unrouteAll({ behavior: "ignoreErrors" });
 

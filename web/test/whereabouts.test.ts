@@ -211,12 +211,12 @@ test("what she has spent is not ready to spend again when the operator dies", as
   const { balance } = await cluster.network.services.gateway.getConfirmedAccount({ key: alice.key });
   await rider.seeAmount("Spendable", money(balance));
   await cluster.console.setOperator({ running: false, followers: true });
-  await eventually(async () => assert.notEqual(await rider.amount("Confirmed"), money(balance)));
-  await eventually(async () => assert.notEqual(await rider.amount("Posted"), money(balance)));
-  assert.equal(await rider.amount("Spendable"), money(balance));
+  await eventually(async () => assert.notEqual(await rider.amountOrDash("Confirmed"), money(balance)));
+  await eventually(async () => assert.notEqual(await rider.amountOrDash("Posted"), money(balance)));
+  assert.equal(await rider.amountOrDash("Spendable"), money(balance));
   await rider.open("/");
   await rider.see("The operator is not answering");
-  assert.equal(await rider.amount("Spendable"), money(balance));
+  assert.equal(await rider.amountOrDash("Spendable"), money(balance));
   await rider.see(/history cannot be read|To kes1|To kiosk/i);
   await rider.sees("−$1.00");
 });
