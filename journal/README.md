@@ -294,4 +294,5 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [214](incidents/214-the-pages-tests-failed-now-and-then.md) | The pages' tests failed now and then, and one was right: a second tab was told it had paid |
 | [420](incidents/420-a-second-reading-of-changed-tests.md) | A second reading of changed tests found eight that asked less |
 | [445](incidents/445-a-second-reading-of-the-first-changed-tests.md) | A second reading of the first changed tests found three that asked less |
+| [455](incidents/455-a-test-read-a-balance-before-it-had-loaded.md) | A browser test read a balance before it had loaded |
 | [456](incidents/456-promisecheck-did-not-settle.md) | `promisecheck` did not settle, and a poor rider kept getting `busy` |
