@@ -104,6 +104,12 @@ export class Visitor {
     await button.click();
   }
 
+  /** Closes a dialog by keyboard. The page hears of that a little later, and then resets what the dialog had. */
+  async escape(): Promise<void> {
+    await this.page.keyboard.press("Escape");
+    await this.page.locator("dialog").waitFor({ state: "detached" });
+  }
+
   /** Waits until the page has been left alone for long enough that its buttons work. */
   unlocked(): Promise<void> {
     return this.page.locator("body:not([aria-disabled])").waitFor({ state: "attached" });
@@ -131,7 +137,7 @@ export class Visitor {
     await eventually(async () => assert.equal(await this.amountOrDash(name), amount, name));
   }
 
-  /** Fails at once unless some text is showing. */
+  /** Fails at once unless some text is showing. It is for `mineUntil`, or for what is drawn with the last thing seen. */
   async sees(text: string | RegExp): Promise<void> {
     assert(await this.page.getByText(text).first().isVisible(), `no ${text} in: ${await this.page.innerText("main")}`);
   }

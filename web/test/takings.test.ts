@@ -61,7 +61,7 @@ test("the till counts no refund as a sale, tells a split bill from a double one,
   await till.see("Sales less refunds: $6.50");
   await till.see("a second time: 1.");
   assert.match(await till.download("Save the day as CSV"), new RegExp(`,refund,.*,5.00,106.50,\\w+,${bought.id},`));
-  await page.keyboard.press("Escape");
+  await till.escape();
 
   const day = page.getByLabel("Day", { exact: true });
   await day.fill(new Date(Date.parse(await day.inputValue()) - 86_400_000).toISOString().slice(0, 10));
