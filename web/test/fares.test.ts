@@ -36,6 +36,7 @@ test("a new rider is told that her top-up has not arrived, and not that the netw
   await new Wallet(cluster.network, named("frank"), memoryStore()).topUp(20_00n, signer.key);
   const rider = await walletOf(signer);
   assert.match((await showAt("north", await code(rider))).message, /top-up/);
+  await rider.amount("Spendable"); // her code does not wait for her balance
   assert.match(await card(rider), /\$20\.00 to come[^]*Your top-up has not arrived/);
 });
 
@@ -128,6 +129,7 @@ test("a fare that waits for money is shown, and a ride has the time at which she
   await rider.check("ride-waiting-fare");
   const rows = rider.page.locator(".activity li", { hasText: "To Metro" }).getByRole("link");
   await rows.nth(1).waitFor(); // the balance and the rows come from different nodes
+  await rider.hasStored("shownTickets", /("news".*){2}/); // and each gate tells the office of its own ride
   const listed = await rows.allInnerTexts();
   const minutes = await rider.page.evaluate(
     (times) =>

@@ -39,6 +39,7 @@ test("a reorg that mines her test money again is not said to have taken it, and 
   await rider.see("$15.00 more is on its way");
   await sleep(3000);
   assert.doesNotMatch(await rider.page.innerText("main"), /A reorg undid/);
+  await rider.page.getByText("if it was your first").waitFor({ state: "detached" }); // until a base node has said
   assert.match(
     await rider.page.innerText(".activity"),
     /\$5\.00[^]*fee was \$0\.01\.[^]*\$10\.00[^]*fee was \$1\.01\./,
@@ -116,7 +117,7 @@ test("a withdrawal that was stuck before an exit does not take her next top-up",
   await sleep(8000); // longer than a wallet waits between tries
   const { balance } = await cluster.network.services.gateway.getConfirmedAccount({ key: signer.key });
   assert.equal(balance, 20_00n);
-  await rider.sees("Replaced by your exit");
+  await rider.see("Replaced by your exit");
   await rider.press("Dismiss");
 });
 

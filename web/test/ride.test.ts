@@ -135,7 +135,7 @@ test("a ride whose order she had closed is owed, and repaying it restores her st
 
   await cluster.mineUntil(async () => assert.equal(await standing(), "owing"));
   await cluster.mineUntil(() => rider.sees("You owe $2.75 for your ride"));
-  await rider.sees("While a fare is unpaid");
+  await rider.see("While a fare is unpaid");
   await rider.check("ride-owing");
   await rider.press("Repay");
   await rider.press("Pay $2.75");
