@@ -128,7 +128,10 @@ test("the exit page carries a move on, and ends only once the lost phone's money
   await eventually(async () => assert((await cluster.network.exitStatus(first.key)).exitHeight > 0n, "no exit"));
   await cluster.mine(cluster.network.params.overdueAfter);
   await cluster.mineUntil(() => rider.sees(/Your money is out|Nothing left to take out/));
-  assert.equal(await rider.amount("Base"), "$98.99", await headline(rider));
+  // The base account's card has a poll of its own, so it is the chain that must have the money by now.
+  const { key } = await rider.page.evaluate(() => JSON.parse(localStorage.getItem("kestrel.key")!).phone);
+  assert.equal((await cluster.network.baseAccount(key)).balance, 98_99n, await headline(rider));
+  await rider.seeAmount("Base", "$98.99");
 });
 
 test("a move sends on an exit that somebody else claimed while it was not running (N1396)", async () => {
