@@ -215,7 +215,8 @@ test("a bill that is scanned again after its tab was closed with no answer is no
   if (!warned) await rider.press("Pay $2.75");
   await sleep(4000);
   signalGateways("SIGCONT");
-  await sleep(15_000);
+  await eventually(async () => assert.notEqual(await confirmed(alice), before));
+  await sleep(15_000); // for a second charge
   assert.equal(before - (await confirmed(alice)), 2_75n);
   await rider.context.close();
 });
