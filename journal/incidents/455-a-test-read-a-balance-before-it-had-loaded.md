@@ -5,3 +5,20 @@
 **Cause.** The test was wrong. `LiveAccount` reads the balance and the list side by side, so that neither waits for the other, and shows a dash until the first balance has come. It never goes back to one. The test waited for the list, and then read the balance once. With `GetAccount` held up for 4 s it fails in just that way, and with the change it passes.
 
 **The rule.** `Visitor.amount` waits until the page has any figure, and returns the first that it finds. So a wrong figure still fails at once, and a dash that stays fails at the usual limit. `amountOrDash` is the old read. `seeAmount` uses it, and so do the reads in `crash`, `outage`, `wallet` and `whereabouts` that want a dash, or at which a dash would be the page's fault. Those are unchanged but for the name.
+
+**The same mistake elsewhere.** Every file that drives a browser was read for it, beside the pages' code. None of these was seen to fail.
+
+| Test | What it took for granted | Now | Why it is as strict |
+| --- | --- | --- | --- |
+| `fares`, a new rider | That her balance had come, because her code had | It waits for any balance | The card is still read once |
+| `fares`, a fare that waits | That the office had told of both rides, because it had told of one | It waits until the page has stored news of both | The times are still read once, whatever that news is |
+| `messages`, fees | That a base node had said within 3 s whether the top-up was her first | It also waits for "if it was your first" to go | The fees are still read once |
+| `messages`, a stuck withdrawal | That the page had polled within a sleep | It waits for "Replaced by your exit" | The sleep and the check of her balance are unchanged. The text must still come |
+| `moves`, the exit page | That the base account's card, which has its own poll, was not behind the headline | It reads her base account from the chain, once, and then waits for the card | A headline that comes before the money still fails. The card must still show the same figure |
+| `ride`, a debt | That her next code, which has the caption, was signed as soon as the debt showed | It waits for the caption | The text must still come |
+| `takings`, yesterday | That the dialog's `close` event, which resets the day, had come before it chose a day | `Visitor.escape` waits for the dialog to go | It only adds a wait. On a bare page the event was never that late, in 60 tries |
+| `twice`, a closed tab | That the first charge was made within 15 s | It waits for a charge, and then sleeps as long | A second charge has no less time |
+
+**Not found.** The refund test of `takings` once never saw its question ([Q1](../bugs/Q1-tests-that-fail-now-and-then.md)). By reading, the press leads to it unless one of a dozen calls fails or runs out of its 10 s, and then the form shows that failure. In the same run a base node took over 10 s to answer another test. That is an inference: it did not fail again.
+
+**What still rests on time.** The list in [214](214-the-pages-tests-failed-now-and-then.md) stands. Several tests also need a reorg of 40 blocks to reach a recent payment, which gives them 80 s. The other fixed sleeps give a wrong thing time to happen, or come before a wait, so a slow machine does not fail them.
