@@ -1,9 +1,11 @@
 package test
 
 import (
+	"encoding/base64"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // N1482.
@@ -13,7 +15,7 @@ func TestAnotherPurchaseDoesNotSendABillWithNoVerdict(t *testing.T) {
 	s.world.shell().run("pay alice metro 2 --order %s", s.run("order").Order)
 	stop := s.fails(1, wallet.CheckUnanswered, "pay alice metro 1")
 	s.check(stop.Order == order, stop)
-	s.run("pay alice metro 1")
+	s.run("pay alice metro 1 --new")
 	s.wantConfirmed(s.alice, startRollup-3_00)
 	s.run("pay alice metro 2 --order %s", order) // she did owe both
 	s.wantConfirmed(s.alice, startRollup-5_00)
@@ -48,6 +50,28 @@ func TestARepeatThatLearnsNothingOfABillDoesNotLetTheNextPayAgain(t *testing.T) 
 	s.fails(1, wallet.CheckUnanswered, "pay alice metro 2")
 }
 
+// N1641 and N1642. Nobody knows of it, but the gateway that has its bytes can still pass them on.
+func TestABillThatIsNotFoundStopsEveryRepeat(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	order, request := s.payBillUnanswered()
+	for range 2 {
+		s.wantDetail(s.fails(1, wallet.CheckUnanswered, "pay alice metro 2"), "may yet be", "--new", order)
+	}
+	s.fails(1, protocol.NotFound, "status %v", s.idOf(request))
+	s.fails(1, wallet.CheckUnanswered, "pay alice metro 2")
+	s.world.shell().run("send %s", base64.StdEncoding.EncodeToString(request))
+	s.wantDetail(s.fails(1, wallet.CheckUnanswered, "pay alice metro 2"), "has been taken")
+	s.wantConfirmed(s.alice, startRollup-2_00)
+	s.run("pay alice metro 1")
+}
+
+func (s shell) idOf(encoded []byte) protocol.Hash {
+	chain := protocol.Hash(encoded)
+	request, err := protocol.DecodeRequest(chain, encoded)
+	s.must(err)
+	return request.ID(chain)
+}
+
 // N1483.
 func TestABillThatAnotherKindOfRequestHasPaidIsCalledPaid(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()
@@ -61,4 +85,18 @@ func TestABillThatAnotherKindOfRequestHasPaidIsCalledPaid(t *testing.T) {
 	}
 	burnt := s.run("withdraw alice 5 --to bob --wait=final")
 	s.world.shell().fails(1, wallet.AlreadyPaid, "pay alice bob 5 --order %s", burnt.Order)
+}
+
+// N1640.
+func TestABillWithNoVerdictStopsNothingOnceItCanNeverBeCharged(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	expiry := s.tip().Height + 200
+	gateway, held := s.holdingGateway()
+	first := s.start("pay alice metro 2 --order %s --expiry %d --dir %s --gateway %s", s.run("order").Order, expiry, s.net.File().Dir(), gateway)
+	<-held
+	s.must(first.process.Process.Kill())
+	_ = first.process.Wait()
+	s.mineUpTo(expiry + protocol.MinDeadline + 3*protocol.FinalityDepth)
+	s.run("pay alice metro 2")
+	s.wantConfirmed(s.alice, startRollup-2_00)
 }

@@ -145,12 +145,16 @@ func (w *Wallet) Pay(ctx context.Context, signer protocol.Signer, purchase Purch
 			announceOnce()
 		}
 		signed.unasked = action == choose.Settle
-		status, err := b.sendUnlessReplaced(ctx, signed)
+		if signed.mayBeReplaced {
+			if err := b.askAfter(ctx, signed); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
+		status, err := b.Send(ctx, signed)
 		switch {
-		case IsHeld(err) && action == choose.Settle && !errors.Is(err, WrongLayer):
-			return nil, nil, b.errUnsettled(signed, err)
 		case IsHeld(err) && action == choose.Settle:
-			return nil, nil, fmt.Errorf("%v had no verdict, and %w. If this is another purchase, add --new", signed.ID, err)
+			return nil, nil, b.errHeldEarlier(signed, err)
 		case IsHeld(err) && b.Order == nil:
 			return nil, nil, fmt.Errorf("an earlier order to this payee is unpaid here, and %w. If this is another purchase, add --new", err)
 		case IsHeld(err):
@@ -348,20 +352,24 @@ func (b *buyer) record(file *outboxFile, signed *Signed) {
 
 // errUnsettled stops a purchase that may repeat an earlier one, which has not been refused.
 func (b *buyer) errUnsettled(earlier *Signed, answer error) error {
-	fate := "It was sent again, and has now been taken"
-	switch {
-	case IsHeld(answer):
-		fate = "It was not sent again, since no node shows it unpaid on the other layer"
-	case earlier.mayBeReplaced && answer == nil:
-		fate = "It has been taken"
-	case earlier.mayBeReplaced:
-		fate = fmt.Sprintf("It was not sent again, since you may have paid for it in another way; see `kestrel status %v`", earlier.ID)
-	case answer != nil:
-		fate = fmt.Sprintf("It was sent again, and still has none (%v)", Cause(answer))
+	if answer != nil {
+		return b.errNoVerdict(earlier.ID, &earlier.Request, fmt.Sprintf("It was sent again, and still has none (%v)", Cause(answer)))
 	}
+	return b.errNoVerdict(earlier.ID, &earlier.Request, "It was sent again, and has now been taken")
+}
+
+// errHeldEarlier is errUnsettled for a request that is held on account of the other layer.
+func (b *buyer) errHeldEarlier(earlier *Signed, held error) error {
+	if errors.Is(held, WrongLayer) {
+		return fmt.Errorf("%v had no verdict, and %w. If this is another purchase, add --new", earlier.ID, held)
+	}
+	return b.errNoVerdict(earlier.ID, &earlier.Request, "It was not sent again, since no node shows it unpaid on the other layer")
+}
+
+func (b *buyer) errNoVerdict(id protocol.Hash, earlier *protocol.Request, fate string) error {
 	order := earlier.Nonce.Order()
 	return &OrderError{Order: order, Err: CheckUnanswered.With("%s had no verdict. %s. %s",
-		describe(earlier.ID, &earlier.Request).summary(b.Names()), fate, sameOrNew(order))}
+		describe(id, earlier).summary(b.Names()), fate, sameOrNew(order))}
 }
 
 func sameOrNew(order protocol.Order) string {

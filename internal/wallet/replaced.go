@@ -3,8 +3,10 @@ package wallet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -19,30 +21,97 @@ func (box outbox) mayBeReplaced(item *outgoing) bool {
 	})
 }
 
-// sendUnlessReplaced is Send, but only asks after a request that may have been replaced.
-// Once that has an answer it is hers to send, and stops no other purchase.
-func (b *buyer) sendUnlessReplaced(ctx context.Context, signed *Signed) (*Status, error) {
-	if !signed.mayBeReplaced {
-		return b.Send(ctx, signed)
+// A request with no verdict stops every purchase like it that has neither --order nor --new. That ends only when she is
+// told that it was taken, or it is shown that it never was and never can be. No other answer changes anything,
+// since its bytes stay valid whoever denies it, reverts it or drops it (journal/bugs/N1640-*.md has the table).
+
+// askAfter settles a request that may have been replaced, without sending it. The purchase goes on only if there is no error.
+func (b *buyer) askAfter(ctx context.Context, earlier *Signed) error {
+	if err := b.release(ctx, b.payer, earlier); err != nil {
+		b.noteHeld(earlier, err)
+		return b.errHeldEarlier(earlier, err)
 	}
-	if err := b.release(ctx, b.payer, signed); err != nil {
-		b.noteHeld(signed, err)
-		return nil, err
+	box, err := b.Store.readOutbox()
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	status, err := b.fate(ctx, signed.ID, &Signed{Request: signed.Request}, false)
-	if err == nil && status.isSetback() {
-		return status, b.Store.noteUnpaid(signed.ID)
-	}
-	if err != nil && !errors.Is(err, protocol.NotFound) {
-		return nil, protocol.OutcomeUnknown
-	}
-	_ = b.Store.updateOutbox(func(file *outboxFile) { // or else she only hears the same again
-		if item := file.Requests.find(signed.ID); item != nil && item.Told == choose.Unanswered {
-			item.tell(choose.HandedOut)
+	var findings []finding
+	for _, item := range box.tries(b.payer, earlier.Nonce.Order()) {
+		if item.Told == choose.Unanswered || item.id == earlier.ID {
+			findings = append(findings, b.lookInto(ctx, item))
 		}
-	})
-	if err != nil || !status.isTaken() {
-		return nil, protocol.OutcomeUnknown
 	}
-	return status, nil
+	return b.settle(findings)
+}
+
+// finding is what nodes say of a request that had no verdict.
+type finding struct {
+	*outgoing
+	status *Status // nil if nobody showed it
+	isVoid bool    // no block has charged it, and none ever will
+}
+
+func (b *buyer) lookInto(ctx context.Context, item *outgoing) finding {
+	found := finding{outgoing: item}
+	if status, err := b.fate(ctx, item.id, &Signed{Request: item.request}, false); err == nil {
+		found.status = status
+	}
+	found.isVoid = !found.isTaken() && b.isNeverCharged(ctx, item)
+	return found
+}
+
+// isTaken counts a place in the queue, which is the verdict that a forced request's own command gives.
+func (f finding) isTaken() bool {
+	return f.status != nil && (f.status.isTaken() || f.status.State == StateObserved && f.status.Source == SourceBase && !f.status.isSetback())
+}
+
+func (f finding) isOpen() bool { return !f.isVoid && (f.status == nil || !f.status.endsTry()) }
+
+// isNeverCharged reports whether it is shown that no block has charged a request, and that none will.
+// Followers' word for the past counts only once it has expired, since by then its account may have forgotten its order.
+func (b *buyer) isNeverCharged(ctx context.Context, item *outgoing) bool {
+	ctx, cancel := optional(ctx, true)
+	defer cancel()
+	isDead := b.terms.isDead(&item.request)
+	if item.account.onBase {
+		if !isDead {
+			return false
+		}
+		_, err := b.Base.FindRequest(ctx, item.id)
+		return errors.Is(err, protocol.NotFound)
+	}
+	return fate.Match(b.asker().Requests(ctx, fate.Request{ID: item.id, Signed: &item.request})[0],
+		func(fate.Paid) bool { return false },
+		func(unpaid fate.Unpaid) bool { return unpaid.Through == protocol.Never && (unpaid.Proved || isDead) },
+		func(error) bool { return false },
+	)
+}
+
+// settle applies the rule to the tries of one order that had no verdict.
+func (b *buyer) settle(findings []finding) error {
+	if i := slices.IndexFunc(findings, finding.isTaken); i >= 0 {
+		taken := findings[i]
+		_ = b.Store.noteTold(taken.id, choose.Taken) // or else she only hears the same again
+		if taken.status.Returned {
+			return b.errNoVerdict(taken.id, &taken.request, "It has been taken, but "+wentBack)
+		}
+		return b.errNoVerdict(taken.id, &taken.request, "It has been taken")
+	}
+	if i := slices.IndexFunc(findings, finding.isOpen); i >= 0 {
+		open := findings[i]
+		return b.errNoVerdict(open.id, &open.request, fmt.Sprintf("It may have been charged, or may yet be; see `kestrel status %v`. "+
+			"It was not sent again, since you may have paid for it in another way", open.id))
+	}
+	for _, found := range findings {
+		if err := b.Store.noteTold(found.id, choose.Unpaid); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+	}
+	return nil
+}
+
+// awaitsVerdict reports whether a request is a bill of which she has heard nothing. Word that it is unpaid must not
+// change that: the wallet retries an unpaid order of its own, but passes over an unpaid bill, and would draw a new order.
+func (o *outgoing) awaitsVerdict() bool {
+	return o.Bill && (o.Told == choose.Unanswered || o.Told == choose.Sending)
 }
