@@ -179,6 +179,7 @@ type sequencer struct {
 	fixedBatch   atomic.Uint64                      // the number of a batch of the machine's that no reorg can reach
 	replayed     atomic.Bool                        // it has caught up with its group since the start
 	level        atomic.Uint32                      // the machine's, or 0 for the released one
+	overtaken    atomic.Bool                        // by a fallback in the tip, so a rebase is due
 	backlog      atomic.Int64
 	backlogAge   backlogAge
 	unanswered   atomic.Int64
@@ -406,6 +407,9 @@ func (s *sequencer) hear(header *protocol.Header) {
 	if old == nil || header.Height >= old.Height {
 		s.tipHeardAt.Store(new(s.now()))
 		s.tip.set(header)
+		if endsWithFallback(header) || s.overtaken.Load() { // the batcher may be waiting for a post
+			s.publishForTip()
+		}
 	}
 }
 
@@ -466,6 +470,7 @@ func (s *sequencer) publish() {
 	s.publishLevel()
 	s.sealed.set(s.machine.Head())
 	if tip, _ := s.tip.get(); tip != nil {
+		s.overtaken.Store(s.isOvertaken(tip))
 		s.measureBacklog(tip.Inbox.Batch)
 		s.backlogAge.note(int(s.backlog.Load()), tip.Height)
 	}

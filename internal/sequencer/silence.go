@@ -97,7 +97,20 @@ func (s *sequencer) askIfDue(ctx context.Context) {
 	}
 }
 
-// whyOutOfDate is nil unless a fallback could by now have overtaken the machine, if blocks have come at their usual pace.
+// endsWithFallback reports whether a fallback has processed entries since the inbox's latest sequencer batch.
+func endsWithFallback(tip *protocol.Header) bool { return tip.Inbox.Clock > tip.Inbox.BatchClock }
+
+// isOvertaken reports whether a tip has such a fallback, and would refuse the machine's next batch. The caller holds the lock.
+func (s *sequencer) isOvertaken(tip *protocol.Header) bool {
+	if !endsWithFallback(tip) {
+		return false
+	}
+	view := s.machine.View()
+	status := view.SyncStatus(s.params, tip)
+	return status == ordering.Stale || status == ordering.Diverged
+}
+
+// whyOutOfDate is nil unless a fallback has overtaken the machine, or could by now if blocks have come at their usual pace.
 func (s *sequencer) whyOutOfDate() error {
 	asked, unseen, _ := s.silence.at(s.now())
 	likely := max(s.height(), asked) + protocol.Height(unseen/s.params.BlockTime)
@@ -115,7 +128,7 @@ func (s *sequencer) whyOutOfDate() error {
 			processedThrough = min(processedThrough, s.headers.processedThrough(tip, inbox))
 		}
 	}
-	if processedThrough < s.params.FallbackLimit(highest) {
+	if s.overtaken.Load() || processedThrough < s.params.FallbackLimit(highest) {
 		return s.unlessOverruled(errOutOfDate)
 	}
 	return nil

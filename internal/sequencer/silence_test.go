@@ -2,10 +2,12 @@ package sequencer
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -200,5 +202,37 @@ func TestTapsStopBeforeAFallbackThatAnUnseenReorgHasBroughtForward(t *testing.T)
 		w.wantFromLeader(overdrawn, ordering.Collect, 2, protocol.Unavailable)
 		w.batcher.askIfDue(t.Context()) // the cut heals, and the subscription has yet to bring the tip
 		w.wantFromLeader(overdrawn, ordering.Collect, 2, protocol.Unavailable)
+	}
+}
+
+// N1680. The batcher does no round, as when its post hangs, while the subscription still brings every header.
+func TestNoBalanceIsGivenOnceAHeaderShowsThatAFallbackHasOvertaken(t *testing.T) {
+	w := cutOff(t)
+	balances := func() (*kestrelv1.QueryResponse, error) {
+		key := w.riders[bob].Key()
+		return (&service{sequencer: w.batcher.sequencer}).balances(key[:])
+	}
+	mineAndHear := func() {
+		w.mineFallbacks()
+		w.batcher.takeEvent(client.Event{Block: w.block(w.tip().Height), Tip: w.tip().Height})
+		w.batcher.askIfDue(t.Context())
+	}
+	w.submit(w.request(protocol.KindBurn, alice, alice, startingBalance))
+	w.run(50)
+	w.confirm(w.request(pay, alice, bob, startingBalance))
+	w.run(38)
+	w.reorg(chain.Reorg{Depth: protocol.MaxReorgDepth, Orphans: chain.Drop})
+	for w.tip().Inbox.Clock == w.tip().Inbox.BatchClock {
+		mineAndHear()
+	}
+	for range untilFinal {
+		if answer, err := balances(); !errors.Is(err, errOutOfDate) {
+			t.Fatalf("in block %d it says %v, %v", w.tip().Height, answer, err)
+		}
+		mineAndHear()
+	}
+	w.round()
+	if answer, err := balances(); err != nil || answer.GetBalances().GetBalances()[0] != startingBalance {
+		t.Fatalf("after its rebase it says %v, %v", answer, err)
 	}
 }
