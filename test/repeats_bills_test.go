@@ -100,3 +100,25 @@ func TestABillWithNoVerdictStopsNothingOnceItCanNeverBeCharged(t *testing.T) {
 	s.run("pay alice metro 2")
 	s.wantConfirmed(s.alice, startRollup-2_00)
 }
+
+// N1643.
+func TestAPaymentToHerselfIsNoWithdrawal(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	paid := s.run("pay alice alice 5 --order %s --wait=posted", s.run("order").Order)
+	for _, device := range []shell{s, s.world.shell()} {
+		device.fails(1, protocol.NonceUsed, "withdraw alice 5 --order %s", paid.Order)
+		device.fails(1, wallet.AlreadyPaid, "pay alice alice 6 --order %s", paid.Order)
+	}
+}
+
+// N1645. Only the operator and followers know of a payment that is just confirmed.
+func TestABaseNodesDenialOfABillLetsNoRepeatPayAgain(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	_, request := s.payBillUnanswered()
+	s.world.shell().run("send %s", base64.StdEncoding.EncodeToString(request))
+	s.do("kill", "gateway:0")
+	s.do("kill", "follower:0")
+	for range 2 {
+		s.fails(1, wallet.CheckUnanswered, "force pay alice metro 2 %s", s.baseNodesFlag())
+	}
+}

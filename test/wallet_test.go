@@ -216,6 +216,16 @@ func TestAWithdrawalThatWentBackIsNeverCalledPaid(t *testing.T) {
 	s.wantBase(s.alice, startBase+5_00)
 }
 
+// N1644.
+func TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaid(t *testing.T) {
+	s := onAFullChain(t)
+	burn := s.run("withdraw alice 5 --to next --wait=final")
+	s.fails(1, protocol.AccountLimit, "claim %s", burn.ID)
+	for _, device := range []shell{s, s.world.shell()} {
+		s.wantDetail(device.fails(1, protocol.NonceUsed, "withdraw alice 6 --to %s --order %s", s.run("balance next").Key, burn.Order), "went back")
+	}
+}
+
 // Either way the recipient has nothing afterwards: the fee takes it all, or the sender gets it back.
 func TestAClaimOfJustTheOpeningFeeSaysWhoWasPaid(t *testing.T) {
 	genesis := testGenesis()

@@ -31,7 +31,10 @@ func (b *buyer) explainClosed(ctx context.Context, refused *Signed) (*Signed, *S
 	if paid == nil {
 		paid = b.findPayment(ctx, order, named)
 	}
-	if paid != nil && paid.To == b.To {
+	if paid != nil && b.isForPayee(paid) {
+		if b.askWhomItPaid(ctx, paid) != nil {
+			return nil, nil, errClosedUnexplained(order)
+		}
 		return b.reportPaid(refused, paid, tries.find(paid.ID))
 	}
 	void := b.isVoid(ctx, refused)
@@ -83,10 +86,18 @@ func (b *buyer) reportPaid(refused *Signed, paid *Status, own *outgoing) (*Signe
 	return refused, nil, b.errPaidBy(paid)
 }
 
+// isForPayee reports whether a request with the purchase's order was meant to pay for it. Any kind is, unless she is moving her own money.
+func (b *buyer) isForPayee(paid *Status) bool {
+	return paid.To == b.To && (paid.is(b.Kind) || b.To != b.payer.key)
+}
+
 func (b *buyer) errPaidBy(paid *Status) error {
 	err := AlreadyPaid.With("the order %v has been taken by %s; see `kestrel status %v`", paid.Order, paid.summary(b.Names()), paid.ID)
-	if paid.To != b.To {
+	switch {
+	case !b.isForPayee(paid):
 		err = protocol.NonceUsed.With("the order %v has gone to another purchase, %s, so this one needs another", paid.Order, paid.summary(b.Names()))
+	case paid.Returned:
+		err = protocol.NonceUsed.With("the order %v has gone to %s, but %s. Its payee was not paid, so this needs another order", paid.Order, paid.summary(b.Names()), wentBack)
 	}
 	return &OrderError{Order: *paid.Order, Err: err}
 }

@@ -21,9 +21,8 @@ var ErrNonceUsed = protocol.OutcomeUnknown.With("its nonce is used, perhaps by t
 // fate is inquire, but leaves a request unjudged if all that is known is that one run of it failed.
 func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaBase bool) (*Status, error) {
 	status, err := w.inquire(ctx, id, known, viaBase)
-	if err == nil && status.State == StateClaimed && status.From != status.To {
-		status.Returned, err = w.hasGoneBack(ctx, id, status.To)
-		return status.advise(), err
+	if err == nil && status.State == StateClaimed {
+		return status, w.askWhomItPaid(ctx, status)
 	}
 	if err != nil || status.Failure == "" || !status.hasNonce() || status.endsTry() {
 		return status, err
@@ -59,6 +58,15 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 		status.Provisional = true
 	}
 	return status.advise(), nil
+}
+
+// askWhomItPaid marks a claimed burn that went back to its sender.
+func (w *Wallet) askWhomItPaid(ctx context.Context, status *Status) (err error) {
+	if status.State == StateClaimed && status.From != status.To {
+		status.Returned, err = w.hasGoneBack(ctx, status.ID, status.To)
+		status.advise()
+	}
+	return err
 }
 
 // doubtDenial fails if those who were asked about one of this wallet's requests would know nothing of it
