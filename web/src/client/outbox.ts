@@ -18,8 +18,10 @@ export interface StoredRequest extends Omit<Request, "from"> {
   bill?: boolean;
   /** Its expiry was named, and `tryAgain` keeps it. */
   deadline?: bigint;
-  /** The tip when it was signed, if its life was cut short. */
+  /** The tip when it was signed, unless its expiry is a lifetime after that. */
   signedAt?: bigint;
+  /** The tip's, when it was signed. */
+  fork?: bigint;
   isRefund?: boolean;
   /** She has said that no other device pays its order on the other layer. */
   isUnpaidElsewhere?: boolean;
@@ -78,8 +80,6 @@ export interface StoredTransfer extends StoredRequest {
   rank: number;
   /** Of the block that last had it. If another has it now, a reorg took it, whoever has put it back. */
   height?: bigint;
-  /** The tip's, when it was signed. */
-  fork?: bigint;
   /** It is still being put back, though that has been refused. */
   refusal?: Refusal;
 }

@@ -25,6 +25,7 @@ import {
   storageFailed,
   storedTransfers,
 } from "./outbox";
+import { type OtherKeys, type Press, Replacements, replacementUnknown } from "./replaced";
 import { Saved, type Store } from "./store";
 import { idOf, isOnBase, lifetime, signRequest } from "./transactions";
 
@@ -70,6 +71,9 @@ export class Repeat extends KestrelError {
   }
 }
 
+/** Why a request is not sent just now. */
+type Withheld = "closed_on_other_layer" | "other_layer_unknown" | "replaced" | typeof replacementUnknown;
+
 export type Question = Omit<Facts, "last" | "random"> & Intent;
 
 /** The orders that a wallet counts on from one draw. */
@@ -100,6 +104,7 @@ export class Purchases {
   readonly outbox: Outbox<Outgoing>;
   readonly transfers: Outbox<StoredTransfer>;
   readonly #account: string;
+  readonly #replacements: Replacements;
   /** The request whose order it has just chosen, which no other device can know yet. */
   #untold?: Hash;
   #nextRunCheck = 0n;
@@ -109,7 +114,9 @@ export class Purchases {
     private readonly network: Network,
     private readonly signer: Signer,
     private readonly store: Store,
+    otherKeys?: OtherKeys,
   ) {
+    this.#replacements = new Replacements(network, signer.key, otherKeys);
     this.#account = `${network.params.chain}.${signer.key}`;
     this.outbox = new Outbox(store, `kestrel.outbox.${this.#account}.`, ({ timeMs }) => timeMs);
     this.transfers = storedTransfers(store, network.params.chain, signer.key);
@@ -173,7 +180,7 @@ export class Purchases {
       id,
       encoded: toHex(encoded),
       bill,
-      ...(mayBeShared && { signedAt: height }),
+      ...((mayBeShared || deadline !== undefined) && { signedAt: height }),
       ...(deadline !== undefined && { deadline }),
       ...(question.isUnpaidElsewhere && { isUnpaidElsewhere: true }),
       ...(question.mayBeReplaced && { mayBeReplaced: true }),
@@ -224,10 +231,20 @@ export class Purchases {
   }
 
   /**
-   * Gives a stored request's bytes, for one sending, unless its order may be paid on the other layer.
+   * Gives a stored request's bytes, for one sending that follows at once, unless its order may be paid on the other layer.
+   * With no fresh `press` of hers, it must also be sure that no other payment has taken the request's place.
    * Every sending begins here: the first, a retry, a put-back after a reorg, and one that is forced. It never throws.
    */
-  async release(request: StoredRequest): Promise<Uint8Array | "closed_on_other_layer" | "other_layer_unknown"> {
+  async release(request: StoredRequest, press?: Press): Promise<Uint8Array | Withheld> {
+    const released = await this.#unlessOnOtherLayer(request);
+    if (typeof released === "string" || press?.isFresh) return released;
+    const stored = request.kind === "transfer" ? this.transfers : this.outbox;
+    const isReplaced = await this.#replacements.isReplaced(stored.get(request.id) ?? request, stored.list());
+    if (isReplaced === undefined) return replacementUnknown;
+    return isReplaced ? "replaced" : released;
+  }
+
+  async #unlessOnOtherLayer(request: StoredRequest): Promise<Uint8Array | Withheld> {
     const { id, kind, to, amount, nonce, bill, isRefund, isUnpaidElsewhere, encoded } = request;
     const isUntold = this.#untold === id;
     if (isUntold) this.#untold = undefined;

@@ -46,7 +46,7 @@ export class Tracker {
     private readonly outbox: Outbox,
     private readonly paid: PaidLog,
     /** Takes up a request that has no verdict. */
-    private readonly resend: (item: Outgoing, tip: Header) => void,
+    private readonly resend: (item: Outgoing) => void,
   ) {}
 
   /** Says where each request stands that she has not dismissed, newest first. */
@@ -168,7 +168,7 @@ export class Tracker {
     if (exited && !saidToHavePaid) item = this.#news(item, { state: "exited", replaceable: true });
 
     // These go on whatever the follower says, or a false receipt could keep a request from ever arriving.
-    if (item.state === "sending" && !closed && !item.paused) this.resend(item, tip);
+    if (item.state === "sending" && !closed && !item.paused) this.resend(item);
     const queued = item.forced && !closed ? await this.#followQueue(item, entry, tip) : undefined;
     if (saidToHavePaid && depth < finalityDepth && queued?.state !== "queued") return posted;
 

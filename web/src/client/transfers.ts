@@ -14,8 +14,10 @@ import { type Order, orderOf } from "./orders";
 import { type Outbox, storageFailed, type StoredTransfer, storedTransfers } from "./outbox";
 import { type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
 import { judgePutBack } from "./putback";
-import { type OtherKeys, Replacements, replacementUnknown } from "./replaced";
+import { isHeld, type OtherKeys, Press, replacementUnknown } from "./replaced";
 import type { Store } from "./store";
+
+export { isHeld };
 
 /** The most that may be under way, and the most that are listed once they have ended. */
 const maxTransfers = 32;
@@ -35,7 +37,6 @@ export interface Transfer extends Omit<StoredTransfer, "encoded" | "rank" | "non
 export class Transfers {
   readonly #purchases: Purchases;
   readonly #stored: Outbox<StoredTransfer>;
-  readonly #replacements: Replacements;
   /** Those whose first answer a call of `send` is waiting for. */
   readonly #sending = new Set<Hash>();
 
@@ -45,8 +46,7 @@ export class Transfers {
     private readonly store: Store,
     otherKeys?: OtherKeys,
   ) {
-    this.#purchases = new Purchases(network, signer, store);
-    this.#replacements = new Replacements(network, signer.key, otherKeys);
+    this.#purchases = new Purchases(network, signer, store, otherKeys);
     this.#stored = this.#purchases.transfers;
   }
 
@@ -84,6 +84,7 @@ export class Transfers {
 
   /** It throws only if nothing new was sent. Otherwise the answer says how far the transfer got. */
   send(payee: Key, amount: bigint, intent: Intent = {}): Promise<Transfer> {
+    const press = new Press();
     return this.#purchases.inTurn(async (runEnded) => {
       const to = keyOf(payee);
       await this.store.flush?.().catch((error) => Promise.reject(storageFailed(error)));
@@ -101,7 +102,7 @@ export class Transfers {
         const question = ask();
         const choice = this.#purchases.choose(question);
         if (choice.do === "sign")
-          return summarize(await this.#submitFirst(this.#sign(question, choice.nonce, tip), tip));
+          return summarize(await this.#submitFirst(this.#sign(question, choice.nonce, tip), tip, press));
         const earlier = question.earlier[choice.earlier]!;
         const { state } = await this.#tend(earlier, tip);
         if (state === "declined") continue;
@@ -157,48 +158,39 @@ export class Transfers {
     if (state === "sent") transfer = this.#stored.update(transfer, { ...setBack, orphaned: true });
     if (state === "sending" && fork !== tip.fork) transfer = this.#stored.update(transfer, { orphaned: true });
     const isPutBack = refusal !== undefined && judgePutBack(refusal, tip.height) === "again";
-    if (state !== "declined" || isPutBack) return this.#submit(transfer, tip, true);
+    if (state !== "declined" || isPutBack) return this.#submit(transfer, tip);
     const isReplaced = this.#stored.list().some(({ nonce, state }) => nonce === transfer.nonce && state === "final");
     const isOver = isReplaced || tip.height > transfer.expiry + deepestReorg;
     // It stays listed: she may not have seen it yet.
     return this.#stored.update(transfer, { refusal: undefined, ...(isOver && { cancelled: true }) });
   }
 
-  /** It gives false if that cannot be told. */
-  async #pauseIfReplaced(transfer: StoredTransfer, tip: Header): Promise<boolean> {
-    const { paused, isOwed, mayBeReplaced } = transfer;
-    if (paused || isOwed || !(mayBeReplaced || isHeld(transfer))) return true;
-    const isReplaced = transfer.overtaken || (await this.#replacements.find(transfer, this.#stored.list(), tip));
-    if (isReplaced) {
-      this.#stored.update(transfer, transfer.refusal ? { refusal: undefined } : { state: "sending", paused: true });
-    }
-    return isReplaced !== undefined;
-  }
-
-  #submitFirst(transfer: StoredTransfer, tip: Header): Promise<StoredTransfer> {
+  #submitFirst(transfer: StoredTransfer, tip: Header, press: Press): Promise<StoredTransfer> {
     this.#sending.add(transfer.id);
-    return this.#submit(transfer, tip).finally(() => this.#sending.delete(transfer.id));
+    return this.#submit(transfer, tip, press).finally(() => this.#sending.delete(transfer.id));
   }
 
-  async #submit(transfer: StoredTransfer, tip: Header, isUnasked = false): Promise<StoredTransfer> {
+  async #submit(transfer: StoredTransfer, tip: Header, press?: Press): Promise<StoredTransfer> {
     const inDoubt = { state: "sending", failure: undefined } as const;
     // She has been told that it did not go through, so silence must not have it sent for ever.
     const unanswered = (news: Partial<StoredTransfer>) => this.#stored.update(transfer, transfer.refusal ? {} : news);
     // Another tab may send it, and this one tries again at each `tend`, so it is not declined.
     if (!(await this.#stored.flush())) return unanswered(inDoubt);
     const marks = { state: "declined", height: undefined, paused: false, ...(!transfer.refusal && setBack) } as const;
-    const request = await this.#purchases.release(transfer);
-    const mustWait = isUnasked && typeof request !== "string" && !(await this.#pauseIfReplaced(transfer, tip));
+    const request = await this.#purchases.release(transfer, press);
+    if (request === "replaced" && !transfer.paused) {
+      this.#stored.update(transfer, transfer.refusal ? { refusal: undefined } : { state: "sending", paused: true });
+    }
     const now = this.#stored.get(transfer.id) ?? transfer;
     // She has been told that it is not paid, and may have paid its replacement.
     const isCalledOff = now.state === "declined" && !now.refusal;
     const isPaused = now.paused || (isHeld(now) && now.overtaken);
-    if (isCalledOff || (isPaused && request !== "closed_on_other_layer")) return now;
+    if (isCalledOff || request === "replaced" || (isPaused && request !== "closed_on_other_layer")) return now;
     if (request === "other_layer_unknown") return unanswered({ ...inDoubt, failure: request });
     if (request === "closed_on_other_layer") {
       return this.#stored.update(transfer, { ...marks, failure: request, refusal: undefined });
     }
-    if (mustWait) {
+    if (request === replacementUnknown) {
       const hasNews = this.#sending.has(transfer.id) || now.state !== transfer.state;
       return hasNews ? now : unanswered({ ...inDoubt, failure: replacementUnknown });
     }
@@ -221,18 +213,6 @@ export class Transfers {
 /** What `Transfers.list` gives, for a caller that has no signer. */
 export function listTransfers(store: Store, chain: Hash, key: Key): Transfer[] {
   return storedTransfers(store, chain, key).list().map(summarize);
-}
-
-/** Whether it is not being sent, for want of news of the rollup, or of her word that she still owes it. */
-export function isHeld({
-  failure,
-  isUnpaidElsewhere,
-  isOwed,
-  paused,
-}: Pick<Transfer, "failure" | "isUnpaidElsewhere" | "isOwed" | "paused">): boolean {
-  return (
-    paused || (failure === "other_layer_unknown" && !isUnpaidElsewhere) || (failure === replacementUnknown && !isOwed)
-  );
 }
 
 function isOpen({ state, cancelled }: StoredTransfer): boolean {

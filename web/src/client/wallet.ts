@@ -16,7 +16,7 @@ import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
 import { type Outbox, type Outgoing, storageFailed } from "./outbox";
 import { PaidLog } from "./paidlog";
 import { hasFailedForGood, type Intent, onlyIntent, Purchases, type Question, Repeat } from "./purchases";
-import { type OtherKeys, Replacements, replacementUnknown } from "./replaced";
+import { type OtherKeys, Press, replacementUnknown } from "./replaced";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
 import { KnownTerms, openingOf } from "./terms";
@@ -37,8 +37,6 @@ export class Wallet {
   readonly #outbox: Outbox;
   readonly #terms: KnownTerms;
   readonly #tracker: Tracker;
-  readonly #replacements: Replacements;
-  readonly #searching = new Set<Hash>();
   readonly #sending = new Set<Hash>();
   #collectFrom = 0n;
   /** The newest base height that it has heard of. It shows an operator that has lost records that a request is no late copy. */
@@ -50,12 +48,11 @@ export class Wallet {
     store: Store,
     otherKeys?: OtherKeys,
   ) {
-    this.#purchases = new Purchases(network, signer, store);
+    this.#purchases = new Purchases(network, signer, store, otherKeys);
     this.#outbox = this.#purchases.outbox;
     this.#terms = new KnownTerms(network, signer.key, store);
-    this.#replacements = new Replacements(network, signer.key, otherKeys);
     const paid = new PaidLog(store, network.params.chain, signer.key);
-    this.#tracker = new Tracker(network, signer.key, this.#outbox, paid, (item, tip) => void this.#resend(item, tip));
+    this.#tracker = new Tracker(network, signer.key, this.#outbox, paid, (item) => void this.#resend(item));
   }
 
   // These four throw only if nothing new was sent. Otherwise the answer says how far the request got.
@@ -89,7 +86,8 @@ export class Wallet {
 
   /** Sends the same bytes again: if `forced`, through the base chain, where the operator cannot ignore them. */
   async sendAgain(id: Hash, forced = false): Promise<Activity> {
-    const released = await this.#purchases.release(this.#find(id));
+    const press = new Press();
+    const released = await this.#purchases.release(this.#find(id), press);
     if (released === "closed_on_other_layer") throw new KestrelError(released); // and it keeps its state
     const item = this.#find(id);
     const isRival = ({ id, nonce, state }: Outgoing) =>
@@ -97,7 +95,7 @@ export class Wallet {
     const rival = this.#earlier(item.kind).find(isRival);
     if (rival && paysFor(rival, item)) throw new Repeat("already_sent", rival);
     if (rival) throw new KestrelError("order_taken", "a queued request would fail");
-    return summarize(await this.#sendAgain(item, forced));
+    return summarize(await this.#sendAgain(item, press, forced));
   }
 
   /** She has paid in another way for a request that has no answer, so it is sent no more. It may have arrived already. */
@@ -187,6 +185,7 @@ export class Wallet {
   }
 
   #buy(purchase: Purchase, intent: Intent): Promise<Activity> {
+    const press = new Press();
     return this.#purchases.inTurn(async (runEnded) => {
       const tip = await this.network.tip();
       const terms = await this.#terms.hear(tip);
@@ -204,14 +203,14 @@ export class Wallet {
 
       const closed = await this.#lookAtLastTry(question, tip);
       if (closed) return closed;
-      let item = await this.#sendChosen(question, tip);
+      let item = await this.#sendChosen(question, tip, press);
       // Another device has used that try, or these were old bytes. Either way the order is still unpaid.
       const order = orderOf(item.nonce);
       const isStale = ({ failure, expiry }: Outgoing) =>
         failure === "declined" || (failure === "expired" && expiry < tip.height);
       for (let tries = 0n; tries < lastTry && isStale(item); tries++) {
         const isLast = item.nonce === nonceOf(order, lastTry);
-        item = await this.#sendChosen({ ...question, order }, tip);
+        item = await this.#sendChosen({ ...question, order }, tip, press);
         if (isLast) break;
       }
       if (item.failure === "unknown_account") item = await this.#cancelIfBeforeOpening(item);
@@ -252,12 +251,14 @@ export class Wallet {
   }
 
   /** Does what `choose` says, and returns the request that was sent for the purchase. */
-  async #sendChosen(question: Question, tip: Header): Promise<Outgoing> {
+  async #sendChosen(question: Question, tip: Header, press: Press): Promise<Outgoing> {
     question.checkStillWanted?.();
     const earlier = this.#earlier(question.kind);
     question = { ...question, earlier };
     const choice = this.#purchases.choose(question);
-    if (choice.do === "sign") return this.#send(this.#sign(question, choice.nonce, { burnsFrom: tip.settled.burns }));
+    const signAndSend = (nonce: bigint, burnsFrom: bigint) =>
+      this.#send(this.#sign(question, nonce, { burnsFrom, fork: tip.fork }), press);
+    if (choice.do === "sign") return signAndSend(choice.nonce, tip.settled.burns);
 
     const item = earlier[choice.earlier]!;
     if (!paysFor(item, question)) throw new KestrelError("order_taken");
@@ -269,16 +270,18 @@ export class Wallet {
       const next = isOnBase(item.kind)
         ? item.nonce
         : nonceOf(orderOf(item.nonce), min(tryOf(item.nonce) + 1n, lastTry));
-      return this.#send(this.#sign(question, next, { burnsFrom: item.burnsFrom }));
+      return signAndSend(next, item.burnsFrom);
     }
     if (item.told === "untaken") {
       question.willSend?.(item.id, orderOf(item.nonce));
-      return this.#sendAgain(item);
+      return this.#sendAgain(item, press);
     }
     // One that was taken is sent again by `tend`, if it has been lost. No receipt for it may pass for a new payment's.
-    const { state } = item.told === "taken" ? item : await this.#sendAgain(item);
+    // Unless she has named its order, she has not asked for that one.
+    const asked = choice.do === "settle" ? undefined : press;
+    const { state } = item.told === "taken" ? item : await this.#sendAgain(item, asked);
     if (state !== "declined") throw new Repeat("already_sent", item);
-    return this.#sendChosen(question, tip);
+    return this.#sendChosen(question, tip, press);
   }
 
   /** The requests of one layer that may still matter, oldest first. */
@@ -336,7 +339,7 @@ export class Wallet {
   }
 
   /** What this sending hears takes back nothing that an earlier one may have done. */
-  async #sendAgain(item: Outgoing, forced = false): Promise<Outgoing> {
+  async #sendAgain(item: Outgoing, press: Press | undefined, forced = false): Promise<Outgoing> {
     const { state, replaceable } = item;
     const attempt = {
       resent: !setbacks.includes(state),
@@ -351,28 +354,23 @@ export class Wallet {
       isOwed: item.isOwed || item.paused,
     } as const;
     const stands = state === "confirmed" ? { state, replaceable, forced: item.forced } : undefined;
-    return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }), stands);
+    return this.#send(
+      this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }),
+      press,
+      stands,
+    );
   }
 
   /**
    * Takes up a request that is in doubt. It is not awaited, so that a silent operator holds up no news of the rest.
    * Only a turn shows that no other tab is waiting for its first answer, which a write from here could undo.
    */
-  async #resend(doubted: Outgoing, tip: Header): Promise<void> {
-    const { id, kind, mayBeReplaced, isOwed, position } = doubted;
-    if (this.#sending.has(id) || this.#searching.has(id)) return;
-    let isReplaced: boolean | undefined = false;
-    if (kind === "pay" && mayBeReplaced && !isOwed && position === undefined) {
-      this.#searching.add(id);
-      isReplaced = await this.#replacements.find(doubted, this.#outbox.list(), tip);
-      this.#searching.delete(id);
-      if (isReplaced) this.#outbox.update(doubted, pausing);
-    }
+  async #resend({ id }: Outgoing): Promise<void> {
+    if (this.#sending.has(id)) return;
     await this.#purchases.inTurn(async () => {
       const item = this.#outbox.get(id);
       if (item?.state !== "sending" || item.paused || this.#sending.has(id)) return;
-      if (isReplaced === undefined) this.#outbox.update(item, { failure: replacementUnknown });
-      else void this.#send(this.#outbox.update(item, { resent: true, failure: undefined }));
+      void this.#send(this.#outbox.update(item, { resent: true }));
     });
   }
 
@@ -380,7 +378,7 @@ export class Wallet {
    * Tries a few times, and never throws. A request is called unsent only if no try, by any tab, can have arrived.
    * `stands` is what holds if nobody takes it now.
    */
-  async #send(item: Outgoing, stands?: Partial<Outgoing>): Promise<Outgoing> {
+  async #send(item: Outgoing, press?: Press, stands?: Partial<Outgoing>): Promise<Outgoing> {
     this.#sending.add(item.id);
     const isDurable = await this.#outbox.flush();
     if (!isDurable) {
@@ -390,9 +388,14 @@ export class Wallet {
     let answer: Partial<Outgoing> = { state: "unsent" };
     for (const pauseMs of [0, ...retryPausesMs]) {
       await sleep(pauseMs);
-      const request = await this.#purchases.release(item);
+      const request = await this.#purchases.release(item, press);
       item = this.#outbox.get(item.id) ?? item;
-      if (item.paused) break;
+      const isUnanswered = item.state === "sending";
+      if (request === "replaced" && isUnanswered) item = this.#outbox.update(item, pausing);
+      if (request === replacementUnknown && isUnanswered && (item.resent || answer.state === "sending")) {
+        item = this.#outbox.update(item, { failure: request });
+      }
+      if (item.paused || request === "replaced" || request === replacementUnknown) break;
       if (typeof request === "string") {
         if (answer.state === "unsent") answer.failure = request;
         if (request === "other_layer_unknown") continue;
@@ -400,6 +403,8 @@ export class Wallet {
         break;
       }
       delete answer.failure;
+      if (item.failure === replacementUnknown) item = this.#outbox.update(item, { failure: undefined });
+      press?.noteTry();
       if (item.forced) item = this.#outbox.update(item, { tries: item.tries + 1n });
       try {
         answer = await this.#deliver(item, request);
