@@ -3,7 +3,7 @@
 import type { Hash } from "./bytes";
 import type { Header } from "./chain";
 import type { Order } from "./orders";
-import type { Request } from "./transactions";
+import { burns, type Request } from "./transactions";
 
 /** Where a request stands. */
 export type State =
@@ -25,7 +25,16 @@ export type State =
   | "unchecked" // a follower calls it final, and the base node has no record to check that by
   | "disputed" // a follower calls it final, and the base chain does not bear that out
   | "final" // a base node executed these very bytes with effect, 64 or more blocks ago
-  | "claimed"; // and the base chain has paid the burn
+  | "claimed" // and the base chain has paid the burn
+  | "returned"; // or has paid its sender, for want of room for its payee's account
+
+/** The states of a request that has taken effect for good. */
+export const finalStates: State[] = ["final", "claimed", "returned"];
+
+/** Whether nothing is left to do for a request that has taken effect. */
+export function isDone({ kind, state }: Pick<Activity, "kind" | "state">): boolean {
+  return burns(kind) ? state === "claimed" || state === "returned" : state === "final";
+}
 
 /** The states that tell a rider that a request did not go through. */
 export const setbacks: State[] = ["unsent", "declined", "dropped", "reverted", "failed"];

@@ -1,5 +1,6 @@
 // Asks what became of an order. These gather the evidence, and judge.ts weighs it. A node's failure is never thrown.
 
+import { finalStates } from "./activity";
 import { auditBlocks, auditPayments } from "./audit";
 import { type Hash, type Key, max } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
@@ -8,7 +9,17 @@ import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { type Evidence, judge, type Sighting, type Verdict } from "./judge";
 import { briefly, type Network } from "./network";
 import { isBeforeOpening } from "./opening";
-import { formatOrder, heightOf, isClosed, isPlain, numberOf, type Order, orderAfter, orderOf } from "./orders";
+import {
+  decodeOrder,
+  formatOrder,
+  heightOf,
+  isClosed,
+  isPlain,
+  numberOf,
+  type Order,
+  orderAfter,
+  orderOf,
+} from "./orders";
 import { checkReceipts, isWellFormed, type Outcome } from "./receipts";
 import { callTimeoutMs } from "./rpc";
 import { isOnBase, type Request } from "./transactions";
@@ -38,6 +49,14 @@ export interface OrderQuestion {
   onBase: boolean;
   /** Whom it was meant for, which makes the search quick if he was paid. */
   payee: Key;
+  /** If it is closed, count his payment of a later order with its number. A refund takes that in its place. */
+  renewals?: boolean;
+}
+
+function isSought({ order, payee, renewals }: OrderQuestion, paid: Pick<Outcome, "to" | "order">): boolean {
+  if (paid.order === order) return true;
+  if (!renewals || isPlain(order) || paid.to !== payee || paid.order === undefined) return false;
+  return paid.order > order && numberOf(paid.order) === numberOf(order);
 }
 
 /** Whether a key has been charged for an order on one layer, by a request of any kind and to anybody. */
@@ -47,20 +66,25 @@ export async function fateOfOrder(network: Network, question: OrderQuestion, tip
   const ofBase = await askBase(network, question, tip).catch(silence);
   const byBase = judge(possible, [ofBase]);
   if (byBase.is !== "unknown") return byBase;
+  if (ofBase.none?.from === 0n) question = { ...question, renewals: false }; // it is open
+  // That an order is closed rules out no later payment of another.
+  const weigh = (shown: Shown) =>
+    judge(possible, shown.payments?.some((paid) => paid.order !== order) ? [shown] : [ofBase, shown]);
 
   if (onBase) {
     // A follower lists deposits and no transfers, so it can show a payment here but cannot rule one out.
     const { payments } = await askHistory(network, question, possible.from, tip).catch(silence);
-    return judge(possible, [ofBase, { payments }]);
+    return weigh({ payments });
   }
   const since = ofBase.none?.from === 0n ? max(possible.from, ofBase.none.through + 1n) : possible.from;
   if (!isPlain(order)) {
     // The index has only payments to this payee, so it too rules nothing out.
-    const search = { payee, order, since, accept: ({ from }: Payment) => from === payer };
+    const accept = (paid: Payment) => paid.from === payer && isSought(question, paid);
+    const search = { payee, order, since, anyHeight: question.renewals, accept };
     const { payments } = await askIndex(network, search, tip).catch(silence);
-    if (payments) return judge(possible, [ofBase, { payments }]);
+    if (payments) return weigh({ payments });
   }
-  return judge(possible, [ofBase, await askHistory(network, question, since, tip).catch(silence)]);
+  return weigh(await askHistory(network, question, since, tip).catch(silence));
 }
 
 /** What base nodes alone show of an order that is closed: its payment, or that its account has only forgotten it. */
@@ -68,7 +92,7 @@ export async function auditOrder(network: Network, question: OrderQuestion, tip:
   const since = earliestRun(question.order);
   const paid = await auditClosed(network, question, since, tip).catch(() => undefined);
   const payments = paid?.all
-    .filter(({ order }) => order === question.order)
+    .filter((found) => isSought(question, found))
     .map((found) => ({ ...found, position: 0n, proved: true }));
   const possible = { from: since, through: tip.height };
   return judge(possible, [{ ofBase: true, payments, none: paid?.isClosedForGood ? possible : undefined }]);
@@ -178,7 +202,8 @@ async function askIndex(network: Network, question: PaymentQuestion & { since: b
 async function askHistory(network: Network, question: OrderQuestion, since: bigint, tip: Header): Promise<Shown> {
   const { payer: key, order, onBase } = question;
   const kinds = onBase ? ["deposit"] : ["pay", "burn"];
-  const named = isPlain(order) ? "" : formatOrder(order); // a receipt has no plain nonce
+  const mayBeSought = ({ to, order: named }: Receipt) =>
+    isPlain(order) ? named === "" : isSought(question, { to, order: decodeOrder(named) }); // a receipt has no plain nonce
   const kept = await askKept(network);
   const none = { from: since, through: kept.height };
   let isInDoubt = false;
@@ -194,10 +219,12 @@ async function askHistory(network: Network, question: OrderQuestion, since: bigi
     if (typeof page === "string") return {};
 
     const recent = page.receipts.filter(({ batchHeight = 0n }) => batchHeight >= since);
-    const likely = recent.filter(({ from, kind, order }) => from === key && kinds.includes(kind) && order === named);
+    const likely = recent.filter((paid) => paid.from === key && kinds.includes(paid.kind) && mayBeSought(paid));
     const checked = await check(network, likely, tip);
     if (!checked) return { contradicted: true };
-    const payments = checked.filter((paid) => paid.from === key && kinds.includes(paid.kind) && paid.order === order);
+    const payments = checked.filter(
+      (paid) => paid.from === key && kinds.includes(paid.kind) && isSought(question, paid),
+    );
     if (payments.length > 0) return { payments };
     isInDoubt ||= checked.some((paid) => paid.order === undefined);
     if (!page.cursor || recent.length < page.receipts.length) break;
@@ -223,7 +250,7 @@ async function check(network: Network, receipts: Receipt[], tip: Header): Promis
   return outcomes.map((outcome, i) => ({
     ...outcome,
     position: claimed[i]!.position ?? 0n,
-    proved: outcome.state === "final" || outcome.state === "claimed",
+    proved: finalStates.includes(outcome.state),
   }));
 }
 

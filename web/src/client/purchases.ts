@@ -275,12 +275,14 @@ export class Purchases {
     needsNoProof = false,
   ): Promise<void> {
     const [payer, onBase] = [this.signer.key, !isOnBase(kind)];
-    const question = { payer, order, onBase, payee: to };
+    const question = { payer, order, onBase, payee: to, renewals: true };
     const askWindow = (asked: Order) => this.#isClosed(asked, onBase);
     let fate = await fateOfOrder(this.network, question, tip);
     const mayBeForgotten = fate.is === "unknown" && (await showsUsed(askWindow, order)) === undefined;
     if (mayBeForgotten) fate = await this.#audit(question, tip);
-    if (fate.is === "paid" && fate.payment.to === to) throw new Repeat("other_layer", fate.payment);
+    if (fate.is === "paid" && fate.payment.to === to && fate.payment.state !== "returned") {
+      throw new Repeat("other_layer", fate.payment);
+    }
     const weigh = (ask: AskClosed) => (bill && !isRefund ? ask(order) : showsUsed(ask, order));
     const isTaken =
       fate.is === "paid" ||
@@ -293,7 +295,7 @@ export class Purchases {
 
   /** Each try of a sending asks, and an audit is dear. Nothing more can pay a closed order on one fork. */
   #audit(question: OrderQuestion, tip: Header): Promise<Fate> {
-    const name = `${question.order} ${question.onBase} ${tip.fork}`;
+    const name = `${question.order} ${question.payee} ${question.onBase} ${tip.fork}`;
     if (this.#lastAudit?.name !== name || tip.height >= this.#lastAudit.height + blocksPerAudit) {
       this.#lastAudit = { name, height: tip.height, fate: auditOrder(this.network, question, tip) };
     }

@@ -88,8 +88,26 @@ async function checkBurn(network: Network, outcome: Outcome, burnIndex: bigint |
 async function withPayouts(network: Network, outcomes: Outcome[], tip: Header): Promise<Outcome[]> {
   const burned = outcomes.filter(({ burnIndex }) => burnIndex !== undefined);
   const heights = await network.payouts(burned.map(({ burnIndex }) => burnIndex!));
-  return outcomes.map((outcome) => {
-    const paidHeight = heights[burned.indexOf(outcome)];
-    return paidHeight ? { ...outcome, state: "claimed", depth: depthOf(paidHeight, tip) } : outcome;
-  });
+  return Promise.all(
+    outcomes.map(async (outcome) => {
+      const paidHeight = heights[burned.indexOf(outcome)];
+      return paidHeight
+        ? { ...outcome, ...(await describePayout(network, outcome, depthOf(paidHeight, tip), tip)) }
+        : outcome;
+    }),
+  );
+}
+
+/**
+ * Says whom a burn has paid, whose payout was seen at `tip` or later. A claim opens its payee's base account if there is
+ * room, so with no account it has paid the sender. After a reorg that shows nothing, and this gives no news.
+ */
+export async function describePayout(
+  network: Network,
+  { from, to }: Pick<Request, "from" | "to">,
+  depth: bigint,
+  tip: Header,
+): Promise<Pick<Activity, "state" | "depth"> | undefined> {
+  if (from === to || (await network.baseAccount(to)).exists) return { state: "claimed", depth };
+  return (await network.tip()).fork === tip.fork ? { state: "returned", depth } : undefined;
 }

@@ -3,7 +3,7 @@
 // payment is asked of the chain, and never read from an amount. journal/decisions/380 has the reasons.
 
 import { type Balances, type ChainBalance, chainBalance } from "./account";
-import { type Activity, setbacks, type State } from "./activity";
+import { type Activity, finalStates, setbacks, type State } from "./activity";
 import { type Hash, type Key, max, min } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
 import { briefly, inCalls, type Network } from "./network";
@@ -13,7 +13,7 @@ import { isProcessed } from "./receipts";
 import { everything, lifetime } from "./transactions";
 import { type Entry, isCrowded, searchQueue } from "./transit";
 
-const vouched: State[] = ["confirmed", "posted", "final", "claimed"];
+const vouched: State[] = ["confirmed", "posted", ...finalStates];
 const disowned: State[] = [...setbacks, "exited", "repeat"];
 
 export type Movement = Pick<Activity, "id" | "kind" | "from" | "to" | "amount" | "order">;

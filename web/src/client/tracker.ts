@@ -1,7 +1,7 @@
 // Follows the requests in an outbox until nothing can change them. Only the base chain can say so: gateways and
 // followers give earlier news, and hints of where to look.
 
-import { type Activity, depthOf, setbacks, type State } from "./activity";
+import { type Activity, depthOf, isDone, setbacks, type State } from "./activity";
 import type { Key } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { paysFor } from "./choose";
@@ -12,7 +12,7 @@ import { briefly, type Execution, type Network, type QueueEntry } from "./networ
 import { endsTry, isClosed, numberOf, orderOf } from "./orders";
 import type { Outbox, Outgoing } from "./outbox";
 import type { PaidLog } from "./paidlog";
-import { describeExecution, isProcessed } from "./receipts";
+import { describeExecution, describePayout, isProcessed } from "./receipts";
 import { replacementUnknown } from "./replaced";
 import { burns, isOnBase, lifetime } from "./transactions";
 
@@ -72,9 +72,10 @@ export class Tracker {
     // She would pay again if she were told that it is unpaid, so a follower's word for that is not passed on.
     if (fate.is !== "paid" || fate.payment.id === id) return item;
     const { payment } = fate;
-    const news = paysFor(payment, item)
-      ? ({ state: "repeat", failure: undefined, paid: payment.amount } as const)
-      : ({ state: "declined", failure: "order_taken" } as const);
+    const news =
+      paysFor(payment, item) && payment.state !== "returned"
+        ? ({ state: "repeat", failure: undefined, paid: payment.amount } as const)
+        : ({ state: "declined", failure: "order_taken" } as const);
     const stored = this.outbox.get(id);
     if (!stored || !payment.proved) return { ...item, ...news };
     return summarize(this.outbox.update(stored, { ...news, closed: true, cancelled: true }));
@@ -205,8 +206,7 @@ export class Tracker {
     if (activity.state === "final" && burns(item.kind)) {
       activity = { ...activity, ...(await this.#followBurn(item, execution)) };
     }
-    const { state, depth } = activity;
-    const settled = burns(item.kind) ? state === "claimed" && depth >= deepestReorg : state === "final";
+    const settled = isDone(activity) && (!burns(item.kind) || activity.depth >= deepestReorg);
     if (item.bill && position !== undefined) this.paid.add(numberOf(orderOf(item.nonce)), position);
     if (settled) this.outbox.remove(item.id);
     return activity;
@@ -219,12 +219,13 @@ export class Tracker {
     const burnsFrom = listed?.claim.proof.index ?? next;
     if (burnsFrom === undefined) {
       const covered = execution.batchHeight <= tip.settled.height;
-      return covered ? { state: "claimed", depth: deepestReorg } : {};
+      return covered ? { ...(await describePayout(this.network, item, deepestReorg, tip)) } : {};
     }
     if (burnsFrom !== item.burnsFrom) this.outbox.update(item, { burnsFrom });
     if (!listed) return {};
     const burn = { burnIndex: burnsFrom, amount: listed.claim.amount };
-    return listed.paidHeight ? { ...burn, state: "claimed", depth: depthOf(listed.paidHeight, tip) } : burn;
+    if (!listed.paidHeight) return burn;
+    return { ...burn, ...(await describePayout(this.network, item, depthOf(listed.paidHeight, tip), tip)) };
   }
 
   async #followQueue(item: Outgoing, entry: QueueEntry | undefined, tip: Header): Promise<Activity> {

@@ -39,6 +39,10 @@ export function standing({ state, kind, depth, failure, order }: Outcome): Stand
     }
     case "claimed":
       return { word: "claimed", tone: "good", next: "The money is on the base chain." };
+    case "returned": {
+      const next = "The chain had no room for its recipient’s account, so it was paid to its sender’s base account.";
+      return { word: "returned", tone: "warn", next };
+    }
     case "final": {
       const next = burns(kind) ? "Anyone can now claim it for its recipient." : "Nothing can undo it.";
       return { word: "final", tone: "good", next: `Checked with a base node. ${next}` };

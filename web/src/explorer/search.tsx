@@ -1,6 +1,7 @@
 // Search by account or ID. What is sought is the fragment of the page's address, so every result has a link.
 
 import { change, readBalances } from "@kestrel-transit/client/account";
+import { finalStates } from "@kestrel-transit/client/activity";
 import { codeOf, KestrelError, saysRecordsLost } from "@kestrel-transit/client/errors";
 import { type Receipt, Stage } from "@kestrel-transit/client/gen/kestrel/v1/follower_pb";
 import { addressOf, decodeAddress } from "@kestrel-transit/client/keys";
@@ -134,7 +135,7 @@ async function account(network: Network, key: string): Promise<ComponentChildren
         <p class="notice info">{money(arriving)} is on its way, says the follower, and cannot be spent yet.</p>
       )}
       {outcomes.length > 0 && <History account={key} outcomes={outcomes} />}
-      {outcomes.some(({ state }) => state !== "final" && state !== "claimed") && (
+      {outcomes.some(({ state }) => !finalStates.includes(state)) && (
         <p class="small muted">“Final” and “claimed” are checked with a base node. The rest is the follower’s word.</p>
       )}
     </>
@@ -236,7 +237,7 @@ function Details({ outcome, receipt }: { outcome?: Outcome; receipt?: Receipt })
     ["Due by", block(receipt?.deadline)],
     ["Posted in", block(batchHeight)],
     ["Posted by", receipt && posters[receipt.poster]?.name],
-    ["Claimed in", outcome?.state === "claimed" && block(receipt?.claimHeight)],
+    ["Claimed in", (outcome?.state === "claimed" || outcome?.state === "returned") && block(receipt?.claimHeight)],
   ];
   return (
     <>

@@ -13,8 +13,8 @@ import {
   type Wallet,
   type Whereabouts,
 } from "@kestrel-transit/client";
+import { isDone } from "@kestrel-transit/client/activity";
 import { debitsAmong, readSpending } from "@kestrel-transit/client/spending";
-import { burns } from "@kestrel-transit/client/transactions";
 import { TransitReader } from "@kestrel-transit/client/transit";
 import { queuedActivity } from "@kestrel-transit/client/whereabouts";
 import { batch, computed, signal } from "@preact/signals";
@@ -176,7 +176,7 @@ export class LiveAccount {
     } catch (error) {
       failure = codeOf(error);
       // What the base chain has settled stays in sight when it leaves the outbox.
-      const settled = outbox.filter(({ kind, state }) => state === (burns(kind) ? "claimed" : "final"));
+      const settled = outbox.filter(isDone);
       const before = this.#history.length > 0 ? this.#history : (this.#lastSeen?.get()?.history ?? []);
       this.#history = merge(settled, before).slice(0, maxRows);
     }

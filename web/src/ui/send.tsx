@@ -9,7 +9,7 @@ import {
   type Order,
   type Wallet,
 } from "@kestrel-transit/client";
-import { setbacks } from "@kestrel-transit/client/activity";
+import { finalStates, setbacks } from "@kestrel-transit/client/activity";
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
@@ -138,7 +138,7 @@ export function SendForm(props: SendProps) {
 }
 
 function isSettled(item?: Activity): boolean {
-  return item?.state === "final" || item?.state === "claimed";
+  return item !== undefined && finalStates.includes(item.state);
 }
 
 interface ReceiptProps {
@@ -160,7 +160,7 @@ export function Receipt({ account, sent, retried, sendAnother }: ReceiptProps) {
   // Once it has left the list nothing more is heard of it, and only finality is sure to stay true.
   // A hidden tab does not poll, so the request may have come and gone with no list of this tab's having had it.
   const hasLeft = !live && (listed.current !== undefined || !account.wallet!.isUnderWay(sent.id));
-  const isLost = hasLeft && item.state !== "final" && item.state !== "claimed";
+  const isLost = hasLeft && !isSettled(item);
   const tone = isLost ? "warn" : statusOf(item, account.network.params).tone;
   const [, icon] = titleOf(item, account.key);
   useAnswerShown(item.id, item.paused ? "paused" : item.state);

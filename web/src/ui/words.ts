@@ -188,5 +188,11 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
       return { label: "Final", tone: "good", next: burns(kind) ? "Ready to be paid to the base account." : "" };
     case "claimed":
       return { label: "Paid out", tone: "good", next: "" };
+    case "returned":
+      return {
+        label: "Went back",
+        tone: "warn",
+        next: "Its payee got nothing, since the chain has no room for another account. It was paid to its sender’s base account.",
+      };
   }
 }
