@@ -11,6 +11,6 @@ Both go by the wall clock. One limit of 5 s for a press was rejected: its checks
 
 **Cost.** Each unasked try has its own search, where four shared one. On a link so slow that a search always takes 5 s, she must press a button.
 
-**What is left.** A phone that sleeps inside those limits, or while one call passes from base node to base node. Once she has said that she still owes a paused request, it is not searched for again.
+**What is left.** A phone that sleeps inside those limits, or while one call passes from base node to base node.
 
 **Tests.** Those that name it in `web/test/unasked.test.ts`.

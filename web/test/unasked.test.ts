@@ -8,6 +8,7 @@ import { concat, u32, u64 } from "../src/client/bytes";
 import { newOrder } from "../src/client/orders";
 import { Purchases } from "../src/client/purchases";
 import { signRequest } from "../src/client/transactions";
+import { isLaterNews } from "../src/ui/words";
 import { named } from "./harness";
 
 const [chain, payer, to] = ["00".repeat(32), named("alice"), named("kiosk").key];
@@ -144,3 +145,37 @@ for (const [name, change] of Object.entries({ has: { paidAt: 101n }, "may have":
     assert.equal(world.sendings, 4);
   });
 }
+
+test("her word that she still owes a payment covers no later one (N1667)", async (t) => {
+  const { world, network, store } = standIns(t);
+  const wallet = new Wallet(network, payer, store);
+  const { id } = await wallet.pay(to, 20_00n, { mayBeReplaced });
+  wallet.pause(id);
+  await wallet.sendAgain(id);
+  Object.assign(world, { height: 102n, paidAt: 101n, sendings: 0 });
+  await assert.rejects(wallet.pay(to, 1_00n), { code: "already_sent" });
+  assert.deepEqual([world.sendings, wallet.list()[0]!.paused], [0, true]);
+});
+
+test("nor does her word of a transfer (N1667)", async (t) => {
+  const { world, network, store } = standIns(t);
+  const transfers = new Transfers(network, payer, store);
+  const { id } = await transfers.send(to, 20_00n, { mayBeReplaced });
+  world.confirmed = undefined;
+  await transfers.tend();
+  transfers.vouch(id);
+  await transfers.tend();
+  assert.equal(world.sendings, 2);
+  Object.assign(world, { nowMs: world.nowMs + 10_000, height: 102n, paidAt: 101n });
+  await transfers.tend();
+  assert.deepEqual([world.sendings, transfers.list()[0]!.paused], [2, true]);
+});
+
+test("an open receipt learns that its payment has been paused (N1666)", async (t) => {
+  const { network, store } = standIns(t);
+  const wallet = new Wallet(network, payer, store);
+  const first = await wallet.pay(to, 20_00n, { mayBeReplaced });
+  assert.equal(isLaterNews(wallet.list()[0]!, first), false);
+  wallet.pause(first.id);
+  assert.equal(isLaterNews(wallet.list()[0]!, first), true);
+});

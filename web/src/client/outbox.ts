@@ -30,8 +30,6 @@ export interface StoredRequest extends Omit<Request, "from"> {
   mayBeReplaced?: boolean;
   /** Another payment may have taken its place, so it is sent no more until she says that she still owes it. */
   paused?: boolean;
-  /** She has said so. */
-  isOwed?: boolean;
   failure?: string;
   /** A block that a reorg took has had it, or may have. Another reorg can mine it, whatever a base node says now. */
   orphaned?: boolean;

@@ -318,7 +318,7 @@ export class Purchases {
     }
     for (const item of this.transfers.list()) {
       const isOther = (item.bill || isBill) && item.to === payee && orderOf(item.nonce) !== order;
-      if (isOther && item.state !== "final") this.transfers.update(item, { overtaken: true, isOwed: false });
+      if (isOther && item.state !== "final") this.transfers.update(item, { overtaken: true });
       if (item.to === payee) this.transfers.update(item, { refusal: undefined });
     }
   }

@@ -46,12 +46,9 @@ export class Press {
 export function isHeld({
   failure,
   isUnpaidElsewhere,
-  isOwed,
   paused,
-}: Pick<StoredRequest, "failure" | "isUnpaidElsewhere" | "isOwed" | "paused">): boolean {
-  return (
-    paused || (failure === "other_layer_unknown" && !isUnpaidElsewhere) || (failure === replacementUnknown && !isOwed)
-  );
+}: Pick<StoredRequest, "failure" | "isUnpaidElsewhere" | "paused">): boolean {
+  return paused || (failure === "other_layer_unknown" && !isUnpaidElsewhere) || failure === replacementUnknown;
 }
 
 export class Replacements {
@@ -69,10 +66,10 @@ export class Replacements {
     request: StoredRequest & { position?: bigint },
     known: StoredRequest[],
   ): Promise<boolean | undefined> {
-    const { kind, mayBeReplaced, isOwed, paused, overtaken, position } = request;
+    const { kind, mayBeReplaced, paused, overtaken, position } = request;
     // Of one that has been confirmed, its payee was told that it holds.
     const canBe = kind === "transfer" ? mayBeReplaced || isHeld(request) : kind === "pay" && mayBeReplaced;
-    if (!canBe || isOwed || position !== undefined) return false;
+    if (!canBe || position !== undefined) return false;
     if (paused || (kind === "transfer" && overtaken)) return true;
     try {
       const others = await this.otherKeys().catch(() => undefined);

@@ -22,7 +22,7 @@ export { isHeld };
 /** The most that may be under way, and the most that are listed once they have ended. */
 const maxTransfers = 32;
 const maxDeclined = 256;
-const mined = { failure: undefined, refusal: undefined, closed: false, paused: false, isOwed: false };
+const mined = { failure: undefined, refusal: undefined, closed: false, paused: false };
 const setBack = { setBack: true, dismissed: false };
 
 export interface Transfer extends Omit<StoredTransfer, "encoded" | "rank" | "nonce" | "state"> {
@@ -39,6 +39,7 @@ export class Transfers {
   readonly #stored: Outbox<StoredTransfer>;
   /** Those whose first answer a call of `send` is waiting for. */
   readonly #sending = new Set<Hash>();
+  readonly #vouched = new Map<Hash, Press>();
 
   constructor(
     private readonly network: Network,
@@ -61,11 +62,13 @@ export class Transfers {
     if (transfer) this.#stored.update(transfer, { dismissed: true, refusal: undefined });
   }
 
-  /** She says that a transfer which waits has not been paid in another way. The next `tend` sends it. */
+  /** She says that a transfer which waits has not been paid in another way so far. A `tend` within a minute sends it. */
   vouch(id: Hash): void {
     const transfer = this.#stored.get(id);
-    if (transfer)
-      this.#stored.update(transfer, { isUnpaidElsewhere: true, overtaken: false, paused: false, isOwed: true });
+    if (!transfer) return;
+    const failure = transfer.failure === replacementUnknown ? undefined : transfer.failure;
+    this.#stored.update(transfer, { isUnpaidElsewhere: true, overtaken: false, paused: false, failure });
+    this.#vouched.set(id, new Press());
   }
 
   /** Such a bill is sent no more. Like any that is declined, it is looked for until it expires. */
@@ -113,6 +116,7 @@ export class Transfers {
 
   /** Brings each transfer up to date, and sends again any that no block has. Call it about once a block. */
   async tend(): Promise<void> {
+    for (const [id, press] of this.#vouched) if (!press.isFresh) this.#vouched.delete(id);
     if (!this.#stored.list().some(isOpen)) return;
     const tip = await this.network.tip();
     for (const transfer of this.#stored.list().filter(isOpen).reverse()) await this.#tend(transfer, tip);
@@ -158,7 +162,8 @@ export class Transfers {
     if (state === "sent") transfer = this.#stored.update(transfer, { ...setBack, orphaned: true });
     if (state === "sending" && fork !== tip.fork) transfer = this.#stored.update(transfer, { orphaned: true });
     const isPutBack = refusal !== undefined && judgePutBack(refusal, tip.height) === "again";
-    if (state !== "declined" || isPutBack) return this.#submit(transfer, tip);
+    const press = transfer.overtaken ? undefined : this.#vouched.get(transfer.id);
+    if (state !== "declined" || isPutBack) return this.#submit(transfer, tip, press);
     const isReplaced = this.#stored.list().some(({ nonce, state }) => nonce === transfer.nonce && state === "final");
     const isOver = isReplaced || tip.height > transfer.expiry + deepestReorg;
     // It stays listed: she may not have seen it yet.
@@ -194,6 +199,7 @@ export class Transfers {
       const hasNews = this.#sending.has(transfer.id) || now.state !== transfer.state;
       return hasNews ? now : unanswered({ ...inDoubt, failure: replacementUnknown });
     }
+    press?.noteTry();
     try {
       const height = await this.network.submit(request, { series: randomU64(), try: 0n });
       return this.#stored.update(transfer, { ...mined, state: "sent", height });

@@ -351,7 +351,6 @@ export class Wallet {
       replaceable: false,
       dismissed: false,
       paused: false,
-      isOwed: item.isOwed || item.paused,
     } as const;
     const stands = state === "confirmed" ? { state, replaceable, forced: item.forced } : undefined;
     return this.#send(

@@ -141,9 +141,14 @@ export function Remedies(props: RemediesProps) {
   const row = useRef<HTMLDivElement>(null);
   const isOwed = useSignal(false);
   const { busy, fault, run } = useAction();
+  async function remedy(act: () => unknown) {
+    await act();
+    isOwed.value = false; // her word covers no later payment
+    poll.now();
+  }
   const offer = (label: string, states: Activity["state"][], act: () => unknown) =>
     states.includes(state) && (
-      <button aria-disabled={busy || undefined} onClick={() => run(async () => (await act(), poll.now()))}>
+      <button aria-disabled={busy || undefined} onClick={() => run(() => remedy(act))}>
         {label}
       </button>
     );

@@ -21,7 +21,7 @@ import type { Bill } from "./links";
 import type { LiveAccount } from "./live";
 import { Earlier, useAnswerShown, useOrder } from "./order";
 import { isShowable, TicketCode } from "./ticket";
-import { awaitsHerWord, statusOf } from "./words";
+import { isLaterNews, statusOf } from "./words";
 
 const notSent: Activity["state"][] = [...setbacks, "unknown", "repeat", "disputed"];
 const unseenByPayee: Activity["state"][] = ["queued", "processed", "unknown"];
@@ -152,8 +152,7 @@ export function Receipt({ account, sent, retried, sendAnother }: ReceiptProps) {
   const live = account.activity.value?.find(({ id }) => id === sent.id);
   // The list may have been read while the first answer was still on its way. Once it has caught up, that answer is old.
   const caughtUp = useRef(false);
-  caughtUp.current ||=
-    live !== undefined && (live.state !== "sending" || (sent.state === "sending" && awaitsHerWord(live)));
+  caughtUp.current ||= live !== undefined && isLaterNews(live, sent);
   const listed = useRef(live);
   listed.current = live ?? listed.current;
   const item = listed.current && (caughtUp.current || sent.state === "unsent") ? listed.current : sent;

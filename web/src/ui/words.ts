@@ -68,6 +68,12 @@ export function awaitsHerWord({ state, failure, paused }: Activity): boolean {
   return state === "sending" && failure === replacementUnknown && !paused;
 }
 
+/** Whether the list has later news of a request than its first answer, while which it may have been read. */
+export function isLaterNews(listed: Activity, first: Activity): boolean {
+  if (listed.state !== "sending") return true;
+  return first.state === "sending" && (awaitsHerWord(listed) || Boolean(listed.overtaken));
+}
+
 export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Status {
   const { kind, state, depth, failure, forced, ticket, over, paid = 0n } = item;
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
