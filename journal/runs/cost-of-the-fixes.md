@@ -38,7 +38,7 @@ The same on a quiet host. Each run then started `kestrel up`, and timed 120 scan
 
 Each median is inside the older commit's range. This disk syncs quickly. With 50 ms a sync, one review saw scans that came back to back take 221 ms, against 173 before [the journal's second copy](../bugs/N1326-a-damaged-opening-at-risk-loses-its-order.md).
 
-The benchmark alone, after the last fix:
+The benchmark alone, after later fixes:
 
 | | `8ffac259` | `fe40fbc8` |
 | --- | --- | --- |
@@ -47,3 +47,11 @@ The benchmark alone, after the last fix:
 | Sequencer, µs a payment | 520, 481, 501 | 518, 485, 476 |
 | Gateways, µs a payment | 241, 215, 222 | 233, 213, 212 |
 | All processor time, s | 116.2, 106.3, 109.2 | 113.5, 107.0, 105.5 |
+
+And for [N1680](../bugs/N1680-a-stale-balance-while-a-post-hangs.md), which adds one flag to a tap's path:
+
+| | `a29cc8d3` | `664de7dd` |
+| --- | --- | --- |
+| Wait, p50, ms | 3.10, 3.05, 2.76 | 3.01, 2.98, 3.29 |
+| Wait, p99, ms | 6.12, 6.41, 5.15 | 5.54, 5.64, 6.34 |
+| All processor time, s | 108.3, 105.6, 97.8 | 105.0, 102.4, 112.4 |
