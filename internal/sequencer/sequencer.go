@@ -404,13 +404,17 @@ func (s *sequencer) takeEvent(event client.Event) {
 func (s *sequencer) hear(header *protocol.Header) {
 	old, _ := s.tip.get()
 	// A reorg's blocks come one by one, and those below the old tip were never a tip.
-	if old == nil || header.Height >= old.Height {
-		s.tipHeardAt.Store(new(s.now()))
-		s.tip.set(header)
-		if endsWithFallback(header) || s.overtaken.Load() { // the batcher may be waiting for a post
-			s.publishForTip()
-		}
+	if old != nil && header.Height < old.Height {
+		return
 	}
+	// The batcher may be busy with an older tip, and no tap may see this one without the flag.
+	if endsWithFallback(header) || old != nil && endsWithFallback(old) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.overtaken.Store(s.isOvertaken(header))
+	}
+	s.tipHeardAt.Store(new(s.now()))
+	s.tip.set(header)
 }
 
 // awaitReplay keeps a replica that could not take over yet from looking ready,
