@@ -35,8 +35,8 @@ func (b *Base) Receipts(ctx context.Context, positions ...protocol.Position) ([]
 	})
 }
 
-// KeptReceipts is [Base.Receipts], but calls missing those that every node has pruned. A node refuses a whole call for
-// one of them, and they need not be the oldest: the receipt of a queued request goes with the block of its entry.
+// KeptReceipts is [Base.Receipts], but calls missing those that every node which answers has pruned, so another may show them later.
+// A node refuses a whole call for one of them, and they need not be the oldest: the receipt of a queued request goes with the block of its entry.
 func (b *Base) KeptReceipts(ctx context.Context, positions ...protocol.Position) ([]Receipt, error) {
 	receipts, err := b.Receipts(ctx, positions...)
 	switch {

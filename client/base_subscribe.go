@@ -45,7 +45,7 @@ type Subscription struct {
 
 // Subscribe calls handle with each event in order, moving to another node
 // whenever one fails, and checks that each block follows from the one before.
-// It returns handle's error or ctx's, or a refusal if Known is of another chain.
+// It returns handle's error or ctx's, or a refusal if Known is of another chain. It also ends if every node that answers has pruned the next block.
 func (b *Base) Subscribe(ctx context.Context, from Subscription, handle func(Event) error) error {
 	s := &blockStream{Subscription: from, handle: handle}
 	s.Known = slices.Clone(from.Known[:min(len(from.Known), knownHashes)])

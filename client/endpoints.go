@@ -78,6 +78,7 @@ func (e *endpoints[Stub]) rediscover() []Stub {
 
 // retry runs attempt against one node after another, until it succeeds, is
 // refused, or ctx ends. Each attempt gets timeout, or all of ctx if that is 0.
+// Once a node says that it has pruned the answer, each of the others gets one attempt: see [prunedRound].
 func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, attempt func(context.Context, Stub) error) error {
 	stubs := e.learn(nil)
 	if len(stubs) == 0 {
@@ -87,23 +88,34 @@ func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, atte
 	var worst, lastReason error
 	allDistrusted := true
 	var distrusted []uint64
-	unasked := len(stubs) - 1 // nodes that may have what one has pruned
+	var round prunedRound
 	for {
 		current := e.current.Load()
-		err := rpc.FromWire(withTimeout(ctx, timeout, stubs[current%uint64(len(stubs))], attempt))
-		if errors.Is(err, protocol.Pruned) && unasked > 0 {
-			unasked--
+		node := round.next(current, len(stubs))
+		err := rpc.FromWire(withTimeout(ctx, timeout, stubs[node], attempt))
+		round.note(node, err)
+		if len(round.asked) == len(stubs) {
+			if isAnswer(err) {
+				return round.verdict()
+			}
+			e.current.CompareAndSwap(current, current+1)
+			if ctx.Err() != nil { // that node has not had its chance
+				return errors.Join(err, ctx.Err())
+			}
+			return round.verdict()
+		}
+		if errors.Is(err, protocol.Pruned) {
 			e.current.CompareAndSwap(current, current+1)
 			continue
 		}
-		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
+		if isAnswer(err) {
 			return err // as it is: a node's refusal is the caller's answer
 		}
 		distrust, is := errors.AsType[*tls.CertificateVerificationError](err)
 		allDistrusted = allDistrusted && is
 		if allDistrusted {
 			// Other calls move current too, so this one may meet a node twice.
-			if node := current % uint64(len(stubs)); !slices.Contains(distrusted, node) {
+			if !slices.Contains(distrusted, node) {
 				distrusted = append(distrusted, node)
 			}
 			if len(distrusted) == len(stubs) { // nothing was sent, and waiting will not help
@@ -122,6 +134,45 @@ func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, atte
 			return errors.Join(worst, ctx.Err())
 		}
 	}
+}
+
+// isAnswer reports whether a node has done what was asked, or has refused it.
+func isAnswer(err error) bool { return err == nil || protocol.CodeOf(err).Class() == protocol.Refused }
+
+// prunedRound asks each node once for what one has pruned. It waits for none to come back, since one may be gone for good.
+type prunedRound struct {
+	asked   []uint64 // from the first that had pruned it
+	pruned  error
+	silence error
+}
+
+// next returns the first node from current on that has not been asked. Other calls move current too.
+func (r *prunedRound) next(current uint64, nodes int) uint64 {
+	for slices.Contains(r.asked, current%uint64(nodes)) {
+		current++
+	}
+	return current % uint64(nodes)
+}
+
+func (r *prunedRound) note(node uint64, err error) {
+	switch {
+	case errors.Is(err, protocol.Pruned):
+		r.pruned = err
+	case r.pruned == nil || isAnswer(err):
+		return
+	default:
+		r.silence = err
+	}
+	r.asked = append(r.asked, node)
+}
+
+// verdict has the code pruned only if every node has said so. Otherwise it is unavailable, and
+// wraps the refusal for callers that carry on without what they cannot have now.
+func (r *prunedRound) verdict() error {
+	if r.silence == nil {
+		return r.pruned
+	}
+	return fmt.Errorf("%w, and another says %w", protocol.Unavailable.With("a node that may keep it does not answer (%v)", r.silence), r.pruned)
 }
 
 type hedgingKey struct{}
@@ -198,7 +249,7 @@ func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], delay ti
 			if r.err == nil {
 				e.current.Store(r.node)
 			}
-			if r.err == nil || protocol.CodeOf(r.err).Class() == protocol.Refused {
+			if isAnswer(r.err) {
 				return r.response, r.err
 			}
 			ended++

@@ -35,3 +35,38 @@ func TestADeadlineThatFallsInAnAttemptHidesNoEarlierReason(t *testing.T) {
 		})
 	}
 }
+
+// N1690.
+func TestTheCodeIsPrunedOnlyIfEveryNodeSaysSo(t *testing.T) {
+	const pruned = protocol.Pruned
+	const down = protocol.Unavailable
+	for name, c := range map[string]struct {
+		answers []error
+		want    protocol.Code
+	}{
+		"all have pruned it":          {[]error{pruned, pruned, pruned}, protocol.Pruned},
+		"one is down":                 {[]error{pruned, pruned, down}, protocol.Unavailable},
+		"one keeps it":                {[]error{pruned, pruned, nil}, ""},
+		"one keeps it, and one is up": {[]error{pruned, down, nil}, ""},
+	} {
+		for first := range uint64(3) {
+			for moves := range uint64(3) { // by other calls, during each attempt that is refused
+				bubble.Test(t, func(t *testing.T) {
+					nodes := &endpoints[int]{stubs: []int{0, 1, 2}}
+					nodes.current.Store(first)
+					attempts := 0
+					err := nodes.retry(t.Context(), 0, func(_ context.Context, node int) error {
+						attempts++
+						if errors.Is(c.answers[node], protocol.Pruned) {
+							nodes.current.Add(moves + 1)
+						}
+						return c.answers[node]
+					})
+					if protocol.CodeOf(err) != c.want || errors.Is(err, protocol.Pruned) != (c.want != "") || attempts > 4 {
+						t.Errorf("%s, from node %d with %d moves: %d attempts end with %v, want %q", name, first, moves, attempts, err, c.want)
+					}
+				})
+			}
+		}
+	}
+}

@@ -16,6 +16,14 @@ const blocksAtOnce = 8
 // ErrNotKept is why an audit fails if every base node has pruned some of its blocks.
 var ErrNotKept = protocol.OutcomeUnknown.With("no base node keeps the receipts of those blocks")
 
+// notKept restates an error that is or wraps [protocol.Pruned]. It is [ErrNotKept] only if every node has answered.
+func notKept(err error) error {
+	if protocol.CodeOf(err) == protocol.Pruned {
+		return ErrNotKept
+	}
+	return fmt.Errorf("%w: %w", protocol.OutcomeUnknown.With("no base node shows those blocks now"), err)
+}
+
 // ErrReorged is why an audit fails if its blocks were not all of one fork.
 var ErrReorged = protocol.OutcomeUnknown.With("a reorg came while the blocks were read")
 
@@ -51,7 +59,7 @@ func (a Asker) Audit(ctx context.Context, audit Audit) (through protocol.Height,
 		receipts, err := a.Base.Receipts(asking, page...)
 		cancel()
 		if errors.Is(err, protocol.Pruned) {
-			return 0, ErrNotKept
+			return 0, notKept(err)
 		} else if err != nil {
 			return 0, protocol.OutcomeUnknown.With("no base node shows what ran from position %d on: %v", from, err)
 		}
@@ -105,7 +113,7 @@ func (a Asker) readBlocks(ctx context.Context, since protocol.Height, visit func
 		}
 		switch {
 		case errors.Is(err, protocol.Pruned):
-			return 0, ErrNotKept
+			return 0, notKept(err)
 		case err != nil:
 			return 0, protocol.OutcomeUnknown.With("no base node shows block %d: %v", height, err)
 		case height > first && ahead[0].Parent != parent:

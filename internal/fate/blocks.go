@@ -1,6 +1,7 @@
 package fate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,10 @@ func (f FinalBlocks) lastBlock(ctx context.Context, params *protocol.Params, tip
 	return light.ProcessedAt(ctx, f.Base, tip, expiry+1)
 }
 
-// Find returns the payments that a final block made of some requests.
+// ErrPartlyRead comes with the payments of a block that may have made more: no base node has shown some of its receipts or entries.
+var ErrPartlyRead = protocol.OutcomeUnknown.With("no base node shows all that the block ran")
+
+// Find returns the payments that a final block made of some requests, even with [ErrPartlyRead].
 func (f FinalBlocks) Find(ctx context.Context, height protocol.Height, requests []Request) ([]Payment, error) {
 	wanted := map[protocol.Signature]bool{}
 	for _, request := range requests {
@@ -62,15 +66,18 @@ func (f FinalBlocks) Find(ctx context.Context, height protocol.Height, requests 
 	var positions []protocol.Position
 	var attempts []protocol.EncryptedAttempt
 	var next protocol.Position
+	var unread error
 	err := f.eachRun(ctx, height, func(signature *protocol.Signature, attempt protocol.EncryptedAttempt) {
 		if wanted[*signature] {
 			positions = append(positions, next)
 			attempts = append(attempts, attempt)
+		} else if *signature == (protocol.Signature{}) { // see blankEntries
+			unread = ErrPartlyRead
 		}
 		next++
 	})
 	if err != nil || len(positions) == 0 {
-		return nil, err
+		return nil, cmp.Or(err, unread)
 	}
 	settling, err := f.Base.Header(ctx, height-1+protocol.FinalityDepth)
 	if err != nil {
@@ -85,13 +92,18 @@ func (f FinalBlocks) Find(ctx context.Context, height protocol.Height, requests 
 	}
 	var payments []Payment
 	for i, receipt := range receipts {
-		if wanted[receipt.Request.Signature] && receipt.Failure == "" {
+		if receipt.ID == (protocol.Hash{}) {
+			unread = ErrPartlyRead
+		} else if wanted[receipt.Request.Signature] && receipt.Failure == "" {
 			payment := Payment{Position: positions[i], Attempt: attempts[i]}
 			payment.adopt(&receipt)
 			payments = append(payments, payment)
 		}
 	}
-	return payments, nil
+	if len(payments) == len(wanted) {
+		return payments, nil
+	}
+	return payments, unread
 }
 
 // VisitBaseMoney is an [Audit] of a key's transfers and deposits. It reads up to the tip.

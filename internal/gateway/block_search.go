@@ -137,7 +137,7 @@ func (b *blockSearch) read(ctx context.Context, height protocol.Height, turn []*
 		requests[i] = s.request
 	}
 	payments, err := b.blocks.Find(ctx, height, requests)
-	if err != nil && !errors.Is(err, protocol.TooLarge) { // no second try would read that one
+	if err != nil && !errors.Is(err, protocol.TooLarge) && !errors.Is(err, fate.ErrPartlyRead) { // such a block must not hold up the others
 		return false
 	}
 	for _, s := range turn {
