@@ -20,7 +20,7 @@ var (
 	errPruned  = errors.New("no follower keeps all the blocks")
 	errFlooded = errors.New("too many payments have its number")
 	// errUnexplained needs an order that the payee has closed in base money.
-	errUnexplained = errors.New("no base node keeps the blocks that would show what has closed its order")
+	errUnexplained = errors.New("no base node that answers has the blocks that would show what has closed its order")
 )
 
 func isOfOneFare(err error) bool {

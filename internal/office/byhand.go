@@ -115,7 +115,7 @@ func (o *Office) findBaseMoney(ctx context.Context, t *task, window protocol.Ord
 		case !forGood:
 			return &fate.Payment{}, nil
 		}
-		switch closing, isKnown := o.closings.ask(baseOrder{t.payment.To, order}); {
+		switch closing, isKnown := o.closings.ask(baseOrder{t.payment.To, order}, now.height); {
 		case !isKnown:
 			return &fate.Payment{}, nil
 		case closing.isPruned:
@@ -154,6 +154,7 @@ type baseOrder struct {
 type closing struct {
 	fate.Payment
 	isPruned bool
+	askAgain protocol.Height // if it is pruned, since a node or an archive may come back
 }
 
 // closings holds the questions for explainClosings, and its answers. Either is asked again if it is lost.
@@ -163,11 +164,12 @@ type closings struct {
 	known   map[baseOrder]closing
 }
 
-func (c *closings) ask(order baseOrder) (answer closing, isKnown bool) {
+func (c *closings) ask(order baseOrder, height protocol.Height) (answer closing, isKnown bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	answer, isKnown = c.known[order]
-	if !isKnown && len(c.waiting) < maxSought {
+	isDue := !isKnown || answer.isPruned && height >= answer.askAgain
+	if isDue && len(c.waiting) < maxSought {
 		c.waiting[order] = true
 	}
 	return answer, isKnown
@@ -202,8 +204,8 @@ func (o *Office) explainClosings(ctx context.Context) error {
 			}
 			return len(paid) < len(orders)
 		})
-		if errors.Is(err, fate.ErrNotKept) {
-			o.closings.note(oldest, closing{isPruned: true})
+		if errors.Is(err, fate.ErrNotKept) || errors.Is(err, protocol.Pruned) {
+			o.closings.note(oldest, closing{isPruned: true, askAgain: o.Height() + seldom})
 			continue
 		} else if err != nil {
 			return fmt.Errorf("looking for what has closed %v: %w", oldest.order, err)

@@ -84,11 +84,14 @@ func (o *Office) noteOutcome(duty string, err error) {
 	}
 }
 
-// stuck returns why, for each duty that has failed for some rounds.
+// stuck returns why, for each duty that has failed for some rounds, and for the fares that nobody can look up.
 func (o *Office) stuck() map[string]string {
+	stuck := map[string]string{}
+	if untold := o.books.summary().Untold; untold > 0 {
+		stuck[fmt.Sprintf("looking up %d unsettled fares", untold)] = errPruned.Error() + ", so list one that does"
+	}
 	o.troubles.mu.Lock()
 	defer o.troubles.mu.Unlock()
-	stuck := map[string]string{}
 	for duty, t := range o.troubles.byDuty {
 		if o.config.Now().Sub(t.since) > o.silence() {
 			stuck[duty] = t.last.Error()

@@ -142,3 +142,24 @@ func TestAGateThatIsListedAfterTheWaitCanShowThatTheListIsStillShort(t *testing.
 	delete(w.gates, gateKey(2).Key())
 	w.expectRestore(true)
 }
+
+func TestBooksThatArePutBackWaitForNoGateThatNeverExisted(t *testing.T) {
+	knownbug.Open(t, "N1693")
+	w := newWorld(t)
+	for n := range 130 {
+		w.gates[gateKey(2+n).Key()] = "retired"
+	}
+	w.pass(1)
+	for n := range 130 {
+		delete(w.gates, gateKey(2+n).Key())
+	}
+	w.pass(1)
+	books := w.restart()
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	w.dir = books
+	w.restart()
+	_ = w.tryToPass(1)
+	w.expectFault("")
+}

@@ -91,7 +91,7 @@ type fare struct {
 	untraced bool
 	// untold is set while it has expired with its order closed, and no follower keeps the blocks that would say whether it paid.
 	untold bool
-	sought bool // the base chain's blocks have been searched for it, in vain
+	sought bool // the base chain's blocks have all been read for it, in vain
 	// outlived is set if a refund was due, and a gate may have deleted a passage that only lost books had.
 	outlived bool
 	// amends is how far her repayment, or else the agency's refund, has come.

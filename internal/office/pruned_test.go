@@ -141,3 +141,113 @@ func TestAFareThatIsPrunedBeforeItExpiresIsFoundInTheBlocks(t *testing.T) {
 	w.pass(1000)
 	w.expect(Figures{Paid: fares(1)})
 }
+
+// patchy is base nodes that show no block while they have a failure to give. It counts what they are asked.
+type patchy struct {
+	floored
+	failure          error
+	searches, audits int
+}
+
+func (p *patchy) Span(ctx context.Context, r fate.Request) (fate.Blocks, error) {
+	p.searches++
+	return p.floored.Span(ctx, r)
+}
+
+func (p *patchy) Find(ctx context.Context, height protocol.Height, requests []fate.Request) ([]fate.Payment, error) {
+	if p.failure != nil {
+		return nil, p.failure
+	}
+	return p.floored.Find(ctx, height, requests)
+}
+
+func (p *patchy) VisitBaseMoney(ctx context.Context, payer protocol.Key, since protocol.Height, visit func(fate.Payment) bool) error {
+	p.audits++
+	if p.failure != nil {
+		return p.failure
+	}
+	return p.floored.VisitBaseMoney(ctx, payer, since, visit)
+}
+
+// keepOutUnseen has a charged rider's record arrive when no follower keeps her payment.
+func (w *world) keepOutUnseen(base *patchy) {
+	keptOut := w.ticket(1)
+	w.execute(keptOut)
+	w.office.config.Follower = floored{w, w.height}
+	w.office.config.Blocks = base
+	w.pass(2 * protocol.DefaultLifetime)
+	w.journal(0, keptOut, gate.Sent, gate.Shut)
+	w.pass(0)
+	w.pass(untilFinal)
+}
+
+// N1690.
+func TestAFareIsSoughtAgainEverMoreSeldomWhileItsBlocksHaveHoles(t *testing.T) {
+	for _, failure := range []error{protocol.Pruned, fate.ErrPartlyRead} {
+		w := newWorld(t)
+		base := &patchy{floored: floored{w, 0}, failure: failure}
+		w.keepOutUnseen(base)
+		for range 10 {
+			w.pass(seldom)
+		}
+		w.expect(Figures{Unsettled: fares(1)})
+		if base.searches != 5 {
+			t.Errorf("it was sought %d times, want at turns 0, 1, 2, 4 and 8", base.searches)
+		}
+		base.failure = nil
+		for range 8 {
+			w.pass(seldom)
+		}
+		if keptOut := w.office.Report().KeptOut; keptOut != fares(1) {
+			t.Errorf("with the blocks back, %+v were kept out", keptOut)
+		}
+	}
+}
+
+func TestAFareThatIsInNoBlockIsSoughtOnce(t *testing.T) {
+	w := newWorld(t)
+	base := &patchy{floored: floored{&world{}, 0}} // whose blocks are empty
+	w.keepOutUnseen(base)
+	for range 3 {
+		w.pass(seldom)
+	}
+	if base.searches != 1 {
+		t.Errorf("it was sought %d times", base.searches)
+	}
+}
+
+// N1691.
+func TestARefundGoesOutOnceTheBlocksThatExplainItsOrderAreBack(t *testing.T) {
+	for _, failure := range []error{fate.ErrNotKept, protocol.Pruned} {
+		w := newWorld(t)
+		base := &patchy{floored: floored{w, 0}, failure: failure}
+		w.office.config.Blocks = base
+		keptOut := w.ticket(0)
+		w.journal(0, keptOut, gate.Sent, gate.Shut)
+		w.execute(keptOut)
+		order := amends.Sale{ID: keptOut.ID(w.office.chain), Block: w.height}.RefundOrder()
+		w.baseMoney = []fate.Payment{{From: keptOut.To, Order: &order, Height: w.height}}
+		for _, blocks := range []protocol.Height{0, 100, 43_400, untilFinal, untilFinal, untilFinal, untilFinal} {
+			w.pass(blocks)
+		}
+		w.expectFault("refunding")
+		if base.audits != 1 {
+			t.Errorf("it asked %d times within %d blocks", base.audits, seldom)
+		}
+		base.failure = nil
+		w.pass(2 * refundLife)
+		w.pass(2 * refundLife)
+		w.expect(Figures{Refused: 1, KeptOut: fares(1), Refunded: fares(1)})
+	}
+}
+
+// N1692.
+func TestAnOfficeIsNotHealthyWhileNobodyCanLookUpAFare(t *testing.T) {
+	w := newWorld(t)
+	w.keepOutUnseen(&patchy{floored: floored{w, 0}, failure: protocol.Pruned})
+	w.expectFault("looking up 1 unsettled")
+	w.office.config.Follower = w
+	w.pass(seldom)
+	w.pass(untilFinal)
+	w.expectFault("")
+}

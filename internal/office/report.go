@@ -1,7 +1,6 @@
 package office
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -154,9 +153,6 @@ func (o *Office) Report() Report {
 	report := Report{Figures: totals.Figures, Height: o.Height(), Entering: totals.Entered < arrived, Gates: len(gates), Silent: []string{}}
 	for duty, why := range o.stuck() {
 		report.Stuck = append(report.Stuck, duty+": "+why)
-	}
-	if totals.Untold > 0 {
-		report.Stuck = append(report.Stuck, fmt.Sprintf("looking up %d unsettled fares: %v, so list one that does", totals.Untold, errPruned))
 	}
 	slices.Sort(report.Stuck)
 	for name, height := range o.books.heardFrom(gates) {
