@@ -56,6 +56,8 @@ type outgoing struct {
 	Unseen bool `json:"unseen,omitempty"`
 	// Inherited says that another copy of this wallet may have it too.
 	Inherited bool `json:"inherited,omitempty"`
+	// Unsettled says that a bill has been without a verdict, and that whatever she has heard since leaves it able to be charged.
+	Unsettled bool `json:"unsettled,omitempty"`
 
 	request protocol.Request
 	id      protocol.Hash
@@ -73,6 +75,7 @@ func (o *outgoing) decode() (err error) {
 
 // tell records what the rider is about to hear. No setback reopens an order that is closed.
 func (o *outgoing) tell(told choose.Told) {
+	o.Unsettled = o.Bill && o.isUnsettled() && told != choose.Taken && told != choose.Closed
 	if o.Told != choose.Closed || told == choose.Taken {
 		o.Told = told
 	}

@@ -239,8 +239,12 @@ func (b *buyer) decide(order *protocol.Order) (action choose.Action, signed *Sig
 		choice := choose.Next(&facts)
 		action = choice.Do
 		if action != choose.Sign {
-			signed = b.wrap(earlier[choice.Earlier].request)
-			signed.mayBeReplaced = action == choose.Settle && file.Requests.mayBeReplaced(earlier[choice.Earlier])
+			item := earlier[choice.Earlier]
+			if action == choose.Settle && file.Requests.mayBeReplaced(item) {
+				item = b.likeliest(file.Requests, item)
+			}
+			signed = b.wrap(item.request)
+			signed.mayBeReplaced = action == choose.Settle && file.Requests.mayBeReplaced(item)
 			if !signed.mayBeReplaced {
 				b.record(file, signed)
 			}
@@ -287,12 +291,16 @@ func (b *buyer) gather(box outbox, run *orderRun, order *protocol.Order) (outbox
 	earlier := box.where(func(item *outgoing) bool {
 		return item.account == b.payer && (order != nil || item.request.Nonce.IsTry() || b.paysLike(&item.request))
 	})
+	unsettled := earlier.unsettledBills()
 	for _, item := range earlier {
 		r := &item.request
 		purchase := choose.Purchase{Kind: r.Kind, To: r.To, Amount: r.Amount}
 		told := item.Told
 		if told == choose.Untaken && (b.mayShare(item) || b.hasOtherExpiry(r)) { // so that it gets a try of its own, and not the same bytes
 			told = choose.Unpaid
+		}
+		if order == nil && item.Bill && unsettled[r.Nonce.Order()] && !item.isOver() {
+			told = choose.Unanswered
 		}
 		facts.Earlier = append(facts.Earlier, choose.Request{Purchase: purchase, Nonce: r.Nonce, Told: told, Bill: item.Bill})
 	}
@@ -361,7 +369,7 @@ func (b *buyer) errUnsettled(earlier *Signed, answer error) error {
 // errHeldEarlier is errUnsettled for a request that is held on account of the other layer.
 func (b *buyer) errHeldEarlier(earlier *Signed, held error) error {
 	if errors.Is(held, WrongLayer) {
-		return fmt.Errorf("%v had no verdict, and %w. If this is another purchase, add --new", earlier.ID, held)
+		return fmt.Errorf("%v had no verdict, and %w. If this is another purchase, add --new%s", earlier.ID, held, b.otherOrders(earlier.Nonce.Order()))
 	}
 	return b.errNoVerdict(earlier.ID, &earlier.Request, "It was not sent again, since no node shows it unpaid on the other layer")
 }
@@ -369,7 +377,7 @@ func (b *buyer) errHeldEarlier(earlier *Signed, held error) error {
 func (b *buyer) errNoVerdict(id protocol.Hash, earlier *protocol.Request, fate string) error {
 	order := earlier.Nonce.Order()
 	return &OrderError{Order: order, Err: CheckUnanswered.With("%s had no verdict. %s. %s",
-		describe(id, earlier).summary(b.Names()), fate, sameOrNew(order))}
+		describe(id, earlier).summary(b.Names()), fate, sameOrNew(order)+b.otherOrders(order))}
 }
 
 func sameOrNew(order protocol.Order) string {

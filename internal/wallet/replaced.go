@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
@@ -37,7 +38,7 @@ func (b *buyer) askAfter(ctx context.Context, earlier *Signed) error {
 	}
 	var findings []finding
 	for _, item := range box.tries(b.payer, earlier.Nonce.Order()) {
-		if item.Told == choose.Unanswered || item.id == earlier.ID {
+		if item.isUnsettled() {
 			findings = append(findings, b.lookInto(ctx, item))
 		}
 	}
@@ -102,16 +103,74 @@ func (b *buyer) settle(findings []finding) error {
 		return b.errNoVerdict(open.id, &open.request, fmt.Sprintf("It may have been charged, or may yet be; see `kestrel status %v`. "+
 			"It was not sent again, since you may have paid for it in another way", open.id))
 	}
-	for _, found := range findings {
-		if err := b.Store.noteTold(found.id, choose.Unpaid); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
+	err := b.Store.updateOutbox(func(file *outboxFile) {
+		for _, found := range findings {
+			if item := file.Requests.find(found.id); item != nil {
+				item.tell(choose.Unpaid)
+				item.Unsettled = false
+			}
 		}
+	})
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	return nil
 }
 
-// awaitsVerdict reports whether a request is a bill of which she has heard nothing. Word that it is unpaid must not
-// change that: the wallet retries an unpaid order of its own, but passes over an unpaid bill, and would draw a new order.
-func (o *outgoing) awaitsVerdict() bool {
-	return o.Bill && (o.Told == choose.Unanswered || o.Told == choose.Sending)
+// isUnsettled reports whether a request stops purchases like it. An order of the wallet's own does not once it is
+// said to be unpaid, since the next purchase takes that order. A bill does, since the next would draw a new one.
+func (o *outgoing) isUnsettled() bool { return o.Told == choose.Unanswered || o.Unsettled }
+
+// unsettledBills returns the orders of the bills that have an unsettled try.
+func (box outbox) unsettledBills() map[protocol.Order]bool {
+	orders := map[protocol.Order]bool{}
+	for _, item := range box {
+		if item.Bill && item.isUnsettled() {
+			orders[item.request.Nonce.Order()] = true
+		}
+	}
+	return orders
+}
+
+// repeatable returns the last try of each order that the purchase may be a repeat of, newest first.
+func (b *buyer) repeatable(box outbox) (found outbox) {
+	box = box.where(func(item *outgoing) bool { return item.account == b.payer })
+	bills := box.unsettledBills()
+	skip := map[protocol.Order]bool{}
+	for _, item := range box.where((*outgoing).isOver) {
+		skip[item.request.Nonce.Order()] = true
+	}
+	for _, item := range slices.Backward(box) {
+		order := item.request.Nonce.Order()
+		isOwnAndOpen := !item.Bill && (item.isUnsettled() || item.Told == choose.Unpaid || item.Told == choose.Untaken)
+		if !skip[order] && b.paysLike(&item.request) && (bills[order] || isOwnAndOpen) {
+			found = append(found, item)
+		}
+		skip[order] = true
+	}
+	return found
+}
+
+func (o *outgoing) isOver() bool { return o.Told == choose.Taken || o.Told == choose.Closed }
+
+// likeliest returns the request to settle first. The oldest may stay open for a day, and must not hide the one that she is repeating.
+func (b *buyer) likeliest(box outbox, oldest *outgoing) *outgoing {
+	for _, item := range b.repeatable(box) {
+		if item.request.Amount == b.Amount && item.isUnsettled() {
+			return item
+		}
+	}
+	return oldest
+}
+
+// otherOrders ends a stop. It names every other order that she may be repeating, so that --new is right if it is none of them.
+func (b *buyer) otherOrders(named protocol.Order) string {
+	box, _ := b.Store.readOutbox() // decide has just read it
+	var text strings.Builder
+	for _, item := range b.repeatable(box) {
+		if order := item.request.Nonce.Order(); order != named {
+			fmt.Fprintf(&text, ". But if it repeats %s, which may be charged too, add --order %v", describe(item.id, &item.request).summary(b.Names()), order)
+		}
+	}
+	return text.String()
 }

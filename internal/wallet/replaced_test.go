@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -96,4 +97,55 @@ func TestAnOrderIsOpenWhileAnyTryWithNoVerdictIs(t *testing.T) {
 	second := unansweredBill(1)
 	b := buyer{Wallet: walletWith(t, first, second)}
 	wantCode(t, b.settle([]finding{{outgoing: first}, {outgoing: second, isVoid: true}}), CheckUnanswered)
+}
+
+// N1646.
+func TestAnOldBillHidesNoLaterPurchase(t *testing.T) {
+	bill := unansweredBill(0)
+	lost := payment(anOrder.Next().Try(0), 5_00, true)
+	lost.Told = choose.Unanswered
+	declined := payment(anOrder.Next().Next().Try(0), 6_00, true)
+	w := walletWith(t, bill, lost, declined)
+	b := buyer{Wallet: w, Purchase: Purchase{Kind: protocol.KindPay}, payer: payer}
+	stop := b.settle([]finding{{outgoing: bill}}).Error()
+	for _, item := range []*outgoing{bill, lost, declined} {
+		if !strings.Contains(stop, "--order "+item.request.Nonce.Order().String()) {
+			t.Errorf("%q does not name the order of %v", stop, item.request.Amount)
+		}
+	}
+	if action, signed := decideOn(t, w, Purchase{Amount: 5_00}); action != choose.Settle || signed.ID != lost.id {
+		t.Errorf("the repeat of 5.00 chose to %s %v", action, signed.Amount)
+	}
+}
+
+// N1647.
+func TestARefusalOfItsNamedRepeatDoesNotSettleABill(t *testing.T) {
+	for _, amount := range []protocol.Amount{20_00, 21_00} { // the same bytes, and the next try
+		for _, answer := range []error{ErrNonceUsed, protocol.NonceUsed, protocol.Expired, protocol.Busy} {
+			w := walletWith(t, unansweredBill(0))
+			_, signed := decideOnBill(t, w, amount)
+			_ = w.noteAnswer(signed, &Status{}, answer)
+			if action, _ := decideOn(t, w, Purchase{Amount: amount}); action != choose.Settle {
+				t.Errorf("after %v for %v, a repeat chose to %s", answer, amount, action)
+			}
+		}
+	}
+}
+
+// N1648.
+func TestABillThatIsSaidToHaveFailedGetsItsNextTry(t *testing.T) {
+	bill := unansweredBill(0)
+	w := walletWith(t, bill)
+	wantCode(t, w.Store.noteFate(&Status{ID: bill.id, State: StatePosted, Source: SourceFollower, Failure: protocol.InsufficientFunds}), "")
+	if action, signed := decideOnBill(t, w, 20_00); action != choose.Sign || signed.Nonce != anOrder.Try(1) {
+		t.Errorf("it chose to %s try %d", action, signed.Nonce.Try())
+	}
+}
+
+func decideOnBill(t *testing.T, w *Wallet, amount protocol.Amount) (choose.Action, *Signed) {
+	t.Helper()
+	b := buyer{Wallet: w, Purchase: Purchase{Kind: protocol.KindPay, Amount: amount, Order: &anOrder}, signer: devkeys.Numbered(0), payer: payer}
+	action, signed, err := b.decide(b.Order)
+	wantCode(t, err, "")
+	return action, signed
 }

@@ -13,7 +13,7 @@ import (
 // noteFate notes the answer to her question about one request.
 func (s *Store) noteFate(status *Status) error {
 	if status.isSetback() {
-		return s.noteSetback(status.ID, status.endsTry())
+		return s.noteUnpaid(status.ID)
 	}
 	if status.Reached(TierConfirmed) && !status.Unjudged {
 		_ = s.noteTold(status.ID, choose.Taken) // this is no refusal, and must be shown whatever the disk does
@@ -23,11 +23,8 @@ func (s *Store) noteFate(status *Status) error {
 }
 
 // noteUnpaid is for a request that is said to have had no effect. That may be a lie.
-func (s *Store) noteUnpaid(id protocol.Hash) error { return s.noteSetback(id, false) }
-
-func (s *Store) noteSetback(id protocol.Hash, isForGood bool) error {
-	isVerdict := func(item *outgoing) bool { return isForGood || !item.awaitsVerdict() }
-	if err := s.noteToldIf(id, choose.Unpaid, isVerdict); err != nil {
+func (s *Store) noteUnpaid(id protocol.Hash) error {
+	if err := s.noteTold(id, choose.Unpaid); err != nil {
 		return errUnrecorded(id, err)
 	}
 	return nil
@@ -35,16 +32,13 @@ func (s *Store) noteSetback(id protocol.Hash, isForGood bool) error {
 
 // noteTold writes nothing unless the request is the wallet's own, and this is news.
 func (s *Store) noteTold(id protocol.Hash, told choose.Told) error {
-	return s.noteToldIf(id, told, func(*outgoing) bool { return true })
-}
-
-func (s *Store) noteToldIf(id protocol.Hash, told choose.Told, applies func(*outgoing) bool) error {
 	box, err := s.readOutbox()
 	if item := box.find(id); item == nil || item.Told == told && !item.Retracted {
 		return err
 	}
 	return s.updateOutbox(func(file *outboxFile) {
-		if item := file.Requests.find(id); item != nil && applies(item) {
+		if item := file.Requests.find(id); item != nil {
+			item.Unsettled = item.Unsettled || item.Told == choose.Sending // its command may never hear a verdict
 			item.tell(told)
 		}
 	})
@@ -119,7 +113,7 @@ func (o *outgoing) noteRun(line *Status, lines []*Status) bool {
 	case line.State == StateReverted:
 		o.retract()
 	case line.Failure != "":
-		if !o.outlives(line, lines) && (line.endsTry() || !o.awaitsVerdict()) {
+		if !o.outlives(line, lines) {
 			o.tell(choose.Unpaid)
 		}
 	case line.State == StateObserved:

@@ -6,6 +6,6 @@
 
 **Cause.** `status`, `history` and `watch` marked the bill unpaid on any setback. The wallet retries an unpaid order of its own, but passes over an unpaid bill.
 
-**Fix.** They leave a bill with no verdict as it is, unless a base node shows that its try has ended.
+**Fix.** Such a bill stays marked as unsettled, whatever setback she is shown. The first fix left it with no verdict, which caused [N1648](N1648-a-failed-try-was-forced-again.md).
 
 **Tests.** The table of [N1640](N1640-a-reverted-bill-was-paid-again.md), and `TestABillThatIsNotFoundStopsEveryRepeat`.
