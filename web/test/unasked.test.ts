@@ -179,3 +179,26 @@ test("an open receipt learns that its payment has been paused (N1666)", async (t
   wallet.pause(first.id);
   assert.equal(isLaterNews(wallet.list()[0]!, first), true);
 });
+
+test("her word of a transfer does not outlast a dead signal (N1668)", async (t) => {
+  const { world, network, store } = standIns(t);
+  const transfers = new Transfers(network, payer, store);
+  transfers.vouch((await transfers.send(to, 20_00n, { mayBeReplaced })).id);
+  t.mock.method(network, "tip", noAnswer, { times: 1 });
+  await assert.rejects(transfers.tend());
+  Object.assign(world, { nowMs: world.nowMs + 10_000, height: 102n, paidAt: 101n });
+  await transfers.tend();
+  assert.deepEqual([world.sendings, transfers.list()[0]!.paused], [1, true]);
+});
+
+test("nor does Send again (N1668)", async (t) => {
+  const { world, network, store } = standIns(t);
+  network.isOpenOnBase = async () => true;
+  const wallet = new Wallet(network, payer, store);
+  const { id } = await wallet.pay(to, 20_00n, { mayBeReplaced, order: newOrder(100n, 5n) });
+  Object.assign(world, { height: 102n, paidAt: 101n, sendings: 0 });
+  const hang = () => ((world.nowMs += 10_000), noAnswer());
+  t.mock.method(network, "tip", hang, { times: 2 });
+  const { paused } = await wallet.sendAgain(id);
+  assert.deepEqual([world.sendings, paused], [0, true]);
+});

@@ -237,6 +237,7 @@ export class Purchases {
    */
   async release(request: StoredRequest, press?: Press): Promise<Uint8Array | Withheld> {
     const released = await this.#unlessOnOtherLayer(request);
+    if (released === "other_layer_unknown") press?.noteTry();
     if (typeof released === "string" || press?.isFresh) return released;
     const stored = request.kind === "transfer" ? this.transfers : this.outbox;
     const isReplaced = await this.#replacements.isReplaced(stored.get(request.id) ?? request, stored.list());

@@ -37,6 +37,7 @@ export class Press {
     return this.#firstTryMs === undefined ? isWithin(pressMs, this.#atMs) : isWithin(freshMs, this.#firstTryMs);
   }
 
+  /** One that reached no node counts too, or her word would outlast a dead signal. */
   noteTry(): void {
     this.#firstTryMs ??= Date.now();
   }

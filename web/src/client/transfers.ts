@@ -62,7 +62,7 @@ export class Transfers {
     if (transfer) this.#stored.update(transfer, { dismissed: true, refusal: undefined });
   }
 
-  /** She says that a transfer which waits has not been paid in another way so far. A `tend` within a minute sends it. */
+  /** She says that a transfer which waits has not been paid in another way so far. That holds for the next `tend`, within a minute. */
   vouch(id: Hash): void {
     const transfer = this.#stored.get(id);
     if (!transfer) return;
@@ -118,8 +118,13 @@ export class Transfers {
   async tend(): Promise<void> {
     for (const [id, press] of this.#vouched) if (!press.isFresh) this.#vouched.delete(id);
     if (!this.#stored.list().some(isOpen)) return;
-    const tip = await this.network.tip();
-    for (const transfer of this.#stored.list().filter(isOpen).reverse()) await this.#tend(transfer, tip);
+    try {
+      const tip = await this.network.tip();
+      for (const transfer of this.#stored.list().filter(isOpen).reverse()) await this.#tend(transfer, tip);
+    } catch (error) {
+      for (const press of this.#vouched.values()) press.noteTry();
+      throw error;
+    }
   }
 
   /** One that was declined may have been charged since the last poll. */
@@ -162,7 +167,8 @@ export class Transfers {
     if (state === "sent") transfer = this.#stored.update(transfer, { ...setBack, orphaned: true });
     if (state === "sending" && fork !== tip.fork) transfer = this.#stored.update(transfer, { orphaned: true });
     const isPutBack = refusal !== undefined && judgePutBack(refusal, tip.height) === "again";
-    const press = transfer.overtaken ? undefined : this.#vouched.get(transfer.id);
+    // Her word is for a transfer as `vouch` left it, and this may have been read before that.
+    const press = transfer.isUnpaidElsewhere && !transfer.overtaken ? this.#vouched.get(transfer.id) : undefined;
     if (state !== "declined" || isPutBack) return this.#submit(transfer, tip, press);
     const isReplaced = this.#stored.list().some(({ nonce, state }) => nonce === transfer.nonce && state === "final");
     const isOver = isReplaced || tip.height > transfer.expiry + deepestReorg;

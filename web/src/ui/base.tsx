@@ -34,9 +34,12 @@ export class LiveBase {
     this.poll = new Poll(network, async () => {
       if (document.hidden) return;
       this.recent.value = this.transfers.list();
-      this.balance.value = (await network.baseAccount(signer.key)).balance;
-      await this.transfers.tend();
-      this.recent.value = this.transfers.list();
+      try {
+        this.balance.value = (await network.baseAccount(signer.key)).balance;
+      } finally {
+        await this.transfers.tend(); // also with no signal, so that her word for a transfer does not wait for one
+        this.recent.value = this.transfers.list();
+      }
     });
     document.addEventListener("visibilitychange", () => this.poll.now());
   }
