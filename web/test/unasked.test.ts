@@ -202,3 +202,20 @@ test("nor does Send again (N1668)", async (t) => {
   const { paused } = await wallet.sendAgain(id);
   assert.deepEqual([world.sendings, paused], [0, true]);
 });
+
+test("a refused put-back that cannot be tried again asks her (N1669)", async (t) => {
+  const { world, network, store } = standIns(t);
+  const transfers = new Transfers(network, payer, store);
+  const { id } = await transfers.send(to, 20_00n, { mayBeReplaced });
+  world.forkedAt = 100n;
+  t.mock.method(network, "submit", () => Promise.reject(new KestrelError("insufficient_funds")), { times: 1 });
+  await transfers.tend();
+  assert.equal(transfers.list()[0]!.state, "reverted");
+  world.confirmed = undefined;
+  await transfers.tend();
+  assert.deepEqual([world.sendings, transfers.list()[0]!.failure], [1, unknown]);
+  world.height += 50n;
+  transfers.vouch(id);
+  await transfers.tend();
+  assert.equal(world.sendings, 2);
+});

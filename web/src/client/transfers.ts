@@ -203,7 +203,8 @@ export class Transfers {
     }
     if (request === replacementUnknown) {
       const hasNews = this.#sending.has(transfer.id) || now.state !== transfer.state;
-      return hasNews ? now : unanswered({ ...inDoubt, failure: replacementUnknown });
+      // A put-back that was refused waits too, or its tries would run out with none made and her not asked.
+      return hasNews ? now : this.#stored.update(transfer, { ...inDoubt, failure: request, refusal: undefined });
     }
     press?.noteTry();
     try {
