@@ -216,6 +216,14 @@ func TestAWithdrawalThatWentBackIsNeverCalledPaid(t *testing.T) {
 	s.wantBase(s.alice, startBase+5_00)
 }
 
+func TestTheRepeatOfAWithdrawalThatWentBackDoesNotSucceed(t *testing.T) {
+	knownbug.Open(t, "N1649")
+	s := onAFullChain(t)
+	burn := s.run("withdraw alice 5 --to next --wait=final")
+	s.fails(1, protocol.AccountLimit, "claim %s", burn.ID)
+	s.fails(1, protocol.AccountLimit, "force burn alice 5 --to next --order %s", burn.Order)
+}
+
 // N1644.
 func TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaid(t *testing.T) {
 	s := onAFullChain(t)
