@@ -1,16 +1,20 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -126,6 +130,34 @@ func TestAFareOpensNoSecondGateAfterARestore(t *testing.T) {
 			w.wantCode("an unused ticket from before", err, test.want)
 		})
 	}
+}
+
+// N1681. The one disk that is left lacks the fare. No loss can be recorded while the base chain is away.
+func TestAPowerCutHidesNoRestoreThatWasDeclared(t *testing.T) {
+	w := newWorld(t, devnet.Config{Genesis: patientGenesis()})
+	fare := w.openedAndUnposted(w.copyReplicas)
+	w.do("kill", deploy.Base)
+	w.putBack(allReplicas[0], ".copy")
+	w.must(disk.MarkOriginal(w.disk(allReplicas[0])))
+	for _, name := range allReplicas[1:] {
+		w.must(os.RemoveAll(w.disk(name)))
+	}
+	w.do("start", deploy.Sequencer)
+	w.until("the empty replicas to be filled", func() bool {
+		ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+		defer cancel()
+		_, _ = admin.Restored(ctx, w.net.File()) // it cannot end
+		return !slices.ContainsFunc(allReplicas, func(name string) bool {
+			replica := w.describe(name).GetReplica()
+			return replica.GetLeader() == 0 || replica.GetApplied() == 0
+		})
+	})
+	w.do("kill", deploy.Sequencer)
+	w.do("start", deploy.Sequencer)
+	w.do("start", deploy.Base)
+	w.final(w.tapped(w.sign(protocol.KindPay, w.bob, w.carol, 1)))
+	_, err := w.gate.Admit(w.briefly(), fare.ticket(), client.NewAttempt())
+	w.wantCode("the fare at a second gate", err, protocol.OutcomeUnknown)
 }
 
 // B10.

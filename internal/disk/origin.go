@@ -30,16 +30,26 @@ func IsCopy(dir string) (bool, error) {
 }
 
 // MarkOriginal makes a directory one that is no copy. If a crash cuts it short, it is still none, or as it was.
-func MarkOriginal(dir string) error {
+func MarkOriginal(dir string) error { return markOrigin(dir, birthOf) }
+
+// MarkCopy makes a directory count as a copy until [MarkOriginal].
+func MarkCopy(dir string) error {
+	if err := markOrigin(dir, func(string) string { return "elsewhere" }); err != nil {
+		return err
+	}
+	return SyncDir(dir)
+}
+
+func markOrigin(dir string, birth func(path string) string) error {
 	path := filepath.Join(dir, originName)
 	content, err := os.ReadFile(path)
-	if err == nil && string(content) == birthOf(path)+"\n" {
+	if err == nil && string(content) == birth(path)+"\n" {
 		return nil
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return fmt.Errorf("marking the data directory's origin: %w", err)
 	}
-	_, err = file.WriteString(birthOf(path) + "\n")
+	_, err = file.WriteString(birth(path) + "\n")
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -113,6 +113,11 @@ func (s *sequencer) hasSeenBatch(tip *protocol.Header) bool {
 
 // Restored implements kestrelv1.RestoreServiceHandler.
 func (s *service) Restored(ctx context.Context, _ *kestrelv1.RestoredRequest) (*kestrelv1.RestoredResponse, error) {
+	if s.replica.Status().Polling { // or an empty disk that this lets in would pass for a kept one after a crash
+		if err := disk.MarkCopy(s.Dir); err != nil {
+			return nil, protocol.Unavailable.With("noting the restore on its disk: %v", err)
+		}
+	}
 	s.replica.Restored()
 	if !s.replica.Status().Leading {
 		return &kestrelv1.RestoredResponse{}, nil

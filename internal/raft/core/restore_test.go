@@ -111,6 +111,22 @@ func TestAVouchForASurvivorThatHasRestartedSaysTheSameUnlessItIsACopy(t *testing
 	}
 }
 
+// N1681.
+func TestAVouchTakesBackNoLossThatHasBeenDeclared(t *testing.T) {
+	w := newWaryWorld(0, 3)
+	w.wipe(w.nodes[0])
+	w.wipe(w.nodes[1])
+	w.run(100, everything)
+	for range 2 { // the command repeats itself, after they have joined too
+		for _, n := range w.nodes {
+			n.Restored()
+		}
+		w.wantGoingOn(t, true)
+	}
+	must(w.nodes[2].Vouch())
+	w.wantGoingOn(t, true)
+}
+
 func TestDisksThatAreLostOneAtATimeNeedNobody(t *testing.T) {
 	w := newWaryWorld(0, 3)
 	for _, lose := range []func(*node){w.wipe, w.restartAsCopy} {

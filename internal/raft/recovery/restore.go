@@ -13,6 +13,7 @@ import (
 type restore struct {
 	isNew     bool      // the owner knows of no earlier group, so empty disks have lost nothing
 	permitted bool      // the administrator has said to go on with the disks that there are
+	declared  bool      // she has said so at any time since a loss was last recorded
 	awaited   bool      // the last complete round could not end the poll without that
 	wentBack  bool      // see WentBack
 	deaf      []wire.ID // those who were told of that in the last complete round, and did not take it in
@@ -27,6 +28,7 @@ func (r *Rule) AllowNewGroup(allowed bool) Actions {
 // Restored is the administrator's word that no better disks will come. It counts only for the poll under way.
 func (r *Rule) Restored() Actions {
 	r.restore.permitted = !r.joined
+	r.restore.declared = true
 	return r.reconsider()
 }
 
@@ -49,7 +51,10 @@ func (r *Rule) TellsOfLoss() bool { return r.restore.wentBack && !r.joined }
 func (r *Rule) ToldOfLoss() { r.restore.wentBack = r.config.ReportsLoss }
 
 // LossRecorded says that the log now has whatever the owner must do about WentBack.
-func (r *Rule) LossRecorded() { r.restore.wentBack = false }
+func (r *Rule) LossRecorded() {
+	r.restore.wentBack = false
+	r.restore.declared = false
+}
 
 // isInDoubt reports whether peers must count our disk as lost, though it holds a log.
 func (r *Rule) isInDoubt() bool { return r.config.Copied && !r.recovered() || r.restore.wentBack }
