@@ -19,6 +19,9 @@
 | `takings`, yesterday | That the dialog's `close` event, which resets the day, had come before it chose a day | `Visitor.escape` waits for the dialog to go | It only adds a wait. On a bare page the event was never that late, in 60 tries |
 | `twice`, a closed tab | That the first charge was made within 15 s | It waits for a charge, and then sleeps as long | A second charge has no less time |
 
-**Not found.** The refund test of `takings` once never saw its question ([Q1](../bugs/Q1-tests-that-fail-now-and-then.md)). By reading, the press leads to it unless one of a dozen calls fails or runs out of its 10 s, and then the form shows that failure. In the same run a base node took over 10 s to answer another test. That is an inference: it did not fail again.
+**How it was hunted.** The files ran seven at a time on six cores, while up to three in ten of a page's calls were held up for up to 1.5 s. For most files, each page also had one kind of call held up for 2 s. None failed. Five files then ran with every call held up for 0 to 1.5 s, and two of those failed. Neither was changed for it.
+
+- The refund test of `takings` ran out of its 90 s after the second press. Each press audits over a hundred blocks, eight at a time, and the first took 32 to 35 s at that delay. So it looks slow and not raced. Its earlier failure on an overloaded machine ([Q1](../bugs/Q1-tests-that-fail-now-and-then.md)) may be the same, but that is an inference.
+- `released`, for the older release, still showed $19.00 90 s after the first payment that follows the upgrade. **The cause was not found.** The receipt was not recorded. In 14 more runs at that delay, which recorded it, that payment was confirmed each time.
 
 **What still rests on time.** The list in [214](214-the-pages-tests-failed-now-and-then.md) stands. Several tests also need a reorg of 40 blocks to reach a recent payment, which gives them 80 s. The other fixed sleeps give a wrong thing time to happen, or come before a wait, so a slow machine does not fail them.
