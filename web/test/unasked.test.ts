@@ -10,6 +10,7 @@ import { Purchases } from "../src/client/purchases";
 import { signRequest } from "../src/client/transactions";
 import { isLaterNews } from "../src/ui/words";
 import { named } from "./harness";
+import { knownBug } from "./knownbug";
 
 const [chain, payer, to] = ["00".repeat(32), named("alice"), named("kiosk").key];
 const mayBeReplaced = true;
@@ -218,4 +219,29 @@ test("a refused put-back that cannot be tried again asks her (N1669)", async (t)
   transfers.vouch(id);
   await transfers.tend();
   assert.equal(world.sendings, 2);
+});
+
+test("a poll that is under way takes up at once a transfer that she vouches for (N1670)", async (t) => {
+  const { world, network, store } = standIns(t);
+  const transfers = new Transfers(network, payer, store);
+  const payees = [to, named("bob").key, named("carol").key];
+  for (const payee of payees) await transfers.send(payee, 20_00n, { mayBeReplaced });
+  world.sendings = 0;
+  let searches = 0;
+  t.mock.method(network.services.gateway, "getConfirmedAccount", () => {
+    if (searches++ === 0) transfers.vouch(transfers.list()[0]!.id);
+    world.nowMs += 40_000;
+    return noAnswer();
+  });
+  await transfers.tend();
+  assert.equal(world.sendings, 1);
+});
+
+test("her word does not outlast a link that hangs", knownBug("N1671"), async (t) => {
+  const { world, network, store } = standIns(t);
+  const transfers = new Transfers(network, payer, store);
+  transfers.vouch((await transfers.send(to, 20_00n, { mayBeReplaced })).id);
+  Object.assign(world, { nowMs: world.nowMs + 16_000, height: 102n, paidAt: 101n });
+  await transfers.tend();
+  assert.equal(world.sendings, 1);
 });

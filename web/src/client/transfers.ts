@@ -120,7 +120,14 @@ export class Transfers {
     if (!this.#stored.list().some(isOpen)) return;
     try {
       const tip = await this.network.tip();
-      for (const transfer of this.#stored.list().filter(isOpen).reverse()) await this.#tend(transfer, tip);
+      const left = this.#stored.list().filter(isOpen).reverse();
+      while (left.length > 0) {
+        // A silent operator makes each one slow, and her word lapses.
+        const next = left.find(({ id }) => this.#vouched.has(id)) ?? left[0]!;
+        left.splice(left.indexOf(next), 1);
+        const transfer = this.#stored.get(next.id);
+        if (transfer && isOpen(transfer)) await this.#tend(transfer, tip);
+      }
     } catch (error) {
       for (const press of this.#vouched.values()) press.noteTry();
       throw error;
