@@ -216,12 +216,21 @@ func TestAWithdrawalThatWentBackIsNeverCalledPaid(t *testing.T) {
 	s.wantBase(s.alice, startBase+5_00)
 }
 
+// N1649.
 func TestTheRepeatOfAWithdrawalThatWentBackDoesNotSucceed(t *testing.T) {
-	knownbug.Open(t, "N1649")
 	s := onAFullChain(t)
 	burn := s.run("withdraw alice 5 --to next --wait=final")
 	s.fails(1, protocol.AccountLimit, "claim %s", burn.ID)
 	s.fails(1, protocol.AccountLimit, "force burn alice 5 --to next --order %s", burn.Order)
+}
+
+func TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaidOnTheOtherLayer(t *testing.T) {
+	knownbug.Open(t, "N1649")
+	s := onAFullChain(t)
+	burn := s.run("withdraw alice 5 --to next --wait=final")
+	s.fails(1, protocol.AccountLimit, "claim %s", burn.ID)
+	said, _ := s.world.shell().command("transfer alice %s 5 --order %s --json", s.run("balance next").Key, burn.Order).Output() // it may be refused
+	s.check(len(said) > 0 && !strings.Contains(string(said), "has been paid"), string(said))
 }
 
 // N1644.

@@ -160,6 +160,9 @@ func (w *Wallet) reconsider(ctx context.Context, signed *Signed, status *Status,
 	earlier, err := w.inquire(ctx, signed.ID, signed, false)
 	switch {
 	case err == nil && earlier.rank() == rankSuccess:
+		if err := w.askWhomItPaid(ctx, earlier); err != nil {
+			return status, protocol.OutcomeUnknown.With("it has been taken before: %v", Cause(err))
+		}
 		return earlier, nil
 	case err == nil && earlier.Failure == "" && earlier.State != StateReverted:
 		return status, protocol.OutcomeUnknown.With("it was refused this time with %s, but is said to be %s already", protocol.CodeOf(answer), earlier.State)

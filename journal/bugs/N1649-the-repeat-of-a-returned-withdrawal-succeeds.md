@@ -7,6 +7,8 @@ With no base node, another device got `already_paid`. A `transfer` was told that
 
 **Cause.** `reconsider` and `CheckLayer` do not ask whom a claim paid, and a gateway's repeated confirmation is not looked into.
 
-**Fix.** None yet; it was found too late to try one. `status` says that the money went back.
+**Fix.** `reconsider` now asks, so no repeat is called `claimed`.
 
-**Test.** `TestTheRepeatOfAWithdrawalThatWentBackDoesNotSucceed` is marked.
+**What is left.** A gateway's confirmation is true of the burn, and the first `withdraw` gets the same. The other layer's check goes by `fate.Payment`, which does not know whom a claim paid, and so refuses with the wrong reason. That was not attempted.
+
+**Tests.** `TestTheRepeatOfAWithdrawalThatWentBackDoesNotSucceed`, and the marked `TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaidOnTheOtherLayer`.
