@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -325,7 +326,7 @@ func (f *Follower) watch(ctx context.Context, request *kestrelv1.WatchRequest, k
 		request.Keys = append(request.Keys, key.Hex())
 	}
 	var stopped error
-	err := f.nodes.retry(ctx, 0, func(ctx context.Context, stub followerStub) error {
+	follow := func(ctx context.Context, stub followerStub) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		stream, err := stub.Watch(ctx, request)
@@ -347,9 +348,12 @@ func (f *Follower) watch(ctx context.Context, request *kestrelv1.WatchRequest, k
 			return fmt.Errorf("receiving a follower's events: %w", err)
 		}
 		return protocol.Unavailable.With("the follower ended the stream")
-	})
-	if err != nil {
-		return err
 	}
-	return stopped
+	for {
+		from := request.Cursor
+		err := f.nodes.retry(ctx, 0, follow)
+		if !errors.Is(err, protocol.Pruned) || request.Cursor == from { // a follower that had pruned an older cursor may have this one
+			return cmp.Or(err, stopped)
+		}
+	}
 }

@@ -116,6 +116,18 @@ func (s shell) firstRow(status int, format string, args ...any) answer {
 	return row
 }
 
+// N1695.
+func TestAPayoutGoesOnWhileOneBaseNodeHasPrunedARowAndAnotherIsDown(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	list := s.writeFile("list.csv", "account,amount\nbob,1\n")
+	s.run("payout alice %s", list)
+	s.final(s.tapped(s.sign(protocol.KindPay, s.bob, s.carol, 1))) // and so is the row
+	pruned := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetReceiptsProcedure: refuses(protocol.Pruned)})
+	down := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetReceiptsProcedure: refuses(protocol.Unavailable)})
+	s.run("payout alice %s --base %s,%s --gateway %s --follower %s", list, pruned, down, s.net.File().Gateways[0], s.net.File().Followers[0])
+	s.wantConfirmed(s.alice, startRollup-1_00)
+}
+
 // N1245.
 func TestARowThatWasPaidByHandOnEitherLayerIsNotPaidAgain(t *testing.T) {
 	w := newWorld(t, oneNodeOfEach())

@@ -128,13 +128,14 @@ func (o *Office) Fault() string {
 	if o.catchUp.wentBack.Load() != 0 && !o.catchUp.isWhole.Load() {
 		return "its books are older than what gates have had, and it waits for silent gates: `kestrel books` names them"
 	}
+	var faults []string // either can last, and must not hide the other
 	if stuck := o.stuck(); len(stuck) > 0 {
-		return "it is stuck at " + strings.Join(slices.Sorted(maps.Keys(stuck)), ", and ") + ": `kestrel books` says why"
+		faults = append(faults, "it is stuck at "+strings.Join(slices.Sorted(maps.Keys(stuck)), ", and ")+": `kestrel books` says why")
 	}
 	if o.isOutOfReach() {
-		return "no enrolled gate reaches it: see that they run, and that their " + FileName + " has its address"
+		faults = append(faults, "no enrolled gate reaches it: see that they run, and that their "+FileName+" has its address")
 	}
-	return ""
+	return strings.Join(faults, "; ")
 }
 
 // isOutOfReach reports whether all the gates are silent. An agency's only gate is taken to be off, if it has called this run.

@@ -241,6 +241,16 @@ func TestARefundGoesOutOnceTheBlocksThatExplainItsOrderAreBack(t *testing.T) {
 	}
 }
 
+// N1696.
+func TestAFareThatNobodyCanLookUpHidesNoSilenceOfTheGates(t *testing.T) {
+	w := newWorld(t)
+	w.keepOutUnseen(&patchy{floored: floored{w, 0}, failure: protocol.Pruned})
+	w.silent = map[int]bool{0: true, 1: true}
+	w.pass(seldom + 1)
+	w.expectFault("looking up 1 unsettled")
+	w.expectFault("no enrolled gate")
+}
+
 // N1692.
 func TestAnOfficeIsNotHealthyWhileNobodyCanLookUpAFare(t *testing.T) {
 	w := newWorld(t)

@@ -108,7 +108,7 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row, tip protocol.Heig
 	var unkept []*Row
 	for _, i := range sought {
 		switch row := rows[i]; {
-		case errors.Is(err, fate.ErrNotKept) && row.Kind.OnRollup():
+		case (errors.Is(err, fate.ErrNotKept) || errors.Is(err, protocol.Pruned)) && row.Kind.OnRollup():
 			unkept = append(unkept, row)
 		case err != nil && !errors.Is(err, fate.ErrReorged):
 			return nil, fmt.Errorf("looking for the payments of closed orders: %w", err)
@@ -118,7 +118,7 @@ func (p *Payout) judgeClosed(ctx context.Context, rows []*Row, tip protocol.Heig
 			renewals[row] = open[i].Try(0)
 		}
 	}
-	p.goByOwnRecord(ctx, unkept, height)
+	p.goByOwnRecord(ctx, unkept, height, errors.Is(err, fate.ErrNotKept))
 	return undecided, nil
 }
 

@@ -51,7 +51,8 @@ func isClosedIn(nonces protocol.Nonces, order protocol.Order) bool {
 }
 
 // goByOwnRecord is for closed orders whose receipts base nodes no longer show. A confirmation stands unless a follower denies it.
-func (p *Payout) goByOwnRecord(ctx context.Context, rows []*Row, height protocol.Height) {
+// While a base node that may have the receipts is away, it takes a follower to show the payment.
+func (p *Payout) goByOwnRecord(ctx context.Context, rows []*Row, height protocol.Height, allAnswered bool) {
 	requests := make([]fate.Request, len(rows))
 	for i, row := range rows {
 		last := row.Signed[len(row.Signed)-1]
@@ -62,7 +63,7 @@ func (p *Payout) goByOwnRecord(ctx context.Context, rows []*Row, height protocol
 		isPaid := fate.Match(answer,
 			func(fate.Paid) bool { return true },
 			func(fate.Unpaid) bool { return false },
-			func(error) bool { return row.Confirmed || row.PaidWith != nil },
+			func(error) bool { return allAnswered && (row.Confirmed || row.PaidWith != nil) },
 		)
 		if isPaid {
 			row.notePaidBy(height)

@@ -19,7 +19,7 @@ The office stores that it has searched only if it has read every block whole. Ot
 ## Cost
 
 A fare whose blocks are gone for good is sought 15 times in a year, and anew after each restart, for up to a day of blocks each time. After an outage it can wait for as long again.
-While a base node is down, `payout` cannot finish a row whose receipt the others have pruned.
+While a base node is down, `payout` cannot finish a row whose receipt the others have pruned, unless a follower shows it. A fare that an unreleased program had stored as sought stays so.
 
 ## Tests
 
