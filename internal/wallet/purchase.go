@@ -292,6 +292,9 @@ func (b *buyer) gather(box outbox, run *orderRun, order *protocol.Order) (outbox
 		return item.account == b.payer && (order != nil || item.request.Nonce.IsTry() || b.paysLike(&item.request))
 	})
 	unsettled := earlier.unsettledBills()
+	if order == nil {
+		earlier = b.unhidden(earlier)
+	}
 	for _, item := range earlier {
 		r := &item.request
 		purchase := choose.Purchase{Kind: r.Kind, To: r.To, Amount: r.Amount}

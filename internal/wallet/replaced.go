@@ -132,9 +132,22 @@ func (box outbox) unsettledBills() map[protocol.Order]bool {
 	return orders
 }
 
+// unhidden leaves out the tries for other purchases that would speak for an order, though its try for this one is unsettled.
+func (b *buyer) unhidden(box outbox) outbox {
+	unsettled := map[protocol.Order]bool{}
+	for _, item := range box {
+		if b.paysLike(&item.request) && item.isUnsettled() {
+			unsettled[item.request.Nonce.Order()] = true
+		}
+	}
+	return box.where(func(item *outgoing) bool {
+		return b.paysLike(&item.request) || item.isOver() || !unsettled[item.request.Nonce.Order()]
+	})
+}
+
 // repeatable returns the last try of each order that the purchase may be a repeat of, newest first.
 func (b *buyer) repeatable(box outbox) (found outbox) {
-	box = box.where(func(item *outgoing) bool { return item.account == b.payer })
+	box = b.unhidden(box.where(func(item *outgoing) bool { return item.account == b.payer }))
 	bills := box.unsettledBills()
 	skip := map[protocol.Order]bool{}
 	for _, item := range box.where((*outgoing).isOver) {

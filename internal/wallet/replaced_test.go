@@ -132,6 +132,22 @@ func TestARefusalOfItsNamedRepeatDoesNotSettleABill(t *testing.T) {
 	}
 }
 
+// N1650.
+func TestATryForAnotherPurchaseHidesNoBillWithNoVerdict(t *testing.T) {
+	for _, other := range []Purchase{{Kind: protocol.KindBurn}, {Kind: protocol.KindPay, To: devkeys.Numbered(7).Key()}} {
+		bill := unansweredBill(0)
+		w := walletWith(t, bill)
+		other.Amount, other.Order = 20_00, &anOrder
+		b := buyer{Wallet: w, Purchase: other, signer: devkeys.Numbered(0), payer: payer}
+		_, signed, err := b.decide(b.Order)
+		wantCode(t, err, "")
+		_ = w.noteAnswer(signed, &Status{}, ErrNonceUsed)
+		if action, settled := decideOn(t, w, Purchase{Amount: 20_00}); action != choose.Settle || settled.ID != bill.id {
+			t.Errorf("after a %v to %v, a repeat chose to %s %v", other.Kind, other.To, action, settled.ID)
+		}
+	}
+}
+
 // N1648.
 func TestABillThatIsSaidToHaveFailedGetsItsNextTry(t *testing.T) {
 	bill := unansweredBill(0)

@@ -7,8 +7,10 @@ After a power cut, or a vouch for the third, none ever was. Four tickets then op
 
 **Cause.** A copy stays a copy until the loss is recorded, but a disk that began empty passed for a kept one at its next start. And since N1523 a vouch took back any loss that the survivor knew of.
 
-**Fix.** A replica that is told `restored` during its restart poll first marks its directory as a copy, in the file that already says so. A vouch takes back no loss that has been declared.
+**Fix.** A replica that is told `restored` during its restart poll first marks its directory as a copy, in the file that already says so. A vouch takes back no loss that has been declared to that replica since it started.
 
-**Cost.** Whoever has run `members restored` can no longer spare the gates with a vouch. On a file system that keeps no times of birth the mark counts for nothing, as any copy's does, so the command must still be run until it succeeds.
+A second review restarted the survivor, and then vouched for it though it lagged. That vouch is believed, as any mistaken one is (N1523), and the tickets opened a second gate.
+
+**Cost.** Short of that restart, whoever has run `members restored` can no longer spare the gates with a vouch. On a file system that keeps no times of birth the mark counts for nothing, as any copy's does, so the command must still be run until it succeeds.
 
 **Tests.** `TestAPowerCutHidesNoRestoreThatWasDeclared` and `TestAVouchTakesBackNoLossThatHasBeenDeclared`.
