@@ -34,6 +34,9 @@ func MarkOriginal(dir string) error { return markOrigin(dir, birthOf) }
 
 // MarkCopy makes a directory count as a copy until [MarkOriginal].
 func MarkCopy(dir string) error {
+	if copied, err := IsCopy(dir); copied || err != nil { // a crash in the rewriting would make it an original
+		return err
+	}
 	if err := markOrigin(dir, func(string) string { return "elsewhere" }); err != nil {
 		return err
 	}

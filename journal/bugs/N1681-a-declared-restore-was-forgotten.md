@@ -10,7 +10,8 @@ After a power cut, or a vouch for the third, none ever was. Four tickets then op
 **Fix.** A replica that is told `restored` during its restart poll first marks its directory as a copy, in the file that already says so. A vouch takes back no loss that has been declared to that replica since it started.
 
 A second review restarted the survivor, and then vouched for it though it lagged. That vouch is believed, as any mistaken one is (N1523), and the tickets opened a second gate.
+Nor does an unfinished command leave a trace on snapshots of whole volumes, which join by themselves. That is B10: the command has said that it must be run again.
 
-**Cost.** Short of that restart, whoever has run `members restored` can no longer spare the gates with a vouch. On a file system that keeps no times of birth the mark counts for nothing, as any copy's does, so the command must still be run until it succeeds.
+**Cost.** A power cut within a second of a command that succeeded can record the loss again. Short of that restart, whoever has run `members restored` can no longer spare the gates with a vouch. On a file system that keeps no times of birth the mark counts for nothing, as any copy's does, so the command must still be run until it succeeds.
 
 **Tests.** `TestAPowerCutHidesNoRestoreThatWasDeclared` and `TestAVouchTakesBackNoLossThatHasBeenDeclared`.
