@@ -24,4 +24,7 @@
 - The refund test of `takings` ran out of its 90 s after the second press. Each press audits over a hundred blocks, eight at a time, and the first took 32 to 35 s at that delay. So it looks slow and not raced. Its earlier failure on an overloaded machine ([Q1](../bugs/Q1-tests-that-fail-now-and-then.md)) may be the same, but that is an inference.
 - `released`, for the older release, still showed $19.00 90 s after the first payment that follows the upgrade. **The cause was not found.** The receipt was not recorded. In 14 more runs at that delay, which recorded it, that payment was confirmed each time.
 
+**One that a fix brought on.** After N1661, a full CI failed in `twice`, "though the second form was open first". Its helper closed the tab at the first `Pay` call, and took that for the press's.
+The subtest before leaves a payment with no answer, which the page used to send again at once, and now sends once it is posted. In 3 of 6 runs that call came during this press. The helper now waits for the call that names the press's payee. No assertion changed.
+
 **What still rests on time.** The list in [214](214-the-pages-tests-failed-now-and-then.md) stands. Several tests also need a reorg of 40 blocks to reach a recent payment, which gives them 80 s. The other fixed sleeps give a wrong thing time to happen, or come before a wait, so a slow machine does not fail them.

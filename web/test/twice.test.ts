@@ -3,7 +3,7 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import type { Browser } from "playwright-core";
+import type { Browser, Route } from "playwright-core";
 import {
   addressOf,
   KestrelError,
@@ -227,9 +227,15 @@ test("what she gave up on is shown before she pays again, or is never signed", a
   await rider.restore(bob);
   t.after(() => rider.context.close());
 
-  /** Has a call take effect, and closes the tab before its answer. */
-  async function leaveDuring(call: string, button: string): Promise<void> {
-    const arrived = new Promise((resolve) => rider.page.route(call, (route) => resolve(route.fetch())));
+  /** Has the call that pays a payee take effect, and closes the tab before its answer. It may also be resending others. */
+  async function leaveDuring(call: string, button: string, payee: string): Promise<void> {
+    const paysPayee = (route: Route) => {
+      const { request, transactions } = route.request().postDataJSON();
+      return Buffer.from(request ?? transactions[0], "base64").includes(Buffer.from(named(payee).key, "hex"));
+    };
+    const arrived = new Promise((resolve) =>
+      rider.page.route(call, (route) => (paysPayee(route) ? resolve(route.fetch()) : route.fallback())),
+    );
     await rider.press(button);
     await arrived;
     await rider.page.close();
@@ -238,7 +244,7 @@ test("what she gave up on is shown before she pays again, or is never signed", a
   await t.test("though it has become final meanwhile, and she may then send another", async () => {
     const before = await confirmed(bob);
     await rider.open(`/${fareLink}`);
-    await leaveDuring("**/Pay", "Pay $2.75");
+    await leaveDuring("**/Pay", "Pay $2.75", "metro");
     await cluster.mine(70n);
     await rider.open(`/${fareLink}`);
     await rider.see("You already sent $2.75");
@@ -256,7 +262,7 @@ test("what she gave up on is shown before she pays again, or is never signed", a
   await t.test("though she types another amount", async () => {
     const link = `/#pay=${addressOf(named("kiosk").key)}`;
     await (await rider.open(link)).getByLabel("Amount").fill("3");
-    await leaveDuring("**/Pay", "Pay $3.00");
+    await leaveDuring("**/Pay", "Pay $3.00", "kiosk");
     await (await rider.open(link)).getByLabel("Amount").fill("3.50");
     await rider.press("Pay $3.50");
     await rider.see("You already sent $3.00");
@@ -270,7 +276,7 @@ test("what she gave up on is shown before she pays again, or is never signed", a
       await rider.press("Continue");
     };
     await ask();
-    await leaveDuring("**/Submit", "Send $4.00");
+    await leaveDuring("**/Submit", "Send $4.00", "metro");
     await ask();
     await rider.see("You already sent $4.00");
   });
@@ -283,7 +289,7 @@ test("what she gave up on is shown before she pays again, or is never signed", a
     await page.route("**/Pay", (route) => route.fulfill({ status: 503, json: { code: "unavailable", details } }));
     await rider.press("Pay $1.50");
     await page.locator(".receipt").getByRole("button", { name: "Send again" }).waitFor();
-    await leaveDuring("**/Pay", "Send again");
+    await leaveDuring("**/Pay", "Send again", "dave");
     assert.match(await (await rider.open(link)).innerText("dialog"), /You already sent \$1.50/);
   });
 
@@ -293,7 +299,7 @@ test("what she gave up on is shown before she pays again, or is never signed", a
     await rider.see("Pay $1.75");
     rider.page = await rider.context.newPage();
     await rider.page.goto(link);
-    await leaveDuring("**/Pay", "Pay $1.75");
+    await leaveDuring("**/Pay", "Pay $1.75", "erin");
     rider.page = first;
     await first.waitForFunction(() => Object.values(localStorage).some((text) => /"175"},"pressedMs/.test(text)));
     await first.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
