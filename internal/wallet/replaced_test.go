@@ -137,7 +137,8 @@ func TestATryForAnotherPurchaseHidesNoBillWithNoVerdict(t *testing.T) {
 	for _, other := range []Purchase{{Kind: protocol.KindBurn}, {Kind: protocol.KindPay, To: devkeys.Numbered(7).Key()}} {
 		bill := unansweredBill(0)
 		w := walletWith(t, bill)
-		other.Amount, other.Order = 20_00, &anOrder
+		other.Amount = 20_00
+		other.Order = &anOrder
 		b := buyer{Wallet: w, Purchase: other, signer: devkeys.Numbered(0), payer: payer}
 		_, signed, err := b.decide(b.Order)
 		wantCode(t, err, "")
