@@ -190,8 +190,9 @@ func (w *Wallet) checkOne(ctx context.Context, proof Proof, order fate.Order) Ho
 }
 
 // noteHeld takes back the record that a request is leaving. Only an order that the other layer has paid is over: any other may yet be charged here.
-func (w *Wallet) noteHeld(signed *Signed, held error) {
-	_ = w.Store.updateOutbox(func(file *outboxFile) { // or else the next command holds it again
+// It returns the error to show.
+func (w *Wallet) noteHeld(signed *Signed, held error) error {
+	err := w.Store.updateOutbox(func(file *outboxFile) {
 		if item := file.Requests.find(signed.ID); item != nil && signed.was != "" && w.isSending(item) {
 			item.tell(signed.was)
 			if signed.fresh && signed.was == choose.Untaken {
@@ -203,5 +204,10 @@ func (w *Wallet) noteHeld(signed *Signed, held error) {
 			tries[len(tries)-1].tell(choose.Closed)
 		}
 	})
+	wasLeaving := signed.was != ""
 	signed.was = ""
+	if wasLeaving && err != nil {
+		return errUnrecorded(signed.ID, err)
+	}
+	return held
 }

@@ -29,8 +29,7 @@ func (box outbox) mayBeReplaced(item *outgoing) bool {
 // askAfter settles a request that may have been replaced, without sending it. The purchase goes on only if there is no error.
 func (b *buyer) askAfter(ctx context.Context, earlier *Signed) error {
 	if err := b.release(ctx, b.payer, earlier); err != nil {
-		b.noteHeld(earlier, err)
-		return b.errHeldEarlier(earlier, err)
+		return b.errHeldEarlier(earlier, b.noteHeld(earlier, err))
 	}
 	box, err := b.Store.readOutbox()
 	if err != nil {

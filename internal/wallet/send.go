@@ -86,8 +86,7 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 		return nil, err
 	}
 	if err := w.release(ctx, signed.account(), signed); err != nil {
-		w.noteHeld(signed, err)
-		return nil, err
+		return nil, w.noteHeld(signed, err)
 	}
 	if signed.was == "" {
 		if box, _ := w.Store.readOutbox(); box.find(signed.ID) == nil { // noteAnswer reports a failure
@@ -170,7 +169,8 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error 
 			item.tell(choose.Unanswered)
 		}
 	})
-	if refused && err != nil {
+	isUntaken := answer != nil && protocol.CodeOf(answer).Class() == protocol.TryAgain
+	if (refused || isUntaken) && err != nil { // the next purchase would send it again
 		return errUnrecorded(signed.ID, err)
 	}
 	return answer // whatever the disk did: the outbox has it as unanswered

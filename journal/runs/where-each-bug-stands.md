@@ -42,7 +42,7 @@ and what [is not defended](../../SECURITY.md#what-is-not-defended) (B6, C5, J34,
 
 | | |
 | --- | --- |
-| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1365 to N1367, N1370 to N1378, N1390 to N1398, N1410 to N1412, N1430 to N1437, N1470 to N1478, N1480 to N1484, N1500 to N1502, N1520, N1521, N1523, N1527, N1540 to N1542, N1544, N1545, N1580 to N1585, N1600, N1601, N1604, N1640 to N1648, N1650, N1662 to N1667, N1670, N1680, N1681, N1690 to N1692, N1694 to N1696 |
+| Fixed | N1101, N1102, N1122, N1123, N1140, N1150 to N1158, N1160 to N1164, N1200 to N1209, N1220, N1241 to N1246, N1250 to N1255, N1270 to N1278, N1290, N1291, N1310 to N1327, N1330, N1350, N1352 to N1357, N1365 to N1367, N1370 to N1378, N1390 to N1398, N1410 to N1412, N1430 to N1437, N1470 to N1478, N1480 to N1484, N1500 to N1502, N1520, N1521, N1523, N1527, N1540 to N1542, N1544, N1545, N1580 to N1585, N1600, N1601, N1604, N1640 to N1648, N1650, N1651, N1662 to N1667, N1670, N1680, N1681, N1690 to N1692, N1694 to N1696 |
 | Fixed, with no lasting test | N1450, N1602 |
 | Narrowed | N1100, N1120, N1121, N1240, N1351, N1358, N1360, N1361, N1485, N1525, N1543, N1603, N1649, N1660, N1661, N1668, N1669 (the last four leave N1671) |
 | Tried and failed | N1230, N1522, N1524 |
