@@ -12,3 +12,19 @@ An internal review ran it on 32 cores. Other tests overloaded the machine as it 
 | `drill offline --scale 0.03` | Every promise held. Under the overload its backlog had not drained |
 
 Earlier, at `c455384b`, `-faults all -seed 918103` held in all 101 promises that it checked, and `single` with 918101 in all of its own. `sites` with 918102 broke 101 once, while builds shared its cores.
+
+The breach of 107 may be a ticket that was signed in the last of the 296 blocks of doubt after a loss, and shown just after them, which a gate keeps out by design. The heights fit that, but no log was kept to show it.
+
+## At 1999da75, on a quiet machine
+
+Whoever wrote the last fixes ran these.
+
+| Check | Result |
+| --- | --- |
+| `promisecheck -faults single -seed 919101` | 93 held. **59 broke** in 1 fault of 15: a fare waited 1.0 s while a base node was paused |
+| `-faults sites -seed 918102` | 93 held. **101 broke** in 2 faults of 17, with waits of 1.7 s and 0.7 s |
+| `drill reorg` at full size | Every promise held, and every speed target was met |
+
+Each of those fares had its verdict. **The waits are not explained, and have no marked test.** The longest of each run, and that of the earlier run of `sites`, came 54 to 59 s after its start, so the cause may be something that the run does then, and not the fault.
+
+The simulation ran 13,000 new seeds from 54,000,000 and 54,100,000, of which 6,000 were after the last change to the sequencer. 54101301 and 54104923 fail as [N1100](../bugs/N1100-a-refusal-of-one-attempt-does-not-bind-the-queue.md) says, and did so before these fixes.
