@@ -23,8 +23,9 @@ Whoever wrote the last fixes ran these.
 | --- | --- |
 | `promisecheck -faults single -seed 919101` | 93 held. **59 broke** in 1 fault of 15: a fare waited 1.0 s while a base node was paused |
 | `-faults sites -seed 918102` | 93 held. **101 broke** in 2 faults of 17, with waits of 1.7 s and 0.7 s |
-| `drill reorg` at full size | Every promise held, and every speed target was met |
+| `drill reorg` and `drill exodus` at full size | Every promise held, and every speed target was met |
+| `drill outage-fallback` at full size | **Failed: 49,299 of about two million taps got no verdict,** some of them after the sequencer had caught up. The audit found no violation, all 200,000 forced requests ran once and in order, and every confirmation became final. The first confirmation came after 4.27 s. It was run once, the cause was not found, and it has no marked test. It passed at `161837a`, and N1680's fix touches this path |
 
-Each of those fares had its verdict. **The waits are not explained, and have no marked test.** The longest of each run, and that of the earlier run of `sites`, came 54 to 59 s after its start, so the cause may be something that the run does then, and not the fault.
+The slow fares of `promisecheck` each had a verdict. **The waits are not explained, and have no marked test.** The longest of each run, and that of the earlier run of `sites`, came 54 to 59 s after its start, so the cause may be something that the run does then, and not the fault.
 
 The simulation ran 13,000 new seeds from 54,000,000 and 54,100,000, of which 6,000 were after the last change to the sequencer. 54101301 and 54104923 fail as [N1100](../bugs/N1100-a-refusal-of-one-attempt-does-not-bind-the-queue.md) says, and did so before these fixes.
