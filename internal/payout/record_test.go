@@ -26,3 +26,12 @@ func TestARecordOfTheLastReleaseKeepsItsRowsAndTheirConfirmations(t *testing.T) 
 		}
 	}
 }
+
+func TestThePayoutsOfEveryReleaseOpenWhole(t *testing.T) {
+	for _, name := range []string{"8ffac259-done", "8ffac259-deposits", "27ebbd79-done", "27ebbd79-deposits"} {
+		stored, err := readRecord("testdata/"+name+".payout", func(summary) bool { return true })
+		if err != nil || len(stored.rows) != 2 {
+			t.Errorf("%s: %+v, %v", name, stored, err)
+		}
+	}
+}
