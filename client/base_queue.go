@@ -27,6 +27,8 @@ type QueuePage struct {
 	// OrdersFrom is the first height at which orders run. It is [protocol.Never] until
 	// the subscription has come through the block that turned them on.
 	OrdersFrom protocol.Height
+	// Version5From is the same for version 5.
+	Version5From protocol.Height
 }
 
 // SubscribeQueuePages is [Base.SubscribeQueue] for a caller that executes the entries.
@@ -69,7 +71,12 @@ func (s *queueStream) follow(ctx context.Context, stub baseStub) (progressed boo
 		}
 		s.through = max(s.through, protocol.Height(page.ThroughHeight))
 		progressed = true
-		s.stopped = s.handle(QueuePage{Entries: entries, Through: s.through, OrdersFrom: rpc.ParseOrdersFrom(page.OrdersFrom)})
+		s.stopped = s.handle(QueuePage{
+			Entries:      entries,
+			Through:      s.through,
+			OrdersFrom:   rpc.ParseOrdersFrom(page.OrdersFrom),
+			Version5From: rpc.ParseOrdersFrom(page.Version5From),
+		})
 	}
 	if err := stream.Err(); err != nil {
 		return progressed, fmt.Errorf("receiving the queue after block %d: %w", s.through, err)

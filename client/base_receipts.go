@@ -23,6 +23,8 @@ type Receipt struct {
 	ID          protocol.Hash
 	Request     protocol.Request // as signed, whatever moved; its Nonce gives the order and the try
 	Failure     protocol.Code    // empty if it took effect
+	Covered     bool             // it failed, so its payer was not charged, but the float paid its payee
+	Voided      bool             // the operator voided it, and Failure is the operator's word
 	BatchHeight protocol.Height
 	QueueHeight protocol.Height // 0 unless it came through the queue
 }
@@ -141,6 +143,8 @@ func mergeReceipts(chain protocol.Hash, earlier []Receipt, response *kestrelv1.G
 				ID:          request.ID(chain),
 				Request:     request,
 				Failure:     protocol.Code(sent.Failure),
+				Covered:     sent.Covered,
+				Voided:      sent.Voided,
 				BatchHeight: protocol.Height(sent.BatchHeight),
 				QueueHeight: protocol.Height(sent.QueueHeight),
 			}

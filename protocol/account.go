@@ -8,10 +8,12 @@ import (
 )
 
 // The width of a nonce window is counted in gaps rather than in nonces: a wallet
-// that jumps far ahead spends one gap, not the whole window. See [Fees.Window].
+// that jumps far ahead spends one gap, not the whole window. See [Widths].
 const (
 	// FreeGaps is the width that every account has, whatever its balance.
 	FreeGaps = 8
+	// FreeOrderGaps takes its place in a window of orders, from version 5.
+	FreeOrderGaps = 64
 	// MaxGaps is the width that no account exceeds.
 	MaxGaps = 1024
 )

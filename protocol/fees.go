@@ -13,7 +13,7 @@ type Fees struct {
 	Flat    Amount // of every transfer and deposit
 	Opening Amount // more, if that opens an account on either layer
 	// GapBond is the balance that an account must hold for each nonce gap beyond
-	// FreeGaps. Nobody is paid it. 0 gives every account MaxGaps.
+	// the free ones. Nobody is paid it. 0 gives every account MaxGaps.
 	GapBond Amount
 }
 
@@ -28,12 +28,34 @@ func (f *Fees) Of(opensAccount bool) Amount {
 	return f.Flat
 }
 
-// Window returns how many nonce gaps an account with this balance keeps.
-func (f *Fees) Window(balance Amount) int {
-	if f.GapBond == 0 {
+// Window returns how many gaps among plain nonces an account with this balance keeps.
+func (f *Fees) Window(balance Amount) int { return f.Widths(false).Plain(balance) }
+
+// Widths says how many gaps each window of an account keeps.
+type Widths struct {
+	bond       Amount
+	freeOrders int
+}
+
+// Widths returns those of version 5, or else of the earlier ones.
+func (f *Fees) Widths(version5 bool) Widths {
+	if version5 {
+		return Widths{bond: f.GapBond, freeOrders: FreeOrderGaps}
+	}
+	return Widths{bond: f.GapBond, freeOrders: FreeGaps}
+}
+
+// Plain returns the width of the window of plain nonces, given the account's balance.
+func (w Widths) Plain(balance Amount) int { return w.above(FreeGaps, balance) }
+
+// Orders returns the width of the window of orders.
+func (w Widths) Orders(balance Amount) int { return w.above(w.freeOrders, balance) }
+
+func (w Widths) above(free int, balance Amount) int {
+	if w.bond == 0 {
 		return MaxGaps
 	}
-	return FreeGaps + int(min(balance/f.GapBond, MaxGaps-FreeGaps))
+	return free + int(min(balance/w.bond, Amount(MaxGaps-free)))
 }
 
 func (f *Fees) validate(sequencer Key) error {

@@ -8,6 +8,10 @@ import (
 )
 
 const (
+	version5Magic = "kestrel genesis 5\n"
+	// version5Mark follows the owner in such a file, where the chain's identity covers it.
+	version5Mark = 5
+
 	genesisMagic = "kestrel genesis 4\n"
 	// ownerlessMagic starts the file of a chain that began with protocol 3, and so has no owner.
 	ownerlessMagic = "kestrel genesis 3\n"
@@ -24,7 +28,10 @@ type Genesis struct {
 	Params Params
 	// Owner is the cold key that can appoint another sequencer. A chain that has one starts with
 	// orders on. It is the zero Key if the chain began with protocol 3.
-	Owner        Key
+	Owner Key
+	// Version5 says that the chain has that version from its first block, which takes an owner. See [Genesis.StartOnVersion5].
+	Version5 bool
+
 	Keys         []Key
 	BaseBalances []Amount // one for each key
 	// Balances opens the first len(Balances) keys on the rollup, in order. This
@@ -64,7 +71,7 @@ func (g *Genesis) validate(unchecked []Key) error {
 	if err := g.Params.Validate(); err != nil {
 		return err
 	}
-	if err := checkOwner(g.Owner, g.Params.Sequencer); err != nil && g.Owner != (Key{}) {
+	if err := checkOwner(g.Owner, g.Params.Sequencer); err != nil && (g.Owner != (Key{}) || g.Version5) {
 		return err
 	}
 	if len(g.BaseBalances) != len(g.Keys) || len(g.Balances) > len(g.Keys) || uint64(len(g.Keys)) > uint64(g.Params.Space.Accounts) {
@@ -97,7 +104,7 @@ func checkUsable(keys []Key) error {
 
 // Encode returns the contents of the genesis file.
 func (g *Genesis) Encode() []byte {
-	b := make([]byte, 0, GenesisHeadSize+KeySize+8+len(g.Keys)*allocationSize)
+	b := make([]byte, 0, GenesisHeadSize+KeySize+1+8+len(g.Keys)*allocationSize)
 	for piece := range g.Pieces {
 		b = append(b, piece...)
 	}
@@ -107,7 +114,9 @@ func (g *Genesis) Encode() []byte {
 // Pieces yields what Encode returns, some 200 kB at a time. Each piece is overwritten by the next.
 func (g *Genesis) Pieces(yield func([]byte) bool) {
 	magic := genesisMagic
-	if g.Owner == (Key{}) {
+	if g.Version5 {
+		magic = version5Magic
+	} else if g.Owner == (Key{}) {
 		magic = ownerlessMagic
 	}
 	b := g.appendCounts(g.Params.Append([]byte(magic)))
@@ -127,6 +136,9 @@ func (g *Genesis) appendCounts(b []byte) []byte {
 	if g.Owner != (Key{}) {
 		b = append(b, g.Owner[:]...)
 	}
+	if g.Version5 {
+		b = append(b, version5Mark)
+	}
 	b = binary.BigEndian.AppendUint32(b, uint32(len(g.Keys)))
 	return binary.BigEndian.AppendUint32(b, uint32(len(g.Balances)))
 }
@@ -145,16 +157,20 @@ const GenesisHeadSize = len(genesisMagic) + ParamsSize
 // DecodeGenesisParams reads the parameters off the front of a genesis file, for
 // those who have no use for the accounts.
 func DecodeGenesisParams(encoded []byte) (Params, error) {
-	known := bytes.HasPrefix(encoded, []byte(genesisMagic)) || bytes.HasPrefix(encoded, []byte(ownerlessMagic))
+	known := hasOwner(encoded) || bytes.HasPrefix(encoded, []byte(ownerlessMagic))
 	if len(encoded) < GenesisHeadSize || !known {
-		return Params{}, Malformed.With("this is not a genesis file of protocol 3 or 4")
+		return Params{}, Malformed.With("this is not a genesis file of protocol 3, 4 or 5")
 	}
 	return DecodeParams(encoded[len(genesisMagic):GenesisHeadSize])
 }
 
+func hasOwner(encoded []byte) bool {
+	return bytes.HasPrefix(encoded, []byte(genesisMagic)) || bytes.HasPrefix(encoded, []byte(version5Magic))
+}
+
 // DecodeGenesisOwner reads [Genesis.Owner] off the first GenesisHeadSize+KeySize bytes of a genesis file.
 func DecodeGenesisOwner(encoded []byte) (Key, error) {
-	if !bytes.HasPrefix(encoded, []byte(genesisMagic)) {
+	if !hasOwner(encoded) {
 		return Key{}, nil
 	}
 	d := newDecoder(encoded[min(len(encoded), GenesisHeadSize):])
@@ -189,6 +205,10 @@ func DecodeGenesisOn(encoded []byte, run func(n int, job func(int))) (*Genesis, 
 	if owner != (Key{}) {
 		d.key()
 	}
+	version5 := bytes.HasPrefix(encoded, []byte(version5Magic))
+	if version5 {
+		d.Require(d.Byte() == version5Mark)
+	}
 	keys := uint64(d.uint32())
 	opened := uint64(d.uint32())
 	if d.Failed() || opened > keys || uint64(len(d.Rest())) != keys*allocationSize {
@@ -197,6 +217,7 @@ func DecodeGenesisOn(encoded []byte, run func(n int, job func(int))) (*Genesis, 
 	g := &Genesis{
 		Params:       params,
 		Owner:        owner,
+		Version5:     version5,
 		Keys:         make([]Key, keys),
 		BaseBalances: make([]Amount, keys),
 		Balances:     make([]Amount, opened),

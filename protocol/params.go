@@ -20,6 +20,9 @@ const (
 	// ProofLifetime is how long after the last header that recorded a burn root a
 	// claim may still use it. The burn itself can be proved again at any time.
 	ProofLifetime Height = 43_200
+	// MaxLateBlocks is how many blocks may take batches and leave the batch clock
+	// overdue. The last of them moves it, whatever the sequencer does.
+	MaxLateBlocks Height = 256
 
 	MinDeadline     Height = 192
 	DefaultDeadline Height = 900
@@ -40,7 +43,7 @@ const (
 // Depths carries the constants above into the rules. Every real chain uses
 // [StandardDepths]; smaller ones let a test search every interleaving.
 type Depths struct {
-	Reorg, Growth, Finality, FallbackLead, ProofLifetime Height
+	Reorg, Growth, Finality, FallbackLead, ProofLifetime, LateBlocks Height
 }
 
 // StandardDepths are the only depths that a genesis may have.
@@ -50,6 +53,7 @@ var StandardDepths = Depths{
 	Finality:      FinalityDepth,
 	FallbackLead:  FallbackLead,
 	ProofLifetime: ProofLifetime,
+	LateBlocks:    MaxLateBlocks,
 }
 
 // Space is what the base chain has room for. Each kind of transaction has a share
@@ -121,8 +125,8 @@ func (p *Params) Chain() Hash { return hashOf(p.Append([]byte{tagGenesis})) }
 // Eligible returns the highest clock that a batch in the given block may have.
 func (p *Params) Eligible(block Height) Height { return block.Minus(p.Depths.Finality) }
 
-// Overdue returns the lowest clock that a sequencer batch in the given block
-// may close at. Entries up to that height are open to fallback batches.
+// Overdue returns the height up to which entries are open to fallback batches in the given block.
+// A sequencer batch that closes below it is late, and before version 5 is refused.
 func (p *Params) Overdue(block Height) Height {
 	return block.Minus(p.Deadline - p.Depths.FallbackLead)
 }

@@ -66,6 +66,9 @@ func DecodeTicket(chain Hash, encoded []byte) (Ticket, error) {
 	if len(encoded) == RequestSize {
 		return Ticket{}, errNoPayerProof
 	}
+	if request.Forced || request.Refund {
+		return Ticket{}, WrongKind.With("a %v pays no fare, so it admits nobody", request.WireKind())
+	}
 	return Ticket{Request: request, PayerProof: Signature(encoded[RequestSize:])}, nil
 }
 

@@ -50,9 +50,10 @@ func DecodeTx(chain Hash, encoded []byte) (*Tx, error) {
 	tx := &Tx{Kind: Kind(d.Byte()), Encoded: encoded}
 	named := encoded
 	switch tx.Kind {
-	case KindPay, KindBurn, KindTransfer, KindDeposit, KindExit:
+	case KindPay, KindBurn, KindTransfer, KindDeposit, KindExit, kindForcedPay, kindForcedBurn, kindRefund, kindForcedRefund:
 		tx.Request = new(Request)
 		*tx.Request, err = DecodeRequestBody(body)
+		tx.Kind = tx.Request.Kind
 	case KindBatch:
 		tx.Batch, err = decodeBatch(&d)
 		named = encoded[:min(len(encoded), BatchHeadSize)]
@@ -61,8 +62,9 @@ func DecodeTx(chain Hash, encoded []byte) (*Tx, error) {
 		err = d.finish("fallback")
 	case KindClaim:
 		tx.Claim, err = decodeClaim(&d)
-	case KindAppointment:
-		tx.Appointment, err = decodeAppointment(&d)
+	case KindAppointment, kindUpgrade:
+		tx.Appointment, err = decodeAppointment(&d, tx.Kind == kindUpgrade)
+		tx.Kind = KindAppointment
 	default:
 		err = WrongKind.With("%v is not a base transaction", tx.Kind)
 	}

@@ -69,9 +69,9 @@ func orderWindowVectors() (steps []object) {
 			result = protocol.Overflow
 		case result != "":
 		case paid:
-			table.Spend(0, nonce, 0, time, fees)
+			table.Spend(0, nonce, 0, time, fees.Widths(false))
 		default:
-			table.Decline(0, nonce, time, fees)
+			table.Decline(0, nonce, time, fees.Widths(false))
 			result = protocol.InsufficientFunds
 		}
 		gaps := [][2]string{}

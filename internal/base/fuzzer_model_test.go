@@ -115,10 +115,10 @@ func newModel(genesis *account.Genesis, origin protocol.Header) *model {
 		lastExit: map[protocol.Key]protocol.Height{},
 		paid:     map[protocol.BurnIndex]protocol.Height{},
 	}
-	s.mandate = protocol.Mandate{Sequencer: operator.Key(), Owner: operator.Key(), OrdersFrom: protocol.Never}
+	s.mandate = protocol.Mandate{Sequencer: operator.Key(), Owner: operator.Key(), OrdersFrom: protocol.Never, Version5From: protocol.Never}
 	first := level.Released
 	if genesis.Owner != (protocol.Key{}) {
-		s.mandate = protocol.Mandate{Epoch: 1, Sequencer: operator.Key(), Owner: genesis.Owner}
+		s.mandate = protocol.Mandate{Epoch: 1, Sequencer: operator.Key(), Owner: genesis.Owner, Version5From: protocol.Never}
 		first = level.Orders
 	}
 	for i, key := range genesis.Keys {

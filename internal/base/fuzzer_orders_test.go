@@ -64,7 +64,7 @@ func (m *model) appoint(s *modelState, tx *protocol.Tx) error {
 	if a.Epoch == 1 {
 		s.mandate.OrdersFrom = s.block.Height + 1
 	}
-	s.mandate = protocol.Mandate{Epoch: a.Epoch, Sequencer: a.Sequencer, Owner: a.Owner, Height: s.block.Height, OrdersFrom: s.mandate.OrdersFrom}
+	s.mandate = protocol.Mandate{Epoch: a.Epoch, Sequencer: a.Sequencer, Owner: a.Owner, Height: s.block.Height, OrdersFrom: s.mandate.OrdersFrom, Version5From: protocol.Never}
 	return nil
 }
 

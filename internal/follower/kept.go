@@ -75,19 +75,23 @@ func (b *keptBlock) verdict(_ *rollup.State, batch *protocol.Tx) []bool { return
 
 const signatureSize = len(protocol.Signature{})
 
-// shrink appends each operation after its size. A payment loses its attempt, and the signature
-// that ends it. A burn keeps that, since the burn log has its ID.
+// shrink appends each operation after its size. It loses its attempt, and the signature
+// that ends it. A burn that may take effect keeps that, since the burn log has its ID.
 func shrink(shrunk []byte, ops protocol.Ops) []byte {
 	for _, op := range ops.All() {
 		op.Attempt = 0
 		start := len(shrunk)
 		shrunk = op.Append(append(shrunk, 0))
-		if op.Kind == protocol.KindPay {
+		if losesSignature(shrunk[start+1]) {
 			shrunk = shrunk[:len(shrunk)-signatureSize]
 		}
 		shrunk[start] = byte(len(shrunk) - start - 1)
 	}
 	return shrunk
+}
+
+func losesSignature(firstByte byte) bool {
+	return protocol.Kind(firstByte) != protocol.KindAdvance && protocol.Kind(firstByte) != protocol.KindBurn
 }
 
 // expand reverses shrink, with zeros for what that left out.
@@ -97,7 +101,7 @@ func expand(ops, shrunk []byte) []byte {
 		op := shrunk[1:][:shrunk[0]]
 		shrunk = shrunk[1+len(op):]
 		ops = append(ops, op...)
-		if protocol.Kind(op[0]) == protocol.KindPay {
+		if losesSignature(op[0]) {
 			ops = append(ops, zeros[:]...)
 		}
 	}

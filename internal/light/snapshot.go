@@ -51,5 +51,12 @@ func FetchSnapshot(ctx context.Context, base Base, genesis *account.Genesis, run
 	if err := checkpoint.CheckMandate(state.Mandate); err != nil {
 		return nil, fmt.Errorf("checking a base node's checkpoint: %w", err)
 	}
+	own, err := base.Header(ctx, checkpoint.Height)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkpoint.CheckBatchClock(&own); err != nil {
+		return nil, fmt.Errorf("checking a base node's checkpoint: %w", err)
+	}
 	return NewSnapshot(settlement.NewEngine(checkpoint, run)), nil
 }

@@ -10,11 +10,12 @@ import (
 // Mandate describes a mandate for a message.
 func Mandate(m protocol.Mandate) *kestrelv1.Mandate {
 	return &kestrelv1.Mandate{
-		Epoch:      m.Epoch,
-		Sequencer:  m.Sequencer.String(),
-		Owner:      m.Owner.String(),
-		Height:     uint64(m.Height),
-		OrdersFrom: OrdersFrom(m.OrdersFrom),
+		Epoch:        m.Epoch,
+		Sequencer:    m.Sequencer.String(),
+		Owner:        m.Owner.String(),
+		Height:       uint64(m.Height),
+		OrdersFrom:   OrdersFrom(m.OrdersFrom),
+		Version5From: OrdersFrom(m.Version5From),
 	}
 }
 
@@ -26,15 +27,16 @@ func ParseMandate(m *kestrelv1.Mandate, params *protocol.Params) (protocol.Manda
 	sequencer, sequencerErr := ParseKey(m.Sequencer)
 	owner, ownerErr := ParseKey(m.Owner)
 	return protocol.Mandate{
-		Epoch:      m.Epoch,
-		Sequencer:  sequencer,
-		Owner:      owner,
-		Height:     protocol.Height(m.Height),
-		OrdersFrom: ParseOrdersFrom(m.OrdersFrom),
+		Epoch:        m.Epoch,
+		Sequencer:    sequencer,
+		Owner:        owner,
+		Height:       protocol.Height(m.Height),
+		OrdersFrom:   ParseOrdersFrom(m.OrdersFrom),
+		Version5From: ParseOrdersFrom(m.Version5From),
 	}, cmp.Or(sequencerErr, ownerErr)
 }
 
-// OrdersFrom describes the first height at which orders run, which a message leaves out if there is none.
+// OrdersFrom describes the first height at which orders run, or version 5 does, which a message leaves out if there is none.
 func OrdersFrom(height protocol.Height) *uint64 {
 	if height == protocol.Never {
 		return nil

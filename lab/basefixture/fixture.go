@@ -24,6 +24,7 @@ var (
 	Alice    = protocol.NewSigner([32]byte{2})
 	Bob      = protocol.NewSigner([32]byte{3})
 	Stranger = protocol.NewSigner([32]byte{4})
+	Owner    = protocol.NewSigner([32]byte{5})
 )
 
 // Genesis is that of a chain at level 1, with no fees.
@@ -36,6 +37,14 @@ func Genesis(t testing.TB, blockTime time.Duration) *account.Genesis {
 		Keys:         []protocol.Key{Alice.Key(), Bob.Key()},
 		BaseBalances: []protocol.Amount{Funds, Funds}, Balances: []protocol.Amount{Funds, Funds},
 	}
+	return Index(t, g)
+}
+
+// Version5Genesis is Genesis for a chain that has version 5 from its start. The float is its third account.
+func Version5Genesis(t testing.TB, blockTime time.Duration, float protocol.Amount) *account.Genesis {
+	g := Genesis(t, blockTime).Genesis
+	g.Owner = Owner.Key()
+	g.StartOnVersion5(float)
 	return Index(t, g)
 }
 

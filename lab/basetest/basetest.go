@@ -36,7 +36,8 @@ type Base struct {
 	nonce protocol.Nonce
 }
 
-// New starts a chain with the shortest deadline and the given accounts.
+// New starts a chain with the shortest deadline and the given accounts. It has version 5 if
+// the genesis has been through [protocol.Genesis.StartOnVersion5].
 func New(t testing.TB, genesis *protocol.Genesis) *Base {
 	b := &Base{
 		t:         t,
@@ -50,6 +51,9 @@ func New(t testing.TB, genesis *protocol.Genesis) *Base {
 	params.Deadline = protocol.MinDeadline
 	params.Space = protocol.DefaultSpace
 	params.Depths = protocol.StandardDepths
+	if genesis.Version5 {
+		genesis.Owner = cmp.Or(genesis.Owner, devkeys.Cold().Key())
+	}
 	genesis.Seal()
 	indexed, err := account.IndexGenesis(genesis)
 	b.must(err)
@@ -134,12 +138,10 @@ func (b *Base) Send(request *protocol.Request) client.Result {
 // Op returns a payment or burn as the sequencer posts it. Its accounts must have
 // been credited in a block that is fixed.
 func (b *Base) Op(r *protocol.Request) protocol.Op {
-	op := protocol.Op{Kind: r.Kind, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
+	op := r.Op()
 	op.From, _ = b.chain.Engine.State.Find(&r.From)
 	if r.Kind == protocol.KindPay {
 		op.To, _ = b.chain.Engine.State.Find(&r.To)
-	} else {
-		op.Recipient = r.To
 	}
 	return op
 }

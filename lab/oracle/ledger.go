@@ -21,7 +21,7 @@ type Ledger struct {
 	purses          purses
 	locked, claimed *big.Int
 	batch           protocol.BatchRef
-	batchClock      protocol.Height
+	lateBlocks      protocol.Height
 	paid            []protocol.BurnIndex
 	history         []*protocol.Commitment // after each block
 	block           []*protocol.Tx         // the block being made
@@ -134,13 +134,32 @@ func (l *Ledger) Close() (lastCall protocol.Height) {
 			lastCall = entry.Height
 		}
 	}
-	l.Rollup.Apply(protocol.Op{Clock: lastCall}, l.Queue)
+	l.Rollup.fallBack(lastCall, l.Queue)
+	l.moveBatchClock()
 	after := l.Rollup.Commitment()
 	after.Height = l.height
 	after.Batch = l.batch
 	l.history = append(l.history, &after)
 	return lastCall
 }
+
+func (l *Ledger) moveBatchClock() {
+	if l.Rollup.Version5From == l.height+1 {
+		l.Rollup.Apply(protocol.Op{Clock: l.Rollup.clock}, l.Queue)
+	}
+	if !slices.ContainsFunc(l.block, func(tx *protocol.Tx) bool { return tx.Kind == protocol.KindBatch }) {
+		return
+	}
+	l.lateBlocks++
+	if l.lateBlocks == l.genesis.Params.Depths.LateBlocks {
+		l.Rollup.Apply(protocol.Op{Clock: l.overdue()}, l.Queue)
+	}
+	if l.Rollup.batchClock >= l.overdue() {
+		l.lateBlocks = 0
+	}
+}
+
+func (l *Ledger) onVersion5() bool { return l.height >= l.Rollup.Version5From }
 
 // Header returns the fields of the header that the rules decide. Parent, Fork,
 // TimeMs and TxHash are left zero.
@@ -152,7 +171,7 @@ func (l *Ledger) Header() protocol.Header {
 		Queue:   l.mark(l.height),
 		Inbox: protocol.Inbox{
 			Batch:      l.batch,
-			BatchClock: l.batchClock,
+			BatchClock: l.Rollup.batchClock,
 			Clock:      l.Rollup.clock,
 			Processed:  protocol.QueueIndex(l.Rollup.processed),
 		},
@@ -202,15 +221,19 @@ func (l *Ledger) full(tx *protocol.Tx) bool {
 }
 
 func (l *Ledger) postBatch(tx *protocol.Tx) protocol.Code {
-	clock := l.batchClock
+	clock := l.Rollup.batchClock
 	behind := false
+	early := false
 	for _, op := range tx.Batch.Ops.All() {
 		if op.Kind == protocol.KindAdvance {
 			clock = max(clock, op.Clock)
-		} else if clock < l.Rollup.clock {
-			behind = true
+			continue
 		}
+		behind = behind || clock < l.Rollup.clock
+		early = early || (op.Mode != protocol.Plain || op.Refund) && (clock < l.Rollup.Version5From || !l.onVersion5())
 	}
+	skips := slices.ContainsFunc(l.Queue[l.Rollup.processed:], func(e protocol.Entry) bool { return e.Height > clock && e.Height <= l.overdue() })
+	old := !l.onVersion5()
 	size := len(tx.Encoded)
 	for _, earlier := range l.block {
 		if earlier.Kind == protocol.KindBatch {
@@ -224,19 +247,20 @@ func (l *Ledger) postBatch(tx *protocol.Tx) protocol.Code {
 		return protocol.WrongParent
 	case !l.signed(tx, 145, l.mandateFor(l.height).Sequencer):
 		return protocol.BadSignature
+	case early:
+		return protocol.WrongKind
 	case clock > l.ago(l.genesis.Params.Depths.Finality):
 		return protocol.NotEligible
-	case clock < l.overdue():
+	case skips, old && clock < l.overdue():
 		return protocol.SkipsOverdue
-	case behind:
+	case old && behind:
 		return protocol.BehindFallback
-	case tx.Batch.Queue != l.mark(clock):
+	case (old || clock > l.Rollup.clock) && tx.Batch.Queue != l.mark(clock):
 		return protocol.WrongQueueHash
 	case size > int(l.genesis.Params.Space.BatchBytes):
 		return protocol.Busy
 	}
 	l.batch = protocol.BatchRef{Number: l.batch.Number + 1, ID: tx.ID}
-	l.batchClock = clock
 	for _, op := range tx.Batch.Ops.All() {
 		l.Rollup.Apply(*op, l.Queue)
 	}
@@ -250,7 +274,7 @@ func (l *Ledger) postFallback(clock protocol.Height) protocol.Code {
 	case clock > l.overdue():
 		return protocol.NotOverdue
 	}
-	l.Rollup.Apply(protocol.Op{Clock: clock}, l.Queue)
+	l.Rollup.fallBack(clock, l.Queue)
 	return ""
 }
 
@@ -385,6 +409,8 @@ func (l *Ledger) force(r protocol.Request) protocol.Code {
 		}
 	}
 	switch {
+	case r.Forced != l.onVersion5(), r.Refund && !r.Forced:
+		return protocol.WrongKind
 	case !slices.Contains(l.Accounts(), r.From):
 		return protocol.UnknownAccount
 	case l.height > r.Expiry:
@@ -420,7 +446,7 @@ func (l *Ledger) move(r protocol.Request) protocol.Code {
 	if failure := l.purses.checkDebit(r, plus(fee, r.Amount), l.height); failure != "" {
 		return failure
 	}
-	l.purses.debit(r, plus(fee, r.Amount), l.height, fees.GapBond)
+	l.purses.debit(r, plus(fee, r.Amount), l.height, l.Rollup.room(l.height))
 	l.collect(fee)
 	if r.Kind == protocol.KindTransfer {
 		l.purses.credit(r.To, r.Amount)

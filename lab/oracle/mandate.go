@@ -30,6 +30,9 @@ func (l *Ledger) mandateFor(block protocol.Height) protocol.Mandate {
 		if a.Epoch == 1 {
 			m.OrdersFrom = a.block + 1
 		}
+		if a.Upgrade && m.Version5From == math.MaxUint64 {
+			m.Version5From = a.block + 1
+		}
 	}
 	return m
 }
@@ -37,9 +40,12 @@ func (l *Ledger) mandateFor(block protocol.Height) protocol.Mandate {
 func firstMandate(genesis *protocol.Genesis) protocol.Mandate {
 	sequencer := genesis.Params.Sequencer
 	if genesis.Owner == (protocol.Key{}) {
-		return protocol.Mandate{Sequencer: sequencer, Owner: sequencer, OrdersFrom: math.MaxUint64}
+		return protocol.Mandate{Sequencer: sequencer, Owner: sequencer, OrdersFrom: math.MaxUint64, Version5From: math.MaxUint64}
 	}
-	return protocol.Mandate{Epoch: 1, Sequencer: sequencer, Owner: genesis.Owner}
+	if genesis.Version5 {
+		return protocol.Mandate{Epoch: 1, Sequencer: sequencer, Owner: genesis.Owner}
+	}
+	return protocol.Mandate{Epoch: 1, Sequencer: sequencer, Owner: genesis.Owner, Version5From: math.MaxUint64}
 }
 
 func (l *Ledger) appoint(tx *protocol.Tx) protocol.Code {
@@ -55,6 +61,7 @@ func (l *Ledger) appoint(tx *protocol.Tx) protocol.Code {
 	}
 	l.appointments = append(slices.Clone(l.appointments), appointed{*a, l.height})
 	l.Rollup.OrdersFrom = l.Mandate().OrdersFrom
+	l.Rollup.Version5From = l.Mandate().Version5From
 	return ""
 }
 

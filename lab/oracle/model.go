@@ -40,7 +40,18 @@ func digest(tag byte, fields ...any) protocol.Hash {
 }
 
 func message(chain protocol.Hash, r protocol.Request) []byte {
-	return join(chain[:], byte(r.Kind), r.From[:], r.To[:], uint64(r.Amount), uint64(r.Nonce), uint64(r.Expiry))
+	kind := byte(r.Kind)
+	switch {
+	case r.Refund:
+		kind = 14
+		if r.Forced {
+			kind = 15
+		}
+		return join(chain[:], kind, r.From[:], r.To[:], uint32(r.Amount), uint64(r.Sale), uint64(r.Nonce), uint32(r.Expiry))
+	case r.Forced:
+		kind += 11
+	}
+	return join(chain[:], kind, r.From[:], r.To[:], uint64(r.Amount), uint64(r.Nonce), uint64(r.Expiry))
 }
 
 func requestID(chain protocol.Hash, r protocol.Request) protocol.Hash {
@@ -151,7 +162,7 @@ func (p purses) checkDebit(r protocol.Request, amount *big.Int, now protocol.Hei
 }
 
 // debit takes amount from the sender of r, and forgets the gaps that the rest no longer pays for.
-func (p purses) debit(r protocol.Request, amount *big.Int, now protocol.Height, gapBond protocol.Amount) {
+func (p purses) debit(r protocol.Request, amount *big.Int, now protocol.Height, room room) {
 	holder := p[r.From]
 	holder.balance = new(big.Int).Sub(holder.balance, amount)
 	if isTry(r.Nonce) {
@@ -159,24 +170,34 @@ func (p purses) debit(r protocol.Request, amount *big.Int, now protocol.Height, 
 	} else if r.Kind != protocol.KindExit {
 		holder.window = holder.window.Use(r.Nonce)
 	}
-	p[r.From] = holder.narrowed(gapBond)
+	p[r.From] = holder.narrowed(room)
 }
 
 // decline uses the try of a request that has failed, if it is one.
-func (p purses) decline(r protocol.Request, now protocol.Height, gapBond protocol.Amount) {
+func (p purses) decline(r protocol.Request, now protocol.Height, room room) {
 	if holder := p[r.From]; isTry(r.Nonce) {
 		holder.orders = holder.orders.Use(r.Nonce, false, now)
-		p[r.From] = holder.narrowed(gapBond)
+		p[r.From] = holder.narrowed(room)
 	}
 }
 
-func (p purse) narrowed(gapBond protocol.Amount) purse {
-	width := 1024
-	if gapBond > 0 {
-		width = min(width, 8+int(min(cents(p.balance)/gapBond, 1024)))
+// room is what decides how many gaps an account keeps, besides its balance.
+type room struct {
+	gapBond  protocol.Amount
+	version5 bool
+}
+
+func (p purse) narrowed(room room) purse {
+	bought := 1024
+	if room.gapBond > 0 {
+		bought = int(min(cents(p.balance)/room.gapBond, 1024))
 	}
-	p.window = p.window.Keep(width)
-	p.orders = p.orders.Keep(width)
+	freeOrders := 8
+	if room.version5 {
+		freeOrders = 64
+	}
+	p.window = p.window.Keep(min(1024, 8+bought))
+	p.orders = p.orders.Keep(min(1024, freeOrders+bought))
 	return p
 }
 

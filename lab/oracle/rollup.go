@@ -1,7 +1,9 @@
 package oracle
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"maps"
 	"math/big"
 	"slices"
@@ -13,28 +15,33 @@ import (
 type Outcome struct {
 	Failure protocol.Code
 	Moved   protocol.Amount
+	Covered bool
+	Voided  bool
 }
 
 // Rollup is the rollup's state.
 type Rollup struct {
-	Outcomes   []Outcome // of everything executed since genesis
-	Burns      []protocol.Burn
-	OrdersFrom protocol.Height
+	Outcomes     []Outcome // of everything executed since genesis
+	Burns        []protocol.Burn
+	OrdersFrom   protocol.Height
+	Version5From protocol.Height
 
-	chain     protocol.Hash
-	fees      protocol.Fees
-	finality  protocol.Height
-	keys      []protocol.Key
-	purses    purses
-	clock     protocol.Height
-	processed int
-	authentic map[protocol.Request]bool // a memo, shared with clones
+	chain      protocol.Hash
+	fees       protocol.Fees
+	finality   protocol.Height
+	keys       []protocol.Key
+	purses     purses
+	clock      protocol.Height
+	batchClock protocol.Height
+	processed  int
+	authentic  map[protocol.Request]bool // a memo, shared with clones
 }
 
 // NewRollup returns the rollup at genesis.
 func NewRollup(genesis *protocol.Genesis, chain protocol.Hash) *Rollup {
 	r := &Rollup{chain: chain, fees: genesis.Params.Fees, finality: genesis.Params.Depths.Finality, purses: purses{}, authentic: map[protocol.Request]bool{}}
 	r.OrdersFrom = firstMandate(genesis).OrdersFrom
+	r.Version5From = firstMandate(genesis).Version5From
 	for i, balance := range genesis.Balances {
 		r.credit(genesis.Keys[i], balance)
 	}
@@ -51,13 +58,18 @@ func (r *Rollup) Clone() *Rollup {
 	return &c
 }
 
-// Apply executes one operation, given the base chain's whole queue.
+// Apply executes one operation of a sequencer batch, given the base chain's whole queue.
 func (r *Rollup) Apply(op protocol.Op, queue []protocol.Entry) {
 	if op.Kind != protocol.KindAdvance {
 		r.Outcomes = append(r.Outcomes, r.posted(op))
 		return
 	}
-	r.clock = max(r.clock, op.Clock)
+	r.batchClock = max(r.batchClock, op.Clock)
+	r.fallBack(op.Clock, queue)
+}
+
+func (r *Rollup) fallBack(clock protocol.Height, queue []protocol.Entry) {
+	r.clock = max(r.clock, clock)
 	for _, entry := range queue[r.processed:] {
 		if entry.Height <= r.clock {
 			r.processed++
@@ -72,6 +84,8 @@ func (r *Rollup) posted(op protocol.Op) Outcome {
 	}
 	request := protocol.Request{
 		Kind:      op.Kind,
+		Refund:    op.Refund,
+		Sale:      op.Sale,
 		From:      r.keys[op.From],
 		To:        op.Recipient,
 		Amount:    op.Amount,
@@ -79,7 +93,7 @@ func (r *Rollup) posted(op protocol.Op) Outcome {
 		Expiry:    op.Expiry,
 		Signature: op.Signature,
 	}
-	if op.Kind == protocol.KindPay {
+	if op.Kind == protocol.KindPay && !(op.Mode == protocol.Void && op.Reason() == protocol.UnknownPayee) {
 		if int(op.To) >= len(r.keys) {
 			return Outcome{Failure: protocol.UnknownPayee}
 		}
@@ -88,10 +102,55 @@ func (r *Rollup) posted(op protocol.Op) Outcome {
 	if _, known := r.authentic[request]; !known {
 		r.authentic[request] = ed25519.Verify(request.From[1:], message(r.chain, request), request.Signature[:])
 	}
-	if !r.authentic[request] {
-		return Outcome{Failure: protocol.BadSignature}
+	authorized := r.authentic[request]
+	if op.Mode == protocol.Draw {
+		authorized = request.From == floatKey
 	}
-	return r.execute(request, r.clock)
+	switch {
+	case !authorized:
+		return Outcome{Failure: protocol.BadSignature}
+	case op.Mode == protocol.Void:
+		return r.void(request, op.Reason())
+	case op.Mode == protocol.Covered:
+		return r.covered(request)
+	}
+	return r.execute(request, r.batchClock)
+}
+
+var floatKey = func() protocol.Key {
+	hash := sha256.Sum256([]byte("kestrel float key"))
+	return protocol.Key(join(byte(1), hash[:]))
+}()
+
+func (r *Rollup) room(now protocol.Height) room {
+	return room{gapBond: r.fees.GapBond, version5: now >= r.Version5From}
+}
+
+func (r *Rollup) void(request protocol.Request, reason protocol.Code) Outcome {
+	now := r.batchClock
+	if !isTry(request.Nonce) {
+		return Outcome{Failure: protocol.WrongKind}
+	}
+	if failure := cmp.Or(flaw(request, now, r.OrdersFrom), r.purses.checkDebit(request, number(0), now)); failure != protocol.InsufficientFunds {
+		return Outcome{Failure: failure} // a debit of nothing gets that far only if the try is live
+	}
+	r.purses.decline(request, now, r.room(now))
+	return Outcome{Failure: reason, Voided: true}
+}
+
+func (r *Rollup) covered(request protocol.Request) Outcome {
+	now := r.batchClock
+	amount := number(request.Amount)
+	failure := r.purses.checkDebit(request, amount, now)
+	if flaw(request, now, r.OrdersFrom) != "" || failure == "" || r.purses.balance(floatKey) < request.Amount {
+		return r.execute(request, now)
+	}
+	if failure != protocol.NonceUsed {
+		r.purses.debit(request, number(0), now, r.room(now))
+	}
+	r.purses.debit(protocol.Request{Kind: protocol.KindExit, From: floatKey}, amount, now, r.room(now)) // which uses no nonce
+	r.credit(request.To, request.Amount)
+	return Outcome{Failure: failure, Moved: request.Amount, Covered: true}
 }
 
 func (r *Rollup) deposit(request protocol.Request, height protocol.Height) Outcome {
@@ -114,7 +173,7 @@ func (r *Rollup) execute(request protocol.Request, now protocol.Height) Outcome 
 	case noPayee && !(isTry(request.Nonce) && inForce(request.Nonce, now, r.OrdersFrom)):
 		return Outcome{Failure: protocol.UnknownPayee}
 	case request.Kind == protocol.KindExit:
-		return r.exit(request)
+		return r.exit(request, now)
 	case flaw(request, now, r.OrdersFrom) != "":
 		return Outcome{Failure: flaw(request, now, r.OrdersFrom)}
 	case amount == 0:
@@ -130,10 +189,10 @@ func (r *Rollup) execute(request protocol.Request, now protocol.Height) Outcome 
 		failure = protocol.BelowFee
 	}
 	if failure != "" {
-		r.purses.decline(request, now, r.fees.GapBond)
+		r.purses.decline(request, now, r.room(now))
 		return Outcome{Failure: failure}
 	}
-	r.purses.debit(request, number(amount), now, r.fees.GapBond)
+	r.purses.debit(request, number(amount), now, r.room(now))
 	if request.Kind == protocol.KindPay {
 		r.credit(request.To, amount)
 	} else {
@@ -143,12 +202,12 @@ func (r *Rollup) execute(request protocol.Request, now protocol.Height) Outcome 
 }
 
 // exit looks at no nonce and no expiry, so only an empty account can make it fail.
-func (r *Rollup) exit(request protocol.Request) Outcome {
+func (r *Rollup) exit(request protocol.Request, now protocol.Height) Outcome {
 	amount := r.purses.balance(request.From)
 	if amount == 0 {
 		return Outcome{Failure: protocol.InsufficientFunds}
 	}
-	r.purses.debit(request, number(amount), 0, r.fees.GapBond)
+	r.purses.debit(request, number(amount), now, r.room(now))
 	r.burn(request, amount)
 	return Outcome{Moved: amount}
 }

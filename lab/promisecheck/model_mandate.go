@@ -21,9 +21,9 @@ func signedBy(key protocol.Key, tx *protocol.Tx, size int) bool {
 func firstMandate(genesis *protocol.Genesis) protocol.Mandate {
 	sequencer := genesis.Params.Sequencer
 	if genesis.Owner == (protocol.Key{}) {
-		return protocol.Mandate{Sequencer: sequencer, Owner: sequencer, OrdersFrom: protocol.Never}
+		return protocol.Mandate{Sequencer: sequencer, Owner: sequencer, OrdersFrom: protocol.Never, Version5From: protocol.Never}
 	}
-	return protocol.Mandate{Epoch: 1, Sequencer: sequencer, Owner: genesis.Owner}
+	return protocol.Mandate{Epoch: 1, Sequencer: sequencer, Owner: genesis.Owner, Version5From: protocol.Never}
 }
 
 func (l *ledger) appoint(tx *protocol.Tx) {

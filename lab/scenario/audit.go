@@ -60,13 +60,17 @@ func (w *World) auditGaps() error {
 	if bond == 0 {
 		return nil
 	}
+	freeOrders := protocol.FreeGaps
+	if state.Clock() >= state.Version5From() {
+		freeOrders = protocol.FreeOrderGaps
+	}
 	for i := range protocol.AccountIndex(state.Accounts()) {
 		nonces := state.Nonces(i)
 		orders := len(nonces.Orders().Gaps)
 		plain := len(slices.DeleteFunc(nonces.Gaps, func(gap protocol.Gap) bool { return gap.From.IsTry() }))
-		gaps := protocol.Amount(max(plain, orders))
-		if gaps > protocol.FreeGaps+state.Balance(i)/bond {
-			return fmt.Errorf("P10: account %d has %d nonce gaps and %d cents", i, gaps, state.Balance(i))
+		bought := int(min(state.Balance(i)/bond, protocol.MaxGaps))
+		if plain > protocol.FreeGaps+bought || orders > freeOrders+bought {
+			return fmt.Errorf("P10: account %d has %d and %d nonce gaps, and %d cents", i, plain, orders, state.Balance(i))
 		}
 	}
 	return nil
@@ -266,7 +270,7 @@ func auditRules(parent, frame *Frame) error {
 	commitment.Batch = header.Inbox.Batch
 	var outcomes []oracle.Outcome
 	for _, receipt := range frame.Receipts {
-		outcomes = append(outcomes, oracle.Outcome{Failure: receipt.Failure, Moved: receipt.Moved})
+		outcomes = append(outcomes, oracle.Outcome{Failure: receipt.Failure, Moved: receipt.Moved, Covered: receipt.Covered, Voided: receipt.Voided})
 	}
 	switch want := ledger.Rollup.Outcomes[len(parent.Model.Rollup.Outcomes):]; {
 	case block.Header != header:

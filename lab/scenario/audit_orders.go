@@ -41,6 +41,8 @@ func auditCharge(earlier []rollup.Receipt, receipt *rollup.Receipt, ordersFrom p
 	for i := range earlier {
 		switch old := &earlier[i]; {
 		case receipt.Failure != "" || old.Request.From != r.From || old.Request.Nonce.Order() != r.Nonce.Order():
+		case old.Covered:
+			return fmt.Errorf("P12: order %v is charged after the float has paid it", r.Nonce.Order())
 		case old.Failure == "":
 			return fmt.Errorf("P12: order %v is charged twice", r.Nonce.Order())
 		case !hasRun(old, ordersFrom):
@@ -59,7 +61,7 @@ func hasRun(receipt *rollup.Receipt, ordersFrom protocol.Height) bool {
 	if receipt.Queued {
 		return receipt.QueuedAt >= ordersFrom
 	}
-	return !slices.Contains([]protocol.Code{protocol.UnknownAccount, protocol.UnknownPayee, protocol.BadSignature, protocol.Overflow}, receipt.Failure)
+	return receipt.Voided || !slices.Contains([]protocol.Code{protocol.UnknownAccount, protocol.UnknownPayee, protocol.BadSignature, protocol.Overflow}, receipt.Failure)
 }
 
 // auditMandates compares with the model what no header covers: the mandate after each block
@@ -70,13 +72,16 @@ func (w *World) auditMandates() error {
 		if got, want := tip.MandateAfter(frame.Block.Height), frame.Model.Mandate(); got != want {
 			return fmt.Errorf("after block %d the mandate is %+v, and in the model %+v", frame.Block.Height, got, want)
 		}
-		if err := frame.Engine.CheckMandate(tip.Mandate()); err != nil {
+		if err := cmp.Or(frame.Engine.CheckMandate(tip.Mandate()), frame.Engine.CheckBatchClock(&frame.Block.Header)); err != nil {
 			return err
 		}
 	}
 	state := w.Tip().Engine.State
 	if state.Clock() >= state.OrdersFrom() && w.final(w.Height()).Model.Mandate().OrdersFrom != state.OrdersFrom() {
 		return fmt.Errorf("P4: orders run at clock %d, by an appointment that is not final", state.Clock())
+	}
+	if state.OnVersion5() && w.final(w.Height()).Model.Mandate().Version5From != state.Version5From() {
+		return fmt.Errorf("P4: version 5 runs at clock %d, by an upgrade that is not final", state.BatchClock())
 	}
 	return nil
 }

@@ -78,6 +78,7 @@ func Scaled(reorg, growth protocol.Height) func(*protocol.Genesis) {
 			Finality:      span,
 			FallbackLead:  span,
 			ProofLifetime: protocol.ProofLifetime,
+			LateBlocks:    span,
 		}
 		g.Params.Deadline = 3 * span
 	}
@@ -85,6 +86,14 @@ func Scaled(reorg, growth protocol.Height) func(*protocol.Genesis) {
 
 // WithOwner gives the chain a cold key, and so orders from its start.
 func WithOwner(g *protocol.Genesis) { g.Owner = Owner.Key() }
+
+// WithVersion5 gives the chain that version from its start, and a float.
+func WithVersion5(float protocol.Amount) func(*protocol.Genesis) {
+	return func(g *protocol.Genesis) {
+		WithOwner(g)
+		g.StartOnVersion5(float)
+	}
+}
 
 // WithFees sets the fees.
 func WithFees(flat, opening, gapBond protocol.Amount) func(*protocol.Genesis) {

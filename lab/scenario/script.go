@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -205,6 +206,9 @@ func (s *script) start(c command) {
 			g.BaseBalances = slices.Insert(g.BaseBalances, i, 100)
 			g.Balances = slices.Insert(g.Balances, i, 100)
 		}
+		if _, given := c.options["float"]; given {
+			WithVersion5(option(c, "float", protocol.Amount(0)))(g)
+		}
 	})
 	if err := genesis.Validate(); err != nil {
 		s.say("refused: %s", protocol.CodeOf(err))
@@ -214,6 +218,7 @@ func (s *script) start(c command) {
 		Scaled(1, 1)(genesis.Genesis)
 	}
 	genesis.Params.Depths.ProofLifetime = option(c, "proofs", protocol.ProofLifetime)
+	genesis.Params.Depths.LateBlocks = option(c, "late", genesis.Params.Depths.LateBlocks)
 	s.World = NewWorld(genesis)
 	s.messages = map[string][][]byte{}
 	s.names = map[protocol.Hash]string{}
@@ -221,8 +226,11 @@ func (s *script) start(c command) {
 }
 
 func key(name string) protocol.Key {
-	if name == "weak" {
+	switch name {
+	case "weak":
 		return Weak
+	case "float":
+		return protocol.FloatKey
 	}
 	return Signer(name).Key()
 }
@@ -238,10 +246,14 @@ func (s *script) define(name string, c command) {
 		switch c.words[0] {
 		case "batch":
 			encoded = s.batch(c)
-		case "appoint":
+		case "appoint", "upgrade":
+			sign := protocol.NewAppointment
+			if c.words[0] == "upgrade" {
+				sign = protocol.NewUpgrade
+			}
 			signer := Signer(cmp.Or(c.options["signer"], "owner"))
 			owner := key(cmp.Or(c.options["owner"], "owner"))
-			encoded = protocol.NewAppointment(s.Genesis.Chain, signer, number(c.words[1]), key(c.words[2]), owner).Encoded
+			encoded = sign(s.Genesis.Chain, signer, number(c.words[1]), key(c.words[2]), owner).Encoded
 		case "claim":
 			encoded = s.claim(c)
 		case "fallback":
@@ -303,6 +315,12 @@ func (s *script) request(c command) []byte {
 	if c.words[3] != "everything" {
 		r.Amount = protocol.Amount(number(c.words[3]))
 	}
+	r.Forced = slices.Contains(c.words[4:], "forced")
+	if sale, given := c.options["refunds"]; given {
+		r.Refund = true
+		r.Sale = s.tx(sale).Request.Nonce.Order()
+		r.Expiry = min(r.Expiry, math.MaxUint32)
+	}
 	counter := fmt.Sprint(c.words[1], r.Kind.OnRollup())
 	r.Nonce = option(c, "nonce", s.nonces[counter])
 	if height, drawn, given := strings.Cut(c.options["order"], "."); given {
@@ -335,9 +353,20 @@ func (s *script) batch(c command) []byte {
 			builder.Add(&op)
 			clock = max(clock, op.Clock)
 		}
-		for _, encoded := range s.messages[word] {
+		name, mode, _ := strings.Cut(word, "/")
+		for _, encoded := range s.messages[name] {
 			request := must(protocol.DecodeRequest(s.Genesis.Chain, encoded))
 			op := s.Op(&request)
+			switch mode {
+			case "":
+			case "covered":
+				op.Mode = protocol.Covered
+			case "drawn":
+				op.Mode = protocol.Draw
+				op.Signature = protocol.Signature{}
+			default:
+				op.Void(protocol.Code(mode), request.To)
+			}
 			builder.Add(&op)
 		}
 	}
@@ -425,6 +454,8 @@ func (s *script) report(update chain.Update, err error) {
 		for _, tx := range block.Txs {
 			if tx.Kind == protocol.KindLastCall {
 				s.say("block %d ends with the last call for height %d", block.Height, tx.Clock)
+			} else if _, known := s.names[tx.ID]; !known && tx.IsFallback() {
+				s.say("block %d adds a fallback for height %d", block.Height, tx.Clock)
 			} else {
 				s.say("block %d takes %s", block.Height, s.names[tx.ID])
 			}
@@ -446,6 +477,10 @@ func (s *script) reportReceipts(frame *Frame, batch *protocol.Tx) {
 		name := cmp.Or(s.names[receipt.Request.ID(s.Genesis.Chain)], "a request")
 		switch {
 		case receipt.Batch != batch:
+		case receipt.Covered:
+			s.say("  %s fails: %s, and the float pays %d", name, receipt.Failure, receipt.Moved)
+		case receipt.Voided:
+			s.say("  %s is voided: %s", name, receipt.Failure)
 		case receipt.Failure != "":
 			s.say("  %s fails: %s", name, receipt.Failure)
 		case receipt.Request.Kind.Burns():
@@ -461,6 +496,10 @@ func (s *script) show(name string) {
 	if name == "bridge" {
 		s.say("height %d: locked %d, claimed %d, %d of %d entries processed, clock %d, batch %d, %d in the pool", head.Height,
 			head.Locked, head.Claimed, head.Inbox.Processed, head.Queue.Length, head.Inbox.Clock, head.Inbox.Batch.Number, s.Chain.Waiting())
+		return
+	}
+	if name == "clocks" {
+		s.say("height %d: clock %d, batch clock %d", head.Height, head.Inbox.Clock, head.Inbox.BatchClock)
 		return
 	}
 	key := key(name)

@@ -30,8 +30,12 @@ func drawWorld(t *rapid.T) *World {
 	return NewWorld(Genesis(Scaled(reorg, growth), cramped, WithFees(fees.Flat, fees.Opening, fees.GapBond), func(g *protocol.Genesis) {
 		g.Params.Depths.ProofLifetime = between[protocol.Height](1, 6).Draw(t, "proof lifetime")
 		g.Params.Space.Accounts = rapid.SampledFrom([]uint32{protocol.MaxAccounts, 4, 3}).Draw(t, "accounts")
-		if rapid.Bool().Draw(t, "has an owner") {
+		switch rapid.IntRange(3, 5).Draw(t, "version") {
+		case 4:
 			WithOwner(g)
+		case 5:
+			WithVersion5(between[protocol.Amount](0, 600).Draw(t, "float"))(g)
+			g.Params.Space.Accounts = max(g.Params.Space.Accounts, uint32(len(g.Keys)))
 		}
 	}))
 }

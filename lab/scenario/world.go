@@ -169,18 +169,10 @@ func (w *World) Op(r *protocol.Request) protocol.Op {
 			keys.Add(&entry.Request.To)
 		}
 	}
-	op := protocol.Op{
-		Kind:      r.Kind,
-		From:      keys.Add(&r.From),
-		Amount:    r.Amount,
-		Nonce:     r.Nonce,
-		Expiry:    r.Expiry,
-		Signature: r.Signature,
-	}
+	op := r.Op()
+	op.From = keys.Add(&r.From)
 	if r.Kind == protocol.KindPay {
 		op.To = keys.Add(&r.To)
-	} else {
-		op.Recipient = r.To
 	}
 	return op
 }

@@ -141,7 +141,7 @@ func (w *world) build() {
 	w.administrator = administrator{signers: []protocol.Signer{signer}, cold: protocol.NewSigner([32]byte{0xfd})}
 	g := &protocol.Genesis{Params: protocol.Params{
 		Sequencer: signer.Key(), BlockTime: blockTime, Space: protocol.DefaultSpace,
-		Deadline: 40, Depths: protocol.Depths{Reorg: 8, Growth: 2, Finality: 12, FallbackLead: 10, ProofLifetime: 60},
+		Deadline: 40, Depths: protocol.Depths{Reorg: 8, Growth: 2, Finality: 12, FallbackLead: 10, ProofLifetime: 60, LateBlocks: 16},
 	}}
 	if w.Seed%realDepthsEvery == 0 {
 		g.Params.Deadline = protocol.MinDeadline

@@ -60,11 +60,16 @@ func (s *Service) sendQueue(
 	return page.Through, page.next(), stream.Send(page.Message(s.machine.View()))
 }
 
-// Message tells of orders only once the block that turned them on is fixed, and has been sent.
+// Message tells of orders, or of version 5, only once the block that turned that on is fixed, and has been sent.
 func (p *QueuePage) Message(v *machine.View) *kestrelv1.SubscribeQueueResponse {
 	message := &kestrelv1.SubscribeQueueResponse{Entries: p.entries, FirstIndex: uint64(p.first), ThroughHeight: uint64(p.Through)}
-	if from := v.Mandates.Tip().OrdersFrom; from <= min(p.Through, v.Fixed.Height)+1 {
-		message.OrdersFrom = rpc.OrdersFrom(from)
+	mandate := v.Mandates.Tip()
+	told := min(p.Through, v.Fixed.Height) + 1
+	if mandate.OrdersFrom <= told {
+		message.OrdersFrom = rpc.OrdersFrom(mandate.OrdersFrom)
+	}
+	if mandate.Version5From <= told {
+		message.Version5From = rpc.OrdersFrom(mandate.Version5From)
 	}
 	return message
 }

@@ -106,6 +106,8 @@ func (s *Service) readReceipt(v *store.Fork, table string, number, end uint64) *
 	return &kestrelv1.BaseReceipt{
 		Request:     request.Encode(s.genesis.Chain),
 		Failure:     string(record.Failure),
+		Covered:     record.Covered,
+		Voided:      record.Voided,
 		BatchHeight: uint64(record.BatchHeight),
 		QueueHeight: uint64(record.QueueHeight),
 	}

@@ -32,7 +32,7 @@ func (m *Machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 	executed := m.settler.readAccounts(func(state *rollup.State) {
 		for i, tx := range txs {
 			spent[i] = checkSpent(state, tx)
-			if isBetweenOpenAccounts(state, tx) {
+			if isBetweenOpenAccounts(state, tx) && !tx.Request.Forced { // no batch can hold a forced kind
 				suspects[i] = &suspect{clock: state.Clock(), ordersFrom: state.OrdersFrom()}
 			}
 		}

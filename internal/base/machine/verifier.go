@@ -97,13 +97,16 @@ func (m *Machine) behindBlocks(run parallel.Runner) parallel.Runner {
 	}
 }
 
-// leadingBatches returns the batches of a block, which a producer puts first.
+// leadingBatches returns the batches of a block, which a producer puts first, but for the fallback that a late one needs.
 func leadingBatches(block *protocol.Block) []*protocol.Tx {
-	end := slices.IndexFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.Batch == nil })
-	if end < 0 {
-		return block.Txs
+	leading := block.Txs
+	if end := slices.IndexFunc(leading, func(tx *protocol.Tx) bool { return tx.Batch == nil && !tx.IsFallback() }); end >= 0 {
+		leading = leading[:end]
 	}
-	return block.Txs[:end]
+	if slices.ContainsFunc(leading, (*protocol.Tx).IsFallback) {
+		return slices.DeleteFunc(slices.Clone(leading), (*protocol.Tx).IsFallback)
+	}
+	return leading
 }
 
 // unsettled returns the blocks up to a view's tip that are not settled. The caller holds the mutex.

@@ -189,7 +189,7 @@ func (b *BlockReceipts) Observe(_ *protocol.Tx, receipt rollup.Receipt) {
 		b.firstPosition = receipt.Position
 		b.all = make([]receipts.Record, 0, b.requests)
 	}
-	record := receipts.Record{Failure: receipt.Failure, BatchHeight: b.height}
+	record := receipts.Record{Failure: receipt.Failure, Covered: receipt.Covered, Voided: receipt.Voided, BatchHeight: b.height}
 	if receipt.Queued {
 		if len(b.queued) == 0 {
 			b.firstIndex = receipt.QueueIndex

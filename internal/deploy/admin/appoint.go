@@ -176,7 +176,7 @@ func (a *Appointer) finish(ctx context.Context, stored *signedAppointment) (Appo
 		case a.NewSequencerKey && !stored.NewSequencerKey || a.replaces(appointment.Owner):
 			return Appointed{}, protocol.DirectoryInUse.With("%s holds another appointment: send it with `kestrel appoint`, or delete it if nobody has a copy", a.Path())
 		default:
-			planned := protocol.Mandate{Epoch: appointment.Epoch, Sequencer: appointment.Sequencer, Owner: appointment.Owner, OrdersFrom: final.OrdersFrom}
+			planned := protocol.Mandate{Epoch: appointment.Epoch, Sequencer: appointment.Sequencer, Owner: appointment.Owner, OrdersFrom: final.OrdersFrom, Version5From: final.Version5From}
 			return Appointed{Outcome: Signed, Mandate: planned}, nil
 		}
 	}

@@ -42,9 +42,9 @@ func TestAPackedTableGoesOnAsTheOriginalDoes(t *testing.T) {
 				switch {
 				case !table.Unused(i, nonce):
 				case declined:
-					table.Decline(i, nonce, 0, &protocol.Fees{})
+					table.Decline(i, nonce, 0, (&protocol.Fees{}).Widths(false))
 				default:
-					table.Spend(i, nonce, 1, 0, &protocol.Fees{})
+					table.Spend(i, nonce, 1, 0, (&protocol.Fees{}).Widths(false))
 				}
 			}
 		}
@@ -64,7 +64,7 @@ func TestAPackedTableGoesOnAsTheOriginalDoes(t *testing.T) {
 func BenchmarkEncodings(b *testing.B) {
 	table := richTable(1_000_000)
 	for i := range protocol.AccountIndex(table.Len()) {
-		table.Spend(i, protocol.NewOrder(1000, rand.Uint32()).Try(0), 1, 1000, &protocol.Fees{})
+		table.Spend(i, protocol.NewOrder(1000, rand.Uint32()).Try(0), 1, 1000, (&protocol.Fees{}).Widths(false))
 	}
 	run := func(name string, write func(*codec.Writer), read func(*codec.Reader) account.Table) {
 		var encoded bytes.Buffer

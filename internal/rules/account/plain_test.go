@@ -34,7 +34,7 @@ func TestPlainWindowsAgreeWithTheProtocolsWhetherPackedOrNot(t *testing.T) {
 		}
 		table.SetBalance(0, left+1)
 		fresh := table.Unused(0, nonce)
-		table.Spend(0, nonce, 1, 0, fees)
+		table.Spend(0, nonce, 1, 0, fees.Widths(false))
 		want, _ = want.Spend(nonce)
 		want = want.Narrow(fees.Window(left))
 		if got := table.Nonces(0); !fresh || table.Unused(0, nonce) || got.Next != want.Next || !slices.Equal(got.Gaps, want.Gaps) {

@@ -47,7 +47,7 @@ func TestGapsBeyondTheFreeOnesNeedABalance(t *testing.T) {
 	if len(before.Gaps) != protocol.FreeGaps+3 {
 		t.Errorf("three bonds keep %d gaps", len(before.Gaps))
 	}
-	table.Empty(0, fees)
+	table.Take(0, table.Balance(0), fees.Widths(false))
 	after := table.Nonces(0)
 	if table.Balance(0) != 0 || len(after.Gaps) != protocol.FreeGaps || after.Next != before.Next {
 		t.Errorf("an emptied account has %v and %v", table.Balance(0), after)
@@ -134,7 +134,7 @@ func TestWideWindowsAreSharedWithNobody(t *testing.T) {
 func spend(table *account.Table, i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool, fees *protocol.Fees) protocol.Code {
 	fault := table.CheckSpend(i, nonce, amount, expired)
 	if fault == "" {
-		table.Spend(i, nonce, amount, 0, fees)
+		table.Spend(i, nonce, amount, 0, fees.Widths(false))
 	}
 	return fault
 }

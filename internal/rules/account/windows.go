@@ -88,7 +88,7 @@ func (t *Table) CheckNonce(i protocol.AccountIndex, nonce protocol.Nonce) protoc
 // GapsAround says what a payment would do to its window. beside are the gaps that it would leave on each side of its nonce, which
 // may be empty. If it would have gaps forgotten, atRisk has those, and the next: a payment may lie at the top of the wide
 // gap that a wallet's draw left, and only the gap above that shows that the wallet's payments are being overtaken.
-func (t *Table) GapsAround(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, fees *protocol.Fees) (beside [2]protocol.Gap, atRisk []protocol.Gap) {
+func (t *Table) GapsAround(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, widths protocol.Widths) (beside [2]protocol.Gap, atRisk []protocol.Gap) {
 	var scratch gapScratch
 	var window protocol.Nonces
 	switch mark := t.mark(i); {
@@ -109,10 +109,37 @@ func (t *Table) GapsAround(i protocol.AccountIndex, nonce protocol.Nonce, amount
 		balance -= amount
 	}
 	beside, gaps := gapsWithout(window, used)
-	if excess := gaps - fees.Window(balance); excess > 0 {
+	width := widths.Plain(balance)
+	if nonce.IsTry() {
+		width = widths.Orders(balance)
+	}
+	if excess := gaps - width; excess > 0 {
 		atRisk = append(atRisk, window.Gaps[:min(excess+1, len(window.Gaps))]...)
 	}
 	return beside, atRisk
+}
+
+// HasFewOrderGaps reports whether account i has at most protocol.FreeGaps among its orders. It reads none of them.
+func (t *Table) HasFewOrderGaps(i protocol.AccountIndex) bool { return t.mark(i)&crowded == 0 }
+
+// LiveGapsAfter returns how many gaps that are younger than protocol.OrderLife the window of orders
+// would have after a run of an unused try, before it is narrowed.
+func (t *Table) LiveGapsAfter(i protocol.AccountIndex, try protocol.Nonce, paid bool, now protocol.Height) int {
+	var scratch gapScratch
+	window := protocol.Nonces(t.orders(i, &scratch))
+	used := protocol.Gap{From: protocol.Nonce(try.Order()), To: try + 1}
+	if paid {
+		used.To = protocol.Nonce(try.Order().Next())
+	}
+	young := protocol.OrdersClosedBelow(now.Minus(protocol.OrderLife)).Next
+	window.Gaps = window.Gaps[sort.Search(len(window.Gaps), func(n int) bool { return window.Gaps[n].To > young }):]
+	beside, count := gapsWithout(window, used)
+	for _, gap := range beside {
+		if gap.From < gap.To && gap.To <= young {
+			count--
+		}
+	}
+	return count
 }
 
 // gapsWithout returns how many gaps a window would have once a run of nonces is used, and those on each side of the run.
@@ -153,19 +180,19 @@ func (t *Table) CheckSpend(i protocol.AccountIndex, nonce protocol.Nonce, amount
 
 // Spend takes amount from account i at a time, and uses up nonce, or the whole order that it is a
 // try of. The nonce must be in force, and CheckSpend must have found no fault.
-func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, time protocol.Height, fees *protocol.Fees) {
+func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, time protocol.Height, widths protocol.Widths) {
 	balance := t.Balance(i) - amount
 	if nonce.IsTry() {
-		t.useTry(i, nonce, true, time, fees.Window(balance))
+		t.useTry(i, nonce, true, time, widths.Orders(balance))
 	} else {
-		t.usePlain(i, nonce, fees.Window(balance))
+		t.usePlain(i, nonce, widths.Plain(balance))
 	}
-	t.lower(i, balance, fees)
+	t.lower(i, balance, widths)
 }
 
 // Decline uses a try that is unused and in force, and the earlier ones of its order.
-func (t *Table) Decline(i protocol.AccountIndex, try protocol.Nonce, time protocol.Height, fees *protocol.Fees) {
-	t.useTry(i, try, false, time, fees.Window(t.Balance(i)))
+func (t *Table) Decline(i protocol.AccountIndex, try protocol.Nonce, time protocol.Height, widths protocol.Widths) {
+	t.useTry(i, try, false, time, widths.Orders(t.Balance(i)))
 }
 
 // CloseOrdersBelow starts the window of orders of a new account.
@@ -173,20 +200,22 @@ func (t *Table) CloseOrdersBelow(i protocol.AccountIndex, height protocol.Height
 	t.setOrders(i, protocol.OrdersClosedBelow(height))
 }
 
-// Empty takes all the money from account i, and uses no nonce.
-func (t *Table) Empty(i protocol.AccountIndex, fees *protocol.Fees) { t.lower(i, 0, fees) }
+// Take takes money that account i has, and uses no nonce.
+func (t *Table) Take(i protocol.AccountIndex, amount protocol.Amount, widths protocol.Widths) {
+	t.lower(i, t.Balance(i)-amount, widths)
+}
 
 // lower is the only way in which a balance falls. So both windows fit their balance
 // at all times, and the money that there is bounds all gaps (P10).
-func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, fees *protocol.Fees) {
+func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, widths protocol.Widths) {
 	p := t.writable(i)
 	p.balances[i%PageSize] = balance
-	if count := p.plain.count(i); count > protocol.FreeGaps && count > fees.Window(balance) {
-		p.plain.set(i, t.plain(i, nil).Narrow(fees.Window(balance)).Gaps)
+	if count := p.plain.count(i); count > protocol.FreeGaps && count > widths.Plain(balance) {
+		p.plain.set(i, t.plain(i, nil).Narrow(widths.Plain(balance)).Gaps)
 	}
 	if t.mark(i)&crowded != 0 {
 		var scratch gapScratch
-		if window, width := t.orders(i, &scratch), fees.Window(balance); len(window.Gaps) > width {
+		if window, width := t.orders(i, &scratch), widths.Orders(balance); len(window.Gaps) > width {
 			window.Gaps = window.Gaps[len(window.Gaps)-width:]
 			t.setOrders(i, window)
 		}

@@ -62,16 +62,16 @@ func TestWindowsOfOrdersAgreeWithTheModel(t *testing.T) {
 		}
 		switch what := random.IntN(100); {
 		case what == 0:
-			m.table.Empty(i, fees)
+			m.table.Take(i, m.table.Balance(i), fees.Widths(false))
 		case what < 5:
-			m.table.Spend(i, m.table.Next(i), m.table.Balance(i)/3, time, fees)
+			m.table.Spend(i, m.table.Next(i), m.table.Balance(i)/3, time, fees.Widths(false))
 		case want != "":
 			m.table.Credit(i, 25)
 		case what < 40:
-			m.table.Decline(i, try, time, fees)
+			m.table.Decline(i, try, time, fees.Widths(false))
 			m.want[n] = m.want[n].Use(try, false, time)
 		default:
-			m.table.Spend(i, try, min(3, m.table.Balance(i)), time, fees)
+			m.table.Spend(i, try, min(3, m.table.Balance(i)), time, fees.Widths(false))
 			m.want[n] = m.want[n].Use(try, true, time)
 		}
 		m.want[n] = m.want[n].Keep(fees.Window(m.table.Balance(i)))
@@ -91,7 +91,7 @@ func commute(table *account.Table, fees *protocol.Fees) (next protocol.Order) {
 		for i := range protocol.AccountIndex(table.Len()) {
 			next = protocol.NewOrder(time, random.Uint32())
 			for range 325 {
-				table.Spend(i, next.Try(0), 1, time, fees)
+				table.Spend(i, next.Try(0), 1, time, fees.Widths(false))
 				next = next.Next()
 			}
 		}
@@ -121,7 +121,7 @@ func TestAnOrdinaryRidersOrdersAreSmallAndAllocateNothing(t *testing.T) {
 		if table.CheckSpend(riders-1, order.Try(0), 1, false) != "" {
 			t.Fatal("the next order is refused")
 		}
-		table.Spend(riders-1, order.Try(0), 1, order.Height(), fees)
+		table.Spend(riders-1, order.Try(0), 1, order.Height(), fees.Widths(false))
 		table.GapsHash(riders - 1)
 		order = order.Next()
 	})
@@ -130,7 +130,7 @@ func TestAnOrdinaryRidersOrdersAreSmallAndAllocateNothing(t *testing.T) {
 	}
 	allocations = testing.AllocsPerRun(100, func() {
 		order = order.Next().Next()
-		table.Decline(riders-1, order.Try(0), order.Height(), &protocol.Fees{GapBond: protocol.MaxFee})
+		table.Decline(riders-1, order.Try(0), order.Height(), (&protocol.Fees{GapBond: protocol.MaxFee}).Widths(false))
 	})
 	if allocations > 0 {
 		t.Errorf("P9: each try that adds a gap makes %v allocations", allocations)

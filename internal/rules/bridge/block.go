@@ -180,6 +180,7 @@ func (d *Draft) Close() (*protocol.Block, error) {
 		b.advance(due.height)
 		d.txs = append(d.txs, protocol.NewLastCall(b.chain, due.height))
 	}
+	d.closeInbox()
 	b.head.TxHash = protocol.TxHash(d.txs)
 	block := &protocol.Block{Header: b.head, Txs: d.txs}
 	if err := b.paid.Err(); err != nil {

@@ -30,6 +30,9 @@ type Bridge struct {
 
 	terms []term // oldest first, and never empty; the last is in force
 
+	// lateBlocks is how many blocks have taken batches since the batch clock was last on time.
+	lateBlocks protocol.Height
+
 	keys   account.Directory // base accounts
 	funds  account.Table
 	opened account.Directory // rollup accounts, those of queued deposits included
@@ -155,6 +158,9 @@ func (b *Bridge) precheck(tx *protocol.Tx, block protocol.Height, sequencer prot
 		err = b.checkParent(tx.Batch)
 		if !errors.Is(err, protocol.WrongParent) {
 			err = b.checkSigner(tx.Batch, sequencer)
+		}
+		if err == nil && !b.onVersion5(block) { // so that no program of an earlier version has to read it
+			err = b.checkVersion(tx.Batch.Shape)
 		}
 	case protocol.KindTransfer, protocol.KindDeposit:
 		_, _, err = b.checkDebit(tx.Request, block)

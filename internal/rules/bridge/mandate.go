@@ -21,6 +21,8 @@ func (b *Bridge) Mandate() protocol.Mandate { return *b.mandate() }
 
 func (b *Bridge) mandate() *protocol.Mandate { return &b.terms[len(b.terms)-1].Mandate }
 
+func (b *Bridge) onVersion5(block protocol.Height) bool { return block >= b.mandate().Version5From }
+
 // MandateAfter returns what Mandate was after one of the last 256 blocks of this fork.
 func (b *Bridge) MandateAfter(height protocol.Height) protocol.Mandate {
 	n := len(b.terms) - 1

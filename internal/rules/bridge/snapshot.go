@@ -14,6 +14,9 @@ import (
 // come first. So a bridge that has taken no appointment is written as protocol 3 wrote it.
 const mandateMarker = math.MaxUint64
 
+// version5Marker likewise says that the height of version 5 and the count of late blocks come first.
+const version5Marker = mandateMarker - 1
+
 // Write writes everything that the genesis does not already say, but for the nullifiers.
 func (b *Bridge) Write(w *codec.Writer) { b.write(w, b.funds.Write) }
 
@@ -29,6 +32,11 @@ func (b *Bridge) write(w *codec.Writer, writeFunds func(*codec.Writer)) {
 	if b.mandate().Height > 0 {
 		w.Uint(mandateMarker)
 		writeTerms(w, b.terms)
+	}
+	if from := b.mandate().Version5From; from != protocol.Never {
+		w.Uint(version5Marker)
+		w.Uint(uint64(from))
+		w.Uint(uint64(b.lateBlocks))
 	}
 	w.Uint(b.paidBurns)
 	w.Len(len(b.marks))
@@ -72,7 +80,17 @@ func read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers, readFunds 
 	b.activities = readActivities(r, b.opened.Len())
 	b.paidBurns = r.Uint()
 	if b.paidBurns == mandateMarker {
-		b.terms = readTerms(r)
+		b.terms = readTerms(r, genesis.Mandate().Version5From)
+		b.paidBurns = r.Uint()
+	}
+	if b.paidBurns == version5Marker {
+		from := r.Height()
+		for i := range b.terms {
+			if t := &b.terms[i]; t.Height > 0 && t.Height+1 >= from {
+				t.Version5From = from
+			}
+		}
+		b.lateBlocks = r.Height()
 		b.paidBurns = r.Uint()
 	}
 	for range r.Each {
@@ -104,9 +122,10 @@ func writeTerms(w *codec.Writer, terms []term) {
 	}
 }
 
-func readTerms(r *codec.Reader) (terms []term) {
+func readTerms(r *codec.Reader, version5From protocol.Height) (terms []term) {
 	for range r.Each {
 		mandate := protocol.Mandate{Epoch: r.Uint(), Sequencer: r.Key(), Owner: r.Key(), Height: r.Height(), OrdersFrom: r.Height()}
+		mandate.Version5From = version5From
 		terms = append(terms, term{Mandate: mandate, id: r.Hash()})
 	}
 	return terms

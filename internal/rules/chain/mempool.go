@@ -350,8 +350,28 @@ func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Res
 	// A batch that waits only for room keeps its descendants waiting, however long that
 	// takes: a producer that gives batches little room must not break their chain.
 	needRoom := map[protocol.Hash]bool{}
+	var ownFallback protocol.Hash
+	add := func(tx *protocol.Tx) error {
+		if tx.ID == ownFallback {
+			return nil
+		}
+		err := draft.Add(tx)
+		if !errors.Is(err, protocol.SkipsOverdue) {
+			return err
+		}
+		// The sequencer could not send this itself: by the time that it came, more might be overdue.
+		fallback := draft.FallbackForLateBatch()
+		if fallback == nil {
+			return err
+		}
+		if err := draft.Add(fallback); err != nil {
+			return err
+		}
+		ownFallback = fallback.ID
+		return draft.Add(tx)
+	}
 	for _, it := range inMiningOrder(items) {
-		result, waits := c.try(it, draft, draft.Add)
+		result, waits := c.try(it, draft, add)
 		refusedBatch := it.tx.Batch != nil && result.Err != nil
 		if refusedBatch && (errors.Is(result.Err, protocol.Busy) || needRoom[it.tx.Batch.Parent.ID]) {
 			needRoom[it.tx.ID] = true
@@ -373,7 +393,7 @@ func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Res
 }
 
 // inMiningOrder puts sequencer batches first, parents before children, so that
-// a fallback does not needlessly void a batch that is ready for the same block.
+// a fallback does not needlessly overtake a batch that is ready for the same block.
 // Everything else keeps its order.
 func inMiningOrder(items []*item) []*item {
 	var batches []*item

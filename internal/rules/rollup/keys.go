@@ -33,12 +33,15 @@ func (k *Keys) Request(op *protocol.Op) (r protocol.Request) {
 // Fill is Request with no copy of the result, which would cost more than making it.
 func (k *Keys) Fill(r *protocol.Request, op *protocol.Op) {
 	r.Kind = op.Kind
+	r.Forced = false
+	r.Refund = op.Refund
+	r.Sale = op.Sale
 	r.From = protocol.Key{}
 	if from := k.Key(op.From); from != nil {
 		r.From = *from
 	}
 	r.To = op.Recipient
-	if to := k.Key(op.To); to != nil && op.Kind == protocol.KindPay {
+	if to := k.Key(op.To); to != nil && !op.NamesKey() {
 		r.To = *to
 	}
 	r.Amount = op.Amount

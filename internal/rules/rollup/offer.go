@@ -9,7 +9,7 @@ import (
 
 // Offer is how the sequencer runs an authentic payment or burn. If that succeeds, or fails and
 // uses its try, it takes a position, and the operation must be posted. Any other failure changes
-// nothing. The request counts as expired if it is at height now or by the rollup's own clock.
+// nothing. The request counts as expired if it is at height now or by the batch clock.
 //
 // A try hears protocol.TooEarly, which is no verdict, in place of a failure that time would undo.
 // A copy of a declined one hears the reason again while that holds.
@@ -24,7 +24,7 @@ type Parties struct{ From, To account.Hint }
 func (s *State) OfferBetween(parties Parties, r *protocol.Request, now protocol.Height) (protocol.Op, Receipt) {
 	op, receipt := s.PreviewBetween(parties, r, now)
 	if receipt.Failure == "" || receipt.UsedTry {
-		s.carryOut(&op, s.clock, &receipt)
+		s.carryOut(&op, s.batchClock, false, &receipt)
 		s.position++
 	}
 	return op, receipt
@@ -38,12 +38,24 @@ func (s *State) Preview(r *protocol.Request, now protocol.Height) (protocol.Op, 
 
 // PreviewBetween is to Preview as OfferBetween is to Offer.
 func (s *State) PreviewBetween(parties Parties, r *protocol.Request, now protocol.Height) (protocol.Op, Receipt) {
+	switch {
+	case r.Forced:
+		return protocol.Op{}, Receipt{Position: s.position, Failure: protocol.WrongKind}
+	case r.Refund && !s.OnVersion5():
+		return protocol.Op{}, Receipt{Position: s.position, Failure: protocol.TooEarly}
+	case r.From == protocol.FloatKey: // nobody can sign for it, whatever a gateway says
+		return protocol.Op{}, Receipt{Position: s.position, Failure: protocol.BadSignature}
+	}
+	return s.preview(parties, r, now)
+}
+
+func (s *State) preview(parties Parties, r *protocol.Request, now protocol.Height) (protocol.Op, Receipt) {
 	op, unknown := s.operation(parties, r)
 	receipt := Receipt{Position: s.position, Failure: unknown}
 	if unknown != protocol.UnknownAccount {
 		receipt.Sender = op.From
 	}
-	expired := r.Expiry < max(now, s.clock)
+	expired := r.Expiry < max(now, s.batchClock)
 	switch {
 	case s.isEarly(r, unknown):
 		receipt.Failure = protocol.TooEarly
@@ -51,12 +63,12 @@ func (s *State) PreviewBetween(parties Parties, r *protocol.Request, now protoco
 			receipt.Failure = protocol.Expired
 		}
 	case unknown == "":
-		s.judge(&op, s.clock, expired, &receipt)
+		s.judge(&op, s.batchClock, expired, &receipt)
 		if receipt.Failure == protocol.Declined && !expired {
 			receipt.Failure = cmp.Or(s.checkFunds(&op), protocol.Declined)
 		}
-	case unknown == protocol.UnknownPayee && s.runsAsTry(&op, s.clock):
-		receipt.Failure = cmp.Or(s.checkLive(&op, s.clock, expired), unknown)
+	case unknown == protocol.UnknownPayee && s.runsAsTry(&op, s.batchClock):
+		receipt.Failure = cmp.Or(s.checkLive(&op, s.batchClock, expired), unknown)
 	}
 	return op, receipt
 }
@@ -67,8 +79,8 @@ func (s *State) isEarly(r *protocol.Request, unknown protocol.Code) bool {
 		return false
 	}
 	// A deposit that opens the account is above the clock, and closes all lower orders than these.
-	outlivesOpening := r.Nonce.Order().Height() > s.clock+s.finality
-	return !r.Nonce.InForce(s.clock, s.ordersFrom) || unknown == protocol.UnknownAccount && outlivesOpening
+	outlivesOpening := r.Nonce.Order().Height() > s.batchClock+s.finality
+	return !r.Nonce.InForce(s.batchClock, s.ordersFrom) || unknown == protocol.UnknownAccount && outlivesOpening
 }
 
 // Warm makes it quicker to Offer requests that name some keys, and changes nothing.

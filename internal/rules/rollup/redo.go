@@ -16,14 +16,14 @@ const (
 )
 
 // Redo is Apply for operations that hold no forgery, and have been applied to this very state before. paid says which
-// of them took effect then. If a payment is now judged otherwise it reports false, and the state is of no use.
+// of them charged their senders then. If a payment is now judged otherwise it reports false, and the state is of no use.
 //
 // A payment is judged by its sender's account alone, and all that its payee's needs is the outcome. So once outcomes
 // are known, each account can go through its own history without waiting for any other (journal/decisions/252).
 func (s *State) Redo(ops []protocol.Op, paid []bool, run parallel.Runner) (same bool) {
 	for len(ops) > 0 {
 		count := 0
-		for count < len(ops) && s.paysOpenAccount(&ops[count]) {
+		for count < len(ops) && s.isShardable(&ops[count], paid[count]) {
 			count++
 		}
 		if count == 0 {
@@ -38,8 +38,10 @@ func (s *State) Redo(ops []protocol.Op, paid []bool, run parallel.Runner) (same 
 	return true
 }
 
-func (s *State) paysOpenAccount(op *protocol.Op) bool {
-	return op.Kind == protocol.KindPay && s.accounts.Has(op.From) && s.accounts.Has(op.To)
+// isShardable reports whether an operation is a payment between open accounts that has no need of the float.
+func (s *State) isShardable(op *protocol.Op, paid bool) bool {
+	needsFloat := op.Mode == protocol.Draw || op.Mode == protocol.Covered && !paid
+	return op.Kind == protocol.KindPay && !needsFloat && s.accounts.Has(op.From) && s.accounts.Has(op.To)
 }
 
 func shardOf(i protocol.AccountIndex) int { return int(i / account.PageSize % shards) }
@@ -96,11 +98,12 @@ func appendSenders(senders []protocol.Op, shard int, ops []protocol.Op) []protoc
 // charge is the sender's half of a payment, and reports whether that takes effect.
 func (s *State) charge(op *protocol.Op) (paid bool) {
 	var receipt Receipt
-	s.judge(op, s.clock, op.Expiry < s.clock, &receipt)
+	time := s.batchClock
+	s.judgePosted(op, &receipt)
 	if receipt.Failure != "" {
-		s.carryOut(op, s.clock, &receipt)
+		s.carryOut(op, time, false, &receipt)
 		return false
 	}
-	s.accounts.Spend(op.From, op.Nonce, op.Amount, s.clock, s.fees)
+	s.accounts.Spend(op.From, op.Nonce, op.Amount, time, s.widths(time))
 	return true
 }

@@ -8,14 +8,13 @@ import (
 
 // operation finds the accounts that a payment or burn names, or says which is not open.
 func (s *State) operation(parties Parties, r *protocol.Request) (op protocol.Op, unknown protocol.Code) {
-	op = protocol.Op{Kind: r.Kind, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
+	op = r.Op()
 	var open bool
 	op.From, open = s.FindWith(parties.From, &r.From)
 	if !open {
 		return op, protocol.UnknownAccount
 	}
 	if r.Kind == protocol.KindBurn {
-		op.Recipient = r.To
 		return op, ""
 	}
 	op.To, open = s.FindWith(parties.To, &r.To)
@@ -41,7 +40,40 @@ func (s *State) spendForced(entry *protocol.Entry, receipt *Receipt) {
 		receipt.Failure = cmp.Or(s.checkLive(&op, entry.Height, expired), unknown)
 		receipt.UsedTry = receipt.Failure == unknown
 	}
-	s.carryOut(&op, entry.Height, receipt)
+	s.carryOut(&op, entry.Height, entry.Request.Forced, receipt)
+}
+
+// spendPosted executes an authentic operation between open accounts.
+func (s *State) spendPosted(op *protocol.Op, receipt *Receipt) {
+	s.judgePosted(op, receipt)
+	if s.mayCover(op, receipt.Failure) {
+		s.cover(op, receipt)
+	} else {
+		s.carryOut(op, s.batchClock, false, receipt)
+	}
+}
+
+func (s *State) judgePosted(op *protocol.Op, receipt *Receipt) {
+	if op.Mode == protocol.Void {
+		s.judgeVoid(op, receipt)
+	} else {
+		s.judge(op, s.batchClock, op.Expiry < s.batchClock, receipt)
+	}
+}
+
+// judgeVoid reads no balance, so the try is dead afterwards whatever entries have gone first.
+// A plain nonce has no later try to force, so voiding it would be a way to void a forced request.
+func (s *State) judgeVoid(op *protocol.Op, receipt *Receipt) {
+	if !op.Nonce.IsTry() {
+		receipt.Failure = protocol.WrongKind
+		return
+	}
+	receipt.Failure = s.checkLive(op, s.batchClock, op.Expiry < s.batchClock)
+	if receipt.Failure == "" {
+		receipt.Failure = op.Reason()
+		receipt.UsedTry = true
+		receipt.Voided = true
+	}
 }
 
 func (s *State) runsAsTry(op *protocol.Op, time protocol.Height) bool {
@@ -89,9 +121,9 @@ func (s *State) amount(op *protocol.Op) protocol.Amount {
 }
 
 // carryOut does what a receipt says that a payment or burn was judged to do, and completes the receipt.
-func (s *State) carryOut(op *protocol.Op, time protocol.Height, receipt *Receipt) {
+func (s *State) carryOut(op *protocol.Op, time protocol.Height, forced bool, receipt *Receipt) {
 	if receipt.UsedTry {
-		s.accounts.Decline(op.From, op.Nonce, time, s.fees)
+		s.accounts.Decline(op.From, op.Nonce, time, s.widths(time))
 	}
 	if receipt.Failure != "" {
 		return
@@ -100,13 +132,14 @@ func (s *State) carryOut(op *protocol.Op, time protocol.Height, receipt *Receipt
 		s.beforeSpend(*op)
 	}
 	receipt.Moved = s.amount(op)
-	s.accounts.Spend(op.From, op.Nonce, receipt.Moved, time, s.fees)
+	s.accounts.Spend(op.From, op.Nonce, receipt.Moved, time, s.widths(time))
 	if op.Kind == protocol.KindPay {
 		s.accounts.Credit(op.To, receipt.Moved)
 		receipt.Payee = op.To
 		return
 	}
 	request := s.Request(op)
+	request.Forced = forced
 	receipt.Burn = s.burn(protocol.Burn{
 		Sender:    op.From,
 		Recipient: op.Recipient,

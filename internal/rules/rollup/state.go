@@ -24,13 +24,18 @@ type State struct {
 	fees     *protocol.Fees
 	finality protocol.Height
 
-	ordersFrom protocol.Height // 0 if the genesis has an owner, and otherwise protocol.Never until StartOrders
+	ordersFrom   protocol.Height // 0 if the genesis has an owner, and otherwise protocol.Never until StartOrders
+	version5From protocol.Height // likewise, until StartVersion5
 
 	// keys runs ahead of accounts: it also numbers the accounts that waiting
 	// deposits will open. That lets all of a batch's signatures be checked in
 	// parallel before any of it is executed.
 	keys     account.Directory
 	accounts account.Table
+
+	// batchClock <= clock. It is the time of every operation, so no fallback changes what one means.
+	// Until version 5 a fallback moves both, since the inbox then takes no operation that lies behind it.
+	batchClock protocol.Height
 
 	clock     protocol.Height
 	position  protocol.Position
@@ -56,11 +61,12 @@ func New(genesis *account.Genesis) *State {
 
 func withoutAccounts(genesis *account.Genesis) *State {
 	return &State{
-		chain:      genesis.Chain,
-		fees:       &genesis.Params.Fees,
-		finality:   genesis.Params.Depths.Finality,
-		ordersFrom: genesis.Mandate().OrdersFrom,
-		keys:       genesis.RollupDirectory(),
+		chain:        genesis.Chain,
+		fees:         &genesis.Params.Fees,
+		finality:     genesis.Params.Depths.Finality,
+		ordersFrom:   genesis.Mandate().OrdersFrom,
+		version5From: genesis.Mandate().Version5From,
+		keys:         genesis.RollupDirectory(),
 	}
 }
 
@@ -74,6 +80,32 @@ func (s *State) StartOrders(from protocol.Height) {
 
 // OrdersFrom returns the first height at which orders run, or protocol.Never.
 func (s *State) OrdersFrom() protocol.Height { return s.ordersFrom }
+
+// StartVersion5 is StartOrders for version 5, which has orders too. It must also be called before
+// any fallback of a block from that height on.
+func (s *State) StartVersion5(from protocol.Height) {
+	s.StartOrders(from)
+	if s.version5From == protocol.Never {
+		s.version5From = from
+	}
+}
+
+// Version5From returns the first height of version 5, or protocol.Never.
+func (s *State) Version5From() protocol.Height { return s.version5From }
+
+// OnVersion5 reports whether the next operation may be one that needs version 5.
+func (s *State) OnVersion5() bool { return s.hasVersion5At(s.batchClock) }
+
+func (s *State) hasVersion5At(time protocol.Height) bool {
+	return s.version5From != protocol.Never && time >= s.version5From
+}
+
+func (s *State) widths(time protocol.Height) protocol.Widths {
+	return s.fees.Widths(s.hasVersion5At(time))
+}
+
+// BatchClock returns the time at which the next operation runs. Taps expire by it.
+func (s *State) BatchClock() protocol.Height { return s.batchClock }
 
 // Chain returns the chain's identity.
 func (s *State) Chain() protocol.Hash { return s.chain }
@@ -142,7 +174,23 @@ func (s *State) CheckNonce(i protocol.AccountIndex, nonce protocol.Nonce) protoc
 
 // GapsAround is that of account.Table.
 func (s *State) GapsAround(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount) (beside [2]protocol.Gap, atRisk []protocol.Gap) {
-	return s.accounts.GapsAround(i, nonce, amount, s.fees)
+	return s.accounts.GapsAround(i, nonce, amount, s.widths(s.batchClock))
+}
+
+// LiveGapsAfter says how many gaps among live orders an operation would leave its sender, and how many she could then keep.
+// If there are more, the lowest are forgotten. The operation's try must be unused, and it must be a void or be funded.
+// So that an ordinary tap reads no gap, a count that is far below the width may be too high.
+func (s *State) LiveGapsAfter(op *protocol.Op) (gaps, width int) {
+	paid := op.Mode != protocol.Void
+	balance := s.Balance(op.From)
+	if paid {
+		balance -= min(balance, s.amount(op))
+	}
+	width = s.widths(s.batchClock).Orders(balance)
+	if s.OnVersion5() && s.accounts.HasFewOrderGaps(op.From) {
+		return protocol.FreeGaps + 1, width
+	}
+	return s.accounts.LiveGapsAfter(op.From, op.Nonce, paid, s.batchClock), width
 }
 
 // SumOfPage adds up the balances in a run of account.PageSize accounts.
@@ -200,6 +248,9 @@ func (s *State) Unshare(run parallel.Runner) { s.accounts.Unshare(run) }
 // one is written as protocol 3 wrote it, and either kind may be followed by anything.
 const ordersMarker = protocol.Never
 
+// version5Marker likewise says that the height of version 5 and the batch clock come first.
+const version5Marker = protocol.Never - 1
+
 // Write writes everything that the genesis does not already say.
 func (s *State) Write(w *codec.Writer) { s.write(w, s.accounts.Write) }
 
@@ -212,6 +263,11 @@ func (s *State) write(w *codec.Writer, writeAccounts func(*codec.Writer)) {
 	if s.ordersFrom != 0 && s.ordersFrom != protocol.Never {
 		w.Uint(uint64(ordersMarker))
 		w.Uint(uint64(s.ordersFrom))
+	}
+	if s.version5From != protocol.Never {
+		w.Uint(uint64(version5Marker))
+		w.Uint(uint64(s.version5From))
+		w.Uint(uint64(s.batchClock))
 	}
 	w.Uint(uint64(s.clock))
 	w.Uint(uint64(s.position))
@@ -247,6 +303,7 @@ func read(r *codec.Reader, genesis *account.Genesis, readAccounts func(*codec.Re
 		s.ordersFrom = from
 		s.clock = r.Height()
 	}
+	s.readVersion5(r)
 	s.position = protocol.Position(r.Uint())
 	s.processed = r.QueueMark()
 	s.waiting = readWaiting(r)
@@ -256,6 +313,24 @@ func read(r *codec.Reader, genesis *account.Genesis, readAccounts func(*codec.Re
 		r.Fail(errors.New("a waiting deposit could not be credited"))
 	}
 	return s
+}
+
+// readVersion5 begins with what stood in the clock's place, and leaves both clocks set.
+func (s *State) readVersion5(r *codec.Reader) {
+	fromGenesis := s.version5From == 0
+	s.batchClock = s.clock
+	if s.clock != version5Marker {
+		if fromGenesis {
+			r.Fail(errors.New("the batch clock is missing"))
+		}
+		return
+	}
+	s.version5From = r.Height()
+	s.batchClock = r.Height()
+	s.clock = r.Height()
+	if fromGenesis != (s.version5From == 0) || s.version5From < s.ordersFrom || s.version5From == protocol.Never || s.batchClock > s.clock {
+		r.Fail(errors.New("version 5 cannot have begun at that height, or have that batch clock"))
+	}
 }
 
 // canCreditWaiting checks what deposit takes for granted: that accounts will be

@@ -66,15 +66,29 @@ func ReadPackedCheckpoint(r *codec.Reader, genesis *account.Genesis, run paralle
 	return Checkpoint{Height: r.Height(), Batch: r.BatchRef(), State: rollup.ReadPacked(r, genesis, run)}
 }
 
-// CheckMandate compares the one thing in a checkpoint that no header commits to, the height from which orders
-// run, with the mandate of its block or any later one. That deserves the same trust as the header.
+// CheckMandate compares what no header commits to, the heights from which orders and version 5
+// run, with the mandate of the checkpoint's block or any later one. That deserves the same trust as the header.
 func (c Checkpoint) CheckMandate(mandate protocol.Mandate) error {
-	want := mandate.OrdersFrom
-	if want > c.Height+1 {
-		want = protocol.Never
+	asOfThen := func(from protocol.Height) protocol.Height {
+		if from > c.Height+1 {
+			return protocol.Never
+		}
+		return from
 	}
-	if c.State.OrdersFrom() != want {
+	switch {
+	case c.State.OrdersFrom() != asOfThen(mandate.OrdersFrom):
 		return protocol.BadProof.With("the checkpoint of block %d and the chain differ on when orders began", c.Height)
+	case c.State.Version5From() != asOfThen(mandate.Version5From):
+		return protocol.BadProof.With("the checkpoint of block %d and the chain differ on when version 5 began", c.Height)
+	}
+	return nil
+}
+
+// CheckBatchClock compares the batch clock, which is in no commitment, with the header of the checkpoint's own block.
+// Before version 5 a checkpoint has none.
+func (c Checkpoint) CheckBatchClock(own *protocol.Header) error {
+	if c.State.Version5From() != protocol.Never && c.State.BatchClock() != own.Inbox.BatchClock {
+		return protocol.BadProof.With("the checkpoint of block %d and its header differ on the batch clock", c.Height)
 	}
 	return nil
 }

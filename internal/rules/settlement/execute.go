@@ -22,13 +22,12 @@ func ExecuteBlock(state *rollup.State, block *protocol.Block, verify SignatureVe
 			observeBatch = func(receipt rollup.Receipt) { observe(tx, receipt) }
 		}
 		if tx.IsFallback() {
-			state.Advance(tx.Clock, observeBatch)
+			state.Fallback(tx.Clock, observeBatch)
 		} else if tx.Batch != nil {
 			ExecuteOps(state, tx.Batch.Ops, verify(state, tx), observeBatch)
-		} else if tx.Appointment != nil {
-			state.StartOrders(block.Height + 1)
 		}
 	}
+	state.CloseBlock(block)
 }
 
 // ExecuteOps runs a batch's operations on state, given a SignatureVerifier's verdict.

@@ -24,7 +24,7 @@ func TestACheckpointMustAgreeWithTheChainOnWhenOrdersBegan(t *testing.T) {
 		if err := codec.Decode(encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, genesis) }); err != nil {
 			t.Fatal(err)
 		}
-		if err := checkpoint.CheckMandate(protocol.Mandate{OrdersFrom: c.real}); (err == nil) != c.agree {
+		if err := checkpoint.CheckMandate(protocol.Mandate{OrdersFrom: c.real, Version5From: protocol.Never}); (err == nil) != c.agree {
 			t.Errorf("%+v: %v", c, err)
 		}
 		if err := codec.Decode(encoded, func(r *codec.Reader) { settlement.ReadCheckpoint(r, owned) }); (err == nil) != (c.claimed == never) {

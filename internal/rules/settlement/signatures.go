@@ -109,20 +109,34 @@ func cut(ops protocol.Ops, forged []bool, most int) (groups []group) {
 func (g group) verify(keys *rollup.Keys, oneByOne bool) {
 	var verifier protocol.Verifier
 	var request protocol.Request
+	var draws []int // their places in the verdict. They have no signature, and are not forged
+	place := 0
 	inChunks(g.ops, func(chunk []protocol.Op) {
 		for i := range chunk {
 			keys.Prefetch(chunk, i)
-			if chunk[i].Kind != protocol.KindAdvance {
-				keys.Fill(&request, &chunk[i])
+			switch op := &chunk[i]; {
+			case op.Kind == protocol.KindAdvance:
+				continue
+			case op.Mode == protocol.Draw:
+				draws = append(draws, place)
+			default:
+				keys.Fill(&request, op)
 				verifier.AddRequest(keys.Chain, &request)
 			}
+			place++
 		}
 	})
 	verify := verifier.Verify
 	if oneByOne {
 		verify = verifier.VerifyEach
 	}
-	for i, valid := range verify() {
-		g.forged[i] = !valid
+	valid := verify()
+	for i := range place {
+		if len(draws) > 0 && draws[0] == i {
+			draws = draws[1:]
+			continue
+		}
+		g.forged[i] = !valid[0]
+		valid = valid[1:]
 	}
 }

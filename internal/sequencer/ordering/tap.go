@@ -47,8 +47,8 @@ type Tap struct {
 // Check returns an error if the sequencer cannot take t, whatever its state.
 func (t *Tap) Check() error {
 	switch {
-	case !t.Request.Kind.OnRollup():
-		return protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.Request.Kind)
+	case !t.Request.Kind.OnRollup() || t.Request.Forced:
+		return protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.Request.WireKind())
 	case t.Purpose == Collect:
 		return nil
 	case t.Purpose != Admit:

@@ -187,12 +187,14 @@ func (x *GetChainResponse) GetFinalMandate() *Mandate {
 
 // Mandate says who may post batches, and who may change that.
 type Mandate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequencer     string                 `protobuf:"bytes,2,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
-	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`                                    // the cold key that signs the next appointment
-	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`                                 // of the block that holds the appointment; 0 for the genesis
-	OrdersFrom    *uint64                `protobuf:"varint,5,opt,name=orders_from,json=ordersFrom,proto3,oneof" json:"orders_from,omitempty"` // the first height at which orders run; absent at epoch 0
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequencer  string                 `protobuf:"bytes,2,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	Owner      string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`                                    // the cold key that signs the next appointment
+	Height     uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`                                 // of the block that holds the appointment; 0 for the genesis
+	OrdersFrom *uint64                `protobuf:"varint,5,opt,name=orders_from,json=ordersFrom,proto3,oneof" json:"orders_from,omitempty"` // the first height at which orders run; absent at epoch 0
+	// The first height of version 5; absent until an upgrade. While the tip's mandate has one, force with the forced kinds.
+	Version5From  *uint64 `protobuf:"varint,6,opt,name=version5_from,json=version5From,proto3,oneof" json:"version5_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *Mandate) GetHeight() uint64 {
 func (x *Mandate) GetOrdersFrom() uint64 {
 	if x != nil && x.OrdersFrom != nil {
 		return *x.OrdersFrom
+	}
+	return 0
+}
+
+func (x *Mandate) GetVersion5From() uint64 {
+	if x != nil && x.Version5From != nil {
+		return *x.Version5From
 	}
 	return 0
 }
@@ -963,6 +972,7 @@ type SubscribeQueueResponse struct {
 	// The first height at which orders run. It is in every page from the first that is through
 	// the block that turned them on.
 	OrdersFrom    *uint64 `protobuf:"varint,4,opt,name=orders_from,json=ordersFrom,proto3,oneof" json:"orders_from,omitempty"`
+	Version5From  *uint64 `protobuf:"varint,5,opt,name=version5_from,json=version5From,proto3,oneof" json:"version5_from,omitempty"` // the same for version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1021,6 +1031,13 @@ func (x *SubscribeQueueResponse) GetThroughHeight() uint64 {
 func (x *SubscribeQueueResponse) GetOrdersFrom() uint64 {
 	if x != nil && x.OrdersFrom != nil {
 		return *x.OrdersFrom
+	}
+	return 0
+}
+
+func (x *SubscribeQueueResponse) GetVersion5From() uint64 {
+	if x != nil && x.Version5From != nil {
+		return *x.Version5From
 	}
 	return 0
 }
@@ -1933,6 +1950,8 @@ type BaseReceipt struct {
 	QueueHeight uint64 `protobuf:"varint,4,opt,name=queue_height,json=queueHeight,proto3" json:"queue_height,omitempty"` // 0 unless it came through the queue
 	// This node took that block's result from another's snapshot, or its record is damaged. Ask another.
 	Missing       bool `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`
+	Covered       bool `protobuf:"varint,6,opt,name=covered,proto3" json:"covered,omitempty"` // the failure kept its payer from being charged, and the float paid its payee in full
+	Voided        bool `protobuf:"varint,7,opt,name=voided,proto3" json:"voided,omitempty"`   // the operator voided its try, and the failure is the operator's word
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1998,6 +2017,20 @@ func (x *BaseReceipt) GetQueueHeight() uint64 {
 func (x *BaseReceipt) GetMissing() bool {
 	if x != nil {
 		return x.Missing
+	}
+	return false
+}
+
+func (x *BaseReceipt) GetCovered() bool {
+	if x != nil {
+		return x.Covered
+	}
+	return false
+}
+
+func (x *BaseReceipt) GetVoided() bool {
+	if x != nil {
+		return x.Voided
 	}
 	return false
 }
@@ -2950,15 +2983,17 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x06params\x18\x02 \x01(\fR\x06params\x12$\n" +
 	"\x03tip\x18\x03 \x01(\v2\x12.kestrel.v1.HeaderR\x03tip\x12-\n" +
 	"\amandate\x18\x04 \x01(\v2\x13.kestrel.v1.MandateR\amandate\x128\n" +
-	"\rfinal_mandate\x18\x05 \x01(\v2\x13.kestrel.v1.MandateR\ffinalMandate\"\xa1\x01\n" +
+	"\rfinal_mandate\x18\x05 \x01(\v2\x13.kestrel.v1.MandateR\ffinalMandate\"\xdd\x01\n" +
 	"\aMandate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tsequencer\x18\x02 \x01(\tR\tsequencer\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12$\n" +
 	"\vorders_from\x18\x05 \x01(\x04H\x00R\n" +
-	"ordersFrom\x88\x01\x01B\x0e\n" +
-	"\f_orders_from\"\x13\n" +
+	"ordersFrom\x88\x01\x01\x12(\n" +
+	"\rversion5_from\x18\x06 \x01(\x04H\x01R\fversion5From\x88\x01\x01B\x0e\n" +
+	"\f_orders_fromB\x10\n" +
+	"\x0e_version5_from\"\x13\n" +
 	"\x11GetGenesisRequest\"*\n" +
 	"\x12GetGenesisResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\";\n" +
@@ -3004,15 +3039,17 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x1d\n" +
 	"\n" +
-	"from_index\x18\x02 \x01(\x04R\tfromIndex\"\xb0\x01\n" +
+	"from_index\x18\x02 \x01(\x04R\tfromIndex\"\xec\x01\n" +
 	"\x16SubscribeQueueResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12%\n" +
 	"\x0ethrough_height\x18\x03 \x01(\x04R\rthroughHeight\x12$\n" +
 	"\vorders_from\x18\x04 \x01(\x04H\x00R\n" +
-	"ordersFrom\x88\x01\x01B\x0e\n" +
-	"\f_orders_from\"B\n" +
+	"ordersFrom\x88\x01\x01\x12(\n" +
+	"\rversion5_from\x18\x05 \x01(\x04H\x01R\fversion5From\x88\x01\x01B\x0e\n" +
+	"\f_orders_fromB\x10\n" +
+	"\x0e_version5_from\"B\n" +
 	"\x16GetBaseAccountsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\tR\x05order\"f\n" +
@@ -3079,13 +3116,15 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\rqueue_indexes\x18\x02 \x03(\x04R\fqueueIndexes\"p\n" +
 	"\x13GetReceiptsResponse\x12$\n" +
 	"\x03tip\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x03tip\x123\n" +
-	"\breceipts\x18\x02 \x03(\v2\x17.kestrel.v1.BaseReceiptR\breceipts\"\xa1\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x17.kestrel.v1.BaseReceiptR\breceipts\"\xd3\x01\n" +
 	"\vBaseReceipt\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
 	"\fbatch_height\x18\x03 \x01(\x04R\vbatchHeight\x12!\n" +
 	"\fqueue_height\x18\x04 \x01(\x04R\vqueueHeight\x12\x18\n" +
-	"\amissing\x18\x05 \x01(\bR\amissing\"\x8c\x01\n" +
+	"\amissing\x18\x05 \x01(\bR\amissing\x12\x18\n" +
+	"\acovered\x18\x06 \x01(\bR\acovered\x12\x16\n" +
+	"\x06voided\x18\a \x01(\bR\x06voided\"\x8c\x01\n" +
 	"\x0fGetBurnsRequest\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\tR\trecipient\x12\x1d\n" +
 	"\n" +
