@@ -158,12 +158,22 @@ func chainVectors(s *tale) object {
 			blocks = append(blocks, object{"height": frame.Block.Height, "offers": offers, "block": hex.EncodeToString(frame.Block.Encode()), "hash": frame.Block.Hash()})
 		}
 		for _, r := range frame.Receipts {
-			receipts = append(receipts, object{"block": frame.Block.Height, "failure": r.Failure, "moved": uint64(r.Moved)})
+			receipt := object{"block": frame.Block.Height, "failure": r.Failure, "moved": uint64(r.Moved)}
+			if r.Covered {
+				receipt["covered"] = true
+			}
+			if r.Voided {
+				receipt["voided"] = true
+			}
+			receipts = append(receipts, receipt)
 		}
 	}
 	for _, rider := range []protocol.Signer{scenario.Alice, scenario.Bob, scenario.Dave} {
 		key := rider.Key()
-		leaf, proof, _ := s.Tip().Engine.ProveAccount(&key)
+		leaf, proof, err := s.Tip().Engine.ProveAccount(&key)
+		if err != nil {
+			continue
+		}
 		accounts = append(accounts, object{
 			"key": key.Hex(), "balance": uint64(leaf.Balance), "next_nonce": leaf.NextNonce, "gaps_hash": leaf.GapsHash, "leaf": leaf.Hash(), "path": proof.Path,
 		})
@@ -270,6 +280,7 @@ func vectors() []byte {
 		"genesis_with_owner":      object{"file": hex.EncodeToString(withOrders().Genesis.Encode()), "owner": scenario.Owner.Key().Hex(), "chain_id": withOrders().Genesis.Chain},
 		"chain_with_appointments": chainVectors(appointed()), "chain_with_orders": chainVectors(withOrders()),
 		"admitted_payment": object{"attempt": 7, "operation": hex.EncodeToString(admitted.Append(nil))},
+		"version_5":        version5Vectors(),
 	}, "", " ")), '\n')
 }
 
