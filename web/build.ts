@@ -71,7 +71,7 @@ async function standalonePage(): Promise<string> {
     "default-src 'none'",
     `script-src '${digest(script)}'`,
     `style-src '${digest(style)}'`,
-    "connect-src 'self' https: http://127.0.0.1:* http://localhost:*",
+    "connect-src 'self' https: http:",
     "img-src data:",
     "base-uri 'none'",
     "form-action 'none'",

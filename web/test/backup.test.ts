@@ -17,7 +17,6 @@ import {
 } from "../src/client";
 import { launch, plugInPasskey, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
-import { knownBug } from "./knownbug";
 
 let cluster: Cluster;
 let browser: Browser;
@@ -43,13 +42,42 @@ async function assertFound(seed: Seed, number: number): Promise<void> {
   assert(found.includes(number), `phone ${number} holds 100.00, and the backup finds only [${found}]`);
 }
 
-test("two phones that are restored before either holds money hardly ever share a key", knownBug("C12"), async () => {
+test("two phones that are restored before either holds money share a key no more than 1 time in 20", async () => {
   const seed = await Seed.fromWords(newWords());
   await cluster.console.faucet({ key: (await seed.phone(0)).key });
   const phones = await findPhones(cluster.network, seed);
-  const pairs = 20_000;
-  const shared = Array.from({ length: pairs }).filter(() => unusedPhone(phones) === unusedPhone(phones)).length;
-  assert(shared < pairs / 500, `${shared} of ${pairs} pairs share a key`);
+  assert.equal(new Set(Array.from({ length: 2000 }, () => unusedPhone(phones))).size, 20);
+});
+
+test("a phone whose key another has topped up says so, and takes another key (C12)", async (t) => {
+  const words = newWords();
+  const seed = await Seed.fromWords(words);
+  await cluster.console.faucet({ key: (await seed.phone(0)).key });
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  const ownPhone = async () => seed.phone(JSON.parse((await rider.stored())["kestrel.key"]!).phone.number);
+  async function giveWords(verb: string) {
+    await rider.page.getByLabel("Type your words").fill(words);
+    await rider.press("Continue");
+    await rider.see("These phones have used your backup");
+    await rider.unlocked();
+    for (const radio of await rider.page.getByLabel("I still use it").all()) await radio.check();
+    await Promise.all([rider.page.waitForEvent("load"), rider.press(verb)]);
+    await rider.see("Ready to spend");
+  }
+  await rider.open("/");
+  await rider.press("Restore from a backup");
+  await giveWords("Restore");
+  await rider.topUpWithTestMoney("5.00");
+  assert.equal(await rider.page.getByText("Another device has topped up").count(), 0);
+
+  const shared = await ownPhone();
+  await new Wallet(cluster.network, shared, memoryStore()).topUp(10_00n);
+  await rider.see("Another device has topped up");
+  await rider.check("shared-key");
+  await rider.press("Take another key");
+  await giveWords("Move to a new key");
+  assert.notEqual((await ownPhone()).key, shared.key);
 });
 
 test("a new phone is within reach of the search in a backup file that is already saved", async () => {
@@ -197,7 +225,7 @@ test("a restore that is locked from the start takes a lost phone's money at once
   await eventually(async () => assert.equal((await gateway.getConfirmedAccount({ key: lost.key })).balance, 0n));
 });
 
-test("a lock that came late is finished by moving her money to a key that was never in the clear (C12)", async (t) => {
+test("a lock that comes late moves her money to a key that was never in the clear (C12)", async (t) => {
   const rider = await Visitor.at(browser, cluster.report.web.replace("127.0.0.1", "localhost"));
   t.after(() => rider.context.close());
   const written: string[] = [];
@@ -205,6 +233,8 @@ test("a lock that came late is finished by moving her money to a key that was ne
   await rider.context.addInitScript(`{
     const { setItem } = Storage.prototype;
     Storage.prototype.setItem = function (name, text) { noteWrite(text); setItem.call(this, name, text); };
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (text, name) { noteWrite(text); return put.call(this, text, name); };
   }`);
   const words = await rider.create();
   const seed = await Seed.fromWords(words);
@@ -213,7 +243,6 @@ test("a lock that came late is finished by moving her money to a key that was ne
   await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(old.key)).balance, 50_00n));
   await plugInPasskey(rider);
   await rider.press("Lock with a passkey");
-  await rider.press("Finish locking");
   await rider.page.getByLabel("Type your words").fill(words);
   await rider.press("Continue");
   await rider.see("This phone gets a new address");

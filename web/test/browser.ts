@@ -142,11 +142,54 @@ export class Visitor {
     assert(await this.page.getByText(text).first().isVisible(), `no ${text} in: ${await this.page.innerText("main")}`);
   }
 
+  /** All that the pages have stored, by name. */
+  stored(): Promise<Record<string, string>> {
+    return this.#withStore(`
+      const [names, texts] = [table.getAllKeys(), table.getAll()];
+      return () => Object.fromEntries(names.result.map((name, i) => [name, texts.result[i]]));`);
+  }
+
+  /** Changes or removes one item, as another tab would. */
+  store(name: string, text: string | null): Promise<void> {
+    const write =
+      text === null ? `delete(${JSON.stringify(name)})` : `put(${JSON.stringify(text)}, ${JSON.stringify(name)})`;
+    return this.#withStore(`table.${write}; return () => new BroadcastChannel("kestrel.store").postMessage(null);`);
+  }
+
+  /** The work returns a function, which gives the answer once its transaction has ended. */
+  #withStore<Answer>(work: string): Promise<Answer> {
+    return this.page.evaluate(`new Promise((resolve, reject) => {
+      const opening = indexedDB.open("kestrel");
+      opening.onupgradeneeded = () => opening.transaction.abort();
+      opening.onerror = () => reject(new Error("nothing is stored"));
+      opening.onsuccess = () => {
+        try {
+          const table = opening.result.transaction("items", "readwrite").objectStore("items");
+          const answer = (() => { ${work} })();
+          table.transaction.oncomplete = () => resolve(answer());
+        } catch (error) {
+          reject(error);
+        }
+        opening.result.close();
+      };
+    })`);
+  }
+
+  /** Waits until the wallet has begun a poll and finished it, and so has done whatever it does by itself. */
+  async polled(): Promise<void> {
+    // A poll reads the history last, and polls do not overlap.
+    for (let reads = 0; reads < 3; reads++) await this.page.waitForRequest("**/GetHistory");
+  }
+
   /** Waits until the page has stored something, which it may do after it has shown it. */
   async hasStored(name: string, text: RegExp): Promise<void> {
     await eventually(async () => {
-      const items = await this.page.evaluate<[string, string][]>("Object.entries(localStorage)");
-      assert.match(items.find(([other]) => other.startsWith(`kestrel.${name}.`))?.[1] ?? "", text);
+      const items = Object.entries(await this.stored());
+      const texts = items.filter(([other]) => other.startsWith(`kestrel.${name}.`)).map(([, stored]) => stored);
+      assert(
+        texts.some((stored) => text.test(stored)),
+        `no ${text} in ${texts}`,
+      );
     });
   }
 

@@ -229,8 +229,7 @@ test("a duplicated till has a bill of its own (N1278)", async (t) => {
       till.page.evaluate(`void open("${address}")`),
     ]);
     assert.equal(orderIn(await link(next)), order);
-    const resumed = 'localStorage.getItem("kestrel.resumed")'; // tabs see each other's writes late
-    await eventually(async () => assert.equal(await till.page.evaluate(resumed), await next.evaluate(resumed)));
+    await eventually(async () => assert.equal(JSON.parse((await till.stored())["kestrel.resumed"]!).length, 3));
     await next.close();
     await till.page.goto(address);
     assert.notEqual(orderIn(await link(till.page)), order);

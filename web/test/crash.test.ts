@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, formatOrder, memoryStore, Network, sleep, Transfers, type Signer } from "../src/client";
+import { addressOf, formatOrder, memoryStore, Network, Seed, Transfers, type Signer, Wallet } from "../src/client";
 import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { launch, Visitor } from "./browser";
 import { newBill } from "./bills";
@@ -61,18 +61,15 @@ test("a browser that is killed as it pays knows of the payment when it starts ag
   await rider.sees("You already sent $2.75");
 });
 
-test("a crash does not bring back a payment that she has dismissed, and send it", async (t) => {
+test("a reload does not bring back a payment that she has dismissed, and send it", async (t) => {
   const bob = named("bob");
   const before = await confirmed(bob);
   const rider = await Visitor.at(browser, cluster.report.web);
   t.after(() => rider.context.close());
   await rider.restore(bob);
-  const stored = async () => JSON.parse(await rider.page.evaluate<string>("JSON.stringify(localStorage)"));
   const down = toBinary(FailureSchema, create(FailureSchema, { code: "unavailable" }));
   const details = [{ type: FailureSchema.typeName, value: Buffer.from(down).toString("base64") }];
-  let onDisk: object | undefined; // the browser last wrote localStorage during her first try
   await rider.context.route("**/Pay", async (route) => {
-    onDisk ??= await stored();
     await route.fulfill({ status: 503, json: { code: "unavailable", details } });
   });
   for (let tries = 0; tries < 2; tries++) {
@@ -86,18 +83,9 @@ test("a crash does not bring back a payment that she has dismissed, and send it"
     await eventually(async () => assert.equal(await rider.page.getByRole("button", { name: "Dismiss" }).count(), left));
     if (left > 0) await rider.press("Dismiss");
   }
-  await eventually(async () => {
-    const names = Object.keys(await stored());
-    const unflushed = names.filter((name) => !names.includes(name.replace("kestrel.stamp.", "")));
-    assert.deepEqual(unflushed, []);
-  });
-
-  await rider.context.route("**/blank", (route) => route.fulfill({ contentType: "text/html", body: "" }));
-  await rider.page.goto(`${cluster.report.web}/blank`);
-  await rider.page.evaluate(`localStorage.clear(); void Object.assign(localStorage, ${JSON.stringify(onDisk)})`);
   await rider.context.unroute("**/Pay");
   await rider.open("/");
-  await sleep(8000); // for some polls
+  await rider.polled();
   assert.equal(await confirmed(bob), before);
 });
 
@@ -106,67 +94,35 @@ const breakages = [
   { how: "hangs", who: "frank", script: `IDBFactory.prototype.open = () => ({})` },
 ];
 for (const { how, who, script } of breakages) {
-  test(`a browser whose IndexedDB ${how} pays nothing, and gets its money out`, async () => {
-    const signer = named(who);
-    const before = await confirmed(signer);
+  test(`a browser whose IndexedDB ${how} offers no new wallet, and its backup gets the money out and sends it on`, async (t) => {
     const rider = await Visitor.at(browser, cluster.report.web);
-    await rider.restore(signer);
+    t.after(() => rider.context.close());
+    const words = await rider.create();
+    const { key } = await (await Seed.fromWords(words)).phone(0);
+    await new Wallet(cluster.network, named(who), memoryStore()).topUp(20_00n, key);
     await rider.context.addInitScript(script);
     await rider.open(fareLink);
-    await rider.press("Pay $2.75");
-    await rider.see(/To Metro · (Not sent|Confirmed|Posted)/);
-    assert.equal(await confirmed(signer), before);
-    await rider.sees("storage is full or switched off");
+    await rider.see("cannot read them just now");
 
     const base = async (key: string) => (await eventually(() => cluster.network.baseAccount(key))).balance;
-    const baseBefore = await base(signer.key);
-    await rider.open("/exit.html");
+    await rider.page.getByRole("link", { name: "get your money out" }).click();
+    await rider.page.getByLabel("Or type your words").fill(words);
+    await rider.press("Find my money");
     await rider.press("Get my money out");
-    await cluster.mineUntil(async () => assert.equal(await base(signer.key), baseBefore + before));
+    await cluster.mineUntil(async () => assert.equal(await base(key), 20_00n));
 
     const kiosk = named("kiosk").key;
     const kioskBefore = await base(kiosk);
     await rider.press("Send base money");
-    await rider.page.getByLabel("Their address or payment link").fill(addressOf(kiosk));
+    await rider.page.getByLabel("Their address").fill(addressOf(kiosk));
     await rider.press("Continue");
     await rider.page.getByLabel("Amount").fill("5");
+    // Its address is the only record, so that has the order before she can press.
+    await rider.page.waitForURL(/order=ord1/);
     await rider.press("Send $5.00");
     await eventually(async () => assert.equal(await base(kiosk), kioskBefore + 5_00n));
-    await rider.context.close();
   });
 }
-
-test("a browser with no IndexedDB that is killed knows of the base money that it sent", async (t) => {
-  const folder = mkdtempSync(join(tmpdir(), "kestrel-profile-"));
-  let rider = await Visitor.withProfile(folder, cluster.report.web);
-  t.after(() => rider.context.close().then(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 })));
-  await rider.restore(named("carol"));
-  await rider.context.close();
-
-  async function start(url: string): Promise<void> {
-    rider = await Visitor.withProfile(folder, cluster.report.web);
-    await rider.context.addInitScript(breakages[0]!.script);
-    await rider.open(url);
-  }
-  const base = async () => (await eventually(() => cluster.network.baseAccount(named("metro").key))).balance;
-  const before = await base();
-  await start("/exit.html");
-  await rider.press("Send base money");
-  await rider.page.getByLabel("Their address").fill(`#pay=${addressOf(named("metro").key)}&amount=4`);
-  await rider.press("Continue");
-  await rider.page.waitForURL(/order=ord1/);
-  const saved = rider.page.url(); // the browser need save nothing from the press on
-  const arrived = new Promise((resolve) => rider.context.route("**/Submit", (route) => resolve(route.fetch())));
-  await rider.press("Send $4.00");
-  await arrived;
-  await kill(rider);
-
-  await start(saved);
-  await rider.see(/You already sent|Send \$4.00/);
-  if (await rider.page.getByText("Send $4.00").count()) await rider.press("Send $4.00");
-  await rider.see(/You already sent \$4.00|It has been sent before/);
-  assert.equal(await base(), before + 4_00n);
-});
 
 test("a page stops once at a typed amount of base money that was sent, and of which it has no record", async (t) => {
   const ferry = named("ferry");

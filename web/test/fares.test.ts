@@ -23,10 +23,8 @@ async function pressForNewTicket(rider: Visitor, button: string): Promise<void> 
 /** Opens the wallet as if its code had been out of sight for three minutes. */
 async function pocket(rider: Visitor): Promise<void> {
   await rider.open("/manifest.json");
-  await rider.page.evaluate(() => {
-    const name = Object.keys(localStorage).find((name) => name.startsWith("kestrel.rideShown."))!;
-    localStorage.setItem(name, `${Date.now() - 180_000}`);
-  });
+  const name = Object.keys(await rider.stored()).find((name) => name.startsWith("kestrel.rideShown."))!;
+  await rider.store(name, `${Date.now() - 180_000}`);
   await rider.page.goto("/");
   await rider.see("It did not open");
 }

@@ -38,8 +38,9 @@ before(async () => {
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
 /** All that a thief finds in the browser's storage. */
-function stored({ page }: Visitor): Promise<string> {
-  return page.evaluate(() => JSON.stringify([localStorage, sessionStorage]));
+async function stored(rider: Visitor): Promise<string> {
+  const others = await rider.page.evaluate(() => JSON.stringify([localStorage, sessionStorage]));
+  return others + Object.entries(await rider.stored()).join();
 }
 
 async function keyOf(visitor: Visitor): Promise<Key> {
@@ -158,7 +159,7 @@ test("there is no wallet until the whole backup is given back, and then the phon
   seed = await Seed.fromWords(words);
   const first = await seed.phone(0);
   assert.equal(await keyOf(rider), first.key);
-  const vault = await rider.page.evaluate(() => JSON.parse(localStorage.getItem("kestrel.key")!));
+  const vault = JSON.parse((await rider.stored())["kestrel.key"]!);
   assert.deepEqual(vault, { secret: first.secret(), phone: { number: 0, key: first.key } });
   assert(!(await stored(rider)).includes(words));
   await rider.context.close();
@@ -281,7 +282,6 @@ test("every number that a new phone may take is unused, and within reach of a la
 
 test("a passkey locks the wallet, and the words open it without one", async () => {
   const { page, context } = secondPhone;
-  const key = await keyOf(secondPhone);
   const [, second, third] = await findPhones(cluster.network, seed);
   const devtools = await context.newCDPSession(page);
   await devtools.send("WebAuthn.enable");
@@ -300,16 +300,17 @@ test("a passkey locks the wallet, and the words open it without one", async () =
 
   const withoutPrf = await plugIn(false);
   await secondPhone.press("Lock with a passkey");
+  await giveWords(secondPhone, words);
+  await secondPhone.press("Move to a new key");
   await secondPhone.see("That kind of passkey cannot lock a wallet");
+  assert((await stored(secondPhone)).includes(second!.signer.secret()), "the wallet has lost its key");
   await devtools.send("WebAuthn.removeVirtualAuthenticator", withoutPrf);
   const authenticator = await plugIn(true);
-  await secondPhone.press("Lock with a passkey");
+  await secondPhone.press("Move to a new key");
+  await secondPhone.press("Unlock");
   await secondPhone.see("asks for your passkey");
-  await secondPhone.press("Remove the lock");
-  await secondPhone.see("Anyone who can open this browser");
-  assert((await stored(secondPhone)).includes(second!.signer.secret()));
-  await secondPhone.press("Lock with a passkey");
-  await secondPhone.see("asks for your passkey");
+  const key = await keyOf(secondPhone);
+  await secondPhone.seeAmount("Base", "$96.97");
   await secondPhone.check("wallet-lock");
 
   // The key of a phone that is being emptied is under the lock too.
@@ -324,7 +325,7 @@ test("a passkey locks the wallet, and the words open it without one", async () =
   const loot = await stored(secondPhone);
   assert(!loot.includes(second!.signer.secret()) && !loot.includes(third!.signer.secret()));
   await secondPhone.press("Unlock");
-  await secondPhone.seeAmount("Base", "$197.97");
+  await cluster.mineUntil(async () => assert.equal(await secondPhone.amount("Base"), "$196.96"));
 
   await page.goto("/exit.html");
   await devtools.send("WebAuthn.clearCredentials", authenticator);
@@ -335,6 +336,7 @@ test("a passkey locks the wallet, and the words open it without one", async () =
   await giveWords(secondPhone, words);
   await secondPhone.press("Done");
   assert.equal(await keyOf(secondPhone), key);
+  await secondPhone.see("Anyone who can open this browser");
 });
 
 test("a refund to a phone that has been emptied is shown, and can be moved, and so is its history (U4, U5)", async () => {
@@ -349,7 +351,7 @@ test("a refund to a phone that has been emptied is shown, and can be moved, and 
   await secondPhone.page.locator(".notice", { hasText: "$3.20" }).getByRole("button").click();
   await giveWords(secondPhone, words);
   await secondPhone.press("Done");
-  await cluster.mineUntil(async () => assert.equal(await secondPhone.amount("Base"), "$201.17"));
+  await cluster.mineUntil(async () => assert.equal(await secondPhone.amount("Base"), "$200.16"));
 });
 
 test("a lost phone is emptied with no operator", async () => {
@@ -366,5 +368,5 @@ test("a lost phone is emptied with no operator", async () => {
   await secondPhone.press("Done");
   await mineUntilExited(lost.key);
   // Of the faucet's 100.00, the top-up cost 1.01, and each of two transfers 0.01.
-  await cluster.mineUntil(async () => assert.equal((await cluster.network.baseAccount(key)).balance, 201_17n + 98_97n));
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.baseAccount(key)).balance, 200_16n + 98_97n));
 });

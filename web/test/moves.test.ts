@@ -36,7 +36,7 @@ test("money that another restore has taken is not said to have been moved here",
   const early = await restoreAsLost(words);
   const { gateway } = cluster.network.services;
   await eventually(async () => assert.equal((await gateway.getConfirmedAccount({ key: first.key })).balance, 0n));
-  const earlyVault = await early.page.evaluate(() => JSON.parse(localStorage.getItem("kestrel.key")!));
+  const earlyVault = JSON.parse((await early.stored())["kestrel.key"]!);
   await early.context.close();
   await eventually(async () => assert(await isPosted(first), "the burn is not posted"));
   const lists = await (await listPhones(words)).page.locator("fieldset.phone").allInnerTexts();
@@ -106,7 +106,7 @@ test("a phone that is found again is no longer lost, whether its move is over or
   await rider.see("Nothing yet");
   assert.doesNotMatch(await text(rider), /lost phone|Moving the money/);
   assert.equal((await cluster.network.baseAccount(first.key)).balance, 100_00n);
-  assert(!(await rider.page.evaluate(() => JSON.stringify(localStorage))).includes(first.secret()), "its key is kept");
+  assert(!JSON.stringify(await rider.stored()).includes(first.secret()), "its key is kept");
 });
 
 test("a restore tells of both opening fees, and which phone was her first", async () => {
@@ -129,7 +129,7 @@ test("the exit page carries a move on, and ends only once the lost phone's money
   await cluster.mine(cluster.network.params.overdueAfter);
   await cluster.mineUntil(() => rider.sees(/Your money is out|Nothing left to take out/));
   // The base account's card has a poll of its own, so it is the chain that must have the money by now.
-  const { key } = await rider.page.evaluate(() => JSON.parse(localStorage.getItem("kestrel.key")!).phone);
+  const { key } = JSON.parse((await rider.stored())["kestrel.key"]!).phone;
   assert.equal((await cluster.network.baseAccount(key)).balance, 98_99n, await headline(rider));
   await rider.seeAmount("Base", "$98.99");
 });

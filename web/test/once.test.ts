@@ -256,7 +256,7 @@ test("an old receipt that says Not sent does not hide that another tab has sent 
   await second.close();
 
   rider.page = first;
-  await first.waitForFunction(() => Object.values(localStorage).some((text) => /"150"},"pressedMs/.test(text)));
+  await rider.hasStored("unanswered", /"150"},"pressedMs/);
   await first.evaluate('dispatchEvent(new Event("focus"))');
   await rider.unlocked();
   assert.match(await first.innerText(".receipt"), /Not sent/);

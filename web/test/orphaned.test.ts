@@ -190,7 +190,7 @@ test("all their money comes out (P5)", async () => {
   await ann.sees("$40.00");
   await bea.sees("$35.00");
   await bea.check("backup-done");
-  const stored = await bea.page.evaluate(() => JSON.stringify(localStorage));
+  const stored = JSON.stringify(await bea.stored());
   assert(!stored.includes((await bea.page.locator(".secret").textContent())!), "the page has stored the words");
 });
 
@@ -200,7 +200,7 @@ test("an emptied wallet with no follower does not say that nothing has happened"
     const card = (await ann.open("/")).getByRole("region", { name: "Activity" });
     await card.getByText(/Nothing yet|No payments|history cannot/).waitFor();
     const text = await card.innerText();
-    assert.doesNotMatch(await ann.page.evaluate(() => Object.keys(localStorage).join()), /kestrel\.outbox\./);
+    assert.doesNotMatch(Object.keys(await ann.stored()).join(), /kestrel\.outbox\./);
     return text;
   });
   await ann.seeAmount("Final", "$0.00");

@@ -134,9 +134,9 @@ test("a receipt for base money does not go back to its first answer once the tra
   const receipt = page.locator("dialog [role=status]");
   await receipt.getByText("Sending").waitFor();
   // As another tab does, once it is final and 32 later ones have ended.
-  await page.evaluate(`for (const name of Object.keys(localStorage)) {
-    if (name.startsWith("kestrel.transfers.")) localStorage.removeItem(name);
-  }`);
+  for (const name of Object.keys(await rider.stored())) {
+    if (name.startsWith("kestrel.transfers.")) await rider.store(name, null);
+  }
   await eventually(async () => assert.match(await receipt.innerText(), /No longer listed/));
 });
 

@@ -84,7 +84,7 @@ test("the second of two quick taps does not pass the stop that the first one met
   await rider.press("Send $20.00");
   await rider.page.locator("dialog").getByText("It is in a block").waitFor();
   await rider.press("Done");
-  const names = await rider.page.evaluate<string[]>("Object.keys(localStorage)");
+  const names = Object.keys(await rider.stored());
   await rider.open("about:blank");
   await drop(
     names

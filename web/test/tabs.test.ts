@@ -1,4 +1,4 @@
-// Tabs that never see each other's writes to localStorage, with a real browser's locks and IndexedDB (N750).
+// Tabs that share one store, with a real browser's locks and IndexedDB (N750).
 
 import { build } from "esbuild";
 import assert from "node:assert/strict";
@@ -9,13 +9,15 @@ import { launch, Visitor } from "./browser";
 import { repository } from "./harness";
 
 const tools = `
-  import { memoryStore } from "./src/client/store";
-  import { DurableStore } from "./src/ui/durable";
+  import { Database } from "./src/ui/database";
 
-  window.newTab = () => new DurableStore(memoryStore());
-  /** Whatever asks for IndexedDB from now on waits, as on a busy machine, until after the test. */
-  window.stall = () => (indexedDB.open = () => ({}));
-  window.goOn = () => delete indexedDB.open;
+  window.newTab = async () => {
+    const tab = new Database();
+    await tab.open();
+    return tab;
+  };
+  /** No tab hears of another's write from now on, as when it is frozen. */
+  window.silence = () => (BroadcastChannel.prototype.postMessage = () => {});
 `;
 
 let browser: Browser;
@@ -37,16 +39,14 @@ async function inBrowser(body: string): Promise<unknown> {
   return page.evaluate(`(async () => { ${body} })()`);
 }
 
-test("a turn sees the last write of the turn before", async () => {
+test("a turn sees the last write of the turn before, though no message has come", async () => {
   const seen = await inBrowser(`
-    const [first, second] = [newTab(), newTab()];
-    await Promise.all([first.recover(), second.recover()]);
+    const [first, second] = [await newTab(), await newTab()];
+    silence();
     const turn = await first.takeTurn("outbox");
     first.setItem("payment", "sending");
     await first.flush();
-    stall();
     first.setItem("payment", "confirmed");
-    goOn();
     turn.end();
     const { isSure } = await second.takeTurn("outbox");
     return [isSure, second.getItem("payment")];
@@ -54,21 +54,53 @@ test("a turn sees the last write of the turn before", async () => {
   assert.deepEqual(seen, [true, "confirmed"]);
 });
 
-test("a tab that opens as another writes does not put the older write over the newer", async () => {
+test("a tab hears of another's write and removal", async () => {
   const seen = await inBrowser(`
-    const [first, second, third] = [newTab(), newTab(), newTab()];
-    await first.recover();
-    second.local.setItem("payment", "sending"); // the first tab's, which it has yet to copy
-    second.local.setItem("kestrel.stamp.payment", "1");
-    const opening = second.recover();
-    stall();
-    await opening;
-    goOn();
-    first.setItem("payment", "confirmed");
-    await first.flush();
-    await second.flush();
-    await third.recover();
-    return third.getItem("payment");
+    const [first, second] = [await newTab(), await newTab()];
+    const seen = [];
+    const heard = () => new Promise((resolve) => {
+      const end = second.listen((name, before) => resolve(end(seen.push([name, before, second.getItem(name)]))));
+    });
+    first.setItem("payment", "sending");
+    await heard();
+    first.removeItem("payment");
+    await heard();
+    return seen;
   `);
-  assert.equal(seen, "confirmed");
+  assert.deepEqual(seen, [
+    ["payment", null, "sending"],
+    ["payment", "sending", null],
+  ]);
+});
+
+test("a read that is under way does not put the older write over the newer", async () => {
+  const seen = await inBrowser(`
+    const tab = await newTab();
+    tab.setItem("payment", "sending");
+    await tab.flush();
+    const getAll = IDBObjectStore.prototype.getAll;
+    IDBObjectStore.prototype.getAll = function () {
+      IDBObjectStore.prototype.getAll = getAll;
+      tab.setItem("payment", "confirmed");
+      return getAll.call(this);
+    };
+    (await tab.takeTurn("outbox")).end();
+    await tab.flush();
+    return [tab.getItem("payment"), (await newTab()).getItem("payment")];
+  `);
+  assert.deepEqual(seen, ["confirmed", "confirmed"]);
+});
+
+test("a write that the disk refuses fails its flush, and the next flush makes it", async () => {
+  const seen = await inBrowser(`
+    const tab = await newTab();
+    const put = IDBObjectStore.prototype.put;
+    IDBObjectStore.prototype.put = function () { this.transaction.abort(); };
+    tab.setItem("payment", "sending");
+    const first = await tab.flush().then(() => "flushed", () => "failed");
+    IDBObjectStore.prototype.put = put;
+    await tab.flush();
+    return [first, (await newTab()).getItem("payment")];
+  `);
+  assert.deepEqual(seen, ["failed", "sending"]);
 });

@@ -301,7 +301,7 @@ test("what she gave up on is shown before she pays again, or is never signed", a
     await rider.page.goto(link);
     await leaveDuring("**/Pay", "Pay $1.75", "erin");
     rider.page = first;
-    await first.waitForFunction(() => Object.values(localStorage).some((text) => /"175"},"pressedMs/.test(text)));
+    await rider.hasStored("unanswered", /"175"},"pressedMs/);
     await first.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
     await rider.press("Pay $1.75");
     assert.match(await first.getByRole("dialog").locator(".receipt, [role=alert]").innerText(), /You already sent/);

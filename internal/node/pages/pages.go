@@ -21,8 +21,9 @@ const StandaloneExit = "recover.html"
 const (
 	// contentPolicy lets a page load code from its own origin only, and run none
 	// inline: a wallet's key is within reach of any script that runs there. It may
-	// call any secure address, because the rider chooses her base nodes.
-	contentPolicy = "default-src 'self'; connect-src 'self' https: http://127.0.0.1:* http://localhost:*; " +
+	// call any address, because the rider chooses her base nodes. A policy cannot name
+	// all of 127.0.0.0/8, so it is the page that keeps plain HTTP to loopback.
+	contentPolicy = "default-src 'self'; connect-src 'self' https: http:; " +
 		"img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 	// standalonePolicy is the one rule that a page cannot state for itself. StandaloneExit
 	// carries the rest, with the hash of its inline script, so that they hold for a saved copy too.

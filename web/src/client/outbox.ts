@@ -5,9 +5,8 @@
 
 import type { State } from "./activity";
 import type { Hash, Key } from "./bytes";
-import { KestrelError } from "./errors";
 import type { Refusal } from "./putback";
-import { forgiving, fromText, namesIn, type Store, toText } from "./store";
+import { forgiving, fromText, namesIn, storageFailed, type Store, toText } from "./store";
 import type { Request } from "./transactions";
 
 export interface StoredRequest extends Omit<Request, "from"> {
@@ -82,9 +81,7 @@ export interface StoredTransfer extends StoredRequest {
   refusal?: Refusal;
 }
 
-export function storageFailed(error: unknown): KestrelError {
-  return new KestrelError("storage_failed", `nothing was sent, because it could not be stored: ${error}`);
-}
+export { storageFailed };
 
 export class Outbox<Item extends StoredRequest = Outgoing> {
   readonly #store: Store;

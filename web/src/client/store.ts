@@ -1,3 +1,5 @@
+import { KestrelError } from "./errors";
+
 /** Somewhere to keep text. A browser's localStorage is one. */
 export interface Store {
   getItem(name: string): string | null;
@@ -15,6 +17,10 @@ export interface Turn {
   /** Whether nobody else has the turn, and the store shows all that was written in earlier ones. */
   isSure: boolean;
   end(): void;
+}
+
+export function storageFailed(error: unknown): KestrelError {
+  return new KestrelError("storage_failed", `nothing was sent, because it could not be stored: ${error}`);
 }
 
 /** A store that lasts as long as the program. */

@@ -22,6 +22,7 @@ import { loadConnection, networkOf } from "../ui/connection";
 import { textOf, useFocus } from "../ui/controls";
 import { money, shortAddress } from "../ui/format";
 import { Icon } from "../ui/icons";
+import { storage } from "../ui/storage";
 import { repeat, slowPollMs } from "./live";
 import { count, posters, Stat } from "./parts";
 import { standing, waiting } from "./receipt";
@@ -96,6 +97,7 @@ let opened: Network | undefined;
 /** The rest of the explorer is its follower's word, but a search checks what it can with base nodes. */
 async function lookUp(key: string | undefined, text: string): Promise<ComponentChildren> {
   if (!opened) {
+    if (!storage.isOpen) await storage.open(); // for the base nodes that she has chosen
     const connection = await loadConnection();
     if (!connection) throw new KestrelError("unavailable", "the site does not say where base nodes are");
     opened = networkOf(connection);

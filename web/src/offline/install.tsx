@@ -25,7 +25,15 @@ export function keepOffline(): void {
     ?.register("worker.js")
     .then(watchForUpdates)
     .catch(() => {});
-  void navigator.serviceWorker?.ready.then(() => (keptOffline.value = true));
+  void checkCopy();
+}
+
+/** Only the worker knows whether it still has every file. */
+async function checkCopy(): Promise<void> {
+  const registration = await navigator.serviceWorker?.ready;
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = ({ data }) => (keptOffline.value = data === true);
+  registration?.active?.postMessage(null, [port2]);
 }
 
 function watchForUpdates(registration: ServiceWorkerRegistration): void {
@@ -34,7 +42,7 @@ function watchForUpdates(registration: ServiceWorkerRegistration): void {
     if (!next || !registration.active) return; // the first build is the one that this page runs
     next.addEventListener("statechange", () => (isOutdated.value ||= next.state === "activated"));
   }
-  const look = () => document.hidden || registration.update().catch(() => {});
+  const look = () => document.hidden || Promise.allSettled([registration.update(), checkCopy()]);
   follow();
   registration.addEventListener("updatefound", follow);
   setInterval(look, updateEveryMs);

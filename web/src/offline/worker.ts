@@ -12,6 +12,7 @@ declare function skipWaiting(): Promise<void>;
 
 interface WorkerEvent extends Event {
   request: Request;
+  ports: MessagePort[];
   waitUntil(work: Promise<unknown>): void;
   respondWith(response: Promise<Response>): void;
 }
@@ -24,7 +25,7 @@ function on(type: string, handle: (event: WorkerEvent) => void): void {
   addEventListener(type, (event) => handle(event as WorkerEvent));
 }
 
-async function install(): Promise<void> {
+async function fill(): Promise<void> {
   const requests = Object.entries(build.files).map(([name, integrity]) => new Request(root + name, { integrity }));
   const cache = await caches.open(cacheName);
   try {
@@ -36,7 +37,15 @@ async function install(): Promise<void> {
     if ((await cache.keys()).length === 0) await caches.delete(cacheName);
     throw error;
   }
-  await skipWaiting();
+}
+
+/** A browser can delete a cache and keep its worker. This fetches the build again if so, and says whether it is whole. */
+async function refill(): Promise<boolean> {
+  const kept = await Promise.all(
+    Object.keys(build.files).map((name) => caches.match(root + name, { cacheName, ignoreVary: true })),
+  );
+  if (!kept.every(Boolean)) await fill();
+  return true;
 }
 
 /** It spares the last, which a page may be half way through loading. If a later one is on its way, that does this. */
@@ -61,7 +70,11 @@ async function serve(name: string, request: Request): Promise<Response> {
   return kept ?? fetch(request);
 }
 
-on("install", (event) => event.waitUntil(install()));
+on("install", (event) => event.waitUntil(fill().then(() => skipWaiting())));
+on("message", (event) => {
+  const isWhole = refill().catch(() => false);
+  event.waitUntil(isWhole.then((answer) => event.ports[0]?.postMessage(answer)));
+});
 on("activate", (event) => event.waitUntil(deleteEarlierBuilds()));
 on("fetch", (event) => {
   const name = fileFor(event.request);

@@ -19,7 +19,8 @@ import { render } from "preact";
 import { useRef } from "preact/hooks";
 import { LiveExit } from "../exit/live";
 import { ExitPanel } from "../exit/panel";
-import { type Backup, backupElementId, parseBackup, readFields } from "../ui/backup";
+import { readFields } from "../ui/backup";
+import { type Backup, backupElementId, parseBackup } from "../ui/backupfile";
 import { BaseAccount, LiveBase } from "../ui/base";
 import { BaseNodes, noBaseNode } from "../ui/basenodes";
 import { type Connection, networkOf, paramsOf, siteConnection } from "../ui/connection";
@@ -27,14 +28,15 @@ import { Form, Mistake, textOf } from "../ui/controls";
 import { shortAddress } from "../ui/format";
 import { awaitGlance, guardButtons } from "../ui/guard";
 import icon from "../ui/icon.svg";
-import { exitStorage, recoverStorage, storage } from "../ui/storage";
+import { exitStorage, storage } from "../ui/storage";
+import { isBrowserTooOld, TooOld } from "../ui/tooold";
 import { explain } from "../ui/words";
 import "../ui/style.css";
 import "../ui/account.css";
 
 const searchPauseMs = 2000;
 
-const recovered = recoverStorage();
+const recovered = storage.open();
 const isFile = location.protocol === "file:";
 const embedded = parseBackup(document.getElementById(backupElementId)?.textContent ?? "");
 
@@ -111,7 +113,7 @@ function Page() {
           Kestrel
         </span>
       </header>
-      <main>{session.value ? <Opened {...session.value} /> : <AskForBackup />}</main>
+      <main>{isBrowserTooOld ? <TooOld /> : session.value ? <Opened {...session.value} /> : <AskForBackup />}</main>
     </>
   );
 }

@@ -1,20 +1,14 @@
 // The backup file: the exit page that needs no other file (src/recover), with a rider's words written into it.
 
 import { KestrelError } from "@kestrel-transit/client";
-import { type Connection, savedConnection } from "./connection";
+import { type Backup, backupElementId, readBackup } from "./backupfile";
+import { savedConnection } from "./connection";
 import { Mistake, textOf } from "./controls";
 
 export const backupFileName = "kestrel-backup.html";
-export const backupElementId = "kestrel-backup";
 const largestBackup = 4 << 20;
 /** The backup goes right after this line, which web/build.ts writes into that page alone. */
 const anchor = '<meta name="kestrel-page" content="recover">\n';
-
-/** The command line reads this too. The chain and its base nodes are there to spare the rider from knowing them. */
-export interface Backup extends Partial<Connection> {
-  version: 1;
-  words: string;
-}
 
 export async function backupFile(words: string): Promise<Blob> {
   const page = await fetch("recover.html")
@@ -45,19 +39,4 @@ export async function readFields(fields: FormData): Promise<{ text: string; type
 function decodeText(bytes: Uint8Array): string {
   const marked: Record<string, string> = { "255,254": "utf-16le", "254,255": "utf-16be" };
   return new TextDecoder(marked[bytes.subarray(0, 2).join()]).decode(bytes);
-}
-
-/** Finds the backup in the text of a file, without running any of that. */
-function readBackup(text: string): Backup | undefined {
-  const json = new RegExp(`id="${backupElementId}">([^<]*)<`).exec(text)?.[1];
-  return parseBackup(json ?? "");
-}
-
-export function parseBackup(json: string): Backup | undefined {
-  try {
-    const backup = JSON.parse(json);
-    return backup.version === 1 && typeof backup.words === "string" ? backup : undefined;
-  } catch {
-    return undefined;
-  }
 }

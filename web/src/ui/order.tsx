@@ -99,12 +99,10 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
   const earlier = useSignal(useMemo(() => findNote((note) => note.amount === amount), []));
   useLayoutEffect(() => {
     // Tabs see each other's writes late, so another may have shown the answer already.
-    function dropIfShown({ key, newValue }: StorageEvent) {
-      if (earlier.value?.why === "unseen" && key === notePrefix + earlier.value.id && newValue === null)
-        earlier.value = undefined;
-    }
-    addEventListener("storage", dropIfShown);
-    return () => removeEventListener("storage", dropIfShown);
+    return storage.listen((name) => {
+      const isOfEarlier = earlier.value?.why === "unseen" && name === notePrefix + earlier.value.id;
+      if (isOfEarlier && storage.getItem(name) === null) earlier.value = undefined;
+    });
   }, []);
 
   // A payee who saw nothing come gives her a new bill, whose order does not keep the old one from being charged.

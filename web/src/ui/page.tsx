@@ -4,6 +4,7 @@ import { connect } from "@kestrel-transit/client/rpc";
 import { type ComponentChildren, render } from "preact";
 import { guardButtons } from "./guard";
 import { Icon } from "./icons";
+import { isBrowserTooOld, TooOld } from "./tooold";
 
 /** For the explorer, which shows its follower's word. Pages that hold a key call base nodes directly: connection.ts. */
 export const services = connect({ base: location.origin, gateway: location.origin, follower: location.origin });
@@ -35,7 +36,7 @@ export function mount(current: (typeof pages)[number]["name"] | "demo", content:
           ))}
         </nav>
       </header>
-      <main class={current}>{content}</main>
+      <main class={current}>{isBrowserTooOld ? <TooOld /> : content}</main>
     </>,
     document.body,
   );

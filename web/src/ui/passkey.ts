@@ -66,8 +66,10 @@ export async function askPasskey({ credential, salt }: Passkey): Promise<Cipher>
 export class Cipher {
   private constructor(private readonly key: CryptoKey) {}
 
-  static async from(secret: BufferSource): Promise<Cipher> {
-    const material = await crypto.subtle.importKey("raw", secret, "HKDF", false, ["deriveKey"]);
+  /** Some password managers give the secret as a plain array. */
+  static async from(secret: BufferSource | number[]): Promise<Cipher> {
+    const raw = Array.isArray(secret) ? Uint8Array.from(secret) : secret;
+    const material = await crypto.subtle.importKey("raw", raw, "HKDF", false, ["deriveKey"]);
     const info = new TextEncoder().encode("kestrel wallet lock");
     const hkdf = { name: "HKDF", hash: "SHA-256", salt: new Uint8Array(), info };
     const aes = { name: "AES-GCM", length: 256 };

@@ -1,6 +1,6 @@
 // The addresses of the other phones of a wallet's words. With them a page can find her money, though not spend it.
 
-import { findUsed, type Key, type Network, Saved } from "@kestrel-transit/client";
+import { findUsed, type Key, type Network, type Order, Saved } from "@kestrel-transit/client";
 import { forgiving } from "@kestrel-transit/client/store";
 import { storage } from "./storage";
 
@@ -15,6 +15,11 @@ interface PhoneBook {
 
 export function phoneBookOf(own: Key): Saved<PhoneBook> {
   return new Saved<PhoneBook>(forgiving(storage), `kestrel.phones.${own}`, { addresses: [], used: [], kept: [] });
+}
+
+/** The orders of the top-ups that a phone has made with a key that it drew. It is null for any other key. */
+export function ownTopUps(own: Key): Saved<Order[] | null> {
+  return new Saved<Order[] | null>(forgiving(storage), `kestrel.topUps.${own}`, null);
 }
 
 /** Notes the phones that have come into use, and gives all the others that are. */

@@ -22,10 +22,11 @@ import { addressesThrough } from "@kestrel-transit/client/seed";
 import { useSignal } from "@preact/signals";
 import { useRef } from "preact/hooks";
 import { backupFile, backupFileName, readFields } from "./backup";
+import { savedConnection } from "./connection";
 import { download, Form, Mistake, useAction, useFocus } from "./controls";
 import { money, shortAddress, wait } from "./format";
 import { canUsePasskeys } from "./passkey";
-import { phoneBookOf } from "./phonebook";
+import { ownTopUps, phoneBookOf } from "./phonebook";
 import { flushAndReload, storage } from "./storage";
 import { UnderWay } from "./underway";
 import {
@@ -105,9 +106,15 @@ interface Opened {
   phones: FoundPhone[];
   /** This phone, if it is one of the seed's. */
   own?: { number: number; signer: Signer };
-  /** The key that this phone gives up, and the number that it takes. */
-  renewal?: { old: Signer; number: number };
+  /** Why this phone gives up its key, and the number that it takes. */
+  renewal?: { why: Renewal; number: number };
 }
+
+/**
+ * To "lock", its present key is emptied as a lost phone's is, and the new one is locked from the start.
+ * To "part" from another phone that has its key, she says what has become of that phone.
+ */
+type Renewal = "lock" | "part";
 
 interface RestoreProps {
   network: Network;
@@ -115,15 +122,16 @@ interface RestoreProps {
   ownOnly?: boolean;
   /** It is marked as that. */
   lost?: Key;
-  /** This phone takes a new key, locked from the start, and its present one is emptied as a lost phone's is. */
-  renew?: boolean;
+  /** This phone takes a new key. */
+  renew?: Renewal;
 }
 
-export function Restore({ network, ownOnly = false, lost, renew = false }: RestoreProps) {
+export function Restore({ network, ownOnly = false, lost, renew }: RestoreProps) {
   const opened = useSignal<Opened | undefined>(undefined);
   const loneKey = useSignal<Signer | undefined>(undefined);
   async function open(fields: FormData) {
-    const { text, typed } = await readFields(fields);
+    const { text, typed, backup } = await readFields(fields);
+    const isOfAnotherChain = backup?.params !== undefined && backup.params !== savedConnection.get()?.params;
     if (!ownOnly && /^[0-9a-f]{64}$/i.test(text.replace(/\s/g, ""))) {
       loneKey.value = await openLoneKey(network, text);
       return;
@@ -139,8 +147,11 @@ export function Restore({ network, ownOnly = false, lost, renew = false }: Resto
         "No money has ever been held under those words. Check each of them. If you never topped up, create a new wallet.",
       );
     }
-    const others = phones.filter(({ number }) => number !== own?.number);
-    const renewal = renew ? { old: own!.signer, number: unusedPhone(phones, own!.number) } : undefined;
+    if (isOfAnotherChain && !own && phones.length === 0) {
+      throw new Mistake("That backup is for another chain than this site’s. Open the file itself to reach its money.");
+    }
+    const others = phones.filter(({ number }) => number !== own?.number || renew === "part");
+    const renewal = renew && { why: renew, number: unusedPhone(phones, own!.number) };
     opened.value = { words, seed, own, phones: others, renewal };
   }
   if (opened.value) return <ChoosePhones network={network} opened={opened.value} lost={lost} />;
@@ -229,7 +240,9 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
     const signer = await seed.phone(number);
     const addresses = await addressesThrough(seed, Math.max(number, phones.at(-1)?.number ?? 0));
     if (!own) checkConsent(fields);
-    if (!own || renewal || isLocked()) await adopt(signer, number, renewal !== undefined || fields.has("lock"));
+    const locks = renewal ? renewal.why === "lock" || hasLock() : fields.has("lock");
+    if (!own || renewal || isLocked()) await adopt(signer, number, locks, own?.signer.key);
+    if (renewal || (!own && chosen("keep").length === 0)) ownTopUps(signer.key).set([]);
     const keys = (some: Phone[]) => some.map((phone) => phone.signer.key);
     phoneBookOf(signer.key).set({ addresses, used: keys(phones), kept: keys(chosen("leave")) });
     for (const found of chosen("leave")) {
@@ -239,7 +252,7 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
     const firstSteps: Promise<unknown>[] = [];
     const isDone = (lost: FoundPhone) => lostPhones(signer.key).includes(lost.signer.key) && isEmpty(lost.whereabouts);
     const toEmpty = chosen("empty").flatMap((lost) => (isDone(lost) ? [] : [lost.signer]));
-    for (const lost of renewal ? [renewal.old, ...toEmpty] : toEmpty) {
+    for (const lost of renewal?.why === "lock" ? [own!.signer, ...toEmpty] : toEmpty) {
       const move = new Move(network, lost, signer.key, storage);
       move.begin();
       await keepUntilEmptied(lost, signer.key);
@@ -255,7 +268,7 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
         {own && "That is this wallet’s backup. "}
         {phones.length > 0
           ? "These phones have used your backup, oldest first."
-          : `No other phone has held money.${own ? "" : " This one gets a key of its own."}`}
+          : `No other phone has held money${own ? " under a key of its own." : ". This one gets a key of its own."}`}
         {phones.some(({ isOld }) => isOld) && ` Their balances are those of ${wait(deepestReorg, blockMs)} ago.`}
       </p>
       {phones.map((phone, i) => (
@@ -264,13 +277,19 @@ function ChoosePhones({ network, opened, lost: lostKey }: { network: Network; op
           phone={phone}
           place={i + 1}
           isNewPhone={!own}
+          isShared={phone.number === own?.number}
           isLost={marked.includes(phone.signer.key)}
         />
       ))}
       {renewal && (
         <p class="notice warn">
-          This phone gets a new address and a new passkey. Your money comes to its base account in a few minutes, while
-          the wallet is open. Top up to ride again.
+          This phone gets a new address{renewal.why === "lock" && " and a new passkey"}. Money that is moved comes to
+          its base account, while the wallet is open. Top up to ride again.
+        </p>
+      )}
+      {own && !renewal && (
+        <p class="small muted">
+          A phone that has this phone’s own key is not listed. For that, choose “Another phone has this key”.
         </p>
       )}
       {(phones.length > 0 || renewal) && fees.flat + fees.opening > 0n && (
@@ -295,14 +314,16 @@ interface ChoiceProps {
   phone: FoundPhone;
   place: number;
   isNewPhone: boolean;
+  /** It has the key that this phone is giving up. */
+  isShared: boolean;
   isLost: boolean;
 }
 
 /** On a new phone nothing is chosen for her: only she knows where her money should be. */
-function PhoneChoice({ phone, place, isNewPhone, isLost }: ChoiceProps) {
+function PhoneChoice({ phone, place, isNewPhone, isShared, isLost }: ChoiceProps) {
   const { spendable, base, unclaimed } = phone.whereabouts;
   const isMoving = isBeingEmptied(phone.signer.key);
-  const usual = !isNewPhone && (isLost ? "empty" : "leave");
+  const usual = !isNewPhone && !isShared && (isLost ? "empty" : "leave");
   const choice = (value: string, label: string, effect: string) => (
     <label class="consent">
       <input type="radio" name={`phone-${phone.number}`} value={value} defaultChecked={value === usual} />
@@ -317,6 +338,7 @@ function PhoneChoice({ phone, place, isNewPhone, isLost }: ChoiceProps) {
       <legend>
         {place}. <code>{shortAddress(phone.signer.key)}</code>
         {phone.number === 0 && ", your first"}
+        {isShared && ", the other phone with this key"}
       </legend>
       <p>
         <b class="number">{money(spendable)}</b> to spend, and {money(base)} in its base account
@@ -332,11 +354,15 @@ function PhoneChoice({ phone, place, isNewPhone, isLost }: ChoiceProps) {
       )}
       {choice(
         "empty",
-        "It is lost: move its money here",
+        "It is lost or replaced: move its money here",
         "Some or all of it comes to your base account. Top up to spend that.",
       )}
       {isNewPhone &&
-        choice("keep", "It is this phone: go on with its key", "Its money and its activity are here at once.")}
+        choice(
+          "keep",
+          "It is this phone: go on with its key",
+          "Any other phone that still has this key can spend its money too, so choose this only if none has. You can take it back under “Another phone has this key”.",
+        )}
     </fieldset>
   );
 }

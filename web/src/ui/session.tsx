@@ -8,9 +8,10 @@ import { BaseNodes } from "./basenodes";
 import { loadConnection, networkOf, savedConnection } from "./connection";
 import { awaitGlance } from "./guard";
 import { mount } from "./page";
-import { isStorageBlocked, recoverStorage } from "./storage";
+import { isBrowserTooOld } from "./tooold";
+import { storage } from "./storage";
 import { Unlock } from "./unlock";
-import { isLocked, reloadOnNewKey } from "./vault";
+import { hasWallet, isLocked, reloadOnNewKey } from "./vault";
 import { explain } from "./words";
 
 export { savedSigner } from "./vault";
@@ -26,7 +27,6 @@ export async function start(
   page: (network: Network) => ComponentChildren,
   { needsKey = true } = {},
 ) {
-  if (isStorageBlocked) return mount(name, <StorageBlocked />);
   const content = signal<ComponentChildren>(<Connecting />);
   const Content = () => (
     <>
@@ -35,7 +35,12 @@ export async function start(
     </>
   );
   mount(name, <Content />);
-  await recoverStorage();
+  if (isBrowserTooOld) return;
+  await storage.open();
+  if (!storage.isOpen && !hasWallet()) {
+    content.value = <StorageBlocked />;
+    return;
+  }
   reloadOnNewKey();
   keepOffline();
   let connection = await loadConnection();
@@ -62,8 +67,8 @@ function StorageBlocked() {
     <div class="narrow stack">
       <h1>This browser blocks site data</h1>
       <p class="notice warn" role="alert">
-        This page must keep a key and its payments in the browser. Allow cookies and site data for this site, and
-        reload.
+        This page keeps a key and its payments in the browser, and cannot read them just now. Allow cookies and site
+        data for this site, and reload.
       </p>
       <p>
         With your backup, you can <a href="recover.html">get your money out</a> without that.

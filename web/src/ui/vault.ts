@@ -19,7 +19,7 @@ interface Vault {
   /** The addresses of those that have been emptied. */
   emptied?: Key[];
   lock?: Passkey;
-  /** The lock came after the key had been stored. */
+  /** The key has been stored in the clear. A release could put a lock on such a key. */
   wasClear?: boolean;
 }
 
@@ -46,14 +46,15 @@ export function savedSigner(): Signer | undefined {
 /**
  * Makes a key this browser's own, in place of any other. Reload the page afterwards. Only a key that is `locked`
  * from the start is never on the disk in the clear: a browser's log keeps what has been overwritten.
+ * It keeps the lost phones of the key that it `succeeds`.
  */
-export async function adopt(signer: Signer, number?: number, locked = false): Promise<void> {
+export async function adopt(signer: Signer, number?: number, locked = false, succeeds = signer.key): Promise<void> {
   const phone = number === undefined ? undefined : { number, key: signer.key };
   const before = saved.get()?.secret;
   const lock = locked ? await createPasskey(shortAddress(signer.key)) : undefined;
   const secret = lock ? await lock.cipher.encrypt(signer.secret()) : signer.secret();
   if (saved.get()?.secret !== before) throw new Mistake("The wallet changed meanwhile. Reload, and try again.");
-  const lost = lostPhones(signer.key);
+  const lost = lostPhones(succeeds);
   saved.set({ secret, phone, emptied: lost.length > 0 ? lost : undefined, lock: lock?.passkey });
   unlocked = lock && { cipher: lock.cipher, signer };
 }
@@ -61,8 +62,8 @@ export async function adopt(signer: Signer, number?: number, locked = false): Pr
 /** A tab must not go on with a key that another tab has replaced, locked or unlocked. */
 export function reloadOnNewKey(): void {
   const secret = (text: string | null) => JSON.parse(text ?? "null")?.secret;
-  addEventListener("storage", (event) => {
-    if (event.key === storageName && secret(event.oldValue) !== secret(event.newValue)) location.reload();
+  storage.listen((name, before) => {
+    if (name === storageName && secret(before) !== secret(storage.getItem(name))) location.reload();
   });
 }
 
@@ -137,29 +138,17 @@ export async function unlock(): Promise<void> {
   unlocked = { cipher, signer: new Signer(await cipher.decrypt(vault.secret)) };
 }
 
-/** Locks the keys with a new passkey. */
-export async function addLock(): Promise<void> {
-  const signer = savedSigner()!;
-  const { passkey, cipher } = await createPasskey(shortAddress(signer.key));
-  await rewrite((secret) => cipher.encrypt(secret), passkey);
-  unlocked = { cipher, signer };
-}
-
+/** Stores every secret in the clear, in one write. A lock cannot be put back on these keys: that takes a new one. */
 export async function removeLock(): Promise<void> {
   const { cipher } = unlocked!;
-  await rewrite((secret) => cipher.decrypt(secret), undefined);
-  unlocked = undefined;
-}
-
-/** Stores every secret anew, in one write, so that they are never under different locks. */
-async function rewrite(convert: (secret: string) => Promise<string>, lock: Passkey | undefined): Promise<void> {
   const before = saved.get()!;
-  const secret = await convert(before.secret);
+  const secret = await cipher.decrypt(before.secret);
   const emptying = await Promise.all(
-    (before.emptying ?? []).map(async (other) => ({ key: other.key, secret: await convert(other.secret) })),
+    (before.emptying ?? []).map(async (other) => ({ key: other.key, secret: await cipher.decrypt(other.secret) })),
   );
-  const changedMeanwhile = JSON.stringify(saved.get()) !== JSON.stringify(before);
-  const alreadyDone = Boolean(before.lock) === Boolean(lock);
-  if (changedMeanwhile || alreadyDone) throw new Mistake("The wallet changed meanwhile. Reload, and try again.");
-  saved.set({ ...before, secret, emptying, lock, wasClear: true });
+  if (JSON.stringify(saved.get()) !== JSON.stringify(before)) {
+    throw new Mistake("The wallet changed meanwhile. Reload, and try again.");
+  }
+  saved.set({ ...before, secret, emptying, lock: undefined, wasClear: true });
+  unlocked = undefined;
 }

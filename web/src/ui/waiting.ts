@@ -18,7 +18,7 @@ export interface WaitingBill extends Bill {
 }
 
 const writes = signal(0);
-addEventListener("storage", () => writes.value++);
+storage.listen(() => writes.value++);
 
 export class WaitingBills {
   /** Earlier releases stored one bill, or null. */

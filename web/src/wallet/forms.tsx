@@ -6,6 +6,7 @@ import { attempt, CopyButton, Done, Form, QrCode, textOf } from "../ui/controls"
 import { money, wait } from "../ui/format";
 import { type Bill, linkOf, parseBill } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
+import { ownTopUps } from "../ui/phonebook";
 import { Receipt, SendForm } from "../ui/send";
 import type { WaitingBills } from "../ui/waiting";
 import { reason } from "../ui/words";
@@ -28,7 +29,15 @@ export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) 
       available={account.balances.value?.base}
       source="in your base account"
       fee={fee}
-      send={(wallet, amount, intent) => wallet.topUp(amount, account.key, intent)}
+      send={(wallet, amount, intent) =>
+        wallet.topUp(amount, account.key, {
+          ...intent,
+          willSend: (id, order) => {
+            ownTopUps(account.key).update((own) => own && [...own, order]);
+            intent.willSend?.(id, order);
+          },
+        })
+      }
     >
       <Funding account={account} />
       {arriving > 0n && (

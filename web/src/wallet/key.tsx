@@ -1,6 +1,15 @@
 // Making a wallet, and looking after its key.
 
-import { addressOf, type Network, newWords, parseWords, Saved, Seed, type Signer } from "@kestrel-transit/client";
+import {
+  type Activity,
+  addressOf,
+  type Network,
+  newWords,
+  parseWords,
+  Saved,
+  Seed,
+  type Signer,
+} from "@kestrel-transit/client";
 import { toHex } from "@kestrel-transit/client/bytes";
 import { addressesThrough, splitWords } from "@kestrel-transit/client/seed";
 import { forgiving } from "@kestrel-transit/client/store";
@@ -11,8 +20,9 @@ import { InstallFirst, mustInstallFirst } from "../offline/install";
 import { readFields } from "../ui/backup";
 import { Dialog, download, Form, Mistake, useAction, useFocus } from "../ui/controls";
 import { Icon } from "../ui/icons";
+import type { LiveAccount } from "../ui/live";
 import { canUsePasskeys } from "../ui/passkey";
-import { phoneBookOf } from "../ui/phonebook";
+import { ownTopUps, phoneBookOf } from "../ui/phonebook";
 import { BackupFields, LockChoice, Restore, SaveBackupFile } from "../ui/restore";
 import { flushAndReload, storage } from "../ui/storage";
 import * as vault from "../ui/vault";
@@ -172,7 +182,12 @@ function ShowWords({ words, done }: { words: string; done: () => void }) {
   );
 }
 
-const keyDialogs = { phones: "Your other phones", restore: "Restore from a backup", renew: "Finish locking" };
+const keyDialogs = {
+  phones: "Your other phones",
+  restore: "Restore from a backup",
+  lock: "Lock with a passkey",
+  part: "Take another key",
+};
 
 export function KeyCard({ network, signer }: { network: Network; signer: Signer }) {
   const dialog = useSignal<keyof typeof keyDialogs | undefined>(undefined);
@@ -199,36 +214,71 @@ export function KeyCard({ network, signer }: { network: Network; signer: Signer 
         )}
         <button onClick={() => (dialog.value = "restore")}>Restore</button>
       </div>
-      {hasSeed && canUsePasskeys() && <Lock finish={() => (dialog.value = "renew")} />}
+      {hasSeed && <button onClick={() => (dialog.value = "part")}>Another phone has this key</button>}
+      {hasSeed && canUsePasskeys() && <Lock lock={() => (dialog.value = "lock")} />}
       {dialog.value && (
         <Dialog title={keyDialogs[dialog.value]} close={close}>
-          <Restore network={network} ownOnly={dialog.value !== "restore"} renew={dialog.value === "renew"} />
+          <Restore
+            network={network}
+            ownOnly={dialog.value !== "restore"}
+            renew={dialog.value === "lock" || dialog.value === "part" ? dialog.value : undefined}
+          />
         </Dialog>
       )}
     </section>
   );
 }
 
-function Lock({ finish }: { finish: () => void }) {
+/** A browser's files keep what has been overwritten, so only a new key can be locked. */
+function Lock({ lock }: { lock: () => void }) {
   const { busy, fault, run } = useAction();
   const locked = vault.hasLock();
   return (
     <>
-      <button aria-disabled={busy || undefined} onClick={() => run(locked ? vault.removeLock : vault.addLock)}>
+      <button aria-disabled={busy || undefined} onClick={() => run(locked ? vault.removeLock : lock)}>
         {locked ? "Remove the lock" : "Lock with a passkey"}
       </button>
       <p class="small muted" role="status">
         {locked
           ? "The wallet asks for your passkey each time it opens. Your backup works without it."
-          : "Anyone who can open this browser can spend from it. A lock stops that, but the browser’s files may keep a copy of the key from before."}
+          : "Anyone who can open this browser can spend from it. A lock moves your money to a new key, which only your passkey opens."}
       </p>
       {vault.isLockLate() && (
         <div class="notice warn stack tight">
           The browser’s files may keep your key from before the lock. Move your money to one that they never had.
-          <button onClick={finish}>Finish locking</button>
+          <button onClick={lock}>Finish locking</button>
         </div>
       )}
       {fault}
     </>
+  );
+}
+
+/** A restored phone draws its key from twenty, so another may have drawn the same. A top-up that it did not make shows that. */
+export function SharedKey({ account }: { account: LiveAccount }) {
+  const isAsking = useSignal(false);
+  const isDismissed = useSignal(false);
+  const saved = ownTopUps(account.key);
+  const own = saved.get();
+  const isAnothers = ({ kind, from, order }: Activity) =>
+    kind === "deposit" && from === account.key && order !== undefined && own?.includes(order) === false;
+  function dismiss() {
+    saved.set(null);
+    isDismissed.value = true;
+  }
+  if (isDismissed.value || !account.activity.value?.some(isAnothers)) return null;
+  return (
+    <div class="notice warn stack tight" role="status">
+      Another device has topped up with this phone’s key, and can spend its money.
+      <div class="row">
+        <button onClick={() => (isAsking.value = true)}>Take another key</button>
+        <button onClick={dismiss}>Keep sharing it</button>
+      </div>
+      {isAsking.value && (
+        <Dialog title={keyDialogs.part} close={() => (isAsking.value = false)}>
+          <Restore network={account.network} ownOnly renew="part" />
+        </Dialog>
+      )}
+    </div>
   );
 }

@@ -23,7 +23,7 @@ import type { WaitingBills } from "../ui/waiting";
 import { Balance } from "./balance";
 import { Pay, Receive, TopUp } from "./forms";
 import { GiftUndone, watchGift } from "./funding";
-import { KeyCard, Welcome } from "./key";
+import { KeyCard, SharedKey, Welcome } from "./key";
 import { LiveRide } from "./liveride";
 import { RowNote } from "./notes";
 import { Ride } from "./ride";
@@ -104,6 +104,8 @@ function Home({
   return (
     <div class="columns">
       <div class="stack">
+        <MoneyElsewhere others={others} />
+        <SharedKey account={account} />
         <WaitingNotice waiting={waiting} account={account} />
         <Ride ride={ride} topUp={() => (dialog.value = "topUp")} />
         <div class="actions">
@@ -122,7 +124,6 @@ function Home({
           <OperatorAway account={account} />
         )}
         <GiftUndone account={account} />
-        <MoneyElsewhere others={others} />
       </div>
       <ActivityCard
         account={account}
