@@ -11,7 +11,7 @@ const maxRefundField = math.MaxUint32
 func NewRefund(payer Key, amount Amount, sale Order, nonce Nonce, expiry Height) (Request, error) {
 	r := Request{Kind: KindPay, Refund: true, To: payer, Amount: amount, Sale: sale, Nonce: nonce, Expiry: expiry}
 	if !r.fitsRefund() {
-		return Request{}, Overflow.With("a refund is at most %v, and expires by block %d", Amount(maxRefundField), maxRefundField)
+		return Request{}, Overflow.With("a refund is at most %v, and expires by block %d", Amount(maxRefundField), Height(maxRefundField))
 	}
 	return r, nil
 }

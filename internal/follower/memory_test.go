@@ -213,7 +213,7 @@ func TestAWaitingEntryIsHeldOnce(t *testing.T) {
 	tr := traffic{riders: 10, early: 1, blocks: 101, forced: 1000}
 	early, late := tr.heaps(t)
 	each := (late - early) / 100_000
-	t.Logf("a waiting entry of 168 bytes takes %d", each)
+	t.Logf("a waiting entry of 176 bytes takes %d", each)
 	if each > 230 {
 		t.Error("it is held more than once")
 	}

@@ -36,7 +36,7 @@ const (
 var failures = []protocol.Code{
 	"", protocol.OutcomeUnknown, protocol.BadSignature, protocol.BadKey, protocol.ZeroAmount, protocol.Overflow,
 	protocol.Expired, protocol.NonceUsed, protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee,
-	protocol.BelowFee, protocol.Declined,
+	protocol.BelowFee, protocol.Declined, protocol.WrongKind,
 }
 
 func flagIf(set bool, flag uint64) uint64 {
