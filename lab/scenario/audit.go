@@ -23,7 +23,7 @@ func (w *World) auditPromises() error {
 	if len(w.executed) < processed {
 		w.executed = queue[:processed]
 	}
-	return cmp.Or(w.auditSolvency(queue, processed), w.auditClaims(), w.auditQueuedExits(queue), w.auditGaps(), w.auditOrders())
+	return cmp.Or(w.auditSolvency(queue, processed), w.auditClaims(), w.auditQueuedExits(queue), w.auditGaps(), w.auditOrders(), w.auditVersion5())
 }
 
 // auditQueuedExits checks that an exit's bytes work once on a fork, that no account has

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -48,20 +49,24 @@ var deepOpenings = []opening{
 
 // TestEveryInterleaving checks P1 to P5 and P12 in every state within reach of each opening.
 func TestEveryInterleaving(t *testing.T) {
+	ownerless := func(*protocol.Genesis) {}
 	for _, family := range []struct {
 		name     string
 		reorg    protocol.Height
 		openings []opening
 		moves    func(*search, node) []move
+		version  func(*protocol.Genesis)
 	}{
-		{"reorg 1", 1, shallowOpenings, (*search).moneyMoves},
-		{"reorg 2", 2, deepOpenings, (*search).moneyMoves},
-		{"appointments", 1, appointmentOpenings, (*search).appointmentMoves},
+		{"reorg 1", 1, shallowOpenings, (*search).moneyMoves, ownerless},
+		{"reorg 2", 2, deepOpenings, (*search).moneyMoves, ownerless},
+		{"appointments", 1, appointmentOpenings, (*search).appointmentMoves, ownerless},
+		{"upgrade", 1, upgradeOpenings, (*search).version5Moves, WithOwner},
+		{"late batches", 1, lateOpenings, (*search).version5Moves, WithVersion5(150)},
 	} {
 		for _, o := range family.openings {
 			t.Run(family.name+"/"+o.name, func(t *testing.T) {
 				t.Parallel()
-				s, start := newSearch(t, family.reorg, family.moves, o.script)
+				s, start := newSearch(t, Genesis(Scaled(family.reorg, 1), family.version), family.moves, o.script)
 				s.horizon = start.Height() + o.blocks + protocol.Height(*searchBlocks)
 				s.explore(start, *searchMoves)
 				t.Logf("%d states, %d steps, heights %d to %d; %d steps paid a claim after a reorg, %d of them one that it had unwound",
@@ -103,8 +108,8 @@ type move struct {
 
 var mine = move{name: "."}
 
-func newSearch(t *testing.T, reorg protocol.Height, moves func(*search, node) []move, script string) (*search, node) {
-	world := NewWorld(Genesis(Scaled(reorg, 1)))
+func newSearch(t *testing.T, genesis *account.Genesis, moves func(*search, node) []move, script string) (*search, node) {
+	world := NewWorld(genesis)
 	sign := func(from protocol.Signer, kind protocol.Kind, to protocol.Signer, amount protocol.Amount, nonce protocol.Nonce) *protocol.Tx {
 		return Sign(world.Genesis.Chain, from, protocol.Request{Kind: kind, To: to.Key(), Amount: amount, Nonce: nonce, Expiry: Never})
 	}
@@ -117,6 +122,7 @@ func newSearch(t *testing.T, reorg protocol.Height, moves func(*search, node) []
 		"theft":        sign(Operator, protocol.KindBurn, Operator, protocol.Everything, 0),
 	}
 	s.signAppointments(world.Genesis.Chain)
+	s.signVersion5(world.Genesis.Chain)
 	n := node{World: world}
 	for name := range strings.FieldsSeq(script) {
 		moves := append(s.moves(s, n), mine)
@@ -150,17 +156,20 @@ func (s *search) moneyMoves(n node) []move {
 	for _, name := range []string{"deposit", "fare", "burn"} {
 		moves = append(moves, move{name: name, tx: s.requests[name]})
 	}
-	if queue, processed := n.Queue(), int(n.Tip().Block.Inbox.Processed); processed < len(queue) {
-		for _, entry := range queue[processed:] {
-			moves = append(moves, move{name: fmt.Sprint("fallback-", entry.Height), tx: protocol.NewFallback(n.Genesis.Chain, entry.Height)})
-		}
-	}
+	moves = append(moves, n.fallbacks()...)
 	// A tag of its own makes each claim a second claim, and not the first sent again.
 	burns := n.Tip().Commitment.Burns
 	for index := range burns {
 		moves = append(moves, move{name: fmt.Sprint("claim-", index), tx: n.Claim(index, burns, uint64(len(n.path)))})
 	}
 	return slices.Concat(moves, n.repostings(), s.batches(n), reorgMoves(n.World, s.requests["double-spend"]))
+}
+
+func (n node) fallbacks() (moves []move) {
+	for _, entry := range n.Queue()[n.Tip().Block.Inbox.Processed:] {
+		moves = append(moves, move{name: fmt.Sprint("fallback-", entry.Height), tx: protocol.NewFallback(n.Genesis.Chain, entry.Height)})
+	}
+	return moves
 }
 
 func (n node) repostings() (moves []move) {
@@ -273,6 +282,7 @@ func (s *search) note(n node, update chain.Update) {
 		s.reached[string(protocol.CodeOf(result.Err))]++
 	}
 	for _, block := range update.Added {
+		s.noteVersion5(n, block)
 		for _, receipt := range n.Fork[block.Height].Receipts {
 			if receipt.Request.Kind == protocol.KindDeposit {
 				s.reached["deposit credited"]++

@@ -5,6 +5,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -116,7 +117,7 @@ func (w *World) follow(update chain.Update, err error) (chain.Update, error) {
 			return update, fmt.Errorf("block %d: %w", block.Height, err)
 		}
 	}
-	return update, w.auditTip(old)
+	return update, cmp.Or(w.auditTip(old), w.auditRefusals(&update))
 }
 
 func (w *World) extend(block *protocol.Block) (err error) {
