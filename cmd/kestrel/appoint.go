@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const appointHelp = `An appointment names the key that signs batches, and the cold key that signs the
@@ -22,6 +23,10 @@ interrupted, run it again: it goes on with the same appointment.
 --new-sequencer-key appends a key to secrets/operator/sequencer.key. While most
 replicas lack it, the appointment is not sent, and the command ends with
 key_not_delivered. Copy the file to every replica, and run appoint again.
+
+--upgrade also takes the chain to version 5 of the protocol, for good. It refuses
+unless every node answers and runs this release. Upgrade other people's followers
+and gates first, since an older program stops there.
 
 On a chain that began without a cold key, the first appointment makes one, as
 secrets/cold.key, and turns orders on. It needs kestrel upgrade finalize first, the
@@ -41,10 +46,11 @@ func (a *app) appointCommand() *cobra.Command {
 	appointer := &admin.Appointer{Note: a.Note}
 	command := &cobra.Command{
 		Use:     "appoint [FILE]",
-		Short:   "Replace the sequencer's key or the cold key, or turn orders on",
+		Short:   "Replace the sequencer's key or the cold key, or begin version 5",
 		GroupID: groupOperator,
 		Long:    appointHelp,
 		Example: `  kestrel appoint
+  kestrel appoint --cold-key /media/safe/cold.key --upgrade
   kestrel appoint --cold-key /media/safe/cold.key --new-sequencer-key
   kestrel appoint --cold-key /media/safe/cold.key --new-cold-key /media/safe/cold-2.key`,
 		Args: cobra.MaximumNArgs(1),
@@ -57,7 +63,7 @@ func (a *app) appointCommand() *cobra.Command {
 			switch {
 			case len(args) == 0:
 				done, err = appointer.Run(command.Context())
-			case appointer.ColdKey != "" || appointer.NewColdKey != "" || appointer.NewSequencerKey || appointer.SignOnly:
+			case appointer.ColdKey != "" || appointer.NewColdKey != "" || appointer.NewSequencerKey || appointer.Upgrade || appointer.SignOnly:
 				err = cli.Usagef("the appointment in %s is signed already, so no flag can change it", args[0])
 			default:
 				done, err = appointer.Send(command.Context(), args[0])
@@ -74,6 +80,9 @@ func (a *app) appointCommand() *cobra.Command {
 	// It ends a thief's hold on the gates. It is off because the replicas must first be given the new key.
 	// Turn it on when the key is lost or stolen (journal/decisions/121).
 	flags.BoolVar(&appointer.NewSequencerKey, "new-sequencer-key", false, "replace the key that signs batches by a new one")
+	// It makes refusals facts and lets the float back confirmations. It is off because it cannot be undone, and
+	// older programs stop at it. Turn it on once every program has been replaced (journal/decisions/500).
+	flags.BoolVar(&appointer.Upgrade, "upgrade", false, "take the chain to version 5 of the protocol, for good")
 	// It lets the replicas have a new key before it is needed. It is off because it leaves the job half done. Turn it on
 	// for a planned change, or when another party must send the appointment (journal/decisions/121).
 	flags.BoolVar(&appointer.SignOnly, "sign-only", false, "store the keys and the appointment, and send nothing")
@@ -100,5 +109,8 @@ func (a *app) printAppointed(appointer *admin.Appointer, done admin.Appointed) e
 		outcome += coldKeyAdvice(coldPath)
 	}
 	facts := table{{"epoch", done.Mandate.Epoch}, {"sequencer", done.Mandate.Sequencer}, {"cold key", done.Mandate.Owner}}
+	if from := done.Mandate.Version5From; from != protocol.Never {
+		facts.add("version 5", fmt.Sprintf("from block %d", from))
+	}
 	return a.Print(report, "%s\n\n%s", facts, outcome)
 }

@@ -63,7 +63,7 @@ func (a *app) initCommand() *cobra.Command {
 		layout                 deploy.Layout
 		base, sequencers       []string
 		accounts, topologyPath string
-		roundTrip              string
+		roundTrip, float       string
 		update                 bool
 		busiest                peak.Rate
 	)
@@ -86,6 +86,9 @@ func (a *app) initCommand() *cobra.Command {
 			genesis, err := readAccounts(accounts, params.Development)
 			if err != nil {
 				return err
+			}
+			if err := deploy.FundFloat(genesis, float); err != nil {
+				return err // as it is: it names the setting
 			}
 			params.Fees, err = fees.Parse(params.Development)
 			if err != nil {
@@ -130,6 +133,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags.BoolVar(&params.Development, "development", false, "allow drills and well-known keys; without --accounts, fund alice, bob and the rest")
 	timingFlags(command, &params)
 	feeFlags(command, &fees)
+	floatFlag(command, &float)
 	flags.IntVar((*int)(&busiest), "peak", 0, "the `payments` a second of the busiest hour, which size blocks and queues (default: 100000, with blocks of 2s)")
 	flags.Uint32Var(&params.Space.Exits, "exits-per-block", protocol.DefaultSpace.Exits, "how many exits a block has room for")
 	flags.Uint32Var(&params.Space.Backlog, "max-waiting", protocol.DefaultSpace.Backlog, "how many deposits and forced requests may wait in the queue before blocks take only a few more")
@@ -140,7 +144,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags.BoolVar(&update, "update", false, "keep the chain in --dir, and write its machines' folders again")
 	inTopology := []string{
 		"base", "gateways", "followers", "sequencers", "accounts", "development", "block-time", "deadline",
-		"fee", "opening-fee", "gap-bond", "fee-account", "exits-per-block", "max-waiting", "max-accounts", "round-trip", "peak",
+		"fee", "opening-fee", "gap-bond", "fee-account", "exits-per-block", "max-waiting", "max-accounts", "round-trip", "peak", "float",
 	}
 	for _, name := range inTopology {
 		command.MarkFlagsMutuallyExclusive("topology", name)
@@ -193,11 +197,17 @@ func (a *app) deploy(path string, update bool) (*topology.Deployment, error) {
 		if err := a.checkAccountsUnchanged(plan.Accounts); err != nil {
 			return nil, err
 		}
+		if err := checkFirstFloat(a.dir, plan.Float); err != nil {
+			return nil, err
+		}
 		return plan.Update(a.dir)
 	}
 	genesis, err := readAccounts(plan.Accounts, plan.Params.Development)
 	if err != nil {
 		return nil, err
+	}
+	if err := deploy.FundFloat(genesis, plan.Float); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return plan.Create(a.dir, genesis)
 }
@@ -217,6 +227,9 @@ func (a *app) checkAccountsUnchanged(path string) error {
 	has, err := node.LoadGenesis(file.GenesisPath())
 	if err != nil {
 		return err // as it is: it says that it was reading the genesis
+	}
+	if has.Version5 {
+		listed.StartOnVersion5(deploy.FloatOf(has.Genesis))
 	}
 	if !slices.Equal(has.Keys, listed.Keys) || !slices.Equal(has.Balances, listed.Balances) || !slices.Equal(has.BaseBalances, listed.BaseBalances) {
 		return protocol.WrongGenesis.With("%s has changed, and a chain keeps its first accounts for good: put it back, and open new ones with `kestrel deposit --to`", path)
@@ -250,6 +263,13 @@ func feeFlags(command *cobra.Command, fees *deploy.FeeSettings) {
 	flags.StringVar(&fees.OpeningFee, "opening-fee", "", "the `amount` that opening an account costs"+usual(deploy.ProductionFees.Opening))
 	flags.StringVar(&fees.GapBond, "gap-bond", "", "the `amount` of balance that keeps one more skipped nonce usable"+usual(deploy.ProductionFees.GapBond))
 	flags.StringVar(&fees.Account, "fee-account", "", "the `address` that gets the fees, never the operator's (default: a new key, in secrets/base/fees.key)")
+}
+
+// floatFlag adds the flag for the money that backs a new chain's guarantees.
+func floatFlag(command *cobra.Command, float *string) {
+	// It gives a chain version 5 from its first block. It is off until every client signs for that version.
+	// Turn it on to try guaranteed payments (journal/decisions/500).
+	command.Flags().StringVar(float, "float", "", "start on version 5, with this `amount` to pay guaranteed payments that fail")
 }
 
 func describeFees(fees protocol.Fees) string {

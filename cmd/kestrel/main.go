@@ -91,6 +91,7 @@ func (a *app) root() *cobra.Command {
 		a.certifyCommand(),
 		a.upgradeCommand(),
 		a.appointCommand(),
+		a.floatCommand(),
 		a.versionCommand(),
 	)
 	return root

@@ -48,6 +48,7 @@ type upFlags struct {
 	agency        *console.Agency // once it has started
 	params        protocol.Params
 	fees          deploy.FeeSettings
+	float         string
 	port, webPort int
 	demo          bool
 	noFallbacks   bool
@@ -103,6 +104,7 @@ censor a rider and kill the operator.`,
 	}
 	timingFlags(command, &u.params)
 	feeFlags(command, &u.fees)
+	floatFlag(command, &u.float)
 	flags := command.Flags()
 	u.given = flags.Changed
 	flags.IntVar(&u.port, "port", upFirstPort, "a new cluster takes the first free ports from here on; 0 for anywhere")
@@ -158,6 +160,13 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 		config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
 		config.Genesis.Params = u.params
 		console.Fund(config.Genesis, u.demo)
+		if err := deploy.FundFloat(config.Genesis, u.float); err != nil {
+			return nil, false, err // as it is: it names the setting
+		}
+	} else if u.given("float") {
+		if err := checkFirstFloat(dir, u.float); err != nil {
+			return nil, false, err
+		}
 	}
 	if local, err = devnet.Create(config); err != nil {
 		return nil, false, fmt.Errorf("preparing the cluster: %w", err)

@@ -28,6 +28,7 @@ type Appointer struct {
 	ColdKey         string // the file of the present cold key; by default, where init put it
 	NewColdKey      string // the file of the next, which is made if it is absent; empty to keep the key
 	NewSequencerKey bool
+	Upgrade         bool // begin version 5, if the chain has not
 	SignOnly        bool // store the appointment, and do not send it
 
 	Note func(format string, args ...any) // reports progress
@@ -86,10 +87,10 @@ func (a *Appointer) Run(ctx context.Context) (Appointed, error) {
 	if err != nil {
 		return Appointed{}, err
 	}
-	if done.Mandate.Epoch > 0 && !needsSequencerKey && !a.replaces(done.Mandate.Owner) {
+	if done.Mandate.Epoch > 0 && !needsSequencerKey && !a.replaces(done.Mandate.Owner) && !a.upgrades(done.Mandate) {
 		return done, nil
 	}
-	if err := a.checkUpgraded(ctx, done.Mandate); err != nil {
+	if err := a.checkUpgraded(ctx, done.Mandate, a.Upgrade); err != nil {
 		return Appointed{}, err
 	}
 	appointment, err := a.sign(done.Mandate, needsSequencerKey)
@@ -111,7 +112,7 @@ func (a *Appointer) Send(ctx context.Context, path string) (Appointed, error) {
 	if err != nil {
 		return Appointed{}, err
 	}
-	if err := a.checkUpgraded(ctx, tip); err != nil {
+	if err := a.checkUpgraded(ctx, tip, appointment.tx.Appointment.Upgrade); err != nil {
 		return Appointed{}, err
 	}
 	final, err := a.land(ctx, appointment.tx)
@@ -149,10 +150,15 @@ func (a *Appointer) settledMandate(ctx context.Context) (protocol.Mandate, error
 	}
 }
 
-// checkUpgraded guards the first appointment, at which an old node would stop.
-func (a *Appointer) checkUpgraded(ctx context.Context, last protocol.Mandate) error {
-	if last.Epoch > 0 {
-		return nil // a later one needs only the base chain, as the operator's nodes may be down or stolen
+// upgrades reports whether the run asks for version 5, and a mandate lacks it.
+func (a *Appointer) upgrades(last protocol.Mandate) bool {
+	return a.Upgrade && last.Version5From == protocol.Never
+}
+
+// checkUpgraded guards the first appointment and the first upgrade, at which an old node would stop.
+func (a *Appointer) checkUpgraded(ctx context.Context, last protocol.Mandate, isUpgrade bool) error {
+	if last.Epoch > 0 && (!isUpgrade || last.Version5From != protocol.Never) {
+		return nil // any other needs only the base chain, as the operator's nodes may be down or stolen
 	}
 	cluster, err := surveyUpgraded(ctx, a.File)
 	if err != nil {
@@ -173,11 +179,20 @@ func (a *Appointer) finish(ctx context.Context, stored *signedAppointment) (Appo
 		case err != nil:
 			return Appointed{}, err
 		case final.Epoch >= appointment.Epoch: // so nothing is sent below
-		case a.NewSequencerKey && !stored.NewSequencerKey || a.replaces(appointment.Owner):
+		case a.NewSequencerKey && !stored.NewSequencerKey || a.replaces(appointment.Owner) || a.upgrades(final) && !appointment.Upgrade:
 			return Appointed{}, protocol.DirectoryInUse.With("%s holds another appointment: send it with `kestrel appoint`, or delete it if nobody has a copy", a.Path())
 		default:
 			planned := protocol.Mandate{Epoch: appointment.Epoch, Sequencer: appointment.Sequencer, Owner: appointment.Owner, OrdersFrom: final.OrdersFrom, Version5From: final.Version5From}
 			return Appointed{Outcome: Signed, Mandate: planned}, nil
+		}
+	}
+	if appointment.Upgrade { // a node may have gone back to an older program since it was signed
+		tip, _, err := a.mandates(ctx)
+		if err == nil {
+			err = a.checkUpgraded(ctx, tip, true)
+		}
+		if err != nil {
+			return Appointed{}, err
 		}
 	}
 	final, err := a.land(ctx, stored.tx)
@@ -191,7 +206,7 @@ func (a *Appointer) finish(ctx context.Context, stored *signedAppointment) (Appo
 }
 
 func verdict(sent *protocol.Appointment, final protocol.Mandate) (Appointed, error) {
-	if final.Sequencer != sent.Sequencer || final.Owner != sent.Owner {
+	if final.Sequencer != sent.Sequencer || final.Owner != sent.Owner || sent.Upgrade && final.Version5From == protocol.Never {
 		return Appointed{}, protocol.WrongEpoch.With("the appointment of epoch %d is of no more use: epoch %d is final, with the sequencer %v and the cold key %v",
 			sent.Epoch, final.Epoch, final.Sequencer, final.Owner)
 	}

@@ -70,7 +70,11 @@ func (a *Appointer) sign(last protocol.Mandate, newSequencerKey bool) (*signedAp
 		}
 		a.Note("The new key is in %s. %s: once the appointment is sent, they stand still without it.", a.File.SequencerKeyPath(), how)
 	}
-	tx := protocol.NewAppointment(a.File.Chain, lastOwner, last.Epoch+1, sequencer, owner)
+	newAppointment := protocol.NewAppointment
+	if a.upgrades(last) {
+		newAppointment = protocol.NewUpgrade
+	}
+	tx := newAppointment(a.File.Chain, lastOwner, last.Epoch+1, sequencer, owner)
 	stored := &signedAppointment{Transaction: tx.Encoded, NewSequencerKey: newSequencerKey, tx: tx}
 	encoded, _ := json.Marshal(stored) // bytes and a bool always encode
 	if err := disk.WriteBytes(a.Path(), append(encoded, '\n'), 0o644); err != nil {

@@ -12,11 +12,12 @@ import (
 
 // Mandate is a [protocol.Mandate] as commands print it.
 type Mandate struct {
-	Epoch      uint64           `json:"epoch"`
-	Sequencer  protocol.Key     `json:"sequencer"`
-	Owner      protocol.Key     `json:"owner"`
-	Height     protocol.Height  `json:"height"`
-	OrdersFrom *protocol.Height `json:"orders_from"` // nil while orders are off
+	Epoch        uint64           `json:"epoch"`
+	Sequencer    protocol.Key     `json:"sequencer"`
+	Owner        protocol.Key     `json:"owner"`
+	Height       protocol.Height  `json:"height"`
+	OrdersFrom   *protocol.Height `json:"orders_from"` // nil while orders are off
+	Version5From *protocol.Height `json:"version5_from,omitempty"`
 }
 
 // ShowMandate converts a mandate for printing.
@@ -24,6 +25,9 @@ func ShowMandate(m protocol.Mandate) Mandate {
 	shown := Mandate{Epoch: m.Epoch, Sequencer: m.Sequencer, Owner: m.Owner, Height: m.Height}
 	if m.OrdersFrom != protocol.Never {
 		shown.OrdersFrom = &m.OrdersFrom
+	}
+	if m.Version5From != protocol.Never {
+		shown.Version5From = &m.Version5From
 	}
 	return shown
 }

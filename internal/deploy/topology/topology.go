@@ -36,6 +36,7 @@ var defaultPorts = map[string]int{deploy.Base: 7400, deploy.Gateway: 7403, deplo
 // Topology is a topology file, with its defaults filled in.
 type Topology struct {
 	Accounts    string // the path of the genesis's accounts; empty if it names none
+	Float       string // as deploy.FundFloat takes it
 	Params      protocol.Params
 	RoundTripMs uint16 // the longest between two sites; 0 if it states none
 	Nodes       []Node
@@ -62,6 +63,7 @@ type document struct {
 		Deadline    protocol.Height `toml:"deadline"`
 		Development bool            `toml:"development"` // off by default: see --development in cmd/kestrel/init.go
 		deploy.FeeSettings
+		Float         string    `toml:"float"`
 		ExitsPerBlock uint32    `toml:"exits-per-block"`
 		MaxWaiting    uint32    `toml:"max-waiting"`
 		MaxAccounts   uint32    `toml:"max-accounts"`
@@ -86,7 +88,7 @@ func Read(path string, checkSettings func(role string, table settings.Table) err
 		return nil, err
 	}
 	chain := &written.Chain
-	t := &Topology{Accounts: chain.Accounts, Params: protocol.Params{Deadline: chain.Deadline, Development: chain.Development}}
+	t := &Topology{Accounts: chain.Accounts, Float: chain.Float, Params: protocol.Params{Deadline: chain.Deadline, Development: chain.Development}}
 	t.Params.BlockTime, err = time.ParseDuration(chain.BlockTime)
 	if err != nil || t.Params.BlockTime <= 0 || chain.Deadline == 0 {
 		return nil, protocol.Malformed.With(`%s: block-time must be a time such as "2s", and deadline a number of blocks above 0`, path)
