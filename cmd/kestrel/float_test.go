@@ -49,7 +49,7 @@ func TestATopologyFundsTheFloatOnce(t *testing.T) {
 	deployWith := func(accounts, float string, update bool) error {
 		topology := "[chain]\ndevelopment = true\naccounts = 'accounts.csv'\nfloat = '" + float + "'\n"
 		for _, role := range deploy.Roles {
-			topology += "[[" + role + "]]\nhost = '127.0.0.1'\n"
+			topology += "[[" + role + "]]\nhost = '127.0.0.1'\nmachine = '" + role + "'\n"
 		}
 		err := errors.Join(os.WriteFile("topology.toml", []byte(topology), 0o644), os.WriteFile("accounts.csv", []byte(accounts), 0o644))
 		if err != nil {
