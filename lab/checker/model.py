@@ -9,6 +9,9 @@ FINALITY = 64
 DEEPEST_REORG = 40
 GRACE = 48  # an entry is overdue this long before its deadline
 MOST_GAPS = 1024  # a workload's chain has no gap bond, so every account may keep so many
+FREE_GAPS, FREE_GAPS_OF_TRIES = 8, 64  # the second from version 5
+LATE_BLOCKS = 256
+FLOAT_KEY = b"\1" + sha256(b"kestrel float key").digest()
 EXIT_LIFETIME = 43_200
 ZERO_HASH = bytes(32)
 
@@ -17,6 +20,7 @@ TRIES = 32
 LAST_HEIGHT = 2**30 - 1  # which no order may have
 ORDER_LEAD = 128
 ORDER_LIFE = 65_536
+DEBIT_FAILURES = ("failed:nonce_used", "failed:declined", "failed:expired", "failed:insufficient_funds")
 
 Gap = tuple[int, int]
 Result = tuple[str, int]  # the outcome, and the cents that moved
@@ -97,6 +101,10 @@ class Windows:
             while gaps and (gaps[0][1] <= too_old or len(gaps) > self.width):
                 del gaps[0]
 
+    def keep(self, account: int, width: int) -> None:
+        if account in self.gaps:
+            del self.gaps[account][:-width]
+
 
 class Accounts:
     """Balances and windows, by place in the genesis. A balance is None until it is opened."""
@@ -107,6 +115,8 @@ class Accounts:
         self.plain = Windows(count, 0, width)
         self.tries = Windows(count, FIRST_TRY, width)
         self.orders_from = orders_from
+        self.version_5_from: float = inf
+        self.gap_bond = 0
         self.supply, self.burned = sum(balances), 0
 
     def credit(self, to: int, amount: int) -> None:
@@ -124,34 +134,51 @@ class Accounts:
     def in_force(self, nonce: int, time: int) -> bool:
         return is_try(nonce) and time >= self.orders_from and height_of(nonce) < min(time + ORDER_LEAD + 1, LAST_HEIGHT)
 
+    def narrow(self, account: int, time: int) -> None:
+        if self.gap_bond:
+            bought = (self.balance[account] or 0) // self.gap_bond
+            self.plain.keep(account, FREE_GAPS + bought)
+            self.tries.keep(account, (FREE_GAPS_OF_TRIES if time >= self.version_5_from else FREE_GAPS) + bought)
+
+    def refusal(self, sender: int, is_payment: bool, amount: int, nonce: int, time: int, expiry: float) -> str | None:
+        """Check a request's form, and take the first three steps of a debit. None of them reads a balance."""
+        if is_try(nonce) and not self.in_force(nonce, time):
+            return "failed:overflow"
+        if is_payment and amount == 0:
+            return "failed:zero_amount"
+        windows, tries = (self.tries, TRIES) if is_try(nonce) else (self.plain, 1)
+        if not windows.is_fresh(sender, nonce - nonce % tries + tries - 1):
+            return "failed:nonce_used"
+        if not windows.is_fresh(sender, nonce):
+            return "failed:declined"
+        return "failed:expired" if expiry < time else None
+
+    def use(self, sender: int, nonce: int, time: int, closes: bool) -> None:
+        """Use a plain nonce or a whole order, or else decline a try."""
+        if is_try(nonce):
+            order = nonce - nonce % TRIES
+            self.tries.use(sender, order, order + TRIES if closes else nonce + 1, first_try_at(time - ORDER_LIFE))
+        elif closes:
+            self.plain.use(sender, nonce, nonce + 1)
+        self.narrow(sender, time)
+
     def spend(self, sender: int, to: int | None, amount: int, nonce: int, time: int,
               expiry: float = inf, forced: bool = False) -> Result:
         """Run a payment, or a burn if `to` is None."""
-        held, ordered = self.balance[sender], self.in_force(nonce, time)
+        held = self.balance[sender]
         no_payee = to is not None and self.balance[to] is None
         if held is None:
             return "failed:unknown_account", 0
-        if no_payee and not (forced and ordered):
+        if no_payee and not (forced and self.in_force(nonce, time)):
             return "failed:unknown_payee", 0
-        if is_try(nonce) and not ordered:
-            return "failed:overflow", 0
-        if to is not None and amount == 0:
-            return "failed:zero_amount", 0
-        windows, tries, too_old = (self.tries, TRIES, first_try_at(time - ORDER_LIFE)) if ordered else (self.plain, 1, 0)
-        order = nonce - nonce % tries
-        if not windows.is_fresh(sender, order + tries - 1):
-            return "failed:nonce_used", 0
-        if not windows.is_fresh(sender, nonce):
-            return "failed:declined", 0
-        if expiry < time:
-            return "failed:expired", 0
+        if refusal := self.refusal(sender, to is not None, amount, nonce, time, expiry):
+            return refusal, 0
         amount = amount or held
         if no_payee or amount > held or amount == 0:
-            if ordered:
-                windows.use(sender, order, nonce + 1, too_old)
+            self.use(sender, nonce, time, closes=False)
             return "failed:unknown_payee" if no_payee else "failed:insufficient_funds", 0
-        windows.use(sender, order, order + tries, too_old)
         self.balance[sender] = held - amount
+        self.use(sender, nonce, time, closes=True)
         if to is None:
             self.supply -= amount
             self.burned += amount
@@ -159,7 +186,30 @@ class Accounts:
             self.credit(to, amount)
         return "applied", amount
 
-    def exit(self, sender: int) -> Result:
+    def void(self, sender: int, is_payment: bool, amount: int, nonce: int, time: int, expiry: float, reason: str) -> Result:
+        """Run an authentic void from an open account. Its outcome is voided:REASON if it declines the try."""
+        if not is_try(nonce):
+            return "failed:wrong_kind", 0
+        if refusal := self.refusal(sender, is_payment, amount, nonce, time, expiry):
+            return refusal, 0
+        self.use(sender, nonce, time, closes=False)
+        return "voided:" + reason, 0
+
+    def cover(self, sender: int, to: int, amount: int, nonce: int, time: int, expiry: float, backer: int | None) -> Result:
+        """Run an authentic covered payment between open accounts. Its outcome is covered:FAILURE if the float pays."""
+        failure = self.refusal(sender, True, amount, nonce, time, expiry)
+        if failure is None and amount > (self.balance[sender] or 0):
+            failure = "failed:insufficient_funds"
+        if failure not in DEBIT_FAILURES or backer is None or (self.balance[backer] or 0) < amount:
+            return self.spend(sender, to, amount, nonce, time, expiry)
+        if failure != "failed:nonce_used":
+            self.use(sender, nonce, time, closes=True)
+        self.credit(backer, -amount)
+        self.narrow(backer, time)
+        self.credit(to, amount)
+        return str(failure).replace("failed", "covered"), amount
+
+    def exit(self, sender: int, time: int = 0) -> Result:
         """Burn all that an account has. It takes no nonce."""
         held = self.balance[sender]
         if held is None:
@@ -167,6 +217,7 @@ class Accounts:
         if held == 0:
             return "failed:insufficient_funds", 0
         self.balance[sender] = 0
+        self.narrow(sender, time)
         self.supply -= held
         self.burned += held
         return "applied", held

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import chain
 import signature
+import version5
 from address import key_of
 from check import check
 from model import FINALITY, Accounts, first_try_at
@@ -476,7 +477,8 @@ def main(directory):
                ("the ticket vectors agree", tickets_agree_with_vectors()),
                ("the address vectors agree", addresses_agree_with_vectors()),
                ("the window vectors agree", windows_agree_with_vectors()),
-               ("the appointment vector agrees", appointments_agree_with_vectors(record))]
+               ("the appointment vector agrees", appointments_agree_with_vectors(record)),
+               ("the vectors of version 5 agree", version5.agrees(json.loads(VECTORS.read_text())))]
     has_reads = bool(record.reads)
     for rule, doctor in READER_CASES if has_reads else RECORD_CASES + (ORDER_CASES if record.orders else []):
         record, _ = load()

@@ -53,6 +53,23 @@ def is_valid(key, message, signature):
     return all((left[i] * right[2] - right[i] * left[2]) % P == 0 for i in (0, 1))
 
 
+def sign(seed, message):
+    """As RFC 8032 does. It is for the vectors' public seeds, and is not safe for a secret one."""
+    def encode(point):
+        inverse = pow(point[2], -1, P)
+        return (point[1] * inverse % P + point[0] * inverse % P % 2 * 2**255).to_bytes(32, "little")
+
+    def scalar(*parts):
+        return int.from_bytes(sha512(b"".join(parts)).digest(), "little") % ORDER
+
+    expanded = sha512(seed).digest()
+    secret = int.from_bytes(expanded[:32], "little") & 2**254 - 8 | 2**254
+    r = scalar(expanded[32:], message)
+    commitment = encode(times(r, BASE))
+    s = (r + scalar(commitment, encode(times(secret, BASE)), message) * secret) % ORDER
+    return commitment + s.to_bytes(32, "little")
+
+
 def ticket_fault(ticket):
     """The code for an admit of these bytes, by section 14.1, or "" if they are good. They must name the right chain."""
     if len(ticket) != 251:
