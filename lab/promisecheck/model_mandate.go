@@ -23,6 +23,9 @@ func firstMandate(genesis *protocol.Genesis) protocol.Mandate {
 	if genesis.Owner == (protocol.Key{}) {
 		return protocol.Mandate{Sequencer: sequencer, Owner: sequencer, OrdersFrom: protocol.Never, Version5From: protocol.Never}
 	}
+	if genesis.Version5 {
+		return protocol.Mandate{Epoch: 1, Sequencer: sequencer, Owner: genesis.Owner}
+	}
 	return protocol.Mandate{Epoch: 1, Sequencer: sequencer, Owner: genesis.Owner, Version5From: protocol.Never}
 }
 
@@ -34,6 +37,9 @@ func (l *ledger) appoint(tx *protocol.Tx) {
 	if a.Epoch == 1 {
 		l.verdicts.check(firstNeedsToken, !l.usurping[tx.ID], "a block holds a first appointment that came with no token", "%v: %v", where, tx.ID)
 		l.mandate.OrdersFrom = min(l.mandate.OrdersFrom, l.header.Height+1)
+	}
+	if a.Upgrade {
+		l.mandate.Version5From = min(l.mandate.Version5From, l.header.Height+1)
 	}
 	l.mandate.Epoch = a.Epoch
 	l.mandate.Sequencer = a.Sequencer

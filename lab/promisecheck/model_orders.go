@@ -114,13 +114,20 @@ func (w windows) tried(try protocol.Nonce, now protocol.Height) windows {
 	return w
 }
 
-func (w windows) narrow(balance, bond protocol.Amount) windows {
-	width := 1024
-	if bond > 0 {
-		width = int(min(1024, 8+balance/bond))
+func (w windows) narrow(balance, bond protocol.Amount, version5 bool) windows {
+	keep := func(gaps []gap, free protocol.Amount) []gap {
+		width := 1024
+		if bond > 0 {
+			width = int(min(1024, free+balance/bond))
+		}
+		return gaps[max(0, len(gaps)-width):]
 	}
-	w.plain.gaps = w.plain.gaps[max(0, len(w.plain.gaps)-width):]
-	w.orders.gaps = w.orders.gaps[max(0, len(w.orders.gaps)-width):]
+	w.plain.gaps = keep(w.plain.gaps, 8)
+	if version5 {
+		w.orders.gaps = keep(w.orders.gaps, 64)
+	} else {
+		w.orders.gaps = keep(w.orders.gaps, 8)
+	}
 	return w
 }
 
@@ -151,7 +158,7 @@ func (l *ledger) checkCharge(r *receipt) {
 		if !l.has(earlier) {
 			continue
 		}
-		l.verdicts.check(orderIsChargedOnce, earlier.failure != "", "an order is charged twice", "%v at %d, and %v at %d", earlier.id, earlier.position, r.id, r.position)
+		l.verdicts.check(orderIsChargedOnce, earlier.failure != "" && !earlier.covered, "an order is charged twice", "%v at %d, and %v at %d", earlier.id, earlier.position, r.id, r.position)
 		l.verdicts.check(orderIsChargedOnce, earlier.id != r.id, "a try that had failed is charged", "%v at %d, after %s at %d", r.id, r.position, earlier.failure, earlier.position)
 	}
 }

@@ -22,6 +22,8 @@ type author struct {
 	row    int
 	found  bool // a row of the workload made it
 	forged bool
+	mode   protocol.Mode
+	reason protocol.Code // that a void gives
 }
 
 func (a *Auditor) execute(block *protocol.Block) error {
@@ -82,8 +84,14 @@ func (e *execution) verifySignatures(state *rollup.State, tx *protocol.Tx) []boo
 				e.fetchAuthors(ops[i:min(i+requestsPerFetch, to)])
 			}
 			request := state.Request(&ops[i])
-			e.authors[i] = e.identify(&request)
-			forged[i] = e.authors[i].forged
+			by := e.identify(&request)
+			by.mode = ops[i].Mode
+			by.forged = by.forged && by.mode != protocol.Draw
+			if by.mode == protocol.Void {
+				by.reason = ops[i].Reason()
+			}
+			e.authors[i] = by
+			forged[i] = by.forged
 		}
 	})
 	return forged
@@ -107,7 +115,7 @@ func (e *execution) identify(r *protocol.Request) (by author) {
 // observe is a settlement.Observer. It has the model repeat each step.
 func (e *execution) observe(batch *protocol.Tx, receipt rollup.Receipt) {
 	var by author
-	now := e.engine.State.Clock()
+	now := e.engine.State.BatchClock()
 	if receipt.Queued {
 		by = e.identify(&receipt.Request)
 		now = receipt.QueuedAt
@@ -126,12 +134,10 @@ func (e *execution) observe(batch *protocol.Tx, receipt rollup.Receipt) {
 	if r := &receipt.Request; r.Kind == protocol.KindDeposit {
 		e.model.credit(r, now)
 		moved = r.Amount
-	} else if s := (spending{Request: r, from: by.slot, to: e.model.slot(&r.To), forged: by.forged, queued: receipt.Queued, now: now}); !e.model.allows(s, receipt.Failure) {
-		e.violations.add(Replay, "the %v at position %d ended in %q; the model finds the faults %q", r.Kind, receipt.Position, receipt.Failure, e.model.faults(s))
-	} else if receipt.Failure == "" {
-		moved = e.model.spend(s, e.history.Genesis.Chain)
 	} else {
-		e.model.fail(s, receipt.Failure)
+		moved = e.repeat(&receipt, spending{
+			Request: r, from: by.slot, to: e.model.slot(&r.To), forged: by.forged, queued: receipt.Queued, now: now, mode: by.mode, reason: by.reason,
+		})
 	}
 	if moved != receipt.Moved {
 		e.violations.add(Solvency, "position %d moved %d cents, and %d in the model", receipt.Position, receipt.Moved, moved)
@@ -139,6 +145,21 @@ func (e *execution) observe(batch *protocol.Tx, receipt rollup.Receipt) {
 	if by.found {
 		e.record(by.row, batch, &receipt)
 	}
+}
+
+// repeat has the model do what a receipt says of a payment, burn or exit, if it may, and returns what that moved.
+func (e *execution) repeat(receipt *rollup.Receipt, s spending) protocol.Amount {
+	switch {
+	case !e.model.allows(s, receipt):
+		e.violations.add(Replay, "the %v at position %d ended in %q; the model finds the faults %q", s.Kind, receipt.Position, receipt.Failure, e.model.faults(s))
+	case receipt.Failure == "":
+		return e.model.spend(s, e.history.Genesis.Chain)
+	case receipt.Covered:
+		return e.model.cover(s)
+	default:
+		e.model.fail(s, receipt.Failure, receipt.Voided)
+	}
+	return 0
 }
 
 // dequeue checks that a receipt is for the entry whose turn it is.
@@ -167,7 +188,7 @@ func (e *execution) record(row int, batch *protocol.Tx, receipt *rollup.Receipt)
 	if outcome.Effect == Applied && effect == Applied {
 		e.violations.add(Solvency, "row %d took effect twice, at positions %d and %d", row, outcome.Position, receipt.Position)
 	}
-	if outcome.Effect == Applied || outcome.Effect == effect {
+	if outcome.Effect == Applied || outcome.Effect == effect && !receipt.Covered {
 		return
 	}
 	*outcome = Outcome{
@@ -180,5 +201,6 @@ func (e *execution) record(row int, batch *protocol.Tx, receipt *rollup.Receipt)
 		Effect:      effect,
 		Reason:      e.history.reason(receipt.Failure),
 		Poster:      batch.Kind,
+		Covered:     receipt.Covered,
 	}
 }

@@ -99,6 +99,7 @@ type Outcome struct {
 	Effect      Effect
 	Reason      Reason        // if Failed
 	Poster      protocol.Kind // of the batch
+	Covered     bool          // it Failed, and the float paid its payee what it Moved
 }
 
 // Reason stands for a [protocol.Code], in one byte.
@@ -177,6 +178,7 @@ func (h *History) Request(row int) protocol.Request {
 	}
 	return protocol.Request{
 		Kind:   kind,
+		Forced: h.Genesis.Version5 && (r.Kind == workload.ForcePay || r.Kind == workload.ForceBurn),
 		From:   h.Genesis.Keys[r.From],
 		To:     h.Genesis.Keys[r.To],
 		Amount: r.Amount,

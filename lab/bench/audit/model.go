@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -93,6 +94,8 @@ type spending struct {
 	forged   bool
 	queued   bool
 	now      protocol.Height
+	mode     protocol.Mode
+	reason   protocol.Code // that a void gives
 }
 
 // faults returns every reason why a request must fail; the rules may name any one.
@@ -105,7 +108,7 @@ func (m *model) faults(s spending) []protocol.Code {
 	}
 	sender := &m.wallets[s.from]
 	pay := s.Kind == protocol.KindPay
-	note(protocol.BadSignature, s.forged)
+	note(protocol.BadSignature, s.forged || s.mode == protocol.Draw && s.From != protocol.FloatKey)
 	note(protocol.UnknownAccount, !sender.open)
 	note(protocol.InsufficientFunds, s.Amount > sender.rollup || sender.rollup == 0)
 	if s.Kind == protocol.KindExit { // nothing else may stop one that is in the queue
@@ -121,14 +124,23 @@ func (m *model) faults(s spending) []protocol.Code {
 	note(protocol.NonceUsed, m.isSpent(s.from, s.Nonce) || try && drawn < protocol.Height(sender.lowestOrder))
 	note(protocol.Declined, m.isDeclined(s.from, s.Nonce))
 	note(protocol.BelowFee, !pay && s.to != s.from && cmp.Or(s.Amount, sender.rollup) < m.fees.Opening)
+	if s.mode == protocol.Void {
+		return voidFaults(s, faults)
+	}
 	return faults
 }
 
-// allows reports whether a request may end in failure, which is empty for success.
-func (m *model) allows(s spending, failure protocol.Code) bool {
+// allows reports whether a request may end as a receipt says.
+func (m *model) allows(s spending, receipt *rollup.Receipt) bool {
 	faults := m.faults(s)
-	if failure == "" {
-		return len(faults) == 0
+	failure := receipt.Failure
+	switch {
+	case receipt.Covered != m.mustCover(s, failure):
+		return false
+	case receipt.Voided:
+		return s.mode == protocol.Void && failure == s.reason && len(faults) == 0
+	case failure == "":
+		return s.mode != protocol.Void && len(faults) == 0
 	}
 	slid := failure == protocol.NonceUsed && s.Kind != protocol.KindExit && m.mayBeForgotten(s.from, s.Nonce, s.now)
 	return slid || slices.Contains(faults, failure)

@@ -7,6 +7,8 @@ func (m *model) post(tx *protocol.Tx, height protocol.Height) bool {
 	switch tx.Kind {
 	case protocol.KindClaim:
 		m.payOut(&tx.Claim.Burn)
+	case protocol.KindAppointment:
+		m.ordersFrom = min(m.ordersFrom, height+1)
 	case protocol.KindDeposit, protocol.KindTransfer:
 		return m.send(tx.Request, height)
 	}

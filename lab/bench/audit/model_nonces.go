@@ -53,10 +53,14 @@ func (m *model) markSpent(slot uint32, nonce protocol.Nonce) {
 // It forgets its lowest gap when it has too many, and each gap takes a used nonce above it.
 func (m *model) mayBeForgotten(slot uint32, nonce protocol.Nonce, now protocol.Height) bool {
 	s := m.seriesOf(slot, nonce)
-	if !nonce.IsTry() {
-		return s.apart > protocol.MaxGaps
+	kept := uint32(protocol.MaxGaps)
+	if m.fees.GapBond > 0 { // which no workload has
+		kept = protocol.FreeGaps
 	}
-	return s.apart+m.wallets[slot].declines >= protocol.MaxGaps || nonce.Order().Height() < now.Minus(protocol.OrderLife)
+	if !nonce.IsTry() {
+		return s.apart > kept
+	}
+	return s.apart+m.wallets[slot].declines >= kept || nonce.Order().Height() < now.Minus(protocol.OrderLife)
 }
 
 func (m *model) isDeclined(slot uint32, nonce protocol.Nonce) bool {
@@ -68,8 +72,8 @@ func (m *model) isDeclined(slot uint32, nonce protocol.Nonce) bool {
 }
 
 // fail uses a try, if that is what its failure does.
-func (m *model) fail(s spending, failure protocol.Code) {
-	uses := failure == protocol.InsufficientFunds || failure == protocol.BelowFee || failure == protocol.UnknownPayee && s.queued
+func (m *model) fail(s spending, failure protocol.Code, voided bool) {
+	uses := voided || failure == protocol.InsufficientFunds || failure == protocol.BelowFee || failure == protocol.UnknownPayee && s.queued
 	if uses && s.Nonce.IsTry() && s.now >= m.ordersFrom {
 		m.declined[purchase{uint64(s.from), s.Nonce.Order()}] = s.Nonce
 		m.wallets[s.from].declines++
