@@ -106,3 +106,17 @@ func TestARebaseThatLosesItsRacesWithFallbacksGivesWay(t *testing.T) {
 	w.run(untilFinal)
 	w.wantFinal(id)
 }
+
+// Alice can pay both, in either order, so the rebase has no reason to stop at her entry and hold her next tap.
+func TestARebaseGoesPastAnEntryThatItsSenderCanCover(t *testing.T) {
+	w := newWorldWithOrders(t)
+	w.force(3)
+	w.run(50)
+	id := w.confirm(w.order(pay, alice, bob, 1))
+	w.submit(w.order(pay, alice, carol, 1))
+	w.mine(untilOverdue)
+	w.run(3)
+	w.must(w.offer(w.order(pay, alice, bob, 1)))
+	w.run(untilFinal)
+	w.wantFinal(id)
+}
