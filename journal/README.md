@@ -250,6 +250,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [415](decisions/415-where-a-time-falls-in-the-chain.md) | Where does a time fall in a chain whose times go back? |
 | [416](decisions/416-a-payee-and-her-office-take-turns.md) | Who refunds a sale that has expired? |
 | [440](decisions/440-how-do-restored-books-know-that-a-gate-was-replaced.md) | How do restored books know that a gate was replaced? |
+| [580](decisions/580-how-are-old-releases-files-kept.md) | How are old releases' files kept for tests? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 
 ## Incidents
