@@ -103,7 +103,7 @@ func goJob(s *suite, path []string, r rule, bug string) *job {
 		judge:  func(output string) verdict { return judgeGo(test, output) },
 	}
 	j.markAs(bug)
-	race := r.traits&plain == 0 && bug == ""
+	race := r.traits&(plain|raced) != plain && bug == ""
 	// A test that hangs shows its goroutines just before it would be killed.
 	timeout := fmt.Sprint("-test.timeout=", j.timeout()-10*time.Second)
 	j.command = append([]string{s.programs[race], "-test.v", timeout, "-test.run=^" + strings.Join(path, "$/^") + "$"}, r.flags...)

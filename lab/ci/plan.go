@@ -13,6 +13,8 @@ type trait uint8
 const (
 	// plain leaves the race detector out.
 	plain trait = 1 << iota
+	// raced puts it back, for one of many that are plain.
+	raced
 	// timeless marks a job to which no clock matters. It gets only the processor time that the others leave.
 	timeless
 	// quiet gives a job cores that no other uses meanwhile.
@@ -32,11 +34,20 @@ type rule struct {
 	parts   []string // its subtests, each of which is then a job
 }
 
-var rules = []rule{
+var rules = append(racedRules(), []rule{
 	{pattern: `lab/planted TestMutants`, traits: tool},
 	{pattern: `internal/base TestMeasure\w+`, traits: tool},
 	// It judges P9 by the wall clock for up to 20 minutes. TestAFullBlockOfPaymentsIsExecutedInABlocksTime does so by processor time.
 	{pattern: `internal/base/machine TestNonceGapsDoNotSlowBlocksDown`, traits: tool},
+
+	// The race detector makes a cluster three times as dear, and every cluster runs the same nodes. So it watches
+	// one small case of each kind of traffic and fault (journal/decisions/581).
+	{pattern: `(test|lab/(bench|drill|stress)) \w+`, traits: plain},
+	{pattern: `lab/bench TestCensorshipNeverLifted`, traits: raced},
+	{pattern: `lab/drill TestOverloadUnderTheRaceDetector`, traits: raced},
+	// These are large cases, whose packages have small ones under the race detector.
+	{pattern: `internal/(office|follower|sequencer|base/machine) Test\w*(AtEveryHeight|AProvisionalCore|WhereverThePowerFails|Millions|AFlood|FullLanes|MemoryDoesNotGrow)\w*`, traits: plain},
+	{pattern: `lab/(planted|scenario) \w+`, traits: plain},
 
 	// These measure time or memory, which the race detector would distort.
 	{pattern: `test TestThreeTimesCapacityIsShed`, traits: plain | quiet},
@@ -46,7 +57,7 @@ var rules = []rule{
 	{pattern: `test TestUnreadAnswersWithNoPagesCannotCutOffOneThatIsRead`, traits: plain | quiet},
 	{pattern: `internal/rules/settlement TestAFullBlockOfPaymentsIsExecutedInABlocksTime`, traits: plain | quiet},
 	// Its thief posts a batch every 200 ms, and the sequencer never catches up if a round of its log takes longer.
-	{pattern: `test TestAStolenSequencerKeyDoesNotGoUnnoticed`, traits: quiet},
+	{pattern: `test TestAStolenSequencerKeyDoesNotGoUnnoticed`, traits: raced | quiet},
 
 	// These search code that has no goroutines. TestASeedRepeats runs the simulation under the race detector.
 	{pattern: `lab/recoverymodel \w+`, traits: plain, flags: []string{"-deep"}},
@@ -54,7 +65,6 @@ var rules = []rule{
 	{pattern: `internal/lanes TestGroupsShareNothing`, traits: usualToo},
 	{pattern: `internal/raft/(core|recovery) \w+`, traits: plain | timeless},
 	{pattern: `lab/sim (TestSeeds|TestAMissingSyncIsCaught)`, traits: plain},
-	{pattern: `lab/scenario (TestEveryInterleaving|TestTheWayOutStaysOpen)\w*`, traits: plain},
 	{pattern: `(lab/(sim|scenario|planted)|internal/rules/\w+|internal/sequencer/ordering) \w+`, traits: timeless},
 	// The same model with many faults runs under the race detector.
 	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint`, traits: plain},
@@ -68,6 +78,26 @@ var rules = []rule{
 	{pattern: `lab/promisecheck TestAShortRunHoldsAndEveryCorruptionOfItIsCaught`, traits: plain, cores: 3},
 	// The recorder times the answers.
 	{pattern: `lab/promisecheck Test\w+Breaks?NoPromise`, traits: plain, cores: 3},
+}...)
+
+// racedClusters names the tests in test/ that keep the race detector.
+var racedClusters = []string{
+	"DepositPayBurnClaim", "CommandsFromDepositToClaim", "CommandsAtOnceNeverCollide", "DemoHasEveryKindOfTrafficAndAFaucet",
+	"OneFareOpensOneGateThroughARebaseAndFinality", "GatesMoveToAnotherGateway", "AnAgencyFromATopologyRidesOutAnOutage",
+	"CensoredRiderLeavesThroughTheQueue", "ExitCommandWithEveryoneElseDead", "DeepestReorgLosesNoConfirmation",
+	"KillingEveryNodeLosesNothing", "ADeposedLeaderServesNothingStale", "ATornTailIsRepaired", "AGroupGrowsToFiveAndOutlivesTwo",
+	"TheSequencerRebuildsFromTheBaseChain", "AFinalPaymentStaysFinalWhenEachBaseDiskIsReplaced", "NewFollowerAndReplayReachTheSameRoots",
+	"ScrubRepairsACorruptBlockBeforeAnyoneReadsIt", "AnOperatorAndAWatcherComeBackAfterLongerThanBaseNodesKeep",
+	"AVendorsBooksMatchTheChainAfterRefundsAReorgAndACrash", "APayoutThatIsKilledAndReorgedGoesOnWhereItWas", "RelayedAnswersAreTrueUnderFaults",
+	"ACrowdOfConnectionsCannotDelayAnExit", "UnfinishedRequestsCannotFillAFollowersMemory", "StatusTellsFrozenFromDownAndDegradedFromFailing",
+	"AClusterFromATopologyPaysAndExportsWhatIsWatched", "UpStartsResumesAndLeavesNoProcess",
+}
+
+func racedRules() (rules []rule) {
+	for _, name := range racedClusters {
+		rules = append(rules, rule{pattern: "test Test" + name, traits: raced})
+	}
+	return rules
 }
 
 func drillNames() (names []string) {
