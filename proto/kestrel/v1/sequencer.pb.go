@@ -21,6 +21,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Verdict is what the sequencer says of one tap. Nothing revises it.
+type Verdict int32
+
+const (
+	Verdict_VERDICT_UNSPECIFIED Verdict = 0
+	Verdict_VERDICT_CONFIRMED   Verdict = 1 // at its position
+	Verdict_VERDICT_GUARANTEED  Verdict = 2 // confirmed, and the float pays if the payer does not
+	Verdict_VERDICT_REFUSED     Verdict = 3 // with its failure. These bytes are never charged
+	Verdict_VERDICT_RETRY       Verdict = 4 // no verdict. Its failure says why
+	// Its order is closed. It is confirmed if a follower has it as paid or covered below forgotten_below,
+	// and an admit only with one of the attempts that are listed for it. Otherwise it gets its failure.
+	Verdict_VERDICT_LOOK_UP Verdict = 5
+)
+
+// Enum value maps for Verdict.
+var (
+	Verdict_name = map[int32]string{
+		0: "VERDICT_UNSPECIFIED",
+		1: "VERDICT_CONFIRMED",
+		2: "VERDICT_GUARANTEED",
+		3: "VERDICT_REFUSED",
+		4: "VERDICT_RETRY",
+		5: "VERDICT_LOOK_UP",
+	}
+	Verdict_value = map[string]int32{
+		"VERDICT_UNSPECIFIED": 0,
+		"VERDICT_CONFIRMED":   1,
+		"VERDICT_GUARANTEED":  2,
+		"VERDICT_REFUSED":     3,
+		"VERDICT_RETRY":       4,
+		"VERDICT_LOOK_UP":     5,
+	}
+)
+
+func (x Verdict) Enum() *Verdict {
+	p := new(Verdict)
+	*p = x
+	return p
+}
+
+func (x Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_sequencer_proto_enumTypes[0].Descriptor()
+}
+
+func (Verdict) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_sequencer_proto_enumTypes[0]
+}
+
+func (x Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict.Descriptor instead.
+func (Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{0}
+}
+
 type RestoredRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -368,7 +429,9 @@ type Verdicts struct {
 	OrPostedWith map[uint32]*EncryptedAttempts `protobuf:"bytes,8,rep,name=or_posted_with,json=orPostedWith,proto3" json:"or_posted_with,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The places of the admits that are outcome_unknown after a loss of the disks, and are no new
 	// fare all the same: the order is used, or another attempt has asked this replica for it.
-	ShownBefore   []uint32 `protobuf:"varint,9,rep,packed,name=shown_before,json=shownBefore,proto3" json:"shown_before,omitempty"`
+	ShownBefore []uint32 `protobuf:"varint,9,rep,packed,name=shown_before,json=shownBefore,proto3" json:"shown_before,omitempty"`
+	// One for each request, from a sequencer of protocol 5. That one leaves unless_final and shown_before empty.
+	Each          []Verdict `protobuf:"varint,10,rep,packed,name=each,proto3,enum=kestrel.v1.Verdict" json:"each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +525,13 @@ func (x *Verdicts) GetOrPostedWith() map[uint32]*EncryptedAttempts {
 func (x *Verdicts) GetShownBefore() []uint32 {
 	if x != nil {
 		return x.ShownBefore
+	}
+	return nil
+}
+
+func (x *Verdicts) GetEach() []Verdict {
+	if x != nil {
+		return x.Each
 	}
 	return nil
 }
@@ -722,7 +792,7 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"term_start\x18\x01 \x01(\x04R\ttermStart\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03run\"\x85\x06\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\"\xae\x06\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1c\n" +
@@ -732,7 +802,9 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\x16confirm_if_posted_with\x18\x06 \x03(\v2-.kestrel.v1.Verdicts.ConfirmIfPostedWithEntryR\x13confirmIfPostedWith\x12H\n" +
 	"\funless_final\x18\a \x03(\v2%.kestrel.v1.Verdicts.UnlessFinalEntryR\vunlessFinal\x12L\n" +
 	"\x0eor_posted_with\x18\b \x03(\v2&.kestrel.v1.Verdicts.OrPostedWithEntryR\forPostedWith\x12!\n" +
-	"\fshown_before\x18\t \x03(\rR\vshownBefore\x1a;\n" +
+	"\fshown_before\x18\t \x03(\rR\vshownBefore\x12'\n" +
+	"\x04each\x18\n" +
+	" \x03(\x0e2\x13.kestrel.v1.VerdictR\x04each\x1a;\n" +
 	"\rFailuresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aF\n" +
@@ -758,7 +830,14 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\v2'.kestrel.v1.GetConfirmedAccountResponseR\aaccount\x12G\n" +
 	"\fconfirmation\x18\x02 \x01(\v2#.kestrel.v1.GetConfirmationResponseR\fconfirmation\x12D\n" +
 	"\bbalances\x18\x03 \x01(\v2(.kestrel.v1.GetConfirmedBalancesResponseR\bbalances\x121\n" +
-	"\x04bill\x18\x04 \x01(\v2\x1d.kestrel.v1.WatchBillResponseR\x04bill2P\n" +
+	"\x04bill\x18\x04 \x01(\v2\x1d.kestrel.v1.WatchBillResponseR\x04bill*\x8e\x01\n" +
+	"\aVerdict\x12\x17\n" +
+	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11VERDICT_CONFIRMED\x10\x01\x12\x16\n" +
+	"\x12VERDICT_GUARANTEED\x10\x02\x12\x13\n" +
+	"\x0fVERDICT_REFUSED\x10\x03\x12\x11\n" +
+	"\rVERDICT_RETRY\x10\x04\x12\x13\n" +
+	"\x0fVERDICT_LOOK_UP\x10\x052P\n" +
 	"\x10SequencerService\x12<\n" +
 	"\x05Query\x12\x18.kestrel.v1.QueryRequest\x1a\x19.kestrel.v1.QueryResponse2W\n" +
 	"\x0eRestoreService\x12E\n" +
@@ -776,55 +855,58 @@ func file_kestrel_v1_sequencer_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_sequencer_proto_rawDescData
 }
 
+var file_kestrel_v1_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_kestrel_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_kestrel_v1_sequencer_proto_goTypes = []any{
-	(*RestoredRequest)(nil),              // 0: kestrel.v1.RestoredRequest
-	(*RestoredResponse)(nil),             // 1: kestrel.v1.RestoredResponse
-	(*OrderRequest)(nil),                 // 2: kestrel.v1.OrderRequest
-	(*OrderResponse)(nil),                // 3: kestrel.v1.OrderResponse
-	(*LogPlace)(nil),                     // 4: kestrel.v1.LogPlace
-	(*Verdicts)(nil),                     // 5: kestrel.v1.Verdicts
-	(*EncryptedAttempts)(nil),            // 6: kestrel.v1.EncryptedAttempts
-	(*QueryRequest)(nil),                 // 7: kestrel.v1.QueryRequest
-	(*QueryResponse)(nil),                // 8: kestrel.v1.QueryResponse
-	nil,                                  // 9: kestrel.v1.Verdicts.FailuresEntry
-	nil,                                  // 10: kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
-	nil,                                  // 11: kestrel.v1.Verdicts.UnlessFinalEntry
-	nil,                                  // 12: kestrel.v1.Verdicts.OrPostedWithEntry
-	(*GetConfirmedAccountRequest)(nil),   // 13: kestrel.v1.GetConfirmedAccountRequest
-	(*GetConfirmationRequest)(nil),       // 14: kestrel.v1.GetConfirmationRequest
-	(*GetConfirmedBalancesRequest)(nil),  // 15: kestrel.v1.GetConfirmedBalancesRequest
-	(*WatchBillRequest)(nil),             // 16: kestrel.v1.WatchBillRequest
-	(*GetConfirmedAccountResponse)(nil),  // 17: kestrel.v1.GetConfirmedAccountResponse
-	(*GetConfirmationResponse)(nil),      // 18: kestrel.v1.GetConfirmationResponse
-	(*GetConfirmedBalancesResponse)(nil), // 19: kestrel.v1.GetConfirmedBalancesResponse
-	(*WatchBillResponse)(nil),            // 20: kestrel.v1.WatchBillResponse
+	(Verdict)(0),                         // 0: kestrel.v1.Verdict
+	(*RestoredRequest)(nil),              // 1: kestrel.v1.RestoredRequest
+	(*RestoredResponse)(nil),             // 2: kestrel.v1.RestoredResponse
+	(*OrderRequest)(nil),                 // 3: kestrel.v1.OrderRequest
+	(*OrderResponse)(nil),                // 4: kestrel.v1.OrderResponse
+	(*LogPlace)(nil),                     // 5: kestrel.v1.LogPlace
+	(*Verdicts)(nil),                     // 6: kestrel.v1.Verdicts
+	(*EncryptedAttempts)(nil),            // 7: kestrel.v1.EncryptedAttempts
+	(*QueryRequest)(nil),                 // 8: kestrel.v1.QueryRequest
+	(*QueryResponse)(nil),                // 9: kestrel.v1.QueryResponse
+	nil,                                  // 10: kestrel.v1.Verdicts.FailuresEntry
+	nil,                                  // 11: kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
+	nil,                                  // 12: kestrel.v1.Verdicts.UnlessFinalEntry
+	nil,                                  // 13: kestrel.v1.Verdicts.OrPostedWithEntry
+	(*GetConfirmedAccountRequest)(nil),   // 14: kestrel.v1.GetConfirmedAccountRequest
+	(*GetConfirmationRequest)(nil),       // 15: kestrel.v1.GetConfirmationRequest
+	(*GetConfirmedBalancesRequest)(nil),  // 16: kestrel.v1.GetConfirmedBalancesRequest
+	(*WatchBillRequest)(nil),             // 17: kestrel.v1.WatchBillRequest
+	(*GetConfirmedAccountResponse)(nil),  // 18: kestrel.v1.GetConfirmedAccountResponse
+	(*GetConfirmationResponse)(nil),      // 19: kestrel.v1.GetConfirmationResponse
+	(*GetConfirmedBalancesResponse)(nil), // 20: kestrel.v1.GetConfirmedBalancesResponse
+	(*WatchBillResponse)(nil),            // 21: kestrel.v1.WatchBillResponse
 }
 var file_kestrel_v1_sequencer_proto_depIdxs = []int32{
-	5,  // 0: kestrel.v1.OrderResponse.verdicts:type_name -> kestrel.v1.Verdicts
-	4,  // 1: kestrel.v1.OrderResponse.log:type_name -> kestrel.v1.LogPlace
-	9,  // 2: kestrel.v1.Verdicts.failures:type_name -> kestrel.v1.Verdicts.FailuresEntry
-	10, // 3: kestrel.v1.Verdicts.confirm_if_posted_with:type_name -> kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
-	11, // 4: kestrel.v1.Verdicts.unless_final:type_name -> kestrel.v1.Verdicts.UnlessFinalEntry
-	12, // 5: kestrel.v1.Verdicts.or_posted_with:type_name -> kestrel.v1.Verdicts.OrPostedWithEntry
-	13, // 6: kestrel.v1.QueryRequest.account:type_name -> kestrel.v1.GetConfirmedAccountRequest
-	14, // 7: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
-	15, // 8: kestrel.v1.QueryRequest.balances:type_name -> kestrel.v1.GetConfirmedBalancesRequest
-	16, // 9: kestrel.v1.QueryRequest.bill:type_name -> kestrel.v1.WatchBillRequest
-	17, // 10: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
-	18, // 11: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
-	19, // 12: kestrel.v1.QueryResponse.balances:type_name -> kestrel.v1.GetConfirmedBalancesResponse
-	20, // 13: kestrel.v1.QueryResponse.bill:type_name -> kestrel.v1.WatchBillResponse
-	6,  // 14: kestrel.v1.Verdicts.OrPostedWithEntry.value:type_name -> kestrel.v1.EncryptedAttempts
-	7,  // 15: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
-	0,  // 16: kestrel.v1.RestoreService.Restored:input_type -> kestrel.v1.RestoredRequest
-	8,  // 17: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
-	1,  // 18: kestrel.v1.RestoreService.Restored:output_type -> kestrel.v1.RestoredResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 0: kestrel.v1.OrderResponse.verdicts:type_name -> kestrel.v1.Verdicts
+	5,  // 1: kestrel.v1.OrderResponse.log:type_name -> kestrel.v1.LogPlace
+	10, // 2: kestrel.v1.Verdicts.failures:type_name -> kestrel.v1.Verdicts.FailuresEntry
+	11, // 3: kestrel.v1.Verdicts.confirm_if_posted_with:type_name -> kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
+	12, // 4: kestrel.v1.Verdicts.unless_final:type_name -> kestrel.v1.Verdicts.UnlessFinalEntry
+	13, // 5: kestrel.v1.Verdicts.or_posted_with:type_name -> kestrel.v1.Verdicts.OrPostedWithEntry
+	0,  // 6: kestrel.v1.Verdicts.each:type_name -> kestrel.v1.Verdict
+	14, // 7: kestrel.v1.QueryRequest.account:type_name -> kestrel.v1.GetConfirmedAccountRequest
+	15, // 8: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
+	16, // 9: kestrel.v1.QueryRequest.balances:type_name -> kestrel.v1.GetConfirmedBalancesRequest
+	17, // 10: kestrel.v1.QueryRequest.bill:type_name -> kestrel.v1.WatchBillRequest
+	18, // 11: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
+	19, // 12: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
+	20, // 13: kestrel.v1.QueryResponse.balances:type_name -> kestrel.v1.GetConfirmedBalancesResponse
+	21, // 14: kestrel.v1.QueryResponse.bill:type_name -> kestrel.v1.WatchBillResponse
+	7,  // 15: kestrel.v1.Verdicts.OrPostedWithEntry.value:type_name -> kestrel.v1.EncryptedAttempts
+	8,  // 16: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
+	1,  // 17: kestrel.v1.RestoreService.Restored:input_type -> kestrel.v1.RestoredRequest
+	9,  // 18: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
+	2,  // 19: kestrel.v1.RestoreService.Restored:output_type -> kestrel.v1.RestoredResponse
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_sequencer_proto_init() }
@@ -844,13 +926,14 @@ func file_kestrel_v1_sequencer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_sequencer_proto_rawDesc), len(file_kestrel_v1_sequencer_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_kestrel_v1_sequencer_proto_goTypes,
 		DependencyIndexes: file_kestrel_v1_sequencer_proto_depIdxs,
+		EnumInfos:         file_kestrel_v1_sequencer_proto_enumTypes,
 		MessageInfos:      file_kestrel_v1_sequencer_proto_msgTypes,
 	}.Build()
 	File_kestrel_v1_sequencer_proto = out.File
