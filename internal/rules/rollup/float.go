@@ -40,12 +40,12 @@ func (s *State) cover(op *protocol.Op, receipt *Receipt) {
 }
 
 // PreviewDraw is Preview for a payment from the float, which needs no signature. It is protocol.TooEarly before version 5.
-func (s *State) PreviewDraw(to protocol.Key, amount protocol.Amount, nonce protocol.Nonce, expiry protocol.Height) (protocol.Op, Receipt) {
-	r := protocol.Request{Kind: protocol.KindPay, From: protocol.FloatKey, To: to, Amount: amount, Nonce: nonce, Expiry: expiry}
-	op, receipt := s.preview(Parties{}, &r, 0)
-	op.Mode = protocol.Draw
-	if !s.OnVersion5() {
-		receipt = Receipt{Position: s.position, Failure: protocol.TooEarly}
+func (s *State) PreviewDraw(to protocol.Key, amount protocol.Amount, nonce protocol.Nonce, expiry protocol.Height) (op protocol.Op, receipt Receipt) {
+	receipt = Receipt{Position: s.position, Failure: protocol.TooEarly}
+	if s.OnVersion5() {
+		r := protocol.Request{Kind: protocol.KindPay, From: protocol.FloatKey, To: to, Amount: amount, Nonce: nonce, Expiry: expiry}
+		s.preview(Parties{}, &r, 0, &op, &receipt)
+		op.Mode = protocol.Draw
 	}
 	return op, receipt
 }

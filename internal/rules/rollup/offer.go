@@ -37,21 +37,25 @@ func (s *State) Preview(r *protocol.Request, now protocol.Height) (protocol.Op, 
 }
 
 // PreviewBetween is to Preview as OfferBetween is to Offer.
-func (s *State) PreviewBetween(parties Parties, r *protocol.Request, now protocol.Height) (protocol.Op, Receipt) {
+func (s *State) PreviewBetween(parties Parties, r *protocol.Request, now protocol.Height) (op protocol.Op, receipt Receipt) {
+	receipt.Position = s.position
 	switch {
 	case r.Forced:
-		return protocol.Op{}, Receipt{Position: s.position, Failure: protocol.WrongKind}
+		receipt.Failure = protocol.WrongKind
 	case r.Refund && !s.OnVersion5():
-		return protocol.Op{}, Receipt{Position: s.position, Failure: protocol.TooEarly}
+		receipt.Failure = protocol.TooEarly
 	case r.From == protocol.FloatKey: // nobody can sign for it, whatever a gateway says
-		return protocol.Op{}, Receipt{Position: s.position, Failure: protocol.BadSignature}
+		receipt.Failure = protocol.BadSignature
+	default:
+		s.preview(parties, r, now, &op, &receipt)
 	}
-	return s.preview(parties, r, now)
+	return op, receipt
 }
 
-func (s *State) preview(parties Parties, r *protocol.Request, now protocol.Height) (protocol.Op, Receipt) {
-	op, unknown := s.operation(parties, r)
-	receipt := Receipt{Position: s.position, Failure: unknown}
+// preview fills in its caller's results, since a copy of them would cost a tap more than judging it does.
+func (s *State) preview(parties Parties, r *protocol.Request, now protocol.Height, op *protocol.Op, receipt *Receipt) {
+	unknown := s.operation(parties, r, op)
+	receipt.Failure = unknown
 	if unknown != protocol.UnknownAccount {
 		receipt.Sender = op.From
 	}
@@ -63,14 +67,13 @@ func (s *State) preview(parties Parties, r *protocol.Request, now protocol.Heigh
 			receipt.Failure = protocol.Expired
 		}
 	case unknown == "":
-		s.judge(&op, s.batchClock, expired, &receipt)
+		s.judge(op, s.batchClock, expired, receipt)
 		if receipt.Failure == protocol.Declined && !expired {
-			receipt.Failure = cmp.Or(s.checkFunds(&op), protocol.Declined)
+			receipt.Failure = cmp.Or(s.checkFunds(op), protocol.Declined)
 		}
-	case unknown == protocol.UnknownPayee && s.runsAsTry(&op, s.batchClock):
-		receipt.Failure = cmp.Or(s.checkLive(&op, s.batchClock, expired), unknown)
+	case unknown == protocol.UnknownPayee && s.runsAsTry(op, s.batchClock):
+		receipt.Failure = cmp.Or(s.checkLive(op, s.batchClock, expired), unknown)
 	}
-	return op, receipt
 }
 
 // isEarly reports whether r is a try that cannot run at the clock, but might before it expires.

@@ -6,28 +6,29 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// operation finds the accounts that a payment or burn names, or says which is not open.
-func (s *State) operation(parties Parties, r *protocol.Request) (op protocol.Op, unknown protocol.Code) {
-	op = r.Op()
+// operation sets op to a payment or burn, as far as the accounts that it names are open, and says which is not.
+func (s *State) operation(parties Parties, r *protocol.Request, op *protocol.Op) (unknown protocol.Code) {
+	*op = r.Op()
 	var open bool
 	op.From, open = s.FindWith(parties.From, &r.From)
 	if !open {
-		return op, protocol.UnknownAccount
+		return protocol.UnknownAccount
 	}
 	if r.Kind == protocol.KindBurn {
-		return op, ""
+		return ""
 	}
 	op.To, open = s.FindWith(parties.To, &r.To)
 	if !open {
-		return op, protocol.UnknownPayee
+		return protocol.UnknownPayee
 	}
-	return op, ""
+	return ""
 }
 
 // spendForced executes a payment or burn from the queue. Its time is its own height, so
 // that no delay can make it expire.
 func (s *State) spendForced(entry *protocol.Entry, receipt *Receipt) {
-	op, unknown := s.operation(Parties{}, &entry.Request)
+	var op protocol.Op
+	unknown := s.operation(Parties{}, &entry.Request, &op)
 	receipt.Failure = unknown
 	if unknown == protocol.UnknownAccount {
 		return
