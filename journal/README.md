@@ -251,6 +251,10 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [416](decisions/416-a-payee-and-her-office-take-turns.md) | Who refunds a sale that has expired? |
 | [440](decisions/440-how-do-restored-books-know-that-a-gate-was-replaced.md) | How do restored books know that a gate was replaced? |
 | [580](decisions/580-how-are-old-releases-files-kept.md) | How are old releases' files kept for tests? |
+| [500](decisions/500-how-does-a-running-chain-go-to-version-5.md) | How does a running chain go to version 5? |
+| [501](decisions/501-what-happens-at-the-cap-on-late-batches.md) | What happens at the cap on late batches? |
+| [502](decisions/502-where-does-a-refund-name-its-sale.md) | Where does a refund name its sale? |
+| [503](decisions/503-how-is-version-5-searched.md) | How is version 5 searched? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 
 ## Incidents
