@@ -26,6 +26,7 @@ type PaymentSearch struct {
 	Order      protocol.Order
 	AnyHeight  bool            // go by the order's number alone
 	FromHeight protocol.Height // the first block to search. A follower that has pruned it says protocol.Pruned
+	Covered    bool            // also list the payments that the float made in their payers' place
 	Wait       bool            // until there is one, or the context ends
 }
 
@@ -33,6 +34,7 @@ type PaymentSearch struct {
 // Each key can pay an order once, and chooses the amount, so check that.
 func (f *Follower) FindPayments(ctx context.Context, search PaymentSearch) (*kestrelv1.FindPaymentsResponse, error) {
 	request := &kestrelv1.FindPaymentsRequest{Payee: search.Payee.Hex(), Order: search.Order.String(), AnyHeight: search.AnyHeight, FromHeight: uint64(search.FromHeight)}
+	request.WithCovered = search.Covered
 	all := &kestrelv1.FindPaymentsResponse{}
 	for {
 		request.WaitMs = 0

@@ -3,6 +3,7 @@ package protocol
 import (
 	"math"
 	"slices"
+	"sort"
 )
 
 // MaxOrderHeight is the highest height of an order that can ever run. Leaving out the one above
@@ -80,4 +81,9 @@ func (n Nonces) Orders() Orders {
 	}
 	last := len(listed) - 1
 	return Orders{Next: listed[last].From, Gaps: listed[:last:last]}
+}
+
+// NextTry returns the lowest try of an order that is unused, or [Tries] if the order is closed.
+func (n Nonces) NextTry(order Order) int {
+	return sort.Search(Tries, func(try int) bool { return n.Unused(order.Try(try)) })
 }

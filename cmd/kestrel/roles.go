@@ -10,7 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/base"
+	"github.com/kestrel-transit/kestrel/internal/base/api"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/internal/follower"
@@ -28,7 +30,7 @@ func (a *app) baseCommand() *cobra.Command {
 	var regroup bool
 	var backup string
 	var keep time.Duration
-	var archives []string
+	var archives, ownFollowers []string
 	var reserveMiB int32
 	command := a.roleCommand(deploy.Base, "Run a node of the base chain", func(ctx context.Context, n *nodeSetup) error {
 		if backup != "" {
@@ -54,7 +56,14 @@ func (a *app) baseCommand() *cobra.Command {
 		if reserveMiB >= 0 {
 			reserve = new(uint64(reserveMiB) << 20)
 		}
+		var followers api.Followers
+		if len(ownFollowers) > 0 {
+			followers = client.NewFollower(ownFollowers) // with the system's roots, since the cluster's followers have the operator's
+		} else if all := n.file.ServingAPIs(deploy.Follower); genesis.Params.Development && len(all) > 0 { // one party runs all of such a cluster
+			followers = client.NewFollower(all, n.file.Trust(deploy.Follower))
+		}
 		return base.Run(ctx, n.env, base.Config{
+			Followers:          followers,
 			Genesis:            genesis,
 			Dir:                n.data,
 			Peers:              peers,
@@ -78,6 +87,9 @@ func (a *app) baseCommand() *cobra.Command {
 	// systems. Turn it on before the disk runs short (journal/decisions/196).
 	command.Flags().DurationVar(&keep, "keep", 0, "move blocks that are older than this to the archives, and give up their receipts (default: keep all)")
 	command.Flags().StringSliceVar(&archives, "archive", nil, "two or more independent `places` for old blocks: directories, or S3 buckets as https://HOST/BUCKET/FOLDER?keys=FILE&region=REGION")
+	// It lets a rider learn that a closed order was never paid, which nothing else proves. It is off because only the node's
+	// owner knows which followers are its own. Turn it on at every base site that runs one (journal/decisions/520).
+	command.Flags().StringSliceVar(&ownFollowers, "own-followers", nil, "`addresses` of followers that this node's owner runs, and whose word on orders it passes on as its own (default: none, or all of a development chain's)")
 	// It lets a rehearsal or a test run on a small disk. It is off because with too little kept free, a full disk can
 	// stop the exits. Set it only where the money is not real. Nothing was measured (journal/decisions/135).
 	command.Flags().Int32Var(&reserveMiB, diskReserveFlag, -1, "the `MiB` of disk to keep free for exits; -1 for as much as every rider's would take")

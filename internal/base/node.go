@@ -41,6 +41,7 @@ type Config struct {
 	Members            []raft.Member
 	PeerListen         string        // host:port for the other members
 	Peers              []string      // API addresses of the other base nodes, to backfill old blocks
+	Followers          api.Followers // those that the node's owner runs, which answer its GetOrder; may be nil
 	ExitPage           http.Handler  // served to browsers, so that a rider needs none of the operator's pages; may be nil
 	Workers            int           // cores for signatures and hashing; 0 means all
 	SnapshotAfterBytes int64         // 0 means the default
@@ -179,6 +180,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		Mine:       producer.propose,
 		Now:        clock.now,
 		FenceIsDue: fence.due.Load,
+		Followers:  cfg.Followers,
 		Shares:     cmp.Or(cfg.shares, api.NewShares(cfg.Workers)),
 		Workers:    workers,
 		Log:        env.Log,

@@ -17,7 +17,7 @@ func (f Filter) wants(r *history.Record) bool {
 	if len(f) == 0 {
 		return r.Queued || r.Kind != protocol.KindPay
 	}
-	return f[r.From] || f[r.To]
+	return f[r.From] || f[r.To] || r.Covered && f[protocol.FloatKey]
 }
 
 // Page is the next events after a cursor.

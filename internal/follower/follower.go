@@ -56,8 +56,9 @@ const (
 	markTimeout = 10 * time.Second
 )
 
-// diskFormats are those of a directory that the program of level 1 may still use, and of one that it may not.
-var diskFormats = disk.Formats{Oldest: 3, Newest: 4}
+// diskFormats go from that of a directory with no orders, which every release can use, to that of one with an index
+// of payers. A release that lacks the index must not use that, since what it then left out would pass for unpaid.
+var diskFormats = disk.Formats{Oldest: 3, Newest: 5}
 
 // Config describes a follower.
 type Config struct {

@@ -93,11 +93,12 @@ func newNetwork(t *testing.T, blockTime time.Duration, changes ...func(*protocol
 	n := &network{t: t, ctx: ctx, baseNode: process{address: "127.0.1.1:1"}, followerNode: process{address: "127.0.1.2:1"}}
 	n.cfg = Config{Genesis: genesis, Dir: t.TempDir(), Base: []string{n.baseNode.address}, PostFallbacks: true, Workers: 2}
 	baseNode := base.Config{Genesis: genesis, Dir: t.TempDir(), ID: 1, Members: []raft.Member{{ID: 1, Address: "127.0.0.1:1"}}, PeerListen: "127.0.0.1:0", Workers: 2}
+	n.follower = client.NewFollower([]string{n.followerNode.address}, client.WithDial(n.followerNode.dial))
+	baseNode.Followers = n.follower
 	check(base.Create(baseNode.Dir, genesis.Chain, baseNode.ID, baseNode.Members))
 	n.baseNode.start(t, &n.baseNode, func(ctx context.Context, env *node.Env) error { return base.Run(ctx, env, baseNode) })
 	n.startFollower()
 	n.base = client.NewBase(n.cfg.Base, client.WithDial(n.baseNode.dial), client.WithToken(adminToken))
-	n.follower = client.NewFollower([]string{n.followerNode.address}, client.WithDial(n.followerNode.dial))
 	t.Cleanup(n.base.Close)
 	t.Cleanup(n.follower.Close)
 	return n

@@ -42,7 +42,7 @@ func (f *follower) raiseFormatFor(block *protocol.Block) error {
 
 // raiseFormat must come before a Core is made from a genesis or from a base node's checkpoint.
 func (f *follower) raiseFormat(ordersFrom protocol.Height) error {
-	if ordersFrom == protocol.Never && f.directory.Format() != diskFormats.Newest {
+	if ordersFrom == protocol.Never && f.directory.Format() == diskFormats.Oldest {
 		return nil
 	}
 	if err := f.directory.Raise(diskFormats.Newest); err != nil {

@@ -137,7 +137,7 @@ func TestTheFirstAppointmentMarksTheDirectoryAndShowsInTheOverview(t *testing.T)
 		s.world.Chain.Submit(tx)
 		check(fed.apply(client.Event{Block: must(s.world.Mine()).Added[0]}))
 		identity := string(must(os.ReadFile(filepath.Join(dir, "identity"))))
-		if !strings.HasSuffix(identity, []string{"format 3", "format 4"}[i]) {
+		if !strings.HasSuffix(identity, []string{"format 3", "format 5"}[i]) {
 			t.Errorf("after a %v, the directory is of a %s", tx.Kind, identity)
 		}
 		if _, err := os.Stat(old); (err == nil) != (i == 0) {

@@ -25,7 +25,7 @@ func (f *follower) FindPayments(call context.Context, request *kestrelv1.FindPay
 		return nil, err
 	}
 	if order.IsPlain() {
-		return nil, protocol.BadOrder.With("a plain nonce stands for this order, and no receipt has one")
+		return nil, errPlainOrder
 	}
 	deadline := time.Now().Add(min(time.Duration(request.WaitMs)*time.Millisecond, maxPaymentWait))
 	search := func(core *Core) (*kestrelv1.FindPaymentsResponse, error) {
@@ -81,7 +81,7 @@ func (c *Core) Payments(payee *protocol.Key, order protocol.Order, request *kest
 			return nil, fmt.Errorf("finding the payments of an order: %w", err)
 		}
 		for i := range records {
-			if r := &records[i]; request.AnyHeight || r.Nonce.Order() == order {
+			if r := &records[i]; (request.AnyHeight || r.Nonce.Order() == order) && (request.WithCovered || !r.Covered) {
 				response.Receipts = append(response.Receipts, describe(&c.genesis.Params, r, c.tip.Height))
 			}
 		}

@@ -36,6 +36,7 @@ func TestAPrunedFollowerAnswersAsAWholeOneWouldOrSaysPruned(t *testing.T) {
 		pruned.feed(w, math.MaxInt)
 
 		auditClaims(t, w, pruned.Core)
+		auditOrders(t, w, pruned.Core)
 		comparePrunedStatuses(t, w, whole.Core, pruned.Core)
 		for _, rider := range scenario.Riders {
 			auditStatement(t, w, pruned.Core, rider.Key(), pruned.past.Floor().Height+1)

@@ -17,7 +17,7 @@ type pending struct {
 	poster  protocol.Kind
 	receipt rollup.Receipt
 	try     protocol.Nonce
-	parties [2]history.Party
+	parties history.Parties
 
 	mayRefund bool
 	hadSale   bool
@@ -46,6 +46,8 @@ func (c *Core) post(block, batches *protocol.Block, kept *keptBlock) error {
 				To:         r.To,
 				Amount:     r.Amount,
 				Nonce:      tryOf(r, block.Height, c.posted.OrdersFrom()),
+				Refund:     r.Refund,
+				Sale:       r.Sale,
 				Queued:     true,
 				QueueIndex: next,
 				QueuedAt:   block.Height,
@@ -99,8 +101,10 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 	c.declined = 0
 	c.posted.Enqueue(kept.entries)
 	var like likeness
-	c.posted.BeforeSpend(func(op protocol.Op) { like = c.liken(&op, batches.Height) })
-	defer c.posted.BeforeSpend(nil)
+	if c.guessesRefunds(batches.Height) {
+		c.posted.BeforeSpend(func(op protocol.Op) { like = c.liken(&op, batches.Height) })
+		defer c.posted.BeforeSpend(nil)
+	}
 	settlement.ExecuteBlock(c.posted, batches, verify, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		try := tryOf(&receipt.Request, cmp.Or(receipt.QueuedAt, batches.Height), c.posted.OrdersFrom())
 		hadSale := false
@@ -125,20 +129,24 @@ func (c *Core) execute(batches *protocol.Block, kept *keptBlock, draft *history.
 }
 
 // partiesOf lists the receipt that was last executed in the history of
-// whoever signed it on the rollup, and of whoever got money there.
-func (c *Core) partiesOf(receipt *rollup.Receipt) (parties [2]history.Party) {
+// whoever signed it on the rollup, of whoever got money there, and of the float if that paid.
+func (c *Core) partiesOf(receipt *rollup.Receipt) (parties history.Parties) {
 	r := &receipt.Request
 	// A batch's request to an unopened payee fails before its signature counts.
-	signed := receipt.Queued || receipt.Failure != protocol.BadSignature && receipt.Failure != protocol.UnknownPayee
+	signed := receipt.Queued || receipt.Voided || receipt.Failure != protocol.BadSignature && receipt.Failure != protocol.UnknownPayee
 	if r.Kind != protocol.KindDeposit && signed && receipt.Failure != protocol.UnknownAccount {
 		parties[0] = history.Party{Open: true, Listed: true, Account: receipt.Sender, Balance: c.posted.Balance(receipt.Sender)}
 	}
 	switch {
 	case r.Kind.Burns():
-	case receipt.Failure != "":
+	case !receipt.PayeePaid():
 		parties[1].Account, parties[1].Open = c.posted.Find(&r.To)
 	case !parties[0].Listed || receipt.Payee != receipt.Sender:
 		parties[1] = history.Party{Open: true, Listed: true, Account: receipt.Payee, Balance: c.posted.Balance(receipt.Payee)}
+	}
+	if receipt.Covered {
+		float, _ := c.posted.Find(&protocol.FloatKey)
+		parties[2] = history.Party{Open: true, Listed: float != receipt.Payee, Account: float, Balance: c.posted.Balance(float)}
 	}
 	return parties
 }
@@ -156,6 +164,10 @@ func (c *Core) executed(p *pending, record *history.Record) {
 		Nonce:      p.try,
 		Failure:    receipt.Failure,
 		UsedTry:    receipt.UsedTry,
+		Voided:     receipt.Voided,
+		Covered:    receipt.Covered,
+		Refund:     r.Refund,
+		Sale:       r.Sale,
 		Poster:     p.poster,
 		MayRefund:  p.mayRefund,
 		HadSale:    p.hadSale,
@@ -181,12 +193,19 @@ func describe(params *protocol.Params, r *history.Record, tip protocol.Height) *
 		To:      r.To.String(),
 		Amount:  uint64(r.Amount),
 		Failure: string(r.Failure),
+		Covered: r.Covered,
+		Voided:  r.Voided,
 		TimeMs:  r.TimeMs,
 		Depth:   uint64(min(tip-height, params.Depths.Finality)),
 	}
 	if r.Failure != "" {
-		receipt.Amount = 0
 		receipt.Requested = uint64(r.Amount)
+	}
+	if r.Failure != "" && !r.Covered {
+		receipt.Amount = 0
+	}
+	if r.Refund {
+		receipt.Sale = r.Sale.String()
 	}
 	if r.Nonce != 0 {
 		receipt.Order = r.Nonce.Order().String()

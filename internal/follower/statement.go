@@ -152,13 +152,14 @@ func (s *statement) begin(request *kestrelv1.GetStatementRequest) (*kestrelv1.St
 		ClosingHeight:  uint64(closing),
 		ClosingBalance: uint64(balances[1]),
 		Complete:       last <= s.settled.Height && last < s.tip.Height && decided <= s.settled.Height+1,
-		Pending:        uint32(len(withoutFailures(pending))),
+		Pending:        uint32(len(s.withLines(pending))),
 		PostedBalance:  uint64(balances[2]),
 	}, nil
 }
 
-func withoutFailures(records []history.Record) []history.Record {
-	return slices.DeleteFunc(records, func(r history.Record) bool { return !r.TookEffect() })
+// withLines leaves out the runs that failed. A covered one is no line of its payer's, whom it cost nothing.
+func (s *statement) withLines(records []history.Record) []history.Record {
+	return slices.DeleteFunc(records, func(r history.Record) bool { return !r.TookEffect() && r.Change(s.holder.Account) == 0 })
 }
 
 func (s *statement) fill(page *kestrelv1.GetStatementResponse, limit int) error {
@@ -170,7 +171,7 @@ func (s *statement) fill(page *kestrelv1.GetStatementResponse, limit int) error 
 	if len(records) == limit {
 		page.Cursor = fmt.Sprintf(statementCursor, records[limit-1].Position+1, s.below)
 	}
-	records = withoutFailures(records)
+	records = s.withLines(records)
 	page.Lines = make([]*kestrelv1.StatementLine, len(records))
 	failures := make([]error, len(records))
 	s.reading.Chunks(len(records), linesPerJob, func(from, to int) {
@@ -196,7 +197,10 @@ var lineKinds = map[protocol.Kind]string{
 // line leaves out the balance.
 func (s *statement) line(r *history.Record) (*kestrelv1.StatementLine, error) {
 	other := &r.From
-	if r.From == s.holder.Key {
+	switch {
+	case r.Covered && r.To == s.holder.Key: // the money is the float's, and must never pass for its payer's
+		other = &protocol.FloatKey
+	case r.Covered, r.From == s.holder.Key:
 		other = &r.To
 	}
 	line := &kestrelv1.StatementLine{
@@ -216,14 +220,21 @@ func (s *statement) line(r *history.Record) (*kestrelv1.StatementLine, error) {
 		return line, nil
 	}
 	line.Change = r.Change(s.holder.Account)
-	if !r.IsPayment() || r.Nonce == 0 || r.To == s.holder.Key && !r.MayRefund {
-		return line, nil
-	}
-	sale, tried, err := s.findSale(r)
-	s.salesTried.Add(int64(tried))
-	if sale != "" {
+	var tried int
+	var err error
+	switch {
+	case r.Covered:
+		line.Kind = "covered"
+	case r.Refund:
 		line.Kind = "refund"
-		line.RefundOf = sale
+		line.Sale = r.Sale.String()
+		line.RefundOf, tried, err = s.namedSale(r)
+	case r.IsPayment() && r.Nonce != 0 && s.guessesRefunds(r.Height) && (r.To != s.holder.Key || r.MayRefund):
+		line.RefundOf, tried, err = s.findSale(r)
+	}
+	s.salesTried.Add(int64(tried))
+	if line.RefundOf != "" {
+		line.Kind = "refund"
 	}
 	return line, err
 }

@@ -52,12 +52,13 @@ func auditPeriod(t interface{ Fatalf(string, ...any) }, w *scenario.World, c *Co
 	for _, frame := range w.Fork[from:] {
 		for _, r := range frame.Receipts {
 			switch {
-			case r.Failure != "" || r.Request.From != key && (r.Request.To != key || r.Request.Kind.Burns()):
+			case r.Covered && (r.Request.To == key) == (key == protocol.FloatKey):
+			case !r.Covered && (r.Failure != "" || r.Request.From != key && (r.Request.To != key || r.Request.Kind.Burns())):
 			case frame.Block.Height > closing:
 				period.Pending++
 			default:
 				want = append(want, fmt.Sprint(r.Request.ID(w.Genesis.Chain), " ", uint64(r.Moved)))
-				isTry := r.Request.Kind == protocol.KindPay && r.Request.Nonce.IsTry() && r.Attempt == 0
+				isTry := r.Request.Kind == protocol.KindPay && r.Request.Nonce.IsTry() && r.Attempt == 0 && frame.Block.Height < frame.Engine.State.Version5From()
 				if isTry && amends.MayRefund(&r.Request, frame.Block.Height, func() bool { return false }) {
 					if err := c.needAfter(r.Request.Nonce.Order().Height().Minus(amends.MaxRefundLead)); err != nil {
 						doubt = errors.Join(doubt, err)

@@ -20,14 +20,22 @@ import (
 // Two followers lag, crash and lose their disks under a chain that keeps
 // reorging, while a subscriber hops between them in the middle of pages.
 func TestRandomWalksAgreeWithTheChain(t *testing.T) {
+	walk(t, func(*protocol.Genesis) {})
+}
+
+func TestRandomWalksOfVersion5AgreeWithTheChain(t *testing.T) {
+	walk(t, scenario.WithVersion5(1500))
+}
+
+func walk(t *testing.T, version func(*protocol.Genesis)) {
 	t.Parallel()
 	var retractions, voids, claims int
 	rapid.Check(t, func(t *rapid.T) {
-		w := scenario.NewWorld(scenario.Genesis(scenario.Scaled(3, 1)))
+		w := scenario.NewWorld(scenario.Genesis(scenario.Scaled(3, 1), version))
 		machines := []*machine{newMachine(w.Genesis), newMachine(w.Genesis)}
 		defer machines[0].stop()
 		defer machines[1].stop()
-		everyone := Filter{}
+		everyone := Filter{protocol.FloatKey: true}
 		for _, rider := range scenario.Riders {
 			everyone[rider.Key()] = true
 		}
@@ -118,9 +126,14 @@ func auditSubscriber(t *rapid.T, w *scenario.World, s *subscriber, filter Filter
 func auditAnswers(t *rapid.T, w *scenario.World, core *Core) {
 	auditStatuses(t, w, core)
 	auditClaims(t, w, core)
+	auditOrders(t, w, core)
+	keys := []protocol.Key{protocol.FloatKey}
 	for _, rider := range scenario.Riders {
-		auditAccount(t, w, core, rider.Key())
-		auditStatement(t, w, core, rider.Key(), 1+w.Height()*(w.Height()%4)/4)
+		keys = append(keys, rider.Key())
+	}
+	for _, key := range keys {
+		auditAccount(t, w, core, key)
+		auditStatement(t, w, core, key, 1+w.Height()*(w.Height()%4)/4)
 	}
 }
 
@@ -169,6 +182,7 @@ func auditStatuses(t *rapid.T, w *scenario.World, core *Core) {
 	}
 	want := map[protocol.Hash]status{}
 	done := map[protocol.Hash]bool{}
+	moved := map[protocol.Hash]bool{}
 	for _, frame := range w.Fork {
 		stage := posted
 		height := uint64(frame.Block.Height)
@@ -177,9 +191,10 @@ func auditStatuses(t *rapid.T, w *scenario.World, core *Core) {
 		}
 		for _, r := range frame.Receipts {
 			id := r.Request.ID(w.Genesis.Chain)
-			if _, seen := want[id]; !seen || r.Failure == "" || r.Queued && !done[id] {
+			if _, seen := want[id]; !seen || r.PayeePaid() && !moved[id] || (r.Queued || r.UsedTry) && !done[id] {
 				want[id] = status{fact{id.String(), stage, height}, string(r.Failure)}
-				done[id] = r.Failure == ""
+				done[id] = r.PayeePaid() || r.UsedTry
+				moved[id] = r.PayeePaid()
 			}
 		}
 		for _, tx := range frame.Block.Txs {
@@ -235,10 +250,10 @@ func auditAccount(t *rapid.T, w *scenario.World, core *Core, key protocol.Key) {
 			if r.GetPosition() >= above {
 				t.Fatalf("position %d follows %d in a history", r.GetPosition(), above)
 			}
-			if above = r.GetPosition(); r.Failure == "" && r.Kind != "burn" && r.Kind != "exit" && r.To == key.String() {
+			if above = r.GetPosition(); (r.Failure == "" || r.Covered) && r.Kind != "burn" && r.Kind != "exit" && r.To == key.String() {
 				balance += r.Amount
 			}
-			if r.Failure == "" && r.Kind != "deposit" && r.From == key.String() {
+			if r.Failure == "" && r.Kind != "deposit" && r.From == key.String() || r.Covered && key == protocol.FloatKey {
 				balance -= r.Amount
 			}
 		}

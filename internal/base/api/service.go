@@ -38,6 +38,7 @@ type Config struct {
 	Mine       MineFunc
 	Now        func() time.Time // for the blocks that a call makes
 	FenceIsDue func() bool      // while it is, no reorg may be proposed
+	Followers  Followers        // nil if the base chain's party runs none
 	Shares     *Shares
 	Workers    parallel.Runner
 	Log        *slog.Logger
@@ -58,6 +59,8 @@ type Service struct {
 	receipts receiptsView
 	storeGap func() string
 	thaw     func(context.Context, protocol.Height) error
+
+	followers Followers
 
 	group      *raft.Node
 	intake     *intake
@@ -84,6 +87,7 @@ func New(cfg Config) *Service {
 		receipts:        cfg.Store.Receipts,
 		storeGap:        cfg.Store.WhyNotReady,
 		thaw:            cfg.Store.History.Thaw,
+		followers:       cfg.Followers,
 		group:           cfg.Group,
 		intake:          newIntake(&cfg),
 		waiters:         cfg.Waiters,

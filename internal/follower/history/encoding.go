@@ -26,6 +26,9 @@ const (
 	flagBurn
 	flagMayRefund
 	flagHadSale
+	flagVoided
+	flagCovered // the float follows as a third party, with flags of its own
+	flagRefund
 
 	// trailerFlags are those of no record, since only an open party is listed.
 	trailerFlags = flagListed
@@ -56,7 +59,8 @@ func (r *Record) append(b []byte, at address) []byte {
 	b = binary.AppendUvarint(b, r.Parties[0].flags()|r.Parties[1].flags()<<1|
 		flagIf(r.Nonce != 0, flagNonce)|flagIf(r.Attempt != 0, flagAttempt)|flagIf(unusual, flagUnusual)|
 		flagIf(r.UsedTry, flagUsedTry)|flagIf(r.Queued, flagQueued)|flagIf(r.Burn != 0, flagBurn)|
-		flagIf(r.MayRefund, flagMayRefund)|flagIf(r.HadSale, flagHadSale))
+		flagIf(r.MayRefund, flagMayRefund)|flagIf(r.HadSale, flagHadSale)|
+		flagIf(r.Voided, flagVoided)|flagIf(r.Covered, flagCovered)|flagIf(r.Refund, flagRefund))
 	b = append(b, r.ID[:]...)
 	b = r.Parties[0].append(b, &r.From, at)
 	b = r.Parties[1].append(b, &r.To, at)
@@ -79,6 +83,12 @@ func (r *Record) append(b []byte, at address) []byte {
 	}
 	if r.Burn != 0 {
 		b = binary.AppendUvarint(b, uint64(r.Burn))
+	}
+	if float := &r.Parties[2]; r.Covered {
+		b = float.append(binary.AppendUvarint(b, float.flags()), &protocol.FloatKey, at)
+	}
+	if r.Refund {
+		b = binary.BigEndian.AppendUint64(b, uint64(r.Sale))
 	}
 	return b
 }
@@ -130,6 +140,15 @@ func (r *Record) decode(found *item) bool {
 	}
 	if flags&flagBurn != 0 {
 		r.Burn = protocol.BurnIndex(d.Varint())
+	}
+	r.Voided = flags&flagVoided != 0
+	r.Covered = flags&flagCovered != 0
+	if r.Covered {
+		r.Parties[2].decode(&d, d.Varint(), new(protocol.Key), found.at)
+	}
+	r.Refund = flags&flagRefund != 0
+	if r.Refund {
+		r.Sale = protocol.Order(binary.BigEndian.Uint64(d.Fixed(8)))
 	}
 	if r.Step == Executed {
 		r.Position = found.position + protocol.Position(found.number)

@@ -15,11 +15,12 @@ const (
 	byOrder        // payments, by their payees and the numbers of their orders
 	byOwner        // anchors and gifts
 	byBurn         // places in the burn log, which are never pruned
+	byPayer        // the tries that were paid, covered, declined or queued, by the numbers of their orders and then by their payers
 
 	unusedBits = 16 // of a name
 )
 
-var indexNames = [...]string{byID: "ids", byOrder: "orders", byOwner: "lists", byBurn: "burned"}
+var indexNames = [...]string{byID: "ids", byOrder: "orders", byOwner: "lists", byBurn: "burned", byPayer: "payers"}
 
 // The operator can post one failing payment any number of times. Ranking those
 // last lets a search stop at the first of them.
@@ -48,6 +49,13 @@ func orderName(payee protocol.AccountIndex, order protocol.Order) uint64 {
 	return spread(uint64(payee)*protocol.OrderNumbers + uint64(order.Number()))
 }
 
+// payerMask is the bits of a payerName that depend on the payer. The others are enough to find an order without one.
+const payerMask = 1<<36 - 1
+
+func payerName(payer protocol.AccountIndex, order protocol.Order) uint64 {
+	return spread(uint64(order.Number()))&^payerMask | spread(uint64(payer))>>(64-36+unusedBits)<<unusedBits
+}
+
 func anchorsName(account protocol.AccountIndex) uint64 {
 	return spread(uint64(account))&^listMask | listAnchors
 }
@@ -67,12 +75,15 @@ func hint[N ~uint64](hints *[]index.Pair, name uint64, value N) {
 // hintRecord indexes a record of the block that follows the tail. It needs no key of an open party.
 func (h *History) hintRecord(r *Record, at address) error {
 	name := idName(&r.ID)
-	if r.Failure != "" && !r.Queued && !r.UsedTry {
+	if r.Failure != "" && !r.Queued && !r.IsVerdict() {
 		name |= rankFailedAtGate
 	}
 	hint(&h.hints[byID], name, at)
+	if r.Nonce != 0 && (r.IsVerdict() || r.Step == Observed) {
+		hint(&h.hints[byPayer], payerName(r.Parties[0].Account, r.Nonce.Order()), at)
+	}
 	switch {
-	case r.IsPayment() && r.Nonce != 0:
+	case (r.IsPayment() || r.Covered) && r.Nonce != 0:
 		hint(&h.hints[byOrder], orderName(r.Parties[1].Account, r.Nonce.Order()), at)
 	case r.IsGift():
 		hint(&h.hints[byOwner], keyName(&r.From, listGifts), at)
@@ -104,6 +115,9 @@ func (h *History) indexBlock(block *Block) error {
 func (h *History) addHints() error {
 	defer h.dropHints()
 	for i, hints := range h.hints {
+		if h.tail.trailer < h.indexed[i] {
+			continue
+		}
 		if err := h.indexes[i].Add(hints, uint64(h.tail.trailer)); err != nil {
 			return h.checked(err)
 		}

@@ -45,6 +45,8 @@ type History struct {
 
 	framer framer                        // for the open Draft
 	hints  [len(indexNames)][]index.Pair // likewise
+	// indexed is how far each index is whole, while Open brings another up to there. Afterwards it is zero.
+	indexed [len(indexNames)]address
 
 	tail   tail
 	floor  Floor

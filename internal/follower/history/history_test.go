@@ -112,10 +112,10 @@ func extremes() []Record {
 	const most = math.MaxUint64
 	party := Party{Open: true, Listed: true, anchored: true, Account: math.MaxUint32, Balance: most, previous: 1}
 	records := []Record{
-		{Kind: protocol.KindPay, Poster: protocol.KindBatch, Attempt: most, Parties: [2]Party{party, {Open: true, Listed: true, Account: 1}}},
-		{Kind: protocol.KindPay, Queued: true, QueueIndex: most, QueuedAt: most, Parties: [2]Party{{Open: true, Account: 1}, party}},
-		{Kind: protocol.KindBurn, Poster: protocol.KindLastCall, To: protocol.Key{3}, Queued: true, QueueIndex: 1, Burn: most, Parties: [2]Party{party}},
-		{Kind: protocol.KindBurn, Failure: protocol.BelowFee, UsedTry: true, Parties: [2]Party{party}},
+		{Kind: protocol.KindPay, Poster: protocol.KindBatch, Attempt: most, Parties: Parties{party, {Open: true, Listed: true, Account: 1}}},
+		{Kind: protocol.KindPay, Queued: true, QueueIndex: most, QueuedAt: most, Parties: Parties{{Open: true, Account: 1}, party}},
+		{Kind: protocol.KindBurn, Poster: protocol.KindLastCall, To: protocol.Key{3}, Queued: true, QueueIndex: 1, Burn: most, Parties: Parties{party}},
+		{Kind: protocol.KindBurn, Failure: protocol.BelowFee, UsedTry: true, Parties: Parties{party}},
 		{Kind: protocol.KindPay, Failure: protocol.Declined, From: protocol.Key{2}, Attempt: most, Queued: true, QueueIndex: most, QueuedAt: most, Burn: most},
 	}
 	for i := range records {

@@ -41,7 +41,7 @@ func (parent *modelBlock) child(random *rand.Rand, count int) *modelBlock {
 		r.Position = protocol.Position(len(parent.executed) + i)
 		r.Amount = protocol.Amount(1 + random.IntN(1000))
 		r.Nonce = protocol.NewOrder(b.header.Height, random.Uint32N(8)).Try(0)
-		for i := range r.Parties {
+		for i := range 2 {
 			r.Parties[i] = Party{Open: true, Listed: true, Account: protocol.AccountIndex(random.IntN(modelAccounts))}
 		}
 		r.Parties[1].Listed = r.Parties[0].Account != r.Parties[1].Account
@@ -52,7 +52,7 @@ func (parent *modelBlock) child(random *rand.Rand, count int) *modelBlock {
 		case 1:
 			r.Kind = protocol.KindDeposit
 			r.From = employer
-			r.Parties = [2]Party{1: {Open: true, Listed: true, Account: 1}}
+			r.Parties = Parties{1: {Open: true, Listed: true, Account: 1}}
 		}
 		for i := range r.Parties {
 			if party := &r.Parties[i]; party.Listed {
@@ -140,7 +140,13 @@ func (b *modelBlock) auditAccount(h *History, account protocol.AccountIndex, fro
 	if account == 0 {
 		holder.Key = employer
 	}
-	var ledger, payments []Record
+	var ledger, payments, tries []Record
+	for _, r := range b.executed {
+		if r.IsPayment() && r.Parties[0].Account == account && r.Nonce.Order().Number() == 3 && r.Height > h.floor.Height {
+			tries = append(tries, r)
+		}
+	}
+	gotTries, triesErr := h.Tries(&account, protocol.NewOrder(0, 3), 0)
 	before := holder.Balance
 	for i, r := range b.executed[from:] {
 		before -= protocol.Amount(r.Change(account))
@@ -157,5 +163,5 @@ func (b *modelBlock) auditAccount(h *History, account protocol.AccountIndex, fro
 	}
 	gotLedger, ledgerErr := h.Ledger(&holder, protocol.Position(from), protocol.Position(below), limit, parallel.Serial)
 	gotPayments, paymentsErr := h.Payments(account, protocol.NewOrder(0, 3), protocol.Position(from), limit)
-	return errors.Join(err, sameRecords("a ledger", gotLedger, ledger, ledgerErr), sameRecords("an order", gotPayments, payments, paymentsErr))
+	return errors.Join(err, sameRecords("a payer", gotTries.Records, tries, triesErr), sameRecords("a ledger", gotLedger, ledger, ledgerErr), sameRecords("an order", gotPayments, payments, paymentsErr))
 }

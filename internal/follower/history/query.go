@@ -10,7 +10,7 @@ import (
 // Trace is what the history knows of one request. Any field may be nil.
 type Trace struct {
 	// Outcome is the record on the branch that says how the request stands. The
-	// same bytes can be posted many times, so it is the one that is its verdict; or
+	// same bytes can be posted many times, so it is the one that moved money; or else its verdict; or
 	// else the latest that came through the queue; or else the first failure.
 	Outcome  *Record
 	Burn     *Record // the record of its adding to the burn log
@@ -26,7 +26,7 @@ func (t *Trace) add(found *Record) {
 	case found.Step == Imported: // which says nothing of how or when
 	case found.Step == Claimed:
 		t.Claim = found
-	case t.Outcome == nil || !t.Outcome.IsVerdict() && (found.IsVerdict() || found.Queued):
+	case t.Outcome == nil || found.outranks(t.Outcome):
 		t.Outcome = found
 	}
 }
@@ -74,14 +74,14 @@ func (r *reader) trace(id *protocol.Hash, trace *Trace) error {
 	})
 }
 
-// traceQuickly is done if a request has no hint at all, or if it comes upon a verdict that burned nothing, beside
+// traceQuickly is done if a request has no hint at all, or if it comes upon a run that took effect and burned nothing, beside
 // which no other record matters. Most questions are about such a one, and a recent one.
 func (r *reader) traceQuickly(id *protocol.Hash, hints index.Range, trace *Trace) (done bool, err error) {
 	done = true
 	failure := r.indexes[byID].Sample(hints, uint64(r.lastTraced), func(hint index.Pair) bool {
 		record := new(Record)
 		done, err = r.hintedRecord(address(hint.Value), record)
-		done = done && record.ID == *id && record.IsVerdict() && !record.Burned()
+		done = done && record.ID == *id && record.TookEffect() && !record.Burned()
 		if done {
 			done, err = r.recordOnBranch(record, address(hint.Value))
 		}
@@ -111,7 +111,7 @@ func (h *History) BurnsFor(recipient *protocol.Key, from protocol.BurnIndex, lim
 	return burns, err
 }
 
-// Payments returns up to limit of the payments to an account whose orders have the same
+// Payments returns up to limit of the payments to an account, covered ones too, whose orders have the same
 // number as the given one. They are oldest first, from a position on.
 func (h *History) Payments(payee protocol.AccountIndex, like protocol.Order, from protocol.Position, limit int) (found []Record, err error) {
 	start, err := h.reader().addressOf(from)
@@ -119,7 +119,7 @@ func (h *History) Payments(payee protocol.AccountIndex, like protocol.Order, fro
 		return nil, err
 	}
 	err = h.eachOnBranch(byOrder, index.Named(orderName(payee, like), uint64(start)), func(r *Record, _ address) bool {
-		if r.IsPayment() && r.Nonce != 0 && r.Parties[1].Account == payee && r.Nonce.Order().Number() == like.Number() {
+		if (r.IsPayment() || r.Covered) && r.Nonce != 0 && r.Parties[1].Account == payee && r.Nonce.Order().Number() == like.Number() {
 			found = append(found, *r)
 		}
 		return len(found) < limit

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/burnlog"
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -93,19 +94,19 @@ func (r *reader) recover(synced tail) error {
 	} else if found != synced {
 		return r.damaged(errors.New("the log is not the one that the snapshot was taken of"))
 	}
-	// An index reaches less far than the snapshot only if it is an older copy.
-	indexed := synced.trailer
-	for _, index := range r.indexes {
-		indexed = min(indexed, address(index.Reach()))
+	// An index reaches less far than the snapshot if it is an older copy, or if an earlier release lacked it.
+	for i, index := range r.indexes {
+		r.indexed[i] = min(synced.trailer, address(index.Reach()))
 	}
-	if indexed < synced.trailer && r.floor.Height > 0 {
+	if r.indexed[byBurn] < synced.trailer && r.floor.Height > 0 { // no other index outlives the log
 		return r.damaged(errors.New("an index is older than the snapshot, and the log has been pruned"))
 	}
 	var err error
-	r.tail, err = r.tailAt(indexed)
+	r.tail, err = r.tailAt(max(slices.Min(r.indexed[:]), r.floor.trailer))
 	if err == nil {
 		err = r.recoverBlocks()
 	}
+	clear(r.indexed[:])
 	if err != nil {
 		return err
 	}

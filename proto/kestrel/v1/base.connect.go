@@ -62,6 +62,8 @@ const (
 	BaseServiceGetRollupAccountProcedure = "/kestrel.v1.BaseService/GetRollupAccount"
 	// BaseServiceGetReceiptsProcedure is the fully-qualified name of the BaseService's GetReceipts RPC.
 	BaseServiceGetReceiptsProcedure = "/kestrel.v1.BaseService/GetReceipts"
+	// BaseServiceGetOrderProcedure is the fully-qualified name of the BaseService's GetOrder RPC.
+	BaseServiceGetOrderProcedure = "/kestrel.v1.BaseService/GetOrder"
 	// BaseServiceGetBurnsProcedure is the fully-qualified name of the BaseService's GetBurns RPC.
 	BaseServiceGetBurnsProcedure = "/kestrel.v1.BaseService/GetBurns"
 	// BaseServiceGetBurnLogProcedure is the fully-qualified name of the BaseService's GetBurnLog RPC.
@@ -111,6 +113,9 @@ type BaseServiceClient interface {
 	// whether it took effect. Whoever names the place need not be believed: compare the
 	// request's ID with the one that you were looking for.
 	GetReceipts(context.Context, *GetReceiptsRequest) (*GetReceiptsResponse, error)
+	// GetOrder is a follower's GetOrder, answered by one that the base chain's own party runs, so it is
+	// believed like all else that a base node says. A node that has no such follower answers `not_found`.
+	GetOrder(context.Context, *GetOrderRequest) (*GetOrderResponse, error)
 	// GetBurns pages through the final burns that pay a key and are not yet paid for
 	// good, those of its exits included, with a claim for each.
 	GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error)
@@ -228,6 +233,13 @@ func NewBaseServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getOrder: connect.NewClient[GetOrderRequest, GetOrderResponse](
+			httpClient,
+			baseURL+BaseServiceGetOrderProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("GetOrder")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getBurns: connect.NewClient[GetBurnsRequest, GetBurnsResponse](
 			httpClient,
 			baseURL+BaseServiceGetBurnsProcedure,
@@ -284,6 +296,7 @@ type baseServiceClient struct {
 	getExit          *connect.Client[GetExitRequest, GetExitResponse]
 	getRollupAccount *connect.Client[GetRollupAccountRequest, GetRollupAccountResponse]
 	getReceipts      *connect.Client[GetReceiptsRequest, GetReceiptsResponse]
+	getOrder         *connect.Client[GetOrderRequest, GetOrderResponse]
 	getBurns         *connect.Client[GetBurnsRequest, GetBurnsResponse]
 	getBurnLog       *connect.Client[GetBurnLogRequest, GetBurnLogResponse]
 	submit           *connect.Client[SubmitRequest, SubmitResponse]
@@ -393,6 +406,15 @@ func (c *baseServiceClient) GetReceipts(ctx context.Context, req *GetReceiptsReq
 	return nil, err
 }
 
+// GetOrder calls kestrel.v1.BaseService.GetOrder.
+func (c *baseServiceClient) GetOrder(ctx context.Context, req *GetOrderRequest) (*GetOrderResponse, error) {
+	response, err := c.getOrder.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetBurns calls kestrel.v1.BaseService.GetBurns.
 func (c *baseServiceClient) GetBurns(ctx context.Context, req *GetBurnsRequest) (*GetBurnsResponse, error) {
 	response, err := c.getBurns.CallUnary(ctx, connect.NewRequest(req))
@@ -478,6 +500,9 @@ type BaseServiceHandler interface {
 	// whether it took effect. Whoever names the place need not be believed: compare the
 	// request's ID with the one that you were looking for.
 	GetReceipts(context.Context, *GetReceiptsRequest) (*GetReceiptsResponse, error)
+	// GetOrder is a follower's GetOrder, answered by one that the base chain's own party runs, so it is
+	// believed like all else that a base node says. A node that has no such follower answers `not_found`.
+	GetOrder(context.Context, *GetOrderRequest) (*GetOrderResponse, error)
 	// GetBurns pages through the final burns that pay a key and are not yet paid for
 	// good, those of its exits included, with a claim for each.
 	GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error)
@@ -591,6 +616,13 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	baseServiceGetOrderHandler := connect.NewUnaryHandlerSimple(
+		BaseServiceGetOrderProcedure,
+		svc.GetOrder,
+		connect.WithSchema(baseServiceMethods.ByName("GetOrder")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	baseServiceGetBurnsHandler := connect.NewUnaryHandlerSimple(
 		BaseServiceGetBurnsProcedure,
 		svc.GetBurns,
@@ -657,6 +689,8 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 			baseServiceGetRollupAccountHandler.ServeHTTP(w, r)
 		case BaseServiceGetReceiptsProcedure:
 			baseServiceGetReceiptsHandler.ServeHTTP(w, r)
+		case BaseServiceGetOrderProcedure:
+			baseServiceGetOrderHandler.ServeHTTP(w, r)
 		case BaseServiceGetBurnsProcedure:
 			baseServiceGetBurnsHandler.ServeHTTP(w, r)
 		case BaseServiceGetBurnLogProcedure:
@@ -728,6 +762,10 @@ func (UnimplementedBaseServiceHandler) GetRollupAccount(context.Context, *GetRol
 
 func (UnimplementedBaseServiceHandler) GetReceipts(context.Context, *GetReceiptsRequest) (*GetReceiptsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetReceipts is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) GetOrder(context.Context, *GetOrderRequest) (*GetOrderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetOrder is not implemented"))
 }
 
 func (UnimplementedBaseServiceHandler) GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error) {

@@ -2976,7 +2976,7 @@ var File_kestrel_v1_base_proto protoreflect.FileDescriptor
 const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\n" +
 	"\x15kestrel/v1/base.proto\x12\n" +
-	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\x11\n" +
+	"kestrel.v1\x1a\x17kestrel/v1/common.proto\x1a\x19kestrel/v1/follower.proto\"\x11\n" +
 	"\x0fGetChainRequest\"\xcf\x01\n" +
 	"\x10GetChainResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +
@@ -3205,7 +3205,7 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x13ORPHANS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORPHANS_REMINE\x10\x01\x12\x13\n" +
 	"\x0fORPHANS_SHUFFLE\x10\x02\x12\x10\n" +
-	"\fORPHANS_DROP\x10\x032\xf6\v\n" +
+	"\fORPHANS_DROP\x10\x032\xc2\f\n" +
 	"\vBaseService\x12J\n" +
 	"\bGetChain\x12\x1b.kestrel.v1.GetChainRequest\x1a\x1c.kestrel.v1.GetChainResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\n" +
@@ -3222,6 +3222,7 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\aGetExit\x12\x1a.kestrel.v1.GetExitRequest\x1a\x1b.kestrel.v1.GetExitResponse\"\x03\x90\x02\x01\x12b\n" +
 	"\x10GetRollupAccount\x12#.kestrel.v1.GetRollupAccountRequest\x1a$.kestrel.v1.GetRollupAccountResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetReceipts\x12\x1e.kestrel.v1.GetReceiptsRequest\x1a\x1f.kestrel.v1.GetReceiptsResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bGetOrder\x12\x1b.kestrel.v1.GetOrderRequest\x1a\x1c.kestrel.v1.GetOrderResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetBurns\x12\x1b.kestrel.v1.GetBurnsRequest\x1a\x1c.kestrel.v1.GetBurnsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"GetBurnLog\x12\x1d.kestrel.v1.GetBurnLogRequest\x1a\x1e.kestrel.v1.GetBurnLogResponse\"\x03\x90\x02\x01\x12?\n" +
@@ -3296,6 +3297,8 @@ var file_kestrel_v1_base_proto_goTypes = []any{
 	(*Header)(nil),                   // 48: kestrel.v1.Header
 	(*Proof)(nil),                    // 49: kestrel.v1.Proof
 	(*Failure)(nil),                  // 50: kestrel.v1.Failure
+	(*GetOrderRequest)(nil),          // 51: kestrel.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 52: kestrel.v1.GetOrderResponse
 }
 var file_kestrel_v1_base_proto_depIdxs = []int32{
 	48, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
@@ -3337,33 +3340,35 @@ var file_kestrel_v1_base_proto_depIdxs = []int32{
 	25, // 36: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
 	28, // 37: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
 	31, // 38: kestrel.v1.BaseService.GetReceipts:input_type -> kestrel.v1.GetReceiptsRequest
-	34, // 39: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
-	36, // 40: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
-	38, // 41: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
-	41, // 42: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
-	44, // 43: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
-	46, // 44: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
-	2,  // 45: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
-	5,  // 46: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
-	7,  // 47: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
-	9,  // 48: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
-	12, // 49: kestrel.v1.BaseService.StreamBlock:output_type -> kestrel.v1.StreamBlockResponse
-	14, // 50: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
-	17, // 51: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
-	19, // 52: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
-	22, // 53: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
-	24, // 54: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
-	26, // 55: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
-	29, // 56: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
-	32, // 57: kestrel.v1.BaseService.GetReceipts:output_type -> kestrel.v1.GetReceiptsResponse
-	35, // 58: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
-	37, // 59: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
-	39, // 60: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
-	42, // 61: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
-	45, // 62: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
-	47, // 63: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
-	45, // [45:64] is the sub-list for method output_type
-	26, // [26:45] is the sub-list for method input_type
+	51, // 39: kestrel.v1.BaseService.GetOrder:input_type -> kestrel.v1.GetOrderRequest
+	34, // 40: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
+	36, // 41: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
+	38, // 42: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
+	41, // 43: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
+	44, // 44: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
+	46, // 45: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
+	2,  // 46: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
+	5,  // 47: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
+	7,  // 48: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
+	9,  // 49: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
+	12, // 50: kestrel.v1.BaseService.StreamBlock:output_type -> kestrel.v1.StreamBlockResponse
+	14, // 51: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
+	17, // 52: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
+	19, // 53: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
+	22, // 54: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
+	24, // 55: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
+	26, // 56: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
+	29, // 57: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
+	32, // 58: kestrel.v1.BaseService.GetReceipts:output_type -> kestrel.v1.GetReceiptsResponse
+	52, // 59: kestrel.v1.BaseService.GetOrder:output_type -> kestrel.v1.GetOrderResponse
+	35, // 60: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
+	37, // 61: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
+	39, // 62: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
+	42, // 63: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
+	45, // 64: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
+	47, // 65: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
+	46, // [46:66] is the sub-list for method output_type
+	26, // [26:46] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -3375,6 +3380,7 @@ func file_kestrel_v1_base_proto_init() {
 		return
 	}
 	file_kestrel_v1_common_proto_init()
+	file_kestrel_v1_follower_proto_init()
 	file_kestrel_v1_base_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[16].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[19].OneofWrappers = []any{}

@@ -44,6 +44,9 @@ const (
 	// FollowerServiceGetStatusProcedure is the fully-qualified name of the FollowerService's GetStatus
 	// RPC.
 	FollowerServiceGetStatusProcedure = "/kestrel.v1.FollowerService/GetStatus"
+	// FollowerServiceGetOrderProcedure is the fully-qualified name of the FollowerService's GetOrder
+	// RPC.
+	FollowerServiceGetOrderProcedure = "/kestrel.v1.FollowerService/GetOrder"
 	// FollowerServiceGetHistoryProcedure is the fully-qualified name of the FollowerService's
 	// GetHistory RPC.
 	FollowerServiceGetHistoryProcedure = "/kestrel.v1.FollowerService/GetHistory"
@@ -71,6 +74,9 @@ type FollowerServiceClient interface {
 	// GetStatus says what became of payments, burns, deposits and forced requests. Of several
 	// runs of one ID it gives the one that took effect or used its try; or else the latest in the queue; or else the first.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// GetOrder says where each of some orders stands on the rollup, or finds the payers of one.
+	// A base node can confirm all that it says, but that an order was forgotten (protocol.md, 16.2).
+	GetOrder(context.Context, *GetOrderRequest) (*GetOrderResponse, error)
 	// GetHistory pages through what an account sent and received, newest first.
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
 	// GetStatement pages through what moved a key's money for good in some period, oldest first.
@@ -123,6 +129,13 @@ func NewFollowerServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getOrder: connect.NewClient[GetOrderRequest, GetOrderResponse](
+			httpClient,
+			baseURL+FollowerServiceGetOrderProcedure,
+			connect.WithSchema(followerServiceMethods.ByName("GetOrder")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getHistory: connect.NewClient[GetHistoryRequest, GetHistoryResponse](
 			httpClient,
 			baseURL+FollowerServiceGetHistoryProcedure,
@@ -166,6 +179,7 @@ type followerServiceClient struct {
 	getAccount   *connect.Client[GetAccountRequest, GetAccountResponse]
 	listAccounts *connect.Client[ListAccountsRequest, ListAccountsResponse]
 	getStatus    *connect.Client[GetStatusRequest, GetStatusResponse]
+	getOrder     *connect.Client[GetOrderRequest, GetOrderResponse]
 	getHistory   *connect.Client[GetHistoryRequest, GetHistoryResponse]
 	getStatement *connect.Client[GetStatementRequest, GetStatementResponse]
 	findPayments *connect.Client[FindPaymentsRequest, FindPaymentsResponse]
@@ -203,6 +217,15 @@ func (c *followerServiceClient) ListAccounts(ctx context.Context, req *ListAccou
 // GetStatus calls kestrel.v1.FollowerService.GetStatus.
 func (c *followerServiceClient) GetStatus(ctx context.Context, req *GetStatusRequest) (*GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetOrder calls kestrel.v1.FollowerService.GetOrder.
+func (c *followerServiceClient) GetOrder(ctx context.Context, req *GetOrderRequest) (*GetOrderResponse, error) {
+	response, err := c.getOrder.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -261,6 +284,9 @@ type FollowerServiceHandler interface {
 	// GetStatus says what became of payments, burns, deposits and forced requests. Of several
 	// runs of one ID it gives the one that took effect or used its try; or else the latest in the queue; or else the first.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// GetOrder says where each of some orders stands on the rollup, or finds the payers of one.
+	// A base node can confirm all that it says, but that an order was forgotten (protocol.md, 16.2).
+	GetOrder(context.Context, *GetOrderRequest) (*GetOrderResponse, error)
 	// GetHistory pages through what an account sent and received, newest first.
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
 	// GetStatement pages through what moved a key's money for good in some period, oldest first.
@@ -309,6 +335,13 @@ func NewFollowerServiceHandler(svc FollowerServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	followerServiceGetOrderHandler := connect.NewUnaryHandlerSimple(
+		FollowerServiceGetOrderProcedure,
+		svc.GetOrder,
+		connect.WithSchema(followerServiceMethods.ByName("GetOrder")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	followerServiceGetHistoryHandler := connect.NewUnaryHandlerSimple(
 		FollowerServiceGetHistoryProcedure,
 		svc.GetHistory,
@@ -353,6 +386,8 @@ func NewFollowerServiceHandler(svc FollowerServiceHandler, opts ...connect.Handl
 			followerServiceListAccountsHandler.ServeHTTP(w, r)
 		case FollowerServiceGetStatusProcedure:
 			followerServiceGetStatusHandler.ServeHTTP(w, r)
+		case FollowerServiceGetOrderProcedure:
+			followerServiceGetOrderHandler.ServeHTTP(w, r)
 		case FollowerServiceGetHistoryProcedure:
 			followerServiceGetHistoryHandler.ServeHTTP(w, r)
 		case FollowerServiceGetStatementProcedure:
@@ -386,6 +421,10 @@ func (UnimplementedFollowerServiceHandler) ListAccounts(context.Context, *ListAc
 
 func (UnimplementedFollowerServiceHandler) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.FollowerService.GetStatus is not implemented"))
+}
+
+func (UnimplementedFollowerServiceHandler) GetOrder(context.Context, *GetOrderRequest) (*GetOrderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.FollowerService.GetOrder is not implemented"))
 }
 
 func (UnimplementedFollowerServiceHandler) GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error) {

@@ -80,6 +80,64 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{0}
 }
 
+type OrderState int32
+
+const (
+	OrderState_ORDER_STATE_UNSPECIFIED OrderState = 0 // the follower cannot tell yet
+	OrderState_ORDER_STATE_OPEN        OrderState = 1 // it is unpaid, and next_try can pay it
+	OrderState_ORDER_STATE_PAID        OrderState = 2 // its payer was charged
+	OrderState_ORDER_STATE_COVERED     OrderState = 3 // the float paid a payee, and its payer was not charged and never will be
+	OrderState_ORDER_STATE_FORGOTTEN   OrderState = 4 // it was closed unpaid: by its age, a full window or its account's opening
+	OrderState_ORDER_STATE_PRUNED      OrderState = 5 // it is closed, and the follower no longer keeps the blocks that would say how
+)
+
+// Enum value maps for OrderState.
+var (
+	OrderState_name = map[int32]string{
+		0: "ORDER_STATE_UNSPECIFIED",
+		1: "ORDER_STATE_OPEN",
+		2: "ORDER_STATE_PAID",
+		3: "ORDER_STATE_COVERED",
+		4: "ORDER_STATE_FORGOTTEN",
+		5: "ORDER_STATE_PRUNED",
+	}
+	OrderState_value = map[string]int32{
+		"ORDER_STATE_UNSPECIFIED": 0,
+		"ORDER_STATE_OPEN":        1,
+		"ORDER_STATE_PAID":        2,
+		"ORDER_STATE_COVERED":     3,
+		"ORDER_STATE_FORGOTTEN":   4,
+		"ORDER_STATE_PRUNED":      5,
+	}
+)
+
+func (x OrderState) Enum() *OrderState {
+	p := new(OrderState)
+	*p = x
+	return p
+}
+
+func (x OrderState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OrderState) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_follower_proto_enumTypes[1].Descriptor()
+}
+
+func (OrderState) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_follower_proto_enumTypes[1]
+}
+
+func (x OrderState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OrderState.Descriptor instead.
+func (OrderState) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{1}
+}
+
 type GetProgressRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -522,7 +580,12 @@ type Receipt struct {
 	// The time of its batch's block; or of its queue entry's while it is OBSERVED, and of the claim's in the event of one.
 	TimeMs uint64 `protobuf:"varint,22,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// From GetHistory, if asked: the ID of the sale that this refunds. It is present and empty if the follower lacks the block that would tell.
-	RefundOf      *string `protobuf:"bytes,23,opt,name=refund_of,json=refundOf,proto3,oneof" json:"refund_of,omitempty"`
+	RefundOf *string `protobuf:"bytes,23,opt,name=refund_of,json=refundOf,proto3,oneof" json:"refund_of,omitempty"`
+	// Its payer was not charged, for the reason in `failure`, and the operator's float paid `amount` to its payee.
+	// It is no payment of hers, so never refund or credit it to her.
+	Covered       bool   `protobuf:"varint,24,opt,name=covered,proto3" json:"covered,omitempty"`
+	Voided        bool   `protobuf:"varint,25,opt,name=voided,proto3" json:"voided,omitempty"` // the operator voided its try, and `failure` is the operator's word
+	Sale          string `protobuf:"bytes,26,opt,name=sale,proto3" json:"sale,omitempty"`      // if it is a refund: the order, which `to` paid, that it names in what is signed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +781,27 @@ func (x *Receipt) GetRefundOf() string {
 	return ""
 }
 
+func (x *Receipt) GetCovered() bool {
+	if x != nil {
+		return x.Covered
+	}
+	return false
+}
+
+func (x *Receipt) GetVoided() bool {
+	if x != nil {
+		return x.Voided
+	}
+	return false
+}
+
+func (x *Receipt) GetSale() string {
+	if x != nil {
+		return x.Sale
+	}
+	return ""
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"` // at most 4,096
@@ -842,6 +926,338 @@ func (x *GetStatusResponse) GetPrunedHeight() uint64 {
 	return 0
 }
 
+type GetOrderRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Questions []*OrderQuestion       `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"` // at most 1,024
+	// As in GetStatusRequest: answer at once, and leave it to the caller to go by posted_position.
+	NoWait        bool `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOrderRequest) Reset() {
+	*x = GetOrderRequest{}
+	mi := &file_kestrel_v1_follower_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrderRequest) ProtoMessage() {}
+
+func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_follower_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
+func (*GetOrderRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetOrderRequest) GetQuestions() []*OrderQuestion {
+	if x != nil {
+		return x.Questions
+	}
+	return nil
+}
+
+func (x *GetOrderRequest) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
+}
+
+type OrderQuestion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is empty, this must be the only question. The answer then has a status for each of the
+	// first 64 keys that have run or queued a try of the order, and none if no key has.
+	Payer         string `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
+	Order         string `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`                                    // ord1... or bill1...
+	WithRenewals  bool   `protobuf:"varint,3,opt,name=with_renewals,json=withRenewals,proto3" json:"with_renewals,omitempty"` // asks for OrderStatus.renewals
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderQuestion) Reset() {
+	*x = OrderQuestion{}
+	mi := &file_kestrel_v1_follower_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderQuestion) ProtoMessage() {}
+
+func (x *OrderQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_follower_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderQuestion.ProtoReflect.Descriptor instead.
+func (*OrderQuestion) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OrderQuestion) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *OrderQuestion) GetOrder() string {
+	if x != nil {
+		return x.Order
+	}
+	return ""
+}
+
+func (x *OrderQuestion) GetWithRenewals() bool {
+	if x != nil {
+		return x.WithRenewals
+	}
+	return false
+}
+
+type GetOrderResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each question, in order. A full answer has fewer, and the caller asks for the rest again.
+	Orders          []*OrderStatus `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	Height          uint64         `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`                                            // the follower's tip
+	PostedPosition  uint64         `protobuf:"varint,3,opt,name=posted_position,json=postedPosition,proto3" json:"posted_position,omitempty"`      // everything below this position was searched
+	FinalBatchClock uint64         `protobuf:"varint,4,opt,name=final_batch_clock,json=finalBatchClock,proto3" json:"final_batch_clock,omitempty"` // a tap that has not run, and whose expiry is below this, never will
+	FinalClock      uint64         `protobuf:"varint,5,opt,name=final_clock,json=finalClock,proto3" json:"final_clock,omitempty"`                  // the same for a forced request
+	Incomplete      bool           `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                    // with no payer: the follower lacks some blocks, or there may be more keys
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetOrderResponse) Reset() {
+	*x = GetOrderResponse{}
+	mi := &file_kestrel_v1_follower_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrderResponse) ProtoMessage() {}
+
+func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_follower_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
+func (*GetOrderResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetOrderResponse) GetOrders() []*OrderStatus {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *GetOrderResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetOrderResponse) GetPostedPosition() uint64 {
+	if x != nil {
+		return x.PostedPosition
+	}
+	return 0
+}
+
+func (x *GetOrderResponse) GetFinalBatchClock() uint64 {
+	if x != nil {
+		return x.FinalBatchClock
+	}
+	return 0
+}
+
+func (x *GetOrderResponse) GetFinalClock() uint64 {
+	if x != nil {
+		return x.FinalClock
+	}
+	return 0
+}
+
+func (x *GetOrderResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+type OrderStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Payer string                 `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
+	Order string                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"` // ord1...
+	State OrderState             `protobuf:"varint,3,opt,name=state,proto3,enum=kestrel.v1.OrderState" json:"state,omitempty"`
+	Tier  Tier                   `protobuf:"varint,4,opt,name=tier,proto3,enum=kestrel.v1.Tier" json:"tier,omitempty"` // FINAL if the final state says the same. An order that is open may still be paid
+	// The run that charged the payer. Check it with a base node's GetReceipts, at its position.
+	// The stage of a withdrawal is CLAIMED once the bridge has paid it out.
+	Paid *Receipt `protobuf:"bytes,5,opt,name=paid,proto3" json:"paid,omitempty"`
+	// The first run that the float paid. An order can have both, if its payer also forced it. If this one
+	// failed with nonce_used, its base receipt does not show that the payer was never charged.
+	Covered  *Receipt `protobuf:"bytes,6,opt,name=covered,proto3" json:"covered,omitempty"`
+	Declined *Receipt `protobuf:"bytes,7,opt,name=declined,proto3" json:"declined,omitempty"`               // the latest run that used a try and paid nobody
+	NextTry  uint32   `protobuf:"varint,8,opt,name=next_try,json=nextTry,proto3" json:"next_try,omitempty"` // if it is open: the lowest try that is fresh
+	// If asked for: the runs, oldest first, that charged this payer for a higher order with the same number.
+	// A refund or a row of a payout takes such an order once its own is forgotten.
+	Renewals           []*Receipt `protobuf:"bytes,9,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	RenewalsIncomplete bool       `protobuf:"varint,10,opt,name=renewals_incomplete,json=renewalsIncomplete,proto3" json:"renewals_incomplete,omitempty"` // there may be others: the follower lacks some blocks, or they are over 32
+	// With no payer: the key's deposits and waiting forced requests that have this order. Deposits have a window
+	// of their own, on the base chain, so `state` says nothing of them.
+	Queued        []*Receipt `protobuf:"bytes,11,rep,name=queued,proto3" json:"queued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderStatus) Reset() {
+	*x = OrderStatus{}
+	mi := &file_kestrel_v1_follower_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderStatus) ProtoMessage() {}
+
+func (x *OrderStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_follower_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
+func (*OrderStatus) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OrderStatus) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *OrderStatus) GetOrder() string {
+	if x != nil {
+		return x.Order
+	}
+	return ""
+}
+
+func (x *OrderStatus) GetState() OrderState {
+	if x != nil {
+		return x.State
+	}
+	return OrderState_ORDER_STATE_UNSPECIFIED
+}
+
+func (x *OrderStatus) GetTier() Tier {
+	if x != nil {
+		return x.Tier
+	}
+	return Tier_TIER_UNSPECIFIED
+}
+
+func (x *OrderStatus) GetPaid() *Receipt {
+	if x != nil {
+		return x.Paid
+	}
+	return nil
+}
+
+func (x *OrderStatus) GetCovered() *Receipt {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *OrderStatus) GetDeclined() *Receipt {
+	if x != nil {
+		return x.Declined
+	}
+	return nil
+}
+
+func (x *OrderStatus) GetNextTry() uint32 {
+	if x != nil {
+		return x.NextTry
+	}
+	return 0
+}
+
+func (x *OrderStatus) GetRenewals() []*Receipt {
+	if x != nil {
+		return x.Renewals
+	}
+	return nil
+}
+
+func (x *OrderStatus) GetRenewalsIncomplete() bool {
+	if x != nil {
+		return x.RenewalsIncomplete
+	}
+	return false
+}
+
+func (x *OrderStatus) GetQueued() []*Receipt {
+	if x != nil {
+		return x.Queued
+	}
+	return nil
+}
+
 type GetHistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -854,7 +1270,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[10]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1282,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[10]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1295,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHistoryRequest) GetKey() string {
@@ -921,7 +1337,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[11]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1349,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[11]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1362,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHistoryResponse) GetReceipts() []*Receipt {
@@ -987,7 +1403,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[12]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1415,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[12]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1428,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatementRequest) GetKey() string {
@@ -1075,7 +1491,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[13]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1503,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[13]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1516,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatementResponse) GetPeriod() *StatementPeriod {
@@ -1139,7 +1555,7 @@ type StatementPeriod struct {
 
 func (x *StatementPeriod) Reset() {
 	*x = StatementPeriod{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[14]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1567,7 @@ func (x *StatementPeriod) String() string {
 func (*StatementPeriod) ProtoMessage() {}
 
 func (x *StatementPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[14]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1580,7 @@ func (x *StatementPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPeriod.ProtoReflect.Descriptor instead.
 func (*StatementPeriod) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatementPeriod) GetOpeningHeight() uint64 {
@@ -1222,7 +1638,8 @@ type StatementLine struct {
 	TimeMs   uint64                 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Height   uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	Position uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	// payment, refund, top-up, withdrawal, exit, or gift: a deposit for another key, which comes out of base money
+	// payment, refund, top-up, withdrawal, exit; gift: a deposit for another key, which comes out of base money;
+	// or covered: what the operator's float paid in place of a payer. The payee's counterparty is then the float
 	Kind          string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	Counterparty  string `protobuf:"bytes,6,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	Amount        uint64 `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
@@ -1230,13 +1647,14 @@ type StatementLine struct {
 	Balance       uint64 `protobuf:"varint,9,opt,name=balance,proto3" json:"balance,omitempty"` // after it
 	Order         string `protobuf:"bytes,10,opt,name=order,proto3" json:"order,omitempty"`
 	RefundOf      string `protobuf:"bytes,11,opt,name=refund_of,json=refundOf,proto3" json:"refund_of,omitempty"` // the ID of the sale, in a refund that this key made or received
+	Sale          string `protobuf:"bytes,12,opt,name=sale,proto3" json:"sale,omitempty"`                         // as in Receipt. It is there even if the sale has been pruned, and refund_of is empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[15]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1666,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[15]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1679,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatementLine) GetId() string {
@@ -1341,21 +1759,29 @@ func (x *StatementLine) GetRefundOf() string {
 	return ""
 }
 
+func (x *StatementLine) GetSale() string {
+	if x != nil {
+		return x.Sale
+	}
+	return ""
+}
+
 type FindPaymentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payee         string                 `protobuf:"bytes,1,opt,name=payee,proto3" json:"payee,omitempty"`
 	Order         string                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`                           // ord1...
 	AnyHeight     bool                   `protobuf:"varint,3,opt,name=any_height,json=anyHeight,proto3" json:"any_height,omitempty"` // go by the order's number alone, as one does to find a refund
 	FromPosition  uint64                 `protobuf:"varint,4,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`             // how long to wait while there is none; at most 30,000
-	FromHeight    uint64                 `protobuf:"varint,6,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"` // the first block to search, so that a follower which lacks older ones can answer
+	WaitMs        uint32                 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`                // how long to wait while there is none; at most 30,000
+	FromHeight    uint64                 `protobuf:"varint,6,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`    // the first block to search, so that a follower which lacks older ones can answer
+	WithCovered   bool                   `protobuf:"varint,7,opt,name=with_covered,json=withCovered,proto3" json:"with_covered,omitempty"` // also list the payments that the float made in their payers' place
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindPaymentsRequest) Reset() {
 	*x = FindPaymentsRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[16]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1793,7 @@ func (x *FindPaymentsRequest) String() string {
 func (*FindPaymentsRequest) ProtoMessage() {}
 
 func (x *FindPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[16]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1806,7 @@ func (x *FindPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*FindPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindPaymentsRequest) GetPayee() string {
@@ -1425,6 +1851,13 @@ func (x *FindPaymentsRequest) GetFromHeight() uint64 {
 	return 0
 }
 
+func (x *FindPaymentsRequest) GetWithCovered() bool {
+	if x != nil {
+		return x.WithCovered
+	}
+	return false
+}
+
 type FindPaymentsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipts      []*Receipt             `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`                                    // that took effect, oldest first. Each key can pay an order once
@@ -1436,7 +1869,7 @@ type FindPaymentsResponse struct {
 
 func (x *FindPaymentsResponse) Reset() {
 	*x = FindPaymentsResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[17]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1881,7 @@ func (x *FindPaymentsResponse) String() string {
 func (*FindPaymentsResponse) ProtoMessage() {}
 
 func (x *FindPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[17]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1894,7 @@ func (x *FindPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*FindPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindPaymentsResponse) GetReceipts() []*Receipt {
@@ -1496,7 +1929,7 @@ type GetClaimsRequest struct {
 
 func (x *GetClaimsRequest) Reset() {
 	*x = GetClaimsRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[18]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1941,7 @@ func (x *GetClaimsRequest) String() string {
 func (*GetClaimsRequest) ProtoMessage() {}
 
 func (x *GetClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[18]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1954,7 @@ func (x *GetClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimsRequest.ProtoReflect.Descriptor instead.
 func (*GetClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetClaimsRequest) GetIds() []string {
@@ -1557,7 +1990,7 @@ type GetClaimsResponse struct {
 
 func (x *GetClaimsResponse) Reset() {
 	*x = GetClaimsResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[19]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +2002,7 @@ func (x *GetClaimsResponse) String() string {
 func (*GetClaimsResponse) ProtoMessage() {}
 
 func (x *GetClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[19]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +2015,7 @@ func (x *GetClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimsResponse.ProtoReflect.Descriptor instead.
 func (*GetClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetClaimsResponse) GetHeight() uint64 {
@@ -1627,7 +2060,7 @@ type ClaimProof struct {
 
 func (x *ClaimProof) Reset() {
 	*x = ClaimProof{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[20]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +2072,7 @@ func (x *ClaimProof) String() string {
 func (*ClaimProof) ProtoMessage() {}
 
 func (x *ClaimProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[20]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +2085,7 @@ func (x *ClaimProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimProof.ProtoReflect.Descriptor instead.
 func (*ClaimProof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClaimProof) GetId() string {
@@ -1710,7 +2143,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[21]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +2155,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[21]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +2168,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchRequest) GetCursor() string {
@@ -1779,7 +2212,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[22]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2224,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[22]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2237,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchResponse) GetEvents() []*Receipt {
@@ -1878,7 +2311,7 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x14ListAccountsResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\xb3\x06\n" +
+	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\xf9\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x14\n" +
@@ -1905,7 +2338,10 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x03try\x18\x14 \x01(\rR\x03try\x12\x1c\n" +
 	"\trequested\x18\x15 \x01(\x04R\trequested\x12\x17\n" +
 	"\atime_ms\x18\x16 \x01(\x04R\x06timeMs\x12 \n" +
-	"\trefund_of\x18\x17 \x01(\tH\aR\brefundOf\x88\x01\x01B\v\n" +
+	"\trefund_of\x18\x17 \x01(\tH\aR\brefundOf\x88\x01\x01\x12\x18\n" +
+	"\acovered\x18\x18 \x01(\bR\acovered\x12\x16\n" +
+	"\x06voided\x18\x19 \x01(\bR\x06voided\x12\x12\n" +
+	"\x04sale\x18\x1a \x01(\tR\x04saleB\v\n" +
 	"\t_positionB\x0f\n" +
 	"\r_batch_heightB\x0f\n" +
 	"\r_queue_heightB\x0e\n" +
@@ -1922,7 +2358,37 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12'\n" +
 	"\x0fposted_position\x18\x03 \x01(\x04R\x0epostedPosition\x12#\n" +
-	"\rpruned_height\x18\x04 \x01(\x04R\fprunedHeight\"v\n" +
+	"\rpruned_height\x18\x04 \x01(\x04R\fprunedHeight\"c\n" +
+	"\x0fGetOrderRequest\x127\n" +
+	"\tquestions\x18\x01 \x03(\v2\x19.kestrel.v1.OrderQuestionR\tquestions\x12\x17\n" +
+	"\ano_wait\x18\x02 \x01(\bR\x06noWait\"`\n" +
+	"\rOrderQuestion\x12\x14\n" +
+	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\tR\x05order\x12#\n" +
+	"\rwith_renewals\x18\x03 \x01(\bR\fwithRenewals\"\xf1\x01\n" +
+	"\x10GetOrderResponse\x12/\n" +
+	"\x06orders\x18\x01 \x03(\v2\x17.kestrel.v1.OrderStatusR\x06orders\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12'\n" +
+	"\x0fposted_position\x18\x03 \x01(\x04R\x0epostedPosition\x12*\n" +
+	"\x11final_batch_clock\x18\x04 \x01(\x04R\x0ffinalBatchClock\x12\x1f\n" +
+	"\vfinal_clock\x18\x05 \x01(\x04R\n" +
+	"finalClock\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x06 \x01(\bR\n" +
+	"incomplete\"\xc0\x03\n" +
+	"\vOrderStatus\x12\x14\n" +
+	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\tR\x05order\x12,\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x16.kestrel.v1.OrderStateR\x05state\x12$\n" +
+	"\x04tier\x18\x04 \x01(\x0e2\x10.kestrel.v1.TierR\x04tier\x12'\n" +
+	"\x04paid\x18\x05 \x01(\v2\x13.kestrel.v1.ReceiptR\x04paid\x12-\n" +
+	"\acovered\x18\x06 \x01(\v2\x13.kestrel.v1.ReceiptR\acovered\x12/\n" +
+	"\bdeclined\x18\a \x01(\v2\x13.kestrel.v1.ReceiptR\bdeclined\x12\x19\n" +
+	"\bnext_try\x18\b \x01(\rR\anextTry\x12/\n" +
+	"\brenewals\x18\t \x03(\v2\x13.kestrel.v1.ReceiptR\brenewals\x12/\n" +
+	"\x13renewals_incomplete\x18\n" +
+	" \x01(\bR\x12renewalsIncomplete\x12+\n" +
+	"\x06queued\x18\v \x03(\v2\x13.kestrel.v1.ReceiptR\x06queued\"v\n" +
 	"\x11GetHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -1954,7 +2420,7 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x0fclosing_balance\x18\x04 \x01(\x04R\x0eclosingBalance\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x18\n" +
 	"\apending\x18\x06 \x01(\rR\apending\x12%\n" +
-	"\x0eposted_balance\x18\a \x01(\x04R\rpostedBalance\"\xa1\x02\n" +
+	"\x0eposted_balance\x18\a \x01(\x04R\rpostedBalance\"\xb5\x02\n" +
 	"\rStatementLine\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x16\n" +
@@ -1967,7 +2433,8 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\abalance\x18\t \x01(\x04R\abalance\x12\x14\n" +
 	"\x05order\x18\n" +
 	" \x01(\tR\x05order\x12\x1b\n" +
-	"\trefund_of\x18\v \x01(\tR\brefundOf\"\xbf\x01\n" +
+	"\trefund_of\x18\v \x01(\tR\brefundOf\x12\x12\n" +
+	"\x04sale\x18\f \x01(\tR\x04sale\"\xe2\x01\n" +
 	"\x13FindPaymentsRequest\x12\x14\n" +
 	"\x05payee\x18\x01 \x01(\tR\x05payee\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\tR\x05order\x12\x1d\n" +
@@ -1976,7 +2443,8 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\rfrom_position\x18\x04 \x01(\x04R\ffromPosition\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vfrom_height\x18\x06 \x01(\x04R\n" +
-	"fromHeight\"\x9b\x01\n" +
+	"fromHeight\x12!\n" +
+	"\fwith_covered\x18\a \x01(\bR\vwithCovered\"\x9b\x01\n" +
 	"\x14FindPaymentsResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12(\n" +
@@ -2025,13 +2493,22 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\fSTAGE_POSTED\x10\x02\x12\x0f\n" +
 	"\vSTAGE_FINAL\x10\x03\x12\x11\n" +
 	"\rSTAGE_CLAIMED\x10\x04\x12\x12\n" +
-	"\x0eSTAGE_REVERTED\x10\x052\xf0\x05\n" +
+	"\x0eSTAGE_REVERTED\x10\x05*\xa1\x01\n" +
+	"\n" +
+	"OrderState\x12\x1b\n" +
+	"\x17ORDER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10ORDER_STATE_OPEN\x10\x01\x12\x14\n" +
+	"\x10ORDER_STATE_PAID\x10\x02\x12\x17\n" +
+	"\x13ORDER_STATE_COVERED\x10\x03\x12\x19\n" +
+	"\x15ORDER_STATE_FORGOTTEN\x10\x04\x12\x16\n" +
+	"\x12ORDER_STATE_PRUNED\x10\x052\xbc\x06\n" +
 	"\x0fFollowerService\x12S\n" +
 	"\vGetProgress\x12\x1e.kestrel.v1.GetProgressRequest\x1a\x1f.kestrel.v1.GetProgressResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"GetAccount\x12\x1d.kestrel.v1.GetAccountRequest\x1a\x1e.kestrel.v1.GetAccountResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\fListAccounts\x12\x1f.kestrel.v1.ListAccountsRequest\x1a .kestrel.v1.ListAccountsResponse\"\x03\x90\x02\x01\x12M\n" +
-	"\tGetStatus\x12\x1c.kestrel.v1.GetStatusRequest\x1a\x1d.kestrel.v1.GetStatusResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\tGetStatus\x12\x1c.kestrel.v1.GetStatusRequest\x1a\x1d.kestrel.v1.GetStatusResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bGetOrder\x12\x1b.kestrel.v1.GetOrderRequest\x1a\x1c.kestrel.v1.GetOrderResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"GetHistory\x12\x1d.kestrel.v1.GetHistoryRequest\x1a\x1e.kestrel.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\fGetStatement\x12\x1f.kestrel.v1.GetStatementRequest\x1a .kestrel.v1.GetStatementResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -2051,77 +2528,93 @@ func file_kestrel_v1_follower_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_follower_proto_rawDescData
 }
 
-var file_kestrel_v1_follower_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_follower_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_kestrel_v1_follower_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_kestrel_v1_follower_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_kestrel_v1_follower_proto_goTypes = []any{
 	(Stage)(0),                   // 0: kestrel.v1.Stage
-	(*GetProgressRequest)(nil),   // 1: kestrel.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),  // 2: kestrel.v1.GetProgressResponse
-	(*GetAccountRequest)(nil),    // 3: kestrel.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),   // 4: kestrel.v1.GetAccountResponse
-	(*AccountState)(nil),         // 5: kestrel.v1.AccountState
-	(*ListAccountsRequest)(nil),  // 6: kestrel.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil), // 7: kestrel.v1.ListAccountsResponse
-	(*Receipt)(nil),              // 8: kestrel.v1.Receipt
-	(*GetStatusRequest)(nil),     // 9: kestrel.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 10: kestrel.v1.GetStatusResponse
-	(*GetHistoryRequest)(nil),    // 11: kestrel.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),   // 12: kestrel.v1.GetHistoryResponse
-	(*GetStatementRequest)(nil),  // 13: kestrel.v1.GetStatementRequest
-	(*GetStatementResponse)(nil), // 14: kestrel.v1.GetStatementResponse
-	(*StatementPeriod)(nil),      // 15: kestrel.v1.StatementPeriod
-	(*StatementLine)(nil),        // 16: kestrel.v1.StatementLine
-	(*FindPaymentsRequest)(nil),  // 17: kestrel.v1.FindPaymentsRequest
-	(*FindPaymentsResponse)(nil), // 18: kestrel.v1.FindPaymentsResponse
-	(*GetClaimsRequest)(nil),     // 19: kestrel.v1.GetClaimsRequest
-	(*GetClaimsResponse)(nil),    // 20: kestrel.v1.GetClaimsResponse
-	(*ClaimProof)(nil),           // 21: kestrel.v1.ClaimProof
-	(*WatchRequest)(nil),         // 22: kestrel.v1.WatchRequest
-	(*WatchResponse)(nil),        // 23: kestrel.v1.WatchResponse
-	(*Header)(nil),               // 24: kestrel.v1.Header
-	(*Proof)(nil),                // 25: kestrel.v1.Proof
-	(Tier)(0),                    // 26: kestrel.v1.Tier
-	(*Failure)(nil),              // 27: kestrel.v1.Failure
+	(OrderState)(0),              // 1: kestrel.v1.OrderState
+	(*GetProgressRequest)(nil),   // 2: kestrel.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),  // 3: kestrel.v1.GetProgressResponse
+	(*GetAccountRequest)(nil),    // 4: kestrel.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),   // 5: kestrel.v1.GetAccountResponse
+	(*AccountState)(nil),         // 6: kestrel.v1.AccountState
+	(*ListAccountsRequest)(nil),  // 7: kestrel.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil), // 8: kestrel.v1.ListAccountsResponse
+	(*Receipt)(nil),              // 9: kestrel.v1.Receipt
+	(*GetStatusRequest)(nil),     // 10: kestrel.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),    // 11: kestrel.v1.GetStatusResponse
+	(*GetOrderRequest)(nil),      // 12: kestrel.v1.GetOrderRequest
+	(*OrderQuestion)(nil),        // 13: kestrel.v1.OrderQuestion
+	(*GetOrderResponse)(nil),     // 14: kestrel.v1.GetOrderResponse
+	(*OrderStatus)(nil),          // 15: kestrel.v1.OrderStatus
+	(*GetHistoryRequest)(nil),    // 16: kestrel.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),   // 17: kestrel.v1.GetHistoryResponse
+	(*GetStatementRequest)(nil),  // 18: kestrel.v1.GetStatementRequest
+	(*GetStatementResponse)(nil), // 19: kestrel.v1.GetStatementResponse
+	(*StatementPeriod)(nil),      // 20: kestrel.v1.StatementPeriod
+	(*StatementLine)(nil),        // 21: kestrel.v1.StatementLine
+	(*FindPaymentsRequest)(nil),  // 22: kestrel.v1.FindPaymentsRequest
+	(*FindPaymentsResponse)(nil), // 23: kestrel.v1.FindPaymentsResponse
+	(*GetClaimsRequest)(nil),     // 24: kestrel.v1.GetClaimsRequest
+	(*GetClaimsResponse)(nil),    // 25: kestrel.v1.GetClaimsResponse
+	(*ClaimProof)(nil),           // 26: kestrel.v1.ClaimProof
+	(*WatchRequest)(nil),         // 27: kestrel.v1.WatchRequest
+	(*WatchResponse)(nil),        // 28: kestrel.v1.WatchResponse
+	(*Header)(nil),               // 29: kestrel.v1.Header
+	(*Proof)(nil),                // 30: kestrel.v1.Proof
+	(Tier)(0),                    // 31: kestrel.v1.Tier
+	(*Failure)(nil),              // 32: kestrel.v1.Failure
 }
 var file_kestrel_v1_follower_proto_depIdxs = []int32{
-	24, // 0: kestrel.v1.GetProgressResponse.tip:type_name -> kestrel.v1.Header
-	5,  // 1: kestrel.v1.GetAccountResponse.posted:type_name -> kestrel.v1.AccountState
-	5,  // 2: kestrel.v1.GetAccountResponse.final:type_name -> kestrel.v1.AccountState
-	25, // 3: kestrel.v1.GetAccountResponse.proof:type_name -> kestrel.v1.Proof
-	26, // 4: kestrel.v1.AccountState.tier:type_name -> kestrel.v1.Tier
+	29, // 0: kestrel.v1.GetProgressResponse.tip:type_name -> kestrel.v1.Header
+	6,  // 1: kestrel.v1.GetAccountResponse.posted:type_name -> kestrel.v1.AccountState
+	6,  // 2: kestrel.v1.GetAccountResponse.final:type_name -> kestrel.v1.AccountState
+	30, // 3: kestrel.v1.GetAccountResponse.proof:type_name -> kestrel.v1.Proof
+	31, // 4: kestrel.v1.AccountState.tier:type_name -> kestrel.v1.Tier
 	0,  // 5: kestrel.v1.Receipt.stage:type_name -> kestrel.v1.Stage
 	0,  // 6: kestrel.v1.Receipt.reverts:type_name -> kestrel.v1.Stage
-	8,  // 7: kestrel.v1.GetStatusResponse.receipts:type_name -> kestrel.v1.Receipt
-	8,  // 8: kestrel.v1.GetHistoryResponse.receipts:type_name -> kestrel.v1.Receipt
-	15, // 9: kestrel.v1.GetStatementResponse.period:type_name -> kestrel.v1.StatementPeriod
-	16, // 10: kestrel.v1.GetStatementResponse.lines:type_name -> kestrel.v1.StatementLine
-	8,  // 11: kestrel.v1.FindPaymentsResponse.receipts:type_name -> kestrel.v1.Receipt
-	21, // 12: kestrel.v1.GetClaimsResponse.claims:type_name -> kestrel.v1.ClaimProof
-	27, // 13: kestrel.v1.ClaimProof.failure:type_name -> kestrel.v1.Failure
-	8,  // 14: kestrel.v1.WatchResponse.events:type_name -> kestrel.v1.Receipt
-	1,  // 15: kestrel.v1.FollowerService.GetProgress:input_type -> kestrel.v1.GetProgressRequest
-	3,  // 16: kestrel.v1.FollowerService.GetAccount:input_type -> kestrel.v1.GetAccountRequest
-	6,  // 17: kestrel.v1.FollowerService.ListAccounts:input_type -> kestrel.v1.ListAccountsRequest
-	9,  // 18: kestrel.v1.FollowerService.GetStatus:input_type -> kestrel.v1.GetStatusRequest
-	11, // 19: kestrel.v1.FollowerService.GetHistory:input_type -> kestrel.v1.GetHistoryRequest
-	13, // 20: kestrel.v1.FollowerService.GetStatement:input_type -> kestrel.v1.GetStatementRequest
-	17, // 21: kestrel.v1.FollowerService.FindPayments:input_type -> kestrel.v1.FindPaymentsRequest
-	19, // 22: kestrel.v1.FollowerService.GetClaims:input_type -> kestrel.v1.GetClaimsRequest
-	22, // 23: kestrel.v1.FollowerService.Watch:input_type -> kestrel.v1.WatchRequest
-	2,  // 24: kestrel.v1.FollowerService.GetProgress:output_type -> kestrel.v1.GetProgressResponse
-	4,  // 25: kestrel.v1.FollowerService.GetAccount:output_type -> kestrel.v1.GetAccountResponse
-	7,  // 26: kestrel.v1.FollowerService.ListAccounts:output_type -> kestrel.v1.ListAccountsResponse
-	10, // 27: kestrel.v1.FollowerService.GetStatus:output_type -> kestrel.v1.GetStatusResponse
-	12, // 28: kestrel.v1.FollowerService.GetHistory:output_type -> kestrel.v1.GetHistoryResponse
-	14, // 29: kestrel.v1.FollowerService.GetStatement:output_type -> kestrel.v1.GetStatementResponse
-	18, // 30: kestrel.v1.FollowerService.FindPayments:output_type -> kestrel.v1.FindPaymentsResponse
-	20, // 31: kestrel.v1.FollowerService.GetClaims:output_type -> kestrel.v1.GetClaimsResponse
-	23, // 32: kestrel.v1.FollowerService.Watch:output_type -> kestrel.v1.WatchResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 7: kestrel.v1.GetStatusResponse.receipts:type_name -> kestrel.v1.Receipt
+	13, // 8: kestrel.v1.GetOrderRequest.questions:type_name -> kestrel.v1.OrderQuestion
+	15, // 9: kestrel.v1.GetOrderResponse.orders:type_name -> kestrel.v1.OrderStatus
+	1,  // 10: kestrel.v1.OrderStatus.state:type_name -> kestrel.v1.OrderState
+	31, // 11: kestrel.v1.OrderStatus.tier:type_name -> kestrel.v1.Tier
+	9,  // 12: kestrel.v1.OrderStatus.paid:type_name -> kestrel.v1.Receipt
+	9,  // 13: kestrel.v1.OrderStatus.covered:type_name -> kestrel.v1.Receipt
+	9,  // 14: kestrel.v1.OrderStatus.declined:type_name -> kestrel.v1.Receipt
+	9,  // 15: kestrel.v1.OrderStatus.renewals:type_name -> kestrel.v1.Receipt
+	9,  // 16: kestrel.v1.OrderStatus.queued:type_name -> kestrel.v1.Receipt
+	9,  // 17: kestrel.v1.GetHistoryResponse.receipts:type_name -> kestrel.v1.Receipt
+	20, // 18: kestrel.v1.GetStatementResponse.period:type_name -> kestrel.v1.StatementPeriod
+	21, // 19: kestrel.v1.GetStatementResponse.lines:type_name -> kestrel.v1.StatementLine
+	9,  // 20: kestrel.v1.FindPaymentsResponse.receipts:type_name -> kestrel.v1.Receipt
+	26, // 21: kestrel.v1.GetClaimsResponse.claims:type_name -> kestrel.v1.ClaimProof
+	32, // 22: kestrel.v1.ClaimProof.failure:type_name -> kestrel.v1.Failure
+	9,  // 23: kestrel.v1.WatchResponse.events:type_name -> kestrel.v1.Receipt
+	2,  // 24: kestrel.v1.FollowerService.GetProgress:input_type -> kestrel.v1.GetProgressRequest
+	4,  // 25: kestrel.v1.FollowerService.GetAccount:input_type -> kestrel.v1.GetAccountRequest
+	7,  // 26: kestrel.v1.FollowerService.ListAccounts:input_type -> kestrel.v1.ListAccountsRequest
+	10, // 27: kestrel.v1.FollowerService.GetStatus:input_type -> kestrel.v1.GetStatusRequest
+	12, // 28: kestrel.v1.FollowerService.GetOrder:input_type -> kestrel.v1.GetOrderRequest
+	16, // 29: kestrel.v1.FollowerService.GetHistory:input_type -> kestrel.v1.GetHistoryRequest
+	18, // 30: kestrel.v1.FollowerService.GetStatement:input_type -> kestrel.v1.GetStatementRequest
+	22, // 31: kestrel.v1.FollowerService.FindPayments:input_type -> kestrel.v1.FindPaymentsRequest
+	24, // 32: kestrel.v1.FollowerService.GetClaims:input_type -> kestrel.v1.GetClaimsRequest
+	27, // 33: kestrel.v1.FollowerService.Watch:input_type -> kestrel.v1.WatchRequest
+	3,  // 34: kestrel.v1.FollowerService.GetProgress:output_type -> kestrel.v1.GetProgressResponse
+	5,  // 35: kestrel.v1.FollowerService.GetAccount:output_type -> kestrel.v1.GetAccountResponse
+	8,  // 36: kestrel.v1.FollowerService.ListAccounts:output_type -> kestrel.v1.ListAccountsResponse
+	11, // 37: kestrel.v1.FollowerService.GetStatus:output_type -> kestrel.v1.GetStatusResponse
+	14, // 38: kestrel.v1.FollowerService.GetOrder:output_type -> kestrel.v1.GetOrderResponse
+	17, // 39: kestrel.v1.FollowerService.GetHistory:output_type -> kestrel.v1.GetHistoryResponse
+	19, // 40: kestrel.v1.FollowerService.GetStatement:output_type -> kestrel.v1.GetStatementResponse
+	23, // 41: kestrel.v1.FollowerService.FindPayments:output_type -> kestrel.v1.FindPaymentsResponse
+	25, // 42: kestrel.v1.FollowerService.GetClaims:output_type -> kestrel.v1.GetClaimsResponse
+	28, // 43: kestrel.v1.FollowerService.Watch:output_type -> kestrel.v1.WatchResponse
+	34, // [34:44] is the sub-list for method output_type
+	24, // [24:34] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_follower_proto_init() }
@@ -2131,18 +2624,18 @@ func file_kestrel_v1_follower_proto_init() {
 	}
 	file_kestrel_v1_common_proto_init()
 	file_kestrel_v1_follower_proto_msgTypes[7].OneofWrappers = []any{}
-	file_kestrel_v1_follower_proto_msgTypes[12].OneofWrappers = []any{}
-	file_kestrel_v1_follower_proto_msgTypes[17].OneofWrappers = []any{}
-	file_kestrel_v1_follower_proto_msgTypes[19].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[16].OneofWrappers = []any{}
 	file_kestrel_v1_follower_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kestrel_v1_follower_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[23].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[25].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_follower_proto_rawDesc), len(file_kestrel_v1_follower_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/follower.proto.
  */
 export const file_kestrel_v1_follower: GenFile = /*@__PURE__*/
-  fileDesc("ChlrZXN0cmVsL3YxL2ZvbGxvd2VyLnByb3RvEgprZXN0cmVsLnYxIhQKEkdldFByb2dyZXNzUmVxdWVzdCKOAQoTR2V0UHJvZ3Jlc3NSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchITCgtiYXNlX2hlaWdodBgCIAEoBBIUCgxmaW5hbF9oZWlnaHQYAyABKAQSEgoKc3RhdGVfcm9vdBgEIAEoCRIXCg9wb3N0ZWRfcG9zaXRpb24YBSABKAQiIAoRR2V0QWNjb3VudFJlcXVlc3QSCwoDa2V5GAEgASgJIrQBChJHZXRBY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEigKBnBvc3RlZBgCIAEoCzIYLmtlc3RyZWwudjEuQWNjb3VudFN0YXRlEicKBWZpbmFsGAMgASgLMhgua2VzdHJlbC52MS5BY2NvdW50U3RhdGUSIAoFcHJvb2YYBCABKAsyES5rZXN0cmVsLnYxLlByb29mEhkKEW9ic2VydmVkX2RlcG9zaXRzGAUgASgEImYKDEFjY291bnRTdGF0ZRIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSEQoJZ2Fwc19oYXNoGAMgASgJEh4KBHRpZXIYBCABKA4yEC5rZXN0cmVsLnYxLlRpZXIiOAoTTGlzdEFjY291bnRzUmVxdWVzdBISCgpmcm9tX2luZGV4GAEgASgEEg0KBWxpbWl0GAIgASgNIkwKFExpc3RBY2NvdW50c1Jlc3BvbnNlEhQKDGZpbmFsX2hlaWdodBgBIAEoBBIMCgRrZXlzGAIgASgMEhAKCGJhbGFuY2VzGAMgAygEIuIECgdSZWNlaXB0EgoKAmlkGAEgASgJEiAKBXN0YWdlGAIgASgOMhEua2VzdHJlbC52MS5TdGFnZRINCgVkZXB0aBgDIAEoBBIMCgRraW5kGAQgASgJEgwKBGZyb20YBSABKAkSCgoCdG8YBiABKAkSDgoGYW1vdW50GAcgASgEEg8KB2ZhaWx1cmUYCCABKAkSFQoIcG9zaXRpb24YCSABKARIAIgBARIZCgxiYXRjaF9oZWlnaHQYCiABKARIAYgBARIOCgZwb3N0ZXIYCyABKAkSGQoMcXVldWVfaGVpZ2h0GAwgASgESAKIAQESGAoLcXVldWVfaW5kZXgYDSABKARIA4gBARIVCghkZWFkbGluZRgOIAEoBEgEiAEBEhcKCmJ1cm5faW5kZXgYDyABKARIBYgBARIZCgxjbGFpbV9oZWlnaHQYECABKARIBogBARIiCgdyZXZlcnRzGBEgASgOMhEua2VzdHJlbC52MS5TdGFnZRIZChFlbmNyeXB0ZWRfYXR0ZW1wdBgSIAEoBhINCgVvcmRlchgTIAEoCRILCgN0cnkYFCABKA0SEQoJcmVxdWVzdGVkGBUgASgEEg8KB3RpbWVfbXMYFiABKAQSFgoJcmVmdW5kX29mGBcgASgJSAeIAQFCCwoJX3Bvc2l0aW9uQg8KDV9iYXRjaF9oZWlnaHRCDwoNX3F1ZXVlX2hlaWdodEIOCgxfcXVldWVfaW5kZXhCCwoJX2RlYWRsaW5lQg0KC19idXJuX2luZGV4Qg8KDV9jbGFpbV9oZWlnaHRCDAoKX3JlZnVuZF9vZiIwChBHZXRTdGF0dXNSZXF1ZXN0EgsKA2lkcxgBIAMoCRIPCgdub193YWl0GAIgASgIInoKEUdldFN0YXR1c1Jlc3BvbnNlEiUKCHJlY2VpcHRzGAEgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgCIAEoBBIXCg9wb3N0ZWRfcG9zaXRpb24YAyABKAQSFQoNcHJ1bmVkX2hlaWdodBgEIAEoBCJVChFHZXRIaXN0b3J5UmVxdWVzdBILCgNrZXkYASABKAkSDgoGY3Vyc29yGAIgASgJEg0KBWxpbWl0GAMgASgNEhQKDHdpdGhfcmVmdW5kcxgEIAEoCCJbChJHZXRIaXN0b3J5UmVzcG9uc2USJQoIcmVjZWlwdHMYASADKAsyEy5rZXN0cmVsLnYxLlJlY2VpcHQSDgoGY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBCKcAQoTR2V0U3RhdGVtZW50UmVxdWVzdBILCgNrZXkYASABKAkSDwoHZnJvbV9tcxgCIAEoBBINCgV0b19tcxgDIAEoBBITCgtmcm9tX2hlaWdodBgEIAEoBBIWCgl0b19oZWlnaHQYBSABKARIAIgBARIOCgZjdXJzb3IYBiABKAkSDQoFbGltaXQYByABKA1CDAoKX3RvX2hlaWdodCJ9ChRHZXRTdGF0ZW1lbnRSZXNwb25zZRIrCgZwZXJpb2QYASABKAsyGy5rZXN0cmVsLnYxLlN0YXRlbWVudFBlcmlvZBIoCgVsaW5lcxgCIAMoCzIZLmtlc3RyZWwudjEuU3RhdGVtZW50TGluZRIOCgZjdXJzb3IYAyABKAkirgEKD1N0YXRlbWVudFBlcmlvZBIWCg5vcGVuaW5nX2hlaWdodBgBIAEoBBIXCg9vcGVuaW5nX2JhbGFuY2UYAiABKAQSFgoOY2xvc2luZ19oZWlnaHQYAyABKAQSFwoPY2xvc2luZ19iYWxhbmNlGAQgASgEEhAKCGNvbXBsZXRlGAUgASgIEg8KB3BlbmRpbmcYBiABKA0SFgoOcG9zdGVkX2JhbGFuY2UYByABKAQixQEKDVN0YXRlbWVudExpbmUSCgoCaWQYASABKAkSDwoHdGltZV9tcxgCIAEoBBIOCgZoZWlnaHQYAyABKAQSEAoIcG9zaXRpb24YBCABKAQSDAoEa2luZBgFIAEoCRIUCgxjb3VudGVycGFydHkYBiABKAkSDgoGYW1vdW50GAcgASgEEg4KBmNoYW5nZRgIIAEoEhIPCgdiYWxhbmNlGAkgASgEEg0KBW9yZGVyGAogASgJEhEKCXJlZnVuZF9vZhgLIAEoCSKEAQoTRmluZFBheW1lbnRzUmVxdWVzdBINCgVwYXllZRgBIAEoCRINCgVvcmRlchgCIAEoCRISCgphbnlfaGVpZ2h0GAMgASgIEhUKDWZyb21fcG9zaXRpb24YBCABKAQSDwoHd2FpdF9tcxgFIAEoDRITCgtmcm9tX2hlaWdodBgGIAEoBCJ7ChRGaW5kUGF5bWVudHNSZXNwb25zZRIlCghyZWNlaXB0cxgBIAMoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIOCgZoZWlnaHQYAiABKAQSGgoNbmV4dF9wb3NpdGlvbhgDIAEoBEgAiAEBQhAKDl9uZXh0X3Bvc2l0aW9uIkYKEEdldENsYWltc1JlcXVlc3QSCwoDaWRzGAEgAygJEhEKCXJlY2lwaWVudBgCIAEoCRISCgpmcm9tX2luZGV4GAMgASgEIoIBChFHZXRDbGFpbXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJgoGY2xhaW1zGAIgAygLMhYua2VzdHJlbC52MS5DbGFpbVByb29mEhcKCm5leHRfaW5kZXgYAyABKARIAIgBARINCgVjaGFpbhgEIAEoCUINCgtfbmV4dF9pbmRleCKIAQoKQ2xhaW1Qcm9vZhIKCgJpZBgBIAEoCRIkCgdmYWlsdXJlGAIgASgLMhMua2VzdHJlbC52MS5GYWlsdXJlEhMKC3RyYW5zYWN0aW9uGAMgASgMEhIKCmJ1cm5faW5kZXgYBCABKAQSDgoGYW1vdW50GAUgASgEEg8KB2NsYWltZWQYBiABKAgiTgoMV2F0Y2hSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIMCgRrZXlzGAIgAygJEhQKB2Zyb21fbXMYAyABKARIAIgBAUIKCghfZnJvbV9tcyKeAQoNV2F0Y2hSZXNwb25zZRIjCgZldmVudHMYASADKAsyEy5rZXN0cmVsLnYxLlJlY2VpcHQSDgoGaGVpZ2h0GAIgASgEEg4KBmN1cnNvchgDIAEoCRIXCgp2b2lkX2Fib3ZlGAQgASgESACIAQESFAoHZnJvbV9tcxgFIAEoBEgBiAEBQg0KC192b2lkX2Fib3ZlQgoKCF9mcm9tX21zKnwKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASEgoOU1RBR0VfT0JTRVJWRUQQARIQCgxTVEFHRV9QT1NURUQQAhIPCgtTVEFHRV9GSU5BTBADEhEKDVNUQUdFX0NMQUlNRUQQBBISCg5TVEFHRV9SRVZFUlRFRBAFMvAFCg9Gb2xsb3dlclNlcnZpY2USUwoLR2V0UHJvZ3Jlc3MSHi5rZXN0cmVsLnYxLkdldFByb2dyZXNzUmVxdWVzdBofLmtlc3RyZWwudjEuR2V0UHJvZ3Jlc3NSZXNwb25zZSIDkAIBElAKCkdldEFjY291bnQSHS5rZXN0cmVsLnYxLkdldEFjY291bnRSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRBY2NvdW50UmVzcG9uc2UiA5ACARJWCgxMaXN0QWNjb3VudHMSHy5rZXN0cmVsLnYxLkxpc3RBY2NvdW50c1JlcXVlc3QaIC5rZXN0cmVsLnYxLkxpc3RBY2NvdW50c1Jlc3BvbnNlIgOQAgESTQoJR2V0U3RhdHVzEhwua2VzdHJlbC52MS5HZXRTdGF0dXNSZXF1ZXN0Gh0ua2VzdHJlbC52MS5HZXRTdGF0dXNSZXNwb25zZSIDkAIBElAKCkdldEhpc3RvcnkSHS5rZXN0cmVsLnYxLkdldEhpc3RvcnlSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRIaXN0b3J5UmVzcG9uc2UiA5ACARJWCgxHZXRTdGF0ZW1lbnQSHy5rZXN0cmVsLnYxLkdldFN0YXRlbWVudFJlcXVlc3QaIC5rZXN0cmVsLnYxLkdldFN0YXRlbWVudFJlc3BvbnNlIgOQAgESVgoMRmluZFBheW1lbnRzEh8ua2VzdHJlbC52MS5GaW5kUGF5bWVudHNSZXF1ZXN0GiAua2VzdHJlbC52MS5GaW5kUGF5bWVudHNSZXNwb25zZSIDkAIBEk0KCUdldENsYWltcxIcLmtlc3RyZWwudjEuR2V0Q2xhaW1zUmVxdWVzdBodLmtlc3RyZWwudjEuR2V0Q2xhaW1zUmVzcG9uc2UiA5ACARI+CgVXYXRjaBIYLmtlc3RyZWwudjEuV2F0Y2hSZXF1ZXN0Ghkua2VzdHJlbC52MS5XYXRjaFJlc3BvbnNlMAFCP1o9Z2l0aHViLmNvbS9rZXN0cmVsLXRyYW5zaXQva2VzdHJlbC9wcm90by9rZXN0cmVsL3YxO2tlc3RyZWx2MWIGcHJvdG8z", [file_kestrel_v1_common]);
+  fileDesc("ChlrZXN0cmVsL3YxL2ZvbGxvd2VyLnByb3RvEgprZXN0cmVsLnYxIhQKEkdldFByb2dyZXNzUmVxdWVzdCKOAQoTR2V0UHJvZ3Jlc3NSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchITCgtiYXNlX2hlaWdodBgCIAEoBBIUCgxmaW5hbF9oZWlnaHQYAyABKAQSEgoKc3RhdGVfcm9vdBgEIAEoCRIXCg9wb3N0ZWRfcG9zaXRpb24YBSABKAQiIAoRR2V0QWNjb3VudFJlcXVlc3QSCwoDa2V5GAEgASgJIrQBChJHZXRBY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEigKBnBvc3RlZBgCIAEoCzIYLmtlc3RyZWwudjEuQWNjb3VudFN0YXRlEicKBWZpbmFsGAMgASgLMhgua2VzdHJlbC52MS5BY2NvdW50U3RhdGUSIAoFcHJvb2YYBCABKAsyES5rZXN0cmVsLnYxLlByb29mEhkKEW9ic2VydmVkX2RlcG9zaXRzGAUgASgEImYKDEFjY291bnRTdGF0ZRIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSEQoJZ2Fwc19oYXNoGAMgASgJEh4KBHRpZXIYBCABKA4yEC5rZXN0cmVsLnYxLlRpZXIiOAoTTGlzdEFjY291bnRzUmVxdWVzdBISCgpmcm9tX2luZGV4GAEgASgEEg0KBWxpbWl0GAIgASgNIkwKFExpc3RBY2NvdW50c1Jlc3BvbnNlEhQKDGZpbmFsX2hlaWdodBgBIAEoBBIMCgRrZXlzGAIgASgMEhAKCGJhbGFuY2VzGAMgAygEIpEFCgdSZWNlaXB0EgoKAmlkGAEgASgJEiAKBXN0YWdlGAIgASgOMhEua2VzdHJlbC52MS5TdGFnZRINCgVkZXB0aBgDIAEoBBIMCgRraW5kGAQgASgJEgwKBGZyb20YBSABKAkSCgoCdG8YBiABKAkSDgoGYW1vdW50GAcgASgEEg8KB2ZhaWx1cmUYCCABKAkSFQoIcG9zaXRpb24YCSABKARIAIgBARIZCgxiYXRjaF9oZWlnaHQYCiABKARIAYgBARIOCgZwb3N0ZXIYCyABKAkSGQoMcXVldWVfaGVpZ2h0GAwgASgESAKIAQESGAoLcXVldWVfaW5kZXgYDSABKARIA4gBARIVCghkZWFkbGluZRgOIAEoBEgEiAEBEhcKCmJ1cm5faW5kZXgYDyABKARIBYgBARIZCgxjbGFpbV9oZWlnaHQYECABKARIBogBARIiCgdyZXZlcnRzGBEgASgOMhEua2VzdHJlbC52MS5TdGFnZRIZChFlbmNyeXB0ZWRfYXR0ZW1wdBgSIAEoBhINCgVvcmRlchgTIAEoCRILCgN0cnkYFCABKA0SEQoJcmVxdWVzdGVkGBUgASgEEg8KB3RpbWVfbXMYFiABKAQSFgoJcmVmdW5kX29mGBcgASgJSAeIAQESDwoHY292ZXJlZBgYIAEoCBIOCgZ2b2lkZWQYGSABKAgSDAoEc2FsZRgaIAEoCUILCglfcG9zaXRpb25CDwoNX2JhdGNoX2hlaWdodEIPCg1fcXVldWVfaGVpZ2h0Qg4KDF9xdWV1ZV9pbmRleEILCglfZGVhZGxpbmVCDQoLX2J1cm5faW5kZXhCDwoNX2NsYWltX2hlaWdodEIMCgpfcmVmdW5kX29mIjAKEEdldFN0YXR1c1JlcXVlc3QSCwoDaWRzGAEgAygJEg8KB25vX3dhaXQYAiABKAgiegoRR2V0U3RhdHVzUmVzcG9uc2USJQoIcmVjZWlwdHMYASADKAsyEy5rZXN0cmVsLnYxLlJlY2VpcHQSDgoGaGVpZ2h0GAIgASgEEhcKD3Bvc3RlZF9wb3NpdGlvbhgDIAEoBBIVCg1wcnVuZWRfaGVpZ2h0GAQgASgEIlAKD0dldE9yZGVyUmVxdWVzdBIsCglxdWVzdGlvbnMYASADKAsyGS5rZXN0cmVsLnYxLk9yZGVyUXVlc3Rpb24SDwoHbm9fd2FpdBgCIAEoCCJECg1PcmRlclF1ZXN0aW9uEg0KBXBheWVyGAEgASgJEg0KBW9yZGVyGAIgASgJEhUKDXdpdGhfcmVuZXdhbHMYAyABKAgiqAEKEEdldE9yZGVyUmVzcG9uc2USJwoGb3JkZXJzGAEgAygLMhcua2VzdHJlbC52MS5PcmRlclN0YXR1cxIOCgZoZWlnaHQYAiABKAQSFwoPcG9zdGVkX3Bvc2l0aW9uGAMgASgEEhkKEWZpbmFsX2JhdGNoX2Nsb2NrGAQgASgEEhMKC2ZpbmFsX2Nsb2NrGAUgASgEEhIKCmluY29tcGxldGUYBiABKAgi3QIKC09yZGVyU3RhdHVzEg0KBXBheWVyGAEgASgJEg0KBW9yZGVyGAIgASgJEiUKBXN0YXRlGAMgASgOMhYua2VzdHJlbC52MS5PcmRlclN0YXRlEh4KBHRpZXIYBCABKA4yEC5rZXN0cmVsLnYxLlRpZXISIQoEcGFpZBgFIAEoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIkCgdjb3ZlcmVkGAYgASgLMhMua2VzdHJlbC52MS5SZWNlaXB0EiUKCGRlY2xpbmVkGAcgASgLMhMua2VzdHJlbC52MS5SZWNlaXB0EhAKCG5leHRfdHJ5GAggASgNEiUKCHJlbmV3YWxzGAkgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0EhsKE3JlbmV3YWxzX2luY29tcGxldGUYCiABKAgSIwoGcXVldWVkGAsgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0IlUKEUdldEhpc3RvcnlSZXF1ZXN0EgsKA2tleRgBIAEoCRIOCgZjdXJzb3IYAiABKAkSDQoFbGltaXQYAyABKA0SFAoMd2l0aF9yZWZ1bmRzGAQgASgIIlsKEkdldEhpc3RvcnlSZXNwb25zZRIlCghyZWNlaXB0cxgBIAMoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIOCgZjdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEIpwBChNHZXRTdGF0ZW1lbnRSZXF1ZXN0EgsKA2tleRgBIAEoCRIPCgdmcm9tX21zGAIgASgEEg0KBXRvX21zGAMgASgEEhMKC2Zyb21faGVpZ2h0GAQgASgEEhYKCXRvX2hlaWdodBgFIAEoBEgAiAEBEg4KBmN1cnNvchgGIAEoCRINCgVsaW1pdBgHIAEoDUIMCgpfdG9faGVpZ2h0In0KFEdldFN0YXRlbWVudFJlc3BvbnNlEisKBnBlcmlvZBgBIAEoCzIbLmtlc3RyZWwudjEuU3RhdGVtZW50UGVyaW9kEigKBWxpbmVzGAIgAygLMhkua2VzdHJlbC52MS5TdGF0ZW1lbnRMaW5lEg4KBmN1cnNvchgDIAEoCSKuAQoPU3RhdGVtZW50UGVyaW9kEhYKDm9wZW5pbmdfaGVpZ2h0GAEgASgEEhcKD29wZW5pbmdfYmFsYW5jZRgCIAEoBBIWCg5jbG9zaW5nX2hlaWdodBgDIAEoBBIXCg9jbG9zaW5nX2JhbGFuY2UYBCABKAQSEAoIY29tcGxldGUYBSABKAgSDwoHcGVuZGluZxgGIAEoDRIWCg5wb3N0ZWRfYmFsYW5jZRgHIAEoBCLTAQoNU3RhdGVtZW50TGluZRIKCgJpZBgBIAEoCRIPCgd0aW1lX21zGAIgASgEEg4KBmhlaWdodBgDIAEoBBIQCghwb3NpdGlvbhgEIAEoBBIMCgRraW5kGAUgASgJEhQKDGNvdW50ZXJwYXJ0eRgGIAEoCRIOCgZhbW91bnQYByABKAQSDgoGY2hhbmdlGAggASgSEg8KB2JhbGFuY2UYCSABKAQSDQoFb3JkZXIYCiABKAkSEQoJcmVmdW5kX29mGAsgASgJEgwKBHNhbGUYDCABKAkimgEKE0ZpbmRQYXltZW50c1JlcXVlc3QSDQoFcGF5ZWUYASABKAkSDQoFb3JkZXIYAiABKAkSEgoKYW55X2hlaWdodBgDIAEoCBIVCg1mcm9tX3Bvc2l0aW9uGAQgASgEEg8KB3dhaXRfbXMYBSABKA0SEwoLZnJvbV9oZWlnaHQYBiABKAQSFAoMd2l0aF9jb3ZlcmVkGAcgASgIInsKFEZpbmRQYXltZW50c1Jlc3BvbnNlEiUKCHJlY2VpcHRzGAEgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgCIAEoBBIaCg1uZXh0X3Bvc2l0aW9uGAMgASgESACIAQFCEAoOX25leHRfcG9zaXRpb24iRgoQR2V0Q2xhaW1zUmVxdWVzdBILCgNpZHMYASADKAkSEQoJcmVjaXBpZW50GAIgASgJEhIKCmZyb21faW5kZXgYAyABKAQiggEKEUdldENsYWltc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBImCgZjbGFpbXMYAiADKAsyFi5rZXN0cmVsLnYxLkNsYWltUHJvb2YSFwoKbmV4dF9pbmRleBgDIAEoBEgAiAEBEg0KBWNoYWluGAQgASgJQg0KC19uZXh0X2luZGV4IogBCgpDbGFpbVByb29mEgoKAmlkGAEgASgJEiQKB2ZhaWx1cmUYAiABKAsyEy5rZXN0cmVsLnYxLkZhaWx1cmUSEwoLdHJhbnNhY3Rpb24YAyABKAwSEgoKYnVybl9pbmRleBgEIAEoBBIOCgZhbW91bnQYBSABKAQSDwoHY2xhaW1lZBgGIAEoCCJOCgxXYXRjaFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEgwKBGtleXMYAiADKAkSFAoHZnJvbV9tcxgDIAEoBEgAiAEBQgoKCF9mcm9tX21zIp4BCg1XYXRjaFJlc3BvbnNlEiMKBmV2ZW50cxgBIAMoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIOCgZoZWlnaHQYAiABKAQSDgoGY3Vyc29yGAMgASgJEhcKCnZvaWRfYWJvdmUYBCABKARIAIgBARIUCgdmcm9tX21zGAUgASgESAGIAQFCDQoLX3ZvaWRfYWJvdmVCCgoIX2Zyb21fbXMqfAoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABISCg5TVEFHRV9PQlNFUlZFRBABEhAKDFNUQUdFX1BPU1RFRBACEg8KC1NUQUdFX0ZJTkFMEAMSEQoNU1RBR0VfQ0xBSU1FRBAEEhIKDlNUQUdFX1JFVkVSVEVEEAUqoQEKCk9yZGVyU3RhdGUSGwoXT1JERVJfU1RBVEVfVU5TUEVDSUZJRUQQABIUChBPUkRFUl9TVEFURV9PUEVOEAESFAoQT1JERVJfU1RBVEVfUEFJRBACEhcKE09SREVSX1NUQVRFX0NPVkVSRUQQAxIZChVPUkRFUl9TVEFURV9GT1JHT1RURU4QBBIWChJPUkRFUl9TVEFURV9QUlVORUQQBTK8BgoPRm9sbG93ZXJTZXJ2aWNlElMKC0dldFByb2dyZXNzEh4ua2VzdHJlbC52MS5HZXRQcm9ncmVzc1JlcXVlc3QaHy5rZXN0cmVsLnYxLkdldFByb2dyZXNzUmVzcG9uc2UiA5ACARJQCgpHZXRBY2NvdW50Eh0ua2VzdHJlbC52MS5HZXRBY2NvdW50UmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0QWNjb3VudFJlc3BvbnNlIgOQAgESVgoMTGlzdEFjY291bnRzEh8ua2VzdHJlbC52MS5MaXN0QWNjb3VudHNSZXF1ZXN0GiAua2VzdHJlbC52MS5MaXN0QWNjb3VudHNSZXNwb25zZSIDkAIBEk0KCUdldFN0YXR1cxIcLmtlc3RyZWwudjEuR2V0U3RhdHVzUmVxdWVzdBodLmtlc3RyZWwudjEuR2V0U3RhdHVzUmVzcG9uc2UiA5ACARJKCghHZXRPcmRlchIbLmtlc3RyZWwudjEuR2V0T3JkZXJSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRPcmRlclJlc3BvbnNlIgOQAgESUAoKR2V0SGlzdG9yeRIdLmtlc3RyZWwudjEuR2V0SGlzdG9yeVJlcXVlc3QaHi5rZXN0cmVsLnYxLkdldEhpc3RvcnlSZXNwb25zZSIDkAIBElYKDEdldFN0YXRlbWVudBIfLmtlc3RyZWwudjEuR2V0U3RhdGVtZW50UmVxdWVzdBogLmtlc3RyZWwudjEuR2V0U3RhdGVtZW50UmVzcG9uc2UiA5ACARJWCgxGaW5kUGF5bWVudHMSHy5rZXN0cmVsLnYxLkZpbmRQYXltZW50c1JlcXVlc3QaIC5rZXN0cmVsLnYxLkZpbmRQYXltZW50c1Jlc3BvbnNlIgOQAgESTQoJR2V0Q2xhaW1zEhwua2VzdHJlbC52MS5HZXRDbGFpbXNSZXF1ZXN0Gh0ua2VzdHJlbC52MS5HZXRDbGFpbXNSZXNwb25zZSIDkAIBEj4KBVdhdGNoEhgua2VzdHJlbC52MS5XYXRjaFJlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoUmVzcG9uc2UwAUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.GetProgressRequest
@@ -368,6 +368,28 @@ export type Receipt = Message<"kestrel.v1.Receipt"> & {
    * @generated from field: optional string refund_of = 23;
    */
   refundOf?: string | undefined;
+
+  /**
+   * Its payer was not charged, for the reason in `failure`, and the operator's float paid `amount` to its payee.
+   * It is no payment of hers, so never refund or credit it to her.
+   *
+   * @generated from field: bool covered = 24;
+   */
+  covered: boolean;
+
+  /**
+   * the operator voided its try, and `failure` is the operator's word
+   *
+   * @generated from field: bool voided = 25;
+   */
+  voided: boolean;
+
+  /**
+   * if it is a refund: the order, which `to` paid, that it names in what is signed
+   *
+   * @generated from field: string sale = 26;
+   */
+  sale: string;
 };
 
 /**
@@ -444,6 +466,209 @@ export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE_
   messageDesc(file_kestrel_v1_follower, 9);
 
 /**
+ * @generated from message kestrel.v1.GetOrderRequest
+ */
+export type GetOrderRequest = Message<"kestrel.v1.GetOrderRequest"> & {
+  /**
+   * at most 1,024
+   *
+   * @generated from field: repeated kestrel.v1.OrderQuestion questions = 1;
+   */
+  questions: OrderQuestion[];
+
+  /**
+   * As in GetStatusRequest: answer at once, and leave it to the caller to go by posted_position.
+   *
+   * @generated from field: bool no_wait = 2;
+   */
+  noWait: boolean;
+};
+
+/**
+ * Describes the message kestrel.v1.GetOrderRequest.
+ * Use `create(GetOrderRequestSchema)` to create a new message.
+ */
+export const GetOrderRequestSchema: GenMessage<GetOrderRequest> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_follower, 10);
+
+/**
+ * @generated from message kestrel.v1.OrderQuestion
+ */
+export type OrderQuestion = Message<"kestrel.v1.OrderQuestion"> & {
+  /**
+   * If it is empty, this must be the only question. The answer then has a status for each of the
+   * first 64 keys that have run or queued a try of the order, and none if no key has.
+   *
+   * @generated from field: string payer = 1;
+   */
+  payer: string;
+
+  /**
+   * ord1... or bill1...
+   *
+   * @generated from field: string order = 2;
+   */
+  order: string;
+
+  /**
+   * asks for OrderStatus.renewals
+   *
+   * @generated from field: bool with_renewals = 3;
+   */
+  withRenewals: boolean;
+};
+
+/**
+ * Describes the message kestrel.v1.OrderQuestion.
+ * Use `create(OrderQuestionSchema)` to create a new message.
+ */
+export const OrderQuestionSchema: GenMessage<OrderQuestion> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_follower, 11);
+
+/**
+ * @generated from message kestrel.v1.GetOrderResponse
+ */
+export type GetOrderResponse = Message<"kestrel.v1.GetOrderResponse"> & {
+  /**
+   * One for each question, in order. A full answer has fewer, and the caller asks for the rest again.
+   *
+   * @generated from field: repeated kestrel.v1.OrderStatus orders = 1;
+   */
+  orders: OrderStatus[];
+
+  /**
+   * the follower's tip
+   *
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * everything below this position was searched
+   *
+   * @generated from field: uint64 posted_position = 3;
+   */
+  postedPosition: bigint;
+
+  /**
+   * a tap that has not run, and whose expiry is below this, never will
+   *
+   * @generated from field: uint64 final_batch_clock = 4;
+   */
+  finalBatchClock: bigint;
+
+  /**
+   * the same for a forced request
+   *
+   * @generated from field: uint64 final_clock = 5;
+   */
+  finalClock: bigint;
+
+  /**
+   * with no payer: the follower lacks some blocks, or there may be more keys
+   *
+   * @generated from field: bool incomplete = 6;
+   */
+  incomplete: boolean;
+};
+
+/**
+ * Describes the message kestrel.v1.GetOrderResponse.
+ * Use `create(GetOrderResponseSchema)` to create a new message.
+ */
+export const GetOrderResponseSchema: GenMessage<GetOrderResponse> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_follower, 12);
+
+/**
+ * @generated from message kestrel.v1.OrderStatus
+ */
+export type OrderStatus = Message<"kestrel.v1.OrderStatus"> & {
+  /**
+   * @generated from field: string payer = 1;
+   */
+  payer: string;
+
+  /**
+   * ord1...
+   *
+   * @generated from field: string order = 2;
+   */
+  order: string;
+
+  /**
+   * @generated from field: kestrel.v1.OrderState state = 3;
+   */
+  state: OrderState;
+
+  /**
+   * FINAL if the final state says the same. An order that is open may still be paid
+   *
+   * @generated from field: kestrel.v1.Tier tier = 4;
+   */
+  tier: Tier;
+
+  /**
+   * The run that charged the payer. Check it with a base node's GetReceipts, at its position.
+   * The stage of a withdrawal is CLAIMED once the bridge has paid it out.
+   *
+   * @generated from field: kestrel.v1.Receipt paid = 5;
+   */
+  paid?: Receipt | undefined;
+
+  /**
+   * The first run that the float paid. An order can have both, if its payer also forced it. If this one
+   * failed with nonce_used, its base receipt does not show that the payer was never charged.
+   *
+   * @generated from field: kestrel.v1.Receipt covered = 6;
+   */
+  covered?: Receipt | undefined;
+
+  /**
+   * the latest run that used a try and paid nobody
+   *
+   * @generated from field: kestrel.v1.Receipt declined = 7;
+   */
+  declined?: Receipt | undefined;
+
+  /**
+   * if it is open: the lowest try that is fresh
+   *
+   * @generated from field: uint32 next_try = 8;
+   */
+  nextTry: number;
+
+  /**
+   * If asked for: the runs, oldest first, that charged this payer for a higher order with the same number.
+   * A refund or a row of a payout takes such an order once its own is forgotten.
+   *
+   * @generated from field: repeated kestrel.v1.Receipt renewals = 9;
+   */
+  renewals: Receipt[];
+
+  /**
+   * there may be others: the follower lacks some blocks, or they are over 32
+   *
+   * @generated from field: bool renewals_incomplete = 10;
+   */
+  renewalsIncomplete: boolean;
+
+  /**
+   * With no payer: the key's deposits and waiting forced requests that have this order. Deposits have a window
+   * of their own, on the base chain, so `state` says nothing of them.
+   *
+   * @generated from field: repeated kestrel.v1.Receipt queued = 11;
+   */
+  queued: Receipt[];
+};
+
+/**
+ * Describes the message kestrel.v1.OrderStatus.
+ * Use `create(OrderStatusSchema)` to create a new message.
+ */
+export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_follower, 13);
+
+/**
  * @generated from message kestrel.v1.GetHistoryRequest
  */
 export type GetHistoryRequest = Message<"kestrel.v1.GetHistoryRequest"> & {
@@ -479,7 +704,7 @@ export type GetHistoryRequest = Message<"kestrel.v1.GetHistoryRequest"> & {
  * Use `create(GetHistoryRequestSchema)` to create a new message.
  */
 export const GetHistoryRequestSchema: GenMessage<GetHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 10);
+  messageDesc(file_kestrel_v1_follower, 14);
 
 /**
  * @generated from message kestrel.v1.GetHistoryResponse
@@ -510,7 +735,7 @@ export type GetHistoryResponse = Message<"kestrel.v1.GetHistoryResponse"> & {
  * Use `create(GetHistoryResponseSchema)` to create a new message.
  */
 export const GetHistoryResponseSchema: GenMessage<GetHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 11);
+  messageDesc(file_kestrel_v1_follower, 15);
 
 /**
  * The period is the blocks that meet every bound. Times are milliseconds since 1970.
@@ -568,7 +793,7 @@ export type GetStatementRequest = Message<"kestrel.v1.GetStatementRequest"> & {
  * Use `create(GetStatementRequestSchema)` to create a new message.
  */
 export const GetStatementRequestSchema: GenMessage<GetStatementRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 12);
+  messageDesc(file_kestrel_v1_follower, 16);
 
 /**
  * @generated from message kestrel.v1.GetStatementResponse
@@ -601,7 +826,7 @@ export type GetStatementResponse = Message<"kestrel.v1.GetStatementResponse"> & 
  * Use `create(GetStatementResponseSchema)` to create a new message.
  */
 export const GetStatementResponseSchema: GenMessage<GetStatementResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 13);
+  messageDesc(file_kestrel_v1_follower, 17);
 
 /**
  * @generated from message kestrel.v1.StatementPeriod
@@ -662,7 +887,7 @@ export type StatementPeriod = Message<"kestrel.v1.StatementPeriod"> & {
  * Use `create(StatementPeriodSchema)` to create a new message.
  */
 export const StatementPeriodSchema: GenMessage<StatementPeriod> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 14);
+  messageDesc(file_kestrel_v1_follower, 18);
 
 /**
  * @generated from message kestrel.v1.StatementLine
@@ -689,7 +914,8 @@ export type StatementLine = Message<"kestrel.v1.StatementLine"> & {
   position: bigint;
 
   /**
-   * payment, refund, top-up, withdrawal, exit, or gift: a deposit for another key, which comes out of base money
+   * payment, refund, top-up, withdrawal, exit; gift: a deposit for another key, which comes out of base money;
+   * or covered: what the operator's float paid in place of a payer. The payee's counterparty is then the float
    *
    * @generated from field: string kind = 5;
    */
@@ -730,6 +956,13 @@ export type StatementLine = Message<"kestrel.v1.StatementLine"> & {
    * @generated from field: string refund_of = 11;
    */
   refundOf: string;
+
+  /**
+   * as in Receipt. It is there even if the sale has been pruned, and refund_of is empty
+   *
+   * @generated from field: string sale = 12;
+   */
+  sale: string;
 };
 
 /**
@@ -737,7 +970,7 @@ export type StatementLine = Message<"kestrel.v1.StatementLine"> & {
  * Use `create(StatementLineSchema)` to create a new message.
  */
 export const StatementLineSchema: GenMessage<StatementLine> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 15);
+  messageDesc(file_kestrel_v1_follower, 19);
 
 /**
  * @generated from message kestrel.v1.FindPaymentsRequest
@@ -780,6 +1013,13 @@ export type FindPaymentsRequest = Message<"kestrel.v1.FindPaymentsRequest"> & {
    * @generated from field: uint64 from_height = 6;
    */
   fromHeight: bigint;
+
+  /**
+   * also list the payments that the float made in their payers' place
+   *
+   * @generated from field: bool with_covered = 7;
+   */
+  withCovered: boolean;
 };
 
 /**
@@ -787,7 +1027,7 @@ export type FindPaymentsRequest = Message<"kestrel.v1.FindPaymentsRequest"> & {
  * Use `create(FindPaymentsRequestSchema)` to create a new message.
  */
 export const FindPaymentsRequestSchema: GenMessage<FindPaymentsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 16);
+  messageDesc(file_kestrel_v1_follower, 20);
 
 /**
  * @generated from message kestrel.v1.FindPaymentsResponse
@@ -820,7 +1060,7 @@ export type FindPaymentsResponse = Message<"kestrel.v1.FindPaymentsResponse"> & 
  * Use `create(FindPaymentsResponseSchema)` to create a new message.
  */
 export const FindPaymentsResponseSchema: GenMessage<FindPaymentsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 17);
+  messageDesc(file_kestrel_v1_follower, 21);
 
 /**
  * @generated from message kestrel.v1.GetClaimsRequest
@@ -853,7 +1093,7 @@ export type GetClaimsRequest = Message<"kestrel.v1.GetClaimsRequest"> & {
  * Use `create(GetClaimsRequestSchema)` to create a new message.
  */
 export const GetClaimsRequestSchema: GenMessage<GetClaimsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 18);
+  messageDesc(file_kestrel_v1_follower, 22);
 
 /**
  * @generated from message kestrel.v1.GetClaimsResponse
@@ -889,7 +1129,7 @@ export type GetClaimsResponse = Message<"kestrel.v1.GetClaimsResponse"> & {
  * Use `create(GetClaimsResponseSchema)` to create a new message.
  */
 export const GetClaimsResponseSchema: GenMessage<GetClaimsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 19);
+  messageDesc(file_kestrel_v1_follower, 23);
 
 /**
  * @generated from message kestrel.v1.ClaimProof
@@ -935,7 +1175,7 @@ export type ClaimProof = Message<"kestrel.v1.ClaimProof"> & {
  * Use `create(ClaimProofSchema)` to create a new message.
  */
 export const ClaimProofSchema: GenMessage<ClaimProof> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 20);
+  messageDesc(file_kestrel_v1_follower, 24);
 
 /**
  * @generated from message kestrel.v1.WatchRequest
@@ -969,7 +1209,7 @@ export type WatchRequest = Message<"kestrel.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 21);
+  messageDesc(file_kestrel_v1_follower, 25);
 
 /**
  * @generated from message kestrel.v1.WatchResponse
@@ -1021,7 +1261,7 @@ export type WatchResponse = Message<"kestrel.v1.WatchResponse"> & {
  * Use `create(WatchResponseSchema)` to create a new message.
  */
 export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 22);
+  messageDesc(file_kestrel_v1_follower, 26);
 
 /**
  * Stage is where a request stands.
@@ -1077,6 +1317,59 @@ export const StageSchema: GenEnum<Stage> = /*@__PURE__*/
   enumDesc(file_kestrel_v1_follower, 0);
 
 /**
+ * @generated from enum kestrel.v1.OrderState
+ */
+export enum OrderState {
+  /**
+   * the follower cannot tell yet
+   *
+   * @generated from enum value: ORDER_STATE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * it is unpaid, and next_try can pay it
+   *
+   * @generated from enum value: ORDER_STATE_OPEN = 1;
+   */
+  OPEN = 1,
+
+  /**
+   * its payer was charged
+   *
+   * @generated from enum value: ORDER_STATE_PAID = 2;
+   */
+  PAID = 2,
+
+  /**
+   * the float paid a payee, and its payer was not charged and never will be
+   *
+   * @generated from enum value: ORDER_STATE_COVERED = 3;
+   */
+  COVERED = 3,
+
+  /**
+   * it was closed unpaid: by its age, a full window or its account's opening
+   *
+   * @generated from enum value: ORDER_STATE_FORGOTTEN = 4;
+   */
+  FORGOTTEN = 4,
+
+  /**
+   * it is closed, and the follower no longer keeps the blocks that would say how
+   *
+   * @generated from enum value: ORDER_STATE_PRUNED = 5;
+   */
+  PRUNED = 5,
+}
+
+/**
+ * Describes the enum kestrel.v1.OrderState.
+ */
+export const OrderStateSchema: GenEnum<OrderState> = /*@__PURE__*/
+  enumDesc(file_kestrel_v1_follower, 1);
+
+/**
  * FollowerService answers from posted data alone. Anyone can run a follower and
  * nobody has to believe one: check its proofs against a header from the base
  * chain. A read waits briefly for a follower that trails that, and then gets `unavailable`.
@@ -1124,6 +1417,17 @@ export const FollowerService: GenService<{
     methodKind: "unary";
     input: typeof GetStatusRequestSchema;
     output: typeof GetStatusResponseSchema;
+  },
+  /**
+   * GetOrder says where each of some orders stands on the rollup, or finds the payers of one.
+   * A base node can confirm all that it says, but that an order was forgotten (protocol.md, 16.2).
+   *
+   * @generated from rpc kestrel.v1.FollowerService.GetOrder
+   */
+  getOrder: {
+    methodKind: "unary";
+    input: typeof GetOrderRequestSchema;
+    output: typeof GetOrderResponseSchema;
   },
   /**
    * GetHistory pages through what an account sent and received, newest first.
