@@ -87,6 +87,7 @@ func (a *app) root() *cobra.Command {
 		a.gateCommand(),
 		a.configurable(a.officeCommand()),
 		a.booksCommand(),
+		a.priceCommand(),
 		a.membersCommand(),
 		a.certifyCommand(),
 		a.upgradeCommand(),

@@ -68,3 +68,11 @@ func isAmount(text string) bool {
 	_, err := Amount(text)
 	return err == nil
 }
+
+// AsText returns a cell to write, which a spreadsheet will not take for a formula.
+func AsText(cell string) string {
+	if cell != "" && strings.ContainsRune("=+-@\t\r", rune(cell[0])) {
+		return "'" + cell
+	}
+	return cell
+}

@@ -1,0 +1,130 @@
+package tariff
+
+import (
+	"cmp"
+	"io/fs"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+type set = map[string]bool
+
+// network is what a feed says of its stops and routes, which both versions of fares refer to.
+type network struct {
+	zone   *time.Location // the agency's
+	stops  map[string]*stop
+	routes map[string]*route
+}
+
+type stop struct {
+	id       string
+	station  string // its own ID, if it has no parent
+	fareZone string
+	areas    []string
+	zone     *time.Location
+}
+
+type route struct{ id, agency, network string }
+
+func readNetwork(feed fs.FS) (*network, error) {
+	n := &network{stops: map[string]*stop{}, routes: map[string]*route{}}
+	zones := map[string]*time.Location{}
+	zoneIn := func(r *row, column string) *time.Location {
+		name := r.text(column)
+		if name != "" && zones[name] == nil {
+			zone, err := time.LoadLocation(name)
+			if err != nil || zone == time.Local {
+				r.refuse("%s is %q, and must be a time zone such as America/Vancouver", column, name)
+			}
+			zones[name] = zone
+		}
+		return zones[name]
+	}
+	err := readTables(feed,
+		reading{table{file: "agency.txt", required: "agency_timezone", optional: anyColumn}, func(r *row) {
+			n.zone = cmp.Or(n.zone, zoneIn(r, "agency_timezone"))
+		}},
+		reading{table{file: "stops.txt", required: "stop_id", optional: anyColumn}, func(r *row) {
+			id := r.id("stop_id")
+			n.stops[id] = &stop{id: id, station: cmp.Or(r.text("parent_station"), id), fareZone: r.text("zone_id"), zone: zoneIn(r, "stop_timezone")}
+		}},
+		reading{table{file: "stop_areas.txt", required: "area_id stop_id", optional: anyColumn}, func(r *row) {
+			if s := n.stops[r.id("stop_id")]; s != nil {
+				s.areas = append(s.areas, r.id("area_id"))
+			}
+		}},
+		reading{table{file: "routes.txt", required: "route_id", optional: anyColumn}, func(r *row) {
+			n.routes[r.id("route_id")] = &route{id: r.id("route_id"), agency: r.text("agency_id"), network: r.text("network_id")}
+		}},
+		reading{table{file: "route_networks.txt", required: "network_id route_id", optional: anyColumn}, func(r *row) {
+			if listed := n.routes[r.id("route_id")]; listed != nil {
+				listed.network = r.id("network_id")
+			}
+		}},
+	)
+	if err != nil {
+		return nil, err
+	}
+	if n.zone == nil {
+		return nil, protocol.Malformed.With("this is no GTFS feed: it needs an agency.txt with an agency_timezone")
+	}
+	n.inherit()
+	return n, nil
+}
+
+// inherit gives each platform what only its station states.
+func (n *network) inherit() {
+	for _, s := range n.stops {
+		station := cmp.Or(n.stops[s.station], s)
+		if station.station != station.id {
+			station = s // a boarding area's parent is a platform, and no leg starts at one
+		}
+		if len(s.areas) == 0 {
+			s.areas = station.areas
+		}
+		s.fareZone = cmp.Or(s.fareZone, station.fareZone)
+		s.zone = cmp.Or(station.zone, n.zone)
+	}
+}
+
+// leg is a [Leg] whose names have been looked up.
+type leg struct {
+	route              *route
+	from, to           *stop
+	departure, arrival time.Time
+}
+
+func (n *network) find(l Leg) (leg, error) {
+	found := leg{route: n.routes[l.Route], from: n.stops[l.From], to: n.stops[l.To], departure: l.Departure, arrival: l.Arrival}
+	switch {
+	case found.route == nil:
+		return leg{}, unlisted("route", l.Route)
+	case found.from == nil:
+		return leg{}, unlisted("stop", l.From)
+	case found.to == nil:
+		return leg{}, unlisted("stop", l.To)
+	case l.Arrival.Before(l.Departure):
+		return leg{}, protocol.Malformed.With("the leg that departs at %s arrives before that", l.Departure.Format(time.RFC3339))
+	}
+	return found, nil
+}
+
+func unlisted(what, id string) error {
+	return protocol.NotFound.With("the feed has no %s %q", what, id)
+}
+
+// reading is a table, and what to do with each of its rows.
+type reading struct {
+	table
+	visit func(*row)
+}
+
+func readTables(feed fs.FS, readings ...reading) error {
+	for _, r := range readings {
+		if err := r.read(feed, r.visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

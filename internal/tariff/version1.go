@@ -1,0 +1,174 @@
+package tariff
+
+import (
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+)
+
+// version1 is GTFS-Fares v1, in which one fare pays for a run of consecutive legs.
+type version1 struct {
+	byEnds  map[ends][]*class // an empty zone stands for any
+	longest time.Duration     // of the fares' durations
+}
+
+// ends are the fare zones where a run of legs starts and ends.
+type ends struct{ origin, destination string }
+
+// class is a fare, as fare_attributes.txt has it.
+type class struct {
+	agency     string
+	price      cents
+	byCategory map[string]cents
+	transfers  int
+	duration   time.Duration // from the first departure to the last; 0 if it states none
+	rules      map[classRule]bool
+}
+
+type classRule struct {
+	ends
+	route string
+}
+
+// readVersion1 returns nil if the feed has no such fares.
+func (t *Tariff) readVersion1(feed fs.FS) (fares, error) {
+	v := &version1{byEnds: map[ends][]*class{}}
+	classes := map[string]*class{}
+	allow := func(c *class, rule classRule) {
+		c.rules[rule] = true
+		if !slices.Contains(v.byEnds[rule.ends], c) {
+			v.byEnds[rule.ends] = append(v.byEnds[rule.ends], c)
+		}
+	}
+	classIn := func(r *row, use func(*class)) {
+		r.id("fare_id")
+		if c := classes[among(r, "fare_id", classes)]; c != nil {
+			use(c)
+		}
+	}
+	var inOrder []*class
+	err := readTables(feed,
+		reading{table{file: "fare_attributes.txt", required: "fare_id price currency_type", optional: "payment_method transfers agency_id transfer_duration"}, func(r *row) {
+			t.takeCurrency(r, "currency_type")
+			if classes[r.id("fare_id")] != nil {
+				r.refuse("there are two fares %q", r.id("fare_id"))
+			}
+			c := &class{
+				agency:     r.text("agency_id"),
+				price:      r.price("price"),
+				byCategory: map[string]cents{},
+				transfers:  r.number("transfers", 0, math.MaxInt32, math.MaxInt32),
+				duration:   time.Duration(r.number("transfer_duration", 0, math.MaxInt32, 0)) * time.Second,
+				rules:      map[classRule]bool{},
+			}
+			if r.text("transfer_duration") != "" && c.duration == 0 {
+				c.transfers = 0
+			}
+			classes[r.id("fare_id")] = c
+			inOrder = append(inOrder, c)
+			v.longest = max(v.longest, c.duration)
+		}},
+		// It has no contains_id, since taps do not say which zones a leg passed through.
+		reading{table{file: "fare_rules.txt", required: "fare_id", optional: "route_id origin_id destination_id"}, func(r *row) {
+			classIn(r, func(c *class) {
+				allow(c, classRule{ends: ends{r.text("origin_id"), r.text("destination_id")}, route: r.text("route_id")})
+			})
+		}},
+		reading{table{file: "fare_rider_categories.txt", required: "fare_id rider_category_id price"}, func(r *row) {
+			t.categories[r.id("rider_category_id")] = true
+			classIn(r, func(c *class) { c.byCategory[r.id("rider_category_id")] = r.price("price") })
+		}},
+	)
+	if err != nil || len(classes) == 0 {
+		return nil, err
+	}
+	for _, c := range inOrder {
+		if len(c.rules) == 0 {
+			allow(c, classRule{})
+		}
+	}
+	return v, nil
+}
+
+// run is some consecutive legs that one fare might pay for.
+type run struct {
+	first, last *leg
+	transfers   int
+	routes      []*route // each once
+	unbroken    bool     // they are one journey
+}
+
+func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
+	// best[n] is the cheapest way to pay for the first n legs.
+	type way struct {
+		found        bool
+		total, price cents
+		from         int // the first leg of its last run, which costs the price
+	}
+	best := make([]way, len(legs)+1)
+	best[0].found = true
+	for first := range legs {
+		r := run{first: &legs[first], unbroken: true}
+		for last := first; last < len(legs) && best[first].found; last++ {
+			r.last = &legs[last]
+			r.transfers = last - first
+			r.unbroken = r.unbroken && (last == first || continues(&legs[last-1], r.last))
+			if !r.unbroken && r.last.departure.Sub(r.first.departure) > v.longest {
+				break
+			}
+			if !slices.Contains(r.routes, r.last.route) {
+				r.routes = append(r.routes, r.last.route)
+			}
+			price, found := v.lowestFare(&r, who)
+			if total := best[first].total + price; found && (!best[last+1].found || total < best[last+1].total) {
+				best[last+1] = way{found: true, total: total, price: price, from: first}
+			}
+		}
+	}
+	if !best[len(legs)].found {
+		return nil, false
+	}
+	added := make([]cents, len(legs))
+	for n := len(legs); n > 0; n = best[n].from {
+		added[best[n].from] = best[n].price
+	}
+	return added, true
+}
+
+func (v *version1) lowestFare(r *run, who *rider) (lowest cents, found bool) {
+	origin, destination := r.first.from.fareZone, r.last.to.fareZone
+	matching := [...]ends{{origin, destination}, {origin, ""}, {"", destination}, {"", ""}}
+	for _, e := range matching {
+		for _, c := range v.byEnds[e] {
+			if price := c.priceFor(who); (!found || price < lowest) && c.covers(r, matching[:]) {
+				lowest = price
+				found = true
+			}
+		}
+	}
+	return lowest, found
+}
+
+// priceFor returns her concession, if this fare has one.
+func (c *class) priceFor(who *rider) cents {
+	for _, category := range who.categories {
+		if price, listed := c.byCategory[category]; listed {
+			return price
+		}
+	}
+	return c.price
+}
+
+func (c *class) covers(r *run, matching []ends) bool {
+	inTime := r.unbroken
+	if c.duration > 0 {
+		inTime = r.last.departure.Sub(r.first.departure) <= c.duration
+	}
+	excludes := func(ridden *route) bool {
+		isAllowed := func(e ends) bool { return c.rules[classRule{ends: e}] || c.rules[classRule{ends: e, route: ridden.id}] }
+		ofAnother := c.agency != "" && ridden.agency != "" && c.agency != ridden.agency
+		return ofAnother || !slices.ContainsFunc(matching, isAllowed)
+	}
+	return inTime && r.transfers <= c.transfers && !slices.ContainsFunc(r.routes, excludes)
+}

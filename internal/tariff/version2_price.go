@@ -1,0 +1,231 @@
+package tariff
+
+import (
+	"cmp"
+	"slices"
+)
+
+// fareLeg is one or more legs that the feed joins, and prices as one.
+type fareLeg struct {
+	leg            // from the start of the first to the end of the last
+	network string // empty if they differ
+	place   int    // of the first, among her legs
+}
+
+// ticket is one way to pay for a leg by itself.
+type ticket struct {
+	rule   *legRule
+	medium string
+	amount cents
+}
+
+// standing is all that the rest of her travel depends on, once a leg has been paid for in some way.
+type standing struct {
+	ticket
+	transferred bool // she came to this leg by a transfer
+	since       int  // the leg from which a further transfer within this group is timed and counted
+}
+
+// way is the cheapest that is known to reach a standing.
+type way struct {
+	standing
+	total, added cents
+	before       *way
+}
+
+// cheapest keeps, after each leg, the cheapest way to each standing. Of equal ways it keeps the one that pays latest.
+func (v *version2) cheapest(legs []leg, who *rider) ([]cents, bool) {
+	joined := v.join(legs)
+	ways := []*way{{}}
+	for i := range joined {
+		var next []*way
+		places := map[standing]int{}
+		reach := func(before *way, s standing, added cents) {
+			w := &way{standing: s, total: before.total + added, added: added, before: before}
+			if place, reached := places[s]; !reached {
+				places[s] = len(next)
+				next = append(next, w)
+			} else if w.compare(next[place]) < 0 {
+				next[place] = w
+			}
+		}
+		cheapest := slices.MinFunc(ways, (*way).compare)
+		for _, t := range v.tickets(&joined[i], who) {
+			if !t.rule.transferOnly {
+				reach(cheapest, standing{ticket: t, since: i}, t.amount)
+			}
+			for _, before := range ways {
+				v.transfer(joined[:i+1], before, t, who, reach)
+			}
+		}
+		if len(next) == 0 {
+			return nil, false
+		}
+		ways = next
+	}
+	added := make([]cents, len(legs))
+	w := slices.MinFunc(ways, (*way).compare)
+	for _, l := range slices.Backward(joined) {
+		added[l.place] = w.added
+		w = w.before
+	}
+	return added, true
+}
+
+// compare orders two ways over the same legs by their totals, and then by what they had cost before each leg, from the last back.
+func (w *way) compare(other *way) int {
+	for ; w != other; w, other = w.before, other.before {
+		if w.total != other.total {
+			return cmp.Compare(w.total, other.total)
+		}
+	}
+	return 0
+}
+
+func (v *version2) join(legs []leg) (joined []fareLeg) {
+	for i, l := range legs {
+		if i == 0 || !v.isJoin(&legs[i-1], &l) {
+			joined = append(joined, fareLeg{leg: l, network: l.route.network, place: i})
+			continue
+		}
+		whole := &joined[len(joined)-1]
+		whole.to = l.to
+		whole.arrival = l.arrival
+		if whole.network != l.route.network {
+			whole.network = ""
+		}
+	}
+	return joined
+}
+
+func (v *version2) isJoin(before, after *leg) bool {
+	between := func(from, to string) bool {
+		return v.joins[join{fromNetwork: before.route.network, toNetwork: after.route.network, fromStop: from, toStop: to}]
+	}
+	left, boarded := before.to, after.from
+	return continues(before, after) && (left.station == boarded.station && between("", "") ||
+		between(left.id, boarded.id) || between(left.id, boarded.station) ||
+		between(left.station, boarded.id) || between(left.station, boarded.station))
+}
+
+// tickets returns what she may buy under the leg's matching rules of the highest priority.
+func (v *version2) tickets(l *fareLeg, who *rider) (tickets []ticket) {
+	var matched []*legRule
+	highest := 0
+	for _, network := range v.fieldsFor(v.namedNetworks, l.network) {
+		for _, from := range v.fieldsFor(v.namedFrom, l.from.areas...) {
+			for _, to := range v.fieldsFor(v.namedInto, l.to.areas...) {
+				for _, rule := range v.legRules[scope{network: network, fromArea: from, toArea: to}] {
+					if rule.departing.admit(l.departure, l.from) && rule.arriving.admit(l.arrival, l.to) {
+						matched = append(matched, rule)
+						highest = max(highest, rule.priority)
+					}
+				}
+			}
+		}
+	}
+	for _, rule := range matched {
+		for _, o := range rule.product.offers {
+			if rule.priority == highest && who.isIn(o.category) && who.mayUse(o.medium) {
+				tickets = append(tickets, ticket{rule: rule, medium: o.medium, amount: o.amount})
+			}
+		}
+	}
+	return tickets
+}
+
+// fieldsFor returns what a field of a leg's rule may hold, if it is to match one of these IDs.
+func (v *version2) fieldsFor(named set, ids ...string) (fields []string) {
+	for _, id := range ids {
+		if named[id] {
+			fields = append(fields, id)
+		}
+	}
+	if v.prioritized || len(fields) == 0 {
+		fields = append(fields, "")
+	}
+	return fields
+}
+
+// transfer calls reach for each way to go on from the last leg but one to the last, with a ticket for that.
+func (v *version2) transfer(legs []fareLeg, before *way, t ticket, who *rider, reach func(*way, standing, cents)) {
+	if before.rule == nil || before.rule.group == "" || t.rule.group == "" {
+		return
+	}
+	last := len(legs) - 1
+	first := last - 1
+	after := standing{ticket: t, transferred: true, since: last}
+	if before.rule.group == t.rule.group {
+		first = before.since
+		after.since = first
+	}
+	between := groups{from: ifNamed(v.namedBefore, before.rule.group), to: ifNamed(v.namedBeyond, t.rule.group)}
+	var matched []*transferRule
+	fewest := anyCount
+	unlimited := true
+	for _, rule := range v.transfers[between] {
+		unlimited = unlimited && rule.count == anyCount && rule.limit == 0
+		if rule.count >= last-first && rule.isInTime(legs[first:]) && rule.allows(before.ticket, t) {
+			matched = append(matched, rule)
+			fewest = min(fewest, rule.count)
+		}
+	}
+	if unlimited {
+		after.since = last // nothing is timed or counted, so ways need not be told apart by it
+	}
+	for _, rule := range matched {
+		added, offered := rule.price(who, t.medium)
+		switch {
+		case !offered || rule.count != fewest:
+			continue
+		case rule.kind == addsToBoth:
+			added += t.amount
+		case rule.kind == replacesBoth && !before.transferred:
+			added -= before.amount
+		}
+		reach(before, after, added)
+	}
+}
+
+func ifNamed(named set, group string) string {
+	if named[group] {
+		return group
+	}
+	return ""
+}
+
+func (r *transferRule) isInTime(legs []fareLeg) bool {
+	first, last := &legs[0], &legs[len(legs)-1]
+	if r.limit == 0 {
+		return continues(&legs[len(legs)-2].leg, &last.leg)
+	}
+	start, end := first.departure, last.departure
+	if r.fromArrival {
+		start = first.arrival
+	}
+	if r.toArrival {
+		end = last.arrival
+	}
+	return end.Sub(start) <= r.limit
+}
+
+func (r *transferRule) allows(before, after ticket) bool {
+	return (r.needs == nil || r.needs == before.rule.product) &&
+		(!r.sameProduct || before.rule.product == after.rule.product) &&
+		(!r.sameMedium || before.medium == after.medium)
+}
+
+// price returns the least that she can pay for the transfer's own product, on a leg that she pays for with a medium.
+func (r *transferRule) price(who *rider, medium string) (lowest cents, offered bool) {
+	if r.product == nil {
+		return 0, true
+	}
+	for _, o := range r.product.offers {
+		fits := who.isIn(o.category) && who.mayUse(o.medium) && (!r.sameMedium || o.medium == "" || o.medium == medium)
+		if fits && (!offered || o.amount < lowest) {
+			lowest = o.amount
+			offered = true
+		}
+	}
+	return lowest, offered
+}
