@@ -8,7 +8,7 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 \
 TOOLS := $(CURDIR)/bin/tools
 WEB_TOOLS := web/node_modules/.package-lock.json
 
-# Extra flags for `make quick`, a pattern that picks some of `make test`, and how long `make fuzz` spends on each target.
+# Extra flags for `make quick`, a pattern that picks some of `make test-all`, and how long `make fuzz` spends on each target.
 TESTFLAGS ?=
 ONLY ?=
 FUZZTIME ?= 10s
@@ -19,7 +19,7 @@ RUNS ?= 3
 # What `make release` builds for.
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
-.PHONY: build release figures quick check-deploy web test lint lint-go lint-web lint-scripts typecheck generate fuzz planted known-bugs
+.PHONY: build release figures quick check-deploy web test test-all lint lint-go lint-web lint-scripts typecheck generate fuzz planted known-bugs
 
 # Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/decisions/059).
 build:
@@ -55,15 +55,19 @@ $(WEB_TOOLS): web/package-lock.json
 QUICK := ./client ./protocol ./cmd/... ./internal/kit/... ./internal/rules/... \
 	./internal/sequencer/... ./internal/gateway ./internal/rpc/fair \
 	./internal/raft/core ./internal/raft/recovery ./internal/raft/wire \
-	./internal/light ./internal/replay ./internal/wallet ./lab/scenario ./lab/bench/audit
+	./internal/light ./internal/replay ./internal/wallet/... ./internal/tariff ./lab/scenario ./lab/bench/audit
 LONG_SEARCHES := TestRandomHistories|TestEveryInterleaving|TestTheWayOutStaysOpen
 
 # Some of them mostly wait, so more run at once than there may be cores.
 quick:
 	go test -short -p 4 -skip '$(LONG_SEARCHES)' $(TESTFLAGS) $(QUICK)
 
-# Every test: Go's, the pages' and the Python checker's. lab/ci/plan.go says how each is run.
-test: $(WEB_TOOLS)
+# What a small machine passes in minutes, with only Go: `quick`, and a real cluster for each kind of traffic and fault.
+test: quick
+	go test ./test -timeout 1h -run '^($(shell paste -sd '|' lab/ci/basic.txt))$$' $(TESTFLAGS)
+
+# Every test: Go's, with the long searches and the drills, the pages' and the Python checker's. lab/ci/plan.go says how each is run.
+test-all: $(WEB_TOOLS)
 	go run ./lab/ci -only '$(ONLY)'
 
 lint: lint-go lint-web lint-scripts

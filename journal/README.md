@@ -255,6 +255,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [501](decisions/501-what-happens-at-the-cap-on-late-batches.md) | What happens at the cap on late batches? |
 | [502](decisions/502-where-does-a-refund-name-its-sale.md) | Where does a refund name its sale? |
 | [503](decisions/503-how-is-version-5-searched.md) | How is version 5 searched? |
+| [581](decisions/581-where-does-the-race-detector-pay.md) | Where does the race detector pay? |
+| [582](decisions/582-what-does-a-month-of-travel-cost-where-gtfs-is-silent.md) | What does a month of travel cost, where GTFS is silent? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 
 ## Incidents

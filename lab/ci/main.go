@@ -1,4 +1,4 @@
-// Command ci runs every test of the repository, as `make test`. Run it from the root.
+// Command ci runs every test of the repository, as `make test-all`. Run it from the root.
 //
 // It builds each program once, and makes a job of every Go test, every file of the pages' tests and
 // the Python checker. One pool runs them, the longest first, as many at once as the cores allow.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	_ "embed"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/kestrel-transit/kestrel/lab/drill"
 )
@@ -80,22 +82,14 @@ var rules = append(racedRules(), []rule{
 	{pattern: `lab/promisecheck Test\w+Breaks?NoPromise`, traits: plain, cores: 3},
 }...)
 
-// racedClusters names the tests in test/ that keep the race detector.
-var racedClusters = []string{
-	"DepositPayBurnClaim", "CommandsFromDepositToClaim", "CommandsAtOnceNeverCollide", "DemoHasEveryKindOfTrafficAndAFaucet",
-	"OneFareOpensOneGateThroughARebaseAndFinality", "GatesMoveToAnotherGateway", "AnAgencyFromATopologyRidesOutAnOutage",
-	"CensoredRiderLeavesThroughTheQueue", "ExitCommandWithEveryoneElseDead", "DeepestReorgLosesNoConfirmation",
-	"KillingEveryNodeLosesNothing", "ADeposedLeaderServesNothingStale", "ATornTailIsRepaired", "AGroupGrowsToFiveAndOutlivesTwo",
-	"TheSequencerRebuildsFromTheBaseChain", "AFinalPaymentStaysFinalWhenEachBaseDiskIsReplaced", "NewFollowerAndReplayReachTheSameRoots",
-	"ScrubRepairsACorruptBlockBeforeAnyoneReadsIt", "AnOperatorAndAWatcherComeBackAfterLongerThanBaseNodesKeep",
-	"AVendorsBooksMatchTheChainAfterRefundsAReorgAndACrash", "APayoutThatIsKilledAndReorgedGoesOnWhereItWas", "RelayedAnswersAreTrueUnderFaults",
-	"ACrowdOfConnectionsCannotDelayAnExit", "UnfinishedRequestsCannotFillAFollowersMemory", "StatusTellsFrozenFromDownAndDegradedFromFailing",
-	"AClusterFromATopologyPaysAndExportsWhatIsWatched", "UpStartsResumesAndLeavesNoProcess",
-}
+// basicClusters names one small test in test/ of each kind of traffic and fault. They keep the race detector, and `make test` runs them.
+//
+//go:embed basic.txt
+var basicClusters string
 
 func racedRules() (rules []rule) {
-	for _, name := range racedClusters {
-		rules = append(rules, rule{pattern: "test Test" + name, traits: raced})
+	for name := range strings.FieldsSeq(basicClusters) {
+		rules = append(rules, rule{pattern: "test " + name, traits: raced})
 	}
 	return rules
 }
