@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -56,7 +55,7 @@ func TestSeeds(t *testing.T) {
 	if count == 0 && testing.Short() {
 		count = 40
 	} else if count == 0 {
-		count = min(100*runtime.GOMAXPROCS(0), 400)
+		count = 400
 	}
 	var mutex sync.Mutex
 	times := map[string]int{}
@@ -77,7 +76,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%9d times in %5d of %d runs: %s", times[what], runs[what], count, what)
 	}
 	for _, what := range rare {
-		if times[what] == 0 {
+		if times[what] == 0 && !testing.Short() {
 			t.Errorf("no run reached %q", what)
 		}
 	}
