@@ -98,7 +98,8 @@ func parseLegs(text string) (legs []tariff.Leg, err error) {
 		}
 		var times [2]time.Time
 		for i := range times {
-			if times[i], err = time.Parse(time.RFC3339, strings.TrimSpace(parts[3+i])); err != nil {
+			times[i], err = time.Parse(time.RFC3339, strings.TrimSpace(parts[3+i]))
+			if err != nil {
 				return nil, protocol.Malformed.With("%q is not a time such as 2027-01-10T08:00:00-08:00", parts[3+i])
 			}
 		}

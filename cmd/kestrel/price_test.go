@@ -22,7 +22,8 @@ func TestPriceReadsAZippedFolderAndNamesEachBadJourney(t *testing.T) {
 	var zipped bytes.Buffer
 	archive := zip.NewWriter(&zipped)
 	dir := t.TempDir()
-	feedPath, journeysPath := filepath.Join(dir, "feed.zip"), filepath.Join(dir, "journeys.csv")
+	feedPath := filepath.Join(dir, "feed.zip")
+	journeysPath := filepath.Join(dir, "journeys.csv")
 	if err := errors.Join(archive.AddFS(feed), archive.Close(), os.WriteFile(feedPath, zipped.Bytes(), 0o600)); err != nil {
 		t.Fatal(err)
 	}

@@ -70,7 +70,8 @@ func randomRules(random *rand.Rand) (rules []modelRule, feed files) {
 			from: []string{"street", "rail"}[random.IntN(2)], to: []string{"street", "rail"}[random.IntN(2)], count: math.MaxInt32,
 			limit: 30 * random.IntN(5), limitType: random.IntN(4), kind: random.IntN(3), cost: []int{0, 50, 350}[random.IntN(3)],
 		}
-		count, limit := "", ","
+		count := ""
+		limit := ","
 		if r.from == r.to && random.IntN(2) == 0 {
 			r.count = 1 + random.IntN(3)
 			count = fmt.Sprint(r.count)

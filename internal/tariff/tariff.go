@@ -91,7 +91,8 @@ func Read(feed fs.FS) (*Tariff, error) {
 	}
 	t := &Tariff{categories: set{}, media: set{}}
 	var err error
-	if t.network, err = readNetwork(feed); err != nil {
+	t.network, err = readNetwork(feed)
+	if err != nil {
 		return nil, err
 	}
 	readings := []reading{
@@ -115,7 +116,8 @@ func Read(feed fs.FS) (*Tariff, error) {
 		return nil, err
 	}
 	for _, version := range []func(fs.FS) (fares, error){t.readVersion2, t.readVersion1} {
-		if t.fares, err = version(feed); err != nil {
+		t.fares, err = version(feed)
+		if err != nil {
 			return nil, err
 		}
 		if t.fares != nil {
@@ -156,7 +158,8 @@ func (t *Tariff) Price(who Rider, travel []Leg) (Price, error) {
 	travel = slices.CompactFunc(travel, func(a, b Leg) bool { return compareLegs(a, b) == 0 })
 	legs := make([]leg, len(travel))
 	for i := range travel {
-		if legs[i], err = t.network.find(travel[i]); err != nil {
+		legs[i], err = t.network.find(travel[i])
+		if err != nil {
 			return Price{}, err
 		}
 	}

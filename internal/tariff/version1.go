@@ -137,7 +137,8 @@ func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
 }
 
 func (v *version1) lowestFare(r *run, who *rider) (lowest cents, found bool) {
-	origin, destination := r.first.from.fareZone, r.last.to.fareZone
+	origin := r.first.from.fareZone
+	destination := r.last.to.fareZone
 	matching := [...]ends{{origin, destination}, {origin, ""}, {"", destination}, {"", ""}}
 	for _, e := range matching {
 		for _, c := range v.byEnds[e] {

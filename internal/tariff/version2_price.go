@@ -74,12 +74,11 @@ func (v *version2) cheapest(legs []leg, who *rider) ([]cents, bool) {
 
 // compare orders two ways over the same legs by their totals, and then by what they had cost before each leg, from the last back.
 func (w *way) compare(other *way) int {
-	for ; w != other; w, other = w.before, other.before {
-		if w.total != other.total {
-			return cmp.Compare(w.total, other.total)
-		}
+	for w != other && w.total == other.total {
+		w = w.before
+		other = other.before
 	}
-	return 0
+	return cmp.Compare(w.total, other.total)
 }
 
 func (v *version2) join(legs []leg) (joined []fareLeg) {
@@ -102,7 +101,8 @@ func (v *version2) isJoin(before, after *leg) bool {
 	between := func(from, to string) bool {
 		return v.joins[join{fromNetwork: before.route.network, toNetwork: after.route.network, fromStop: from, toStop: to}]
 	}
-	left, boarded := before.to, after.from
+	left := before.to
+	boarded := after.from
 	return continues(before, after) && (left.station == boarded.station && between("", "") ||
 		between(left.id, boarded.id) || between(left.id, boarded.station) ||
 		between(left.station, boarded.id) || between(left.station, boarded.station))
@@ -195,11 +195,13 @@ func ifNamed(named set, group string) string {
 }
 
 func (r *transferRule) isInTime(legs []fareLeg) bool {
-	first, last := &legs[0], &legs[len(legs)-1]
+	first := &legs[0]
+	last := &legs[len(legs)-1]
 	if r.limit == 0 {
 		return continues(&legs[len(legs)-2].leg, &last.leg)
 	}
-	start, end := first.departure, last.departure
+	start := first.departure
+	end := last.departure
 	if r.fromArrival {
 		start = first.arrival
 	}
