@@ -60,7 +60,8 @@ type Try struct {
 type Payment struct {
 	Terms
 	ID       protocol.Hash   `json:"id"`
-	Height   protocol.Height `json:"height"` // of the block that paid it
+	Height   protocol.Height `json:"height"`           // of the block that paid it
+	Newest   bool            `json:"newest,omitempty"` // it is the newest try of this wallet's, and not another request
 	Covered  bool            `json:"covered,omitempty"`
 	Returned bool            `json:"returned,omitempty"`
 }

@@ -9,6 +9,9 @@ import (
 
 const lastTry = protocol.Tries - 1
 
+// spending are the refusals that the same bytes would always get again.
+var spending = []protocol.Code{protocol.Declined, protocol.Expired, protocol.TooOld, protocol.WrongKind}
+
 // Step returns the purchase after an event, and what to do next. It leaves its arguments as they were.
 func Step(p Purchase, e Event) (Purchase, Action) {
 	action := Rest
@@ -111,7 +114,7 @@ func (p *Purchase) answer(sent int, code protocol.Code) Action {
 	}
 
 	p.Code = code
-	if code == protocol.Declined || code == protocol.Expired || code == protocol.TooOld {
+	if slices.Contains(spending, code) {
 		p.Next = max(p.Next, p.Newest().Try+1)
 	}
 	switch {
@@ -163,7 +166,7 @@ func (p *Purchase) seeOpen(e Event) Action {
 	if p.Payment != nil && e.Height < p.Payment.Height { // whoever says so is behind
 		return Rest
 	}
-	wasPaid := p.Payment != nil
+	undone := p.Payment
 	p.Payment = nil
 	p.Next = max(p.Next, e.Next)
 	isLive := func(try Try) bool { return try.Expiry >= e.Clock }
@@ -177,10 +180,10 @@ func (p *Purchase) seeOpen(e Event) Action {
 			p.Code = cmp.Or(e.Code, protocol.Declined)
 		}
 		p.State = Refused
-	case p.State == Posted:
+	case p.State == Posted && undone.Newest:
 		p.State = Reverted
 		return Send
-	case wasPaid:
+	case undone != nil:
 		p.State = Unanswered
 	}
 	return Rest

@@ -102,8 +102,14 @@ var stories = []struct {
 		{open(240, 0, 200), Reverted, Rest}, {open(241, 0, 201), Lapsed, Rest},
 	}},
 	{"a node that is behind takes no payment back, and a reorg does", fare, []line{
-		{press(fare), Sending, Sign}, {paid(Payment{Terms: fare}), Posted, Rest}, {open(109, 0, 0), Posted, Rest},
+		{press(fare), Sending, Sign}, {paid(Payment{Terms: fare, Newest: true}), Posted, Rest}, {open(109, 0, 0), Posted, Rest},
 		{open(110, 0, 0), Reverted, Send}, {answer(0, ""), Confirmed, Rest},
+	}},
+	{"another device's payment is not this one's to put back", fare, []line{
+		{press(fare), Sending, Sign}, {paid(Payment{Terms: fare}), Posted, Rest}, {open(110, 0, 0), Unanswered, Rest}, {Event{Type: SeenMissing}, Unanswered, Rest},
+	}},
+	{"bytes of a kind that the queue no longer takes are signed anew", fare, []line{
+		{forced(press(fare)), Sending, Sign}, {answer(0, protocol.WrongKind), Refused, Rest}, {forced(press(fare)), Sending, Sign},
 	}},
 	{"another device has paid the bill", fare, []line{
 		{press(fare), Sending, Sign}, {answer(0, protocol.NonceUsed), Closed, Look}, {open(105, 0, 0), Closed, Rest}, {paid(Payment{Terms: fare}), Posted, Rest},
@@ -171,7 +177,7 @@ func anyEvent(random *rand.Rand, p *Purchase) Event {
 	case 4, 5, 6, 7:
 		return answer(sent, pick(random, "", "", lost, protocol.Busy, protocol.InsufficientFunds, protocol.Declined, protocol.Expired, protocol.TooOld, protocol.NonceUsed))
 	case 8:
-		e := paid(Payment{Terms: terms, Covered: random.IntN(4) == 0, Returned: random.IntN(4) == 0})
+		e := paid(Payment{Terms: terms, Newest: random.IntN(2) == 0, Covered: random.IntN(4) == 0, Returned: random.IntN(4) == 0})
 		e.Final = random.IntN(3) == 0
 		return e
 	case 9, 10:
