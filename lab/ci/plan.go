@@ -68,6 +68,7 @@ var rules = append(racedRules(), []rule{
 	{pattern: `internal/raft/(core|recovery) \w+`, traits: plain | timeless},
 	{pattern: `lab/sim (TestSeeds|TestAMissingSyncIsCaught)`, traits: plain},
 	{pattern: `(lab/(sim|scenario|planted)|internal/rules/\w+|internal/sequencer/ordering) \w+`, traits: timeless},
+	{pattern: `internal/office/ledger \w+`, traits: plain | timeless},
 	// The same model with many faults runs under the race detector.
 	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint`, traits: plain},
 	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRules\w+`, traits: timeless, parts: []string{"0", "1", "2", "3"}},

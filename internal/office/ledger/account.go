@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// copyWindow is how far apart two gates can take one picture of a code: each allows 30 s, either way.
+const copyWindow = time.Minute
+
+// Account is what follows from one rider's facts.
+type Account struct {
+	// These are the terms of the formula.
+	Paid     Cents
+	Returned Cents
+	Adjusted Cents
+	Price    Cents
+
+	Pending  []Ticket // the tickets that she has ridden on, and that may yet be paid
+	Unpaid   []Ticket // those that never will be, oldest first, whether or not she has made up for them
+	Advanced Cents    // what the operator's float has paid in her place
+	Copies   int      // passages that cost nothing, since their code had given one already
+
+	// Of her credit, these do not go back by themselves.
+	Held    Cents // it may have bought rides that the log lacks
+	Prepaid Cents // it was paid at no gate, and she has not asked for it
+}
+
+// Credit is the formula. It is negative while a ticket is on its way, so see [Account.Owed].
+func (a *Account) Credit() Cents { return a.Paid - a.Returned + a.Adjusted - a.Price }
+
+// Owed is her debt: what she would lack even if every pending ticket were paid.
+func (a *Account) Owed() Cents {
+	lacking := -a.Credit()
+	for _, ticket := range a.Pending {
+		lacking -= ticket.Amount
+	}
+	return max(0, lacking)
+}
+
+// Returnable is the credit that no missing tap can have a claim on.
+func (a *Account) Returnable() Cents { return max(0, a.Credit()-a.Held-a.Prepaid) }
+
+// Reckon works out an account. It leaves the facts as they are.
+func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
+	r := reckoning{horizon: horizon, refused: map[protocol.Hash]Ticket{}, ridden: map[protocol.Hash]bool{}}
+	priced := r.countTaps(facts.Taps)
+	r.Price = tariff.Price(priced, facts.Entitlements)
+	payments := distinct(facts.Payments, func(p Payment) protocol.Hash { return p.ID })
+	uncharged := r.countRides(priced, payments, facts.Failed)
+	r.countPayments(payments, uncharged, facts.lastRequest())
+	r.countPayouts(facts, payments)
+	for _, adjustment := range distinct(facts.Adjustments, func(a Adjustment) protocol.Hash { return a.ID }) {
+		r.Adjusted += adjustment.Amount
+	}
+	for _, permit := range distinct(facts.Permits, func(p Permit) Permit { return p }) {
+		if !horizon.hasAll(permit.Expiry, permit.Expiry+protocol.MaxTapLifetime) { // a code that it lets in has a new ticket
+			r.Held += permit.Behind
+		}
+	}
+	return r.Account
+}
+
+type reckoning struct {
+	Account
+	horizon *Horizon
+	refused map[protocol.Hash]Ticket // the tickets that a gate may have had charged, and then stayed shut
+	ridden  map[protocol.Hash]bool   // those that an entry has been given for
+}
+
+// countTaps returns the taps to price. A ticket gives one ride, however often it passes. On a permit
+// nothing stops her from signing one ticket all day, so there only what can be a copy is free.
+func (r *reckoning) countTaps(taps []Tap) (priced []Tap) {
+	taps = slices.SortedFunc(slices.Values(taps), compareTaps)
+	taps = slices.CompactFunc(taps, func(a, b Tap) bool { return compareTaps(a, b) == 0 })
+	permittedAt := map[protocol.Hash]time.Time{}
+	for _, tap := range taps {
+		id := tap.Ticket.ID
+		switch last, wasPermitted := permittedAt[id]; {
+		case !tap.Passed && tap.Charged:
+			r.refused[id] = tap.Ticket
+		case !tap.Passed:
+		case tap.Role != Entry:
+			priced = append(priced, tap)
+		case tap.Permitted && wasPermitted && tap.Time.Sub(last) <= copyWindow, !tap.Permitted && r.ridden[id]:
+			r.Copies++
+		case tap.Permitted:
+			permittedAt[id] = tap.Time
+			priced = append(priced, tap)
+		default:
+			r.ridden[id] = true
+			priced = append(priced, tap)
+		}
+	}
+	return priced
+}
+
+// countRides sorts out the entries that her own payment of their ticket has not met. It returns the entry charges of those that none will.
+func (r *reckoning) countRides(priced []Tap, payments []Payment, failed []protocol.Hash) (uncharged Cents) {
+	isPaid := map[protocol.Hash]bool{}
+	hasFailed := map[protocol.Hash]bool{}
+	isClosed := map[protocol.Order]bool{}
+	for _, payment := range payments {
+		isPaid[payment.ID] = !payment.Covered
+		isClosed[payment.Order] = true
+	}
+	for _, id := range failed {
+		hasFailed[id] = true
+	}
+	for _, tap := range priced {
+		switch ticket := tap.Ticket; {
+		case tap.Role != Entry, tap.spendsTicket() && isPaid[ticket.ID]:
+		case tap.Permitted:
+			uncharged += ticket.Amount
+		case hasFailed[ticket.ID], isClosed[ticket.Order], ticket.Expiry < r.horizon.Clock:
+			uncharged += ticket.Amount
+			r.Unpaid = append(r.Unpaid, ticket)
+		default:
+			r.Pending = append(r.Pending, ticket)
+		}
+	}
+	return uncharged
+}
+
+// countPayments asks of each payment whether the log accounts for it. One that no gate has seen first makes up for uncharged entries.
+func (r *reckoning) countPayments(payments []Payment, uncharged Cents, asked protocol.Height) {
+	var untapped, notAskedFor Cents
+	for _, payment := range payments {
+		if payment.Covered {
+			r.Advanced += payment.Amount
+			continue
+		}
+		r.Paid += payment.Amount
+		ticket, wasRefused := r.refused[payment.ID]
+		from := payment.Height.Minus(protocol.MaxTapLifetime)
+		through := payment.Height + protocol.MaxTapLifetime
+		if wasRefused {
+			from = ticket.Expiry
+			through = ticket.Expiry
+		}
+		switch {
+		case r.ridden[payment.ID]:
+		case !r.horizon.hasAll(from, through):
+			// Once for the entry that may be missing, and once for the journey before it, which may have been given its exit.
+			r.Held += 2 * payment.Amount
+		case !wasRefused:
+			untapped += payment.Amount
+			if payment.Height > asked {
+				notAskedFor += payment.Amount
+			}
+		}
+	}
+	r.Prepaid = min(notAskedFor, max(0, untapped-uncharged))
+}
+
+// countPayouts passes over whatever else the agency pays her, such as wages. A refund of a ride that she took is a gift, and makes no debt.
+func (r *reckoning) countPayouts(facts *Facts, payments []Payment) {
+	for _, payout := range distinct(facts.Payouts, func(p Payout) protocol.Hash { return p.ID }) {
+		if isReturn(facts.Rider, payout.Order) {
+			r.Returned += payout.Amount
+		} else if sale := slices.IndexFunc(payments, payout.Refunds); sale >= 0 {
+			r.Returned += payout.Amount
+			if r.ridden[payments[sale].ID] {
+				r.Adjusted += payout.Amount
+			}
+		}
+	}
+}
+
+// Refunds reports whether a payout is the refund of a payment, by the chain's word or by its order's number.
+func (p Payout) Refunds(sale Payment) bool {
+	return p.RefundOf == sale.ID || p.Amount == sale.Amount && p.Order.Number() == amends.Number(sale.ID)
+}
+
+func (f *Facts) lastRequest() (last protocol.Height) {
+	for _, height := range f.Requests {
+		last = max(last, height)
+	}
+	return last
+}
+
+// compareTaps orders taps by time, and takes two for equal only if they are the same.
+func compareTaps(a, b Tap) int {
+	return cmp.Or(
+		a.Time.Compare(b.Time), bytes.Compare(a.Gate[:], b.Gate[:]), bytes.Compare(a.Ticket.ID[:], b.Ticket.ID[:]),
+		cmp.Compare(a.Role, b.Role), cmp.Compare(a.Place, b.Place),
+		compareFlags(a.Passed, b.Passed), compareFlags(a.AtRisk, b.AtRisk), compareFlags(a.Permitted, b.Permitted), compareFlags(a.Charged, b.Charged),
+	)
+}
+
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+func distinct[T any, Name comparable](all []T, nameOf func(T) Name) (once []T) {
+	seen := make(map[Name]bool, len(all))
+	for _, fact := range all {
+		if name := nameOf(fact); !seen[name] {
+			seen[name] = true
+			once = append(once, fact)
+		}
+	}
+	return once
+}

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// A return is paid once, though nothing is stored before it is sent, and any number of offices may send it:
+//
+//   - The final clock is divided into turns, and a rider has one order in each, which follows from her key alone. P12 pays that once.
+//   - A return expires with its turn. So whoever has read the chain into a later turn has seen it, or else it never runs.
+//
+// Offices may differ on the amount, since their logs may. Each amount is safe by itself.
+
+const (
+	// Turn is how many blocks a turn has.
+	Turn protocol.Height = 1_024
+	// turnHeights is how many heights a turn's orders are spread over. Of two riders with one order, one waits for the next turn.
+	turnHeights = 64
+	// requestLife is how long a request waits for credit to return. A later return would show her total when she did not expect it.
+	requestLife = protocol.DefaultLifetime
+)
+
+// Return is a payment of credit that is due to a rider.
+type Return struct {
+	To     protocol.Key
+	Amount Cents
+	Order  protocol.Order
+	Expiry protocol.Height
+}
+
+// ReturnDue returns what to pay her in the horizon's turn, if anything. That is
+// whole entry charges, which show nothing of her journeys, unless she has asked for the rest.
+func ReturnDue(facts *Facts, tariff Tariff, horizon *Horizon, entryCharge Cents) (due Return, isDue bool) {
+	start := turnOf(horizon.Clock)
+	account := Reckon(facts, tariff, horizon)
+	due = Return{To: facts.Rider, Amount: account.Returnable(), Order: returnOrder(facts.Rider, start), Expiry: start + Turn - 1}
+	if !facts.isAsking(horizon.Clock) && entryCharge > 0 {
+		due.Amount -= due.Amount % entryCharge
+	}
+	isPaid := slices.ContainsFunc(facts.Payouts, func(p Payout) bool { return p.Order == due.Order })
+	return due, due.Amount > 0 && !isPaid
+}
+
+// isAsking reports whether her last request is recent, and no turn that began after it has paid her.
+func (f *Facts) isAsking(clock protocol.Height) bool {
+	asked := f.lastRequest()
+	answers := func(p Payout) bool { return isReturn(f.Rider, p.Order) && turnOf(p.Order.Height()) >= asked }
+	return asked != 0 && clock <= asked+requestLife && !slices.ContainsFunc(f.Payouts, answers)
+}
+
+func turnOf(clock protocol.Height) (start protocol.Height) { return clock - clock%Turn }
+
+func returnOrder(rider protocol.Key, turn protocol.Height) protocol.Order {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(append([]byte("kestrel return "), rider[:]...), uint64(turn)))
+	return protocol.NewOrder(turn+protocol.Height(digest[4]%turnHeights), binary.BigEndian.Uint32(digest[:]))
+}
+
+func isReturn(rider protocol.Key, order protocol.Order) bool {
+	return order == returnOrder(rider, turnOf(order.Height()))
+}
