@@ -250,6 +250,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [415](decisions/415-where-a-time-falls-in-the-chain.md) | Where does a time fall in a chain whose times go back? |
 | [416](decisions/416-a-payee-and-her-office-take-turns.md) | Who refunds a sale that has expired? |
 | [440](decisions/440-how-do-restored-books-know-that-a-gate-was-replaced.md) | How do restored books know that a gate was replaced? |
+| [550](decisions/550-can-the-books-be-one-formula.md) | Can the books be one formula? |
+| [551](decisions/551-what-does-the-log-need-to-be.md) | What does the agency's log need to be? |
 | [580](decisions/580-how-are-old-releases-files-kept.md) | How are old releases' files kept for tests? |
 | [500](decisions/500-how-does-a-running-chain-go-to-version-5.md) | How does a running chain go to version 5? |
 | [501](decisions/501-what-happens-at-the-cap-on-late-batches.md) | What happens at the cap on late batches? |
