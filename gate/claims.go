@@ -23,17 +23,19 @@ type awaitedScan struct {
 
 // claim lets one scan at a time be judged for an order. It returns why this one may not be, if so.
 func (g *Gate) claim(order fingerprint, scan string) protocol.Code {
+	dead := g.config.Bulletin.lastDeadExpiry()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.giveUpOnPages()
+	_, isShowing := g.showing[order]
 	awaited, isAwaited := g.awaited[order]
 	switch {
 	case !g.drainBy.IsZero():
 		return OutOfOrder
-	case g.showing[order], isAwaited && awaited.name != scan:
+	case isShowing, isAwaited && awaited.name != scan:
 		return protocol.Busy
 	}
-	g.showing[order] = true
+	g.showing[order] = dead
 	return ""
 }
 

@@ -39,9 +39,9 @@ type Gate struct {
 
 	mu        sync.Mutex
 	memory    *memory
-	showing   map[fingerprint]bool        // the orders of the taps in progress
-	awaited   map[fingerprint]awaitedScan // by order
-	drainBy   time.Time                   // zero until the gate is stopping
+	showing   map[fingerprint]protocol.Height // the orders of the taps in progress, each with the seal that it holds back
+	awaited   map[fingerprint]awaitedScan     // by order
+	drainBy   time.Time                       // zero until the gate is stopping
 	operator  Operator
 	connected *Agency // the file that operator was made from
 	outage    bool
@@ -65,7 +65,7 @@ func Open(config Config) (*Gate, error) {
 	}
 	agency := config.Bulletin.Agency()
 	g := &Gate{config: config, started: time.Now(), doubt: make(chan struct{}, 1), memory: newMemory(), connected: agency}
-	g.showing = map[fingerprint]bool{}
+	g.showing = map[fingerprint]protocol.Height{}
 	g.awaited = map[fingerprint]awaitedScan{}
 	var err error
 	g.journal, err = openJournal(config.Dir, agency.Chain, config.Log, func(e *entry, at place) {

@@ -70,9 +70,6 @@ func (g *Gate) keepReporting(ctx context.Context, waits jitter) error {
 func (g *Gate) Report(ctx context.Context) error { return g.reportWith(ctx, uploadTimeout) }
 
 func (g *Gate) reportWith(ctx context.Context, callTimeout time.Duration) error {
-	if err := g.journal.sync(); err != nil {
-		return err
-	}
 	r := g.newReporter()
 	r.timeout = callTimeout
 	defer r.suspend()
@@ -87,6 +84,10 @@ func (r *reporter) report(ctx context.Context) error {
 	config := &r.gate.config
 	now := config.Now()
 	height := config.Bulletin.Height(now)
+	sealed := r.gate.seal()
+	if err := r.gate.journal.sync(); err != nil { // after the seal, so that the report has all that it stands for
+		return err
+	}
 	segments := r.gate.journal.list()
 	if height >= r.complete+quietBlocks || height < r.complete.Minus(quietBlocks) || config.Bulletin.isAtOdds.Load() {
 		r.completed = false
@@ -114,6 +115,7 @@ func (r *reporter) report(ctx context.Context) error {
 			}
 			if isLast && upload.To >= s.synced {
 				upload.Completes = r.run
+				upload.Sealed = sealed
 			}
 		}
 		began := time.Now()

@@ -89,6 +89,8 @@ func (t *tap) judge() (Verdict, error) {
 	switch refusal := earlier.refusal(&t.Payment, height); {
 	case refusal != "":
 		return staysShut(t.ID, refusal), t.note(Shut, refusal)
+	case t.Payment.Expiry <= g.config.Bulletin.lastDeadExpiry():
+		return staysShut(t.ID, protocol.Expired), t.note(Shut, protocol.Expired)
 	case earlier.atRisk && !outage:
 		return t.judgeAgain(operator, earlier.unpassed.id)
 	case earlier.unpassed != nil:

@@ -24,18 +24,21 @@ type Upload struct {
 	From, To uint32 // the bytes of that file that the records stand for
 	// Completes is the run of the office that, with this upload, has all that the gate had done by Time; or else 0.
 	Completes uint64
-	Records   []Record
-	File      []byte  // instead of records, one of the agency's files that the gate has gone by
-	Edition   Edition // with a file, that of the standing which it has
-	Deleted   Deleted // with a file too
+	// Sealed, with Completes, is an expiry up to which the gate will open for no ticket, and the office now has all that it has opened for.
+	Sealed  protocol.Height
+	Records []Record
+	File    []byte  // instead of records, one of the agency's files that the gate has gone by
+	Edition Edition // with a file, that of the standing which it has
+	Deleted Deleted // with a file too
 	// Issued, with a file, is the office's time of the gate's last update of the standing, if it knows. It is sent in the place of Segment.
 	Issued time.Time
 }
 
-// One of these is in the place of the first record's event, if a file follows.
+// One of these may be in the place of the first record's event.
 const (
-	fileMark    = 0
-	deletedMark = 255 // and before it what the gate has deleted
+	fileMark    = 0   // a file follows
+	deletedMark = 255 // the same, and before it what the gate has deleted
+	sealMark    = 254 // the seal follows, and then the records
 )
 
 // Sign returns what a gate sends, in which Gate is the signer's key.
@@ -55,6 +58,9 @@ func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 			b = u.Deleted.append(appendUint64(append(b, deletedMark), u.Edition))
 		}
 		b = append(b, u.File...)
+	}
+	if u.Sealed != 0 {
+		b = appendUint64(append(b, sealMark), u.Sealed)
 	}
 	for i := range u.Records {
 		b = u.Records[i].append(b)
@@ -118,6 +124,11 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 		u.File = d.TakeRest()
 		return u, nil
 	}
+	if len(rest) > 0 && rest[0] == sealMark {
+		d.Byte()
+		u.Sealed = protocol.Height(readUint64(&d))
+		d.Require(u.Sealed != 0 && u.Completes != 0)
+	}
 	u.Records = make([]Record, 0, len(signed)/usualRecordSize)
 	for d.More() {
 		u.Records = append(u.Records, readRecord(&d, chain))
@@ -126,6 +137,19 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 		return nil, protocol.Malformed.With("record %d of the journal is damaged", len(u.Records))
 	}
 	return u, nil
+}
+
+// Encode returns a record as an upload has it.
+func (r *Record) Encode() []byte { return r.append(nil) }
+
+// DecodeRecord reverses [Record.Encode].
+func DecodeRecord(chain protocol.Hash, encoded []byte) (Record, error) {
+	d := fields.NewDecoder(encoded)
+	record := readRecord(&d, chain)
+	if d.Failed() || d.More() {
+		return Record{}, protocol.Malformed.With("a gate's record is damaged")
+	}
+	return record, nil
 }
 
 // Received is the office's answer to an upload.

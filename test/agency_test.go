@@ -236,7 +236,7 @@ func TestAGateCollectsAfterLostDisksAndTheOfficeRefunds(t *testing.T) {
 	a.do("start", "operator")
 	a.final(fare)
 	a.until("the refund", func() bool {
-		send(gate.Upload{From: 1, To: 1, Completes: run})
+		send(gate.Upload{From: 1, To: 1, Completes: run, Sealed: a.tip().Height.Minus(protocol.MaxReorgDepth + 1)})
 		balances, err := a.gate.Balances(a.ctx, other.Key(), a.bob.Key())
 		a.must(err)
 		return balances[0] == 0 && balances[1] == startRollup

@@ -78,9 +78,8 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 				next++
 			}
 			if upload.Completes == o.run {
-				began := height.Minus(blocksIn(terms.agency, now.Sub(upload.Time)))
-				began = min(batch[u].height, max(began, batch[u].height.Minus(longestReport), 1))
-				o.books.noteHeard(c, upload.Gate, heard{Height: began, TimeMs: upload.Time.UnixMilli()}, now)
+				report := heard{Height: batch[u].height, TimeMs: upload.Time.UnixMilli(), Sealed: min(upload.Sealed, batch[u].height)}
+				o.books.noteHeard(c, upload.Gate, report, now)
 			}
 			if len(upload.Records) == 0 {
 				c.delete(tableLog.key(number(batch[u].arrival)))
@@ -89,10 +88,6 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 		}
 	})
 }
-
-// A report has what its gate had done when it began, however late it ends. Only the clocks say when that was,
-// so longestReport bounds how long a wrong one holds up refunds, and keeps its gate from counting as silent.
-const longestReport = seldom / 2
 
 func blocksIn(agency *gate.Agency, span time.Duration) protocol.Height {
 	return protocol.Height(max(0, span) / agency.BlockTime())

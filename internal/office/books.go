@@ -35,15 +35,24 @@ type books struct {
 type heard struct {
 	Height protocol.Height
 	TimeMs int64
+	Sealed protocol.Height // the expiry up to which they have every passage that it will ever give
+}
+
+// decodeHeard also reads the rows of format 2, whose height stood for the seal.
+func decodeHeard(row []byte) heard {
+	h := heard{Height: protocol.Height(binary.BigEndian.Uint64(row)), TimeMs: int64(binary.BigEndian.Uint64(row[8:]))}
+	h.Sealed = h.Height
+	if len(row) > 16 {
+		h.Sealed = protocol.Height(binary.BigEndian.Uint64(row[16:]))
+	}
+	return h
 }
 
 func (b *books) load() error {
 	b.heard = map[protocol.Key]heard{}
 	b.repayments = map[protocol.Hash]bool{}
 	for t, visit := range map[table]func(key, value []byte){
-		tableHeard: func(key, value []byte) {
-			b.heard[protocol.Key(key)] = heard{protocol.Height(binary.BigEndian.Uint64(value)), int64(binary.BigEndian.Uint64(value[8:]))}
-		},
+		tableHeard:      func(key, value []byte) { b.heard[protocol.Key(key)] = decodeHeard(value) },
 		tableDebts:      func(key, _ []byte) { b.riders.addDebts(protocol.Key(key), 1) },
 		tableRepayments: func(key, _ []byte) { b.repayments[protocol.Hash(key)] = true },
 	} {
@@ -217,8 +226,9 @@ func (b *books) debts(payer protocol.Key, most int) (ids []fareKey, err error) {
 // noteHeard passes over a copy of an older upload. It is called within update.
 func (b *books) noteHeard(c change, from protocol.Key, latest heard, now time.Time) {
 	if last := b.heard[from].TimeMs; latest.TimeMs > last || last > now.Add(gate.MaxCodeAge).UnixMilli() {
+		latest.Sealed = max(latest.Sealed, b.heard[from].Sealed)
 		b.heard[from] = latest
-		c.set(tableHeard.key(from[:]), append(number(latest.Height), number(uint64(latest.TimeMs))...))
+		c.set(tableHeard.key(from[:]), slices.Concat(number(latest.Height), number(uint64(latest.TimeMs)), number(latest.Sealed)))
 	}
 }
 
@@ -226,6 +236,17 @@ func (b *books) lastHeard(from protocol.Key) protocol.Height {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.heard[from].Height
+}
+
+// sealedBy returns the expiry up to which the books have every passage of some gates.
+func (b *books) sealedBy(gates map[protocol.Key]string) protocol.Height {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	sealed := protocol.Never
+	for key := range gates {
+		sealed = min(sealed, b.heard[key].Sealed)
+	}
+	return sealed
 }
 
 // heardFrom returns the height up to which the books have the whole journal of each gate.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -34,6 +35,8 @@ func (o *Office) loadSight() error { return o.store.getState("sight", &o.lastSig
 type view struct {
 	sight
 	tip      protocol.Header
+	clock    protocol.Height // in the final block. Whatever expires below it has run there, or never will
+	mayForce bool            // the queue takes a payee's fares, as it does until version 5
 	started  protocol.Height // the first tip of this run
 	exits    protocol.Height // this fork's exits are known up to here
 	hasExits bool            // they have been read up to some tip of this run
@@ -82,6 +85,11 @@ func (o *Office) followChain(ctx context.Context) error {
 	}
 	next := view{tip: state.Tip, started: state.Tip.Height}
 	next.sight = sight{Height: state.Tip.Height, Time: o.config.Now().Round(0), Orders: state.FinalMandate.OrdersFrom != protocol.Never}
+	next.mayForce = !state.Mandate.TakesForcedKinds()
+	next.clock, err = clerk.FinalClock(ctx, o.config.Base, &state)
+	if err != nil {
+		return err // as it is: it names the block
+	}
 	next.Watched = o.lastSight.watchedAt(next.Height)
 	if last := o.view.Load(); last != nil {
 		next.Watched = last.watchedAt(next.Height)

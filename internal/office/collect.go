@@ -31,6 +31,9 @@ func (o *Office) collect(ctx context.Context, tasks []task, now moment, mayForce
 	if len(tasks) == 0 {
 		return nil
 	}
+	if view := o.view.Load(); view != nil && !view.mayForce { // only she can, so a fare that expires is a debt
+		mayForce = false
+	}
 	verdicts, unreached := o.offer(ctx, tasks, now.height)
 	if len(verdicts) == 0 && !mayForce {
 		return unreached

@@ -289,7 +289,7 @@ const (
 type moment struct {
 	height  protocol.Height
 	clock   protocol.Height // the rollup's, in the final block
-	heard   protocol.Height // up to which the books have every enrolled gate's journal
+	sealed  protocol.Height // the expiry up to which the books have every passage of every enrolled gate
 	started protocol.Height // when the office did
 	watched protocol.Height // since when these books have followed the chain with no long break
 
@@ -381,7 +381,7 @@ func (f *fare) reviewRefund(now moment) errand {
 	f.due = 0
 	f.lookBy(max(now.height, min(f.expiry, now.height+protocol.ExitLifetime)) + untilFinal)
 	waitedOut := now.hasWaitedOut(f.expiry) && now.height > now.started+seldom
-	if f.dead && now.hasHeardGates && (now.heard > f.expiry || waitedOut) || f.refund.Kind != 0 {
+	if f.dead && now.hasHeardGates && (now.sealed >= f.expiry || waitedOut) || f.refund.Kind != 0 {
 		return giveRefund
 	}
 	return nothing

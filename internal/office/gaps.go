@@ -22,7 +22,7 @@ func (b *books) noteDeleted(from protocol.Key, deleted gate.Deleted) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	lost := gap{From: b.heard[from].Height, Through: deleted.Expiry}
+	lost := gap{From: b.heard[from].Sealed, Through: deleted.Expiry}
 	if lost.From > lost.Through {
 		return nil
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 // format 2 sets aside the records of an unknown price, notes each fare's first refusal, and knows a segment under any key.
-const format = 2
+// Format 3 adds the gates' seals to the log, which an older office could not read. It needs no conversion.
+const format = 3
 
 // conversion is what format 1 left in the log alone.
 type conversion struct {

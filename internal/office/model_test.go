@@ -184,6 +184,7 @@ func (m *model) live(times int) {
 		m.wait(2 * refundLife)
 	}
 	m.audit()
+	m.auditTheFormula()
 	if m.isWider {
 		m.restoreTooLate()
 	}

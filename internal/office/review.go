@@ -94,15 +94,12 @@ func (o *Office) readPayments(tasks []task) error {
 
 func (o *Office) moment() moment {
 	view := o.view.Load()
-	now := moment{height: view.tip.Height, clock: view.tip.Settled.Clock, heard: view.tip.Height, started: view.started, watched: o.watched(view)}
+	now := moment{height: view.tip.Height, clock: view.clock, started: view.started, watched: o.watched(view)}
 	now.hasHeardGates = o.hasHeardGates(o.books.summary().Entered)
 	unlisted := o.unlistedGates()
 	gates := o.config.Gates()
-	if len(gates) == 0 || unlisted > 0 && !now.hasWaitedOut(0) { // as on a new machine, until the list is put back
-		now.heard = 0
-	}
-	for _, height := range o.books.heardFrom(gates) {
-		now.heard = min(now.heard, height)
+	if len(gates) > 0 && (unlisted == 0 || now.hasWaitedOut(0)) { // a new machine may lack the list, or some of it
+		now.sealed = o.books.sealedBy(gates)
 	}
 	return now
 }
@@ -136,6 +133,9 @@ func (o *Office) review(ctx context.Context, due turn, now moment) (map[errand][
 	ids := due.ids
 	answers, err := o.lookUp(ctx, ids, now)
 	if err != nil {
+		return nil, err
+	}
+	if err := o.creditForcedTries(ctx, answers, ids, now); err != nil {
 		return nil, err
 	}
 	errands := map[errand][]task{}

@@ -6,19 +6,17 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // N1603.
 func TestASlowReportVouchesForNothingAfterItBegan(t *testing.T) {
-	for _, blocks := range []protocol.Height{20, 600} {
+	for _, blocks := range []protocol.Height{20, 600, 5_000} {
 		synctest.Test(t, func(t *testing.T) { expectNoRefundAfterASlowReport(t, blocks, 0) })
 	}
 }
 
 func TestASlowReportVouchesForNothingAfterItBeganByAFastClock(t *testing.T) {
-	knownbug.Open(t, "N1603")
 	synctest.Test(t, func(t *testing.T) { expectNoRefundAfterASlowReport(t, 20, 25*time.Second) })
 }
 
@@ -32,7 +30,7 @@ func expectNoRefundAfterASlowReport(t *testing.T, blocks protocol.Height, clockA
 	w.pass(ticket.Expiry - 11 - w.height)
 	w.silent[1] = true
 	w.pass(1)
-	slow := gate.Upload{Time: w.now().Add(clockAhead), Segment: 2, Completes: w.office.run}
+	slow := gate.Upload{Time: w.now().Add(clockAhead), Segment: 2, Completes: w.office.run, Sealed: w.seal()}
 	w.pass(1)
 	ride := []gate.Record{w.record(gate.OpenedAtRisk, ticket, ""), w.record(gate.Passed, ticket, "")}
 	w.pass(blocks)
@@ -52,7 +50,7 @@ func TestAGateWhoseClockIsFarBehindIsHeard(t *testing.T) {
 	w.pass(0)
 	w.silent[1] = true
 	w.pass(keptOut.Expiry + 1_000 - w.height)
-	report := gate.Upload{Time: w.now().Add(-12 * time.Hour), Segment: 2, Completes: w.office.run}
+	report := gate.Upload{Time: w.now().Add(-12 * time.Hour), Segment: 2, Completes: w.office.run, Sealed: w.seal()}
 	must(w.Upload(t.Context(), report.Sign(w.terms.Chain, gateKey(1))))
 	w.pass(1)
 	if silent := w.office.Report().Silent; len(silent) > 0 {

@@ -50,6 +50,8 @@ type world struct {
 	orders    uint32
 	windows   map[protocol.Key][]window // each that a key has had, oldest first
 
+	batchClock protocol.Height // at which that stands still, if the chain is on version 5; else 0
+
 	dir      string
 	terms    gate.Agency
 	gates    map[protocol.Key]string
@@ -67,6 +69,7 @@ type run struct {
 	protocol.Request
 	height  protocol.Height
 	failure protocol.Code
+	covered bool
 }
 
 type window struct {
@@ -217,8 +220,11 @@ func (w *world) journal(n int, payment protocol.Request, events ...gate.Event) {
 	}
 }
 
+// seal is what a gate says that has heard of the tip.
+func (w *world) seal() protocol.Height { return w.height - protocol.MaxReorgDepth - 1 }
+
 func (w *world) sign(n int, records ...gate.Record) []byte {
-	upload := gate.Upload{Time: w.now(), Segment: uint64(1 + n%2), From: w.written[n], Completes: w.office.run, Records: records}
+	upload := gate.Upload{Time: w.now(), Segment: uint64(1 + n%2), From: w.written[n], Completes: w.office.run, Sealed: w.seal(), Records: records}
 	w.written[n] += 100 * uint32(len(records))
 	upload.To = w.written[n]
 	return upload.Sign(w.terms.Chain, gateKey(n))
@@ -338,12 +344,16 @@ func (w *world) clockAt(height protocol.Height) protocol.Height {
 }
 
 func (w *world) State(ctx context.Context) (client.ChainState, error) {
-	return client.ChainState{Params: w.params, Tip: must(w.Header(ctx, w.height))}, nil
+	mandate := protocol.Mandate{Version5From: protocol.Never}
+	if w.batchClock != 0 {
+		mandate.Version5From = 0
+	}
+	return client.ChainState{Params: w.params, Tip: must(w.Header(ctx, w.height)), Mandate: mandate, FinalMandate: mandate}, nil
 }
 
 func (w *world) Header(_ context.Context, height protocol.Height) (protocol.Header, error) {
 	settled := protocol.Commitment{Clock: w.clockAt(height - 64)}
-	return protocol.Header{Height: height, Fork: w.fork, Inbox: protocol.Inbox{Clock: w.clockAt(height)}, Settled: settled}, nil
+	return protocol.Header{Height: height, Fork: w.fork, Inbox: protocol.Inbox{Clock: w.clockAt(height), BatchClock: min(w.batchClock, w.clockAt(height))}, Settled: settled}, nil
 }
 
 func (w *world) Queue(_ context.Context, from, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
@@ -380,6 +390,7 @@ func (w *world) receipt(r run) *kestrelv1.Receipt {
 func (w *world) fullReceipt(r run) *kestrelv1.Receipt {
 	receipt := w.receipt(r)
 	receipt.Id = r.ID(w.terms.Chain).String()
+	receipt.Covered = r.covered
 	receipt.Kind = r.Kind.String()
 	receipt.From = r.From.String()
 	receipt.To = r.To.String()

@@ -1,6 +1,6 @@
 # N1603: a slow report vouched for taps that it did not have
 
-Narrowed. An internal review of the office suspected it by reading, and the office's test world showed it. It has not been shown on real processes.
+Fixed. An internal review of the office suspected it by reading, and the office's test world showed it. It has not been shown on real processes.
 
 ## How it showed
 
@@ -12,13 +12,13 @@ A report has what its gate had done when it began. The books dated it by the blo
 
 ## Fix
 
-They date it back by the time since the gate began it, by at most 900 blocks. With no such bound, a clock that is wrong by a day would have a working gate given up as silent. A wrong clock now holds up refunds by up to those 900 blocks.
+A report now carries a seal: an expiry that lies 41 blocks below the last height that its gate had heard of when it began, and below the ticket of any scan in progress. The gate turns such tickets away by itself.
+A refund waits until every gate has sealed its ticket, and no clock has a part in that. A gate of an earlier release seals nothing, so it is waited for as a silent one is.
 
-## What is left
+The first fix dated each report back by the time since its gate began it, by at most 900 blocks. That left the mistake for a gate whose clock was ahead, or a report that took longer. It is deleted.
 
-The old mistake remains for as long as the gate's clock is ahead of the office's, or as the report takes beyond 900 blocks. To close that, an upload must carry the last height that its gate had heard of, which changes the protocol and the stored log. That was not built.
-Nor was dating each report by the arrival of the one before. That needs no clock, but a quiet gate reports every 150 blocks, so ordinary refunds would often miss the office's first turn.
+The seal is not stored by itself. It rests on the height that the gate keeps with its standing, without which it opens only on the operator's word.
 
 ## Tests
 
-`TestASlowReportVouchesForNothingAfterItBegan`, and `TestAGateWhoseClockIsFarBehindIsHeard` for the bound. `TestASlowReportVouchesForNothingAfterItBeganByAFastClock` is marked.
+`TestASlowReportVouchesForNothingAfterItBegan`, `TestASlowReportVouchesForNothingAfterItBeganByAFastClock`, `TestAGateWhoseClockIsFarBehindIsHeard`, and for the gate `TestAGateSealsNoTicketThatItMayStillOpenFor`.

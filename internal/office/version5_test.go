@@ -1,0 +1,52 @@
+package office
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestOnVersion5AFareIsNotForcedAndIsADebtOnlyByTheBatchClock(t *testing.T) {
+	w := newWorld(t)
+	w.batchClock = w.height // the operator is down, and fallbacks move the other clock
+	w.refusal = protocol.Unavailable
+	late := w.ticket(0)
+	lost := w.ticket(1)
+	w.journal(0, late, gate.OpenedAtRisk, gate.Passed)
+	w.journal(0, lost, gate.OpenedAtRisk, gate.Passed)
+	w.pass(0)
+	w.pass(late.Expiry - forceBefore/2 - w.height)
+	w.pass(1_000)
+	w.expect(Figures{Unsettled: fares(2)})
+	if len(w.runs) > 0 {
+		t.Fatalf("the office has forced %+v", w.runs)
+	}
+	w.execute(late) // in a batch that was sealed in time
+	w.batchClock = protocol.Never
+	w.pass(protocol.DefaultLifetime + seldom)
+	w.expect(Figures{Paid: fares(1), Owed: fares(1)})
+}
+
+func TestACoveredFareIsOwedUnlessSheHasPaidItsOrder(t *testing.T) {
+	w := newWorld(t)
+	w.batchClock = protocol.Never
+	for n, overtake := range []func(*protocol.Request){
+		func(*protocol.Request) {},
+		func(r *protocol.Request) { r.To = rider(8).Key() },
+		func(r *protocol.Request) { r.Amount = 1 },
+	} {
+		ticket := w.ticket(n)
+		w.journal(0, ticket, gate.Sent, gate.Opened, gate.Passed)
+		forced := ticket
+		forced.Nonce++
+		overtake(&forced)
+		w.execute(forced)
+		w.execute(ticket)
+		w.runs[len(w.runs)-1].covered = true
+	}
+	w.pass(0)
+	w.pass(100)
+	w.expect(Figures{Paid: fares(1), Owed: fares(2)})
+	w.expectStanding(0, Good)
+}
