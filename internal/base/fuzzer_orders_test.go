@@ -1,14 +1,13 @@
 package base
 
 import (
-	"errors"
-	"math"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/base/api"
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/lab/oracle"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -43,56 +42,14 @@ func (g *traffic) signerOr(key protocol.Key) protocol.Signer {
 }
 
 func (g *traffic) appointment() *protocol.Tx {
-	mandate := g.model.tip().mandate
+	mandate := g.model.tip().Mandate()
 	signer := g.signerOr(mandate.Owner)
 	epoch := mandate.Epoch + oneOf[uint64](g.Rand, 1, 1, 1, 1, 0, 2)
-	tx := protocol.NewAppointment(g.model.genesis.Chain, signer, epoch, oneOf(g.Rand, appointees...).Key(), oneOf(g.Rand, appointees...).Key())
-	g.model.signers[tx.ID] = signer.Key()
-	return tx
-}
-
-func (m *model) appoint(s *modelState, tx *protocol.Tx) error {
-	a := tx.Appointment
-	switch {
-	case m.level != level.Orders:
-		return errors.New("the group is at level 1")
-	case a.Epoch != m.tip().mandate.Epoch+1 || s.mandate.Height == s.block.Height:
-		return errors.New("its epoch is not the next, or the block has another")
-	case m.signers[tx.ID] != s.mandate.Owner || a.Owner == a.Sequencer:
-		return errors.New("the owner did not sign it, or it names no cold key")
+	sign := protocol.NewAppointment
+	if g.version5 && g.IntN(4) > 0 {
+		sign = protocol.NewUpgrade
 	}
-	if a.Epoch == 1 {
-		s.mandate.OrdersFrom = s.block.Height + 1
-	}
-	s.mandate = protocol.Mandate{Epoch: a.Epoch, Sequencer: a.Sequencer, Owner: a.Owner, Height: s.block.Height, OrdersFrom: s.mandate.OrdersFrom, Version5From: protocol.Never}
-	return nil
-}
-
-// isOutOfForce reports whether a nonce is a try that cannot run at some time.
-func (s *modelState) isOutOfForce(nonce protocol.Nonce, time protocol.Height) bool {
-	return nonce >= 1<<63 && (time < s.mandate.OrdersFrom || protocol.Height(nonce<<1>>34) > time+128)
-}
-
-// decline uses a try and the earlier ones of its order, and does nothing for a plain nonce.
-func (m *model) decline(s *modelState, r *protocol.Request, why protocol.Code) protocol.Code {
-	if sender := s.rollup[r.From]; r.Nonce >= 1<<63 {
-		sender.tries = sender.tries.using(r.Nonce&^31-1<<63, r.Nonce+1-1<<63)
-		s.rollup[r.From] = sender.paying(0, m.genesis.Params.Fees)
-		s.usedTries = append(s.usedTries, len(s.receipts))
-	}
-	return why
-}
-
-// listedGaps returns those of both windows, as the gaps hash has them.
-func (a modelAccount) listedGaps() []protocol.Gap {
-	listed := slices.Clone(a.plain.gaps)
-	for _, gap := range a.tries.gaps {
-		listed = append(listed, protocol.Gap{From: 1<<63 + gap.From, To: 1<<63 + gap.To})
-	}
-	if a.tries.next > 0 {
-		listed = append(listed, protocol.Gap{From: 1<<63 + a.tries.next, To: math.MaxUint64})
-	}
-	return listed
+	return sign(g.model.genesis.Chain, signer, epoch, oneOf(g.Rand, appointees...).Key(), oneOf(g.Rand, appointees...).Key())
 }
 
 func (f *fuzzer) raiseLevel() {
@@ -103,13 +60,16 @@ func (f *fuzzer) raiseLevel() {
 // checkMandates checks what GetChain and SubscribeQueue would say.
 func (f *fuzzer) checkMandates() {
 	v := f.twin.Machine().View()
-	if v.Mandates.Tip() != f.model.tip().mandate || v.Mandates.Final() != f.model.below(64).mandate {
-		f.fail("the mandates are %+v, and should go from %+v to %+v", v.Mandates, f.model.tip().mandate, f.model.below(64).mandate)
+	if v.Mandates.Tip() != f.model.tip().Mandate() || v.Mandates.Final() != f.model.below(64).Mandate() {
+		f.fail("the mandates are %+v, and should go from %+v to %+v", v.Mandates, f.model.tip().Mandate(), f.model.below(64).Mandate())
 	}
 	for _, depth := range []protocol.Height{0, 40, 41} {
 		page := &api.QueuePage{Through: v.Tip.Height.Minus(depth)}
-		if got, want := rpc.ParseOrdersFrom(page.Message(v).OrdersFrom), f.model.below(max(depth, 40)).mandate.OrdersFrom; got != want {
+		if got, want := rpc.ParseOrdersFrom(page.Message(v).OrdersFrom), f.model.below(max(depth, 40)).Mandate().OrdersFrom; got != want {
 			f.fail("the queue through block %d has orders from %d, not %d", page.Through, got, want)
+		}
+		if got, want := rpc.ParseOrdersFrom(page.Message(v).Version5From), f.model.below(max(depth, 40)).Mandate().Version5From; got != want {
+			f.fail("the queue through block %d has version 5 from %d, not %d", page.Through, got, want)
 		}
 	}
 }
@@ -121,12 +81,13 @@ func (f *fuzzer) checkReceipt(id protocol.Hash, got *kestrelv1.Receipt) {
 	if r == nil {
 		return
 	}
-	for _, position := range s.usedTries {
-		if verdict := s.receipts[position]; verdict.id == id && (got.GetPosition() != uint64(position) || got.Failure != string(verdict.failure)) {
+	outcomes := s.Rollup.Outcomes
+	for _, position := range s.Rollup.UsedTries {
+		if s.Rollup.IDs[position] == id && !s.wasCovered(id) && (got.GetPosition() != uint64(position) || got.Failure != string(outcomes[position].Failure)) {
 			f.fail("the follower says %v, and the try was used at position %d", got, position)
 		}
 	}
-	if got.Failure != "" && (got.Amount != 0 || got.Requested != uint64(r.Amount) || got.Failure != string(s.receipts[got.GetPosition()].failure)) {
+	if got.Failure != "" && (got.Amount != 0 && !outcomes[got.GetPosition()].Covered || got.Requested != uint64(r.Amount) || got.Failure != string(outcomes[got.GetPosition()].Failure)) {
 		f.fail("the follower says %v of a request for %d that failed", got, r.Amount)
 	}
 	block := got.BatchHeight
@@ -135,7 +96,7 @@ func (f *fuzzer) checkReceipt(id protocol.Hash, got *kestrelv1.Receipt) {
 	}
 	var order string
 	var try uint32
-	if r.Nonce >= 1<<63 && protocol.Height(*block) >= s.mandate.OrdersFrom {
+	if r.Nonce >= 1<<63 && protocol.Height(*block) >= s.Mandate().OrdersFrom {
 		order = protocol.Order(r.Nonce &^ 31).String()
 		try = uint32(r.Nonce & 31)
 	}
@@ -147,10 +108,10 @@ func (f *fuzzer) checkReceipt(id protocol.Hash, got *kestrelv1.Receipt) {
 // lacksOrders reports whether a history that is about orders must go on, since it has proved nothing about them yet.
 func (f *fuzzer) lacksOrders() bool {
 	s := f.model.tip()
-	wasDeclined := func(r modelReceipt) bool { return r.failure == protocol.Declined }
-	lacks := f.orders != nil && (s.mandate.Epoch < 2 || !slices.ContainsFunc(s.receipts, wasDeclined))
+	wasDeclined := func(o oracle.Outcome) bool { return o.Failure == protocol.Declined }
+	lacks := f.orders != nil && (s.Mandate().Epoch < 2 || !slices.ContainsFunc(s.Rollup.Outcomes, wasDeclined))
 	if lacks && s.block.Height > 4*fuzzedBlocks {
-		f.fail("the epoch is still %d, or no try has been declined", s.mandate.Epoch)
+		f.fail("the epoch is still %d, or no try has been declined", s.Mandate().Epoch)
 	}
 	return lacks
 }

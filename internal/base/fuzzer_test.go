@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/replay"
+	"github.com/kestrel-transit/kestrel/lab/oracle"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -44,7 +45,12 @@ func TestRandomHistoriesOnShortDisks(t *testing.T) { fuzzHistories(t, historyKin
 // The same with orders and appointments. The chain of an odd seed is new, and that of an even one begins at level 1.
 func TestRandomHistoriesWithOrders(t *testing.T) { fuzzHistories(t, historyKind{withOrders: true}) }
 
-type historyKind struct{ shortOfDisk, withOrders bool }
+// The same with version 5. The chain of an odd seed begins with it, and that of an even one is upgraded from level 1.
+func TestRandomHistoriesWithVersion5(t *testing.T) {
+	fuzzHistories(t, historyKind{withOrders: true, version5: true})
+}
+
+type historyKind struct{ shortOfDisk, withOrders, version5 bool }
 
 // shortageBlocks is how long each shortage lasts there.
 const shortageBlocks = 7
@@ -60,7 +66,7 @@ func fuzzHistories(t *testing.T, kind historyKind) {
 					t.Logf("to repeat it: go test ./internal/base -run '%s$' -from %d -seeds 1", name, seed)
 				}
 			}()
-			f := newFuzzer(t, seed, kind.withOrders)
+			f := newFuzzer(t, seed, kind)
 			defer f.close() // t.Cleanup would keep every history in memory until the last seed is done
 			f.shortOfDisk = kind.shortOfDisk
 			f.makeHistory()
@@ -89,12 +95,15 @@ type waitingCall struct {
 	call *waiters.Call
 }
 
-func newFuzzer(t *testing.T, seed uint64, withOrders bool) *fuzzer {
+func newFuzzer(t *testing.T, seed uint64, kind historyKind) *fuzzer {
 	random := rand.New(rand.NewPCG(seed, 1))
 	riders := fuzzedRiders()
 	genesis := fuzzedGenesis(t, random, riders)
-	if withOrders && seed%2 == 1 {
+	if kind.withOrders && seed%2 == 1 {
 		genesis.Owner = coldKey.Key()
+		if kind.version5 {
+			genesis.StartOnVersion5(3000)
+		}
 		genesis = index(t, genesis.Genesis)
 	}
 	f := &fuzzer{t: t, twinArchive: newMemoryArchive()}
@@ -105,9 +114,10 @@ func newFuzzer(t *testing.T, seed uint64, withOrders bool) *fuzzer {
 		model:    newModel(genesis, f.live.Bridge().Head()),
 		riders:   riders,
 		nonces:   map[protocol.Key]protocol.Nonce{},
+		version5: kind.version5,
 		presence: 1,
 	}
-	if withOrders {
+	if kind.withOrders {
 		f.orders = map[protocol.Key][]protocol.Order{}
 	}
 	f.past = must(followerhistory.Open(new(disktest.Disk), nil))(t)
@@ -135,7 +145,7 @@ func (f *fuzzer) check(err error) {
 func (f *fuzzer) makeHistory() {
 	mostTxs := 10
 	reorgEvery := 10
-	for f.model.tip().block.Height < fuzzedBlocks || f.lacksOrders() {
+	for f.model.tip().block.Height < fuzzedBlocks || f.lacksOrders() || f.lacksVersion5() {
 		if f.orders != nil && f.IntN(40) == 0 {
 			f.raiseLevel()
 		}
@@ -267,24 +277,24 @@ func (f *fuzzer) follow() {
 
 func (f *fuzzer) checkAccounts() {
 	s := f.model.tip()
-	for key, want := range s.base {
-		if balance, next := f.live.Bridge().Account(&key); balance != want.balance || next != want.plain.next {
-			f.fail("%v has %d and nonce %d on the base chain, and should have %+v", key, balance, next, want)
+	for _, key := range s.BaseAccounts() {
+		if balance, next := f.live.Bridge().Account(&key); balance != s.Balance(key) || next != s.NextNonce(key) {
+			f.fail("%v has %d and nonce %d on the base chain, and should have %d and %d", key, balance, next, s.Balance(key), s.NextNonce(key))
 		}
 	}
 	key := oneOf(f.Rand, f.riders...).Key()
 	got := must(f.follower.Account(&key))(f.t)
-	posted := s.rollup[key].balance
-	final := f.model.below(protocol.FinalityDepth).rollup[key].balance
+	posted := s.Rollup.Balance(key)
+	final := f.model.below(protocol.FinalityDepth).Rollup.Balance(key)
 	incoming := s.incoming()[key]
 	if got.GetPosted().GetBalance() != uint64(posted) || got.GetFinal().GetBalance() != uint64(final) || got.ObservedDeposits != uint64(incoming) {
 		f.fail("the follower says %v, and not %d posted, %d final and %d incoming", got, posted, final, incoming)
 	}
-	if len(s.receipts) == 0 {
+	if len(s.Rollup.IDs) == 0 {
 		return
 	}
-	if id := oneOf(f.Rand, s.receipts...).id; id != (protocol.Hash{}) {
-		tookEffect := slices.Contains(s.receipts, modelReceipt{id: id})
+	if id := oneOf(f.Rand, s.Rollup.IDs...); id != (protocol.Hash{}) {
+		tookEffect := s.hasRun(id, func(o oracle.Outcome) bool { return o.Failure == "" })
 		receipt := must(f.follower.Status([]protocol.Hash{id}, ""))(f.t).Receipts[0]
 		if tookEffect != (receipt.Failure == "" && receipt.Position != nil) {
 			f.fail("the follower says %v, and whether it took effect is %t", receipt, tookEffect)
@@ -357,7 +367,7 @@ func (f *fuzzer) claimEverything() {
 	final := f.model.below(protocol.FinalityDepth)
 	for round := 0; ; round++ {
 		unpaid := 0
-		for i := range final.burns {
+		for i := range final.Rollup.Burns {
 			if f.model.tip().paid[protocol.BurnIndex(i)] == 0 {
 				unpaid++
 				claim := final.proveBurn(i)
@@ -367,7 +377,7 @@ func (f *fuzzer) claimEverything() {
 		if unpaid == 0 {
 			return
 		}
-		if round > 2*len(final.burns)+50 {
+		if round > 2*len(final.Rollup.Burns)+50 {
 			f.fail("P5: %d final burns cannot be claimed", unpaid)
 		}
 		f.mine()

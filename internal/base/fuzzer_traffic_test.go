@@ -21,7 +21,8 @@ type traffic struct {
 	orders   map[protocol.Key][]protocol.Order // that each has signed; nil if the history has no orders or appointments
 	sent     []*protocol.Tx
 	signed   []protocol.Request // for the rollup, which the operator may copy
-	presence float64            // of the operator, from 0 to 1
+	version5 bool
+	presence float64 // of the operator, from 0 to 1
 }
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -80,16 +81,16 @@ func (g *traffic) rider() protocol.Signer {
 	return g.riders[g.IntN(min(len(g.riders), 5+int(s.block.Height)/20))]
 }
 
-func (g *traffic) request(kind protocol.Kind) protocol.Request {
+func (g *traffic) request(kind protocol.Kind, forQueue bool) protocol.Request {
 	from := g.rider()
 	s := g.model.tip()
 	identity := g.model.genesis.Chain
 	if kind == protocol.KindExit {
 		return protocol.NewExit(identity, from, (s.block.Height + 1).Minus(oneOf[protocol.Height](g.Rand, 0, 1, 1, 1, 2, 10, 100)))
 	}
-	balance := s.base[from.Key()].balance
+	balance := s.Balance(from.Key())
 	if kind.OnRollup() {
-		balance = s.rollup[from.Key()].balance
+		balance = s.Rollup.Balance(from.Key())
 	}
 	g.nonces[from.Key()] += oneOf[protocol.Nonce](g.Rand, 0, 1, 1, 2, 2, 3)
 	r := protocol.Request{
@@ -120,6 +121,9 @@ func (g *traffic) request(kind protocol.Kind) protocol.Request {
 	if g.IntN(5) == 0 {
 		r.To = from.Key()
 	}
+	if g.version5 {
+		g.vary(&r, forQueue)
+	}
 	r.Sign(identity, from)
 	g.model.signed[r.ID(identity)] = &r
 	if kind.OnRollup() {
@@ -142,20 +146,23 @@ func (g *traffic) batch() *protocol.Tx {
 	s := g.model.tip()
 	builder := protocol.NewBatchBuilder(0)
 	clock := s.block.Inbox.BatchClock
+	isLate := g.version5 && g.IntN(3) == 0
 	advance := func(to protocol.Height) {
-		builder.Add(new(protocol.Advance(to)))
-		clock = max(clock, to)
+		if !isLate {
+			builder.Add(new(protocol.Advance(to)))
+			clock = max(clock, to)
+		}
 	}
 	next := s.block.Height + 1
 	eligible := next.Minus(protocol.FinalityDepth)
 	if g.IntN(10) > 0 {
-		advance(s.clock)
+		advance(s.block.Inbox.Clock)
 	}
 	for range g.IntN(5) {
 		if g.IntN(5) == 0 {
 			advance(protocol.Height(g.Uint64N(uint64(eligible) + 2)))
 		}
-		builder.Add(g.op())
+		builder.Add(g.op(clock))
 	}
 	switch g.IntN(4) {
 	case 0:
@@ -172,28 +179,29 @@ func (g *traffic) batch() *protocol.Tx {
 			}
 		}
 	}
-	signer := g.signerOr(s.mandate.Sequencer)
-	tx := builder.Seal(g.model.genesis.Chain, signer, parent, g.model.fork[min(clock, s.block.Height)].block.Queue)
-	g.model.signers[tx.ID] = signer.Key()
-	return tx
+	signer := g.signerOr(s.Mandate().Sequencer)
+	return builder.Seal(g.model.genesis.Chain, signer, parent, g.model.fork[min(clock, s.block.Height)].block.Queue)
 }
 
-func (g *traffic) op() *protocol.Op {
+func (g *traffic) op(clock protocol.Height) *protocol.Op {
 	var r protocol.Request
 	if len(g.signed) > 0 && g.IntN(3) == 0 {
 		r = oneOf(g.Rand, g.signed...)
 	} else {
-		r = g.request(oneOf(g.Rand, protocol.KindPay, protocol.KindPay, protocol.KindBurn))
+		r = g.request(oneOf(g.Rand, protocol.KindPay, protocol.KindPay, protocol.KindBurn), false)
 	}
 	s := g.model.tip()
-	op := &protocol.Op{Kind: r.Kind, From: s.indexOf(r.From), Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
+	op := new(r.Op())
+	op.From = s.indexOf(r.From)
 	if r.Kind == protocol.KindPay {
 		op.To = s.indexOf(r.To)
-	} else {
-		op.Recipient = r.To
 	}
 	if g.IntN(15) == 0 {
 		op.Amount++
+	}
+	if g.version5 {
+		op.Refund = op.Refund && op.Amount <= math.MaxUint32
+		g.giveMode(op, r.To, clock)
 	}
 	return op
 }
@@ -201,12 +209,12 @@ func (g *traffic) op() *protocol.Op {
 // claim favours unpaid burns. Its root may be old or not yet final, and its proof false.
 func (g *traffic) claim() *protocol.Tx {
 	at := g.model.below(oneOf[protocol.Height](g.Rand, 64, 64, 64, 64, 63, 80, 200))
-	if len(at.burns) == 0 {
+	if len(at.Rollup.Burns) == 0 {
 		return nil
 	}
-	burn := g.IntN(len(at.burns))
+	burn := g.IntN(len(at.Rollup.Burns))
 	for tries := 0; tries < 4 && g.model.tip().paid[protocol.BurnIndex(burn)] != 0; tries++ {
-		burn = g.IntN(len(at.burns))
+		burn = g.IntN(len(at.Rollup.Burns))
 	}
 	claim := at.proveBurn(burn)
 	claim.Tag = g.Uint64N(2)
@@ -236,15 +244,15 @@ func (g *traffic) tx() (tx *protocol.Tx) {
 		tx = g.appointment()
 	case percent < 75:
 		r := g.request(oneOf(g.Rand, protocol.KindPay, protocol.KindPay, protocol.KindPay, protocol.KindBurn, protocol.KindBurn,
-			protocol.KindTransfer, protocol.KindDeposit, protocol.KindDeposit, protocol.KindExit))
+			protocol.KindTransfer, protocol.KindDeposit, protocol.KindDeposit, protocol.KindExit), true)
 		tx = g.decode(r.Encode(g.model.genesis.Chain))
 	case percent < 78:
-		if s.processed < len(s.queue) {
-			tx = protocol.NewFallback(g.model.genesis.Chain, s.queue[s.processed].Height+oneOf[protocol.Height](g.Rand, 0, 1, 2))
+		if waiting := s.waiting(); len(waiting) > 0 {
+			tx = protocol.NewFallback(g.model.genesis.Chain, waiting[0].Height+oneOf[protocol.Height](g.Rand, 0, 1, 2))
 		}
 	case percent < 90:
 		tx = g.claim()
-	case g.Float64() < g.presence:
+	case g.Float64() < g.presence, g.version5 && g.IntN(5) == 0:
 		tx = g.batch()
 	}
 	if tx != nil {

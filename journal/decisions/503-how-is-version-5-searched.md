@@ -28,6 +28,7 @@ Version 4 allowed the same with far fewer, by charging every other one. Her exit
 
 ## The other models
 
+The base node's fuzzer had a model of its own, and now uses `lab/oracle`. A history takes about five times as long.
 The Python checker, `promisecheck` and the bench's audit each have a model of their own. All three now run the vectors' two chains of version 5, which have every rule.
 They were not merged into `lab/oracle`. That works everything out from the whole history, so that it is plainly right, and takes time in proportion to it; the bench audits 20 million accounts.
 The checker's version 5 follows docs/protocol.md, but the same engineer wrote the rules, the document and the checker, so it is a weaker witness than that of version 4.

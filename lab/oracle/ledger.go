@@ -98,6 +98,12 @@ func (l *Ledger) Narrowed() bool { return l.narrowed }
 // Balance returns the money in a base account.
 func (l *Ledger) Balance(key protocol.Key) protocol.Amount { return l.purses.balance(key) }
 
+// NextNonce returns one past the highest plain nonce that a base account has used.
+func (l *Ledger) NextNonce(key protocol.Key) protocol.Nonce {
+	next, _ := l.purses[key].window.Summary()
+	return next
+}
+
 // Add puts a transaction in the block, or says why not. A request must be validly signed.
 func (l *Ledger) Add(tx *protocol.Tx) protocol.Code {
 	var failure protocol.Code

@@ -21,7 +21,9 @@ type Outcome struct {
 
 // Rollup is the rollup's state.
 type Rollup struct {
-	Outcomes     []Outcome // of everything executed since genesis
+	Outcomes     []Outcome       // of everything executed since genesis
+	IDs          []protocol.Hash // likewise; zero for an operation that names an index which is not open
+	UsedTries    []int           // the positions of the failures that used a try
 	Burns        []protocol.Burn
 	OrdersFrom   protocol.Height
 	Version5From protocol.Height
@@ -51,7 +53,9 @@ func NewRollup(genesis *protocol.Genesis, chain protocol.Hash) *Rollup {
 // Clone returns an independent copy, for use by the same goroutine.
 func (r *Rollup) Clone() *Rollup {
 	c := *r
-	c.Outcomes = slices.Clone(r.Outcomes)
+	c.Outcomes = slices.Clip(r.Outcomes)
+	c.IDs = slices.Clip(r.IDs)
+	c.UsedTries = slices.Clip(r.UsedTries)
 	c.Burns = slices.Clone(r.Burns)
 	c.keys = slices.Clone(r.keys)
 	c.purses = maps.Clone(r.purses)
@@ -61,6 +65,7 @@ func (r *Rollup) Clone() *Rollup {
 // Apply executes one operation of a sequencer batch, given the base chain's whole queue.
 func (r *Rollup) Apply(op protocol.Op, queue []protocol.Entry) {
 	if op.Kind != protocol.KindAdvance {
+		r.IDs = append(r.IDs, protocol.Hash{})
 		r.Outcomes = append(r.Outcomes, r.posted(op))
 		return
 	}
@@ -73,6 +78,7 @@ func (r *Rollup) fallBack(clock protocol.Height, queue []protocol.Entry) {
 	for _, entry := range queue[r.processed:] {
 		if entry.Height <= r.clock {
 			r.processed++
+			r.IDs = append(r.IDs, requestID(r.chain, entry.Request))
 			r.Outcomes = append(r.Outcomes, r.execute(entry.Request, entry.Height))
 		}
 	}
@@ -99,6 +105,7 @@ func (r *Rollup) posted(op protocol.Op) Outcome {
 		}
 		request.To = r.keys[op.To]
 	}
+	r.IDs[len(r.Outcomes)] = requestID(r.chain, request)
 	if _, known := r.authentic[request]; !known {
 		r.authentic[request] = ed25519.Verify(request.From[1:], message(r.chain, request), request.Signature[:])
 	}
@@ -126,6 +133,13 @@ func (r *Rollup) room(now protocol.Height) room {
 	return room{gapBond: r.fees.GapBond, version5: now >= r.Version5From}
 }
 
+func (r *Rollup) decline(request protocol.Request, now protocol.Height) {
+	if isTry(request.Nonce) {
+		r.UsedTries = append(r.UsedTries, len(r.Outcomes))
+	}
+	r.purses.decline(request, now, r.room(now))
+}
+
 func (r *Rollup) void(request protocol.Request, reason protocol.Code) Outcome {
 	now := r.batchClock
 	if !isTry(request.Nonce) {
@@ -134,7 +148,7 @@ func (r *Rollup) void(request protocol.Request, reason protocol.Code) Outcome {
 	if failure := cmp.Or(flaw(request, now, r.OrdersFrom), r.purses.checkDebit(request, number(0), now)); failure != protocol.InsufficientFunds {
 		return Outcome{Failure: failure} // a debit of nothing gets that far only if the try is live
 	}
-	r.purses.decline(request, now, r.room(now))
+	r.decline(request, now)
 	return Outcome{Failure: reason, Voided: true}
 }
 
@@ -189,7 +203,7 @@ func (r *Rollup) execute(request protocol.Request, now protocol.Height) Outcome 
 		failure = protocol.BelowFee
 	}
 	if failure != "" {
-		r.purses.decline(request, now, r.room(now))
+		r.decline(request, now)
 		return Outcome{Failure: failure}
 	}
 	r.purses.debit(request, number(amount), now, r.room(now))
