@@ -132,6 +132,40 @@ func (g *Gate) SendAdmit(ticket []byte, attempt Attempt, deadline time.Time, don
 	g.enqueue(&flow.Tap{Request: ticket, Attempt: uint64(attempt), Admit: true, Done: done}, deadline)
 }
 
+// Presentation is a request as [Gate.Send] takes it, or with Admit a ticket and its attempt as [Gate.SendAdmit] does.
+type Presentation struct {
+	Request []byte
+	Admit   bool
+	Attempt Attempt // a collect draws one if this is 0
+}
+
+// Present is [Gate.Send] or [Gate.SendAdmit] for a caller who wants to know whether a confirmation is guaranteed.
+func (g *Gate) Present(p Presentation, deadline time.Time, done func(Confirmation, error)) {
+	if p.Attempt == 0 && !p.Admit {
+		p.Attempt = NewAttempt()
+	}
+	t := &flow.Tap{Request: p.Request, Attempt: uint64(p.Attempt), Admit: p.Admit}
+	t.Done = func(position protocol.Position, err error) {
+		done(Confirmation{Position: position, Guaranteed: err == nil && t.Guaranteed}, err)
+	}
+	g.enqueue(t, deadline)
+}
+
+// Confirm is [Gate.Present] for callers that want to wait.
+func (g *Gate) Confirm(ctx context.Context, p Presentation) (Confirmation, error) {
+	guaranteed := make(chan bool, 1)
+	position, err := awaitVerdict(ctx, func(deadline time.Time, done func(protocol.Position, error)) {
+		g.Present(p, deadline, func(confirmed Confirmation, err error) {
+			guaranteed <- confirmed.Guaranteed
+			done(confirmed.Position, err)
+		})
+	})
+	if err != nil {
+		return Confirmation{}, err
+	}
+	return Confirmation{Position: position, Guaranteed: <-guaranteed}, nil
+}
+
 func (g *Gate) enqueue(t *flow.Tap, deadline time.Time) {
 	if len(t.Request) > protocol.TicketSize { // a gateway would hang up on it, and on the taps around it
 		t.Done(0, protocol.TooLarge.With("a request has %d bytes and a ticket %d, not %d", protocol.RequestSize, protocol.TicketSize, len(t.Request)))
@@ -223,6 +257,8 @@ func (g *Gate) Account(ctx context.Context, key protocol.Key) (protocol.Amount, 
 // Confirmation is what the operator says of a request that it once confirmed.
 type Confirmation struct {
 	Position protocol.Position // where it took effect, unless it was dropped
+	// Guaranteed says that its payee is paid whatever its payer does, by the operator's float if need be. Only [Gate.Present] and [Gate.Confirm] say.
+	Guaranteed bool
 	// Dropped is empty unless the request had to be run again, after a fallback
 	// or a long outage, and then failed. It is the reason.
 	Dropped     protocol.Code

@@ -286,11 +286,6 @@ func (o Orders) findClaims(ctx context.Context, answers []OrderAnswer) {
 
 // Orders is GetOrder itself, which is a follower's word. [Orders.Look] checks it.
 func (f *Follower) Orders(ctx context.Context, request *kestrelv1.GetOrderRequest) (*kestrelv1.GetOrderResponse, error) {
-	if request.NoWait { // somebody is waiting, so a follower that is slow is soon passed over
-		return hedge(ctx, f.nodes, hedgeDelay, func(ctx context.Context, stub followerStub) (*kestrelv1.GetOrderResponse, error) {
-			return stub.GetOrder(ctx, request)
-		})
-	}
 	return call(ctx, f.nodes, followerTimeout, followerStub.GetOrder, request)
 }
 

@@ -6,3 +6,6 @@
 // The package does no I/O and keeps no state. Every decoder accepts arbitrary
 // bytes, returns an error with a stable [Code] for bad ones, and never panics.
 package protocol
+
+// Version is the newest protocol that this package knows.
+const Version = 5

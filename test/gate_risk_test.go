@@ -42,9 +42,9 @@ func TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo(t *testing.T) {
 	hasty.want(a.fare(a.bob), false, "")
 	hasty.want(used, false, protocol.OutcomeUnknown)
 	hasty.want(a.fare(a.bob), false, "")
-	_, err = a.gate.Admit(a.ctx, used.ticket(), attempt) // S7
-	a.must(err)
 	a.do("resume", deploy.Follower)
+	_, err = a.gate.Admit(a.ctx, used.ticket(), attempt)
+	a.must(err)
 }
 
 // N1360.

@@ -26,7 +26,7 @@ func TestThirtyBalancesCanBeAskedForInJSON(t *testing.T) {
 }
 
 // S7.
-func TestAFinalPaymentIsConfirmedAgainWithNoFollower(t *testing.T) {
+func TestAFinalPaymentHasNoVerdictUntilAFollowerIsBack(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	forced := w.sign(protocol.KindPay, w.carol, w.bob, 1)
 	w.post(forced.bytes)
@@ -43,13 +43,17 @@ func TestAFinalPaymentIsConfirmedAgainWithNoFollower(t *testing.T) {
 		return protocol.CodeOf(err) == protocol.NotFound
 	})
 	w.do("kill", deploy.Follower)
-	ctx, cancel := context.WithTimeout(w.ctx, 20*time.Second)
+	briefly, cancel := context.WithTimeout(w.ctx, 4*time.Second)
 	defer cancel()
+	if _, err := w.gate.Tap(briefly, last.bytes); protocol.CodeOf(err) != protocol.OutcomeUnknown {
+		t.Errorf("with no follower, a final payment gets %v", err)
+	}
+	w.do("start", deploy.Follower)
 	var resends sync.WaitGroup
 	defer resends.Wait()
 	for i, fare := range fares {
 		resends.Go(func() {
-			position, err := w.gate.Tap(ctx, fare.bytes)
+			position, err := w.gate.Tap(w.ctx, fare.bytes)
 			if err != nil || uint64(position) != receipts[i].GetPosition() {
 				t.Errorf("the payment at position %d gets %d, %v", receipts[i].GetPosition(), position, err)
 			}

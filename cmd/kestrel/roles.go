@@ -161,7 +161,6 @@ func (a *app) gatewayCommand() *cobra.Command {
 			Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()),
 			Followers:  n.file.Tunnelled(n.file.ServingAPIs(deploy.Follower)),
 			Workers:    n.workers,
-			Base:       n.base,
 			Gateways:   gatewaysOf(n.file.Current()),
 		})
 	})

@@ -32,8 +32,9 @@ type Tap struct {
 	Done     func(protocol.Position, error) // for the caller to call
 
 	// Position and Err are its outcome, once it has ended. Until then Err is the least certain answer so far.
-	Position protocol.Position
-	Err      error
+	Position   protocol.Position
+	Guaranteed bool // with a confirmation, as in TapResponse
+	Err        error
 
 	added    Time
 	height   protocol.Height // as in TapRequest
@@ -267,12 +268,13 @@ func (m *Machine) dropCopy(t *Tap, l *Line) {
 
 // Answer is a gateway's answer to a copy of a tap, as in TapResponse.
 type Answer struct {
-	Tag      uint64
-	Position protocol.Position
-	Err      error
-	LookedUp bool
-	Interim  bool
-	Height   protocol.Height
+	Tag        uint64
+	Position   protocol.Position
+	Guaranteed bool
+	Err        error
+	LookedUp   bool
+	Interim    bool
+	Height     protocol.Height
 }
 
 // Answered takes in an answer. The sequencer answers all the copies of an attempt alike, so the first verdict will do.
@@ -303,6 +305,7 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 		// It may be this gateway that is on the wrong chain, and the other copy be executed.
 	default:
 		t.Position = a.Position
+		t.Guaranteed = a.Guaranteed
 		m.end(t, a.Err)
 		m.budget.passes++ // there is room again for a tap that was shed
 		if a.Tag > t.firstTag {

@@ -36,13 +36,9 @@ func (f *follower) GetOrder(ctx context.Context, request *kestrelv1.GetOrderRequ
 	if err != nil {
 		return nil, err
 	}
-	query := func(core *Core) (*kestrelv1.GetOrderResponse, error) {
+	return askLatest(ctx, f, len(questions), func(core *Core) (*kestrelv1.GetOrderResponse, error) {
 		return core.Orders(questions, node.Caller(ctx).PageLimit(maxOrderReceipts, receiptSize))
-	}
-	if request.NoWait { // what is final holds however far behind the follower is, and the answer says how far it has got
-		return ask(ctx, f, len(questions), func(core *Core, _ string) (*kestrelv1.GetOrderResponse, error) { return query(core) })
-	}
-	return askLatest(ctx, f, len(questions), query)
+	})
 }
 
 func parseOrderQuestions(asked []*kestrelv1.OrderQuestion) ([]OrderQuestion, error) {
@@ -85,7 +81,6 @@ func (c *Core) Orders(questions []OrderQuestion, receipts int) (*kestrelv1.GetOr
 		final := c.final.State
 		response := &kestrelv1.GetOrderResponse{
 			Height:          uint64(c.tip.Height),
-			PostedPosition:  uint64(c.posted.Position()),
 			FinalClock:      uint64(final.Clock()),
 			FinalBatchClock: uint64(final.BatchClock()),
 		}
@@ -112,7 +107,7 @@ func (c *Core) Orders(questions []OrderQuestion, receipts int) (*kestrelv1.GetOr
 
 // triesOf is [history.History.Tries] from the first block in which an order can have run.
 func (c *Core) triesOf(payer *protocol.AccountIndex, order protocol.Order) (history.Tries, error) {
-	return c.history.Tries(payer, order, min(earliest(order.Try(0)).Minus(1), c.tip.Height))
+	return c.history.Tries(payer, order, min(order.Try(0).FirstBlock().Minus(1), c.tip.Height))
 }
 
 // orderSearch is one call's work, with the Core locked.
@@ -174,7 +169,7 @@ func (s *orderSearch) answer(question OrderQuestion) (*kestrelv1.OrderStatus, er
 	facts := orderFacts{
 		next:        nextTry(s.posted, question.Payer, order),
 		finalNext:   nextTry(s.final.State, question.Payer, order),
-		lacking:     s.needAfter(earliest(order.Try(0)).Minus(1)),
+		lacking:     s.needAfter(order.Try(0).FirstBlock().Minus(1)),
 		finalHeight: s.settled.Height,
 	}
 	var tries history.Tries
@@ -238,7 +233,7 @@ func (s *orderSearch) findPayers(order protocol.Order, response *kestrelv1.GetOr
 	if err != nil {
 		return fmt.Errorf("looking for the payers of order %v: %w", order, err)
 	}
-	response.Incomplete = tries.IsCut || s.needAfter(earliest(order.Try(0)).Minus(1)) != nil
+	response.Incomplete = tries.IsCut || s.needAfter(order.Try(0).FirstBlock().Minus(1)) != nil
 	var payers []protocol.Key
 	queued := map[protocol.Key][]protocol.Hash{}
 	for _, run := range tries.Records {

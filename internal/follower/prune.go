@@ -51,7 +51,7 @@ func (c *Core) mayBeOverruled(trace history.Trace) bool {
 	floor := c.history.Floor().Height
 	left := cmp.Or(trace.Outcome, trace.Orphaned)
 	switch {
-	case floor == 0 || left == nil || earliest(left.Nonce) > floor:
+	case floor == 0 || left == nil || left.Nonce.FirstBlock() > floor:
 		return false
 	case left.Failure == protocol.NonceUsed:
 		return true
@@ -60,14 +60,6 @@ func (c *Core) mayBeOverruled(trace history.Trace) bool {
 	}
 	// The reorg may have mined it again, lower down.
 	return left.Step == history.Claimed || left.Height <= floor+c.genesis.Params.Depths.Reorg || left.Queued && left.QueuedAt <= floor
-}
-
-// earliest returns the first block in which a nonce can have run. A plain one has no such bound.
-func earliest(nonce protocol.Nonce) protocol.Height {
-	if !nonce.IsTry() {
-		return 0
-	}
-	return nonce.Order().Height().Minus(protocol.OrderLead)
 }
 
 // needAfter fails unless the Core has the receipts of every block after a height.

@@ -160,7 +160,7 @@ func TestAGroupsAnswersToOneGateTakeOneWrite(t *testing.T) {
 		l := <-accepted
 		defer l.wire.Close()
 		for place := gate; place < len(group); place += gates {
-			group[place] = &tap{caller: caller{line: l}, reply: func(at protocol.Position, err error) { l.write(answer{position: at, err: err}) }}
+			group[place] = &tap{caller: caller{line: l}, reply: l.write}
 		}
 	}
 	for place := range group {

@@ -37,7 +37,7 @@ func TestACollectThatAFallbackMayHavePaidIsConfirmedIfItIsFinalAndNeverRefused(t
 		"it is unpaid":        {serveHandler(t, emptyFollower{}), asTold},
 		"no follower answers": {serveFollower(t, silent), asTold},
 	} {
-		u := &uplink{lookUpDuplicate: startDuplicateLookup(t, []string{test.follower}, nil).enqueue}
+		u := &uplink{lookup: startLookup(t, []string{test.follower}, nil)}
 		var answered sync.WaitGroup
 		for _, said := range []struct {
 			unlessFinal protocol.Code
@@ -55,12 +55,12 @@ func TestACollectThatAFallbackMayHavePaidIsConfirmedIfItIsFinalAndNeverRefused(t
 				want = said.want
 			}
 			answered.Add(1)
-			sent := &tap{uncertain: said.uncertain, reply: func(_ protocol.Position, err error) {
+			sent := &tap{uncertain: said.uncertain, reply: onError(func(err error) {
 				defer answered.Done()
 				if protocol.CodeOf(err) != want {
 					t.Errorf("%s, and after %+v it got %v, not %q", name, said, err, want)
 				}
-			}}
+			})}
 			u.answer(sent, 0, &kestrelv1.Verdicts{
 				Failures:    map[uint32]string{0: string(protocol.Unavailable)},
 				UnlessFinal: map[uint32]string{0: string(said.unlessFinal)},
@@ -79,14 +79,14 @@ func TestCollectsThatMayBeUnpaidDoNotSpoilTheLookupOfAResend(t *testing.T) {
 		}
 		return nil
 	})
-	lookup := newDuplicateLookup(node.NewEnv("", slog.New(slog.DiscardHandler)), protocol.Hash{}, []string{follower}, stubBlocks{})
-	doubted := &tap{unlessFinal: protocol.Unavailable, reply: func(protocol.Position, error) {}}
+	lookup := newLookup(node.NewEnv("", slog.New(slog.DiscardHandler)), protocol.Hash{}, []string{follower})
+	doubted := &tap{reply: func(answer) {}}
 	doubted.Request = unpaid
-	lookup.enqueue(doubted, finalAt+1)
+	suspicion{tap: doubted, forgottenBelow: finalAt + 1, unlessFinal: protocol.Unavailable}.lookUp(lookup)
 	verdict := make(chan error, 1)
-	resent := &tap{unlessFinal: protocol.OutcomeUnknown, reply: func(_ protocol.Position, err error) { verdict <- err }}
+	resent := &tap{reply: onError(func(err error) { verdict <- err })}
 	resent.Request = protocol.Request{Kind: protocol.KindPay}
-	lookup.enqueue(resent, finalAt+1)
+	suspicion{tap: resent, forgottenBelow: finalAt + 1, unlessFinal: protocol.OutcomeUnknown}.lookUp(lookup)
 	go lookup.run(t.Context()) // only now, so that it finds both waiting
 	if err := <-verdict; err != nil {
 		t.Errorf("the resend of a final payment got %v", err)

@@ -54,7 +54,7 @@ func TestNoAdmitIsPassedOnWithoutItsPayersProof(t *testing.T) {
 				g.accept(from, &kestrelv1.TapRequest{Request: c.shown, Attempt: 7, Purpose: c.purpose}, func(a answer) { told[i] = a.err })
 			}
 			for _, passed := range g.dropForgeries(new(protocol.Verifier), g.untrusted.take(g.unchecked.take(nil, len(cases)), len(cases))) {
-				passed.reply(0, nil)
+				passed.fail(nil)
 			}
 			for i, c := range cases {
 				if protocol.CodeOf(told[i]) != c.want {

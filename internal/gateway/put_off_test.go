@@ -37,10 +37,10 @@ func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
 	} {
 		u := &uplink{height: height, doubtsThrough: c.doubtsThrough}
 		u.orders.Store(c.orders)
-		u.lookUpDuplicate = func(t *tap, _ protocol.Position) { t.reply(0, noVerdictOn(t)) }
+		u.lookup = &lookup{suspects: newLookupQueue()}
 		var told error
 		interim := false
-		sent := &tap{deadline: time.Now().Add(time.Hour), reply: func(_ protocol.Position, err error) { told = rpc.Err(rpc.Failure(err)) }}
+		sent := &tap{deadline: time.Now().Add(time.Hour), reply: onError(func(err error) { told = rpc.Err(rpc.Failure(err)) })}
 		sent.sendInterim = func(a answer) { interim = a.interim && protocol.IsPutOff(a.err) && told == nil }
 		sent.Purpose = ordering.Admit
 		sent.Request.Nonce = protocol.NewOrder(height, 1).Try(0)
@@ -48,6 +48,9 @@ func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
 			sent.deadline = time.Time{}
 		}
 		u.answer(sent, 0, c.said)
+		for _, t := range u.lookup.suspects.take(nil, 1) {
+			t.conclude(finding{})
+		}
 		if told == nil || protocol.IsPutOff(told) != c.putOff || interim != c.interim {
 			t.Errorf("%s: the gate is told %v, with an interim answer %v", name, told, interim)
 		}

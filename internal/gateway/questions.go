@@ -17,10 +17,6 @@ const (
 	// maxQueries is how many questions a sequencer replica has at once. They fit on one connection.
 	maxQueries   = 64
 	queryTimeout = 2 * time.Second
-	// maxReviews is how many questions the followers have at once. They fit on one connection, beside the lookups for taps.
-	maxReviews = 32
-	// reviewsPerSecond leaves most of what a follower allows the gateway's address to those lookups.
-	reviewsPerSecond = 500
 	// turnTimeout is how long a question waits for its turn. The listener bounds how many do.
 	turnTimeout = 2 * time.Second
 )
@@ -66,18 +62,4 @@ func (l *link) query(ctx context.Context, source fair.Source, query *kestrelv1.Q
 		l.silence.answered()
 	}
 	return answer, err // as it is: the sequencer's refusal is the answer to the client
-}
-
-// inReviewTurn runs a call to the followers in source's turn. As with a query, the call outlasts
-// a caller who hangs up, so it needs a timeout of its own.
-func (l *duplicateLookup) inReviewTurn(ctx context.Context, source fair.Source, call func(context.Context)) error {
-	waiting, stopWaiting := context.WithTimeout(ctx, turnTimeout)
-	defer stopWaiting()
-	if err := l.reviewRate.Wait(waiting, source, 1); err != nil {
-		return l.silence.whyNoTurn()
-	}
-	if err := l.reviewTurns.Do(waiting, source, func() { call(context.WithoutCancel(ctx)) }); err != nil {
-		return l.silence.whyNoTurn()
-	}
-	return nil
 }

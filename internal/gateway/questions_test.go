@@ -152,7 +152,7 @@ func TestABurstOfQuestionsOpensOneConnection(t *testing.T) {
 func TestAFloodOfQuestionsAboutADropStaysAtTheGateway(t *testing.T) {
 	for _, takes := range []time.Duration{time.Millisecond, time.Second} {
 		bubble.Test(t, func(t *testing.T) {
-			lookup := newDuplicateLookup(node.NewEnv("", slog.New(slog.DiscardHandler)), protocol.Hash{}, nil, stubBlocks{})
+			lookup := newLookup(node.NewEnv("", slog.New(slog.DiscardHandler)), protocol.Hash{}, nil)
 			follower := &slowLeader{takes: takes}
 			var calls atomic.Int32
 			ask := func(ctx context.Context) {

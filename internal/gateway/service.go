@@ -19,7 +19,7 @@ func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.
 			return nil, a.err
 		}
 		request, err := protocol.DecodeRequest(g.chain, protocol.WithoutPayerProof(r.GetRequest()))
-		return &kestrelv1.PayResponse{Id: request.ID(g.chain).String(), Position: uint64(a.position), Tier: kestrelv1.Tier_TIER_CONFIRMED}, err
+		return &kestrelv1.PayResponse{Id: request.ID(g.chain).String(), Position: uint64(a.position), Tier: kestrelv1.Tier_TIER_CONFIRMED, Guaranteed: a.guaranteed}, err
 	case <-ctx.Done():
 		return nil, protocol.OutcomeUnknown.With("%v", ctx.Err())
 	}
@@ -61,11 +61,11 @@ func (g *gateway) WatchBill(ctx context.Context, r *kestrelv1.WatchBillRequest) 
 func (g *gateway) GetConfirmation(ctx context.Context, r *kestrelv1.GetConfirmationRequest) (*kestrelv1.GetConfirmationResponse, error) {
 	answer, err := g.query(ctx, &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: r}})
 	said := answer.GetConfirmation()
-	if err != nil || !needsReview(said) {
+	if err != nil || g.uplink.version.Load() > 0 || !needsReview(said) {
 		return said, err
 	}
-	err = g.duplicates.inReviewTurn(ctx, node.Caller(ctx).Source(), func(ctx context.Context) {
-		said = g.duplicates.review(ctx, r.GetId(), said)
+	err = g.lookup.inReviewTurn(ctx, node.Caller(ctx).Source(), func(ctx context.Context) {
+		said = g.lookup.review(ctx, r.GetId(), said)
 	})
 	if err != nil {
 		return nil, err

@@ -87,11 +87,11 @@ func TestForgeriesOnManyStreamsDoNotGoAheadOfAWallet(t *testing.T) {
 
 func TestCopiesLeaveRoomForAnotherAddressAtTheDuplicateLookup(t *testing.T) {
 	g := newSharedGateway()
-	lookup := &duplicateLookup{suspects: new(lookupQueue)}
+	lookup := &lookup{suspects: new(lookupQueue)}
 	lookUp := func(address byte) bool {
 		before := lookup.suspects.len()
 		g.offer(t.Context(), address)
-		lookup.enqueue(g.unchecked.take(nil, 1)[0], 1)
+		lookup.suspects.enqueue(g.unchecked.take(nil, 1)[0], inquiry{judge: closedOrder{}.judge})
 		return lookup.suspects.len() > before
 	}
 	for range maxQueued {
@@ -128,7 +128,7 @@ func TestAnAddressGetsItsShareBackHoweverItsTapsEnd(t *testing.T) {
 
 func TestAFreshTapDoesNotExpireWithAFloodsOldOne(t *testing.T) {
 	now := time.Now()
-	reply := func(_ protocol.Position, err error) { t.Errorf("a tap of the group was told %v", err) }
+	reply := onError(func(err error) { t.Errorf("a tap of the group was told %v", err) })
 	u := &uplink{sent: map[uint64][]*tap{1: {{arrived: now, reply: reply}, {arrived: now.Add(-2 * holdTime), reply: reply}}}}
 	u.expire(now)
 }

@@ -35,16 +35,18 @@ type stream struct {
 type answer struct {
 	tag        uint64
 	position   protocol.Position
+	guaranteed bool
 	err        error
 	lookedUp   bool
 	interim    bool            // the request stays unanswered
-	resendWith protocol.Height // as in tap
+	resendWith protocol.Height // the height with which a sequencer of protocol 4 would execute a collect that it doubts
 	gateways   []*kestrelv1.GatewayAddress
 }
 
 func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 	into.Tag = a.tag
 	into.Position = uint64(a.position)
+	into.Guaranteed = a.guaranteed
 	into.Failure = rpc.Failure(a.err)
 	into.LookedUp = a.lookedUp
 	into.Interim = a.interim

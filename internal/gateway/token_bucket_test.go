@@ -37,7 +37,7 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 		}
 		all := g.untrusted.take(g.unchecked.take(nil, count), count)
 		for _, t := range g.dropForgeries(new(protocol.Verifier), slices.Clone(all)) {
-			t.reply(0, verdict)
+			t.fail(verdict)
 		}
 		return len(slices.DeleteFunc(all, func(t *tap) bool { return t.forgery != nil && !t.staked }))
 	}

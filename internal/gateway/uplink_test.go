@@ -131,7 +131,7 @@ func TestATapThatASequencerWasSentIsNeverToldToTryAgain(t *testing.T) {
 			u := &uplink{links: []*link{first, second}, sent: map[uint64][]*tap{}}
 			u.heard(first, accepting(1))
 			var told []protocol.Code
-			reply := func(_ protocol.Position, err error) { told = append(told, protocol.CodeOf(err)) }
+			reply := onError(func(err error) { told = append(told, protocol.CodeOf(err)) })
 			u.send([]*tap{{caller: caller{ctx: t.Context()}, arrived: time.Now(), deadline: time.Now().Add(holdTime), reply: reply}})
 			u.nextGroup(first, new(kestrelv1.OrderRequest))
 

@@ -69,7 +69,7 @@ func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*ta
 			t.tokens.release(t.forgery != nil)
 		}
 		if t.forgery != nil {
-			t.reply(0, t.forgery)
+			t.fail(t.forgery)
 		}
 		return t.forgery != nil
 	})

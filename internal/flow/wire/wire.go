@@ -34,6 +34,8 @@ func Request(message flow.Message, now flow.Time) *kestrelv1.TapRequest {
 		if t.Admit {
 			request.Purpose = kestrelv1.Purpose_PURPOSE_ADMIT
 			request.WantsInterim = true
+		} else {
+			request.Protocol = protocol.Version
 		}
 	}
 	return request
@@ -42,12 +44,13 @@ func Request(message flow.Message, now flow.Time) *kestrelv1.TapRequest {
 // Answer reads a gateway's message. Its tag is 0 if it answers a ping.
 func Answer(response *kestrelv1.TapResponse) flow.Answer {
 	return flow.Answer{
-		Tag:      response.GetTag(),
-		Position: protocol.Position(response.GetPosition()),
-		Err:      rpc.Err(response.GetFailure()),
-		LookedUp: response.GetLookedUp(),
-		Interim:  response.GetInterim(),
-		Height:   protocol.Height(response.GetHeight()),
+		Tag:        response.GetTag(),
+		Position:   protocol.Position(response.GetPosition()),
+		Err:        rpc.Err(response.GetFailure()),
+		Guaranteed: response.GetGuaranteed(),
+		LookedUp:   response.GetLookedUp(),
+		Interim:    response.GetInterim(),
+		Height:     protocol.Height(response.GetHeight()),
 	}
 }
 

@@ -927,10 +927,8 @@ func (x *GetStatusResponse) GetPrunedHeight() uint64 {
 }
 
 type GetOrderRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Questions []*OrderQuestion       `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"` // at most 1,024
-	// As in GetStatusRequest: answer at once, and leave it to the caller to go by posted_position.
-	NoWait        bool `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Questions     []*OrderQuestion       `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"` // at most 1,024
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,13 +968,6 @@ func (x *GetOrderRequest) GetQuestions() []*OrderQuestion {
 		return x.Questions
 	}
 	return nil
-}
-
-func (x *GetOrderRequest) GetNoWait() bool {
-	if x != nil {
-		return x.NoWait
-	}
-	return false
 }
 
 type OrderQuestion struct {
@@ -1046,7 +1037,6 @@ type GetOrderResponse struct {
 	// One for each question, in order. A full answer has fewer, and the caller asks for the rest again.
 	Orders          []*OrderStatus `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
 	Height          uint64         `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`                                            // the follower's tip
-	PostedPosition  uint64         `protobuf:"varint,3,opt,name=posted_position,json=postedPosition,proto3" json:"posted_position,omitempty"`      // everything below this position was searched
 	FinalBatchClock uint64         `protobuf:"varint,4,opt,name=final_batch_clock,json=finalBatchClock,proto3" json:"final_batch_clock,omitempty"` // a tap that has not run, and whose expiry is below this, never will
 	FinalClock      uint64         `protobuf:"varint,5,opt,name=final_clock,json=finalClock,proto3" json:"final_clock,omitempty"`                  // the same for a forced request
 	Incomplete      bool           `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                    // with no payer: the follower lacks some blocks, or there may be more keys
@@ -1094,13 +1084,6 @@ func (x *GetOrderResponse) GetOrders() []*OrderStatus {
 func (x *GetOrderResponse) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
-	}
-	return 0
-}
-
-func (x *GetOrderResponse) GetPostedPosition() uint64 {
-	if x != nil {
-		return x.PostedPosition
 	}
 	return 0
 }
@@ -2358,18 +2341,16 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12'\n" +
 	"\x0fposted_position\x18\x03 \x01(\x04R\x0epostedPosition\x12#\n" +
-	"\rpruned_height\x18\x04 \x01(\x04R\fprunedHeight\"c\n" +
+	"\rpruned_height\x18\x04 \x01(\x04R\fprunedHeight\"J\n" +
 	"\x0fGetOrderRequest\x127\n" +
-	"\tquestions\x18\x01 \x03(\v2\x19.kestrel.v1.OrderQuestionR\tquestions\x12\x17\n" +
-	"\ano_wait\x18\x02 \x01(\bR\x06noWait\"`\n" +
+	"\tquestions\x18\x01 \x03(\v2\x19.kestrel.v1.OrderQuestionR\tquestions\"`\n" +
 	"\rOrderQuestion\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\tR\x05order\x12#\n" +
-	"\rwith_renewals\x18\x03 \x01(\bR\fwithRenewals\"\xf1\x01\n" +
+	"\rwith_renewals\x18\x03 \x01(\bR\fwithRenewals\"\xc8\x01\n" +
 	"\x10GetOrderResponse\x12/\n" +
 	"\x06orders\x18\x01 \x03(\v2\x17.kestrel.v1.OrderStatusR\x06orders\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\x12'\n" +
-	"\x0fposted_position\x18\x03 \x01(\x04R\x0epostedPosition\x12*\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12*\n" +
 	"\x11final_batch_clock\x18\x04 \x01(\x04R\x0ffinalBatchClock\x12\x1f\n" +
 	"\vfinal_clock\x18\x05 \x01(\x04R\n" +
 	"finalClock\x12\x1e\n" +

@@ -27,7 +27,7 @@ type Purpose int32
 const (
 	// Has it been paid? Whoever sends the bytes gets their first confirmation, at
 	// any time. Anyone can copy them from a block, so never open a gate on this.
-	// A verdict on an old payment needs a node in reach that has its receipt.
+	// A verdict on an old payment needs a follower in reach that has its receipt.
 	Purpose_PURPOSE_COLLECT Purpose = 0
 	// May this gate open? Only the attempt that executed the payment is confirmed.
 	// Any other gets already_used, or spent once the payment is final.
@@ -89,9 +89,12 @@ type TapRequest struct {
 	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	// For how many more milliseconds the sender waits for a verdict, as of when it sent
 	// this copy. 0 means that it does not say.
-	TimeLeftMs    uint32 `protobuf:"varint,6,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
-	ListGateways  bool   `protobuf:"varint,7,opt,name=list_gateways,json=listGateways,proto3" json:"list_gateways,omitempty"` // in a ping: asks for TapResponse.gateways
-	WantsInterim  bool   `protobuf:"varint,8,opt,name=wants_interim,json=wantsInterim,proto3" json:"wants_interim,omitempty"` // in an admit: the sender understands TapResponse.interim
+	TimeLeftMs   uint32 `protobuf:"varint,6,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
+	ListGateways bool   `protobuf:"varint,7,opt,name=list_gateways,json=listGateways,proto3" json:"list_gateways,omitempty"` // in a ping: asks for TapResponse.gateways
+	WantsInterim bool   `protobuf:"varint,8,opt,name=wants_interim,json=wantsInterim,proto3" json:"wants_interim,omitempty"` // in an admit: the sender understands TapResponse.interim
+	// The newest protocol that the sender knows: 5. A chain that runs 5 answers `unavailable` to a collect that names a lower one,
+	// since its sender would take a tap for dead by the chain's height, while a late batch can still pay it.
+	Protocol      uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +185,13 @@ func (x *TapRequest) GetWantsInterim() bool {
 	return false
 }
 
+func (x *TapRequest) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
 type TapResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Tag      uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -196,7 +206,9 @@ type TapResponse struct {
 	Gateways []*GatewayAddress `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// This is not the answer, which follows with the same tag. The sequencer has found this admit's nonce
 	// used, and the gateway is asking who used it. So however long that takes, it is no outage.
-	Interim       bool `protobuf:"varint,7,opt,name=interim,proto3" json:"interim,omitempty"`
+	Interim bool `protobuf:"varint,7,opt,name=interim,proto3" json:"interim,omitempty"`
+	// With a confirmation: its payee is paid whatever its payer does, by the operator's float if need be, or it is final already.
+	Guaranteed    bool `protobuf:"varint,8,opt,name=guaranteed,proto3" json:"guaranteed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +292,13 @@ func (x *TapResponse) GetInterim() bool {
 	return false
 }
 
+func (x *TapResponse) GetGuaranteed() bool {
+	if x != nil {
+		return x.Guaranteed
+	}
+	return false
+}
+
 type GatewayAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // host and port, as gates dial it
@@ -339,6 +358,7 @@ type PayRequest struct {
 	Purpose       Purpose                `protobuf:"varint,3,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
 	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`                             // as in TapRequest; GetTerms gives one
 	TimeLeftMs    uint32                 `protobuf:"varint,5,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"` // as in TapRequest
+	Protocol      uint32                 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`                         // as in TapRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,11 +428,19 @@ func (x *PayRequest) GetTimeLeftMs() uint32 {
 	return 0
 }
 
+func (x *PayRequest) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
 type PayResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	Tier          Tier                   `protobuf:"varint,3,opt,name=tier,proto3,enum=kestrel.v1.Tier" json:"tier,omitempty"`
+	Guaranteed    bool                   `protobuf:"varint,4,opt,name=guaranteed,proto3" json:"guaranteed,omitempty"` // as in TapResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +494,13 @@ func (x *PayResponse) GetTier() Tier {
 		return x.Tier
 	}
 	return Tier_TIER_UNSPECIFIED
+}
+
+func (x *PayResponse) GetGuaranteed() bool {
+	if x != nil {
+		return x.Guaranteed
+	}
+	return false
 }
 
 type GetTermsRequest struct {
@@ -1050,7 +1085,7 @@ var File_kestrel_v1_gateway_proto protoreflect.FileDescriptor
 const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/gateway.proto\x12\n" +
-	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\x85\x02\n" +
+	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\xa1\x02\n" +
 	"\n" +
 	"TapRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
@@ -1061,7 +1096,8 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\ftime_left_ms\x18\x06 \x01(\rR\n" +
 	"timeLeftMs\x12#\n" +
 	"\rlist_gateways\x18\a \x01(\bR\flistGateways\x12#\n" +
-	"\rwants_interim\x18\b \x01(\bR\fwantsInterim\"\xf1\x01\n" +
+	"\rwants_interim\x18\b \x01(\bR\fwantsInterim\x12\x1a\n" +
+	"\bprotocol\x18\t \x01(\rR\bprotocol\"\x91\x02\n" +
 	"\vTapResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
@@ -1069,10 +1105,13 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\tlooked_up\x18\x04 \x01(\bR\blookedUp\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x126\n" +
 	"\bgateways\x18\x06 \x03(\v2\x1a.kestrel.v1.GatewayAddressR\bgateways\x12\x18\n" +
-	"\ainterim\x18\a \x01(\bR\ainterim\">\n" +
+	"\ainterim\x18\a \x01(\bR\ainterim\x12\x1e\n" +
+	"\n" +
+	"guaranteed\x18\b \x01(\bR\n" +
+	"guaranteed\">\n" +
 	"\x0eGatewayAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"\xa9\x01\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"\xc5\x01\n" +
 	"\n" +
 	"PayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x18\n" +
@@ -1080,11 +1119,15 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\apurpose\x18\x03 \x01(\x0e2\x13.kestrel.v1.PurposeR\apurpose\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_left_ms\x18\x05 \x01(\rR\n" +
-	"timeLeftMs\"_\n" +
+	"timeLeftMs\x12\x1a\n" +
+	"\bprotocol\x18\x06 \x01(\rR\bprotocol\"\x7f\n" +
 	"\vPayResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
-	"\x04tier\x18\x03 \x01(\x0e2\x10.kestrel.v1.TierR\x04tier\"\x11\n" +
+	"\x04tier\x18\x03 \x01(\x0e2\x10.kestrel.v1.TierR\x04tier\x12\x1e\n" +
+	"\n" +
+	"guaranteed\x18\x04 \x01(\bR\n" +
+	"guaranteed\"\x11\n" +
 	"\x0fGetTermsRequest\"p\n" +
 	"\x10GetTermsResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +

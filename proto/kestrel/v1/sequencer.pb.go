@@ -244,6 +244,8 @@ type OrderResponse struct {
 	// The last expiry of the requests that it doubts, since it has lost records. 0 if it never has.
 	DoubtsThrough uint64    `protobuf:"varint,9,opt,name=doubts_through,json=doubtsThrough,proto3" json:"doubts_through,omitempty"`
 	Log           *LogPlace `protobuf:"bytes,10,opt,name=log,proto3" json:"log,omitempty"` // if it is accepting
+	// From a sequencer that gives the four verdicts: 5 once it knows the height from which that protocol runs, and until then 4.
+	Protocol      uint32 `protobuf:"varint,11,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *OrderResponse) GetLog() *LogPlace {
 		return x.Log
 	}
 	return nil
+}
+
+func (x *OrderResponse) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 // LogPlace is how far a leader has taken the replicated log in its term.
@@ -774,7 +783,7 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\fOrderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\fR\brequests\x12!\n" +
-	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\xc5\x02\n" +
+	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\xe1\x02\n" +
 	"\rOrderResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.kestrel.v1.VerdictsR\bverdicts\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -787,7 +796,8 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\bclock_ms\x18\b \x01(\x03R\aclockMs\x12%\n" +
 	"\x0edoubts_through\x18\t \x01(\x04R\rdoubtsThrough\x12&\n" +
 	"\x03log\x18\n" +
-	" \x01(\v2\x14.kestrel.v1.LogPlaceR\x03log\"Y\n" +
+	" \x01(\v2\x14.kestrel.v1.LogPlaceR\x03log\x12\x1a\n" +
+	"\bprotocol\x18\v \x01(\rR\bprotocol\"Y\n" +
 	"\bLogPlace\x12\x1d\n" +
 	"\n" +
 	"term_start\x18\x01 \x01(\x04R\ttermStart\x12\x1c\n" +

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/gateway.proto.
  */
 export const file_kestrel_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChhrZXN0cmVsL3YxL2dhdGV3YXkucHJvdG8SCmtlc3RyZWwudjEitQEKClRhcFJlcXVlc3QSCwoDdGFnGAEgASgEEg8KB3JlcXVlc3QYAiABKAwSDwoHYXR0ZW1wdBgDIAEoBhIkCgdwdXJwb3NlGAQgASgOMhMua2VzdHJlbC52MS5QdXJwb3NlEg4KBmhlaWdodBgFIAEoBBIUCgx0aW1lX2xlZnRfbXMYBiABKA0SFQoNbGlzdF9nYXRld2F5cxgHIAEoCBIVCg13YW50c19pbnRlcmltGAggASgIIrQBCgtUYXBSZXNwb25zZRILCgN0YWcYASABKAQSEAoIcG9zaXRpb24YAiABKAQSJAoHZmFpbHVyZRgDIAEoCzITLmtlc3RyZWwudjEuRmFpbHVyZRIRCglsb29rZWRfdXAYBCABKAgSDgoGaGVpZ2h0GAUgASgEEiwKCGdhdGV3YXlzGAYgAygLMhoua2VzdHJlbC52MS5HYXRld2F5QWRkcmVzcxIPCgdpbnRlcmltGAcgASgIIi8KDkdhdGV3YXlBZGRyZXNzEg8KB2FkZHJlc3MYASABKAkSDAoEc2l0ZRgCIAEoCSJ6CgpQYXlSZXF1ZXN0Eg8KB3JlcXVlc3QYASABKAwSDwoHYXR0ZW1wdBgCIAEoBhIkCgdwdXJwb3NlGAMgASgOMhMua2VzdHJlbC52MS5QdXJwb3NlEg4KBmhlaWdodBgEIAEoBBIUCgx0aW1lX2xlZnRfbXMYBSABKA0iSwoLUGF5UmVzcG9uc2USCgoCaWQYASABKAkSEAoIcG9zaXRpb24YAiABKAQSHgoEdGllchgDIAEoDjIQLmtlc3RyZWwudjEuVGllciIRCg9HZXRUZXJtc1JlcXVlc3QiUQoQR2V0VGVybXNSZXNwb25zZRINCgVjaGFpbhgBIAEoCRIOCgZwYXJhbXMYAiABKAwSDgoGaGVpZ2h0GAMgASgEEg4KBm9yZGVycxgEIAEoCCI4ChpHZXRDb25maXJtZWRBY2NvdW50UmVxdWVzdBILCgNrZXkYASABKAkSDQoFb3JkZXIYAiABKAkijgEKG0dldENvbmZpcm1lZEFjY291bnRSZXNwb25zZRIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSHgoEdGllchgDIAEoDjIQLmtlc3RyZWwudjEuVGllchIZCgxvcmRlcl9jbG9zZWQYBCABKAhIAIgBAUIPCg1fb3JkZXJfY2xvc2VkIisKG0dldENvbmZpcm1lZEJhbGFuY2VzUmVxdWVzdBIMCgRrZXlzGAEgASgMIjAKHEdldENvbmZpcm1lZEJhbGFuY2VzUmVzcG9uc2USEAoIYmFsYW5jZXMYASADKAQiMAoQV2F0Y2hCaWxsUmVxdWVzdBINCgVwYXllZRgBIAEoCRINCgVvcmRlchgCIAEoCSI+ChFXYXRjaEJpbGxSZXNwb25zZRIpCghwYXltZW50cxgBIAMoCzIXLmtlc3RyZWwudjEuQmlsbFBheW1lbnQiOwoLQmlsbFBheW1lbnQSCgoCaWQYASABKAkSDgoGYW1vdW50GAIgASgEEhAKCHBvc2l0aW9uGAMgASgEIiQKFkdldENvbmZpcm1hdGlvblJlcXVlc3QSCgoCaWQYASABKAkiUQoXR2V0Q29uZmlybWF0aW9uUmVzcG9uc2USEAoIcG9zaXRpb24YASABKAQSDwoHZHJvcHBlZBgCIAEoCRITCgtwcm92aXNpb25hbBgDIAEoCCoxCgdQdXJwb3NlEhMKD1BVUlBPU0VfQ09MTEVDVBAAEhEKDVBVUlBPU0VfQURNSVQQATLYBAoOR2F0ZXdheVNlcnZpY2USOgoDVGFwEhYua2VzdHJlbC52MS5UYXBSZXF1ZXN0Ghcua2VzdHJlbC52MS5UYXBSZXNwb25zZSgBMAESNgoDUGF5EhYua2VzdHJlbC52MS5QYXlSZXF1ZXN0Ghcua2VzdHJlbC52MS5QYXlSZXNwb25zZRJKCghHZXRUZXJtcxIbLmtlc3RyZWwudjEuR2V0VGVybXNSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRUZXJtc1Jlc3BvbnNlIgOQAgESawoTR2V0Q29uZmlybWVkQWNjb3VudBImLmtlc3RyZWwudjEuR2V0Q29uZmlybWVkQWNjb3VudFJlcXVlc3QaJy5rZXN0cmVsLnYxLkdldENvbmZpcm1lZEFjY291bnRSZXNwb25zZSIDkAIBEm4KFEdldENvbmZpcm1lZEJhbGFuY2VzEicua2VzdHJlbC52MS5HZXRDb25maXJtZWRCYWxhbmNlc1JlcXVlc3QaKC5rZXN0cmVsLnYxLkdldENvbmZpcm1lZEJhbGFuY2VzUmVzcG9uc2UiA5ACARJICglXYXRjaEJpbGwSHC5rZXN0cmVsLnYxLldhdGNoQmlsbFJlcXVlc3QaHS5rZXN0cmVsLnYxLldhdGNoQmlsbFJlc3BvbnNlEl8KD0dldENvbmZpcm1hdGlvbhIiLmtlc3RyZWwudjEuR2V0Q29uZmlybWF0aW9uUmVxdWVzdBojLmtlc3RyZWwudjEuR2V0Q29uZmlybWF0aW9uUmVzcG9uc2UiA5ACAUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM", [file_kestrel_v1_common]);
+  fileDesc("ChhrZXN0cmVsL3YxL2dhdGV3YXkucHJvdG8SCmtlc3RyZWwudjEixwEKClRhcFJlcXVlc3QSCwoDdGFnGAEgASgEEg8KB3JlcXVlc3QYAiABKAwSDwoHYXR0ZW1wdBgDIAEoBhIkCgdwdXJwb3NlGAQgASgOMhMua2VzdHJlbC52MS5QdXJwb3NlEg4KBmhlaWdodBgFIAEoBBIUCgx0aW1lX2xlZnRfbXMYBiABKA0SFQoNbGlzdF9nYXRld2F5cxgHIAEoCBIVCg13YW50c19pbnRlcmltGAggASgIEhAKCHByb3RvY29sGAkgASgNIsgBCgtUYXBSZXNwb25zZRILCgN0YWcYASABKAQSEAoIcG9zaXRpb24YAiABKAQSJAoHZmFpbHVyZRgDIAEoCzITLmtlc3RyZWwudjEuRmFpbHVyZRIRCglsb29rZWRfdXAYBCABKAgSDgoGaGVpZ2h0GAUgASgEEiwKCGdhdGV3YXlzGAYgAygLMhoua2VzdHJlbC52MS5HYXRld2F5QWRkcmVzcxIPCgdpbnRlcmltGAcgASgIEhIKCmd1YXJhbnRlZWQYCCABKAgiLwoOR2F0ZXdheUFkZHJlc3MSDwoHYWRkcmVzcxgBIAEoCRIMCgRzaXRlGAIgASgJIowBCgpQYXlSZXF1ZXN0Eg8KB3JlcXVlc3QYASABKAwSDwoHYXR0ZW1wdBgCIAEoBhIkCgdwdXJwb3NlGAMgASgOMhMua2VzdHJlbC52MS5QdXJwb3NlEg4KBmhlaWdodBgEIAEoBBIUCgx0aW1lX2xlZnRfbXMYBSABKA0SEAoIcHJvdG9jb2wYBiABKA0iXwoLUGF5UmVzcG9uc2USCgoCaWQYASABKAkSEAoIcG9zaXRpb24YAiABKAQSHgoEdGllchgDIAEoDjIQLmtlc3RyZWwudjEuVGllchISCgpndWFyYW50ZWVkGAQgASgIIhEKD0dldFRlcm1zUmVxdWVzdCJRChBHZXRUZXJtc1Jlc3BvbnNlEg0KBWNoYWluGAEgASgJEg4KBnBhcmFtcxgCIAEoDBIOCgZoZWlnaHQYAyABKAQSDgoGb3JkZXJzGAQgASgIIjgKGkdldENvbmZpcm1lZEFjY291bnRSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVvcmRlchgCIAEoCSKOAQobR2V0Q29uZmlybWVkQWNjb3VudFJlc3BvbnNlEg8KB2JhbGFuY2UYASABKAQSEgoKbmV4dF9ub25jZRgCIAEoBBIeCgR0aWVyGAMgASgOMhAua2VzdHJlbC52MS5UaWVyEhkKDG9yZGVyX2Nsb3NlZBgEIAEoCEgAiAEBQg8KDV9vcmRlcl9jbG9zZWQiKwobR2V0Q29uZmlybWVkQmFsYW5jZXNSZXF1ZXN0EgwKBGtleXMYASABKAwiMAocR2V0Q29uZmlybWVkQmFsYW5jZXNSZXNwb25zZRIQCghiYWxhbmNlcxgBIAMoBCIwChBXYXRjaEJpbGxSZXF1ZXN0Eg0KBXBheWVlGAEgASgJEg0KBW9yZGVyGAIgASgJIj4KEVdhdGNoQmlsbFJlc3BvbnNlEikKCHBheW1lbnRzGAEgAygLMhcua2VzdHJlbC52MS5CaWxsUGF5bWVudCI7CgtCaWxsUGF5bWVudBIKCgJpZBgBIAEoCRIOCgZhbW91bnQYAiABKAQSEAoIcG9zaXRpb24YAyABKAQiJAoWR2V0Q29uZmlybWF0aW9uUmVxdWVzdBIKCgJpZBgBIAEoCSJRChdHZXRDb25maXJtYXRpb25SZXNwb25zZRIQCghwb3NpdGlvbhgBIAEoBBIPCgdkcm9wcGVkGAIgASgJEhMKC3Byb3Zpc2lvbmFsGAMgASgIKjEKB1B1cnBvc2USEwoPUFVSUE9TRV9DT0xMRUNUEAASEQoNUFVSUE9TRV9BRE1JVBABMtgECg5HYXRld2F5U2VydmljZRI6CgNUYXASFi5rZXN0cmVsLnYxLlRhcFJlcXVlc3QaFy5rZXN0cmVsLnYxLlRhcFJlc3BvbnNlKAEwARI2CgNQYXkSFi5rZXN0cmVsLnYxLlBheVJlcXVlc3QaFy5rZXN0cmVsLnYxLlBheVJlc3BvbnNlEkoKCEdldFRlcm1zEhsua2VzdHJlbC52MS5HZXRUZXJtc1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldFRlcm1zUmVzcG9uc2UiA5ACARJrChNHZXRDb25maXJtZWRBY2NvdW50EiYua2VzdHJlbC52MS5HZXRDb25maXJtZWRBY2NvdW50UmVxdWVzdBonLmtlc3RyZWwudjEuR2V0Q29uZmlybWVkQWNjb3VudFJlc3BvbnNlIgOQAgESbgoUR2V0Q29uZmlybWVkQmFsYW5jZXMSJy5rZXN0cmVsLnYxLkdldENvbmZpcm1lZEJhbGFuY2VzUmVxdWVzdBooLmtlc3RyZWwudjEuR2V0Q29uZmlybWVkQmFsYW5jZXNSZXNwb25zZSIDkAIBEkgKCVdhdGNoQmlsbBIcLmtlc3RyZWwudjEuV2F0Y2hCaWxsUmVxdWVzdBodLmtlc3RyZWwudjEuV2F0Y2hCaWxsUmVzcG9uc2USXwoPR2V0Q29uZmlybWF0aW9uEiIua2VzdHJlbC52MS5HZXRDb25maXJtYXRpb25SZXF1ZXN0GiMua2VzdHJlbC52MS5HZXRDb25maXJtYXRpb25SZXNwb25zZSIDkAIBQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.TapRequest
@@ -76,6 +76,14 @@ export type TapRequest = Message<"kestrel.v1.TapRequest"> & {
    * @generated from field: bool wants_interim = 8;
    */
   wantsInterim: boolean;
+
+  /**
+   * The newest protocol that the sender knows: 5. A chain that runs 5 answers `unavailable` to a collect that names a lower one,
+   * since its sender would take a tap for dead by the chain's height, while a late batch can still pay it.
+   *
+   * @generated from field: uint32 protocol = 9;
+   */
+  protocol: number;
 };
 
 /**
@@ -135,6 +143,13 @@ export type TapResponse = Message<"kestrel.v1.TapResponse"> & {
    * @generated from field: bool interim = 7;
    */
   interim: boolean;
+
+  /**
+   * With a confirmation: its payee is paid whatever its payer does, by the operator's float if need be, or it is final already.
+   *
+   * @generated from field: bool guaranteed = 8;
+   */
+  guaranteed: boolean;
 };
 
 /**
@@ -206,6 +221,13 @@ export type PayRequest = Message<"kestrel.v1.PayRequest"> & {
    * @generated from field: uint32 time_left_ms = 5;
    */
   timeLeftMs: number;
+
+  /**
+   * as in TapRequest
+   *
+   * @generated from field: uint32 protocol = 6;
+   */
+  protocol: number;
 };
 
 /**
@@ -233,6 +255,13 @@ export type PayResponse = Message<"kestrel.v1.PayResponse"> & {
    * @generated from field: kestrel.v1.Tier tier = 3;
    */
   tier: Tier;
+
+  /**
+   * as in TapResponse
+   *
+   * @generated from field: bool guaranteed = 4;
+   */
+  guaranteed: boolean;
 };
 
 /**
@@ -516,7 +545,7 @@ export enum Purpose {
   /**
    * Has it been paid? Whoever sends the bytes gets their first confirmation, at
    * any time. Anyone can copy them from a block, so never open a gate on this.
-   * A verdict on an old payment needs a node in reach that has its receipt.
+   * A verdict on an old payment needs a follower in reach that has its receipt.
    *
    * @generated from enum value: PURPOSE_COLLECT = 0;
    */

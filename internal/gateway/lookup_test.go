@@ -57,25 +57,27 @@ func silent(ctx context.Context, _ []string) error {
 	return ctx.Err()
 }
 
-func startDuplicateLookup(t *testing.T, followers, newcomers []string) *duplicateLookup {
+func startLookup(t *testing.T, followers, newcomers []string) *lookup {
 	env := node.NewEnv("", slog.New(slog.DiscardHandler))
 	env.AddedNodes = func(string) []string { return newcomers }
-	a := newDuplicateLookup(env, protocol.Hash{}, followers, stubBlocks{})
+	a := newLookup(env, protocol.Hash{}, followers)
 	go a.run(t.Context())
 	return a
 }
 
-// resend hands the duplicate lookup a payment, and returns where its verdict will come.
-func resend(a *duplicateLookup, request protocol.Request) <-chan error {
+func onError(hear func(error)) func(answer) { return func(a answer) { hear(a.err) } }
+
+// resend hands the lookup a payment, and returns where its verdict will come.
+func resend(a *lookup, request protocol.Request) <-chan error {
 	verdict := make(chan error, 1)
-	sent := &tap{reply: func(position protocol.Position, err error) {
-		if err == nil && position != finalAt {
-			err = errors.New("confirmed at another position")
+	sent := &tap{reply: func(a answer) {
+		if a.err == nil && a.position != finalAt {
+			a.err = errors.New("confirmed at another position")
 		}
-		verdict <- err
+		verdict <- a.err
 	}}
 	sent.Request = request
-	a.enqueue(sent, finalAt+1)
+	suspicion{tap: sent, forgottenBelow: finalAt + 1}.lookUp(a)
 	return verdict
 }
 
@@ -83,13 +85,13 @@ func TestAFinalPaymentIsConfirmedAgainWhileOneFollowerIsWell(t *testing.T) {
 	recovering := func(context.Context, []string) error { return protocol.Unavailable.With("catching up") }
 	for name, ill := range map[string]func(context.Context, []string) error{"silent": silent, "recovering": recovering} {
 		t.Run("the other is "+name, func(t *testing.T) {
-			a := startDuplicateLookup(t, []string{serveFollower(t, ill), serveFollower(t, well)}, nil)
+			a := startLookup(t, []string{serveFollower(t, ill), serveFollower(t, well)}, nil)
 			if err := <-resend(a, protocol.Request{Kind: protocol.KindPay}); err != nil {
 				t.Fatal(err)
 			}
 		})
 		t.Run("it is new, and the old ones are "+name, func(t *testing.T) {
-			a := startDuplicateLookup(t, []string{serveFollower(t, ill), serveFollower(t, ill)}, []string{serveFollower(t, well)})
+			a := startLookup(t, []string{serveFollower(t, ill), serveFollower(t, ill)}, []string{serveFollower(t, well)})
 			if err := <-resend(a, protocol.Request{Kind: protocol.KindPay}); err != nil {
 				t.Fatal(err)
 			}
@@ -131,11 +133,11 @@ func TestAnAdmitInDoubtIsConfirmedOnlyIfItIsFinalWithItsAttempt(t *testing.T) {
 		"not final": {&kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_POSTED, Position: at, EncryptedAttempt: own}, protocol.OutcomeUnknown},
 		"unknown":   {&kestrelv1.Receipt{}, protocol.OutcomeUnknown},
 	} {
-		lookup := startDuplicateLookup(t, []string{serveHandler(t, fixedFollower{receipt: test.receipt})}, nil)
+		lookup := startLookup(t, []string{serveHandler(t, fixedFollower{receipt: test.receipt})}, nil)
 		verdict := make(chan error, 1)
-		sent := &tap{confirmIfPostedWith: own, reply: func(_ protocol.Position, err error) { verdict <- err }}
+		sent := &tap{reply: onError(func(err error) { verdict <- err })}
 		sent.Purpose = ordering.Admit
-		lookup.enqueue(sent, finalAt+1)
+		suspicion{tap: sent, forgottenBelow: finalAt + 1, confirmIfPostedWith: own}.lookUp(lookup)
 		if err := <-verdict; protocol.CodeOf(err) != test.want {
 			t.Errorf("%s: the gate is told %v, not %q", name, err, test.want)
 		}
@@ -157,11 +159,11 @@ func TestAnOldAdmitIsSpentOnlyIfItsBatchLacksItsAttempt(t *testing.T) {
 		"behind":    {emptyFollower{}, protocol.OutcomeUnknown},
 		"silent":    {stubFollower{before: silent}, protocol.OutcomeUnknown},
 	} {
-		lookup := startDuplicateLookup(t, []string{serveHandler(t, test.follower)}, nil)
+		lookup := startLookup(t, []string{serveHandler(t, test.follower)}, nil)
 		verdict := make(chan error, 1)
-		sent := &tap{reply: func(_ protocol.Position, err error) { verdict <- err }}
+		sent := &tap{reply: onError(func(err error) { verdict <- err })}
 		sent.Purpose = ordering.Admit
-		u := &uplink{lookUpDuplicate: lookup.enqueue}
+		u := &uplink{lookup: lookup}
 		u.answer(sent, 0, &kestrelv1.Verdicts{
 			Failures: map[uint32]string{0: string(protocol.Spent)}, ConfirmIfPostedWith: map[uint32]uint64{0: own}, ForgottenBelow: finalAt + 1,
 		})
@@ -173,12 +175,12 @@ func TestAnOldAdmitIsSpentOnlyIfItsBatchLacksItsAttempt(t *testing.T) {
 
 // B7. The sequencer sends an admit here if it is the attempt of a payment that may lie inside a checkpoint.
 func TestAnAdmitThatWasNotPaidIsSpentAndACollectHasItsNonceUsed(t *testing.T) {
-	a := startDuplicateLookup(t, []string{serveHandler(t, emptyFollower{})}, nil)
+	a := startLookup(t, []string{serveHandler(t, emptyFollower{})}, nil)
 	for purpose, want := range map[ordering.Purpose]protocol.Code{ordering.Admit: protocol.Spent, ordering.Collect: protocol.NonceUsed} {
 		verdict := make(chan error, 1)
-		sent := &tap{reply: func(_ protocol.Position, err error) { verdict <- err }}
+		sent := &tap{reply: onError(func(err error) { verdict <- err })}
 		sent.Purpose = purpose
-		a.enqueue(sent, finalAt)
+		suspicion{tap: sent, forgottenBelow: finalAt}.lookUp(a)
 		if err := <-verdict; protocol.CodeOf(err) != want {
 			t.Errorf("purpose %d got %v, not %s", purpose, err, want)
 		}
@@ -194,7 +196,7 @@ func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 	message := &kestrelv1.TapRequest{Request: request.Encode(g.chain)}
 	g.accept(caller{ctx: t.Context(), tokens: newTokenBucket()}, message, func(a answer) { answered <- a })
 
-	startDuplicateLookup(t, []string{serveFollower(t, well)}, nil).enqueue(g.unchecked.take(nil, 1)[0], finalAt+1)
+	suspicion{tap: g.unchecked.take(nil, 1)[0], forgottenBelow: finalAt + 1}.lookUp(startLookup(t, []string{serveFollower(t, well)}, nil))
 	if told := (<-answered).describe(new(kestrelv1.TapResponse)); !told.LookedUp || told.Position != finalAt {
 		t.Fatalf("the gate was told %v", told)
 	}
@@ -204,10 +206,10 @@ func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 func TestADropForAUsedNonceIsCertainOnlyIfAFollowerAgrees(t *testing.T) {
 	said := &kestrelv1.GetConfirmationResponse{Dropped: string(protocol.NonceUsed)}
 	id := protocol.Hash{1}.String()
-	if got := startDuplicateLookup(t, []string{serveFollower(t, well)}, nil).review(t.Context(), id, said); got.Position != finalAt || got.Dropped != "" {
+	if got := startLookup(t, []string{serveFollower(t, well)}, nil).review(t.Context(), id, said); got.Position != finalAt || got.Dropped != "" {
 		t.Errorf("a follower knows that it took effect, and the answer is %v", got)
 	}
-	if got := startDuplicateLookup(t, []string{serveFollower(t, silent)}, nil).review(t.Context(), id, said); got.Dropped != said.Dropped || !got.Provisional {
+	if got := startLookup(t, []string{serveFollower(t, silent)}, nil).review(t.Context(), id, said); got.Dropped != said.Dropped || !got.Provisional {
 		t.Errorf("no follower answers, and the answer is %v", got)
 	}
 }
@@ -218,7 +220,7 @@ func TestALookupThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
 	final := protocol.Request{Kind: protocol.KindPay, Amount: 2}
 	var seen atomic.Bool
 	asked := make(chan struct{})
-	a := startDuplicateLookup(t, []string{serveFollower(t, func(_ context.Context, ids []string) error {
+	a := startLookup(t, []string{serveFollower(t, func(_ context.Context, ids []string) error {
 		if !slices.Contains(ids, unknown.ID(protocol.Hash{}).String()) {
 			return nil
 		}
@@ -253,9 +255,9 @@ func TestALongLivedCollectIsConfirmedIfItIsFinalAndNeverRefused(t *testing.T) {
 		"it is unpaid":                   {serveHandler(t, emptyFollower{}), ordering.Collect, finalAt, protocol.TooEarly},
 		"no follower answers":            {serveFollower(t, silent), ordering.Collect, finalAt + 1, protocol.TooEarly},
 	} {
-		u := &uplink{lookUpDuplicate: startDuplicateLookup(t, []string{test.follower}, nil).enqueue}
+		u := &uplink{lookup: startLookup(t, []string{test.follower}, nil)}
 		verdict := make(chan error, 1)
-		sent := &tap{reply: func(_ protocol.Position, err error) { verdict <- err }}
+		sent := &tap{reply: onError(func(err error) { verdict <- err })}
 		sent.Purpose = test.purpose
 		u.answer(sent, 0, &kestrelv1.Verdicts{Failures: map[uint32]string{0: string(protocol.TooEarly)}, ForgottenBelow: test.forgottenBelow})
 		if err := <-verdict; protocol.CodeOf(err) != test.want {
@@ -278,11 +280,11 @@ func TestWhatAFollowerHasPrunedIsNotCalledUnpaid(t *testing.T) {
 	pruned := serveHandler(t, prunedFollower{})
 	old := protocol.Request{Kind: protocol.KindPay, Nonce: protocol.NewOrder(900, 0).Try(0)}
 	recent := protocol.Request{Kind: protocol.KindPay, Nonce: protocol.NewOrder(1500, 0).Try(0)}
-	if err := <-resend(startDuplicateLookup(t, []string{pruned, serveFollower(t, well)}, nil), old); err != nil {
+	if err := <-resend(startLookup(t, []string{pruned, serveFollower(t, well)}, nil), old); err != nil {
 		t.Errorf("the second follower has it, and the gate is told %v", err)
 	}
 
-	alone := startDuplicateLookup(t, []string{pruned}, nil)
+	alone := startLookup(t, []string{pruned}, nil)
 	if err := <-resend(alone, old); !errors.Is(err, protocol.OutcomeUnknown) {
 		t.Errorf("no follower can tell, and the gate is told %v", err)
 	}
@@ -290,10 +292,10 @@ func TestWhatAFollowerHasPrunedIsNotCalledUnpaid(t *testing.T) {
 		t.Errorf("it is too new to have been pruned, and the gate is told %v", err)
 	}
 	verdict := make(chan error, 1)
-	admit := &tap{spentOtherwise: true, confirmIfPostedWith: 99, reply: func(_ protocol.Position, err error) { verdict <- err }}
+	admit := &tap{reply: onError(func(err error) { verdict <- err })}
 	admit.Request = old
 	admit.Purpose = ordering.Admit
-	alone.enqueue(admit, finalAt+1)
+	suspicion{tap: admit, forgottenBelow: finalAt + 1, spentOtherwise: true, confirmIfPostedWith: 99}.lookUp(alone)
 	if err := <-verdict; !errors.Is(err, protocol.OutcomeUnknown) {
 		t.Errorf("the admit may be the one that paid, and is told %v", err)
 	}

@@ -38,7 +38,7 @@ func (w *witness) believes(said *kestrelv1.OrderResponse) bool {
 	isNewLoss := doubtsThrough != 0 && !slices.Contains(w.losses[:], doubtsThrough)
 	knowsOfLoss := isNewLoss || doubtsThrough >= w.height+protocol.MaxTapLifetime
 	switch {
-	case place == nil: // an older release
+	case place == nil, said.GetProtocol() > 0: // an older release, or a newer
 		return !w.wentBack
 	case knowsOfLoss, follows && !w.wentBack:
 		*w = witness{term: said.GetTerm(), committed: place.GetCommitted(), run: place.GetRun(), height: height, losses: w.losses}
