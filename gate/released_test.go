@@ -10,16 +10,22 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// The directory is what `kestrel gate` of 8ffac259 left, after the three codes beside it: one that
+// Each directory is what `kestrel gate` of a release left, after the three codes beside it: one that
 // was confirmed, one with no money, and one in an outage.
 func TestAReleasedGatesDirectoryOpensWhole(t *testing.T) {
+	for _, release := range []string{"8ffac259", "27ebbd79"} {
+		t.Run(release, func(t *testing.T) { openReleasedGate(t, "testdata/"+release) })
+	}
+}
+
+func openReleasedGate(t *testing.T, fixture string) {
 	path := t.TempDir()
-	if err := os.CopyFS(path, os.DirFS("testdata/8ffac259/gate")); err != nil {
+	if err := os.CopyFS(path, os.DirFS(fixture+"/gate")); err != nil {
 		t.Fatal(err)
 	}
-	file := must(os.ReadFile("testdata/8ffac259/agency.txt"))
+	file := must(os.ReadFile(fixture + "/agency.txt"))
 	chain := must(ParseAgency(file)).Chain
-	codes := strings.Fields(string(must(os.ReadFile("testdata/8ffac259/codes.txt"))))
+	codes := strings.Fields(string(must(os.ReadFile(fixture + "/codes.txt"))))
 	last := must(ParseRideCode(chain, codes[2]))
 	now := func() time.Time { return last.Time }
 	home := must(OpenHome(path, chain))
@@ -29,10 +35,12 @@ func TestAReleasedGatesDirectoryOpensWhole(t *testing.T) {
 	defer g.Close()
 
 	var events []Event
-	old := g.journal.list()[0]
-	found := must(g.journal.scan(old, 0, old.size, func(e *entry, _ place) { events = append(events, e.Event) }))
-	if want := []Event{Sent, Opened, Passed, Sent, Declined, Sent, OpenedAtRisk, Passed}; !slices.Equal(events, want) || found.damaged > 0 {
-		t.Errorf("the journal has %v, and %d bytes of damage", events, found.damaged)
+	var damaged uint32
+	for _, old := range g.journal.list() {
+		damaged += must(g.journal.scan(old, 0, old.size, func(e *entry, _ place) { events = append(events, e.Event) })).damaged
+	}
+	if want := []Event{Sent, Opened, Passed, Sent, Declined, Sent, OpenedAtRisk, Passed}; !slices.Equal(events, want) || damaged > 0 {
+		t.Errorf("the journal has %v, and %d bytes of damage", events, damaged)
 	}
 	if fares := must(g.readTickets(g.dueFares())); len(fares) != 1 || !slices.Equal(fares[0].ticket(chain), last.Ticket.Encode(chain)) {
 		t.Errorf("it has %v to settle", fares)
