@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -33,6 +34,7 @@ type Bucket struct {
 	client         *minio.Core
 	bucket, folder string
 	partSize       uint64
+	expiries       sync.Map // by a file's name, what the storage has said of its deletion
 }
 
 // IsBucket reports whether an archive's location is meant as a bucket's address, and not as a directory.
@@ -97,6 +99,22 @@ func (b *Bucket) String() string { return b.client.EndpointURL().JoinPath(b.buck
 // settle has nothing to do: an object can be read only once it is stored.
 func (*Bucket) settle(string) error { return nil }
 
+func (b *Bucket) lasts(name string) error {
+	if expiry, expires := b.expiries.Load(name); expires {
+		return fmt.Errorf("the bucket says that it will delete %s (%.200q): remove that lifecycle rule", name, expiry)
+	}
+	return nil
+}
+
+// noteExpiry goes by the header itself, since the library drops a date that it cannot read.
+func (b *Bucket) noteExpiry(name string, header http.Header) {
+	if expiry := header.Get("X-Amz-Expiration"); expiry != "" {
+		b.expiries.Store(name, expiry)
+	} else {
+		b.expiries.Delete(name)
+	}
+}
+
 func (b *Bucket) tail(name string, length int64) ([]byte, error) {
 	body, err := b.get(name, fmt.Sprintf("bytes=-%d", length), length)
 	if err != nil {
@@ -119,10 +137,11 @@ func (b *Bucket) get(name, byteRange string, length int64) (io.ReadCloser, error
 	ownWord := refusal.XMLName.Local != "" // for an answer with no S3 error in it, the library makes up a code
 	switch {
 	case err == nil && (header.Get("Content-Range") != "" || object.Size >= 0 && object.Size <= length):
+		b.noteExpiry(name, header)
 		return body, nil
 	case err == nil:
 		return nil, errors.Join(fmt.Errorf("reading %s: the storage, or a proxy before it, ignores ranges", name), body.Close())
-	case ownWord && refusal.Code == minio.NoSuchKey, refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+	case ownWord && (refusal.Code == minio.NoSuchKey || refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable):
 		return nil, fmt.Errorf("%w: %v", ErrMissing, err)
 	case ownWord && refusal.Code == minio.AccessDenied:
 		return nil, fmt.Errorf("reading %s: %w", name, errHidden)

@@ -43,6 +43,8 @@ type Archive interface {
 	put(name string, write func(io.Writer) error) error
 	// settle makes a file durable, since another node may have written it, and drops it from this machine's cache.
 	settle(name string) error
+	// lasts fails if, when a file was last read, the archive said that it will delete it.
+	lasts(name string) error
 	tail(name string, length int64) ([]byte, error)
 	section(name string, offset, length int64) (io.ReadCloser, error)
 }
@@ -114,8 +116,11 @@ func (s *Segment) Check(headerAt func(protocol.Height) (protocol.Header, error))
 			return err
 		}
 	}
-	return s.Archive.settle(s.name()) // nobody will want it soon
+	return cmp.Or(s.Archive.settle(s.name()), s.Lasts()) // nobody will want it soon
 }
+
+// Lasts fails if, at the last read, the archive said that it will delete the file. Until then the file can be read, but it is no copy to prune beside.
+func (s *Segment) Lasts() error { return s.Archive.lasts(s.name()) }
 
 // reader yields some consecutive blocks of a file.
 type reader struct {
@@ -124,10 +129,10 @@ type reader struct {
 	sizes []uint64 // of those that are left
 }
 
-// Find fails unless the file is there, up to the table at its end. It costs one small read.
+// Find fails unless the file is there to stay, up to the table at its end. It costs one small read.
 func (s *Segment) Find() error {
 	_, _, _, err := s.locate(s.First(), s.Last.Height)
-	return err
+	return cmp.Or(err, s.Lasts())
 }
 
 // open costs two requests, however many blocks are to be read.

@@ -135,3 +135,5 @@ func (s *fileSection) Read(b []byte) (int, error) {
 	s.unread = s.unread[n:]
 	return n, nil
 }
+
+func (Directory) lasts(string) error { return nil }

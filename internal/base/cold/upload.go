@@ -2,14 +2,19 @@ package cold
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
 	"io"
 	"path"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
+
+// abortTime is the longest that a hung bucket holds up a shutdown.
+const abortTime = time.Second
 
 // put sends the parts itself, since for Google's hosts the library refuses content of unknown size.
 func (b *Bucket) put(name string, write func(io.Writer) error) error {
@@ -26,11 +31,15 @@ func (b *Bucket) put(name string, write func(io.Writer) error) error {
 	if err == nil {
 		_, err = b.client.CompleteMultipartUpload(b.lifetime, b.bucket, u.object, u.id, u.sent, minio.PutObjectOptions{})
 	}
-	if err != nil {
-		_ = b.client.AbortMultipartUpload(b.lifetime, b.bucket, u.object, u.id) // parts that stay only take room
-		return fmt.Errorf("uploading: %w", err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(b.lifetime), abortTime) // a node that stops must not leave parts either
+	defer cancel()
+	if abortErr := b.client.AbortMultipartUpload(ctx, b.bucket, u.object, u.id); abortErr != nil {
+		return fmt.Errorf("uploading: %w; its parts stay, and are billed, since it could not be aborted, which needs the right s3:AbortMultipartUpload: %v", err, abortErr)
+	}
+	return fmt.Errorf("uploading: %w", err)
 }
 
 // upload is an object that is being written.

@@ -188,7 +188,7 @@ func (c *curator) isDamaged(ctx context.Context, first protocol.Height) bool {
 		if cold.MayLack(err) {
 			return true
 		}
-		c.note(ctx, err)
+		c.note(ctx, cmp.Or(err, copies[c.place].Lasts()))
 	}
 	return false
 }
