@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,5 +16,17 @@ func TestOfTwoOutputsAtOnceTheLastIsLeftWhole(t *testing.T) {
 	})
 	if content, _ := os.ReadFile(path); err != nil || string(content) != "slow" {
 		t.Errorf("the file holds %q: %v", content, err)
+	}
+}
+
+func TestOutputToADescriptorKeepsWhatItsFileHolds(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	file, err := os.Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = errors.Join(Bytes([]byte("before "))(file), WriteOutput(fmt.Sprint("/dev/fd/", file.Fd()), Bytes([]byte("output"))), Bytes([]byte(" after"))(file), file.Close())
+	if content, _ := os.ReadFile(path); err != nil || string(content) != "before output after" {
+		t.Errorf("it holds %q: %v", content, err)
 	}
 }
