@@ -64,5 +64,5 @@ func (n *Net) reserveFree(count, port int) ([]string, error) {
 func (n *Net) SpareAddresses(count int) ([]string, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.reserveFree(count, 0)
+	return n.reserveFree(count, n.config.FirstPort)
 }
