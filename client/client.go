@@ -32,6 +32,7 @@ type Option func(*options)
 type options struct {
 	dial      rpc.Dial
 	roots     *x509.CertPool
+	clock     func() time.Time // a second one for certificates, if any
 	token     string
 	discover  func() []string
 	standbys  int
@@ -52,6 +53,11 @@ func WithDial(dial func(ctx context.Context, address string) (net.Conn, error)) 
 // what the operator is checked against.
 func WithRoots(roots *x509.CertPool) Option {
 	return func(o *options) { o.roots = roots }
+}
+
+// WithSecondClock is for a machine whose own clock may be wrong: a certificate is in date if it is by either.
+func WithSecondClock(now func() time.Time) Option {
+	return func(o *options) { o.clock = now }
 }
 
 // WithToken presents an administrator's token on every call, which must then be
@@ -107,7 +113,11 @@ func withRole(role string) Option {
 // secure makes a transport check certificates as the options say, and returns it.
 func (o *options) secure(transport *http.Transport) *http.Transport {
 	transport.TLSClientConfig.VerifyConnection = pki.Require(o.role, o.revoked)
-	return rpc.WithRoots(o.roots, transport)
+	rpc.WithRoots(o.roots, transport)
+	if o.clock != nil {
+		rpc.WithSecondClock(func(*x509.Certificate) time.Time { return o.clock() }, transport)
+	}
+	return transport
 }
 
 func gatherOptions(opts []Option) (o options) {

@@ -39,6 +39,9 @@ type Agency struct {
 	Gateways    []string        `json:"gateways"`
 	Office      string          `json:"office"`
 	Authority   string          `json:"authority,omitempty"` // of both, in PEM; the system's if empty
+
+	Earlier []EarlierFare `json:"earlier,omitempty"` // see [Agency.Succeed]
+	Notice  Notice        `json:"notice,omitempty"`  // for ride codes to carry. Sign makes one while there are earlier fares
 }
 
 // Limits bound the fares that gates have let through at the agency's risk, and that are not yet settled.
@@ -74,7 +77,12 @@ func (a *Agency) Sign(signer protocol.Signer) ([]byte, error) {
 	if err := a.validate(); err != nil {
 		return nil, err
 	}
-	body, err := json.MarshalIndent(a, "", "  ")
+	stated := *a
+	stated.Notice = nil
+	if len(a.Earlier) > 0 {
+		stated.Notice = newNotice(a, signer)
+	}
+	body, err := json.MarshalIndent(&stated, "", "  ")
 	if err != nil {
 		return nil, fmt.Errorf("encoding the agency's file: %w", err)
 	}
@@ -133,6 +141,8 @@ func (a *Agency) validate() error {
 		return protocol.BadKey.With("an agency needs a payee")
 	case len(a.Gateways) == 0 || a.Office == "":
 		return protocol.Malformed.With("an agency needs the addresses of its office and of a gateway")
+	case len(a.Notice) != 0 && len(a.Notice) != noticeSize:
+		return protocol.Malformed.With("a notice has %d bytes", noticeSize)
 	case a.Authority != "" && a.Roots() == nil:
 		return protocol.Malformed.With("the authority is not a certificate in PEM")
 	}

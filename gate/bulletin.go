@@ -33,7 +33,7 @@ type BulletinConfig struct {
 	Log    *slog.Logger     // nil for none
 }
 
-// Bulletin is what an agency tells all its gates alike: its file, the standing and the chain's height. It keeps
+// Bulletin is what an agency tells all its gates alike: its file, the standing, the time and the chain's height. It keeps
 // the last that it heard on disk, and goes by that for as long as the office is gone. It is safe for concurrent use.
 type Bulletin struct {
 	config BulletinConfig
@@ -41,6 +41,9 @@ type Bulletin struct {
 	// isAtOdds is set while the office gives no standing that goes with this file, as when it has been restored.
 	isAtOdds atomic.Bool
 	maskedBy atomic.Uint64 // the serial of the last whole standing by which it has meanwhile cut its own
+
+	clock     *clock
+	unbriefed atomic.Bool // the last refresh failed
 
 	changing sync.Mutex // held, before mu, by whoever changes what follows
 	store    standingStore
@@ -67,8 +70,10 @@ func OpenBulletin(config BulletinConfig) (*Bulletin, error) {
 	if config.Now == nil {
 		b.config.Now = time.Now
 	}
+	b.clock = &clock{dir: config.Dir, own: b.config.Now, agency: b.Agency, log: b.config.Log}
+	b.clock.load()
 	if config.Office == nil {
-		b.config.Office = NewOfficeClient(b.Agency)
+		b.config.Office = &officeClient{agency: b.Agency, now: b.clock.now}
 	}
 	b.agency.Store(given)
 	if err := b.loadTerms(); err != nil {
@@ -165,7 +170,9 @@ func (b *Bulletin) Run(ctx context.Context) {
 	waits := newJitter()
 	for isFirst := true; ; isFirst = false {
 		// Gates often start before their network or their office is ready, which is worth a warning only if it lasts.
-		if err := b.Refresh(ctx); !isFirst || !errors.Is(err, protocol.Unavailable) {
+		err := b.Refresh(ctx)
+		b.unbriefed.Store(err != nil)
+		if !isFirst || !errors.Is(err, protocol.Unavailable) {
 			asking.note(ctx, b.config.Log, "asking the office for the standing", err)
 		}
 		if !await.Sleep(ctx, waits.about(b.Agency().Round())) {

@@ -162,7 +162,8 @@ func FuzzNoInputPanics(f *testing.F) {
 	f.Add(must(agency.Sign(named("agency"))))
 	f.Add([]byte(new(RideCode).Text(agency.Chain)))
 	f.Fuzz(func(_ *testing.T, input []byte) {
-		check(agency, string(input), time.Time{})
+		check(agency, string(input))
+		_, _ = ParseHeartbeat(agency.Chain, appendSignature(slices.Clone(input), named("gate"), protocol.TopicHeartbeat), func(protocol.Key) bool { return true })
 		decodeEntry(agency.Chain, input)
 		readFrame(0, input)
 		_, _ = ParseAgency(input)

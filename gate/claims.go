@@ -30,7 +30,7 @@ func (g *Gate) claim(order fingerprint, scan string) protocol.Code {
 	_, isShowing := g.showing[order]
 	awaited, isAwaited := g.awaited[order]
 	switch {
-	case !g.drainBy.IsZero():
+	case !g.drainBy.IsZero(), g.barrierStuck:
 		return OutOfOrder
 	case isShowing, isAwaited && awaited.name != scan:
 		return protocol.Busy

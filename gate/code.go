@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// MaxCodeAge is how far a ride code's time may be from the gate's, either way.
+	// MaxCodeAge is how far a ride code's time may be from the agency's, either way.
 	MaxCodeAge = 30 * time.Second
-	// MaxCodeLength is the length of the text of a ride code that has a pass.
-	MaxCodeLength = len(codePrefix) + ((codeSize+passSize)*8+4)/5
+	// MaxCodeLength is the length of the text of a ride code that has a pass and a notice.
+	MaxCodeLength = len(codePrefix) + ((codeSize+passSize+noticeSize)*8+4)/5
 
 	codePrefix    = "KR1:"
 	signatureSize = len(protocol.Signature{})
@@ -31,7 +31,8 @@ type RideCode struct {
 	Ticket    protocol.Ticket
 	Time      time.Time // to the millisecond
 	Signature protocol.Signature
-	Pass      *Pass // without one, only the operator's confirmation opens a gate
+	Pass      *Pass  // without one, only the operator's confirmation opens a gate
+	Notice    Notice // from the agency's file, if that has one
 }
 
 // NewRideCode signs a ticket and the time. The pass may be nil.
@@ -51,6 +52,7 @@ func (c *RideCode) Text(chain protocol.Hash) string {
 	if c.Pass != nil {
 		encoded = append(encoded, c.Pass.Encode()...)
 	}
+	encoded = append(encoded, c.Notice...)
 	return string(codeAlphabet.AppendEncode(append(make([]byte, 0, MaxCodeLength), codePrefix...), encoded))
 }
 
@@ -64,7 +66,8 @@ func ParseRideCode(chain protocol.Hash, text string) (RideCode, error) {
 		return RideCode{}, protocol.Malformed.With("a ride code starts with %s", codePrefix)
 	}
 	encoded, err := codeAlphabet.DecodeString(letters)
-	whole := len(encoded) == codeSize || len(encoded) == codeSize+passSize
+	extra := len(encoded) - codeSize
+	whole := extra == 0 || extra == passSize || extra == noticeSize || extra == passSize+noticeSize
 	if err != nil || !whole || string(codeAlphabet.AppendEncode(make([]byte, 0, MaxCodeLength), encoded)) != letters {
 		return RideCode{}, protocol.Malformed.With("the ride code is damaged")
 	}
@@ -74,8 +77,11 @@ func ParseRideCode(chain protocol.Hash, text string) (RideCode, error) {
 		return RideCode{}, err
 	}
 	code := RideCode{Ticket: ticket, Time: readTime(&d), Signature: protocol.Signature(d.Fixed(signatureSize))}
+	if extra == passSize || extra == passSize+noticeSize {
+		code.Pass, err = DecodePass(d.Fixed(passSize))
+	}
 	if d.More() {
-		code.Pass, err = DecodePass(d.TakeRest())
+		code.Notice = d.TakeRest()
 	}
 	return code, err
 }

@@ -1,8 +1,6 @@
 package gate
 
 import (
-	"time"
-
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -18,9 +16,9 @@ const (
 	newsLag protocol.Height = 16
 )
 
-// check reads a code, and makes the checks that every code must pass. It returns why it fails, if it does.
+// check reads a code, and returns why it is not one that its payer has signed, if it is not.
 // It drops a pass that is not the payer's. Among the others that signature costs little, and a rider who has waited is spared it.
-func check(agency *Agency, text string, now time.Time) (RideCode, protocol.Code) {
+func check(agency *Agency, text string) (RideCode, protocol.Code) {
 	code, err := ParseRideCode(agency.Chain, text)
 	payment := &code.Ticket.Request
 	switch {
@@ -28,9 +26,7 @@ func check(agency *Agency, text string, now time.Time) (RideCode, protocol.Code)
 		return code, protocol.CodeOf(err)
 	case payment.Kind != protocol.KindPay:
 		return code, protocol.WrongKind
-	case payment.To != agency.Payee:
-		return code, WrongPayee
-	case payment.Amount != agency.Fare:
+	case !isRecordable(payment):
 		return code, WrongFare
 	}
 	verifier := protocol.NewVerifier(4)
@@ -51,8 +47,6 @@ func check(agency *Agency, text string, now time.Time) (RideCode, protocol.Code)
 		return code, protocol.BadPayerProof
 	case !valid[2]:
 		return code, protocol.BadSignature
-	case now.Sub(code.Time).Abs() > MaxCodeAge:
-		return code, StaleCode
 	}
 	return code, ""
 }

@@ -27,6 +27,7 @@ func (g *Gate) Finish(ctx context.Context) error {
 	if err := briefly(g.settleOnce); err != nil {
 		return err
 	}
+	refreshing.Go(func() { _ = g.beat(ctx, choreTime, true) }) // likewise
 	reporting, cancel := context.WithTimeout(ctx, lastReportTime)
 	defer cancel()
 	return g.reportWith(reporting, choreTime)

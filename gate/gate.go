@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -22,8 +25,11 @@ type Config struct {
 	Key      protocol.Signer // signs its journal. The agency enrols its address. It needs no account
 	Bulletin *Bulletin
 
+	Role  Role
+	Place string // where it stands, as the agency's tariff names its stops
+
 	Patience time.Duration          // how long a rider waits for the operator's verdict; 0 for DefaultPatience
-	Now      func() time.Time       // the time of day; nil for the system's. Waits are always in real time
+	Now      func() time.Time       // the time of day; nil for the system's, and the same as the bulletin's. Waits are always in real time
 	Connect  func(*Agency) Operator // called at the start, and if the agency's gateways change; nil for [Connect]
 	Office   Office                 // nil for the bulletin's
 	Log      *slog.Logger           // nil for none
@@ -37,28 +43,39 @@ type Gate struct {
 	doubt   chan struct{}   // wakes watchOperator
 	probed  protocol.Height // what the operator told its last probe, or 0
 
-	mu        sync.Mutex
-	memory    *memory
-	showing   map[fingerprint]protocol.Height // the orders of the taps in progress, each with the seal that it holds back
-	awaited   map[fingerprint]awaitedScan     // by order
-	drainBy   time.Time                       // zero until the gate is stopping
-	operator  Operator
-	connected *Agency // the file that operator was made from
-	outage    bool
-	outageAt  time.Time     // when that began
-	quickest  time.Duration // of its verdicts
-	probeAt   time.Time     // no sooner is the operator asked whether an outage is over
+	timeChecks *rate.Limiter // of the times that a rider waits for the office's clock
+	unreadable *rate.Limiter // of the records of scans that are no codes, so that a broken scanner cannot fill the disk
+	unreported atomic.Bool   // the last report failed
+
+	mu           sync.Mutex
+	memory       *memory
+	showing      map[fingerprint]protocol.Height // the orders of the taps in progress, each with the seal that it holds back
+	awaited      map[fingerprint]awaitedScan     // by order
+	vitals       vitals
+	barrierStuck bool
+	drainBy      time.Time // zero until the gate is stopping
+	operator     Operator
+	connected    *Agency // the file that operator was made from
+	outage       bool
+	outageAt     time.Time     // when that began
+	quickest     time.Duration // of its verdicts
+	probeAt      time.Time     // no sooner is the operator asked whether an outage is over
 }
 
 // Open reads a gate's journal. It needs no network. Call [Gate.Run] too, and [Bulletin.Run].
 func Open(config Config) (*Gate, error) {
+	if err := checkPost(config.Role, config.Place); err != nil {
+		return nil, err
+	}
 	config.Patience = cmp.Or(config.Patience, DefaultPatience)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		config.Now = time.Now
 	}
 	if config.Connect == nil {
-		config.Connect = func(agency *Agency) Operator { return Connect(agency) }
+		config.Connect = func(agency *Agency) Operator {
+			return Connect(agency, client.WithSecondClock(config.Bulletin.clock.now))
+		}
 	}
 	if config.Office == nil {
 		config.Office = config.Bulletin.config.Office
@@ -67,12 +84,16 @@ func Open(config Config) (*Gate, error) {
 	g := &Gate{config: config, started: time.Now(), doubt: make(chan struct{}, 1), memory: newMemory(), connected: agency}
 	g.showing = map[fingerprint]protocol.Height{}
 	g.awaited = map[fingerprint]awaitedScan{}
+	g.timeChecks = rate.NewLimiter(rate.Every(timeCheckPause), 1)
+	g.unreadable = rate.NewLimiter(rate.Every(unreadablePause), unreadableBurst)
+	g.vitals.run = uint64(client.NewAttempt())
 	var err error
 	g.journal, err = openJournal(config.Dir, agency.Chain, config.Log, func(e *entry, at place) {
 		if at.offset == 0 { // with no office to take it, a journal may go back for months
 			g.memory.forget(g.horizon(), config.Bulletin.heardHeight())
 		}
 		g.memory.apply(e, at)
+		g.vitals.note(&e.Record)
 	})
 	if err != nil {
 		return nil, err
@@ -81,11 +102,11 @@ func Open(config Config) (*Gate, error) {
 	return g, nil
 }
 
-// Run settles fares, notices when an outage ends, and hands the journal to the office. It returns
+// Run settles fares, notices when an outage ends, and keeps the office informed. It returns
 // nil when ctx ends. If the journal cannot be written it returns why, and the gate stays shut until it is opened anew.
 func (g *Gate) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context, jitter) error{g.watchOperator, g.keepSettling, g.keepReporting} {
+	for _, task := range []func(context.Context, jitter) error{g.watchOperator, g.keepSettling, g.keepReporting, g.keepBeating} {
 		waits := newJitter()
 		tasks.Go(func() error { return task(ctx, waits) })
 	}
@@ -118,19 +139,27 @@ func (g *Gate) Status() Status {
 
 // record writes an event of a payment to the journal and the memory. The caller holds the lock.
 func (g *Gate) record(e entry, event Event, code protocol.Code) error {
+	return g.recordAt(g.config.Bulletin.clock.now(), e, event, code)
+}
+
+func (g *Gate) recordAt(now time.Time, e entry, event Event, code protocol.Code) error {
 	e.Event = event
 	e.Code = code
-	e.Time = g.config.Now()
+	e.Time = now
+	if !event.EndsTap() && event != Passed {
+		e.Details = Details{}
+	}
 	at, err := g.journal.append(&e)
 	if err == nil {
 		g.memory.apply(&e, at)
+		g.vitals.note(&e.Record)
 	}
 	return err
 }
 
 // horizon returns the time before which every ticket that was shown has expired.
 func (g *Gate) horizon() time.Time {
-	return g.config.Now().Add(-memoryBlocks * g.config.Bulletin.Agency().BlockTime())
+	return g.config.Bulletin.clock.now().Add(-memoryBlocks * g.config.Bulletin.Agency().BlockTime())
 }
 
 // trouble logs that a repeated task has begun to fail, or to work again, and not each try.

@@ -72,7 +72,7 @@ func (g *Gate) servePassed(w http.ResponseWriter, _ *http.Request, body string) 
 	switch {
 	case err != nil:
 		writeJSON(w, http.StatusBadRequest, Failure{protocol.Malformed, "the body is not a verdict's id"})
-	case g.notePassage(id) != nil:
+	case g.notePassage(func(o opening) bool { return o.id == id }) != nil:
 		writeJSON(w, http.StatusServiceUnavailable, Failure{OutOfOrder, "the journal cannot be written"})
 	default:
 		writeJSON(w, http.StatusOK, struct{}{})

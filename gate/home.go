@@ -11,7 +11,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const keyFileName = "gate.key"
+const (
+	keyFileName = "gate.key"
+	// homeFormat 2 has records with details. A program of format 1 would take them for damage, and open again for their tickets.
+	homeFormat = 2
+)
 
 // Home is a gate's directory on a real disk, and the key that it keeps there. One [Gate] and one [Bulletin] may share it.
 type Home struct {
@@ -22,9 +26,12 @@ type Home struct {
 
 // OpenHome makes the directory and the key if need be, and keeps other processes out until Close.
 func OpenHome(path string, chain protocol.Hash) (*Home, error) {
-	lock, err := disk.Lock(path, "gate", disk.Formats{Oldest: 1, Newest: 1}, chain)
+	lock, err := disk.Lock(path, "gate", disk.Formats{Oldest: 1, Newest: homeFormat}, chain)
 	if err != nil {
 		return nil, fmt.Errorf("opening the gate's directory: %w", err)
+	}
+	if err := lock.Raise(homeFormat); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	home := &Home{Dir: disk.Dir(path), lock: lock}
 	seed, err := readOrMakeSeed(home.Dir)

@@ -16,10 +16,10 @@ import (
 const (
 	segmentName    = "%010d-%016x.journal"
 	maxSegmentSize = 4 << 20
-	maxEntrySize   = 288
+	maxEntrySize   = 544
 	maxFrameSize   = frameHeadSize + maxEntrySize
 	// spareRoom is taken beyond the last entry, and may read as zeros. It holds a passage, and what other scans write before it.
-	spareRoom = 1 << 10
+	spareRoom = 2 << 10
 )
 
 var errClosed = errors.New("the gate has been closed")

@@ -41,6 +41,7 @@ type keptAttempt struct {
 // opening is a decision to open.
 type opening struct {
 	id    protocol.Hash
+	name  OpeningID
 	order fingerprint
 	lifetime
 	void bool // the operator has since refused its fare, as when another gate has had the passage
@@ -93,7 +94,7 @@ func (m *memory) apply(e *entry, at place) {
 		}
 	case Opened, OpenedAtRisk:
 		delete(m.attempts, e.ID)
-		m.unpassed[e.ID] = opening{id: e.ID, order: orderOf(&e.Payment), lifetime: life}
+		m.unpassed[e.ID] = opening{id: e.ID, name: cmp.Or(e.Opening, OpeningID(fingerprintOf(e.ID[:]))), order: orderOf(&e.Payment), lifetime: life}
 		m.used[orderOf(&e.Payment)] = life
 		if e.Event == OpenedAtRisk {
 			payer := fingerprintOf(e.Payment.From[:])

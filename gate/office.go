@@ -3,7 +3,9 @@ package gate
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,9 +19,10 @@ import (
 
 // Where an office answers gates.
 const (
-	FilePath     = "/agency/file"
-	StandingPath = "/agency/standing"
-	JournalPath  = "/agency/journal"
+	FilePath      = "/agency/file"
+	StandingPath  = "/agency/standing"
+	JournalPath   = "/agency/journal"
+	HeartbeatPath = "/agency/heartbeat"
 )
 
 // maxShortAnswer bounds a failure, and a [Received].
@@ -39,16 +42,20 @@ type Office interface {
 }
 
 // NewOfficeClient calls, over HTTP, whichever office the agency's file names at the time.
-func NewOfficeClient(agency func() *Agency) Office { return &officeClient{agency: agency} }
+func NewOfficeClient(agency func() *Agency) Office {
+	return &officeClient{agency: agency, now: time.Now}
+}
 
 type officeClient struct {
 	agency func() *Agency
+	now    func() time.Time // the agency's
 	// lag is at least how far the office's clock was behind the system's, by the Date of its last answer.
 	lag atomic.Int64
 
 	mu        sync.Mutex
 	transport *http.Transport
-	authority string // that transport trusts
+	undated   *http.Transport // nil until it is needed
+	authority string          // that both trust
 }
 
 func (c *officeClient) File(ctx context.Context) ([]byte, error) {
@@ -63,7 +70,22 @@ func (c *officeClient) Upload(ctx context.Context, signed []byte) ([]byte, error
 	return c.call(ctx, http.MethodPost, JournalPath, signed, maxShortAnswer)
 }
 
+// Heartbeat is how a gate learns the time, so it must get through with none. It says nothing of any rider, and its answer is signed.
+func (c *officeClient) Heartbeat(ctx context.Context, signed []byte) ([]byte, error) {
+	answer, err := c.call(ctx, http.MethodPost, HeartbeatPath, signed, maxShortAnswer)
+	if errors.Is(err, errCertificateDates) {
+		return c.callBy(ctx, c.undatedTransport(), http.MethodPost, HeartbeatPath, signed, maxShortAnswer)
+	}
+	return answer, err
+}
+
+var errCertificateDates = errors.New("by the gate's clock its certificate is not valid now")
+
 func (c *officeClient) call(ctx context.Context, method, path string, body []byte, limit int) ([]byte, error) {
+	return c.callBy(ctx, c.transportFor(c.agency()), method, path, body, limit)
+}
+
+func (c *officeClient) callBy(ctx context.Context, transport *http.Transport, method, path string, body []byte, limit int) ([]byte, error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	stall := time.AfterFunc(stallTimeout, giveUp)
@@ -74,8 +96,10 @@ func (c *officeClient) call(ctx context.Context, method, path string, body []byt
 		return nil, protocol.Malformed.With("the office's address: %v", err)
 	}
 	asked := time.Now()
-	response, err := rpc.WithoutLateRetry(c.transportFor(agency)).RoundTrip(request)
-	if err != nil {
+	response, err := rpc.WithoutLateRetry(transport).RoundTrip(request)
+	if rpc.OutOfDate(err) != nil {
+		return nil, fmt.Errorf("%w: %w", protocol.Unavailable.With("calling the office"), errCertificateDates)
+	} else if err != nil {
 		return nil, protocol.Unavailable.With("calling the office: %v", err)
 	}
 	defer response.Body.Close()
@@ -119,9 +143,21 @@ func (c *officeClient) transportFor(agency *Agency) *http.Transport {
 	if c.transport != nil {
 		c.transport.CloseIdleConnections()
 	}
-	c.transport = rpc.WithRoots(agency.Roots(), rpc.NewTransport(nil))
+	c.transport = rpc.WithSecondClock(func(*x509.Certificate) time.Time { return c.now() }, rpc.WithRoots(agency.Roots(), rpc.NewTransport(nil)))
+	c.undated = nil
 	c.authority = agency.Authority
 	return c.transport
+}
+
+// undatedTransport checks all of a certificate but its dates.
+func (c *officeClient) undatedTransport() *http.Transport {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.undated == nil {
+		c.undated = rpc.WithSecondClock(func(shown *x509.Certificate) time.Time { return shown.NotBefore }, rpc.WithRoots(c.agency().Roots(), rpc.NewTransport(nil)))
+		c.undated.IdleConnTimeout = time.Minute
+	}
+	return c.undated
 }
 
 // Failure is the body of an HTTP call that an office or a gate has refused.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -50,7 +49,7 @@ func TestAVerdictThatReachedNoPageIsGivenAgain(t *testing.T) {
 		g.post(w.Context(), "passed", lost.ID.String())
 		g.expect(r, protocol.AlreadyUsed)
 		time.Sleep(time.Minute)
-		w.expectEvents(Sent, Opened, Passed, Shut, Sent, Opened, Passed, Shut)
+		w.expectEvents(Sent, Opened, Passed, Shut, Sent, Opened, Rejected, Passed, Shut)
 	})
 }
 
@@ -200,16 +199,61 @@ func TestALostVerdictIsNotGivenAgainOnceAnotherGateHasOpened(t *testing.T) {
 	})
 }
 
+// N661. The two cuts leave the same disk, so only a barrier that remembers can tell them apart.
 func TestAGateThatDiesAsItsBarrierMovesOpensNoSecondTime(t *testing.T) {
-	knownbug.Open(t, "N661")
+	for _, hasMoved := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			moves := map[OpeningID]bool{} // the barrier moves once for each
+			dir := new(disktest.Disk)
+			g := w.start(dir)
+			r := w.ride(0)
+			if first := g.Offer(r.textAt(time.Now())); hasMoved {
+				moves[first.Opening] = true
+			}
+			_ = g.stop()
+			g = w.start(dir.Synced())
+			again := g.Offer(r.textAt(time.Now()))
+			moves[again.Opening] = true
+			if !again.Open || again.Opening == 0 || len(moves) != 1 {
+				w.Fatalf("the barrier has moved for %v, and the last verdict is %+v", moves, again)
+			}
+			for range 2 {
+				if err := g.Acknowledge(again.Opening); err != nil {
+					w.Fatal(err)
+				}
+			}
+			g.expect(r, protocol.AlreadyUsed)
+			time.Sleep(time.Minute)
+			w.expectEvents(Sent, Opened, Passed, Shut)
+			w.expectCharges(1)
+		})
+	}
+}
+
+func TestABarrierThatOutlivesItsGateReportsThePassage(t *testing.T) {
 	inWorld(t, func(w *world) {
 		dir := new(disktest.Disk)
 		g := w.start(dir)
 		r := w.ride(0)
-		var cut FS
-		g.Show(r.textAt(time.Now()), func(Verdict) { cut = dir.Synced() }) // she goes through
+		verdict := g.Offer(r.textAt(time.Now()))
 		_ = g.stop()
-		w.start(cut).expect(r, protocol.AlreadyUsed)
+		g = w.start(dir.Synced())
+		if err := g.Acknowledge(verdict.Opening); err != nil {
+			w.Fatal(err)
+		}
+		g.expect(r, protocol.AlreadyUsed)
+	})
+}
+
+func TestAGateWhoseBarrierIsStuckChargesNobody(t *testing.T) {
+	inWorld(t, func(w *world) {
+		g := w.newGate()
+		r := w.ride(0)
+		g.SetBarrierStuck(true)
+		g.expect(r, OutOfOrder)
+		w.expectCharges(0)
+		g.SetBarrierStuck(false)
+		g.expect(r, confirmed)
 	})
 }
 

@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -12,58 +14,143 @@ import (
 // Event is what a journal's record says has happened.
 type Event uint8
 
-// A tap whose code passes the gate's checks ends in one of the first four.
+// A tap for a fare ends in one of the first four, and any other scan in one of the last three.
 const (
 	Opened       Event = iota + 1 // the operator confirmed the fare
 	OpenedAtRisk                  // it gave no verdict
 	Declined                      // it refused
 	Shut                          // the gate refused by itself, and keeps any attempt
 	Sent                          // an admit is about to leave, so the rider may be charged
-	Passed                        // the barrier has been told to open
+	Passed                        // the barrier has acknowledged an opening
 	Settled                       // the operator has given its verdict on a fare that was at risk
 	Held                          // the balance does not cover such a fare, perhaps because it is paid and the gate never learnt that
+	Rejected                      // a code that its payer did sign failed the gate's checks. Its payment must never be sent
+	Unreadable                    // nothing shows whose the scan was, so the record has only a reason
+	Seen                          // the gate took a code and no fare, as an exit does. Its payment must never be sent
 )
 
-// maxReasonLength bounds a record's code, which may be a gateway's.
-const maxReasonLength = 32
+// HasPayment reports whether a record of this event holds the payment, and not just its ID and expiry.
+func (e Event) HasPayment() bool { return e < Passed || e == Rejected || e == Seen }
+
+// IsOfFare reports whether the event is a step in charging a fare.
+func (e Event) IsOfFare() bool { return e <= Held }
+
+// EndsTap reports whether the event is the verdict on a scan.
+func (e Event) EndsTap() bool { return e <= Shut || !e.IsOfFare() }
+
+const (
+	// MaxPlaceLength bounds the name of a gate's place.
+	MaxPlaceLength = 64
+	// MaxPermitSize bounds a record's permit.
+	MaxPermitSize = 160
+	// maxReasonLength bounds a record's code, which may be a gateway's.
+	maxReasonLength = 32
+	// withDetails is added to the event of a record whose [Details] follow.
+	withDetails = 0x80
+)
 
 // Record is one entry of a gate's journal.
 type Record struct {
 	Event   Event
-	Time    time.Time
+	Time    time.Time // the agency's, as well as the gate knows it
 	ID      protocol.Hash
-	Payment protocol.Request // only its Expiry, for Passed, Settled and Held
-	Code    protocol.Code    // the reason, for Declined, Shut and a Settled that was refused
+	Payment protocol.Request // only its Expiry, unless the event HasPayment
+	Code    protocol.Code    // the reason for a refusal, also in a Settled
+	Details
 }
 
-// HasPayment reports whether a record of this event holds the payment, and not just its ID and expiry.
-func (e Event) HasPayment() bool { return e < Passed }
+// Details are the circumstances of a scan, in the record that ends it. A Passed has only the Opening. Older journals have none.
+type Details struct {
+	Opening    OpeningID
+	Role       Role
+	Place      string
+	Shown      time.Time // that the rider signed
+	Serial     uint64    // of the agency's file that the gate went by
+	Companions uint8     // who travel on the same code
+	Permit     string    // the bytes of one that the code carried
+}
+
+// OpeningID names one decision to open. It stays the same however often the barrier is told, and is never 0.
+type OpeningID uint64
+
+func (id OpeningID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MarshalText gives sixteen hexadecimal digits.
+func (id OpeningID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reverses MarshalText.
+func (id *OpeningID) UnmarshalText(text []byte) error {
+	number, err := strconv.ParseUint(string(text), 16, 64)
+	if err != nil || len(text) != 16 {
+		return protocol.Malformed.With("an opening's ID has sixteen hexadecimal digits")
+	}
+	*id = OpeningID(number)
+	return nil
+}
 
 func (r *Record) append(b []byte) []byte {
-	b = appendTime(append(b, byte(r.Event)), r.Time)
+	hasDetails := r.Details != Details{}
+	event := byte(r.Event)
+	if hasDetails {
+		event |= withDetails
+	}
+	b = appendTime(append(b, event), r.Time)
 	if r.Event.HasPayment() {
 		b = r.Payment.AppendBody(b)
 	} else {
 		b = appendUint64(append(b, r.ID[:]...), r.Payment.Expiry)
 	}
-	return append(append(b, byte(len(r.Code))), r.Code...)
+	b = appendText(b, string(r.Code))
+	if !hasDetails {
+		return b
+	}
+	var shown uint64
+	if !r.Shown.IsZero() {
+		shown = uint64(r.Shown.UnixMilli())
+	}
+	b = appendText(append(appendUint64(b, r.Opening), byte(r.Role)), r.Place)
+	return appendText(append(appendUint64(appendUint64(b, shown), r.Serial), r.Companions), r.Permit)
 }
 
 func readRecord(d *fields.Decoder, chain protocol.Hash) Record {
-	r := Record{Event: Event(d.Byte()), Time: readTime(d)}
-	d.Require(r.Event >= Opened && r.Event <= Held)
+	event := d.Byte()
+	r := Record{Event: Event(event &^ withDetails), Time: readTime(d)}
+	d.Require(r.Event >= Opened && r.Event <= Seen)
 	if r.Event.HasPayment() {
 		var err error
 		r.Payment, err = protocol.DecodeRequestBody(d.Bytes(uint64(protocol.RequestBodySize)))
-		d.Require(err == nil && r.Payment.Kind == protocol.KindPay && r.Payment.Amount <= protocol.MaxFee)
+		d.Require(err == nil && isRecordable(&r.Payment))
 		r.ID = r.Payment.ID(chain)
 	} else {
 		r.ID = protocol.Hash(d.Fixed(len(r.ID)))
 		r.Payment.Expiry = protocol.Height(readUint64(d))
 	}
-	r.Code = protocol.Code(d.Bytes(uint64(d.Byte())))
+	r.Code = protocol.Code(readText(d))
 	d.Require(isPlainCode(r.Code))
+	if event&withDetails != 0 {
+		r.Details = readDetails(d)
+	}
 	return r
+}
+
+func readDetails(d *fields.Decoder) Details {
+	details := Details{Opening: OpeningID(readUint64(d)), Role: Role(d.Byte()), Place: readText(d)}
+	if shown := readUint64(d); shown != 0 {
+		details.Shown = time.UnixMilli(int64(shown))
+	}
+	details.Serial = readUint64(d)
+	details.Companions = d.Byte()
+	details.Permit = readText(d)
+	d.Require(details != Details{} && checkPost(details.Role, details.Place) == nil && len(details.Permit) <= MaxPermitSize)
+	return details
+}
+
+func appendText(b []byte, text string) []byte { return append(append(b, byte(len(text))), text...) }
+
+func readText(d *fields.Decoder) string { return string(d.Bytes(uint64(d.Byte()))) }
+
+func isRecordable(payment *protocol.Request) bool {
+	return payment.Kind == protocol.KindPay && payment.Amount <= protocol.MaxFee
 }
 
 func isPlainCode(code protocol.Code) bool {

@@ -51,6 +51,7 @@ func (g *Gate) keepReporting(ctx context.Context, waits jitter) error {
 			return err
 		}
 		err := r.report(ctx)
+		g.unreported.Store(err != nil)
 		if now := g.config.Now(); now.Sub(tidied).Abs() > tidyInterval {
 			tidied = now
 			g.mu.Lock()
@@ -82,8 +83,8 @@ func (g *Gate) reportWith(ctx context.Context, callTimeout time.Duration) error 
 // report uploads, in order, all that is synced and that the office is not known to have.
 func (r *reporter) report(ctx context.Context) error {
 	config := &r.gate.config
-	now := config.Now()
-	height := config.Bulletin.Height(now)
+	now := config.Bulletin.clock.now()
+	height := config.Bulletin.Height(config.Now())
 	sealed := r.gate.seal()
 	if err := r.gate.journal.sync(); err != nil { // after the seal, so that the report has all that it stands for
 		return err

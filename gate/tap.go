@@ -2,11 +2,15 @@ package gate
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
+
+// A scanner may be shown so many things that are no codes, and then one in so long, before the journal leaves some out.
+const unreadableBurst, unreadablePause = 600, 2 * time.Second
 
 // Show takes the text that a scanner has read, and calls act once, with the verdict. It is act that
 // must work the barrier: if the power fails before it has returned, the same ticket opens the gate again.
@@ -20,22 +24,55 @@ func (g *Gate) Show(text string, act func(Verdict)) {
 	})
 }
 
-// show is the one path of every scan. tell reports whether the verdict has arrived. A page that names
+// Offer is [Gate.Show] for a barrier that answers later. Until [Gate.Acknowledge] the rider has not passed: her ticket
+// gets the same opening again, and if she never comes back she is refunded. A barrier that moves at
+// most once for each [OpeningID], and repeats its answer until that is noted, lets nobody through twice whenever the power fails.
+func (g *Gate) Offer(text string) (verdict Verdict) {
+	g.show(text, scannersScan, func(given Verdict) bool {
+		verdict = given
+		return true
+	})
+	return verdict
+}
+
+// scannersScan is the name of every scan that is offered. No page can give one so long.
+var scannersScan = strings.Repeat("s", maxScanName+1)
+
+// Acknowledge notes that the barrier has moved for an opening, and returns once that is on disk. A repeat changes nothing.
+func (g *Gate) Acknowledge(id OpeningID) error {
+	return g.notePassage(func(o opening) bool { return o.name == id })
+}
+
+// SetBarrierStuck has the gate charge nobody, and tell the office, for as long as its barrier does not answer.
+func (g *Gate) SetBarrierStuck(isStuck bool) {
+	g.mu.Lock()
+	was := g.barrierStuck
+	g.barrierStuck = isStuck
+	g.mu.Unlock()
+	switch {
+	case isStuck && !was:
+		g.config.Log.Error("the barrier does not answer, so the gate stays shut and charges nobody")
+	case was && !isStuck:
+		g.config.Log.Info("the barrier answers again")
+	}
+}
+
+// show is the one path of every scan. tell reports whether the verdict has arrived. A caller that names
 // its scan says so itself, later, and the order is kept for that scan meanwhile.
 func (g *Gate) show(text, scan string, tell func(Verdict) bool) {
-	t := tap{gate: g, agency: g.config.Bulletin.Agency()}
-	code, refusal := check(t.agency, text, g.config.Now())
+	began := time.Now()
+	answer := func(verdict Verdict) bool {
+		g.count(verdict, time.Since(began))
+		return tell(verdict)
+	}
+	t, refusal := g.read(text)
 	if refusal != "" {
-		tell(staysShut(protocol.Hash{}, refusal))
+		answer(t.reject(protocol.Hash{}, refusal))
 		return
 	}
-	t.pass = code.Pass
-	t.Payment = code.Ticket.Request
-	t.proof = code.Ticket.PayerProof
-	t.ID = t.Payment.ID(t.agency.Chain)
 	order := orderOf(&t.Payment)
 	if refusal := g.claim(order, scan); refusal != "" {
-		tell(staysShut(t.ID, refusal))
+		answer(t.reject(t.ID, refusal))
 		return
 	}
 	defer g.unclaim(order)
@@ -46,38 +83,96 @@ func (g *Gate) show(text, scan string, tell func(Verdict) bool) {
 	if err != nil {
 		verdict = staysShut(t.ID, OutOfOrder)
 	}
-	if verdict.Open && scan != "" {
+	if verdict.Opening != 0 && scan != "" {
 		g.awaitPage(order, scan)
 	}
-	if told := tell(verdict); told && verdict.Open && scan == "" {
-		_ = g.notePassage(verdict.ID) // a failure lasts, and Run returns it
+	if told := answer(verdict); told && verdict.Open && scan == "" {
+		_ = g.Acknowledge(verdict.Opening) // a failure lasts, and Run returns it
 	}
 }
 
-// notePassage records that the barrier or the page has been told to open for a payment. A repeat changes nothing.
-func (g *Gate) notePassage(id protocol.Hash) error {
+// read makes the checks that every code must pass, and returns why it fails, if it does.
+func (g *Gate) read(text string) (*tap, protocol.Code) {
+	t := &tap{gate: g, agency: g.config.Bulletin.Agency()}
+	t.Details = Details{Role: g.config.Role, Place: g.config.Place, Serial: t.agency.Serial}
+	code, refusal := check(t.agency, text)
+	if refusal != "" {
+		return t, refusal
+	}
+	t.pass = code.Pass
+	t.Payment = code.Ticket.Request
+	t.proof = code.Ticket.PayerProof
+	t.ID = t.Payment.ID(t.agency.Chain)
+	t.Shown = code.Time
+	if refusal := t.agency.checkFare(&code); refusal == WrongPayee || refusal != "" && t.Role == Entry {
+		return t, refusal
+	}
+	now, isFresh := g.checkTime(&code)
+	if !isFresh {
+		return t, StaleCode
+	}
+	t.now = now
+	return t, ""
+}
+
+// reject records a scan that is not judged. If the journal fails, that lasts, and Run returns it.
+func (t *tap) reject(id protocol.Hash, refusal protocol.Code) Verdict {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.ID != (protocol.Hash{}) {
+		_ = g.record(t.entry, Rejected, refusal)
+	} else if g.unreadable.Allow() {
+		_ = g.record(t.entry, Unreadable, refusal)
+	}
+	return staysShut(id, refusal)
+}
+
+// notePassage records that the barrier or the page has acknowledged an opening. A repeat changes nothing.
+func (g *Gate) notePassage(isIt func(opening) bool) error {
 	g.mu.Lock()
 	var err error
-	if opening, found := g.memory.unpassed[id]; found {
-		err = g.record(entry{Record: Record{ID: id, Payment: protocol.Request{Expiry: opening.expiry}}}, Passed, "")
-		delete(g.awaited, opening.order)
+	for id, opening := range g.memory.unpassed { // there are few: one for each verdict that was lost
+		if isIt(opening) {
+			passage := Record{ID: id, Payment: protocol.Request{Expiry: opening.expiry}, Details: Details{Opening: opening.name}}
+			err = g.record(entry{Record: passage}, Passed, "")
+			delete(g.awaited, opening.order)
+			break
+		}
 	}
 	g.mu.Unlock()
 	return cmp.Or(err, g.journal.sync())
 }
 
-// tap is one showing of a code that has passed the gate's checks.
+// tap is one showing of a code.
 type tap struct {
 	entry
 	gate   *Gate
 	agency *Agency
-	pass   *Pass // nil unless the agency gave it to the payer
+	pass   *Pass     // nil unless the agency gave it to the payer
+	now    time.Time // by the clock by which the code is fresh
+}
+
+// count returns the height by the gate's clock, and how much of it has only been counted. That clock may have been
+// set since it heard a height, as after a start in 1970. So if the ticket's dates do not fit, the code's time is tried.
+func (t *tap) count() (height, counted protocol.Height) {
+	bulletin := t.gate.config.Bulletin
+	own := t.gate.config.Now()
+	height, counted = bulletin.count(own)
+	undisturbed := bulletin.clock.asOwn(t.now)
+	if undisturbed.Sub(own).Abs() > MaxCodeAge && checkDates(&t.Payment, height, counted) != "" {
+		return bulletin.count(undisturbed)
+	}
+	return height, counted
 }
 
 // judge records its verdict, and fails only if the journal does.
 func (t *tap) judge() (Verdict, error) {
 	g := t.gate
-	height, counted := g.config.Bulletin.count(g.config.Now())
+	if t.Role != Entry {
+		return opens(t.ID, 0, false), t.note(Seen, "")
+	}
+	height, counted := t.count()
 	g.mu.Lock()
 	earlier := g.memory.pastOf(t.ID, &t.Payment)
 	t.attempt = g.memory.attempts[t.ID].attempt
@@ -92,9 +187,9 @@ func (t *tap) judge() (Verdict, error) {
 	case t.Payment.Expiry <= g.config.Bulletin.lastDeadExpiry():
 		return staysShut(t.ID, protocol.Expired), t.note(Shut, protocol.Expired)
 	case earlier.atRisk && !outage:
-		return t.judgeAgain(operator, earlier.unpassed.id)
+		return t.judgeAgain(operator, earlier.unpassed)
 	case earlier.unpassed != nil:
-		return opens(earlier.unpassed.id, earlier.atRisk), nil
+		return opens(earlier.unpassed.id, earlier.unpassed.name, earlier.atRisk), nil
 	case outage:
 		return t.judgeAtRisk()
 	}
@@ -111,7 +206,8 @@ func (t *tap) judge() (Verdict, error) {
 	switch {
 	case answer == "":
 		g.noteWait(time.Since(sent))
-		return opens(t.ID, false), t.note(Opened, "")
+		t.Opening = OpeningID(client.NewAttempt())
+		return opens(t.ID, t.Opening, false), t.note(Opened, "")
 	case isVerdict(answer):
 		return staysShut(t.ID, answer), t.note(Declined, answer)
 	}
@@ -138,8 +234,9 @@ func (t *tap) admit(operator Operator, fare *entry) error {
 }
 
 // judgeAgain settles a fare at risk whose verdict was lost in an outage that is over. She may have passed another gate since.
-func (t *tap) judgeAgain(operator Operator, id protocol.Hash) (Verdict, error) {
+func (t *tap) judgeAgain(operator Operator, lost *opening) (Verdict, error) {
 	g := t.gate
+	id := lost.id
 	g.mu.Lock()
 	unsettled, found := g.memory.unsettled[id]
 	g.mu.Unlock()
@@ -148,14 +245,14 @@ func (t *tap) judgeAgain(operator Operator, id protocol.Hash) (Verdict, error) {
 	}
 	fares, err := g.readTickets([]dueFare{{id, unsettled}})
 	if err != nil || len(fares) == 0 {
-		return opens(id, true), err
+		return opens(id, lost.name, true), err
 	}
 	outcome := t.admit(operator, fares[0])
 	switch answer := codeOf(outcome); {
 	case protocol.IsPutOff(outcome):
 		return staysShut(t.ID, answer), t.note(Shut, answer)
 	case !isVerdict(answer):
-		return opens(id, true), nil
+		return opens(id, lost.name, true), nil
 	}
 	if err := g.recordSettled(fares, map[protocol.Hash]protocol.Code{id: codeOf(outcome)}, 0); err != nil {
 		return Verdict{}, err
@@ -166,7 +263,7 @@ func (t *tap) judgeAgain(operator Operator, id protocol.Hash) (Verdict, error) {
 func (t *tap) judgeAtRisk() (Verdict, error) {
 	g := t.gate
 	var known risk
-	known.height, known.counted = g.config.Bulletin.count(g.config.Now())
+	known.height, known.counted = t.count()
 	if t.pass != nil {
 		known.hasPass = true
 		known.standing = g.config.Bulletin.InGoodStanding(t.pass.Account)
@@ -178,13 +275,14 @@ func (t *tap) judgeAtRisk() (Verdict, error) {
 	known.ofKey = g.memory.ofKey[fingerprintOf(t.Payment.From[:])]
 	known.ofGate = len(g.memory.unsettled)
 	if refusal := known.refusal(t.agency.Limits, &t.Payment); refusal != "" {
-		return staysShut(t.ID, refusal), g.record(t.entry, Shut, refusal)
+		return staysShut(t.ID, refusal), g.recordAt(t.now, t.entry, Shut, refusal)
 	}
-	return opens(t.ID, true), g.record(t.entry, OpenedAtRisk, "")
+	t.Opening = OpeningID(client.NewAttempt())
+	return opens(t.ID, t.Opening, true), g.recordAt(t.now, t.entry, OpenedAtRisk, "")
 }
 
 func (t *tap) note(event Event, code protocol.Code) error {
 	t.gate.mu.Lock()
 	defer t.gate.mu.Unlock()
-	return t.gate.record(t.entry, event, code)
+	return t.gate.recordAt(t.now, t.entry, event, code)
 }

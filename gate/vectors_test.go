@@ -59,7 +59,14 @@ func TestVectors(t *testing.T) {
 	full := NewRideCode(chain, alice, ticket, now, pass)
 	file := must(agency.Sign(named("agency")))
 
-	for _, code := range []RideCode{bare, full} {
+	changed := *agency
+	changed.Serial++
+	changed.Succeed(&Agency{Payee: agency.Payee, Fare: 2_50}, now, DefaultOverlap)
+	changedFile := must(changed.Sign(named("agency")))
+	noticed := full
+	noticed.Notice = must(ParseAgency(changedFile)).Notice
+
+	for _, code := range []RideCode{bare, full, noticed} {
 		if got := must(ParseRideCode(chain, code.Text(chain))); !reflect.DeepEqual(got, code) {
 			t.Errorf("read %+v, want %+v", got, code)
 		}
@@ -78,7 +85,8 @@ func TestVectors(t *testing.T) {
 		{strings.ToLower(text), protocol.Malformed},
 		{text[:len(text)-8], protocol.Malformed},
 		{text[:len(text)-1] + "7", protocol.Malformed},
-		{full.Text(chain) + "A", protocol.TooLarge},
+		{full.Text(chain) + "A", protocol.Malformed},
+		{noticed.Text(chain) + "A", protocol.TooLarge},
 		{bare.Text(protocol.Hash{1}), protocol.WrongChain},
 	}
 	for _, c := range codes {
@@ -105,6 +113,8 @@ func TestVectors(t *testing.T) {
 		"pass":                 hex.EncodeToString(pass.Encode()),
 		"code":                 text,
 		"code_with_pass":       full.Text(chain),
+		"code_with_notice":     noticed.Text(chain),
+		"changed_agency_file":  string(changedFile),
 		"invalid_codes":        codes,
 		"agency_file":          string(file),
 		"invalid_agency_files": files,

@@ -7,7 +7,7 @@ const (
 	WrongPayee  protocol.Code = "wrong_payee"
 	WrongFare   protocol.Code = "wrong_fare"
 	StaleCode   protocol.Code = "stale_code"
-	OutOfOrder  protocol.Code = "out_of_order" // the journal cannot be written, or the gate is stopping
+	OutOfOrder  protocol.Code = "out_of_order" // the journal cannot be written, the barrier is stuck, or the gate is stopping
 	NoPass      protocol.Code = "no_pass"      // this and the rest are given only when there is no verdict
 	NoStanding  protocol.Code = "no_standing"
 	ShortTicket protocol.Code = "short_ticket"
@@ -22,10 +22,12 @@ type Verdict struct {
 	Code    protocol.Code `json:"code,omitempty"` // why it stays shut
 	Message string        `json:"message"`        // for the rider
 	ID      protocol.Hash `json:"id,omitzero"`    // of the payment, if the code passed the gate's own checks
+	// Opening is what the barrier acknowledges. It is 0 if the gate stays shut, or has charged nothing.
+	Opening OpeningID `json:"opening,omitzero"`
 }
 
-func opens(id protocol.Hash, atRisk bool) Verdict {
-	return Verdict{Open: true, AtRisk: atRisk, Message: "Go through.", ID: id}
+func opens(id protocol.Hash, opening OpeningID, atRisk bool) Verdict {
+	return Verdict{Open: true, AtRisk: atRisk, Message: "Go through.", ID: id, Opening: opening}
 }
 
 func staysShut(id protocol.Hash, code protocol.Code) Verdict {

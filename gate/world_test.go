@@ -36,13 +36,18 @@ type world struct {
 	busy      bool          // it gives balances, and executes no tap
 	delay     time.Duration // of a verdict
 
-	deleted    Deleted
-	officeDown bool
-	standing   Standing
-	run        uint64
-	have       map[uint64]uint32
-	records    []Record
-	completed  uint64
+	deleted     Deleted
+	officeDown  bool
+	standing    Standing
+	run         uint64
+	have        map[uint64]uint32
+	records     []Record
+	completed   uint64
+	beats       []*Heartbeat
+	officeAhead time.Duration // of the true time, by its clock
+
+	gateAhead atomic.Int64 // likewise
+	role      Role         // of the gates that are started
 }
 
 func inWorld(t *testing.T, test func(*world)) {
@@ -114,9 +119,10 @@ type running struct {
 }
 
 func (w *world) start(dir FS) *running {
-	bulletin := must(OpenBulletin(BulletinConfig{Dir: dir, File: must(w.File(w.Context())), Office: w}))
+	now := func() time.Time { return time.Now().Add(time.Duration(w.gateAhead.Load())) }
+	bulletin := must(OpenBulletin(BulletinConfig{Dir: dir, File: must(w.File(w.Context())), Office: w, Now: now}))
 	_ = bulletin.Refresh(w.Context()) // the office may be down
-	g := must(Open(Config{Dir: dir, Key: named("gate"), Bulletin: bulletin, Connect: func(*Agency) Operator { return w }}))
+	g := must(Open(Config{Dir: dir, Key: named("gate"), Bulletin: bulletin, Role: w.role, Place: "central", Now: now, Connect: func(*Agency) Operator { return w }}))
 	ctx, cancel := context.WithCancel(w.Context())
 	var tasks sync.WaitGroup
 	var err error
@@ -269,6 +275,17 @@ func (w *world) Upload(_ context.Context, signed []byte) ([]byte, error) {
 		w.completed = upload.Completes
 	}
 	return Received{Run: w.run, Have: w.have[upload.Segment]}.Sign(named("agency"), signed), nil
+}
+
+func (w *world) Heartbeat(_ context.Context, signed []byte) ([]byte, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.officeDown {
+		return nil, protocol.Unavailable
+	}
+	w.beats = append(w.beats, must(ParseHeartbeat(w.agency.Chain, signed, func(protocol.Key) bool { return true })))
+	reply := Reply{TimeMs: time.Now().Add(w.officeAhead).UnixMilli()}
+	return reply.Sign(named("agency"), signed), nil
 }
 
 func (w *world) expectEvents(want ...Event) {

@@ -252,6 +252,10 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [440](decisions/440-how-do-restored-books-know-that-a-gate-was-replaced.md) | How do restored books know that a gate was replaced? |
 | [550](decisions/550-can-the-books-be-one-formula.md) | Can the books be one formula? |
 | [551](decisions/551-what-does-the-log-need-to-be.md) | What does the agency's log need to be? |
+| [560](decisions/560-when-has-a-barrier-had-an-opening.md) | When has a barrier had an opening? |
+| [561](decisions/561-whose-clock-does-a-ride-code-go-by.md) | Whose clock does a ride code go by? |
+| [562](decisions/562-how-does-a-fare-change.md) | How does a fare change, if phones and gates hear at different times? |
+| [563](decisions/563-what-does-healthy-mean.md) | What does healthy mean? |
 | [580](decisions/580-how-are-old-releases-files-kept.md) | How are old releases' files kept for tests? |
 | [500](decisions/500-how-does-a-running-chain-go-to-version-5.md) | How does a running chain go to version 5? |
 | [501](decisions/501-what-happens-at-the-cap-on-late-batches.md) | What happens at the cap on late batches? |

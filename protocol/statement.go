@@ -15,6 +15,10 @@ const (
 	TopicStanding Topic = "kestrel standing " // the accounts that an agency trusts
 	TopicJournal  Topic = "kestrel journal "  // what a gate has done
 	TopicReceived Topic = "kestrel received " // how much of that the agency has stored
+
+	TopicNotice    Topic = "kestrel notice "    // an agency has changed its fare
+	TopicHeartbeat Topic = "kestrel heartbeat " // how a gate is doing
+	TopicReply     Topic = "kestrel reply "     // the agency's time, in answer to that
 )
 
 func (t Topic) message(content []byte) []byte {

@@ -256,6 +256,9 @@ func TestAClusterFromATopologyPaysAndExportsWhatIsWatched(t *testing.T) {
 	names := regexp.MustCompile(`\b(kestrel|process|go)_\w+`).FindAllString(watched, -1)
 	s.check(len(names) > 30, names)
 	for _, name := range names {
+		if strings.HasPrefix(name, "kestrel_gates") || strings.HasPrefix(name, "kestrel_office_") { // there is no office here, and package control checks its own
+			continue
+		}
 		if !strings.Contains(exported, "\n"+name+" ") && !strings.Contains(exported, "\n"+name+"{") {
 			t.Errorf("no node exports %s", name)
 		}

@@ -9,11 +9,9 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 func TestStatusNoticesAGatewayThatKeepsStalling(t *testing.T) {
-	knownbug.Open(t, "N1526")
 	s := newSite(t)
 	load := s.startTraffic()
 	defer load.tapping.Wait()

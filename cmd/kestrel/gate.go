@@ -80,10 +80,14 @@ risk while the operator is down. It ends with its input, unless it has --listen.
 	data := flags.String("data", "", "the `directory` for its key and journal (default: gate in --dir)")
 	listen := flags.String("listen", "", "a loopback `address` at which to serve the gate page, which reads codes with a camera")
 	patience := flags.Duration("patience", gate.DefaultPatience, "how long a rider waits for the operator's verdict")
+	acks := flags.String("acks", "", "the named pipe or serial `port` on which the barrier acknowledges each opening")
+	place := flags.String("place", "", "the `stop` at which it stands")
+	var role gate.Role
+	flags.TextVar(&role, "role", gate.Entry, "its `role`: entry, or exit or inspection, which charge nothing")
 	// It gives what the office must be told. It is off because the gate then does not run. Turn it on to enrol a gate.
 	// Nothing was measured, and there is no journal entry.
 	address := flags.Bool("address", false, "print the address to enrol in the office's "+office.GatesFileName+", and end")
-	settings.Offer(flags, "data", "listen", "patience")
+	settings.Offer(flags, "data", "listen", "patience", "acks", "place", "role")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *patience <= 0 || *listen != "" && !rpc.IsLoopback(*listen) {
 			return cli.Usagef("--patience must be above 0, and --listen an address such as 127.0.0.1:7310")
@@ -103,35 +107,33 @@ risk while the operator is down. It ends with its input, unless it has --listen.
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), gateHeapLimit))
 		a.Stderr = node.NewLogQueue(a.Stderr) // a log that nobody reads must hold up no rider
 		log := a.logger(slog.LevelInfo)
+		devices, err := a.openDevices(*acks, log)
+		if err != nil {
+			return err
+		}
 		bulletin, err := gate.OpenBulletin(gate.BulletinConfig{Dir: home.Dir, File: file, Log: log})
 		if err != nil {
 			return fmt.Errorf("starting the gate: %w", err)
 		}
-		g, err := gate.Open(gate.Config{Dir: home.Dir, Key: home.Key, Bulletin: bulletin, Patience: *patience, Log: log})
+		g, err := gate.Open(gate.Config{Dir: home.Dir, Key: home.Key, Bulletin: bulletin, Role: role, Place: *place, Patience: *patience, Log: log})
 		if err != nil {
 			return fmt.Errorf("starting the gate: %w", err)
 		}
-		return errors.Join(a.runGate(command.Context(), g, bulletin, *listen), g.Close())
+		return errors.Join(a.runGate(command.Context(), g, bulletin, devices, *listen), g.Close())
 	}
 	return command
 }
 
-func (a *app) runGate(session context.Context, g *gate.Gate, bulletin *gate.Bulletin, listen string) error {
+func (a *app) runGate(session context.Context, g *gate.Gate, bulletin *gate.Bulletin, devices gateDevices, listen string) error {
 	ctx, stop := context.WithCancel(session)
 	defer stop()
 	tasks, ctx := errgroup.WithContext(ctx)
-	scanned := make(chan error, 1)
-	go func() { scanned <- g.Scan(os.Stdin, a.printVerdict) }() // a read cannot be interrupted, so only Drain waits for this
 	tasks.Go(func() error {
-		select {
-		case err := <-scanned:
-			if listen == "" {
-				stop()
-			}
-			return err
-		case <-ctx.Done():
-			return nil
+		err := devices.serve(ctx, g)
+		if listen == "" {
+			stop()
 		}
+		return err
 	})
 	tasks.Go(func() error { return g.Run(ctx) })
 	if listen != "" {
@@ -149,20 +151,6 @@ func (a *app) runGate(session context.Context, g *gate.Gate, bulletin *gate.Bull
 		a.Note("Fares left to settle after the next start: %d.", unsettled)
 	}
 	return nil
-}
-
-// printVerdict ends the program if the barrier cannot be told, before the journal can say that it was.
-func (a *app) printVerdict(verdict gate.Verdict) {
-	text := fmt.Sprintf("shut: %s: %s", string(verdict.Code), verdict.Message)
-	if verdict.AtRisk {
-		text = "open: at the agency's risk"
-	} else if verdict.Open {
-		text = "open"
-	}
-	if err := a.Print(verdict, "%s", text); err != nil {
-		a.Note("The verdict could not be written: %v", err)
-		os.Exit(cli.ExitFailed)
-	}
 }
 
 func (a *app) serveGatePage(ctx context.Context, g *gate.Gate, address string) error {

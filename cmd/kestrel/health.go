@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
+	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -31,12 +33,13 @@ func (r *rider) showHealth(ctx context.Context, check bool) error {
 		Retired: r.retired,
 		Trust:   r.trust,
 		Roots:   func(role string) *x509.CertPool { return r.roots[deploy.PartyOf(role)] },
+		Gates:   r.gatesQuestion(),
 	})
-	verdict := string(report.Health)
-	for _, finding := range report.Findings {
-		verdict += "\n  - " + rpc.Plain(finding.Problem) + "\n    do: " + rpc.Plain(finding.Remedy) // which may quote a node
+	verdict := string(report.Health) + describeFindings(report.Findings)
+	if len(report.Warnings) > 0 {
+		verdict = "warnings" + describeFindings(report.Warnings) + "\n\n" + verdict
 	}
-	facts := slices.Concat(chainFacts(report), upgradeFacts(report), tapFacts(report.Taps()))
+	facts := slices.Concat(chainFacts(report), upgradeFacts(report), tapFacts(report.Taps()), gateFacts(report.Gates))
 	if err := r.Print(report, "%s\n\n%s\n\n%s", facts, nodeRows(report.Nodes), verdict); err != nil {
 		return fmt.Errorf("printing the cluster's health: %w", err)
 	}
@@ -49,6 +52,48 @@ func (r *rider) showHealth(ctx context.Context, check bool) error {
 		return protocol.Unavailable.With("no answer from the base chain")
 	}
 	return nil
+}
+
+func describeFindings(findings []health.Finding) (text string) {
+	for _, finding := range findings {
+		text += "\n  - " + rpc.Plain(finding.Problem) + "\n    do: " + rpc.Plain(finding.Remedy) // which may quote a node
+	}
+	return text
+}
+
+// gatesQuestion returns nil unless the cluster in --dir has an office.
+func (r *rider) gatesQuestion() func(context.Context) (*control.Summary, error) {
+	if r.Chain == (protocol.Hash{}) {
+		return nil
+	}
+	asker, err := officeIn(r.dir)
+	if errors.Is(err, errNoOffice) {
+		return nil
+	}
+	return func(ctx context.Context) (*control.Summary, error) {
+		if err != nil {
+			return nil, err
+		}
+		summary := new(control.Summary)
+		if err := asker.GetJSON(ctx, control.SummaryPath, summary); err != nil {
+			return nil, err // as it is: it names the office
+		}
+		return summary, nil
+	}
+}
+
+func gateFacts(gates *control.Summary) (facts table) {
+	if gates == nil || gates.Enrolled == 0 {
+		return nil
+	}
+	states := gates.States
+	facts.add("gates", fmt.Sprintf("%d running, %d off, %d silent, %d yet to call; %v at risk",
+		states[control.Running], states[control.Off], states[control.Lost], states[control.Awaited], gates.AtRisk))
+	if refusals := gates.Total.Refusals(); refusals > 0 {
+		facts.add("riders", fmt.Sprintf("%d let through since the office started, and %d refused, most for %s",
+			gates.Total.Opened, refusals, rpc.Plain(string(control.Commonest(gates.Total)))))
+	}
+	return facts
 }
 
 // lookUpNames keeps a slow name server from using up the time that the nodes have to answer in.

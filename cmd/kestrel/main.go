@@ -88,6 +88,7 @@ func (a *app) root() *cobra.Command {
 		a.configurable(a.officeCommand()),
 		a.booksCommand(),
 		a.priceCommand(),
+		a.controlCommand(),
 		a.membersCommand(),
 		a.certifyCommand(),
 		a.upgradeCommand(),

@@ -49,6 +49,7 @@ func parsePayee(text string) (protocol.Key, error) {
 func (a *app) officeCommand() *cobra.Command {
 	terms := gate.Agency{Limits: gate.DefaultLimits}
 	var gates string
+	var overlap time.Duration
 	command := a.roleCommand(deploy.Office, "Run the agency's office, which keeps its books", func(ctx context.Context, n *nodeSetup) error {
 		if terms.Name == "" || terms.Fare == 0 {
 			return cli.Usagef("give the agency's --name and --fare")
@@ -65,6 +66,7 @@ func (a *app) officeCommand() *cobra.Command {
 		terms.Office = n.file.Offices[n.number]
 		service, err := agency.Open(n.env, agency.Config{
 			File: n.file, Params: n.params, Dir: n.data, Key: key, Terms: terms, Gates: enrolment.Gates, GatesFault: enrolment.Fault,
+			Overlap: cmp.Or(overlap, -1), // to the office, 0 is the default
 		})
 		if err != nil {
 			return err // as it is: it says that it was opening the office
@@ -84,6 +86,7 @@ func (a *app) officeCommand() *cobra.Command {
 	flags.Var(&parsedFlag[protocol.Amount]{value: &terms.Fare, parse: parseFare}, "fare", "the `amount` of one ride")
 	flags.Var(&parsedFlag[protocol.Key]{value: &terms.Payee, parse: parsePayee}, "payee", "the `address` that fares are paid to (default: the agency's key, which is on this machine)")
 	flags.StringVar(&gates, "gates", "", "the `file` with a line name,address for each gate (default: "+office.GatesFileName+" beside the cluster file)")
+	flags.DurationVar(&overlap, "overlap", gate.DefaultOverlap, "how long gates still take a fare or a payee that has been replaced")
 	flags.IntVar(&limits.Key, "key-limit", limits.Key, "the most unsettled `fares` of one key, at all gates")
 	flags.IntVar(&limits.KeyAtGate, "key-limit-at-gate", limits.KeyAtGate, "the most unsettled `fares` of one key at one gate")
 	flags.IntVar(&limits.Gate, "gate-limit", limits.Gate, "the most unsettled `fares` at one gate")

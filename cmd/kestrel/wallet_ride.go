@@ -63,6 +63,7 @@ func (a *app) rideCommand() *cobra.Command {
 			return protocol.WrongChain.With("the agency's file is of another chain")
 		}
 		code := gate.NewRideCode(agency.Chain, signer, protocol.NewTicket(agency.Chain, signer, &signed.Request), time.Now(), pass)
+		code.Notice = agency.Notice
 		text := code.Text(agency.Chain)
 		return r.Print(map[string]any{"code": text, "id": signed.ID}, "%s", text)
 	})

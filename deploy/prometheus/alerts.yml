@@ -234,3 +234,67 @@ groups:
         annotations:
           summary: "The certificate that {{ $labels.node }} shows browsers expires within 14 days."
           runbook: docs/runbook.md#kestrelpubliccertificateexpiring
+
+      - alert: KestrelGatesKeepRidersOut
+        expr: sum by (kind) (kestrel_gates_faulty{kind=~"barrier_stuck|gate_refusing"}) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Riders cannot pass at {{ $value }} gates: {{ $labels.kind }}."
+          runbook: docs/runbook.md#kestrelgateskeepridersout
+
+      - alert: KestrelFaresExpiring
+        expr: sum by (kind) (kestrel_gates_faulty{kind=~"fares_expiring|gate_near_limit"}) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} gates hold unsettled fares that will not keep: {{ $labels.kind }}."
+          runbook: docs/runbook.md#kestrelfaresexpiring
+
+      - alert: KestrelGatesSilent
+        expr: sum(kestrel_gates_faulty{kind="gate_silent"}) > 0.1 * sum(kestrel_gates) or sum(kestrel_gates{state="off"}) > 0.5 * (sum(kestrel_gates) >= 10)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} gates are silent or switched off."
+          runbook: docs/runbook.md#kestrelgatessilent
+
+      - alert: KestrelGatesNeedAttention
+        expr: sum by (kind) (kestrel_gates_faulty{kind=~"gate_silent|gate_offline|journal_unreported|standing_stale|gate_clock_wrong"}) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} gates need attention: {{ $labels.kind }}."
+          runbook: docs/runbook.md#kestrelgatesneedattention
+
+      - alert: KestrelPayeeUnopened
+        expr: kestrel_office_payee_unopened == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No fare can be paid, since the payee's account is not open."
+          runbook: docs/runbook.md#kestrelpayeeunopened
+
+      - alert: KestrelNodeStalling
+        expr: kestrel_node_stalled_ratio > 0.3
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} keeps stalling, for {{ $value | humanizePercentage }} of the time."
+          runbook: docs/runbook.md#kestrelnodestalling
+
+      - alert: KestrelDiskSlow
+        expr: kestrel_replica_recent_write_seconds > 0.5 or (kestrel_replica_recent_write_seconds > 0.05) > on (role) group_left 10 * min by (role) (kestrel_replica_recent_write_seconds > 0)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A write to the disk of {{ $labels.node }} takes {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#kestreldiskslow
+
+      - alert: KestrelClockWrong
+        expr: abs(kestrel_clock_seconds - timestamp(kestrel_clock_seconds)) > 10
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} from Prometheus's."
+          runbook: docs/runbook.md#kestrelclockwrong

@@ -403,3 +403,108 @@ tests:
         expr: *firing
         exp_samples:
           - { labels: '{alertname="KestrelCertificateExpiring", node="base:0"}', value: 1 }
+
+  - name: KestrelGatesKeepRidersOut waits, and then fires
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_gates_faulty{kind="barrier_stuck"}', values: 2x20 }
+    promql_expr_test:
+      - eval_time: 15s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelGatesKeepRidersOut"}', value: 1 }
+
+  - name: KestrelFaresExpiring waits, and then fires
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_gates_faulty{kind="fares_expiring"}', values: 1x20 }
+    promql_expr_test:
+      - eval_time: 15s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelFaresExpiring"}', value: 1 }
+
+  - name: KestrelGatesSilent waits, and then fires
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_gates_faulty{kind="gate_silent"}', values: 20x20 }
+      - { series: 'kestrel_gates{state="silent"}', values: 20x20 }
+    promql_expr_test:
+      - eval_time: 15s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelGatesSilent"}', value: 1 }
+
+  - name: KestrelGatesNeedAttention waits, and then fires
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_gates_faulty{kind="gate_clock_wrong"}', values: 1x20 }
+    promql_expr_test:
+      - eval_time: 15s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelGatesNeedAttention"}', value: 1 }
+
+  - name: KestrelPayeeUnopened waits, and then fires
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_office_payee_unopened', values: 1x20 }
+    promql_expr_test:
+      - eval_time: 15s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelPayeeUnopened"}', value: 1 }
+
+  - name: KestrelNodeStalling waits, and then fires
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_node_stalled_ratio', values: 0.8x20 }
+    promql_expr_test:
+      - eval_time: 15s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelNodeStalling"}', value: 1 }
+
+  - name: KestrelDiskSlow waits, and then fires
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_replica_recent_write_seconds', values: 0.8x20 }
+    promql_expr_test:
+      - eval_time: 15s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelDiskSlow"}', value: 1 }
+
+  - name: KestrelClockWrong waits, and then fires
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_clock_seconds', values: 9999x20 }
+    promql_expr_test:
+      - eval_time: 15s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelClockWrong"}', value: 1 }

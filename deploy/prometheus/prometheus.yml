@@ -30,3 +30,9 @@ scrape_configs:
     tls_config: { ca_file: operator-ca.crt, server_name: follower.kestrel.internal }
     file_sd_configs: [{ files: [operator-targets.json] }]
     relabel_configs: [{ source_labels: [role], regex: follower, action: keep }]
+
+  - job_name: kestrel-operator-office
+    scheme: https
+    tls_config: { ca_file: operator-ca.crt, server_name: office.kestrel.internal }
+    file_sd_configs: [{ files: [operator-targets.json] }]
+    relabel_configs: [{ source_labels: [role], regex: office, action: keep }]

@@ -43,6 +43,7 @@ type Server struct {
 	services      []string
 	public        map[string]bool // the patterns of mux that pages of any site may call
 	introspection *introspectionLimits
+	stalls        stalls
 }
 
 // NewServer returns a server with the endpoints that every node has. describe
@@ -56,6 +57,8 @@ func NewServer(env *Env, describe func() *kestrelv1.GetNodeResponse) *Server {
 		introspection: newIntrospectionLimits(),
 	}
 	env.Gauge("kestrel_node_ready", "1 while the node can serve; /healthz says why not.", s.readiness)
+	env.Gauge("kestrel_node_stalled_ratio", "The part of the last seconds in which a node that keeps stalling did not run.", s.stalls.share)
+	env.Gauge("kestrel_clock_seconds", "The time by the node's clock.", func() float64 { return float64(time.Now().UnixMilli()) / 1000 })
 	s.Handle(kestrelv1.NewNodeServiceHandler(s, Options(1<<10)))
 	s.mux.Handle(grpchealth.NewHandler(s, Options(maxIntrospectionSize)))
 	s.mux.HandleFunc("GET /healthz", s.healthz)
@@ -129,6 +132,9 @@ func (s *Server) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go s.stalls.watch(watching)
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)

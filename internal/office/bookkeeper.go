@@ -39,6 +39,7 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	if err != nil {
 		return err
 	}
+	var others Figures // of the scans that were for no fare
 	var ids []fareKey
 	var payers []*protocol.Key // nil unless the account is needed
 	var passed []tapRef        // the opening whose passage each is, if any
@@ -46,6 +47,10 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	for u, upload := range uploads {
 		for i := range upload.Records {
 			record := &upload.Records[i]
+			if !record.Event.IsOfFare() {
+				others.count(record.Event)
+				continue
+			}
 			ids = append(ids, keyOf(record.ID, record.Payment.Expiry))
 			opening, err := pairs.take(fareAt{ids[len(ids)-1], upload.Gate}, record.Event, tapRef{batch[u].arrival, uint32(i)})
 			if err != nil {
@@ -67,11 +72,16 @@ func (o *Office) enter(batch []logged, terms *terms) error {
 	now := o.config.Now()
 	return o.books.update(ids, func(fares []*fare, totals *totals, c change) {
 		pairs.write(c)
+		totals.Taps += others.Taps
+		totals.Refused += others.Refused
 		next := 0
 		for u, upload := range uploads {
 			arrived := cmp.Or(batch[u].height, height) // a backup may have it from long ago
 			for i := range upload.Records {
 				record := &upload.Records[i]
+				if !record.Event.IsOfFare() {
+					continue
+				}
 				age := lateness(terms.agency, upload.Time.Sub(record.Time))
 				fares[next].countPassages(record.Event, passed[next])
 				enterRecord(c, totals, terms.mayBeFare, fares[next], record, tapRef{batch[u].arrival, uint32(i)}, accounts[next], arrived.Minus(age))

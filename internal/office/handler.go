@@ -139,9 +139,15 @@ func (o *Office) serveTaps(w http.ResponseWriter, r *http.Request) error {
 	rows := csv.NewWriter(w)
 	_ = rows.Write([]string{"time", "gate", "rider", "amount", "outcome", "at_risk", "reason", "id"}) // a failure lasts
 	err := o.Taps(r.Context(), from, before, func(tap Tap) error {
+		var rider, amount, id string // an unreadable scan has none
+		if tap.Event.HasPayment() {
+			rider = tap.Payment.From.String()
+			amount = tap.Payment.Amount.String()
+			id = tap.ID.String()
+		}
 		return rows.Write([]string{
-			tap.Time.UTC().Format("2006-01-02T15:04:05.000Z"), tap.Gate, tap.Payment.From.String(), tap.Payment.Amount.String(),
-			string(tap.Outcome), strconv.FormatBool(tap.Event == gate.OpenedAtRisk), string(tap.Code), tap.ID.String(),
+			tap.Time.UTC().Format("2006-01-02T15:04:05.000Z"), tap.Gate, rider, amount,
+			string(tap.Outcome), strconv.FormatBool(tap.Event == gate.OpenedAtRisk), string(tap.Code), id,
 		})
 	})
 	if err != nil {

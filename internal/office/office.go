@@ -65,6 +65,8 @@ type Config struct {
 	Key protocol.Signer // the agency's. Refunds come from its account
 	// Terms returns what the agency's file should say now, but for its Key and Serial.
 	Terms func() gate.Agency
+	// Overlap is how long gates go on taking a fare or a payee that has been replaced; 0 for the default, and below 0 for no time.
+	Overlap time.Duration
 	// Gates returns the name of each gate that is enrolled now. It is called for every upload.
 	Gates func() map[protocol.Key]string
 

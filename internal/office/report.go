@@ -37,14 +37,18 @@ type totals struct {
 }
 
 func endsTap(event gate.Event) bool {
-	return isOpening(event) || event == gate.Declined || event == gate.Shut
+	return isOpening(event) || isRefusal(event)
+}
+
+func isRefusal(event gate.Event) bool {
+	return event == gate.Declined || event == gate.Shut || event == gate.Rejected || event == gate.Unreadable
 }
 
 func (t *Figures) count(event gate.Event) {
 	if endsTap(event) {
 		t.Taps++
 	}
-	if event == gate.Declined || event == gate.Shut {
+	if isRefusal(event) {
 		t.Refused++
 	}
 }

@@ -66,7 +66,7 @@ func (o *Office) tapsAfter(after arrival) (taps []Tap, last arrival, err error) 
 			name = upload.Gate.String()
 		}
 		for i, record := range upload.Records {
-			if (endsTap(record.Event) || record.Event == gate.Sent) && terms.mayBeFare(&record.Payment) {
+			if (endsTap(record.Event) || record.Event == gate.Sent) && (!record.Event.IsOfFare() || terms.mayBeFare(&record.Payment)) {
 				taps = append(taps, Tap{Record: record, Gate: name})
 				ids = append(ids, keyOf(record.ID, record.Payment.Expiry))
 				gates = append(gates, upload.Gate)
@@ -77,6 +77,8 @@ func (o *Office) tapsAfter(after arrival) (taps []Tap, last arrival, err error) 
 	fares, err := o.books.read(ids)
 	for i := range taps {
 		switch f := &fares[i]; {
+		case !taps[i].Event.IsOfFare():
+			taps[i].Outcome = Refused
 		case f.unplaced, taps[i].Event == gate.Sent && (f.listedAt() != places[i] || !f.isKeptOut() && !f.inferred): // it has no row
 		case f.listedAt() == places[i]:
 			taps[i].Outcome = f.outcome()

@@ -2,11 +2,13 @@ package office
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -57,6 +59,7 @@ func (o *Office) signTerms() error {
 	}
 	agency := o.config.Terms()
 	agency.Serial = signed.Serial
+	agency.Succeed(signed, o.config.Now(), o.overlap())
 	if file, _ := agency.Sign(o.config.Key); last.agency != nil && bytes.Equal(file, last.File) {
 		return nil
 	}
@@ -83,6 +86,8 @@ func (o *Office) learnTerms(file []byte) error {
 	return nil
 }
 
+func (o *Office) overlap() time.Duration { return cmp.Or(o.config.Overlap, gate.DefaultOverlap) }
+
 func withPrice(prices []price, agency *gate.Agency) []price {
 	if named := (price{agency.Payee, agency.Fare}); !slices.Contains(prices, named) {
 		return append(slices.Clip(prices), named)
@@ -94,11 +99,18 @@ func (o *Office) signAbove(serial uint64, prices []price) error {
 	agency := o.config.Terms()
 	agency.Key = o.config.Key.Key()
 	agency.Serial = max(serial+1, uint64(o.config.Now().Unix()))
+	if last, err := gate.ParseAgency(o.terms.Load().File); err == nil {
+		agency.Succeed(last, o.config.Now(), o.overlap())
+	}
 	file, err := agency.Sign(o.config.Key)
 	if err != nil {
 		return fmt.Errorf("the agency's terms: %w", err)
 	}
-	if err := o.keepTerms(&terms{File: file, Prices: withPrice(prices, &agency), agency: &agency}); err != nil {
+	signed, err := gate.ParseAgency(file) // which has the notice too
+	if err != nil {
+		return fmt.Errorf("the agency's terms: %w", err)
+	}
+	if err := o.keepTerms(&terms{File: file, Prices: withPrice(prices, signed), agency: signed}); err != nil {
 		return err
 	}
 	return storeFailure(disk.WriteBytes(filepath.Join(o.config.Dir, FileName), file, 0o644))

@@ -97,6 +97,38 @@ func WithRoots(roots *x509.CertPool, transport *http.Transport) *http.Transport 
 	return transport
 }
 
+// WithSecondClock is for a machine whose own clock may be wrong. If by that a certificate is out of date, the node is
+// called again, and its certificate checked at the time that second gives. Call it after [WithRoots]. It returns the transport.
+func WithSecondClock(second func(outOfDate *x509.Certificate) time.Time, transport *http.Transport) *http.Transport {
+	dialler := func(t *http.Transport) func(context.Context, string, string) (net.Conn, error) {
+		if t.DialTLSContext != nil {
+			return t.DialTLSContext
+		}
+		return func(ctx context.Context, _, address string) (net.Conn, error) { return dialTLS(ctx, t, address) }
+	}
+	first := dialler(transport)
+	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := first(ctx, network, address)
+		shown := OutOfDate(err)
+		if shown == nil {
+			return conn, err
+		}
+		again := transport.Clone()
+		again.DialTLSContext = nil
+		again.TLSClientConfig.Time = func() time.Time { return second(shown) }
+		return dialler(WithRoots(again.TLSClientConfig.RootCAs, again))(ctx, network, address)
+	}
+	return transport
+}
+
+// OutOfDate returns the certificate, if a call has failed because one is not valid at this time.
+func OutOfDate(err error) *x509.Certificate {
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return invalid.Cert
+	}
+	return nil
+}
+
 // dialTLS connects as the transport itself would, but lists some more application protocols.
 func dialTLS(ctx context.Context, transport *http.Transport, address string, protocols ...string) (net.Conn, error) {
 	config := transport.TLSClientConfig.Clone()

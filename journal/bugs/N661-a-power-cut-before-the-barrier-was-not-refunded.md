@@ -20,12 +20,15 @@ A gate cannot move its barrier and write its disk at once. If the power fails be
 
 `TestARiderIsRefundedIfThePowerFailedBeforeTheBarrierMoved`. The rider who is let in later, in `TestARiderWhoWasKeptOutIsRefundedOnce`, now has the `Passed` record that a real gate writes.
 
-## Still open
+## The second passage
+
+This is ended for a barrier that answers, by an ID for each opening ([decision 560](../decisions/560-when-has-a-barrier-had-an-opening.md)). For one that only reads it is unavoidable, and is stated as a limit: one passage for each cut. The rest of this section is the argument.
+
 
 The same ticket also opens that gate once more: it did in 19 of 100 tries, on a busy machine, when the reader of `open` killed the gate at once. Take a cut just before the barrier reads `open`, and one just after. The gate can have written nothing between the two, so its disk is the same.
 The first demands that she gets through or is refunded, and the second that she does not. Only a barrier that remembers can tell them apart. The page does (`TestAPageThatOutlivesItsGateReportsThePassage`), and a pipe cannot.
 
-We tried writing `Passed` first. `TestAPowerCutNeverLeavesARiderChargedAndRefused` then fails, since the rider bears the loss, so that was undone. `TestAGateThatDiesAsItsBarrierMovesOpensNoSecondTime` is marked.
+We tried writing `Passed` first. `TestAPowerCutNeverLeavesARiderChargedAndRefused` then fails, since the rider bears the loss, so that was undone. `TestAGateThatDiesAsItsBarrierMovesOpensNoSecondTime` now has a barrier that remembers, and cuts the power on both sides of its move.
 
 A second review tried to refute this, and could not. The two tests cut the power at the same point, inside the call that works the barrier, and demand opposite verdicts of the same disk. These ways round it were reasoned about, and not built.
 

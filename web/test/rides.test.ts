@@ -64,6 +64,8 @@ test("ride codes, passes and agencies' files are those of the vectors", () => {
   const ticket = fromHex(vectors.ticket);
   assert.equal(rideCode(alice, ticket, vectors.time), vectors.code);
   assert.equal(rideCode(alice, ticket, vectors.time, vectors.pass), vectors.code_with_pass);
+  const { notice } = parseAgency(chain, vectors.changed_agency_file);
+  assert.equal(rideCode(alice, ticket, vectors.time, vectors.pass, notice), vectors.code_with_notice);
   const metro = { key: agency.key, serial: 1, name: "Metro", payee: bob.key, fare: 275n };
   assert.deepEqual(parseAgency(chain, vectors.agency_file), metro);
   for (const { text, result } of vectors.invalid_agency_files)
@@ -138,11 +140,45 @@ test("a ticket keeps its bytes when the signal returns, and its order if it stay
   }
 });
 
+test("no one wrong clock spoils a code, whether it is the phone's, the office's or the chain's", async (t) => {
+  for (const wrongMs of [90_000, -90_000, -vectors.time]) {
+    for (const wrong of ["phone", "office", "chain"]) {
+      const { world, rides, reopen } = await phone(t);
+      const trueMs = world.nowMs;
+      const timeBy = (clock: string) => trueMs + (clock === wrong ? wrongMs : 0);
+      world.nowMs = timeBy("phone");
+      for (const height of [1000n, 1001n]) rides.clock.hear({ height, timeMs: timeBy("chain") });
+      if (wrong === "chain") assert.equal(rides.clock.nowMs(), trueMs, "the chain alone has overruled the phone");
+      rides.clock.hearOffice(timeBy("office"), world.nowMs);
+      assert.equal(timeIn((await reopen().show()).code), trueMs, `the ${wrong} is ${wrongMs} ms out`);
+    }
+  }
+});
+
+test("a clock that was put right while the wallet was shut gets its turn, with no signal", async (t) => {
+  const { world, rides, reopen } = await phone(t);
+  let steadyMs = 0;
+  t.mock.method(performance, "now", () => steadyMs);
+  async function offsetsShownBy(wallet: Rides): Promise<number[]> {
+    const offsets = [];
+    for (let renewals = 0; renewals < 5; renewals++) {
+      offsets.push(timeIn((await wallet.show()).code) - world.nowMs);
+      world.nowMs += 5000;
+      steadyMs += 5000;
+    }
+    return offsets;
+  }
+  rides.clock.hearOffice(world.nowMs + hourMs, world.nowMs);
+  assert.deepEqual(await offsetsShownBy(rides), Array(5).fill(hourMs));
+  assert.deepEqual(await offsetsShownBy(reopen()), [hourMs, hourMs, 0, hourMs, 0]);
+});
+
 test("a wrong clock is allowed for with no signal, and a chain that stands still is not taken for one", async (t) => {
   const { world, rides, reopen } = await phone(t);
   for (let polls = 0; polls < 3; polls++) rides.clock.hear({ height: 1000n, timeMs: world.nowMs - hourMs });
   assert.equal(timeIn((await rides.show()).code), world.nowMs);
   rides.clock.hear({ height: 1001n, timeMs: world.nowMs + 48 * hourMs });
+  rides.clock.hearOffice(world.nowMs + 48 * hourMs, world.nowMs);
   assert.equal(timeIn((await reopen().show()).code), world.nowMs + 48 * hourMs);
 
   world.nowMs += 48 * hourMs; // she puts it right

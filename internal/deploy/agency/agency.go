@@ -8,15 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/office"
+	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -30,12 +33,14 @@ type Config struct {
 	Key        protocol.Signer
 	Terms      gate.Agency // its Name, Payee, Fare, Limits and Office; the rest follows from the cluster
 	Gates      func() map[protocol.Key]string
+	Overlap    time.Duration // as in [office.Config]
 	GatesFault func() string // why Gates is out of date, if it is; may be nil
 }
 
 // Service is an office with its clients.
 type Service struct {
 	*office.Office
+	Control    *control.Room
 	env        *node.Env
 	hangUps    []func()
 	gatesFault func() string
@@ -67,6 +72,7 @@ func Open(env *node.Env, config Config) (*Service, error) {
 		Key:      config.Key,
 		Terms:    terms,
 		Gates:    config.Gates,
+		Overlap:  config.Overlap,
 		Base:     base,
 		Blocks:   fate.FinalBlocks{Base: base},
 		Follower: follower,
@@ -78,7 +84,28 @@ func Open(env *node.Env, config Config) (*Service, error) {
 		s.hangUp()
 		return nil, fmt.Errorf("opening the office: %w", err)
 	}
+	s.Control, err = control.Open(control.Config{
+		Dir: disk.Dir(config.Dir), Key: config.Key, Agency: s.Agency, Gates: config.Gates, Height: s.Height, Account: operator.Account, Log: env.Log,
+	})
+	if err != nil {
+		s.hangUp()
+		return nil, errors.Join(fmt.Errorf("opening the control room: %w", err), s.Close())
+	}
+	env.Metrics.MustRegister(s.Control)
 	return s, nil
+}
+
+// Heartbeat makes the service a [gate.Monitor], for gates in the same process.
+func (s *Service) Heartbeat(ctx context.Context, signed []byte) ([]byte, error) {
+	return s.Control.Heartbeat(ctx, signed)
+}
+
+// Handler serves all that is below /agency/, for the office and its control room. admit refuses a request that is not the administrator's.
+func (s *Service) Handler(admit func(*http.Request) error) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", s.Office.Handler(admit))
+	s.Control.Mount(mux, admit)
+	return mux
 }
 
 func (s *Service) hangUp() {
@@ -103,5 +130,9 @@ func (s *Service) Serve(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.Run(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })
+	tasks.Go(func() error {
+		s.Control.Run(ctx)
+		return nil
+	})
 	return errors.Join(tasks.Wait(), s.Close())
 }

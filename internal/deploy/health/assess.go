@@ -12,7 +12,7 @@ type Health string
 const (
 	Healthy  Health = "healthy"
 	Degraded Health = "degraded" // it does its job, and needs attention
-	Failing  Health = "failing"  // gates get no confirmations, blocks are not made or take no batches, or nodes disagree
+	Failing  Health = "failing"  // gates get no confirmations, no fare can be paid, blocks are not made or take no batches, or nodes disagree
 )
 
 // Finding is one thing that is wrong. Its Code is stable, and its texts are not.
@@ -23,12 +23,15 @@ type Finding struct {
 	Remedy  string `json:"remedy"`
 }
 
-// checks are all that can be found wrong: the gravest first, and among equals a cause before its effects.
-var checks = []struct {
+// check looks for one kind of finding.
+type check struct {
 	code   string
-	health Health
+	health Health // Healthy for what is only a warning
 	find   func(*Report) []Finding
-}{
+}
+
+// checks are all that can be found wrong: the gravest first, and among equals a cause before its effects.
+var checks = slices.Concat([]check{
 	{code: "no_base_chain", health: Failing, find: (*Report).noBaseChain},
 	{code: "chain_stalled", health: Failing, find: (*Report).chainStalled},
 	{code: "no_room_for_batches", health: Failing, find: (*Report).noRoomForBatches},
@@ -36,9 +39,12 @@ var checks = []struct {
 	{code: "not_confirming", health: Failing, find: (*Report).notConfirming},
 	{code: "roots_differ", health: Failing, find: (*Report).disagreements},
 	{code: "survivor_unproved", health: Failing, find: (*Report).survivors},
+	{code: "payee_unopened", health: Failing, find: (*Report).unopenedPayee},
 	{code: "site_lost", health: Degraded, find: (*Report).lostSites},
 	{code: "too_far_apart", health: Degraded, find: (*Report).tooFarApart},
 	{code: "disk_short", health: Degraded, find: (*Report).shortDisks},
+	{code: "disk_slow", health: Degraded, find: (*Report).slowDisks},
+	{code: "node_stalling", health: Degraded, find: (*Report).stallingNodes},
 	{code: "archive_failing", health: Degraded, find: (*Report).failingArchives},
 	{code: "overloaded", health: Degraded, find: (*Report).overload},
 	{code: "leader_late", health: Degraded, find: (*Report).lateLeaders},
@@ -50,8 +56,14 @@ var checks = []struct {
 	{code: "node_absent", health: Degraded, find: (*Report).absences},
 	{code: "retired_member", health: Degraded, find: (*Report).retiredMembers},
 	{code: "site_has_majority", health: Degraded, find: (*Report).crowdedSites},
+	{code: "certificate_expiring", health: Degraded, find: (*Report).expiringCertificates},
+	{code: "office_clock_wrong", health: Degraded, find: (*Report).wrongOfficeClock},
+}, gateChecks(), []check{
+	{code: "most_gates_off", health: Degraded, find: (*Report).mostGatesOff},
 	{code: "metrics_unread", health: Degraded, find: (*Report).unreadMetrics},
-}
+	{code: "gates_unread", health: Degraded, find: (*Report).unreadGates},
+	{code: "node_clock_wrong", health: Healthy, find: (*Report).wrongClocks},
+})
 
 // assess judges what Check has gathered. It has no clock, and asks nobody.
 func (r *Report) assess() {
@@ -59,10 +71,15 @@ func (r *Report) assess() {
 	r.NextStep = r.nextStep()
 	r.Problems = []string{}
 	r.Findings = []Finding{}
+	r.Warnings = nil
 	for _, check := range checks {
 		for _, finding := range check.find(r) {
 			finding.Code = check.code
 			finding.Health = check.health
+			if check.health == Healthy {
+				r.Warnings = append(r.Warnings, finding)
+				continue
+			}
 			r.Findings = append(r.Findings, finding)
 			r.Problems = append(r.Problems, finding.Problem)
 		}

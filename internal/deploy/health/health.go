@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/level"
+	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
@@ -28,12 +29,16 @@ import (
 
 // Report is a whole cluster at a glance.
 type Report struct {
-	Health   Health    `json:"health"`
-	Problems []string  `json:"problems"` // the gravest first
-	Findings []Finding `json:"findings"` // the same, each with its code and remedy
-	Chain    *Chain    `json:"chain"`    // nil if the base chain did not answer
-	Nodes    []Node    `json:"nodes"`
-	NextStep string    `json:"next_step,omitempty"` // of an upgrade or an appointment that is under way
+	Health   Health           `json:"health"`
+	Problems []string         `json:"problems"`           // the gravest first
+	Findings []Finding        `json:"findings"`           // the same, each with its code and remedy
+	Warnings []Finding        `json:"warnings,omitempty"` // what should be mended, and keeps no rider out
+	Chain    *Chain           `json:"chain"`              // nil if the base chain did not answer
+	Nodes    []Node           `json:"nodes"`
+	NextStep string           `json:"next_step,omitempty"` // of an upgrade or an appointment that is under way
+	Gates    *control.Summary `json:"gates,omitempty"`     // nil if there is no office, or it did not say
+
+	gatesUnread error
 }
 
 // Chain is the gist of the base chain's tip.
@@ -121,6 +126,8 @@ type Cluster struct {
 	Trust   func(role string) client.Option
 	// Roots is whom to believe about a role's metrics. If it is nil they are not read, and load and disks are not judged.
 	Roots func(role string) *x509.CertPool
+	// Gates asks the agency's office how its gates are. It is nil if there is none.
+	Gates func(context.Context) (*control.Summary, error)
 }
 
 // Check asks every node, and waits for none once ctx has ended.
@@ -141,6 +148,9 @@ func Check(ctx context.Context, c Cluster) *Report {
 				questions.Go(func() { node.readVitals(ctx, c.Roots(node.role), c.Layout.RoundTrip()) })
 			}
 		}
+	}
+	if c.Gates != nil {
+		questions.Go(func() { r.Gates, r.gatesUnread = c.Gates(ctx) })
 	}
 	questions.Wait()
 	for _, node := range r.Nodes {

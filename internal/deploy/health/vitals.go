@@ -39,6 +39,12 @@ type vitals struct {
 	backlog, backlogLimit      float64
 	backlogAge                 protocol.Height
 	failingArchives            []string
+	stalled                    float64       // the part of the last seconds
+	write                      time.Duration // of a replica's log, lately
+
+	// These are nil if it did not say.
+	skew                                   *time.Duration // how far its clock is ahead of this machine's
+	certificateLeft, publicCertificateLeft *time.Duration // by its own clock
 }
 
 // Taps is what became of the taps at a gateway, or at all of them, in about one second.
@@ -62,11 +68,13 @@ func (t Taps) plus(times int64, other Taps) Taps {
 func (n *Node) readVitals(ctx context.Context, roots *x509.CertPool, roundTrip time.Duration) {
 	transport := rpc.WithRoots(roots, rpc.NewTransport(nil))
 	defer transport.CloseIdleConnections()
+	asked := time.Now()
 	first, err := scrape(ctx, transport, n.Address)
 	for rpc.IsDialTimeout(err) && ctx.Err() == nil {
 		first, err = scrape(ctx, transport, n.Address)
 	}
 	n.vitals = first.vitals()
+	n.vitals.skew = first.skew(asked, time.Now())
 	if first.value("kestrel_gateway_streams") > 0 {
 		pause := sampleTime
 		if deadline, has := ctx.Deadline(); has {
@@ -156,7 +164,32 @@ func (m metrics) vitals() vitals {
 		backlogLimit:        m.value("kestrel_sequencer_backlog_limit_bytes"),
 		backlogAge:          protocol.Height(m.value("kestrel_sequencer_backlog_age_blocks")),
 		failingArchives:     m.raised("kestrel_base_archive_failing", "archive"),
+		stalled:             m.value("kestrel_node_stalled_ratio"),
+		write:               seconds("kestrel_replica_recent_write_seconds"),
+
+		certificateLeft:       m.timeUntil("kestrel_certificate_expiry_timestamp_seconds"),
+		publicCertificateLeft: m.timeUntil("kestrel_public_certificate_expiry_timestamp_seconds"),
 	}
+}
+
+const clockMetric = "kestrel_clock_seconds"
+
+func (m metrics) time(name string) time.Time { return time.UnixMilli(int64(1000 * m.value(name))) }
+
+func (m metrics) timeUntil(name string) *time.Duration {
+	if m[name] == nil || m[clockMetric] == nil {
+		return nil
+	}
+	return new(m.time(name).Sub(m.time(clockMetric)))
+}
+
+// skew is the least by which the node's clock can be ahead or behind, since it was read at some moment between two of ours.
+func (m metrics) skew(asked, answered time.Time) *time.Duration {
+	if m[clockMetric] == nil {
+		return nil
+	}
+	told := m.time(clockMetric)
+	return new(max(0, told.Sub(answered)) + min(0, told.Sub(asked)))
 }
 
 // taps counts them since the gateway started.

@@ -54,4 +54,5 @@ func relayOffice(mux *http.ServeMux, offices Nodes) {
 	mux.HandleFunc("GET /agency/fares/{address}", relay)
 	mux.HandleFunc("GET /agency/file", relay)
 	mux.HandleFunc("GET /agency/riders/{address}", relay)
+	mux.HandleFunc("GET /agency/time", relay)
 }

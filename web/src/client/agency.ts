@@ -22,6 +22,8 @@ export interface Agency {
   name: string;
   payee: Key;
   fare: bigint;
+  /** In hexadecimal, for a while after the fare has changed. A code carries it to gates that have not heard. */
+  notice?: string;
 }
 
 /** A ride whose ticket the office says was not paid. */
@@ -54,9 +56,9 @@ export interface Rider {
   debts?: Debt[];
 }
 
-export function rideCode(payer: Signer, ticket: Uint8Array, timeMs: number, pass = ""): string {
+export function rideCode(payer: Signer, ticket: Uint8Array, timeMs: number, pass = "", notice = ""): string {
   const dated = concat(ticket, u64(BigInt(timeMs)));
-  return codePrefix + base32nopad.encode(concat(dated, payer.sign(statement("ride", dated)), fromHex(pass)));
+  return codePrefix + base32nopad.encode(concat(dated, payer.sign(statement("ride", dated)), fromHex(pass + notice)));
 }
 
 /** The query with which an agency's office shows a rider her debts. */
@@ -88,7 +90,13 @@ export function parseAgency(chain: Hash, file: string): Agency {
     name: plain(text(fields.name)).slice(0, longestName),
     payee: parseAddress(text(fields.payee)),
     fare: BigInt(whole(fields.fare)),
+    ...(fields.notice ? { notice: toHex(base64.decode(text(fields.notice))) } : {}),
   };
+}
+
+/** Reads the time by the office's clock. */
+export function parseTime(answer: string): number {
+  return whole(parseObject(answer).timeMs);
 }
 
 /** Reads what an office says of a rider. A pass that is not hers would spoil her codes, and is an error. */
@@ -161,6 +169,7 @@ function unreadable(): KestrelError {
 /** An agency's office. Its calls throw `not_found` at a site that has none. */
 export interface Office {
   file(): Promise<string>;
+  time?(): Promise<string>;
   /** It lists her debts only with a `proof` from `proveRider`. */
   rider(key: Key, proof?: URLSearchParams): Promise<string>;
   /** The query is such a proof, with the tickets that she asks about. */
@@ -184,6 +193,7 @@ export function dialOffice(site: string): Office {
   }
   return {
     file: () => get("file"),
+    time: () => get("time"),
     fares: (key, query) => get(`fares/${addressOf(key)}?${query.toString()}`),
     rider: (key, proof) => get(`riders/${addressOf(key)}?${proof?.toString() ?? ""}`),
   };

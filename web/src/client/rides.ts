@@ -4,10 +4,19 @@
 // been shown is never given to another ride. Rides stay out of the outbox: the wallet never sends one, and most that
 // it signs are only glanced at. Those that a gate takes appear in the account's history. journal/decisions/176.
 
-import { type Agency, type Office, parseAgency, parseRider, proveRider, rideCode, type Rider } from "./agency";
+import {
+  type Agency,
+  type Office,
+  parseAgency,
+  parseRider,
+  parseTime,
+  proveRider,
+  rideCode,
+  type Rider,
+} from "./agency";
 import { fromHex, type Hash, type Key } from "./bytes";
 import { deepestReorg } from "./chain";
-import { ChainClock } from "./clock";
+import { AgencyClock } from "./clock";
 import { KestrelError } from "./errors";
 import { type ShownTicket, ShownTickets } from "./fares";
 import type { Signer } from "./keys";
@@ -43,7 +52,7 @@ export interface Wish {
 }
 
 export class Rides {
-  readonly clock: ChainClock;
+  readonly clock: AgencyClock;
   readonly tickets: ShownTickets;
   readonly #purchases: Purchases;
   readonly #paid: PaidLog;
@@ -62,7 +71,7 @@ export class Rides {
   ) {
     const { chain } = network.params;
     const account = `${chain}.${signer.key}`;
-    this.clock = new ChainClock(chain, store);
+    this.clock = new AgencyClock(chain, store);
     this.tickets = new ShownTickets(store, account);
     this.#purchases = new Purchases(network, signer, store);
     this.#paid = new PaidLog(store, chain, signer.key);
@@ -82,6 +91,13 @@ export class Rides {
     const offered = parseAgency(this.network.params.chain, await this.office.file());
     const kept = this.agency;
     if (!kept || (offered.key === kept.key && offered.serial > kept.serial)) this.#agency.set(offered);
+  }
+
+  /** Compares the device's clock with the office's. */
+  async hearTime(): Promise<void> {
+    const askedMs = Date.now();
+    const answer = await this.office.time?.();
+    if (answer !== undefined) this.clock.hearOffice(parseTime(answer), askedMs);
   }
 
   /** Asks the office how she stands, and keeps her pass. */
@@ -109,7 +125,10 @@ export class Rides {
     if (!(await this.#purchases.outbox.flush())) throw storageFailed("a crash could give two rides one order");
     if (Math.abs(Date.now() - this.#shownMs.get()) >= noteShownMs) this.#shownMs.set(Date.now());
     const ticket = ticketOf(this.signer, fromHex(ride.encoded));
-    return { code: rideCode(this.signer, ticket, this.clock.nowMs(), this.#pass.get()), ride };
+    return {
+      code: rideCode(this.signer, ticket, this.clock.codeTimeMs(), this.#pass.get(), this.agency?.notice),
+      ride,
+    };
   }
 
   /** Whether the last ride's code has been out of sight for so long that the next is a new ride. */

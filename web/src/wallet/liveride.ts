@@ -29,7 +29,8 @@ import { storage } from "../ui/storage";
 const renewMs = 5000;
 /** The office's answers change with finality, so it is asked this many times less often than nodes are. */
 const officeSlowness = 5;
-const agencyFileMs = 10 * 60_000;
+/** The agency's file and time are asked for this often, and whenever the wallet comes back to the screen. */
+const agencyFileMs = 30_000;
 
 export class LiveRide {
   readonly rides: Rides;
@@ -47,6 +48,7 @@ export class LiveRide {
   readonly tickets = signal<ShownTicket[]>([]);
   /** While there is one, she is asked about it, and no code is shown. */
   readonly unfinished = signal<ShownTicket | undefined>(undefined);
+  readonly #officePoll: Poll;
   readonly #faresPoll: Poll;
   /** Those last borne out, for while the office cannot be reached. */
   readonly #savedDebts: Saved<Debt[]>;
@@ -70,7 +72,7 @@ export class LiveRide {
     document.addEventListener("visibilitychange", () => this.#comeBack());
     account.tip.subscribe((tip) => tip && this.rides.clock.hear(tip));
     new Poll(network, () => this.#askForNews());
-    new Poll(network, () => this.#askOffice(), officeSlowness);
+    this.#officePoll = new Poll(network, () => this.#askOffice(), officeSlowness);
     this.#faresPoll = new Poll(network, () => this.#askAboutFares(), officeSlowness);
   }
 
@@ -112,6 +114,8 @@ export class LiveRide {
 
   /** A phone that comes out of a pocket after a paid ride is at the next gate. */
   #comeBack(): void {
+    this.#agencyHeardMs = -Infinity;
+    this.#officePoll.now();
     this.#faresPoll.now();
     if (!document.hidden && this.isDone && this.rides.isOver()) this.ask("next ride");
     else this.#renew();
@@ -172,7 +176,8 @@ export class LiveRide {
   async #askOffice(): Promise<void> {
     if (document.hidden) return;
     if (Math.abs(Date.now() - this.#agencyHeardMs) > agencyFileMs) {
-      await unless("not_found", this.rides.hearAgency());
+      const timed = this.rides.hearTime().catch(() => {}); // the stored offset will do
+      await Promise.all([unless("not_found", this.rides.hearAgency()), timed]);
       this.#agencyHeardMs = Date.now();
       this.#readAgency();
     }
