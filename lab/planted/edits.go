@@ -33,11 +33,11 @@ var edits = []edit{
 
 	{
 		promise: 104, bug: "any payee will do", test: "gate TestAGateChecksACodeBeforeItCharges",
-		file: "gate/decide.go", from: "payment.To != agency.Payee", to: "false",
+		file: "gate/overlap.go", from: "payment.To == a.Payee && ", to: "",
 	},
 	{
 		promise: 104, bug: "more than the fare will do", test: "gate TestAGateChecksACodeBeforeItCharges",
-		file: "gate/decide.go", from: "payment.Amount != agency.Fare", to: "payment.Amount < agency.Fare",
+		file: "gate/overlap.go", from: "payment.Amount == a.Fare,", to: "payment.Amount >= a.Fare,",
 	},
 	{
 		promise: 104, bug: "the time needs no signature", test: "gate TestAGateChecksACodeBeforeItCharges",
@@ -45,7 +45,7 @@ var edits = []edit{
 	},
 	{
 		promise: 104, bug: "a code from the future is fresh", test: "gate TestAGateChecksACodeBeforeItCharges",
-		file: "gate/decide.go", from: "now.Sub(code.Time).Abs()", to: "now.Sub(code.Time)",
+		file: "gate/clock.go", from: "now.Sub(shown).Abs()", to: "now.Sub(shown)",
 	},
 
 	{

@@ -237,7 +237,7 @@ func (w *world) closeBooks() {
 		}
 		return !books.Totals.Entering && !slices.ContainsFunc(scans, func(scan Scan) bool {
 			listed := outcomes[sighting{scan.Gate, scan.ID}]
-			return scan.Answered && scan.Flaw == "" && (len(listed) == 0 || scan.Story != "cheat" && slices.Contains(listed, "unsettled"))
+			return scan.Answered && scan.Flaw != protocol.BadSignature && (len(listed) == 0 || scan.Story != "cheat" && slices.Contains(listed, "unsettled"))
 		})
 	}
 	from := w.tip()

@@ -202,7 +202,7 @@ func (a *agencyCourt) judgeRows(books *Books) {
 		effect := a.final.effect(row.ID)
 		finallyCharged := effect != nil && effect.height <= final
 		p := booksAreTrue
-		right := len(a.scansOf[row.ID]) > 0
+		right := len(a.scansOf[row.ID]) > 0 || row.ID == protocol.Hash{} && row.Outcome == "refused"
 		switch row.Outcome {
 		case "paid", "kept_out": // which of them depends on the gates that have reported so far
 			right = right && finallyCharged
@@ -229,6 +229,19 @@ func (a *agencyCourt) judgeClosedBooks(books *Books) {
 		}
 		outcomes[row.ID][row.Outcome]++
 	}
+	forged := map[string]int{}
+	for _, scans := range a.scansOf {
+		for _, scan := range scans {
+			if scan.Flaw == protocol.BadSignature {
+				forged[scan.Gate]++
+			}
+		}
+	}
+	for at, count := range rowsAt {
+		if at == (sighting{at.gate, protocol.Hash{}}) {
+			a.check(booksAreTrue, count <= forged[at.gate], "a forged code is in the books twice", "%s has %d rows with no ID", at.gate, count)
+		}
+	}
 	for id, scans := range a.scansOf {
 		rows := outcomes[id]
 		check := func(p promise, right bool, way string) {
@@ -237,7 +250,7 @@ func (a *agencyCourt) judgeClosedBooks(books *Books) {
 		shown := map[string]int{}
 		answered := map[string]int{}
 		for _, scan := range scans {
-			if scan.Flaw == "" {
+			if scan.Flaw != protocol.BadSignature { // whose row has no ID
 				shown[scan.Gate]++
 				if scan.Answered {
 					answered[scan.Gate]++
