@@ -113,9 +113,10 @@ func (a *app) regroup(ctx context.Context, n *nodeSetup) error {
 
 func (a *app) sequencerCommand() *cobra.Command {
 	var maxBacklog uint32
+	guarantees := newGuarantees()
 	command := a.roleCommand(deploy.Sequencer, "Run a replica of the sequencer", func(ctx context.Context, n *nodeSetup) error {
 		for {
-			err := runSequencer(ctx, n, int(maxBacklog))
+			err := runSequencer(ctx, n, int(maxBacklog), guarantees)
 			if !errors.Is(err, raft.ErrDiscarded) {
 				return err
 			}
@@ -123,13 +124,17 @@ func (a *app) sequencerCommand() *cobra.Command {
 		}
 	})
 	command.Flags().Uint32Var(&maxBacklog, "max-backlog", 0, "the `bytes` that may be confirmed and never posted, before gates are asked to try again (default: three minutes of the chain's peak)")
+	guarantees.addFlags(command.Flags())
 	return command
 }
 
-func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int) error {
+func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int, guarantees *guarantees) error {
 	genesis, err := n.loadGenesis()
 	if err != nil {
 		return err
+	}
+	if genesis.Version5 {
+		return runReplica(ctx, n, genesis, maxBacklog, guarantees)
 	}
 	config := sequencer.Config{
 		Genesis:            genesis,

@@ -34,7 +34,7 @@ func showSettings(t *testing.T, config string, args ...string) (all shown) {
 
 // sample returns a value that a flag takes, and does not have by default.
 func sample(flag *pflag.Flag) string {
-	for _, text := range []string{"true", "77", "77s", "warn"} {
+	for _, text := range []string{"true", "77", "77s", "warn", "none"} {
 		if flag.Value.Set(text) == nil {
 			return text
 		}

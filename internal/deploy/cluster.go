@@ -82,6 +82,8 @@ type File struct {
 	Layout
 	Paths   Paths            `json:"paths"`
 	Parties map[string]Party `json:"parties"`
+	// Agency is the address of the office's key, if there is one. The float guarantees its fares by default.
+	Agency protocol.Key `json:"agency,omitzero"`
 	// Revoked lists nodes, such as gateway:1, that no node started since will talk to.
 	Revoked []string `json:"revoked,omitempty"`
 

@@ -44,9 +44,11 @@ func (f *File) AgencyKeyPath() string { return filepath.Join(f.resolve(f.Paths.S
 
 // makeAgencyKey leaves a key that is there already.
 func (f *File) makeAgencyKey() error {
-	_, err := ReadKeys(f.AgencyKeyPath())
+	key, err := NewestKey(f.AgencyKeyPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		_, err = AddKey(f.AgencyKeyPath())
+		f.Agency, err = AddKey(f.AgencyKeyPath())
+	} else if err == nil {
+		f.Agency = key.Key()
 	}
 	return err
 }

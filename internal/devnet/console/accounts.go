@@ -1,10 +1,12 @@
 package console
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -42,6 +44,7 @@ type account struct {
 	protocol.Signer
 	chain protocol.Hash
 	nonce atomic.Int64
+	order atomic.Uint64 // the last that it has used, or 0
 }
 
 func newAccount(number uint64, chain protocol.Hash) *account {
@@ -60,6 +63,27 @@ func newDemoRiders(chain protocol.Hash) []*account {
 
 func (p *account) sign(kind protocol.Kind, to protocol.Key, amount protocol.Amount, height protocol.Height) []byte {
 	request := p.request(kind, to, amount, height)
+	return request.Encode(p.chain)
+}
+
+// spend signs a payment or burn. On protocol 5 it has the next order of a run.
+func (p *account) spend(kind protocol.Kind, to protocol.Key, amount protocol.Amount, chain *client.ChainState) protocol.Request {
+	request := p.request(kind, to, amount, chain.Tip.Height)
+	if chain.Mandate.TakesForcedKinds() {
+		p.order.CompareAndSwap(0, uint64(protocol.NewOrder(chain.Tip.Height, rand.Uint32N(protocol.OrderNumbers))))
+		request.Nonce = protocol.Nonce(p.order.Add(protocol.Tries))
+		request.Sign(p.chain, p.Signer)
+	}
+	return request
+}
+
+// force returns the same purchase as the queue takes it.
+func (p *account) force(request protocol.Request) []byte {
+	if request.Nonce.IsTry() {
+		request.Forced = true
+		request.Nonce++
+		request.Sign(p.chain, p.Signer)
+	}
 	return request.Encode(p.chain)
 }
 

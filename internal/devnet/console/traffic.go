@@ -59,18 +59,18 @@ func (c *Console) RunDemoTraffic(ctx context.Context) {
 }
 
 // repeat has one rider after another act, at random intervals around the mean.
-func (c *traffic) repeat(ctx context.Context, mean time.Duration, act func(context.Context, *account, protocol.Height)) {
+func (c *traffic) repeat(ctx context.Context, mean time.Duration, act func(context.Context, *account, *client.ChainState)) {
 	for turn := rand.N(len(c.riders)); await.Sleep(ctx, rand.N(2*mean)); turn++ {
-		if _, tip, err := c.base.Chain(ctx); err == nil {
-			act(ctx, c.riders[turn%len(c.riders)], tip.Height)
+		if chain, err := c.base.State(ctx); err == nil {
+			act(ctx, c.riders[turn%len(c.riders)], &chain)
 		}
 	}
 }
 
-func signFare(rider *account, height protocol.Height) protocol.Ticket {
+func signFare(rider *account, chain *client.ChainState) protocol.Ticket {
 	fare := fares[rand.N(len(fares))]
 	vendor, _ := devkeys.Named(fare.vendor)
-	payment := rider.request(protocol.KindPay, vendor.Key(), fare.price, height)
+	payment := rider.spend(protocol.KindPay, vendor.Key(), fare.price, chain)
 	return protocol.NewTicket(rider.chain, rider.Signer, &payment)
 }
 
@@ -81,32 +81,32 @@ func (c *traffic) tap(ctx context.Context, request []byte) error {
 	return err // as it is: only its code is looked at
 }
 
-func (c *traffic) payFare(ctx context.Context, rider *account, height protocol.Height) {
+func (c *traffic) payFare(ctx context.Context, rider *account, chain *client.ChainState) {
 	ctx, cancel := context.WithTimeout(ctx, actTimeout)
 	defer cancel()
-	ticket := signFare(rider, height)
+	ticket := signFare(rider, chain)
 	_, _ = c.gate.Admit(ctx, ticket.Encode(rider.chain), client.NewAttempt())
 }
 
-func (c *traffic) forceFare(ctx context.Context, rider *account, height protocol.Height) {
-	ticket := signFare(rider, height)
-	c.base.Post(ctx, ticket.Request.Encode(rider.chain))
+func (c *traffic) forceFare(ctx context.Context, rider *account, chain *client.ChainState) {
+	ticket := signFare(rider, chain)
+	c.base.Post(ctx, rider.force(ticket.Request))
 }
 
-func (c *traffic) topUp(ctx context.Context, rider *account, height protocol.Height) {
-	c.base.Post(ctx, c.faucet.sign(protocol.KindDeposit, rider.Key(), topUpAmount, height))
+func (c *traffic) topUp(ctx context.Context, rider *account, chain *client.ChainState) {
+	c.base.Post(ctx, c.faucet.sign(protocol.KindDeposit, rider.Key(), topUpAmount, chain.Tip.Height))
 }
 
 // withdraw asks the operator first, and goes to the queue if it will not answer.
-func (c *traffic) withdraw(ctx context.Context, rider *account, height protocol.Height) {
-	burn := rider.sign(protocol.KindBurn, rider.Key(), withdrawAmount, height)
-	if err := c.tap(ctx, burn); err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
-		c.base.Post(ctx, burn)
+func (c *traffic) withdraw(ctx context.Context, rider *account, chain *client.ChainState) {
+	burn := rider.spend(protocol.KindBurn, rider.Key(), withdrawAmount, chain)
+	if err := c.tap(ctx, burn.Encode(rider.chain)); err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
+		c.base.Post(ctx, rider.force(burn))
 	}
 }
 
 // claim collects the rider's final burns, and so again any whose claim a reorg dropped.
-func (c *traffic) claim(ctx context.Context, rider *account, _ protocol.Height) {
+func (c *traffic) claim(ctx context.Context, rider *account, _ *client.ChainState) {
 	claims, _ := c.follower.ClaimsFor(ctx, rider.Key())
 	for _, claim := range claims {
 		c.base.Post(ctx, claim.Encode(rider.chain))
@@ -120,9 +120,18 @@ func PayFirstFare(ctx context.Context, file *deploy.File, amount protocol.Amount
 	alice, _ := devkeys.Named("alice")
 	metro, _ := devkeys.Named("metro")
 	fare := protocol.Request{Kind: protocol.KindPay, To: metro.Key(), Amount: amount, Expiry: protocol.DefaultLifetime}
+	base := client.NewBase(file.BaseAPIs())
+	defer base.Close()
+	chain, err := base.State(ctx)
+	if err != nil {
+		return protocol.Hash{}, fmt.Errorf("asking which protocol the chain has: %w", err)
+	}
+	if chain.Mandate.TakesForcedKinds() {
+		fare.Nonce = protocol.NewOrder(0, 0).Try(0)
+	}
 	fare.Sign(file.Chain, alice)
 	ticket := protocol.NewTicket(file.Chain, alice, &fare)
-	_, err := gate.Admit(ctx, ticket.Encode(file.Chain), client.NewAttempt())
+	_, err = gate.Admit(ctx, ticket.Encode(file.Chain), client.NewAttempt())
 	if err != nil {
 		return protocol.Hash{}, fmt.Errorf("tapping at a gateway: %w", err)
 	}

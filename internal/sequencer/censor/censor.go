@@ -84,23 +84,27 @@ type censoredBase struct {
 
 var errWithheld = errors.New("the next entry is withheld")
 
-// SubscribeQueuePages ends the queue before the first entry that nobody else has processed.
-// That is the most that a censor can do and still get its batches accepted.
 func (b censoredBase) SubscribeQueuePages(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle func(client.QueuePage) error) error {
-	return b.Base.SubscribeQueuePages(ctx, from, next, func(page client.QueuePage) error {
-		if len(page.Entries) == 0 || !b.censor.order.Load().queue {
+	return b.Base.SubscribeQueuePages(ctx, from, next, b.censor.withhold(ctx, b.State, handle))
+}
+
+// withhold ends the queue before the first entry that nobody else has processed.
+// That is the most that a censor can do and still get its batches accepted.
+func (s *Switch) withhold(ctx context.Context, ask func(context.Context) (client.ChainState, error), handle func(client.QueuePage) error) func(client.QueuePage) error {
+	return func(page client.QueuePage) error {
+		if len(page.Entries) == 0 || !s.order.Load().queue {
 			return handle(page)
 		}
-		_, tip, err := b.Chain(ctx)
+		state, err := ask(ctx)
 		if err != nil {
 			return fmt.Errorf("asking how far the inbox has processed the queue: %w", err)
 		}
-		first := slices.IndexFunc(page.Entries, func(e protocol.Entry) bool { return e.Height > tip.Inbox.Clock })
+		first := slices.IndexFunc(page.Entries, func(e protocol.Entry) bool { return e.Height > state.Tip.Inbox.Clock })
 		if first < 0 {
 			return handle(page)
 		}
 		page.Through = page.Entries[first].Height - 1
 		page.Entries = page.Entries[:first]
 		return cmp.Or(handle(page), errWithheld)
-	})
+	}
 }

@@ -1,95 +1,24 @@
 package ordering
 
-import (
-	"encoding/binary"
-	"slices"
+import "github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 
-	"github.com/kestrel-transit/kestrel/protocol"
+type (
+	// Tap is a request whose signature a gateway has checked.
+	Tap = tapwire.Tap
+	// Purpose is what the sender of a tap wants to know.
+	Purpose = tapwire.Purpose
 )
 
-// An encoded Tap is its attempt, its height, its purpose, and the request's body.
+// These are as in package tapwire.
 const (
-	heightOffset  = 8
-	purposeOffset = heightOffset + heightSize
-	bodyOffset    = purposeOffset + 1
+	Collect = tapwire.Collect
+	Admit   = tapwire.Admit
+	TapSize = tapwire.TapSize
 
-	// TapSize is the size of an encoded Tap.
-	TapSize = bodyOffset + protocol.RequestBodySize
+	noAttempt = tapwire.NoAttempt
 )
 
-// Purpose is what the sender of a tap wants to know.
-type Purpose uint8
-
-const (
-	// Collect asks whether a request has been paid, whoever presented it first.
-	Collect Purpose = iota
-	// Admit asks whether a gate may open. Only the attempt that executed the payment is confirmed.
-	Admit
-)
-
-// noAttempt stands for the attempt of a request that no admit executed.
-const noAttempt = 0
-
-// Tap is a request whose signature a gateway has checked.
-type Tap struct {
-	Request protocol.Request
-	// Attempt is a random number that all the retries of one tap share. A paused
-	// gateway may deliver its copy long after the gate was told "no money", and by
-	// then there may be money: the copy must be declined too, or a rider who was
-	// turned away would be charged. Presenting the request afresh takes a new number.
-	Attempt uint64
-	Purpose Purpose
-	// Height is one that the base chain had reached while this attempt had no verdict, or 0.
-	// So a collect with a height above that of a loss is no copy of one that was declined before it.
-	Height protocol.Height
-}
-
-// Check returns an error if the sequencer cannot take t, whatever its state.
-func (t *Tap) Check() error {
-	switch {
-	case !t.Request.Kind.OnRollup() || t.Request.Forced:
-		return protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.Request.WireKind())
-	case t.Purpose == Collect:
-		return nil
-	case t.Purpose != Admit:
-		return protocol.Malformed.With("purpose %d is neither collect nor admit", t.Purpose)
-	case t.Request.Kind != protocol.KindPay:
-		return protocol.WrongKind.With("a %v pays no fare, so it admits nobody", t.Request.Kind)
-	case t.Attempt == noAttempt:
-		return protocol.Malformed.With("an admit needs a random attempt other than 0")
-	}
-	return nil
-}
-
-// Append appends the encoding of t.
-func (t *Tap) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(b, t.Attempt)
-	b = binary.BigEndian.AppendUint64(b, uint64(t.Height))
-	b = append(b, byte(t.Purpose))
-	return t.Request.AppendBody(b)
-}
-
-// DecodeTaps appends to taps the payments and burns that were encoded one after another.
+// DecodeTaps is tapwire.DecodeTaps.
 func DecodeTaps(taps []Tap, encoded []byte) ([]Tap, error) {
-	if len(encoded)%TapSize != 0 {
-		return nil, protocol.Malformed.With("%d bytes are not a whole number of taps", len(encoded))
-	}
-	taps = slices.Grow(taps, len(encoded)/TapSize)
-	for one := range slices.Chunk(encoded, TapSize) {
-		request, err := protocol.DecodeRequestBody(one[bodyOffset:])
-		if err != nil {
-			return nil, err
-		}
-		taps = append(taps, Tap{
-			Request: request,
-			Attempt: binary.BigEndian.Uint64(one),
-			Purpose: Purpose(one[purposeOffset]),
-			Height:  protocol.Height(binary.BigEndian.Uint64(one[heightOffset:])),
-		})
-		err = taps[len(taps)-1].Check()
-		if err != nil {
-			return nil, err
-		}
-	}
-	return taps, nil
+	return tapwire.DecodeTaps(taps, encoded) // as it is: it only passes the call on
 }

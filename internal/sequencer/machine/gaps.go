@@ -1,0 +1,75 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// A window that is full forgets its lowest gap to make another, and with it any order there that is signed and not yet judged:
+// a ticket at a gate with no signal, or a payment that others have overtaken. So a tap that would do that waits.
+// But a sender who counts through orders by the thousand would then wait for good. Her own window shows who she is (journal/decisions/513).
+const (
+	// collectGaps of a rider's window are left to collects, which are fares that she has already ridden for.
+	collectGaps = 8
+	// A gap of at most narrowOrders lies inside a run of orders. One between two draws is far wider.
+	narrowOrders = 1 << 12
+	// A sender is busy once so many of her gaps are narrow, and runs dry once so many of those are declines that she has left.
+	busyGaps = 48
+	dryGaps  = 32
+	// stallTime is how long a busy sender waits for an order that she may have given up. The Go client tries a tap for as long.
+	stallTime = time.Minute
+	maxStalls = 1 << 16
+)
+
+// stall says that a busy sender has waited since a height for the gaps below a nonce.
+type stall struct {
+	since protocol.Height
+	below protocol.Nonce
+}
+
+// checkGaps takes an operation whose try is unused, and changes nothing. It reports whether that must wait, and any stall that it begins.
+func (m *Machine) checkGaps(op *protocol.Op, admit bool) (mustWait bool, begun stall) {
+	count, width := m.state.LiveGapsAfter(op)
+	room := width
+	if admit && m.state.OnVersion5() {
+		room -= collectGaps
+	}
+	if count <= room {
+		return false, stall{}
+	}
+	window := m.state.Nonces(op.From).Orders()
+	before := len(window.Gaps)
+	window = window.Use(op.Nonce, op.Mode != protocol.Void, m.state.BatchClock())
+	live := window.Gaps[max(0, len(window.Gaps)-count):]
+	narrow, declines := countNarrow(live)
+	switch {
+	case declines >= dryGaps:
+		return false, stall{}
+	case narrow < busyGaps:
+		return count > width || len(window.Gaps) > before, stall{}
+	}
+	forgotten := live[:max(0, len(live)-width)]
+	last := len(forgotten) - 1
+	if !slices.ContainsFunc(forgotten, holdsUntriedOrder) {
+		return false, stall{}
+	}
+	if stalled := m.stalls.Get(op.From); forgotten[last].To <= stalled.below {
+		return m.seen.Height < stalled.since+protocol.Height(stallTime/m.params.BlockTime), stall{}
+	}
+	return true, stall{since: m.seen.Height, below: window.Next}
+}
+
+func countNarrow(gaps []protocol.Gap) (narrow, declines int) {
+	for _, gap := range gaps {
+		if gap.To-gap.From <= narrowOrders*protocol.Tries {
+			narrow++
+			declines += min(gap.From.Try(), 1)
+		}
+	}
+	return narrow, declines
+}
+
+// holdsUntriedOrder is false for a gap that has only the later tries of an order that was declined.
+func holdsUntriedOrder(gap protocol.Gap) bool { return gap.To-gap.From >= protocol.Tries }

@@ -1,0 +1,124 @@
+package machine
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// batchesPerRound are read while as many before them are executed.
+const batchesPerRound = 16
+
+// recompute builds all that is derived, from the final state. It halts the machine if it fails.
+func (m *Machine) recompute() error {
+	final, err := m.finalized.clone()
+	if err != nil {
+		return m.failToRead(err)
+	}
+	m.state = final
+	m.records.clear(final.Position())
+	m.hold = nil
+	m.backing = backing{}
+	m.backing.findFloat(final)
+	m.tally = tally{}
+	if m.rejoin != nil {
+		return nil
+	}
+	final.Unshare(m.cores) // or the first second of taps would copy every account
+	batches := append(slices.Clone(m.pending), m.openAsBatch(blob.InMemory))
+	err = m.readEach(batches, func(place int, read *decoded) {
+		m.replay(&batches[place], read)
+		if place < len(m.pending) {
+			m.closeTally(&m.pending[place])
+		}
+	})
+	m.sumReserves()
+	return err
+}
+
+// openAsBatch returns the open batch's operations so far, unsigned.
+func (m *Machine) openAsBatch(keep blob.Keeper) batch {
+	unsigned := &Sealed{Batch: protocol.Batch{Parent: m.head(), Shape: m.open.Shape()}, ops: keep(slices.Clip(m.open.Ops()))}
+	return batch{Sealed: unsigned, date: m.seen.Height, closing: m.clock}
+}
+
+func (m *Machine) replay(b *batch, read *decoded) {
+	if b.Ref().Number == m.exposure.from {
+		m.state.Fallback(m.exposure.above, m.noteEntry)
+		m.hold = newHold(m.state, m.exposure.through)
+	}
+	b.lead.run(m.state, m.noteEntry)
+	m.backing.findFloat(m.state)
+	counts := m.periodOf(b.date) == m.periodOf(m.seen.Height)
+	for i := range read.ops {
+		m.state.Prefetch(read.ops, i, nil)
+		op := &read.ops[i]
+		if op.Kind == protocol.KindAdvance {
+			m.runAdvance(op.Clock)
+			continue
+		}
+		m.run(op, read.ids[i], read.forged[i])
+		if counts && !b.foreign { // whose senders need not exist
+			m.backing.count(op)
+		}
+	}
+}
+
+// decoded is a batch that has been read back. Its lists have an element for each operation.
+type decoded struct {
+	ops    []protocol.Op
+	ids    []protocol.Hash
+	forged []bool
+	err    error
+}
+
+func (d *decoded) load(b *batch, keys *rollup.Keys) {
+	ops, err := b.readOps()
+	*d = decoded{ops: d.ops[:0], ids: d.ids[:0], forged: d.forged[:0], err: err}
+	forged := b.forged
+	for _, op := range ops.All() {
+		d.ops = append(d.ops, *op)
+		isRequest := op.Kind != protocol.KindAdvance
+		d.forged = append(d.forged, isRequest && len(forged) > 0 && forged[0])
+		if isRequest && len(forged) > 0 {
+			forged = forged[1:]
+		}
+	}
+	d.ids = slices.Grow(d.ids, len(d.ops))[:len(d.ops)]
+	var request protocol.Request
+	protocol.RequestIDs(keys.Chain, len(d.ops), func(i int) *protocol.Request {
+		keys.Prefetch(d.ops, i)
+		keys.Fill(&request, &d.ops[i])
+		return &request
+	}, func(i int, id protocol.Hash) { d.ids[i] = id })
+}
+
+// readEach visits some batches in order, while other cores read the next and hash their requests. It halts the machine if it fails.
+func (m *Machine) readEach(batches []batch, visit func(place int, read *decoded)) error {
+	keys := m.state.Keys()
+	loading := make([]decoded, 0, batchesPerRound)
+	ready := make([]decoded, 0, batchesPerRound)
+	place := 0
+	for _, next := range append(slices.Collect(slices.Chunk(batches, batchesPerRound)), nil) {
+		loading = loading[:len(next)]
+		m.cores(1+len(next), func(job int) {
+			if job > 0 {
+				loading[job-1].load(&next[job-1], &keys)
+				return
+			}
+			for i := range ready {
+				visit(place, &ready[i])
+				place++
+			}
+		})
+		for i := range loading {
+			if loading[i].err != nil {
+				return m.failToRead(loading[i].err)
+			}
+		}
+		ready, loading = loading, ready
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+)
+
+const (
+	// coalesceTime is the least time between commands. A command costs each replica a sync, a few
+	// messages and wake-ups whatever its size, and without this any time that was saved
+	// elsewhere would go on more of them (journal/decisions/166).
+	coalesceTime = time.Millisecond
+	// A command of more taps than this is followed by a longer time, by the square root of its size. So beyond 64,000 taps a second
+	// the time settles in proportion to the rate, as cores grow scarcer than milliseconds (journal/decisions/286).
+	usualCommandTaps    = 64
+	longestCoalesceTime = 4 * time.Millisecond
+)
+
+// coalescer joins the groups of all gateways into commands. A group goes at
+// once unless a command has only just gone, and groups keep their order.
+type coalescer struct {
+	next Order
+
+	mu      sync.Mutex
+	taps    []machine.Tap
+	spare   []machine.Tap // those of the last command, for their room
+	groups  []heldGroup
+	rested  time.Time   // when the last command will have had its time
+	passing bool        // some goroutine is in the loop of pass
+	timer   *time.Timer // in case no group comes to move the held ones on
+}
+
+type heldGroup struct {
+	taps int
+	done func(machine.Verdicts, error)
+}
+
+// coalesce returns an Order that calls next less often.
+func coalesce(next Order) Order {
+	c := &coalescer{next: next}
+	c.timer = time.AfterFunc(time.Hour, func() { c.pass(func() {}) })
+	c.timer.Stop()
+	return func(taps []machine.Tap, done func(machine.Verdicts, error)) {
+		c.pass(func() {
+			c.taps = append(c.taps, taps...)
+			c.groups = append(c.groups, heldGroup{taps: len(taps), done: done})
+		})
+	}
+}
+
+// pass makes a change, and then hands on what is held if it is time to.
+func (c *coalescer) pass(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	if c.passing {
+		return
+	}
+	for len(c.groups) > 0 {
+		if left := time.Until(c.rested); left > 0 {
+			c.timer.Reset(left)
+			return
+		}
+		taps := c.taps
+		groups := c.groups
+		c.taps = c.spare[:0]
+		c.spare = taps
+		c.groups = nil
+		pause := time.Duration(float64(coalesceTime) * math.Sqrt(max(float64(len(taps))/usualCommandTaps, 1)))
+		c.rested = time.Now().Add(min(pause, longestCoalesceTime))
+		c.passing = true
+		c.mu.Unlock()
+		c.next(taps, func(verdicts machine.Verdicts, err error) { shareOut(groups, verdicts, err) })
+		c.mu.Lock()
+		c.passing = false
+	}
+}
+
+func shareOut(groups []heldGroup, all machine.Verdicts, err error) {
+	for _, group := range groups {
+		own := machine.Verdicts{ForgottenBelow: all.ForgottenBelow}
+		if err == nil {
+			// With no spare capacity, or adding to one share would overwrite the next.
+			own.Each = slices.Clip(all.Each[:group.taps])
+			all.Each = all.Each[group.taps:]
+		}
+		group.done(own, err)
+	}
+}

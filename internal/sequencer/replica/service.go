@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	protocolVersion = 5
+	maxGroupBytes   = 1 << 20
+	// maxOpenGroups bounds one gateway's groups whose answers it has not been
+	// sent. Beyond it the connection is not read, which pushes back on the gateway.
+	maxOpenGroups = 4096
+	// statusInterval lets a gateway tell a quiet replica from a dead connection.
+	statusInterval = 50 * time.Millisecond
+	// restPerGateway has all gateways together send some 8,000 groups a second at most. Each
+	// costs the leader a packet and a wake-up, and more would only wait to be coalesced.
+	restPerGateway = 125 * time.Microsecond
+	longestRest    = 2 * time.Millisecond
+)
+
+// service is what gateways talk to.
+type service struct {
+	*replica
+	order    Order
+	gateways atomic.Int64 // connected now
+}
+
+// serveGateway serves a gateway's framed connection until either side ends it.
+func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
+	conn, err := rpc.AcceptFramed(w, r, maxGroupBytes)
+	if err != nil {
+		return
+	}
+	rpc.ExpectBursts(conn.NetConn())
+	s.gateways.Add(1)
+	defer s.gateways.Add(-1)
+	ctx, stop := context.WithCancel(r.Context())
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	open := make(chan struct{}, maxOpenGroups)
+	answers := make(chan *kestrelv1.Verdicts, maxOpenGroups) // so that the apply goroutine never waits here
+	heard := &lastHeard{opened: time.Now()}
+	go func() {
+		defer stop()
+		err := s.receiveGroups(ctx, conn, heard, open, answers)
+		if protocol.CodeOf(err).Class() == protocol.Refused {
+			s.env.Log.Warn("hanging up on a gateway", "error", err)
+		}
+	}()
+
+	ticker := time.NewTicker(statusInterval)
+	defer ticker.Stop()
+	var response kestrelv1.OrderResponse
+	for {
+		leadershipChanged := s.raft.Changed()
+		_, readyChanged := s.readyTerm.get()
+		response.Term, response.Accepting = s.accepting()
+		response.Protocol = protocolVersion
+		response.Height = uint64(s.height())
+		progress, _ := s.progress.get()
+		response.Orders = progress.Clock >= progress.Starts.Orders
+		response.UnheardMs = uint64(heard.since().Milliseconds())
+		response.RestUs = uint64(min(time.Duration(s.gateways.Load())*restPerGateway, longestRest).Microseconds())
+		response.ClockMs = time.Since(heard.opened).Milliseconds()
+		if conn.Send(&response) != nil || conn.Flush() != nil {
+			return
+		}
+		for range response.Verdicts {
+			<-open
+		}
+		response.Verdicts = response.Verdicts[:0]
+		select {
+		case answer := <-answers:
+			response.Verdicts = append(response.Verdicts, answer)
+			for range len(answers) {
+				response.Verdicts = append(response.Verdicts, <-answers)
+			}
+		case <-leadershipChanged:
+		case <-readyChanged:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// lastHeard is when a connection last brought anything. Any goroutine may use it.
+type lastHeard struct {
+	opened time.Time
+	after  atomic.Int64
+}
+
+func (h *lastHeard) mark() { h.after.Store(int64(time.Since(h.opened))) }
+func (h *lastHeard) since() time.Duration {
+	return time.Since(h.opened.Add(time.Duration(h.after.Load())))
+}
+
+func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+	var taps []machine.Tap
+	request := new(kestrelv1.OrderRequest)
+	for {
+		if err := conn.Receive(request); err != nil {
+			return fmt.Errorf("receiving a group of taps: %w", err)
+		}
+		heard.mark()
+		s.gatewayHeard.mark()
+		if len(request.GetRequests()) == 0 {
+			continue
+		}
+		var err error
+		taps, err = tapwire.DecodeTaps(taps[:0], request.GetRequests())
+		if err != nil {
+			return fmt.Errorf("decoding group %d: %w", request.GetGroup(), err)
+		}
+		select {
+		case open <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		group := request.GetGroup()
+		clock := time.Since(heard.opened).Milliseconds()
+		deadlines := request.GetDeadlinesMs()
+		late := func(place int) bool { return place < len(deadlines) && deadlines[place] < clock }
+		s.order.Except(late, protocol.Busy, taps, func(verdicts machine.Verdicts, err error) {
+			answers <- describeVerdicts(group, verdicts, err)
+		})
+	}
+}
+
+func describeVerdicts(group uint64, verdicts machine.Verdicts, err error) *kestrelv1.Verdicts {
+	described := &kestrelv1.Verdicts{
+		Group:          group,
+		Failure:        string(protocol.CodeOf(err)),
+		Each:           make([]kestrelv1.Verdict, len(verdicts.Each)),
+		Positions:      make([]uint64, len(verdicts.Each)),
+		ForgottenBelow: uint64(verdicts.ForgottenBelow),
+	}
+	for i := range verdicts.Each {
+		verdict := &verdicts.Each[i]
+		described.Each[i] = describeKind(verdict)
+		described.Positions[i] = uint64(verdict.Position)
+		if verdict.Failure != "" {
+			put(&described.Failures, i, string(verdict.Failure))
+		}
+		if len(verdict.Attempts) > 0 {
+			put(&described.ConfirmIfPostedWith, i, uint64(verdict.Attempts[0]))
+		}
+		if len(verdict.Attempts) > 1 {
+			others := new(kestrelv1.EncryptedAttempts)
+			for _, attempt := range verdict.Attempts[1:] {
+				others.Attempts = append(others.Attempts, uint64(attempt))
+			}
+			put(&described.OrPostedWith, i, others)
+		}
+	}
+	return described
+}
+
+func describeKind(verdict *machine.Verdict) kestrelv1.Verdict {
+	switch {
+	case verdict.Guaranteed:
+		return kestrelv1.Verdict_VERDICT_GUARANTEED
+	case verdict.Kind == machine.Confirmed:
+		return kestrelv1.Verdict_VERDICT_CONFIRMED
+	case verdict.Kind == machine.Refused:
+		return kestrelv1.Verdict_VERDICT_REFUSED
+	case verdict.Kind == machine.LookUp:
+		return kestrelv1.Verdict_VERDICT_LOOK_UP
+	}
+	return kestrelv1.Verdict_VERDICT_RETRY
+}
+
+func put[V any](byPlace *map[uint32]V, place int, value V) {
+	if *byPlace == nil {
+		*byPlace = map[uint32]V{}
+	}
+	(*byPlace)[uint32(place)] = value
+}
