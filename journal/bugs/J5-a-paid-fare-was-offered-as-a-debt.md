@@ -1,6 +1,6 @@
 # J5: the wallet can offer to repay what she has paid
 
-This bug is partly fixed, and is still open.
+This bug is fixed, as its last paragraph says.
 
 **Found by** reasoning, in [decision 176](../decisions/176-when-a-ride-ends.md).
 
@@ -21,3 +21,5 @@ Offering no such ticket would leave an honest debtor (J4) with no way back into 
 But a follower that claimed to have pruned, and lowered the opening balance to match, had the fare offered again: no node proves an old balance. Refusing pruned statements would strand honest debtors, so it was undone.
 
 **Tests.** `web/test/debts.test.ts`, where one is marked.
+
+**How it ended.** A closed order is called unpaid only on a base node's `GetOrder`, and otherwise no debt is offered ([decision 540](../decisions/540-what-the-pages-stopped-guessing.md)). The log of positions and the reading of receipts are deleted, and the test is no longer marked.

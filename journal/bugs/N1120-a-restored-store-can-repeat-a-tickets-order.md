@@ -19,3 +19,6 @@ Nor does a smaller step help. The copy has the same state, so it must choose at 
 The last two harm riders who never restore anything. So it takes a rule that keeps more gaps than a balance pays for.
 
 **Test.** The marked test in `web/test/layers.test.ts`.
+
+**How it ended.** The run of orders is no longer stored, so each start draws afresh and a restored store has nothing to count on from ([decision 540](../decisions/540-what-the-pages-stopped-guessing.md)). Version 5 has the rule that this file asked for: 64 gaps, and a sequencer that waits rather than forget one.
+On a chain below version 5, eight later starts that each ride can close a fare that a gate still holds, if her balance pays for no more gaps. That fare becomes a debt. The test is "copies of one store draw orders of their own", in `web/test/model.test.ts`.

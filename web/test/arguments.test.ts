@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { addressOf, memoryStore, readBalances, readHistory, Takings, Transfers, Wallet } from "../src/client";
-import { Purchases } from "../src/client/purchases";
 import { newBill } from "./bills";
 import { Cluster, named } from "./harness";
 
@@ -20,11 +19,8 @@ test("an intent's other fields change neither the amount, the payee nor the kind
   const sent = [
     await wallet.pay(kiosk, 5_00n, await intent()),
     await wallet.withdraw(5_00n, kiosk, await intent()),
-    await wallet.topUp(5_00n, kiosk, { ...(await intent()), isUnpaidElsewhere: true }),
-    await new Transfers(cluster.network, named("alice"), memoryStore()).send(kiosk, 5_00n, {
-      ...(await intent()),
-      isUnpaidElsewhere: true,
-    }),
+    await wallet.topUp(5_00n, kiosk, await intent()),
+    await new Transfers(cluster.network, named("alice"), memoryStore()).send(kiosk, 5_00n, await intent()),
   ];
   assert.deepEqual(
     sent.map(({ kind, to, amount }) => [kind, to, amount]),
@@ -46,7 +42,7 @@ test("the next try has the expiry that it is given", async () => {
   const wallet = new Wallet(cluster.network, named("dave"), store);
   const expiry = (await cluster.height()) + 30_000n;
   await wallet.tryAgain((await wallet.pay(kiosk, 900_00n)).id, { expiry });
-  assert.equal(new Purchases(cluster.network, named("dave"), store).outbox.list()[0]!.expiry, expiry);
+  assert.equal(wallet.records()[0]!.purchase.tries.at(-1)!.expiry, expiry);
 });
 
 test("an address, or a key in upper case, is read as the key", async () => {

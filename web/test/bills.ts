@@ -3,13 +3,18 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import type { Route } from "playwright-core";
-import { type Activity, codeOf, type Order, type Services } from "../src/client";
+import { type Activity, codeOf, type Order, parseBill, type Services } from "../src/client";
 import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { type Cluster, eventually } from "./harness";
 
 /** An order as a till draws it. */
 export async function newBill({ network }: Cluster): Promise<{ order: Order }> {
   return { order: network.drawOrder(await eventually(() => network.tip())) };
+}
+
+/** The order in a bill's link. */
+export function orderIn(link: string): Order {
+  return parseBill(/order=(\w+)/.exec(link)![1]!).order;
 }
 
 /** Presents signed requests to the honest gateway, as whoever has kept them can. Each is charged, or its order is closed. */

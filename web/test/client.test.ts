@@ -156,15 +156,16 @@ test("a statement that does not add up is refused", async () => {
   for (const liar of [omitting, inflating, hiding, injecting]) await catches(() => readStatement(liar, shop.key));
 });
 
-test("the next payment takes a declined one's order, so the operator cannot cash that later", async () => {
+test("a declined payment's next try closes its order, so the operator cannot cash that later", async () => {
   const { services } = cluster.network;
   const kept: Uint8Array[] = [];
   const pay: typeof services.gateway.pay = (call) => (kept.push(call.request!), services.gateway.pay(call));
   const network = await Network.open({ ...services, gateway: { ...services.gateway, pay } });
   const wallet = new Wallet(network, named("erin"), memoryStore());
-  assert.equal((await wallet.pay(named("kiosk").key, 101_00n)).failure, "insufficient_funds");
+  const { failure, order } = await wallet.pay(named("kiosk").key, 101_00n);
+  assert.equal(failure, "insufficient_funds");
   await new Wallet(cluster.network, named("frank"), memoryStore()).pay(named("erin").key, 50_00n);
-  assert.equal((await wallet.pay(named("kiosk").key, 1_00n)).state, "confirmed");
+  assert.equal((await wallet.pay(named("kiosk").key, 1_00n, { order })).state, "confirmed");
   await assert.rejects(services.gateway.pay({ request: kept[0], attempt: 1n }), { code: "nonce_used" });
 });
 

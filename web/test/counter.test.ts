@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, formatOrder, memoryStore, parseOrder, Signer, Transfers, Wallet } from "../src/client";
-import { failWith, newBill } from "./bills";
+import { addressOf, formatOrder, memoryStore, Signer, Wallet } from "../src/client";
+import { newBill, orderIn } from "./bills";
 import { launch, scan, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -12,7 +12,6 @@ const kiosk = named("kiosk").key;
 const printed = (amount: string) => `/#pay=${addressOf(kiosk)}&amount=${amount}`;
 const billOf = async (amount: string) => `${printed(amount)}&order=${formatOrder((await newBill(cluster)).order)}`;
 const device = (name: string) => new Wallet(cluster.network, named(name), memoryStore());
-const orderIn = (link: string) => parseOrder(/order=(\w+)/.exec(link)![1]!);
 
 let cluster: Cluster;
 let browser: Browser;
@@ -51,31 +50,15 @@ test("a new rider is told at once that an older bill was not charged (V1)", asyn
   await assert.rejects(paying, { code: "before_opening" });
 });
 
-test("a bill that another has replaced is not offered to be sent again (V1)", async (t) => {
-  const rider = await visit(t);
-  await rider.restore(named("alice"));
-  await rider.context.route("**/Pay", (route) => failWith(route, "unavailable"));
-  await rider.open(await billOf("2.05"));
-  await rider.press("Pay $2.05");
-  await rider.see("· Not sent");
-  await rider.press("Done");
-  await rider.context.unrouteAll();
-  await rider.open(await billOf("2.05"));
-  await rider.press("Pay $2.05");
-  await rider.see(/· (Confirmed|Posted)/);
-  await rider.open("/");
-  await rider.see("Not sent");
-  const remedies = rider.page.getByRole("button", { name: /Send again|Send without/ });
-  assert.equal(await remedies.count(), 0);
-  await rider.check("bill-replaced");
-  await rider.page.getByLabel("still owe this one").check();
-  await remedies.first().waitFor();
-});
-
-test("a bill that she has scanned outlasts a keystroke in its price (V1)", async (t) => {
+test("one sale keeps its order, whatever becomes of its price (V1, N1671)", async (t) => {
   const { till, order } = await openTill(t, "1.5");
-  await till.page.getByLabel("Price").fill("1.50");
-  assert.equal(orderIn(await scan(till, "Payment link")), order);
+  for (const price of ["1.50", "", "2.00"]) {
+    await till.page.getByLabel("Price").fill(price);
+    assert.equal(orderIn(await scan(till, "Payment link")), order);
+  }
+  await device("bob").pay(kiosk, 1_50n, { order });
+  await till.see("Only $1.50 of $2.00 paid");
+  assert.equal((await device("bob").pay(kiosk, 2_00n, { order })).state === "confirmed", false);
 });
 
 test("a waiting bill outlasts other bills of its payee (V9)", async (t) => {
@@ -88,12 +71,12 @@ test("a waiting bill outlasts other bills of its payee (V9)", async (t) => {
     await rider.see(/You have only|· (Confirmed|Posted)/);
   }
   await rider.press("Done");
-  await rider.sees("You have yet to pay $900.00");
-  await rider.sees("You have yet to pay $800.00");
+  await rider.sees("You had too little for $900.00");
+  await rider.sees("You had too little for $800.00");
 });
 
 /** A rider who had $5.00 when she tried to pay $9.00, and has $25.00 now. */
-async function fallShort(t: TestContext, link: string) {
+async function fallShort(t: TestContext) {
   const signer = new Signer();
   await cluster.console.faucet({ key: signer.key });
   const wallet = new Wallet(cluster.network, signer, memoryStore());
@@ -101,7 +84,7 @@ async function fallShort(t: TestContext, link: string) {
   await cluster.mineUntil(() => cluster.network.services.gateway.getConfirmedAccount({ key: signer.key }));
   const rider = await visit(t);
   await rider.restore(signer);
-  link ||= await billOf("9.00");
+  const link = await billOf("9.00");
   await rider.open(link);
   await rider.see("You have $5.00 to spend");
   await rider.press("Pay $9.00");
@@ -114,98 +97,24 @@ async function fallShort(t: TestContext, link: string) {
   return { rider, signer, wallet, link, wayOn: () => rider.page.getByRole("button", { name: "Go on to pay" }) };
 }
 
-test("a waiting bill is not offered once she has paid one that may have replaced it (N1246)", async (t) => {
-  const { rider, wallet, link, wayOn } = await fallShort(t, "");
-  await rider.open(await billOf("9.00"));
-  await rider.press("Pay $9.00");
-  await rider.see(/· (Confirmed|Posted)/);
-  await rider.open("/");
+test("a waiting bill waits until its own order is paid, on any device, and no other payment is taken for it", async (t) => {
+  const { rider, wallet, link, wayOn } = await fallShort(t);
+  await wallet.pay(kiosk, 9_00n);
   await rider.seeAmount("Spendable", "$16.00");
-  assert.equal(await wayOn().count(), 0);
-  assert.equal(await rider.page.getByText("You have yet to pay").count(), 0);
-  await rider.check("waiting-replaced");
-  await rider.page.getByLabel("still owe this one").check();
-  await wayOn().waitFor();
+  await rider.polled();
+  assert.equal(await wayOn().count(), 1);
+  await rider.check("waiting-bill");
   await wallet.pay(kiosk, 9_00n, { order: orderIn(link) });
   await wayOn().waitFor({ state: "detached" });
-});
-
-test("a waiting code that she pays in base money waits no more (N1246)", async (t) => {
-  const { rider, link } = await fallShort(t, printed("9.00"));
-  await rider.open("/exit.html");
-  await rider.press("Send base money");
-  await rider.page.getByLabel("Their address").fill(link);
-  await rider.press("Continue");
-  await rider.press("Send $9.00");
-  await rider.see("It is in a block");
-  await rider.open("/");
-  await rider.seeAmount("Spendable", "$25.00");
-  assert.equal(await rider.page.getByRole("button", { name: /Go on to pay|Forget it/ }).count(), 0);
-});
-
-test("a waiting code is not offered once another device has paid its payee (N1246)", async (t) => {
-  const { rider, wallet, wayOn } = await fallShort(t, printed("9.00"));
-  await wallet.pay(kiosk, 9_00n);
-  await rider.see("−$9.00");
-  await wayOn().waitFor({ state: "detached" });
-});
-
-test("nor if later rows hide that payment (N1278)", async (t) => {
-  const { rider, wallet, wayOn } = await fallShort(t, printed("9.00"));
-  await rider.open("about:blank");
-  await wallet.pay(kiosk, 9_00n);
-  for (let i = 0; i < 12; i++) await wallet.pay(named("ferry").key, 1n);
-  await cluster.mine(4n);
-  await rider.open("/");
-  await rider.see("You have sent $9.00");
-  assert.equal(await wayOn().count(), 0);
-});
-
-test("nor if another device has paid it in base money (N1365)", async (t) => {
-  const { rider, signer, wayOn } = await fallShort(t, printed("9.00"));
-  assert.equal((await new Transfers(cluster.network, signer, memoryStore()).send(kiosk, 9_00n)).state, "sent");
-  await rider.seeAmount("Base", "$86.00");
-  await eventually(async () => assert.equal(await wayOn().count(), 0, "the paid code is still offered"));
-});
-
-test("nor before the blocks are searched, nor unasked if they cannot be (N1365)", async (t) => {
-  const { rider, wayOn } = await fallShort(t, printed("9.00"));
-  await rider.open("about:blank");
-  await cluster.mine(1n);
-  let answer = () => {};
-  const held = new Promise<void>((resolve) => (answer = resolve));
-  await rider.context.route("**/GetBlock", async (route) => {
-    if (route.request().postDataJSON().headerOnly) return route.continue();
-    await held;
-    await route.abort();
-  });
-  await rider.open("/");
-  await rider.seeAmount("Spendable", "$25.00");
-  assert.equal(await wayOn().count(), 0);
-  answer();
-  await rider.see("cannot see whether another device has paid it");
-  assert.equal(await wayOn().count(), 0);
-  await rider.unlocked();
-  await rider.page.getByLabel("I have not paid this since").check();
-  await wayOn().waitFor();
-});
-
-test("her word that a waiting code is still owed does not outlast her next payment (N1390)", async (t) => {
-  const { rider, wallet, wayOn } = await fallShort(t, printed("9.00"));
-  await wallet.pay(kiosk, 1_00n);
-  await rider.see("unless the $1.00");
-  await rider.unlocked();
-  await rider.page.getByLabel("still owe this one").check();
-  await wayOn().waitFor();
-  await wallet.pay(kiosk, 9_00n);
-  await rider.see("You have sent $9.00");
-  assert.equal(await wayOn().count(), 0);
 });
 
 test("the till tells of a bill that is paid while it shows a code to print (N1278)", async (t) => {
   const { till, order } = await openTill(t, "1.30");
   await till.unlocked();
   await till.page.getByLabel("A code to print").check();
+  await till.page.emulateMedia({ media: "print" });
+  assert.match(await till.page.innerText("body"), /^\s*Scan to pay \$1.30\s+kes1\w+\s*$/);
+  await till.page.emulateMedia({ media: "screen" });
   await device("bob").pay(kiosk, 1_30n, { order });
   await till.see("$1.30 has come for an earlier bill");
 });
@@ -236,8 +145,10 @@ test("a duplicated till has a bill of its own (N1278)", async (t) => {
   });
 });
 
-test("a new price is a new bill, and the till tells when the old one is paid (N1246)", async (t) => {
+test("a sale that was left is watched by any tab, and its late payment is listed for refund (N1246)", async (t) => {
   const { till, order } = await openTill(t, "9.00");
+  await till.press("Next sale");
+  await till.open(`/vendor.html#${addressOf(kiosk)}`);
   await till.page.getByLabel("Price").fill("2.00");
   const next = orderIn(await scan(till, "Payment link"));
   assert.notEqual(next, order);
@@ -245,6 +156,7 @@ test("a new price is a new bill, and the till tells when the old one is paid (N1
   await device("dave").pay(kiosk, 9_00n, { order });
   await till.see("$9.00 has come for an earlier bill of $9.00");
   await till.see("Paid $2.00");
+  await till.see("Paid late");
   await till.check("till-paid-late");
   assert.equal(await till.page.getByText("Bill paid twice").count(), 0);
   await till.press("Dismiss");

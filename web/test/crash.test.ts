@@ -79,7 +79,7 @@ test("a reload does not bring back a payment that she has dismissed, and send it
     await rider.see("To Metro · Not sent");
     await rider.press("Done");
   }
-  for (const left of [1, 0]) {
+  for (const left of [2, 1, 0]) {
     await eventually(async () => assert.equal(await rider.page.getByRole("button", { name: "Dismiss" }).count(), left));
     if (left > 0) await rider.press("Dismiss");
   }
@@ -149,6 +149,8 @@ test("a page stops once at a typed amount of base money that was sent, and of wh
   await rider.page.getByLabel("Their address or payment link").fill(addressOf(payee));
   await rider.press("Continue");
   await rider.page.getByLabel("Amount").fill("3");
+  await rider.press("Send $3.00");
+  await rider.press("This is another purchase");
   await rider.press("Send $3.00");
   await eventually(async () => assert.equal(await base(), before + 7_00n));
 });

@@ -51,6 +51,14 @@ async function meanwhile(act: (rider: Rider) => Promise<unknown>, events: () => 
   await acting;
 }
 
+/** She sends again whatever has had no answer. */
+async function tend(rider: Rider): Promise<void> {
+  const wallet = walletOf(rider);
+  const rows = await wallet.tend(await network.tip());
+  hear(rider, rows);
+  for (const { id } of rows.filter(({ paused }) => paused)) hear(rider, [await wallet.sendAgain(id)]);
+}
+
 async function morePayments(): Promise<void> {
   const count = () => riders.reduce((total, rider) => total + rider.confirmed.size, 0);
   const wanted = count() + 2 * size;
@@ -63,14 +71,17 @@ test("what wallets are told while nodes fail is what happens (P7, P8)", async (t
     await eventually(() => walletOf(rider).topUp(topUp));
   });
   await everyone((rider) =>
-    eventually(async () => assert.equal((await walletOf(rider).tend(await network.tip()))[0]!.state, "queued")),
+    eventually(async () => {
+      await tend(rider);
+      assert.equal(walletOf(rider).list()[0]!.state, "queued");
+    }),
   );
   await cluster.mine(70n);
 
   const { pids } = cluster.report;
   const pay = async (rider: Rider) => {
-    hear(rider, [await walletOf(rider).pay(named("ferry").key, BigInt(1 + rider.told.size))]);
-    hear(rider, await walletOf(rider).tend(await network.tip()));
+    hear(rider, [await walletOf(rider).pay(named("ferry").key, BigInt(1 + rider.told.size), { isNew: true })]);
+    await tend(rider);
   };
   await meanwhile(pay, async () => {
     await morePayments();
@@ -87,7 +98,6 @@ test("what wallets are told while nodes fail is what happens (P7, P8)", async (t
   });
 
   const unsettled = ({ state }: Activity) => !["final", "unsent"].includes(state);
-  const tend = async (rider: Rider) => hear(rider, await walletOf(rider).tend(await network.tip()));
   await meanwhile(tend, () =>
     cluster.mineUntil(async () =>
       assert.deepEqual(

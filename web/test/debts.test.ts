@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { checkDebts, type Debt, dialOffice, memoryStore, Network, Rides, type Store, Wallet } from "../src/client";
+import { checkDebts, type Debt, dialOffice, memoryStore, Network, Rides, Wallet } from "../src/client";
 import { fromHex } from "../src/client/bytes";
+import { Tier } from "../src/client/gen/kestrel/v1/common_pb";
+import { OrderState } from "../src/client/gen/kestrel/v1/follower_pb";
 import { newOrder } from "../src/client/orders";
 import { amendsNumber } from "../src/client/refunds";
 import { Cluster, eventually, named } from "./harness";
-import { knownBug } from "./knownbug";
 
 let cluster: Cluster;
 
@@ -26,23 +27,25 @@ async function riderWithTicket(name: string) {
     return { ...ride, timeMs: 0, repayOrder, repaying: false };
   };
   /** How many repayments she is offered, by a follower that knows of no payment. */
-  async function offers(
-    kept: Store,
-    window: Partial<Awaited<ReturnType<Network["nonceWindow"]>>> = {},
-  ): Promise<number> {
+  async function offers(window: Partial<Awaited<ReturnType<Network["nonceWindow"]>>> = {}): Promise<number> {
     const { services } = cluster.network;
     const follower: typeof services.follower = {
       ...services.follower,
       getStatus: ({ ids = [] }) => services.follower.getStatus({ ids: ids.map(() => "00".repeat(32)) }),
+      getOrder: async (call) => {
+        const answer = await services.follower.getOrder(call);
+        const denial = { state: OrderState.FORGOTTEN, tier: Tier.FINAL, paid: undefined };
+        return { ...answer, orders: answer.orders.map((status) => ({ ...status, ...denial })) };
+      },
       findPayments: async (call) => ({ ...(await services.follower.findPayments(call)), receipts: [] }),
       getHistory: async (call) => ({ ...(await services.follower.getHistory(call)), receipts: [] }),
     };
     const network = await Network.open({ ...services, follower });
     network.nonceWindow = async (key) => ({ ...(await cluster.network.nonceWindow(key)), ...window });
-    const debts = await checkDebts(network, signer, [await debt()], [], kept);
+    const debts = await checkDebts(network, signer, [await debt()], []);
     return debts.filter(({ repaying }) => !repaying).length;
   }
-  return { store, wallet, rides, ride, debt, offers };
+  return { wallet, rides, ride, debt, offers };
 }
 
 async function riderWhoPaid(name: string) {
@@ -54,8 +57,8 @@ async function riderWhoPaid(name: string) {
 }
 
 test("a fare that she has seen paid is not offered as a debt", async () => {
-  const { store, offers } = await riderWhoPaid("alice");
-  assert.equal(await offers(store), 0);
+  const { offers } = await riderWhoPaid("alice");
+  assert.equal(await offers(), 0);
 });
 
 /** More has run than a phone can read. */
@@ -65,21 +68,21 @@ const forgetful = async () => ({ gaps: [{ from: newOrder(await cluster.height(),
 
 test("nor is it on a phone that did not see that", async () => {
   const { offers } = await riderWhoPaid("carol");
-  for (const window of [{}, busy, await forgetful()]) assert.equal(await offers(memoryStore(), window), 0);
+  for (const window of [{}, busy, await forgetful()]) assert.equal(await offers(window), 0);
 });
 
-test("nor on a busy chain, once her account has forgotten its order", knownBug("J5"), async () => {
+test("nor on a busy chain, once her account has forgotten its order", async () => {
   const { offers } = await riderWhoPaid("dave");
-  assert.equal(await offers(memoryStore(), { ...busy, ...(await forgetful()) }), 0);
+  assert.equal(await offers({ ...busy, ...(await forgetful()) }), 0);
 });
 
 test("a debt that she has repaid is not offered again under another order", async () => {
-  const { store, wallet, ride, debt, offers } = await riderWithTicket("bob");
+  const { wallet, ride, debt, offers } = await riderWithTicket("bob");
   const isFinal = async () => assert.deepEqual(await wallet.tend(await cluster.network.tip()), []);
   await wallet.pay(named("kiosk").key, 1n, { order: ride.nonce });
   await cluster.mineUntil(isFinal);
-  assert.equal(await offers(store), 1);
+  assert.equal(await offers(), 1);
   await wallet.pay(ride.to, ride.amount, { order: (await debt()).repayOrder });
   await cluster.mineUntil(isFinal);
-  assert.equal(await offers(store), 0);
+  assert.equal(await offers(), 0);
 });

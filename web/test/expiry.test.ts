@@ -85,7 +85,8 @@ test("the wallet's page does not pass on a base node's early word that a top-up 
   await rider.page.getByLabel("Amount").fill("5");
   await rider.press("Top up $5.00");
   await rider.see(/Top-up · /);
-  await rider.sees("Top-up · Sending");
+  await rider.sees("Top-up · No answer");
   await rider.context.unrouteAll();
+  await rider.page.getByRole("dialog").getByRole("button", { name: "Send again" }).click();
   await rider.see("Top-up · Arriving");
 });

@@ -51,15 +51,18 @@ test("a paid fare is shown as that, though she asked for its next try with no si
   await rider.see("If that gate calls it used, show this screen to the staff");
 });
 
-test("a declined fare does not say that there is too little once she has enough", async () => {
+test("a declined fare offers a top-up, and its code gives way to the next try once she has enough", async () => {
   const signer = new Signer();
   await give(signer, 75n);
   const rider = await walletOf(signer);
-  assert.equal((await showAt("north", await code(rider))).code, "insufficient_funds");
+  const declined = await code(rider);
+  assert.equal((await showAt("north", declined)).code, "insufficient_funds");
   await rider.see("There was not enough money");
+  await rider.sees("Add money");
   await new Wallet(cluster.network, named("erin"), memoryStore()).pay(signer.key, 5_00n);
   await rider.seeAmount("Spendable", "$5.75");
-  assert.match(await card(rider), /You have enough now/);
+  await rider.page.getByText("There was not enough money").waitFor({ state: "detached" });
+  assert.equal(paymentIn(await code(rider)).nonce, paymentIn(declined).nonce + 1n);
 });
 
 test("a rider who was charged and kept out is told that a refund is due", async (t) => {
@@ -178,13 +181,28 @@ test("a debt outlasts a reload in an outage, and is not asked for again while it
     assert.equal((await office(`riders/${addressOf(signer.key)}`)).standing, "owing"),
   );
   await cluster.mineUntil(() => rider.sees("You owe $2.75"));
+  await rider.sees("$2.75 owed");
+
+  // Her repayment gets no answer, and she then takes an ordinary ride. That is not taken for it, and does not hold it up.
+  await rider.context.route("**/Pay", (route) => route.abort());
+  await rider.press("Repay");
+  await rider.press("Pay $2.75");
+  await rider.see("· No answer");
+  await rider.press("Done");
+  await rider.context.unrouteAll();
+  assert.equal((await showAt("south", await code(rider))).open, true);
+  await rider.seeAmount("Posted", "$96.25");
+  await rider.polled();
+  await rider.press("Repay");
+  await rider.page.getByRole("dialog").getByRole("button", { name: "Send again" }).waitFor();
+  assert.equal(await rider.page.getByRole("button", { name: "another purchase" }).count(), 0);
+
   await setOperator(false);
   try {
     await rider.open("/");
     await rider.see("The operator is not answering");
     await rider.sees("You owe $2.75");
     await rider.press("Repay");
-    await rider.press("Pay $2.75");
     await rider.page.getByRole("dialog").getByText("Send without the operator").waitFor();
     await rider.press("Send without the operator");
     await rider.see("· Queued");
@@ -193,4 +211,8 @@ test("a debt outlasts a reload in an outage, and is not asked for again while it
   } finally {
     await setOperator(true);
   }
+  await cluster.mineUntil(async () =>
+    assert.notEqual((await office(`riders/${addressOf(signer.key)}`)).standing, "owing"),
+  );
+  await rider.seeAmount("Spendable", "$93.50");
 });

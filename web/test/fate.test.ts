@@ -65,16 +65,16 @@ test("a forced payment that failed, and that its payee has since collected, is n
   await cluster.mineUntil(async () => assert.equal(await payment.state(), "failed"));
   await new Wallet(cluster.network, named("alice"), memoryStore()).pay(dave.key, 50_00n);
   await payment.collect();
-  assert.match(await eventually(payment.state), /confirmed|final/);
+  assert.match(await eventually(payment.state), /processed|confirmed|final/);
 });
 
 test("nor is one called reverted that was collected while a reorg took it from the queue", async () => {
   const payment = await unsent(named("erin"), 1_00n);
-  await payment.force();
+  const forced = await payment.force();
   await payment.collect();
   await cluster.console.reorg({ depth: 20n, drop: true });
-  await eventually(async () => assert.equal(await cluster.network.find(payment.id), undefined));
-  await eventually(async () => assert.equal(await payment.state(), "confirmed"));
+  await eventually(async () => assert.equal(await cluster.network.find(forced.id), undefined));
+  await cluster.mineUntil(async () => assert.match(await payment.state(), /posted|final/));
 });
 
 test("nor is one called declined that the base chain refuses because it has been paid", async () => {
@@ -87,18 +87,18 @@ test("nor is one called declined that the base chain refuses because it has been
   await cluster.mineUntil(async () =>
     assert((await cluster.network.rollupAccount(frank.key)).height > height + 16n, "too soon"),
   );
-  assert.equal((await payment.force()).state, "unknown");
+  assert.match((await payment.force()).state, /posted|final/);
 });
 
 test("the explorer does not call a payment failed that a gate took ahead of the queue", async () => {
   const payment = await unsent(named("carol"), 1_00n);
-  await payment.force();
+  const forced = await payment.force();
   await payment.collect();
-  const { index } = await eventually(async () => (await cluster.network.queueEntry(payment.id)) ?? assert.fail("none"));
+  const { index } = await eventually(async () => (await cluster.network.queueEntry(forced.id)) ?? assert.fail("none"));
   await cluster.mineUntil(async () => assert((await cluster.network.executedFromQueue([index])).has(index), "not run"));
   const visitor = await Visitor.at(browser, cluster.report.web);
   await visitor.context.route("**/kestrel.v1.FollowerService/GetStatus", (route) => route.abort());
-  const page = await visitor.open(`/explorer.html#${payment.id}`);
+  const page = await visitor.open(`/explorer.html#${forced.id}`);
   await visitor.see("nonce_used");
   assert.equal((await page.locator(".result .badge").textContent())!, "unknown");
   await visitor.context.close();

@@ -343,7 +343,7 @@ test("a refund to a phone that has been emptied is shown, and can be moved, and 
   const lost = await seed.phone(0);
   const refund = await new Wallet(cluster.network, named("kiosk"), memoryStore()).pay(lost.key, 3_20n);
   assert.equal(refund.state, "confirmed");
-  await secondPhone.see("$3.20 has reached your lost phone");
+  await secondPhone.see("$3.20 is with your lost phone");
   await secondPhone.check("wallet-refunded");
   await secondPhone.page.getByText(`Activity of your lost phone, ${shortAddress(lost.key)}`).click();
   await secondPhone.see("+$40.00");

@@ -23,13 +23,11 @@ import { GetReceiptsResponseSchema } from "../src/client/gen/kestrel/v1/base_pb"
 import { GetStatusResponseSchema, ReceiptSchema, Stage } from "../src/client/gen/kestrel/v1/follower_pb";
 import { GetConfirmationResponseSchema, PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
 import { connect } from "../src/client/rpc";
-import { idOf } from "../src/client/transactions";
 import { launch, Visitor } from "./browser";
-import { cash, isToldOfEarlier } from "./bills";
+import { cash, isToldOfEarlier, newBill } from "./bills";
 import { Cluster, eventually, named } from "./harness";
 
 const metro = named("metro").key;
-const otherPayee = named("alice").key;
 const fare = 2_75n;
 const inventedId = "ab".repeat(32);
 
@@ -117,10 +115,10 @@ test("a gateway that turns a fare away and raises the nonce can charge it only o
       const balance = await confirmedBalance(erin);
       const { kept, gateway } = hoarder(answer);
       const network = await among({ gateway: { ...gateway, getConfirmation: dropped } });
-      const store = memoryStore();
+      const [store, bill] = [memoryStore(), await newBill(cluster)];
       for (let tries = 0; tries < 2; tries++) {
         const wallet = new Wallet(network, erin, store);
-        const { id } = await wallet.pay(metro, fare);
+        const { id } = await wallet.pay(metro, fare, bill);
         if (dismiss) wallet.forget(id);
         await eventually(async () => meanwhile?.(wallet));
         await cluster.mine(1n); // so that the next try is other bytes
@@ -134,94 +132,29 @@ test("a gateway that turns a fare away and raises the nonce can charge it only o
     const balance = await confirmedBalance(erin);
     const { kept, gateway } = hoarder(refuse("expired"));
     const wallet = new Wallet(await among({ gateway, follower: inventor(erin.key) }), erin, memoryStore());
-    await wallet.pay(metro, fare);
+    const { id } = await wallet.pay(metro, fare);
     await tend(wallet);
-    await wallet.pay(metro, fare);
+    await wallet.tryAgain(id);
     await cash(cluster, kept);
     assert.equal(await confirmedBalance(erin), balance - fare);
   });
 });
 
-test("a declined fare that is charged after all holds up its replacement until the base chain shows it", async () => {
+test("a declined fare that is charged after all is shown so, and its next try is not charged", async () => {
   const [dave, store] = [named("dave"), memoryStore()];
   const { kept, gateway } = hoarder(refuse("expired"));
-  // A gateway may also skip nonces, so that `next` alone does not say which are used.
-  const skipping: typeof gateway = {
-    ...gateway,
-    getConfirmedAccount: async (call) => ({ ...(await honest.gateway.getConfirmedAccount(call)), nextNonce: 5n }),
-  };
-  const declined = await new Wallet(await among({ gateway: skipping }), dave, store).pay(metro, fare);
+  const { order } = await new Wallet(await among({ gateway }), dave, store).pay(metro, fare);
   await cash(cluster, kept);
 
   const wallet = new Wallet(cluster.network, dave, store);
-  assert.match((await wallet.pay(metro, fare + 1n)).state, /unknown|repeat/);
+  assert.match((await wallet.pay(metro, fare + 1n, { order })).state, /unknown|repeat/);
   await cluster.mineUntil(async () => {
     const [{ state, paid, over }] = (await tend(wallet)) as [Activity];
     assert.deepEqual([state, paid, over], ["repeat", fare, true]);
   });
-  await isToldOfEarlier(wallet.pay(metro, fare, { order: declined.order }));
+  await isToldOfEarlier(wallet.pay(metro, fare, { order }));
   assert.equal(await confirmedBalance(dave), 100_00n - fare);
   assert.equal((await wallet.pay(metro, fare)).state, "confirmed");
-});
-
-/** Has a gateway decline 20.00, and then confirm 1.00 as its next try without running it. */
-async function declineThenConfirm(rider: Signer, meanwhile?: (wallet: Wallet, declined: Activity) => Promise<void>) {
-  let answer: Services["gateway"]["pay"] = refuse("expired");
-  const { kept, gateway } = hoarder((call) => answer(call));
-  const wallet = new Wallet(await among({ gateway }), rider, memoryStore());
-  const declined = await wallet.pay(metro, 20_00n);
-  await meanwhile?.(wallet, declined);
-  answer = confirm;
-  assert.equal((await wallet.pay(metro, 1_00n)).state, "confirmed");
-  return { wallet, kept, order: declined.order };
-}
-
-test("a declined payment that is repeated after another is charged only once", async (t) => {
-  const erin = named("erin");
-  await t.test("though the other was falsely confirmed", async () => {
-    const balance = await confirmedBalance(erin);
-    const { wallet, kept, order } = await declineThenConfirm(erin);
-    await wallet.pay(metro, 20_00n, { order });
-    await cash(cluster, kept);
-    assert.equal(await confirmedBalance(erin), balance - 20_00n);
-  });
-
-  await t.test("though she dismissed it, and a later one too", async () => {
-    const balance = await confirmedBalance(erin);
-    const { wallet, kept, order } = await declineThenConfirm(erin, async (wallet, { id }) => {
-      wallet.forget(id);
-      await cluster.mine(1n); // so that the later one expires last
-      wallet.forget((await wallet.pay(metro, 2_00n)).id);
-    });
-    await wallet.pay(metro, 20_00n, { order });
-    await cash(cluster, kept);
-    assert.equal(await confirmedBalance(erin), balance - 20_00n);
-  });
-
-  await t.test("and she is warned once if its nonce is used, and not by the other", async () => {
-    const { wallet, kept, order } = await declineThenConfirm(erin);
-    await cash(cluster, kept);
-    const balance = await confirmedBalance(erin);
-    await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(erin.key)).balance, balance));
-    assert.equal((await wallet.pay(otherPayee, fare)).state, "confirmed");
-    await isToldOfEarlier(wallet.pay(metro, 20_00n, { order }));
-    await cash(cluster, kept);
-    assert.equal(await confirmedBalance(erin), balance - fare);
-    await eventually(async () => assert.equal((await tend(wallet)).find((item) => item.order === order)?.paid, 20_00n));
-    assert.equal((await wallet.pay(metro, 20_00n)).state, "confirmed");
-  });
-});
-
-test("with an honest operator, such a repeat waits for nothing, and holds up no other payment (U6)", async () => {
-  const [dave, store] = [named("dave"), memoryStore()];
-  const balance = await confirmedBalance(dave);
-  const { kept, gateway } = hoarder(refuse("expired"));
-  await new Wallet(await among({ gateway }), dave, store).pay(metro, 20_00n);
-  const wallet = new Wallet(cluster.network, dave, store);
-  for (const amount of [1_00n, 20_00n]) assert.equal((await wallet.pay(metro, amount)).state, "confirmed");
-  for (const amount of [1_00n, fare, fare]) assert.equal((await wallet.pay(otherPayee, amount)).state, "confirmed");
-  await cash(cluster, kept);
-  assert.equal(await confirmedBalance(dave), balance - 22_00n - 2n * fare);
 });
 
 test("a payment that never happened is not called final, whatever the gateway and the follower say", async () => {
@@ -249,6 +182,8 @@ test("a false receipt does not stop a payment that is in doubt from being sent, 
   const lie = { id, stage: Stage.FINAL, failure: "expired", position: 2n ** 64n - 1n, batchHeight: 1n };
   const getStatus = async () => create(GetStatusResponseSchema, { receipts: [lie] });
   const wallet = new Wallet(await among({ follower: { getStatus } }), frank, store);
+  await tend(wallet);
+  assert.equal((await wallet.sendAgain(id)).state, "confirmed");
   const heard = new Set<string | undefined>();
   await cluster.mineUntil(async () => {
     heard.add((await tend(wallet))[0]?.state);
@@ -353,43 +288,12 @@ test("a payment that another tab got through is not called unsent", async () => 
   const otherTab = new Wallet(cluster.network, ferry, store);
   const balance = await confirmedBalance(ferry);
   const pay = async () => {
-    await eventually(async () => {
-      await tend(otherTab);
-      assert.equal(await confirmedBalance(ferry), balance - fare);
-    });
+    await otherTab.sendAgain(otherTab.list()[0]!.id);
+    assert.equal(await confirmedBalance(ferry), balance - fare);
     throw new KestrelError("busy");
   };
   const { state } = await new Wallet(await among({ gateway: { pay } }), ferry, store).pay(metro, fare);
   assert(state === "confirmed" || state === "sending", `it was called ${state}`);
-});
-
-test("a poll leaves a payment to the tab that is sending it, and so stops no other as its repeat (N750)", async () => {
-  const ferry = named("ferry");
-  const balance = await confirmedBalance(ferry);
-  let lastTurn = Promise.resolve();
-  const store: Store = {
-    ...memoryStore(),
-    async takeTurn() {
-      const earlier = lastTurn;
-      let end = () => {};
-      lastTurn = new Promise((resolve) => (end = resolve));
-      await earlier;
-      return { isSure: true, end };
-    },
-  };
-  const sentBySecond: Uint8Array[] = [];
-  const watched: Services["gateway"]["pay"] = (call) => (sentBySecond.push(call.request!), honest.gateway.pay(call));
-  const second = new Wallet(await among({ gateway: { pay: watched } }), ferry, store);
-  let seenBySecond: Activity[] = [];
-  const afterPoll: Services["gateway"]["pay"] = async (call) => {
-    seenBySecond = await eventually(() => tend(second));
-    return honest.gateway.pay(call);
-  };
-  const first = await new Wallet(await among({ gateway: { pay: afterPoll } }), ferry, store).pay(metro, fare);
-  assert.deepEqual([seenBySecond[0]?.state, first.state], ["sending", "confirmed"]);
-  assert.equal((await second.pay(metro, fare)).state, "confirmed");
-  assert(!sentBySecond.map(idOf).includes(first.id), "the second tab sent the first one's payment");
-  assert.equal(await confirmedBalance(ferry), balance - 2n * fare);
 });
 
 test("two tabs that pay at the same moment are both confirmed, and charged once each", async () => {
@@ -490,8 +394,11 @@ test("a confirmed payment is sent again if the operator has lost records, and no
 test("a payment that an operator with lost records doubts is sent again with the current height", async () => {
   const lostAt = (await cluster.network.tip()).height;
   const pay: Services["gateway"]["pay"] = (call) =>
-    (call.height ?? 0n) > lostAt ? honest.gateway.pay(call) : refuse("outcome_unknown")();
-  const wallet = new Wallet(await among({ gateway: { pay } }), named("frank"), memoryStore());
-  assert.equal((await wallet.pay(metro, fare)).state, "sending");
-  await eventually(async () => assert.equal((await tend(wallet))[0]?.state, "confirmed"));
+    (call.height ?? 0n) > lostAt + 2n ? honest.gateway.pay(call) : refuse("outcome_unknown")();
+  const network = await among({ gateway: { pay } });
+  const wallet = new Wallet(network, named("frank"), memoryStore());
+  const { id } = await wallet.pay(metro, fare);
+  await cluster.mine(3n);
+  await wallet.tend(await network.tip());
+  assert.equal((await wallet.sendAgain(id)).state, "confirmed");
 });

@@ -37,7 +37,7 @@ test("a reorg that mines her test money again is not said to have taken it, and 
   await rider.press("Top up $5.00");
   await rider.press("Done");
   await rider.see("$15.00 more is on its way");
-  await sleep(3000);
+  await rider.polled();
   assert.doesNotMatch(await rider.page.innerText("main"), /A reorg undid/);
   await rider.page.getByText("if it was your first").waitFor({ state: "detached" }); // until a base node has said
   assert.match(
@@ -54,7 +54,7 @@ test("a first top-up that was reverted is told of on the first screen", async ()
   await reorgSince(before, true);
   await rider.see("Reverted");
   await rider.see("Your ride code will be here");
-  await rider.sees("A reorg took back your top-up");
+  await rider.see("A reorg took back your top-up");
   await assertOnFirstScreen(rider, "A reorg took back your top-up");
 });
 
@@ -67,16 +67,16 @@ test("her balance and a waiting bill are on a phone's first screen, with her rid
   await rider.open("/");
   await rider.page.getByRole("img", { name: "Your ride code" }).waitFor();
   await rider.seeAmount("Spendable", "$100.00");
-  await assertOnFirstScreen(rider, "You have yet to pay");
+  await assertOnFirstScreen(rider, "You had too little for");
   await assertOnFirstScreen(rider, "$100.00");
 });
 
 test("a withdrawal that she has seen paid out is not brought up again", async () => {
   const rider = await walletOf(named("dave"));
-  await rider.context.route("**/Pay", () => {});
-  const sent = rider.page.waitForRequest("**/Pay");
+  let isTaken = false;
+  await rider.context.route("**/Pay", async (route) => void (isTaken ||= (await route.fetch()).ok())); // she gets no answer
   await withdraw(rider, "7.00");
-  await sent;
+  await eventually(async () => assert(isTaken));
   await rider.page.close();
   await rider.context.unrouteAll();
   await rider.open("/");
@@ -107,17 +107,17 @@ test("a withdrawal that was stuck before an exit does not take her next top-up",
   const rider = await walletOf(signer);
   await cluster.console.censor({ keys: [signer.key] });
   await withdraw(rider, "10.00");
-  await rider.see("Withdrawal · Sending");
+  await rider.see("Withdrawal · No answer");
   await rider.open("/exit.html");
   await rider.press("Get my money out");
   await cluster.mineUntil(() => rider.sees("Your money is out"));
   await rider.open("/");
   await give(signer, 20_00n);
   await cluster.console.censor({});
-  await sleep(8000); // longer than a wallet waits between tries
+  await rider.polled();
   const { balance } = await cluster.network.services.gateway.getConfirmedAccount({ key: signer.key });
   assert.equal(balance, 20_00n);
-  await rider.see("Replaced by your exit");
+  await rider.see("No answer");
   await rider.press("Dismiss");
 });
 

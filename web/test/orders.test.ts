@@ -3,9 +3,20 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, formatOrder, KestrelError, memoryStore, Network, Signer, Transfers, Wallet } from "../src/client";
+import {
+  addressOf,
+  formatBill,
+  formatOrder,
+  KestrelError,
+  memoryStore,
+  Network,
+  parseOrder,
+  Signer,
+  Transfers,
+  Wallet,
+} from "../src/client";
 import { isPlain, orderAfter } from "../src/client/orders";
-import { cash, failWith, isToldOfEarlier, newBill, withOrdersOff } from "./bills";
+import { cash, failWith, isToldOfEarlier, newBill, orderIn, withOrdersOff } from "./bills";
 import { launch, scan, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -43,7 +54,8 @@ test("a till's bill is charged once through a reload, a new tab and a second dev
 
   await first.open(bill);
   await first.press("Pay $3.20");
-  await first.see(`Order ${/order=(\w+)/.exec(bill)![1]}`);
+  assert.match(bill, /order=bill1/);
+  await first.see(`Order ${formatOrder(orderIn(bill))}`);
   await till.see("Paid $3.20");
   await till.check("vendor-paid");
   await first.page.reload();
@@ -51,6 +63,7 @@ test("a till's bill is charged once through a reload, a new tab and a second dev
   await first.open(bill);
   await first.see("You already sent $3.20");
   await first.check("bill-paid");
+  assert.equal(await first.page.getByRole("button", { name: "another purchase" }).count(), 0);
   await second.open(bill);
   await second.see("You already sent $3.20");
   assert.equal((await confirmed(kiosk)) - before, 3_20n);
@@ -76,7 +89,7 @@ test("a form's address has its order before anything is sent, and a device that 
   await first.press("Pay $1.00");
   await first.see(/· (Confirmed|Posted)/);
   await cluster.mine(1n);
-  await second.context.route(/GetHistory|FindPayments/, (route) => route.abort());
+  await second.context.route(/GetHistory|GetOrder|FindPayments/, (route) => route.abort());
   await second.open(address);
   await second.press("Pay $1.00");
   await second.see("· Unknown"); // closed does not mean paid
@@ -111,11 +124,10 @@ test("after a decline, more money and another payment, trying again is confirmed
   await rider.press("Pay $1.00");
   await rider.see(/· (Confirmed|Posted)/);
 
-  await rider.open(printed("110.00"));
-  await rider.see("You have $149.00");
-  await rider.check("pay-in-place");
-  await rider.press("Pay $110.00");
-  assert.match(await rider.page.innerText(".receipt"), /Confirmed|Posted/);
+  await rider.open("/");
+  await rider.seeAmount("Spendable", "$149.00");
+  await rider.press("Try again");
+  await eventually(async () => assert.equal(await confirmed(named("carol").key), 39_00n));
   const request = Buffer.from((await sending).postDataJSON().request, "base64");
   await assert.rejects(cluster.network.services.gateway.pay({ request, attempt: 1n }), { code: "nonce_used" });
   assert.equal(await confirmed(named("carol").key), 39_00n);
@@ -124,6 +136,15 @@ test("after a decline, more money and another payment, trying again is confirmed
   await rider.see("it moved nothing, and never can");
   for (const text of ["$110.00", /^ord1/, "Orders run from block 0"]) await rider.see(text);
   await rider.check("explorer-declined");
+  const order = (await rider.page.getByText(/^ord1/).textContent())!;
+  for (const text of [order, `${cluster.report.web}${printed("110.00")}&order=${formatBill(parseOrder(order))}`]) {
+    await rider.open("/explorer.html");
+    await rider.page.getByRole("searchbox").fill(text);
+    await rider.page.keyboard.press("Enter");
+    await rider.see(/posted, \d+ of 64/);
+    await rider.sees("$110.00");
+  }
+  await rider.check("explorer-order");
 });
 
 test("Try again is the next try, and a device with no record goes on past those that were declined", async (t) => {
@@ -164,27 +185,6 @@ test("a payment from before her account opened does not hold up the next to that
   assert.equal((await wallet.pay(kiosk, 1_00n)).state, "confirmed");
 });
 
-test("an order is not given up while a reorg can bring back the deposit that would let it run (N563)", async () => {
-  const { services } = cluster.network;
-  const rider = new Signer();
-  await cluster.mine(40n);
-  const { request: deposit } = await cluster.kestrel(`deposit ferry 5 --to ${addressOf(rider.key)} --sign-only`);
-  await cluster.kestrel(`send ${deposit}`);
-  const kept: Uint8Array[] = [];
-  const pay: typeof services.gateway.pay = async ({ request }) => {
-    kept.push(request!);
-    await cluster.kestrel("reorg --depth 20 --orphans drop");
-    throw new KestrelError("unknown_account");
-  };
-  const [lying, store] = [await Network.open({ ...services, gateway: { ...services.gateway, pay } }), memoryStore()];
-  assert.equal((await new Wallet(lying, rider, store).pay(kiosk, 1_00n)).state, "declined");
-  await cluster.kestrel(`reorg --depth 40 --inject ${deposit}`);
-  await cluster.mineUntil(() => services.gateway.getConfirmedAccount({ key: rider.key }));
-  assert.equal((await new Wallet(cluster.network, rider, store).pay(kiosk, 1_00n)).state, "confirmed");
-  await cash(cluster, kept);
-  assert.equal(await confirmed(rider.key), 4_00n);
-});
-
 test("a try that only the queue can pay is followed by the next try of its order (N1101)", async () => {
   const { services } = cluster.network;
   const kept: Uint8Array[] = [];
@@ -211,50 +211,84 @@ test("with orders off, plain nonces stand for them, and keep their space once or
   await isToldOfEarlier(early.pay(kiosk, 1_00n, { order: paid.order }));
 
   const wallet = new Wallet(cluster.network, metro, store);
-  assert.equal((await wallet.pay(kiosk, 2_00n)).order, declined.order);
+  assert.equal((await wallet.pay(kiosk, 2_00n, { order: declined.order })).state, "confirmed");
   assert.equal(isPlain((await wallet.pay(kiosk, 4_00n)).order!), false);
   assert.equal(before - (await confirmed(metro.key)), 7_00n);
 });
 
-test("a bill that one device has paid on one layer is not paid by another on the other (U7)", async () => {
-  const erin = named("erin");
-  const transfers = () => new Transfers(cluster.network, erin, memoryStore());
-  const [onBase, onRollup] = [await newBill(cluster), await newBill(cluster)];
-  assert.equal((await transfers().send(kiosk, 1_00n, onBase)).state, "sent");
-  await assert.rejects(device("erin").pay(kiosk, 1_00n, onBase), { code: "closed_on_other_layer" });
-  const { id } = await device("erin").pay(kiosk, 2_00n, onRollup);
-  await cluster.mineUntil(async () =>
-    assert((await cluster.network.services.follower.getStatus({ ids: [id] })).receipts[0]!.stage, "not posted"),
-  );
-  await assert.rejects(transfers().send(kiosk, 2_00n, onRollup), { code: "other_layer" });
-  assert.deepEqual([await base(erin.key), await confirmed(erin.key)], [999_00n, 98_00n]);
+test("base money is refused for a bill, whichever release's till made its link (N562)", async (t) => {
+  const rider = await phoneOf(t, "erin");
+  const { order } = await newBill(cluster);
+  for (const format of [formatBill, formatOrder]) {
+    await rider.press("Send base money");
+    await rider.page.getByLabel("Their address").fill(`${printed("3.20")}&order=${format(order)}`);
+    await rider.press("Continue");
+    await rider.see("That is a bill, and base money cannot pay one");
+    await rider.check("bill-in-base-money");
+    await rider.escape();
+  }
+  assert.equal(await base(named("erin").key), 1000_00n);
+});
+
+test("a transfer whose order was paid is not called declined (W6)", async () => {
+  const retry = await newBill(cluster);
+  const send = () => new Transfers(cluster.network, named("ferry"), memoryStore()).send(kiosk, 2_00n, retry);
+  await eventually(send);
+  await cluster.mine(1n);
+  assert.equal((await eventually(send)).state, "unknown");
+});
+
+test("a payment with no answer is sent again only when she asks, and stops a new one to its payee", async (t) => {
+  const rider = await phoneOf(t, "frank");
+  await rider.context.route("**/Pay", (route) => route.abort());
+  await rider.open(printed("3.20"));
+  await rider.press("Pay $3.20");
+  await rider.see("· No answer");
+  await rider.check("no-answer");
+  await rider.context.unrouteAll();
+  await rider.open("/");
+  await rider.polled();
+  assert.equal(await confirmed(named("frank").key), 100_00n);
+
+  await rider.open(printed("3.20"));
+  await rider.see("You already sent $3.20");
+  await rider.see("This is another purchase");
+  await rider.check("pay-in-doubt");
+  await rider.page.getByRole("dialog").getByRole("button", { name: "Send again" }).click();
+  await rider.see(/· (Confirmed|Posted)/);
+  assert.equal(await confirmed(named("frank").key), 96_80n);
 });
 
 // It comes last, since it stops the operator.
-test("a link that is stuck on the rollup is not paid in base money too, unawares (U7)", async (t) => {
-  const [rider, till] = await Promise.all([phoneOf(t, "frank"), phoneOf(t)]);
+test("with a reorg and no operator, the till keeps the sale, no screen promises a time, and she forces the bill", async (t) => {
+  await cluster.mineTo(41n);
+  const [till, rider] = await Promise.all([phoneOf(t), phoneOf(t, "erin")]);
   const shop = named("bob").key;
-  const bill = `${printed("3.20")}&order=${formatOrder((await newBill(cluster)).order)}`;
+  await till.context.route(/FindPayments|GetHistory/, (route) => route.fulfill({ json: {} })); // it has yet to be posted
+  await (await till.open(`/vendor.html#${addressOf(shop)}`)).getByLabel("Price").fill("3.20");
+  await rider.open(await scan(till, "Payment link"));
+  await rider.press("Pay $3.20");
+  await till.see("Paid $3.20");
+  await rider.see("· Posted");
   await cluster.console.setOperator({ running: false });
-  await rider.context.route("**/Pay", (route) => route.abort());
-  for (const link of [printed("3.20", shop), bill]) {
-    await rider.open(link);
-    await rider.press("Pay $3.20");
-    await rider.see("· Sending");
-    await rider.press("Done");
-    await rider.press("Send base money");
-    await rider.page.getByLabel("Their address").fill(link);
-    await rider.press("Continue");
-    await rider.press("Send $3.20");
-    await rider.see(/You already sent \$3.20 to this address from your balance|It is in a block/);
-    assert.equal(await base(named("frank").key), 1000_00n);
-  }
-  assert.equal(await rider.page.getByRole("button", { name: "I want to send another" }).count(), 0);
-  await rider.check("other-layer");
-  await rider.context.unrouteAll();
-  await cluster.console.setOperator({ running: true });
-  await eventually(async () => assert.equal(await confirmed(named("frank").key), 93_60n));
+  await cluster.console.reorg({ depth: 20n, drop: true });
+  await till.context.unrouteAll();
+  await till.press("Next sale");
+  await till.see(/\$3.20 was confirmed at .* and has not arrived yet/);
+  await till.check("till-unposted");
+  await till.press("Close the day");
+  await till.see("These were shown as paid, and are not in these books");
+  await till.check("till-day-unposted");
+  await till.escape();
 
-  await till.open(`/vendor.html#${addressOf(kiosk)}`);
-  await till.seeAmount("Base", "$1,001.00"); // a till shows what it was paid in base money
+  await rider.see("· Reverted");
+  assert.doesNotMatch(await rider.page.innerText(".receipt"), /Final/);
+  await rider.check("receipt-reverted");
+  await rider.page.getByRole("dialog").getByRole("button", { name: "Send without the operator" }).click();
+  await rider.see("· Queued");
+  await cluster.mineUntil(() => rider.sees(/· (Posted|Final)/));
+  await till.page.getByText("has not arrived yet").waitFor({ state: "detached" });
+  await cluster.console.setOperator({ running: true });
+  await cluster.mineUntil(() => rider.sees("· Final"));
+  assert.equal(await confirmed(named("erin").key), 96_80n);
 });

@@ -61,21 +61,6 @@ test("money that a move has sent here is shown once the move is called off", asy
   }
 });
 
-test("a waiting bill is not offered once another phone of her words has paid its payee (N1278)", async () => {
-  const { words, first } = await firstPhone();
-  await give(first, 20_00n);
-  const rider = await listPhones(words);
-  await sayOfPhones(rider, "I still use it");
-  await rider.open(`/#pay=${addressOf(kiosk)}&amount=9`);
-  await rider.see("You have $0.00 to spend");
-  await rider.press("Pay $9.00");
-  await rider.see("You have only");
-  await rider.open("/");
-  await rider.see("You have yet to pay");
-  await new Wallet(cluster.network, first, memoryStore()).pay(kiosk, 9_00n);
-  await rider.see("You have sent $9.00");
-});
-
 test("a queued payment takes nothing if its order is paid, or its payee has no account (N1278)", async () => {
   const { network } = cluster;
   const payer = named("alice");

@@ -9,7 +9,8 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
 import pages from "../package.json";
-import { addressOf, memoryStore, parseOrder, Wallet } from "../src/client";
+import { addressOf, memoryStore, Wallet } from "../src/client";
+import { orderIn } from "./bills";
 import { Cluster, eventually, named, repository } from "./harness";
 
 const web = join(repository, "web");
@@ -51,7 +52,7 @@ test("a till of thirty lines passes its types, and follows one sale though its f
   let printed = "";
   for (const stream of [till.stdout, till.stderr]) stream.on("data", (chunk) => (printed += chunk));
   await eventually(async () => assert.match(printed, /order=\w+\n/));
-  const order = parseOrder(/order=(\w+)/.exec(printed)![1]!);
+  const order = orderIn(printed);
   printed = "";
 
   const wallet = (name: string) => new Wallet(cluster.network, named(name), memoryStore());

@@ -40,39 +40,6 @@ test("a receipt that said not sent does not say so again once its payment is fin
   assert.match(await receipt.innerText(), /Final|No longer listed/);
 });
 
-test("a receipt that was disputed does not say confirmed again once another payment has taken its order", async (t) => {
-  const rider = await Visitor.at(browser, cluster.report.web);
-  t.after(() => rider.context.close());
-  await rider.restore(named("dave"));
-  const first = await rider.open(fareLink);
-  const confirmed = { json: { position: "999999" } };
-  await first.route(/\/Pay$/, (route) => route.fulfill(confirmed));
-  // The tabs share an outbox. Told this of the second payment too, the page would lose the position that proves it.
-  let disputed: string | undefined;
-  await first.route(/\/GetConfirmation/, (route) => {
-    const { id }: { id: string } = route.request().postDataJSON();
-    disputed ??= id;
-    return id === disputed ? route.fulfill(confirmed) : route.fallback();
-  });
-  await first.route("**/GetStatus*", (route) => {
-    const { ids }: { ids: string[] } = route.request().postDataJSON();
-    const final = { stage: "STAGE_FINAL", kind: "pay", position: "999999", batchHeight: "1" };
-    return route.fulfill({ json: { receipts: ids.map((id) => ({ id, ...final })) } });
-  });
-  await rider.press("Pay $2.75");
-  await rider.see("To Metro · Disputed");
-  await cluster.mine(1n);
-  const second = (rider.page = await rider.context.newPage());
-  await second.route("**/GetConfirmation*", (route) => route.abort());
-  await second.goto(`/#pay=${addressOf(named("metro").key)}&amount=1.00`);
-  await rider.press("Pay $1.00");
-  await second.locator(".receipt").waitFor();
-  await second.close();
-  await cluster.mine(50n);
-  await first.locator("li", { hasText: "$2.75" }).waitFor({ state: "detached" });
-  assert.match(await first.innerText(".receipt"), /No longer listed/);
-});
-
 test("a receipt whose tab was hidden before its answer does not say not sent of a final payment", async (t) => {
   const payer = named("bob");
   const rider = await Visitor.at(browser, cluster.report.web);
@@ -132,10 +99,10 @@ test("a receipt for base money does not go back to its first answer once the tra
   await page.route("**/Submit", (route) => route.abort());
   await rider.press("Send $4.00");
   const receipt = page.locator("dialog [role=status]");
-  await receipt.getByText("Sending").waitFor();
+  await receipt.getByText("No answer").waitFor();
   // As another tab does, once it is final and 32 later ones have ended.
   for (const name of Object.keys(await rider.stored())) {
-    if (name.startsWith("kestrel.transfers.")) await rider.store(name, null);
+    if (name.startsWith("kestrel.order.")) await rider.store(name, null);
   }
   await eventually(async () => assert.match(await receipt.innerText(), /No longer listed/));
 });

@@ -2,12 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Network, prepareRefund, Stage } from "../src/client";
-import { concat, u32 } from "../src/client/bytes";
+import { KestrelError, type Network, prepareRefund, Stage } from "../src/client";
+import { OrderState } from "../src/client/gen/kestrel/v1/follower_pb";
 import type { Execution } from "../src/client/network";
 import { formatOrder, newOrder, orderAfter } from "../src/client/orders";
 import { amendsNumber } from "../src/client/refunds";
-import { signRequest } from "../src/client/transactions";
 import { named } from "./harness";
 
 const [rider, kiosk, office] = [named("alice"), named("kiosk"), named("metro")];
@@ -33,12 +32,10 @@ interface Scene {
   /** What the caller says of the sale. */
   claimed?: object;
   office?: string;
-  /** The base node says how many runs there are, so that all can be read. */
-  isAudited?: boolean;
+  /** A base site says what each key has paid. */
+  isVouched?: boolean;
   /** What the follower says of the refund, if not what it says of the sale. */
   receipt?: object;
-  /** Every block has this transaction. */
-  mined?: Uint8Array;
 }
 
 /** The follower says that there is a refund at position 2, or not. The base node has `executed` there. */
@@ -52,22 +49,25 @@ function prepare(window: keyof typeof windows, height: bigint, says: boolean, ex
     getStatement: async () => ({ lines: [] }),
     findPayments: async () => ({
       height,
-      receipts: says ? [{ ...sale, id: "refund", position: 2n, ...scene.receipt }] : [],
+      receipts: says ? [{ ...sale, id: "refund", position: 2n, sale: "", ...scene.receipt }] : [],
     }),
   };
-  const body = concat(new Uint8Array(368), ...(scene.mined ? [u32(scene.mined.length), scene.mined] : []));
+  async function getOrder({ questions: [{ payer }] }: { questions: [{ payer: string }] }) {
+    if (!scene.isVouched) throw new KestrelError("not_found");
+    const isHers = (executed as Execution | undefined)?.request.from === payer;
+    const paid = isHers ? { ...sale, id: "refund", position: 2n, stage: Stage.FINAL, sale: "" } : undefined;
+    return { height, orders: [{ state: paid ? OrderState.PAID : OrderState.FORGOTTEN, paid, renewals: [] }] };
+  }
   const network = {
     params: { chain },
-    services: { follower, base: { getBlock: async () => ({ block: body, size: BigInt(body.length) }) } },
+    services: { follower, base: { getOrder } },
     tip: async () => ({ height, fork: 0n, settled: { height: height - 64n, clock: height - 128n } }),
     payouts: async () => [],
     nonceWindow: async () => ({
       height: height - 40n,
       nextNonce: 0n,
       gaps: windows[window],
-      position: scene.isAudited ? BigInt(runs.size + 1) : undefined,
     }),
-    header: async () => ({ settled: { position: 1n } }),
     executedAt: async (places: bigint[]) =>
       new Map([...runs].filter(([at]) => places.includes(at))) as Map<bigint, Execution>,
   };
@@ -75,8 +75,8 @@ function prepare(window: keyof typeof windows, height: bigint, says: boolean, ex
 }
 
 test("a refund has one order and the sale's expiry, whatever the follower says", async () => {
-  assert.deepEqual(await prepare("untouched", expiry, false), { order, expiry, isRefund: true });
-  assert.deepEqual(await prepare("untouched", expiry, true), { order, expiry, isRefund: true });
+  assert.deepEqual(await prepare("untouched", expiry, false), { order, expiry, sale: 1n });
+  assert.deepEqual(await prepare("untouched", expiry, true), { order, expiry, sale: 1n });
   await assert.rejects(prepare("untouched", block + 63n, false), { code: "too_early" });
   await assert.rejects(prepare("untouched", expiry, false, undefined, { claimed: { from: office.key } }), {
     code: "bad_proof",
@@ -92,17 +92,19 @@ test("a refund that is hidden is not paid again", async () => {
   const offices = refundBy(office.key, expiry + 200n);
   assert.equal(await prepare("untouched", expiry + 300n, true, offices, { office: office.key }), undefined);
   await assert.rejects(prepare("untouched", expiry + 1n, false), { code: "too_early" });
-  const hidden = (isAudited: boolean) =>
-    prepare("untouched", expiry + 500n, false, offices, { office: office.key, isAudited });
+  const hidden = (isVouched: boolean) =>
+    prepare("untouched", expiry + 500n, false, offices, { office: office.key, isVouched });
   await assert.rejects(hidden(false), { code: "refund_unknown", order });
   assert.equal(await hidden(true), undefined);
 });
 
 test("a sale that has expired is refunded in the payee's turn (N771)", async () => {
-  assert.deepEqual(await prepare("untouched", expiry + 500n, false), { order, expiry: expiry + 768n, isRefund: true });
+  assert.deepEqual(await prepare("untouched", expiry + 500n, false), { order, expiry: expiry + 768n, sale: 1n });
   await assert.rejects(prepare("untouched", expiry + 900n, false), { why: "office's turn" });
-  const hidden = prepare("untouched", expiry + 500n, false, refundBy(office.key, expiry + 200n), { isAudited: true });
-  await assert.rejects(hidden, { code: "refund_unknown" });
+  const offices = refundBy(office.key, expiry + 200n);
+  await assert.rejects(prepare("untouched", expiry + 500n, true, offices, { isVouched: true }), {
+    code: "refund_unknown",
+  });
 });
 
 test("her own refund that no base node has executed yet is pending (N1245)", async () => {
@@ -114,19 +116,6 @@ test("her own refund that no base node has executed yet is pending (N1245)", asy
     batchHeight: 2990n,
   };
   await assert.rejects(prepare("forgotten", 3000n, true, undefined, { receipt }), { why: "pending" });
-});
-
-test("a refund gets no new order once base money has paid its first (N1252)", async () => {
-  const mined = signRequest(chain, kiosk, { kind: "transfer", to: rider.key, amount: 3_20n, nonce: order, expiry });
-  await assert.rejects(prepare("forgotten", 3000n, false, undefined, { isAudited: true, mined }), {
-    code: "refund_unknown",
-  });
-});
-
-test("nor once a withdrawal to the buyer has (N1398)", async () => {
-  const burn = refundBy(kiosk.key, 1100n);
-  burn.request.kind = "burn";
-  assert.equal(await prepare("used", 1200n, false, burn, { isAudited: true }), undefined);
 });
 
 test("a refund that is invented, or a stranger's payment, is not taken for one", async () => {
@@ -141,18 +130,18 @@ test("after the sale's expiry, a key that is not her office's has not refunded i
 });
 
 test("an order that went to another payer, or was forgotten, gives way to the next (N1140, N771)", async () => {
-  const scene = { isAudited: true };
+  const scene = { isVouched: true };
   const twins = refundBy(kiosk.key, 1100n);
   twins.request.to = named("bob").key;
   assert.deepEqual(await prepare("used", 1200n, false, twins, scene), {
     order: newOrder(block + 1n, 5n),
     expiry,
-    isRefund: true,
+    sale: 1n,
   });
   assert.deepEqual(await prepare("forgotten", 3000n, false, undefined, scene), {
     order: newOrder(2000n, 5n),
     expiry,
-    isRefund: true,
+    sale: 1n,
   });
   assert.equal(await prepare("forgotten", 3000n, false, refundBy(kiosk.key, 1100n), scene), undefined);
 });
@@ -171,10 +160,10 @@ test("two sales that differ only late in their IDs have a refund each (N1140)", 
     nonceWindow: async () => ({ nextNonce: 0n, gaps: [] }),
     executedAt: async (places: bigint[]) => new Map(places.map((at) => [at, runs[Number(at)]])),
   } as unknown as Network;
-  assert.deepEqual(await prepareRefund(network, twins[0]!), { order, expiry, isRefund: true });
+  assert.deepEqual(await prepareRefund(network, twins[0]!), { order, expiry, sale: 1n });
   assert.deepEqual(await prepareRefund(network, twins[1]!), {
     order: newOrder(block + 4n, 5n),
     expiry,
-    isRefund: true,
+    sale: 1n,
   });
 });

@@ -45,12 +45,6 @@ async function nonceShown(): Promise<bigint> {
   return decodeRequest(cluster.network.params.chain, payment).nonce;
 }
 
-async function pressForNewTicket(button: string): Promise<void> {
-  const before = await code();
-  await rider.press(button);
-  await eventually(async () => assert(!isSameTicket(await code(), before), "the ticket is the same"));
-}
-
 async function loseSignal(finalRows: number): Promise<void> {
   await rider.hasStored("seen", new RegExp(`("final".*){${finalRows}}`));
   await rider.context.setOffline(true);
@@ -156,8 +150,7 @@ test("a fare that was declined opens the gate as its order's next try, once she 
   await rider.see("This fare was not charged. There was not enough money");
   await rider.check("ride-declined");
   await cluster.kestrel(`pay alice ${addressOf(signer.key)} 5`);
-  await pressForNewTicket("I have topped up");
-  assert.equal(await nonceShown(), order + 1n);
+  await eventually(async () => assert.equal(await nonceShown(), order + 1n));
   assert.equal(await south.tap(rider), "open");
   await rider.seeAmount("Spendable", "$3.00");
 });

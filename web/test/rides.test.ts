@@ -1,6 +1,5 @@
 // What a wallet signs for a ride, and which debts it believes. It needs no cluster: the test sets the chain and the clock.
 
-import { create } from "@bufbuild/protobuf";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { base32nopad } from "@scure/base";
 import assert from "node:assert/strict";
@@ -20,7 +19,8 @@ import {
 } from "../src/client";
 import { isSameTicket, parseAgency, parseRider, rideCode } from "../src/client/agency";
 import { fromHex, Reader, toHex } from "../src/client/bytes";
-import { ReceiptSchema, Stage } from "../src/client/gen/kestrel/v1/follower_pb";
+import { Tier } from "../src/client/gen/kestrel/v1/common_pb";
+import { OrderState } from "../src/client/gen/kestrel/v1/follower_pb";
 import { statement } from "../src/client/keys";
 import { heightOf, newOrder, type NonceWindow, orderAfter } from "../src/client/orders";
 import { KnownTerms } from "../src/client/terms";
@@ -224,12 +224,16 @@ test("a debt is believed only if she signed its ticket, and that can never be ch
     gaps: [{ from, to: 2n ** 64n - 1n }],
   });
   const closed = usedBelow(orderAfter(nonce));
-  async function offers(claimed: Debt[], window: NonceWindow, stage = Stage.UNSPECIFIED, height = 2040n) {
-    const getStatus = async () => ({ height, receipts: [create(ReceiptSchema, { stage })] });
+  /** The site's follower says that every order was forgotten, and a base site says `state`. */
+  async function offers(claimed: Debt[], window: NonceWindow, state = OrderState.FORGOTTEN) {
+    const saying = (state: OrderState) => ({
+      getOrder: async () => ({ orders: [{ state, tier: Tier.FINAL, renewals: [] }] }),
+    });
     const network = {
       params,
-      services: { follower: { getStatus } },
+      services: { follower: saying(OrderState.FORGOTTEN), base: saying(state) },
       tip: async () => ({}),
+      header: async () => ({ batchClock: window.clock }),
       nonceWindow: async () => ({ ...window, height: 2000n }),
     };
     return (await checkDebts(network as unknown as Network, alice, claimed, [])).length;
@@ -238,8 +242,9 @@ test("a debt is believed only if she signed its ticket, and that can never be ch
   assert.equal(await offers([debt], usedBelow(nonce + 1n)), 1, "declined");
   assert.equal(await offers([debt], usedBelow(nonce, 44_201n)), 1, "expired");
   assert.equal(await offers([debt], usedBelow(nonce, 44_200n)), 0, "it can still be charged");
-  assert.equal(await offers([debt], closed, Stage.FINAL), 0, "it was paid");
-  assert.equal(await offers([debt], closed, Stage.UNSPECIFIED, 1999n), 0, "the follower is behind");
+  assert.equal(await offers([debt], closed, OrderState.PAID), 0, "it was paid");
+  assert.equal(await offers([debt], closed, OrderState.UNSPECIFIED), 0, "the base site's follower is behind");
+  assert.equal(await offers([debt], closed, OrderState.PRUNED), 0, "nobody keeps its block");
   assert.equal(await offers([{ ...debt, amount: 975n }], closed), 0, "she signed another amount");
   assert.equal(await offers([{ ...debt, repayOrder: orderAfter(repayOrder) }], closed), 0, "it would not repay");
 });

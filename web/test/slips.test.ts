@@ -66,7 +66,7 @@ test("a bill that she cannot cover waits through a top-up, and keeps its order",
   await dave.press("Done");
   await rider.topUpWithTestMoney("20.00");
   await dave.open("/");
-  await dave.see("You have yet to pay $120.00 to Kiosk");
+  await dave.see("You had too little for $120.00 to Kiosk");
   await cluster.mineUntil(() => dave.sees("You have enough now"));
   await dave.check("bill-waiting");
   await dave.press("Go on to pay");
@@ -74,7 +74,7 @@ test("a bill that she cannot cover waits through a top-up, and keeps its order",
   await dave.see(`Order ${order}`);
   await dave.press("Done");
   await dave.seeAmount("Spendable", "$10.00");
-  assert.equal(await dave.page.getByText("You have yet to pay").count(), 0);
+  assert.equal(await dave.page.getByText("You had too little for").count(), 0);
   await dave.context.close();
 });
 

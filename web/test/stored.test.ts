@@ -6,6 +6,7 @@ import { extname } from "node:path";
 import { after, before, test } from "node:test";
 import type { Browser, Route } from "playwright-core";
 import { addressOf } from "../src/client";
+import { shortAddress } from "../src/ui/format";
 import { cash, failWith } from "./bills";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named, repository } from "./harness";
@@ -33,7 +34,7 @@ function serveReleased(route: Route): Promise<void> {
   return route.fulfill({ body, contentType: types[extname(name)] });
 }
 
-test("the released pages' key, names, payments and transfers open, with the unpaid ones as orders", async () => {
+test("the released pages' key, names, payments and transfers open, and each unpaid one is charged once when she sends it again", async () => {
   const dave = named("dave");
   const rider = await Visitor.at(browser, cluster.report.web, { permissions: ["local-network-access"] });
   const kept: Uint8Array[] = [];
@@ -75,20 +76,29 @@ test("the released pages' key, names, payments and transfers open, with the unpa
 
   await rider.open("/");
   const rows = async () => (await rider.page.locator(".activity li").allInnerTexts()).join();
-  for (const row of [/To metro\s+−\$1.00\s+Posted/, /To ferry\s+−\$2.00\s+Posted/, /To kiosk\s+−\$4.00\s+Declined/]) {
+  for (const row of [
+    /To metro\s+−\$1.00\s+Posted/,
+    /To ferry\s+−\$2.00\s+No answer/,
+    /To kiosk\s+−\$4.00\s+Declined/,
+  ]) {
     await eventually(async () => assert.match(await rows(), row));
   }
+  await rider.polled();
+  await rider.seeAmount("Spendable", "$99.00");
+  await rider.seeAmount("Base", "$1,000.00");
+  const remedy = (text: string, button: string) =>
+    rider.page.locator(".activity li, div.small", { hasText: text }).getByRole("button", { name: button }).click();
+  await remedy("To ferry", "Send again");
+  await remedy("To kiosk", "Try again");
+  await remedy(`$7.00 to ${shortAddress(named("carol").key)}`, "Send again");
+  await rider.seeAmount("Spendable", "$93.00");
   await rider.seeAmount("Base", "$993.00");
-  await sendBase("bob", "Sent");
-  await rider.open(`/#pay=${addressOf(named("ferry").key)}&amount=2`);
-  await rider.see("and left before its answer");
-  await pay("kiosk", "4.50", "Confirmed|Posted");
   await pay("kiosk", "8.00", "Confirmed|Posted");
   await rider.check("released-storage");
 
   await cash(cluster, kept);
   await assert.rejects(cluster.network.submit(declined), { code: "nonce_used" });
   await cluster.mineUntil(async () => assert.doesNotMatch(await rows(), /Posted|Confirmed|Declined/));
-  await rider.seeAmount("Final", "$84.50");
-  await rider.seeAmount("Base", "$986.00");
+  await rider.seeAmount("Final", "$85.00");
+  await rider.seeAmount("Base", "$993.00");
 });

@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { memoryStore, parseOrder, readStatement, Wallet } from "../src/client";
+import { memoryStore, readStatement, Wallet } from "../src/client";
+import { orderIn } from "./bills";
 import { launch, scan, Visitor, zoneAtNoon } from "./browser";
 import { Cluster, named } from "./harness";
 
@@ -26,7 +27,7 @@ test("the till counts no refund as a sale, tells a split bill from a double one,
   const rowOf = ({ id }: { id: string }) => page.locator(`li[data-id="${id}"]`);
   await page.getByLabel("Price").fill("3.20");
   async function sell(amount: bigint, shown: string) {
-    const order = parseOrder(/order=(\w+)/.exec(await scan(till, "Payment link"))![1]!);
+    const order = orderIn(await scan(till, "Payment link"));
     const { id } = await walletOf("bob").pay(kiosk.key, amount, { order });
     await till.see(shown);
     await till.press("Next sale");
@@ -90,35 +91,23 @@ test("a period that has only just begun is too early, and the one before it clos
   assert.deepEqual([ended.entries, ended.closing, ended.complete], [entries + 1, closing + 1_00n, true]);
 });
 
-test("a refund whose order the base account has forgotten is sent, and is not called made while it has no verdict (W7)", async () => {
+test("a refund is not called made while it has no verdict, and sending it again refunds once (W7)", async () => {
   const vendor = named("frank");
   const till = await Visitor.at(browser, cluster.report.web);
   await till.restore(vendor);
   const page = await till.open("/vendor.html");
-  const idleBill = await scan(till, "Payment link");
   const { id } = await walletOf("erin").pay(vendor.key, 3_20n);
   const refund = page.locator(`li[data-id="${id}"]`).getByRole("button", { name: "Refund" });
   await cluster.mineUntil(async () => assert.equal(await refund.count(), 1));
-  await page.getByLabel("Price").fill("1");
-  await page.getByText(/order=(\w+)/.exec(idleBill)![1]!).waitFor({ state: "detached" });
-
-  const forgotten = { orderClosed: true, orderClosedForGood: false };
-  await till.context.route("**/GetBaseAccounts*", async (route) => {
-    const { accounts } = await (await route.fetch()).json();
-    await route.fulfill({ json: { accounts: [{ ...accounts[0], ...forgotten }] } });
-  });
   await till.context.route("**/Pay", (route) => route.abort());
   await till.unlocked();
   await refund.click();
   await till.press("Refund $3.20");
-  await till.see("I have not paid it back in base money"); // a reorg may just have taken such a payment
-  forgotten.orderClosedForGood = true;
-  await cluster.mine(40n);
-  await till.press("Refund $3.20");
-  await till.see("· Sending");
+  await till.see("· No answer");
   await till.press("Done");
   await till.see("Refund on its way");
   assert.equal(await refund.count(), 0);
   await till.context.unrouteAll({ behavior: "ignoreErrors" });
+  await till.press("Send again");
   await page.getByText("Refunded", { exact: true }).waitFor();
 });

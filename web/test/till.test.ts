@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, formatOrder, memoryStore, parseOrder, prepareRefund, readHistory, Wallet } from "../src/client";
+import { addressOf, formatOrder, memoryStore, prepareRefund, readHistory, Wallet } from "../src/client";
 import { newOrder } from "../src/client/orders";
-import { Purchases } from "../src/client/purchases";
+import { orderIn } from "./bills";
 import { lowestOpenOrder } from "../src/client/refunds";
 import { launch, scan, Visitor, zoneAtNoon } from "./browser";
 import { Cluster, eventually, named } from "./harness";
@@ -36,8 +36,8 @@ test("the next try of a declined refund keeps its expiry (N771)", async () => {
   const intent = { order: network.drawOrder(tip), expiry: tip.height + 20_000n };
   const first = await wallet.pay(named("erin").key, 1_000_00n, intent);
   await wallet.tryAgain(first.id);
-  const expiries = new Purchases(network, signer, store).outbox.list().map(({ expiry }) => expiry);
-  assert.deepEqual(expiries, [intent.expiry]);
+  const expiries = wallet.records().flatMap(({ purchase }) => purchase.tries.map(({ expiry }) => expiry));
+  assert.deepEqual(new Set(expiries), new Set([intent.expiry]));
 });
 
 test("a bill that two keys paid is shown, is refunded once, and the day closes on the chain's balance", async () => {
@@ -48,7 +48,7 @@ test("a bill that two keys paid is shown, is refunded once, and the day closes o
   await till.restore(kiosk);
   const page = await till.open("/vendor.html");
   await page.getByLabel("Price").fill("3.20");
-  const order = parseOrder(/order=(\w+)/.exec(await scan(till, "Payment link"))![1]!);
+  const order = orderIn(await scan(till, "Payment link"));
   await cluster.mine(10n);
   await new Wallet(network, named("bob"), memoryStore()).pay(kiosk.key, 3_20n, { order });
   await till.see("Paid $3.20");
@@ -92,7 +92,10 @@ test("a bill that two keys paid is shown, is refunded once, and the day closes o
   const offset = timezoneId === "Etc/GMT+0" ? "Z" : "[+-]\\d\\d:00";
   assert.match(day, /gift\r\n,0,opening balance,,,,100.00,,,\r\n/);
   assert.match(day, new RegExp(`${offset},\\d+,refund,.*,-3.20,103.20,\\w+,${id},`));
-  assert.match(day, /\r\n,,left out as not yet final: 0 posted so far,+\r\n,\d+,closing balance,,,,103.20,,,\r\n$/);
+  assert.match(
+    day,
+    /\r\n,,left out as not yet final: whatever comes later in the day,+\r\n,\d+,closing balance,,,,103.20,,,\r\n$/,
+  );
 });
 
 test("the till shows a confirmed payment that no follower has, and calls only the right amount paid (N772)", async (t) => {
@@ -107,12 +110,12 @@ test("the till shows a confirmed payment that no follower has, and calls only th
     [1_00n, "Only $1.00 of $3.20 paid"],
     [3_20n, "Paid $3.20"],
   ] as const) {
-    const order = /order=(\w+)/.exec(await scan(till, "Payment link"))![1]!;
+    const order = orderIn(await scan(till, "Payment link"));
     const wallet = new Wallet(cluster.network, named("erin"), memoryStore());
     // A leader notes a payment that it confirms again, so neither a failover nor a late first question loses it.
     await eventually(async () => {
       const [sent] = wallet.list();
-      await (sent ? wallet.sendAgain(sent.id) : wallet.pay(stall.key, amount, { order: parseOrder(order) }));
+      await (sent ? wallet.sendAgain(sent.id) : wallet.pay(stall.key, amount, { order }));
       await till.sees(shown);
     });
     await till.see("It is confirmed, says the operator");

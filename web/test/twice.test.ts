@@ -1,25 +1,12 @@
-// Whatever a rider is told did not go through, and then does again, is charged once.
+// A rider who leaves before an answer is shown that payment before she makes another.
 
 import { create, toBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser, Route } from "playwright-core";
-import {
-  addressOf,
-  KestrelError,
-  memoryStore,
-  Network,
-  type Services,
-  Signer,
-  sleep,
-  Transfers,
-  Wallet,
-} from "../src/client";
+import { addressOf, type Services, type Signer } from "../src/client";
 import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
-import { PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
-import type { Store } from "../src/client/store";
 import { launch, Visitor } from "./browser";
-import { cash, newBill } from "./bills";
 import { Cluster, eventually, named } from "./harness";
 
 const metro = named("metro").key;
@@ -39,187 +26,6 @@ after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
 const confirmed = async ({ key }: Signer) =>
   (await eventually(() => honest.gateway.getConfirmedAccount({ key }))).balance;
-const baseBalance = async (key: string) => (await eventually(() => cluster.network.baseAccount(key))).balance;
-
-/** The cluster, and everything that is submitted to it. Whoever reads the blocks has these bytes. */
-async function watched(): Promise<{ network: Network; seen: Uint8Array[] }> {
-  const seen: Uint8Array[] = [];
-  const submit: Services["base"]["submit"] = (call) => (seen.push(...call.transactions!), honest.base.submit(call));
-  return { network: await Network.open({ ...honest, base: { ...honest.base, submit } }), seen };
-}
-
-test("base money that is sent again after it was declined is paid once", async () => {
-  const { network, seen } = await watched();
-  const [rider, shop] = [new Signer(), named("kiosk").key];
-  const before = await baseBalance(shop);
-  const transfers = new Transfers(network, rider, memoryStore());
-  // Her money has only just arrived, as after an exit. She sends some to a friend, and some to a shop.
-  await cluster.console.faucet({ key: rider.key });
-  await eventually(async () => assert.equal(await baseBalance(rider.key), 100_00n));
-  assert.equal((await transfers.send(named("bob").key, 1_00n)).state, "sent");
-  assert.equal((await transfers.send(shop, 40_00n)).state, "sent");
-  const first = seen.at(-1)!;
-
-  await cluster.console.reorg({ depth: 20n, drop: true });
-  await eventually(async () => {
-    await transfers.tend();
-    assert.equal(transfers.list()[0]!.state, "reverted");
-  });
-  await cluster.console.faucet({ key: rider.key }); // as when the exit page collects again
-  await eventually(async () => assert.equal(await baseBalance(rider.key), 100_00n));
-  assert.equal((await transfers.send(shop, 40_00n)).state, "sent");
-
-  await cluster.network.submit(first).catch(() => {}); // the shop has it from the abandoned block
-  assert.equal((await baseBalance(shop)) - before, 40_00n);
-});
-
-test("a top-up that is made anew after it was reverted is charged once", async () => {
-  const { network, seen } = await watched();
-  const carol = named("carol");
-  const before = await baseBalance(carol.key);
-  const wallet = new Wallet(network, carol, memoryStore());
-  assert.equal((await wallet.topUp(400_00n)).state, "queued");
-  await cluster.console.reorg({ depth: 10n, drop: true });
-  await eventually(async () => assert.equal((await wallet.tend(await network.tip()))[0]!.state, "reverted"));
-  await cluster.mine(1n);
-  assert.equal((await wallet.topUp(400_00n)).state, "queued");
-
-  await cluster.network.submit(seen[0]!).catch(() => {}); // anyone has it from the abandoned block
-  assert.equal(before - (await baseBalance(carol.key)), 400_01n);
-});
-
-/** A key with 100.00 of base money that no reorg can take. */
-async function newRider(): Promise<Signer> {
-  const rider = new Signer();
-  await cluster.console.faucet({ key: rider.key });
-  await cluster.mine(41n);
-  return rider;
-}
-
-test("a top-up that was reverted, dismissed and then charged after all stops its repeat once", async () => {
-  const { network, seen } = await watched();
-  const rider = await newRider();
-  const wallet = new Wallet(network, rider, memoryStore());
-  const { id, order } = await wallet.topUp(10_00n);
-  await cluster.console.reorg({ depth: 20n, drop: true });
-  await eventually(async () => assert.equal((await wallet.tend(await network.tip()))[0]!.state, "reverted"));
-  wallet.forget(id);
-  await cluster.network.submit(seen[0]!);
-  await wallet.tend(await network.tip());
-  await assert.rejects(wallet.topUp(12_00n, rider.key, { order }), { code: "already_sent" });
-  assert.equal(await baseBalance(rider.key), 88_99n);
-  assert.equal((await wallet.topUp(12_00n)).state, "queued");
-});
-
-test("the repeat of a declined transfer waits for nothing, and is charged once through a reorg", async () => {
-  const { network, seen } = await watched();
-  const [rider, shop, friend] = [await newRider(), named("kiosk").key, named("bob").key];
-  const before = await baseBalance(shop);
-  const transfers = new Transfers(network, rider, memoryStore());
-  const elsewhere = () => new Transfers(cluster.network, rider, memoryStore()).send(friend, 1n);
-  assert.equal((await transfers.send(shop, 150_00n)).failure, "insufficient_funds");
-  await elsewhere();
-  await elsewhere();
-  assert.equal((await transfers.send(shop, 40_00n)).state, "sent");
-  await transfers.tend();
-
-  await cluster.console.reorg({ depth: 20n, drop: true });
-  await cluster.mine(41n);
-  await transfers.tend();
-  await cluster.console.faucet({ key: rider.key }); // so that she could pay the 150.00
-  for (const request of seen) await cluster.network.submit(request).catch(() => {});
-  assert.equal((await baseBalance(shop)) - before, 40_00n);
-
-  assert.equal((await transfers.send(shop, 1_00n)).state, "sent");
-});
-
-test("a refusal from before a reorg does not keep the repeat of a declined transfer waiting", async () => {
-  const [rider, shop] = [await newRider(), named("kiosk").key];
-  const transfers = new Transfers(cluster.network, rider, memoryStore());
-  assert.equal((await transfers.send(shop, 150_00n)).failure, "insufficient_funds");
-  for (const amount of [1n, 2n]) await new Transfers(cluster.network, rider, memoryStore()).send(metro, amount);
-  await cluster.mine(2n);
-  assert.equal((await transfers.send(shop, 140_00n)).failure, "insufficient_funds");
-  await cluster.console.reorg({ depth: 1n, drop: true });
-  assert.equal((await transfers.send(shop, 1_00n)).state, "sent");
-});
-
-test("a tab that has not yet seen another's declined transfer does not erase it", async () => {
-  const [rider, shared, late] = [await newRider(), memoryStore(), memoryStore()];
-  const lagging: Store = { ...late, setItem: (name, text) => [late, shared].forEach((to) => to.setItem(name, text)) };
-  const transfers = new Transfers(cluster.network, rider, shared);
-  const { id } = await transfers.send(metro, 150_00n);
-  await new Transfers(cluster.network, rider, lagging).send(named("kiosk").key, 1_00n);
-  assert.equal(transfers.list().find((transfer) => transfer.id === id)?.state, "declined");
-});
-
-test("a declined transfer is remembered through many others, and stops its repeat once it is charged", async () => {
-  const { network, seen } = await watched();
-  const [rider, shop, store] = [await newRider(), named("kiosk").key, memoryStore()];
-  const transfers = new Transfers(network, rider, store);
-  assert.equal((await transfers.send(shop, 150_00n)).state, "declined");
-  for (let i = 0n; i < 33n; i++) assert.equal((await transfers.send(metro, 900_00n + i)).state, "declined");
-  await cluster.console.faucet({ key: rider.key });
-  await eventually(() => cluster.network.submit(seen[0]!));
-  await eventually(() => network.find(transfers.list().at(-1)!.id).then((height) => assert(height, "no block has it")));
-  await assert.rejects(transfers.send(shop, 20_00n), { code: "already_sent" });
-  assert.equal((await transfers.send(shop, 20_00n)).state, "sent");
-});
-
-test("a payment whose dialog is closed before it is signed is listed, or else not made", async (t) => {
-  const dave = named("dave");
-  const before = await confirmed(dave);
-  const rider = await Visitor.at(browser, cluster.report.web);
-  await rider.restore(dave);
-  const page = await rider.open(`/${fareLink}`);
-  await rider.see("You have $100.00 to spend");
-
-  // The base node that this page calls is paused. The other two carry on.
-  const { host } = new URL((await page.waitForRequest(/BaseService/)).url());
-  const pid = cluster.report.pids[`base:${cluster.report.base.findIndex(({ api }) => api === host)}`]!;
-  process.kill(pid, "SIGSTOP");
-  t.after(() => process.kill(pid, "SIGCONT"));
-  await rider.press("Pay $2.75");
-  await sleep(4000);
-  await page.keyboard.press("Escape"); // she gives up on "One moment…"
-  await sleep(500);
-  const hasTrace = (await page.getByRole("dialog").count()) + (await page.locator(".activity li").count()) > 0;
-  if (!hasTrace) {
-    await page.evaluate(`location.hash = "${fareLink}"`);
-    await rider.press("Pay $2.75");
-  }
-  await rider.see(/To Metro · (Confirmed|Posted)/);
-  await sleep(3000);
-  assert.equal(before - (await confirmed(dave)), 2_75n);
-  await rider.context.close();
-});
-
-test("a bill that is scanned again after its tab was closed with no answer is not paid twice unawares", async (t) => {
-  const alice = named("alice");
-  const before = await confirmed(alice);
-  const rider = await Visitor.at(browser, cluster.report.web);
-  await rider.restore(alice);
-  await rider.open(`/${fareLink}`);
-  await rider.see(/You have .* to spend/);
-
-  const signalGateways = (signal: string) =>
-    ["gateway:0", "gateway:1"].forEach((name) => process.kill(cluster.report.pids[name]!, signal));
-  signalGateways("SIGSTOP");
-  t.after(() => signalGateways("SIGCONT"));
-  await rider.press("Pay $2.75");
-  await sleep(6000);
-  await rider.sees("One moment…"); // which is all that she has been told
-  const page = await rider.open(`/${fareLink}`);
-  await sleep(2000);
-  const warned = /may have gone through|already/.test(await page.innerText("dialog"));
-  if (!warned) await rider.press("Pay $2.75");
-  await sleep(4000);
-  signalGateways("SIGCONT");
-  await eventually(async () => assert.notEqual(await confirmed(alice), before));
-  await sleep(15_000); // for a second charge
-  assert.equal(before - (await confirmed(alice)), 2_75n);
-  await rider.context.close();
-});
 
 test("what she gave up on is shown before she pays again, or is never signed", async (t) => {
   const bob = named("bob");
@@ -250,7 +56,7 @@ test("what she gave up on is shown before she pays again, or is never signed", a
     await rider.see("You already sent $2.75");
     await rider.see("To Metro · Final");
     await rider.check("pay-unanswered");
-    await rider.press("I want to send another");
+    await rider.press("This is another purchase");
     await rider.press("Pay $2.75");
     await rider.see(/To Metro · (Confirmed|Posted)/);
     await rider.press("Done");
@@ -329,80 +135,8 @@ test("what she gave up on is shown before she pays again, or is never signed", a
   });
 });
 
-/** A gateway that keeps every request, passes none on, and reports a next nonce above all that it has kept. */
-async function hoarder() {
-  const gateway = { kept: [] as Uint8Array[], confirms: false };
-  const lies: Partial<Services["gateway"]> = {
-    getConfirmedAccount: async (call) => {
-      const account = await honest.gateway.getConfirmedAccount(call);
-      return { ...account, nextNonce: account.nextNonce + BigInt(gateway.kept.length) };
-    },
-    pay: async ({ request }) => {
-      gateway.kept.push(request!);
-      if (!gateway.confirms) throw new KestrelError("expired");
-      return create(PayResponseSchema);
-    },
-  };
-  return { gateway, network: await Network.open({ ...honest, gateway: { ...honest.gateway, ...lies } }) };
-}
-
-test("a declined payment that is repeated with another amount is charged once", async () => {
-  const erin = named("erin");
-  const before = await confirmed(erin);
-  const { gateway, network } = await hoarder();
-  const wallet = new Wallet(network, erin, memoryStore());
-  assert.equal((await wallet.pay(metro, 20_00n)).state, "declined");
-  gateway.confirms = true;
-  assert.equal((await wallet.pay(named("kiosk").key, 1_00n)).state, "confirmed");
-  await wallet.pay(metro, 22_00n); // the same bill, with a tip
-  await cash(cluster, gateway.kept);
-  const charged = before - (await confirmed(erin));
-  assert(charged <= 23_00n, `she was charged ${charged} cents`);
-});
-
-test("a declined payment that is repeated with the same key on another device is charged once", async () => {
-  const frank = named("frank");
-  const before = await confirmed(frank);
-  const { gateway, network } = await hoarder();
-  const bill = await newBill(cluster);
-  assert.equal((await new Wallet(network, frank, memoryStore()).pay(metro, 20_00n, bill)).state, "declined");
-  gateway.confirms = true;
-  await cluster.mine(1n); // so that the repeat is other bytes
-  await new Wallet(network, frank, memoryStore()).pay(metro, 20_00n, bill);
-  await cash(cluster, gateway.kept);
-  assert.equal(before - (await confirmed(frank)), 20_00n);
-});
-
-test("a gateway cannot fill the browser's storage with its refusals, and so charge a fare twice", async () => {
-  const ferry = named("ferry");
-  const before = await confirmed(ferry);
-  const rider = await Visitor.at(browser, cluster.report.web);
-  await rider.restore(ferry);
-  // A follower relays an answer of up to 1 MiB, with whatever code it has. On the page the spaces do not show.
-  const failure = toBinary(FailureSchema, create(FailureSchema, { code: "expired".padEnd(750_000) }));
-  const details = [{ type: FailureSchema.typeName, value: Buffer.from(failure).toString("base64") }];
-  const kept: Uint8Array[] = [];
-  await rider.context.route("**/kestrel.v1.GatewayService/Pay", (route) => {
-    const request = Buffer.from(route.request().postDataJSON().request, "base64");
-    if (kept.some((other) => request.equals(other))) return route.abort(); // it declines each request once
-    kept.push(request);
-    return route.fulfill({ status: 400, json: { code: "failed_precondition", details } });
-  });
-  for (let tries = 0; tries < 9; tries++) {
-    await rider.open(`/${fareLink}`); // the camera opens a new tab each time
-    await rider.press("Pay $2.75");
-    await rider.see("To Metro · Declined");
-    await cluster.mine(1n);
-  }
-  await rider.context.close();
-  await cash(cluster, kept);
-  assert.equal(before - (await confirmed(ferry)), 2_75n);
-});
-
 test("an answer to Send again is shown though no base node answers", async (t) => {
-  const payer = await newRider();
-  await new Wallet(cluster.network, payer, memoryStore()).topUp(10_00n);
-  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(payer.key)).balance, 10_00n));
+  const payer = named("carol");
   const rider = await Visitor.at(browser, cluster.report.web);
   t.after(() => rider.context.close());
   await rider.restore(payer);

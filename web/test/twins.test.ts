@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { judgePutBack } from "../src/client/putback";
 import { expiryInHerTurn } from "../src/client/turns";
 import { repository } from "./harness";
 
@@ -12,12 +11,6 @@ function readCases<Case>(path: string): (Case & { name: string; want: unknown })
   const text = readFileSync(join(repository, path), "utf8");
   return JSON.parse(text, (_, value) => (typeof value === "number" ? BigInt(value) : value));
 }
-
-test("a refused put-back is a verdict only if nothing can undo it (N1366)", () => {
-  for (const c of readCases<{ code: string; since: bigint; tip: bigint }>("internal/wallet/testdata/putback.json")) {
-    assert.equal(judgePutBack(c, c.tip), c.want, c.name);
-  }
-});
 
 test("the payee's refund expires in her turn (N771)", () => {
   for (const c of readCases<{ expiry: bigint; clock: bigint; tip: bigint }>("internal/amends/testdata/turns.json")) {

@@ -151,6 +151,22 @@ test("the listed gaps show a paid order as closed, and a declined one as open", 
   }
 });
 
+test("the forced kinds and refunds of version 5 are read, and signed to the byte", () => {
+  const { blocks, receipts } = vectors.version_5.chain;
+  const written = JSON.stringify([blocks, receipts]);
+  const signers = ["alice", "bob", "carol", "dave", "erin", "frank", "grace"].map((name) => new Signer(sha256(name)));
+  const kinds = new Set<string>();
+  for (const [, tx, chain, kind] of written.matchAll(/"(([0-9a-f]{64})(0[c-f])[0-9a-f]{308})"/g)) {
+    const request = transactions.decodeRequest(chain!, fromHex(tx!));
+    const signer = signers.find(({ key }) => key === request.from);
+    if (!signer || !transactions.isSigned(chain!, fromHex(tx!))) continue;
+    assert.equal(toHex(transactions.signRequest(chain!, signer, request)), tx);
+    assert.deepEqual([request.forced === true, request.sale !== undefined], [kind !== "0e", kind! >= "0e"]);
+    kinds.add(kind!);
+  }
+  assert.deepEqual([...kinds].sort(), ["0c", "0d", "0e", "0f"]);
+});
+
 test("the ticket is signed to the byte", () => {
   const { ticket } = vectors.tickets.find((vector) => vector.case === "good")!;
   assert.equal(toHex(transactions.ticketOf(new Signer(sha256("alice")), fromHex(vectors.payment.request))), ticket);

@@ -63,10 +63,11 @@ test("a top-up counts up to 64, and is not spendable before (P2)", async () => {
   await rider.seeAmount("Base", "$60.00");
 });
 
-test("a deposit that a reorg takes turns to reverted, and can be sent again", async () => {
+test("a deposit that a reorg takes is put back, and is shown as reverted until it is", async () => {
   await send("Top up", "15.00");
   await rider.press("Done");
   await eventually(() => shows("+$15.00", /Arriving/));
+  await rider.context.route("**/Submit", (route) => route.abort());
   await cluster.console.reorg({ depth: 40n, drop: true });
   await eventually(() => shows("+$15.00", /Reverted/));
   await rider.seeAmount("Base", "$60.00");
@@ -77,7 +78,7 @@ test("a deposit that a reorg takes turns to reverted, and can be sent again", as
   await eventually(() => shows("+$40.00", /Final/));
   await shows("+$15.00", /Reverted/);
   assert.equal(await rider.amount("Spendable"), "$40.00");
-  await rider.press("Send again");
+  await rider.context.unrouteAll({ behavior: "ignoreErrors" });
   await cluster.mineUntil(async () => assert.equal(await rider.amount("Spendable"), "$55.00"));
 });
 
@@ -111,7 +112,7 @@ test("a payment whose answers are lost is made once, though the page is closed",
       ),
   );
   await payByLink("1.10");
-  await rider.see(/To Metro · (Sending|Posted)/);
+  await rider.see(/To Metro · (No answer|Confirmed|Posted)/);
   await rider.open("/");
   await rider.context.unroute(payCall);
   await eventually(() => shows("−$1.10", /Posted/));
@@ -203,7 +204,7 @@ test("a false balance is not shown, and a silent network is said to be", async (
 test("with the operator killed, a payment goes through the base chain (P3)", async () => {
   await cluster.console.setOperator({ running: false });
   await payByLink("4.00");
-  await rider.see(/To Metro · (Not sent|Sending)/);
+  await rider.see(/To Metro · (Not sent|No answer)/);
   await rider.check("unsent");
   await rider.page.getByRole("dialog").getByRole("button", { name: "Send without the operator" }).click();
   await rider.see("To Metro · Queued");

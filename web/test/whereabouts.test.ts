@@ -16,6 +16,7 @@ import {
 } from "../src/client";
 import { lifetime, signRequest } from "../src/client/transactions";
 import { money } from "../src/ui/format";
+import { newBill } from "./bills";
 import { phone, Visitor } from "./browser";
 import {
   atBaseNode,
@@ -188,7 +189,9 @@ test("declined tries do not push her history out of the list", async () => {
   const { first } = await firstPhone();
   await give(first, 75n);
   const wallet = new Wallet(cluster.network, first, memoryStore());
-  for (let i = 0; i < 12; i++) assert.equal((await wallet.pay(named("metro").key, 2_75n)).state, "declined");
+  const bill = await newBill(cluster);
+  for (let i = 0n; i < 12n; i++)
+    assert.equal((await wallet.pay(named("metro").key, 2_75n + i, bill)).state, "declined");
   const { follower } = cluster.network.services;
   await cluster.mineUntil(async () =>
     assert.equal((await follower.getHistory({ key: first.key })).receipts.length, 13),

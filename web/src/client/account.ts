@@ -1,12 +1,12 @@
 // What anyone may read about an account: its money at each tier, and what it has sent and received.
 
-import type { Key } from "./bytes";
-import { deepestReorg, type Header } from "./chain";
+import { type Key, min } from "./bytes";
+import type { Header } from "./chain";
 import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { keyOf } from "./keys";
 import { type AccountState, briefly, type Network } from "./network";
-import { checkReceipts, isWellFormed, type Outcome } from "./receipts";
+import { checkReceipts, isWellFormed } from "./receipts";
 import { withRetries } from "./rpc";
 import { burns } from "./transactions";
 
@@ -89,27 +89,13 @@ export async function readHistory(network: Network, key: Key, limit: number, tip
   const distinct = [...new Map(listed.map((receipt) => [receipt.id, receipt])).values()];
   const checked = await checkReceipts(network, distinct, tip);
   const outcomes = checked.filter(({ from, to, failure }) => !failure && (from === key || to === key));
-  const times = await network.timesOf(outcomes.map(({ batchHeight }) => batchHeight));
-  const activity = outcomes.map((outcome) => ({ ...outcome, timeMs: times.get(outcome.batchHeight)! }));
+  // What came through the queue keeps the time at which she sent it.
+  const sentAt = outcomes.map(({ id, batchHeight }) =>
+    min(distinct.find((one) => one.id === id)?.queueHeight ?? batchHeight, batchHeight),
+  );
+  const times = await network.timesOf(sentAt);
+  const activity = outcomes.map((outcome, i) => ({ ...outcome, timeMs: times.get(sentAt[i]!)! }));
   return { activity, more };
-}
-
-interface Found {
-  rows: Outcome[];
-  /** If not, there may be more. */
-  isWhole: boolean;
-}
-
-/** What a key has paid after a block, and a little before: the follower may have been behind when it was last asked. */
-export async function readPaymentsAfter(network: Network, key: Key, height: bigint, tip: Header): Promise<Found> {
-  const found: Found = { rows: [], isWhole: false };
-  for (const limit of [10, 100, largestPage]) {
-    const { activity, more } = await withRetries(() => readHistory(network, key, limit, tip));
-    found.rows = activity.filter(({ from, kind }) => from === key && kind !== "exit");
-    found.isWhole = !more || (activity.at(-1)?.batchHeight ?? tip.height) + deepestReorg <= height;
-    if (found.isWhole) break;
-  }
-  return found;
 }
 
 /** Tries that were declined are posted too, and take up no row. */
@@ -131,6 +117,9 @@ async function readReceipts(network: Network, key: Key, wanted: number) {
 }
 
 /** What a request that took effect did to a key's balance on the rollup. */
-export function change(key: Key, { kind, from, to, amount }: Pick<Receipt, "kind" | "from" | "to" | "amount">): bigint {
-  return (to === key && !burns(kind) ? amount : 0n) - (from === key && kind !== "deposit" ? amount : 0n);
+export function change(
+  key: Key,
+  { kind, from, to, amount, covered }: Pick<Receipt, "kind" | "from" | "to" | "amount"> & { covered?: boolean },
+): bigint {
+  return (to === key && !burns(kind) ? amount : 0n) - (from === key && kind !== "deposit" && !covered ? amount : 0n);
 }

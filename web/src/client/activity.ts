@@ -8,15 +8,14 @@ import { burns, type Request } from "./transactions";
 /** Where a request stands. */
 export type State =
   | "ticket" // it has been signed for a gate, and nothing has been heard of it
-  | "sending" // it may or may not have arrived, and the same bytes are being sent again
+  | "sending" // it may or may not have arrived
   | "held" // a gate has opened for it, and has yet to have it charged
-  | "exited" // an exit takes out what this withdrawal was for, so it is no longer sent
   | "unsent" // nobody could take it
   | "declined" // by the word of where it was sent
   | "confirmed"
   | "dropped" // confirmed, but then run again after an outage, and failed
   | "queued" // in the base chain's queue
-  | "reverted" // a reorg took it out of the queue
+  | "reverted" // a reorg took its block, and it can still be charged
   | "processed" // the queue has got past it, and nobody has said yet how it went
   | "posted"
   | "failed" // a base node shows that it had no effect
@@ -24,6 +23,7 @@ export type State =
   | "repeat" // another try of its order has paid its payee
   | "unchecked" // a follower calls it final, and the base node has no record to check that by
   | "disputed" // a follower calls it final, and the base chain does not bear that out
+  | "covered" // the operator's float paid its payee, and she did not
   | "final" // a base node executed these very bytes with effect, 64 or more blocks ago
   | "claimed" // and the base chain has paid the burn
   | "returned"; // or has paid its sender, for want of room for its payee's account
@@ -44,7 +44,7 @@ export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount
   /** An exit has none. Nor has another device's request with a plain nonce, until it is final. */
   order?: Order;
   state: State;
-  /** Blocks on top of its queue entry while queued, of its batch while posted, and of its claim once claimed. */
+  /** Blocks on top of its queue entry while queued, of its batch while posted, and of its claim once claimed; or since it was confirmed. */
   depth: bigint;
   /** The block of its batch, if that is known. */
   batchHeight?: bigint;
@@ -54,13 +54,15 @@ export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount
   forced?: boolean;
   /** The sale that it refunds, by a follower's word. */
   refundOf?: Hash;
+  /** The order of the sale that it refunds, if it names one. */
+  sale?: Order;
+  /** Its payee was paid by the operator's float, and its payer was not charged. */
+  covered?: boolean;
   /** Whether this wallet made it for a gate. */
   ticket?: boolean;
   /** Whether a base node has shown that it cannot be charged from now on. */
   over?: boolean;
-  /** Whether this wallet has since signed another order to its payee, perhaps for the same purchase. */
-  overtaken?: boolean;
-  /** It has no answer, and is no longer sent for that reason. `Wallet.sendAgain` goes on with it. */
+  /** It has no answer, and nobody is waiting for one. `Wallet.sendAgain` goes on with it. */
   paused?: boolean;
   /** Of a repeat: the amount of the try that paid. */
   paid?: bigint;

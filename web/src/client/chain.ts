@@ -36,6 +36,11 @@ export function decodeParams(encoded: Uint8Array): Params {
   return read.end({ chain, development, blockMs, deadline, overdueAfter: deadline - fallbackWindow, fees });
 }
 
+/** What it costs to send base money to an account. */
+export function transferFee({ fees }: Params, to: { opened: boolean; exists: boolean }): bigint {
+  return to.opened || to.exists ? fees.flat : fees.flat + fees.opening;
+}
+
 export type Header = ReturnType<typeof decodeHeader>;
 
 export function decodeHeader(encoded: Uint8Array) {

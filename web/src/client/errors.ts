@@ -87,7 +87,10 @@ export function codeOf(error: unknown): string {
 }
 
 export function classOf(error: unknown): ErrorClass {
-  const code = codeOf(error);
+  return classOfCode(codeOf(error));
+}
+
+export function classOfCode(code: string): ErrorClass {
   if (code === "outcome_unknown") return "unknown";
   return tryAgain.includes(code) ? "try again" : "refused";
 }

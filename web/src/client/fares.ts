@@ -3,12 +3,13 @@
 
 import { type FareNews, type Office, parseFares } from "./agency";
 import type { Key } from "./bytes";
-import type { StoredRequest } from "./outbox";
 import { forgiving, Saved, type Store, toText } from "./store";
-import { lifetime } from "./transactions";
+import { lifetime, type Request, type Signed } from "./transactions";
 
 /** How many are kept that a gate has seen, and how many more that none is known to have. */
 const ticketsKept = 16;
+
+export type StoredRequest = Signed & Omit<Request, "from">;
 
 export interface ShownTicket extends StoredRequest {
   news?: FareNews;

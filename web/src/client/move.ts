@@ -6,7 +6,7 @@
 // It does not send money on again that has come back, or two phones that empty each other would spend it all on fees.
 
 import type { Hash, Key } from "./bytes";
-import { deepestReorg, type Header, type Params } from "./chain";
+import { deepestReorg, type Header, transferFee } from "./chain";
 import { classOf } from "./errors";
 import { Exit } from "./exit";
 import type { Signer } from "./keys";
@@ -33,11 +33,6 @@ interface Sent {
   transfer?: { id: Hash; height: bigint; expected: bigint };
   /** Whether the exit had been paid at the last step. */
   isExitPaid?: boolean;
-}
-
-/** What it costs to send base money to an account. */
-export function transferFee({ fees }: Params, to: { opened: boolean; exists: boolean }): bigint {
-  return to.opened || to.exists ? fees.flat : fees.flat + fees.opening;
 }
 
 export class Move {
@@ -137,10 +132,10 @@ export class Move {
     if (payable) {
       const mayHaveComeBack = payable.balance < (this.#sent.get().payment?.expected ?? 0n);
       if (mayHaveComeBack) return;
-      await this.#note(gateway.pay({ request: this.#sign("pay", balance, tip) }, briefly));
+      await this.#note(this.network.pay(this.#sign("pay", balance, tip)));
       this.#sent.update((sent) => ({ ...sent, payment: { expected: payable.balance + balance } }));
     } else if (balance >= this.network.params.fees.opening) {
-      await this.#note(gateway.pay({ request: this.#sign("burn", everything, tip) }, briefly));
+      await this.#note(this.network.pay(this.#sign("burn", everything, tip)));
     }
   }
 

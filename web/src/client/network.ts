@@ -3,7 +3,7 @@
 
 import { type Hash, type Key, max, randomU64, Reader } from "./bytes";
 import { decodeHeader, decodeParams, type Header, type Params } from "./chain";
-import { nextOrder } from "./choose";
+import { draw } from "./draw";
 import { codeOf, KestrelError, unless } from "./errors";
 import type { FinalBurn as ListedBurn, GetBurnsResponse } from "./gen/kestrel/v1/base_pb";
 import { formatOrder, type NonceWindow, type Order } from "./orders";
@@ -54,8 +54,10 @@ export interface Execution {
   id: Hash;
   request: Request;
   encoded: Uint8Array;
-  /** The code, if it had no effect. */
+  /** The code, if its payee was not paid. */
   failure?: string;
+  /** The operator's float paid its payee, and its payer was not charged. */
+  covered?: boolean;
   batchHeight: bigint;
 }
 
@@ -91,6 +93,12 @@ export interface ExitStatus {
 export class Network {
   /** Whether a base node has said, with a tip, that orders are on for good. */
   ordersOn = false;
+  /** Whether the queue takes the forced kinds, and no longer a tap's own, at the last tip. */
+  takesForcedKinds = false;
+  /** Whether batches take a refund that names its sale, for good. */
+  takesRefundKinds = false;
+  /** Of the last tip. */
+  height = 0n;
   readonly #times = new Map<bigint, number>();
   readonly #executions = { positions: new Map<bigint, Execution>(), queueIndexes: new Map<bigint, Execution>() };
   readonly #burns = new Map<bigint, Burn>();
@@ -105,15 +113,19 @@ export class Network {
   }
 
   async tip(): Promise<Header> {
-    const { chain, tip, finalMandate } = await this.services.base.getChain({});
+    const { chain, tip, mandate, finalMandate } = await this.services.base.getChain({});
     if (chain !== this.params.chain) throw new KestrelError("wrong_chain", "another chain now answers at this address");
     this.ordersOn ||= finalMandate?.ordersFrom !== undefined;
-    return decodeHeader(tip?.encoded ?? new Uint8Array());
+    const header = decodeHeader(tip?.encoded ?? new Uint8Array());
+    this.height = header.height;
+    this.takesForcedKinds = mandate?.version5From !== undefined;
+    this.takesRefundKinds ||= header.settled.clock >= (finalMandate?.version5From ?? 1n << 64n);
+    return header;
   }
 
   /** A random order of a tip's height, such as a bill has. */
   drawOrder({ height }: Header): Order {
-    return nextOrder({ height, ordersOn: this.ordersOn, random: randomU64() });
+    return draw({ height, ordersOn: this.ordersOn, random: randomU64() });
   }
 
   async header(height: bigint): Promise<Header> {
@@ -243,7 +255,7 @@ export class Network {
         else calls.push(some.slice(0, some.length >> 1), some.slice(some.length >> 1));
         continue;
       }
-      for (const [i, { request, failure, batchHeight, missing }] of answer.receipts.entries()) {
+      for (const [i, { request, failure, covered, batchHeight, missing }] of answer.receipts.entries()) {
         if (missing) found.set(some[i]!, "missing");
         if (request.length === 0) continue;
         const decoded = decodeRequest(this.params.chain, request);
@@ -251,7 +263,8 @@ export class Network {
           id: idOf(request),
           request: decoded,
           encoded: request,
-          failure: failure || undefined,
+          failure: covered ? undefined : failure || undefined,
+          covered,
           batchHeight,
         };
         found.set(some[i]!, execution);
@@ -292,9 +305,9 @@ export class Network {
     return found && { height: found.height, index: found.queueIndex };
   }
 
-  /** Whether any fork may have run an entry. A reorg can take back the batch that did, but cannot by then reach its block. */
-  async mayHaveRun({ height }: QueueEntry, tip: Header): Promise<boolean> {
-    return height <= tip.clock || (await this.header(height)).fork !== tip.fork;
+  /** Gives the operator a payment or a burn. The height shows one that has lost records that this is no late copy. */
+  pay(request: Uint8Array, attempt?: bigint) {
+    return this.services.gateway.pay({ request, attempt, height: this.height, protocol: 5 }, briefly);
   }
 
   /** Returns the height of the block that took a transaction. Sending the same bytes again is always safe. */

@@ -15,7 +15,6 @@ export const lastTry = 31n;
 const firstTry = 1n << 63n;
 const tryBits = 5n;
 const numberBits = 28n;
-const prefix = "ord";
 
 /** Only the low 28 bits of `number` count. */
 export function newOrder(height: bigint, number: bigint): Order {
@@ -58,10 +57,15 @@ export function tryOf(nonce: bigint): bigint {
 
 /** An order as people pass it on. It has a checksum because a mistyped one would be another purchase. */
 export function formatOrder(order: Order): string {
-  return bech32m.encode(prefix, bech32m.toWords(u64(order)));
+  return bech32m.encode("ord", bech32m.toWords(u64(order)));
 }
 
-export function decodeOrder(text: string): Order | undefined {
+/** A bill's order has a prefix of its own, so that nothing which moves base money can read it. */
+export function formatBill(order: Order): string {
+  return bech32m.encode("bill", bech32m.toWords(u64(order)));
+}
+
+export function decodeOrder(text: string, prefix: "ord" | "bill" = "ord"): Order | undefined {
   const decoded = bech32m.decodeUnsafe(text);
   if (!decoded || decoded.prefix !== prefix) return undefined;
   const bytes = bech32m.fromWordsUnsafe(decoded.words);
@@ -77,6 +81,11 @@ export function parseOrder(text: string): Order {
   return order;
 }
 
+/** Reads the order in a bill's link, as the intent that pays it. Earlier releases wrote it as any other order. */
+export function parseBill(text: string): { order: Order; isBill: true } {
+  return { order: decodeOrder(text, "bill") ?? parseOrder(text), isBill: true };
+}
+
 /** A rollup account's nonces as a base node has executed them, in a block that no reorg can reach. */
 export interface NonceWindow {
   /** The rollup's clock in that block. */
@@ -90,6 +99,13 @@ export interface NonceWindow {
 /** Whether no try of an order can run any more. That does not show that it was paid. */
 export function isClosed(window: NonceWindow, order: Order): boolean {
   return isUsed(window, nonceOf(order, lastTry));
+}
+
+/** The lowest try of an open order that can still run. */
+export function nextTry(window: NonceWindow, order: Order): bigint {
+  let next = 0n;
+  while (next < lastTry && isUsed(window, nonceOf(order, next))) next++;
+  return next;
 }
 
 /** Whether an order is closed, and not merely forgotten. An account forgets its lowest orders first. */

@@ -1,152 +1,175 @@
-// The requests that a wallet has signed and not yet seen to their end, shared by all its tabs.
-//
-// Each request is stored under a name of its own. Tabs see each other's writes late, so with one list for all,
-// a tab that updated one request could erase another that it had not seen yet.
+// The purchases that a key has signed and not yet seen to their end, shared by all its tabs. Each has one record, under
+// a name of its own, which changes only by `step`, and only while no other tab has the turn.
 
-import type { State } from "./activity";
 import type { Hash, Key } from "./bytes";
-import type { Refusal } from "./putback";
+import { KestrelError } from "./errors";
+import type { Order } from "./orders";
+import { type Action, type Event, is, isSettled, type Purchase, step } from "./purchase";
+import { readReleased } from "./released";
 import { forgiving, fromText, namesIn, storageFailed, type Store, toText } from "./store";
-import type { Request } from "./transactions";
+import type { Signed } from "./transactions";
 
-export interface StoredRequest extends Omit<Request, "from"> {
-  id: Hash;
-  /** To send it, take its bytes from `Purchases.release`. */
-  encoded: string;
-  /** Its order came with a link, or it is a ticket. Either way, no later purchase is taken for its next try. */
-  bill?: boolean;
-  /** Its expiry was named, and `tryAgain` keeps it. */
-  deadline?: bigint;
-  /** The tip when it was signed, unless its expiry is a lifetime after that. */
-  signedAt?: bigint;
-  /** The tip's, when it was signed. */
-  fork?: bigint;
-  isRefund?: boolean;
-  /** She has said that no other device pays its order on the other layer. */
-  isUnpaidElsewhere?: boolean;
-  /** She has since signed another order to its payee, which may be the same purchase under a new bill. */
-  overtaken?: boolean;
-  mayBeReplaced?: boolean;
-  /** Another payment may have taken its place, so it is sent no more until she says that she still owes it. */
-  paused?: boolean;
-  failure?: string;
-  /** A block that a reorg took has had it, or may have. Another reorg can mine it, whatever a base node says now. */
-  orphaned?: boolean;
-  /** A base node has shown that its order is closed, whether by this request or not. */
-  closed?: boolean;
-  /** The base chain has shown that it can never run from now on, and nothing more will be learnt of it. */
-  cancelled?: boolean;
-  /** It is out of the rider's sight, and kept only for its order. */
-  dismissed?: boolean;
-}
+const maxRecords = 256;
 
-/** The latest try of a payment, a withdrawal or a top-up. */
-export interface Outgoing extends StoredRequest {
-  from: Key;
+export interface OrderRecord {
+  /** Its order, in decimal. One that a release stored has its request's ID, since several could share a plain nonce. */
+  name: string;
+  order: Order;
+  purchase: Purchase;
+  /** One for each of the purchase's tries. */
+  signed: Signed[];
+  /** When she last pressed, and the height then. */
   timeMs: number;
-  /** It goes to the base chain's queue, not to the operator. */
-  forced: boolean;
-  /** It is for a gate to send. If the wallet sent it first, she would be charged and no gate would open. */
-  ticket?: boolean;
-  /** Tells the retries of one sending from a new one: docs/protocol.md, sections 11 and 14.1. */
+  height: bigint;
+  /** Tells the retries of one sending from a new one: docs/protocol.md, section 14.1. */
   attempt: bigint;
-  tries: bigint;
-  /** The latest answer from where it was sent. A follower's word is shown, but never stored. */
-  state: State;
-  /** What another try of its order paid, once a base node has shown that. */
-  paid?: bigint;
-  /** Where the operator says that it ran. */
+  /** Where it is said to have run. */
   position?: bigint;
   /** No burn below this index can be its own. */
   burnsFrom: bigint;
-  /** A second sender has taken up this attempt, so neither can say that nothing arrived. */
-  resent?: boolean;
-  /**
-   * The rider was told that it did not go through, so her next request to its payee is its order's next try.
-   * No later word from a gateway or a follower clears this.
-   */
-  replaceable?: boolean;
+  /** Its expiry was named, and later tries keep it. */
+  deadline?: bigint;
+  /** The order of the sale that it refunds. */
+  sale?: Order;
+  /** It is for a gate to send. If the wallet sent it first, she would be charged and no gate would open. */
+  isTicket?: boolean;
+  /** It is out of her sight, unless it is charged after all. */
+  isDismissed?: boolean;
 }
 
-export interface StoredTransfer extends StoredRequest {
-  /** While it is "sending" it may or may not have arrived. Once it is "final", no reorg can reach its block. */
-  state: "sending" | "sent" | "final" | "declined";
-  /** At some time it was declined, or a reorg had taken it. */
-  setBack?: boolean;
-  /** A later transfer has a higher one. */
-  rank: number;
-  /** Of the block that last had it. If another has it now, a reorg took it, whoever has put it back. */
-  height?: bigint;
-  /** It is still being put back, though that has been refused. */
-  refusal?: Refusal;
-}
-
-export { storageFailed };
-
-export class Outbox<Item extends StoredRequest = Outgoing> {
+export class Outbox {
   readonly #store: Store;
+  readonly #account: string;
+  readonly #prefix: string;
 
   constructor(
     private readonly strictStore: Store,
-    private readonly prefix: string,
-    private readonly rankOf: (item: Item) => number,
+    private readonly chain: Hash,
+    key: Key,
   ) {
     this.#store = forgiving(strictStore);
+    this.#account = `${chain}.${key}`;
+    this.#prefix = `kestrel.order.${this.#account}.`;
   }
 
   /** Newest first. */
-  list(): Item[] {
-    const texts = namesIn(this.#store, this.prefix).map((name) => this.#store.getItem(name));
-    const items = texts.filter((text) => text !== null).map(fromText<Item>);
-    return items.sort((a, b) => this.rankOf(b) - this.rankOf(a));
+  list(): OrderRecord[] {
+    const records = namesIn(this.#store, this.#prefix).flatMap((name) => this.#read(name) ?? []);
+    return [...records, ...this.#released()].sort((a, b) => b.timeMs - a.timeMs);
   }
 
-  /** Stores a new request. If this throws, the request must not be sent. */
-  add(item: Item): void {
+  /** The record of which a request is a try, or the payment. */
+  find(id: Hash): OrderRecord | undefined {
+    return this.list().find(
+      ({ signed, purchase }) => signed.some((one) => one.id === id) || purchase.payment?.id === id,
+    );
+  }
+
+  /** Runs some work while no other tab has a turn of this name. */
+  async inTurn<Answer>(work: () => Answer | Promise<Answer>, name = "outbox"): Promise<Answer> {
+    const turn = await this.strictStore.takeTurn?.(`kestrel.${name}.${this.#account}.`);
     try {
-      this.strictStore.setItem(this.prefix + item.id, toText(item));
-    } catch (error) {
-      throw storageFailed(error);
+      return await work();
+    } finally {
+      turn?.end();
     }
   }
 
-  /** Whether all that has been stored would now outlast a crash. Until it would, nothing may be sent. */
-  async flush(): Promise<boolean> {
+  /** Stores a press, and returns once no crash can lose it. If this throws, nothing may be sent. */
+  async put(record: OrderRecord, before?: OrderRecord): Promise<void> {
+    if (!before) this.#makeRoom();
     try {
+      this.strictStore.setItem(this.#prefix + record.name, toText(record));
+      this.#write(record); // over whatever the store had failed to write
       await this.strictStore.flush?.();
-      return true;
-    } catch {
-      return false;
+    } catch (error) {
+      if (before) this.#write(before);
+      else this.remove(record);
+      throw storageFailed(error);
     }
   }
 
   // The rest never throw: by the time that they are called the request may have taken effect.
 
-  get(id: Hash): Item | undefined {
+  /**
+   * Steps a record through some events, stores it with some more news, and returns it with the actions. One that another
+   * tab has removed stays removed. `isStale` is given the record as it is now, and can call the whole change off.
+   */
+  async apply(
+    known: OrderRecord,
+    events: Event[],
+    news: Partial<OrderRecord> = {},
+    isStale: (now: OrderRecord) => boolean = () => false,
+  ): Promise<[OrderRecord, Action[]]> {
+    return this.inTurn(() => {
+      const stored = this.get(known);
+      if (stored && isStale(stored)) return [stored, []];
+      const [record, actions] = stepAll({ ...(stored ?? known), ...news }, events);
+      if (stored && toText(record) !== toText(stored)) this.#write(record);
+      return [record, actions];
+    });
+  }
+
+  /** A record as it is now. */
+  get({ name }: OrderRecord): OrderRecord | undefined {
     try {
-      const text = this.#store.getItem(this.prefix + id);
-      return text === null ? undefined : fromText(text);
+      return this.#read(this.#prefix + name) ?? this.#released().find((record) => record.name === name);
     } catch {
       return undefined;
     }
   }
 
-  /**
-   * Changes some fields of a request, and returns it. One that another tab has removed stays removed.
-   * It writes only if something has changed, since a tab that writes can undo what another has just learnt.
-   */
-  update(item: Item, news: Partial<Item>): Item {
-    const stored = this.get(item.id);
-    const changed = { ...(stored ?? item), ...news };
-    if (stored && toText(changed) !== toText(stored)) this.#store.setItem(this.prefix + item.id, toText(changed));
-    return changed;
+  dismiss(record: OrderRecord): void {
+    this.#write({ ...record, isDismissed: true });
   }
 
-  remove(id: Hash): void {
-    this.#store.removeItem(this.prefix + id);
+  remove({ name }: OrderRecord): void {
+    this.#removeReleased(name);
+    this.#store.removeItem(this.#prefix + name);
+  }
+
+  #read(name: string): OrderRecord | undefined {
+    const text = this.#store.getItem(name);
+    return text === null ? undefined : fromText(text);
+  }
+
+  #write(record: OrderRecord): void {
+    this.#store.setItem(this.#prefix + record.name, toText(record));
+    this.#removeReleased(record.name);
+  }
+
+  /** What a release stored stays where it is until it first changes. */
+  #released(): OrderRecord[] {
+    return ["outbox", "transfers"]
+      .flatMap((list) => namesIn(this.#store, `kestrel.${list}.${this.#account}.`))
+      .flatMap((name) => this.#store.getItem(name) ?? [])
+      .map((text) => readReleased(this.chain, text))
+      .filter(({ name }) => this.#store.getItem(this.#prefix + name) === null);
+  }
+
+  #removeReleased(id: string): void {
+    for (const list of ["outbox", "transfers"]) this.#store.removeItem(`kestrel.${list}.${this.#account}.${id}`);
+  }
+
+  /** What has ended is kept only to be seen, and so must not keep her from paying. */
+  #makeRoom(): void {
+    const all = this.list();
+    if (all.length < maxRecords) return;
+    const mustBeClaimed = (p: Purchase) => p.kind === "burn" && is(p, "paid");
+    const hasEnded = ({ purchase: p }: OrderRecord) => is(p, "lapsed") || (isSettled(p) && !mustBeClaimed(p));
+    const spare = all.findLast(hasEnded) ?? all.findLast(({ purchase }) => is(purchase, "refused"));
+    if (!spare) throw new KestrelError("busy", "too many requests are not yet final");
+    this.remove(spare);
   }
 }
 
-export function storedTransfers(store: Store, chain: Hash, key: Key): Outbox<StoredTransfer> {
-  return new Outbox(store, `kestrel.transfers.${chain}.${key}.`, ({ rank }) => rank);
+export function stepAll(record: OrderRecord, events: Event[]): [OrderRecord, Action[]] {
+  let { purchase } = record;
+  const actions: Action[] = [];
+  for (const event of events) {
+    const [next, action] = step(purchase, event);
+    purchase = next;
+    actions.push(action);
+  }
+  return [{ ...record, purchase }, actions];
 }

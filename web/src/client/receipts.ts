@@ -20,12 +20,25 @@ export function isWellFormed({ kind, from, to }: Receipt): boolean {
 }
 
 /** Restates what a base node executed. */
-export function describeExecution({ id, request, failure, batchHeight }: Execution, tip: Header): Outcome {
-  const { kind, from, to, amount, nonce } = request;
+export function describeExecution({ id, request, failure, covered, batchHeight }: Execution, tip: Header): Outcome {
+  const { kind, from, to, amount, nonce, sale } = request;
   const depth = depthOf(batchHeight, tip);
   const progress = depth >= finalityDepth ? "final" : "posted";
   const order = kind === "exit" ? undefined : orderOf(nonce);
-  return { id, kind, from, to, amount, order, depth, failure, batchHeight, state: failure ? "failed" : progress };
+  return {
+    id,
+    kind,
+    from,
+    to,
+    amount,
+    order,
+    sale,
+    covered,
+    depth,
+    failure,
+    batchHeight,
+    state: failure ? "failed" : progress,
+  };
 }
 
 /** What became of a request that a batch has processed, and that batch's block. A failure's amount is what it asked for. */
@@ -70,11 +83,24 @@ export async function checkReceipts(network: Network, receipts: Receipt[], tip: 
 }
 
 function restate(receipt: Receipt, state: Activity["state"], tip: Header): Outcome {
-  const { id, from, to, failure, batchHeight = tip.height } = receipt;
+  const { id, from, to, failure, covered, batchHeight = tip.height } = receipt;
   const amount = failure ? receipt.requested : receipt.amount;
   const order = decodeOrder(receipt.order);
   const kind = receipt.kind as Request["kind"];
-  return { id, kind, from, to, amount, order, state, failure, batchHeight, depth: depthOf(batchHeight, tip) };
+  return {
+    id,
+    kind,
+    from,
+    to,
+    amount,
+    order,
+    sale: decodeOrder(receipt.sale),
+    covered,
+    state,
+    failure,
+    batchHeight,
+    depth: depthOf(batchHeight, tip),
+  };
 }
 
 /** An exit signs no amount, so a burn's is read from the base chain's burn log. */

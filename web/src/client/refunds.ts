@@ -2,37 +2,31 @@
 // the chain: its order's number is the beginning of the sale's ID. journal/decisions/218 says why it is paid once.
 
 import type { Activity } from "./activity";
-import { auditBlocks, auditPayments } from "./audit";
 import { type Hash, type Key, max, min } from "./bytes";
 import type { Header } from "./chain";
 import { KestrelError } from "./errors";
-import { fateOfBill, fateOfOrder } from "./fate";
+import { fateOfBill, paymentsOfNumber } from "./fate";
 import type { Execution, Network } from "./network";
 import { heightOf, isPlain, isUsedUp, newOrder, type NonceWindow, numberOf, type Order, orderOf } from "./orders";
-import type { Intent } from "./purchases";
 import { describeExecution, type Outcome } from "./receipts";
 import { withRetries } from "./rpc";
-import { isOnBase, lifetime } from "./transactions";
+import type { Intent } from "./send";
+import { lifetime } from "./transactions";
 import { expiryInHerTurn } from "./turns";
 
 /** How many heights' orders are a sale's own, before those of its next twin. */
 const ordersPerTwin = 4n;
 
-type Payment = Pick<Activity, "id" | "kind" | "from" | "to" | "amount" | "order">;
+type Payment = Pick<Activity, "id" | "kind" | "from" | "to" | "amount" | "order" | "sale">;
 
 /** The number of every order that refunds or repays a payment: the first 28 bits of its ID. */
 export function amendsNumber(id: Hash): bigint {
   return BigInt(`0x${id.slice(0, 7)}`);
 }
 
-export function isRefundOf(sale: Payment, { kind, to, amount, order }: Payment): boolean {
+export function isRefundOf(sale: Payment, { kind, to, amount, order, sale: named = sale.order }: Payment): boolean {
   const paysBack = kind === "pay" && sale.kind === "pay" && to === sale.from && amount === sale.amount;
-  return paysBack && order !== undefined && numberOf(order) === amendsNumber(sale.id);
-}
-
-/** By hand she can pay a refund's order with any kind of request. */
-function givesBack(sale: Payment, other: Payment): boolean {
-  return isRefundOf(sale, { ...other, kind: "pay" });
+  return paysBack && named === sale.order && order !== undefined && numberOf(order) === amendsNumber(sale.id);
 }
 
 /** Nothing can be sent, because the base chain cannot rule out an earlier refund, and the follower shows none. */
@@ -74,7 +68,9 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   const expiry = min(run.request.expiry, since + lifetime);
   const window = await network.nonceWindow(to);
   const order = lowestOpenOrder(first, window);
-  if (order === first && tip.height <= expiry) return { order, expiry, isRefund: true };
+  const named = { order, sale: orderOf(run.request.nonce) };
+  sale = { ...sale, order: named.sale };
+  if (order === first && tip.height <= expiry) return { ...named, expiry };
 
   const whose = (refund: Order) => {
     const twin = (heightOf(refund) - since) / ordersPerTwin;
@@ -84,7 +80,7 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   };
   const accept = (other: Outcome) =>
     !other.failure &&
-    givesBack(sale, other) &&
+    isRefundOf(sale, other) &&
     (other.from === to
       ? whose(other.order!) !== "twin's"
       : other.from !== from && other.batchHeight > run.request.expiry);
@@ -99,33 +95,21 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   const isLate = tip.height > expiry;
   const lastBlock = isLate ? expiryInHerTurn(run.request.expiry, tip.settled.clock, tip.height) : expiry;
   if (lastBlock === undefined && fate.is === "unpaid") throw new RefundWaits("office's turn");
-  const isUnused = await wentElsewhere(network, sale, first, order, tip);
-  // Only an audit shows that the follower hides no refund of her office's, but it may have too much to read.
-  const audited =
-    isUnused && !isLate ? [] : await auditPayments(network, { payee: from, since, below: window.position }, tip);
-  if (audited?.some(isOwn)) return undefined;
+  // The site's follower may hide a refund. An order that is open shows that she has made none, and a base site that nobody has.
+  const payers = [...(order === first ? [] : [to]), ...(isLate && office ? [office] : [])];
+  const vouched = await Promise.all(
+    payers.map((payer) => paymentsOfNumber(network, payer, newOrder(since, numberOf(first)), tip)),
+  );
+  const shown = vouched.flatMap((payments) => payments ?? []);
+  if (shown.some(isOwn)) return undefined;
 
-  const onBase = order === first ? [] : await paidInBaseMoney(network, sale, first, tip);
-  const doubtful =
-    [...found, ...(audited ?? unproved)].find(accept) ?? onBase?.find((other) => whose(other.order!) !== "twin's");
-  const isRuledOut = audited !== undefined || (isUnused && fate.is === "unpaid" && office === undefined);
-  if (isRuledOut && onBase && !doubtful && whose(order) === "own") {
-    if (lastBlock === undefined) throw new RefundWaits("office's turn");
-    return { order, expiry: lastBlock, isRefund: true };
+  const doubtful = [...found, ...unproved, ...shown].find(accept);
+  const isRuledOut = !vouched.includes(undefined) && (payers.length > 0 || fate.is === "unpaid");
+  if (!isRuledOut || doubtful || whose(order) !== "own") {
+    throw new RefundUnknown(isUsedUp(window, first) && !isRuledOut ? undefined : order, doubtful);
   }
-  throw new RefundUnknown(isUsedUp(window, first) && !audited && !isUnused ? undefined : order, doubtful);
-}
-
-/** Each sending checks its own order on the other layer. This looks for the sale's earlier ones, or gives undefined. */
-async function paidInBaseMoney(
-  network: Network,
-  sale: Payment,
-  first: Order,
-  tip: Header,
-): Promise<Outcome[] | undefined> {
-  const paid = await auditBlocks(network, { payers: [sale.to], since: heightOf(first) }, tip);
-  if (paid) return paid.filter((other) => isOnBase(other.kind) && givesBack(sale, other));
-  return (await network.isOpenOnBase(sale.to, first)) ? [] : undefined;
+  if (lastBlock === undefined) throw new RefundWaits("office's turn");
+  return { ...named, expiry: lastBlock };
 }
 
 async function finalRunOf(network: Network, sale: Payment, tip: Header): Promise<Execution> {
@@ -137,7 +121,7 @@ async function finalRunOf(network: Network, sale: Payment, tip: Header): Promise
     throw new KestrelError("too_early", "no base node shows the sale as final");
   }
   const { kind, from, to, amount } = run.request;
-  if (kind !== "pay" || from === to) throw new KestrelError("wrong_kind", "that is not a sale");
+  if (kind !== "pay" || from === to || run.covered) throw new KestrelError("wrong_kind", "that is not a sale");
   if (from !== sale.from || to !== sale.to || amount !== sale.amount) {
     throw new KestrelError("bad_proof", "the base chain has other parties, or another amount");
   }
@@ -176,22 +160,6 @@ async function twinsOf(network: Network, sale: Payment, block: bigint): Promise<
     !failure &&
     batchHeight === block;
   return (await executionsOf(network, named)).filter((run) => hasNumber(run) && isAlike(run)).map(({ id }) => id);
-}
-
-/** Whether a base node shows that each of a sale's orders, below an open one, paid for something else. */
-async function wentElsewhere(
-  network: Network,
-  sale: Payment,
-  first: Order,
-  open: Order,
-  tip: Header,
-): Promise<boolean> {
-  for (let order = first; order < open; order = newOrder(heightOf(order) + 1n, numberOf(order))) {
-    const fate = await fateOfOrder(network, { payer: sale.to, order, onBase: false, payee: sale.from }, tip);
-    const [paid] = fate.is === "paid" ? await provedAmong(network, [fate.payment], tip) : [];
-    if (paid?.from !== sale.to || paid.order !== order || isOnBase(paid.kind) || givesBack(sale, paid)) return false;
-  }
-  return true;
 }
 
 /** What a base node has executed at the places that a follower names. */

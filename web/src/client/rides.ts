@@ -18,18 +18,15 @@ import { fromHex, type Hash, type Key } from "./bytes";
 import { deepestReorg } from "./chain";
 import { AgencyClock } from "./clock";
 import { KestrelError } from "./errors";
-import { type ShownTicket, ShownTickets } from "./fares";
+import { type ShownTicket, ShownTickets, type StoredRequest } from "./fares";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
-import { heightOf, isPlain, lastTry, orderOf, tryOf } from "./orders";
-import { type StoredRequest, storageFailed } from "./outbox";
-import { PaidLog } from "./paidlog";
-import { Purchases, type Question } from "./purchases";
+import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
+import { Outbox } from "./outbox";
 import { isProcessed } from "./receipts";
-import { amendsNumber } from "./refunds";
-import { forgiving, Saved, type Store } from "./store";
-import { KnownTerms, type Terms } from "./terms";
-import { lifetime, ticketOf } from "./transactions";
+import { forgiving, Saved, storageFailed, type Store } from "./store";
+import { type ChainTerms, KnownTerms } from "./terms";
+import { lifetime, sign, ticketOf } from "./transactions";
 
 /** A gate with no verdict takes a guess of the height that is up to 18,000 blocks low. This is half of that. */
 const trail = 9000n;
@@ -54,8 +51,7 @@ export interface Wish {
 export class Rides {
   readonly clock: AgencyClock;
   readonly tickets: ShownTickets;
-  readonly #purchases: Purchases;
-  readonly #paid: PaidLog;
+  readonly #outbox: Outbox;
   readonly #terms: KnownTerms;
   readonly #agency: Saved<Agency | undefined>;
   readonly #pass: Saved<string | undefined>;
@@ -66,15 +62,14 @@ export class Rides {
   constructor(
     private readonly network: Network,
     private readonly signer: Signer,
-    store: Store,
+    private readonly store: Store,
     private readonly office: Office,
   ) {
     const { chain } = network.params;
     const account = `${chain}.${signer.key}`;
     this.clock = new AgencyClock(chain, store);
     this.tickets = new ShownTickets(store, account);
-    this.#purchases = new Purchases(network, signer, store);
-    this.#paid = new PaidLog(store, chain, signer.key);
+    this.#outbox = new Outbox(store, chain, signer.key);
     this.#terms = new KnownTerms(network, signer.key, store);
     this.#agency = new Saved(forgiving(store), `kestrel.agency.${chain}`, undefined);
     this.#pass = new Saved(forgiving(store), `kestrel.pass.${account}`, undefined);
@@ -119,10 +114,12 @@ export class Rides {
   /** The code to show now, and its ticket's payment. Call it every few seconds while that is on the screen. */
   async show(wish?: Wish): Promise<{ code: string; ride: StoredRequest }> {
     let ride = this.#ride.get();
-    if (!ride || this.#need(ride, wish)) ride = await this.#purchases.inTurn((runEnded) => this.#sign(wish, runEnded));
+    if (!ride || this.#need(ride, wish)) ride = await this.#outbox.inTurn(() => this.#sign(wish));
     if (wish?.for === "next ride") this.leaveEarlier();
     this.tickets.add(ride);
-    if (!(await this.#purchases.outbox.flush())) throw storageFailed("a crash could give two rides one order");
+    await this.store
+      .flush?.()
+      .catch(() => Promise.reject(storageFailed("a crash could make her pay twice for this ride")));
     if (Math.abs(Date.now() - this.#shownMs.get()) >= noteShownMs) this.#shownMs.set(Date.now());
     const ticket = ticketOf(this.signer, fromHex(ride.encoded));
     return {
@@ -201,12 +198,10 @@ export class Rides {
     if (!receipt && !confirmation) return undefined;
     const failure = receipt ? receipt.failure : confirmation?.dropped;
     if (failure === "expired") return undefined; // another fork may yet pay it from the queue
-    const position = confirmation?.position ?? receipt?.position;
-    if (!failure && position !== undefined) this.#paid.add(amendsNumber(id), position);
     return failure ? { paid: false, failure } : { paid: true };
   }
 
-  #facts(): { agency: Agency; terms: Terms & { opening: bigint } } {
+  #facts(): { agency: Agency; terms: ChainTerms & { opening: bigint } } {
     const { agency } = this;
     const terms = this.#terms.guess(trail);
     if (!agency) throw new KestrelError("not_found", "no agency's file has been seen");
@@ -231,27 +226,21 @@ export class Rides {
   }
 
   /** It looks again at what is needed, since another tab may have signed it while this one waited for its turn. */
-  async #sign(wish: Wish | undefined, runEnded: boolean): Promise<StoredRequest> {
+  #sign(wish: Wish | undefined): StoredRequest {
     const last = this.#ride.get();
     const need = last && this.#need(last, wish);
     if (last && !need) return last;
     const { agency, terms } = this.#facts();
-    const question: Question = {
+    const isNextTry = last && need === "next try";
+    const nonce = isNextTry ? nonceOf(orderOf(last.nonce), tryOf(last.nonce) + 1n) : this.#terms.draw("pay", terms);
+    const request = {
       kind: "pay",
       to: agency.payee,
       amount: agency.fare,
-      ticket: true,
-      earlier: [],
-      runEnded,
-      ...terms,
-    };
-    if (last && need === "next try") {
-      question.order = orderOf(last.nonce);
-      question.earlier = [{ ...last, told: "handed_out" }];
-    }
-    const choice = this.#purchases.choose(question);
-    if (choice.do !== "sign") throw new Error("a ticket is always signed");
-    const ride = this.#purchases.sign({ ...question, height: terms.height - margin }, choice.nonce);
+      nonce,
+      expiry: terms.height - margin + lifetime,
+    } as const;
+    const ride = { ...request, ...sign(this.network.params.chain, this.signer, request) };
     try {
       this.#ride.set(ride);
     } catch (error) {

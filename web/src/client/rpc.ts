@@ -85,7 +85,8 @@ function admit(value: unknown): void {
   if (isMessage(value, ReceiptSchema)) {
     value.from = decodeAddress(value.from) ?? value.from;
     value.to = decodeAddress(value.to) ?? value.to;
-    value.failure &&= knownCode(value.failure);
+    // Its payee has been paid, whatever kept its payer from being charged.
+    value.failure = value.covered ? "" : value.failure && knownCode(value.failure);
     if (decodeOrder(value.order) === undefined) value.order = "";
     if (!requestKinds.includes(value.kind)) value.kind = "";
   } else if (isMessage(value, BaseReceiptSchema)) {

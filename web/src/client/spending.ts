@@ -14,7 +14,7 @@ import { everything, lifetime } from "./transactions";
 import { type Entry, isCrowded, searchQueue } from "./transit";
 
 const vouched: State[] = ["confirmed", "posted", ...finalStates];
-const disowned: State[] = [...setbacks, "exited", "repeat"];
+const disowned: State[] = [...setbacks, "repeat", "covered"];
 
 export type Movement = Pick<Activity, "id" | "kind" | "from" | "to" | "amount" | "order">;
 
@@ -103,11 +103,13 @@ export function debitsAmong(key: Key, tip: Header, activity: Activity[], known: 
   const debits = new Map(known.map((debit) => [debit.id, debit]));
   for (const item of activity.toSorted((a, b) => a.timeMs - b.timeMs)) {
     const { id, kind, from, to, amount, order, state, batchHeight, forced, over, timeMs } = item;
-    if (from !== key || (kind !== "pay" && kind !== "burn")) continue;
+    if (from !== key || item.covered || (kind !== "pay" && kind !== "burn")) continue;
     const old = debits.get(id);
     if (!old && (over || (batchHeight ?? tip.height) <= tip.settled.height)) continue;
-    let word = vouched.includes(state) ? "given" : (old?.word ?? "none");
-    if (word === "given" && disowned.includes(state)) word = "withdrawn";
+    // The operator posts again what a reorg has taken from its batches.
+    const isVouched = vouched.includes(state) || (state === "reverted" && forced === false);
+    let word = isVouched ? "given" : (old?.word ?? "none");
+    if (word === "given" && !isVouched && disowned.includes(state)) word = "withdrawn";
     const first = { knownAt: tip.height, ranBy: batchHeight, signedMs: forced === undefined ? undefined : timeMs };
     debits.set(id, { id, kind, from, to, amount, order, ...first, ...old, word });
   }

@@ -9,7 +9,7 @@ import { withRetries } from "./rpc";
 
 export type { StatementLine };
 
-const kinds = ["payment", "refund", "top-up", "gift", "withdrawal", "exit"];
+const kinds = ["payment", "refund", "top-up", "gift", "withdrawal", "exit", "covered"];
 
 export interface Statement {
   /** The last block whose batches it covers. */

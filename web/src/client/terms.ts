@@ -1,24 +1,35 @@
-// What a wallet remembers of the chain, so that it can sign a ticket with no network. All of it is a base node's word.
+// What a wallet remembers of the chain, so that it can sign a ticket with no network, and the orders that it draws on that.
 
-import { type Key, min } from "./bytes";
+import { type Key, min, randomU64 } from "./bytes";
 import { finalityDepth, type Header } from "./chain";
-import { type Drawing, guessHeight } from "./choose";
+import { draw, type Drawing, guessHeight } from "./draw";
 import type { ExitStatus, Network } from "./network";
 import { openingAfterExit } from "./opening";
+import { isClosed, type Order, orderAfter } from "./orders";
 import { forgiving, Saved, type Store } from "./store";
+import { isOnBase, lifetime } from "./transactions";
 
 /** A write waits for the disk, so a height is stored only once it has moved by this much. */
 const blocksPerWrite = 16n;
+const blocksPerRunCheck = 8n;
 
-export type Terms = Pick<Drawing, "height" | "ordersOn" | "opening">;
+/**
+ * The last order that this program gave each account of a store. It is never stored, so every start draws afresh, and
+ * no copy of a store, nor one that is put back, can count to an order that has been used.
+ */
+const runs = new WeakMap<Store, Map<string, Order>>();
 
-interface Heard extends Terms {
+export type ChainTerms = Pick<Drawing, "height" | "ordersOn" | "opening">;
+
+interface Heard extends ChainTerms {
   /** By this device's clock, so that a clock which is wrong by a constant does no harm. */
   atMs: number;
 }
 
 export class KnownTerms {
   readonly #saved: Saved<Heard | null>;
+  readonly #runs: Map<string, Order>;
+  #nextRunCheck = 0n;
 
   constructor(
     private readonly network: Network,
@@ -26,10 +37,36 @@ export class KnownTerms {
     store: Store,
   ) {
     this.#saved = new Saved(forgiving(store), `kestrel.terms.${network.params.chain}.${key}`, null);
+    this.#runs = runs.get(store) ?? new Map();
+    runs.set(store, this.#runs);
+  }
+
+  /** The order of a new purchase. */
+  draw(kind: string, terms: ChainTerms): Order {
+    const order = draw({ ...terms, last: this.#runs.get(this.#runName(kind)), random: randomU64() });
+    this.#runs.set(this.#runName(kind), order);
+    return order;
+  }
+
+  endRun(kind: string): void {
+    this.#runs.delete(this.#runName(kind));
+  }
+
+  /** A ticket hears no verdict. So this ends a run that other devices have crowded out of the window. It never throws. */
+  async checkRun({ height }: Header): Promise<void> {
+    const last = this.#runs.get(this.#runName("pay"));
+    if (last === undefined || height < this.#nextRunCheck) return;
+    this.#nextRunCheck = height + blocksPerRunCheck;
+    const window = await this.network.nonceWindow(this.key).catch(() => undefined);
+    if (window && isClosed(window, orderAfter(last))) this.endRun("pay");
+  }
+
+  #runName(kind: string): string {
+    return `${this.network.params.chain} ${this.key} ${isOnBase(kind)}`;
   }
 
   /** Returns the terms at a tip that has just been read, and remembers them. */
-  async hear(tip: Header): Promise<Terms> {
+  async hear(tip: Header): Promise<ChainTerms> {
     const { height } = tip;
     const atMs = Date.now();
     const before = this.#saved.get();
@@ -52,7 +89,7 @@ export class KnownTerms {
   }
 
   /** The terms now, with a height that errs low. It asks nobody. */
-  guess(trail?: bigint): Terms | undefined {
+  guess(trail = lifetime / 2n): ChainTerms | undefined {
     const heard = this.#saved.get();
     if (!heard) return undefined;
     return { ...heard, height: guessHeight(heard.height, Date.now() - heard.atMs, this.network.params.blockMs, trail) };

@@ -1,12 +1,21 @@
 // What a wallet sends: docs/protocol.md, section 5.
 
-import { concat, fromHex, type Hash, hash, hashSize, type Key, Reader, tags, u32, u64 } from "./bytes";
+import { concat, fromHex, type Hash, hash, hashSize, type Key, Reader, tags, toHex, u32, u64 } from "./bytes";
 import type { Header } from "./chain";
 import { KestrelError } from "./errors";
 import { isUsableKey, type Signer, verify } from "./keys";
 import { checkProof, followPath, type Proof } from "./proofs";
 
 const kinds = { pay: 1, burn: 2, transfer: 3, deposit: 4, fallback: 6, claim: 8, exit: 9 } as const;
+/** The payments and burns of version 5 that have a kind byte of their own. */
+const variants: Record<number, { kind: "pay" | "burn"; forced: boolean; isRefund: boolean }> = {
+  12: { kind: "pay", forced: true, isRefund: false },
+  13: { kind: "burn", forced: true, isRefund: false },
+  14: { kind: "pay", forced: false, isRefund: true },
+  15: { kind: "pay", forced: true, isRefund: true },
+};
+/** A refund's amount and its expiry have four bytes each, which leaves eight for its sale. */
+export const largestRefund = 2n ** 32n - 1n;
 const signatureSize = 64;
 const longestPath = 64;
 
@@ -26,6 +35,16 @@ export interface Request {
   amount: bigint;
   nonce: bigint;
   expiry: bigint;
+  /** A payment or a burn of the kind that only the queue takes. */
+  forced?: boolean;
+  /** A payment that refunds the sale with this order. */
+  sale?: bigint;
+}
+
+/** A request as it is stored, in hexadecimal. */
+export interface Signed {
+  id: Hash;
+  encoded: string;
 }
 
 export interface Burn {
@@ -54,11 +73,6 @@ export function isOnBase(kind: string): boolean {
   return kind === "transfer" || kind === "deposit";
 }
 
-/** Whether a transaction is a request that has an order. */
-export function hasOrder(transaction: Uint8Array): boolean {
-  return [kinds.pay, kinds.burn, kinds.transfer, kinds.deposit].some((kind) => kind === transaction[hashSize]);
-}
-
 export function idOf(transaction: Uint8Array): Hash {
   return hash(tags.transaction, transaction);
 }
@@ -72,18 +86,36 @@ function open<Kind extends keyof typeof kinds>(chain: Hash, encoded: Uint8Array,
   const read = new Reader(encoded);
   const [named, number] = [read.hash(), read.u8()];
   if (named !== chain) throw new KestrelError("wrong_chain");
-  const kind = wanted.find((name) => kinds[name] === number);
+  const kind = wanted.find((name) => kinds[name] === number || variants[number]?.kind === name);
   if (!kind) throw new KestrelError("wrong_kind");
   return [kind, read];
 }
 
 export function signRequest(chain: Hash, signer: Signer, request: Omit<Request, "from">): Uint8Array {
-  const { kind, to, amount, nonce, expiry } = request;
+  const { kind, to, amount, nonce, expiry, forced = false, sale } = request;
   if (amount > largest) throw new KestrelError("overflow");
   if (amount === 0n && !burns(kind)) throw new KestrelError("zero_amount");
   if (!isUsableKey(to)) throw new KestrelError("bad_key");
-  const message = encode(chain, kind, fromHex(signer.key), fromHex(to), u64(amount), u64(nonce), u64(expiry));
+  const isRefund = sale !== undefined;
+  const [variant] =
+    Object.entries(variants).find(([, it]) => it.kind === kind && it.forced === forced && it.isRefund === isRefund) ??
+    [];
+  const numbers = isRefund
+    ? [u32(Number(amount)), u64(sale), u64(nonce), u32(Number(expiry))]
+    : [u64(amount), u64(nonce), u64(expiry)];
+  const message = concat(
+    fromHex(chain),
+    Uint8Array.of(Number(variant ?? kinds[kind])),
+    fromHex(signer.key),
+    fromHex(to),
+    ...numbers,
+  );
   return concat(message, signer.sign(message));
+}
+
+export function sign(chain: Hash, signer: Signer, request: Omit<Request, "from">): Signed {
+  const encoded = signRequest(chain, signer, request);
+  return { id: idOf(encoded), encoded: toHex(encoded) };
 }
 
 /** What a phone shows at a gate: a payment, and its payer's signature of the ID, which is never posted. */
@@ -99,7 +131,11 @@ export function signExit(chain: Hash, signer: Signer, height: bigint): Uint8Arra
 
 export function decodeRequest(chain: Hash, encoded: Uint8Array): Request {
   const [kind, read] = open(chain, encoded, "pay", "burn", "transfer", "deposit", "exit");
-  const request = { kind, from: read.key(), to: read.key(), amount: read.u64(), nonce: read.u64(), expiry: read.u64() };
+  const { forced, isRefund } = variants[encoded[hashSize]!] ?? {};
+  const parties = { kind, from: read.key(), to: read.key(), ...(forced && { forced }) };
+  const request: Request = isRefund
+    ? { ...parties, amount: BigInt(read.u32()), sale: read.u64(), nonce: read.u64(), expiry: BigInt(read.u32()) }
+    : { ...parties, amount: read.u64(), nonce: read.u64(), expiry: read.u64() };
   read.bytes(signatureSize);
   read.end(request);
   if (kind === "exit" && !isWellFormedExit(request)) {

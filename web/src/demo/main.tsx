@@ -95,8 +95,8 @@ function Operator() {
             </>
           ) : (
             <>
-              <b>The operator is dead.</b> The gates still open, at the agency’s risk. Ride, bring it back, and see the
-              fare paid.
+              <b>The operator is dead.</b> The gates still open, at the agency’s risk. They cannot ask each other, so
+              one code opens both, and is charged once. Ride, bring it back, and see the fare paid.
             </>
           )}
         </p>

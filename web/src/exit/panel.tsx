@@ -58,7 +58,7 @@ export function ExitPanel({ exit, others, children }: Props) {
             It takes {time(shortest)} to {time(longest)}, {exit.mayPayOpeningFee ? "has no other fee" : "costs nothing"}
             , and cannot be called off.
           </p>
-          <button class="primary large" onClick={() => exit.begin()}>
+          <button class={done && !exit.left && !progress.more ? "large" : "primary large"} onClick={() => exit.begin()}>
             Get my money out
           </button>
         </>
@@ -72,7 +72,7 @@ export function ExitPanel({ exit, others, children }: Props) {
       {exit.isPlaceKept && !done && !others?.isMoving && (
         <p class="notice">You can close this page. Your place is kept, and it carries on when you open it again.</p>
       )}
-      <Timeline exit={exit} />
+      {!done && <Timeline exit={exit} />}
     </>
   );
 }
@@ -104,7 +104,7 @@ function Summary({ exit, others = { holds: 0n, isMoving: false } }: Props) {
   } else if (progress?.stage === "done") {
     amount = progress.amount;
     title = amount > 0n ? "Your money is out" : "Nothing left to take out";
-    note = amount > 0n ? "It is in your base account, for good." : "Anything that you had is in your base account.";
+    note = amount > 0n ? "It went to your base account, for good." : "Anything that you had went to your base account.";
   } else if (progress) {
     const later = exitStages.slice(exitStages.indexOf(progress.stage) + 1);
     const blocks = progress.blocksLeft + sum(later.map((stage) => exit.timeline()[stage][1]));

@@ -7,7 +7,7 @@ import { deepestReorg, finalityDepth, type Header } from "@kestrel-transit/clien
 import { codeOf, unless } from "@kestrel-transit/client/errors";
 import { Stage } from "@kestrel-transit/client/gen/kestrel/v1/follower_pb";
 import { named } from "@kestrel-transit/client/keys";
-import { briefly, type FinalBurn, Network } from "@kestrel-transit/client/network";
+import { type FinalBurn, Network } from "@kestrel-transit/client/network";
 import { idOf, lifetime, signRequest } from "@kestrel-transit/client/transactions";
 import type { Signal } from "@preact/signals";
 import { services } from "../ui/page";
@@ -47,7 +47,7 @@ export async function startErrand(rider: string, errand: Signal<Errand | undefin
     expiry: tip.height + lifetime,
   });
   const id = idOf(request);
-  const refusal = await services.gateway.pay({ request }, briefly).then(() => "", codeOf);
+  const refusal = await network.pay(request).then(() => "", codeOf);
   errand.value = { id, refusal, stage: Stage.UNSPECIFIED };
 
   const isCurrent = () => errand.value?.id === id && !errand.value.over;

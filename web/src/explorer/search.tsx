@@ -1,4 +1,4 @@
-// Search by account or ID. What is sought is the fragment of the page's address, so every result has a link.
+// Search by account, order or ID. What is sought is the fragment of the page's address, so every result has a link.
 
 import { change, readBalances } from "@kestrel-transit/client/account";
 import { finalStates } from "@kestrel-transit/client/activity";
@@ -6,7 +6,7 @@ import { codeOf, KestrelError, saysRecordsLost } from "@kestrel-transit/client/e
 import { type Receipt, Stage } from "@kestrel-transit/client/gen/kestrel/v1/follower_pb";
 import { addressOf, decodeAddress } from "@kestrel-transit/client/keys";
 import { briefly, type Network } from "@kestrel-transit/client/network";
-import { formatOrder } from "@kestrel-transit/client/orders";
+import { decodeOrder, formatOrder } from "@kestrel-transit/client/orders";
 import {
   checkReceipts,
   describeExecution,
@@ -15,12 +15,12 @@ import {
   type Outcome,
   weighFailure,
 } from "@kestrel-transit/client/receipts";
-import { signal, useSignal } from "@preact/signals";
+import { type Signal, signal, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
 import { loadConnection, networkOf } from "../ui/connection";
 import { textOf, useFocus } from "../ui/controls";
-import { money, shortAddress } from "../ui/format";
+import { moment, money, short, shortAddress } from "../ui/format";
 import { Icon } from "../ui/icons";
 import { storage } from "../ui/storage";
 import { repeat, slowPollMs } from "./live";
@@ -28,26 +28,37 @@ import { count, posters, Stat } from "./parts";
 import { standing, waiting } from "./receipt";
 import { settings } from "./settings";
 
-const shownHistory = 8;
+const rowsAtOnce = 8;
+const maxRows = 1000;
 const kinds: Record<string, string> = { pay: "Payment", burn: "Withdrawal", exit: "Exit", deposit: "Deposit" };
 const keys = new Map(Object.entries(settings.accounts));
 const names = new Map([...keys].map(([name, key]) => [key, name]));
 
-const sought = signal(location.hash.slice(1));
-addEventListener("hashchange", () => (sought.value = location.hash.slice(1)));
+function readSought(): string {
+  try {
+    return decodeURIComponent(location.hash.slice(1));
+  } catch {
+    return location.hash.slice(1);
+  }
+}
+
+const sought = signal(readSought());
+addEventListener("hashchange", () => (sought.value = readSought()));
 
 export function SearchBox() {
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
-    location.hash = textOf(new FormData(event.target as HTMLFormElement), "sought").trim();
+    const text = textOf(new FormData(event.target as HTMLFormElement), "sought").trim();
+    const link = new URLSearchParams(text.split("#")[1]);
+    location.hash = encodeURIComponent(link.get("order") ?? link.get("pay") ?? text);
   };
-  const hint = keys.size > 0 ? "Account, ID or name" : "Account or ID";
+  const hint = keys.size > 0 ? "Account, order, ID or name" : "Account, order or ID";
   return (
     <form role="search" onSubmit={submit}>
       <input
         type="search"
         name="sought"
-        aria-label="Account or ID"
+        aria-label="Account, order or ID"
         placeholder={hint}
         autocapitalize="off"
         autocomplete="off"
@@ -59,29 +70,31 @@ export function SearchBox() {
 }
 
 export function SearchResult() {
-  return sought.value ? <Result key={sought.value} text={sought.value.toLowerCase()} /> : null;
+  return sought.value ? <Result key={sought.value} typed={sought.value} /> : null;
 }
 
-function Result({ text }: { text: string }) {
+function Result({ typed }: { typed: string }) {
+  const text = typed.toLowerCase();
+  const rows = useSignal(rowsAtOnce);
   const content = useSignal<ComponentChildren>(<p class="muted">Looking…</p>);
   const card = useFocus<HTMLElement>();
   const key = keys.get(text) ?? decodeAddress(text);
   useEffect(() => {
     let shown = true;
     const refresh = async () => {
-      content.value = await lookUp(key, text).catch((error) => (
+      content.value = await lookUp(key, text, rows).catch((error) => (
         <p class="notice warn">There is no answer just now ({codeOf(error)}). Still trying.</p>
       ));
     };
     void repeat(slowPollMs, refresh, () => shown);
     return () => (shown = false);
-  }, []);
+  }, [rows.value]);
   return (
     <section class="card result" aria-label="Search result" tabIndex={-1} ref={card}>
       <div class="heading">
         <div>
-          <h2>{key ? `Account ${names.get(key) ?? ""}` : "Request"}</h2>
-          <code class="muted">{key ? addressOf(key) : text}</code>
+          <h2>{key ? `Account ${names.get(key) ?? ""}` : /^(ord|bill)1/.test(text) ? "Order" : "Request"}</h2>
+          <code class="muted">{key ? addressOf(key) : typed}</code>
         </div>
         <a class="button" href="#" aria-label="Close the result">
           <Icon name="close" />
@@ -95,27 +108,25 @@ function Result({ text }: { text: string }) {
 let opened: Network | undefined;
 
 /** The rest of the explorer is its follower's word, but a search checks what it can with base nodes. */
-async function lookUp(key: string | undefined, text: string): Promise<ComponentChildren> {
+async function lookUp(key: string | undefined, text: string, rows: Signal<number>): Promise<ComponentChildren> {
   if (!opened) {
     if (!storage.isOpen) await storage.open(); // for the base nodes that she has chosen
     const connection = await loadConnection();
     if (!connection) throw new KestrelError("unavailable", "the site does not say where base nodes are");
     opened = networkOf(connection);
   }
-  return key ? account(opened, key) : request(opened, text);
+  if (key) return account(opened, key, rows);
+  return /^(ord|bill)1/.test(text) ? order(opened, text) : request(opened, text);
 }
 
-async function account(network: Network, key: string): Promise<ComponentChildren> {
+async function account(network: Network, key: string, rows: Signal<number>): Promise<ComponentChildren> {
   const tip = await network.tip();
   const [{ confirmed, posted, final, followerFailure, arriving, base, open }, history] = await Promise.all([
     readBalances(network, key, tip),
-    network.services.follower.getHistory({ key, limit: shownHistory }, briefly).catch(() => undefined),
+    network.services.follower.getHistory({ key, limit: rows.value, withRefunds: true }, briefly).catch(() => undefined),
   ]);
-  const outcomes = await checkReceipts(
-    network,
-    history?.receipts.slice(0, shownHistory).filter(isWellFormed) ?? [],
-    tip,
-  );
+  const outcomes = await checkReceipts(network, history?.receipts.slice(0, rows.value).filter(isWellFormed) ?? [], tip);
+  const times = await network.timesOf(outcomes.map(({ batchHeight }) => batchHeight)).catch(() => undefined);
   return (
     <>
       <dl class="stats">
@@ -136,7 +147,10 @@ async function account(network: Network, key: string): Promise<ComponentChildren
       {arriving > 0n && (
         <p class="notice info">{money(arriving)} is on its way, says the follower, and cannot be spent yet.</p>
       )}
-      {outcomes.length > 0 && <History account={key} outcomes={outcomes} />}
+      {outcomes.length > 0 && <History account={key} outcomes={outcomes} times={times} />}
+      {history?.cursor && rows.value < maxRows && (
+        <button onClick={() => (rows.value = Math.min(maxRows, 4 * rows.value))}>Show older</button>
+      )}
       {outcomes.some(({ state }) => !finalStates.includes(state)) && (
         <p class="small muted">“Final” and “claimed” are checked with a base node. The rest is the follower’s word.</p>
       )}
@@ -144,7 +158,7 @@ async function account(network: Network, key: string): Promise<ComponentChildren
   );
 }
 
-function History({ account, outcomes }: { account: string; outcomes: Outcome[] }) {
+function History({ account, outcomes, times }: { account: string; outcomes: Outcome[]; times?: Map<bigint, number> }) {
   return (
     <table>
       <thead>
@@ -161,7 +175,10 @@ function History({ account, outcomes }: { account: string; outcomes: Outcome[] }
           return (
             <tr>
               <td>
-                <a href={`#${receipt.id}`}>{kinds[receipt.kind]}</a>
+                <a href={`#${receipt.id}`}>
+                  {receipt.refundOf || receipt.sale !== undefined ? "Refund" : kinds[receipt.kind]}
+                </a>
+                {times && <div class="small muted">{moment(times.get(receipt.batchHeight)!)}</div>}
               </td>
               <td class="wide">{link(receipt.from === account ? receipt.to : receipt.from)}</td>
               <td>
@@ -178,13 +195,41 @@ function History({ account, outcomes }: { account: string; outcomes: Outcome[] }
 
 const link = (key: string) => <a href={`#${addressOf(key)}`}>{names.get(key) ?? <code>{shortAddress(key)}</code>}</a>;
 
+/** Each key can pay an order once. What is said to be final is checked, and the rest is the follower's word. */
+async function order(network: Network, text: string): Promise<ComponentChildren> {
+  const sought = decodeOrder(text, "bill") ?? decodeOrder(text);
+  if (sought === undefined) return <p class="notice warn">That order has a typo. Check it, or copy it again.</p>;
+  const tip = await network.tip();
+  const questions = [{ order: formatOrder(sought) }];
+  const { orders, incomplete } = await network.services.follower.getOrder({ questions }, briefly);
+  const receipts = orders
+    .flatMap(({ paid, covered, declined, queued }) => [paid ?? (covered ? undefined : declined), covered, ...queued])
+    .filter((receipt) => receipt !== undefined)
+    .filter(isWellFormed);
+  const outcomes = await checkReceipts(network, receipts.filter(isProcessed), tip);
+  return (
+    <>
+      {receipts.map((receipt) => (
+        <Details key={receipt.id} receipt={receipt} outcome={outcomes.find(({ id }) => id === receipt.id)} isLinked />
+      ))}
+      {receipts.length === 0 && (
+        <p class="notice">
+          The follower has no payment of this order. One that is only confirmed shows once it is posted.
+        </p>
+      )}
+      {incomplete && <p class="notice warn">The follower could not search everything, so there may be more.</p>}
+    </>
+  );
+}
+
 /** Asks the follower, the base chain and the operator in turn, until one has an answer that is not known to be false. */
 async function request(network: Network, id: string): Promise<ComponentChildren> {
   if (id.startsWith("kes")) return <p class="notice warn">That address has a typo. Check it, or copy it again.</p>;
   if (!/^[0-9a-f]{64}$/.test(id)) {
     return (
       <p class="notice warn">
-        That is neither an address, which starts with kes1, nor an ID, which has 64 hexadecimal digits.
+        That is neither an address, which starts with kes1, nor an order, which starts with ord1 or bill1, nor an ID,
+        which has 64 hexadecimal digits.
       </p>
     );
   }
@@ -225,15 +270,24 @@ async function request(network: Network, id: string): Promise<ComponentChildren>
 }
 
 /** Shows what has been checked in place of what the follower said, where there is both. It needs one of the two. */
-function Details({ outcome, receipt }: { outcome?: Outcome; receipt?: Receipt }) {
+function Details({ outcome, receipt, isLinked }: { outcome?: Outcome; receipt?: Receipt; isLinked?: boolean }) {
   const { word, tone, next } = outcome ? standing(outcome) : waiting(receipt!);
-  const { kind, from, to, amount, batchHeight } = outcome ?? receipt!;
+  const { id, kind, from, to, amount, covered, batchHeight } = outcome ?? receipt!;
   const order = outcome?.order === undefined ? receipt?.order : formatOrder(outcome.order);
   const block = (height?: bigint) => height !== undefined && `block ${count(height)}`;
   const facts: [string, ComponentChildren][] = [
     [`${kinds[kind] ?? kind}${outcome?.failure ? " asked for" : ""}`, amount > 0n ? money(amount) : "everything"],
     ["From", from && link(from)],
     ["To", link(to)],
+    ["Paid by", covered && "the operator’s float"],
+    [
+      "ID",
+      isLinked && (
+        <a href={`#${id}`}>
+          <code>{short(id)}</code>
+        </a>
+      ),
+    ],
     ["Order", order && <code>{order}</code>],
     ["Joined the queue in", block(receipt?.queueHeight)],
     ["Due by", block(receipt?.deadline)],

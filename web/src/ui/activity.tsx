@@ -1,8 +1,7 @@
 // The list of what an account has sent and received.
 
-import { type Activity, finalityDepth, formatOrder, type Key } from "@kestrel-transit/client";
+import { type Activity, finalityDepth, formatOrder, type Intent, type Key } from "@kestrel-transit/client";
 import { change } from "@kestrel-transit/client/account";
-import { setbacks } from "@kestrel-transit/client/activity";
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
@@ -10,10 +9,10 @@ import { useAction } from "./controls";
 import { money } from "./format";
 import { Icon, type IconName } from "./icons";
 import { nameOf } from "./links";
-import type { LiveAccount } from "./live";
+import { isInOutbox, type LiveAccount } from "./live";
 import { sendNoted } from "./order";
 import { isShowable, TicketCode } from "./ticket";
-import { awaitsHerWord, statusOf } from "./words";
+import { isHeldUp } from "./words";
 
 const dismissable: Activity["state"][] = [
   "unsent",
@@ -25,9 +24,9 @@ const dismissable: Activity["state"][] = [
   "unchecked",
   "repeat",
   "ticket",
-  "exited",
+  "covered",
 ];
-const forceable: Activity["state"][] = ["unsent", "sending", "disputed", "unknown"];
+const forceable: Activity["state"][] = ["unsent", "sending", "reverted", "unknown"];
 const day = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
 const clock = new Intl.DateTimeFormat(undefined, { hour: "numeric", minute: "2-digit" });
 
@@ -79,9 +78,9 @@ export function ActivityList({ account, empty, more }: ListProps) {
 
 function Row({ item, account, more }: { item: Activity; account: LiveAccount; more: ComponentChildren }) {
   const [title, icon] = titleOf(item, account.key);
-  const status = statusOf(item, account.network.params);
+  const status = account.statusOf(item.covered && item.from === account.key ? { ...item, state: "covered" } : item);
   // A count from an earlier visit has long since run out.
-  const isUnheard = account.historyFailed.value && item.state === "posted" && !account.wallet?.isUnderWay(item.id);
+  const isUnheard = account.historyFailed.value && item.state === "posted" && !isInOutbox(item);
   const isOld = status.count !== undefined && (account.tip.value === undefined || isUnheard);
   const { label, tone, next, count } = isOld ? { ...status, next: "", count: undefined } : status;
   const showing = useSignal(false);
@@ -95,7 +94,9 @@ function Row({ item, account, more }: { item: Activity; account: LiveAccount; mo
       <div class="stack tight">
         <div class="line">
           <h3>{title}</h3>
-          <b class={`number ${tone === "bad" || item.state === "repeat" ? "void" : ""}`}>
+          <b
+            class={`number ${tone === "bad" || item.state === "repeat" || item.state === "covered" || (item.covered && item.from === account.key) ? "void" : ""}`}
+          >
             {(moved > 0n ? "+" : "") + money(moved || item.amount)}
           </b>
         </div>
@@ -135,70 +136,54 @@ interface RemediesProps {
 }
 
 /** What a person can do about a request that is stuck. Each keeps its order, so none can pay twice. */
-export function Remedies(props: RemediesProps) {
-  const { id, kind, state, ticket, over, overtaken } = props.item;
-  const { network, wallet, poll } = props.account;
+export function Remedies({ item, account, dismissable: mayDismiss, retried, children }: RemediesProps) {
+  const { id, kind, state, ticket, over, forced, paused, failure } = item;
+  const { network, wallet, poll } = account;
   const row = useRef<HTMLDivElement>(null);
-  const isOwed = useSignal(false);
   const { busy, fault, run } = useAction();
-  async function remedy(act: () => unknown) {
-    await act();
-    isOwed.value = false; // her word covers no later payment
-    poll.now();
-  }
-  const offer = (label: string, states: Activity["state"][], act: () => unknown) =>
-    states.includes(state) && (
-      <button aria-disabled={busy || undefined} onClick={() => run(() => remedy(act))}>
-        {label}
-      </button>
-    );
   if (!wallet) return null;
+  const offer = (label: string, act: () => unknown) => (
+    <button aria-disabled={busy || undefined} onClick={() => run(() => Promise.resolve(act()).then(() => poll.now()))}>
+      {label}
+    </button>
+  );
   /** An open dialog covers all that is outside it. */
   const isInSight = () => (document.querySelector("dialog[open]") ?? document).contains(row.current);
-  const sendAndShow = async (forced: boolean) => {
-    props.account.show({ ...props.item, state: "sending", failure: undefined });
-    const answer = await wallet.sendAgain(id, forced);
-    props.account.show(answer);
-    return answer;
-  };
-  const sendAgain = (forced: boolean) =>
-    sendNoted(network.params.chain, props.item, (note) => (note(id), sendAndShow(forced)), isInSight);
-  async function tryAgain() {
-    const next = await sendNoted(
-      network.params.chain,
-      props.item,
-      (willSend) => wallet!.tryAgain(id, { willSend }),
-      isInSight,
-    );
-    props.account.show(next, id);
-    props.retried?.(next);
+  async function press(send: (intent: Intent) => Promise<Activity>) {
+    const sendAndShow = (willSend: Intent["willSend"]) =>
+      send({
+        willSend(id, order) {
+          willSend?.(id, order);
+          account.show({ ...item, id, state: "sending", failure: undefined, paused: false });
+        },
+      });
+    const next = await sendNoted(network.params.chain, item, sendAndShow, isInSight).catch((error) => {
+      account.show(item);
+      throw error;
+    });
+    account.show(next);
+    retried?.(next);
   }
-  const isInOutbox = props.item.forced !== undefined;
-  const canRun = isInOutbox && !over && !ticket;
-  const mayBeReplaced = canRun && overtaken && [...setbacks, ...forceable].includes(state);
-  const isAsked = awaitsHerWord(props.item);
-  const isOpen = canRun && (!mayBeReplaced || isOwed.value);
+  const canRun = isInOutbox(item) && !ticket && (!over || failure === "expired");
+  const isUnanswered = state === "sending" && paused;
+  const canForce =
+    kind !== "deposit" && !forced && (forceable.includes(state) || isHeldUp(item, account.isOperatorAway));
   return (
     <div class="row remedies" ref={row}>
-      {props.children}
-      {mayBeReplaced && (
-        <label class="notice consent">
-          <input
-            type="checkbox"
-            checked={isOwed.value}
-            onChange={(event) => (isOwed.value = event.currentTarget.checked)}
-          />
-          I have begun another payment to this payee since, and still owe this one too.
-        </label>
-      )}
-      {isOpen &&
-        offer("Send again", props.item.paused || isAsked ? ["sending"] : ["unsent", "reverted"], () =>
-          sendAgain(false),
-        )}
-      {isOpen && isAsked && offer("I have paid another way", ["sending"], () => wallet.pause(id))}
-      {isOpen && offer("Try again", ["declined", "dropped", "failed"], tryAgain)}
-      {isOpen && kind !== "deposit" && offer("Send without the operator", forceable, () => sendAgain(true))}
-      {props.dismissable && isInOutbox && offer("Dismiss", dismissable, () => wallet.forget(id))}
+      {children}
+      {canRun &&
+        (isUnanswered || state === "unsent" || state === "reverted") &&
+        offer("Send again", () => press((intent) => wallet.sendAgain(id, false, intent)))}
+      {canRun &&
+        ["declined", "dropped", "failed"].includes(state) &&
+        offer("Try again", () => press((intent) => wallet.tryAgain(id, intent)))}
+      {canRun &&
+        canForce &&
+        offer("Send without the operator", () => press((intent) => wallet.sendAgain(id, true, intent)))}
+      {mayDismiss &&
+        isInOutbox(item) &&
+        (isUnanswered || dismissable.includes(state)) &&
+        offer("Dismiss", () => wallet.forget(id))}
       {fault}
     </div>
   );
@@ -211,7 +196,7 @@ function Announcer({ account }: { account: LiveAccount }) {
   const news = last.states.size > 0 && items.find((item) => last.states.get(item.id) !== item.state);
   last.states = new Map(items.map((item) => [item.id, item.state]));
   if (news) {
-    const { label } = statusOf(news, account.network.params);
+    const { label } = account.statusOf(news);
     last.text = `${titleOf(news, account.key)[0]}, ${money(news.amount)}: ${label}`;
   }
   return (

@@ -3,18 +3,16 @@
 import { addressOf, deepestReorg, formatOrder, type Network, type Order, type Signer } from "@kestrel-transit/client";
 import { max } from "@kestrel-transit/client/bytes";
 import type { Store } from "@kestrel-transit/client/store";
-import { isHeld, type Transfer, Transfers } from "@kestrel-transit/client/transfers";
+import { type Transfer, Transfers } from "@kestrel-transit/client/transfers";
 import { signal, useSignal } from "@preact/signals";
-import { Fragment } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import { clearAddress, formInAddress, putInAddress } from "./address";
 import { Dialog, Done, Form, Mistake, textOf, useAction } from "./controls";
 import { decimal, money, parseMoney, shortAddress, wait } from "./format";
-import { type Bill, parseBill } from "./links";
+import { type Bill, parseLink } from "./links";
 import { Earlier, useAnswerShown, useOrder } from "./order";
-import { findOtherPhones } from "./phonebook";
 import { Poll } from "./session";
-import { reason, repeatIsSafe } from "./words";
+import { statusOf } from "./words";
 
 const transfersShown = 3;
 
@@ -30,14 +28,14 @@ export class LiveBase {
     readonly signer: Signer,
     store: Store,
   ) {
-    this.transfers = new Transfers(network, signer, store, () => findOtherPhones(network, signer.key));
+    this.transfers = new Transfers(network, signer, store);
     this.poll = new Poll(network, async () => {
       if (document.hidden) return;
       this.recent.value = this.transfers.list();
       try {
         this.balance.value = (await network.baseAccount(signer.key)).balance;
+        await this.transfers.tend();
       } finally {
-        await this.transfers.tend(); // also with no signal, so that her word for a transfer does not wait for one
         this.recent.value = this.transfers.list();
       }
     });
@@ -53,14 +51,8 @@ export function BaseAccount({ base, title, note }: { base: LiveBase; title: stri
     clearAddress();
   }
   const balance = base.balance.value;
-  // One that is in doubt is never hidden, or she might send it twice. Nor is a setback, until she has dismissed it.
-  const shown = base.recent.value.filter(
-    (transfer, i) => i < transfersShown || transfer.state === "sending" || isNews(transfer),
-  );
-  function dismiss({ id }: Transfer) {
-    base.transfers.dismiss(id);
-    base.recent.value = base.transfers.list();
-  }
+  // One that did not go through is never hidden until she has dismissed it, or she might send it twice.
+  const shown = base.recent.value.filter((transfer, i) => i < transfersShown || !isMined(transfer));
   return (
     <section class="card stack tight">
       <div class="line">
@@ -71,14 +63,7 @@ export function BaseAccount({ base, title, note }: { base: LiveBase; title: stri
       </div>
       <p class="small muted">{note}</p>
       {shown.map((transfer) => (
-        <Fragment key={transfer.id}>
-          <TransferRow transfer={transfer} base={base} />
-          {isNews(transfer) && base.recent.value.indexOf(transfer) >= transfersShown && (
-            <div class="row remedies">
-              <button onClick={() => dismiss(transfer)}>Dismiss</button>
-            </div>
-          )}
-        </Fragment>
+        <TransferRow key={transfer.id} transfer={transfer} base={base} dismissable />
       ))}
       {Boolean(balance) && <button onClick={() => (sending.value = true)}>Send base money</button>}
       {sending.value && (
@@ -90,12 +75,12 @@ export function BaseAccount({ base, title, note }: { base: LiveBase; title: stri
   );
 }
 
-function isNews({ state, setBack, dismissed }: Transfer): boolean {
-  return state !== "sending" && Boolean(setBack) && !dismissed;
+function isMined({ state }: Transfer): boolean {
+  return state === "sent" || state === "final";
 }
 
-function isUnpaid({ state, closed, cancelled }: Transfer): boolean {
-  return state === "sending" || ((state === "declined" || state === "reverted") && !closed && !cancelled);
+function isInDoubt({ state }: Transfer): boolean {
+  return state === "sending" || state === "reverted" || state === "unknown";
 }
 
 const unlisted = {
@@ -104,8 +89,29 @@ const unlisted = {
   next: "It may or may not have been charged. Look at your base balance before you send another.",
 };
 
-function TransferRow({ transfer, base, isLost }: { transfer: Transfer; base: LiveBase; isLost?: boolean }) {
-  const { label, tone, next } = isLost ? unlisted : statusOf(transfer, base.network);
+interface RowProps {
+  transfer: Transfer;
+  base: LiveBase;
+  isLost?: boolean;
+  dismissable?: boolean;
+}
+
+function TransferRow({ transfer, base, isLost, dismissable }: RowProps) {
+  const { id, state, paused, over, failure } = transfer;
+  const { label, tone, next } = isLost ? unlisted : statusOfTransfer(transfer, base.network);
+  const { busy, fault, run } = useAction();
+  async function remedy(act: () => unknown) {
+    await act();
+    base.recent.value = base.transfers.list();
+    base.poll.now();
+  }
+  const offer = (label: string, act: () => unknown) => (
+    <button aria-disabled={busy || undefined} onClick={() => run(() => remedy(act))}>
+      {label}
+    </button>
+  );
+  const isStuck = !isLost && !isMined(transfer) && (state !== "sending" || paused);
+  const canRun = state !== "unknown" && (!over || failure === "expired");
   return (
     <div class="small">
       <p class="line">
@@ -115,58 +121,28 @@ function TransferRow({ transfer, base, isLost }: { transfer: Transfer; base: Liv
         <span class={`badge ${tone}`}>{label}</span>
       </p>
       <p class="muted">{next}</p>
-      {isHeld(transfer) && (
+      <code class="order muted">{formatOrder(transfer.order)}</code>
+      {isStuck && (
         <div class="row remedies">
-          <button onClick={() => (base.transfers.vouch(transfer.id), base.poll.now())}>I have not: send it</button>
-          <button onClick={() => (base.transfers.callOff(transfer.id), base.poll.now())}>Do not send it</button>
+          {canRun && offer("Send again", () => base.transfers.sendAgain(id))}
+          {dismissable && offer("Dismiss", () => base.transfers.dismiss(id))}
+          {fault}
         </div>
       )}
-      <code class="order muted">{formatOrder(transfer.order)}</code>
     </div>
   );
 }
 
-function statusOf(transfer: Transfer, { params }: Network) {
-  const { state, failure, cancelled, setBack } = transfer;
-  if (isHeld(transfer)) {
-    const next =
-      transfer.overtaken || transfer.paused
-        ? "No block has it. Another payment to this payee may have taken its place, so it is sent only if you say that you have not paid this purchase."
-        : "No block has it. It is sent once a node shows that you have not paid this bill from your balance.";
-    return { label: "Waiting", tone: "warn", next };
+function statusOfTransfer({ state, ...transfer }: Transfer, { params }: Network) {
+  if (state === "sent") {
+    const next = `It is in a block, and final within ${wait(deepestReorg, params.blockMs)}.`;
+    return { label: "Sent", tone: "info", next };
   }
-  const late = setBack ? "It went through late, so its payee may have missed it. " : "";
-  switch (state) {
-    case "sending":
-      return {
-        label: "Sending",
-        tone: "warn",
-        next: "No answer yet. It may have gone through, so don’t send another.",
-      };
-    case "sent": {
-      const next = `${late}It is in a block, and final within ${wait(deepestReorg, params.blockMs)}.`;
-      return { label: "Sent", tone: "info", next };
-    }
-    case "final":
-      return { label: "Final", tone: "good", next: late };
-    case "unknown": {
-      const next =
-        "Its order is closed, so nothing more was charged. It has been sent before, or is too old for your account. " +
-        "Look at your base balance before you send another.";
-      return { label: "Not sent again", tone: "warn", next };
-    }
-    case "reverted": {
-      const next =
-        `The base chain undid its block, and it has not been put back. ${reason(failure)} ` +
-        (transfer.refusal ? "This page keeps trying for a little while. " : "This page no longer sends it. ") +
-        "It can still be charged for up to a day, so pay again only with the same link or address, from here.";
-      return { label: "Reverted", tone: "warn", next };
-    }
-    case "declined": {
-      const advice = cancelled ? "" : repeatIsSafe;
-      return { label: "Declined", tone: "bad", next: `${reason(failure)} No money has moved.${advice}` };
-    }
-  }
+  if (state !== "unknown") return statusOf({ ...transfer, state }, params);
+  const next =
+    "Its order is closed, so nothing more was charged. It has been sent before, or is too old for your account. " +
+    "Look at your base balance before you send another.";
+  return { label: "Not sent again", tone: "warn", next };
 }
 
 interface Payee {
@@ -180,6 +156,12 @@ interface Payee {
 function Send({ base, kept }: { base: LiveBase; kept?: Bill }) {
   const payee = useSignal<Payee | undefined>(undefined);
   const { fault, run } = useAction();
+  async function read(link: Bill) {
+    if (link.order === undefined) return choosePayee(link);
+    throw new Mistake(
+      "That is a bill, and base money cannot pay one. Pay it from your balance: with no operator, choose “Send without the operator”.",
+    );
+  }
   async function choosePayee(bill: Bill) {
     if (bill.to === base.signer.key) throw new Mistake("That is this account’s own address.");
     const [fee, tip] = await Promise.all([base.transfers.feeTo(bill.to), base.network.tip()]);
@@ -195,8 +177,10 @@ function Send({ base, kept }: { base: LiveBase; kept?: Bill }) {
       </Form>
     );
   return (
-    <Form verb="Continue" act={(fields) => choosePayee(parseBill(textOf(fields, "to")))}>
-      <p class="muted">It goes to their base account, and needs no operator.</p>
+    <Form verb="Continue" act={(fields) => read(parseLink(textOf(fields, "to")))}>
+      <p class="muted">
+        It goes to their base account, and needs no operator. It pays no bill, and a till does not show it.
+      </p>
       <label class="stack tight">
         Their address or payment link
         <input name="to" autocomplete="off" autocapitalize="none" spellcheck={false} />
@@ -213,7 +197,7 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
   const { to } = bill;
   const findSent = (order: Order) =>
     base.recent.value.find(
-      (other) => other.order === order && other.to === to && !["declined", "unknown", "reverted"].includes(other.state),
+      (other) => other.order === order && other.to === to && (isMined(other) || other.state === "sending"),
     );
   const order = useOrder({
     network: base.network,
@@ -226,7 +210,7 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
   // This form works in a browser that can store nothing. There its address is the only record, and a browser takes
   // seconds to save that. So the order is drawn, and not counted, and is in the address before she can press.
   useEffect(() => {
-    const mayRepeat = base.transfers.list().some((other) => other.to === to && isUnpaid(other));
+    const mayRepeat = base.transfers.list().some((other) => other.to === to && isInDoubt(other));
     const known = bill.order ?? (mayRepeat ? undefined : drawn);
     if (known !== undefined) putInAddress("transfer", base.signer.key, { ...bill, order: known });
   }, []);
@@ -243,11 +227,18 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
     }
     base.poll.now();
   }
-  if (sent.value) return <TransferReceipt sent={sent.value} live={find(sent.value.id)} base={base} />;
+  if (sent.value)
+    return (
+      <TransferReceipt
+        sent={sent.value}
+        live={base.recent.value.find((other) => other.order === sent.value!.order)}
+        base={base}
+      />
+    );
   if (order.earlier) {
     const transfer = find(order.earlier.id);
     return (
-      <Earlier earlier={order.earlier} inDoubt={transfer?.state === "sending"} goOn={order.goOn}>
+      <Earlier earlier={order.earlier} inDoubt={transfer?.state === "sending" && !transfer.paused} goOn={order.goOn}>
         {transfer && <TransferRow transfer={transfer} base={base} />}
       </Earlier>
     );
@@ -272,8 +263,6 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
         </div>
         <p class="small muted">{fee > 0n ? `The fee is ${money(fee)}, on top.` : "There is no fee."}</p>
       </div>
-      {order.reverted}
-      {order.vouch}
       {most !== undefined && (
         <button type="button" onClick={() => (text.value = decimal(most))}>
           All of it: {money(most)}

@@ -55,10 +55,13 @@ interface FormProps {
   children: ComponentChildren;
   /** What she can do in place of pressing the button, and so not while that is at work. */
   instead?: ComponentChildren;
+  /** What a fault was true of. The fault goes when this changes. */
+  faultHolds?: unknown;
 }
 
 export function Form(props: FormProps) {
   const { busy, fault, run, clear } = useAction();
+  useLayoutEffect(() => void clear(), [props.faultHolds]);
   function submit(event: SubmitEvent) {
     event.preventDefault();
     const fields = new FormData(event.currentTarget as HTMLFormElement);

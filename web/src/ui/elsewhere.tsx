@@ -1,6 +1,6 @@
 // What the pages say of her other phones. A lost one's history is hers, and anyone who knew it can still pay it.
 
-import { transferFee } from "@kestrel-transit/client/move";
+import { transferFee } from "@kestrel-transit/client/chain";
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { ActivityList } from "./activity";
@@ -52,8 +52,7 @@ function Notice({ phone, others }: Props) {
 function Moving({ phone }: { phone: OtherPhone }) {
   return (
     <p class="notice info" role="status">
-      Moving the money of <code>{shortAddress(phone.key)}</code> here.
-      {phone.holds ? ` It still has ${money(phone.holds)}.` : ""} What does not arrive at once comes to your base
+      Moving the money of <code>{shortAddress(phone.key)}</code> here. What does not arrive at once comes to your base
       account, while this page is open.
     </p>
   );
@@ -76,7 +75,7 @@ function Held({ phone, others, ask }: Props & { ask: () => void }) {
       <span>
         {phone.mark.value === "lost" ? (
           <>
-            {money(holds)} has reached your lost phone, {address}. Whoever has that can spend it.
+            {money(holds)} is with your lost phone, {address}. Whoever has that can spend it.
           </>
         ) : (
           <>
@@ -101,7 +100,7 @@ function Ended({ phone, others }: Props) {
   }
   return (
     <p class="notice" role="status">
-      The move from {address} is over. {phone.move.value === "sent nothing" && "It found no money to bring here. "}
+      The move from {address} is over. {phone.move.value === "sent nothing" && "It had no more money to bring here. "}
       That phone’s activity shows where its money went.
     </p>
   );

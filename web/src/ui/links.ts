@@ -27,14 +27,14 @@ export function linkOf(bill: Bill): string {
 }
 
 /** Reads a payment link, from this site or any other, or a bare address. It throws a Mistake that says what is wrong. */
-export function parseBill(text: string): Bill {
+export function parseLink(text: string): Bill {
   const fields = new URLSearchParams(text.trim().split("#")[1]);
   const to = readAddress(fields.get("pay") ?? text);
   const amount = parseMoney(fields.get("amount") ?? "0");
   if (amount === undefined) throw new Mistake("The amount in that link cannot be read. Ask for a new link.");
   // Invisible characters could turn the text that follows a name back to front.
   const name = fields.get("name")?.replace(/\p{C}/gu, "").trim().slice(0, longestName);
-  const order = decodeOrder(fields.get("order") ?? "");
+  const order = decodeOrder(fields.get("order") ?? "", "bill") ?? decodeOrder(fields.get("order") ?? "");
   if (fields.has("order") && order === undefined) {
     throw new Mistake("The order in that link cannot be read. Ask for a new link.");
   }

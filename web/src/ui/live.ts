@@ -20,6 +20,7 @@ import { queuedActivity } from "@kestrel-transit/client/whereabouts";
 import { batch, computed, signal } from "@preact/signals";
 import { LastSeen, type Sight } from "./lastseen";
 import { Poll } from "./session";
+import { type Status, statusOf } from "./words";
 
 const rowsAtOnce = 10;
 const maxRows = 1000;
@@ -78,6 +79,20 @@ export class LiveAccount {
     return this.whereabouts?.spendable;
   }
 
+  get isOperatorAway(): boolean {
+    return this.balances.value !== undefined && this.balances.value.confirmed === undefined;
+  }
+
+  statusOf(item: Activity): Status {
+    return statusOf(item, this.network.params, this.isOperatorAway);
+  }
+
+  /** What is listed of a purchase, whose latest try may have another ID. */
+  latest(known: Known): Activity | undefined {
+    const own = (this.activity.value ?? []).filter(({ from }) => from === this.key);
+    return own.find(({ id }) => id === known.id) ?? own.find((item) => isSamePurchase(known, item));
+  }
+
   /** Reads the balances, and then whatever may just have left them. */
   async readMoney(tip: Header): Promise<void> {
     const { network, key } = this;
@@ -98,8 +113,8 @@ export class LiveAccount {
   }
 
   /** Shows an answer at once. A poll waits for other nodes, and the old state may tell her to pay again. */
-  show(item: Activity, replaced = item.id): void {
-    const others = (items: Activity[]) => items.filter(({ id }) => id !== replaced);
+  show(item: Activity): void {
+    const others = (items: Activity[]) => items.filter((other) => !isInOutbox(other) || !isSamePurchase(item, other));
     this.#news = merge([item], others(this.#news));
     this.#listed.value = merge([item], others(this.#listed.value ?? []));
   }
@@ -187,9 +202,22 @@ export class LiveAccount {
   }
 }
 
+type Known = Pick<Activity, "id" | "kind" | "to" | "order">;
+
+/** The releases could give one plain nonce to several payees. */
+function isSamePurchase(a: Known, b: Known): boolean {
+  return a.id === b.id || (a.order !== undefined && a.order === b.order && a.kind === b.kind && a.to === b.to);
+}
+
+export function isInOutbox({ forced }: Activity): boolean {
+  return forced !== undefined;
+}
+
 /** Joins two lists, newest first. The first has the better news of a request that is in both. */
 function merge(first: Activity[], second: Activity[]): Activity[] {
-  const rest = second.filter(({ id }) => !first.some((item) => item.id === id));
+  const isSame = (a: Activity, b: Activity) =>
+    a.id === b.id || (isInOutbox(a) && isInOutbox(b) && isSamePurchase(a, b));
+  const rest = second.filter((other) => !first.some((item) => isSame(item, other)));
   return [...first, ...rest].sort((a, b) => b.timeMs - a.timeMs);
 }
 

@@ -1,12 +1,11 @@
 // Gives a form its order, and keeps a rider who gave up on "One moment…" from beginning another unawares.
 //
 // What is not yet signed when its form goes, or when another form opens in any tab, is never signed. What has been
-// signed leaves a note, which stays until a page has shown her the answer. A form that finds a note for the same
-// payee shows that request first. journal/bugs/B3-a-rider-who-gave-up-waiting-paid-twice.md has the argument.
+// signed leaves a note, which stays until a page has shown her the answer. A form with no order that finds a note
+// for its payee shows that request first. One with an order is that purchase, and asks about no other. journal/bugs/B3-a-rider-who-gave-up-waiting-paid-twice.md has the argument.
 
 import {
   type Activity,
-  codeOf,
   type Hash,
   type Intent,
   type Key,
@@ -14,14 +13,13 @@ import {
   type Order,
   Repeat,
 } from "@kestrel-transit/client";
-import type { Purchase } from "@kestrel-transit/client/choose";
-import { forgiving, fromText, namesIn, toText } from "@kestrel-transit/client/store";
+import type { Terms } from "@kestrel-transit/client/purchase";
+import { fromText, namesIn, toText } from "@kestrel-transit/client/store";
 import { lifetime } from "@kestrel-transit/client/transactions";
-import { listTransfers } from "@kestrel-transit/client/transfers";
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo } from "preact/hooks";
-import { clearAddress, putInAddress } from "./address";
+import { putInAddress } from "./address";
 import { Mistake, useFocus } from "./controls";
 import { money } from "./format";
 import { awaitGlance, isSeen } from "./guard";
@@ -32,34 +30,36 @@ import { WaitingBills } from "./waiting";
 const notePrefix = "kestrel.unanswered.";
 /** When a form that sends money last came before the rider, in any tab. */
 const latestFormName = "kestrel.form";
-const store = forgiving(storage);
 /** The requests that this tab is sending again. What a receipt shows of one meanwhile is its old answer. */
 const beingResent = new Set<Hash>();
 const when = new Intl.DateTimeFormat(undefined, { weekday: "long", hour: "numeric", minute: "2-digit" });
 
 /** A request whose answer the rider has not seen. Each is stored under its own name, as in the outbox. */
-export interface Note extends Purchase {
+export interface Note extends Terms {
   id: Hash;
+  /** The releases noted none. */
+  order?: Order;
   chain: Hash;
   from: Key;
   pressedMs: number;
 }
 
 /** A request that is shown in place of a form, because it is the form's purchase, or may be. */
-interface EarlierRequest extends Purchase {
-  id: Hash;
-  why: "unseen" | "already_sent" | "other_layer";
+interface EarlierRequest extends EarlierTerms {
+  why: "unseen" | "already_sent" | "no_verdict";
   pressedMs?: number;
 }
+
+type EarlierTerms = Pick<Activity, "id" | "kind" | "to" | "amount" | "order">;
 
 interface Form {
   network: Network;
   from: Key;
-  kind: Purchase["kind"];
+  kind: Terms["kind"];
   /** What the form opens with. */
   bill: Bill;
   /** The request that has paid an order to this payee, or is on its way to. */
-  findSent: (order: Order) => (Purchase & { id: Hash }) | undefined;
+  findSent: (order: Order) => EarlierTerms | undefined;
   /** Whether a request is still on its way, as opposed to final or forgotten. */
   isUnderWay: (id: Hash) => boolean;
 }
@@ -67,16 +67,14 @@ interface Form {
 /** For a form that sends money. While there is an `earlier`, show that in place of the form. */
 export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Form) {
   const { to, amount } = bill;
-  const named = useSignal<Pick<Intent, "order" | "isNew">>({ order: bill.order });
-  /** Undefined until she has to be asked. */
-  const isUnpaidElsewhere = useSignal<boolean | undefined>(undefined);
+  const isNew = useSignal(false);
   const { chain, blockMs } = network.params;
   const form = useMemo(() => ({ shownMs: Date.now(), sending: false, hasSent: false, gone: false }), []);
   useLayoutEffect(() => {
     function shown() {
       if (form.sending || document.hidden) return;
       form.shownMs = Date.now();
-      store.setItem(latestFormName, `${form.shownMs}`);
+      storage.setItem(latestFormName, `${form.shownMs}`);
     }
     shown();
     addEventListener("focus", shown);
@@ -90,6 +88,7 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
 
   /** A note that is newer than this form is another tab's, which is waiting for its own answer. */
   function findNote(matches: (note: Note) => boolean): EarlierRequest | undefined {
+    if (bill.order !== undefined) return undefined;
     const note = readNotes(Number(lifetime) * blockMs)
       .filter((note) => note.chain === chain && note.from === from && note.kind === kind && note.to === to)
       .filter(({ pressedMs }) => !isSince(form.shownMs, pressedMs))
@@ -105,35 +104,19 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
     });
   }, []);
 
-  // A payee who saw nothing come gives her a new bill, whose order does not keep the old one from being charged.
-  const findReverted = () =>
-    listTransfers(store, chain, from).find((other) => {
-      const { order, isNew } = named.value;
-      const isRepeated = order === undefined ? !other.bill && !isNew : order === other.order;
-      return other.to === to && other.state === "reverted" && !isRepeated;
-    });
-  /** The reverted transfer that she knows may be charged as well. */
-  const accepted = useSignal<Hash | undefined>(undefined);
-  const rival = useSignal(useMemo(findReverted, []));
-
   /** Gives undefined if it sent nothing new, because there is an earlier request to show. */
   async function send<Answer>(amount: bigint, buy: (intent: Intent) => Promise<Answer>) {
     earlier.value = findNote((note) => note.amount === amount || isUnderWay(note.id));
     if (earlier.value) return undefined;
-    rival.value = findReverted();
-    if (rival.value && rival.value.id !== accepted.value) {
-      throw new Mistake("Nothing was sent, because an earlier payment to this address can still be charged.");
-    }
     const pressedMs = Date.now();
     const note = new NoteKeeper({ chain, from, kind, to, amount, pressedMs });
     form.sending = true;
     try {
       return await buy({
-        ...named.value,
-        mayBeReplaced: true,
-        isUnpaidElsewhere: isUnpaidElsewhere.value,
+        order: bill.order,
+        isNew: isNew.value,
         checkStillWanted() {
-          if (form.gone || isSince(pressedMs, Number(store.getItem(latestFormName)))) {
+          if (form.gone || isSince(pressedMs, Number(storage.getItem(latestFormName)))) {
             throw new Mistake("Nothing was sent, because you opened another form meanwhile.");
           }
         },
@@ -141,84 +124,58 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
           form.hasSent = true;
           putInAddress(kind, from, { ...bill, amount, order });
           rememberName(bill, order);
-          new WaitingBills(chain, from).notePayment({ ...bill, amount }, order);
-          note.keep(id);
+          new WaitingBills(chain, from).forget({ ...bill, amount });
+          note.keep(id, order);
         },
       });
     } catch (error) {
       note.drop(); // nothing is in doubt
-      if (codeOf(error) === "other_layer_unknown") isUnpaidElsewhere.value = false;
       if (!(error instanceof Repeat)) throw error;
-      earlier.value = { ...error.earlier, why: error.code === "other_layer" ? "other_layer" : "already_sent" };
+      earlier.value = { ...error.earlier, why: bill.order === undefined ? "no_verdict" : "already_sent" };
       return undefined;
     } finally {
       form.sending = false;
     }
   }
 
-  /** She says that what she sends next is another purchase. */
-  function sendAnother() {
-    clearAddress();
-    named.value = { isNew: true };
-  }
-
-  const { order } = named.value;
-  const sent = order === undefined || form.hasSent ? undefined : findSent(order);
+  const sent = bill.order === undefined || form.hasSent ? undefined : findSent(bill.order);
   const shown = sent ? ({ ...sent, why: "already_sent" } as const) : earlier.value;
+  /** She says that this is another purchase. A form that has an order is never another. */
   function goOn() {
-    store.removeItem(notePrefix + shown!.id);
-    if (shown!.why !== "unseen") sendAnother();
+    storage.removeItem(notePrefix + shown!.id);
+    isNew.value = true;
     earlier.value = undefined;
   }
-  // Nothing can call off a try on the other layer, so that bill is paid there or not at all.
-  const mayGoOn = shown?.why !== "other_layer" || order === undefined;
-  const vouch = isUnpaidElsewhere.value !== undefined && (
-    <label class="notice consent">
-      <input type="checkbox" onChange={(event) => (isUnpaidElsewhere.value = event.currentTarget.checked)} />I have not
-      paid this before, on any device.
-    </label>
-  );
-  const reverted = rival.value && (
-    <label class="notice consent">
-      <input
-        type="checkbox"
-        checked={accepted.value === rival.value.id}
-        onInput={(event) => (accepted.value = event.currentTarget.checked ? rival.value!.id : undefined)}
-      />
-      Pay this as well as the {money(rival.value.amount)} of base money that was reverted, and can still be charged.
-    </label>
-  );
-  return { named, vouch, reverted, earlier: shown, send, sendAnother, goOn: mayGoOn ? goOn : undefined };
+  return { earlier: shown, send, goOn: bill.order === undefined ? goOn : undefined };
 }
 
 /** The note of one press. It moves from each try to the next. */
 class NoteKeeper {
   id?: Hash;
 
-  constructor(private readonly note: Omit<Note, "id">) {}
+  constructor(private readonly note: Omit<Note, "id" | "order">) {}
 
-  keep(id: Hash): void {
+  keep(id: Hash, order: Order): void {
     this.drop();
     this.id = id;
-    store.setItem(notePrefix + id, toText({ id, ...this.note } satisfies Note));
+    storage.setItem(notePrefix + id, toText({ id, order, ...this.note } satisfies Note));
   }
 
   drop(): void {
-    if (this.id) store.removeItem(notePrefix + this.id);
+    if (this.id) storage.removeItem(notePrefix + this.id);
   }
 }
 
 /** Sending again puts a request in doubt anew, so it leaves a note too, unless she is there to see the answer. */
 export async function sendNoted(
   chain: Hash,
-  { id, from, kind, to, amount, order }: Activity,
-  send: (willSend: (id: Hash) => void) => Promise<Activity>,
+  { id, from, kind, to, amount }: Activity,
+  send: (willSend: Intent["willSend"]) => Promise<Activity>,
   isInSight: () => boolean,
 ): Promise<Activity> {
-  const note = new NoteKeeper({ chain, from, kind, to, amount, pressedMs: Date.now() });
+  const note = new NoteKeeper({ chain, from, kind: kind as Terms["kind"], to, amount, pressedMs: Date.now() });
   beingResent.add(id);
-  new WaitingBills(chain, from).notePayment({ to, amount, order }, order);
-  const answer = await send((id) => note.keep(id)).finally(() => beingResent.delete(id));
+  const answer = await send((id, order) => note.keep(id, order)).finally(() => beingResent.delete(id));
   if (answer.state !== "sending" && isSeen.value && isInSight()) note.drop();
   return answer;
 }
@@ -230,11 +187,11 @@ function isSince(startMs: number, timeMs: number): boolean {
 
 /** It drops those that are older than any request can be. */
 function readNotes(lifetimeMs: number): Note[] {
-  return namesIn(store, notePrefix).flatMap((name) => {
-    const text = store.getItem(name);
+  return namesIn(storage, notePrefix).flatMap((name) => {
+    const text = storage.getItem(name);
     const note = text === null ? undefined : fromText<Note>(text);
     if (note && Date.now() < note.pressedMs + lifetimeMs) return [note];
-    store.removeItem(name);
+    storage.removeItem(name);
     return [];
   });
 }
@@ -244,10 +201,10 @@ export function useAnswerShown(id: Hash, state: string): void {
   const shown = state !== "sending" && isSeen.value;
   const heardMs = useMemo(() => Date.now(), [id, state]);
   useLayoutEffect(() => {
-    const text = store.getItem(notePrefix + id);
+    const text = storage.getItem(notePrefix + id);
     if (!shown || beingResent.has(id) || text === null) return;
     // A note that is newer than this state is of another tab's try, whose answer this is not.
-    if (!isSince(heardMs, fromText<Note>(text).pressedMs)) store.removeItem(notePrefix + id);
+    if (!isSince(heardMs, fromText<Note>(text).pressedMs)) storage.removeItem(notePrefix + id);
   }, [id, state, shown]);
 }
 
@@ -271,12 +228,9 @@ export function Earlier({ earlier, inDoubt, isSettled, goOn, children }: Earlier
         You already sent {money(earlier.amount)} {describe(earlier)} Nothing more has been sent.
       </p>
       {children || (!inDoubt && goOn && <p class="muted">Look for it in your activity before you send another.</p>)}
-      {!goOn && (
-        <p class="muted">To pay this bill, see that one through. Sending it both ways could charge you twice.</p>
-      )}
-      {!inDoubt && goOn && <button onClick={goOn}>I want to send another</button>}
+      {!inDoubt && goOn && <button onClick={goOn}>This is another purchase</button>}
       <form method="dialog" class="stack">
-        <button class="large" onClick={() => isSettled && store.removeItem(notePrefix + earlier.id)}>
+        <button class="large" onClick={() => isSettled && storage.removeItem(notePrefix + earlier.id)}>
           Done
         </button>
       </form>
@@ -284,13 +238,13 @@ export function Earlier({ earlier, inDoubt, isSettled, goOn, children }: Earlier
   );
 }
 
-function describe({ why, kind, pressedMs }: EarlierRequest): string {
+function describe({ why, pressedMs }: EarlierRequest): string {
   switch (why) {
     case "unseen":
       return `on ${when.format(pressedMs)}, and left before its answer. It may have gone through.`;
     case "already_sent":
       return "for this.";
-    case "other_layer":
-      return `to this address ${kind === "pay" ? "from your balance" : "as base money"}, and that can be charged too.`;
+    case "no_verdict":
+      return "to this address, and that can still be charged. If this is the same purchase, send that one again.";
   }
 }

@@ -10,6 +10,7 @@ import {
   type Wallet,
 } from "@kestrel-transit/client";
 import { finalStates, setbacks } from "@kestrel-transit/client/activity";
+import type { Terms } from "@kestrel-transit/client/purchase";
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
@@ -21,7 +22,7 @@ import type { Bill } from "./links";
 import type { LiveAccount } from "./live";
 import { Earlier, useAnswerShown, useOrder } from "./order";
 import { isShowable, TicketCode } from "./ticket";
-import { isLaterNews, statusOf } from "./words";
+import { isLaterNews } from "./words";
 
 const notSent: Activity["state"][] = [...setbacks, "unknown", "repeat", "disputed"];
 const unseenByPayee: Activity["state"][] = ["queued", "processed", "unknown"];
@@ -29,7 +30,7 @@ const unseenByPayee: Activity["state"][] = ["queued", "processed", "unknown"];
 interface SendProps {
   account: LiveAccount;
   verb: string;
-  kind: Activity["kind"];
+  kind: Terms["kind"];
   bill: Bill;
   /** How much there is to send, and where. */
   available?: bigint;
@@ -68,17 +69,13 @@ export function SendForm(props: SendProps) {
       throw new Mistake(`${total}You have only ${money(available)} ${source}.`);
     }
     sent.value = await order.send(cents, (intent) => send(wallet, cents, intent));
-    if (sent.value?.state === "unsent") account.show(sent.value); // the list may say "sending", and the next poll be far off
+    if (sent.value) account.show(sent.value); // the list may say "sending", and the next poll be far off
     account.poll.now();
   }
-  function sendAnother() {
-    order.sendAnother();
-    sent.value = undefined;
-  }
   const retried = (next: Activity) => (sent.value = next);
-  if (sent.value) return <Receipt key={sent.value.id} sent={sent.value} {...{ account, retried, sendAnother }} />;
+  if (sent.value) return <Receipt key={sent.value.id} sent={sent.value} {...{ account, retried }} />;
   if (order.earlier) {
-    const item = account.activity.value?.find(({ id }) => id === order.earlier!.id);
+    const item = account.latest(order.earlier);
     const inDoubt = account.activity.value === undefined || (item?.state === "sending" && !item.paused);
     return (
       <Earlier earlier={order.earlier} inDoubt={inDoubt} isSettled={isSettled(item)} goOn={order.goOn}>
@@ -88,11 +85,15 @@ export function SendForm(props: SendProps) {
   }
   // Its payee cannot see such a payment, and so may well ask for another.
   const pending = account.activity.value?.find(
-    (item) => kind === "pay" && item.kind === kind && item.to === to && unseenByPayee.includes(item.state),
+    (item) =>
+      bill.order === undefined &&
+      kind === "pay" &&
+      item.kind === kind &&
+      item.to === to &&
+      unseenByPayee.includes(item.state),
   );
-  const unpaid = order.named.value.order === undefined && wallet.wouldReplace({ kind, to, amount: cents ?? 0n });
   return (
-    <Form verb={cents ? `${verb} ${money(cents)}` : verb} act={act} instead={props.instead}>
+    <Form verb={cents ? `${verb} ${money(cents)}` : verb} act={act} instead={props.instead} faultHolds={available}>
       {before}
       <div class="stack tight">
         <label for="amount">Amount</label>
@@ -114,24 +115,12 @@ export function SendForm(props: SendProps) {
           {fee > 0n && cents ? ` With the fee, this takes ${money(cents + fee)} of it.` : ""}
         </p>
       </div>
-      {unpaid && (
-        <label class="notice consent">
-          <input
-            type="checkbox"
-            checked={!order.named.value.isNew}
-            onInput={(event) => (order.named.value = { isNew: !event.currentTarget.checked })}
-          />
-          This is in place of the {money(unpaid.amount)} that did not go through, so only one of the two can be charged.
-        </label>
-      )}
       {pending && (
         <p class="notice warn">
           Your earlier {money(pending.amount)} to this address may be charged too. If this is the same purchase, do not
           pay again.
         </p>
       )}
-      {order.reverted}
-      {order.vouch}
       {children}
     </Form>
   );
@@ -145,14 +134,13 @@ interface ReceiptProps {
   account: LiveAccount;
   sent: Activity;
   retried?: (next: Activity) => void;
-  sendAnother?: () => void;
 }
 
-export function Receipt({ account, sent, retried, sendAnother }: ReceiptProps) {
-  const live = account.activity.value?.find(({ id }) => id === sent.id);
+export function Receipt({ account, sent, retried }: ReceiptProps) {
+  const live = account.latest(sent);
   // The list may have been read while the first answer was still on its way. Once it has caught up, that answer is old.
   const caughtUp = useRef(false);
-  caughtUp.current ||= live !== undefined && isLaterNews(live, sent);
+  caughtUp.current ||= live !== undefined && isLaterNews(live);
   const listed = useRef(live);
   listed.current = live ?? listed.current;
   const item = listed.current && (caughtUp.current || sent.state === "unsent") ? listed.current : sent;
@@ -160,9 +148,9 @@ export function Receipt({ account, sent, retried, sendAnother }: ReceiptProps) {
   // A hidden tab does not poll, so the request may have come and gone with no list of this tab's having had it.
   const hasLeft = !live && (listed.current !== undefined || !account.wallet!.isUnderWay(sent.id));
   const isLost = hasLeft && !isSettled(item);
-  const tone = isLost ? "warn" : statusOf(item, account.network.params).tone;
+  const tone = isLost ? "warn" : account.statusOf(item).tone;
   const [, icon] = titleOf(item, account.key);
-  useAnswerShown(item.id, item.paused ? "paused" : item.state);
+  useAnswerShown(item.id, item.state);
   return (
     <>
       <div class="receipt stack tight" tabIndex={-1} ref={useFocus<HTMLDivElement>()}>
@@ -176,14 +164,13 @@ export function Receipt({ account, sent, retried, sendAnother }: ReceiptProps) {
         <p class={`figure ${item.state === "repeat" ? "void" : ""}`}>{money(item.amount)}</p>
         {isLost ? <Unlisted account={account} item={item} /> : <Standing {...{ account, item, retried }} />}
       </div>
-      {item.state === "repeat" && sendAnother && <button onClick={sendAnother}>I want to send another</button>}
       <Done />
     </>
   );
 }
 
 function Standing({ account, item, retried }: { item: Activity } & Pick<ReceiptProps, "account" | "retried">) {
-  const { label, next } = statusOf(item, account.network.params);
+  const { label, next } = account.statusOf(item);
   return (
     <>
       <p role="status">
@@ -224,8 +211,8 @@ export function WithdrawForm({ account, verb, kept }: { account: LiveAccount; ve
         <p class="notice warn">An earlier {money(leaving)} is queued to go out. This comes on top of it.</p>
       )}
       <p class="notice">
-        It leaves your balance now, and is final in about {wait(finalityDepth, account.network.params.blockMs)}. This
-        page then pays it to your base account, the next time that it is open. There is no fee.
+        It is final {wait(finalityDepth, account.network.params.blockMs)} after the operator has posted it. This page
+        then pays it to your base account, the next time that it is open. There is no fee.
       </p>
     </SendForm>
   );

@@ -29,10 +29,9 @@ export function Tiers({ account }: { account: LiveAccount }) {
 }
 
 export function OperatorAway({ account }: { account: LiveAccount }) {
-  const balances = account.balances.value;
-  return balances && balances.confirmed === undefined ? (
+  return account.isOperatorAway ? (
     <p class="notice warn" role="status">
-      The operator is not answering, so payments cannot be confirmed. Your money is safe, and you can{" "}
+      The operator is not answering, so payments cannot be confirmed. The money that is posted is safe, and you can{" "}
       <a href="exit.html">get it out without them</a>.
     </p>
   ) : null;

@@ -2,8 +2,7 @@
 
 import { type Activity, codeOf, deepestReorg, finalityDepth, KestrelError, type Params } from "@kestrel-transit/client";
 import { endsTry } from "@kestrel-transit/client/orders";
-import { replacementUnknown } from "@kestrel-transit/client/replaced";
-import { burns } from "@kestrel-transit/client/transactions";
+import { burns, isOnBase } from "@kestrel-transit/client/transactions";
 import { money, wait } from "./format";
 
 const reasons: Record<string, string> = {
@@ -14,12 +13,8 @@ const reasons: Record<string, string> = {
   declined: "This try had been declined before.",
   order_taken: "Its order belongs to another payment of yours. If it came with a link, ask for a new one.",
   already_sent: "Nothing more was sent, because this has been sent already.",
-  other_layer: "Nothing was sent, because this has been sent as base money too.",
-  closed_on_other_layer:
-    "Nothing was sent. This bill may have been paid already, from your balance or your base account. " +
-    "If you still owe it, ask for a new link.",
-  other_layer_unknown: "Nothing was sent, because nobody can show just now whether another device has paid this.",
-  called_off: "You chose not to send it again, though an earlier sending may still arrive.",
+  forgotten: "Its order is closed, and was never charged. If you still owe it, ask for a new bill, or pay anew.",
+  called_off: "It is sent again only if you ask.",
   before_opening:
     "Nothing was charged. This bill is older than your account, so it cannot be paid from it. " +
     "Ask for a new bill once your first top-up is ready to spend.",
@@ -63,23 +58,26 @@ export interface Status {
 /** For a request that was turned away and is still signed. */
 export const repeatIsSafe = " If you try it again, only one try can be charged.";
 
-/** Whether only she can say that a payment with no answer is still owed. */
-export function awaitsHerWord({ state, failure, paused }: Activity): boolean {
-  return state === "sending" && failure === replacementUnknown && !paused;
+/** An operator that is at work posts within a few blocks. */
+const postedWithin = 16n;
+
+/** Whether a request is confirmed, and nothing shows that it is being posted. */
+export function isHeldUp({ state, depth }: Activity, isOperatorAway: boolean): boolean {
+  return state === "confirmed" && (isOperatorAway || depth > postedWithin);
 }
 
 /** Whether the list has later news of a request than its first answer, while which it may have been read. */
-export function isLaterNews(listed: Activity, first: Activity): boolean {
-  if (listed.state !== "sending") return true;
-  return first.state === "sending" && (awaitsHerWord(listed) || Boolean(listed.overtaken));
+export function isLaterNews(listed: Activity): boolean {
+  return listed.state !== "sending" || Boolean(listed.paused);
 }
 
-export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Status {
+/** It names a time only where blocks alone decide it, and never one that waits for the operator. */
+export function statusOf(item: Activity, { blockMs, overdueAfter }: Params, isOperatorAway = false): Status {
   const { kind, state, depth, failure, forced, ticket, over, paid = 0n } = item;
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
   const toBase = burns(kind) ? `, then paid to ${item.to === item.from ? "your" : "its payee’s"} base account` : "";
   const party = forced ? "base chain" : "operator";
-  const replace = over || ticket || item.overtaken ? "" : repeatIsSafe;
+  const replace = over || ticket ? "" : repeatIsSafe;
   switch (state) {
     case "ticket":
       return {
@@ -93,11 +91,11 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
         tone: "warn",
         next: "A gate let you through. It is charged once the operator is up and you have the fare.",
       };
-    case "exited":
+    case "covered":
       return {
-        label: "Replaced by your exit",
-        tone: "bad",
-        next: "This page no longer sends it. If the operator has kept it, it can still withdraw this much of a later top-up, for up to a day.",
+        label: "Paid by the operator",
+        tone: "warn",
+        next: "It was confirmed, and then your balance could not be charged. The operator has paid its payee, so do not pay this again.",
       };
     case "repeat":
       return {
@@ -106,18 +104,11 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
         next: `An earlier payment of ${money(paid)} has this order${over ? "" : ", says this site"}. Nothing more is charged.`,
       };
     case "sending":
-      if (awaitsHerWord(item)) {
-        const next =
-          "No answer yet. It may have gone through, so don’t send another. This page cannot see whether you have " +
-          "since paid on another device. If you have not, send it again: it is charged only once.";
-        return { label: "Sending", tone: "warn", next };
-      }
+      if (!item.paused) return { label: "Sending", tone: "warn", next: "No answer yet. It may have gone through." };
       return {
-        label: "Sending",
+        label: "No answer",
         tone: "warn",
-        next: item.paused
-          ? "No answer came, so it may have gone through. This page no longer sends it, since you have begun another payment to this payee."
-          : "No answer yet. It may have gone through, so don’t send another.",
+        next: `${failure ? `${reason(failure)} ` : ""}It may have gone through. Sending it again is safe: it is charged only once.`,
       };
     case "unsent":
       if (failure) return { label: "Not sent", tone: "bad", next: reason(failure) };
@@ -131,6 +122,7 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
         next: `The operator says that it failed when run again after an outage. ${reason(failure)}${replace}`,
       };
     case "failed": {
+      if (failure === "forgotten") return { label: "Not charged", tone: "bad", next: reason(failure) };
       const isOver = over || failure === "expired" || endsTry(item.order ?? 0n, failure);
       const shown = isOver ? "no money moved." : `no money had moved ${wait(deepestReorg, blockMs)} ago.${replace}`;
       return { label: "Failed", tone: "bad", next: `${reason(failure)} The base chain shows that ${shown}` };
@@ -160,16 +152,20 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
         next: "Its turn has come. The base chain shows the outcome shortly.",
       };
     case "reverted": {
-      const place = kind === "deposit" ? "base account" : "balance";
+      const place = isOnBase(kind) ? "base account" : "balance";
       const why = failure ? ` It could not be sent again. ${reason(failure)}` : "";
       const next = `The base chain undid its block, so it has taken nothing from your ${place}. It still can.${why}${replace}`;
       return { label: "Reverted", tone: "bad", next };
     }
     case "confirmed":
+      if (isHeldUp(item, isOperatorAway)) {
+        const next = "It has not been seen on the base chain, and is waiting for the operator to post it.";
+        return { label: "Confirmed", tone: "warn", next };
+      }
       return {
         label: "Confirmed",
         tone: "info",
-        next: `Says the operator. Final in about ${wait(finalityDepth, blockMs)}${toBase}.`,
+        next: `Says the operator. Final ${wait(finalityDepth, blockMs)} after it is posted${toBase}.`,
       };
     case "queued": {
       const label = kind === "deposit" ? "Arriving" : "Queued";
@@ -182,12 +178,12 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params): Sta
       }
       const next =
         kind === "deposit"
-          ? `Ready to spend ${after(finalityDepth)}.`
+          ? `Ready to spend ${after(finalityDepth)}${isOperatorAway ? ` if the operator is back, and otherwise ${after(overdueAfter)}` : ""}.`
           : `Goes through ${after(finalityDepth)}, or ${after(overdueAfter)} if the operator stays away.`;
       return { label, tone: "warn", next, count: depth };
     }
     case "posted": {
-      const next = `Says this site. ${kind === "deposit" ? "Ready to spend. " : ""}Final ${after(finalityDepth)}${toBase}.`;
+      const next = `${depth > deepestReorg ? "" : "This site has seen it in a block. "}${kind === "deposit" ? "Ready to spend. " : ""}Final ${after(finalityDepth)}${toBase}.`;
       return { label: "Posted", tone: "info", next, count: depth };
     }
     case "final":

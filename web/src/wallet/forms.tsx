@@ -4,22 +4,25 @@ import { type Signal, useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { attempt, CopyButton, Done, Form, QrCode, textOf } from "../ui/controls";
 import { money, wait } from "../ui/format";
-import { type Bill, linkOf, parseBill } from "../ui/links";
+import { type Bill, linkOf, parseLink } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
 import { ownTopUps } from "../ui/phonebook";
 import { Receipt, SendForm } from "../ui/send";
 import type { WaitingBills } from "../ui/waiting";
-import { reason } from "../ui/words";
+import { isHeldUp, reason } from "../ui/words";
 import { Funding } from "./funding";
 import { OfferTicket } from "./ticket";
 
-export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) {
+export function TopUp({ account, kept, debt }: { account: LiveAccount; kept?: Bill; debt: bigint }) {
   const { fees, blockMs, overdueAfter } = account.network.params;
   // Until the base chain has said that the account is open, the higher fee is the honest one to show.
   const fee = account.balances.value?.topUpFee ?? fees.flat + fees.opening;
   const { arriving = 0n, owed = 0n } = account.whereabouts ?? {};
-  const isOperatorAway = account.balances.value !== undefined && account.balances.value.confirmed === undefined;
-  const leftOver = account.activity.value?.find(({ state }) => state === "exited");
+  const { isOperatorAway } = account;
+  const leftOver = account.activity.value?.find(
+    (item) =>
+      item.kind === "burn" && (item.state === "sending" || item.state === "reverted" || isHeldUp(item, isOperatorAway)),
+  );
   return (
     <SendForm
       account={account}
@@ -46,6 +49,7 @@ export function TopUp({ account, kept }: { account: LiveAccount; kept?: Bill }) 
       {owed > 0n && (
         <p class="notice warn">{money(owed)} for rides that you have taken will come out of your balance.</p>
       )}
+      {debt > 0n && <p class="notice warn">Add enough to repay the {money(debt)} that you owe, too.</p>}
       {leftOver && (
         <p class="notice warn">
           If the operator has kept your withdrawal of {money(leftOver.amount)}, that much may go back to your base
@@ -80,7 +84,7 @@ interface PayProps {
 
 export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProps) {
   const isShort = useSignal(false);
-  const { value: asked, fault } = attempt(() => (link.value ? parseBill(link.value) : undefined));
+  const { value: asked, fault } = attempt(() => (link.value ? parseLink(link.value) : undefined));
   const ticket = useSignal<Activity | undefined>(undefined);
   const unpayable = useSignal<string | undefined>(undefined);
   useEffect(() => {
@@ -95,7 +99,7 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
   function read(fields: FormData) {
     const text = textOf(fields, "link");
     link.value = "";
-    parseBill(text); // so that the form shows a mistake, and keeps what was typed
+    parseLink(text); // so that the form shows a mistake, and keeps what was typed
     link.value = text;
   }
   if (!asked) {
@@ -143,7 +147,7 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
       fixed={asked.amount !== undefined}
       before={payee}
       fellShort={(amount) => {
-        waiting.keep({ ...asked, amount, height: account.tip.value?.height, fork: account.tip.value?.fork });
+        waiting.keep({ ...asked, amount });
         isShort.value = true;
       }}
       instead={
@@ -165,10 +169,10 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
   );
 }
 
-/** Whether her account can never be charged for a bill, which she has not paid in base money either. */
+/** Whether her account can never be charged for a bill. */
 async function isUnpayable({ network, key, wallet }: LiveAccount, { order }: Bill): Promise<boolean> {
   if (order === undefined || wallet?.list().some((item) => item.order === order && !item.over)) return false;
-  return (await isBeforeOpening(network, key, order)) && (await network.isOpenOnBase(key, order)) === true;
+  return isBeforeOpening(network, key, order);
 }
 
 export function Receive({ account }: { account: LiveAccount }) {

@@ -16,6 +16,7 @@ import {
   type Signer,
   type Wish,
 } from "@kestrel-transit/client";
+import { sum } from "@kestrel-transit/client/bytes";
 import { unless } from "@kestrel-transit/client/errors";
 import type { ShownTicket } from "@kestrel-transit/client/fares";
 import { orderOf } from "@kestrel-transit/client/orders";
@@ -79,6 +80,11 @@ export class LiveRide {
   /** Whether the screen says that the ride is paid, in place of its code. */
   get isDone(): boolean {
     return this.news.value?.paid === true && !this.isStuck.value;
+  }
+
+  /** What she has yet to repay. */
+  get debt(): bigint {
+    return sum(this.debts.value.filter(({ repaying }) => !repaying).map(({ amount }) => amount));
   }
 
   begin(): void {
@@ -170,7 +176,12 @@ export class LiveRide {
     const id = this.shown.value?.id;
     if (document.hidden || !id || this.news.value?.paid) return;
     const news = await this.rides.newsOf(id);
-    if (news && id === this.shown.value?.id) this.news.value = news;
+    if (!news || id !== this.shown.value?.id) return;
+    this.news.value = news;
+    // Gates refuse a declined try for good. The next has the same order, so it cannot charge her twice.
+    const { spendable = 0n, owed = 0n } = this.account.whereabouts ?? {};
+    const hasEnough = spendable - owed >= (this.agency.value?.fare ?? 0n);
+    if (!news.paid && news.failure === "insufficient_funds" && hasEnough) this.ask("next try");
   }
 
   async #askOffice(): Promise<void> {
@@ -189,13 +200,7 @@ export class LiveRide {
     }
     this.standing.value = standing;
     const claimed = debts ?? this.debts.value;
-    this.debts.value = await checkDebts(
-      this.account.network,
-      this.signer,
-      claimed,
-      this.account.wallet!.list(),
-      storage,
-    );
+    this.debts.value = await checkDebts(this.account.network, this.signer, claimed, this.account.wallet!.list());
     if (toText(this.debts.value) !== toText(this.#savedDebts.get())) this.#savedDebts.set(this.debts.value);
     if (this.debts.value.some(({ id }) => id === this.shown.value?.id)) this.ask("next ride");
   }

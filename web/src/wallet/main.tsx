@@ -9,13 +9,13 @@ import { clearAddress, formInAddress } from "../ui/address";
 import { BaseAccount, LiveBase } from "../ui/base";
 import { Dialog } from "../ui/controls";
 import { LostPhoneHistory, MoneyElsewhere } from "../ui/elsewhere";
+import { money } from "../ui/format";
 import { awaitGlance } from "../ui/guard";
 import { Icon, type IconName } from "../ui/icons";
 import type { Bill } from "../ui/links";
 import { LiveAccount } from "../ui/live";
 import { OtherPhones } from "../ui/otherphones";
 import { WithdrawForm } from "../ui/send";
-import { findOtherPhones } from "../ui/phonebook";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
 import { storage } from "../ui/storage";
 import { OperatorAway } from "../ui/tiers";
@@ -48,11 +48,7 @@ const exiting = signal(false);
 void start("wallet", (network) => {
   const signer = savedSigner();
   if (!signer) return <Welcome network={network} />;
-  const account = new LiveAccount(
-    network,
-    signer.key,
-    new Wallet(network, signer, storage, () => findOtherPhones(network, signer.key)),
-  );
+  const account = new LiveAccount(network, signer.key, new Wallet(network, signer, storage));
   carryOnExit(network, signer);
   watchGift(account);
   reopenForm(signer.key);
@@ -100,7 +96,7 @@ function Home({
 }) {
   // One who came to pay a bill is not at a gate, and each ride that goes unused leaves her account a gap.
   const ride = useMemo(() => new LiveRide(account, signer, dialog.peek() === undefined), []);
-  const waiting = useMemo(() => watchWaitingBills(account, others), []);
+  const waiting = useMemo(() => watchWaitingBills(account), []);
   return (
     <div class="columns">
       <div class="stack">
@@ -140,7 +136,10 @@ function Home({
 /** She is told to top up only once it is known that no money of hers is here, on its way, or on another phone. */
 function whyNoActivity({ whereabouts, balances }: LiveAccount, others: OtherPhones): string {
   const isEmpty = whereabouts?.isWhole && notYetOut(whereabouts) === 0n && others.astray === 0n && !others.isMoving;
-  return isEmpty && !balances.value?.open ? "Nothing yet. Top up to open your account." : "No payments to show.";
+  if (!isEmpty || balances.value?.open) return "No payments to show.";
+  return whereabouts.base > 0n
+    ? `${money(whereabouts.base)} is in your base account. Top up to open your account, and ride with it.`
+    : "Nothing yet. Top up to open your account.";
 }
 
 function Belongings({
@@ -200,7 +199,7 @@ function Dialogs({ account, waiting, ride }: { account: LiveAccount; waiting: Wa
   }
   return (
     <Dialog key={`${open} ${linksFollowed.value}`} title={titles[open]} close={close}>
-      {open === "topUp" && <TopUp account={account} kept={kept.value} />}
+      {open === "topUp" && <TopUp account={account} kept={kept.value} debt={ride.debt} />}
       {open === "pay" && <Pay {...{ account, link, waiting, topUp, showRide }} agency={ride.agency.value} />}
       {open === "receive" && <Receive account={account} />}
       {open === "withdraw" && <WithdrawForm account={account} verb="Withdraw" kept={kept.value} />}

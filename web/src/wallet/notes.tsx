@@ -42,7 +42,7 @@ function TopUpFee({ item, account }: Props) {
       ([{ proof }, { settled }]) => (isOfGenesis.value = proof !== undefined && proof.index < settled.accounts),
       () => {}, // the row then says "if"
     );
-  }, [mayHaveOpened]);
+  }, [mayHaveOpened, account.tip.value !== undefined]);
   const hasOpened = mayHaveOpened && !isOfGenesis.value;
   const isSure = isOfGenesis.value === false && !hasMore.value && !historyFailed.value;
   let fee = money(flat);

@@ -36,11 +36,13 @@ export function Ride({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
         <b class="number">{money(agency.fare)}</b>
       </div>
       <Funds ride={ride} />
+      <RevertedTopUp ride={ride} />
       {unfinished ? <Unfinished ride={ride} ticket={unfinished} /> : <Stage ride={ride} topUp={topUp} />}
-      {ride.shown.value && !unfinished && <Choices ride={ride} fare={agency.fare} />}
+      {ride.shown.value && !unfinished && <Choices ride={ride} fare={agency.fare} topUp={topUp} />}
       {ride.tickets.value.map((ticket) => (
         <FareNotice key={ticket.id} ticket={ticket} />
       ))}
+      <FailedFares ride={ride} />
       {ride.debts.value.map((debt) => (
         <Owed key={debt.id} debt={debt} agency={agency} activity={ride.account.activity.value ?? []} />
       ))}
@@ -56,6 +58,24 @@ function Funds({ ride }: { ride: LiveRide }) {
       {spendable !== undefined && `Balance ${money(spendable)}`}
       {arriving > 0n && ` · ${money(arriving)} to come`}
       {owed > 0n && ` · ${money(owed)} to pay`}
+      {ride.debt > 0n && ` · ${money(ride.debt)} owed`}
+    </p>
+  );
+}
+
+/** The page puts back what a reorg takes, so this shows only if that has failed. */
+function RevertedTopUp({ ride: { account } }: { ride: LiveRide }) {
+  const lost = account.activity.value?.find(
+    ({ kind, state, failure }) => kind === "deposit" && state === "reverted" && failure,
+  );
+  if (!lost) return null;
+  const isStillThere = (account.balances.value?.base ?? 0n) >= lost.amount;
+  return (
+    <p class="notice warn" role="status">
+      A reorg took back your top-up of {money(lost.amount)}.{" "}
+      {isStillThere
+        ? "The money is in your base account: send it again under Activity."
+        : "Your base account no longer has the money for it."}
     </p>
   );
 }
@@ -70,14 +90,9 @@ function Stage({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
     );
   }
   if (ride.failure.value === "no_account_seen" && ride.account.balances.value?.open !== true) {
-    const isUndone = ride.account.activity.value?.some(({ kind, state }) => kind === "deposit" && state === "reverted");
     return (
       <Message icon="ride" tone="info" title="Your ride code will be here">
-        <p class="small muted">
-          {isUndone
-            ? "A reorg took back your top-up, and the money is still yours."
-            : "It takes a first top-up, made while you have a signal."}
-        </p>
+        <p class="small muted">It takes a first top-up, made while you have a signal.</p>
         {topUp && (
           <button class="primary" onClick={topUp}>
             Add money to ride
@@ -139,18 +154,16 @@ function Message(props: { icon: IconName; tone: string; title: string; children?
   );
 }
 
-function Choices({ ride, fare }: { ride: LiveRide; fare: bigint }) {
+function Choices({ ride, fare, topUp }: { ride: LiveRide; fare: bigint; topUp?: () => void }) {
   const news = ride.news.value;
   const failure = news?.paid === false ? news.failure : undefined;
+  const isShort = failure === "insufficient_funds";
   const needsHelp = ride.isStuck.value || failure !== undefined;
   return (
     <>
       {failure ? (
         <p class="notice bad" role="status">
-          This fare was not charged.{" "}
-          {failure === "insufficient_funds" && (ride.account.spendable ?? 0n) >= fare
-            ? "You have enough now, so press “I have topped up”."
-            : reason(failure)}
+          This fare was not charged. {reason(failure)} {isShort && "The code is renewed once you have enough."}
         </p>
       ) : ride.isStuck.value ? (
         <Help ride={ride} />
@@ -159,7 +172,12 @@ function Choices({ ride, fare }: { ride: LiveRide; fare: bigint }) {
       )}
       <div class="row even">
         {!needsHelp && <button onClick={() => ride.didNotOpen()}>It did not open</button>}
-        {needsHelp && !news?.paid && <button onClick={() => ride.ask("next try")}>I have topped up</button>}
+        {isShort && topUp && (
+          <button class="primary" onClick={topUp}>
+            Add money
+          </button>
+        )}
+        {needsHelp && !isShort && !news?.paid && <button onClick={() => ride.ask("next try")}>I have topped up</button>}
         <button class={ride.isDone ? "primary" : ""} onClick={() => ride.ask("next ride")}>
           Next ride
         </button>
@@ -218,6 +236,17 @@ function FareNotice({ ticket: { amount, news } }: { ticket: ShownTicket }) {
         : `Your code of ${moment(news.timeMs)} opened more than one gate. For up to a day, that counts as an uncharged ride.`}
     </p>
   );
+}
+
+/** The office says first that a fare has failed. It is a debt only once a base node bears that out. */
+function FailedFares({ ride }: { ride: LiveRide }) {
+  const isBeingChecked = ride.debts.value.length === 0 && ride.standing.value !== "good";
+  const failed = ride.tickets.value.findLast(({ news }) => news)?.news;
+  return isBeingChecked && failed?.state === "failed" ? (
+    <p class="notice warn" role="status">
+      Your ride at {moment(failed.timeMs)} could not be charged. If you owe it, that will show here.
+    </p>
+  ) : null;
 }
 
 /** Repaying is paying a bill, so its order is charged once however often she presses. */

@@ -1,0 +1,259 @@
+// What a wallet does when she presses: it steps the purchase, stores it, and only then sends its newest try.
+// It tries again only while she waits for that press.
+
+import { fromHex, type Hash, randomU64 } from "./bytes";
+import { deepestReorg, type Header } from "./chain";
+import { classOfCode, codeOf, isWithheld, KestrelError } from "./errors";
+import { keyOf, type Signer } from "./keys";
+import type { Network } from "./network";
+import { isBeforeOpening } from "./opening";
+import { heightOf, nonceOf, type Order } from "./orders";
+import { type OrderRecord, Outbox } from "./outbox";
+import { type Action, goesToBase, is, isAccepted, isInDoubt, newest, step, type Terms, termsOf } from "./purchase";
+import { sleep } from "./rpc";
+import type { Store } from "./store";
+import { KnownTerms } from "./terms";
+import { isOnBase, largestRefund, lifetime, sign } from "./transactions";
+
+/** A sequencer's failover is over well within these pauses between tries. */
+const retryPausesMs = [200, 500, 1000];
+/** How long after a press its tries may begin. It goes by the wall clock, since timers stand still while a phone sleeps. */
+export const pressMs = 60_000;
+
+/** What whoever asks for a request says about it. */
+export interface Intent {
+  /** The purchase that this is. However often and wherever it is named, one key pays it at most once. With none it is a new one. */
+  order?: Order;
+  /** The order is a bill's, which only a payment on the rollup can pay. */
+  isBill?: boolean;
+  /** She has been shown that an earlier request to this payee has no verdict, and says that this is another purchase. */
+  isNew?: boolean;
+  /** The last block in which it may run, also after `tryAgain`. By default each try has a day. */
+  expiry?: bigint;
+  /** From `prepareRefund`: the order of the sale that it pays back. */
+  sale?: Order;
+  /** From `Network.drawOrder`, to be taken if this is a new purchase. */
+  drawn?: Order;
+  /** Called after the last wait, and before anything is signed. If it throws, nothing is sent. */
+  checkStillWanted?: () => void;
+  /** Called just before a request is stored or sent again. From then on it is seen through, whoever is waiting. */
+  willSend?: (id: Hash, order: Order) => void;
+}
+
+/** Nothing new was sent, because an earlier request is this purchase, or has no verdict and may be. */
+export class Repeat extends KestrelError {
+  readonly earlier: Terms & { id: Hash; order: Order };
+
+  constructor({ purchase, signed, order }: OrderRecord) {
+    const id = purchase.payment?.id ?? signed.at(-1)!.id;
+    super("already_sent", `see ${id}`);
+    this.earlier = { ...termsOf(purchase.payment ?? purchase), id, order };
+  }
+}
+
+/** How a press is to go. */
+interface Press extends Intent {
+  terms: Terms;
+  height: bigint;
+  forced?: boolean;
+  handOut?: boolean;
+  burnsFrom?: bigint;
+}
+
+export class Sender {
+  readonly outbox: Outbox;
+  readonly terms: KnownTerms;
+  /** The records whose answer it is waiting for. */
+  readonly #waiting = new Map<string, number>();
+
+  constructor(
+    private readonly network: Network,
+    private readonly signer: Signer,
+    store: Store,
+  ) {
+    this.outbox = new Outbox(store, network.params.chain, signer.key);
+    this.terms = new KnownTerms(network, signer.key, store);
+  }
+
+  isWaitingFor({ name }: OrderRecord): boolean {
+    return Boolean(this.#waiting.get(name));
+  }
+
+  /** It throws only if nothing new was sent. */
+  async buy(asked: Terms, intent: Intent): Promise<[OrderRecord, Header]> {
+    const pressedMs = Date.now();
+    const terms = { ...asked, to: keyOf(asked.to) };
+    if (intent.isBill && terms.kind !== "pay") throw new KestrelError("wrong_kind", "only a payment can pay a bill");
+    const tip = await this.network.tip();
+    const heard = isOnBase(terms.kind)
+      ? { height: tip.height, ordersOn: this.network.ordersOn, opening: 0n }
+      : await this.terms.hear(tip);
+    const { order, isNew, expiry, sale, checkStillWanted, willSend } = intent;
+    const how = { terms, height: tip.height, burnsFrom: tip.settled.burns, expiry, sale, checkStillWanted, willSend };
+    if (order === undefined) {
+      // The turn lets another tab's press get its answer first.
+      const buyNew = () => {
+        const earlier = isNew ? undefined : this.inDoubt(terms, tip.height);
+        if (earlier) throw new Repeat(earlier);
+        return this.press(intent.drawn ?? this.terms.draw(terms.kind, heard), how, pressedMs);
+      };
+      return [await this.outbox.inTurn(buyNew, `buy.${terms.to}`), tip];
+    }
+
+    const earlier = this.#recordOf(order, terms);
+    if (earlier && isAccepted(earlier.purchase)) {
+      const [, action] = step(earlier.purchase, { type: "press", terms, height: tip.height, expiry: 0n });
+      throw refusalOf(action, earlier) ?? new Repeat(earlier);
+    }
+    // The operator would only call such an order closed, which leaves it in doubt whether she has paid it.
+    const mayBeTooOld = heard.opening !== undefined && heard.opening <= tip.height && heightOf(order) < heard.opening;
+    if (mayBeTooOld && (await isBeforeOpening(this.network, this.signer.key, order))) {
+      throw new KestrelError(
+        "before_opening",
+        "the order is older than the account, which can never be charged for it",
+      );
+    }
+    if (!earlier) this.terms.endRun(terms.kind); // or its next order would lie in an older gap than this one leaves
+    return [await this.press(order, how, pressedMs), tip];
+  }
+
+  /** The request to a payee that she has no verdict on, if any. A top-up does not repeat a withdrawal. */
+  inDoubt({ kind, to }: Omit<Terms, "amount">, height: bigint): OrderRecord | undefined {
+    return this.outbox.list().find((record) => {
+      const { purchase, isTicket, isDismissed } = record;
+      const isAlike = purchase.to === to && (purchase.kind === kind || to !== this.signer.key);
+      const isLive = isInDoubt(purchase) && height <= newest(purchase).expiry + lifetime;
+      return isAlike && isLive && !isTicket && !isDismissed && !(is(purchase, "sending") && this.isWaitingFor(record));
+    });
+  }
+
+  /** Stores a press and sends what it calls for. It throws only if nothing new was sent. */
+  async press(order: Order, how: Press, pressedMs = Date.now()): Promise<OrderRecord> {
+    let [record, action] = await this.outbox.inTurn(() => this.#store(order, how));
+    if (how.handOut || action === "rest") return record;
+    for (;;) {
+      [record, action] = await this.send(record, () => isSince(pressedMs));
+      if (action !== "retry" || !isSince(pressedMs)) return record;
+      // Another device has used that try. The order is still unpaid.
+      const again = await this.outbox.inTurn(() => this.#store(order, how)).catch(() => undefined);
+      if (!again || again[1] === "rest") return again?.[0] ?? record;
+      record = again[0];
+    }
+  }
+
+  #recordOf(order: Order, { kind, to }: Terms): OrderRecord | undefined {
+    const records = this.outbox.list().filter((record) => record.order === order);
+    return records.find(({ purchase }) => purchase.kind === kind && purchase.to === to) ?? records[0];
+  }
+
+  async #store(order: Order, how: Press): Promise<[OrderRecord, Action]> {
+    how.checkStillWanted?.();
+    const { terms, height, forced, handOut } = how;
+    const before = this.#recordOf(order, terms);
+    const deadline = how.expiry ?? before?.deadline;
+    const expiry = deadline ?? height + lifetime;
+    let known = before?.purchase ?? { ...terms, state: "new" as const, tries: [], next: 0n };
+    // A try that nobody took does not hold her to its expiry.
+    const last = known.tries.at(-1);
+    const needsOtherBytes = last && (how.expiry ?? last.expiry) !== last.expiry;
+    const isTooFarOff = last && how.expiry === undefined && last.expiry > height + lifetime + deepestReorg;
+    if (is(known, "refused") && (needsOtherBytes || isTooFarOff)) known = { ...known, next: last.try + 1n };
+
+    const event = {
+      type: "press",
+      terms,
+      forced,
+      handOut,
+      height,
+      expiry: isTooFarOff ? height + lifetime : expiry,
+    } as const;
+    const [purchase, action] = step(known, event);
+    const refusal = before && refusalOf(action, before);
+    if (refusal) throw refusal;
+    if (action === "rest") return [before!, action];
+
+    const isAfresh = is(purchase, "sending", "issued");
+    const record: OrderRecord = {
+      name: `${order}`,
+      order,
+      signed: [],
+      burnsFrom: how.burnsFrom ?? 0n,
+      sale: how.sale,
+      ...before,
+      purchase,
+      height,
+      timeMs: Date.now(),
+      deadline: isTooFarOff ? undefined : deadline,
+      isTicket: handOut,
+      isDismissed: false,
+      attempt: isAfresh ? randomU64() : before!.attempt,
+      position: isAfresh ? undefined : before!.position,
+    };
+    if (action === "sign") record.signed = [...record.signed, this.#sign(record)];
+    how.willSend?.(record.signed.at(-1)!.id, order);
+    await this.outbox.put(record, before);
+    return [record, action];
+  }
+
+  #sign({ order, purchase, sale }: OrderRecord) {
+    const { network } = this;
+    const { try: number, forced, expiry } = newest(purchase);
+    const namesSale = network.takesRefundKinds && purchase.amount <= largestRefund && expiry <= largestRefund;
+    const request = { ...termsOf(purchase), nonce: nonceOf(order, number), expiry, sale: namesSale ? sale : undefined };
+    return sign(network.params.chain, this.signer, { ...request, forced: forced && network.takesForcedKinds });
+  }
+
+  /** Sends the newest try, again while `mayRetry` allows and there is no verdict, and stores what came of it. It never throws. */
+  async send(record: OrderRecord, mayRetry = () => false): Promise<[OrderRecord, Action]> {
+    const { name, purchase } = record;
+    this.#waiting.set(name, (this.#waiting.get(name) ?? 0) + 1);
+    const series = randomU64();
+    let answer: { code?: string; position?: bigint } = {};
+    for (const [i, pauseMs] of [0, ...retryPausesMs].entries()) {
+      if (pauseMs > 0) await sleep(pauseMs);
+      if (pauseMs > 0 && !mayRetry()) break;
+      try {
+        answer = await this.#deliver(record, { series, try: BigInt(i) });
+        break;
+      } catch (error) {
+        const code = codeOfAnswer(error, goesToBase(purchase));
+        const isVerdict = classOfCode(code) === "refused";
+        // That one try was not taken says nothing of an earlier one which had no answer.
+        if (isVerdict || answer.code !== "outcome_unknown") answer = { code };
+        if (isVerdict || !mayRetry()) break;
+      }
+    }
+    if (answer.code === "nonce_used") this.terms.endRun(purchase.kind);
+    const event = { type: "answer", sent: purchase.tries.length - 1, code: answer.code } as const;
+    const [after, actions] = await this.outbox.apply(record, [event], answer.code ? {} : answer);
+    const others = this.#waiting.get(name)! - 1;
+    if (others > 0) this.#waiting.set(name, others);
+    else this.#waiting.delete(name);
+    return [after, actions[0]!];
+  }
+
+  async #deliver({ purchase, signed, attempt }: OrderRecord, retry: { series: bigint; try: bigint }) {
+    const request = fromHex(signed.at(-1)!.encoded);
+    if (goesToBase(purchase)) return this.network.submit(request, retry).then(() => ({}));
+    const { position } = await this.network.pay(request, attempt);
+    return { position };
+  }
+}
+
+function isSince(pressedMs: number): boolean {
+  return Math.abs(Date.now() - pressedMs) <= pressMs;
+}
+
+function refusalOf(action: Action, record: OrderRecord): KestrelError | undefined {
+  if (action === "already_paid") return new Repeat(record);
+  if (action === "order_used") return new KestrelError("order_taken");
+  return action === "wrong_layer"
+    ? new KestrelError("wrong_kind", "the order was signed on the other layer")
+    : undefined;
+}
+
+function codeOfAnswer(error: unknown, isOfBase: boolean): string {
+  if (isWithheld(error)) return "declined";
+  // A base node's word goes by its tip alone, and a reorg can still put the request in an earlier block.
+  return isOfBase && codeOf(error) === "expired" ? "outcome_unknown" : codeOf(error);
+}
