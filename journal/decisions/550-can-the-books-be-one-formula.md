@@ -10,6 +10,8 @@ Nobody had tried that, so it was modelled first: `internal/office/ledger` has th
 
 ## What the model showed
 
+A gate *seals* an expiry when it reports that it will open for no such ticket any more, and has handed in all that it did open for.
+
 The formula holds. The rule for returns did not, as it was proposed. Each row is a simpler rule, which `TestEverySimplerRuleBreaksAPromise` keeps as a rival, with the first seed that breaks it.
 
 | Simpler rule | Seed | What goes wrong | The rule now |
@@ -19,15 +21,14 @@ The formula holds. The rule for returns did not, as it was proposed. Each row is
 | A payment in doubt holds only itself | 706 | She goes to work and back, and the gate there is silent. The log pairs her first entry with her last exit, as the shortest journey | It holds twice its amount |
 | A permit holds credit only until it expires | 825 | Its rides are at a silent gate | Until its time is sealed |
 | What gates have deleted is not noted | 5 | A restore loses a passage for good, and the gate seals all the same | The log notes the gap, and nothing in it goes back |
+| A payment with no tap is always held | 6 | A repayment has no tap, so that much of her later credit never goes back | Once its time is sealed, it makes up for unpaid entries. The rest is a prepayment, and goes back when she asks |
 | A covered payment is credit | 4 | The float's money becomes hers | It is an advance |
 | Every payout is a return | 0 | Wages, or a refund of a ride that she took, make her a debtor | Only returns and refunds count, and the refund of a ride is a gift |
 | A return has a new order | 7 | Two offices both pay | See below |
 | A return outlives its turn | 4 | It lands after the next has been worked out | See below |
 
-Three more came from writing the model, and have tests but no rival.
+Two more came from writing the model, and have tests but no rival.
 
-- **A repayment has no tap,** so the proposed rule would hold that much of her later credit for ever. Letting any unexplained payment stand for a repayment gives a ride at a silent gate away.
-  So such a payment counts against unpaid entries only once every gate has sealed its time. What is left of it is a prepayment, and goes back when she asks.
 - **A refusal that the operator gave accounts for nothing.** Otherwise she shows a gate any payment that she ever made to the agency, is refused, and has it back.
 - **"A copied code counts once" is a free pass under a permit,** where no sequencer stops her from signing one ticket all day. There only entries within a minute are copies.
 

@@ -53,11 +53,12 @@ func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 	r.Price = tariff.Price(priced, facts.Entitlements)
 	payments := distinct(facts.Payments, func(p Payment) protocol.Hash { return p.ID })
 	uncharged := r.countRides(priced, payments, facts.Failed)
-	r.countPayments(payments, uncharged, facts.lastRequest())
-	r.countPayouts(facts, payments)
 	for _, adjustment := range distinct(facts.Adjustments, func(a Adjustment) protocol.Hash { return a.ID }) {
 		r.Adjusted += adjustment.Amount
+		uncharged += max(0, -adjustment.Amount)
 	}
+	refunded := r.countPayouts(facts, payments)
+	r.countPayments(payments, refunded, uncharged, facts.lastRequest())
 	for _, permit := range distinct(facts.Permits, func(p Permit) Permit { return p }) {
 		if !horizon.hasAll(permit.Expiry, permit.Expiry+protocol.MaxTapLifetime) { // a code that it lets in has a new ticket
 			r.Held += permit.Behind
@@ -127,8 +128,8 @@ func (r *reckoning) countRides(priced []Tap, payments []Payment, failed []protoc
 	return uncharged
 }
 
-// countPayments asks of each payment whether the log accounts for it. One that no gate has seen first makes up for uncharged entries.
-func (r *reckoning) countPayments(payments []Payment, uncharged Cents, asked protocol.Height) {
+// countPayments asks of each payment whether the log accounts for it. One that no gate has seen first makes up for what no ticket has paid.
+func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash]Cents, uncharged Cents, asked protocol.Height) {
 	var untapped, notAskedFor Cents
 	for _, payment := range payments {
 		if payment.Covered {
@@ -149,9 +150,10 @@ func (r *reckoning) countPayments(payments []Payment, uncharged Cents, asked pro
 			// Once for the entry that may be missing, and once for the journey before it, which may have been given its exit.
 			r.Held += 2 * payment.Amount
 		case !wasRefused:
-			untapped += payment.Amount
+			kept := max(0, payment.Amount-refunded[payment.ID])
+			untapped += kept
 			if payment.Height > asked {
-				notAskedFor += payment.Amount
+				notAskedFor += kept
 			}
 		}
 	}
@@ -159,17 +161,20 @@ func (r *reckoning) countPayments(payments []Payment, uncharged Cents, asked pro
 }
 
 // countPayouts passes over whatever else the agency pays her, such as wages. A refund of a ride that she took is a gift, and makes no debt.
-func (r *reckoning) countPayouts(facts *Facts, payments []Payment) {
+func (r *reckoning) countPayouts(facts *Facts, payments []Payment) (refunded map[protocol.Hash]Cents) {
+	refunded = map[protocol.Hash]Cents{}
 	for _, payout := range distinct(facts.Payouts, func(p Payout) protocol.Hash { return p.ID }) {
 		if isReturn(facts.Rider, payout.Order) {
 			r.Returned += payout.Amount
 		} else if sale := slices.IndexFunc(payments, payout.Refunds); sale >= 0 {
 			r.Returned += payout.Amount
+			refunded[payments[sale].ID] += payout.Amount
 			if r.ridden[payments[sale].ID] {
 				r.Adjusted += payout.Amount
 			}
 		}
 	}
+	return refunded
 }
 
 // Refunds reports whether a payout is the refund of a payment, by the chain's word or by its order's number.

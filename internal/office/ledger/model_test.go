@@ -118,7 +118,7 @@ type life struct {
 	passed   []Tap
 	paid     map[protocol.Hash]bool
 	cash     Cents // what she has paid, less what was given back
-	prepaid  Cents
+	prepaid  Cents // at no gate
 	refunds  Cents // at the desk, of fares for which she was kept out
 	hasLost  bool  // taps, for good
 	returned int
@@ -475,11 +475,17 @@ func (l *life) close() {
 	if l.hasLost {
 		return
 	}
+	prepaid := l.prepaid
+	for _, r := range l.rides {
+		if !l.paid[r.ticket.ID] { // so that much was a repayment
+			prepaid = max(0, prepaid-charge)
+		}
+	}
 	switch credit := l.trueCredit(); {
 	case account.Owed() != max(0, -credit):
 		l.fail("promise 2: she is said to owe %d, with a credit of %d", account.Owed(), credit)
-	case account.Credit() != credit || credit >= charge+l.prepaid:
-		l.fail("promise 3: her credit is %d, she has prepaid %d, and the books have %+v", credit, l.prepaid, account)
+	case account.Credit() != credit || credit >= charge+prepaid:
+		l.fail("promise 3: her credit is %d, she has prepaid %d, and the books have %+v", credit, prepaid, account)
 	}
 	l.ask()
 	if account = l.quietNight(); account.Credit() > 0 {
@@ -572,6 +578,11 @@ var rivals = map[string]rival{
 			if !isReturn(f.Rider, payout.Order) {
 				f.Payouts[i].Order = returnOrder(f.Rider, 0)
 			}
+		}
+	}},
+	"a payment with no tap is always held": {due: func(l *life, facts *Facts, horizon *Horizon, due *Return) {
+		if account := Reckon(facts, l.tariff, horizon); len(facts.Requests) == 0 {
+			due.Amount = min(due.Amount, (account.Credit()-l.prepaid)/charge*charge)
 		}
 	}},
 	"a return has a new order": {due: func(l *life, _ *Facts, _ *Horizon, due *Return) {

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// These are the cases that the model's rider never meets.
+func TestAccounts(t *testing.T) {
+	ticket := func(n byte) Ticket {
+		return Ticket{ID: protocol.Hash{n}, Order: protocol.NewOrder(day, uint32(n)), Amount: charge, Expiry: 2 * day}
+	}
+	paid := func(n byte) Payment {
+		return Payment{ID: ticket(n).ID, Order: ticket(n).Order, Amount: charge, Height: day}
+	}
+	entry := func(second int64, isPermitted bool) Tap {
+		return Tap{Ticket: ticket(1), Time: time.Unix(second, 0), Passed: true, Permitted: isPermitted}
+	}
+	keptOut := []Tap{{Ticket: ticket(2), Charged: true}}
+	for _, test := range []struct {
+		name             string
+		facts            Facts
+		owed, returnable Cents
+	}{
+		{"a ticket that passes twice is one ride", Facts{Taps: []Tap{entry(0, false), entry(9_000, false)}, Payments: []Payment{paid(1)}}, 0, 0},
+		{"on a permit only a copy is free", Facts{Taps: []Tap{entry(0, true), entry(60, true), entry(61, true)}}, 2 * charge, 0},
+		{"a ride on a permit accounts for no payment", Facts{Taps: []Tap{entry(0, true)}, Payments: []Payment{paid(1), paid(3)}}, 0, 0},
+		{"a refunded prepayment holds nothing", Facts{
+			Taps: keptOut, Payments: []Payment{paid(2), paid(3)}, Payouts: []Payout{{Amount: charge, RefundOf: ticket(3).ID}},
+		}, 0, charge},
+		{"a penalty is owed", Facts{Adjustments: []Adjustment{{Amount: -charge}, {Amount: -charge}}}, charge, 0},
+		{"a penalty that she has paid holds nothing", Facts{
+			Taps: keptOut, Payments: []Payment{paid(2), paid(3)}, Adjustments: []Adjustment{{Amount: -charge}},
+		}, 0, charge},
+	} {
+		account := Reckon(&test.facts, Flat{}, &Horizon{Clock: 9 * day, Sealed: 9 * day})
+		if account.Owed() != test.owed || account.Returnable() != test.returnable {
+			t.Errorf("%s: she owes %d and may have %d back, by %+v", test.name, account.Owed(), account.Returnable(), account)
+		}
+	}
+}
+
+func TestTheRestGoesBackOnlyOnceAndOnlyWhenSheAsks(t *testing.T) {
+	facts := &Facts{Adjustments: []Adjustment{{Amount: charge + 1}}}
+	expect := func(clock protocol.Height, want Cents) {
+		t.Helper()
+		due, isDue := ReturnDue(facts, Flat{}, &Horizon{Clock: clock}, charge)
+		if isDue != (want > 0) || isDue && due.Amount != want {
+			t.Fatalf("at %d, %+v is due: %t; want %d", clock, due, isDue, want)
+		}
+		if isDue {
+			facts.Payouts = append(facts.Payouts, Payout{ID: protocol.Hash{byte(clock / Turn)}, Order: due.Order, Amount: due.Amount})
+		}
+	}
+	expect(Turn, charge)
+	facts.Requests = []protocol.Height{Turn + 1}
+	expect(Turn+2, 0) // that turn's order is used
+	expect(2*Turn, 1)
+	facts.Adjustments = append(facts.Adjustments, Adjustment{ID: protocol.Hash{1}, Amount: 1})
+	expect(3*Turn, 0)
+}
