@@ -257,6 +257,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [562](decisions/562-how-does-a-fare-change.md) | How does a fare change, if phones and gates hear at different times? |
 | [563](decisions/563-what-does-healthy-mean.md) | What does healthy mean? |
 | [580](decisions/580-how-are-old-releases-files-kept.md) | How are old releases' files kept for tests? |
+| [530](decisions/530-a-purchase-is-its-order.md) | How does a wallet know which payments are one purchase? |
+| [531](decisions/531-where-does-a-wallet-keep-its-purchases.md) | Where does a wallet keep its purchases? |
 | [500](decisions/500-how-does-a-running-chain-go-to-version-5.md) | How does a running chain go to version 5? |
 | [501](decisions/501-what-happens-at-the-cap-on-late-batches.md) | What happens at the cap on late batches? |
 | [502](decisions/502-where-does-a-refund-name-its-sale.md) | Where does a refund name its sale? |

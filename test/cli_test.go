@@ -41,6 +41,7 @@ type answer struct {
 	PrivateKey string `json:"private_key"`
 
 	Request, Ticket                                    []byte
+	Try                                                int
 	Depth                                              protocol.Height
 	Nonce, Clock, Height, Orphaned                     uint64
 	Amount, Claimed, Fee, Requested                    protocol.Amount

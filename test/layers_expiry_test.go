@@ -5,31 +5,9 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/fate"
-	"github.com/kestrel-transit/kestrel/internal/wallet"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
-
-// N1480. With no operator and an idle queue the rollup's clock stands still, so no height shows that a payment is dead.
-func TestABillIsNotPaidInBaseMoneyWhileABatchCanRunItsExpiredPayment(t *testing.T) {
-	s := newWorld(t, oneNodeOfEach(), "base").laptop()
-	payment := s.signAndOutlive()
-	order := payment.Nonce.Order()
-	s.fails(1, wallet.WrongLayer, "transfer alice metro 2 --order %v --insist %s", order, s.baseNodesFlag())
-	s.settleBatchOf(s.opOf(payment))
-	_, payee := s.rollupAccountOf(s.metro.Key())
-	s.check(payee == startRollup+2_00, payee)
-	s.wantBase(s.alice, startBase)
-}
-
-// N1480.
-func TestABillIsPaidInBaseMoneyOnceTheFinalClockHasPassedItsPayment(t *testing.T) {
-	s := newWorld(t, oneNodeOfEach(), "base").laptop()
-	payment := s.signAndOutlive()
-	s.settleBatchOf()
-	s.run("transfer alice metro 2 --order %v --insist %s", payment.Nonce.Order(), s.baseNodesFlag())
-	s.wantBase(s.alice, startBase-2_00)
-}
 
 // N1480. Gateways and offices search these blocks when no follower can tell.
 func TestASearchOfBlocksReachesAPaymentThatRanLongAfterItsExpiry(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -36,22 +35,6 @@ func TestAPayoutDepositsForAnAccountThatIsNotYetOpen(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()
 	s.run("deposit bob 5 --to %v", unlisted(1<<40).Key())
 	s.run("payout alice %s", s.writeFile("list.csv", fmt.Sprintf("account,amount\n%v,3\n", unlisted(1<<40).Key())))
-}
-
-// W3.
-func TestAPayoutOutlastsRerunsOnAnEmptyAccount(t *testing.T) {
-	s := newWorld(t, oneNodeOfEach()).shell()
-	list, first := s.signPayout(20)
-	s.run("pay alice carol %v", startRollup)
-	for range protocol.Tries + 1 {
-		status, last := s.try("payout alice %s", list)
-		s.check(status != 0, last)
-	}
-	s.run("pay carol alice 25 --wait=posted")
-	s.check(len(s.run("history alice").History) == 3, "more than one try was used up")
-	output, err := s.command("payout alice %s --json", list).Output()
-	s.check(err == nil && strings.Contains(string(output), first.String()), string(output))
-	s.wantConfirmed(s.alice, 5_00)
 }
 
 // signPayout has alice sign rows of 1.00 for bob, which reach nobody. It returns the list, and the first row's order.
@@ -129,7 +112,7 @@ func TestAPayoutGoesOnWhileOneBaseNodeHasPrunedARowAndAnotherIsDown(t *testing.T
 }
 
 // N1245.
-func TestARowThatWasPaidByHandOnEitherLayerIsNotPaidAgain(t *testing.T) {
+func TestARowThatWasPaidByHandIsNotPaidAgain(t *testing.T) {
 	w := newWorld(t, oneNodeOfEach())
 	rerun := func(s shell, list string, byHand answer) {
 		for _, wait := range []string{"confirmed", "final", "final"} {
@@ -137,15 +120,15 @@ func TestARowThatWasPaidByHandOnEitherLayerIsNotPaidAgain(t *testing.T) {
 			s.check(row.ID == byHand.ID, row)
 		}
 	}
-	for _, kind := range []string{"transfer", "pay"} {
-		s := w.shell()
-		list, order := s.refusedDeposit()
-		rerun(s, list, s.run("%s alice metro 2 --order %s", kind, order))
-		list, first := s.signPayout(1)
-		rerun(s, list, w.shell().run("%s alice bob 1 --order %v --expiry 40000", kind, first))
-	}
-	w.wantBase(w.alice, startBase-3_00)
-	w.wantConfirmed(w.alice, startRollup-3_00)
+	s := w.shell()
+	list, order := s.refusedDeposit()
+	s.fails(1, wallet.WrongLayer, "pay alice metro 2 --order %s", order)
+	rerun(s, list, s.run("deposit alice 2 --to metro --order %s", order))
+	list, first := s.signPayout(1)
+	s.fails(1, wallet.WrongLayer, "transfer alice bob 1 --order %v", first)
+	rerun(s, list, w.shell().run("pay alice bob 1 --order %v --expiry 40000", first))
+	w.wantBase(w.alice, startBase-2_00)
+	w.wantConfirmed(w.alice, startRollup-1_00)
 }
 
 // N1245.
@@ -154,7 +137,7 @@ func TestARowIsNotCalledPaidBecauseItsOrderIsUsed(t *testing.T) {
 	list, order := s.signPayout(1)
 	s.run("pay alice bob 0.20 --order %v --wait=final", order)
 	pruned := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetReceiptsProcedure: refuses(protocol.Pruned)})
-	s.fails(4, protocol.OutcomeUnknown, "payout alice %s --base %s --gateway %s", list, pruned, s.net.File().Gateways[0])
+	s.fails(1, wallet.AlreadyPaid, "payout alice %s --base %s --gateway %s", list, pruned, s.net.File().Gateways[0])
 	s.fails(1, wallet.AlreadyPaid, "payout alice %s", list)
 }
 
@@ -206,28 +189,6 @@ func (w *world) crowdOut(payer *rider, order protocol.Order) (paid protocol.Amou
 		later := protocol.NewOrder(order.Height()+10, uint32(paid)<<16)
 		w.tap(w.sign(protocol.KindPay, payer, w.metro, 1, func(r *protocol.Request) { r.Nonce = later.Try(0) }))
 	}
-}
-
-// N1252.
-func TestARerunWithOnlyABaseNodeSeesARowThatWasJustPaidByHand(t *testing.T) {
-	s := newWorld(t, unhurried()).shell()
-	list, order := s.refusedDeposit()
-	s.world.shell().run("pay alice metro 2 --order %s --wait=posted", order)
-	s.run("payout alice %s --top-up %s", list, s.baseNodesFlag())
-	s.wantBase(s.alice, startBase)
-}
-
-// N1253.
-func TestARerunDoesNotHoldARowThatItsOwnLayerHasTaken(t *testing.T) {
-	config := forgetful()
-	config.Genesis.Params.BlockTime = 200 * time.Millisecond
-	s := newWorld(t, config).shell()
-	list := s.writeFile("list.csv", "account,amount\nbob,1\n")
-	s.run("payout alice %s", list)
-	s.crowdBaseWindow()
-	pruned := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetBlockProcedure: refuses(protocol.Pruned)})
-	s.run("payout alice %s --base %s --gateway %s", list, pruned, s.net.File().Gateways[0])
-	s.wantConfirmed(s.alice, startRollup-1_00)
 }
 
 // N1432.

@@ -67,7 +67,7 @@ func (c *steppedChain) live(random *rand.Rand) (questions []string, payer string
 	var sales []answer
 	for range 3 {
 		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-		bill := fmt.Sprintf("%s %s %d --order %s", names[0], names[1], 1+random.IntN(9), c.run("order").Order)
+		bill := fmt.Sprintf("%s %s %d --order %s", names[0], names[1], 1+random.IntN(9), c.newBill())
 		sales = append(sales, c.run("pay %s", bill))
 		questions = append(questions, "pay "+bill, "transfer "+bill, "status "+sales[len(sales)-1].ID)
 		c.step()

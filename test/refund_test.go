@@ -162,31 +162,6 @@ func TestARefundWhoseFirstOrderWasForgottenCanBeRepeatedAtOnce(t *testing.T) {
 	w.wantConfirmed(w.alice, startRollup)
 }
 
-// N1252.
-func TestARefundThatWasPaidInBaseMoneyIsNotPaidAgain(t *testing.T) {
-	w := newWorld(t, oneNodeOfEach())
-	sale := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 3_20))
-	w.shell().run("transfer bob alice 3.20 --order %v", protocol.NewOrder(protocol.Height(w.final(sale)[0].GetBatchHeight()), amends.Number(sale.id)))
-	w.shell().fails(1, wallet.WrongLayer, "refund %v", sale.id)
-	w.wantConfirmed(w.bob, startRollup+3_20)
-}
-
-// N1431.
-func TestARefundIsPaidOnceOnBothLayersThoughItsOrderChanges(t *testing.T) {
-	w := newWorld(t, forgetful())
-	sales := []signed{w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 3_20)), w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 1_10))}
-	var first [2]protocol.Order
-	for i, receipt := range w.final(sales...) {
-		first[i] = protocol.NewOrder(protocol.Height(receipt.GetBatchHeight()), amends.Number(sales[i].id))
-	}
-	w.shell().run("transfer bob alice 3.20 --order %v", first[0])
-	w.crowdOut(w.bob, max(first[0], first[1]))
-	w.shell().fails(1, wallet.WrongLayer, "refund %v", sales[0].id)
-	w.shell().run("refund %v --wait=final", sales[1].id)
-	w.shell().fails(1, wallet.WrongLayer, "transfer bob alice 1.10 --order %v", first[1])
-	w.wantConfirmed(w.alice, startRollup-3_20)
-}
-
 // N1436.
 func TestARefundThatWasPaidByAWithdrawalIsNotPaidAgain(t *testing.T) {
 	w := newWorld(t, oneNodeOfEach())

@@ -100,7 +100,7 @@ func TestAFailureIsTheFateOfARequestOnlyWithProof(t *testing.T) {
 	saysFailed(replaced.ID)
 
 	// Its own wallet knows which request has used the nonce since, and no other does.
-	s.run("pay carol metro 1 --wait=final")
+	s.run("pay carol metro 1 --order %s --wait=final", replaced.Order)
 	saysFailed(replaced.ID)
 	stranger := w.shell().answered("status %s", replaced.ID)
 	s.check(stranger.Unjudged && stranger.Failure == "", stranger)

@@ -100,7 +100,7 @@ func TestAWalletAndAPowerCutOfLevel2OpenWhole(t *testing.T) {
 	w.final(unposted)
 	s.fails(1, "check_unanswered", "pay alice ferry 4")
 	s.check(s.run("pay alice metro 3 --order %s", sale.Order).ID == sale.ID, "another payment of the bill")
-	s.check(s.run("pay me kiosk 1").Order == declined.Order, "another order than the one that was declined")
+	s.check(s.run("pay me kiosk 1 --order %s", declined.Order).Try == 1, "the wallet forgot the try that was declined")
 	s.check(s.run("refund %s", sale.ID).ID == refund.ID, "another refund")
 	s.run("payout alice %s --wait=final", list)
 	s.check(s.run("key show savings").Key == locked, "another key")

@@ -113,26 +113,6 @@ func TestATransferThatOnlyStatusSawIsNotChargedBesideItsRepeat(t *testing.T) {
 	s.wantBase(s.bob, startBase+39_00)
 }
 
-func TestAPaymentThatAFeedTookBackIsNotChargedBesideItsRepeat(t *testing.T) {
-	w := newWorld(t, devnet.Config{})
-	s := w.laptop()
-	gateway := "--gateway " + w.net.File().Gateways[0] // with no base node, nothing is proved however slow the test is
-	paid := s.run("pay alice metro 20 %s", gateway)
-	show := func(event *kestrelv1.Receipt) {
-		event.Id = paid.ID
-		watch := s.start("watch alice %s --follower %s", gateway, w.scriptedFollower(event))
-		watch.finalsUntilEnd()
-		s.must(watch.process.Process.Kill()) // or it would connect again, and be told the same
-	}
-
-	show(&kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_REVERTED, Reverts: kestrelv1.Stage_STAGE_POSTED})
-	s.stops("pay alice metro 19 %s", gateway)
-	s.run("pay alice bob 1 %s", gateway)
-	show(&kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_POSTED, Position: new(uint64(0))})
-	s.run("pay alice metro 2 %s", gateway)
-	w.wantConfirmed(w.alice, startRollup-23_00)
-}
-
 func TestAFollowerCannotHaveAClaimCountedAgainAfterARestart(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	s := w.shell()

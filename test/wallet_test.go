@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -18,7 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -196,12 +196,15 @@ func onAFullChain(t *testing.T) shell {
 	return s
 }
 
+// N1485.
 func TestHistorySaysThatAWithdrawalWentBack(t *testing.T) {
-	knownbug.Open(t, "N1485")
 	s := onAFullChain(t)
+	feed := s.start("watch")
 	s.fails(1, protocol.AccountLimit, "withdraw alice 5 --to next --claim")
 	s.waitBlocks(2)
 	s.says("history alice", "went back")
+	claim := feed.next("the claim", func(line answer) bool { return strings.Contains(fmt.Sprintf("%s", line.Events), `"state":"claimed"`) })
+	s.check(strings.Contains(fmt.Sprintf("%s", claim.Events), `"returned":true`), claim)
 }
 
 // N1485.
@@ -222,10 +225,11 @@ func TestTheRepeatOfAWithdrawalThatWentBackDoesNotSucceed(t *testing.T) {
 	burn := s.run("withdraw alice 5 --to next --wait=final")
 	s.fails(1, protocol.AccountLimit, "claim %s", burn.ID)
 	s.fails(1, protocol.AccountLimit, "force burn alice 5 --to next --order %s", burn.Order)
+	s.fails(1, protocol.AccountLimit, "withdraw alice 5 --to next --order %s", burn.Order)
+	s.laptop().fails(4, protocol.OutcomeUnknown, "withdraw alice 5 --to %s --order %s --gateway %s --follower %s", s.run("balance next").Key, burn.Order, s.api("gateway:0"), s.api("follower:0"))
 }
 
 func TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaidOnTheOtherLayer(t *testing.T) {
-	knownbug.Open(t, "N1649")
 	s := onAFullChain(t)
 	burn := s.run("withdraw alice 5 --to next --wait=final")
 	s.fails(1, protocol.AccountLimit, "claim %s", burn.ID)
@@ -276,7 +280,8 @@ func TestTheWalletChargesADroppedTransferOnlyOnce(t *testing.T) {
 	s.reorg(deepReorg)
 	s.fails(1, protocol.NotFound, "status %s %s", first.ID, base)
 	s.waitBlocks(1)
-	s.run("transfer alice bob 100 %s", base)
+	s.fails(1, "check_unanswered", "transfer alice bob 100 %s", base)
+	s.run("transfer alice bob 100 --order %s %s", first.Order, base)
 	s.base.Submit(s.ctx, seenByThePayee)
 	s.wantBase(s.bob, startBase+100_00)
 }
@@ -479,21 +484,6 @@ func TestTheWalletRemembersAFailedPaymentThroughManyOthers(t *testing.T) {
 	s.run("pay alice metro 10001")
 	_, _ = w.gate.Tap(w.ctx, seenByAnyone)
 	w.wantConfirmed(w.metro, startRollup+10001_00)
-}
-
-// The rider is told that 20.00 was declined, and that 1.00 and 19.00 were paid. The first two are
-// one order. The third is that order only if she names it, and is otherwise a purchase of its own.
-func TestTheWalletIsNotChargedBesideADeclinedPayment(t *testing.T) {
-	w := newWorld(t, devnet.Config{})
-	s := w.laptop()
-	declined := s.payLiar("pay alice metro 20")
-	declined.answer(protocol.InsufficientFunds, 1)
-	part := s.payLiar("pay alice metro 1")
-	part.answer(nil, 0)
-	rest := s.payLiar("pay alice metro 19 --order " + s.orderOf(declined.bytes).String())
-	rest.answer(nil, 0)
-	s.runAnyway(declined, part, rest)
-	w.wantConfirmed(w.alice, startRollup-20_00)
 }
 
 func TestTheWalletPaysFromAnotherDeviceAfterAFalseNonce(t *testing.T) {

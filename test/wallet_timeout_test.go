@@ -3,6 +3,9 @@ package test
 import (
 	"encoding/base64"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strconv"
 	"sync"
 	"testing"
@@ -108,4 +111,19 @@ func TestAnOverloadGetsAPaymentOnlyOneSending(t *testing.T) {
 	if status == 0 || sendings != 1 {
 		t.Errorf("it ended with %d after %d sendings: %+v", status, sendings, last)
 	}
+}
+
+// proxied stands for the first base node, and gives each call to a function that can pass it on.
+func (w *world) proxied(handle func(out http.ResponseWriter, r *http.Request, node http.Handler)) string {
+	target, err := url.Parse(rpc.URL(w.net.File().Base[0].API))
+	w.must(err)
+	node := httputil.NewSingleHostReverseProxy(target)
+	node.Transport = rpc.NewTransport(nil)
+	node.ErrorHandler = func(out http.ResponseWriter, _ *http.Request, _ error) { out.WriteHeader(http.StatusBadGateway) }
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) { handle(out, r, node) }))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	w.Cleanup(server.Close)
+	return server.Listener.Addr().String()
 }

@@ -238,3 +238,15 @@ func TestAFinalEventDoesNotOvertakeOneThatAFeedWaitsFor(t *testing.T) {
 		t.Errorf("%d of 2 fares were shown as final, and it ended with %+v", count, last.Error)
 	}
 }
+
+// followerSaying is a follower whose feed has one message, and then one with the cursor "end".
+func (w *world) followerSaying(message *kestrelv1.WatchResponse) string {
+	watch := func(ctx context.Context, _ *connect.Request[kestrelv1.WatchRequest], stream *connect.ServerStream[kestrelv1.WatchResponse]) error {
+		_ = stream.Send(message)
+		_ = stream.Send(&kestrelv1.WatchResponse{Events: []*kestrelv1.Receipt{{Stage: kestrelv1.Stage_STAGE_OBSERVED}}, Cursor: "end"})
+		<-ctx.Done()
+		return nil
+	}
+	const path = kestrelv1.FollowerServiceWatchProcedure
+	return w.liar(w.net.File().Followers[0], lies{path: connect.NewServerStreamHandler(path, watch)})
+}

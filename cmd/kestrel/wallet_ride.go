@@ -55,7 +55,7 @@ func (a *app) rideCommand() *cobra.Command {
 			return err // as it is: it says who was silent
 		}
 		expiry := rideHeight(terms) + protocol.RideLifetime
-		signed, err := r.SignOnly(ctx, signer, wallet.Purchase{Kind: protocol.KindPay, To: agency.Payee, Amount: agency.Fare, New: true, Expiry: &expiry})
+		signed, err := r.SignOnly(ctx, signer, wallet.Purchase{Kind: protocol.KindPay, To: agency.Payee, Amount: agency.Fare, Expiry: &expiry})
 		if err != nil {
 			return err // as it is: it says what to do
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
-	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
+	"github.com/kestrel-transit/kestrel/internal/wallet/purchase"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -21,7 +21,7 @@ func TestARideThatIsSignedWithNoNodeHasLifeEnoughForAnOutage(t *testing.T) {
 	for _, since := range []time.Duration{time.Minute, 11 * time.Hour, 100 * time.Hour} {
 		terms := &wallet.Terms{HeardAt: time.Now().Add(-since), HeardHeight: heard}
 		terms.Params.BlockTime = blockTime
-		terms.Height = choose.GuessHeight(heard, since, blockTime)
+		terms.Height = purchase.GuessHeight(heard, since, blockTime)
 		left := rideHeight(terms) + protocol.RideLifetime - (heard + protocol.Height(since/blockTime))
 		if left < gate.MinLife || left > protocol.DefaultLifetime {
 			t.Errorf("after %v its ticket has %d blocks to live", since, left)

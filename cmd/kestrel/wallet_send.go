@@ -60,12 +60,10 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 	}
 	command.Args = cobra.ExactArgs(names + 1)
 	command.ValidArgsFunction = completeNames(names)
-	order := flags.String("order", "", "the order that this pays, from a bill, \"kestrel order\" or an earlier try; it is charged at most once")
-	// It never stops for an earlier order, nor takes its place. It is off because a repeat could then be charged beside the
-	// first. Turn it on for a purchase that is known to be another (journal/decisions/124).
-	flags.BoolVar(&purchase.New, "new", false, "this is another purchase, even if an earlier one to the same payee is unpaid or has no verdict")
-	// It needs no answer from the other layer. It is off because a bill could then be paid on both (journal/decisions/129).
-	flags.BoolVar(&purchase.Insist, "insist", false, "pay --order even if no node can show that it is unpaid on the other layer")
+	order := flags.String("order", "", "the bill that this pays, or an order from \"kestrel order\" or an earlier try; it is charged at most once (default: a new purchase)")
+	// It never stops for an earlier purchase with no verdict. It is off because a repeat could then be charged beside the
+	// first. Turn it on for a purchase that is known to be another (journal/decisions/530).
+	flags.BoolVar(&purchase.New, "new", false, "this is another purchase, even if an earlier one to the same payee has no verdict")
 	nonce := flags.Uint64("nonce", 0, "sign just this nonce, in place of an order")
 	command.MarkFlagsMutuallyExclusive("order", "new", "nonce")
 	expiry := flags.Uint64("expiry", 0, "the last block at which it is valid (default: 43200 blocks ahead; the operator takes it only in its last 43240)")
@@ -99,11 +97,10 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 			purchase.Expiry = (*protocol.Height)(expiry)
 		}
 		if flags.Changed("order") {
-			named, err := protocol.ParseOrder(strings.TrimSpace(*order))
+			purchase.Order, err = parseOrder(strings.TrimSpace(*order), purchase.Kind)
 			if err != nil {
 				return err
 			}
-			purchase.Order = &named
 		}
 		tier := wallet.Tier(wait.value)
 		if claim {
@@ -135,12 +132,28 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 	})
 }
 
+// parseOrder reads an order, or a bill, which only a payment on the rollup can pay.
+func parseOrder(text string, kind protocol.Kind) (*protocol.Order, error) {
+	if !protocol.IsBill(text) {
+		order, err := protocol.ParseOrder(text)
+		return &order, err // as it is: it says what an order looks like
+	}
+	order, err := protocol.ParseBill(text)
+	if err == nil && kind != protocol.KindPay {
+		err = protocol.WrongKind.With("a bill is paid only on the rollup: use `kestrel pay`, or with no operator `kestrel force pay`")
+	}
+	return &order, err
+}
+
 func (a *app) orderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "order", Short: "Print a new order, which names one purchase", GroupID: groupWallet,
 		Long: "Print a new order. Give it to --order, on any device and as often as you like:\none key is charged for it at most once. Use it within a day.",
 		Args: cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
 	}
+	// No wallet pays it in base money. It is off because an order also serves to repeat a transfer, a deposit or a
+	// withdrawal. Turn it on for whatever is handed to a payer (journal/decisions/530).
+	bill := command.Flags().Bool("bill", false, "print it as a bill, for a payer, which can be paid only on the rollup")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, _ []string) error {
 		if err := r.termsOrGuess(ctx); err != nil {
 			return err
@@ -148,6 +161,9 @@ func (a *app) orderCommand() *cobra.Command {
 		order, err := r.NewOrder(ctx)
 		if err != nil {
 			return fmt.Errorf("drawing an order: %w", err)
+		}
+		if *bill {
+			return r.Print(map[string]any{"order": order, "bill": order.Bill()}, "%s", order.Bill())
 		}
 		return r.Print(map[string]any{"order": order}, "%v", order)
 	})
@@ -252,9 +268,6 @@ func (r *rider) complete(ctx context.Context, signer protocol.Signer, from, to s
 	}
 	if purchase.All && !purchase.Kind.OnRollup() {
 		purchase.Amount, err = r.AllBaseMoney(ctx, signer.Key(), *purchase)
-		if errors.Is(err, protocol.InsufficientFunds) && purchase.Order != nil {
-			err = cmp.Or(r.CheckOpenOnBase(ctx, signer.Key(), *purchase.Order), err)
-		}
 		if err != nil {
 			return fmt.Errorf("working out how much \"all\" is: %w", err)
 		}
@@ -272,8 +285,6 @@ func (a *app) sendCommand() *cobra.Command {
 	// default. Turn it on when the operator is down or censors. The bound is a rule, not a measurement
 	// (journal/decisions/003).
 	force := command.Flags().Bool("force", false, "send a payment or burn to the base chain's queue, not to the operator")
-	// It needs no answer from the other layer. It is off because a bill could then be paid on both (journal/decisions/375).
-	insist := command.Flags().Bool("insist", false, "send it even if no node can show that its order is unpaid on the other layer")
 	wait := waitFlag(command, wallet.TierConfirmed)
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		encoded, err := base64.StdEncoding.DecodeString(args[0])
@@ -289,7 +300,6 @@ func (a *app) sendCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("reading the signed request: %w", err)
 		}
-		signed.Insist = *insist
 		status, err := r.Send(promptly, signed)
 		return r.report(ctx, signed, status, err, wallet.Tier(wait.value))
 	})
@@ -341,7 +351,7 @@ func (r *rider) report(ctx context.Context, signed *wallet.Signed, status *walle
 	}
 	if err == nil {
 		err = r.await(ctx, status, signed, tier)
-	} else if !wallet.IsHeld(err) {
+	} else {
 		err = r.withRemedy(signed, err)
 	}
 	if err == nil {
@@ -355,11 +365,11 @@ func (r *rider) withRemedy(signed *wallet.Signed, err error) error {
 	code := protocol.CodeOf(err)
 	if code.Class() == protocol.Refused {
 		// The first deposit closes an order that met unknown_account.
-		over := []protocol.Code{protocol.NonceUsed, protocol.Declined, protocol.UnknownAccount, wallet.AlreadyPaid, wallet.CheckDeclined}
+		over := []protocol.Code{protocol.NonceUsed, protocol.Declined, protocol.UnknownAccount, wallet.AlreadyPaid}
 		if signed.ToBase || slices.Contains(over, code) {
 			return err
 		}
-		return fmt.Errorf("%w. That is the operator's word, and it has the signed bytes: repeat this only from the same wallet, or with --order %v", err, signed.Nonce.Order())
+		return fmt.Errorf("%w. That is the operator's word, and it has the signed bytes: repeat this only with --order %v", err, signed.Nonce.Order())
 	}
 	if errors.Is(err, wallet.ErrNonceUsed) {
 		return fmt.Errorf("%w. Signing another could pay twice; see `kestrel status %v`, with a follower", err, signed.ID)
@@ -368,14 +378,11 @@ func (r *rider) withRemedy(signed *wallet.Signed, err error) error {
 	if signed.ToBase && signed.Kind.OnRollup() {
 		resend += " --force"
 	}
-	if signed.Insist {
-		resend += " --insist"
-	}
 	if r.JSON {
 		_ = r.Print(sealedOf(signed), "") // the error follows
 	}
 	fate := "has not taken effect"
-	if !signed.SentOnce() {
+	if signed.IsInDoubt() {
 		fate = "was not taken this time, which says nothing of any earlier time"
 	}
 	if code.Class() == protocol.Unknown {

@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
-	"github.com/kestrel-transit/kestrel/internal/payout"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -45,7 +44,6 @@ type rider struct {
 // riderCommand gives a command the flags that find a wallet and a chain.
 func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context, r *rider, args []string) error) *cobra.Command {
 	r := &rider{app: a}
-	r.CheckRows = payout.CheckByHand
 	var bases []string
 	flags := command.Flags()
 	flags.StringSliceVar(&bases, "base", nil, "addresses of base nodes (default: from --dir)")

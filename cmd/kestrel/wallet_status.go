@@ -257,6 +257,12 @@ func whereItStands(s *wallet.Status) string {
 	if s.Failure != "" {
 		text += fmt.Sprintf(", failed: %s", s.Failure)
 	}
+	if s.Covered {
+		text += ", covered: the operator paid the payee, and the payer was not charged"
+	}
+	if s.Returned {
+		text += ", went back to its sender"
+	}
 	if s.RunFailure != "" {
 		text += ", outcome unknown"
 	} else if s.Unjudged {

@@ -1,9 +1,6 @@
 package amends
 
-import (
-	"github.com/kestrel-transit/kestrel/internal/fate"
-	"github.com/kestrel-transit/kestrel/protocol"
-)
+import "github.com/kestrel-transit/kestrel/protocol"
 
 const (
 	// ordersPerTwin is how many heights' orders are a sale's own, before those of its next twin.
@@ -59,25 +56,3 @@ func MayRefund(payment *protocol.Request, block protocol.Height, followsUsed fun
 
 // RefundExpiry returns the expiry of every try of that order. No operator takes one that is further ahead than a lifetime.
 func (s Sale) RefundExpiry() protocol.Height { return min(s.Expiry, s.Block+protocol.DefaultLifetime) }
-
-// Standing is what the base chain alone shows of a sale's refund.
-type Standing int
-
-const (
-	Refundable Standing = iota // no refund is in the window's block, and only RefundOrder can make one
-	Used                       // the payee has used RefundOrder
-	Unknown                    // it may have been refunded, or not
-)
-
-// Judge takes the payee's window in a block that no reorg can reach.
-func (s Sale) Judge(window protocol.Orders, tip protocol.Height) Standing {
-	order := s.RefundOrder()
-	isOpen := window.Check(order.Try(protocol.Tries-1)) == ""
-	switch {
-	case isOpen && tip <= s.RefundExpiry():
-		return Refundable
-	case fate.IsUsed(window, order):
-		return Used
-	}
-	return Unknown
-}

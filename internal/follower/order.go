@@ -90,7 +90,7 @@ func (c *Core) Orders(questions []OrderQuestion, receipts int) (*kestrelv1.GetOr
 		search := orderSearch{Core: c}
 		for _, question := range questions {
 			if question.Payer == nil {
-				return response, search.findPayers(question.Order, response)
+				return response, search.findPayers(question, response)
 			}
 			status, err := search.answer(question)
 			if err != nil {
@@ -227,8 +227,9 @@ func (s *orderSearch) receipt(run *history.Record) *kestrelv1.Receipt {
 	return receipt
 }
 
-// findPayers answers for each key that has run or queued a try of an order.
-func (s *orderSearch) findPayers(order protocol.Order, response *kestrelv1.GetOrderResponse) error {
+// findPayers answers for each key that has run or queued a try of an order, or with renewals, of a higher one with its number.
+func (s *orderSearch) findPayers(question OrderQuestion, response *kestrelv1.GetOrderResponse) error {
+	order := question.Order
 	tries, err := s.triesOf(nil, order)
 	if err != nil {
 		return fmt.Errorf("looking for the payers of order %v: %w", order, err)
@@ -238,7 +239,7 @@ func (s *orderSearch) findPayers(order protocol.Order, response *kestrelv1.GetOr
 	queued := map[protocol.Key][]protocol.Hash{}
 	for _, run := range tries.Records {
 		switch isNew := !slices.Contains(payers, run.From); {
-		case run.Nonce.Order() != order:
+		case run.Nonce.Order() < order, run.Nonce.Order() > order && !question.Renewals:
 			continue
 		case isNew && len(payers) == maxPayersFound:
 			response.Incomplete = true
@@ -246,12 +247,12 @@ func (s *orderSearch) findPayers(order protocol.Order, response *kestrelv1.GetOr
 		case isNew:
 			payers = append(payers, run.From)
 		}
-		if ids := queued[run.From]; run.Queued && !slices.Contains(ids, run.ID) && len(ids) < maxRenewals/2 {
+		if ids := queued[run.From]; run.Queued && run.Nonce.Order() == order && !slices.Contains(ids, run.ID) && len(ids) < maxRenewals/2 {
 			queued[run.From] = append(ids, run.ID)
 		}
 	}
 	for _, payer := range payers {
-		status, err := s.answer(OrderQuestion{Payer: &payer, Order: order})
+		status, err := s.answer(OrderQuestion{Payer: &payer, Order: order, Renewals: question.Renewals})
 		traces, traceErr := s.history.Trace(queued[payer])
 		if err := errors.Join(err, traceErr); err != nil {
 			return fmt.Errorf("looking for order %v: %w", order, err)

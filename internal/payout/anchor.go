@@ -18,38 +18,32 @@ type anchor struct {
 	Hash   protocol.Hash
 }
 
-// checkAnchor forgets what was paid if the base chain has lost final blocks since. The rows keep their orders, so none is paid twice.
-func (p *Payout) checkAnchor(ctx context.Context) error {
+// isAnchorLost reports whether the base chain has lost final blocks since the last run.
+func (p *Payout) isAnchorLost(ctx context.Context) (bool, error) {
 	if p.Anchor == (anchor{}) {
-		return nil
+		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	header, err := p.wallet.Base.Header(ctx, p.Anchor.Height)
+	header, err := p.Base.Header(ctx, p.Anchor.Height)
 	switch {
 	case header.Hash() == p.Anchor.Hash, errors.Is(err, protocol.Pruned): // the record outlives the history
-		return nil
+		return false, nil
 	case err != nil && !errors.Is(err, protocol.NotFound):
-		return fmt.Errorf("asking for block %d: %w", p.Anchor.Height, err)
+		return false, fmt.Errorf("asking for block %d: %w", p.Anchor.Height, err)
 	}
-	p.Complete = false
-	for _, row := range p.rows {
-		row.Final = false
-		row.Confirmed = false
-		row.PaidWith = nil
-	}
-	return nil
+	return true, nil
 }
 
 // moveAnchor leaves the old one if no base node answers.
 func (p *Payout) moveAnchor(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), anchorTime)
 	defer cancel()
-	_, tip, err := p.wallet.Base.Chain(ctx)
+	_, tip, err := p.Base.Chain(ctx)
 	if err != nil {
 		return
 	}
-	if fixed, err := p.wallet.Base.Header(ctx, tip.Height.Minus(protocol.MaxReorgDepth)); err == nil {
+	if fixed, err := p.Base.Header(ctx, tip.Height.Minus(protocol.MaxReorgDepth)); err == nil {
 		p.Anchor = anchor{Height: fixed.Height, Hash: fixed.Hash()}
 	}
 }

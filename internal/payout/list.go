@@ -1,7 +1,7 @@
 // Package payout pays a list of accounts, each row at most once, however often it is run.
 //
-// Each row gets an order, which is on disk before anything is sent. Every later run sends the
-// same bytes, and the chain does the rest (journal/decisions/137).
+// Each row gets an order, which is on disk before anything is sent. From there it is a purchase
+// like any other, in the wallet's outbox (journal/decisions/137).
 package payout
 
 import (

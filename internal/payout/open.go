@@ -2,6 +2,7 @@ package payout
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,8 +13,11 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/internal/wallet/outbox"
+	"github.com/kestrel-transit/kestrel/internal/wallet/send"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -36,28 +40,44 @@ type Choice struct {
 	New  bool   // it repeats no earlier one
 }
 
+// Base is a [client.Base].
+type Base interface {
+	Chain(ctx context.Context) (protocol.Params, protocol.Header, error)
+	Header(ctx context.Context, height protocol.Height) (protocol.Header, error)
+	Accounts(ctx context.Context, keys ...protocol.Key) ([]client.BaseAccount, error)
+	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
+}
+
+// Nodes are what a payout needs of a wallet.
+type Nodes struct {
+	Base   Base
+	Sender *send.Sender
+	// TakeOrders is [wallet.Wallet.TakeOrders].
+	TakeOrders func(ctx context.Context, account outbox.Account, kind protocol.Kind, count int) (*protocol.Order, error)
+}
+
 // Payout is a list, and what has been signed for it.
 type Payout struct {
 	Name string
 
 	record
-	wallet *wallet.Wallet
-	signer protocol.Signer
-	terms  *wallet.Terms
-	chain  protocol.Hash
-	dir    string
-	lock   *flock.Flock
-
-	finalClock protocol.Height // the queue up to this block was final before this run sent anything
+	Nodes
+	signer    protocol.Signer
+	terms     *wallet.Terms
+	account   outbox.Account
+	walletDir string
+	dir       string
+	lock      *flock.Flock
 }
 
 // Open finds what has been signed for a list. Until Close, no other command can open a payout of that key.
-func Open(w *wallet.Wallet, terms *wallet.Terms, signer protocol.Signer, list *List, choice Choice) (*Payout, error) {
+func Open(walletDir string, nodes Nodes, terms *wallet.Terms, signer protocol.Signer, list *List, choice Choice) (*Payout, error) {
 	if choice.Name != "" && !validName.MatchString(choice.Name) {
 		return nil, protocol.Malformed.With("a payout's name has up to 64 small letters, digits, dots and dashes")
 	}
-	p := &Payout{wallet: w, signer: signer, terms: terms, chain: terms.Params.Chain()}
-	p.dir = filepath.Join(payoutsDir(w.Store.Dir), p.chain.String(), signer.Key().String())
+	p := &Payout{Nodes: nodes, signer: signer, terms: terms, walletDir: walletDir}
+	p.account = outbox.Account{Chain: terms.Params.Chain(), Payer: signer.Key()}
+	p.dir = filepath.Join(payoutsDir(walletDir), p.account.Chain.String(), signer.Key().String())
 	if err := disk.MakeDirs(p.dir, 0o700); err != nil {
 		return nil, fmt.Errorf("making the directory of payouts: %w", err)
 	}
@@ -169,7 +189,6 @@ func (p *Payout) match(list *List, signed *record) error {
 	p.Lists = slices.Compact(append(signed.Lists, p.Lists...))
 	unmatched := map[due][]*Row{}
 	for _, row := range signed.rows {
-		row.Confirmed = row.Confirmed || signed.Complete
 		d := due{row.To, row.Amount}
 		unmatched[d] = append(unmatched[d], row)
 	}
@@ -179,7 +198,7 @@ func (p *Payout) match(list *List, signed *record) error {
 			row = alike[0]
 			unmatched[d] = alike[1:]
 		}
-		row = cmp.Or(row, &Row{To: d.To, Amount: d.Amount})
+		row = cmp.Or(row, &Row{To: d.To, Amount: d.Amount, isNew: true})
 		row.line = list.lines[i]
 		p.rows = append(p.rows, row)
 	}

@@ -23,7 +23,7 @@ type Plan struct {
 }
 
 func (p *Payout) unsigned() []*Row {
-	return where(p.rows, func(row *Row) bool { return row.Signed == nil })
+	return where(p.rows, func(row *Row) bool { return row.isNew })
 }
 
 // Plan chooses a payment for each new row whose account is open, unless topUp is set, and a deposit for the others.
@@ -33,12 +33,12 @@ func (p *Payout) Plan(ctx context.Context, topUp bool) (*Plan, error) {
 	for i, row := range rows {
 		keys[i] = row.To
 	}
-	accounts, err := p.wallet.Base.Accounts(ctx, keys...)
+	accounts, err := p.Base.Accounts(ctx, keys...)
 	if err != nil {
 		return nil, wallet.Unanswered("the base chain", err)
 	}
 	var unopened map[protocol.Key]bool
-	if !topUp && len(keys) > 0 && p.wallet.Gate != nil {
+	if !topUp && len(keys) > 0 && p.Sender.Operator != nil {
 		unopened, err = p.findUnopened(ctx, keys)
 		if err != nil {
 			return nil, err
@@ -68,13 +68,13 @@ func (p *Payout) Plan(ctx context.Context, topUp bool) (*Plan, error) {
 
 // findUnopened marks the keys whose first deposit is still in the queue. No payment reaches those, and a reorg may drop it.
 func (p *Payout) findUnopened(ctx context.Context, keys []protocol.Key) (map[protocol.Key]bool, error) {
-	_, tip, err := p.wallet.Base.Chain(ctx)
+	_, tip, err := p.Base.Chain(ctx)
 	if err != nil {
 		return nil, wallet.Unanswered("the base chain", err)
 	}
 	awaited := map[protocol.Key]bool{}
 	for from := tip.Inbox.Clock + 1; from <= tip.Height && tip.Inbox.Processed < tip.Queue.Length; {
-		entries, through, err := p.wallet.Base.Queue(ctx, from, tip.Height, 0)
+		entries, through, err := p.Base.Queue(ctx, from, tip.Height, 0)
 		if err != nil {
 			return nil, wallet.Unanswered("the base chain", err)
 		}
@@ -91,7 +91,7 @@ func (p *Payout) findUnopened(ctx context.Context, keys []protocol.Key) (map[pro
 			continue
 		}
 		delete(awaited, key)
-		_, _, err := p.wallet.Gate.Account(ctx, key)
+		_, _, err := p.Sender.Operator.Account(ctx, key)
 		unopened[key] = protocol.CodeOf(err) == protocol.UnknownAccount
 		if err != nil && !unopened[key] {
 			return nil, wallet.Unanswered("the operator", err)
@@ -104,7 +104,7 @@ func (p *Payout) findUnopened(ctx context.Context, keys []protocol.Key) (map[pro
 func (p *Payout) balance(ctx context.Context) (protocol.Amount, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	balance, _, err := p.wallet.Gate.Account(ctx, p.signer.Key())
+	balance, _, err := p.Sender.Operator.Account(ctx, p.signer.Key())
 	if err != nil && protocol.CodeOf(err) != protocol.UnknownAccount {
 		return 0, wallet.Unanswered("the operator", err)
 	}
@@ -113,13 +113,13 @@ func (p *Payout) balance(ctx context.Context) (protocol.Amount, error) {
 
 // CheckFunds refuses a plan that the payer's balances do not cover.
 func (p *Payout) CheckFunds(ctx context.Context, plan *Plan) error {
-	payer, err := p.wallet.Base.Accounts(ctx, p.signer.Key())
+	payer, err := p.Base.Accounts(ctx, p.signer.Key())
 	switch {
 	case err != nil:
 		return wallet.Unanswered("the base chain", err)
 	case payer[0].Balance < plan.FromBase:
 		return protocol.InsufficientFunds.With("the deposits take %v, and the base account holds %v; nothing was sent", plan.FromBase, payer[0].Balance)
-	case p.wallet.Gate == nil && ofKind(p.rows, protocol.KindPay) != nil:
+	case p.Sender.Operator == nil && ofKind(p.rows, protocol.KindPay) != nil:
 		return wallet.NoEndpoint.With("payments need the address of a gateway (--gateway); --top-up needs none")
 	case plan.Payments == 0:
 		return nil
@@ -145,14 +145,13 @@ func (p *Payout) Sign(ctx context.Context) error {
 		if some == nil {
 			continue
 		}
-		order, err := p.wallet.TakeOrders(ctx, p.signer.Key(), kind, len(some))
+		order, err := p.TakeOrders(ctx, p.account, kind, len(some))
 		if err != nil {
 			return err // as it is: it names the outbox
 		}
 		for _, row := range some {
-			row.Signed = []terms{{Nonce: order.Try(0), Expiry: p.terms.Height + protocol.DefaultLifetime}}
-			row.isNew = true
-			order = order.Next()
+			row.Order = *order
+			*order = order.Next()
 		}
 	}
 	p.SignedAt = time.Now()

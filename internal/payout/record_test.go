@@ -1,37 +1,39 @@
 package payout
 
 import (
-	"strings"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/internal/wallet/outbox"
+	"github.com/kestrel-transit/kestrel/internal/wallet/purchase"
+	"github.com/kestrel-transit/kestrel/internal/wallet/send"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func TestARecordOfTheLastReleaseKeepsItsRowsAndTheirConfirmations(t *testing.T) {
-	stored, err := readRecord("testdata/8ffac259.payout", func(summary) bool { return true })
-	if err != nil {
-		t.Fatal(err)
-	}
-	list, err := ReadList(strings.NewReader("account,amount\nbob,1\ncarol,2\n"), func(protocol.Key) error { return nil })
-	if err != nil {
-		t.Fatal(err)
-	}
-	var p Payout
-	if err := p.match(list, stored); err != nil {
-		t.Fatal(err)
-	}
-	for _, row := range p.rows {
-		if len(row.Signed) != 1 || !row.Confirmed {
-			t.Errorf("line %d is %+v", row.line, row)
-		}
-	}
-}
-
+// Each paid 1.00 to bob and 2.00 to carol. The release a67a205 had no payouts.
 func TestThePayoutsOfEveryReleaseOpenWhole(t *testing.T) {
-	for _, name := range []string{"8ffac259-done", "8ffac259-deposits", "27ebbd79-done", "27ebbd79-deposits"} {
-		stored, err := readRecord("testdata/"+name+".payout", func(summary) bool { return true })
-		if err != nil || len(stored.rows) != 2 {
-			t.Errorf("%s: %+v, %v", name, stored, err)
+	for name, want := range map[string]purchase.State{
+		"8ffac259": purchase.Confirmed, "8ffac259-done": purchase.Paid, "8ffac259-deposits": purchase.Included,
+		"27ebbd79-done": purchase.Paid, "27ebbd79-deposits": purchase.Included,
+	} {
+		path := "testdata/" + name + ".payout"
+		for range 2 { // as it was stored, and as this program stores it
+			stored, err := readRecord(path, func(summary) bool { return true })
+			if err != nil || len(stored.rows) != 2 {
+				t.Fatalf("%s: %+v, %v", name, stored, err)
+			}
+			p := Payout{Nodes: Nodes{Sender: &send.Sender{Sign: func(r *outbox.Record) []byte { return new(wallet.Terms).Sign(payer, r, nil) }}}}
+			for i, row := range stored.rows {
+				r := p.recordOf(row)
+				request := r.Request(0)
+				if r.State != want || request.Amount != protocol.Amount(100*(i+1)) || (signedTerms{request.Nonce, request.Expiry}) != row.Signed[0] {
+					t.Errorf("%s: row %d has become %+v", name, i, r)
+				}
+			}
+			path = t.TempDir() + "/again.payout"
+			if err := stored.write(path); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 }

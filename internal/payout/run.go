@@ -5,17 +5,25 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/light"
+	"github.com/kestrel-transit/kestrel/internal/wallet/purchase"
+	"github.com/kestrel-transit/kestrel/internal/wallet/send"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// blocksPerLook is how long a payout waits before it sends again what is not yet final. It is just over half of finality.
-const blocksPerLook = protocol.FinalityDepth/2 + 3
-
-// maxLooks is how many of those waits base nodes get to agree that an order is closed.
-const maxLooks = 3
+const (
+	// blocksPerLook is how long a payout waits before it looks again at what is not yet final. It is just over half of finality.
+	blocksPerLook = protocol.FinalityDepth/2 + 3
+	// maxLooks is how many of those waits the base chain gets to show what has closed an order.
+	maxLooks = 4
+	// rowsAtOnce are stored and sent together. That many deposits are a block's usual share.
+	rowsAtOnce = 32 << 10
+	// An answer may take answerTime, and answerBlocks more.
+	answerTime   = 30 * time.Second
+	answerBlocks = 16
+)
 
 // Progress is how far a payout has got, in rows.
 type Progress struct {
@@ -39,9 +47,9 @@ type Outcome struct {
 // Outcomes yields each row's, after Run.
 func (p *Payout) Outcomes(yield func(Outcome) bool) {
 	for _, row := range p.rows {
-		outcome := Outcome{Line: row.line, To: row.To, Amount: row.Amount, Kind: row.Kind.String(), Order: row.nonce().Order(), ID: row.id, Final: row.Final}
-		if row.failure != nil {
-			outcome.Failure = protocol.CodeOf(row.failure)
+		outcome := Outcome{
+			Line: row.line, To: row.To, Amount: row.Amount, Kind: row.Kind.String(), Order: row.Order,
+			ID: row.id(), Final: row.isFinal(), Failure: protocol.CodeOf(row.failure()),
 		}
 		if !yield(outcome) {
 			return
@@ -51,75 +59,151 @@ func (p *Payout) Outcomes(yield func(Outcome) bool) {
 
 // Progress counts the rows.
 func (p *Payout) Progress() Progress {
-	return Progress{Rows: len(p.rows), Paid: len(p.rows) - len(where(p.rows, (*Row).isUnpaid)), Final: len(where(p.rows, func(row *Row) bool { return row.Final }))}
+	return Progress{Rows: len(p.rows), Paid: len(p.rows) - len(where(p.rows, (*Row).isUnpaid)), Final: len(where(p.rows, (*Row).isFinal))}
 }
 
-func (r *Row) isUnpaid() bool { return r.failure != nil }
-
-// Run sends every row that is not known to be final. It returns nil once all are paid, and if asked, final.
+// Run sends every row that is not known to be in a block. It returns nil once all are paid, and if asked, final.
 func (p *Payout) Run(ctx context.Context, untilFinal bool, show func(Progress)) error {
-	if err := cmp.Or(p.checkAnchor(ctx), p.noteRunning()); err != nil {
-		for _, row := range p.rows {
-			row.failure = errUnsent
-		}
+	if err := p.load(ctx); err != nil {
 		return p.cutShort(err)
 	}
-	p.encode(p.rows)
-	p.recall(ctx)
 	err := p.run(ctx, untilFinal, show)
-	for _, row := range p.rows {
-		row.Idle = row.isIdle
-	}
 	p.moveAnchor(ctx)
-	isRefused := func(row *Row) bool { return row.isUnpaid() && !isUnanswered(row.failure) }
+	isRefused := func(row *Row) bool {
+		return row.isUnpaid() && protocol.CodeOf(row.failure()).Class() == protocol.Refused
+	}
 	p.Complete = err == nil || p.Complete && !slices.ContainsFunc(p.rows, isRefused) // silence undoes nothing
 	_ = p.write(p.path(p.Name))                                                      // without it, the next run only has more to ask
 	return err
 }
 
-// noteRunning stores that any row may be on its way, in case this run is killed.
-func (p *Payout) noteRunning() error {
-	wasIdle := false
-	for _, row := range p.rows {
-		wasIdle = wasIdle || row.Idle
-		row.isIdle = row.Idle || row.isNew
-		row.Idle = false
-	}
-	if !wasIdle {
-		return nil
-	}
-	return p.write(p.path(p.Name))
-}
-
 func (p *Payout) run(ctx context.Context, untilFinal bool, show func(Progress)) error {
-	pending := where(p.rows, func(row *Row) bool { return !row.Final && row.paidBy == 0 })
-	for {
-		p.send(ctx, pending, show)
-		renewed, undecided, err := p.renew(ctx)
-		if err != nil {
+	for looks := 0; ; {
+		// A deposit needs no look while sending it again says where it is.
+		p.refresh(ctx, where(p.rows, func(row *Row) bool {
+			return !row.isNew && !row.isFinal() && (row.Kind.OnRollup() || row.job.Answer != nil || row.holder() != row.terms())
+		}))
+		if err := p.renew(ctx); err != nil {
 			return p.cutShort(err)
 		}
-		if pending = renewed; pending != nil {
-			continue
+		due := where(p.rows, (*Row).isDue)
+		slices.SortFunc(due, func(a, b *Row) int { return cmp.Compare(a.Order, b.Order) }) // which leaves no gaps in the payer's windows
+		for _, kind := range []protocol.Kind{protocol.KindDeposit, protocol.KindPay} {
+			if err := p.send(ctx, ofKind(due, kind), show); err != nil {
+				return p.cutShort(err)
+			}
 		}
-		if unpaid := where(p.rows, (*Row).isUnpaid); len(unpaid) > len(undecided) {
-			return p.explain(unpaid)
-		}
-		if untilFinal {
-			pending, err = p.settle(ctx)
-			show(p.Progress())
-		}
-		if err == nil && undecided == nil && (!untilFinal || p.Progress().Final == len(p.rows)) {
+		show(p.Progress())
+		unpaid := where(p.rows, (*Row).isUnpaid)
+		if len(unpaid) == 0 && (!untilFinal || p.Progress().Final == len(p.rows)) {
 			return nil
 		}
-		if err == nil {
-			err = p.awaitBlocks(ctx, blocksPerLook)
+		if len(unpaid) > 0 {
+			looks++
 		}
-		if err != nil {
+		if looks > maxLooks || len(where(unpaid, (*Row).isUndecided)) < len(unpaid) {
+			return p.explain(unpaid)
+		}
+		if slices.ContainsFunc(unpaid, (*Row).needsRenewal) {
+			continue
+		}
+		if err := p.awaitBlocks(ctx, blocksPerLook); err != nil {
 			return p.cutShort(err)
 		}
-		pending = append(pending, undecided...)
 	}
+}
+
+func jobsOf(rows []*Row) []*send.Job {
+	jobs := make([]*send.Job, len(rows))
+	for i, row := range rows {
+		jobs[i] = row.job
+	}
+	return jobs
+}
+
+func (p *Payout) briefly(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, answerTime+answerBlocks*p.terms.Params.BlockTime)
+}
+
+func (p *Payout) refresh(ctx context.Context, rows []*Row) {
+	for page := range slices.Chunk(rows, rowsAtOnce) {
+		briefly, cancel := p.briefly(ctx)
+		p.Sender.Refresh(briefly, jobsOf(page)...)
+		cancel()
+	}
+}
+
+// send sends rows of one kind, until their party is silent or the money runs out.
+func (p *Payout) send(ctx context.Context, rows []*Row, show func(Progress)) error {
+	for _, row := range rows {
+		row.job.Answer = errUnsent
+	}
+	for len(rows) > 0 {
+		count, err := p.sendPage(ctx, rows)
+		if err != nil {
+			return err
+		}
+		show(p.Progress())
+		if slices.ContainsFunc(rows[:count], func(row *Row) bool {
+			code := protocol.CodeOf(row.job.Answer)
+			return code != "" && (code.Class() != protocol.Refused || code == protocol.InsufficientFunds && row.Kind.OnRollup())
+		}) {
+			break
+		}
+		rows = rows[count:]
+	}
+	return nil
+}
+
+// sendPage sends the first of some rows, and says how many. Of payments those are as many as the balance covers, or else one that may have been paid:
+// each decline leaves a gap, and an empty account would forget all but a few, which closes their orders.
+func (p *Payout) sendPage(ctx context.Context, rows []*Row) (int, error) {
+	ctx, cancel := p.briefly(ctx)
+	defer cancel()
+	rows = rows[:min(len(rows), rowsAtOnce)]
+	_, tip, err := p.Base.Chain(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("asking for the height: %w", err)
+	}
+	if rows[0].Kind.OnRollup() {
+		left, err := p.balance(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if short := slices.IndexFunc(rows, func(row *Row) bool {
+			cost := row.Amount
+			if row.job.State == purchase.Confirmed {
+				cost = 0
+			}
+			isShort := cost > left
+			left -= cost
+			return isShort
+		}); short == 0 && !rows[0].job.State.IsInDoubt() { // another try would only be used up
+			rows[0].job.Answer = protocol.InsufficientFunds.With("the rollup account holds too little")
+			return 1, nil
+		} else if short >= 0 {
+			rows = rows[:max(short, 1)]
+		}
+	}
+	for _, row := range rows {
+		row.isNew = false
+		row.job.Answer = nil
+		row.job.Inclusion.Height = 0
+		row.job.Press = purchase.Event{Type: purchase.Press, Terms: row.terms(), Height: tip.Height, Expiry: row.expiry(tip.Height)}
+	}
+	if err := p.Sender.Pay(ctx, jobsOf(rows)...); err != nil {
+		return 0, err // as it is: it names the outbox
+	}
+	credited := where(rows, func(row *Row) bool {
+		at := row.job.Inclusion.Height
+		return row.Kind == protocol.KindDeposit && at != 0 && at <= tip.Settled.Clock
+	})
+	p.Sender.Note(jobsOf(credited), func(i int) []purchase.Event {
+		row := credited[i]
+		payment := &purchase.Payment{Terms: row.job.Terms, ID: row.id(), Height: row.job.Inclusion.Height}
+		return []purchase.Event{{Type: purchase.SeenPaid, Payment: payment, Final: true}}
+	})
+	return len(rows), nil
 }
 
 // cutShort restates a failure that came after sending, and so is no refusal.
@@ -127,22 +211,23 @@ func (p *Payout) cutShort(err error) error {
 	return protocol.OutcomeUnknown.With("the payout %s was cut short (%v). Run it again with --name %[1]s: no row is paid twice", p.Name, err)
 }
 
-// explain has the code of the row of which least is known.
+// explain has the code of the row of which least is known, of those that were sent.
 func (p *Payout) explain(unpaid []*Row) error {
-	worst := unpaid[0]
-	for _, row := range unpaid {
-		if protocol.CodeOf(row.failure).Class() > protocol.CodeOf(worst.failure).Class() {
-			worst = row
+	doubt := func(row *Row) protocol.Class {
+		if row.job.Answer == errUnsent {
+			return 0
 		}
+		return protocol.CodeOf(row.failure()).Class()
 	}
-	return protocol.CodeOf(worst.failure).With("%d of %d rows are not known to be paid, such as line %d (%v). Run it again with --name %s: no row is paid twice",
-		len(unpaid), len(p.rows), worst.line, worst.failure, p.Name)
+	worst := slices.MaxFunc(unpaid, func(a, b *Row) int { return cmp.Compare(doubt(a), doubt(b)) })
+	return protocol.CodeOf(worst.failure()).With("%d of %d rows are not known to be paid, such as line %d (%v). Run it again with --name %s: no row is paid twice",
+		len(unpaid), len(p.rows), worst.line, worst.failure(), p.Name)
 }
 
 func (p *Payout) awaitBlocks(ctx context.Context, blocks protocol.Height) error {
 	var until protocol.Height
 	for {
-		_, tip, err := p.wallet.Base.Chain(ctx)
+		_, tip, err := p.Base.Chain(ctx)
 		if err != nil {
 			return fmt.Errorf("waiting for blocks: %w", err)
 		}
@@ -153,45 +238,4 @@ func (p *Payout) awaitBlocks(ctx context.Context, blocks protocol.Height) error 
 			return fmt.Errorf("waiting for blocks: %w", err)
 		}
 	}
-}
-
-// settle marks the paid rows that a base node shows as final. It returns those that the node has not executed where
-// they were said to be, since a reorg or a lost disk may have taken them.
-func (p *Payout) settle(ctx context.Context) (unseen []*Row, err error) {
-	_, tip, err := p.wallet.Base.Chain(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("asking what is final: %w", err)
-	}
-	for _, row := range p.rows {
-		row.Final = row.Final || row.paidBy != 0 && row.paidBy <= tip.Settled.Height
-	}
-	unseen = where(p.rows, func(row *Row) bool { return row.isByHand })
-	rows := where(p.rows, func(row *Row) bool { return !row.Final && !row.isUnpaid() && row.paidBy == 0 && !row.isByHand })
-	for _, kind := range []protocol.Kind{protocol.KindPay, protocol.KindDeposit} {
-		some := ofKind(rows, kind)
-		var receipts []client.Receipt
-		if kind == protocol.KindPay {
-			receipts, err = p.wallet.Base.Receipts(ctx, places[protocol.Position](some)...)
-		} else {
-			receipts, err = p.wallet.Base.QueueReceipts(ctx, places[protocol.QueueIndex](some)...)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("asking for receipts: %w", err)
-		}
-		for i, receipt := range receipts {
-			if receipt.ID != some[i].id || receipt.Failure != "" {
-				unseen = append(unseen, some[i])
-			} else {
-				some[i].Final = receipt.Tip >= receipt.BatchHeight+protocol.FinalityDepth
-			}
-		}
-	}
-	return unseen, nil
-}
-
-func places[Place ~uint64](rows []*Row) (all []Place) {
-	for _, row := range rows {
-		all = append(all, Place(row.place))
-	}
-	return all
 }

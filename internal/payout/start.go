@@ -48,12 +48,12 @@ func (s Start) End() { _ = os.Remove(string(s)) } // if it stays, the payer only
 
 // checkLatest refuses to take a list for this payout if a later one has signed nothing.
 func (p *Payout) checkLatest() error {
-	dir := os.DirFS(payoutsDir(p.wallet.Store.Dir))
+	dir := os.DirFS(payoutsDir(p.walletDir))
 	files, _ := fs.Glob(dir, "*"+startSuffix) // the pattern is good
 	for _, file := range files {
 		var later start
 		had := func(name string) bool {
-			return slices.Contains(later.Earlier, path.Join(p.chain.String(), p.signer.Key().String(), name+recordSuffix))
+			return slices.Contains(later.Earlier, path.Join(p.account.Chain.String(), p.signer.Key().String(), name+recordSuffix))
 		}
 		text, err := fs.ReadFile(dir, file)
 		if errors.Is(err, fs.ErrNotExist) { // it has just been signed

@@ -47,9 +47,9 @@ func (w *Wallet) listBurns(ctx context.Context, key protocol.Key, exits []client
 // foundBurn is the burn that a request made.
 type foundBurn struct {
 	protocol.Burn
-	index protocol.BurnIndex // if it was read from the log
-	paid  protocol.Height    // the block that paid it; 0 if none has
-	claim *protocol.Claim    // nil if it is paid for good
+	index protocol.BurnIndex
+	paid  protocol.Height // the block that paid it; 0 if none has
+	claim *protocol.Claim // nil if it is paid for good
 }
 
 // findBurn looks for the burn of a request that is final, among those that its block made.
@@ -89,7 +89,7 @@ func (w *Wallet) findBurn(ctx context.Context, request *Status) (foundBurn, erro
 		}
 		for _, burn := range page.Burns {
 			if burn.Claim.Burn.Request == request.ID {
-				return foundBurn{Burn: burn.Claim.Burn, paid: burn.Paid, claim: &burn.Claim}, nil
+				return foundBurn{Burn: burn.Claim.Burn, index: burn.Claim.Index(), paid: burn.Paid, claim: &burn.Claim}, nil
 			}
 		}
 	}
@@ -154,4 +154,22 @@ func (w *Wallet) searchBurnLog(ctx context.Context, id protocol.Hash) (foundBurn
 		end = first
 	}
 	return foundBurn{}, protocol.NotFound
+}
+
+// takeBurn records what a final burn moved, and whether it has been paid. It calls none claimed without knowing whom that paid.
+func (w *Wallet) takeBurn(ctx context.Context, status *Status, burn foundBurn) error {
+	status.Amount = burn.Amount
+	if burn.paid == 0 {
+		return nil
+	}
+	if !burn.Exit && status.From != burn.Recipient {
+		var err error
+		burn.paid, status.Returned, err = w.Base.Returned(ctx, burn.Request, burn.index)
+		if err != nil || burn.paid == 0 {
+			return Unanswered("the base chain", err)
+		}
+	}
+	status.State = StateClaimed
+	status.ClaimHeight = burn.paid
+	return nil
 }

@@ -97,8 +97,8 @@ func (w *Wallet) proveRequest(ctx context.Context, id protocol.Hash) (protocol.C
 	case err != nil:
 		return protocol.Claim{}, Unanswered("the base chain", err)
 	case burn.paid != 0:
-		if returned, err := w.hasGoneBack(ctx, id, burn.Recipient); returned || err != nil {
-			return protocol.Claim{}, cmp.Or(err, ErrReturned)
+		if _, returned, err := w.Base.Returned(ctx, id, burn.index); returned || err != nil {
+			return protocol.Claim{}, cmp.Or(Unanswered("the base chain", err), ErrReturned)
 		}
 		return protocol.Claim{}, protocol.AlreadyClaimed.With("block %d paid out this burn of %v", burn.paid, burn.Amount)
 	}
@@ -168,23 +168,6 @@ const wentBack = "the chain has no room for the recipient's account, so the mone
 
 // ErrReturned says that a burn's claim has paid its sender.
 var ErrReturned error = protocol.AccountLimit.With(wentBack)
-
-// hasGoneBack is MarkReturned for a request whose burn was seen paid.
-func (w *Wallet) hasGoneBack(ctx context.Context, id protocol.Hash, recipient protocol.Key) (bool, error) {
-	accounts, err := w.Base.Accounts(ctx, recipient)
-	if err != nil || accounts[0].Exists {
-		return false, Unanswered("the base chain", err)
-	}
-	burn, err := w.searchBurnLog(ctx, id)
-	payouts := []Payout{{Index: burn.index, Recipient: recipient}}
-	if err == nil {
-		_, err = w.MarkReturned(ctx, payouts)
-	}
-	if err != nil {
-		return false, protocol.Unavailable.With("the burn is claimed, but no base node says whom that paid (%v)", Cause(err))
-	}
-	return payouts[0].Returned, nil
-}
 
 // AwaitPayouts reports the depth of the newest claim until all are final, and
 // sends again any that a reorg drops.

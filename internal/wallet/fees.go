@@ -3,12 +3,12 @@ package wallet
 import (
 	"context"
 
-	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
+	"github.com/kestrel-transit/kestrel/internal/wallet/outbox"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // AllBaseMoney returns the most that a key can transfer or deposit to another, given the fee.
-func (w *Wallet) AllBaseMoney(ctx context.Context, from protocol.Key, purchase Purchase) (protocol.Amount, error) {
+func (w *Wallet) AllBaseMoney(ctx context.Context, from protocol.Key, p Purchase) (protocol.Amount, error) {
 	if err := w.NeedBase(); err != nil {
 		return 0, err
 	}
@@ -16,21 +16,26 @@ func (w *Wallet) AllBaseMoney(ctx context.Context, from protocol.Key, purchase P
 	if err != nil {
 		return 0, err
 	}
-	if purchase.Order != nil { // "all" has not changed because an earlier try has moved it
-		box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
-		for _, item := range box.tries(accountOf(terms.Params.Chain(), from, purchase.Kind), *purchase.Order) {
-			if item.Told != choose.Unpaid && purchase.paysLike(&item.request) {
-				return item.request.Amount, nil
-			}
+	if p.Order != nil { // "all" has not changed because an earlier try has moved it
+		earlier := w.stored(outbox.NewRecord(outbox.Account{Chain: terms.Params.Chain(), Payer: from}, *p.Order, p.terms()))
+		if earlier.Kind == p.Kind && earlier.To == p.To && (earlier.State.IsAccepted() || earlier.State.IsInDoubt()) {
+			return earlier.Amount, nil
 		}
 	}
-	fee, err := w.fee(ctx, &terms.Params.Fees, &protocol.Request{Kind: purchase.Kind, To: purchase.To})
+	fee, err := w.fee(ctx, &terms.Params.Fees, &protocol.Request{Kind: p.Kind, To: p.To})
 	if err != nil {
 		return 0, err
 	}
 	accounts, err := w.Base.Accounts(ctx, from)
 	if err != nil {
 		return 0, Unanswered("the base chain", err)
+	}
+	if accounts[0].Balance <= fee && p.Order != nil { // the account may be empty because it has paid this order
+		if isClosed, _, err := w.Base.OrderClosed(ctx, from, *p.Order); err != nil {
+			return 0, Unanswered("the base chain", err)
+		} else if isClosed {
+			return 0, &OrderError{Order: *p.Order, Err: errClosedUnexplained(*p.Order)}
+		}
 	}
 	if accounts[0].Balance <= fee {
 		return 0, protocol.InsufficientFunds.With("the base account holds %v, and the fee is %v", accounts[0].Balance, fee)

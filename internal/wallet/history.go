@@ -25,21 +25,9 @@ func (w *Wallet) History(ctx context.Context, key protocol.Key, after string, li
 	if err := w.NeedFollower(); err != nil {
 		return nil, "", err
 	}
-	page, err := w.historyPage(ctx, key, after, limit)
-	if err != nil {
-		return nil, "", err
-	}
-	if err := w.Store.noteRuns(page.statuses); err != nil {
-		return nil, "", err
-	}
-	return page.statuses, page.next, nil
-}
-
-// historyPage is History for a page that the rider is not shown.
-func (w *Wallet) historyPage(ctx context.Context, key protocol.Key, after string, limit int) (historyPage, error) {
 	at, err := parseCursor(after, cursor{position: math.MaxInt64})
 	if err != nil {
-		return historyPage{}, err
+		return nil, "", err
 	}
 	var questions []question[historyPage]
 	for _, follower := range w.followers() {
@@ -51,9 +39,10 @@ func (w *Wallet) historyPage(ctx context.Context, key protocol.Key, after string
 	if len(pages) == 0 {
 		// A refusal is passed on only if every follower gave one.
 		silent := slices.IndexFunc(failures, func(err error) bool { return protocol.CodeOf(err).Class() != protocol.Refused })
-		return historyPage{}, Unanswered("a follower", failures[max(0, silent)])
+		return nil, "", Unanswered("a follower", failures[max(0, silent)])
 	}
-	return slices.MaxFunc(pages, func(a, b historyPage) int { return cmp.Compare(len(a.statuses), len(b.statuses)) }), nil
+	longest := slices.MaxFunc(pages, func(a, b historyPage) int { return cmp.Compare(len(a.statuses), len(b.statuses)) })
+	return longest.statuses, longest.next, nil
 }
 
 func (w *Wallet) askHistory(ctx context.Context, follower *client.Follower, key protocol.Key, at cursor, limit int) (historyPage, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/wallet/outbox"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -15,9 +16,8 @@ const gatewayLag protocol.Height = 8
 
 // opening is what a node says of how an account began.
 type opening struct {
-	seenOpen  *protocol.Height // it was open at this height
-	deposit   protocol.Height  // or else the block of the deposit that will open it, if there is one
-	voidBelow protocol.Height  // a base node shows that no order below this height can ever be paid
+	seenOpen *protocol.Height // it was open at this height
+	deposit  protocol.Height  // or else the block of the deposit that will open it, if there is one
 }
 
 // askOpening returns as much as a node says promptly.
@@ -42,9 +42,8 @@ func (w *Wallet) askOpening(ctx context.Context, terms *Terms, key protocol.Key)
 	if executed.Open {
 		return opening{seenOpen: new(min(tip, executed.Clock+protocol.FinalityDepth))}
 	}
-	fixed := tip.Minus(protocol.MaxReorgDepth) // a reorg could put a deposit just above it
 	if !queued.Opened {
-		return opening{voidBelow: fixed + protocol.FinalityDepth}
+		return opening{}
 	}
 	for from := executed.Clock + 1; from <= queued.LastDeposit; {
 		entries, through, err := w.Base.Queue(ctx, from, queued.LastDeposit, 0)
@@ -53,7 +52,7 @@ func (w *Wallet) askOpening(ctx context.Context, terms *Terms, key protocol.Key)
 		}
 		for _, entry := range entries {
 			if entry.Request.Kind == protocol.KindDeposit && entry.Request.To == key {
-				return opening{deposit: entry.Height, voidBelow: min(entry.Height, fixed) + protocol.FinalityDepth}
+				return opening{deposit: entry.Height}
 			}
 		}
 		from = through + 1
@@ -61,19 +60,24 @@ func (w *Wallet) askOpening(ctx context.Context, terms *Terms, key protocol.Key)
 	return opening{deposit: queued.LastDeposit} // which is no earlier than the first
 }
 
-// learn takes in what a node has just said, and returns choose.Facts.Opening.
-func (r *orderRun) learn(terms *Terms, said opening, hearsVerdict bool) *protocol.Height {
+// learn takes in what a node has just said, and returns purchase.Drawing.Opening.
+func learn(r *outbox.Run, terms *Terms, said opening, isBlind bool) *protocol.Height {
 	if r.OnBase {
 		return new(protocol.Height)
 	}
-	if !r.isSeenOpen(terms) {
+	if !isSeenOpen(r, terms) {
 		r.Opening = said.seenOpen
 	}
 	if said.deposit != 0 {
 		r.Floor = said.deposit + protocol.FinalityDepth
 	}
-	if r.Opening != nil || hearsVerdict { // and so is better off with unknown_account than with too_early
+	if r.Opening != nil || !isBlind { // and so is better off with unknown_account than with too_early
 		return r.Opening
 	}
 	return new(max(terms.Height, r.Floor)) // a reorg can still move the deposit, so no run may rest on it
+}
+
+// isSeenOpen disregards an opening that a node's height shows to have been a lie.
+func isSeenOpen(r *outbox.Run, terms *Terms) bool {
+	return r.Opening != nil && (!terms.HeardAt.IsZero() || *r.Opening <= terms.Height+gatewayLag)
 }

@@ -1,10 +1,11 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/wallet/purchase"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -21,25 +22,36 @@ type resender struct {
 	since   protocol.Height // the tip when it was first refused so
 }
 
-// putBack returns the status to go on with, or why the wait is over.
-func (r *resender) putBack(ctx context.Context, reverted *Status) (*Status, error) {
+// mend takes a setback of one try, and returns the status to go on with, or why the wait is over. Another try may have paid the purchase.
+func (r *resender) mend(ctx context.Context, setback *Status) (*Status, error) {
 	sending, cancel := context.WithTimeout(ctx, putBackTime+revertedTimeoutBlocks*r.BlockTime())
 	defer cancel()
-	r.signed.wasMined = true
-	status, answer := r.Send(sending, r.signed)
+	job := r.signed.job
+	job.Answer = nil
+	r.signed.sender.Follow(sending, job)
+	isPutBack := setback.State == StateReverted && r.signed.ToBase
+	if isPutBack && r.refusal != "" && job.Answer == nil && job.Payment == nil && job.State.IsInDoubt() { // she is still waiting for it
+		r.signed.sender.Send(sending, job)
+	}
+	answer := explain(job.Answer, r.signed)
 	code := protocol.CodeOf(answer)
 	switch {
+	case job.Payment != nil && job.Payment.ID != setback.ID && !r.signed.isGiven(), job.State == purchase.Forgotten && !r.signed.isGiven():
+		status, err := r.outcome(sending, r.signed)
+		return cmp.Or(status, setback), err
+	case isPutBack && job.State == purchase.Lapsed:
+		return setback, explain(protocol.Expired, r.signed)
 	case answer == nil:
 		r.refusal = ""
-		return status, nil
-	case errors.Is(answer, protocol.Expired), errors.Is(answer, ErrNonceUsed): // Send has made sure of these
-		return reverted, answer
-	case code.Class() != protocol.Refused && !IsHeld(answer):
-		return reverted, nil
+		return setback, nil
+	case code.Class() != protocol.Refused:
+		return setback, nil
+	case code == protocol.NonceUsed && r.signed.Kind.OnRollup() && job.Payment == nil:
+		return setback, ErrNonceUsed
 	}
 	_, tip, err := r.Base.Chain(sending)
 	if err != nil { // silence costs only time
-		return reverted, nil
+		return setback, nil
 	}
 	if code != r.refusal {
 		r.refusal = code
@@ -48,12 +60,12 @@ func (r *resender) putBack(ctx context.Context, reverted *Status) (*Status, erro
 	switch judgePutBack(code, r.since, tip.Height) {
 	case putBackAgain:
 	case putBackRefused:
-		return reverted, answer
+		return setback, answer
 	default:
-		return reverted, protocol.OutcomeUnknown.With("a reorg took %v back, and it could not be put back (%v). Whoever has its bytes can have it charged up to block %d, so pay again only with --order %v",
-			reverted.ID, answer, r.signed.Expiry, r.signed.Nonce.Order())
+		return setback, protocol.OutcomeUnknown.With("a reorg took %v back, and it could not be put back (%v). Whoever has its bytes can have it charged up to block %d, so pay again only with --order %v",
+			setback.ID, answer, r.signed.Expiry, r.signed.Nonce.Order())
 	}
-	return reverted, nil
+	return setback, nil
 }
 
 type putBackVerdict string

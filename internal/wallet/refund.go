@@ -9,8 +9,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/light"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -22,10 +24,7 @@ var ErrRefundPending = protocol.TooEarly.With("the refund's order has just been 
 // ErrOfficesTurn says that the sale has expired, and that for now only an office may refund it.
 var ErrOfficesTurn = protocol.TooEarly.With("nothing was sent, since the sale has expired, and it is an office's turn to refund it, should you have one. Yours comes within %d blocks", amends.LongestWait)
 
-// maxRunsAudited is how much of the chain a refund reads from base nodes: a thousand calls.
-const maxRunsAudited = 1 << 18
-
-// Refund pays a sale back in full. It keeps nothing, believes no follower, and pays at most once from any
+// Refund pays a sale back in full. It needs nothing of the outbox, and pays at most once from any
 // number of devices, and never beside her office (see [amends.Sale]).
 type Refund struct {
 	*Wallet
@@ -45,6 +44,8 @@ func CheckSale(sale *Status, payee protocol.Key) error {
 		return protocol.WrongKind.With("only a payment from one key to another can be refunded")
 	case sale.isSetback():
 		return NoEffect.With("%v charged nothing, so there is nothing to refund", sale.ID)
+	case sale.Covered:
+		return NoEffect.With("the operator's float paid %v, so its payer has nothing to get back", sale.ID)
 	case sale.To != payee:
 		return protocol.BadKey.With("%v paid %v, and only that key can refund it", sale.ID, sale.To)
 	}
@@ -67,78 +68,116 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	if err != nil {
 		return nil, nil, Unanswered("the base chain", err)
 	}
-	nonces, height, err := r.Base.NoncesAndHeight(ctx, r.Sale.To)
+	// The window comes before the search, which then covers whatever closed the orders below its lowest open one.
+	nonces, err := r.Base.Nonces(ctx, r.Sale.To)
 	if err != nil {
 		return nil, nil, Unanswered("the base chain", err)
 	}
 	r.began = cmp.Or(r.began, tip.Height)
 	r.tip = tip.Height
-	standing := sale.Judge(nonces.Orders(), tip.Height)
-	if standing == amends.Refundable {
-		return r.pay(ctx, sale.RefundOrder(), sale.RefundExpiry())
+	order := amends.LowestOpen(sale.ID, sale.RefundOrder().Height(), nonces.Orders())
+	isLate := tip.Height > sale.RefundExpiry()
+	if order == sale.RefundOrder() && !isLate {
+		return r.pay(ctx, order, sale.RefundExpiry())
 	}
 
-	// Every device chooses this order until a base node shows it closed, and then sees what closed it.
-	order := amends.LowestOpen(sale.ID, sale.RefundOrder().Height(), nonces.Orders())
-	earlier := refundSearch{Refund: r, sale: sale}
-	earlier.askFollowers(ctx)
-	isLate := tip.Height > sale.RefundExpiry()
+	earlier, doubt := r.findEarlier(ctx, sale, order, isLate)
 	turn := amends.TurnAt(sale.Expiry, tip.Settled.Clock)
-	isHerTurn := !turn.IsOffices && turn.IsOpen(tip.Height)
-	var isRuledOut bool
-	switch {
-	case earlier.own != nil:
-	case isLate && !isHerTurn && earlier.isEmpty():
-		r.began = 0
-		return nil, nil, ErrOfficesTurn
-	case isLate: // only an audit shows that followers hide no payment of another key, but it may have too much to read
-		isRuledOut = earlier.audit(ctx, max(height, tip.Settled.Height)) || earlier.silence == nil && earlier.wentElsewhere(ctx, order)
-	default:
-		isRuledOut = earlier.wentElsewhere(ctx, order) || earlier.audit(ctx, height)
-	}
 	isOwnOrder, _ := sale.Claims(order)
-	why := "the base chain can no longer show that nobody has refunded this sale"
 	switch {
-	case earlier.own != nil:
-		return nil, r.statusOf(ctx, *earlier.own), nil
-	case earlier.unproved != nil && height < min(earlier.unproved.Height, r.began+protocol.MaxReorgDepth):
+	case earlier != nil && earlier.Proved:
+		status := &Status{ID: earlier.ID, Kind: earlier.Kind.String(), From: earlier.From, To: earlier.To, Amount: earlier.Amount, Position: &earlier.Position, Source: SourceBase, Height: tip.Height}
+		status.Order = new(earlier.Nonce.Order())
+		status.postedAt(earlier.Height)
+		return nil, status.advise(), nil
+	case earlier != nil && r.mayWait():
 		return nil, nil, ErrRefundPending
-	case earlier.unproved != nil:
-		why = fmt.Sprintf("a follower says that %v is its refund, and no base node shows that", earlier.unproved.ID)
-	case earlier.doubtful != nil:
-		why = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", earlier.doubtful.ID, earlier.doubtful.From)
-	case isRuledOut && isOwnOrder && isLate && !isHerTurn:
+	case earlier != nil:
+		doubt = fmt.Sprintf("a follower says that %v is its refund, and no base node shows that", earlier.ID)
+	case doubt != "":
+	case !isOwnOrder:
+		doubt = "each order that could refund it is closed"
+	case !isLate:
+		return r.pay(ctx, order, sale.RefundExpiry())
+	case turn.IsOffices || !turn.IsOpen(tip.Height):
 		r.began = 0
 		return nil, nil, ErrOfficesTurn
-	case isRuledOut && isOwnOrder:
-		if err := earlier.checkBaseMoney(ctx, order); err != nil {
-			return nil, nil, err
-		}
-		if isLate {
-			return r.pay(ctx, order, turn.Expiry(tip.Height))
-		}
-		return r.pay(ctx, order, sale.RefundExpiry())
-	case earlier.silence != nil:
-		return nil, nil, fmt.Errorf("nothing was sent, since nobody shows whether it has been refunded: %w", earlier.silence)
-	case !isRuledOut && standing == amends.Used:
-		return nil, nil, RefundUnknown.With("nothing was sent. The base chain shows that this key has used the order %v, which refunds the sale, but no follower shows that refund. Ask another", sale.RefundOrder())
+	default:
+		return r.pay(ctx, order, turn.Expiry(tip.Height))
 	}
 	return nil, nil, &OrderError{Order: order, Err: RefundUnknown.With("nothing was sent, since %s. "+
-		"If your own books have no refund, and no office has made one, `kestrel pay %s %v %v --order %v` pays it back", why, r.Names()(r.Sale.To), r.Sale.From, r.Sale.Amount, order)}
+		"If your own books have no refund, and no office has made one, `kestrel pay %s %v %v --order %s` pays it back", doubt, r.Names()(r.Sale.To), r.Sale.From, r.Sale.Amount, order.Bill())}
+}
+
+// mayWait reports whether base nodes may yet show what was posted as this command began.
+func (r *Refund) mayWait() bool { return r.tip <= r.began+protocol.MaxReorgDepth+postingBlocks }
+
+// findEarlier returns the sale's refund, or else why one cannot be ruled out, if it cannot. Her own devices may have
+// used any order below the open one. Once the sale has expired, an office may have used one of its own key's.
+func (r *Refund) findEarlier(ctx context.Context, sale amends.Sale, open protocol.Order, isLate bool) (earlier *client.Payment, doubt string) {
+	questions := []client.OrderQuestion{{Payer: r.Sale.To, Order: sale.RefundOrder(), Renewals: open != sale.RefundOrder()}}
+	if isLate {
+		var others []protocol.Key
+		first := protocol.NewOrder(sale.Block, amends.Number(sale.ID))
+		others, doubt = r.findOtherPayers(ctx, first)
+		for _, key := range others {
+			questions = append(questions, client.OrderQuestion{Payer: key, Order: first, Renewals: true})
+		}
+	}
+	for i, answer := range r.orders().Look(ctx, questions...) {
+		if !answer.Proved && answer.Paid == nil || answer.State == client.OrderPruned || questions[i].Renewals && !answer.AllRenewals {
+			doubt = cmp.Or(doubt, "the base chain does not show that nobody has refunded this sale")
+		}
+		for _, p := range append(pointersTo(answer.Renewals), answer.Paid, answer.Covered) {
+			if p == nil || p.To != r.Sale.From || p.Amount != r.Sale.Amount || p.From != r.Sale.To && p.Height <= sale.Expiry {
+				continue
+			}
+			switch isOwn, isTwins := sale.Claims(p.Nonce.Order()); {
+			case isTwins && p.From == r.Sale.To:
+			case !isOwn || p.From != r.Sale.To && p.From != r.Office:
+				doubt = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", p.ID, p.From)
+			case earlier == nil || !earlier.Proved:
+				earlier = p
+			}
+		}
+	}
+	return earlier, doubt
+}
+
+func pointersTo[T any](values []T) (pointers []*T) {
+	for i := range values {
+		pointers = append(pointers, &values[i])
+	}
+	return pointers
+}
+
+// findOtherPayers returns the keys that have used an order with the sale's number, since the sale. Any of them may be an office.
+func (r *Refund) findOtherPayers(ctx context.Context, first protocol.Order) (keys []protocol.Key, doubt string) {
+	found, err := r.Base.Orders(ctx, &kestrelv1.GetOrderRequest{Questions: []*kestrelv1.OrderQuestion{{Order: first.String(), WithRenewals: true}}})
+	if err != nil || found.Incomplete {
+		doubt = "the base chain does not show that no office has refunded this sale"
+	}
+	for _, status := range found.GetOrders() {
+		if key, err := rpc.ParseKey(status.Payer); err == nil && key != r.Sale.To && key != r.Sale.From && key != r.Office {
+			keys = append(keys, key)
+		}
+	}
+	if r.Office != (protocol.Key{}) {
+		keys = append(keys, r.Office)
+	}
+	return keys, doubt
 }
 
 func (r *Refund) pay(ctx context.Context, order protocol.Order, expiry protocol.Height) (*Signed, *Status, error) {
-	if r.closed == order {
+	if order == r.closed && r.mayWait() {
 		return nil, nil, ErrRefundPending
 	}
-	purchase := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, Expiry: &expiry}
-	signed, status, err := r.Pay(ctx, r.Signer, purchase, func(protocol.Amount) {})
-	if errors.Is(err, ErrClosedElsewhere) && r.tip <= r.began+protocol.MaxReorgDepth {
-		return nil, nil, ErrRefundPending
-	} else if IsHeld(err) {
-		return nil, nil, err
+	refund := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, Expiry: &expiry}
+	if _, err := protocol.NewRefund(refund.To, refund.Amount, *r.Sale.Order, order.Try(0), expiry); err == nil && r.terms.hasRefunds {
+		refund.Sale = r.Sale.Order
 	}
-	if _, ofOrder := errors.AsType[*OrderError](err); ofOrder || errors.Is(err, protocol.NonceUsed) {
+	signed, status, err := r.Pay(ctx, r.Signer, refund, func(protocol.Amount) {})
+	if _, isOfOrder := asOrderError(err); isOfOrder && !errors.Is(err, WrongLayer) && order != r.closed {
 		r.closed = order
 		return nil, nil, ErrRefundPending
 	}

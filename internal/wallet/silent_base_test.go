@@ -79,7 +79,7 @@ func TestASilentBaseNodeLeavesAPaymentTimeForTheOperator(t *testing.T) {
 			_, operator := kestrelv1.NewGatewayServiceHandler(promptOperator{params: testParams})
 			store := Store{Dir: t.TempDir()}
 			var repeated *protocol.Order
-			for _, order := range []string{"a first payment", "the repeat of a declined one"} {
+			for _, order := range []string{"a first payment", "its repeat", "a payment that counts on"} {
 				w := &Wallet{
 					Store:    store,
 					Base:     client.NewBase([]string{"127.0.0.1:1"}, silent),
@@ -94,8 +94,11 @@ func TestASilentBaseNodeLeavesAPaymentTimeForTheOperator(t *testing.T) {
 				if left := timeout - time.Since(began); err != nil || left < timeout/5 {
 					t.Fatalf("of %v, signing %s left %v for the tap (%v)", timeout, order, left, err)
 				}
-				wantCode(t, store.noteUnpaid(signed.ID), "")
-				repeated = new(signed.Nonce.Order())
+				if repeated == nil {
+					repeated = new(signed.Nonce.Order())
+				} else {
+					repeated = nil
+				}
 			}
 		})
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -120,16 +119,18 @@ type Status struct {
 	Poster      string             `json:"poster,omitempty"`
 	ClaimHeight protocol.Height    `json:"claim_height,omitempty"`
 	Returned    bool               `json:"returned,omitempty"` // as in [Payout]
+	// Covered says that the operator's float paid the payee, and that the payer was not charged.
+	Covered bool `json:"covered,omitempty"`
 
 	nonce         protocol.Nonce      // known if the Source is the base chain
 	expiry        protocol.Height     // so is this
 	operatorError error               // its denial or its silence, if it was asked whether it has confirmed the request
 	doubted       doubt               // why a RunFailure is not the request's Failure
 	burnIndex     *protocol.BurnIndex // where a follower says that its burn is
+	voided        bool                // the operator posted its refusal
 	unprovable    bool                // the base nodes have no record of its position
 	unchecked     bool                // no base node answered when it was to be verified
 	early         bool                // it is said to be final, and the base node has not reached its position
-	shownAt       protocol.Height     // the latest block that a feed names in showing it
 }
 
 func describe(id protocol.Hash, r *protocol.Request) *Status {
@@ -152,14 +153,6 @@ func (s *Status) restate(r *protocol.Request) {
 	}
 }
 
-func (s *Status) summary(name func(protocol.Key) string) string {
-	text := fmt.Sprintf("%s %v to %s (%v)", s.Kind, cmp.Or(s.Amount, s.Requested), name(s.To), s.ID)
-	if s.Source == SourceFollower || s.Source == SourceOperator {
-		text += fmt.Sprintf(", on the %s's word", s.Source)
-	}
-	return text
-}
-
 // isSetback reports whether it tells the rider that the request has, or may have, had no effect.
 func (s *Status) isSetback() bool {
 	return s.Failure != "" || s.RunFailure != "" || s.State == StateReverted && s.Reverts != StateClaimed
@@ -167,7 +160,8 @@ func (s *Status) isSetback() bool {
 
 // endsTry reports whether a base node shows a failure that finds a try's order unpaid, and leaves the try used. No run of it ever succeeds.
 func (s *Status) endsTry() bool {
-	return s.Source == SourceBase && fate.EndsTry(s.nonce, s.Failure, s.QueueHeight != 0)
+	usesTry := s.Failure == protocol.Declined || s.Failure == protocol.InsufficientFunds || s.Failure == protocol.BelowFee
+	return s.Source == SourceBase && s.nonce.IsTry() && (usesTry || s.Failure == protocol.UnknownPayee && (s.QueueHeight != 0 || s.voided))
 }
 
 // isTaken reports whether it tells the rider that the request has had its effect, or cannot fail to.
@@ -226,6 +220,7 @@ func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 	if s.State != StateReverted {
 		s.Reverts = ""
 	}
+	s.noteCover(r.Covered)
 	s.Time = timeOf(r.TimeMs)
 	s.ID, _ = protocol.ParseHash(r.Id)
 	s.From, _ = rpc.ParseKey(r.From)
@@ -243,12 +238,12 @@ func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 	return s
 }
 
-// takeBurn records what a final burn moved, and whether it has been paid.
-func (s *Status) takeBurn(burn foundBurn) {
-	s.Amount = burn.Amount
-	if burn.paid != 0 {
-		s.State = StateClaimed
-		s.ClaimHeight = burn.paid
+// noteCover takes back the failure of a payment that the float made in its payer's place. Its payee has the money, and its order is closed.
+func (s *Status) noteCover(isCovered bool) {
+	s.Covered = isCovered
+	if isCovered {
+		s.Failure = ""
+		s.Requested = 0
 	}
 }
 

@@ -3,7 +3,6 @@ package wallet
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -15,10 +14,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 
 	"filippo.io/age"
-	"github.com/gofrs/flock"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -114,13 +111,13 @@ func (s *Store) add(name string, file keyFile, passphrase string) (Stored, error
 		file.Secret = ""
 	}
 	path := s.path(name)
-	err := locked(filepath.Dir(path), func() error {
+	err := disk.WhileLocked(filepath.Dir(path), func() error {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, NameTaken.With("there is already a key called %s, and a key is never overwritten", name))
 		}
 		return disk.WriteFile(path, func(w io.Writer) error { return json.NewEncoder(w).Encode(file) })
 	})
-	return Stored{Name: name, Key: file.address, Phone: file.Phone, Encrypted: file.Sealed != nil, Path: path}, err
+	return Stored{Name: name, Key: file.address, Phone: file.Phone, Encrypted: file.Sealed != nil, Path: path}, err // as it is: it says what failed
 }
 
 // List returns the stored keys, by name.
@@ -337,25 +334,3 @@ func unseal(sealed []byte, passphrase string) (string, error) {
 	}
 	return string(text), nil
 }
-
-// locked creates dir if need be, and runs work while no other process does so there.
-func locked(dir string, work func() error) error {
-	if err := disk.MakeDirs(dir, 0o700); err != nil {
-		return fmt.Errorf("making the wallet's directory: %w", err)
-	}
-	lock := flock.New(filepath.Join(dir, "lock"))
-	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
-	defer cancel()
-	if _, err := lock.TryLockContext(ctx, lockRetry); errors.Is(err, context.DeadlineExceeded) {
-		return protocol.Busy.With("another command has held %s for %v; if it is suspended, resume it or end it", dir, lockPatience)
-	} else if err != nil {
-		return fmt.Errorf("locking %s: %w", dir, err)
-	}
-	return errors.Join(work(), lock.Close())
-}
-
-// A command holds a lock only while it rewrites one file, so one that holds it for longer than lockPatience has been suspended.
-const (
-	lockPatience = 20 * time.Second
-	lockRetry    = 2 * time.Millisecond
-)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
+	"github.com/kestrel-transit/kestrel/internal/wallet/purchase"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -24,18 +24,9 @@ type Terms struct {
 	HeardAt     time.Time
 	HeardHeight protocol.Height // what was heard then
 
-	fromBase   bool            // or else they are the operator's word, or remembered
-	finalClock protocol.Height // the rollup's, if they are from a base node
-}
-
-// isDead reports whether a base node shows that a request has run in a final block, or never will.
-// The rollup goes by its own clock, which can trail the base chain by any distance while the queue is idle.
-func (t *Terms) isDead(request *protocol.Request) bool {
-	now := t.Height.Minus(protocol.FinalityDepth)
-	if request.Kind.OnRollup() {
-		now = t.finalClock
-	}
-	return t.fromBase && request.Expiry < now
+	fromBase       bool // or else they are the operator's word, or remembered
+	hasForcedKinds bool // the queue takes only requests that are signed for it
+	hasRefunds     bool // batches take refunds that name their sales
 }
 
 // BlockTime returns the time between blocks, or the usual one until Terms has been called.
@@ -64,11 +55,12 @@ func (w *Wallet) Terms(ctx context.Context) (*Terms, error) {
 		last := readHeard(w.Store.heardPath(chain.String()))
 		proved = last != nil && last.OrdersProved
 		terms.Orders = terms.Orders || proved
+		terms.hasForcedKinds = last != nil && last.ForcedKinds
 	}
 	w.terms = &terms
 	w.heard = &heardTerms{
 		Params: terms.Params.Append(nil), Height: terms.Height, At: time.Now(),
-		Orders: terms.Orders, OrdersProved: proved, Addresses: w.Addresses,
+		Orders: terms.Orders, OrdersProved: proved, ForcedKinds: terms.hasForcedKinds, Addresses: w.Addresses,
 	}
 	return w.terms, nil
 }
@@ -91,7 +83,7 @@ func (w *Wallet) askTerms(ctx context.Context) (Terms, error) {
 		go func() {
 			state, err := base.State(client.WithHedging(ctx))
 			terms := client.SigningTerms{Params: state.Params, Height: state.Tip.Height, Orders: state.FinalMandate.OrdersFrom != protocol.Never}
-			answers <- answer{terms: Terms{SigningTerms: terms, fromBase: true, finalClock: state.Tip.Settled.Clock}, err: err}
+			answers <- answer{terms: Terms{SigningTerms: terms, fromBase: true, hasForcedKinds: state.Mandate.TakesForcedKinds(), hasRefunds: state.Tip.Inbox.BatchClock >= state.FinalMandate.Version5From}, err: err}
 			if err != nil {
 				endHeadStart()
 			}
@@ -126,8 +118,8 @@ func (w *Wallet) TermsOrGuess(ctx context.Context) (*Terms, error) {
 	case last == nil:
 		return nil, fmt.Errorf("%w. A wallet signs without a node only once it has signed with one, or shown a balance", err)
 	}
-	height := choose.GuessHeight(last.Height, time.Since(last.At), last.params.BlockTime)
-	w.terms = &Terms{SigningTerms: client.SigningTerms{Params: last.params, Height: height, Orders: last.Orders}, HeardAt: last.At, HeardHeight: last.Height}
+	height := purchase.GuessHeight(last.Height, time.Since(last.At), last.params.BlockTime)
+	w.terms = &Terms{SigningTerms: client.SigningTerms{Params: last.params, Height: height, Orders: last.Orders}, HeardAt: last.At, HeardHeight: last.Height, hasForcedKinds: last.ForcedKinds}
 	return w.terms, nil
 }
 
@@ -139,6 +131,7 @@ type heardTerms struct {
 	At           time.Time       `json:"at"`
 	Orders       bool            `json:"orders,omitempty"`
 	OrdersProved bool            `json:"orders_proved,omitempty"` // by a base node
+	ForcedKinds  bool            `json:"forced_kinds,omitempty"`  // likewise
 	Addresses    []string        `json:"addresses"`
 
 	params protocol.Params
@@ -154,7 +147,7 @@ func (w *Wallet) keepTerms() {
 	}
 	w.heard = nil
 	path := w.Store.heardPath(w.terms.Params.Chain().String())
-	_ = locked(filepath.Dir(path), func() error {
+	_ = disk.WhileLocked(filepath.Dir(path), func() error {
 		return disk.WriteFile(path, func(out io.Writer) error { return json.NewEncoder(out).Encode(heard) })
 	})
 }

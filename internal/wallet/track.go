@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/light"
+	"github.com/kestrel-transit/kestrel/internal/wallet/send"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -22,18 +22,20 @@ func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) 
 		err = client.ErrRecordsLost
 	}
 	if errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) {
-		if doubt := w.doubtDenial(ctx, id); doubt != nil {
-			return nil, doubt
-		}
-		return nil, cmp.Or(w.Store.noteUnpaid(id), err)
+		return nil, cmp.Or(w.doubtDenial(ctx, id), err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := w.Store.noteFate(status); err != nil {
-		return nil, err
-	}
+	w.noteShown(ctx, status)
 	return status, nil
+}
+
+// noteShown looks at one of the wallet's own purchases again, if its record differs from what she is about to be told.
+func (w *Wallet) noteShown(ctx context.Context, status *Status) {
+	if r := w.own(status.ID); r != nil && !r.State.IsSettled() && (status.isSetback() || r.State.IsInDoubt()) {
+		w.Sender().Refresh(ctx, &send.Job{Record: r})
+	}
 }
 
 // errNotOnBase is the base chain's word that none of its blocks holds a request.
@@ -109,9 +111,8 @@ func (w *Wallet) ownRequest(id protocol.Hash, known *Signed) *protocol.Request {
 	if known != nil {
 		return &known.Request
 	}
-	box, _ := w.Store.readOutbox() // without it, less is shown
-	if item := box.find(id); item != nil {
-		return &item.request
+	if r := w.own(id); r != nil {
+		return new(r.Request(r.Index(id)))
 	}
 	return nil
 }
@@ -208,7 +209,7 @@ func (w *Wallet) askFollower(ctx context.Context, follower *client.Follower, id 
 	status := fromReceipt(response.Receipts[0], response.Height)
 	isUnknown := status.State == "" || status.ID != id
 	if pruned := protocol.Height(response.PrunedHeight); pruned > 0 && isUnknown {
-		if own := w.ownRequest(id, known); own == nil || fate.Earliest(own.Nonce) <= pruned {
+		if own := w.ownRequest(id, known); own == nil || !own.Nonce.IsTry() || own.Nonce.Order().Height() <= pruned+protocol.OrderLead {
 			return nil, protocol.OutcomeUnknown.With("%v was not found, but it may be old: a follower keeps no receipts up to block %d", id, pruned)
 		}
 	}
@@ -220,8 +221,7 @@ func (w *Wallet) askFollower(ctx context.Context, follower *client.Follower, id 
 
 // askOutbox looks where the operator once confirmed a request of this wallet's, which takes no follower.
 func (w *Wallet) askOutbox(ctx context.Context, id protocol.Hash) (*Status, error) {
-	box, _ := w.Store.readOutbox() // it only says where to look
-	sent := box.find(id)
+	sent := w.own(id)
 	if sent == nil || sent.Position == nil {
 		return nil, protocol.NotFound
 	}
@@ -316,7 +316,8 @@ func (w *Wallet) resolveBurn(ctx context.Context, status *Status) error {
 	case err != nil:
 		return err
 	default:
-		status.takeBurn(burn)
+		status.Unjudged = false
+		return w.takeBurn(ctx, status, burn)
 	}
 	status.Unjudged = false
 	return nil
@@ -417,8 +418,8 @@ const patientPolls = 2
 // one that the base chain never bears out. The last status seen comes with any error.
 func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
 	last, err := w.await(ctx, last, signed, tier, report)
-	// Only how a wait ends is a verdict. A reorg that it has outlasted declined nothing.
-	return last, cmp.Or(w.Store.noteFate(last), err)
+	w.noteShown(ctx, last)
+	return last, err
 }
 
 func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
@@ -471,11 +472,13 @@ func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier T
 		if last.Source == SourceBase {
 			heard = w.lastWordAt(last)
 		}
-		if last.State != StateReverted {
+		if !last.isSetback() {
 			resender.refusal = ""
-		} else if signed != nil && signed.ToBase {
-			report(last)
-			if last, err = resender.putBack(ctx, last); err != nil {
+		} else if signed != nil {
+			if last.State == StateReverted {
+				report(last)
+			}
+			if last, err = resender.mend(ctx, last); err != nil {
 				return last, err
 			}
 		}

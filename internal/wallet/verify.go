@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -50,21 +49,6 @@ func (w *Wallet) followers() []*client.Follower {
 		return nil
 	}
 	return w.Follower.Each()
-}
-
-func (w *Wallet) asker() fate.Asker {
-	return fate.Asker{Followers: fate.Each(w.Follower), Base: w.Base}
-}
-
-// statusOf describes a payment that a follower has shown.
-func (w *Wallet) statusOf(ctx context.Context, payment fate.Payment) *Status {
-	status := &Status{ID: payment.ID, Position: &payment.Position}
-	if payment.Receipt != nil {
-		status = fromReceipt(payment.Receipt, 0)
-	}
-	_ = w.verify(ctx, status) // it has passed that check, and this fills in the rest
-	status.Order = payment.Order
-	return status.advise()
 }
 
 var errContradicted = protocol.BadProof.With("the base chain contradicts what a follower says")
@@ -150,8 +134,11 @@ func (w *Wallet) verifyClaim(ctx context.Context, event *Status) error {
 	if burn.Exit {
 		kind = protocol.KindExit
 	}
-	*event = Status{ID: event.ID, Kind: kind.String(), To: burn.Recipient, Source: SourceBase, Height: max(tip.Height, paid[0])}
-	event.takeBurn(foundBurn{Burn: burn, paid: paid[0]})
+	proved := Status{ID: event.ID, Kind: kind.String(), To: burn.Recipient, Source: SourceBase, Height: max(tip.Height, paid[0])}
+	event.unchecked = w.takeBurn(ctx, &proved, foundBurn{Burn: burn, index: *event.burnIndex, paid: paid[0]}) != nil
+	if proved.ClaimHeight == paid[0] {
+		*event = proved
+	}
 	return nil
 }
 
@@ -167,6 +154,8 @@ func (w *Wallet) adopt(ctx context.Context, report *Status, receipt *client.Rece
 	status.Source = SourceBase
 	status.Height = receipt.Tip
 	status.Failure = receipt.Failure
+	status.voided = receipt.Voided
+	status.noteCover(receipt.Covered)
 	status.QueueHeight = receipt.QueueHeight
 	status.postedAt(receipt.BatchHeight)
 	status.Position = report.Position
@@ -179,7 +168,7 @@ func (w *Wallet) adopt(ctx context.Context, report *Status, receipt *client.Rece
 		defer cancel()
 		burn, err := w.findBurn(ctx, status)
 		if err == nil { // or else it is final all the same, and `kestrel claim` tells whether it is paid
-			status.takeBurn(burn)
+			_ = w.takeBurn(ctx, status, burn)
 		}
 	}
 	*report = *status

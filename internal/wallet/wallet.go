@@ -12,11 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+	"github.com/kestrel-transit/kestrel/internal/wallet/outbox"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -31,8 +30,6 @@ const (
 	DevelopmentKey protocol.Code = "development_key"
 	// NoEffect stands for the failure of a run whose own code the base nodes have lost, or a server has made up.
 	NoEffect protocol.Code = "no_effect"
-	// CheckDeclined stops one payment, because an earlier one that was declined may have been charged.
-	CheckDeclined protocol.Code = "check_declined"
 	// CheckUnanswered stops a payment that may repeat an earlier one, of which the rider had heard no verdict.
 	CheckUnanswered protocol.Code = "check_unanswered"
 	// AlreadyPaid says that the payee has been paid for an order, by another device or with another amount.
@@ -55,17 +52,17 @@ type Wallet struct {
 	Chain    protocol.Hash // the only chain to accept, unless it is zero
 	// Addresses are those of the nodes. With no Chain, they tell which chain is meant while none answers.
 	Addresses []string
-	// CheckRows, if set, fails if the payouts in a directory have a request's order on the other layer. Their rows are not in the outbox.
-	CheckRows func(dir string, chain protocol.Hash, request *protocol.Request) error
 
-	terms    *Terms
-	heard    *heardTerms  // the terms, until they are stored
-	presence *flock.Flock // held from the first request that this process sends
+	terms  *Terms
+	heard  *heardTerms // the terms, until they are stored
+	outbox *outbox.Outbox
 }
 
 // Close closes the connections.
 func (w *Wallet) Close() {
-	w.leave()
+	if w.outbox != nil {
+		w.outbox.Close()
+	}
 	if w.Base != nil {
 		w.Base.Close()
 	}

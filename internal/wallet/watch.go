@@ -194,10 +194,7 @@ func (f *feed) isOfStranger(event *Status) bool {
 
 // deliver hands over some events of a message. Until the last, a restart would bring the whole message again.
 func (f *feed) deliver(ctx context.Context, update Update, events []*Status, last bool) error {
-	var voided []*Status
 	if update.VoidAbove != nil {
-		box, _ := f.Store.readOutbox() // nothing is signed while it cannot be read
-		voided = box.voided(protocol.Height(*update.VoidAbove), f.keys)
 		maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, claim shownClaim) bool {
 			return claim.Paid > protocol.Height(*update.VoidAbove) && !f.at.isFixed(claim)
 		})
@@ -205,7 +202,6 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status, las
 	update.Events = f.recorded(ctx)
 	for _, event := range events {
 		if f.admit(event) {
-			event.shownAt = max(update.Height, event.BatchHeight, event.QueueHeight)
 			update.Events = append(update.Events, event)
 		}
 	}
@@ -213,10 +209,7 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status, las
 		f.at.forgetOldClaims()
 	}
 	update.Cursor = f.at.String()
-	f.stopped = f.Store.noteRuns(append(voided, update.Events...))
-	if f.stopped == nil {
-		f.stopped = f.handle(update)
-	}
+	f.stopped = f.handle(update)
 	return f.stopped
 }
 
@@ -299,6 +292,7 @@ func (s *Status) unclaim() {
 	if s.State == StateClaimed {
 		s.State = StateFinal
 		s.ClaimHeight = 0
+		s.Returned = false
 	}
 }
 

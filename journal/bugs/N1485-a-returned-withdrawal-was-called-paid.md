@@ -11,3 +11,7 @@
 **Cost.** One more call, and a search of the burn log if the payee has no account.
 
 **Test.** `TestAWithdrawalThatWentBackIsNeverCalledPaid`. `TestHistorySaysThatAWithdrawalWentBack` is marked.
+
+## Ended
+
+A burn is now called claimed in one place, which first asks whom the claim paid. So `status`, `history` and `watch` agree.

@@ -12,3 +12,8 @@ With no base node, another device got `already_paid`. A `transfer` was told that
 **What is left.** A gateway's confirmation is true of the burn, and the first `withdraw` gets the same. The other layer's check goes by `fate.Payment`, which does not know whom a claim paid, and so refuses with the wrong reason. That was not attempted.
 
 **Tests.** `TestTheRepeatOfAWithdrawalThatWentBackDoesNotSucceed`, and the marked `TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaidOnTheOtherLayer`.
+
+## Ended
+
+Nothing asks about an order on the other layer any more, and a withdrawal pays no bill ([decision 530](../decisions/530-a-purchase-is-its-order.md)). The repeat of a withdrawal looks at its order, which says whom the claim paid.
+With no base node another device ends with 4, and not with `already_paid`.

@@ -60,3 +60,8 @@ That 1 in 4,096. A signature with a random nonce was tried on a real cluster, an
 It was not kept. Neither client's library signs Ed25519 that way, so it takes arithmetic of our own on her secret key, where a mistake gives that key away.
 An admit would tell two copies apart by their attempts. That was not built: it covers no burn, transfer or forced request, and would make a purchase look like a ride.
 "nor are any two of many copies", in `web/test/layers.test.ts`, is marked.
+
+## Ended
+
+No wallet takes an unpaid order for its next purchase any more, so two copies have no order to share ([decision 530](../decisions/530-a-purchase-is-its-order.md)). A copy draws a fresh order, as before.
+The tests are `TestACopiedWalletSharesNoRun` and `TestAWalletAndItsCopyAreNotBothToldThatOnePaymentIsTheirs`.

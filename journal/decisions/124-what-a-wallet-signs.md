@@ -1,5 +1,7 @@
 # 124: How does a wallet choose what to sign?
 
+How a new order is drawn still holds. The rest is replaced by [decision 530](530-a-purchase-is-its-order.md).
+
 ## The problem
 
 A purchase had no identity but its bytes. Before it signed, the command line ran a row of guards, each of which asked the network whether this might be a repeat, and rewrote the outbox.

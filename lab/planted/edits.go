@@ -242,12 +242,12 @@ var edits = []edit{
 	},
 
 	{
-		promise: 118, bug: "a sale is refunded after its expiry", test: "internal/amends TestASaleIsRefundableOnlyWhileTheBaseChainShowsThatNobodyHasRefundedIt",
-		file: "internal/amends/sale.go", from: "isOpen && tip <= s.RefundExpiry()", to: "isOpen",
+		promise: 118, bug: "a sale is refunded after its expiry", test: "test TestAnExpiredSaleOfAPayeeWithAnOfficeIsRefundedOnce",
+		file: "internal/wallet/refund.go", from: "isLate := tip.Height > sale.RefundExpiry()", to: "isLate := false",
 	},
 	{
 		promise: 118, bug: "a refund outlives its sale", test: "test TestNoRefundIsPaidTwiceThoughEveryFollowerHidesTheFirst",
-		file: "internal/wallet/refund.go", from: ", Expiry: new(sale.RefundExpiry())", to: "",
+		file: "internal/wallet/refund.go", from: ", Expiry: &expiry}", to: "}",
 	},
 	{
 		promise: 118, bug: "an office refunds while the payee can", test: "internal/office TestTheOfficeRefundsNothingWhileThePayeesRefundCanStillRun",

@@ -15,7 +15,7 @@ import (
 
 // startErrands has clerks use the commands that must pay once however they are stopped and repeated.
 func (w *world) startErrands() {
-	errands := []func(*rand.Rand, *person){w.payOut, w.refundSale, w.payOnBothLayers}
+	errands := []func(*rand.Rand, *person){w.payOut, w.refundSale, w.payBillTwice}
 	random := w.random(60)
 	for number, clerk := range w.clerks {
 		own := split(random)
@@ -96,19 +96,15 @@ func (w *world) refundSale(random *rand.Rand, clerk *person) {
 	w.runErrand(errand, 2, time.Minute, arguments...)
 }
 
-// payOnBothLayers pays a bill on one layer and then, from that device or another, on the other.
-func (w *world) payOnBothLayers(random *rand.Rand, clerk *person) {
+// payBillTwice pays a bill, and then has that device or another pay it again: in base money, by force, or in the same way.
+func (w *world) payBillTwice(random *rand.Rand, clerk *person) {
 	key := w.keyFile(clerk)
-	for i, layers := range [][]string{{"pay", "transfer"}, {"transfer", "pay"}} {
+	for i, again := range [][]string{{"transfer"}, pick(random, [][]string{{"force", "pay"}, {"pay"}})} {
 		due := Due{pick(random, w.vendors).Key(), protocol.Amount(4_00 + i)}
 		errand := w.newErrand("bill", clerk, due)
-		order := w.drawOrder(random, w.tip()).String()
-		pay := func(command string, device int) int {
-			return w.runErrand(errand, device, time.Minute, command, key, due.To.String(), due.Amount.String(), "--order", order, "--timeout", "10s")
-		}
-		if pay(layers[0], 0) == 0 { // the promise begins once it is confirmed or in a block
-			w.awaitBlocks(w.loading, pick(random, []int{0, random.IntN(100), random.IntN(700)}))
-			pay(layers[1], random.IntN(2))
-		}
+		terms := []string{key, due.To.String(), due.Amount.String(), "--order", w.drawOrder(random, w.tip()).Bill(), "--timeout", "10s"}
+		w.runErrand(errand, 0, time.Minute, append([]string{"pay"}, terms...)...)
+		w.awaitBlocks(w.loading, pick(random, []int{0, random.IntN(100), random.IntN(700)}))
+		w.runErrand(errand, random.IntN(2), time.Minute, append(again, terms...)...)
 	}
 }

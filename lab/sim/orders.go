@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
-	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
+	wallets "github.com/kestrel-transit/kestrel/internal/wallet/purchase"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -48,8 +48,8 @@ func (w *world) nonceFor(r *rider, kind protocol.Kind) protocol.Nonce {
 	case 2: // and one whose clock is fast, high
 		height += w.blocksUpTo(pick(w, w.params.Depths.Finality, protocol.OrderLead))
 	}
-	facts := choose.Facts{New: true, OrdersOn: true, Last: r.runs[kind.OnRollup()], Height: height, Opening: w.openingOf(r), Random: w.random.Uint32()}
-	nonce := choose.Next(&facts).Nonce
+	drawing := wallets.Drawing{OrdersOn: true, Last: r.runs[kind.OnRollup()], Height: height, Opening: w.openingOf(r), Random: w.random.Uint32()}
+	nonce := wallets.Draw(drawing).Try(0)
 	r.runs[kind.OnRollup()] = new(nonce.Order())
 	return nonce
 }

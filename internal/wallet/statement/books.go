@@ -100,7 +100,7 @@ func (b *books) reach(height uint64) error {
 	return nil
 }
 
-var kinds = []string{"payment", "refund", "top-up", "gift", "withdrawal", "exit"}
+var kinds = []string{"payment", "covered", "refund", "top-up", "gift", "withdrawal", "exit"}
 
 // isPlain reports whether all of a line's text is lower-case letters and digits. It then needs no
 // quoting, and no spreadsheet can take it for a formula.

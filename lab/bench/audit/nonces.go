@@ -1,13 +1,13 @@
 package audit
 
 import (
-	"github.com/kestrel-transit/kestrel/internal/wallet/choose"
+	wallets "github.com/kestrel-transit/kestrel/internal/wallet/purchase"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Nonce returns what the bytes of a row carry. Each row is a purchase of its own, and so try 0 of its order. As a
-// wallet does, a sender draws an order once in choose.RunLife blocks, at a height that is too low, and counts on from it.
+// wallet does, a sender draws an order once in wallets.RunLife blocks, at a height that is too low, and counts on from it.
 func (h *History) Nonce(row int) protocol.Nonce {
 	r := &h.Rows[row]
 	// A deposit that opens an account closes the orders below its own height, which is not known when the rows are signed.
@@ -16,7 +16,7 @@ func (h *History) Nonce(row int) protocol.Nonce {
 		return protocol.Nonce(h.counts[row])
 	}
 	height := protocol.Height(r.At() / h.BlockTime())
-	return protocol.NewOrder(height-height%choose.RunLife, drawOf(r.From)+h.counts[row]).Try(0)
+	return protocol.NewOrder(height-height%wallets.RunLife, drawOf(r.From)+h.counts[row]).Try(0)
 }
 
 // countOf reverses Nonce, for a sender's slot.
