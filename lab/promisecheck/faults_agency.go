@@ -14,6 +14,7 @@ func (in *injection) gateRestart() {
 	defer t.mu.Unlock()
 	defer in.begin("%s", t.name)()
 	t.scan("no code") // which it answers only once it has done with the last rider
+	in.note(func(r *Record) { r.Agency.Probes = append(r.Agency.Probes, t.name) })
 	t.stop(pick(in.random, []syscall.Signal{syscall.SIGKILL, syscall.SIGKILL, syscall.SIGTERM}))
 	in.startTurnstile(t)
 }

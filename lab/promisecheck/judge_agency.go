@@ -229,7 +229,10 @@ func (a *agencyCourt) judgeClosedBooks(books *Books) {
 		}
 		outcomes[row.ID][row.Outcome]++
 	}
-	forged := map[string]int{}
+	forged := map[string]int{} // or not codes at all
+	for _, name := range a.Agency.Probes {
+		forged[name]++
+	}
 	for _, scans := range a.scansOf {
 		for _, scan := range scans {
 			if scan.Flaw == protocol.BadSignature {

@@ -8,8 +8,9 @@ import "github.com/kestrel-transit/kestrel/protocol"
 type AgencyRecord struct {
 	Payee, Office protocol.Key
 	Scans         []Scan
-	Books         []Books // the last was read once all had settled
-	LineCuts      []Span  // in which the gate with the bad line could hear no gateway
+	Books         []Books  // the last was read once all had settled
+	Probes        []string // the gate of each line that was no code at all
+	LineCuts      []Span   // in which the gate with the bad line could hear no gateway
 }
 
 // Scan is one code at one gate.
