@@ -43,6 +43,7 @@ type Gate struct {
 	doubt   chan struct{}   // wakes watchOperator
 	probed  protocol.Height // what the operator told its last probe, or 0
 
+	directives directives
 	timeChecks *rate.Limiter // of the times that a rider waits for the office's clock
 	unreadable *rate.Limiter // of the records of scans that are no codes, so that a broken scanner cannot fill the disk
 	unreported atomic.Bool   // the last report failed
@@ -84,6 +85,7 @@ func Open(config Config) (*Gate, error) {
 	g := &Gate{config: config, started: time.Now(), doubt: make(chan struct{}, 1), memory: newMemory(), connected: agency}
 	g.showing = map[fingerprint]protocol.Height{}
 	g.awaited = map[fingerprint]awaitedScan{}
+	g.loadDirective()
 	g.timeChecks = rate.NewLimiter(rate.Every(timeCheckPause), 1)
 	g.unreadable = rate.NewLimiter(rate.Every(unreadablePause), unreadableBurst)
 	g.vitals.run = uint64(client.NewAttempt())

@@ -40,6 +40,9 @@ type Heartbeat struct {
 	Role    Role         `json:"role"`
 	Serial  uint64       `json:"serial"` // of the agency's file
 
+	Revocations uint64 `json:"revocations,omitempty"` // of its last [Directive]
+	Mode        Mode   `json:"mode,omitempty"`        // that it is in
+
 	Stopping     bool `json:"stopping,omitempty"`     // it has been told to, and this is its last
 	Offline      bool `json:"offline,omitempty"`      // it gets no verdicts from the operator
 	BarrierStuck bool `json:"barrierStuck,omitempty"` // so it charges nobody
@@ -112,7 +115,8 @@ func ParseHeartbeat(chain protocol.Hash, signed []byte, isEnrolled func(protocol
 	if !valid {
 		return nil, protocol.BadSignature.With("the gate did not sign this heartbeat")
 	}
-	if json.Unmarshal(content[headSize:], h) != nil || h.Unsettled < 0 || h.Unsettled > maxGateLimit || !h.Total.isValid() || !h.Recent.isValid() {
+	if json.Unmarshal(content[headSize:], h) != nil || h.Unsettled < 0 || h.Unsettled > maxGateLimit || !slices.Contains([]Mode{Normal, HeldOpen, HeldShut}, h.Mode) ||
+		!h.Total.isValid() || !h.Recent.isValid() {
 		return nil, protocol.Malformed.With("the heartbeat cannot be read")
 	}
 	return h, checkPost(h.Role, h.Place)
@@ -130,6 +134,7 @@ func (t Tally) isValid() bool {
 // Reply is the office's answer to a heartbeat.
 type Reply struct {
 	TimeMs int64 `json:"timeMs"`
+	Directive
 }
 
 // Sign returns the answer to one signed heartbeat, which is good for no other.
@@ -174,7 +179,8 @@ func (g *Gate) beat(ctx context.Context, timeout time.Duration, stopping bool) e
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	agency := g.config.Bulletin.Agency()
-	signed := g.heartbeat(stopping).Sign(agency.Chain, g.config.Key)
+	heartbeat := g.heartbeat(stopping)
+	signed := heartbeat.Sign(agency.Chain, g.config.Key)
 	asked := time.Now()
 	answer, err := monitor.Heartbeat(ctx, signed)
 	if err != nil {
@@ -185,6 +191,7 @@ func (g *Gate) beat(ctx context.Context, timeout time.Duration, stopping bool) e
 		return err
 	}
 	g.config.Bulletin.clock.hear(time.UnixMilli(reply.TimeMs), time.Since(asked))
+	g.takeDirective(heartbeat, reply.Directive)
 	return nil
 }
 

@@ -72,9 +72,9 @@ func (c *officeClient) Upload(ctx context.Context, signed []byte) ([]byte, error
 
 // Heartbeat is how a gate learns the time, so it must get through with none. It says nothing of any rider, and its answer is signed.
 func (c *officeClient) Heartbeat(ctx context.Context, signed []byte) ([]byte, error) {
-	answer, err := c.call(ctx, http.MethodPost, HeartbeatPath, signed, maxShortAnswer)
+	answer, err := c.call(ctx, http.MethodPost, HeartbeatPath, signed, maxReplySize)
 	if errors.Is(err, errCertificateDates) {
-		return c.callBy(ctx, c.undatedTransport(), http.MethodPost, HeartbeatPath, signed, maxShortAnswer)
+		return c.callBy(ctx, c.undatedTransport(), http.MethodPost, HeartbeatPath, signed, maxReplySize)
 	}
 	return answer, err
 }

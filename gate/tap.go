@@ -66,6 +66,13 @@ func (g *Gate) show(text, scan string, tell func(Verdict) bool) {
 		return tell(verdict)
 	}
 	t, refusal := g.read(text)
+	switch g.mode() {
+	case HeldOpen:
+		answer(t.waive(refusal))
+		return
+	case HeldShut:
+		refusal = Closed
+	}
 	if refusal != "" {
 		answer(t.reject(protocol.Hash{}, refusal))
 		return
@@ -104,6 +111,9 @@ func (g *Gate) read(text string) (*tap, protocol.Code) {
 	t.proof = code.Ticket.PayerProof
 	t.ID = t.Payment.ID(t.agency.Chain)
 	t.Shown = code.Time
+	if t.Role != Exit && g.directives.present.Load().revokes(t.Payment.From) { // whoever is inside must get out
+		return t, Revoked
+	}
 	if refusal := t.agency.checkFare(&code); refusal == WrongPayee || refusal != "" && t.Role == Entry {
 		return t, refusal
 	}
@@ -126,6 +136,14 @@ func (t *tap) reject(id protocol.Hash, refusal protocol.Code) Verdict {
 		_ = g.record(t.entry, Unreadable, refusal)
 	}
 	return staysShut(id, refusal)
+}
+
+// waive opens for any scan, even if the journal has failed. A code that would have passed is recorded, as an exit's is.
+func (t *tap) waive(refusal protocol.Code) Verdict {
+	if refusal == "" {
+		_ = t.note(Seen, "") // a failure lasts, and Run returns it
+	}
+	return opens(protocol.Hash{}, 0, false)
 }
 
 // notePassage records that the barrier or the page has acknowledged an opening. A repeat changes nothing.

@@ -8,6 +8,8 @@ const (
 	WrongFare   protocol.Code = "wrong_fare"
 	StaleCode   protocol.Code = "stale_code"
 	OutOfOrder  protocol.Code = "out_of_order" // the journal cannot be written, the barrier is stuck, or the gate is stopping
+	Closed      protocol.Code = "closed"       // by the control room
+	Revoked     protocol.Code = "revoked"      // likewise
 	NoPass      protocol.Code = "no_pass"      // this and the rest are given only when there is no verdict
 	NoStanding  protocol.Code = "no_standing"
 	ShortTicket protocol.Code = "short_ticket"
@@ -64,6 +66,10 @@ func advice(code protocol.Code) string {
 		return "The network is down, and this account cannot pay later. The wallet says why."
 	case KeyLimit:
 		return "The network is down, and this account has had all the rides that can be paid later."
+	case Closed:
+		return "This gate is closed."
+	case Revoked:
+		return "This phone has been reported lost or stolen. Ask the staff for help."
 	case GateLimit, OutOfOrder:
 		return "Use another gate."
 	default:

@@ -17,6 +17,7 @@ const pages = [
   { name: "vendor", file: "vendor.html", title: "Vendor" },
   { name: "explorer", file: "explorer.html", title: "Explorer" },
   { name: "gate", file: "gate.html", title: "Gate" },
+  { name: "control", file: "control.html", title: "Control room" },
   { name: "demo", file: "demo.html", title: "Demo" },
 ];
 
@@ -88,8 +89,8 @@ async function standalonePage(): Promise<string> {
 
 /** It names every file by its hash, so that a change to any of them makes browsers fetch the new build. */
 async function serviceWorker(files: Map<string, Buffer>): Promise<string> {
-  // The explorer and the demo are of no use without their site.
-  const kept = [...files].filter(([name]) => !/^(explorer|demo)\./.test(name));
+  // The explorer, the control room and the demo are of no use without their site.
+  const kept = [...files].filter(([name]) => !/^(explorer|control|demo)\./.test(name));
   const hashes = Object.fromEntries(kept.map(([name, content]) => [name, digest(content)]));
   const { outputFiles } = await build({
     ...common,

@@ -67,7 +67,7 @@ func (r *rider) gatesQuestion() func(context.Context) (*control.Summary, error) 
 		return nil
 	}
 	asker, err := officeIn(r.dir)
-	if errors.Is(err, errNoOffice) {
+	if errors.Is(err, protocol.NotFound) {
 		return nil
 	}
 	return func(ctx context.Context) (*control.Summary, error) {
@@ -132,6 +132,9 @@ func chainFacts(report *health.Report) (facts table) {
 	facts.add("queue", queue)
 	facts.add("locked", fmt.Sprintf("%v = %v in final balances + %v in deposits not yet final + %v unclaimed + %v claimed",
 		c.Locked, c.Supply, c.Locked-c.Supply-c.Burned, c.Burned-c.Claimed, c.Claimed))
+	if c.Float != nil {
+		facts.add("float", *c.Float)
+	}
 	facts.add("epoch", describeEpoch(c.Mandate, c.FinalMandate))
 	facts.add("signer", c.Mandate.Sequencer)
 	if c.Mandate.Epoch > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/office"
+	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -48,6 +49,9 @@ func (a *app) rideCommand() *cobra.Command {
 		if err != nil {
 			r.Note("This code has no pass, and so needs the operator: %v", err)
 		}
+		if ahead := aheadOfOffice(asking, agency); ahead.Abs() > gate.ClockTolerance {
+			r.Note("This machine's clock is %s by the office's, and a gate takes a code only within %v.", control.DescribeSkew(ahead), gate.MaxCodeAge)
+		}
 		ctx, cancel := r.promptly(ctx)
 		defer cancel()
 		terms, err := r.Terms(ctx)
@@ -67,6 +71,15 @@ func (a *app) rideCommand() *cobra.Command {
 		text := code.Text(agency.Chain)
 		return r.Print(map[string]any{"code": text, "id": signed.ID}, "%s", text)
 	})
+}
+
+// aheadOfOffice returns how far this machine's clock is ahead, or 0 if the office does not say.
+func aheadOfOffice(ctx context.Context, agency *gate.Agency) time.Duration {
+	var told struct{ TimeMs int64 }
+	if (office.Client{Agency: agency}).GetJSON(ctx, control.TimePath, &told) != nil {
+		return 0
+	}
+	return time.Since(time.UnixMilli(told.TimeMs))
 }
 
 // rideHeight is the height of terms, but if that is a guess it trails the clock by less.

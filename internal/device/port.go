@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
@@ -22,6 +23,7 @@ func Input(file *os.File) (io.Reader, error) {
 	if _, err := term.MakeRaw(int(file.Fd())); err != nil {
 		return nil, fmt.Errorf("putting %s in raw mode: %w", file.Name(), err)
 	}
+	signal.Ignore(unix.SIGHUP) // to systemd, an end by that is a clean one
 	return endless{file}, nil
 }
 

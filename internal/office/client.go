@@ -13,8 +13,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// maxJSONAnswer is room for a report in which every one of 100,000 gates is silent.
-const maxJSONAnswer = 16 << 20
+// maxJSONAnswer is room for a report on every one of 100,000 gates.
+const maxJSONAnswer = 64 << 20
 
 // Client asks an office what a wallet or its administrator may.
 type Client struct {
@@ -25,7 +25,12 @@ type Client struct {
 
 // Get hands the answer at a path to read.
 func (c Client) Get(ctx context.Context, path string, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(c.Agency.Office)+path, nil)
+	return c.Call(ctx, http.MethodGet, path, nil, read)
+}
+
+// Call is Get for any method, with a body that may be nil.
+func (c Client) Call(ctx context.Context, method, path string, body io.Reader, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, rpc.URL(c.Agency.Office)+path, body)
 	if err != nil {
 		return protocol.Malformed.With("the office's address: %v", err)
 	}

@@ -29,4 +29,4 @@ A phone cannot tell that its clock was corrected while the wallet was shut. Afte
 
 We first meant a wrong clock on a node to make `status` say `degraded`. It no longer keeps any rider out, so it is a warning, with the node's name, and an alert.
 
-`kestrel ride` still dates its code by its own machine.
+`kestrel ride` still dates its code by its own machine, and warns if that is not the office's time.

@@ -16,6 +16,7 @@ We chose the heartbeat. `internal/office/control` reads none of the books. Its s
 
 ## Choices within it
 
+- **Commands ride on the reply,** so they need no connection of their own. A hold has an end, so that a bus which is cut off does not stay open. The list of revoked phones is sent only to a gate that names another.
 - **Off is not silent.** Buses park, and a gate may be run once for each scan. A gate says that it is stopping, and only that is stored.
 - **Refusals are counted by rider,** so one rider who tries ten times is no fault of the gate's. The window is rebuilt from the journal at a start.
 - **Names need a token,** since a cheat would like to know which gates are cut off.

@@ -67,11 +67,20 @@ func Open(env *node.Env, config Config) (*Service, error) {
 	operator := client.NewGate(gateways(), options(deploy.Gateway)...)
 	s := &Service{env: env, gatesFault: config.GatesFault, hangUps: []func(){base.Close, follower.Close, operator.Close}}
 	var err error
+	s.Control, err = control.Open(control.Config{
+		Dir: disk.Dir(config.Dir), Key: config.Key, Gates: config.Gates, Account: operator.Account, Log: env.Log,
+		Agency: func() *gate.Agency { return s.Agency() }, // the office is opened next
+		Height: func() protocol.Height { return s.Height() },
+	})
+	if err != nil {
+		s.hangUp()
+		return nil, fmt.Errorf("opening the control room: %w", err)
+	}
 	s.Office, err = office.Open(office.Config{
 		Dir:      config.Dir,
 		Key:      config.Key,
 		Terms:    terms,
-		Gates:    config.Gates,
+		Gates:    s.Control.Trusted,
 		Overlap:  config.Overlap,
 		Base:     base,
 		Blocks:   fate.FinalBlocks{Base: base},
@@ -83,13 +92,6 @@ func Open(env *node.Env, config Config) (*Service, error) {
 	if err != nil {
 		s.hangUp()
 		return nil, fmt.Errorf("opening the office: %w", err)
-	}
-	s.Control, err = control.Open(control.Config{
-		Dir: disk.Dir(config.Dir), Key: config.Key, Agency: s.Agency, Gates: config.Gates, Height: s.Height, Account: operator.Account, Log: env.Log,
-	})
-	if err != nil {
-		s.hangUp()
-		return nil, errors.Join(fmt.Errorf("opening the control room: %w", err), s.Close())
 	}
 	env.Metrics.MustRegister(s.Control)
 	return s, nil
@@ -126,6 +128,7 @@ func (s *Service) Serve(ctx context.Context) error {
 	})
 	handler := s.Handler(func(r *http.Request) error { return node.CheckAdmin(r.Context()) })
 	server.HandlePublic("/agency/", server.NoteAdmin(limitUploads(handler)))
+	server.HandleFunc("GET "+control.PagePath, control.ServePage)
 	s.env.Log.Info("refunds come from the agency's account", "address", s.Agency().Key)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.Run(ctx) })

@@ -62,6 +62,8 @@ var checks = slices.Concat([]check{
 	{code: "most_gates_off", health: Degraded, find: (*Report).mostGatesOff},
 	{code: "metrics_unread", health: Degraded, find: (*Report).unreadMetrics},
 	{code: "gates_unread", health: Degraded, find: (*Report).unreadGates},
+	{code: "float_short", health: Healthy, find: (*Report).shortFloat},
+	{code: "gates_held", health: Healthy, find: (*Report).heldGates},
 	{code: "node_clock_wrong", health: Healthy, find: (*Report).wrongClocks},
 })
 

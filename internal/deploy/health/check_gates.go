@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -88,6 +89,14 @@ func (r *Report) mostGatesOff() []Finding {
 	}
 	return problem("%d of %d gates have been switched off", r.Gates.States[control.Off], r.Gates.Enrolled).
 		so("unless the network is closed, start them; `kestrel control gates` lists them")
+}
+
+func (r *Report) heldGates() []Finding {
+	if r.Gates == nil || len(r.Gates.Held) == 0 {
+		return nil
+	}
+	return problem("staff are holding %d gates open, and %d shut", r.Gates.Held[gate.HeldOpen], r.Gates.Held[gate.HeldShut]).
+		so("once there is no more need, run `kestrel control resume`")
 }
 
 // unreadGates leaves an office that does not answer at all to absences.

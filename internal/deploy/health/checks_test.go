@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // scene is a sound cluster, with a node of each role at each of three sites.
@@ -115,17 +116,40 @@ func TestEachTroubleIsNamedWithItsRemedy(t *testing.T) {
 			s.node("sequencer:2").vitals = vitals{roundTrip: 200400 * time.Microsecond, electionTimeout: 160 * time.Millisecond}
 		}, Failing, "no_gateway too_far_apart node_absent", `round-trip = "200ms"`},
 		{"a member moved", func(s *scene) { s.node("sequencer:2").Site = "north" }, Degraded, "site_has_majority", "north holds a majority of the sequencer"},
+		{"a slow disk", func(s *scene) {
+			s.node("sequencer:0").vitals.write = 2 * time.Millisecond
+			s.node("sequencer:1").vitals.write = 80 * time.Millisecond
+		}, Degraded, "disk_slow", "sequencer:1 takes 80ms"},
+		{"disks that are all middling", func(s *scene) {
+			s.node("sequencer:0").vitals.write = 60 * time.Millisecond
+			s.node("sequencer:1").vitals.write = 80 * time.Millisecond
+		}, Healthy, "", ""},
+		{"an old certificate", func(s *scene) { s.node("base:1").vitals.certificateLeft = new(72 * time.Hour) }, Degraded, "certificate_expiring", "base:1 has 3 days"},
+		{"a wrong clock", func(s *scene) {
+			s.node("base:0").vitals.skew = new(time.Second)
+			s.node("base:1").vitals.skew = new(90 * time.Second)
+		}, Healthy, "node_clock_wrong", "base:1 is 1m29s fast"},
+		{"a wrong clock here", func(s *scene) {
+			s.node("base:0").vitals.skew = new(time.Hour)
+			s.node("base:1").vitals.skew = new(time.Hour)
+		}, Healthy, "node_clock_wrong", "this machine is 1h0m0s slow"},
+		{"a float that is nearly all needed", func(s *scene) {
+			s.Chain.Mandate.Version5From = new(protocol.Height(0))
+			s.Chain.Float = new(protocol.Amount(1000_00))
+			s.node("sequencer:0").vitals.freeFloat = new(protocol.Amount(5_00))
+		}, Healthy, "float_short", "all but 5.00"},
 		{"no metrics", func(s *scene) { s.node("gateway:0").vitals.unread = true }, Degraded, "metrics_unread", "gateway:0 gave no metrics"},
 	} {
 		s := newScene()
 		c.spoil(s)
 		s.assess()
 		var codes []string
-		for _, finding := range s.Findings {
+		said := slices.Concat(s.Findings, s.Warnings)
+		for _, finding := range said {
 			codes = append(codes, finding.Code)
 		}
-		if s.Health != c.health || strings.Join(slices.Compact(codes), " ") != c.codes || !strings.Contains(fmt.Sprint(s.Findings), c.says) {
-			t.Errorf("%s: got %s %q, want %s for %s, saying %q", c.name, s.Health, s.Findings, c.health, c.codes, c.says)
+		if s.Health != c.health || strings.Join(slices.Compact(codes), " ") != c.codes || !strings.Contains(fmt.Sprint(said), c.says) {
+			t.Errorf("%s: got %s %q, want %s for %s, saying %q", c.name, s.Health, said, c.health, c.codes, c.says)
 		}
 	}
 }

@@ -61,6 +61,8 @@ type Chain struct {
 	Burned      protocol.Amount     `json:"burned"`
 	Claimed     protocol.Amount     `json:"claimed"`
 
+	Float *protocol.Amount `json:"float,omitempty"` // some 40 blocks ago; nil before version 5, or if it could not be read
+
 	Mandate      Mandate `json:"mandate"` // at the tip
 	FinalMandate Mandate `json:"final_mandate"`
 }
@@ -276,6 +278,9 @@ func askChain(ctx context.Context, base *client.Base, ageMs int64) *Chain {
 
 		Mandate:      ShowMandate(state.Mandate),
 		FinalMandate: ShowMandate(state.FinalMandate),
+	}
+	if chain.hasFloat() {
+		chain.Float = askFloat(ctx, base)
 	}
 	if chain.Queued > 0 {
 		if oldest, _, err := base.Queue(ctx, tip.Inbox.Clock+1, tip.Height, 1); err == nil && len(oldest) > 0 {

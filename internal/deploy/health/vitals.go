@@ -43,6 +43,7 @@ type vitals struct {
 	write                      time.Duration // of a replica's log, lately
 
 	// These are nil if it did not say.
+	freeFloat                              *protocol.Amount
 	skew                                   *time.Duration // how far its clock is ahead of this machine's
 	certificateLeft, publicCertificateLeft *time.Duration // by its own clock
 }
@@ -167,6 +168,7 @@ func (m metrics) vitals() vitals {
 		stalled:             m.value("kestrel_node_stalled_ratio"),
 		write:               seconds("kestrel_replica_recent_write_seconds"),
 
+		freeFloat:             m.freeFloat(),
 		certificateLeft:       m.timeUntil("kestrel_certificate_expiry_timestamp_seconds"),
 		publicCertificateLeft: m.timeUntil("kestrel_public_certificate_expiry_timestamp_seconds"),
 	}

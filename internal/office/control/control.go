@@ -1,5 +1,5 @@
 // Package control is an agency's control room. It hears the heartbeats of gates, tells them the time, and says which
-// of them keep riders out. It stands beside the office and reads none of its books, so it works while those are stuck.
+// of them keep riders out. It passes on what staff command. It stands beside the office and reads none of its books, so it works while those are stuck.
 //
 // What gates have said is held in memory, and after a restart they say it again within one interval.
 // [Room.Summary] gathers it, and faults.go judges each gate by a pure function (journal/decisions/563).
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -41,7 +42,12 @@ type Config struct {
 type Room struct {
 	config Config
 
+	commanding sync.Mutex // held, before mu, by whoever changes what is commanded
+	commanded  atomic.Pointer[Commanded]
+	trusted    atomic.Pointer[trustedGates]
+
 	mu            sync.Mutex
+	day           []Period // oldest first
 	posts         map[protocol.Key]*post
 	total         gate.Tally   // since the start
 	unopened      protocol.Key // the payee, if the operator's last word was that its account is not open
@@ -62,7 +68,7 @@ type post struct {
 	offlineAt, unreportedAt, unbriefedAt, behindAt time.Time
 }
 
-// Open needs no network.
+// Open needs no network, and calls no function of its config.
 func Open(config Config) (*Room, error) {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
@@ -70,17 +76,16 @@ func Open(config Config) (*Room, error) {
 	}
 	r := &Room{config: config, posts: map[protocol.Key]*post{}}
 	r.loadStopped()
-	r.survey()
-	return r, nil
+	return r, r.loadCommands()
 }
 
 // Run watches the payee's account until ctx ends.
 func (r *Room) Run(ctx context.Context) {
 	defer r.storeStopped()
 	for {
+		r.Summary() // so that a new gate's silence is timed from its enrolment, and the day is plotted
 		r.checkPayee(ctx)
 		r.storeStopped()
-		r.Summary() // so that a new gate's silence is timed from its enrolment
 		if !await.Sleep(ctx, r.config.Agency().HeartbeatInterval()) {
 			return
 		}
@@ -106,13 +111,17 @@ func (r *Room) checkPayee(ctx context.Context) {
 // Heartbeat implements [gate.Monitor].
 func (r *Room) Heartbeat(_ context.Context, signed []byte) ([]byte, error) {
 	agency := r.config.Agency()
-	beat, err := gate.ParseHeartbeat(agency.Chain, signed, func(key protocol.Key) bool { return r.config.Gates()[key] != "" })
+	names := r.config.Gates()
+	beat, err := gate.ParseHeartbeat(agency.Chain, signed, func(key protocol.Key) bool { return names[key] != "" })
 	if err != nil {
 		return nil, fmt.Errorf("reading a heartbeat: %w", err)
 	}
 	now := r.config.Now()
-	r.hear(beat, now, beat.Serial < agency.Serial)
-	reply := gate.Reply{TimeMs: now.UnixMilli()}
+	commanded := r.commanded.Load()
+	if commanded.Gates[beat.Gate] == "" { // a thief's word counts for nothing
+		r.hear(beat, now, beat.Serial < agency.Serial)
+	}
+	reply := gate.Reply{TimeMs: now.UnixMilli(), Directive: commanded.directiveFor(beat, names[beat.Gate], now)}
 	return reply.Sign(r.config.Key, signed), nil
 }
 
@@ -134,6 +143,10 @@ func (r *Room) hear(beat *gate.Heartbeat, now time.Time, isBehind bool) {
 	for reason, count := range beat.Total.Refused {
 		r.total.Add(reason, since(counted.Total.Refused[reason], count))
 	}
+	period := r.period()
+	period.Opened += since(counted.Total.Opened, beat.Total.Opened)
+	period.Refused += since(counted.Total.Refusals(), beat.Total.Refusals())
+	period.WaitMs += since(counted.WaitMs, beat.WaitMs)
 	r.stoppedIsNews = r.stoppedIsNews || beat.Stopping || p.last.Stopping
 	p.last = *beat
 	p.heardAt = time.Now()

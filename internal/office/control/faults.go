@@ -47,7 +47,7 @@ const (
 // ridersOwn are the refusals that a sound gate gives every day.
 var ridersOwn = []protocol.Code{
 	protocol.Malformed, protocol.TooLarge, protocol.BadSignature, protocol.BadPayerProof, protocol.WrongKind, protocol.AlreadyUsed, protocol.Spent,
-	protocol.InsufficientFunds, protocol.UnknownAccount, protocol.Declined, protocol.Busy,
+	protocol.InsufficientFunds, protocol.UnknownAccount, protocol.Declined, protocol.Busy, gate.Revoked,
 }
 
 // Fault is one thing that is wrong at one gate.
@@ -64,6 +64,7 @@ const (
 	Running State = "running"
 	Off     State = "off" // it said that it was stopping
 	Lost    State = "silent"
+	Revoked State = "revoked"
 )
 
 // moment is what every gate is judged against.
@@ -135,7 +136,7 @@ func (m moment) faultsOf(p *post) (faults []Fault) {
 }
 
 func isRefusing(recent gate.Tally) bool {
-	refusals := recent.Refusals()
+	refusals := recent.Refusals() - recent.Refused[gate.Closed]
 	notTheirs := refusals
 	for _, reason := range ridersOwn {
 		notTheirs -= recent.Refused[reason]

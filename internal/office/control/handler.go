@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -15,7 +16,40 @@ const (
 	TimePath    = "/agency/time"
 	SummaryPath = "/agency/control/summary"
 	GatesPath   = "/agency/control/gates"
+	BoardPath   = "/agency/control/board"
+	CommandPath = "/agency/control/command"
 )
+
+const (
+	maxCommandSize = 1 << 10
+	// administrator is the name under which whoever has the operator's token acts.
+	administrator = "the administrator"
+)
+
+// staff returns who has made a request.
+func (r *Room) staff(request *http.Request, admit func(*http.Request) error) (string, error) {
+	token := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
+	if !strings.HasPrefix(token, TokenPrefix) {
+		return administrator, admit(request)
+	}
+	if name := r.commanded.Load().staffWith(token); name != "" {
+		return name, nil
+	}
+	return "", protocol.Forbidden.With("that token is nobody's")
+}
+
+func (r *Room) serveCommand(request *http.Request, by string) (any, error) {
+	var command Command
+	decoder := json.NewDecoder(io.LimitReader(request.Body, maxCommandSize))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&command); err != nil {
+		return nil, protocol.Malformed.With("a command is at most %d bytes of JSON: %v", maxCommandSize, err)
+	}
+	if (command.Action == AddStaff || command.Action == RemoveStaff) && by != administrator {
+		return nil, protocol.Forbidden.With("only the administrator can add or remove staff")
+	}
+	return r.Obey(command, by)
+}
 
 // Mount adds the room's calls to those of an office. admit refuses a request that is not the administrator's.
 func (r *Room) Mount(mux *http.ServeMux, admit func(*http.Request) error) {
@@ -36,17 +70,29 @@ func (r *Room) Mount(mux *http.ServeMux, admit func(*http.Request) error) {
 		return map[string]int64{"timeMs": r.config.Now().UnixMilli()}, nil
 	})
 	handle("GET "+SummaryPath, func(request *http.Request) (any, error) {
-		if admit(request) != nil {
+		if _, err := r.staff(request, admit); err != nil {
 			return r.Summary().Public(), nil
 		}
 		return r.Summary(), nil
 	})
-	handle("GET "+GatesPath, func(request *http.Request) (any, error) {
-		if err := admit(request); err != nil {
-			return nil, err
+	forStaff := func(pattern string, serve func(request *http.Request, by string) (any, error)) {
+		handle(pattern, func(request *http.Request) (any, error) {
+			by, err := r.staff(request, admit)
+			if err != nil {
+				return nil, err
+			}
+			return serve(request, by)
+		})
+	}
+	forStaff("GET "+GatesPath, func(*http.Request, string) (any, error) { return r.Rows(), nil })
+	forStaff("GET "+BoardPath, func(request *http.Request, _ string) (any, error) {
+		query := request.URL.Query()
+		if query.Has("place") {
+			return r.Board(new(query.Get("place")), query.Get("find")), nil
 		}
-		return r.Rows(), nil
+		return r.Board(nil, query.Get("find")), nil
 	})
+	forStaff("POST "+CommandPath, r.serveCommand)
 }
 
 // respond writes bytes as they are, and anything else as JSON.

@@ -31,7 +31,7 @@ func (r *Room) Collect(metrics chan<- prometheus.Metric) {
 	gauge := func(metric *prometheus.Desc, value int, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
 	}
-	for _, state := range []State{Awaited, Running, Off, Lost} {
+	for _, state := range []State{Awaited, Running, Off, Lost, Revoked} {
 		gauge(gatesMetric, s.States[state], string(state))
 	}
 	for _, kind := range Kinds {

@@ -26,6 +26,8 @@ type Summary struct {
 	Total     gate.Tally      `json:"total"`     // since the office started
 	Troubles  []Trouble       `json:"troubles"`  // the gravest first
 
+	Held map[gate.Mode]int `json:"held,omitempty"` // by staff, as each gate last said
+
 	UnopenedPayee protocol.Key `json:"unopenedPayee,omitzero"`
 	// OfficeSkewMs is how far the office's clock is ahead, if most of several gates agree that it is wrong.
 	OfficeSkewMs int64 `json:"officeSkewMs,omitempty"`
@@ -51,9 +53,10 @@ type Row struct {
 	Place     string          `json:"place"`
 	Role      gate.Role       `json:"role"`
 	State     State           `json:"state"`
-	QuietMs   int64           `json:"quietMs"` // since its last heartbeat, or since the office began to wait for one
-	Total     gate.Tally      `json:"total"`   // since the gate started
-	WaitMs    uint64          `json:"waitMs"`  // of all those
+	Held      gate.Mode       `json:"held,omitempty"` // as it last said
+	QuietMs   int64           `json:"quietMs"`        // since its last heartbeat, or since the office began to wait for one
+	Total     gate.Tally      `json:"total"`          // since the gate started
+	WaitMs    uint64          `json:"waitMs"`         // of all those
 	Unsettled int             `json:"unsettled"`
 	AtRisk    protocol.Amount `json:"atRisk"`
 	Faults    []Fault         `json:"faults,omitempty"`
@@ -84,12 +87,18 @@ func (r *Room) Rows() []Row {
 func (r *Room) survey() []Row {
 	enrolled := r.config.Gates()
 	at := moment{now: time.Now(), agency: r.config.Agency(), height: r.config.Height()}
+	revoked := r.commanded.Load().Gates
 	rows := make([]Row, 0, len(enrolled))
 	for key, name := range enrolled {
 		r.mu.Lock()
 		p := *r.postOf(key)
 		r.mu.Unlock()
+		if revoked[key] != "" {
+			rows = append(rows, Row{Name: name, Address: key, Place: p.last.Place, Role: p.last.Role, State: Revoked})
+			continue
+		}
 		rows = append(rows, Row{
+			Held: p.last.Mode,
 			Name: name, Address: key, Place: p.last.Place, Role: p.last.Role, State: at.stateOf(&p), QuietMs: max(0, at.now.Sub(p.heardAt).Milliseconds()),
 			Total: p.last.Total, WaitMs: p.last.WaitMs, Unsettled: p.last.Unsettled, AtRisk: protocol.Amount(p.last.Unsettled) * at.agency.Fare,
 			Faults: at.faultsOf(&p), skew: p.skew,
@@ -117,6 +126,9 @@ func (r *Room) Summary() *Summary {
 	payee := r.config.Agency().Payee
 	r.mu.Lock()
 	s.Total = gate.Tally{Opened: r.total.Opened, Refused: maps.Clone(r.total.Refused)}
+	period := r.period()
+	period.AtRisk = max(period.AtRisk, s.AtRisk)
+	period.Silent = max(period.Silent, s.States[Lost])
 	if r.unopened == payee {
 		s.UnopenedPayee = payee
 	}
@@ -127,7 +139,7 @@ func (r *Room) Summary() *Summary {
 }
 
 func summarize(rows []Row) *Summary {
-	s := &Summary{Enrolled: len(rows), States: map[State]int{}, Troubles: []Trouble{}}
+	s := &Summary{Enrolled: len(rows), States: map[State]int{}, Held: map[gate.Mode]int{}, Troubles: []Trouble{}}
 	troubles := map[Kind]*Trouble{}
 	var skews []time.Duration
 	for i := range rows {
@@ -137,6 +149,9 @@ func summarize(rows []Row) *Summary {
 		s.AtRisk += row.AtRisk
 		if row.State == Running {
 			skews = append(skews, row.skew)
+		}
+		if row.State == Running && row.Held != gate.Normal {
+			s.Held[row.Held]++
 		}
 		for _, fault := range row.Faults {
 			if troubles[fault.Kind] == nil {
@@ -185,6 +200,7 @@ func agreedSkew(skews []time.Duration) time.Duration {
 // Public returns a copy with no names, since a cheat would like to know which gates are cut off.
 func (s *Summary) Public() *Summary {
 	public := *s
+	public.Held = nil
 	public.Troubles = slices.Clone(s.Troubles)
 	for i := range public.Troubles {
 		public.Troubles[i].Gates = nil
