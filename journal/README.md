@@ -150,7 +150,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [164](decisions/164-what-status-goes-by.md) | What does `status` go by? |
 | [165](decisions/165-what-a-fault-costs-a-rider.md) | What does a fault cost a rider now? |
 | [166](decisions/166-what-a-round-costs.md) | How is a Raft round made cheaper? |
-| [158](decisions/158-a-restart-while-a-member-is-dead.md) | How can a member restart while another is dead? |
+| [158](decisions/158-a-restart-while-a-member-is-dead.md) | How can a member restart while another is dead? (Replaced by 570) |
 | [169](decisions/169-good-standing.md) | How does a gate with no operator know who may ride? |
 | [170](decisions/170-settling-behind-live-taps.md) | How do 9,000 gates settle an outage without causing another? |
 | [171](decisions/171-the-offices-store.md) | What holds the office's books? |
@@ -268,6 +268,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [540](decisions/540-what-the-pages-stopped-guessing.md) | What do the pages do in place of guessing which payments are one purchase? |
 | [541](decisions/541-one-copy-of-the-pages-state.md) | Where do the pages keep their state? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
+| [570](decisions/570-joining-on-a-fresh-entry.md) | How does a member rejoin while another is dead, with no trust in any disk or clock? |
+| [571](decisions/571-a-lost-site-and-then-a-crash.md) | Can a lost site and then a crash be survived with no person? |
 
 ## Incidents
 

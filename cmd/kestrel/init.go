@@ -50,6 +50,7 @@ The cold key, secrets/cold.key, replaces a lost or stolen sequencer key: see
 kestrel appoint. No node needs it, so keep it offline. A development chain has a
 well-known one instead.
 
+Give each group five members: with three, one dead member and one restart stop it.
 Base nodes and sequencer replicas also listen for their peers, 100 ports above
 their API.
 
@@ -74,10 +75,10 @@ func (a *app) initCommand() *cobra.Command {
 		Long:    initHelp,
 		Example: `  kestrel init --topology topology.toml --dir chain
   kestrel init --development
-  kestrel init --accounts riders.csv --base a:7400,b:7400,c:7400 \
-      --sequencers d:7407,e:7407,f:7407 --gateways g:7403 --followers h:7405`,
+  kestrel init --accounts riders.csv --base a:7400,b:7400,c:7400,d:7400,e:7400 \
+      --sequencers f:7407,g:7407,h:7407,i:7407,j:7407 --gateways k:7403 --followers l:7405`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			if topologyPath != "" {
 				return a.initTopology(topologyPath, update)
 			} else if update {
@@ -108,6 +109,12 @@ func (a *app) initCommand() *cobra.Command {
 			for _, list := range [][]string{base, sequencers, layout.Gateways, layout.Followers} {
 				trimEach(list)
 			}
+			if !command.Flags().Changed("base") {
+				base = loopbackGroup(params.Development, 7400, 7401, 7402, 7411, 7412)
+			}
+			if !command.Flags().Changed("sequencers") {
+				sequencers = loopbackGroup(params.Development, 7407, 7408, 7409, 7413, 7414)
+			}
 			layout.Base = deploy.WithPeerPorts(base)
 			layout.Sequencers = deploy.WithPeerPorts(sequencers)
 			file, err := deploy.Init(a.dir, layout, genesis)
@@ -121,10 +128,10 @@ func (a *app) initCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&base, "base", []string{"127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"}, "each base node's API address")
+	flags.StringSliceVar(&base, "base", nil, "each base node's API address"+defaultMembers)
 	flags.StringSliceVar(&layout.Gateways, "gateways", []string{"127.0.0.1:7403", "127.0.0.1:7404"}, "each gateway's address")
 	flags.StringSliceVar(&layout.Followers, "followers", []string{"127.0.0.1:7405", "127.0.0.1:7406"}, "each follower's address")
-	flags.StringSliceVar(&sequencers, "sequencers", []string{"127.0.0.1:7407", "127.0.0.1:7408", "127.0.0.1:7409"}, "each sequencer replica's API address")
+	flags.StringSliceVar(&sequencers, "sequencers", nil, "each sequencer replica's API address"+defaultMembers)
 	flags.StringVar(&roundTrip, "round-trip", "", "the longest `time` there and back between two nodes; elections are timed by it")
 	flags.StringVar(&accounts, "accounts", "", "a CSV `file` of the first accounts")
 	// It allows ready-made accounts, injected faults and mining on demand. It is off because anyone can sign with the
@@ -150,6 +157,19 @@ func (a *app) initCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	return command
+}
+
+const defaultMembers = " (default: five on this machine, or three for a development chain)"
+
+// loopbackGroup returns the addresses of a group that the flags do not name.
+func loopbackGroup(development bool, ports ...int) (addresses []string) {
+	if development {
+		ports = ports[:3]
+	}
+	for _, port := range ports {
+		addresses = append(addresses, fmt.Sprint("127.0.0.1:", port))
+	}
+	return addresses
 }
 
 func (a *app) initTopology(path string, update bool) error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 
@@ -14,8 +13,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // memberCommand is the words for one change to a group.
@@ -29,7 +26,7 @@ var memberCommands = []memberCommand{
 	{change: admin.Add, short: "Make a node a member; list it in the cluster file, certify it and start it first", done: "is a member"},
 	{change: admin.Remove, short: "Take a node out of its group", done: "is no longer a member; retire it next, or a restart may wait for it"},
 	{change: admin.Lead, short: "Hand the lead to a node", done: "leads"},
-	{change: admin.Excuse, short: "Tell restarted nodes not to wait for one that is gone for good", done: "is excused; remove it next"},
+	{change: admin.Excuse, short: "Tell restarted nodes not to wait for one that is gone for good, or for a site that is down", done: "is excused; remove it next"},
 	{change: admin.Vouch, short: "Tell a restarted node that its disk is current; if it is not, payments may be lost", done: "has stopped waiting"},
 }
 
@@ -38,9 +35,11 @@ func (a *app) membersCommand() *cobra.Command {
 		Use:     "members",
 		Short:   "See and change the groups of base nodes and sequencer replicas",
 		GroupID: groupOperator,
-		Long: `A node cannot tell whether its own disk is old, so after a crash or a long stop it
-waits to hear from every other member. To replace a member that is dead for good:
-append the new machine to cluster.json on every machine, certify it, start it,
+		Long: `A node cannot tell whether its own disk is old, so after every start it waits
+until all the other members have answered, or have committed without it.
+
+To replace a member that is dead for good, append the new machine
+to cluster.json on every machine, certify it, start it,
 and run replace. Running nodes find it in their copy of the file. Retire what
 you replace or remove, or a later restart may wait for it.
 
@@ -54,8 +53,12 @@ Raft counts from 1: in the nodes' logs and messages, base:0 is "member 1".`,
 		RunE: func(command *cobra.Command, _ []string) error { return a.listMembers(command.Context()) },
 	})
 	for _, c := range memberCommands {
+		use := c.change.Name + " base:N|sequencer:N"
+		if c.change.Name == admin.Excuse.Name {
+			use += "|SITE"
+		}
 		members.AddCommand(&cobra.Command{
-			Use:   c.change.Name + " base:N|sequencer:N",
+			Use:   use,
 			Short: c.short,
 			Args:  cobra.ExactArgs(1),
 			RunE: func(command *cobra.Command, args []string) error {
@@ -102,15 +105,29 @@ func (a *app) changeMember(ctx context.Context, c memberCommand, name string) er
 	if err != nil {
 		return err // as it is: it names the cluster file, and the remedy
 	}
-	var told []string
-	err = a.waitOutFarewells(ctx, func() (err error) {
-		told, err = admin.Apply(ctx, file, c.change, name)
-		return err // as it is: it is written for the administrator
-	})
+	if c.change.Name == admin.Excuse.Name && admin.IsSite(file, name) {
+		return a.excuseSite(ctx, file, name)
+	}
+	told, err := admin.Apply(ctx, file, c.change, name)
 	if err != nil {
 		return usageIfUnlisted(err)
 	}
 	return a.Print(map[string]any{"node": name, "told": told}, "%s %s.", name, c.done)
+}
+
+func (a *app) excuseSite(ctx context.Context, file *deploy.File, site string) error {
+	done, err := admin.ExcuseSite(ctx, file, site)
+	if err != nil {
+		return err // as it is: it is written for the administrator
+	}
+	text := "Nobody was excused: no group that you administer waits for site " + site + "."
+	if len(done.Excused) > 0 {
+		text = "Nobody waits for " + strings.Join(done.Excused, " ") + " any more. They are still members, and rejoin when their site returns."
+	}
+	for _, role := range done.Remaining {
+		text += "\nThe " + role + " group waits too, so its administrator must run the same command."
+	}
+	return a.Print(done, "%s", text)
 }
 
 func (a *app) replaceMember(ctx context.Context, dead, replacement string) error {
@@ -118,22 +135,10 @@ func (a *app) replaceMember(ctx context.Context, dead, replacement string) error
 	if err != nil {
 		return err // as it is: it names the cluster file, and the remedy
 	}
-	if err := a.waitOutFarewells(ctx, func() error { return admin.Replace(ctx, file, dead, replacement) }); err != nil {
+	if err := admin.Replace(ctx, file, dead, replacement); err != nil {
 		return usageIfUnlisted(err)
 	}
 	return a.Print(map[string]any{"removed": dead, "added": replacement}, "%s has taken the place of %s.", replacement, dead)
-}
-
-// waitOutFarewells repeats a change, with all its checks, for as long as a node says that it has only just started.
-func (a *app) waitOutFarewells(ctx context.Context, change func() error) error {
-	err := change()
-	if protocol.CodeOf(err) == protocol.TooEarly {
-		a.Note("Waiting, for up to 75 s: %v", err)
-	}
-	for protocol.CodeOf(err) == protocol.TooEarly && await.Sleep(ctx, time.Second/2) {
-		err = change()
-	}
-	return err
 }
 
 func usageIfUnlisted(err error) error {

@@ -241,8 +241,6 @@ func openGroup(env *node.Env, cfg Config, m *machine.Machine) (*raft.Node, error
 		Dir:                cfg.Dir,
 		Listener:           listener,
 		Dial:               env.Dial,
-		FarewellLifetime:   membership.FarewellLifetime(cfg.Genesis.Params.BlockTime),
-		Level:              m.Level,
 		Namer:              m,
 		Forward:            true,
 		Append:             true, // no tap waits for this log

@@ -178,7 +178,7 @@ func (g *group) startAll() {
 	}
 }
 
-// stop is as good as a kill, unless the group has farewells: a stopping node writes nothing and tells nobody.
+// stop is as good as a kill: a stopping node writes nothing and tells nobody.
 func (g *group) stop(ids ...raft.ID) {
 	g.t.Helper()
 	for _, id := range ids {

@@ -3,8 +3,8 @@
 //
 // Beyond Raft it enforces the restart rule (promise P8): a disk may be empty or
 // old without anyone knowing, so after every start a member polls all of its
-// peers before it votes or acknowledges anything. One that stopped cleanly has left
-// a farewell with a peer, and needs only a majority. Any other waits for a dead member,
+// peers before it votes or acknowledges anything. It joins once all have answered, or once
+// the others have committed a new entry without it. Until then it waits for a dead member,
 // and Status.Recovering says for whom; Excuse and Vouch are the administrator's ways out.
 //
 // This package is the shell: goroutines, a ticker and one lock. Below it are
@@ -32,9 +32,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
-	"github.com/kestrel-transit/kestrel/internal/raft/recovery"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -71,8 +69,6 @@ var (
 	ErrTooLarge = errors.New("the command is too large")
 	// ErrRecovering means that the restart rule holds this member back.
 	ErrRecovering = errors.New("recovering")
-	// ErrTooEarly means that Excuse or Vouch will be taken once the node has run a quarter longer than FarewellLifetime.
-	ErrTooEarly = recovery.ErrTooEarly
 	// ErrStopped means that Run has ended.
 	ErrStopped = errors.New("the replica has stopped")
 	// ErrDiscarded ends Run when the log could only stand in the group's way, and has been set aside.
@@ -139,11 +135,6 @@ type Config struct {
 	ReportsLoss bool
 	// Copied says that Dir is known to be a copy, and so may be old.
 	Copied bool
-	// FarewellLifetime is how soon after a clean stop a member must start, if it is not to wait for every peer.
-	// It must be the same at every start. With 0 there are no farewells.
-	FarewellLifetime time.Duration
-	// Level returns the group's level, and is needed with FarewellLifetime. At the released one no farewell is said, and no segment reused.
-	Level func() level.Level
 	// Forward makes a member that does not lead pass proposals to the one that does.
 	Forward bool
 	// Heartbeat and ElectionTimeout default to 50 ms and ten heartbeats.

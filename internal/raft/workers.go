@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
 	"github.com/kestrel-transit/kestrel/internal/raft/transport"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
@@ -86,9 +85,7 @@ func (n *Node) writeBlobs() error {
 
 func (n *Node) pruneFiles() error {
 	return serve(n, n.prunes, func(prune core.Prune) error {
-		if n.config.Level == nil || n.config.Level() > level.Released {
-			n.store.ReuseSegments(rand.Uint64() | 1)
-		}
+		n.store.ReuseSegments(rand.Uint64() | 1)
 		if err := n.store.Prune(prune.Segment, prune.Index); err != nil {
 			return diskError(n.config.Dir, "deleting old files", err)
 		}
@@ -287,14 +284,7 @@ func (n *Node) watchCondition() error {
 // peerHandler is the node as its transport sees it.
 type peerHandler struct{ *Node }
 
-func (h peerHandler) Receive(m *wire.Message) {
-	if !h.step(func(c *core.Core) { c.Receive(m) }) && m.Kind == wire.KindAnswer {
-		select {
-		case h.lastAnswers <- m:
-		default:
-		}
-	}
-}
+func (h peerHandler) Receive(m *wire.Message) { h.step(func(c *core.Core) { c.Receive(m) }) }
 
 func (h peerHandler) Unreachable(id ID) { h.step(func(c *core.Core) { c.Unreachable(id) }) }
 

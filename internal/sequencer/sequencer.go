@@ -333,8 +333,6 @@ func (s *sequencer) openReplica() (*raft.Node, error) {
 		// The base chain has all that empty replicas need in order to start again.
 		BootstrapWhenAllEmpty: true,
 		ReportsLoss:           true,
-		FarewellLifetime:      membership.FarewellLifetime(s.params.BlockTime),
-		Level:                 s.Level,
 		Copied:                copied,
 		Heartbeat:             heartbeat,
 		ElectionTimeout:       electionTimeout,

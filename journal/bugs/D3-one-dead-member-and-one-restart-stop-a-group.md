@@ -12,8 +12,10 @@ A member cannot know whether its disk is an old one, so it waits for every peer.
 
 ## Fix
 
-A member that stops cleanly leaves a farewell with one peer, and then needs only a majority ([158](../decisions/158-a-restart-while-a-member-is-dead.md)).
-A death and then a crash still stop a group of three, which no rule can prevent. That stays open.
+Groups have five members, and a restarted one joins once the others have committed a new entry without it ([570](../decisions/570-joining-on-a-fresh-entry.md)).
+For three it is a stated limit, which no rule can remove: the group stops until the dead member returns or a person acts, and loses nothing.
+
+For a while a member that stopped cleanly left a farewell with one peer, and then needed only a majority ([158](../decisions/158-a-restart-while-a-member-is-dead.md)). That could lose entries (N1362), and is deleted.
 
 Three earlier attempts were not kept.
 
@@ -45,6 +47,5 @@ Without notes A waits for C. So it trades a stop for lost data, and was not kept
 
 ## Tests
 
-- `TestOneDeadMemberAndOneRestart` and `TestAFarewellLetsNoBackupIn`, in `test/operating_test.go`
-- `farewell_test.go` in `lab/recoverymodel`, `internal/raft`, and its `core` and `recovery`
-- `TestOneDeadMemberAndOneCrash`, marked
+- `TestAnyTwoMachinesOfFiveNeedNoPerson`, and for the limit `TestOfThreeARestartWaitsForADeadMemberAndLosesNothing`, in `test/five_members_test.go`
+- `fresh_test.go` in `lab/recoverymodel` and `internal/raft/core`

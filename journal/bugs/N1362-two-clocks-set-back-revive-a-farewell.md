@@ -11,8 +11,8 @@ A farewell expires by ticks and by the two clocks, and none of them shows that t
 
 ## Fix
 
-Open. The two see exactly what they would after a quick clean restart.
+Fixed by deleting the farewell ([570](../decisions/570-joining-on-a-fresh-entry.md)). It could not be mended, since the two see exactly what they would after a quick clean restart.
 
 ## Tests
 
-`TestAFarewellExpiresThoughBothClocksAreSetBack` is marked.
+`TestABackupWaitsThoughEveryClockIsSetBack` in `internal/raft/core`.

@@ -1,5 +1,7 @@
 # How can a member restart while another is dead?
 
+Replaced by [570](570-joining-on-a-fresh-entry.md), which deleted the farewell.
+
 ## The problem
 
 A member cannot tell whether its disk is old, so it waited for every peer after every start ([006](006-restart-rule.md)).

@@ -11,10 +11,6 @@ var edits = []edit{
 		promise: 98, bug: "a base node does not wait for the upgrade to be finalized", test: "test TestAClusterOfTheLastReleaseUpgradesUnderLoad",
 		file: "internal/base/machine/level1.go", from: "genesis.Mandate().Epoch == 0", to: "false",
 	},
-	{
-		promise: 98, bug: "the last release is sent a farewell", test: "internal/raft TestNoFarewellIsSaidAtTheReleasedLevel",
-		file: "internal/raft/farewell.go", from: "n.config.Level() == level.Released", to: "n.config.Level() < level.Released",
-	},
 
 	{
 		promise: 99, bug: "a node of the last release is no obstacle", test: "internal/deploy/health TestWhatStandsInTheWayOfAnUpgradeAndWhatIsNext",
@@ -22,13 +18,13 @@ var edits = []edit{
 	},
 
 	{
-		promise: 102, bug: "no farewell is kept", test: "internal/raft/core TestABareMajorityRestartsCleanlyAgainAndAgain",
-		file: "internal/raft/core/farewell.go", from: "if now >= k.until {", to: "if true {",
+		promise: 102, bug: "an idle leader makes no fresh entry", test: "internal/raft/core TestWithOneOfFiveDeadTheOthersCrashInTurn",
+		file: "internal/raft/core/restart.go", from: "case poller.fresh.Index > c.log.last().Index:", to: "case false:",
 	},
 
 	{
-		promise: 103, bug: "a farewell fits any log", test: "internal/raft/core TestAFarewellLetsNoOldOrEmptyDiskIn",
-		file: "internal/raft/recovery/farewell.go", from: " || said.Log != r.durable", to: "",
+		promise: 103, bug: "any entry passes for a fresh one", test: "internal/raft/core TestADeposedLeaderLetsNoBackupIn",
+		file: "internal/raft/core/restart.go", from: "Index: c.log.last().Index + 1}", to: "Index: c.log.last().Index}",
 	},
 
 	{

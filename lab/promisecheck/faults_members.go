@@ -22,11 +22,7 @@ import (
 
 // administer runs a command of the runbook, which must work.
 func (in *injection) administer(arguments ...string) (worked bool) {
-	limit := time.Minute
-	if slices.Contains([]string{"excuse", "vouch", "replace"}, arguments[1]) {
-		limit += in.farewellLifetime() * 5 / 4 // which these wait out
-	}
-	change := in.persist(limit, arguments...)
+	change := in.persist(time.Minute, arguments...)
 	in.note(func(r *Record) { r.Changes = append(r.Changes, change) })
 	return change.Status == 0
 }
@@ -111,8 +107,25 @@ func (in *injection) leaving() (m *machine, group []*machine) {
 	return in.victim(in.sequencers), in.sequencers
 }
 
-func others(group []*machine, m *machine) []*machine {
-	return slices.DeleteFunc(slices.Clone(group), func(other *machine) bool { return other == m })
+func others(group []*machine, but ...*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(group), func(m *machine) bool { return slices.Contains(but, m) })
+}
+
+func nameAll(machines []*machine) string {
+	var names []string
+	for _, m := range machines {
+		names = append(names, m.name)
+	}
+	return strings.Join(names, " and ")
+}
+
+// minority chooses as many members as a group can lose, mostly with its leader among them.
+func (in *injection) minority(group []*machine) []*machine {
+	chosen := []*machine{in.victim(group)}
+	for len(chosen) < len(group)/2 {
+		chosen = append(chosen, pick(in.random, others(group, chosen...)))
+	}
+	return chosen
 }
 
 // outliveOne kills a member once all is well. The group must go on, which it cannot if it still counts a retired one.
@@ -127,20 +140,20 @@ func (in *injection) outliveOne(group []*machine) {
 	in.start(m)
 }
 
-// vouch restarts one member while another is dead, and vouches for its disk, which is as it left it.
+// vouch restarts one member while a minority is dead, and vouches for its disk, which is as it left it.
 func (in *injection) vouch() {
 	group := pick(in.random, [][]*machine{in.base, in.sequencers})
-	dead := in.victim(group)
-	restarted := pick(in.random, others(group, dead))
-	end := in.begin("%s is dead while %s restarts", dead.name, restarted.name)
-	in.killAll(dead, restarted)
+	dead := in.minority(group)
+	restarted := pick(in.random, others(group, dead...))
+	end := in.begin("%s restarts with %s dead", restarted.name, nameAll(dead))
+	in.killAll(append(dead, restarted)...)
 	in.start(restarted)
 	in.awaitNode(restarted, false)
 	in.administer("members", "vouch", restarted.member())
 	end()
 	in.fault.Membership = true
-	in.bear("for %s, while %s stays dead", restarted.name, dead.name)
-	in.start(dead)
+	in.bear("for %s, with %s still dead", restarted.name, nameAll(dead))
+	in.startAll(dead...)
 }
 
 func (in *injection) replace() {

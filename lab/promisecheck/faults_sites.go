@@ -3,31 +3,33 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 )
 
 const (
-	siteFault     = "site"
-	farewellFault = "farewell"
+	siteFault         = "site"
+	twoMachinesFault  = "two-machines"
+	deadAndCrashFault = "dead-and-crash"
+
+	siteCount = 3
 )
 
-// farewellLifetime is as docs/operating.md gives it.
-func (w *world) farewellLifetime() time.Duration {
-	return min(max(w.blocks(30), 10*time.Second), time.Minute)
-}
-
-// site returns the machines that have the same place in their groups as m has in its own.
-func (c *cluster) site(m *machine) (machines []*machine) {
-	place := max(slices.Index(c.base, m), slices.Index(c.sequencers, m))
+// site returns the machines of one site. Each role's are dealt out in turn, so five are 2, 2 and 1.
+func (c *cluster) site(number int) (machines []*machine) {
 	for _, group := range [][]*machine{c.base, c.sequencers, c.gateways, c.followers} {
-		if place < len(group) {
+		for place := number; place < len(group); place += siteCount {
 			machines = append(machines, group[place])
 		}
 	}
 	return machines
 }
+
+func siteName(number int) string { return fmt.Sprint("site-", number) }
 
 func signalAll(machines []*machine, signal syscall.Signal) {
 	for _, m := range machines {
@@ -35,23 +37,41 @@ func signalAll(machines []*machine, signal syscall.Signal) {
 	}
 }
 
-// loseSite takes a node of each role away at one instant.
+// loseSite takes a site away, mostly one with a leader. Half the time it has both.
 func (in *injection) loseSite() {
 	m := in.victim(in.base, in.sequencers, in.sequencers)
-	site := in.site(m)
-	elsewhere := slices.DeleteFunc(in.everyone(), func(host string) bool { return slices.Contains(hostsOf(site...), host) })
+	number := max(slices.Index(in.base, m), slices.Index(in.sequencers, m)) % siteCount
+	if in.random.IntN(2) == 0 {
+		in.offerLead(in.base[number])
+		in.offerLead(in.sequencers[number])
+	}
+	in.lose(in.site(number))
+}
+
+// twoMachines takes away any two nodes. Mostly they are of one group, and one of them leads it.
+func (in *injection) twoMachines() {
+	lost := in.minority(pick(in.random, [][]*machine{in.base, in.sequencers}))
+	if in.random.IntN(4) == 0 {
+		lost[1] = pick(in.random, others(in.all, lost[0]))
+	}
+	in.lose(lost)
+}
+
+// lose takes machines away at one instant, and helps with nothing.
+func (in *injection) lose(lost []*machine) {
+	elsewhere := slices.DeleteFunc(in.everyone(), func(host string) bool { return slices.Contains(hostsOf(lost...), host) })
 	how := pick(in.random, []string{"killed", "paused", "cut off"})
 	in.fault.Bearable = !in.fault.Alone
-	defer in.begin("of %s is %s", m.name, how)()
+	defer in.begin("%s are %s", nameAll(lost), how)()
 	switch how {
 	case "killed":
-		in.killAll(site...)
-		defer in.startAll(site...)
+		in.killAll(lost...)
+		defer in.startAll(lost...)
 	case "paused":
-		signalAll(site, syscall.SIGSTOP)
-		defer signalAll(site, syscall.SIGCONT)
+		signalAll(lost, syscall.SIGSTOP)
+		defer signalAll(lost, syscall.SIGCONT)
 	default:
-		defer in.cut(bothWays(hostsOf(site...), elsewhere)...)()
+		defer in.cut(bothWays(hostsOf(lost...), elsewhere)...)()
 	}
 	if in.fault.Alone {
 		in.aWhile()
@@ -60,60 +80,90 @@ func (in *injection) loseSite() {
 	}
 }
 
-// farewell restarts the survivors of a group cleanly, each once the last is ready, and helps with nothing.
-func (in *injection) farewell() {
+// siteAndCrash loses one of the larger sites, and then a member elsewhere crashes. The administrator gives one command.
+func (in *injection) siteAndCrash() {
+	number := in.random.IntN(2)
+	lost := in.site(number)
+	crashed := pick(in.random, others(slices.Concat(in.base, in.sequencers), lost...))
+	in.editClusterFile(func(file *deploy.File) {
+		file.Sites = map[string]string{}
+		for other := range siteCount {
+			for _, m := range in.site(other) {
+				file.Sites[m.member()] = siteName(other)
+			}
+		}
+	})
+	defer in.editClusterFile(func(file *deploy.File) { file.Sites = nil })
+	end := in.begin("%s is dead, and %s crashes", siteName(number), crashed.name)
+	in.killAll(lost...)
+	defer in.startAll(lost...)
+	time.Sleep(2 * time.Second)
+	in.killAll(crashed)
+	in.start(crashed)
+	in.awaitNode(crashed, false)
+	in.administer("members", "excuse", siteName(number))
+	end()
+	in.fault.Membership = true
+	in.bear("%s is excused", siteName(number))
+}
+
+// deadAndCrash leaves one member dead, and helps with nothing while others come back in turn, on any kind of disk.
+func (in *injection) deadAndCrash() {
 	group := pick(in.random, [][]*machine{in.base, in.sequencers})
 	dead := in.victim(group)
+	in.takeDisk(dead.role)
+	for _, m := range others(group, dead) {
+		backUp(m)
+	}
 	in.fault.Bearable = true
 	defer in.begin("with %s dead", dead.name)()
 	in.killAll(dead)
 	defer in.start(dead)
-	for range 1 + in.random.IntN(3) {
-		m := pick(in.random, others(group, dead))
-		in.say("%s restarts", m.name)
-		in.restart(m, m.released.Load)
-		in.awaitNode(m, true)
+	for range 2 + in.random.IntN(2) {
+		in.target = nil // or it could choose the dead one
+		in.crashAndReturn(in.victim(others(group, dead)))
 	}
 	time.Sleep(in.longEnoughToJudge())
 }
 
-// deadAndCrash leaves one member dead, while another is killed and starts again on its own disk. A majority then runs.
-func (in *injection) deadAndCrash() {
-	group := pick(in.random, [][]*machine{in.base, in.sequencers})
-	dead := in.victim(group)
-	crashed := pick(in.random, others(group, dead))
-	in.killAll(dead)
-	defer in.start(dead)
-	time.Sleep(2 * time.Second)
-	in.killAll(crashed)
-	in.start(crashed)
-	in.bear("%s is dead, and %s has crashed", dead.name, crashed.name)
+func (in *injection) crashAndReturn(m *machine) {
+	disk := pick(in.random, []string{"its own", "an old", "an empty"})
+	restart := injection{world: in.world, fault: Fault{Name: "kill"}}
+	if disk != "its own" {
+		restart.fault.Restored = m.name
+	}
+	end := restart.begin("%s, which returns on %s disk", m.name, disk)
+	in.killAll(m)
+	switch disk {
+	case "an old":
+		restore(m)
+	case "an empty":
+		m.empty()
+	}
+	in.start(m)
+	end()
+	in.awaitNode(m, true)
 }
 
-// falseFarewell leaves the only copy of some commits with a dead member. The other
-// that had them has lately said a farewell or two, and comes back without them.
-func (in *injection) falseFarewell() {
+// impostor leaves the only copies of some commits with a minority that is dead. The one other member that had them comes back without.
+func (in *injection) impostor() {
 	group := pick(in.random, [][]*machine{in.base, in.sequencers})
-	order := in.random.Perm(len(group))
-	impostor := group[order[0]]
-	keeper := group[order[1]]
-	holder := group[order[2]]
+	holders := in.minority(group)
+	impostor := pick(in.random, others(group, holders...))
+	leftOut := others(others(group, holders...), impostor)
 	in.takeDisk(impostor.role)
 	in.fault.Restored = impostor.name
-	defer in.begin("of %s, kept by %s", impostor.name, keeper.name)()
+	defer in.begin("%s, beside %s", impostor.name, nameAll(leftOut))()
 
-	heal := in.cut(bothWays(hostsOf(impostor), hostsOf(holder))...) // so that no other can be the keeper
 	impostor.stop(syscall.SIGTERM)
-	heal()
 	backUp(impostor)
 	in.start(impostor)
 	in.awaitNode(impostor, true)
 
-	heal = in.cut(bothWays(hostsOf(keeper), hostsOf(group...))...)
+	heal := in.cut(bothWays(hostsOf(leftOut...), hostsOf(group...))...)
 	time.Sleep(in.between(time.Second, 3*time.Second))
-	in.killAll(holder)
-	signal := pick(in.random, []syscall.Signal{syscall.SIGTERM, syscall.SIGTERM, syscall.SIGKILL})
-	impostor.doom(signal)
+	in.killAll(holders...)
+	impostor.doom(pick(in.random, []syscall.Signal{syscall.SIGTERM, syscall.SIGTERM, syscall.SIGKILL}))
 	heal()
 	<-impostor.process.ended
 	restore(impostor)
@@ -132,5 +182,5 @@ func (in *injection) falseFarewell() {
 	in.note(func(r *Record) {
 		r.Impostors = append(r.Impostors, Impostor{Span: in.since(start), Node: impostor.name, Joined: joined})
 	})
-	in.start(holder)
+	in.startAll(holders...)
 }

@@ -34,8 +34,8 @@ func (t *tapCourt) judgeBearableFaults() {
 			p = newKeyLosesNothing
 		case fault.Name == siteFault:
 			p = siteCanBeLost
-		case fault.Name == farewellFault:
-			p = cleanRestartRejoins
+		case fault.Name == deadAndCrashFault, fault.Name == twoMachinesFault:
+			p = twoMachinesNeedNobody
 		}
 		for what, moments := range progress {
 			gap := longestGap(moments, fault.Span)

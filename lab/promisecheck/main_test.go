@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 // check runs promisecheck, which must find every promise kept, and returns what it printed.
 func check(t *testing.T, flags ...string) string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "/proc/self/exe", append(flags, "-rate", "200", "-kestrel", devnettest.ShippedBinary(t))...)
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", append([]string{"-members", "3", "-rate", "200", "-kestrel", devnettest.ShippedBinary(t)}, flags...)...)
 	command.Env = append(os.Environ(), programVariable+"=1")
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
@@ -64,6 +64,11 @@ func TestPausesAmongKillsAndReorgsBreakNoPromise(t *testing.T) {
 func TestASequencerThatIsKilledPausedAndPassedOverBreaksNoPromise(t *testing.T) {
 	output := check(t, "-duration", "30s", "-faults", "leader-killed,leader-paused,fallback", "-agency=false")
 	wantEvents(t, output, `leader-killed: \S+ has taken over`, `leader-paused: \S+ has taken over`, `; [1-9]\d* blocks have a fallback`)
+}
+
+func TestTwoOfFiveMembersAndASiteAndACrashBreakNoPromise(t *testing.T) {
+	output := check(t, "-members", "5", "-duration", "1s", "-faults", "dead-and-crash,site-and-crash,impostor", "-agency=false")
+	wantEvents(t, output, `over: dead-and-crash`, `over: site-and-crash site-\d is excused`, `over: impostor`)
 }
 
 func TestAnAgencyAndNodesThatPruneBreakNoPromise(t *testing.T) {

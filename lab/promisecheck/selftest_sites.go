@@ -10,8 +10,8 @@ var siteCorruptions = []corruption{
 		t.Span = stallAfterTheRun(r, 0, 600*time.Millisecond)
 		r.Faults = append(r.Faults, Fault{Span: t.Span, Name: siteFault, Alone: true})
 	})},
-	{name: "a clean restart stopped its group", breaks: cleanRestartRejoins, corrupt: stopEverything(farewellFault)},
-	{name: "a backup joined on a farewell", breaks: farewellFitsOneDisk, corrupt: func(r *Record) bool {
+	{name: "a death and a crash stopped a group of five", breaks: twoMachinesNeedNobody, corrupt: stopEverything(deadAndCrashFault)},
+	{name: "a backup joined with no majority beside it", breaks: impostorWaits, corrupt: func(r *Record) bool {
 		r.Impostors = append(r.Impostors, Impostor{Joined: true})
 		return true
 	}},

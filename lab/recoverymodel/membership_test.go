@@ -2,8 +2,12 @@ package recoverymodel
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/internal/raft/recovery"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
@@ -13,15 +17,29 @@ import (
 // changes, committed by every quorum. Then machine 0 starts the real rule on each disk that it ever had,
 // beside every mix of sound, old, dead and unreachable machines. Only the present members' faults are limited.
 func TestNoBackupJoinsWithoutTheLastChangeOfMembership(t *testing.T) {
-	search := changeSearch{t: t, machines: 4, changes: 4, seen: map[string]bool{}}
+	bounds := changeSearch{t: t, machines: 4, changes: 4}
 	if *deep {
-		search.machines = 5
+		bounds.machines = 5
 	}
+	pasts := map[string]past{}
 	for _, first := range []set{0b11, 0b111} {
-		search.extend(past{memberships: []set{first}})
+		bounds.extend(past{memberships: []set{first}}, pasts)
 	}
-	t.Logf("%d pasts, %d polls, of which %d ended", len(search.seen), search.polls, search.joins)
-	if search.joins < search.polls/10 {
+	var polls, joins atomic.Int64
+	var searches errgroup.Group
+	searches.SetLimit(runtime.GOMAXPROCS(0))
+	for _, p := range pasts {
+		searches.Go(func() error {
+			search := bounds
+			search.befall(p, []fate{old})
+			polls.Add(search.polls)
+			joins.Add(search.joins)
+			return nil
+		})
+	}
+	_ = searches.Wait() // each reports to t
+	t.Logf("%d pasts, %d polls, of which %d ended", len(pasts), polls.Load(), joins.Load())
+	if joins.Load() < polls.Load()/10 {
 		t.Error("too few polls ended for this to show anything")
 	}
 }
@@ -45,18 +63,43 @@ const (
 type changeSearch struct {
 	t                 *testing.T
 	machines, changes int
-	seen              map[string]bool
-	polls, joins      int
+	polls, joins      int64
 }
 
 func mostOf(members, some set) bool { return 2*(members&some).size() > members.size() }
 
-func (s *changeSearch) extend(p past) {
-	if s.seen[fmt.Sprint(p)] {
+// afterChange is where a log ends that holds so many changes, each of which was made in a term of its own.
+func afterChange(change int) wire.Position { return position(opening(uint8(change))) }
+
+// key is the same for pasts that differ only in what the machines other than 0 are called.
+func (s *changeSearch) key(p past) string {
+	lives := make([]int, s.machines)
+	for machine := range lives {
+		lives[machine] = p.held[machine]
+		for _, members := range p.memberships {
+			lives[machine] = lives[machine]<<1 | int(bit(members.has(machine)))
+		}
+	}
+	slices.Sort(lives[1:])
+	return fmt.Sprint(len(p.memberships), lives)
+}
+
+// freshEntry returns what a sound machine offers if it takes itself for the leader, rightly or not. It commits by
+// the membership that it knows to be in force, with every sound machine that has seen no later term.
+func (s *changeSearch) freshEntry(p past, fates []fate, leader int, report wire.Report) wire.Position {
+	acknowledges := func(member wire.ID) bool { return fates[member-1] == sound && p.held[member-1] <= p.held[leader] }
+	if !report.Current.Has(id(leader)) || !wire.Most(report.Current.Members, acknowledges) {
+		return wire.Position{}
+	}
+	return wire.Position{Term: report.Durable.Term, Index: report.Durable.Index + 1}
+}
+
+func (s *changeSearch) extend(p past, pasts map[string]past) {
+	key := s.key(p)
+	if _, seen := pasts[key]; seen {
 		return
 	}
-	s.seen[fmt.Sprint(p)] = true
-	s.befall(p, []fate{old})
+	pasts[key] = p
 	if len(p.memberships) > s.changes {
 		return
 	}
@@ -74,7 +117,7 @@ func (s *changeSearch) extend(p past) {
 					later.held[machine] = len(p.memberships)
 				}
 			}
-			s.extend(later)
+			s.extend(later, pasts)
 		}
 	}
 }
@@ -100,14 +143,10 @@ func (s *changeSearch) befall(p past, fates []fate) {
 		return
 	}
 	for backup := range p.held[0] + 1 {
-		s.poll(p, fates, backup, false, wire.Farewell{})
-		s.poll(p, fates, backup, true, wire.Farewell{})
-	}
-	// Any sound machine may still keep a farewell from before the changes in which machine 0 took no part.
-	for _, lastIsKnown := range []bool{false, true} {
-		own := s.report(p, p.held[0], lastIsKnown)
-		if own.Current.Has(id(0)) {
-			s.poll(p, fates, p.held[0], lastIsKnown, wire.Farewell{Log: own.Durable, Membership: own.Current.Index})
+		for _, lastIsKnown := range []bool{false, true} {
+			if s.poll(p, fates, backup, lastIsKnown, true) {
+				s.poll(p, fates, backup, lastIsKnown, false)
+			}
 		}
 	}
 }
@@ -124,26 +163,27 @@ func (s *changeSearch) members(of set) (members []wire.Member) {
 // report is the answer of a log with so many changes. All but the last are always known to be committed.
 func (s *changeSearch) report(p past, held int, lastIsKnown bool) wire.Report {
 	membership := func(change int) wire.Membership {
-		return wire.Membership{BootstrapID: 1, Index: position(uint8(change)).Index, Members: s.members(p.memberships[change])}
+		return wire.Membership{BootstrapID: 1, Index: afterChange(change).Index, Members: s.members(p.memberships[change])}
 	}
-	end := position(uint8(held))
+	end := afterChange(held)
 	if lastIsKnown || held == 0 {
 		return wire.Report{Log: end, Durable: end, Current: membership(held)}
 	}
 	return wire.Report{Log: end, Durable: end, Current: membership(held - 1), Proposed: membership(held)}
 }
 
-func (s *changeSearch) poll(p past, fates []fate, backup int, lastIsKnown bool, said wire.Farewell) {
+// poll reports whether a fresh entry was offered. If none was, the poll without them would go the same way.
+func (s *changeSearch) poll(p past, fates []fate, backup int, lastIsKnown, fresh bool) (offered bool) {
 	s.polls++
 	own := s.report(p, backup, lastIsKnown)
 	local := recovery.Local{Committed: own.Current, Newest: own.Proposed}
-	rule, _ := recovery.Start(recovery.Config{ID: id(0), Members: s.members(^set(0)), Incarnation: 2, FarewellMs: 1}, own.Durable, local)
-	rule.FarewellsExpired()
+	rule, _ := recovery.Start(recovery.Config{ID: id(0), Members: s.members(^set(0)), Incarnation: 2}, own.Durable, local)
 	for machine, f := range fates {
 		if f == excused {
 			rule.Excuse(id(machine))
 		}
 	}
+	var answered [maxMembers]uint64
 	const rounds = 3 // one more than it takes, since a peer may be learned of late
 	for turn := range rounds * s.machines {
 		machine := turn % s.machines
@@ -154,17 +194,25 @@ func (s *changeSearch) poll(p past, fates []fate, backup int, lastIsKnown bool, 
 		if fates[machine] == sound {
 			report = s.report(p, p.held[machine], lastIsKnown)
 			report.Recovered = true
-			report.Farewell = said
+		}
+		if fresh && fates[machine] == sound {
+			report.Fresh = s.freshEntry(p, fates, machine, report)
+			offered = offered || report.Fresh.Index > 0
 		}
 		round, _ := rule.Polls(own.Current)
+		if answered[machine] == round { // the same answer again would change nothing
+			continue
+		}
+		answered[machine] = round
 		if !rule.Receive(id(machine), round, report).Join {
 			continue
 		}
 		s.joins++
-		if answer, _ := rule.Answer(local); answer.Log != position(uint8(len(p.memberships)-1)) {
-			s.t.Fatalf("the memberships were %05b, and the logs held %v changes. With the fates %v, a backup that held %d joined and waits for no more than %v",
+		if answer, _ := rule.Answer(local); answer.Log.Before(afterChange(len(p.memberships) - 1)) {
+			s.t.Errorf("the memberships were %05b, and the logs held %v changes. With the fates %v, a backup that held %d joined and waits for no more than %v",
 				p.memberships, p.held, fates, backup, answer.Log)
 		}
-		return
+		break
 	}
+	return offered
 }

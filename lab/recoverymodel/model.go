@@ -3,13 +3,17 @@
 // to the model, step by step.
 //
 // A group begins just after member 0 has won term 1. Each leader writes one
-// entry, and may send it before its own disk has it. A request takes effect at
+// entry, and more for members that poll it, and may send them before its own disk has them.
+// A request takes effect at
 // one moment, while its answer may be counted at any later one: so a leader can
 // commit on the word of a member that has since lost its disk, which is the
 // danger that the rule exists for. Pauses, partitions and lost messages need no
 // steps of their own, since no step ever has to be taken.
 //
-// Left out are changes of membership, snapshots, and the administrator's Excuse,
+// A restart keeps nothing but a disk, and no step reads a clock. So a machine that boots from a snapshot
+// of all of its storage, with its clock set back, is one more old disk.
+//
+// Left out are changes of membership, Raft's snapshots, and the administrator's Excuse,
 // which the random histories of internal/raft/core play on the real code.
 // A search of its own, in membership_test.go, tries one poll after every series of changes.
 // Pre-votes and leases only forbid steps, so leaving them out hides no lost entry.
@@ -20,6 +24,7 @@ import "math/bits"
 const (
 	maxMembers = 5
 	maxTerms   = 8
+	perTerm    = 4 // the most entries that one leader writes
 )
 
 // Part is a part of the rule. A set of them can be taken out, to show what each is for.
@@ -44,16 +49,12 @@ const (
 	Relay
 	// Repoll: while below the minimum, ask everyone again, and lower it to the best log on any disk.
 	Repoll
-	// OneKeeper: say a farewell to one peer alone.
-	OneKeeper
-	// UsedOnce: a keeper shows it to one incarnation alone.
-	UsedOnce
-	// SameLog: it counts only for a disk whose log ends where it says.
-	SameLog
-	// FarewellTerm: take its term, for a disk with that log may have forgotten a vote.
-	FarewellTerm
-	// Expiry: a vouch waits until no farewell can be used.
-	Expiry
+	// MadeSince: the entry on which a member joins was made after it polled the leader.
+	MadeSince
+	// OwnIncarnation: it was this incarnation that polled.
+	OwnIncarnation
+	// Committed: the others have committed that entry.
+	Committed
 )
 
 // Config bounds a search.
@@ -69,20 +70,28 @@ type Config struct {
 	// Incarnations adds the last part of the rule: a round is asked again if a peer has restarted since
 	// its answer before. That only adds rounds, and makes five times the states, so the widest searches go without.
 	Incarnations bool
-	Farewells    bool // whether a restart may follow a clean stop
-	Vouches      bool // whether an administrator may end the poll of a sound disk
-	Without      Part
+	// Fresh is how many entries the leaders may write for members that poll them. With 0 nobody joins on one.
+	Fresh   uint8
+	Vouches bool // whether an administrator may end the poll of a sound disk
+	Without Part
 }
 
 func (c *Config) has(part Part) bool { return c.Without&part == 0 }
 
-// log is a set of entries, two bits to a term. The second of them is for the
-// entry of a rival leader in the same term, which only a broken rule allows.
-type log uint16
+// place orders the ends of logs. Each term has perTerm places, and 0 is the end of an empty log.
+type place uint8
 
-func (l log) term() uint8              { return uint8(bits.Len16(uint16(l))+1) / 2 }
-func (l log) through(term uint8) log   { return l & (1<<(2*term) - 1) }
-func (l log) extends(earlier log) bool { return l.through(earlier.term()) == earlier }
+func opening(term uint8) place { return place(max(int(term)*perTerm-perTerm+1, 0)) }
+func (p place) term() uint8    { return (uint8(p) + perTerm - 1) / perTerm }
+
+// log is a set of entries, two bits to a place. The second of them is for the
+// entry of a rival leader in the same term, which only a broken rule allows.
+type log uint64
+
+func entryAt(p place) log              { return 1 << (2 * (p - 1)) }
+func (l log) end() place               { return place(bits.Len64(uint64(l))+1) / 2 }
+func (l log) through(p place) log      { return l & (1<<(2*p) - 1) }
+func (l log) extends(earlier log) bool { return l.through(earlier.end()) == earlier }
 
 // set is a set of members.
 type set uint8
@@ -106,16 +115,22 @@ type member struct {
 	role  role
 	term  uint8
 	voted bool
-	// heard is who has voted for a candidate, acknowledged a leader's entry (itself
-	// included, once that is on its disk), or answered this round of a poll or a re-poll.
+	// heard is who has voted for a candidate, or answered this round of a poll or a re-poll.
 	heard set
 	// restarted is who has answered this member, and has restarted since. It is kept only while that matters.
 	restarted set
-	minimum   uint8 // the term of the best log reported; 0 once its own has reached it
+	minimum   place // of the best log reported; 0 once its own has reached it
 	reported  uint8 // the highest term reported
-	repolled  uint8 // the term of the best log on disk that this re-poll has found
+	repolled  place // of the best log on disk that this re-poll has found
 	damaged   bool  // given a bad disk and not caught up since, which it cannot know
-	farewell  farewell
+	lead      lead
+}
+
+// lead is what a leader knows, all of it about places in its own term.
+type lead struct {
+	match  [maxMembers]place // what each has acknowledged; for itself, what is on its disk
+	fresh  [maxMembers]place // of the first entry after each one's poll
+	commit place             // kept only where members may join on it
 }
 
 func (m *member) inRaft() bool  { return m.role <= leader }
@@ -126,7 +141,8 @@ type state struct {
 	members [maxMembers]member
 
 	committed                     log
-	opened                        [maxTerms + 1]log // the log with which each term's first leader began
+	written                       [maxTerms + 1]log // the log of each term's first leader
+	fresh                         uint8             // how many of Config.Fresh have been written
 	campaigns, restarts, badDisks uint8
 	lost, rivals                  bool
 }
@@ -138,7 +154,7 @@ func (c *Config) start() state {
 	}
 	s.members[0].role = leader
 	s.members[0].log = 1
-	s.opened[1] = 1
+	s.written[1] = 1
 	return s
 }
 
@@ -147,8 +163,8 @@ func (c *Config) majority(heard set) bool { return 2*heard.size() > c.Members }
 // durable is the log on a member's disk.
 func (s *state) durable(i int) log {
 	m := &s.members[i]
-	if m.role == leader && !m.heard.has(i) {
-		return m.log.through(m.term - 1)
+	if m.role == leader {
+		return m.log.through(max(m.lead.match[i], opening(m.term)-1))
 	}
 	return m.log
 }
@@ -156,7 +172,7 @@ func (s *state) durable(i int) log {
 // settle drops the minimum of a member whose log has reached it.
 func (s *state) settle(i int) {
 	m := &s.members[i]
-	if m.inRaft() && s.durable(i).term() >= m.minimum {
+	if m.inRaft() && s.durable(i).end() >= m.minimum {
 		if m.minimum > 0 && m.role == follower {
 			m.heard = 0
 		}

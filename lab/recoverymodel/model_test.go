@@ -56,9 +56,9 @@ func TestTheSecondRoundIsNeededAndEnoughForTwoLostDisks(t *testing.T) {
 			t.Parallel()
 			c := Config{Members: 5, Terms: 2, Campaigns: 1, Restarts: 2, BadDisks: 2, Without: without}
 			result := c.search(c.after(
-				step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1},
+				step{action: replicate, who: 0, peer: 0, through: 1}, step{action: replicate, who: 0, peer: 1, through: 1},
 				step{action: restartWithBadDisk, who: 1}, step{action: poll, who: 1, peer: 2},
-				step{action: replicate, who: 0, peer: 2, term: 1}, step{action: commit, who: 0},
+				step{action: replicate, who: 0, peer: 2, through: 1}, step{action: commit, who: 0},
 			), func(*state) {})
 			if without == 0 {
 				wantNothing(t, result)
@@ -124,14 +124,14 @@ func TestEachPartIsNeeded(t *testing.T) {
 func TestWithAnOldDiskAndTheLeaderDownThreeWait(t *testing.T) {
 	for _, without := range []Part{0, Poll} {
 		c := Config{Members: 3, Terms: 4, Restarts: 3, Without: without}
-		s := c.after(step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1}, step{action: commit, who: 0})
+		s := c.after(step{action: replicate, who: 0, peer: 0, through: 1}, step{action: replicate, who: 0, peer: 1, through: 1}, step{action: commit, who: 0})
 		s.members[0].role = down
-		s.members[0].heard = 0
+		s.members[0].lead = lead{}
 		c.take(&s, step{action: restartWithBadDisk, who: 1, term: 1})
 
 		var led, stuck bool
 		result := c.search(s, func(s *state) {
-			led = led || s.opened != c.start().opened
+			led = led || s.written != c.start().written
 			returned := *s
 			c.take(&returned, step{action: restart, who: 0})
 			stuck = stuck || !c.commitsAgain(returned)
@@ -156,8 +156,8 @@ func TestIncarnationsAreNeededAndEnoughForDisksLostInTurn(t *testing.T) {
 			t.Parallel()
 			c := Config{Members: 5, Terms: 4, Campaigns: 3, Incarnations: incarnations}
 			s := c.after(
-				step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1},
-				step{action: replicate, who: 0, peer: 2, term: 1}, step{action: commit, who: 0},
+				step{action: replicate, who: 0, peer: 0, through: 1}, step{action: replicate, who: 0, peer: 1, through: 1},
+				step{action: replicate, who: 0, peer: 2, through: 1}, step{action: commit, who: 0},
 				step{action: restartWithBadDisk, who: 2},
 			)
 			for turn, who := range []int8{1, 0, 1, 0} {
@@ -197,6 +197,6 @@ func (c *Config) refill(s *state, who, from int8) {
 		c.take(s, step{action: win, who: from})
 	}
 	for _, peer := range []int8{from, who} {
-		c.take(s, step{action: replicate, who: from, peer: peer, term: s.members[from].term})
+		c.take(s, step{action: replicate, who: from, peer: peer, through: s.members[from].log.end()})
 	}
 }

@@ -15,11 +15,13 @@ func TestTheRealRuleTakesEveryStepAsTheModelDoes(t *testing.T) {
 	bounds := []Config{
 		{Members: 3, Terms: 3, Restarts: 1, BadDisks: 1, OldDisks: true},
 		{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Incarnations: true},
-		{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Farewells: true, Vouches: true},
+		{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Vouches: true},
+		{Members: 3, Terms: 2, Restarts: 1, BadDisks: 1, OldDisks: true, Fresh: 1},
 	}
 	if *deep {
 		bounds = []Config{
 			{Members: 3, Terms: 3, Restarts: 3},
+			{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Fresh: 1},
 			{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Incarnations: true},
 			{Members: 3, Terms: 2, Restarts: 3, BadDisks: 1, OldDisks: true},
 			{Members: 5, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1, OldDisks: true},
@@ -29,7 +31,7 @@ func TestTheRealRuleTakesEveryStepAsTheModelDoes(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			start := newPair(&c)
-			seen := map[key]bool{c.key(&start.state): true}
+			seen := map[uint64]bool{c.key(&start.state): true}
 			visits := []visit{{}}
 			queue := []pair{start}
 			for index := 0; len(queue) > 0; index++ {
@@ -59,13 +61,12 @@ type pair struct {
 	state      state
 	rules      [maxMembers]*recovery.Rule
 	starts     [maxMembers]uint64
-	said       [maxMembers]wire.Farewell
 }
 
-// position is where a log ends whose last entry is of the model's term. The real term 1 is the
+// position is where a log ends whose last entry is at the model's place. The real term 1 is the
 // bootstrap entry's. Even a wiped disk is given that entry, so that no member can see it is wiped.
-func position(term uint8) wire.Position {
-	return wire.Position{Term: uint64(term) + 1, Index: uint64(term) + 1}
+func position(end place) wire.Position {
+	return wire.Position{Term: uint64(end.term()) + 1, Index: uint64(end) + 1}
 }
 
 func id(who int) wire.ID { return wire.ID(who + 1) }
@@ -77,7 +78,6 @@ func newPair(c *Config) pair {
 	}
 	for who := range c.Members {
 		p.restart(who)
-		p.rules[who].FarewellsExpired()
 		p.rules[who].Vouch() // the model begins with everyone in Raft
 		p.rules[who].LeaderKnown()
 	}
@@ -85,16 +85,16 @@ func newPair(c *Config) pair {
 }
 
 func (p *pair) local(who int) recovery.Local {
-	return recovery.Local{Term: position(p.state.members[who].term).Term, Committed: p.membership}
+	return recovery.Local{Term: uint64(p.state.members[who].term) + 1, Committed: p.membership}
 }
 
-func (p *pair) durable(who int) wire.Position { return position(p.state.durable(who).term()) }
+func (p *pair) durable(who int) wire.Position { return position(p.state.durable(who).end()) }
 
 func (p *pair) restart(who int) {
 	if p.config.Incarnations {
 		p.starts[who]++
 	}
-	config := recovery.Config{ID: id(who), Members: p.membership.Members, Incarnation: 2, StartedMs: 1, FarewellMs: 1}
+	config := recovery.Config{ID: id(who), Members: p.membership.Members, Incarnation: 2, StartedMs: 1}
 	p.rules[who], _ = recovery.Start(config, p.durable(who), p.local(who))
 }
 
@@ -111,37 +111,32 @@ func (p *pair) take(e step) error {
 	p.config.take(&p.state, e)
 	switch e.action {
 	case restart, restartWithBadDisk:
-		if e.keepers != 0 {
-			p.said[who] = wire.Farewell{Term: before.local(who).Term, Log: before.durable(who), Membership: p.membership.Index, SaidMs: 1}
-		}
 		p.restart(who)
 	case vouch:
 		rule := p.change(who)
 		actions, err := rule.Vouch()
-		if err != nil { // every start is at 1 ms, so time passes by making the farewell older
-			p.said[who].SaidMs = 0
-			rule.FarewellsExpired()
-			actions, err = rule.Vouch()
-		}
 		if err != nil || !actions.Join || actions.Term != p.local(who).Term {
 			return fmt.Errorf("at a vouch the rule of %d does %+v (%v)", who, actions, err)
 		}
-	case poll, repoll:
+	case poll, repoll, askAgain:
 		rule := p.change(who)
 		if e.action == repoll {
 			rule.Repoll(before.local(who))
 		}
 		round, asked := rule.Polls(p.membership)
+		if e.action == askAgain {
+			round, asked = rule.Answered()
+		}
 		report, ready := p.rules[peer].Answer(before.local(peer))
 		if !ready || !slices.Contains(asked, id(peer)) {
 			return fmt.Errorf("the rule of %d does not ask %d, or gets no answer", who, peer)
 		}
 		report.Incarnation = p.starts[peer]
-		if before.state.members[who].farewell.keepers.has(peer) {
-			report.Farewell = p.said[who]
+		if fresh := p.config.offered(&before.state.members[peer], who); fresh > 0 {
+			report.Fresh = position(fresh)
 		}
 		actions := rule.Receive(id(peer), round, report)
-		joined := e.action == poll && p.state.members[who].inRaft()
+		joined := e.action != repoll && p.state.members[who].inRaft()
 		if actions.Join != joined || joined && actions.Term != p.local(who).Term || actions.Bootstrap != nil {
 			return fmt.Errorf("the rule of %d does %+v, and the model has %+v", who, actions, p.state.members[who])
 		}
@@ -162,13 +157,13 @@ func (p *pair) agree(who int) bool {
 	m := &p.state.members[who]
 	rule := p.rules[who]
 	report, _ := rule.Answer(p.local(who))
-	if report.Term != position(max(m.term, m.reported)).Term || report.Log != position(max(m.minimum, p.state.durable(who).term())) {
+	if report.Term != uint64(max(m.term, m.reported))+1 || report.Log != position(max(m.minimum, p.state.durable(who).end())) {
 		return false
 	}
-	for term := range p.config.Terms + 1 {
-		if rule.MayVoteFor(position(term)) != (term >= m.minimum) {
+	for end := range opening(p.config.Terms + 1) {
+		if rule.MayVoteFor(position(end)) != (end >= m.minimum) {
 			return false
 		}
 	}
-	return rule.MaySayFarewell() == m.recovered() && (!m.inRaft() || rule.BelowMinimum() == (m.minimum > 0))
+	return report.Recovered == (m.inRaft() && m.minimum == 0) && (!m.inRaft() || rule.BelowMinimum() == (m.minimum > 0))
 }

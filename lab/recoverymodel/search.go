@@ -2,6 +2,8 @@ package recoverymodel
 
 import (
 	"fmt"
+	"hash/maphash"
+	"math/bits"
 	"slices"
 	"strings"
 )
@@ -29,7 +31,7 @@ type visit struct {
 }
 
 func (c *Config) search(start state, observe func(*state)) (result Result) {
-	seen := map[key]struct{}{c.key(&start): {}}
+	seen := map[uint64]struct{}{c.key(&start): {}}
 	visits := []visit{{}}
 	var steps []step
 	for queue := []state{start}; len(queue) > 0 && result.Lost == ""; queue = queue[1:] {
@@ -104,9 +106,9 @@ func (c *Config) commitsAgain(s state) bool {
 		c.take(&tried, step{action: campaign, who: who, term: term})
 		c.toAll(&tried, step{action: vote, who: who})
 		c.take(&tried, step{action: win, who: who})
-		c.toAll(&tried, step{action: replicate, who: who, term: term})
+		c.toAll(&tried, step{action: replicate, who: who, through: opening(term)})
 		c.take(&tried, step{action: commit, who: who})
-		if tried.committed.term() == term && !tried.lost {
+		if tried.committed.end().term() == term && !tried.lost {
 			return true
 		}
 	}
@@ -121,55 +123,70 @@ func (c *Config) toAll(s *state, e step) {
 	}
 }
 
-// key is a state with its members sorted, so that most states which differ only
-// in who is called what are visited once. Equal keys always mean such states.
-type key struct {
-	members                       [maxMembers]uint32
-	restarted                     [maxMembers]set
-	farewells                     [maxMembers]uint16
-	committed                     log
-	opened                        [5]uint8
-	campaigns, restarts, badDisks uint8
-	lost, rivals                  bool
+// sorted is a state with its members sorted, so that most states which differ only in who is called what are visited once.
+// It has room for the four terms that a search can afford, and no padding, so that it is hashed in one piece.
+type sorted struct {
+	members   [maxMembers]uint64
+	relations [maxMembers]uint64 // a byte for each peer
+	written   [5]uint32
+	committed uint32
+	counts    [8]uint8
 }
 
-// key has room for the four terms that a search can afford.
-func (c *Config) key(s *state) key {
-	const heardBits = maxMembers
-	k := key{
-		committed: s.committed, campaigns: min(s.campaigns, c.Campaigns), restarts: s.restarts, badDisks: s.badDisks,
-		lost: s.lost, rivals: s.rivals,
+var keySeed = maphash.MakeSeed()
+
+// key is a hash of the sorted state. Among 20 million, two are equal by chance in one search of 90,000.
+func (c *Config) key(s *state) uint64 {
+	k := sorted{
+		committed: uint32(s.committed),
+		counts:    [8]uint8{min(s.campaigns, c.Campaigns), s.restarts, s.badDisks, s.fresh, uint8(bit(s.lost)), uint8(bit(s.rivals))},
 	}
-	for term := range k.opened {
-		k.opened[term] = uint8(s.opened[term])
+	for term := range k.written {
+		k.written[term] = uint32(s.written[term])
 	}
-	var packed [maxMembers]uint32
-	var ranks [maxMembers]uint64
+	var packed, ranks [maxMembers]uint64
 	for i := range c.Members {
 		m := &s.members[i]
-		packed[i] = uint32(m.repolled)<<22 | uint32(m.log)<<14 | uint32(m.role)<<11 | uint32(m.term)<<8 | uint32(m.minimum)<<5 |
-			uint32(m.reported)<<2 | bit(m.voted)<<1 | bit(m.damaged)
+		packed[i] = uint64(m.log)<<26 | uint64(m.lead.commit)<<21 | uint64(m.repolled)<<16 | uint64(m.minimum)<<11 |
+			uint64(m.role)<<8 | uint64(m.term)<<5 | uint64(m.reported)<<2 | uint64(bit(m.voted)<<1|bit(m.damaged))
+	}
+	var relations [maxMembers][maxMembers]uint64
+	for i := range c.Members {
+		ranks[i] += mix(packed[i])
+		for j := range c.Members { // ties between members that are alike in themselves are broken by their relations
+			relations[i][j] = s.members[i].relation(j)
+			ranks[i] += mix(packed[j]<<9 | relations[i][j]<<1)
+			ranks[j] += mix(packed[i]<<9 | relations[i][j]<<1 | 1)
+		}
 	}
 	for i := range c.Members {
-		var heardBy uint32 // breaks ties between members that are alike in themselves
-		for j := range c.Members {
-			heardBy += bit(s.members[j].heard.has(i)) * (packed[j] + uint32(s.members[j].heard.size())<<25 + 1)
-		}
-		ranks[i] = uint64(packed[i])<<39 | uint64(s.members[i].heard.size())<<36 | uint64(heardBy)<<3 | uint64(i)
+		ranks[i] = ranks[i]<<3 | uint64(i)
 	}
 	slices.Sort(ranks[:c.Members])
 	for to, rank := range ranks[:c.Members] {
-		k.members[to] = packed[rank&7] << heardBits
-		f := s.members[rank&7].farewell
-		k.members[to] |= bit(f.expired)<<31 | bit(f.matched)<<30
-		k.farewells[to] = uint16(f.term)<<13 | uint16(f.log)<<10
-		for place, other := range ranks[:c.Members] {
-			k.members[to] |= bit(s.members[rank&7].heard.has(int(other&7))) << place
-			k.restarted[to] |= set(bit(s.members[rank&7].restarted.has(int(other&7))) << place)
-			k.farewells[to] |= uint16(bit(f.keepers.has(int(other&7)))<<maxMembers|bit(f.recovered.has(int(other&7)))) << place
+		k.members[to] = packed[rank&7]
+		for _, other := range ranks[:c.Members] {
+			k.relations[to] = k.relations[to]<<8 | relations[rank&7][other&7]
 		}
 	}
-	return k
+	return maphash.Comparable(keySeed, k)
+}
+
+// relation is all that a member knows of one peer, in a byte.
+func (m *member) relation(peer int) uint64 {
+	inTerm := func(p place) uint64 {
+		if p == 0 {
+			return 0
+		}
+		return uint64(p-1)%perTerm + 1
+	}
+	return inTerm(m.lead.match[peer])<<5 | inTerm(m.lead.fresh[peer])<<2 | uint64(bit(m.heard.has(peer))<<1|bit(m.restarted.has(peer)))
+}
+
+func mix(x uint64) uint64 {
+	high, low := bits.Mul64(x+1, 0x9e3779b97f4a7c15)
+	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
+	return high ^ low
 }
 
 func bit(set bool) uint32 {

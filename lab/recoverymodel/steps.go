@@ -1,6 +1,9 @@
 package recoverymodel
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 type action uint8
 
@@ -15,6 +18,8 @@ const (
 	restart
 	restartWithBadDisk
 	vouch
+	write
+	askAgain
 )
 
 // step is one event. What the fields after who mean is plainest in String.
@@ -23,14 +28,10 @@ type step struct {
 	who, peer int8
 	term      uint8
 	log       log
-	keepers   set // of the farewell before a restart
+	through   place
 }
 
 func (e step) String() string {
-	if keepers := e.keepers; keepers != 0 {
-		e.keepers = 0
-		return fmt.Sprintf("after a farewell to %05b, %s", keepers, e.String())
-	}
 	switch e.action {
 	case campaign:
 		return fmt.Sprintf("%d campaigns for term %d", e.who, e.term)
@@ -39,19 +40,23 @@ func (e step) String() string {
 	case win:
 		return fmt.Sprintf("%d counts its votes, leads, and writes an entry", e.who)
 	case replicate:
-		return fmt.Sprintf("%d's log, through term %d, reaches the disk of %d", e.who, e.term, e.peer)
+		return fmt.Sprintf("%d's log, through place %d, reaches the disk of %d", e.who, e.through, e.peer)
 	case commit:
 		return fmt.Sprintf("%d counts acknowledgements and commits", e.who)
 	case poll:
 		return fmt.Sprintf("%d polls %d", e.who, e.peer)
 	case repoll:
 		return fmt.Sprintf("%d asks %d what its disk holds now", e.who, e.peer)
+	case write:
+		return fmt.Sprintf("%d writes another entry", e.who)
+	case askAgain:
+		return fmt.Sprintf("%d asks its leader %d again", e.who, e.peer)
 	case vouch:
 		return fmt.Sprintf("%d is vouched for", e.who)
 	case restart:
 		return fmt.Sprintf("%d restarts", e.who)
 	}
-	return fmt.Sprintf("%d restarts with a disk in term %d whose log ends in term %d", e.who, e.term, e.log.term())
+	return fmt.Sprintf("%d restarts with a disk in term %d whose log ends at place %d", e.who, e.term, e.log.end())
 }
 
 // steps appends the events that might come next. Some may turn out to change nothing.
@@ -64,11 +69,14 @@ func (c *Config) steps(s *state, steps []step) []step {
 		for peer := range int8(c.Members) {
 			switch {
 			case m.heard.has(int(peer)):
+				if c.Fresh > 0 && m.polling() && s.members[peer].role == leader {
+					steps = append(steps, step{action: askAgain, who: who, peer: peer})
+				}
 			case m.role == candidate:
 				steps = append(steps, step{action: vote, who: who, peer: peer})
 			case m.role == leader:
-				for rest := m.log; rest != 0; rest = rest.through(rest.term() - 1) {
-					steps = append(steps, step{action: replicate, who: who, peer: peer, term: rest.term()})
+				for rest := m.log; rest.end() > m.lead.match[peer]; rest = rest.through(rest.end() - 1) {
+					steps = append(steps, step{action: replicate, who: who, peer: peer, through: rest.end()})
 				}
 			case m.polling():
 				steps = append(steps, step{action: poll, who: who, peer: peer})
@@ -81,11 +89,12 @@ func (c *Config) steps(s *state, steps []step) []step {
 			steps = append(steps, step{action: win, who: who})
 		case leader:
 			steps = append(steps, step{action: commit, who: who})
+			if s.fresh < c.Fresh && slices.Max(m.lead.fresh[:]) > m.log.end() {
+				steps = append(steps, step{action: write, who: who})
+			}
 		}
 		if s.restarts < c.Restarts && m.role != down {
-			for _, keepers := range c.keepers(s, int(who)) {
-				steps = c.restarts(s, who, keepers, steps)
-			}
+			steps = c.restarts(s, who, steps)
 		}
 		if c.Vouches && m.polling() && !m.damaged {
 			steps = append(steps, step{action: vouch, who: who})
@@ -96,16 +105,16 @@ func (c *Config) steps(s *state, steps []step) []step {
 
 // restarts offers, for an old disk, any earlier term with any log that anyone had
 // by then. That is more than can happen, and saves remembering each disk's past.
-func (c *Config) restarts(s *state, who int8, keepers set, steps []step) []step {
-	steps = append(steps, step{action: restart, who: who, keepers: keepers})
+func (c *Config) restarts(s *state, who int8, steps []step) []step {
+	steps = append(steps, step{action: restart, who: who})
 	if s.badDisks >= c.BadDisks {
 		return steps
 	}
-	steps = append(steps, step{action: restartWithBadDisk, who: who, keepers: keepers})
+	steps = append(steps, step{action: restartWithBadDisk, who: who})
 	for term := uint8(1); c.OldDisks && term <= s.members[who].term; term++ {
-		for ending := range term + 1 {
-			if old := s.opened[ending]; old.term() == ending {
-				steps = append(steps, step{action: restartWithBadDisk, who: who, term: term, log: old, keepers: keepers})
+		for ending := range opening(term + 1) {
+			if old := s.written[ending.term()].through(ending); old.end() == ending {
+				steps = append(steps, step{action: restartWithBadDisk, who: who, term: term, log: old})
 			}
 		}
 	}
@@ -131,23 +140,25 @@ func (c *Config) take(s *state, e step) {
 	case win:
 		c.win(s, m)
 	case replicate:
-		c.replicate(s, who, peer, e.term)
+		c.replicate(s, who, peer, e.through)
 	case commit:
-		if m.role == leader && c.majority(m.heard) {
-			s.lost = s.lost || !m.log.extends(s.committed) && !s.committed.extends(m.log)
-			s.committed |= m.log
-		}
+		c.commit(s, m)
 	case poll:
 		c.poll(s, who, peer)
 	case repoll:
 		c.repoll(s, who, peer)
 	case restart:
-		c.begin(s, who, e.keepers, member{log: s.durable(who), term: m.term, voted: m.voted, damaged: m.damaged})
+		c.begin(s, who, member{log: s.durable(who), term: m.term, voted: m.voted, damaged: m.damaged})
 	case restartWithBadDisk:
 		s.badDisks++
-		c.begin(s, who, e.keepers, member{log: e.log, term: e.term, damaged: true})
+		c.begin(s, who, member{log: e.log, term: e.term, damaged: true})
 	case vouch:
-		c.vouch(s, who)
+		m.minimum = 0
+		c.join(s, who)
+	case write:
+		c.write(s, m)
+	case askAgain:
+		c.offerFresh(s, who, peer)
 	}
 }
 
@@ -168,14 +179,15 @@ func (m *member) follow() {
 	if m.role != follower {
 		m.role = follower
 		m.heard = 0
+		m.lead = lead{}
 	}
 }
 
 func (c *Config) vote(asker, voter *member, voterIndex int) {
-	if asker.role != candidate || c.has(MinimumOnVotes) && asker.log.term() < voter.minimum {
+	if asker.role != candidate || c.has(MinimumOnVotes) && asker.log.end() < voter.minimum {
 		return
 	}
-	if voter.hear(asker.term) && !voter.voted && asker.log.term() >= voter.log.term() {
+	if voter.hear(asker.term) && !voter.voted && asker.log.end() >= voter.log.end() {
 		voter.voted = true
 		asker.heard |= 1 << voterIndex
 	}
@@ -187,16 +199,16 @@ func (c *Config) win(s *state, m *member) {
 	}
 	m.role = leader
 	m.heard = 0
-	if entry := log(1) << (2 * (m.term - 1)); s.opened[m.term] == 0 {
+	if entry := entryAt(opening(m.term)); s.written[m.term] == 0 {
 		m.log |= entry
-		s.opened[m.term] = m.log
+		s.written[m.term] = m.log
 	} else {
 		m.log = m.log | entry<<1
 		s.rivals = true
 	}
 }
 
-func (c *Config) replicate(s *state, who, peer int, through uint8) {
+func (c *Config) replicate(s *state, who, peer int, through place) {
 	from := &s.members[who]
 	to := &s.members[peer]
 	if from.role != leader || !to.hear(from.term) || peer != who && to.role == leader {
@@ -205,29 +217,48 @@ func (c *Config) replicate(s *state, who, peer int, through uint8) {
 	if sent := from.log.through(through); peer != who {
 		to.follow()
 		// Raft knows an entry by its place alone, so it takes a rival's for the same one.
-		if to.log.through(through).term() != through {
+		if to.log.through(through).end() != through {
 			to.log = sent
 		}
 	}
-	if through == from.term {
-		from.heard |= 1 << peer
+	if through.term() == from.term {
+		from.lead.match[peer] = through
 	}
 	s.settle(peer)
 }
 
+// acknowledged returns the last place that most members have told a leader they hold.
+func (c *Config) acknowledged(m *member) place {
+	match := m.lead.match
+	slices.Sort(match[:c.Members])
+	return match[(c.Members-1)/2]
+}
+
+func (c *Config) commit(s *state, m *member) {
+	through := c.acknowledged(m)
+	done := m.log.through(through)
+	s.lost = s.lost || !done.extends(s.committed) && !s.committed.extends(done)
+	s.committed |= done
+	if c.Fresh > 0 {
+		m.lead.commit = max(m.lead.commit, through)
+	}
+}
+
 // begin starts a member's next incarnation with what its disk holds.
-func (c *Config) begin(s *state, who int, keepers set, m member) {
-	m.farewell = c.end(s, who, keepers)
+func (c *Config) begin(s *state, who int, m member) {
 	s.restarts++
 	for i := range c.Members {
 		if other := &s.members[i]; c.Incarnations && other.hasAnswerFrom(who) {
 			other.restarted |= 1 << who
 		}
+		if c.has(OwnIncarnation) {
+			s.members[i].lead.fresh[who] = 0
+		}
 	}
 	if c.has(Poll) {
 		m.role = firstRound
 		m.heard = 1 << who
-		m.minimum = m.log.term()
+		m.minimum = m.log.end()
 		m.reported = m.term
 		m.voted = m.voted && !c.has(SpentVote) // no longer matters, and would tell equal states apart
 	}
@@ -249,10 +280,13 @@ func (c *Config) poll(s *state, who, peer int) {
 	if !m.polling() || asked.role == down {
 		return
 	}
-	if asked.role == leader && c.has(Forget) {
-		asked.heard &^= 1 << who
+	if c.has(Forget) {
+		asked.lead.match[who] = 0
 	}
-	m.minimum = max(m.minimum, s.durable(peer).term())
+	if c.offerFresh(s, who, peer) {
+		return
+	}
+	m.minimum = max(m.minimum, s.durable(peer).end())
 	m.reported = max(m.reported, asked.term)
 	if c.has(Relay) {
 		m.minimum = max(m.minimum, asked.minimum)
@@ -264,21 +298,13 @@ func (c *Config) poll(s *state, who, peer int) {
 		m.role = firstRound
 	}
 	switch {
-	case c.mayResume(s, who, peer):
-		if c.has(FarewellTerm) {
-			m.reported = max(m.reported, m.farewell.term)
-		}
-		m.minimum = 0
-		c.join(s, who)
 	case m.heard.size() < c.Members:
 	case m.role == firstRound && c.has(SecondRound):
 		m.role = secondRound
 		m.heard = 1 << who
-		m.farewell.recovered = 0
 	default:
 		c.join(s, who)
 	}
-	m.tidyFarewell()
 }
 
 func (c *Config) join(s *state, who int) {
@@ -291,7 +317,6 @@ func (c *Config) join(s *state, who int) {
 	m.heard = 0
 	m.reported = 0
 	m.voted = m.voted || c.has(SpentVote)
-	m.tidyFarewell()
 	s.settle(who)
 }
 
@@ -303,7 +328,7 @@ func (c *Config) repoll(s *state, who, peer int) {
 		return
 	}
 	m.heard |= 1 << peer
-	m.repolled = max(m.repolled, s.durable(peer).term())
+	m.repolled = max(m.repolled, s.durable(peer).end())
 	if m.restarted.has(peer) {
 		m.restarted &^= 1 << peer
 		m.repolled = max(m.repolled, m.minimum) // so this one lowers nothing

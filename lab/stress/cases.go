@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -36,8 +37,8 @@ var cases = []stressCase{
 	{name: "site-1gw", about: "the site with both leaders loses power", duration: 45 * second, run: siteLost},
 	{name: "site-2gw", about: "the same, with two gateways that are next to each other in the gates' list", duration: 45 * second, gateways: "aabc", run: siteLost},
 	{name: "site-2gw-drift", about: "the same, with two that are not, after the one between them was restarted", duration: 45 * second, gateways: "abac", run: siteLostAfterRestart},
-	{name: "site-d3", about: "site-1gw, and then a clean restart of a second replica", duration: 45 * second, run: restartAfterSiteLost(deploy.Sequencer)},
-	{name: "site-d3-base", about: "site-1gw, and then a clean restart of a second base node", duration: 45 * second, run: restartAfterSiteLost(deploy.Base)},
+	{name: "site-d3", about: "site-1gw, and then a restart of a replica elsewhere, and `members excuse`", duration: 45 * second, run: restartAfterSiteLost(deploy.Sequencer)},
+	{name: "site-d3-base", about: "site-1gw, and then a restart of a base node elsewhere, and `members excuse`", duration: 45 * second, run: restartAfterSiteLost(deploy.Base)},
 	{name: "gateway-kill", about: "each gateway in turn is dead for 3 s", duration: 52 * second, run: inTurn(deploy.Gateway, kill)},
 	{name: "gateway-pause", about: "or paused", duration: 52 * second, run: inTurn(deploy.Gateway, pause)},
 	{name: "gateway-cut", about: "or cut off", duration: 52 * second, run: inTurn(deploy.Gateway, cutOff)},
@@ -137,8 +138,19 @@ func restartAfterSiteLost(role string) func(*script) {
 		n := s.where(func(n *node) bool { return n.role == role && n.site != firstSite && n != leader })[0]
 		s.event("stop %v", n)
 		restart(s, n)
+		excuseSite(s)
 		s.addFigure("ready", s.noteReady(n).Seconds)
 		s.noteStatus()
+	}
+}
+
+// excuseSite is an administrator who repeats the runbook's command until the restarted member answers her.
+func excuseSite(s *script) {
+	for await.Sleep(s.ctx, second/10) {
+		if output, err := s.command(s.ctx, "members", "excuse", string(firstSite)); err == nil && strings.Contains(output, "Nobody waits") {
+			s.event("excused")
+			return
+		}
 	}
 }
 

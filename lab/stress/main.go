@@ -25,14 +25,14 @@ import (
 )
 
 type options struct {
-	traffic    workload.Traffic
-	capacity   float64
-	sequencers int
-	siteTrip   time.Duration
-	gateTrip   time.Duration
-	patience   time.Duration
-	kestrel    string
-	keep       string
+	traffic  workload.Traffic
+	capacity float64
+	members  int
+	siteTrip time.Duration
+	gateTrip time.Duration
+	patience time.Duration
+	kestrel  string
+	keep     string
 }
 
 func main() {
@@ -48,7 +48,7 @@ func main() {
 	flag.Float64Var(&o.traffic.Rate, "rate", 10_000, "payments a second")
 	flag.DurationVar(&o.traffic.Duration, "duration", 0, "of the load (default: the case's own)")
 	flag.Float64Var(&o.capacity, "capacity", 20_000, "for overload: the payments a second that four cores carry, which the case capacity finds")
-	flag.IntVar(&o.sequencers, "sequencers", 3, "3 or 5")
+	flag.IntVar(&o.members, "members", 5, "in each group: 3 or 5")
 	flag.DurationVar(&o.siteTrip, "site-trip", 0, "the round trip between sites")
 	flag.DurationVar(&o.gateTrip, "gate-trip", 0, "the round trip between gates and gateways")
 	flag.DurationVar(&o.patience, "patience", 0, "how long a gate tries a tap (default: 35s, so that every wait shows, and in overload as long as kestrel gate)")

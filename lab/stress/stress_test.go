@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 
 func TestEveryTapIsServedThoughADistantSiteIsLost(t *testing.T) {
 	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-kestrel", devnettest.ShippedBinary(t),
-		"-seed", "1", "-accounts", "1000", "-gates", "20", "-rate", "100", "-duration", "10s", "-site-trip", "15ms", "-gate-trip", "40ms", "site-2gw")
+		"-seed", "1", "-members", "3", "-accounts", "1000", "-gates", "20", "-rate", "100", "-duration", "10s", "-site-trip", "15ms", "-gate-trip", "40ms", "site-2gw")
 	command.Env = append(os.Environ(), programVariable+"=1")
 	output, err := command.CombinedOutput()
 	if err != nil || !regexp.MustCompile(`\nsite-2gw: taps=\d{3} .* over500=\d+ late=\d+ ok=true\n$`).Match(output) {

@@ -159,7 +159,8 @@ func (w *world) layOut(c *stressCase) (err error) {
 	// Or else a rate of loss would apply to lumps of 64 KB.
 	const oneSegmentAPacket = "ip link set eth0 gso_max_segs 1"
 	problems := []error{w.network.Self.Shell(oneSegmentAPacket)}
-	sites := map[string]string{deploy.Base: "abc", deploy.Sequencer: "abcbc"[:min(w.sequencers, 5)], deploy.Gateway: cmp.Or(c.gateways, "abcb"), deploy.Follower: "ab"}
+	members := "abcab"[:min(w.members, 5)]
+	sites := map[string]string{deploy.Base: members, deploy.Sequencer: members, deploy.Gateway: cmp.Or(c.gateways, "abcb"), deploy.Follower: "ab"}
 	for _, role := range []string{deploy.Base, deploy.Sequencer, deploy.Gateway, deploy.Follower} {
 		for number, site := range sites[role] {
 			host, err := w.network.Add()

@@ -257,6 +257,11 @@ type Status struct {
 	level, maxLevel     level.Level // a program of level 1 says neither
 }
 
+func (s Status) role() string {
+	role, _, _ := strings.Cut(s.Name, ":")
+	return role
+}
+
 // votes reports whether a member can be counted on for a majority.
 func (s Status) votes() bool {
 	return s.Up && !s.polling && !s.leaderless && !s.stranger && !s.lacksLog

@@ -32,7 +32,8 @@ func (r *Report) lostSites() (found []Finding) {
 	for _, site := range slices.Compact(r.listed().sites()) {
 		if r.isLost(site) {
 			found = slices.Concat(found, problem("site %s is lost: none of %v answers", site, r.at(site)).
-				so(`restore its power or network, and its nodes rejoin by themselves; meanwhile see "A site is lost" in the runbook`))
+				so("restore its power or network, and its nodes rejoin by themselves; "+
+					"if a member elsewhere restarts meanwhile and waits for it, run `kestrel members excuse %s`", site))
 		}
 	}
 	return found

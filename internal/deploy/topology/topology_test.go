@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,11 +17,17 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// example reads the shipped topology, with pairs of old and new text replaced.
+const shipped = "../../../deploy/topology.toml"
+
+// fourthAndFifth matches the members without which each group of the shipped topology has three.
+var fourthAndFifth = regexp.MustCompile(`\[\[\w+\]\]\nhost = "(base|sequencer)-[de]\..*\nsite = .*\n`)
+
+// example reads the shipped topology with groups of three, and with pairs of old and new text replaced.
 func example(t *testing.T, edits ...string) (*Topology, error) {
 	t.Helper()
-	text, err := os.ReadFile("../../../deploy/topology.toml")
+	text, err := os.ReadFile(shipped)
 	must(t, err)
+	text = fourthAndFifth.ReplaceAll(text, nil)
 	path := filepath.Join(t.TempDir(), "topology.toml")
 	must(t, os.WriteFile(path, []byte(strings.NewReplacer(edits...).Replace(string(text))), 0o600))
 	return Read(path, func(string, settings.Table) error { return nil })
@@ -58,6 +65,16 @@ func filesIn(dir, machine, under string) (names []string) {
 		return nil
 	})
 	return names
+}
+
+func TestTheShippedTopologyHasFiveOfEachAtThreeSites(t *testing.T) {
+	plan, err := Read(shipped, func(string, settings.Table) error { return nil })
+	must(t, err)
+	for _, role := range []string{deploy.Base, deploy.Sequencer} {
+		if sites := plan.sitesOf(role); !slices.Equal(sites, []string{"north", "middle", "south", "north", "middle"}) {
+			t.Errorf("the %s group is at %v", role, sites)
+		}
+	}
 }
 
 func TestEachMachineGetsItsOwnSecretsAlone(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/raft"
@@ -33,12 +32,6 @@ func Names(role string) func(raft.ID) string {
 	return func(id raft.ID) string { return fmt.Sprintf("%s:%d", role, id-1) }
 }
 
-// FarewellLifetime is 30 blocks, within bounds: long enough for a restart, and short enough for an administrator to wait out.
-// It follows from the genesis and is no setting, since all of a member's runs must agree on it.
-func FarewellLifetime(blockTime time.Duration) time.Duration {
-	return min(max(30*blockTime, 10*time.Second), time.Minute)
-}
-
 // Err gives a replica's error its stable code.
 func Err(err error) error {
 	switch {
@@ -50,8 +43,6 @@ func Err(err error) error {
 		return protocol.Busy.With("%v", err)
 	case errors.Is(err, raft.ErrTooLarge):
 		return protocol.TooLarge.With("%v", err)
-	case errors.Is(err, raft.ErrTooEarly):
-		return protocol.TooEarly.With("%v", err)
 	case errors.Is(err, raft.ErrNotMember):
 		return protocol.NotFound.With("%v", err)
 	default: // not the leader, recovering, stopped, or a read that ran out of time

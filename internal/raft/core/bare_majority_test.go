@@ -1,30 +1,29 @@
 package core_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
-	"github.com/kestrel-transit/kestrel/internal/raft/recovery"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
 // bareMajorities is a random history in which member 1 is in every majority, and all who are outside
 // it are frozen. So member 1 often holds the only copy in reach, and it is the one that gets bad disks.
+// When it restarts, those who were left out often wake, and those who know the most are frozen.
 type bareMajorities struct {
 	chaos
 	frozen  map[*node]*core.Core
-	stops   []*disktest.Disk // a backup from each clean stop of member 1
+	stops   []*disktest.Disk // a backup from each stop of member 1
 	bad     bool             // member 1 has a bad disk, and has not recovered since
-	resumed int              // polls that only a farewell can have ended
+	resumed int              // polls that only a fresh entry can have ended
 }
 
 func (b *bareMajorities) play(seed uint64) (failure any) {
 	defer func() { failure = recover() }()
-	b.world = newWorld(seed, b.size, withFarewells)
+	b.world = newWorld(seed, b.size)
 	b.frozen = map[*node]*core.Core{}
 	b.run(50, everything)
 	for range 40 {
@@ -61,7 +60,7 @@ func (b *bareMajorities) act(first *node) {
 		b.restartFirst(first)
 	case choice == 5:
 		n := b.up()[1]
-		b.leave(n)
+		b.crash(n)
 		b.run(1, everything)
 		b.start(n)
 	case choice == 6 && b.reshape && b.leader() != nil:
@@ -73,45 +72,43 @@ func (b *bareMajorities) act(first *node) {
 }
 
 func (b *bareMajorities) restartFirst(n *node) {
+	b.crash(n)
+	b.stops = append(b.stops, n.disk.AfterPowerCut(b.random))
 	if b.random.IntN(3) == 0 {
-		b.crash(n)
-	} else {
-		b.leave(n)
-		b.run(1, everything)
-		b.stops = append(b.stops, n.disk.AfterPowerCut(b.random))
-	}
-	if b.random.IntN(3) == 0 && len(b.stops) > 0 {
-		n.disk = b.stops[max(0, len(b.stops)-1-b.random.IntN(2))].AfterPowerCut(b.random)
+		n.disk = b.stops[max(0, len(b.stops)-2-b.random.IntN(2))].AfterPowerCut(b.random)
 		b.bad = true
 	} else if b.random.IntN(10) == 0 {
 		n.disk = &disktest.Disk{}
 		b.bad = true
 	}
 	b.start(n)
-	if b.bad || len(b.frozen) == 0 || b.random.IntN(2) == 0 {
-		b.run(1, everything)
-		isFrozen := func(m wire.Member) bool { return b.nodes[m.ID-1].Core == nil }
-		if !n.Status().Polling && slices.ContainsFunc(n.Status().Members, isFrozen) {
-			b.resumed++
+	if len(b.frozen) > 0 && b.random.IntN(4) > 0 {
+		awake := b.up()[1:]
+		b.thaw()
+		b.random.Shuffle(len(awake), func(i, j int) { awake[i], awake[j] = awake[j], awake[i] })
+		for _, other := range awake[:1+b.random.IntN(len(awake))] {
+			b.freeze(other)
 		}
-		return
 	}
-	// The sides change places before the keeper hears of the start, and the administrator steps in.
-	awake := b.up()[1:]
-	b.thaw()
-	for _, other := range awake {
-		b.freeze(other)
+	for range 30 {
+		if n.Status().Polling {
+			b.run(core.TicksPerHeartbeat, everything)
+		}
 	}
-	for errors.Is(n.Vouch(), recovery.ErrTooEarly) {
-		b.run(1, everything)
+	isFrozen := func(m wire.Member) bool { return b.nodes[m.ID-1].Core == nil }
+	switch {
+	case !n.Status().Polling && slices.ContainsFunc(n.Status().Members, isFrozen):
+		b.resumed++
+	case n.Status().Polling && !b.bad:
+		must(n.Vouch())
+		b.collect(n)
 	}
-	b.collect(n)
 }
 
-// work ends at the first commit, so that the next fault often comes while a farewell is fresh.
+// work ends at the first commit, so that few members hold it when the next fault comes.
 func (b *bareMajorities) work() {
 	before := b.furthest
-	for ticks := 0; ticks < 2*farewellTicks && b.furthest == before; ticks += core.TicksPerHeartbeat {
+	for ticks := 0; ticks < 120 && b.furthest == before; ticks += core.TicksPerHeartbeat {
 		if leader := b.leader(); leader != nil {
 			b.propose(leader)
 		}
@@ -131,8 +128,8 @@ func TestRandomHistoriesOfBareMajorities(t *testing.T) {
 				}
 				resumed += b.resumed
 			}
-			t.Log(resumed, "polls were ended by a farewell")
-			if resumed < int(*seeds) {
+			t.Log(resumed, "polls were ended by a fresh entry")
+			if kind.size > 3 && resumed < int(*seeds) {
 				t.Error("too little happened for these histories to show anything")
 			}
 		})

@@ -77,15 +77,11 @@ func (t *Transport) serve(conn net.Conn) error {
 		m.From = hello.From.ID
 		m.To = hello.To
 		t.expectReply(hello.From)
-		switch m.Kind {
-		case wire.KindSnapshot:
-			err = t.config.Handler.ReceiveSnapshot(m, &chunkReader{from: reader})
-		case wire.KindFarewell:
-			t.config.Handler.Receive(m)
-		default:
+		if m.Kind != wire.KindSnapshot {
 			t.config.Handler.Receive(m)
 			continue
 		}
+		err = t.config.Handler.ReceiveSnapshot(m, &chunkReader{from: reader})
 		if err == nil {
 			t.replyLast(conn, replyStored)
 		}

@@ -21,7 +21,7 @@ import (
 const (
 	replyAlive byte = iota
 	replyRefused
-	replyStored // the snapshot or farewell on this connection has been received
+	replyStored // the snapshot on this connection has been received
 )
 
 var (

@@ -2,7 +2,7 @@
 //
 // Each peer is dialled twice: one lane for entries, which may be huge, and one
 // for everything else, so that heartbeats and votes never queue behind them. A
-// snapshot or a farewell gets a connection of its own. Messages flow only from the dialler.
+// snapshot gets a connection of its own. Messages flow only from the dialler.
 // Both ends send keepalives and hang up after Timeout without any, so a
 // connection that silently swallows data is replaced.
 //
@@ -11,8 +11,6 @@ package transport
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -127,25 +125,6 @@ func (t *Transport) Send(m *wire.Message) {
 	case queue <- m:
 	default:
 	}
-}
-
-// Deliver sends a farewell at most once, and waits until the peer has handled it, or for Timeout.
-func (t *Transport) Deliver(m *wire.Message) error {
-	t.mutex.Lock()
-	link := t.links[m.To]
-	t.mutex.Unlock()
-	if link == nil {
-		return fmt.Errorf("member %d has no known address", m.To)
-	}
-	ctx, cancel := context.WithTimeout(link.ctx, t.config.Timeout)
-	defer cancel()
-	err := t.call(ctx, link.peer, func(c *call) error {
-		return c.writeLast(func(w io.Writer) error { return wire.WriteMessage(w, m) })
-	})
-	if errors.Is(err, errStored) {
-		return nil
-	}
-	return err
 }
 
 // link returns the link to a peer, making it if need be. The caller holds the mutex.

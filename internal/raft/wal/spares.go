@@ -13,8 +13,8 @@ const maxSpares = 24
 
 var zeroPage [disk.PageBytes]byte
 
-// ReuseSegments has later segments written over pruned ones, in place of zeros. The released program
-// cannot read those. The salt must be random and not 0, and only the first call counts.
+// ReuseSegments has later segments written over pruned ones, in place of zeros.
+// The salt must be random and not 0, and only the first call counts.
 func (s *Store) ReuseSegments(salt uint64) { s.salt.CompareAndSwap(0, salt) }
 
 // reuse reports whether it has made a spare of a pruned segment.

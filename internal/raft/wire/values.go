@@ -92,7 +92,7 @@ func SortMembers(members []Member) ([]Member, error) {
 type EntryKind uint8
 
 const (
-	EntryBlank      EntryKind = iota // opens a leader's term
+	EntryBlank      EntryKind = iota // opens a leader's term, or shows a restarted member that the others commit without it
 	EntryCommand                     // for the state machine
 	EntryMembership                  // the next membership, holding the Index of the one that it follows
 )

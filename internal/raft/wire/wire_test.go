@@ -23,8 +23,7 @@ var (
 		{Kind: KindAnswer, Number: 5, Report: Report{Term: 3, Log: Position{2, 9}, Durable: Position{1, 7}, Current: members}},
 		{Kind: KindAnswer, Report: Report{Refilling: true}},
 		{Kind: KindAnswer, Report: Report{Recovered: true, StartedMs: 6}},
-		{Kind: KindAnswer, Report: Report{Farewell: Farewell{1, Position{2, 3}, 4, 5}}},
-		{Kind: KindFarewell, Report: Report{Farewell: Farewell{1, Position{2, 3}, 4, 5}}},
+		{Kind: KindAnswer, Report: Report{Fresh: Position{2, 3}}},
 	}
 )
 

@@ -6,20 +6,22 @@ import (
 	"testing"
 )
 
-func TestFarewellsLoseNothing(t *testing.T) {
+func TestJoiningOnAFreshEntryLosesNothing(t *testing.T) {
 	bounds := []Config{
-		{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Vouches: true},
-		{Members: 3, Terms: 3, Restarts: 1, BadDisks: 1, OldDisks: true, Vouches: true},
+		{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Fresh: 1, Vouches: true},
+		{Members: 3, Terms: 3, Restarts: 1, BadDisks: 1, OldDisks: true, Fresh: 1, Vouches: true},
+		{Members: 4, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1, OldDisks: true, Fresh: 1},
 	}
 	if *deep {
 		bounds = []Config{
-			{Members: 3, Terms: 2, Restarts: 3, BadDisks: 1, OldDisks: true, Vouches: true},
-			{Members: 3, Terms: 3, Restarts: 2, BadDisks: 1, OldDisks: true, Vouches: true},
-			{Members: 5, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1, OldDisks: true},
+			{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Fresh: 2, Vouches: true},
+			// The leader's answer may be late, so that the member has yet to pass on what it says.
+			{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Fresh: 2, Without: Relay},
+			{Members: 4, Terms: 2, Restarts: 1, BadDisks: 1, OldDisks: true, Fresh: 1},
+			{Members: 5, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1, OldDisks: true, Fresh: 1},
 		}
 	}
 	for _, c := range bounds {
-		c.Farewells = true
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			wantNothing(t, c.Search())
@@ -27,15 +29,16 @@ func TestFarewellsLoseNothing(t *testing.T) {
 	}
 }
 
-var partsOfAFarewell = map[string]Part{
-	"one keeper": OneKeeper, "used once": UsedOnce, "the same log": SameLog, "its term": FarewellTerm, "the expiry": Expiry,
+var partsOfAFreshEntry = map[string]Part{
+	"made since": MadeSince, "its own incarnation": OwnIncarnation, "committed": Committed,
 }
 
-func TestEachPartOfAFarewellIsNeeded(t *testing.T) {
-	for name, part := range partsOfAFarewell {
+func TestEachPartOfAFreshEntryIsNeeded(t *testing.T) {
+	for name, part := range partsOfAFreshEntry {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := Config{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Farewells: true, Vouches: part == Expiry, Without: part}.Search()
+			c := Config{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Fresh: 1, Without: part}
+			result := c.Search()
 			t.Logf("after %d states:%s", result.States, result.Lost)
 			if result.Lost == "" {
 				t.Error("no entry was lost")
@@ -44,9 +47,24 @@ func TestEachPartOfAFarewellIsNeeded(t *testing.T) {
 	}
 }
 
+// With one member of five dead, another comes back empty and needs no person. Of three, it waits in every order of events.
+func TestAMemberOfFiveJoinsWhileAnotherIsDead(t *testing.T) {
+	for _, members := range []int{3, 5} {
+		c := Config{Members: members, Terms: 1, Restarts: 1, BadDisks: 1, OldDisks: true, Fresh: 1}
+		s := c.start()
+		s.members[1].role = down
+		c.take(&s, step{action: restartWithBadDisk, who: 2})
+		joins := false
+		c.search(s, func(s *state) { joins = joins || s.members[2].inRaft() })
+		if joins != (members == 5) {
+			t.Errorf("of %d members, the restarted one joins: %v", members, joins)
+		}
+	}
+}
+
 // Five members with several restarts have too many states, so these are random walks.
 func TestWalksOfFiveLoseNothingUnlessAPartIsMissing(t *testing.T) {
-	five := Config{Members: 5, Terms: 6, Restarts: 8, BadDisks: 2, OldDisks: true, Incarnations: true, Farewells: true, Vouches: true}
+	five := Config{Members: 5, Terms: 6, Restarts: 8, BadDisks: 2, OldDisks: true, Incarnations: true, Fresh: 12, Vouches: true}
 	const walksWithTheRealRule = 10_000 // which takes three times as long
 	walks := uint64(3_000)
 	if *deep {
@@ -69,7 +87,7 @@ func TestWalksOfFiveLoseNothingUnlessAPartIsMissing(t *testing.T) {
 			})
 		}
 	})
-	for name, part := range partsOfAFarewell {
+	for name, part := range partsOfAFreshEntry {
 		t.Run("without "+name, func(t *testing.T) {
 			if !*deep {
 				t.Skip("needs -deep")
@@ -97,7 +115,7 @@ func (c *Config) walk(seed uint64, s *state, take func(step)) {
 	unlucky := int8(random.IntN(c.Members))
 	var side set
 	var steps []step
-	for turn := range 200 {
+	for turn := range 300 {
 		if turn == 0 || random.IntN(15) == 0 {
 			for side = 1 << unlucky; !c.majority(side) || random.IntN(3) == 0; {
 				side |= 1 << random.IntN(c.Members)
@@ -111,10 +129,16 @@ func (c *Config) walk(seed uint64, s *state, take func(step)) {
 			switch e.action {
 			case restart, restartWithBadDisk:
 				weight = (1 + 3*int(bit(e.action == restart))) * (1 + 19*int(bit(e.who == unlucky && s.members[e.who].inRaft())))
-			case campaign, vouch:
+			case campaign:
 				weight = 300
-			case win, commit:
+			case vouch:
+				weight = 30
+			case win:
 				weight = 5000 * int(bit(c.majority(s.members[e.who].heard)))
+			case commit:
+				weight = 5000 * int(bit(c.acknowledged(&s.members[e.who]) > s.members[e.who].lead.commit))
+			case write:
+				weight = 5000
 			default:
 				weight = 2000 * int(bit(side.has(int(e.peer))))
 			}
