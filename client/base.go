@@ -302,11 +302,8 @@ func (b *Base) OrderClosed(ctx context.Context, key protocol.Key, order protocol
 		if err != nil {
 			return nil, err // as it is: its code says whether to ask another node
 		}
-		if len(response.Accounts) == 1 {
-			// A node of protocol 3 ignores the question, but gives the nonce from which all are unused.
-			if account := response.Accounts[0]; account.OrderClosed != nil || order.IsPlain() && uint64(order) >= account.NextNonce {
-				return account, nil
-			}
+		if len(response.Accounts) == 1 && response.Accounts[0].OrderClosed != nil {
+			return response.Accounts[0], nil
 		}
 		return nil, protocol.Unavailable.With("the base node does not say whether order %v is closed", order)
 	}

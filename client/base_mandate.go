@@ -37,11 +37,11 @@ func (b *Base) State(ctx context.Context) (ChainState, error) {
 	if err != nil {
 		return ChainState{}, fmt.Errorf("reading the chain's tip: %w", err)
 	}
-	state.Mandate, err = rpc.ParseMandate(response.Mandate, &state.Params)
+	state.Mandate, err = rpc.ParseMandate(response.Mandate)
 	if err != nil {
 		return ChainState{}, fmt.Errorf("reading the chain's mandate: %w", err)
 	}
-	state.FinalMandate, err = rpc.ParseMandate(response.FinalMandate, &state.Params)
+	state.FinalMandate, err = rpc.ParseMandate(response.FinalMandate)
 	if err != nil {
 		return ChainState{}, fmt.Errorf("reading the chain's final mandate: %w", err)
 	}

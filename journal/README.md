@@ -270,6 +270,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 | [570](decisions/570-joining-on-a-fresh-entry.md) | How does a member rejoin while another is dead, with no trust in any disk or clock? |
 | [571](decisions/571-a-lost-site-and-then-a-crash.md) | Can a lost site and then a crash be survived with no person? |
+| [572](decisions/572-which-releases-run-together.md) | Which releases may run together, and what is left of levels? |
 
 ## Incidents
 

@@ -16,7 +16,6 @@ func TestEveryNodeLearnsOfOrdersFromAnAppointmentThatOnlyTheAdministratorCanPost
 	signers, err := file.SequencerSigners()
 	w.must(err)
 	first := protocol.NewAppointment(w.chain, signers[0], 1, signers[0].Key(), unlisted(1).Key())
-	w.wantCode("before the upgrade is finalized", w.base.Submit(w.ctx, first.Encoded)[0].Err, protocol.WrongKind)
 	_, err = admin.Finalize(w.ctx, file)
 	w.must(err)
 	for _, address := range append(file.BaseAPIs(), file.Followers...) {

@@ -61,6 +61,11 @@ func planSite(t *testing.T) *site {
 
 // deployWith has a program make the chain and run every node.
 func (s *site) deployWith(program string) {
+	s.startWith(program)
+	s.untilHealth(health.Healthy)
+}
+
+func (s *site) startWith(program string) {
 	s.program = program
 	s.init("")
 	s.program = ""
@@ -69,7 +74,6 @@ func (s *site) deployWith(program string) {
 		s.must(os.Rename(filepath.Join(s.office, "chain", "machines", machineOf(name)), s.folder(name)))
 	}
 	s.bootProgram(program, s.listed...)
-	s.untilHealth(health.Healthy)
 }
 
 func machineOf(name string) string { return strings.Replace(name, ":", "-", 1) }

@@ -1,12 +1,9 @@
 package test
 
 import (
-	"errors"
+	"path/filepath"
 	"testing"
-	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -28,7 +25,7 @@ func TestAGatewayGivesEachTryOfAnOrderItsOwnAnswer(t *testing.T) {
 		w.wantCode(what, err, want)
 		return position
 	}
-	_, program := w.lastRelease()
+	program := filepath.Join(w.releases(), "gate")
 	releasedGate := w.startExampleGate(program, w.net.File().Gateways...)
 	order := protocol.NewOrder(terms.Height, 7)
 	first := w.signTry(w.alice, gateFare, order, 0)
@@ -54,57 +51,3 @@ func TestAGatewayGivesEachTryOfAnOrderItsOwnAnswer(t *testing.T) {
 	w.wantFinal(w.alice, gateFare)
 }
 
-// Replica 0 and gateway 0 run the last release, and the others this one.
-func TestReleasesAgreeOnTriesOutagesAndRestores(t *testing.T) {
-	w := newWorld(t, devnet.Config{Ownerless: true}, deploy.Base)
-	old, _ := w.lastRelease()
-	w.net.SetBinary("sequencer:0", old)
-	w.net.SetBinary("gateway:0", old)
-	w.do("start", "all")
-	w.must(w.net.WaitReady(w.ctx))
-	var gates []*client.Gate
-	for _, address := range w.net.File().Gateways {
-		gates = append(gates, client.NewGate([]string{address}))
-		t.Cleanup(gates[len(gates)-1].Close)
-	}
-	attempt := client.NewAttempt()
-	admit := func(what string, fare signed, want protocol.Code) {
-		t.Helper()
-		for _, gate := range gates {
-			_, err := gate.Admit(w.briefly(), fare.ticket(), attempt)
-			w.wantCode(what, err, want)
-		}
-	}
-	for _, leader := range allReplicas[:2] {
-		w.members("lead", leader)
-		admit("a try under "+leader, w.signTry(w.alice, gateFare, protocol.NewOrder(0, 7), 0), protocol.Overflow)
-		if terms, err := gates[1].SigningTerms(w.ctx); err != nil || terms.Orders {
-			t.Fatalf("under %s the terms are %+v (%v)", leader, terms, err)
-		}
-	}
-
-	paid := w.sign(protocol.KindPay, w.alice, w.metro, gateFare)
-	admit("a fare", paid, "")
-	w.do("pause", deploy.Base)
-	time.Sleep(time.Duration(protocol.MinDeadline) * testBlockTime)
-	w.members("lead", "sequencer:1")
-	admit("that attempt in a long outage", paid, "")
-	admit("a new fare in it", w.sign(protocol.KindPay, w.alice, w.metro, gateFare), protocol.Unavailable)
-	w.do("resume", deploy.Base)
-
-	w.members("restored")
-	w.members("lead", "sequencer:0")
-	w.final(paid, w.tapped(w.sign(protocol.KindPay, w.bob, w.carol, 1)))
-	_, err := w.gate.Confirmation(w.ctx, protocol.Hash{1})
-	if !errors.Is(err, client.ErrRecordsLost) {
-		t.Errorf("after a restore, the old replica says of an unknown payment: %v", err)
-	}
-	w.wantFinal(w.alice, startRollup-gateFare)
-
-	w.do("stop", "sequencer:1")
-	w.net.SetBinary("sequencer:1", old)
-	w.do("start", "sequencer:1")
-	for _, address := range w.net.File().SequencerAPIs() {
-		w.wantRoot(address)
-	}
-}

@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -18,7 +17,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -201,28 +199,3 @@ func restoreUndeclared(t *testing.T, meanwhile func(*world)) {
 	w.tap(w.sign(protocol.KindPay, w.bob, w.carol, 1))
 }
 
-func TestAFareOpensNoSecondGateAfterARestoreEarlyInAnUpgrade(t *testing.T) {
-	knownbug.Open(t, "J8")
-	w := emptyWorld(t)
-	program, _ := w.lastRelease()
-	w.initWithLastRelease(program, t.TempDir())
-	for _, name := range allReplicas[1:] {
-		w.net.SetBinary(name, program)
-	}
-	w.startAll()
-	fare := w.openedAndUnposted(w.copyReplicas)
-	for _, name := range allReplicas {
-		w.putBack(name, ".copy")
-	}
-	w.do("kill", deploy.Gateway) // one that stayed up would notice
-	w.do("start", deploy.Sequencer)
-	w.do("start", deploy.Gateway)
-	w.until("the sequencer's doubt", func() bool {
-		_, err := w.gate.Admit(w.briefly(), fare.ticket(), client.NewAttempt())
-		if err == nil {
-			t.Fatal("P11: the fare has opened a second gate")
-		}
-		_, err = w.gate.Confirmation(w.briefly(), fare.id)
-		return errors.Is(err, client.ErrRecordsLost)
-	})
-}

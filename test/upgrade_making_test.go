@@ -14,7 +14,7 @@ import (
 // storeWithLastRelease writes storedArchive. Nothing of this tree's writes a file in it but facts.json.
 func (w *world) storeWithLastRelease() {
 	root := w.TempDir()
-	program, _ := w.lastRelease()
+	program := filepath.Join(w.releases(), "kestrel")
 	s := w.initWithLastRelease(program, root)
 	w.net.SetBinary("all", program)
 	w.startAll()

@@ -17,12 +17,12 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// lastRelease returns the paths of that release's programs.
-func (w *world) lastRelease() (kestrel, gate string) {
+// releases returns the directory of the earlier releases' programs.
+func (w *world) releases() string {
 	w.Helper()
 	dir, err := released.Find(w.Context(), w.TempDir())
 	w.must(err)
-	return filepath.Join(dir, "kestrel"), filepath.Join(dir, "gate")
+	return dir
 }
 
 func (s shell) running(program string) shell {
@@ -76,17 +76,19 @@ func (s *site) handOverBase() shell {
 	return s.with("KESTREL_DIR=" + theirs)
 }
 
-// It follows docs/upgrading.md, with the two parties apart. Three riders tap from the first step to the last.
+// It follows docs/upgrading.md. Three riders tap from the first step to the last.
 func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	s := planSite(t)
-	oldProgram, oldGateProgram := s.lastRelease()
+	releases := s.releases()
+	oldProgram := filepath.Join(releases, released.Last, "kestrel")
 	newProgram := devnettest.Binary(t)
 	for _, name := range s.named(deploy.Base, deploy.Sequencer) {
 		s.entries[name] = strings.Replace(s.entries[name], "settings = {", "settings = { snapshot-after-bytes = 32768,", 1)
 	}
 	s.deployWith(oldProgram)
 	oldWallet := s.running(oldProgram).with("KESTREL_WALLET=" + t.TempDir())
-	oldGate := s.startExampleGate(oldGateProgram, s.net.File().Gateways...)
+	oldGate := s.startExampleGate(filepath.Join(releases, released.Last, "gate"), s.net.File().Gateways...)
+	firstGate := s.startExampleGate(filepath.Join(releases, "gate"), s.net.File().Gateways...)
 	oldWallet.run("withdraw dave 5")
 	load := s.startTraffic()
 	logWait := func(during string) { t.Logf("the longest wait of a tap %s: %v", during, load.longestWait()) }
@@ -94,8 +96,7 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	logWait("before the upgrade")
 
 	s.replaceProgram(newProgram, load, s.named(deploy.Follower)...)
-	s.replaceProgram(oldProgram, load, "follower:0")
-	s.replaceProgram(newProgram, load, "follower:0", "gateway:0", "gateway:1")
+	s.replaceProgram(newProgram, load, s.named(deploy.Gateway)...)
 	logWait("while followers and gateways rolled")
 	for _, role := range []string{deploy.Sequencer, deploy.Base} {
 		s.replaceProgram(newProgram, load, role+":0")
@@ -108,23 +109,52 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 		s.untilHealth(health.Healthy)
 		s.replaceProgram(oldProgram, load, role+":0")
 		s.replaceProgram(newProgram, load, role+":0", role+":1")
-		for _, line := range []string{"upgrade finalize", "appoint"} {
+		for _, line := range []string{"upgrade finalize", "appoint --upgrade"} {
 			refusal := s.fails(1, admin.NotUpgraded, "%s", line).Error.Detail
-			s.check(strings.Contains(refusal, role+":2 supports only level 1"), refusal)
+			s.check(strings.Contains(refusal, role+":2 runs an earlier release"), refusal)
 		}
+		s.untilNextStep(role + ":2")
 		s.replaceProgram(newProgram, load, role+":2")
 		logWait("while the " + role + " group rolled")
 	}
+	s.run("upgrade finalize")
+	s.finish(load)
+	t.Logf("%d taps were confirmed", len(load.confirmed))
+	s.check(s.untilHealth(health.Healthy).NextStep == "", "a step that is left")
+
+	for _, gate := range []*exampleGate{oldGate, firstGate} {
+		ordered := s.run("pay dave metro 2.75 --sign-only")
+		gate.wantVerdict("an order", ordered.Ticket, gateOpens)
+		gate.wantVerdict("its copy", ordered.Ticket, gateUsed)
+	}
+	oldGate.wantVerdict("the old wallet's ticket", oldWallet.run("pay dave metro 2.75 --sign-only").Ticket, gateOpens)
+	oldWallet.run("pay dave metro 1 --wait=final")
+	s.check(oldWallet.run("balance dave").Proved, "a balance with no proof")
+	oldWallet.run("claim dave")
+	oldWallet.run("exit dave")
+	s.wantBase(namedRider("dave"), startBase+startRollup-3*gateFare-1_00)
+}
+
+// It follows docs/upgrading.md for a chain with no cold key, with the two parties apart.
+func TestTheTwoPartiesTurnOrdersOnUnderLoad(t *testing.T) {
+	s := planSite(t)
+	firstProgram := filepath.Join(s.releases(), "kestrel")
+	s.startWith(firstProgram)
+	firstWallet := s.running(firstProgram).with("KESTREL_WALLET=" + t.TempDir())
+	s.until("the first release to be healthy", func() bool { return firstWallet.command("status --check").Run() == nil })
+	firstWallet.run("withdraw dave 5")
+	s.stop(s.listed...)
+	s.boot(s.listed...)
+	s.untilHealth(health.Healthy)
+	load := s.startTraffic()
 
 	baseOffice := s.handOverBase()
-	s.untilNextStep("of the base group and the sequencer group")
-	s.run("upgrade finalize")
-	s.fails(1, admin.NotUpgraded, "appoint")
+	s.untilNextStep("level of the sequencer group")
 	baseOffice.run("upgrade finalize")
+	s.fails(1, admin.NotUpgraded, "appoint")
+	s.run("upgrade finalize")
 	s.run("upgrade finalize")
 	s.untilNextStep("kestrel appoint")
-	load.carriesOn()
-	logWait("while the levels rose")
 
 	appointment := s.run("appoint --sign-only").Path
 	s.fails(1, protocol.Forbidden, "appoint")
@@ -134,25 +164,19 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	baseOffice.run("appoint %s", appointment)
 	s.untilOrdersRun()
 	s.check(s.run("appoint").State == "final" && s.run("appoint").State == "unchanged", "another appointment")
-	load.carriesOn()
-	logWait("while orders came on")
 	s.finish(load)
-	t.Logf("%d taps were confirmed", len(load.confirmed))
 
 	ordered := s.run("pay dave metro 2.75 --sign-only")
 	s.check(protocol.Nonce(ordered.Nonce).IsTry(), ordered)
-	oldGate.wantVerdict("an order", ordered.Ticket, gateOpens)
-	oldGate.wantVerdict("its copy", ordered.Ticket, gateUsed)
-	oldGate.wantVerdict("the old wallet's ticket", oldWallet.run("pay dave metro 2.75 --sign-only").Ticket, gateOpens)
-	oldWallet.run("pay dave metro 1 --wait=final")
-	s.check(oldWallet.run("balance dave").Proved, "a balance with no proof")
-	oldWallet.run("claim dave")
-	oldWallet.run("exit dave")
-	s.wantBase(namedRider("dave"), startBase+startRollup-2*gateFare-1_00)
+	firstWallet.run("pay dave metro 1 --wait=final")
+	s.check(firstWallet.run("balance dave").Proved, "a balance with no proof")
+	firstWallet.run("claim dave")
+	firstWallet.run("exit dave")
+	s.wantBase(namedRider("dave"), startBase+startRollup-1_00)
 
 	for _, role := range []string{deploy.Base, deploy.Sequencer, deploy.Follower} {
 		s.nodes[role+":0"].stop()
-		refusal := s.running(oldProgram).fails(1, protocol.WrongGenesis, "%s --dir %s", role, s.folder(role+":0")).Error.Detail
+		refusal := s.running(firstProgram).fails(1, protocol.WrongGenesis, "%s --dir %s", role, s.folder(role+":0")).Error.Detail
 		s.check(strings.Contains(refusal, "format"), refusal)
 		s.boot(role + ":0")
 	}
@@ -194,11 +218,6 @@ func TestAPowerCutDuringEachConversionLosesNothing(t *testing.T) {
 	s.do("start", "follower:1")
 	s.untilReady("follower:1")
 
-	token := s.net.File().AdminTokenPath(deploy.Sequencer)
-	s.must(os.Rename(token, token+".aside")) // so that each group has a power cut of its own
-	s.cutPowerAtConversion(deploy.Base, "upgrade finalize")
-	s.must(os.Rename(token+".aside", token))
-	load.flows()
 	s.cutPowerAtConversion(deploy.Sequencer, "upgrade finalize")
 	s.run("upgrade finalize")
 	load.flows()

@@ -158,7 +158,10 @@ func upgradeFacts(report *health.Report) (facts table) {
 	runners := map[string][]string{}
 	for _, node := range report.Nodes {
 		if node.MaxLevel != 0 {
-			program := fmt.Sprintf("%s, which supports level %d", cmp.Or(node.Release, "an earlier release"), node.MaxLevel)
+			program := node.Release
+			if node.IsOlder() {
+				program = strings.TrimSpace("an earlier release " + node.Release)
+			}
 			runners[program] = append(runners[program], node.Name)
 		}
 	}
@@ -169,14 +172,8 @@ func upgradeFacts(report *health.Report) (facts table) {
 		}
 		facts.add("runs", program+", on "+names)
 	}
-	var levels []string
-	for _, role := range deploy.Roles {
-		if level := report.GroupLevel(role); level != 0 {
-			levels = append(levels, fmt.Sprint(role, " ", level))
-		}
-	}
-	if levels != nil {
-		facts.add("levels", strings.Join(levels, ", "))
+	if report.Unraised() {
+		facts.add("levels", fmt.Sprint("sequencer ", report.SequencerLevel()))
 	}
 	if report.NextStep != "" {
 		facts.add("next", report.NextStep)

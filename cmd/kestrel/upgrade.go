@@ -9,27 +9,25 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 )
 
-const upgradeHelp = `A cluster upgrades in place, and its gates stay open:
+const upgradeHelp = `A cluster upgrades in place, and keeps its chain:
 
-  1. Replace the program on one node at a time. Any node can still go back.
+  1. Replace the program on every node, one at a time. From a67a205 or
+     8ffac259, stop them all instead, and start them with the new program.
   2. Run: kestrel upgrade finalize
-  3. Have other people upgrade their followers.
-  4. Run: kestrel appoint
+  3. On a chain that a67a205 made, have other people upgrade their
+     followers, and run: kestrel appoint
 
 kestrel status says which step is next.`
 
-const finalizeHelp = `Finalize raises the level of the base nodes' group and of the sequencer's, so that
-they use the newest formats. The last release cannot open their directories after
-that. It refuses unless every node that is listed and not retired, and every
-member, answers and supports that level.
-
-It raises each group whose party's admin.token is in --dir. Where the parties are
-apart, each runs it, in either order. It is safe to run again.`
+const finalizeHelp = `Finalize refuses unless every node that is listed and not retired, and every
+member, answers and runs this release. If the sequencer still works by the rules
+of an earlier one, it then raises that group's level, for which the operator's
+admin.token must be in --dir. It is safe to run again.`
 
 func (a *app) upgradeCommand() *cobra.Command {
 	upgrade := &cobra.Command{
 		Use:     "upgrade",
-		Short:   "Take a running cluster to the newest level",
+		Short:   "Take a running cluster to this release",
 		GroupID: groupOperator,
 		Long:    upgradeHelp,
 		Args:    cobra.NoArgs,
@@ -37,7 +35,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 	}
 	upgrade.AddCommand(&cobra.Command{
 		Use:   "finalize",
-		Short: "Raise the groups' levels, once every node has the new program; there is no way back",
+		Short: "Check that every node has the new program, and end the old rules; there is no way back",
 		Long:  finalizeHelp,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -53,8 +51,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 			for _, role := range done.Remaining {
 				next = fmt.Sprintf("Whoever has %s must run this too.", file.AdminTokenPath(role))
 			}
-			return a.Print(done, "The base group is at level %d, and the sequencer group at level %d.\n%s",
-				done.Levels[deploy.Base], done.Levels[deploy.Sequencer], next)
+			return a.Print(done, "Every node runs this release.\n%s", next)
 		},
 	})
 	return upgrade

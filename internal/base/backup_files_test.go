@@ -16,7 +16,6 @@ var needless = regexp.MustCompile(`^(lock|index/LOCK|index/.*\.log|verified|raft
 // A node makes most of its files again if they are missing, so to start a backup does not show that it has them.
 func TestABackupHasEveryFileOfItsNode(t *testing.T) {
 	p := startPast(t, 1, smallLog/4)
-	p.raiseLevel()
 	p.awaitSnapshots(0)
 	p.stop(0)
 	cfg := &p.configs[0]

@@ -13,7 +13,6 @@ import (
 // The node has no peer, so each backup must be whole by itself. Blocks and snapshots go on while it is taken.
 func TestABackupOfARunningNodeIsWhole(t *testing.T) {
 	p := startPast(t, 1, smallLog/4)
-	p.raiseLevel()
 	cfg := &p.configs[0]
 	floors := map[string]protocol.Header{} // the tip when each began
 	for range 3 {

@@ -5,7 +5,6 @@
 // command, and a block is then a Mine command of some twenty bytes from which every
 // node makes the same block. A Reorg is a third command, and so is atomic. With a fourth, Attest,
 // the members compare what they have made, and no block is final until most have made the same.
-// A fifth, RaiseLevel, ends an upgrade.
 //
 //	calls -> intake --Submit--+
 //	         miner  --Mine----+-> Raft -> machine -> view -> reads, subscribers

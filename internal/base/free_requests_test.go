@@ -9,13 +9,17 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/base/api"
+	"github.com/kestrel-transit/kestrel/internal/base/store"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// keptBytes returns what a stopped node keeps for ever: all but Raft's files.
+// keptBytes returns what a stopped node keeps for ever: all but Raft's files, and the second links by which its snapshots pin the archive's.
 func keptBytes(n *network) (total int64) {
 	n.check(filepath.WalkDir(n.configs[0].Dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == store.PinsDir {
+			return filepath.SkipDir
+		}
 		if err == nil && !entry.IsDir() && !strings.HasPrefix(entry.Name(), "raft") {
 			total += must(entry.Info())(n).Size()
 		}

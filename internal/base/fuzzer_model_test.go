@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/lab/oracle"
@@ -21,7 +20,6 @@ type model struct {
 	money    protocol.Amount
 	included map[protocol.Hash]chain.Inclusion   // the requests on this fork
 	signed   map[protocol.Hash]*protocol.Request // the requests that are not forgeries
-	level    level.Level
 }
 
 type modelState struct {
@@ -34,17 +32,12 @@ type modelState struct {
 func newModel(genesis *account.Genesis, origin protocol.Header) *model {
 	s := &modelState{Ledger: oracle.NewLedger(genesis.Genesis, genesis.Chain), block: &protocol.Block{Header: origin}, paid: map[protocol.BurnIndex]protocol.Height{}}
 	s.opened = s.Accounts()
-	first := level.Released
-	if genesis.Owner != (protocol.Key{}) {
-		first = level.Orders
-	}
 	return &model{
 		genesis:  genesis,
 		fork:     []*modelState{s},
 		money:    s.money(),
 		included: map[protocol.Hash]chain.Inclusion{},
 		signed:   map[protocol.Hash]*protocol.Request{},
-		level:    first,
 	}
 }
 
@@ -94,9 +87,6 @@ func (m *model) extend(block *protocol.Block) error {
 func (m *model) include(s *modelState, tx *protocol.Tx) error {
 	if _, repeated := m.included[tx.ID]; repeated {
 		return errors.New("it is on the fork twice")
-	}
-	if tx.Appointment != nil && m.level != level.Orders {
-		return errors.New("the group is at level 1")
 	}
 	at := chain.Inclusion{Height: s.block.Height}
 	if tx.Kind.Queued() {

@@ -5,14 +5,13 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/base/api"
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/lab/oracle"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// This is the fuzzer's part about orders, appointments and the level. No history is long enough for an order to age.
+// This is the fuzzer's part about orders and appointments. No history is long enough for an order to age.
 
 // appointees are the keys that may become the sequencer's or the owner's.
 var appointees = []protocol.Signer{operator, coldKey, successor, stranger}
@@ -52,8 +51,8 @@ func (g *traffic) appointment() *protocol.Tx {
 	return sign(g.model.genesis.Chain, signer, epoch, oneOf(g.Rand, appointees...).Key(), oneOf(g.Rand, appointees...).Key())
 }
 
+// raiseLevel puts in the command of older logs, which must change nothing.
 func (f *fuzzer) raiseLevel() {
-	f.model.level = level.Orders
 	f.apply(machine.RaiseCommand{}.Encode())
 }
 

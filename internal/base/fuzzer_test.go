@@ -42,7 +42,7 @@ func TestRandomHistories(t *testing.T) { fuzzHistories(t, historyKind{}) }
 // The same, while the disks go from each shortage to the next.
 func TestRandomHistoriesOnShortDisks(t *testing.T) { fuzzHistories(t, historyKind{shortOfDisk: true}) }
 
-// The same with orders and appointments. The chain of an odd seed is new, and that of an even one begins at level 1.
+// The same with orders and appointments. The chain of an odd seed is new, and that of an even one has had no appointment.
 func TestRandomHistoriesWithOrders(t *testing.T) { fuzzHistories(t, historyKind{withOrders: true}) }
 
 // The same with version 5. The chain of an odd seed begins with it, and that of an even one is upgraded from level 1.
@@ -235,7 +235,7 @@ func (f *fuzzer) apply(command []byte) any {
 func describeMachine(in *machine.Inline, result any) string {
 	tip := in.Bridge().Head()
 	a := in.Machine().Agreement()
-	return fmt.Sprintf("level %d, tip %v, %d waiting, agreed on %d and %d, result %v", in.Machine().Level(), tip.Hash(), in.Waiting(), a.Blocks(), a.Roots(), result)
+	return fmt.Sprintf("tip %v, %d waiting, agreed on %d and %d, result %v", tip.Hash(), in.Waiting(), a.Blocks(), a.Roots(), result)
 }
 
 // restoreTwin restarts the twin from its own snapshot or from the other's, which must be the same.

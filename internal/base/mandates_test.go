@@ -73,17 +73,12 @@ func TestOnlyTheAdministratorBeginsEpoch1(t *testing.T) {
 	first := n.appointment(operator, 1, successor)
 	inject := client.Reorg{Depth: 1, Inject: [][]byte{first}}
 	n.reach(2)
-	n.expectRefusal("at level 1", n.base, first, protocol.WrongKind)
-	_, err := n.base.Reorg(n.ctx, inject)
-	expectCode(t, "injected at level 1", err, protocol.WrongKind)
-
-	n.raiseLevel()
 	for i := range n.apis { // so also by a node that would forward it
 		for _, thief := range []*client.Base{n.only(i), n.client(n.apis[i:i+1], client.WithToken("a guess"))} {
 			results := thief.Post(n.ctx, n.transfer(1), first)
 			n.check(results[0].Err)
 			expectCode(t, "without the token", results[1].Err, protocol.Forbidden)
-			_, err = thief.Reorg(n.ctx, inject)
+			_, err := thief.Reorg(n.ctx, inject)
 			expectCode(t, "injected without the token", err, protocol.Forbidden)
 		}
 	}
@@ -109,7 +104,6 @@ func TestOnlyTheAdministratorBeginsEpoch1(t *testing.T) {
 
 func TestAnAppointmentIsToldOfOnlyOnceNoReorgCanUndoIt(t *testing.T) {
 	n := startStill(t, 1, 0)
-	n.raiseLevel()
 	first := n.appointment(operator, 1, successor)
 	n.mine(first)
 	n.reach(protocol.MaxReorgDepth)

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// startNaming starts a chain at level 2, whose snapshots name their blocks.
+// startNaming starts a chain, whose snapshots name their blocks.
 func startNaming(t *testing.T, size int) *network {
 	t.Parallel()
 	return startChain(t, ownedGenesis(t), size, smallLog)
@@ -40,7 +40,7 @@ func (n *network) copiesIn(i int, pattern string, wanted []byte) (copies int) {
 	return copies
 }
 
-func TestASnapshotCopiesBlocksOnlyUntilTheLevelRises(t *testing.T) {
+func TestASnapshotCopiesNoBlock(t *testing.T) {
 	n := startStill(t, 1, smallLog)
 	batch := n.batchBy(operator)
 	height := n.mine(batch)[0].Height
@@ -54,9 +54,7 @@ func TestASnapshotCopiesBlocksOnlyUntilTheLevelRises(t *testing.T) {
 		}
 		n.start(0)
 	}
-	expectCopies("at level 1", 1, 0)
-	n.raiseLevel()
-	expectCopies("at level 2", 0, 1)
+	expectCopies("at first", 0, 1)
 	expectCopies("after a restart", 0, 1)
 	n.reach(height + protocol.MaxReorgDepth)
 	expectCopies("once it is fixed", 0, 1)

@@ -60,9 +60,8 @@ type network struct {
 type insides struct {
 	*machine.Machine
 	*store.Store
-	group      *raft.Node
-	propose    api.MineFunc
-	raiseLevel func(context.Context) error
+	group   *raft.Node
+	propose api.MineFunc
 }
 
 type link struct {
@@ -171,7 +170,7 @@ func (n *network) start(i int) {
 	cfg.Inspect = func(parts *Insides) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		n.insides[i] = &insides{Machine: parts.Machine, Store: parts.Store, group: parts.Group, propose: parts.Mine, raiseLevel: parts.Service.RaiseLevel}
+		n.insides[i] = &insides{Machine: parts.Machine, Store: parts.Store, group: parts.Group, propose: parts.Mine}
 	}
 	running.Go(func() {
 		err := Run(ctx, n.env(i), cfg)

@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/txindex"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/raft"
@@ -30,7 +29,7 @@ import (
 
 const role = "base"
 
-// diskFormats are those of a directory at level 1 and at level 2.
+// diskFormats begin with that of the first release, whose snapshots are still read.
 var diskFormats = disk.Formats{Oldest: 3, Newest: 4}
 
 // Config describes one base node.
@@ -106,6 +105,9 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if err := checkNotDiverged(cfg.Dir); err != nil {
 		return err
 	}
+	if err := lock.Raise(diskFormats.Newest); err != nil {
+		return err // as it is: it names the directory and the format
+	}
 	if cfg.Workers <= 0 {
 		cfg.Workers = runtime.GOMAXPROCS(0)
 	}
@@ -133,24 +135,17 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	kept := store.New(files, cfg.Genesis, env.Log, env.Metrics)
 	env.Gauge("kestrel_base_missing_receipts", "Old receipts that this node has yet to check, fetch or make again.",
 		func() float64 { return float64(kept.Receipts.Missing()) })
-	markNewest := func() error { return lock.Raise(diskFormats.Newest) }
 	workers := parallel.Workers(cfg.Workers)
 	m := machine.New(running, halt, machine.Config{
-		Genesis:    cfg.Genesis,
-		Store:      kept,
-		Workers:    workers,
-		Turn:       parallel.TurnOf(uint64(cfg.ID), cfg.Genesis.Params.BlockTime),
-		Log:        env.Log,
-		Metrics:    env.Metrics,
-		Dir:        cfg.Dir,
-		MarkNewest: markNewest,
+		Genesis: cfg.Genesis,
+		Store:   kept,
+		Workers: workers,
+		Turn:    parallel.TurnOf(uint64(cfg.ID), cfg.Genesis.Params.BlockTime),
+		Log:     env.Log,
+		Metrics: env.Metrics,
+		Dir:     cfg.Dir,
 	})
 	defer m.Close()
-	if m.Level() == level.Orders { // a new chain begins there
-		if err := markNewest(); err != nil {
-			return err
-		}
-	}
 	group, err := openGroup(env, cfg, m)
 	if err != nil {
 		return fmt.Errorf("starting Raft: %w", err)

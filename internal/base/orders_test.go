@@ -18,7 +18,6 @@ func (n *network) try(kind protocol.Kind, nonce protocol.Nonce, amount protocol.
 
 func TestWhatBecameOfATryOutlivesTheReceiptsThatSaySo(t *testing.T) {
 	n := startStill(t, 1, smallLog)
-	n.raiseLevel()
 	n.reach(n.mine(n.appointment(operator, 1, successor))[0].Height + protocol.FinalityDepth)
 	unpaid := protocol.NewOrder(1, 7)
 	paid := unpaid.Next()

@@ -105,7 +105,6 @@ func TestMeasureRefill(t *testing.T) {
 	}
 	p := startPast(t, 3, 4<<20)
 	p.ctx = t.Context()
-	p.raiseLevel()
 	for _, age := range []uint64{*refillBlocks, 10 * *refillBlocks} {
 		// The log after the last snapshot is replayed, so the runs are spread over two intervals between snapshots.
 		for run := range uint64(11) {

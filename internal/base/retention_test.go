@@ -32,12 +32,6 @@ func TestOldBlocksMoveToTheArchivesAndTheOldestBurnOutlivesThem(t *testing.T) {
 		c.Archives = archives
 	}))
 	p.reach(archive.SegmentBlocks + keep + protocol.MaxReorgDepth)
-	p.awaitSnapshots(0)
-	time.Sleep(1500 * time.Millisecond) // this can only miss a fault, never invent one
-	if len(must(os.ReadDir(archives[0]))(t)) > 0 || p.gaugeOf(0, "kestrel_base_unpruned_blocks") > 0 {
-		t.Fatal("it wants to prune at level 1")
-	}
-	p.raiseLevel()
 	p.awaitSnapshots(0, 1, 2)
 	p.awaitSnapshots(0, 1, 2)
 	p.eventually("it has tried with one archive", func() bool { return p.gaugeOf(0, "kestrel_base_unpruned_blocks") > 0 })
@@ -91,7 +85,6 @@ func TestOldBlocksMoveToABucketAndAreServedFromItAlone(t *testing.T) {
 		c.Keep = time.Duration(keep) * time.Hour
 		c.Archives = archives
 	}))
-	p.raiseLevel()
 	p.reach(archive.SegmentBlocks + keep + protocol.MaxReorgDepth)
 	p.awaitSnapshots(0)
 	p.awaitSnapshots(0)
@@ -119,7 +112,6 @@ func TestANodeThatWasAwayServesTheWayOutWithNoArchive(t *testing.T) {
 		c.Keep = time.Duration(keep) * time.Hour
 		c.Archives = archives
 	}))
-	p.raiseLevel()
 	newcomer := protocol.NewSigner(protocol.Hash{77})
 	p.mine(p.request(protocol.KindDeposit, alice, newcomer, 5))
 	p.stopAfterASnapshot(2)

@@ -8,14 +8,13 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // RoomToBegin returns the free bytes without which the base nodes of a new chain would take no batch.
 func RoomToBegin(params *protocol.Params, accounts int) uint64 {
-	owed := machine.Debts{Leavers: uint64(accounts), Level: level.Orders}
+	owed := machine.Debts{Leavers: uint64(accounts)}
 	return machine.RoomForBatches(owed.Reserve(params, raft.DefaultSnapshotAfterBytes))
 }
 
@@ -28,7 +27,7 @@ func checkRoomToBegin(cfg *Config) error {
 	if !created || hasRun || cfg.DiskReserve != nil {
 		return nil
 	}
-	owed := machine.Debts{Leavers: uint64(len(cfg.Genesis.Balances)), Level: level.Orders}
+	owed := machine.Debts{Leavers: uint64(len(cfg.Genesis.Balances))}
 	needed := machine.RoomForBatches(owed.Reserve(&cfg.Genesis.Params, cmp.Or(cfg.SnapshotAfterBytes, raft.DefaultSnapshotAfterBytes)))
 	if free, err := cfg.freeBytes(); err == nil && free < needed {
 		return protocol.TooLarge.With("a chain of %d accounts needs %.1f GB free for their exits before it can take a fare, and %s has %.1f: enlarge the disk",

@@ -3,7 +3,6 @@ package base
 import (
 	"encoding/binary"
 	"flag"
-	"fmt"
 	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
@@ -20,7 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/basepb"
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/lab/basefixture"
@@ -30,39 +28,35 @@ import (
 var (
 	rushAccounts = flag.Int("rush-accounts", 1_000_000, "how many accounts BenchmarkRush has")
 	rushPayments = flag.Int("rush-payments", 200_000, "how many payments it puts in a block")
-	rushOrders   = flag.Int("rush-orders", 0, "the percentage of them that are orders, which need level 2")
+	rushOrders   = flag.Int("rush-orders", 0, "the percentage of them that are orders")
 	rushBlocks   = flag.Int("rush-blocks", 150, "how many blocks it measures")
 )
 
 // BenchmarkRush measures what one real node writes and holds for each payment, once its log has its full length.
 // Blocks are made as fast as they can be. The node is told that it has checked the signatures, so none is made.
 //
-//	go test ./internal/base -run none -bench Rush/level=2 -benchtime 1x
+//	go test ./internal/base -run none -bench Rush -benchtime 1x
 func BenchmarkRush(b *testing.B) {
-	for _, at := range []level.Level{level.Released, level.Orders} {
-		b.Run(fmt.Sprint("level=", at), func(b *testing.B) {
-			defer debug.SetGCPercent(debug.SetGCPercent(50)) // as a node does
-			r := startRush(b, at)
-			for range 3 * protocol.MaxReorgDepth {
-				r.mine(b)
-			}
-			self := must(procfs.Self())(b)
-			before := must(self.IO())(b).WriteBytes
-			began := time.Now()
-			live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-			var heap uint64
-			for range *rushBlocks {
-				r.mine(b)
-				metrics.Read(live)
-				heap = max(heap, live[0].Value.Uint64())
-			}
-			payments := float64(*rushBlocks * *rushPayments)
-			b.ReportMetric(float64(must(self.IO())(b).WriteBytes-before)/payments, "B/payment")
-			b.ReportMetric(payments/time.Since(began).Seconds(), "payments/s")
-			b.ReportMetric(float64(heap>>20), "MiB-live")
-			b.ReportMetric(float64(must(self.NewStatus())(b).VmHWM>>20), "MiB-resident")
-		})
+	defer debug.SetGCPercent(debug.SetGCPercent(50)) // as a node does
+	r := startRush(b)
+	for range 3 * protocol.MaxReorgDepth {
+		r.mine(b)
 	}
+	self := must(procfs.Self())(b)
+	before := must(self.IO())(b).WriteBytes
+	began := time.Now()
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var heap uint64
+	for range *rushBlocks {
+		r.mine(b)
+		metrics.Read(live)
+		heap = max(heap, live[0].Value.Uint64())
+	}
+	payments := float64(*rushBlocks * *rushPayments)
+	b.ReportMetric(float64(must(self.IO())(b).WriteBytes-before)/payments, "B/payment")
+	b.ReportMetric(payments/time.Since(began).Seconds(), "payments/s")
+	b.ReportMetric(float64(heap>>20), "MiB-live")
+	b.ReportMetric(float64(must(self.NewStatus())(b).VmHWM>>20), "MiB-resident")
 }
 
 type rush struct {
@@ -71,7 +65,7 @@ type rush struct {
 	nonces []uint8
 }
 
-func startRush(b *testing.B, at level.Level) *rush {
+func startRush(b *testing.B) *rush {
 	g := testGenesis(b, time.Hour).Genesis
 	g.Keys = make([]protocol.Key, *rushAccounts)
 	for i := range g.Keys {
@@ -80,9 +74,7 @@ func startRush(b *testing.B, at level.Level) *rush {
 	}
 	g.Balances = slices.Repeat([]protocol.Amount{100_00}, len(g.Keys))
 	g.BaseBalances = make([]protocol.Amount, len(g.Keys))
-	if at == level.Orders {
-		g.Owner = coldKey.Key()
-	}
+	g.Owner = coldKey.Key()
 	started := make(chan *Insides, 1)
 	cfg := Config{
 		Genesis: index(b, g), Dir: b.TempDir(), ID: 1, Members: []raft.Member{{ID: 1, Address: "127.0.0.1:1"}},

@@ -62,7 +62,7 @@ var machineCores = runtime.GOMAXPROCS(0)
 // Should package lanes differ from them, a node then halts. Every test sets it (journal/decisions/182).
 const CrossCheckVariable = "KESTREL_CROSS_CHECK"
 
-// LibraryCrypto tells that node so, in its environment. The last release would refuse the flag.
+// LibraryCrypto tells that node so, in its environment.
 const LibraryCrypto = "KESTREL_LIBRARY_CRYPTO=true"
 
 func (n *Net) start(_ context.Context, m *machine) error {

@@ -17,7 +17,10 @@ var Release = sync.OnceValue(func() string {
 	return "(unknown)"
 })
 
-// Group is a Raft group, as one of its members has it.
+// Generation counts the releases, and is what a node gives as its max_level. The fourth is the first that knows protocol 5.
+const Generation = 4
+
+// Group is a Raft group that has levels, as one of its members has it. Only the sequencer of protocol 4 does.
 type Group interface {
 	// Level answers at once, with the level as far as the member has applied the log.
 	Level() level.Level

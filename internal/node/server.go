@@ -16,7 +16,6 @@ import (
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -168,7 +167,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrelv1.GetNodeResponse, error) {
 	described := s.describe()
 	described.Release = Release()
-	described.MaxLevel = uint32(level.Newest)
+	described.MaxLevel = Generation
 	if s.group != nil {
 		described.Level = uint32(s.group.Level())
 	}

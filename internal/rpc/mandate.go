@@ -19,10 +19,10 @@ func Mandate(m protocol.Mandate) *kestrelv1.Mandate {
 	}
 }
 
-// ParseMandate reverses Mandate. A base node that sends none supports only level 1, so its chain is at epoch 0.
-func ParseMandate(m *kestrelv1.Mandate, params *protocol.Params) (protocol.Mandate, error) {
+// ParseMandate reverses Mandate.
+func ParseMandate(m *kestrelv1.Mandate) (protocol.Mandate, error) {
 	if m == nil {
-		return (&protocol.Genesis{Params: *params}).Mandate(), nil
+		return protocol.Mandate{}, protocol.Unavailable.With("the base node runs the first release, which this program cannot use: upgrade that node")
 	}
 	sequencer, sequencerErr := ParseKey(m.Sequencer)
 	owner, ownerErr := ParseKey(m.Owner)

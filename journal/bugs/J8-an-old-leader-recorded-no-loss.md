@@ -19,9 +19,8 @@ In the middle of an upgrade, a loss of most disks stops the sequencer until the 
 
 ## What is left
 
-If most replicas are old, they go on by themselves, as that release did. A gateway that stayed up and had heard of the fare refuses their answers.
-The one new replica cannot stop them, since they are a majority and ignore word of a loss.
+Nothing. While most replicas were old they went on by themselves, as that release did. But no replica of `a67a205` runs beside today's any more ([572](../decisions/572-which-releases-run-together.md)).
 
 ## Tests
 
-`TestCopiesDoNotJoinBesideAMemberThatWouldNotRecordTheLoss`. `TestAFareOpensNoSecondGateAfterARestoreEarlyInAnUpgrade` is marked, and passes if no replica is old.
+`TestCopiesDoNotJoinBesideAMemberThatWouldNotRecordTheLoss`.

@@ -8,13 +8,13 @@ var edits = []edit{
 	},
 
 	{
-		promise: 98, bug: "a base node does not wait for the upgrade to be finalized", test: "test TestAClusterOfTheLastReleaseUpgradesUnderLoad",
-		file: "internal/base/machine/level1.go", from: "genesis.Mandate().Epoch == 0", to: "false",
+		promise: 98, bug: "the last release's answer after a clean stop is refused", test: "internal/raft/wire TestAnAnswerOfTheLastReleaseIsRead",
+		file: "internal/raft/wire/message.go", from: "len(d.Rest()) == unreadAnswerBytes", to: "false",
 	},
 
 	{
 		promise: 99, bug: "a node of the last release is no obstacle", test: "internal/deploy/health TestWhatStandsInTheWayOfAnUpgradeAndWhatIsNext",
-		file: "internal/deploy/health/upgrade.go", from: "} else if node.MaxLevel < TopLevel(node.role) {", to: "} else if false {",
+		file: "internal/deploy/health/upgrade.go", from: "} else if node.IsOlder() {", to: "} else if false {",
 	},
 
 	{

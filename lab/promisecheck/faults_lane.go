@@ -24,11 +24,7 @@ func (w *world) narrowForcedLane() {
 	must(err)
 	genesis.Params.Space.Forced = uint32(max(128, float64(w.rate)*w.blockTime.Seconds()/10))
 	must(os.RemoveAll(w.dir))
-	begin := deploy.Init
-	if w.released != "" {
-		begin = deploy.InitOwnerless
-	}
-	_, err = begin(w.dir, file.Layout, genesis)
+	_, err = deploy.Init(w.dir, file.Layout, genesis)
 	must(err)
 }
 

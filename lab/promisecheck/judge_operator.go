@@ -53,11 +53,6 @@ func (t *tapCourt) judgeUpgrade() {
 	if t.Upgraded > 0 {
 		t.check(upgradeLosesNothing, len(t.final.byPurchase) > 0, "orders never came on", "the mandate is %+v", t.final.mandate)
 	}
-	for _, read := range t.Reads {
-		if read.Kind == "early level" {
-			t.check(finalizeWaitsForAll, read.Number <= uint64(max(1, t.OldLevel)), "a level rose", "%v %s is at %d", read.Span, read.Node, read.Number)
-		}
-	}
 }
 
 // checkSurvives checks a confirmation that came before some danger. A rebase may move a fare, but nothing makes one fail.

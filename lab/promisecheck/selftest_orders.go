@@ -72,10 +72,6 @@ var orderCorruptions = []corruption{
 		r.Commands = append(r.Commands, Command{Name: "premature finalize"})
 		return true
 	}},
-	{name: "a level rose beside a released node", breaks: finalizeWaitsForAll, corrupt: func(r *Record) bool {
-		r.Reads = append(r.Reads, Read{Kind: "early level", Number: 2})
-		return true
-	}},
 }
 
 var usurper = protocol.NewSigner([32]byte{1})

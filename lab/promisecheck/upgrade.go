@@ -8,14 +8,10 @@ import (
 	"time"
 )
 
-// upgradeSteps take a cluster from the released program to orders, one in each of the first rounds of faults.
+// upgradeSteps take a cluster from the last release to this one, one in each of the first rounds of faults.
 func (w *world) upgradeSteps() []faultKind {
 	if w.released == "" {
 		return nil
-	}
-	for _, m := range w.base {
-		node, _ := w.describe(m) // any one is enough
-		w.note(func(r *Record) { r.OldLevel = max(r.OldLevel, node.GetMaxLevel()) })
 	}
 	return []faultKind{
 		{name: "rolling upgrade", inject: (*injection).upgradeSome},
@@ -23,9 +19,6 @@ func (w *world) upgradeSteps() []faultKind {
 		{name: "finalize", inject: (*injection).finalize},
 	}
 }
-
-// beganWithOrders reports whether the released program has level 2, and so made a chain with a cold key.
-func (w *world) beganWithOrders() bool { return w.record.OldLevel >= 2 }
 
 // duringUpgrade returns the faults that may share a round with a step of the upgrade.
 func (m *mix) duringUpgrade() *mix {
@@ -68,11 +61,7 @@ func (in *injection) upgradeAll() {
 	for _, i := range in.random.Perm(len(in.all)) {
 		in.switchTo(!in.all[i].released.Load(), in.all[i])
 	}
-	concerned := in.all
-	if in.beganWithOrders() {
-		concerned = in.sequencers // no other role needs a higher level
-	}
-	last := pick(in.random, slices.DeleteFunc(slices.Clone(concerned), func(m *machine) bool { return !m.released.Load() }))
+	last := pick(in.random, slices.DeleteFunc(slices.Clone(in.all), func(m *machine) bool { return !m.released.Load() }))
 	for _, m := range others(in.all, last) {
 		in.switchTo(false, m)
 	}
@@ -82,26 +71,16 @@ func (in *injection) upgradeAll() {
 
 func (in *injection) finalizeTooSoon() {
 	in.runCommand(in.living, time.Minute, Command{Name: "premature finalize"}, "upgrade", "finalize")
-	for _, m := range slices.Concat(in.base, in.sequencers) {
-		start := in.now()
-		if node, err := in.describe(m); err == nil {
-			in.keepRead(Read{Kind: "early level", Node: m.name, Number: uint64(node.GetLevel())}, start)
-		}
-	}
 	in.newThief().tryKeys(true)
 }
 
 func (in *injection) finalize() {
-	defer in.begin("and the first appointment")()
+	defer in.begin("and an appointment")()
 	if !in.administer("upgrade", "finalize") {
 		return
 	}
 	in.newThief().tryKeys(true)
-	if in.beganWithOrders() {
-		in.replaceKeys(true)
-	} else {
-		in.changeKeys(true, pick(in.random, [][]string{nil, {"--new-sequencer-key"}})...)
-	}
+	in.replaceKeys(true)
 	in.awaitBlocks(in.living, 20)
 	in.note(func(r *Record) { r.Upgraded = in.now() })
 }

@@ -10,14 +10,18 @@ import (
 	"strings"
 )
 
-// The releases of levels 1 and 2.
+// The releases, oldest first. Only the last runs beside today's program. The others write files that it must open.
 const (
 	Commit       = "a67a205f1cd9c58840a136ce8d9d8d7890ed28f2"
 	Level2Commit = "8ffac2598c412a9925f25e72b928155d85e69936"
+	LastCommit   = "27ebbd794a3f7c89f1ea860eaae060cba76eb48a"
 )
 
-// Level2 is the folder, in what [Find] returns, that has the programs of [Level2Commit].
-const Level2 = "level2"
+// These folders, in what [Find] returns, have the programs of the second release and of the last.
+const (
+	Level2 = "level2"
+	Last   = "last"
+)
 
 // Variable is the environment variable that names a directory in which [Build] has already run.
 const Variable = "KESTREL_TEST_RELEASED"
@@ -35,10 +39,12 @@ func Find(ctx context.Context, dir string) (string, error) {
 
 // Build puts each release's kestrel and gate in dir. The working directory must be in a full clone.
 func Build(ctx context.Context, dir string) error {
-	if err := build(ctx, Commit, dir); err != nil {
-		return err
+	for folder, commit := range map[string]string{".": Commit, Level2: Level2Commit, Last: LastCommit} {
+		if err := build(ctx, commit, filepath.Join(dir, folder)); err != nil {
+			return err
+		}
 	}
-	return build(ctx, Level2Commit, filepath.Join(dir, Level2))
+	return nil
 }
 
 func build(ctx context.Context, commit, dir string) error {

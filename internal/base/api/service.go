@@ -218,7 +218,6 @@ func (s *Service) NewServer(env *node.Env, exitPage http.Handler, fence func(vou
 	server.RestrictToAdmin(kestrelv1.BaseServiceHurryProcedure, handler)
 	records := connect.NewUnaryHandlerSimple(store.GetRecordsProcedure, s.getRecords, node.Options(MaxMessageSize))
 	server.HandleFunc(store.GetRecordsProcedure, s.meter(records).ServeHTTP)
-	server.HandleLevel(s)
 	server.HandleAdmin(membership.Handler(s.group, fence))
 	if exitPage != nil {
 		for _, pattern := range []string{"GET /{$}", "GET /exit", "GET /exit.html"} {

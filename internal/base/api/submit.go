@@ -84,7 +84,7 @@ func isRetry(try machine.Attempt) bool { return try.Number > 0 && try.Series != 
 
 // mayPass reports whether a fault that check found depends on the chain's state, so that a later check may not find it.
 func mayPass(fault error) bool {
-	return slices.Contains([]error{errNoMandate, machine.ErrLevel1}, fault)
+	return fault == errNoMandate
 }
 
 func describeResults(ctx context.Context, results []chain.Result) *kestrelv1.SubmitResponse {
@@ -111,14 +111,13 @@ var errNoMandate = protocol.BadSignature.With("the chain's mandate names another
 // into the log leads through it, and no other node verifies a request. One that is forged gets a Tx as well as its fault.
 func (s *Service) check(ctx context.Context, encoded [][]byte) (txs []*protocol.Tx, faults []error, err error) {
 	known := s.machine.View().Mandates
-	level := s.Level()
 	txs, faults, err = s.checkInParts(ctx, encoded)
-	if err != nil || !slices.Contains(faults, errNoMandate) && !slices.Contains(faults, machine.ErrLevel1) {
+	if err != nil || !slices.Contains(faults, errNoMandate) {
 		return txs, faults, err
 	}
-	// This node may have yet to apply the appointment of that key, or the new level.
+	// This node may have yet to apply the appointment of that key.
 	v, err := s.current(ctx)
-	if err != nil || slices.Equal(v.Mandates, known) && s.Level() == level {
+	if err != nil || slices.Equal(v.Mandates, known) {
 		return txs, faults, err
 	}
 	return s.checkInParts(ctx, encoded)
@@ -170,7 +169,7 @@ func (s *Service) checkGroup(ctx context.Context, encoded [][]byte, txs []*proto
 		// The mempool and the recent blocks keep these bytes, and JSON's decoder may have put them in a far larger buffer.
 		tx, err := protocol.DecodeTx(s.genesis.Chain, bytes.Clone(encoded[i]))
 		if err == nil {
-			err = cmp.Or(s.machine.CheckLevel(tx), checkAppointer(ctx, tx))
+			err = checkAppointer(ctx, tx)
 		}
 		txs[i] = tx
 		switch {

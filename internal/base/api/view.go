@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/store"
 	"github.com/kestrel-transit/kestrel/internal/base/txindex"
 	"github.com/kestrel-transit/kestrel/internal/base/waiters"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
@@ -19,8 +18,6 @@ import (
 // machineView is all that the API sees of the state machine. None of it changes the chain: for that a call proposes a command.
 type machineView interface {
 	Err() error
-	Level() level.Level
-	CheckLevel(*protocol.Tx) error
 
 	// The blocks, and how far the members agree on them.
 	View() *machine.View

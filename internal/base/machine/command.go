@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/basepb"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -72,7 +71,8 @@ type AttestCommand struct {
 	Fence         bool     // see ../fence.go
 }
 
-// RaiseCommand takes the group to level 2.
+// RaiseCommand changes nothing. It is in the logs of chains that the first release made, where later ones began to write
+// today's snapshots and to take appointments. No appointment got into a log before it, so they replay as they were written.
 type RaiseCommand struct{}
 
 // Encode returns the entry for the log.
@@ -136,7 +136,7 @@ func (c AttestCommand) Encode() []byte {
 
 // Encode returns the entry for the log.
 func (RaiseCommand) Encode() []byte {
-	raise := &basepb.RaiseLevel{Level: uint32(level.Orders)}
+	raise := &basepb.RaiseLevel{Level: formatLevel}
 	return versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_RaiseLevel{RaiseLevel: raise}})
 }
 
@@ -174,7 +174,7 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 }
 
 func decodeRaise(message *basepb.RaiseLevel) (command, error) {
-	if level.Level(message.GetLevel()) != level.Orders {
+	if message.GetLevel() != formatLevel {
 		return nil, fmt.Errorf("this release cannot go to level %d", message.GetLevel())
 	}
 	return RaiseCommand{}, nil

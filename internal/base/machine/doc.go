@@ -7,7 +7,6 @@
 //	snapshot.go    snapshots and their encoding; messages.go has what they share with commands
 //	named.go       the blocks that a snapshot names, and does not copy
 //	shelver.go     keeps crowded recent blocks on disk, and stubs of them in memory
-//	level.go       the group's level; level1.go has what only the older one needs
 //	agreement.go   how far most members have computed the same chain
 //	mandates.go    the latest appointments
 //	duplicates.go  idempotency: finds the first answer to what is in a block already

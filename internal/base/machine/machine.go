@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/waiters"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
@@ -47,10 +46,8 @@ type Machine struct {
 	metrics *metrics
 	store   *store.Store
 
-	level       atomic.Uint32 // the group's level.Level
-	markNewest  func() error
 	namedBytes  atomic.Int64    // by the last snapshot
-	snapshotted protocol.Height // its fixed block, at level 2
+	snapshotted protocol.Height // its fixed block
 
 	settler *settler
 	shelver shelver
@@ -97,25 +94,23 @@ type Config struct {
 	Log     *slog.Logger
 
 	// A simulation has none of these.
-	Turn       parallel.Turn // to verify each block, and to settle it
-	Metrics    prometheus.Registerer
-	Dir        string       // the node's directory
-	MarkNewest func() error // marks it, durably, as of level 2
+	Turn    parallel.Turn // to verify each block, and to settle it
+	Metrics prometheus.Registerer
+	Dir     string // the node's directory
 }
 
 // New returns the machine at genesis. It calls halt if it cannot go on, which must end running.
 func New(running context.Context, halt context.CancelCauseFunc, cfg Config) *Machine {
 	m := &Machine{
-		running:    running,
-		halt:       halt,
-		genesis:    cfg.Genesis,
-		workers:    cfg.Workers,
-		log:        cfg.Log,
-		metrics:    newMetrics(cfg.Metrics),
-		store:      cfg.Store,
-		markNewest: cfg.MarkNewest,
-		paid:       nullifiers.New(cfg.Store.Scratch),
-		retries:    bounded.NewMap[uint64, uint64](rememberedRetries),
+		running: running,
+		halt:    halt,
+		genesis: cfg.Genesis,
+		workers: cfg.Workers,
+		log:     cfg.Log,
+		metrics: newMetrics(cfg.Metrics),
+		store:   cfg.Store,
+		paid:    nullifiers.New(cfg.Store.Scratch),
+		retries: bounded.NewMap[uint64, uint64](rememberedRetries),
 	}
 	settler, origin := newSettler(m.genesis, m.store, m.workers, m.metrics)
 	m.settler = settler
@@ -124,7 +119,6 @@ func New(running context.Context, halt context.CancelCauseFunc, cfg Config) *Mac
 	if cfg.Dir != "" {
 		settler.verified = loadVerified(filepath.Join(cfg.Dir, verifiedFile))
 	}
-	m.level.Store(uint32(firstLevel(m.genesis.Genesis)))
 	m.chain = chain.New(m.genesis, origin, m.paid)
 	m.store.History.Begin(m.chain.Fixed())
 	m.notePosted(nil, nil)
@@ -171,7 +165,6 @@ func (m *Machine) Apply(encoded []byte) any {
 			err = m.attest(c)
 		case RaiseCommand:
 			result = true
-			err = m.setLevel(level.Orders)
 		}
 	}
 	// A damaged page of nullifiers may show as any other error, or as none.
@@ -204,8 +197,6 @@ func (m *Machine) submit(calls SubmitCommand) (outcomes []waiters.Outcome) {
 			var o waiters.Outcome
 			if overtaken {
 				o.Result = chain.Result{ID: tx.ID, Err: protocol.OutcomeUnknown}
-			} else if err := m.CheckLevel(tx); err != nil {
-				o.Result = chain.Result{ID: tx.ID, Err: err}
 			} else if height, found := m.findBatch(tx); found {
 				o.Result = chain.Result{ID: tx.ID, Inclusion: chain.Inclusion{Height: height}}
 			} else if m.checkedTooLongAgo(tx, call.Checked) {
@@ -280,8 +271,7 @@ func (m *Machine) reorg(c ReorgCommand) (ReorgAnswer, error) {
 	if i := slices.IndexFunc(m.reorgs, func(a ReorgAnswer) bool { return a.id == c.Id }); i >= 0 {
 		return m.reorgs[i], nil
 	}
-	isTooNew := func(tx *protocol.Tx) bool { return m.CheckLevel(tx) != nil }
-	if m.injectedTooLongAgo(&c) || slices.ContainsFunc(c.Order.Inject, isTooNew) {
+	if m.injectedTooLongAgo(&c) {
 		return ReorgAnswer{Late: true}, nil
 	}
 	before := m.view.Load()

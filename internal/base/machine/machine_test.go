@@ -6,17 +6,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
-	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
@@ -220,19 +216,5 @@ func TestAProposalStandsInOnlyForItsOwnBytes(t *testing.T) {
 	rival := SubmitCommand{{Attempt: Attempt{Series: 1, Number: 2}, Txs: txs}}
 	if got := must(m.decode(rival.Encode()))(t).(SubmitCommand); got[0].Attempt != rival[0].Attempt {
 		t.Errorf("attempt 2 was taken for %+v", got[0].Attempt)
-	}
-}
-
-func TestANodeThatCannotMarkItsDirectoryStaysAtItsLevelAndHalts(t *testing.T) {
-	m := newLoneMachine(t)
-	dir := filepath.Join(t.TempDir(), "gone")
-	lock := must(disk.Lock(dir, "base", disk.Formats{Oldest: 3, Newest: 4}, m.genesis.Chain))(t)
-	defer lock.Close()
-	m.markNewest = func() error { return lock.Raise(4) }
-	if err := os.RemoveAll(dir); err != nil {
-		t.Fatal(err)
-	}
-	if m.apply(RaiseCommand{}) != nil || m.Level() != level.Released || m.running.Err() == nil {
-		t.Errorf("the node is at level %d, and has stopped with %v", m.Level(), m.running.Err())
 	}
 }

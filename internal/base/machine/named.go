@@ -11,11 +11,10 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// At level 2 a snapshot's recent blocks follow its head, in one of two forms (journal/decisions/192).
+// A snapshot's recent blocks follow its head, in one of two forms (journal/decisions/192).
 const (
 	// blocksEnclosed is a list of encodings. A peer is sent this form, and a simulation has no other.
 	blocksEnclosed = iota
@@ -124,7 +123,7 @@ func (m *Machine) Export(stored io.Reader, to io.Writer) error {
 			head := r.Bytes()
 			r.Fail(s.decodeHead(head))
 			w.Bytes(head)
-			if s.level == level.Orders {
+			if !s.unpacked {
 				m.encloseBlocks(r, w)
 			}
 			r.CopyRest(w)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
@@ -113,7 +112,7 @@ const (
 	exitBytes = 660
 	// claimBytes is a claim without its proof.
 	claimBytes = 140
-	// raftCopies is how often the log may hold the recent blocks and the mempool. At level 1, snapshots add one.
+	// raftCopies is how often the log may hold the recent blocks and the mempool.
 	raftCopies = 2
 	// logIntervals is more than the log of a small state holds, in its intervals between snapshots.
 	logIntervals = 4
@@ -126,7 +125,6 @@ type Debts struct {
 	// batches is the weight of those that are not settled, which allows for the claims of their burns.
 	batches uint64
 	burns   uint64 // so far, paid or not
-	Level   level.Level
 }
 
 // countLeavers returns debts.leavers. The chain must stand still.
@@ -147,11 +145,7 @@ func (d Debts) Reserve(params *protocol.Params, snapshotAfterBytes int64) uint64
 	mempool := MempoolBlocks * uint64(params.Space.BatchBytes)
 	claim := uint64(claimBytes + len(protocol.Hash{})*bits.Len64(d.burns+d.Leavers))
 	massExit := claim * min(d.Leavers, uint64(params.Depths.Reorg)*uint64(params.Space.Claims))
-	copies := uint64(raftCopies)
-	if d.Level != level.Orders {
-		copies++
-	}
-	return log + (exitBytes+claim)*d.Leavers + d.batches + copies*(mempool+massExit+d.batches)
+	return log + (exitBytes+claim)*d.Leavers + d.batches + raftCopies*(mempool+massExit+d.batches)
 }
 
 // reportLifetime is the blocks for which a member's report is believed. It makes one for each.
@@ -217,7 +211,6 @@ func (m *Machine) Debts() Debts {
 		Leavers: v.leavers,
 		batches: uint64(m.settler.verifier.backlog(v).unsettled),
 		burns:   uint64(v.Tip.Settled.Burns),
-		Level:   m.Level(),
 	}
 }
 

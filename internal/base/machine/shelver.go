@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -59,7 +58,7 @@ func (m *Machine) shelveBlocks(ctx context.Context) error {
 
 // shelveNext writes the newest block that it can, since that has longest to stay.
 func (m *Machine) shelveNext() (wrote bool, err error) {
-	if m.Level() != level.Orders || m.store.Stager() == nil { // a snapshot of level 1 encloses every block
+	if m.store.Stager() == nil {
 		return false, nil
 	}
 	before := m.shelver.places()

@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// shelving is a machine at level 2 that shelves when the test says so.
+// shelving is a machine that shelves when the test says so.
 type shelving struct {
 	*loneMachine
 	t     *testing.T
@@ -35,7 +35,6 @@ func startShelving(t *testing.T) *shelving {
 	t.Cleanup(func() { files.Close(log) })
 	m := idleMachine(t, testGenesis(t, time.Second), parallel.Serial, files)
 	m.start(m.settler.run, m.store.History.Run, m.store.Indexer.Run)
-	m.apply(RaiseCommand{})
 	return &shelving{loneMachine: m, t: t, dir: dir}
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
@@ -27,15 +26,19 @@ import (
 // A snapshot is these, in order. The long streams are flat, and each message has its length before it.
 //
 //	basepb.SnapshotHead
-//	at level 2, the recent blocks, as named.go has them
+//	the recent blocks, as named.go has them
 //	the nullifiers
-//	the chain: the bridge, at level 1 the recent blocks, and the mempool
+//	the chain: the bridge and the mempool
 //	settlement's checkpoint
 //	basepb.Commitments
 //	the latest attempt of each retried call
 //
-// snapshotVersion is the same at both levels: the head says which it is of.
-const snapshotVersion = 8
+// The first release wrote the same version with no level in its head. That has the recent blocks
+// inside the chain, and no account packed. It is still read, and the next snapshot replaces it.
+const (
+	snapshotVersion = 8
+	formatLevel     = 2
+)
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
@@ -47,19 +50,14 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		paid:      m.paid.Capture(),
 		repaidAt:  m.growth.repaidAt.Load(),
 		fence:     m.fence,
-		level:     m.Level(),
 		reorgs:    slices.Clone(m.reorgs),
 		retries:   m.retries.History(),
 		agreement: m.agreement.Load(),
 	}
-	if c.level == level.Released {
-		c.writeChain = m.chain.Snapshot()
-	} else {
-		recent := slices.Clone(m.chain.Recent())
-		shelf := m.shelf
-		c.writeBlocks = func(w *codec.Writer) error { return m.writeBlocks(w, recent, shelf) }
-		c.writeChain = m.chain.SnapshotPacked()
-	}
+	recent := slices.Clone(m.chain.Recent())
+	shelf := m.shelf
+	c.writeBlocks = func(w *codec.Writer) error { return m.writeBlocks(w, recent, shelf) }
+	c.writeChain = m.chain.SnapshotPacked()
 	m.store.Covered(m.snapshotted) // Raft asks for a snapshot only once the last is durable
 	m.noteSnapshot()
 	settledSoFar, settlerErr := m.settler.mark(m.running)
@@ -82,21 +80,18 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	}
 }
 
-// noteSnapshot remembers how far a snapshot of this moment lets the store prune. The program of level 1 would take a pruned block for a hole.
+// noteSnapshot remembers how far a snapshot of this moment lets the store prune.
 func (m *Machine) noteSnapshot() {
-	if m.Level() == level.Orders {
-		m.snapshotted = m.chain.Fixed().Height
-	}
+	m.snapshotted = m.chain.Fixed().Height
 }
 
 // capture is the machine at one moment, apart from settlement.
 type capture struct {
 	paid        *nullifiers.Capture
-	writeBlocks func(*codec.Writer) error // nil at level 1
+	writeBlocks func(*codec.Writer) error
 	writeChain  func(*codec.Writer)
 	repaidAt    uint64
 	fence       protocol.Height
-	level       level.Level
 	reorgs      []ReorgAnswer
 	retries     bounded.History[uint64, uint64]
 	agreement   *Agreement
@@ -108,7 +103,7 @@ func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-cha
 		Version:        snapshotVersion,
 		GrowthRepaidAt: c.repaidAt,
 		FenceHeight:    uint64(c.fence),
-		Level:          encodeLevel(c.level),
+		Level:          formatLevel,
 		Blocks:         encodeTally(c.agreement.blocks),
 		Roots:          encodeTally(c.agreement.roots),
 	}
@@ -116,10 +111,8 @@ func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-cha
 		head.Reorgs = append(head.Reorgs, encodeReorgAnswer(&c.reorgs[i]))
 	}
 	w.Bytes(versioned.Marshal(head))
-	if c.writeBlocks != nil {
-		if err := c.writeBlocks(w); err != nil {
-			return err
-		}
+	if err := c.writeBlocks(w); err != nil {
+		return err
 	}
 	if err := c.paid.Write(w); err != nil {
 		return fmt.Errorf("copying the nullifiers: %w", err)
@@ -130,7 +123,7 @@ func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-cha
 	if err != nil {
 		return fmt.Errorf("waiting for settlement: %w", err)
 	}
-	s.write(w, c.level)
+	s.write(w)
 	w.Len(c.retries.Len())
 	for retry := range c.retries.All {
 		w.Uint(retry.Key)
@@ -144,10 +137,6 @@ func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-cha
 func (m *Machine) Restore(in io.Reader) error {
 	s, err := m.readSnapshot(in)
 	if err != nil {
-		return err
-	}
-	if err := m.setLevel(s.level); err != nil {
-		s.paid.Close()
 		return err
 	}
 	if err := m.store.History.SkipTo(&m.view.Load().Fixed, new(s.chain.Fixed())); err != nil {
@@ -184,7 +173,7 @@ type snapshot struct {
 	settled  settled
 	repaidAt uint64
 	fence    protocol.Height
-	level    level.Level
+	unpacked bool // the first release wrote it
 	reorgs   []ReorgAnswer
 	retries  bounded.Map[uint64, uint64]
 	blocks   tally
@@ -196,19 +185,19 @@ func (m *Machine) readSnapshot(in io.Reader) (snapshot, error) {
 	err := codec.Read(in, func(r *codec.Reader) {
 		r.Fail(s.decodeHead(r.Bytes()))
 		var recent []*protocol.Block
-		if s.level == level.Orders {
+		if !s.unpacked {
 			recent = m.readBlocks(r)
 		}
 		if !r.OK() {
 			return
 		}
 		s.paid = nullifiers.Read(r, m.store.Scratch)
-		if s.level == level.Orders {
+		if !s.unpacked {
 			s.chain = chain.ReadPacked(r, m.genesis, s.paid, recent, m.workers)
 		} else {
 			s.chain = chain.Read(r, m.genesis, s.paid)
 		}
-		s.settled = readSettled(r, m.genesis, s.level)
+		s.settled = readSettled(r, m.genesis, s.unpacked)
 		s.retries = bounded.NewMap[uint64, uint64](rememberedRetries)
 		for range r.Each {
 			series := r.Uint()
@@ -237,10 +226,10 @@ func (s *snapshot) decodeHead(encoded []byte) error {
 	if err != nil {
 		return err // as it is: it names the message and what is wrong with it
 	}
-	s.level, err = decodeLevel(head.Level)
-	if err != nil {
-		return err
+	if head.Level != 0 && head.Level != formatLevel {
+		return fmt.Errorf("this release does not know level %d", head.Level)
 	}
+	s.unpacked = head.Level == 0
 	s.repaidAt = head.GrowthRepaidAt
 	s.fence = protocol.Height(head.FenceHeight)
 	for _, message := range head.Reorgs {
@@ -315,12 +304,8 @@ func decodeReorgAnswer(message *basepb.ReorgAnswer) (ReorgAnswer, error) {
 	return answer, cmp.Or(idErr, oldTipErr, newTipErr)
 }
 
-func (s *settled) write(w *codec.Writer, at level.Level) {
-	if at == level.Released {
-		s.checkpoint.Write(w)
-	} else {
-		s.checkpoint.WritePacked(w)
-	}
+func (s *settled) write(w *codec.Writer) {
+	s.checkpoint.WritePacked(w)
 	message := &basepb.Commitments{}
 	for i := range s.commitments {
 		message.Commitments = append(message.Commitments, encodeCommitment(&s.commitments[i]))
@@ -328,9 +313,9 @@ func (s *settled) write(w *codec.Writer, at level.Level) {
 	w.Bytes(versioned.Marshal(message))
 }
 
-func readSettled(r *codec.Reader, genesis *account.Genesis, at level.Level) settled {
+func readSettled(r *codec.Reader, genesis *account.Genesis, unpacked bool) settled {
 	var s settled
-	if at == level.Released {
+	if unpacked {
 		s.checkpoint = settlement.ReadCheckpoint(r, genesis)
 	} else {
 		s.checkpoint = settlement.ReadPackedCheckpoint(r, genesis, parallel.EveryCore())

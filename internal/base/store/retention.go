@@ -74,7 +74,7 @@ type pruner struct {
 	Retention
 	store *Store
 
-	covered atomic.Uint64 // that block's height; 0 at level 1
+	covered atomic.Uint64 // that block's height
 	horizon atomic.Uint64 // the height below which a pass is pruning, unless the last one failed
 
 	curators []*curator
@@ -90,7 +90,7 @@ func newPruner(s *Store, retention Retention) *pruner {
 	return p
 }
 
-// Covered is told of the fixed block of a durable snapshot, at level 2.
+// Covered is told of the fixed block of a durable snapshot.
 func (s *Store) Covered(fixed protocol.Height) {
 	s.unpinThrough(fixed)
 	s.pruner.covered.Store(uint64(fixed))

@@ -1,5 +1,5 @@
 // Package admin is what an administrator does to the running nodes of a cluster file: it changes their
-// groups, raises their levels and appoints keys. `kestrel members`, `upgrade` and `appoint` are built on it.
+// groups, ends an upgrade and appoints keys. `kestrel members`, `upgrade` and `appoint` are built on it.
 package admin
 
 import (
@@ -17,7 +17,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
@@ -199,10 +198,11 @@ func checkProgram(nodes []Status, newcomer Status) error {
 	if newcomer.stranger {
 		return protocol.WrongChain.With("a node of another role, chain or number is at the address of %s", newcomer.Name)
 	}
-	for _, node := range nodes {
-		if newcomer.Up && !node.stranger && node.level > max(newcomer.maxLevel, level.Released) {
-			return NotUpgraded.With("the group is at level %d, which the program of %s cannot read: upgrade it first", node.level, newcomer.Name)
-		}
+	// A group whose programs are all newer may have been upgraded for good.
+	peers := slices.DeleteFunc(slices.Clone(nodes), func(node Status) bool { return !node.Up || node.stranger || node.Name == newcomer.Name })
+	isNoNewer := func(node Status) bool { return node.generation <= newcomer.generation }
+	if newcomer.Up && len(peers) > 0 && !slices.ContainsFunc(peers, isNoNewer) {
+		return NotUpgraded.With("%s runs an earlier release than the rest of its group: upgrade it first", newcomer.Name)
 	}
 	return nil
 }
@@ -254,7 +254,7 @@ type Status struct {
 	lacksLog            bool // it has not applied the log as far as its own admission
 	diskIsFull          bool // known only of a newcomer
 	bootstrapID         uint64
-	level, maxLevel     level.Level // a program of level 1 says neither
+	generation          uint32 // of its program
 }
 
 func (s Status) role() string {
@@ -293,8 +293,7 @@ func Describe(ctx context.Context, file *deploy.File, role string) []Status {
 				polling:     said.GetReplica().GetPolling(),
 				leaderless:  said.GetReplica().GetLeader() == 0,
 				bootstrapID: said.GetReplica().GetBootstrapId(),
-				level:       level.Level(said.GetLevel()),
-				maxLevel:    level.Level(said.GetMaxLevel()),
+				generation:  said.GetMaxLevel(),
 			}
 			if node.Up {
 				node.stranger = said.Role != role || said.Chain != file.Chain.String() || said.GetReplica().GetId() != uint64(deploy.MemberID(number))

@@ -84,11 +84,10 @@ func TestANewcomerThatCouldNeverVoteIsRefusedBeforeAnyChange(t *testing.T) {
 	chain := protocol.Hash{1}
 	node := func(id uint64) *kestrelv1.GetNodeResponse {
 		replica := &kestrelv1.Replica{Id: id, Leader: 1, Leading: id == 1, Members: []*kestrelv1.Member{{Id: 1}, {Id: 2}, {Id: 3}}}
-		return &kestrelv1.GetNodeResponse{Role: deploy.Base, Chain: chain.String(), Level: 2, MaxLevel: 2, Replica: replica}
+		return &kestrelv1.GetNodeResponse{Role: deploy.Base, Chain: chain.String(), MaxLevel: 4, Replica: replica}
 	}
 	old := node(4)
-	old.Level = 0
-	old.MaxLevel = 0
+	old.MaxLevel = 3
 	foreign := node(4)
 	foreign.Chain = protocol.Hash{2}.String()
 	for newcomer, want := range map[*kestrelv1.GetNodeResponse]error{old: NotUpgraded, foreign: protocol.WrongChain, node(2): protocol.WrongChain} {
@@ -159,16 +158,6 @@ func TestAReplacementIsRefusedBeforeAnybodyIsExcused(t *testing.T) {
 	}
 	// These nodes would fail an excuse with another error.
 	if err := Replace(t.Context(), file, "base:2", "base:1"); err == nil || !strings.Contains(err.Error(), "is a member already") {
-		t.Errorf("it gives %v", err)
-	}
-}
-
-// N1475. A program of level 1 names no level.
-func TestARestoreNamesTheLeaderThatCannotRecordIt(t *testing.T) {
-	replica := &kestrelv1.Replica{Id: 1, Leader: 1, Leading: true}
-	file := &deploy.File{}
-	file.Sequencers = append(file.Sequencers, serveNode(t, &kestrelv1.GetNodeResponse{Role: deploy.Sequencer, Chain: file.Chain.String(), Replica: replica}))
-	if _, err := Restored(t.Context(), file); protocol.CodeOf(err) != NotUpgraded {
 		t.Errorf("it gives %v", err)
 	}
 }

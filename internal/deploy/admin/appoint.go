@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -164,8 +163,8 @@ func (a *Appointer) checkUpgraded(ctx context.Context, last protocol.Mandate, is
 	if err != nil {
 		return err
 	}
-	if unraised := cluster.Unraised(); len(unraised) > 0 {
-		return NotUpgraded.With("first run `kestrel upgrade finalize`, to raise the level of the %s group", strings.Join(unraised, " group and the "))
+	if cluster.Unraised() {
+		return NotUpgraded.With("first run `kestrel upgrade finalize`, to raise the level of the sequencer group")
 	}
 	return nil
 }

@@ -26,54 +26,44 @@ const (
 	pollInterval  = 100 * time.Millisecond
 )
 
-// Finalized is where [Finalize] has left the groups.
+// Finalized is where [Finalize] has left the cluster.
 type Finalized struct {
-	Levels map[string]level.Level `json:"levels"` // by role
-	// Remaining lists the groups that the other party has yet to raise.
+	Levels map[string]level.Level `json:"levels"` // by role, of which only the sequencer has any
+	// Remaining has the sequencer's role if its level is still to be raised, with the operator's token.
 	Remaining []string `json:"remaining"`
 }
 
-// Finalize takes each group whose party's token is at hand to the newest level, provided that
-// every node supports that. It is safe to run again.
+// Finalize makes sure that every node runs this release, and then ends the rules of earlier ones in the sequencer. It is safe to run again.
 func Finalize(ctx context.Context, file *deploy.File) (*Finalized, error) {
 	cluster, err := surveyUpgraded(ctx, file)
 	if err != nil {
 		return nil, err
 	}
-	done := &Finalized{Levels: map[string]level.Level{}, Remaining: []string{}}
-	tokens := 0
-	for _, role := range []string{deploy.Base, deploy.Sequencer} {
-		token, err := file.AdminToken(role)
-		if err == nil {
-			tokens++
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("reading the administrator's token: %w", err)
-		}
-		done.Levels[role] = cluster.GroupLevel(role)
-		switch {
-		case done.Levels[role] >= health.TopLevel(role):
-		case err != nil:
-			done.Remaining = append(done.Remaining, role)
-		default:
-			if err := raise(ctx, file, role, token); err != nil {
-				return nil, fmt.Errorf("raising the level of the %s group, which is safe to try again: %w", role, err)
-			}
-			done.Levels[role] = health.TopLevel(role)
-		}
+	done := &Finalized{Levels: map[string]level.Level{deploy.Sequencer: cluster.SequencerLevel()}, Remaining: []string{}}
+	if !cluster.Unraised() {
+		return done, nil
 	}
-	if tokens == 0 {
-		return nil, protocol.Forbidden.With("this needs an administrator's token: %s or %s", file.AdminTokenPath(deploy.Base), file.AdminTokenPath(deploy.Sequencer))
+	token, err := file.AdminToken(deploy.Sequencer)
+	if errors.Is(err, fs.ErrNotExist) {
+		done.Remaining = append(done.Remaining, deploy.Sequencer)
+		return done, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("reading the administrator's token: %w", err)
 	}
+	if err := raise(ctx, file, deploy.Sequencer, token); err != nil {
+		return nil, fmt.Errorf("raising the level of the sequencer group, which is safe to try again: %w", err)
+	}
+	done.Levels[deploy.Sequencer] = level.Newest
 	return done, nil
 }
 
-// surveyUpgraded asks every node, and refuses unless all support the newest level.
+// surveyUpgraded asks every node, and refuses unless all run this release.
 func surveyUpgraded(ctx context.Context, file *deploy.File) (*health.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	cluster := health.Check(ctx, health.Cluster{Layout: &file.Layout, Chain: file.Chain, Retired: file.Revoked, Trust: file.Trust})
 	if obstacles := cluster.Obstacles(); obstacles != nil {
-		return nil, NotUpgraded.With("every node must support the new levels, but %s. Upgrade and start each, or replace and retire it",
+		return nil, NotUpgraded.With("every node must run this release, but %s. Upgrade and start each, or replace and retire it",
 			rpc.Plain(strings.Join(obstacles, "; ")))
 	}
 	return cluster, nil

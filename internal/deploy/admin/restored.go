@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -23,9 +22,6 @@ var errNotRecorded = protocol.Unavailable.With(
 // Restored tells the sequencer's replicas that most of their disks were lost or put back from copies.
 // It returns the name of the leader once that has recorded it. To run it again does no harm.
 func Restored(ctx context.Context, file *deploy.File) (leader string, err error) {
-	if err := checkLeaderCanRecord(ctx, file); err != nil {
-		return "", err
-	}
 	token, err := file.AdminToken(deploy.Sequencer)
 	if err != nil {
 		return "", fmt.Errorf("reading the administrator's token: %w", err)
@@ -67,14 +63,4 @@ func Restored(ctx context.Context, file *deploy.File) (leader string, err error)
 		}
 		return first.name, nil
 	}
-}
-
-func checkLeaderCanRecord(ctx context.Context, file *deploy.File) error {
-	for _, replica := range Describe(ctx, file, deploy.Sequencer) {
-		if replica.Leads && replica.maxLevel <= level.Released && !slices.Contains(file.Revoked, replica.Name) {
-			return NotUpgraded.With("%s leads, and its release cannot record a restore: keep the gateways stopped, "+
-				"upgrade it or give an upgraded replica the lead with `kestrel members lead`, and run this again", replica.Name)
-		}
-	}
-	return nil
 }

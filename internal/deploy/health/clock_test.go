@@ -27,8 +27,13 @@ func (b *slowClock) tip() *protocol.Header {
 	return &protocol.Header{Height: height, TimeMs: uint64(time.Now().Add(-time.Minute).UnixMilli())}
 }
 
+func (b *slowClock) chainAt(tip *protocol.Header) *kestrelv1.GetChainResponse {
+	mandate := rpc.Mandate((&protocol.Genesis{Params: b.params}).Mandate())
+	return &kestrelv1.GetChainResponse{Chain: b.params.Chain().String(), Params: b.params.Append(nil), Tip: rpc.Header(tip), Mandate: mandate, FinalMandate: mandate}
+}
+
 func (b *slowClock) GetChain(context.Context, *kestrelv1.GetChainRequest) (*kestrelv1.GetChainResponse, error) {
-	return &kestrelv1.GetChainResponse{Chain: b.params.Chain().String(), Params: b.params.Append(nil), Tip: rpc.Header(b.tip())}, nil
+	return b.chainAt(b.tip()), nil
 }
 
 func (b *slowClock) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrelv1.GetNodeResponse, error) {
@@ -49,7 +54,7 @@ type stalledAhead struct{ slowClock }
 
 func (b *stalledAhead) GetChain(context.Context, *kestrelv1.GetChainRequest) (*kestrelv1.GetChainResponse, error) {
 	tip := &protocol.Header{Height: 1, TimeMs: uint64(time.Now().Add(59 * time.Minute).UnixMilli())}
-	return &kestrelv1.GetChainResponse{Chain: b.params.Chain().String(), Params: b.params.Append(nil), Tip: rpc.Header(tip)}, nil
+	return b.chainAt(tip), nil
 }
 
 func (b *stalledAhead) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrelv1.GetNodeResponse, error) {

@@ -95,9 +95,9 @@ type Node struct {
 	FinalHeight protocol.Height `json:"final_height,omitempty"`
 	StateRoot   string          `json:"state_root,omitempty"` // its own, at FinalHeight
 
-	Release  string      `json:"release,omitempty"`   // a program of level 1 does not say
-	MaxLevel level.Level `json:"max_level,omitempty"` // 0 unless it has answered
-	Level    level.Level `json:"level,omitempty"`     // of its group, if it has one
+	Release  string      `json:"release,omitempty"`   // the first release does not say
+	MaxLevel uint32      `json:"max_level,omitempty"` // its node.Generation; 0 unless it has answered
+	Level    level.Level `json:"level,omitempty"`     // of a sequencer replica, if it has one
 
 	Taps Taps `json:"taps,omitzero"` // at a gateway
 
@@ -189,9 +189,9 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	n.FinalHeight = protocol.Height(said.FinalHeight)
 	n.StateRoot = said.StateRoot
 	n.Release = said.Release
-	n.MaxLevel = max(level.Level(said.MaxLevel), level.Released)
-	if said.Replica != nil {
-		n.Level = max(level.Level(said.Level), level.Released)
+	n.MaxLevel = max(said.MaxLevel, 1)
+	if said.Role == deploy.Sequencer {
+		n.Level = level.Level(said.Level)
 	}
 	n.notConfirming = said.NotConfirming
 	n.polling = said.GetReplica().GetPolling()

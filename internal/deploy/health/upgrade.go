@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/level"
+	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -32,32 +32,23 @@ func ShowMandate(m protocol.Mandate) Mandate {
 	return shown
 }
 
-// GroupLevel returns the level of a role's group, or 0 if none of its nodes has answered.
+// SequencerLevel returns the level of the sequencer's group, or 0 if no replica has shown one.
 // A level only rises, so a member that shows a lower one is merely behind.
-func (r *Report) GroupLevel(role string) (highest level.Level) {
+func (r *Report) SequencerLevel() (highest level.Level) {
 	for _, node := range r.Nodes {
-		if node.role == role {
-			highest = max(highest, node.Level)
-		}
+		highest = max(highest, node.Level)
 	}
 	return highest
 }
 
-// TopLevel returns the highest level that concerns a role.
-func TopLevel(role string) level.Level {
-	if role == deploy.Sequencer {
-		return level.Newest
-	}
-	return level.Orders
-}
+// Unraised reports whether the sequencer still works by the rules of an earlier release.
+func (r *Report) Unraised() bool { return r.SequencerLevel() != 0 && r.SequencerLevel() < level.Newest }
 
-// Unraised lists the roles whose groups have not shown their top level.
-func (r *Report) Unraised() []string {
-	return slices.DeleteFunc([]string{deploy.Base, deploy.Sequencer}, func(role string) bool { return r.GroupLevel(role) >= TopLevel(role) })
-}
+// IsOlder reports whether a node has answered, and runs an earlier release than this one.
+func (n Node) IsOlder() bool { return n.MaxLevel != 0 && n.MaxLevel < node.Generation }
 
 // Obstacles names, each with the reason, the listed nodes and the members that have not
-// shown that they support their top level. To raise a level could halt any of them.
+// shown that they run this release. Any of them could halt at the last step of an upgrade.
 func (r *Report) Obstacles() (obstacles []string) {
 	var asked, members []string
 	for _, node := range r.Nodes {
@@ -70,8 +61,8 @@ func (r *Report) Obstacles() (obstacles []string) {
 		}
 		if node.MaxLevel == 0 {
 			obstacles = append(obstacles, fmt.Sprintf("%s cannot be reached (%s)", node.Name, node.Reason))
-		} else if node.MaxLevel < TopLevel(node.role) {
-			obstacles = append(obstacles, fmt.Sprintf("%s supports only level %d", node.Name, node.MaxLevel))
+		} else if node.IsOlder() {
+			obstacles = append(obstacles, node.Name+" runs an earlier release")
 		}
 	}
 	slices.Sort(members)
@@ -87,13 +78,12 @@ func (r *Report) Obstacles() (obstacles []string) {
 func (r *Report) nextStep() string {
 	var old []string
 	for _, node := range slices.Backward(r.Nodes) { // followers first, and base nodes last
-		if node.MaxLevel != 0 && node.MaxLevel < level.Newest {
+		if node.IsOlder() {
 			old = append(old, node.Name)
 		}
 	}
-	unraised := slices.DeleteFunc(r.Unraised(), func(role string) bool { return r.GroupLevel(role) == 0 })
 	leadsBelowTop := func(node Node) bool {
-		return node.State == Leading && node.Level == level.Orders && node.role == deploy.Sequencer
+		return node.State == Leading && node.Level == level.Orders
 	}
 	switch c := r.Chain; {
 	case old != nil:
@@ -104,8 +94,8 @@ func (r *Report) nextStep() string {
 		return fmt.Sprintf("keep `kestrel appoint` running until block %d, when the appointment is final", c.Mandate.Height+protocol.FinalityDepth)
 	case c.Mandate.Epoch > 0 && !slices.ContainsFunc(r.Nodes, leadsBelowTop):
 		return "" // a group that shows a lower level is replaying its log, or about to raise itself
-	case len(unraised) > 0:
-		return "run `kestrel upgrade finalize`, to raise the level of the " + strings.Join(unraised, " group and the ") + " group"
+	case r.Unraised():
+		return "run `kestrel upgrade finalize`, to raise the level of the sequencer group"
 	}
 	return "once other people's followers have upgraded, run `kestrel appoint` to turn orders on"
 }

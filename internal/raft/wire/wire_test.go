@@ -106,3 +106,22 @@ func FuzzFrame(f *testing.F) {
 		}
 	})
 }
+
+// Release 27ebbd79 adds five numbers to its answer if the poller's last incarnation stopped cleanly.
+func TestAnAnswerOfTheLastReleaseIsRead(t *testing.T) {
+	sent := &Message{Kind: KindAnswer, Report: Report{Term: 3, Recovered: true}}
+	var plain, longer bytes.Buffer
+	if err := WriteMessage(&plain, sent); err != nil {
+		t.Fatal(err)
+	}
+	header, err := ReadFrame(&plain, maxHeaderBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := WriteFrame(&longer, appendNumbers(header, 3, 3, 7, 1, 1000), nil); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := ReadMessage(&longer); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("it is read as %+v, %v", got, err)
+	}
+}

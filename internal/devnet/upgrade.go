@@ -16,7 +16,7 @@ import (
 // limit a queue entry could fall due before the fares that were confirmed ahead of it are posted.
 const hurriedLag = 8
 
-// Upgrade takes a running cluster to the newest level, and
+// Upgrade takes a running cluster that an earlier release made through the steps of an upgrade, and
 // returns once orders are on. On a development chain it mines the blocks that it has to wait for.
 func (n *Net) Upgrade(ctx context.Context, note func(format string, args ...any)) error {
 	base := client.NewBase(n.file.BaseAPIs(), n.file.Trust(deploy.Base))
@@ -71,10 +71,10 @@ func (n *Net) hurry(ctx context.Context) {
 	}
 }
 
-// finalize asks nothing of a cluster whose levels are raised already.
+// finalize asks nothing of a cluster whose sequencer is raised already.
 func (n *Net) finalize(ctx context.Context) error {
 	cluster := health.Check(ctx, health.Cluster{Layout: &n.file.Layout, Chain: n.file.Chain, Retired: n.file.Revoked, Trust: n.file.Trust})
-	if len(cluster.Unraised()) == 0 {
+	if !cluster.Unraised() {
 		return nil
 	}
 	if _, err := admin.Finalize(ctx, n.file); err != nil {
