@@ -31,6 +31,9 @@ func (w *world) injectFaults() {
 		menu = append(menu, slices.Repeat([]func(){f.do}, f.weight*pick(w, 0, 1, 1, 3))...)
 	}
 	menu = append(menu, w.backUp, w.backUp, w.backUp, w.backUp)
+	if w.Five {
+		menu = append(menu, slices.Repeat([]func(){w.loseMemberForLong}, 4)...)
+	}
 	w.cuts = map[link]int{}
 	length := 4 * blocks(w.params.Deadline)
 	for gap := length / pick[time.Duration](w, 15, 30, 60); w.now < length; w.sleep(w.upTo(2 * gap)) {
@@ -94,6 +97,15 @@ func (w *world) killHost(h *host) {
 	w.tell("%s is killed (power cut: %v)", h.name, powerCut)
 	h.halt(powerCut)
 	w.startLater(h, w.brief())
+}
+
+// loseMemberForLong leaves the others to restart without it.
+func (w *world) loseMemberForLong() {
+	m := w.anyMember()
+	duration := w.long()
+	w.tell("%s is dead for %v", m.name, duration)
+	m.halt(w.chance(0.5))
+	w.startLater(m.host, duration)
 }
 
 func (w *world) cutAllPower() {

@@ -85,6 +85,12 @@ func (g *group) observe(m *member) {
 		g.tell("%s leads term %d", m.name, status.Term)
 		m.reaches(elected)
 	}
+	if !m.hasJoined && !status.Polling {
+		m.hasJoined = true
+		if slices.ContainsFunc(g.members, func(other *member) bool { return !other.up && other.upUntil < m.began }) {
+			g.reach(g.name + " joined while a peer was dead")
+		}
+	}
 	if !m.heldBack && strings.HasPrefix(status.Recovering, "waiting for a leader") {
 		m.heldBack = true
 		g.reach("held back by a minimum log position")

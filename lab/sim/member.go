@@ -44,18 +44,22 @@ type member struct {
 	extraWriteTime time.Duration
 	owes           uint64 // the index that it has to apply before a lost disk counts as made good
 
+	upUntil time.Duration // when its last process ended
+
 	process // zero while it is down
 }
 
 type process struct {
-	core     *core.Core
-	store    *wal.Store
-	machine  raft.Machine
-	identity uint64
-	write    *wire.Batch
-	tasks    []core.Task
-	reads    []pendingRead
-	heldBack bool
+	core      *core.Core
+	store     *wal.Store
+	machine   raft.Machine
+	identity  uint64
+	write     *wire.Batch
+	tasks     []core.Task
+	reads     []pendingRead
+	heldBack  bool
+	began     time.Duration
+	hasJoined bool
 }
 
 type pendingRead struct {
@@ -90,7 +94,7 @@ func (m *member) boot() {
 	if m.failed(err) {
 		return
 	}
-	m.process = process{store: files, identity: 1 + m.random.Uint64N(wire.MaxNumber)}
+	m.process = process{store: files, began: m.now, identity: 1 + m.random.Uint64N(wire.MaxNumber)}
 	config := m.group.config
 	config.ID = m.id
 	config.Incarnation = m.identity
@@ -110,6 +114,7 @@ func (m *member) crash(powerCut bool) {
 		}
 	}
 	m.process = process{}
+	m.upUntil = m.now
 	m.disk.Fault = nil
 	if powerCut {
 		m.disk = m.disk.AfterPowerCut(m.random)
@@ -163,7 +168,7 @@ func (m *member) dispatch() {
 	}
 	m.tasks = append(m.tasks, work.Tasks...)
 	if prune := work.Prune; prune != nil {
-		if m.identity%4 > 0 { // the others do as at the released level
+		if m.identity%4 > 0 { // the others write logs as the first release did
 			m.store.ReuseSegments(m.identity)
 		}
 		m.after(m.upTo(maxSnapshotTime), func() { m.failed(m.store.Prune(prune.Segment, prune.Index)) })

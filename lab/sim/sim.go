@@ -54,7 +54,9 @@ const (
 
 // Config describes a run.
 type Config struct {
-	Seed  uint64
+	Seed uint64
+	// Five gives both groups five members, and keeps one of each away for long. Otherwise the sequencer has three.
+	Five  bool
 	Story io.Writer // if set, gets a line for each thing worth telling
 	// WrapDisk, if set, stands between each replica and its disk. A test plants bugs there.
 	WrapDisk func(disk.FS) disk.FS
@@ -172,8 +174,13 @@ func (w *world) build() {
 	w.openBooks()
 
 	w.city = w.newHost("city", func() {}, func(bool) {})
-	w.base = w.newGroup("base", pick(w, 3, 3, 5))
-	w.operator = w.newGroup("sequencer", 3)
+	if w.Five {
+		w.base = w.newGroup("base", 5)
+		w.operator = w.newGroup("sequencer", 5)
+	} else {
+		w.base = w.newGroup("base", pick(w, 3, 3, 5))
+		w.operator = w.newGroup("sequencer", 3)
+	}
 	for _, m := range w.base.members {
 		w.bases = append(w.bases, newBaseNode(m))
 	}
