@@ -23,7 +23,7 @@ Ten more runs passed on six shared cores, at a load of about 350. So the first f
 ## Fix
 
 **The exit and the flood.** The order of the two answers is a property of the bench's poster. It is now tested against a base node that never answers the flood, so no clock decides it. With exits in the flood's outbox the test fails at once.
-The run on a real cluster stays, as `TestAFloodAndALaterExitAreAllApplied`, and like any such run it needs a cluster that starts.
+The run on a real cluster stays, as `TestAFloodAndALaterExitAreAllApplied`, and like any such run it needs a cluster that starts. It compares the two answers again, since that assertion was never seen to fail.
 
 **`TestAStolenSequencerKeyDoesNotGoUnnoticed` (J47)** failed again at a load of over 300, and this time its log was kept. A rebase adopts one batch in each round of the sequencer's log, and the thief posts one in each block of 200 ms.
 Rebases took 2 s for 10 batches, and later 23 s for 27, so the sequencer never caught up. With blocks of 2 s a round would have to take 2 s.

@@ -26,3 +26,5 @@ That record was judged, and broke no promise. The check gave the stories and the
 The check waits for its stories until no tap has had a verdict for three minutes, and then gives the chain three minutes of its own. Nothing that it judges was changed.
 
 The sequencer is unchanged. The cost stands: an account that holds under 1.00, and leaves more than 8 orders declined or unsent within a minute, is told `busy` until the oldest has aged. Its earlier payments would otherwise be voided.
+
+The limit has since been put back, as a check of promise 56: stories that outlast three minutes at rest break it. So at the default rate this cost shows as a broken promise until its cause is gone.

@@ -236,12 +236,15 @@ func TestExitOutlastsAnEarlierOne(t *testing.T) {
 	}
 }
 
-// One account's quota spreads the flood over 50 blocks.
+// One account's quota spreads the flood over 50 blocks, and the exit must not wait for them.
 func TestAFloodAndALaterExitAreAllApplied(t *testing.T) {
 	t.Parallel()
 	flood := 50 * int(protocol.DefaultSpace.ForcedPerAccount)
 	rows := slices.Repeat([]string{"0,force-pay,0,1,2,1 accepted,applied"}, flood)
-	script{rows: append(rows, "0,exit,0,3,0,0 accepted,applied")}.play(t)
+	result, _ := script{rows: append(rows, "0,exit,0,3,0,0 accepted,applied")}.play(t)
+	if answers := result.History.Answers; answers[flood].AtUs >= answers[flood-1].AtUs {
+		t.Error("the exit was not answered until the flood was")
+	}
 }
 
 func TestRefusedRowIsJudgedAfreshWhenResent(t *testing.T) {

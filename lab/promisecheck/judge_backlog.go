@@ -4,13 +4,14 @@ package main
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
-	// unpostedBlocks is the promised 64, and 20 in which to seal a batch and to hear of a block.
+	// unpostedBlocks is for a leader that does not say what it knows: the promised 64, and 20 in which to seal a batch and to hear of a block.
 	unpostedBlocks = protocol.FinalityDepth + 20
 	// breakBlocks with no confirmation may hide a start or a rebase, after which the batches are new.
 	breakBlocks = 8
@@ -35,21 +36,56 @@ func (t *tapCourt) judgeOverloads() {
 func (t *tapCourt) judgeUnposted() {
 	postings := t.postingHeights()
 	var unbrokenSince, lastStart time.Duration
-	for _, tap := range t.firsts {
+	for i, tap := range t.firsts {
 		censors := slices.ContainsFunc(t.Faults, func(f Fault) bool { return f.Name == "censor" && f.overlaps(tap.Span) })
 		if censors || tap.Start < t.Upgraded || tap.End-lastStart > breakBlocks*t.params.BlockTime {
 			unbrokenSince = tap.End
 		}
 		lastStart = max(lastStart, tap.Start)
+		if old := t.knownToBeOld(i); old != nil && old.End >= unbrokenSince {
+			t.check(noDoomedConfirmation, t.postedBetween(postings, t.tips.floor(old.Start).Height, tap), "it knew of 64 blocks with nothing posted",
+				"after %v: %v", old.Span, t.tell(t.Requests[tap.Request].ID))
+		}
 		earlier := tap.Start - time.Duration(unpostedBlocks)*t.params.BlockTime
 		from := min(t.tips.floor(tap.Start).Height.Minus(unpostedBlocks), t.tips.floor(earlier).Height)
 		if earlier < unbrokenSince || from < t.tips.ceiling(unbrokenSince).Height {
 			continue
 		}
-		next, _ := slices.BinarySearch(postings, from)
-		posted := next < len(postings) && postings[next] <= t.tips.ceiling(tap.End).Height
-		t.check(noDoomedConfirmation, posted, "it went on with nothing posted", "since block %d: %v", from, t.tell(t.Requests[tap.Request].ID))
+		t.check(noDoomedConfirmation, t.postedBetween(postings, from, tap), "it went on with nothing posted", "since block %d: %v", from, t.tell(t.Requests[tap.Request].ID))
 	}
+}
+
+func (t *tapCourt) postedBetween(postings []protocol.Height, from protocol.Height, tap *Tap) bool {
+	next, _ := slices.BinarySearch(postings, from)
+	return next < len(postings) && postings[next] <= t.tips.ceiling(tap.End).Height
+}
+
+// knownToBeOld returns the last fare whose batch was 64 blocks old when the leader took a later one, by the heights that it gave
+// itself, or nil if there is none. A fare is sealed at the next block. One leader must have answered before, between and after.
+func (t *tapCourt) knownToBeOld(later int) *Tap {
+	tap := t.firsts[later]
+	known := t.Knowledge
+	before := sort.Search(len(known), func(i int) bool { return known[i].End >= tap.Start }) - 1
+	after := before + 1
+	for after < len(known) && known[after].Start <= tap.End {
+		after++
+	}
+	if before < 0 || after == len(known) || known[after].Term != known[before].Term {
+		return nil
+	}
+	then := before
+	for then >= 0 && known[then].Term == known[before].Term && known[then].Height+1+protocol.FinalityDepth > known[before].Height {
+		then--
+	}
+	if then < 0 || known[then].Term != known[before].Term {
+		return nil
+	}
+	for i := sort.Search(later, func(i int) bool { return t.firsts[i].End >= known[then].Start }) - 1; i >= 0; i-- {
+		if old := t.firsts[i]; t.Requests[old.Request].Story == "fare" {
+			return old
+		}
+	}
+	return nil
 }
 
 // postingHeights returns, in order, those at which some fork has a sequencer's batch, or may have.

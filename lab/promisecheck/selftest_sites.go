@@ -10,6 +10,10 @@ var siteCorruptions = []corruption{
 		t.Span = stallAfterTheRun(r, 0, 600*time.Millisecond)
 		r.Faults = append(r.Faults, Fault{Span: t.Span, Name: siteFault, Alone: true})
 	})},
+	{name: "a rider was still waiting three minutes after the load", breaks: comesBack, corrupt: func(r *Record) bool {
+		r.Unsettled = append(r.Unsettled, "some stories did not end")
+		return true
+	}},
 	{name: "a death and a crash stopped a group of five", breaks: twoMachinesNeedNobody, corrupt: stopEverything(deadAndCrashFault)},
 	{name: "a backup joined with no majority beside it", breaks: impostorWaits, corrupt: func(r *Record) bool {
 		r.Impostors = append(r.Impostors, Impostor{Joined: true})

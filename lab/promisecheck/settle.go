@@ -11,42 +11,29 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// settleTime is how long the end of a run waits for anything to move.
+// settleTime is how long the end of a run waits for its stories, and then for the chain.
 const settleTime = 3 * time.Minute
 
-// awaitStories waits for as long as taps still get verdicts. The riders of one poor account, whose window is full of live gaps,
-// get theirs a few at a time, a minute apart (journal/incidents/456).
+// awaitStories records whether every rider has had her answer in time. It then waits as long again, so that the rest can be judged.
 func (w *world) awaitStories() {
 	ended := make(chan struct{})
 	go func() {
 		w.stories.Wait()
 		close(ended)
 	}()
-	for loadEnded := w.now(); ; {
-		left := max(loadEnded, w.lastVerdict()) + settleTime - w.now()
-		if left <= 0 {
-			w.say("some stories did not end%s", w.lastTapText())
-			return
-		}
+	for range 2 {
 		select {
 		case <-ended:
 			return
-		case <-time.After(left):
+		case <-time.After(settleTime):
+			w.unsettled("some stories did not end" + w.lastTapText())
 		}
 	}
 }
 
-// lastVerdict returns when a tap last had one.
-func (w *world) lastVerdict() (at time.Duration) {
-	w.note(func(r *Record) {
-		for _, tap := range slices.Backward(r.Taps) {
-			if isVerdict(tap.Code) {
-				at = tap.End
-				return
-			}
-		}
-	})
-	return at
+func (w *world) unsettled(text string) {
+	w.say("%s", text)
+	w.note(func(r *Record) { r.Unsettled = append(r.Unsettled, text) })
 }
 
 // settle waits until the stories have ended, all that they did is final, and the burns have been claimed.
@@ -75,7 +62,7 @@ func (w *world) settle() {
 			return
 		}
 	}
-	w.say("the chain did not settle")
+	w.unsettled("the chain did not settle")
 }
 
 // lastTapText shows whether some rider is still asking.
