@@ -50,4 +50,3 @@ func TestAGatewayGivesEachTryOfAnOrderItsOwnAnswer(t *testing.T) {
 	collect("a later try of it", w.signTry(w.alice, gateFare, order, 2), protocol.NonceUsed)
 	w.wantFinal(w.alice, gateFare)
 }
-

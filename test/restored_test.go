@@ -198,4 +198,3 @@ func restoreUndeclared(t *testing.T, meanwhile func(*world)) {
 	w.until("the sequencer's doubt", hears(string(protocol.OutcomeUnknown)))
 	w.tap(w.sign(protocol.KindPay, w.bob, w.carol, 1))
 }
-
