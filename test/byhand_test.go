@@ -140,6 +140,12 @@ func (w *world) untilSays(name, phrase string) {
 	w.until(name+" to say "+phrase, func() bool { return strings.Contains(w.describe(name).GetNotReady(), phrase) })
 }
 
+// untilNewcomerWaits is for a machine that is no member yet, beside a group that works. Its poll ends with a fresh entry.
+func (w *world) untilNewcomerWaits(name string) {
+	w.Helper()
+	w.untilSays(name, "waiting for a leader")
+}
+
 // members runs `kestrel members`, again for as long as it says to try again.
 func (w *world) members(args ...string) {
 	w.Helper()

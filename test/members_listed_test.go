@@ -17,7 +17,7 @@ func TestAfterAPowerCutAGroupWaitsForAListedMachineAndNotForARetiredOne(t *testi
 			s.list(role + ":3")
 			s.sendOut()
 			s.boot(role + ":3")
-			s.untilSays(role+":3", "to answer the restart poll")
+			s.untilNewcomerWaits(role + ":3")
 			s.members("replace", role+":0", role+":3")
 			s.untilHealth(health.Healthy)
 

@@ -25,7 +25,7 @@ func (s *site) backUpAndReplace(role string, count int) (backup string) {
 		s.list(newcomer)
 		s.sendOut()
 		s.boot(newcomer)
-		s.untilSays(newcomer, "to answer the restart poll")
+		s.untilNewcomerWaits(newcomer)
 		s.members("replace", dead, newcomer)
 		s.untilHealth(health.Healthy)
 	}

@@ -41,7 +41,7 @@ func TestWhatReplaceAdvisesForARetiredMemberThatStillRunsWorks(t *testing.T) {
 	s.list("base:3")
 	s.sendOut()
 	s.boot("base:3")
-	s.untilSays("base:3", "to answer the restart poll")
+	s.untilNewcomerWaits("base:3")
 	replace := s.command("members replace base:1 base:3")
 	replace.Stderr = nil
 	if said, _ := replace.CombinedOutput(); !strings.Contains(string(said), "remove base:1, and then add base:3") {

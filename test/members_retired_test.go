@@ -22,7 +22,7 @@ func replaceThenEmpty(s *site, replaced int) {
 		s.list(newcomer)
 		s.sendOut()
 		s.boot(newcomer)
-		s.untilSays(newcomer, "to answer the restart poll")
+		s.untilNewcomerWaits(newcomer)
 		s.members("replace", dead, newcomer)
 		s.untilHealth(health.Healthy)
 	}

@@ -52,7 +52,7 @@ func TestEveryMemberIsReplacedByAMachineAtANewAddress(t *testing.T) {
 			dead := fmt.Sprint(role, ":", number)
 			w.do("wipe", dead)
 			w.startByHand(newcomer)
-			w.untilSays(newcomer, "to answer the restart poll")
+			w.untilNewcomerWaits(newcomer)
 			w.members("replace", dead, newcomer)
 			w.untilReady(newcomer)
 			w.members("lead", newcomer)
@@ -119,23 +119,23 @@ func TestAChangeThatWouldDoHarmIsRefused(t *testing.T) {
 	refused(1, "base:1 still answers", "excuse", "base:1")
 	w.do("kill", "base:2")
 	refused(3, "no answer from base:2", "remove", "base:1")
-	refused(3, "no answer from base:2, base:3", "add", w.enlist(deploy.Base))
+	refused(3, "first bring back or remove base:2", "add", w.enlist(deploy.Base))
 	w.waitBlocks(3) // which it would not, had either been carried out
 }
 
-// A newcomer that starts while a member is down waits for that one. It answers the administrator, and gives no vote.
+// A newcomer has no log yet, so with one member down the group would have to wait for it.
 func TestANewcomerThatCannotVoteIsNotAdded(t *testing.T) {
 	w := newWorld(t, devnet.Config{}, deploy.Base)
 	w.do("kill", "base:2")
 	newcomer := w.enlist(deploy.Base)
 	w.startByHand(newcomer)
-	w.untilSays(newcomer, "to answer the restart poll")
+	w.untilNewcomerWaits(newcomer)
 	w.until("the change to be refused", func() bool {
 		output, err := exec.CommandContext(w.ctx, devnettest.Binary(t), "members", "--dir", w.net.File().Dir(), "add", newcomer).CombinedOutput()
 		if err == nil {
 			t.Fatalf("it was added: %s", output)
 		}
-		return strings.Contains(string(output), "no answer from base:2, base:3")
+		return strings.Contains(string(output), "first bring back or remove base:2")
 	})
 	w.waitBlocks(3)
 }

@@ -45,7 +45,7 @@ func TestRunbookReplaceAMachine(t *testing.T) {
 			s.list(newcomer)
 			s.sendOut()
 			s.boot(newcomer)
-			s.untilSays(newcomer, "to answer the restart poll")
+			s.untilNewcomerWaits(newcomer)
 			s.members("replace", dead, newcomer)
 			o := s.untilHealth(health.Healthy)
 			s.check(stateOf(&o, dead) == health.Retired, o)
