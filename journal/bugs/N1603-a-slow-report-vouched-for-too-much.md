@@ -18,6 +18,7 @@ A refund waits until every gate has sealed its ticket, and no clock has a part i
 The first fix dated each report back by the time since its gate began it, by at most 900 blocks. That left the mistake for a gate whose clock was ahead, or a report that took longer. It is deleted.
 
 The seal is not stored by itself. It rests on the height that the gate keeps with its standing, without which it opens only on the operator's word.
+A barrier that acknowledges an opening only after its ticket has expired is too late for the seal. That ride may have been refunded, and is then listed as `paid`, with the reason `refunded`.
 
 ## Tests
 

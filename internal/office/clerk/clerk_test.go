@@ -408,6 +408,36 @@ func TestEveryKindOfFactComesBackAsItWasNoted(t *testing.T) {
 	}
 }
 
+func TestTheTariffIsToldWhereSheWent(t *testing.T) {
+	c := newCity(t, 0, nil)
+	entered := c.pay()
+	left := entered
+	left.Nonce += protocol.Tries
+	for i, r := range []gate.Record{
+		{Event: gate.Rejected, Payment: entered, Details: gate.Details{Place: "Airport"}},
+		{Event: gate.Opened, Payment: entered, Details: gate.Details{Opening: 7, Place: "Harbour"}},
+		{Event: gate.Passed, Payment: entered, Details: gate.Details{Opening: 7}},
+		{Event: gate.Seen, Payment: entered, Details: gate.Details{Role: gate.Inspection, Place: "Line 1"}},
+		{Event: gate.Unreadable, Code: protocol.Malformed},
+		{Event: gate.Seen, Payment: left, Details: gate.Details{Role: gate.Exit, Place: "Zoo"}},
+	} {
+		r.Time = time.Unix(int64(i), 0)
+		r.ID = r.Payment.ID(c.clerk.Chain)
+		c.stiles[0].records = append(c.stiles[0].records, r)
+	}
+	c.night()
+	account, facts, err := c.clerk.Account(t.Context(), entered.From)
+	c.check(err)
+	slices.SortFunc(facts.Taps, func(a, b ledger.Tap) int { return a.Time.Compare(b.Time) })
+	var got []string
+	for _, tap := range facts.Taps {
+		got = append(got, fmt.Sprint(tap.Role, " ", tap.Place, " ", tap.Passed))
+	}
+	if want := []string{"0 Harbour true", "2 Line 1 true", "1 Zoo true"}; !slices.Equal(got, want) || account.Price != fare {
+		t.Errorf("her taps are %q, and cost %d", got, account.Price)
+	}
+}
+
 type answers []client.OrderAnswer
 
 func (a answers) Look(_ context.Context, questions ...client.OrderQuestion) []client.OrderAnswer {

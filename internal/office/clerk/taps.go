@@ -1,6 +1,7 @@
 package clerk
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -30,34 +31,49 @@ func (t ticketRecords) count(events ...gate.Event) (n int) {
 
 // mayLackPassage is false for nearly every ride, whose opening and passage came in one upload.
 func (t ticketRecords) mayLackPassage() bool {
-	return t.count(gate.Passed) < max(1, t.count(gate.Opened, gate.OpenedAtRisk))
+	return t.count(gate.Seen) < len(t) && t.count(gate.Passed) < max(1, t.count(gate.Opened, gate.OpenedAtRisk))
 }
 
-// taps returns a tap for each passage or, if there was none, one refusal.
+// taps returns a tap for each exit, inspection and passage, and one refusal if an entry was tried and gave none.
 func (t ticketRecords) taps() (taps []ledger.Tap) {
 	shown := &t[slices.IndexFunc(t, func(r record) bool { return r.Event.HasPayment() })]
 	payment := &shown.Payment
 	ticket := ledger.Ticket{ID: shown.ID, Order: payment.Nonce.Order(), Try: payment.Nonce.Try(), Amount: ledger.Cents(payment.Amount), Expiry: payment.Expiry}
+	tapOf := func(r *record, hasPassed bool) ledger.Tap {
+		return ledger.Tap{Ticket: ticket, Gate: r.gate, Time: r.Time, Role: roles[r.Role], Place: r.Place, Passed: hasPassed, AtRisk: r.Event == gate.OpenedAtRisk}
+	}
 	for i := range t {
-		if passage := &t[i]; passage.Event == gate.Passed {
-			opening := t.openingOf(passage)
-			taps = append(taps, ledger.Tap{Ticket: ticket, Gate: passage.gate, Time: opening.Time, Passed: true, AtRisk: opening.Event == gate.OpenedAtRisk})
+		switch r := &t[i]; r.Event {
+		case gate.Passed:
+			taps = append(taps, tapOf(t.openingOf(r), true))
+		case gate.Seen:
+			taps = append(taps, tapOf(r, true))
 		}
 	}
-	if len(taps) > 0 {
+	last := t.last(func(r *record) bool { return r.Event.HasPayment() && r.Event != gate.Seen })
+	if last == nil || t.count(gate.Passed) > 0 {
 		return taps
 	}
+	refusal := tapOf(last, false)
 	// An admit that the operator has declined charged nothing. Without this she could show a gate any payment, and have it returned.
-	isCharged := t.count(gate.Sent) > t.count(gate.Declined) || t.count(gate.Opened, gate.OpenedAtRisk) > 0
-	return []ledger.Tap{{Ticket: ticket, Gate: shown.gate, Time: shown.Time, Charged: isCharged}}
+	refusal.Charged = t.count(gate.Sent) > t.count(gate.Declined) || t.count(gate.Opened, gate.OpenedAtRisk) > 0
+	return append(taps, refusal)
 }
 
-// openingOf returns the passage itself, if a disk has damaged the opening.
+var roles = map[gate.Role]ledger.Role{gate.Entry: ledger.Entry, gate.Exit: ledger.Exit, gate.Inspection: ledger.Inspection}
+
+// openingOf returns the passage itself, if a disk has damaged the opening. Those of older journals have no ID.
 func (t ticketRecords) openingOf(passage *record) *record {
+	return cmp.Or(t.last(func(r *record) bool {
+		return r.isOpening() && r.Opening == passage.Opening && (r.Opening != 0 || r.gate == passage.gate && !r.Time.After(passage.Time))
+	}), passage)
+}
+
+func (t ticketRecords) last(isWanted func(*record) bool) *record {
 	for i := range slices.Backward(t) {
-		if r := &t[i]; r.isOpening() && r.gate == passage.gate && !r.Time.After(passage.Time) {
-			return r
+		if isWanted(&t[i]) {
+			return &t[i]
 		}
 	}
-	return passage
+	return nil
 }
