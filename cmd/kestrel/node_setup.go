@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -50,17 +51,17 @@ const (
 // nodeSetup is what the four role commands share: their flags, with the gaps
 // filled in from the cluster file.
 type nodeSetup struct {
-	role, node              string
-	clusterPath, genesis    string
-	data, listen            string
-	peerListen              string
-	spareCores              bool
-	base                    []string
-	workers                 int
-	snapshotAfterBytes      int64
-	logLevel                slog.Level
-	allowFaults             bool
-	supervised, startCutOff bool
+	role, node                            string
+	clusterPath, genesis                  string
+	data, listen                          string
+	peerListen                            string
+	spareCores                            bool
+	base                                  []string
+	workers                               int
+	snapshotAfterBytes                    int64
+	logLevel                              slog.Level
+	allowFaults                           bool
+	supervised, startSevered, startCutOff bool
 
 	access nodeAccess
 	crypto cryptoChoice
@@ -155,6 +156,9 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	// It keeps a node cut off across a restart. It is off because such a node serves nobody. Only a drill that
 	// restarts a node during a partition needs it. Nothing was measured, and there is no journal entry.
 	flags.BoolVar(&n.startCutOff, "isolated", false, "with --allow-faults: start cut off")
+	// It is the same for a cut from the base chain alone, and is off for the same reason. Nothing was measured (journal/decisions/522).
+	flags.BoolVar(&n.startSevered, "severed", false, "with --allow-faults: start cut off from the base chain")
+	flags.Lookup("severed").Hidden = true
 	flags.Lookup("supervised").Hidden = true
 	flags.Lookup("isolated").Hidden = true
 	n.access.addFlags(command, n.role)
@@ -243,18 +247,24 @@ func (n *nodeSetup) buildEnv(log *slog.Logger) error {
 	if !n.params.Development {
 		return protocol.Forbidden.With("--allow-faults is for development chains only")
 	}
-	cable := new(isolate.Switch)
-	cable.Set(n.startCutOff)
-	n.env.Dial = cable.Dial(n.env.Dial)
-	n.env.Listen = cable.Listen(n.env.Listen)
-	cable.ObeySignals(func(cut bool) {
-		log.Warn("drill: the network switch was worked", "isolated", cut)
+	wiring := isolate.Connected
+	if n.startCutOff {
+		wiring = isolate.Isolated
+	} else if n.startSevered {
+		wiring = isolate.Severed
+	}
+	board := new(isolate.Board)
+	board.Set(wiring)
+	n.env.Dial = board.Dial(n.env.Dial, func(address string) bool { return n.file != nil && slices.Contains(n.file.BaseAPIs(), address) })
+	n.env.Listen = board.All.Listen(n.env.Listen)
+	board.ObeySignals(func(wiring isolate.Wiring) {
+		log.Warn("drill: the network switch was worked", "now", wiring)
 		if n.supervised {
-			devnet.ReportSwitch(cut)
+			devnet.ReportSwitch(wiring)
 		}
 	})
 	if n.supervised {
-		devnet.ReportSwitch(n.startCutOff)
+		devnet.ReportSwitch(wiring)
 	}
 	return nil
 }

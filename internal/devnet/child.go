@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
 )
 
 // This file is the node's side of supervision.
@@ -17,13 +19,6 @@ func ExitWithSupervisor() {
 	}()
 }
 
-// ReportSwitch tells the supervisor how this process's isolate.Switch stands.
+// ReportSwitch tells the supervisor how this process's isolate.Board stands.
 // It is due once the switch obeys signals, and after each of them.
-func ReportSwitch(cut bool) { fmt.Println(switchReport(cut)) }
-
-func switchReport(cut bool) string {
-	if cut {
-		return "isolated"
-	}
-	return "connected"
-}
+func ReportSwitch(wiring isolate.Wiring) { fmt.Println(wiring) }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -29,6 +30,7 @@ var actions = map[string]action{
 	"pause":   {apply: (*Net).pause, applies: canPause, unless: "is paused or not running"},
 	"resume":  {apply: (*Net).resume, applies: isPaused, unless: "is not paused", undoes: true},
 	"isolate": {apply: (*Net).isolate, applies: isConnected, unless: "is isolated"},
+	"sever":   {apply: (*Net).sever, applies: canSever, unless: "is a base node, or is cut off already"},
 	"heal":    {apply: (*Net).heal, applies: isIsolated, unless: "is not isolated", undoes: true},
 	"wipe":    {apply: (*Net).wipe, applies: always},
 	"backup":  {apply: (*Net).backUp, applies: always},
@@ -39,8 +41,9 @@ func always(*machine) bool        { return true }
 func isRunning(m *machine) bool   { return m.describe().Running }
 func isStopped(m *machine) bool   { return !isRunning(m) }
 func isPaused(m *machine) bool    { return m.describe().Paused }
-func isIsolated(m *machine) bool  { return m.isolated }
-func isConnected(m *machine) bool { return !m.isolated }
+func isIsolated(m *machine) bool  { return m.wiring != isolate.Connected }
+func isConnected(m *machine) bool { return m.wiring != isolate.Isolated }
+func canSever(m *machine) bool    { return m.wiring == isolate.Connected && m.role != deploy.Base }
 
 func canPause(m *machine) bool {
 	node := m.describe()
@@ -59,6 +62,7 @@ func (n *Net) Start(ctx context.Context, target string) ([]string, error) {
 //	stop             SIGTERM, as a service manager sends it
 //	pause, resume    SIGSTOP; SIGCONT
 //	isolate, heal    cut off from every other process, even across a restart; reconnect
+//	sever            cut off from the base chain alone, until heal
 //	wipe             kill, and empty its disk
 //	backup, restore  copy its disk as a crash would leave it; kill, and put that copy back
 //

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
 )
 
 // machine is a node's place in the cluster: what lasts from one of its
@@ -23,7 +24,7 @@ type machine struct {
 
 	binary      string
 	processes   []*process
-	isolated    bool
+	wiring      isolate.Wiring
 	hitAsLeader bool // a fault that was aimed at its group's leader fell on it
 	diskLost    bool // it was wiped or restored, and has not been ready since; kept only for replicas
 }
@@ -39,7 +40,7 @@ func (m *machine) process() *process {
 }
 
 func (m *machine) describe() Node {
-	node := Node{Name: m.name(), Role: m.role, API: m.api, Log: m.log, Isolated: m.isolated}
+	node := Node{Name: m.name(), Role: m.role, API: m.api, Log: m.log, Isolated: m.wiring == isolate.Isolated}
 	if p := m.process(); p != nil {
 		node.Running = true
 		node.Paused = p.paused
@@ -73,8 +74,8 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if n.config.TapsFirst && (m.role == deploy.Base || m.role == deploy.Follower) {
 		args = append(args, "--spare-cores")
 	}
-	if m.isolated {
-		args = append(args, "--isolated")
+	if m.wiring != isolate.Connected {
+		args = append(args, "--"+m.wiring.String())
 	}
 	args = append(args, fmt.Sprint("--workers=", cmp.Or(n.config.Workers, n.config.coresPerNode())))
 	if n.config.SnapshotAfterBytes != 0 && n.file.Replicas(m.role) != nil {
@@ -95,7 +96,7 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if err != nil {
 		return err
 	}
-	p.cut = m.isolated
+	p.wiring = m.wiring
 	m.processes = append(m.processes, p)
 	if m.role == deploy.Sequencer && n.order != nil {
 		n.sendOrder(m)
@@ -127,24 +128,27 @@ func (*Net) resume(ctx context.Context, m *machine) error {
 // latest returns the newest process, which may have crashed a moment ago.
 func (m *machine) latest() *process { return m.processes[len(m.processes)-1] }
 
-func (n *Net) isolate(ctx context.Context, m *machine) error {
+func (n *Net) isolate(ctx context.Context, m *machine) error { return n.cut(ctx, m, isolate.Isolated) }
+func (n *Net) sever(ctx context.Context, m *machine) error   { return n.cut(ctx, m, isolate.Severed) }
+
+func (n *Net) cut(ctx context.Context, m *machine, wiring isolate.Wiring) error {
 	if !n.params.Development {
 		return errors.New("only a node of a development chain can be isolated")
 	}
-	m.isolated = true
+	m.wiring = wiring
 	return m.rewire(ctx)
 }
 
 func (*Net) heal(ctx context.Context, m *machine) error {
-	m.isolated = false
+	m.wiring = isolate.Connected
 	return m.rewire(ctx)
 }
 
 // rewire makes the process's switch agree with the machine. A paused process
 // cannot answer, so its turn comes when it is resumed.
 func (m *machine) rewire(ctx context.Context) error {
-	if p := m.process(); p != nil && !p.paused && p.cut != m.isolated {
-		return p.setCut(ctx, m.isolated)
+	if p := m.process(); p != nil && !p.paused && p.wiring != m.wiring {
+		return p.rewire(ctx, m.wiring)
 	}
 	return nil
 }

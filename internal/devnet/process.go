@@ -39,8 +39,9 @@ type process struct {
 	usage   Usage
 
 	// Guarded by the Net's lock.
-	paused, cut, armed bool
-	lastOrder          chan struct{}
+	paused, armed bool
+	wiring        isolate.Wiring
+	lastOrder     chan struct{}
 }
 
 func startProcess(args, env []string, logPath string, config *Config) (*process, error) {
@@ -166,22 +167,18 @@ func (p *process) resume() {
 	p.signal(syscall.SIGCONT)
 }
 
-// setCut works the process's switch, and returns once that has taken effect.
-func (p *process) setCut(ctx context.Context, cut bool) error {
+// rewire works the process's switches, and returns once that has taken effect.
+func (p *process) rewire(ctx context.Context, wiring isolate.Wiring) error {
 	if !p.armed { // until its first report, a signal would be lost or fatal
 		if _, err := receive(ctx, p, p.reports); err != nil {
 			return err
 		}
 		p.armed = true
 	}
-	p.cut = cut
-	if cut {
-		p.signal(isolate.CutSignal)
-	} else {
-		p.signal(isolate.HealSignal)
-	}
+	p.wiring = wiring
+	p.signal(wiring.Signal())
 	for {
-		if report, err := receive(ctx, p, p.reports); err != nil || report == switchReport(cut) {
+		if report, err := receive(ctx, p, p.reports); err != nil || report == wiring.String() {
 			return err
 		}
 	}

@@ -36,7 +36,8 @@ type script struct {
 	timeout time.Duration
 	export  bool
 	orders  bool
-	blockMs int // 20 if it is not set
+	more    string // of workload.json, with a comma before it
+	blockMs int    // 20 if it is not set
 	cues    []time.Duration
 	hook    func(context.Context, *bench.Stage) error
 }
@@ -44,8 +45,8 @@ type script struct {
 func (s script) write(t *testing.T) string {
 	t.Helper()
 	spec := fmt.Sprintf(`{"name": %q, "accounts": 100, "balance": 1000000, "base_balance": 5000, "gates": 4,
-		"block_ms": %d, "deadline": 192, "cluster": {%s}, "faults": [%s], "fee": %d, "opening_fee": %d, "orders": %v}`,
-		t.Name(), cmp.Or(s.blockMs, 20), s.cluster, s.faults, s.fee, s.openingFee, s.orders)
+		"block_ms": %d, "deadline": 192, "cluster": {%s}, "faults": [%s], "fee": %d, "opening_fee": %d, "orders": %v%s}`,
+		t.Name(), cmp.Or(s.blockMs, 20), s.cluster, s.faults, s.fee, s.openingFee, s.orders, s.more)
 	events := "at_us,kind,gate,from,to,amount\n"
 	var last int64
 	for _, row := range s.rows {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -102,6 +103,11 @@ func (r *run) create(genesis *protocol.Genesis) (err error) {
 	config.Sequencers = sizes.Sequencers
 	config.Gateways = sizes.Gateways
 	config.Followers = sizes.Followers
+	if r.workload.Version5() {
+		config.Flags = map[string][]string{}
+		maps.Copy(config.Flags, r.Local.Flags)
+		config.Flags[deploy.Sequencer] = slices.Concat([]string{r.workload.GuaranteeFlag()}, config.Flags[deploy.Sequencer])
+	}
 	r.Net, err = devnet.Create(config)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(r.scratch))

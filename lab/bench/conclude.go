@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -196,6 +197,14 @@ func (r *run) inquire(ctx context.Context, rows []int, c *audit.Circumstances) b
 	_, lostUs := r.disksLostUs()
 	questions, ctx := errgroup.WithContext(ctx)
 	questions.SetLimit(questionsAtOnce)
+	r.Auditor.Inspect(func(*protocol.Header) {
+		rows = slices.DeleteFunc(slices.Clone(rows), func(row int) bool {
+			if r.History.ShowsDrop(row) {
+				c.Dropped[row] = true
+			}
+			return r.History.ShowsDrop(row)
+		})
+	})
 	for _, row := range rows {
 		if ctx.Err() != nil {
 			break

@@ -39,11 +39,12 @@ type upload struct {
 }
 
 type uploadedAnswer struct {
-	Sent     bool
-	AtUs     int64
-	LateUs   uint32
-	Position protocol.Position
-	Failure  protocol.Code // empty if it was confirmed
+	Sent       bool
+	AtUs       int64
+	LateUs     uint32
+	Position   protocol.Position
+	Guaranteed bool
+	Failure    protocol.Code // empty if it was confirmed
 }
 
 // identity tells apart the workloads and chains that are likely to be mixed up.
@@ -152,6 +153,7 @@ func (r *run) takeAnswer(row int, answer *uploadedAnswer) {
 		err = answer.Failure
 	}
 	r.History.Answers[row].LateUs = answer.LateUs
+	r.History.Answers[row].Guaranteed = answer.Guaranteed
 	r.History.Record(row, answer.AtUs, answer.Position, err)
 	r.sent.Add(1)
 	r.answered.Add(1)

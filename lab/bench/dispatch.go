@@ -186,6 +186,9 @@ func (r *run) dispatchShard(ctx context.Context, signed *signatures, awaitTime f
 		}
 		r.History.Answers[next.row] = audit.Answer{Reply: audit.Unknown, LateUs: uint32(min(late.Microseconds(), math.MaxUint32))}
 		r.sent.Add(1)
+		if next.encoded == nil && r.History.DrawsLate(next.row) {
+			next.encoded = signNow(r.History, next.row, r.tipHeight(ctx))
+		}
 		r.send(next.row, next.encoded, r.wallTime(deadlines.of(at)))
 	}
 	for chunk := range signed.ready {
@@ -200,6 +203,18 @@ func (r *run) dispatchShard(ctx context.Context, signed *signatures, awaitTime f
 	if signed.err != nil && r.Auditor != nil { // a worker's coordinator finds the rows unsent
 		r.Auditor.Violate(audit.Run, "reading signatures back: %v", signed.err)
 	}
+}
+
+// tipHeight returns the newest height that has been heard of. A worker follows no blocks, and has to ask.
+func (r *run) tipHeight(ctx context.Context) protocol.Height {
+	if r.headerLog != nil {
+		_, tip := r.headerLog.leader()
+		return tip.Height
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTime)
+	defer cancel()
+	_, tip, _ := r.Base.Chain(ctx) // with no answer the order is too old, and is refused
+	return tip.Height
 }
 
 // fetchGates asks for some rows, and then for their gates.
@@ -232,12 +247,14 @@ func (r *run) send(row int, encoded []byte, tapDeadline time.Time) {
 func (r *run) tap(i int, encoded []byte, deadline time.Time) {
 	row := &r.workload.Rows[i]
 	gate := r.gates[row.Gate]
-	done := func(position protocol.Position, err error) {
+	sent := &flow.Tap{Request: encoded, Attempt: uint64(client.NewAttempt()), Admit: row.Kind.Admits()}
+	sent.Done = func(position protocol.Position, err error) {
+		r.History.Answers[i].Guaranteed = err == nil && sent.Guaranteed
 		r.answer(i, position, err)
 		r.tapping.Add(-1)
 	}
 	r.tapping.Add(1)
-	gate.Send(&flow.Tap{Request: encoded, Attempt: uint64(client.NewAttempt()), Admit: row.Kind.Admits(), Done: done}, deadline)
+	gate.Send(sent, deadline)
 }
 
 // awaitTime returns as soon after a time on the clock as it can, and says how long after.

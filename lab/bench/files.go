@@ -29,6 +29,9 @@ func (r *Result) write(dir string, share Share) error {
 	if r.History.Orders {
 		columns += ",nonce"
 	}
+	if r.History.Version5() {
+		columns += ",guaranteed"
+	}
 	err = errors.Join(err,
 		writeCSV(dir, "history.csv", columns, func(out *bufio.Writer) { r.writeHistory(out, share) }),
 		writeCSV(dir, "balances.csv", "account,rollup,base", r.writeBalances),
@@ -112,7 +115,11 @@ func (r *Result) writeHistory(out *bufio.Writer, share Share) {
 		l := csvLine(strconv.AppendInt(text, int64(i), 10))
 		l = l.number(answer.Reply > audit.Unknown, uint64(answer.AtUs))
 		l = append(l.text(replies[answer.Reply]), h.Code(answer.Reason)...)
-		l = append(l.text(effects[outcome.Effect]), h.Code(outcome.Reason)...)
+		if outcome.Covered {
+			l = l.text("covered")
+		} else {
+			l = append(l.text(effects[outcome.Effect]), h.Code(outcome.Reason)...)
+		}
 		l = l.number(included, uint64(outcome.Moved)).number(outcome.Height > 0, uint64(outcome.Height))
 		l = l.number(executed, uint64(outcome.BatchHeight)).number(executed, uint64(outcome.Position))
 		l = l.number(executed && outcome.Height > 0, uint64(outcome.QueueIndex)).text(posters[outcome.Poster])
@@ -120,6 +127,9 @@ func (r *Result) writeHistory(out *bufio.Writer, share Share) {
 		l = l.number(answer.Reply == audit.Confirmed, uint64(answer.Position)).number(asked && outcome.Effect != audit.Applied, bit(dropped))
 		if h.Orders {
 			l = l.number(row.Kind.TakesNonce(), uint64(h.Nonce(i)))
+		}
+		if h.Version5() {
+			l = l.number(answer.Reply == audit.Confirmed, bit(answer.Guaranteed))
 		}
 		return append(l, '\n')
 	})
@@ -131,6 +141,7 @@ func (r *Result) writeBalances(out *bufio.Writer) {
 	for i := range slots {
 		slots[i] = uint32(i)
 	}
+	slots = slices.DeleteFunc(slots, h.IsFloat)
 	slices.SortFunc(slots[h.Accounts:], func(a, b uint32) int { return cmp.Compare(h.Account(a), h.Account(b)) })
 	writeLines(out, len(slots), func(text []byte, i int) []byte {
 		slot := slots[i]

@@ -30,11 +30,13 @@ func Prepare(dir, out string) (arguments string, err error) {
 	}
 	genesis := w.Genesis(parallel.EveryCore())
 	err = writeCSV(out, accountsFile, "account,rollup,base", func(out *bufio.Writer) {
-		opened := len(genesis.Balances)
-		writeAddresses(out, genesis.Keys[:opened], fmt.Sprintf(",%v,%v\n", w.Balance, w.BaseBalance))
-		writeAddresses(out, genesis.Keys[opened:], fmt.Sprintf(",,%v\n", w.BaseBalance))
+		writeAddresses(out, genesis.Keys[:w.Accounts], fmt.Sprintf(",%v,%v\n", w.Balance, w.BaseBalance))
+		writeAddresses(out, genesis.Keys[len(genesis.Balances):], fmt.Sprintf(",,%v\n", w.BaseBalance))
 	})
 	arguments = fmt.Sprintf("--development --accounts %s --block-time %v --deadline %d", filepath.Join(out, accountsFile), w.BlockTime(), w.Deadline)
+	if w.Version5() {
+		arguments += fmt.Sprint(" --float ", *w.Float)
+	}
 	if w.Peak != 0 {
 		arguments += fmt.Sprint(" --peak ", w.Peak)
 	}

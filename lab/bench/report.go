@@ -28,6 +28,7 @@ type Report struct {
 
 	Rows     int     `json:"rows"`
 	Applied  int     `json:"applied"`
+	Covered  int     `json:"covered"`
 	Unjudged int     `json:"unjudged"`
 	Offered  float64 `json:"offered_per_s"`
 	Final    float64 `json:"final_per_s"`
@@ -53,6 +54,7 @@ type Report struct {
 
 	Locked      protocol.Amount   `json:"locked"`
 	Claimed     protocol.Amount   `json:"claimed"`
+	Float       *protocol.Amount  `json:"float,omitempty"`
 	Fees        protocol.Amount   `json:"fees"`
 	StateHeight protocol.Height   `json:"state_height"`
 	StateRoots  map[string]string `json:"state_roots"`
@@ -102,6 +104,9 @@ func (r *run) result(found findings) *Result {
 	if found.roots != nil {
 		report.StateRoots = found.roots
 	}
+	if r.workload.Version5() && found.rollup != nil {
+		report.Float = &found.rollup[r.workload.Accounts]
+	}
 	r.countRows(report)
 	result.Seconds = r.measureWaits(report)
 	loaded := result.Seconds[:min(len(r.lags), int(r.workload.Span()/time.Second)+1)]
@@ -138,6 +143,9 @@ func (r *run) countRows(report *Report) {
 		report.Rows++
 		if h.Outcomes[i].Effect == audit.Applied {
 			report.Applied++
+		}
+		if h.Outcomes[i].Covered {
+			report.Covered++
 		}
 		if row.Kind.IsFare() && !h.Judged(i) {
 			report.Unjudged++

@@ -39,7 +39,7 @@ type signatures struct {
 	err   error // why ready was closed early
 }
 
-// readyRow is a row with its bytes. A claim or an exit has none yet.
+// readyRow is a row with its bytes. A claim or an exit has none yet, and nor has a row that draws its order late.
 type readyRow struct {
 	row     int
 	encoded []byte
@@ -91,7 +91,7 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) error {
 
 func (s *signatures) sign(row int, into []byte) {
 	h := s.history
-	if !h.Rows[row].Kind.Presigned() {
+	if !h.Rows[row].Kind.Presigned() || h.DrawsLate(row) {
 		return
 	}
 	signer := signerOf(h, row)
@@ -101,6 +101,17 @@ func (s *signatures) sign(row int, into []byte) {
 		ticket := protocol.NewTicket(h.Genesis.Chain, signer, &request)
 		copy(into[signatureSize:], ticket.PayerProof[:])
 	}
+}
+
+// signNow returns the bytes of a row whose order depends on the chain's height.
+func signNow(h *audit.History, row int, tip protocol.Height) []byte {
+	h.Draw(row, tip)
+	request := signedRequest(h, row)
+	if h.Rows[row].Kind.Admits() {
+		ticket := protocol.NewTicket(h.Genesis.Chain, signerOf(h, row), &request)
+		return ticket.Encode(h.Genesis.Chain)
+	}
+	return request.Encode(h.Genesis.Chain)
 }
 
 func signedRequest(h *audit.History, row int) protocol.Request { return h.Sign(row, signerOf(h, row)) }
@@ -133,7 +144,7 @@ func (s *signatures) feed(ctx context.Context) {
 
 func (s *signatures) encode(row int, signed []byte) []byte {
 	h := s.history
-	if !h.Rows[row].Kind.Presigned() {
+	if !h.Rows[row].Kind.Presigned() || h.DrawsLate(row) {
 		return nil
 	}
 	request := h.Request(row)

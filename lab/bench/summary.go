@@ -35,6 +35,9 @@ func (r *Report) Summary() string {
 		row("not final", "%d confirmed: %d reported dropped, %d on lost disks, %d with an operator that is gone, %d vanished",
 			r.ConfirmedNotFinal, because.Dropped, because.DisksLost, because.OperatorGone, because.Vanished)
 	}
+	if r.Float != nil {
+		row("float", "%v at the end, having covered %d payments", *r.Float, r.Covered)
+	}
 	row("block gap, ms", "p50 %.0f, p99 %.0f, max %.0f", r.BlockP50, r.BlockP99, r.BlockMax)
 	row("lag, blocks", "tap to batch p99 %d; settlement max %d, growing %+.1f; followers max %d, growing %+.1f; level: %t",
 		r.PostLagP99, r.SettlementLag.Max, r.SettlementLag.Growth, r.FollowerLag.Max, r.FollowerLag.Growth, r.LagsLevel)

@@ -105,11 +105,12 @@ func (r *run) uploadAnswers(coordinator *peer) error {
 		}
 		answer := &r.History.Answers[row]
 		handed := uploadedAnswer{
-			Sent:     answer.Reply != audit.Unsent,
-			AtUs:     answer.AtUs,
-			LateUs:   answer.LateUs,
-			Position: answer.Position,
-			Failure:  r.History.Code(answer.Reason),
+			Sent:       answer.Reply != audit.Unsent,
+			AtUs:       answer.AtUs,
+			LateUs:     answer.LateUs,
+			Position:   answer.Position,
+			Guaranteed: answer.Guaranteed,
+			Failure:    r.History.Code(answer.Reason),
 		}
 		if answer.Reply == audit.Unknown {
 			handed.Failure = protocol.OutcomeUnknown

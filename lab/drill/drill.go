@@ -79,6 +79,7 @@ type Config struct {
 	Scale     float64 // multiplies accounts, gates, rates and counts, but no number of blocks
 	BlockTime time.Duration
 	RealTime  bool   // sit through the idle stretches, which are otherwise fast-forwarded
+	Version5  bool   // the chain starts on that, and the busiest vendors are guaranteed
 	Out       string // the directory for the workload, the results and the report
 
 	Production Production
@@ -195,7 +196,7 @@ func (c Config) blocks(n protocol.Height) time.Duration { return time.Duration(n
 
 // city returns the chain that every drill starts from.
 func (c Config) city(deadline protocol.Height) workload.Spec {
-	return workload.Spec{
+	spec := workload.Spec{
 		Accounts: uint64(c.scaled(fullAccounts)),
 		Balance:  workload.Riches,
 		Gates:    uint32(c.scaled(fullGates)),
@@ -203,6 +204,10 @@ func (c Config) city(deadline protocol.Height) workload.Spec {
 		Deadline: deadline,
 		Orders:   true,
 	}
+	if c.Version5 {
+		spec.GuaranteeVendors()
+	}
+	return spec
 }
 
 // removeCluster deletes the disks and logs of a run that needs no looking into.

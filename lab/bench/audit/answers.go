@@ -70,6 +70,9 @@ func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
 		case reply == Refused:
 			check.refused(row)
 		}
+		if h.Genesis.Version5 && r.Kind.AtGate() && h.Answers[row].Reply != Unsent {
+			check.checkVersion5(row)
+		}
 	}
 	return check.unkept()
 }
@@ -221,7 +224,8 @@ func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
 	case protocol.Declined:
 		return h.Nonce(row).IsTry() && c.couldBe(row, protocol.InsufficientFunds)
 	case protocol.NonceUsed: // the window can slide past a nonce only if many come after it
-		return len(h.sentBy(r.From, deposit))-int(h.counts[row]) > protocol.MaxGaps && h.Outcomes[row].Effect != Applied
+		mayBeClosed := len(h.sentBy(r.From, deposit))-int(h.counts[row]) > protocol.MaxGaps || h.DrawsLate(row) // or its account opened after it was drawn
+		return mayBeClosed && h.Outcomes[row].Effect != Applied
 	case protocol.Overflow: // the total of all deposits ever made
 		return deposit
 	case protocol.Expired:

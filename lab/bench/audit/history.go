@@ -37,6 +37,7 @@ type History struct {
 	// where each starts. So a sender and a nonce find their row without a hash.
 	bySender, series []uint32
 	fingerprints     []atomic.Uint64 // of the signatures made here; 0 for another load generator's row
+	drawn            []atomic.Uint64 // the height of each row's order, if it DrawsLate and has been drawn
 	// repeats lists the resends and readmits of each row that has any.
 	repeats map[int][]int
 
@@ -71,11 +72,12 @@ const (
 
 // Answer is what the sender of a row was told.
 type Answer struct {
-	AtUs     int64
-	Position protocol.Position // if Confirmed
-	LateUs   uint32            // how long after its time the load generator sent the row
-	Reply    Reply
-	Reason   Reason // if Refused
+	AtUs       int64
+	Position   protocol.Position // if Confirmed
+	LateUs     uint32            // how long after its time the load generator sent the row
+	Reply      Reply
+	Reason     Reason // if Refused
+	Guaranteed bool   // if Confirmed
 }
 
 // Effect is what a row did on the final chain.
@@ -101,6 +103,9 @@ type Outcome struct {
 	Poster      protocol.Kind // of the batch
 	Covered     bool          // it Failed, and the float paid its payee what it Moved
 }
+
+// PayeePaid reports whether the money moved, be it the sender's or the float's.
+func (o *Outcome) PayeePaid() bool { return o.Effect == Applied || o.Covered }
 
 // Reason stands for a [protocol.Code], in one byte.
 type Reason uint8
@@ -129,6 +134,9 @@ func NewHistory(w *workload.Workload, genesis *account.Genesis, expiry protocol.
 		codes:        []protocol.Code{""},
 		exits:        map[exitName]signedExit{},
 		repeats:      map[int][]int{},
+	}
+	if w.Version5() && uint64(w.Slots()) > w.Accounts+1 {
+		h.drawn = spill.Table[atomic.Uint64](w.Spill, rows)
 	}
 	for i, row := range w.Rows {
 		if row.Kind.Repeats() {
@@ -240,6 +248,9 @@ func (h *History) find(slot uint32, r *protocol.Request) (row int, found bool) {
 		return 0, false
 	}
 	row = int(sent[count])
+	if h.DrawsLate(row) && r.Nonce.IsTry() { // another load generator may have drawn it
+		h.drawn[row].CompareAndSwap(0, uint64(r.Nonce.Order().Height()))
+	}
 	want := h.Request(row)
 	want.Signature = r.Signature
 	made := h.fingerprints[row].Load()
@@ -314,11 +325,11 @@ func (h *History) Judged(row int) bool {
 }
 
 // Unkept returns the rows that were confirmed, themselves or in a resend or readmit, and
-// have not taken effect. Nobody may be writing the history.
+// have not paid their payees. Nobody may be writing the history.
 func (h *History) Unkept() []int {
 	var rows []int
 	for row := range h.Rows {
-		if original := h.Original(row); h.Answers[row].Reply == Confirmed && h.Outcomes[original].Effect != Applied {
+		if original := h.Original(row); h.Answers[row].Reply == Confirmed && !h.Outcomes[original].PayeePaid() {
 			rows = append(rows, original)
 		}
 	}
@@ -330,7 +341,7 @@ func (h *History) Unkept() []int {
 // Nobody may be writing the history.
 func (h *History) Unanswered() bool {
 	for row := range h.Rows {
-		if h.Answers[row].Reply == Unknown && h.Rows[row].Kind.AtGate() && h.Outcomes[h.Original(row)].Effect != Applied {
+		if h.Answers[row].Reply == Unknown && h.Rows[row].Kind.AtGate() && !h.Outcomes[h.Original(row)].PayeePaid() {
 			return true
 		}
 	}

@@ -10,13 +10,35 @@ import (
 // wallet does, a sender draws an order once in wallets.RunLife blocks, at a height that is too low, and counts on from it.
 func (h *History) Nonce(row int) protocol.Nonce {
 	r := &h.Rows[row]
-	// A deposit that opens an account closes the orders below its own height, which is not known when the rows are signed.
-	opensLater := uint64(r.From) >= h.Accounts && r.Kind != workload.Deposit
-	if !h.Orders || opensLater {
+	if h.DrawsLate(row) {
+		return protocol.NewOrder(protocol.Height(h.drawn[row].Load()), drawOf(r.From)+h.counts[row]).Try(0)
+	}
+	if !h.Orders || h.opensLater(r) {
 		return protocol.Nonce(h.counts[row])
 	}
 	height := protocol.Height(r.At() / h.BlockTime())
 	return protocol.NewOrder(height-height%wallets.RunLife, drawOf(r.From)+h.counts[row]).Try(0)
+}
+
+// A deposit that opens an account closes the orders below its own height, which is not known when the clock starts.
+func (h *History) opensLater(r *workload.Row) bool {
+	return uint64(r.From) >= h.Accounts && r.Kind.TakesNonce() && r.Kind != workload.Deposit
+}
+
+// DrawsLate reports whether a row's order must be drawn as it is sent. Before version 5 such a row has a plain nonce.
+func (h *History) DrawsLate(row int) bool {
+	return h.drawn != nil && h.Rows[row].Kind.Presigned() && h.opensLater(&h.Rows[h.Original(row)])
+}
+
+// Draw fixes the order of such a row, unless a repeat of it has. A tap's is of the next block. A forced
+// request may follow its account's deposit at once, so its order is above all that this can close.
+func (h *History) Draw(row int, tip protocol.Height) {
+	row = h.Original(row)
+	height := tip + 1
+	if !h.Rows[row].Kind.AtGate() {
+		height = tip + (protocol.FinalityDepth+protocol.OrderLead)/2
+	}
+	h.drawn[row].CompareAndSwap(0, uint64(height))
 }
 
 // countOf reverses Nonce, for a sender's slot.

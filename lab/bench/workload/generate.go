@@ -54,6 +54,7 @@ type Traffic struct {
 	Seed     uint64
 	Shape    Shape
 	Declined float64 // the share of fares that are for more than the sender has
+	Version5 bool    // the chain starts on that, and the busiest vendors are guaranteed
 	// Failures injects a fault into one node after another throughout.
 	Failures bool
 }
@@ -81,7 +82,7 @@ func (t Traffic) Spec(blockTime time.Duration) Spec {
 	if highest := peak.Highest(blockTime); t.Rate > float64(peak.Default) && highest >= peak.Least {
 		busiest = peak.Rate(min(t.Rate, float64(highest)))
 	}
-	return Spec{
+	spec := Spec{
 		Name:     fmt.Sprintf("%g fares a second for %v, seed %d", t.Rate, t.Duration, t.Seed),
 		Accounts: t.Accounts,
 		Balance:  Riches,
@@ -92,6 +93,16 @@ func (t Traffic) Spec(blockTime time.Duration) Spec {
 		Orders:   true,
 		Faults:   t.faults(),
 	}
+	if t.Version5 {
+		spec.GuaranteeVendors()
+	}
+	return spec
+}
+
+// GuaranteeVendors starts the chain on version 5, with a float that no generated traffic can empty, and lists the busiest vendors.
+func (s *Spec) GuaranteeVendors() {
+	s.Float = new(Riches)
+	s.Guaranteed = []uint64{0, min(max(s.Accounts/accountsPerVendor, 1), MaxGuaranteed) - 1}
 }
 
 // faults kills, pauses and cuts off each of the nodes that matter most, round and round.

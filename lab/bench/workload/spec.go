@@ -26,6 +26,8 @@ const (
 	eventsFile = "events.csv"
 
 	maxGates = 1 << 20
+	// MaxGuaranteed is how many payees' addresses fit on a sequencer's command line.
+	MaxGuaranteed = 1024
 	// maxSpan bounds every time in a workload, so that sums of them cannot overflow.
 	maxSpan = 365 * 24 * time.Hour
 )
@@ -52,8 +54,11 @@ type Spec struct {
 	Fee         protocol.Amount `json:"fee,omitempty"`
 	OpeningFee  protocol.Amount `json:"opening_fee,omitempty"`
 	Orders      bool            `json:"orders,omitempty"` // sign orders, and not plain nonces
-	Cluster     Cluster         `json:"cluster,omitzero"`
-	Faults      []Fault         `json:"faults,omitempty"`
+	// Float starts the chain on version 5, with so much to back the payments to the Guaranteed accounts: the lowest and the highest.
+	Float      *protocol.Amount `json:"float,omitempty"`
+	Guaranteed []uint64         `json:"guaranteed,omitempty"`
+	Cluster    Cluster          `json:"cluster,omitzero"`
+	Faults     []Fault          `json:"faults,omitempty"`
 }
 
 // Cluster says how many processes of each role to start. A zero count is the default.
@@ -85,6 +90,7 @@ const (
 	Backup  Action = "backup"
 	Restore Action = "restore"
 	Isolate Action = "isolate"
+	Sever   Action = "sever"
 	Heal    Action = "heal"
 	Reorg   Action = "reorg"
 	Censor  Action = "censor"
@@ -116,6 +122,26 @@ func (f *Fault) String() string { return fmt.Sprintf("%s %s at %v", f.Do, f.Targ
 // BlockTime returns the base chain's block interval.
 func (s *Spec) BlockTime() time.Duration { return time.Duration(s.BlockMs) * time.Millisecond }
 
+// Version5 reports whether the chain starts on that version, which takes no plain nonce at a gate.
+func (s *Spec) Version5() bool { return s.Float != nil }
+
+// Guarantees reports whether the sequencer lists an account as a payee.
+func (s *Spec) Guarantees(account uint64) bool {
+	return s.Guaranteed != nil && s.Guaranteed[0] <= account && account <= s.Guaranteed[1]
+}
+
+// GuaranteeFlag returns the sequencer's flag that lists those payees.
+func (s *Spec) GuaranteeFlag() string {
+	addresses := []string{"none"}
+	if s.Guaranteed != nil {
+		addresses = nil
+		for i := range s.Guaranteed[1] - s.Guaranteed[0] + 1 {
+			addresses = append(addresses, devkeys.Numbered(s.Guaranteed[0]+i).Key().String())
+		}
+	}
+	return "--guarantee=" + strings.Join(addresses, ",")
+}
+
 // Fees returns the base chain's fees. They go to a key that no account number
 // has, and nonce gaps are free.
 func (s *Spec) Fees() protocol.Fees {
@@ -135,6 +161,7 @@ func ReadSpec(dir string) (Spec, error) {
 	if err != nil {
 		return Spec{}, protocol.Malformed.With("%s: %v", specFile, err)
 	}
+	spec.Orders = spec.Orders || spec.Version5()
 	slices.SortStableFunc(spec.Faults, func(a, b Fault) int { return cmp.Compare(a.AtMs, b.AtMs) })
 	return spec, nil
 }
@@ -154,6 +181,10 @@ func (s *Spec) check() error {
 		return fmt.Errorf("deadline is at least %d", protocol.MinDeadline)
 	case max(s.Fee, s.OpeningFee) > protocol.MaxFee:
 		return fmt.Errorf("fee and opening_fee are at most %d", protocol.MaxFee)
+	case s.Guaranteed != nil && (len(s.Guaranteed) != 2 || s.Guaranteed[0] > s.Guaranteed[1] || s.Guaranteed[1]-s.Guaranteed[0] >= MaxGuaranteed):
+		return fmt.Errorf("guaranteed is [low, high], and at most %d accounts", MaxGuaranteed)
+	case s.Guaranteed != nil && s.Float == nil:
+		return errors.New("guaranteed needs a float")
 	case min(c.Base, c.Sequencers, c.Gateways, c.Followers) < 0:
 		return errors.New("cluster holds a negative count")
 	}
@@ -172,6 +203,10 @@ func (f *Fault) check(cluster Cluster) error {
 	role, err := checkTarget(f.Target, cluster)
 	switch f.Do {
 	case Kill, Start, Pause, Resume, Wipe, Backup, Restore, Isolate, Heal:
+	case Sever:
+		if role == Base {
+			return errors.New("a base node cannot be severed from the base chain")
+		}
 	case Reorg:
 		switch {
 		case role != Base:
