@@ -263,6 +263,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [501](decisions/501-what-happens-at-the-cap-on-late-batches.md) | What happens at the cap on late batches? |
 | [502](decisions/502-where-does-a-refund-name-its-sale.md) | Where does a refund name its sale? |
 | [503](decisions/503-how-is-version-5-searched.md) | How is version 5 searched? |
+| [520](decisions/520-who-is-believed-about-an-order.md) | Who is believed about an order? |
+| [521](decisions/521-how-does-a-gateway-look-a-tap-up.md) | How does a gateway look a tap up? |
+| [522](decisions/522-how-does-the-bench-play-version-5.md) | How does the bench play version 5? |
 | [581](decisions/581-where-does-the-race-detector-pay.md) | Where does the race detector pay? |
 | [582](decisions/582-what-does-a-month-of-travel-cost-where-gtfs-is-silent.md) | What does a month of travel cost, where GTFS is silent? |
 | [540](decisions/540-what-the-pages-stopped-guessing.md) | What do the pages do in place of guessing which payments are one purchase? |

@@ -15,7 +15,9 @@ Another wallet may skip open orders, so the follower also looks for the sale of 
 
 **Cost.** When that search was first built, a follower replayed 108,000 such bills a second, and not 230,000.
 
-**Still open.** Nothing says that these are refunds but the sale, which is gone:
+**Gone from version 5,** where a refund names its sale in what is signed, and a follower guesses nothing (`TestOnlyARefundThatNamesItsSaleIsOne`).
+
+**Still open in older blocks.** Nothing says that these are refunds but the sale, which is gone:
 
 | Case | Why doubt is no fix |
 | --- | --- |

@@ -11,7 +11,7 @@
 
 The first fix believed any leap of under a week at once, and a review closed three days with one second of a fast clock. A leap of over ten minutes now has five to come back.
 
-**Still open.** After a smaller or a longer error, sales go to the period that the chain has reached until the real time gets there. Each is still in exactly one. `TestClocksThatWereFastForLongEndNoPeriod` is marked.
+**What is left is a limit.** After a smaller or a longer error, sales go to the period that the chain has reached until the real time gets there. So a period is defined by its heights, which a statement prints, and each sale is in exactly one. `TestClocksThatWereFastForLongEndAPeriodAtOneHeight` tests that bound.
 
 No rule on the chain's times can end that. Clocks that are fast and then right leave the same blocks as an outage and then slow clocks. The first needs a complete period reopened, and the second needs it kept.
 A longer probation only moves the line, and delays every statement after an outage. Only a time from outside the base nodes would tell the two apart.

@@ -12,6 +12,8 @@ The sequencer forgets what is final, and the gateway asks only followers.
 
 The gateway searches the base chain's blocks ([338](../decisions/338-a-final-payment-with-no-follower.md), which has the cost). They hold the attempt too, so the admit that paid is confirmed, and no other.
 
+That search was later deleted ([521](../decisions/521-how-does-a-gateway-look-a-tap-up.md)). With no follower the payment now waits, which costs time and no money.
+
 ## Tests
 
-`TestAFinalPaymentIsConfirmedAgainWithNoFollower`, the end of `TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo`, and `TestAHopelessSearchHoldsUpNoOther`.
+`TestAFinalPaymentHasNoVerdictUntilAFollowerIsBack`, and the end of `TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo`.

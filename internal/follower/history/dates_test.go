@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -86,8 +85,8 @@ func TestAWrongYearThatOutlastsItsProbationIsNotTakenForTheEndOfEveryPeriod(t *t
 	}
 }
 
-// wantOpenAfterFastBlocks has some blocks dated an hour ahead, and wants the next minute not to have come.
-func wantOpenAfterFastBlocks(t *testing.T, fast protocol.Height) {
+// nextMinuteAfterFastBlocks has some blocks from 3 on dated an hour ahead, and returns where the next minute falls after each block up to 12.
+func nextMinuteAfterFastBlocks(fast protocol.Height) (found []Boundary) {
 	const now, hour, tip = 1_800_000_000_000, 3_600_000, 12
 	h := must(Open(new(disktest.Disk), nil))
 	defer h.Close()
@@ -97,16 +96,23 @@ func wantOpenAfterFastBlocks(t *testing.T, fast protocol.Height) {
 			timeMs += hour
 		}
 		check(must(h.Begin(&protocol.Header{Height: height, TimeMs: timeMs})).Commit())
+		found = append(found, must(h.BoundaryAt(now+60_000, Leap{10 * time.Minute, 3}, Leap{week, 20})))
 	}
-	if got := must(h.BoundaryAt(now+60_000, Leap{10 * time.Minute, 3}, Leap{week, 20})); got.Last != tip {
+	return found
+}
+
+// N1351.
+func TestClocksThatWereBrieflyFastEndNoPeriod(t *testing.T) {
+	if got := nextMinuteAfterFastBlocks(3)[12]; got.Last != 12 {
 		t.Errorf("a time that has not come is at %+v", got)
 	}
 }
 
-// N1351.
-func TestClocksThatWereBrieflyFastEndNoPeriod(t *testing.T) { wantOpenAfterFastBlocks(t, 3) }
-
-func TestClocksThatWereFastForLongEndNoPeriod(t *testing.T) {
-	knownbug.Open(t, "N1351")
-	wantOpenAfterFastBlocks(t, 5)
+// N1351. No rule can tell this from an outage. The period ends early, and at one height for good, so each sale is still in exactly one.
+func TestClocksThatWereFastForLongEndAPeriodAtOneHeight(t *testing.T) {
+	for height, got := range nextMinuteAfterFastBlocks(5)[6:] {
+		if got.Last != 2 || got.Decided != 6 {
+			t.Errorf("after block %d, the period ends at %+v", 6+height, got)
+		}
+	}
 }

@@ -138,7 +138,7 @@ func (b *books) summary(zone *time.Location) string {
 	if zone == time.Local {
 		name = "this machine's zone"
 	}
-	sentences := []string{fmt.Sprintf("Entries after block %d: %d, on a follower's word, with times in %s.", b.period.OpeningHeight, b.lines, name)}
+	sentences := []string{fmt.Sprintf("Entries after block %d, through block %d: %d, on a follower's word, with times in %s.", b.period.OpeningHeight, b.period.ClosingHeight, b.lines, name)}
 	if b.proved != nil {
 		sentences = append(sentences, fmt.Sprintf("The base chain proves the balance after block %d.", b.proved.height))
 	}
