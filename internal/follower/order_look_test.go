@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,6 +99,11 @@ func TestNoFollowerCanMakeALookUpLie(t *testing.T) {
 			}
 		}
 	}
+	many := slices.Repeat([]client.OrderQuestion{{Payer: alice, Order: forgotten, Renewals: true}}, maxOrderQuestions+1)
+	n.until("a base node to vouch for more orders than one call takes", func() bool {
+		answers := client.Orders{Base: n.base}.Look(n.ctx, many...)
+		return !slices.ContainsFunc(answers, func(a client.OrderAnswer) bool { return a.State != client.OrderForgotten || !a.AllRenewals })
+	})
 	if payment := look(n.follower, withdrawn).Paid; !payment.Returned || payment.Claimed == 0 {
 		t.Errorf("N1649: a withdrawal that found the chain full is %+v", payment)
 	}

@@ -62,7 +62,7 @@ func maxRequestSize(procedure string) int {
 		return MaxMessageSize
 	case kestrelv1.BaseServiceGetBaseAccountsProcedure:
 		return 2 << 20
-	case kestrelv1.BaseServiceGetPayoutsProcedure:
+	case kestrelv1.BaseServiceGetPayoutsProcedure, kestrelv1.BaseServiceGetOrderProcedure:
 		return 512 << 10
 	}
 	return 16 << 10
