@@ -14,3 +14,6 @@ A workload with a `float` starts on version 5. Three things in the bench assumed
 
 **No fault cut only the operator from the base chain,** which is when guarantees matter. `sever` is a second switch, on a process's connections to base nodes. Pausing the base nodes would not do, since riders must go on exiting.
 The outage drills use it for their riders who tap and then exit. Left to the timing of the kill, such a tap might have been posted, and the drill would have proved nothing.
+
+**First runs,** on a shared machine, so no speed was judged. In 149,951 taps at 5,000 a second, with declines, repeats and one sender of 750 a second who kept running dry, every tap had a verdict.
+When 3,000 riders queued all their money and tapped through a cut of 200 blocks and six reorgs of 40, all 14,881 guaranteed taps paid their payees, 12,506 of them from the float.
