@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -332,4 +333,37 @@ func (w *world) bytesOnChain(request answer) []byte {
 	block, err := w.base.Block(w.ctx, at.Height)
 	w.must(err)
 	return block.Txs[slices.IndexFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.ID == id })].Encoded
+}
+
+func TestOnVersion5TheCommandsRetryForceRefundAndPayAList(t *testing.T) {
+	s := newWorldOnVersion5(t, oneNodeOfEach()).shell()
+	dear := fmt.Sprintf("pay alice bob %v --order %s", startRollup+1_00, s.newBill())
+	for range 2 {
+		s.fails(1, protocol.InsufficientFunds, "%s", dear)
+	}
+	s.run("force pay carol alice 1 --wait=posted")
+	sale := s.run("%s --wait=final", dear)
+	s.check(sale.Try == 1, sale)
+
+	refund := s.run("refund %s --wait=final", sale.ID)
+	s.check(s.world.shell().run("refund %s", sale.ID).ID == refund.ID, "a second refund")
+	id, err := protocol.ParseHash(refund.ID)
+	s.must(err)
+	s.check(s.final(signed{id: id})[0].Sale == sale.Order, "a refund that does not name its sale")
+
+	s.run("payout alice %s --wait=final", s.writeFile("list.csv", fmt.Sprintf("account,amount\nmetro,1\n%v,3\n", unlisted(1<<40).Key())))
+	s.wantFinal(s.alice, startRollup)
+	s.wantBase(s.alice, startBase-3_00)
+}
+
+func TestPayGivesAVerdictOnAnOrderThatWasForced(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	dear := fmt.Sprintf("pay alice metro %v --order %s", startRollup+1_00, s.newBill())
+	s.run("force %s", dear)
+	s.fails(1, protocol.InsufficientFunds, "%s", dear)
+	s.run("force %s", dear)
+	s.until("that to fail too, unseen", func() bool { return s.tip().Settled.Position >= 2 })
+	s.run("pay bob alice 1")
+	s.check(s.run("%s", dear).State == "confirmed", "no confirmation")
+	s.wantConfirmed(s.alice, 0)
 }

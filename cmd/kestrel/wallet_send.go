@@ -215,6 +215,9 @@ func (r *rider) pay(ctx context.Context, signer protocol.Signer, purchase wallet
 	if signed == nil {
 		return nil, err // as it is: it says what to do
 	}
+	if signed.ToBase && signed.Kind.OnRollup() && !purchase.Force && tier == wallet.TierConfirmed {
+		tier = wallet.TierPosted // it was forced earlier, and a place in the queue is not the verdict that she asks for
+	}
 	return signed, r.report(ctx, signed, status, err, tier)
 }
 

@@ -41,6 +41,7 @@ type Outcome struct {
 	Order   protocol.Order  `json:"order"`
 	ID      protocol.Hash   `json:"id"`
 	Final   bool            `json:"final"`
+	Covered bool            `json:"covered,omitempty"` // the operator's float paid it, and the payer did not
 	Failure protocol.Code   `json:"failure,omitempty"`
 }
 
@@ -49,7 +50,7 @@ func (p *Payout) Outcomes(yield func(Outcome) bool) {
 	for _, row := range p.rows {
 		outcome := Outcome{
 			Line: row.line, To: row.To, Amount: row.Amount, Kind: row.Kind.String(), Order: row.Order,
-			ID: row.id(), Final: row.isFinal(), Failure: protocol.CodeOf(row.failure()),
+			ID: row.id(), Final: row.isFinal(), Covered: row.job.Payment != nil && row.job.Payment.Covered, Failure: protocol.CodeOf(row.failure()),
 		}
 		if !yield(outcome) {
 			return

@@ -189,8 +189,12 @@ func (w *Wallet) prepare(ctx context.Context, signer protocol.Signer, p Purchase
 	job := &send.Job{Record: w.stored(outbox.NewRecord(account, *order, p.terms())), Press: press, PressFee: fee}
 	signed := &Signed{job: job, sender: w.Sender()}
 	signed.sender.Sign = func(r *outbox.Record) []byte { return terms.Sign(signer, r, p.Sale) }
+	isQueued := job.State == purchase.Included && job.Kind.OnRollup()
+	if isQueued && w.Base == nil && !handOut {
+		return nil, NoEndpoint.With("the order %v has been forced, so this needs the address of a base node (--base)", job.Order)
+	}
 	// A forced try that is spent would fail only half an hour later. And a payment that stands in the way may have been lost.
-	if p.Order != nil && (job.Terms != p.terms() || (p.Force || job.Payment != nil) && !job.State.IsSettled()) {
+	if p.Order != nil && (job.Terms != p.terms() || (p.Force || isQueued || job.Payment != nil) && !job.State.IsSettled()) {
 		looking, cancel := halfOfTime(ctx)
 		defer cancel()
 		signed.sender.Refresh(looking, job)
@@ -218,9 +222,6 @@ func (w *Wallet) own(id protocol.Hash) (record *outbox.Record) {
 func (w *Wallet) adoptBytes(given *outbox.Record, fee protocol.Amount) *Signed {
 	signed := &Signed{job: &send.Job{Record: given, PressFee: fee}, sender: w.Sender()}
 	given.Fee = fee
-	if given.State == purchase.Sending {
-		signed.job.Action = purchase.Sign
-	}
 	var kept *outbox.Record
 	err := w.Outbox().Update(func(tx *outbox.Tx) {
 		r := tx.Get(given)
@@ -237,6 +238,9 @@ func (w *Wallet) adoptBytes(given *outbox.Record, fee protocol.Amount) *Signed {
 		signed.sender.Store = nil
 	} else {
 		signed.job.Record = kept
+	}
+	if signed.job.Record == given && given.State == purchase.Sending {
+		signed.job.Action = purchase.Sign
 	}
 	signed.update()
 	return signed

@@ -14,3 +14,6 @@ Nothing is forgotten any more, which deleted the limits of 256 and 4,096 request
 The first command takes in an earlier release's file, and leaves only a higher version in it. An old program then stops, and does not go on without what the new one has signed.
 
 bbolt reports most damage by a panic. One inside `Open` left the file locked, and the next call waited for ever; the test of damaged files found that. Opening now has a time limit.
+
+It makes a payout slower. For 50,000 rows the wallet's own work took 5.0 s on a machine at a load of about 250 (`BenchmarkOwnWork`, one run), of which storing each row twice was some 1.8 s of one core.
+The whole command used to take 2 to 3 s, and has not been timed again. The most to gain is in not decoding a record that the command has just written.
