@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet/console"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -213,9 +214,28 @@ func TestAGateCollectsAfterLostDisksAndTheOfficeRefunds(t *testing.T) {
 	keptOut := a.sign(protocol.KindPay, a.bob, a.metro, 2_75, func(r *protocol.Request) { r.Expiry = a.tip().Height + 200 })
 	_, err := a.gate.Admit(a.ctx, keptOut.ticket(), client.NewAttempt())
 	a.must(err)
-	other := unlisted(7)
+	other, reportAgain := a.reportKeptOut(keptOut)
+	a.final(keptOut)
+
+	a.do("kill", "operator")
+	fare := a.fare(a.alice)
+	g.want(fare, true, "")
+	a.do("wipe", "sequencer")
+	a.do("start", "operator")
+	a.final(fare)
+	a.until("the refund", func() bool {
+		reportAgain()
+		balances, err := a.gate.Balances(a.ctx, other.Key(), a.bob.Key())
+		a.must(err)
+		return balances[0] == 0 && balances[1] == startRollup
+	})
+}
+
+// reportKeptOut plays the only enrolled gate, which has sent a fare and had no answer.
+func (a agency) reportKeptOut(keptOut signed) (other *rider, reportAgain func()) {
+	other = unlisted(7)
 	a.must(os.WriteFile(filepath.Join(a.net.File().Dir(), office.GatesFileName), []byte("other,"+other.Key().String()), 0o644))
-	terms, err := gate.ParseAgency([]byte(readFile(t, a.file)))
+	terms, err := gate.ParseAgency([]byte(readFile(a.T, a.file)))
 	a.must(err)
 	send := func(upload gate.Upload) gate.Received {
 		upload.Time = time.Now()
@@ -227,18 +247,28 @@ func TestAGateCollectsAfterLostDisksAndTheOfficeRefunds(t *testing.T) {
 		return received
 	}
 	run := send(gate.Upload{To: 1, Records: []gate.Record{{Event: gate.Sent, Time: time.Now(), Payment: keptOut.Request}}}).Run
-	a.final(keptOut)
-
-	a.do("kill", "operator")
-	fare := a.fare(a.alice)
-	g.want(fare, true, "")
-	a.do("wipe", "sequencer")
-	a.do("start", "operator")
-	a.final(fare)
-	a.until("the refund", func() bool {
+	return other, func() {
 		send(gate.Upload{From: 1, To: 1, Completes: run, Sealed: a.tip().Height.Minus(protocol.MaxReorgDepth + 1)})
-		balances, err := a.gate.Balances(a.ctx, other.Key(), a.bob.Key())
-		a.must(err)
-		return balances[0] == 0 && balances[1] == startRollup
+	}
+}
+
+func TestOnVersion5TheOfficesRefundNamesItsSale(t *testing.T) {
+	a := newWorldOnVersion5(t, devnet.Config{}).localAgency()
+	keptOut := a.sign(protocol.KindPay, a.bob, a.metro, 2_75, func(r *protocol.Request) {
+		r.Nonce = protocol.NewOrder(0, 1).Try(0)
+		r.Expiry = a.tip().Height + 100
 	})
+	a.must(a.verdictOf(keptOut, client.NewAttempt()))
+	_, reportAgain := a.reportKeptOut(keptOut)
+	var lines []*kestrelv1.StatementLine
+	a.until("a final refund", func() bool {
+		reportAgain()
+		statement, err := a.follower.Statement(a.ctx, &kestrelv1.GetStatementRequest{Key: a.bob.Key().String()})
+		a.must(err)
+		lines = statement.Lines
+		return len(lines) > 1
+	})
+	if refund := lines[1]; refund.Kind != "refund" || refund.Sale != keptOut.Nonce.Order().String() || refund.Balance != uint64(startRollup) {
+		t.Errorf("her statement has %v", lines)
+	}
 }

@@ -17,7 +17,11 @@ import (
 
 // Alice rides, Bob is charged and kept out, and Carol rides at risk and pays her order to a friend. Two logs that know nothing of each other return Bob's fare.
 func TestTwoClerksReadARealChainAndReturnCreditOnce(t *testing.T) {
-	w := newWorld(t, devnet.Config{})
+	t.Run("version 4", func(t *testing.T) { newWorld(t, devnet.Config{}).runTwoClerks() })
+	t.Run("version 5", func(t *testing.T) { newWorldOnVersion5(t, devnet.Config{}).runTwoClerks() })
+}
+
+func (w *world) runTwoClerks() {
 	const fare = 2_75
 	w.skipTo(2 * protocol.FinalityDepth)
 	start := w.tip().Height
@@ -45,7 +49,7 @@ func TestTwoClerksReadARealChainAndReturnCreditOnce(t *testing.T) {
 	stile := unlisted(7)
 	var clerks []*clerk.Clerk
 	for range 2 {
-		log, err := booklog.OpenEmbedded(t.TempDir(), new(pebble.Options))
+		log, err := booklog.OpenEmbedded(w.TempDir(), new(pebble.Options))
 		w.must(err)
 		defer log.Close()
 		c := &clerk.Clerk{
@@ -84,11 +88,11 @@ func TestTwoClerksReadARealChainAndReturnCreditOnce(t *testing.T) {
 			account, _, err := c.Account(w.ctx, who.Key())
 			w.must(err)
 			if account.Owed() != owed || account.Credit() != -owed {
-				t.Errorf("one who owes %d has the account %+v", owed, account)
+				w.Errorf("one who owes %d has the account %+v", owed, account)
 			}
 		}
 	}
 	if balance := w.confirmedBalance(w.bob); balance != startRollup {
-		t.Errorf("Bob has %v", balance)
+		w.Errorf("Bob has %v", balance)
 	}
 }

@@ -34,12 +34,13 @@ func (o *Office) loadSight() error { return o.store.getState("sight", &o.lastSig
 // view is the base chain as this run last saw it.
 type view struct {
 	sight
-	tip      protocol.Header
-	clock    protocol.Height // in the final block. Whatever expires below it has run there, or never will
-	mayForce bool            // the queue takes a payee's fares, as it does until version 5
-	started  protocol.Height // the first tip of this run
-	exits    protocol.Height // this fork's exits are known up to here
-	hasExits bool            // they have been read up to some tip of this run
+	tip          protocol.Header
+	clock        protocol.Height // in the final block. Whatever expires below it has run there, or never will
+	namesRefunds bool            // that clock has reached version 5, which has a kind of request for them
+	mayForce     bool            // the queue takes a payee's fares, as it does until version 5
+	started      protocol.Height // the first tip of this run
+	exits        protocol.Height // this fork's exits are known up to here
+	hasExits     bool            // they have been read up to some tip of this run
 }
 
 func (s sight) alone() *view { return &view{sight: s} }
@@ -90,6 +91,7 @@ func (o *Office) followChain(ctx context.Context) error {
 	if err != nil {
 		return err // as it is: it names the block
 	}
+	next.namesRefunds = next.clock >= state.FinalMandate.Version5From
 	next.Watched = o.lastSight.watchedAt(next.Height)
 	if last := o.view.Load(); last != nil {
 		next.Watched = last.watchedAt(next.Height)

@@ -147,6 +147,10 @@ func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, burn
 				Nonce:  protocol.NewOrder(now.height, amends.Number(t.id)).Try(0),
 				Expiry: turn.Expiry(now.height),
 			}
+			if o.view.Load().namesRefunds { // a fare and a height both fit its shorter fields
+				f.refund.Refund = true
+				f.refund.Sale = t.payment.Nonce.Order()
+			}
 			f.refund.Sign(o.chain, o.config.Key)
 		}
 		send = f.refund

@@ -28,6 +28,24 @@ func TestOnVersion5AFareIsNotForcedAndIsADebtOnlyByTheBatchClock(t *testing.T) {
 	w.expect(Figures{Paid: fares(1), Owed: fares(1)})
 }
 
+func TestOnVersion5ARefundNamesItsSaleAndIsPaidOnce(t *testing.T) {
+	w := newWorld(t)
+	w.batchClock = protocol.Never
+	keptOut := w.ticket(0)
+	w.journal(0, keptOut, gate.Sent, gate.Shut)
+	w.execute(keptOut)
+	w.pass(0)
+	w.pass(protocol.DefaultLifetime)
+	for range 2 {
+		w.pass(2 * refundLife)
+		w.restart()
+	}
+	w.expect(Figures{Refused: 1, KeptOut: fares(1), Refunded: fares(1)})
+	if refunds := w.runs[1:]; len(refunds) != 1 || !refunds[0].Refund || refunds[0].Sale != keptOut.Nonce.Order() {
+		t.Errorf("the office has sent %+v", refunds)
+	}
+}
+
 func TestACoveredFareIsOwedUnlessSheHasPaidItsOrder(t *testing.T) {
 	w := newWorld(t)
 	w.batchClock = protocol.Never
