@@ -54,6 +54,18 @@ func TestEachReleasesClusterOpensWhole(t *testing.T) {
 			w.wantBase(w.carol, 1011_00)
 			s.run("pay alice metro 7 --wait=final")
 			s.run("replay")
+
+			s.run("appoint --upgrade")
+			from := s.chainState().FinalMandate.Version5From
+			w.until("protocol 5 to be final", func() bool { return w.tip().Settled.Clock > from })
+			for _, ride := range facts.Rides {
+				position, err := w.gate.Admit(w.ctx, ride.Ticket, ride.Attempt)
+				s.check(err == nil && position == ride.Position, "the attempt that opened the gate, on protocol 5")
+			}
+			s.run("pay alice metro 7 --wait=final")
+			for _, address := range w.net.File().SequencerAPIs() {
+				w.wantRoot(address)
+			}
 		})
 	}
 }

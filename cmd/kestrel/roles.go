@@ -155,7 +155,11 @@ func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int, guarantees 
 	if n.allowFaults {
 		config.FaultHooks = censor.New()
 	}
-	return sequencer.Run(ctx, n.env.ForOneRun(), config)
+	err = sequencer.Run(ctx, n.env.ForOneRun(), config)
+	if errors.Is(err, sequencer.ErrUpgraded) {
+		return runReplica(ctx, n, genesis, maxBacklog, guarantees)
+	}
+	return err // as it is: it says what failed
 }
 
 func (a *app) gatewayCommand() *cobra.Command {

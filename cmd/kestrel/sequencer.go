@@ -71,7 +71,7 @@ func (g *guarantees) terms(file *deploy.File, params *protocol.Params) machine.T
 	return terms
 }
 
-// runReplica runs the sequencer of a chain that began with protocol 5.
+// runReplica runs the sequencer of a chain that is on protocol 5.
 func runReplica(ctx context.Context, n *nodeSetup, genesis *account.Genesis, maxBacklog int, guarantees *guarantees) error {
 	config := replica.Config{
 		Genesis:            genesis,

@@ -179,6 +179,9 @@ func (s *sequencer) watchQueue(ctx context.Context) {
 func (s *sequencer) readQueue(ctx context.Context) error {
 	from, moves := s.feed.place()
 	return s.base.SubscribeQueuePages(ctx, from.Through+1, from.Next, func(page client.QueuePage) error {
+		if from := page.Version5From; from != 0 && from != protocol.Never {
+			return s.awaitHandover(ctx, from)
+		}
 		for ctx.Err() == nil {
 			_, changed := s.feed.changes.get()
 			taken, err := s.feed.add(moves, page)

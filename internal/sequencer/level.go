@@ -11,11 +11,12 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/replica"
 )
 
 // directoryFormats has one for each level. A higher number keeps an older program out of a log that it
 // would halt at. The machine converts itself as its level rises, and the next snapshot replaces the old one.
-var directoryFormats = disk.Formats{Oldest: 6, Newest: 8}
+var directoryFormats = disk.Formats{Oldest: 6, Newest: replica.DirectoryFormat}
 
 // memberSurveyTimeout is how long a new group waits for its members' APIs. They have all just answered its poll.
 const memberSurveyTimeout = 10 * time.Second

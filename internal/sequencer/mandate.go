@@ -41,6 +41,9 @@ func (s *sequencer) readMandate(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("asking whose key signs: %w", err)
 	}
+	if from := state.FinalMandate.Version5From; from != 0 && from != protocol.Never {
+		s.halt(ErrUpgraded)
+	}
 	heard := heardMandate{Mandate: state.Mandate, fork: state.Tip.Fork}
 	s.obtain(heard.Sequencer)
 	if last, _ := s.mandate.get(); last == nil || *last != heard {

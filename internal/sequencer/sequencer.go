@@ -1,4 +1,5 @@
-// Package sequencer is the process that orders and confirms payments. It
+// Package sequencer is the process that orders and confirms payments on a chain below protocol 5, and
+// hands over to package replica when that is upgraded. It
 // replicates an [ordering.Machine], feeds it what gateways send, and keeps it in
 // sync with the base chain.
 //
@@ -8,6 +9,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -34,7 +36,9 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/replica"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -194,12 +198,16 @@ type sequencer struct {
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
-func Run(ctx context.Context, env *node.Env, cfg Config) error {
+func Run(ctx context.Context, env *node.Env, cfg Config) (err error) {
 	lock, err := disk.Lock(cfg.Dir, "sequencer", directoryFormats, cfg.Genesis.Chain)
 	if err != nil {
 		return fmt.Errorf("opening the sequencer's data directory: %w", err)
 	}
 	defer lock.Close()
+	if lock.Format() == replica.DirectoryFormat {
+		return ErrUpgraded
+	}
+	outer := ctx
 	ctx, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
 
@@ -218,6 +226,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	base := client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithChangingSequencerKey(s.postingSigner),
 		client.WithBlockTime(cfg.Genesis.Params.BlockTime), env.Discover("base"))
 	defer base.Close()
+	defer func() { err = handOver(outer, lock, base, err) }()
 	s.base = base
 	s.queueUnchecked.Store(true)
 	s.silence.asked = s.now()
@@ -253,7 +262,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return batcher.run(ctx) })
 	err = tasks.Wait()
 	cause := context.Cause(ctx)
-	if errors.Is(cause, ErrHalted) {
+	if errors.Is(cause, ErrHalted) || errors.Is(cause, ErrUpgraded) {
 		return cause // as it is: it says why, and whatever failed afterwards follows from it
 	}
 	return err // as it is: each task says what it was doing
@@ -430,6 +439,12 @@ func (s *sequencer) awaitReplay(ctx context.Context) error {
 
 // Apply implements raft.Machine.
 func (s *sequencer) Apply(command []byte) any {
+	if bytes.Equal(command, machine.InheritEntry()) { // another member has handed over first, and leads
+		s.halt(ErrUpgraded)
+		s.mu.Lock()
+		s.machine.Stop(protocol.OutcomeUnknown.With("%v", ErrUpgraded))
+		s.mu.Unlock()
+	}
 	return s.applyWith(func() any { return s.machine.Answer(command) })
 }
 

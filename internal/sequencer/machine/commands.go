@@ -15,7 +15,7 @@ const FormatVersion = 7
 const (
 	kindTaps byte = iota + 1
 	kindDraw
-	// The rest are Commands, whose bodies begin with a revision.
+	// The next are Commands, whose bodies begin with a revision.
 	kindStep
 	kindTerms
 	kindMarkForged
@@ -23,6 +23,8 @@ const (
 	kindRewind
 	kindAdopt
 	kindFence
+	// kindInherit has no body.
+	kindInherit
 
 	prefixSize = 2
 )
@@ -76,6 +78,9 @@ func (m *Machine) Apply(entry []byte) any {
 	}
 	if len(entry) < prefixSize || entry[0] != FormatVersion {
 		return m.halt(fmt.Errorf("it is not of version %d", FormatVersion))
+	}
+	if entry[1] == kindInherit {
+		return nil
 	}
 	if entry[1] != kindDraw {
 		return m.applyCommand(entry[1], entry[prefixSize:])

@@ -31,6 +31,9 @@ type stall struct {
 
 // checkGaps takes an operation whose try is unused, and changes nothing. It reports whether that must wait, and any stall that it begins.
 func (m *Machine) checkGaps(op *protocol.Op, admit bool) (mustWait bool, begun stall) {
+	if !op.Nonce.IsTry() {
+		return false, stall{}
+	}
 	count, width := m.state.LiveGapsAfter(op)
 	room := width
 	if admit && m.state.OnVersion5() {

@@ -174,6 +174,9 @@ func (m *Machine) runAdvance(clock protocol.Height) {
 }
 
 func (m *Machine) noteEntry(receipt rollup.Receipt) {
+	if r := &receipt.Request; r.Kind.OnRollup() && !r.Forced && receipt.Failure == "" { // before version 5 the queue took a tap's own bytes
+		m.records.add(r.ID(m.genesis.Chain), new(r.Op()), &receipt)
+	}
 	if receipt.Request.Kind == protocol.KindPay {
 		m.backing.findFloat(m.state)
 		m.reserveFor(protocol.Plain, &receipt)

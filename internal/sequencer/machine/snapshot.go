@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,12 @@ import (
 // A snapshot is its blobs, snapshotMark, the final state, and all that is stored. It only names the batches and the
 // final state's pieces, so its own size does not depend on how much is not final, nor on the number of accounts: see savedState.
 const snapshotMark = "kestrel sequencer 7\n"
+
+// IsSnapshot reports whether what follows a snapshot's blobs is this machine's, and reads nothing.
+func IsSnapshot(in *bufio.Reader) bool {
+	begins, _ := in.Peek(len(snapshotMark))
+	return string(begins) == snapshotMark
+}
 
 // Snapshot captures the machine. The function that it returns may be called later, from any goroutine.
 func (m *Machine) Snapshot() func(io.Writer) error {

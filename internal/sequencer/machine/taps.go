@@ -111,8 +111,12 @@ func (m *Machine) preview(tap *preparedTap, op *protocol.Op) (standing, protocol
 		return malformed, cmp.Or(fault, failure)
 	case failure == protocol.NonceUsed:
 		return closed, failure
-	case !request.Nonce.IsTry(): // no void could record its refusal
+	case !request.Nonce.IsTry() && m.state.OnVersion5(): // no void could record its refusal
 		return dead, protocol.WrongKind
+	case !request.Nonce.IsTry() && failure == "":
+		return funded, ""
+	case !request.Nonce.IsTry(): // the queue may yet pay these bytes
+		return early, protocol.TooEarly
 	case failure == protocol.TooEarly, m.state.OrdersFrom() == protocol.Never:
 		return early, protocol.TooEarly
 	case failure != "" && !receipt.UsedTry && failure != protocol.UnknownPayee:

@@ -76,6 +76,9 @@ func (l *leader) whileLeading(ctx context.Context, leadershipChanged <-chan stru
 		case <-ctx.Done():
 		}
 	}()
+	if err := l.convert(ctx); err != nil {
+		return err
+	}
 	if tip, heard := l.tip.get(); tip == nil {
 		select {
 		case <-heard:
@@ -86,6 +89,14 @@ func (l *leader) whileLeading(ctx context.Context, leadershipChanged <-chan stru
 		}
 	}
 	return l.rounds(ctx, term)
+}
+
+// convert comes before any other entry of this machine's.
+func (l *leader) convert(ctx context.Context) error {
+	if !l.hasEarlier() {
+		return nil
+	}
+	return l.commit(ctx, machine.InheritEntry())
 }
 
 // rounds does rounds, each for the newest tip, until there is nothing to do.

@@ -31,6 +31,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -50,8 +51,8 @@ const (
 	maxAuditJobs = 1024
 )
 
-// directoryFormats keeps the earlier machine out of this one's log, and this one out of that.
-var directoryFormats = disk.Formats{Oldest: 9, Newest: 9}
+// DirectoryFormat keeps earlier programs out of a log that they would halt at.
+const DirectoryFormat = 9
 
 // Config describes one replica.
 type Config struct {
@@ -133,6 +134,7 @@ type replica struct {
 
 	mu      sync.Mutex // taken once for each command, not for each payment
 	machine *machine.Machine
+	earlier *ordering.Machine // nil unless the log is still that one's
 
 	// What is known of the machine without its lock,
 	progress watched[machine.Progress]
@@ -162,7 +164,7 @@ type replica struct {
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
-	lock, err := disk.Lock(cfg.Dir, "sequencer", directoryFormats, cfg.Genesis.Chain)
+	lock, err := disk.Lock(cfg.Dir, "sequencer", disk.Formats{Oldest: DirectoryFormat, Newest: DirectoryFormat}, cfg.Genesis.Chain)
 	if err != nil {
 		return fmt.Errorf("opening the sequencer's data directory: %w", err)
 	}
@@ -228,7 +230,7 @@ func (s *replica) haltBecause(err error) {
 
 func (s *replica) startMachine() (stop func()) {
 	audit, stop := s.startAudit()
-	s.machine = machine.New(machine.Config{
+	s.useMachine(machine.Config{
 		Genesis: s.Genesis,
 		Keyring: s.keys.all,
 		Cores:   parallel.Workers(s.Workers),
@@ -236,7 +238,6 @@ func (s *replica) startMachine() (stop func()) {
 		Audit:   audit,
 	})
 	s.machine.Preallocate(preallocator(func(job func()) { go job() }))
-	s.publish()
 	return stop
 }
 
@@ -324,7 +325,6 @@ func (s *replica) newServer() *node.Server {
 	// What comes over this connection counts as checked.
 	server.HandleFunc("GET "+rpc.FramedOrderPath, node.RequireRole("gateway", http.HandlerFunc(service.serveGateway)).ServeHTTP)
 	server.HandleAdmin(membership.Handler(s.raft, func(take func() error) error { return take() }))
-	server.HandleLevel(noLevels{})
 	server.HandleAdmin(kestrelv1.NewRestoreServiceHandler(service, node.Options(1<<10)))
 	server.HandleAdmin(kestrelv1.NewFloatServiceHandler(service, node.Options(1<<10)))
 	return server
@@ -345,7 +345,7 @@ func (s *replica) awaitReplay(ctx context.Context) error {
 
 // Apply implements raft.Machine.
 func (s *replica) Apply(command []byte) any {
-	return s.applyWith(func() any { return s.machine.Apply(command) })
+	return s.applyWith(func() any { return s.applyEntry(command) })
 }
 
 // applyWith takes the call that gives the machine a log entry.
@@ -358,7 +358,7 @@ func (s *replica) applyWith(apply func() any) any {
 		}
 		if !s.awaitKey(missing.Key) {
 			s.mu.Lock()
-			s.machine.Stop(protocol.OutcomeUnknown.With("%v, and is ending", missing))
+			s.stop(protocol.OutcomeUnknown.With("%v, and is ending", missing))
 			s.mu.Unlock()
 		}
 	}
@@ -380,6 +380,10 @@ func (s *replica) applyNow(apply func() any) any {
 func (s *replica) publish() {
 	before, _ := s.progress.get()
 	now := s.machine.Progress()
+	if s.earlier != nil {
+		now.Rejoining = true
+		now.Key = protocol.Key{}
+	}
 	if now.Known != before.Known {
 		s.feed.follow(now.Known)
 	}
@@ -394,6 +398,9 @@ func (s *replica) publish() {
 func (s *replica) Snapshot() func(io.Writer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.earlier != nil {
+		return s.earlier.Snapshot()
+	}
 	return s.machine.Snapshot()
 }
 
@@ -401,7 +408,7 @@ func (s *replica) Snapshot() func(io.Writer) error {
 func (s *replica) Restore(r io.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := s.machine.Restore(r)
+	err := s.restore(r)
 	if err != nil {
 		return fmt.Errorf("restoring the machine: %w", err)
 	}

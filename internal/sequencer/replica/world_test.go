@@ -45,6 +45,7 @@ type worldConfig struct {
 	balance, float   protocol.Amount
 	deadline         protocol.Height
 	seed             uint64
+	version4         bool
 }
 
 // world is a real base chain and a real leader, with no network between them and no clock: the test makes each move.
@@ -88,7 +89,9 @@ func newWorld(t testing.TB, cfg worldConfig) *world {
 		}
 	}
 	g.BaseBalances = slices.Repeat([]protocol.Amount{1 << 40}, len(g.Keys))
-	g.StartOnVersion5(cfg.float)
+	if !cfg.version4 {
+		g.StartOnVersion5(cfg.float)
+	}
 	g.Seal()
 	var err error
 	w.genesis, err = account.IndexGenesis(g)
@@ -117,14 +120,18 @@ func (w *world) height() protocol.Height {
 	return w.chain.Tip().Height
 }
 
-func (w *world) newMachine(snapshot []byte) *machine.Machine {
-	m := machine.New(machine.Config{
+func (w *world) machineConfig() machine.Config {
+	return machine.Config{
 		Genesis: w.genesis,
 		Keyring: func() []protocol.Signer { return w.keys },
 		Cores:   parallel.Serial,
 		Keep:    blob.InMemory,
 		Audit:   machine.AuditAtOnce(parallel.Serial, func(_ protocol.Commitment, err error) { w.must(err) }),
-	})
+	}
+}
+
+func (w *world) newMachine(snapshot []byte) *machine.Machine {
+	m := machine.New(w.machineConfig())
 	if snapshot != nil {
 		w.must(m.Restore(bytes.NewReader(snapshot)))
 	}
@@ -146,10 +153,15 @@ func (w *world) restart(snapshot []byte) {
 	s.Signers = func() ([]protocol.Signer, error) { return w.keys, nil }
 	w.must(s.readKeys())
 	s.metrics = newMetrics(env.Metrics, s)
-	s.machine = w.newMachine(snapshot)
-	s.publish()
+	s.useMachine(w.machineConfig())
+	if snapshot != nil {
+		w.must(s.Restore(bytes.NewReader(snapshot)))
+	}
 	w.leader = &leader{replica: s}
-	w.twin = w.newMachine(snapshot)
+	w.twin = nil
+	if s.earlier == nil {
+		w.twin = w.newMachine(snapshot)
+	}
 }
 
 func (w *world) snapshot() []byte {
@@ -202,6 +214,7 @@ func (w *world) round() {
 		l.hear(client.Event{Block: w.chain.Block(w.height()), EndedForks: w.endedForks})
 		w.must(l.ask(ctx))
 	}
+	w.must(l.convert(ctx))
 	for again := true; again; again = w.fillFeed() {
 		w.fillFeed()
 		switch err := l.rounds(ctx, 1); {
@@ -225,7 +238,11 @@ func (w *world) fillFeed() (brought bool) {
 		}
 		block := w.chain.Fixed[end.Through+1]
 		entries := block.Entries()
-		taken, err := w.leader.feed.add(moves, client.QueuePage{Entries: entries[max(0, len(entries)-int(block.Queue.Length-end.Next)):], Through: block.Height})
+		taken, err := w.leader.feed.add(moves, client.QueuePage{
+			Entries:      entries[max(0, len(entries)-int(block.Queue.Length-end.Next)):],
+			Through:      block.Height,
+			Version5From: w.chain.Rules.FixedMandate().Version5From,
+		})
 		w.must(err)
 		if !taken {
 			break
