@@ -25,7 +25,7 @@ func (w *world) appoint() {
 	}
 	a.appointing = true
 	w.city.spawn(func() {
-		if !a.upgraded && !w.finalizeUpgrade() {
+		if !w.Version5 && !a.upgraded && !w.finalizeUpgrade() {
 			return
 		}
 		a.upgraded = true
@@ -37,7 +37,11 @@ func (w *world) appoint() {
 		if w.chance(0.7) {
 			a.signers = append(slices.Clip(a.signers), protocol.NewSigner([32]byte{0xff, byte(len(a.signers))}))
 		}
-		tx := protocol.NewAppointment(w.genesis.Chain, owner, last.Epoch+1, a.signers[len(a.signers)-1].Key(), a.cold.Key())
+		sign := protocol.NewAppointment
+		if w.Version5 && (w.calm || w.chance(0.8)) {
+			sign = protocol.NewUpgrade
+		}
+		tx := sign(w.genesis.Chain, owner, last.Epoch+1, a.signers[len(a.signers)-1].Key(), a.cold.Key())
 		w.tell("epoch %d is sent, with key %d", last.Epoch+1, len(a.signers))
 		for ; w.fork.frames[w.params.Eligible(w.fork.height())].model.Mandate() == last; w.sleep(w.upTo(blocks(4))) {
 			if w.fork.tip().model.Mandate() == last {
@@ -63,11 +67,15 @@ func (w *world) raiseSequencer() (done bool) {
 	return w.tellSequencer(func(n *sequencerNode) error { return n.inline.RaiseLevel(context.Background()) })
 }
 
-// tellSequencer tries one replica after another, until one obeys or the faults end.
 func (w *world) tellSequencer(order func(*sequencerNode) error) (done bool) {
+	return tellOneOf(w, w.sequencers, order)
+}
+
+// tellOneOf tries one replica after another, until one obeys or the faults end.
+func tellOneOf[Node any](w *world, nodes []Node, order func(Node) error) (done bool) {
 	for ; !w.calm; w.sleep(retryPause) {
-		n := pick(w, w.sequencers...)
-		if _, err := call(n.host, func() (any, error) { return nil, order(n) }); err == nil {
+		i := w.random.IntN(len(nodes))
+		if _, err := call(w.operator.members[i].host, func() (any, error) { return nil, order(nodes[i]) }); err == nil {
 			return true
 		}
 	}

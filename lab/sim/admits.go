@@ -28,7 +28,7 @@ type fare struct {
 
 // present counts a presentation of a request. It returns nil unless that is a payment.
 func (w *world) present(request *protocol.Request) *fare {
-	if request.Kind != protocol.KindPay {
+	if request.Kind != protocol.KindPay || request.Forced || request.Refund {
 		return nil
 	}
 	f := w.fares.byRequest[request]
@@ -43,6 +43,9 @@ func (w *world) present(request *protocol.Request) *fare {
 
 // encodeForQueue counts a rider's request as presented to the base chain, and returns its bytes.
 func (w *world) encodeForQueue(request *protocol.Request) []byte {
+	if w.Version5 {
+		request = w.forced(request)
+	}
 	f := w.present(request)
 	if f != nil {
 		f.forced = true

@@ -134,7 +134,7 @@ func (c *baseClient) SubscribeQueuePages(ctx context.Context, from protocol.Heig
 			from = protocol.Height(page.ThroughHeight) + 1
 			next += protocol.QueueIndex(len(entries))
 			caughtUp = caughtUp && len(entries) == 0
-			err = handle(client.QueuePage{Entries: entries, Through: from - 1, OrdersFrom: rpc.ParseOrdersFrom(page.OrdersFrom)})
+			err = handle(client.QueuePage{Entries: entries, Through: from - 1, OrdersFrom: rpc.ParseOrdersFrom(page.OrdersFrom), Version5From: rpc.ParseOrdersFrom(page.Version5From)})
 			if err != nil {
 				return err
 			}

@@ -50,11 +50,20 @@ func (w *world) eventually(limit time.Duration, complaint string, holds func() b
 
 // awaitOperator requires taps to be answered again, and every confirmation to end up fixed or dropped for good.
 func (w *world) awaitOperator() {
+	if w.Version5 { // below which a tap that lacks the money gets no verdict
+		w.eventually(recoveryTime+blocks(6*w.params.Depths.Finality), "P8: the chain does not reach version 5", func() bool {
+			tip := w.fork.tip()
+			if !tip.model.Mandate().TakesForcedKinds() {
+				w.appoint()
+			}
+			return tip.block.Inbox.BatchClock >= tip.model.Mandate().Version5From
+		})
+	}
 	w.eventually(recoveryTime, "P8: the sequencer answers no taps", func() bool {
 		return w.tap(w.sign(w.riders[0], protocol.KindPay, w.riders[1], 1))
 	})
 	w.eventually(recoveryTime+blocks(2*w.params.Depths.Finality), "P7: a confirmation is neither on the chain nor dropped", func() bool {
-		return len(w.confirmations.open) == 0
+		return len(w.confirmations.open)+len(w.verdicts.open) == 0
 	})
 	if w.chance(0.3) {
 		w.reach("exit past a censor")
@@ -89,7 +98,8 @@ func (w *world) exit() {
 		limit = 3*round + blocks(protocol.Height(claims))
 	}
 	w.eventually(recoveryTime+limit, "P5: some money is still locked in", func() bool {
-		return w.fork.tip().block.Claimed == w.fork.tip().block.Locked
+		tip := w.fork.tip()
+		return tip.block.Claimed+tip.balances[protocol.FloatKey] == tip.block.Locked
 	})
 }
 

@@ -274,9 +274,16 @@ func (w *world) loseOperatorDisks() {
 		w.startLater(m.host, w.brief())
 	}
 	w.forgive()
+	if w.Version5 {
+		w.verdicts.loseDisks()
+	}
 	if w.chance(0.5) {
 		w.reach("restore declared")
 		w.city.spawn(func() {
+			if w.Version5 {
+				tellOneOf(w, w.replicas, func(n *replicaNode) error { return n.inline.Restored(n.within(gateTimeout)) })
+				return
+			}
 			w.tellSequencer(func(n *sequencerNode) error { return n.inline.Restored(n.within(gateTimeout)) })
 		})
 	}
@@ -303,8 +310,8 @@ func (w *world) operatorOutage() {
 // cutOffOperator leaves it confirming payments that it cannot post.
 func (w *world) cutOffOperator() {
 	var sequencers, bases []*host
-	for _, n := range w.sequencers {
-		sequencers = append(sequencers, n.host)
+	for _, m := range w.operator.members {
+		sequencers = append(sequencers, m.host)
 	}
 	for _, n := range w.bases {
 		bases = append(bases, n.host)

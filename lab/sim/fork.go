@@ -37,6 +37,7 @@ type frame struct {
 	position  protocol.Position
 	took      []protocol.Signature
 	claimed   []protocol.BurnIndex
+	runs      []run // of the requests in this block's batches
 }
 
 type effect struct {
@@ -100,6 +101,9 @@ func (w *world) follow(node *basemachine.Inline) {
 	queue := f.tip().model.Queue
 	w.require(len(queue) >= len(f.executed) && slices.Equal(queue[:len(f.executed)], f.executed), "P2: a reorg took an entry that had been processed")
 	w.checkAccounts(node.Bridge())
+	if w.Version5 {
+		w.takeInFixedBlocks()
+	}
 	if w.crowd.members != nil {
 		w.city.spawn(w.besiege)
 	}
@@ -183,6 +187,9 @@ func (w *world) extend(block *protocol.Block) {
 	w.checkWaits(parent.model, next.model)
 	w.checkVoid()
 	w.checkDeclines()
+	if w.Version5 {
+		w.checkRuns(next)
+	}
 }
 
 // checkQueue looks at the entries from first on, which are new.
@@ -217,14 +224,24 @@ func (w *world) enter(f *frame, tx *protocol.Tx) {
 		w.tell("a %v for block %d is mined", tx.Kind, tx.Clock)
 		w.reach(tx.Kind.String() + " mined")
 		w.advance(f, tx.Clock)
+		if w.Version5 { // its batches may follow in the same block
+			w.fork.troubled = max(w.fork.troubled, f.block.Height)
+		}
 	case tx.Batch != nil:
 		w.readiness.mined[tx.ID] = true
 		w.noteIfStolen(tx)
 		for _, op := range tx.Batch.Ops.All() {
-			if op.Kind == protocol.KindAdvance {
+			switch {
+			case op.Kind == protocol.KindAdvance:
 				w.advance(f, op.Clock)
-			} else {
-				w.execute(f, w.signedAs(op.Signature), effect{batch: tx.ID})
+			case op.Mode == protocol.Draw:
+				w.payFromFloat(f, f.model.Accounts()[op.To], f.model.Rollup.Outcomes[f.position].Moved)
+				w.reach("draw mined")
+				f.position++
+			default:
+				request := w.signedAs(op.Signature)
+				f.runs = append(f.runs, run{request: request, outcome: f.model.Rollup.Outcomes[f.position], position: f.position, attempt: op.Attempt})
+				w.execute(f, request, effect{batch: tx.ID})
 			}
 		}
 	case tx.Appointment != nil:
@@ -266,6 +283,9 @@ func (w *world) execute(f *frame, r *protocol.Request, e effect) bool {
 	if r.Kind == protocol.KindExit {
 		w.require(outcome.Moved == f.balances[r.From], "P9: an exit takes %d of %d: %s", outcome.Moved, f.balances[r.From], string(outcome.Failure))
 	}
+	if outcome.Covered {
+		w.payFromFloat(f, r.To, outcome.Moved)
+	}
 	if outcome.Failure != "" {
 		return false
 	}
@@ -284,6 +304,12 @@ func (w *world) execute(f *frame, r *protocol.Request, e effect) bool {
 		f.balances[r.To] += outcome.Moved
 	}
 	return true
+}
+
+func (w *world) payFromFloat(f *frame, to protocol.Key, amount protocol.Amount) {
+	w.require(f.balances[protocol.FloatKey] >= amount, "P1: the float is overdrawn")
+	f.balances[protocol.FloatKey] -= amount
+	f.balances[to] += amount
 }
 
 func (w *world) checkSolvency(f *frame) {

@@ -300,6 +300,9 @@ func (m *member) receive(from wire.ID, encoded, state []byte) bool {
 // Status implements sequencer.Group.
 func (m *member) Status() raft.Status { return m.core.Status() }
 
+// LossRecorded implements replica.Group. No group here reports a loss: the administrator does, or nobody.
+func (*member) LossRecorded() {}
+
 // Propose implements sequencer.Group.
 func (m *member) Propose(command []byte, done func(any, error)) {
 	m.core.Propose(command, done)

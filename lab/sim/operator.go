@@ -46,7 +46,7 @@ func (n *sequencerNode) begin() raft.Machine {
 		Now: func() time.Time { return time.Time{}.Add(n.now) },
 	}
 	nap := func() { n.sleep(retryPause) }
-	n.inline = sequencer.NewInline(config, n.member, n.newClient(), slog.New(rebaseLog{silent.Handler(), n}), nap, func(err error) {
+	n.inline = sequencer.NewInline(config, n.member, n.newClient(), slog.New(rebaseLog{silent.Handler(), n.member}), nap, func(err error) {
 		n.must(fmt.Errorf("P6: %s halts: %w", n.name, err))
 	})
 	n.inline.Machine().UseStorage(ordering.Storage{Keep: n.store.Keep, Start: n.startJob})
@@ -85,7 +85,7 @@ func (n *sequencerNode) runBatcher() {
 		if !status.Leading || n.inline.Tip() == nil {
 			continue
 		}
-		ctx := whileLeading{Context: context.Background(), node: n, term: status.Term, until: n.now + roundTime}
+		ctx := whileLeading{Context: context.Background(), node: n.member, term: status.Term, until: n.now + roundTime}
 		if n.inline.Machine().View().Rebasing {
 			n.reach("rebase resumed")
 		}
@@ -99,7 +99,7 @@ func (n *sequencerNode) runBatcher() {
 // whileLeading is a context that ends with a term, or at a simulated time. Nothing here selects on Done.
 type whileLeading struct {
 	context.Context
-	node  *sequencerNode
+	node  *member
 	term  uint64
 	until time.Duration
 }
@@ -144,7 +144,7 @@ func (*sequencerNode) complete() bool { return true }
 // rebaseLog tells of rebases, which are all that a batcher's round logs.
 type rebaseLog struct {
 	slog.Handler
-	node *sequencerNode
+	node *member
 }
 
 func (rebaseLog) Enabled(_ context.Context, level slog.Level) bool { return level > slog.LevelDebug }

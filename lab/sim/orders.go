@@ -154,6 +154,9 @@ func (w *world) checkDeclines() {
 // showDeclined is whoever kept a refused ticket, and presents it again.
 func (w *world) showDeclined(*rider) {
 	declines := w.orders.declines
+	for _, r := range w.verdicts.refusals[max(0, len(w.verdicts.refusals)-16):] {
+		declines = append(declines, decline{request: r.request})
+	}
 	if len(declines) == 0 {
 		return
 	}

@@ -113,12 +113,20 @@ func (w *world) commute() {
 	every(deadline/6, w.tryAgain)
 	every(deadline/4, func(r *rider) { w.claim(r) })
 	every(deadline/pick[time.Duration](w, 1, 3), w.leave)
+	if w.Version5 {
+		every(deadline/4, w.tendFloat)
+		every(deadline/4, w.refund)
+	}
 }
 
 func (w *world) ride(r *rider) {
 	switch choice := w.random.IntN(20); {
 	case choice == 0:
-		w.tap(w.sign(r, protocol.KindBurn, r, w.cents(20)))
+		amount := w.cents(20)
+		if w.Version5 && w.chance(0.2) {
+			amount = protocol.Everything
+		}
+		w.tap(w.sign(r, protocol.KindBurn, r, amount))
 	case choice == 1 && len(r.signed) > 0:
 		w.tap(w.recentRequest(r))
 	case choice < 6:
@@ -142,9 +150,9 @@ func (w *world) tryAgain(r *rider) {
 		return
 	}
 	switch request := w.nextTry(r); {
-	case !request.Kind.OnRollup() || w.chance(0.2):
+	case !request.Kind.OnRollup() || request.Forced || w.chance(0.2):
 		w.postAside(w.encodeForQueue(request))
-	case request.Kind == protocol.KindPay:
+	case request.Kind == protocol.KindPay && !request.Refund:
 		w.admit(request)
 	default:
 		w.tap(request)
@@ -160,6 +168,9 @@ func (w *world) tap(request *protocol.Request) (answered bool) {
 // send does a gate's part and a gateway's: it sends the same bytes to one replica
 // after another. It reports whether they were confirmed or refused.
 func (w *world) send(purpose ordering.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
+	if w.Version5 {
+		return w.sendToReplicas(purpose, request, attempt)
+	}
 	encoded := (&ordering.Tap{Request: *request, Attempt: attempt, Purpose: purpose, Height: w.fork.height()}).Append(nil)
 	for until, turn := w.now+gateTimeout, w.random.IntN(3); w.now < until && !answered; turn++ {
 		n := w.sequencers[turn%len(w.sequencers)]

@@ -11,6 +11,8 @@
 //	member, group        one replica on its disk, and what must hold of a group
 //	base, client         a base node, and how the others reach it
 //	operator, watcher    a sequencer replica, and a follower
+//	replica, verdicts    the same replica with the sequencer of version 5, and the observer's book of what that has said
+//	float                what version 5 adds to the riders' errands
 //	riders, faults       what happens in a run
 //	crowd                hostile accounts, which keep the lanes full
 //	fork, confirmations  the observer's own books, against which the promises are checked
@@ -34,6 +36,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -56,8 +59,10 @@ const (
 type Config struct {
 	Seed uint64
 	// Five gives both groups five members, and keeps one of each away for long. Otherwise the sequencer has three.
-	Five  bool
-	Story io.Writer // if set, gets a line for each thing worth telling
+	Five bool
+	// Version5 runs the sequencer of that version, on a chain that has it or is upgraded to it.
+	Version5 bool
+	Story    io.Writer // if set, gets a line for each thing worth telling
 	// WrapDisk, if set, stands between each replica and its disk. A test plants bugs there.
 	WrapDisk func(disk.FS) disk.FS
 }
@@ -88,6 +93,7 @@ type world struct {
 	base, operator     *group
 	bases              []*baseNode
 	sequencers         []*sequencerNode
+	replicas           []*replicaNode // in their place, with Version5
 	watchers           []*watcher
 	riders             []*rider
 	crowd              crowd
@@ -102,6 +108,8 @@ type world struct {
 	readiness     readiness
 	orders        orders
 	waits         []*wait
+	verdicts      verdicts
+	terms         machine.Terms
 }
 
 // broken is a broken promise, on its way up to Run as a panic.
@@ -166,6 +174,9 @@ func (w *world) build() {
 	if w.chance(0.5) {
 		w.chargeFees(g)
 	}
+	if w.Version5 {
+		w.startVersion5(g)
+	}
 	g.Seal()
 	var err error
 	w.genesis, err = account.IndexGenesis(g)
@@ -185,7 +196,11 @@ func (w *world) build() {
 		w.bases = append(w.bases, newBaseNode(m))
 	}
 	for _, m := range w.operator.members {
-		w.sequencers = append(w.sequencers, newSequencerNode(m))
+		if w.Version5 {
+			w.replicas = append(w.replicas, newReplicaNode(m))
+		} else {
+			w.sequencers = append(w.sequencers, newSequencerNode(m))
+		}
 	}
 	for i := range 2 {
 		w.watchers = append(w.watchers, w.newWatcher(i))
@@ -193,7 +208,7 @@ func (w *world) build() {
 	for _, h := range w.hosts {
 		h.start()
 	}
-	if g.Owner != (protocol.Key{}) && w.Seed%level2Every != 0 {
+	if !w.Version5 && g.Owner != (protocol.Key{}) && w.Seed%level2Every != 0 {
 		w.city.spawn(func() { w.raiseSequencer() }) // as a new group does by itself
 	}
 }

@@ -42,9 +42,22 @@ var rare = []string{
 	"thief's batch mined", "queued request refused",
 }
 
-func TestSeeds(t *testing.T) {
+// rareOnVersion5 is the same for the sequencer of version 5.
+var rareOnVersion5 = []string{
+	"run at the real depths", "run with fees", "run with a crowd", "reorg", "fallback mined", "censorship", "ambush",
+	"confirmed", "confirmed again", "confirmed by a look-up", "guaranteed", "covered after insufficient_funds", "unguaranteed payment failed",
+	"void mined", "draw mined", "gate opened", "refused as already_used", "refused as spent", "refused as declined", "refused as wrong_kind",
+	"entry applied while fenced", "entry applied while holding", "entry applied while rejoining", "checkpoint fetched",
+	"all sequencer disks lost", "restore declared", "snapshot sent to a sequencer", "appointment undone by a reorg", "thief's batch mined",
+	"exit without the operator", "exit past a censor",
+}
+
+func TestSeeds(t *testing.T)           { runSeeds(t, false, 400, rare) }
+func TestSeedsOfVersion5(t *testing.T) { runSeeds(t, true, 200, rareOnVersion5) }
+
+func runSeeds(t *testing.T, version5 bool, usual int, rare []string) {
 	if *seed >= 0 {
-		report := sim.Run(sim.Config{Seed: uint64(*seed), Story: os.Stdout})
+		report := sim.Run(sim.Config{Seed: uint64(*seed), Version5: version5, Story: os.Stdout})
 		t.Logf("trace %016x", report.Trace)
 		if report.Failure != nil {
 			t.Fatal(report.Failure)
@@ -55,15 +68,15 @@ func TestSeeds(t *testing.T) {
 	if count == 0 && testing.Short() {
 		count = 40
 	} else if count == 0 {
-		count = 400
+		count = usual
 	}
 	var mutex sync.Mutex
 	times := map[string]int{}
 	runs := map[string]int{}
 	parallel.EveryCore()(count, func(i int) {
-		report := sim.Run(sim.Config{Seed: *first + uint64(i)})
+		report := sim.Run(sim.Config{Seed: *first + uint64(i), Version5: version5})
 		if report.Failure != nil {
-			t.Errorf("go test ./lab/sim -run Seeds -seed %d\n%v", *first+uint64(i), report.Failure)
+			t.Errorf("go test ./lab/sim -run '%s$' -seed %d\n%v", t.Name(), *first+uint64(i), report.Failure)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -91,8 +104,10 @@ func TestAFareThatIsLeftOutBeforeTheUpgradeIsReportedAsDropped(t *testing.T) {
 }
 
 func TestASeedRepeats(t *testing.T) {
-	traces := make([]uint64, 2*6)
-	parallel.EveryCore()(len(traces), func(i int) { traces[i] = sim.Run(sim.Config{Seed: 1 + uint64(i/2)}).Trace })
+	traces := make([]uint64, 2*8)
+	parallel.EveryCore()(len(traces), func(i int) {
+		traces[i] = sim.Run(sim.Config{Seed: 1 + uint64(i/2), Version5: i/2 >= 6}).Trace
+	})
 	for i := 0; i < len(traces); i += 2 {
 		if traces[i] != traces[i+1] {
 			t.Errorf("seed %d gave two histories", 1+i/2)

@@ -84,7 +84,7 @@ func (s *replica) gather(ctx context.Context) {
 
 func (s *replica) gatherOnce(ctx context.Context, tip *protocol.Header) {
 	// A question that hangs must not use up the patience of a chain with short blocks.
-	asking, cancel := context.WithTimeout(ctx, min(askTimeout, max(time.Duration(3*askEvery)*s.params.BlockTime, 4*s.env.RoundTrip+time.Second/2)))
+	asking, cancel := s.within(ctx, min(askTimeout, max(time.Duration(3*askEvery)*s.params.BlockTime, 4*s.env.RoundTrip+time.Second/2)))
 	defer cancel()
 	if s.ask(asking) != nil {
 		s.askEachBaseNode(ctx)
@@ -93,7 +93,7 @@ func (s *replica) gatherOnce(ctx context.Context, tip *protocol.Header) {
 	if tip == nil {
 		return
 	}
-	checking, cancel := context.WithTimeout(ctx, askTimeout)
+	checking, cancel := s.within(ctx, askTimeout)
 	defer cancel()
 	if err := s.checkFinality(checking, s.forkOf(tip)); err != nil {
 		s.env.Log.Debug("could not compare the machine with the base chain; the next tip brings another try", "error", err)

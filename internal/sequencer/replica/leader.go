@@ -163,7 +163,7 @@ func (l *leader) becomeReady(ctx context.Context, term uint64, chain *fork) erro
 	if readyTerm, _ := l.readyTerm.get(); readyTerm == term {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := l.within(ctx, askTimeout)
 	defer cancel()
 	if err := l.checkFinality(ctx, chain); err != nil {
 		return fmt.Errorf("comparing the machine with the chain: %w", err)
@@ -212,7 +212,7 @@ func (l *leader) step(ctx context.Context, chain *fork, view *machine.View) (mor
 	}
 	var surveyErr error
 	if max(step.Clock, view.Clock) >= chain.tip.Inbox.Clock && step.Through >= view.NeededThrough && (step.Clock == eligible || !progresses) {
-		surveying, cancel := context.WithTimeout(ctx, askTimeout)
+		surveying, cancel := l.within(ctx, askTimeout)
 		step.Survey, surveyErr = l.survey(surveying, chain, view)
 		cancel()
 	}

@@ -131,6 +131,7 @@ type replica struct {
 	pauseForKey func() bool                                        // lets a little time pass, and reports false once the replica is ending
 	salt        func() uint64
 	fetchers    parallel.Runner
+	timeout     func(context.Context, time.Duration) (context.Context, context.CancelFunc) // nil for context.WithTimeout
 
 	mu      sync.Mutex // taken once for each command, not for each payment
 	machine *machine.Machine
@@ -222,6 +223,13 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 // ErrHalted marks the end of a replica that a restart would not help: its state differs from
 // settlement's, the base chain has lost final blocks, or its log has an entry that this release cannot read.
 var ErrHalted = errors.New("the sequencer has halted")
+
+func (s *replica) within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	if s.timeout == nil {
+		return context.WithTimeout(ctx, limit)
+	}
+	return s.timeout(ctx, limit)
+}
 
 func (s *replica) haltBecause(err error) {
 	s.env.Log.Error("halting", "error", err)

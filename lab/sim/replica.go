@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/replica"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// replicaNode is one of the operator's replicas, with the sequencer of version 5.
+type replicaNode struct {
+	*member
+	inline *replica.Inline
+}
+
+func newReplicaNode(m *member) *replicaNode {
+	n := &replicaNode{member: m}
+	m.role = n
+	m.group.config.BootstrapWhenAllEmpty = true
+	return n
+}
+
+func (n *replicaNode) begin() raft.Machine {
+	// Small limits make a few entries take many steps, between any two of which a fault may come.
+	config := replica.Config{
+		Genesis: n.genesis, Terms: n.terms, FaultHooks: censor.Hooks{Switch: n.censor}, Workers: 1,
+		Signers:     func() ([]protocol.Signer, error) { return n.administrator.signers, nil },
+		StepEntries: pick(n.world, 2, 8, 0), CheckpointAfter: pick[uint64](n.world, 1, 0),
+		Now: func() time.Time { return time.Time{}.Add(n.now) },
+	}
+	n.inline = replica.NewInline(config, replica.Surroundings{
+		Group:  n.member,
+		Base:   n.newClient(),
+		Log:    slog.New(rebaseLog{silent.Handler(), n.member}),
+		Keep:   n.store.Keep,
+		Nap:    func() { n.sleep(retryPause) },
+		Halt:   func(err error) { n.must(fmt.Errorf("P6: %s halts: %w", n.name, err)) },
+		Salt:   n.random.Uint64,
+		Within: n.withTimeout,
+	})
+	n.spawn(func() { n.must(n.inline.WatchBase(context.Background())) })
+	n.spawn(func() { n.inline.WatchQueue(context.Background()) })
+	n.spawn(n.gather)
+	n.spawn(n.lead)
+	return n.inline
+}
+
+func (n *replicaNode) gather() {
+	for tip := (*protocol.Header)(nil); ; n.sleep(retryPause) {
+		tip = n.inline.Gather(context.Background(), tip)
+	}
+}
+
+// lead looks for work every little while.
+func (n *replicaNode) lead() {
+	for ; ; n.sleep(retryPause) {
+		status := n.Status()
+		if !status.Leading || n.inline.Tip() == nil {
+			continue
+		}
+		ctx := whileLeading{Context: context.Background(), node: n.member, term: status.Term, until: n.now + roundTime}
+		if err := n.inline.Round(ctx, status.Term); err != nil {
+			n.tell("%s fails a round at block %d: %v", n.name, n.inline.Tip().Height, err)
+		}
+	}
+}
+
+// timed is a context that ends at a simulated time.
+type timed struct {
+	context.Context
+	world *world
+	until time.Duration
+}
+
+func (w *world) withTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	return timed{Context: ctx, world: w, until: w.now + limit}, func() {}
+}
+
+func (c timed) Err() error {
+	if c.world.now > c.until {
+		return context.DeadlineExceeded
+	}
+	return c.Context.Err()
+}
+
+func (n *replicaNode) applied(index uint64, result any, first bool) uint32 {
+	m := n.inline.Machine()
+	if first {
+		view := m.View()
+		n.require(view.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has processed the queue up to block %d", n.name, view.Clock)
+		for _, batch := range view.Pending {
+			n.verdicts.sealed[batch.ID] = batch.Batch.Parent
+		}
+		for state, holds := range map[string]bool{"rejoining": view.Rejoining, "fenced": view.Fenced, "holding": view.Holding} {
+			if holds {
+				n.reach("entry applied while " + state)
+			}
+		}
+		if _, areTaps := result.(machine.Verdicts); !areTaps {
+			n.checkPromises(m)
+		}
+	}
+	if verdicts, areTaps := result.(machine.Verdicts); areTaps {
+		verdicts.Each = slices.Clone(verdicts.Each)
+		for i := range verdicts.Each {
+			verdicts.Each[i].Attempts = nil // there is one for each key that the replica has by now
+		}
+		result = verdicts
+	}
+	state := bytes.NewBuffer(fmt.Append(nil, result))
+	if index%compareEvery == 0 {
+		n.must(m.Snapshot()(state))
+	}
+	return wire.Checksum(0, state.Bytes())
+}
+
+// The sequencer has no files but the replica's.
+func (*replicaNode) cutPower()      {}
+func (*replicaNode) backUp()        {}
+func (*replicaNode) spoil(bool)     {}
+func (*replicaNode) complete() bool { return true }
+
+// sendToReplicas does a gate's part and a gateway's: it sends the same bytes to one replica
+// after another. It reports whether they were confirmed or refused.
+func (w *world) sendToReplicas(purpose tapwire.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
+	tap := &tapwire.Tap{Request: *request, Attempt: attempt, Purpose: purpose}
+	if tap.Check() != nil {
+		return true
+	}
+	for until, turn := w.now+gateTimeout, w.random.IntN(3); w.now < until && !answered; turn++ {
+		n := w.replicas[turn%len(w.replicas)]
+		_, err := call(n.host, func() (any, error) {
+			return await(w, proposalTimeout, func(done func(any, error)) {
+				n.inline.Order(tap.Append(nil), func(verdicts machine.Verdicts, err error) {
+					if err == nil {
+						err = w.noteVerdict(tap, request, verdicts.Each[0], verdicts.ForgottenBelow)
+					}
+					if err == nil {
+						n.reaches(confirming)
+					}
+					done(nil, err)
+				})
+			})
+		})
+		answered = err == nil || protocol.CodeOf(err).Class() == protocol.Refused
+		if !answered && turn%len(w.replicas) == 0 {
+			w.sleep(blockTime)
+		}
+	}
+	return answered
+}

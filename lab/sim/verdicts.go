@@ -1,0 +1,252 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
+	"github.com/kestrel-transit/kestrel/lab/oracle"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// verdicts is the observer's book of what the sequencer of version 5 has said (P7, P11 and P12).
+//
+//	refused      the bytes are never charged by a batch, nor covered, on any fork
+//	guaranteed   every fork that runs it pays its payee, and it ends in a fixed block
+//	confirmed    it ends in a fixed block, and fails only if an entry or the cap has overtaken a batch
+//	admitted     no other attempt opens a gate
+//
+// One exception is a verdict that lost disks held, or that was given while a lost batch could still be mined. The other is
+// a confirmation whose order is used in a checkpoint that follows a thief's batch, for that does not say by which try.
+type verdicts struct {
+	open     []*promise // confirmations that no fixed block holds yet, oldest first
+	promised map[*protocol.Request]*promise
+	refusals []refusal
+	refused  map[*protocol.Request]refusal
+	openedBy map[*protocol.Request]uint64 // the attempt
+
+	fixedHeight protocol.Height             // the runs up to this block have been taken in
+	fixedRuns   map[*protocol.Request][]run // of requests in batches
+
+	sealed      map[protocol.Hash]protocol.BatchRef // the parent of each batch that the replicated machine has held
+	lostParents map[protocol.BatchRef]bool          // those of the batches that were sealed before a loss of the disks
+}
+
+type promise struct {
+	request    *protocol.Request
+	guaranteed bool
+	height     protocol.Height // of the base chain when it was given
+}
+
+type refusal struct {
+	request *protocol.Request
+	code    protocol.Code
+	height  protocol.Height
+}
+
+// run is what a batch did with a request.
+type run struct {
+	request  *protocol.Request
+	outcome  oracle.Outcome
+	position protocol.Position
+	attempt  protocol.EncryptedAttempt
+}
+
+func (r run) paid() bool { return r.outcome.Failure == "" || r.outcome.Covered }
+
+func newVerdicts() verdicts {
+	book := verdicts{fixedRuns: map[*protocol.Request][]run{}, sealed: map[protocol.Hash]protocol.BatchRef{}, lostParents: map[protocol.BatchRef]bool{}}
+	book.forget()
+	return book
+}
+
+func (book *verdicts) forget() {
+	book.open = nil
+	book.refusals = nil
+	book.promised = map[*protocol.Request]*promise{}
+	book.refused = map[*protocol.Request]refusal{}
+	book.openedBy = map[*protocol.Request]uint64{}
+}
+
+// loseDisks closes the book.
+func (book *verdicts) loseDisks() {
+	book.forget()
+	for _, parent := range book.sealed {
+		book.lostParents[parent] = true
+	}
+}
+
+// mayMineLostBatch reports whether a batch from before a loss of the disks could still follow the newest fixed one.
+func (w *world) mayMineLostBatch() bool {
+	return w.verdicts.lostParents[w.fork.frames[w.verdicts.fixedHeight].block.Inbox.Batch]
+}
+
+// runsOf returns a request's runs in the batches of the current fork.
+func (w *world) runsOf(request *protocol.Request) []run {
+	runs := slices.Clone(w.verdicts.fixedRuns[request])
+	for _, f := range w.fork.frames[w.verdicts.fixedHeight+1:] {
+		for _, r := range f.runs {
+			if r.request == request {
+				runs = append(runs, r)
+			}
+		}
+	}
+	return runs
+}
+
+// noteVerdict takes a verdict as it leaves a replica, whether or not it arrives. It returns what the gate hears.
+func (w *world) noteVerdict(tap *tapwire.Tap, request *protocol.Request, verdict machine.Verdict, forgottenBelow protocol.Position) error {
+	if verdict.Kind == machine.LookUp {
+		verdict = w.lookUp(tap, request, verdict, forgottenBelow)
+	}
+	isBinding := !w.mayMineLostBatch()
+	switch {
+	case verdict.Kind == machine.Retry:
+		w.require(verdict.Failure.Class() != protocol.Refused, "P12: a tap is to be sent again, and hears %s", string(verdict.Failure))
+		w.reach("no verdict: " + string(verdict.Failure))
+		return verdict.Failure
+	case !isBinding:
+		w.reach("verdict while a lost batch may be mined")
+	case verdict.Kind == machine.Confirmed:
+		w.noteConfirmed(tap, request, verdict)
+	default:
+		w.noteRefused(tap, request, verdict.Failure)
+	}
+	if verdict.Kind == machine.Refused {
+		return verdict.Failure
+	}
+	return nil
+}
+
+// lookUp does the part of a gateway and a follower.
+func (w *world) lookUp(tap *tapwire.Tap, request *protocol.Request, asked machine.Verdict, below protocol.Position) machine.Verdict {
+	fixed := w.fork.frames[w.verdicts.fixedHeight]
+	w.require(below <= fixed.position, "P4: the sequencer has forgotten up to position %d, and only %d are fixed", below, fixed.position)
+	if effect, took := w.fork.effects[request.Signature]; took && effect.queuedAt > 0 && tap.Purpose == tapwire.Collect {
+		return machine.Verdict{Kind: machine.Retry, Failure: protocol.OutcomeUnknown} // it was forced below version 5
+	}
+	for _, r := range w.verdicts.fixedRuns[request] {
+		if r.position < below && r.paid() && (tap.Purpose == tapwire.Collect || slices.Contains(asked.Attempts, r.attempt)) {
+			w.reach("confirmed by a look-up")
+			return machine.Verdict{Kind: machine.Confirmed, Position: r.position}
+		}
+	}
+	if asked.Failure.Class() != protocol.Refused {
+		return machine.Verdict{Kind: machine.Retry, Failure: asked.Failure}
+	}
+	return machine.Verdict{Kind: machine.Refused, Failure: asked.Failure}
+}
+
+func (w *world) noteConfirmed(tap *tapwire.Tap, request *protocol.Request, verdict machine.Verdict) {
+	book := &w.verdicts
+	id := request.ID(w.genesis.Chain)
+	earlier, wasRefused := book.refused[request]
+	w.require(!wasRefused, "P12: %v was refused as %s in block %d, and is now confirmed", id, string(earlier.code), earlier.height)
+	if tap.Purpose == tapwire.Admit {
+		opener, opened := book.openedBy[request]
+		w.require(!opened || opener == tap.Attempt, "P11: %v has opened a gate, and now opens another", id)
+		book.openedBy[request] = tap.Attempt
+		w.reach("gate opened")
+	}
+	if verdict.Guaranteed {
+		w.require(w.isGuaranteeable(request), "P7: %v is guaranteed, against the terms", id)
+		w.reach("guaranteed")
+	}
+	if p := book.promised[request]; p != nil {
+		w.reach("confirmed again")
+		p.guaranteed = p.guaranteed || verdict.Guaranteed
+		return
+	}
+	w.reach("confirmed")
+	p := &promise{request: request, guaranteed: verdict.Guaranteed, height: w.fork.height()}
+	book.promised[request] = p
+	if len(book.fixedRuns[request]) == 0 {
+		book.open = append(book.open, p)
+	}
+}
+
+func (w *world) noteRefused(tap *tapwire.Tap, request *protocol.Request, code protocol.Code) {
+	book := &w.verdicts
+	id := request.ID(w.genesis.Chain)
+	w.reach("refused as " + string(code))
+	p := book.promised[request]
+	hasFailed := slices.ContainsFunc(book.fixedRuns[request], func(r run) bool { return !r.paid() })
+	if code == protocol.AlreadyUsed || code == protocol.Spent { // which say only that it opens no gate
+		opener, opened := book.openedBy[request]
+		w.require(!opened || opener != tap.Attempt || hasFailed, "P11: %v is %s, says the sequencer to the attempt that it confirmed", id, string(code))
+		return
+	}
+	w.require(p == nil || hasFailed, "P7: %v was confirmed, has not failed for good, and is now refused as %s", id, string(code))
+	w.require(!slices.ContainsFunc(w.runsOf(request), run.paid), "P12: %v has been paid, and is refused as %s", id, string(code))
+	if _, known := book.refused[request]; !known {
+		book.refused[request] = refusal{request: request, code: code, height: w.fork.height()}
+		book.refusals = append(book.refusals, book.refused[request])
+	}
+}
+
+// checkRuns takes the newest block.
+func (w *world) checkRuns(f *frame) {
+	book := &w.verdicts
+	for _, r := range f.runs {
+		id := r.request.ID(w.genesis.Chain)
+		if said, refused := book.refused[r.request]; refused && r.paid() {
+			w.require(false, "P12: %v was refused as %s in block %d, and is paid in block %d", id, string(said.code), said.height, f.block.Height)
+		}
+		if r.outcome.Covered {
+			w.reach("covered after " + string(r.outcome.Failure))
+			w.require(w.isGuaranteeable(r.request), "P7: the float pays for %v, against the terms", id)
+			paid := slices.DeleteFunc(w.runsOf(r.request), func(other run) bool { return !other.paid() })
+			w.require(len(paid) == 1, "P12: the payee of %v is paid %d times for it", id, len(paid))
+		}
+		if r.outcome.Voided {
+			w.reach("void mined")
+		}
+		if p := book.promised[r.request]; p != nil && !slices.ContainsFunc(w.runsOf(r.request), run.paid) {
+			w.checkFailure(p, r)
+		}
+	}
+}
+
+// checkFailure takes a run that leaves the payee of a confirmed payment unpaid.
+func (w *world) checkFailure(p *promise, r run) {
+	id := p.request.ID(w.genesis.Chain)
+	failure := string(r.outcome.Failure)
+	w.require(!p.guaranteed, "P7: %v was guaranteed in block %d, and fails with %s", id, p.height, failure)
+	w.require(w.excepted(p.height), "P7: %v was confirmed in block %d, and fails with %s for no cause", id, p.height, failure)
+	w.reach("unguaranteed payment failed")
+}
+
+// takeInFixedBlocks follows each change of the tip.
+func (w *world) takeInFixedBlocks() {
+	book := &w.verdicts
+	for ; book.fixedHeight < w.fork.height().Minus(w.params.Depths.Reorg); book.fixedHeight++ {
+		for _, r := range w.fork.frames[book.fixedHeight+1].runs {
+			book.fixedRuns[r.request] = append(book.fixedRuns[r.request], r)
+		}
+	}
+	book.open = slices.DeleteFunc(book.open, func(p *promise) bool { return len(book.fixedRuns[p.request]) > 0 })
+}
+
+// checkPromises requires the newest state of the sequencer to account for every confirmation that no fixed block holds.
+func (w *world) checkPromises(m *machine.Machine) {
+	for _, p := range slices.Clone(w.verdicts.open) {
+		id := p.request.ID(w.genesis.Chain)
+		status, err := m.Confirmation(id)
+		if errors.Is(err, protocol.Unavailable) {
+			return
+		}
+		if err != nil && w.fork.robbed && isUsed(m, p.request) {
+			w.reach("confirmation hidden by a thief's checkpoint")
+			w.verdicts.open = slices.DeleteFunc(w.verdicts.open, func(other *promise) bool { return other == p })
+			continue
+		}
+		w.require(err == nil, "P7: %v was confirmed in block %d, and has vanished: %v", id, p.height, err)
+		w.require(status.Dropped == "" || !p.guaranteed, "P7: %v was guaranteed in block %d, and is dropped as %s", id, p.height, string(status.Dropped))
+	}
+}
+
+func isUsed(m *machine.Machine, request *protocol.Request) bool {
+	account, err := m.Account(&request.From)
+	return err == nil && account.Nonces.Orders().Check(request.Nonce) != ""
+}
