@@ -66,7 +66,7 @@ func NewInline(cfg Config, around Surroundings) *Inline {
 		s.halt(err)
 	}
 	s.metrics = newMetrics(nil, s)
-	audit := machine.AuditAtOnce(func(_ protocol.Commitment, err error) {
+	audit := machine.AuditAtOnce(parallel.Serial, func(_ protocol.Commitment, err error) {
 		if err != nil {
 			s.halt(err)
 		}
