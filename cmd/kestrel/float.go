@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -19,11 +21,11 @@ This shows what it held some 40 blocks ago, as a base node proves it.`
 
 func (a *app) floatCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "float", Short: "Show the money that backs guaranteed payments, or add to it", Long: floatHelp,
+		Use: "float", Short: "Show the money that backs guaranteed payments, add to it, or take from it", Long: floatHelp,
 		GroupID: groupOperator, Args: cobra.NoArgs,
 		Hidden: true, // until the sequencer serves version 5
 	}
-	command.AddCommand(a.floatAddCommand())
+	command.AddCommand(a.floatAddCommand(), a.floatTakeCommand())
 	return a.riderCommand(command, func(ctx context.Context, r *rider, _ []string) error {
 		if err := r.NeedBase(); err != nil {
 			return err // as it is: riderCommand turns it into a usage error
@@ -53,6 +55,45 @@ func (a *app) floatAddCommand() *cobra.Command {
 		return command.Flags().Set("to", protocol.FloatKey.String())
 	}
 	return command
+}
+
+func (a *app) floatTakeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "take TO AMOUNT", Short: "Pay a rollup account from the part of the float that no guarantee needs", Args: cobra.ExactArgs(2),
+	}
+	var order protocol.Order
+	command.Flags().Var(&parsedFlag[protocol.Order]{value: &order, parse: protocol.ParseOrder}, "order", "the `order` of an earlier try; it is drawn at most once")
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
+		amount, err := protocol.ParseAmount(args[1])
+		if err != nil {
+			return cli.Usagef("the amount: %v", err)
+		}
+		file, err := deploy.Load(a.dir)
+		if err != nil {
+			return err // as it is: it names the cluster file, and the remedy
+		}
+		ctx, cancel := r.promptly(ctx)
+		defer cancel()
+		to, err := r.Address(ctx, args[0])
+		if err != nil {
+			return fmt.Errorf("resolving the payee: %w", err)
+		}
+		if !command.Flags().Changed("order") {
+			order, err = r.NewOrder(ctx)
+			if err != nil {
+				return fmt.Errorf("drawing an order: %w", err)
+			}
+		}
+		switch err := admin.DrawFloat(ctx, file, to, amount, order); {
+		case errors.Is(err, protocol.NonceUsed):
+			return a.Print(map[string]any{"order": order, "state": "unchanged"}, "Order %v has been drawn already. Nothing more is taken.", order)
+		case err != nil && protocol.CodeOf(err).Class() == protocol.Refused:
+			return fmt.Errorf("taking from the float: %w", err)
+		case err != nil:
+			return fmt.Errorf("taking from the float, which may yet happen (to try again, add --order %v): %w", order, err)
+		}
+		return a.Print(map[string]any{"order": order, "state": "confirmed"}, "Took %v from the float, for %v.", amount, to)
+	})
 }
 
 // checkFirstFloat refuses a setting that differs from the one that a chain began with, since it would be ignored.
