@@ -26,6 +26,14 @@ The model had no such burn. A covered tap is paid all the same, and the protocol
 An operator that lies, and holds more of a payer's later taps than her window has gaps, can void them all. Her window then forgets an earlier order, even one that she has forced.
 Version 4 allowed the same with far fewer, by charging every other one. Her exit uses no order, so P9 stands.
 
+## The simulation
+
+`TestSeedsOfVersion5` runs the sequencer of version 5 under the same faults as the earlier one, on new chains and on ones that are upgraded on the way. Its observer holds each verdict to every fork: a refusal is never paid, and a guarantee always is.
+Three planted bugs in the sequencer show that it would notice: `go run ./lab/planted 'simulation of version 5'`.
+
+Seed 88 found one limit. After a thief's batches the sequencer may start again from a checkpoint, which shows that an order is used and not by which try.
+It then leaves out its own unposted payment for that order, even a guaranteed one, or the float might pay for it a second time. The observer excuses that case and no other.
+
 ## The other models
 
 The base node's fuzzer had a model of its own, and now uses `lab/oracle`. A history takes about five times as long.
