@@ -140,6 +140,10 @@ func (s *replica) checkFinality(ctx context.Context, chain *fork) error {
 	if err != nil {
 		return err
 	}
+	if header.Queue != view.Processed && tip.Height < view.Clock+s.params.Depths.Reorg {
+		// After a pause the log can bring a clock that is final only on a later fork than that of the last tip heard.
+		return errMoved
+	}
 	if header.Queue != view.Processed {
 		err = fmt.Errorf("the base chain has lost final blocks: its queue up to block %d is not the one that this replica has processed", view.Clock)
 		s.haltBecause(err)
