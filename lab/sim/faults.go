@@ -34,6 +34,9 @@ func (w *world) injectFaults() {
 	if w.Five {
 		menu = append(menu, slices.Repeat([]func(){w.loseMemberForLong}, 4)...)
 	}
+	if w.Version5 {
+		menu = append(menu, w.leaveUnseen)
+	}
 	w.cuts = map[link]int{}
 	length := 4 * blocks(w.params.Deadline)
 	for gap := length / pick[time.Duration](w, 15, 30, 60); w.now < length; w.sleep(w.upTo(2 * gap)) {

@@ -47,6 +47,16 @@ func (w *world) tendFloat(r *rider) {
 	}
 }
 
+// leaveUnseen has riders force out all their money while the operator is cut off, and go on tapping.
+func (w *world) leaveUnseen() {
+	w.cutOffOperator()
+	for _, r := range w.riders {
+		if w.chance(0.5) {
+			w.postAside(w.encodeForQueue(w.sign(r, protocol.KindBurn, r, protocol.Everything)))
+		}
+	}
+}
+
 // refund pays back a recent request of somebody's, whatever became of it.
 func (w *world) refund(r *rider) {
 	payer := pick(w, w.riders...)

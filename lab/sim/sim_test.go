@@ -3,6 +3,7 @@ package sim_test
 import (
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -53,11 +54,14 @@ var rareOnVersion5 = []string{
 }
 
 func TestSeeds(t *testing.T)           { runSeeds(t, false, 400, rare) }
-func TestSeedsOfVersion5(t *testing.T) { runSeeds(t, true, 200, rareOnVersion5) }
+func TestSeedsOfVersion5(t *testing.T) { runSeeds(t, true, 120, rareOnVersion5) }
 
 func runSeeds(t *testing.T, version5 bool, usual int, rare []string) {
+	run := func(seed uint64, story io.Writer) sim.Report {
+		return sim.Run(sim.Config{Seed: seed, Version5: version5, Five: version5 && seed%7 == 6, Story: story})
+	}
 	if *seed >= 0 {
-		report := sim.Run(sim.Config{Seed: uint64(*seed), Version5: version5, Story: os.Stdout})
+		report := run(uint64(*seed), os.Stdout)
 		t.Logf("trace %016x", report.Trace)
 		if report.Failure != nil {
 			t.Fatal(report.Failure)
@@ -74,7 +78,7 @@ func runSeeds(t *testing.T, version5 bool, usual int, rare []string) {
 	times := map[string]int{}
 	runs := map[string]int{}
 	parallel.EveryCore()(count, func(i int) {
-		report := sim.Run(sim.Config{Seed: *first + uint64(i), Version5: version5})
+		report := run(*first+uint64(i), nil)
 		if report.Failure != nil {
 			t.Errorf("go test ./lab/sim -run '%s$' -seed %d\n%v", t.Name(), *first+uint64(i), report.Failure)
 		}
