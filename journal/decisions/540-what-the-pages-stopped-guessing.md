@@ -13,6 +13,7 @@ A record had 13 flags. Each guess had a counterexample: [N562](../bugs/N562-a-bi
 | When does an idle till draw another order? | After half an hour, as before; or when a price is next typed | The second, or after twelve hours. Half an hour is just how long a forced bill takes |
 | Does `parseOrder` read `bill1…`? | Yes, which keeps old programs running; or no | No. An old program would pass it to a transfer, which is N562 |
 | Is the run of orders stored? | Yes, with leaps; or in memory | In memory ([N1120](../bugs/N1120-a-restored-store-can-repeat-a-tickets-order.md)) |
+| At what height is an order drawn? | The tip; always 1,024 blocks lower; or the gateway's, while batches lag | The last. An operator that is cut off takes no order 64 blocks above what it knows, and every start now draws one. An order that is always low can lie under her window's floor |
 
 **What failed.**
 

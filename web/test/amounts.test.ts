@@ -11,14 +11,15 @@ const partner = named("bob").key;
 
 test("no request of 0 is signed, and the whole balance is asked for by name", async () => {
   const sent: bigint[] = [];
-  const pay = async ({ request }: { request: Uint8Array }) => {
+  const pay = async (request: Uint8Array) => {
     sent.push(decodeRequest(chain, request).amount);
     return { position: 1n };
   };
   const network = {
     params: { chain, blockMs: 2000 },
     ordersOn: true,
-    services: { gateway: { pay } },
+    pay,
+    tapHeight: async () => 100n,
     tip: async () => ({ height: 100n, settled: { burns: 0n } }),
     exitStatus: async () => ({ opened: true, turn: 0n }),
   } as unknown as Network;

@@ -165,6 +165,13 @@ test("a sale that was left is watched by any tab, and its late payment is listed
   assert.equal(await till.page.getByText("has come for").count(), 0);
 });
 
+test("so is the sale of a tab that was closed", async (t) => {
+  const { till, order } = await openTill(t, "8.00");
+  await till.open(`/vendor.html#${addressOf(kiosk)}`);
+  await device("dave").pay(kiosk, 8_00n, { order });
+  await till.see("$8.00 has come for an earlier bill of $8.00");
+});
+
 test("a bill outlasts a visit to another page, and once final it stays so offline (N1246)", async (t) => {
   const { till, order } = await openTill(t, "1.10");
   await device("dave").pay(kiosk, 1_10n, { order });

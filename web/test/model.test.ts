@@ -131,6 +131,33 @@ test("a device does not put back its own try when a reorg takes another device's
   assert.equal((await phone.poll())![0]!.state, "sending"); // the world fails any sending that she did not ask for
 });
 
+test("an operator that is cut off from the base chain takes her payments, her tries and her tickets", async (t) => {
+  const { world, phone, laptop } = begin(t);
+  world.chain.cutOffAt = world.chain.height;
+  world.mine(300);
+  const declined = (await phone.press(() => phone.wallet.pay(kiosk, 101_00n))) as Activity;
+  assert.equal(declined.failure, "insufficient_funds");
+  assert.equal(((await phone.press(() => phone.wallet.tryAgain(declined.id))) as Activity).failure, declined.failure);
+  assert.equal(stateOf(await phone.press(() => phone.wallet.pay(kiosk, 5_00n))), "confirmed");
+  await laptop.poll();
+  const { id } = await world.run(laptop.wallet.ticket(agency, 2_75n));
+  await world.nodes.gateway.pay({ request: laptop.wallet.ticketFor(id)!.subarray(0, 187) });
+});
+
+test("what a program was sending when it died is soon offered to be sent again", async (t) => {
+  const { world, phone } = begin(t);
+  world.fault = (call) => {
+    if (call === "pay") world.crashes = () => true;
+    return undefined;
+  };
+  world.chain.isOperatorUp = false;
+  assert.equal(await phone.press(() => phone.wallet.pay(kiosk, 5_00n)), undefined);
+  world.crashes = () => false;
+  assert.equal((await phone.poll())![0]!.paused, false, "another tab may be sending it");
+  world.mine(11);
+  assert.equal((await phone.poll())![0]!.paused, true);
+});
+
 /** One history of two devices with one key, under every kind of fault. Each purchase has an amount of its own. */
 async function history(t: TestContext, seed: number): Promise<string[]> {
   const random = seeded(seed);
@@ -162,7 +189,7 @@ async function history(t: TestContext, seed: number): Promise<string[]> {
           ),
         ),
       async () => {
-        const intent = { order: device.network.drawOrder({ height: world.chain.height } as never), isBill: true };
+        const intent = { order: device.network.drawOrder({ height: world.chain.height }), isBill: true };
         if (random(2) === 0 && device.network.ordersOn)
           bills.push({ amount: ++amount, way: pick(["pay", "fare"] as const)!, intent });
         const bill = pick(bills);

@@ -103,7 +103,7 @@ test("a phone that is found again is no longer lost, whether its move is over or
   await rider.open("/exit.html");
   await rider.see("$100.00 is with another phone of your backup");
   await rider.open("/");
-  await rider.see("Nothing yet");
+  await rider.see("is in your base account. Top up to open your account");
   assert.doesNotMatch(await text(rider), /lost phone|Moving the money/);
   assert.equal((await cluster.network.baseAccount(first.key)).balance, 100_00n);
   assert(!JSON.stringify(await rider.stored()).includes(first.secret()), "its key is kept");

@@ -200,7 +200,7 @@ test("an emptied wallet with no follower does not say that nothing has happened"
     const card = (await ann.open("/")).getByRole("region", { name: "Activity" });
     await card.getByText(/Nothing yet|No payments|history cannot/).waitFor();
     const text = await card.innerText();
-    assert.doesNotMatch(Object.keys(await ann.stored()).join(), /kestrel\.outbox\./);
+    assert.doesNotMatch(Object.keys(await ann.stored()).join(), /kestrel\.order\./);
     return text;
   });
   await ann.seeAmount("Final", "$0.00");
@@ -235,6 +235,8 @@ test("base money is sent on from the wallet, once, through a lost answer and a r
   assert.equal(await baseBalance(shop), 0n);
   await ann.open("/");
   const row = ann.page.locator(".line", { hasText: "$20.00 to" });
+  await row.getByText("No answer").waitFor(); // it never heard that a block had it, so it sends nothing unasked
+  await ann.press("Send again");
   await cluster.mineUntil(async () => assert.match(await row.innerText(), /Final/));
   assert.equal(await baseBalance(shop), 20_00n);
   await ann.seeAmount("Base", "$77.98");

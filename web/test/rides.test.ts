@@ -44,7 +44,12 @@ async function phone(t: TestContext, store: Store = memoryStore()) {
   const world = { nowMs: vectors.time as number, file: vectors.agency_file as string };
   t.mock.method(Date, "now", () => world.nowMs);
   const exitStatus = async () => ({ opened: true, turn: 990n, exitHeight: 0n });
-  const network = { params, ordersOn: true, exitStatus } as unknown as Network;
+  const network = {
+    params,
+    ordersOn: true,
+    exitStatus,
+    tapHeight: async ({ height }: Header) => height,
+  } as unknown as Network;
   const hear = (height: bigint) => new KnownTerms(network, alice.key, store).hear({ height } as Header);
   const office = { file: async () => world.file, rider: () => Promise.reject(new Error("no signal")) };
   const reopen = () => new Rides(network, alice, store, office);

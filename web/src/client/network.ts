@@ -2,7 +2,7 @@
 // and burns is checked here against a header, so that no caller can forget to.
 
 import { type Hash, type Key, max, randomU64, Reader } from "./bytes";
-import { decodeHeader, decodeParams, type Header, type Params } from "./chain";
+import { decodeHeader, decodeParams, finalityDepth, type Header, type Params } from "./chain";
 import { draw } from "./draw";
 import { codeOf, KestrelError, unless } from "./errors";
 import type { FinalBurn as ListedBurn, GetBurnsResponse } from "./gen/kestrel/v1/base_pb";
@@ -24,6 +24,10 @@ import {
 
 /** For calls to the operator, which a wallet can do without. */
 export const briefly = { timeoutMs: 3000 };
+/** An operator that is no more than this behind takes whatever is signed at the tip. */
+const harmlessLag = 16n;
+/** One that is cut off stops confirming before it is this far behind. */
+const longestLag = 1024n;
 /** The most transactions, or burns to ask about, that a follower relays in one call. */
 const itemsPerCall = 64;
 /** The most block times, executions or burns that are kept, of each. */
@@ -99,6 +103,8 @@ export class Network {
   takesRefundKinds = false;
   /** Of the last tip. */
   height = 0n;
+  /** How far below the tip `tapHeight` last was. */
+  operatorLag = 0n;
   readonly #times = new Map<bigint, number>();
   readonly #executions = { positions: new Map<bigint, Execution>(), queueIndexes: new Map<bigint, Execution>() };
   readonly #burns = new Map<bigint, Burn>();
@@ -123,8 +129,20 @@ export class Network {
     return header;
   }
 
+  /**
+   * The height to draw orders and sign taps at. An operator that is cut off from the base chain goes on confirming, but
+   * nothing that is much newer than what it knows. It is asked only while its batches lag. This never throws.
+   */
+  async tapHeight({ height, batchClock }: Header): Promise<bigint> {
+    const isPosting = height <= batchClock + finalityDepth + harmlessLag;
+    const terms = isPosting ? undefined : await this.services.gateway.getTerms({}, { timeoutMs: 1000 }).catch(() => {});
+    const lag = height - (terms?.height ?? height);
+    this.operatorLag = harmlessLag < lag && lag <= longestLag ? lag : 0n;
+    return height - this.operatorLag;
+  }
+
   /** A random order of a tip's height, such as a bill has. */
-  drawOrder({ height }: Header): Order {
+  drawOrder({ height }: Pick<Header, "height">): Order {
     return draw({ height, ordersOn: this.ordersOn, random: randomU64() });
   }
 

@@ -18,7 +18,7 @@ import { isOnBase, largestRefund, lifetime, sign } from "./transactions";
 /** A sequencer's failover is over well within these pauses between tries. */
 const retryPausesMs = [200, 500, 1000];
 /** How long after a press its tries may begin. It goes by the wall clock, since timers stand still while a phone sleeps. */
-export const pressMs = 60_000;
+const pressMs = 60_000;
 
 /** What whoever asks for a request says about it. */
 export interface Intent {
@@ -89,7 +89,7 @@ export class Sender {
       ? { height: tip.height, ordersOn: this.network.ordersOn, opening: 0n }
       : await this.terms.hear(tip);
     const { order, isNew, expiry, sale, checkStillWanted, willSend } = intent;
-    const how = { terms, height: tip.height, burnsFrom: tip.settled.burns, expiry, sale, checkStillWanted, willSend };
+    const how = { terms, height: heard.height, burnsFrom: tip.settled.burns, expiry, sale, checkStillWanted, willSend };
     if (order === undefined) {
       // The turn lets another tab's press get its answer first.
       const buyNew = () => {

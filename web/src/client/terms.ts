@@ -67,8 +67,8 @@ export class KnownTerms {
 
   /** Returns the terms at a tip that has just been read, and remembers them. */
   async hear(tip: Header): Promise<ChainTerms> {
-    const { height } = tip;
     const atMs = Date.now();
+    const height = await this.network.tapHeight(tip);
     const before = this.#saved.get();
     // A reorg can move an opening that has not been passed.
     const isPassed = before?.opening !== undefined && before.opening < before.height;

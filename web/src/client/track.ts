@@ -21,9 +21,12 @@ import {
   termsOf,
 } from "./purchase";
 import { describeExecution, describePayout } from "./receipts";
-import { pressMs, type Sender } from "./send";
+import type { Sender } from "./send";
 import { toText } from "./store";
 import { decodeRequest, isOnBase } from "./transactions";
+
+/** A press that no answer has ended by now is of a program that died. If it is not, she is only offered the same bytes. */
+const leftAfterMs = 20_000;
 
 type Window = NonceWindow & { height: bigint };
 
@@ -79,8 +82,8 @@ export class Tracker {
       const isBase = isOnBase(known.purchase.kind);
       found = await (isBase ? this.#askOfBase(known, tip) : this.#askOfRollup(known, shared, tip));
     }
-    const isDead = is(known.purchase, "sending") && Math.abs(Date.now() - known.timeMs) > 2 * pressMs;
-    if (isDead)
+    const isLeft = !this.sender.isWaitingFor(known) && Math.abs(Date.now() - known.timeMs) > leftAfterMs;
+    if (isLeft && is(known.purchase, "sending"))
       found.events.unshift({ type: "answer", sent: known.purchase.tries.length - 1, code: "outcome_unknown" });
 
     const news = { position: found.position ?? known.position };

@@ -51,7 +51,7 @@ export class Purchases {
     record = outbox.get(record) ?? record;
     if (isSettled(record.purchase) || !outbox.get(record)) return this.describe(record, tip);
     const { expiry, checkStillWanted, willSend } = intent;
-    const height = tip?.height ?? max(this.network.height, terms.guess()!.height);
+    const height = tip?.height ?? max(this.network.height - this.network.operatorLag, terms.guess()!.height);
     const how = { terms: termsOf(purchase), height, forced, expiry, checkStillWanted, willSend };
     return this.#answer(await this.sender.press(order, how, pressedMs), tip);
   }

@@ -153,9 +153,11 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params, isOp
       };
     case "reverted": {
       const place = isOnBase(kind) ? "base account" : "balance";
-      const why = failure ? ` It could not be sent again. ${reason(failure)}` : "";
-      const next = `The base chain undid its block, so it has taken nothing from your ${place}. It still can.${why}${replace}`;
-      return { label: "Reverted", tone: "bad", next };
+      const undone = `The base chain undid its block, so it has not yet been taken from your ${place}.`;
+      const next = failure
+        ? `${undone} It could not be sent again. ${reason(failure)}${replace}`
+        : `${undone} It can still be charged, once, so do not pay another way.`;
+      return { label: "Reverted", tone: failure ? "bad" : "warn", next };
     }
     case "confirmed":
       if (isHeldUp(item, isOperatorAway)) {

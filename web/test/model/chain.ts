@@ -162,6 +162,8 @@ export class Chain {
   /** What the operator has answered, and no block holds. */
   unposted: Op[] = [];
   isOperatorUp = true;
+  /** The last height that the operator has seen, while it confirms and cannot post. */
+  cutOffAt?: bigint;
   /** No block up to this one can be reorged. */
   fixed = 0n;
   #fork = 0n;
@@ -194,7 +196,8 @@ export class Chain {
     const fallback =
       after.queue[after.processed] && after.queue[after.processed]!.height <= overdue ? overdue : undefined;
     if (fallback) after.advance(fallback, height);
-    const ops = this.isOperatorUp ? [...this.unposted.splice(0), { advance: max(0n, height - finalityDepth) }] : [];
+    const isPosting = this.isOperatorUp && this.cutOffAt === undefined;
+    const ops = isPosting ? [...this.unposted.splice(0), { advance: max(0n, height - finalityDepth) }] : [];
     for (const op of ops) after.operate(op, height);
     this.blocks.push({ fork: this.#fork, requests: request && !refusal ? [request] : [], fallback, ops, after });
     this.fixed = max(this.fixed, height - deepestReorg);

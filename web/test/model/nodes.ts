@@ -3,12 +3,12 @@
 import { create } from "@bufbuild/protobuf";
 import { KestrelError } from "../../src/client";
 import { concat, fromHex, type Hash, type Key, max, u32, u64 } from "../../src/client/bytes";
-import { finalityDepth } from "../../src/client/chain";
+import { deepestReorg, finalityDepth } from "../../src/client/chain";
 import { Tier } from "../../src/client/gen/kestrel/v1/common_pb";
 import { OrderState, ReceiptSchema, Stage } from "../../src/client/gen/kestrel/v1/follower_pb";
 import { named } from "../../src/client/keys";
-import { formatOrder, orderOf, parseOrder, tryOf } from "../../src/client/orders";
-
+import { formatOrder, heightOf, orderOf, parseOrder, tryOf } from "../../src/client/orders";
+import { lifetime } from "../../src/client/transactions";
 import { type Chain, chainId, type Ledger, type Run, txOf } from "./chain";
 
 /** The operator covers this payee's fares. */
@@ -140,12 +140,19 @@ export function nodesOf(chain: Chain, hold: (id: Hash) => void) {
       if (tx.forced) throw new KestrelError("wrong_kind");
       if (earlier && (!earlier.failure || earlier.covered)) return { position: earlier.position };
       const ledger = chain.confirmed();
+      const known = chain.cutOffAt;
+      if (known && (heightOf(orderOf(tx.nonce)) > known + finalityDepth || tx.expiry > known + lifetime + deepestReorg))
+        throw new KestrelError("too_early");
       const refusal = ledger.refusal(tx, ledger.batchClock);
       if (refusal === "insufficient_funds") chain.unposted.push({ tx, mode: "void" });
       if (refusal) throw new KestrelError(refusal);
       chain.unposted.push({ tx, mode: tx.to === listed ? "covered" : "pay" });
       hold(tx.id);
       return { position: BigInt(ledger.runs.length) };
+    },
+    async getTerms() {
+      if (!chain.isOperatorUp) throw new KestrelError("unavailable");
+      return { height: chain.cutOffAt ?? chain.height };
     },
     async getConfirmation({ id }: { id: Hash }) {
       const run = runOf(id);
