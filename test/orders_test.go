@@ -220,3 +220,18 @@ func TestADeclinedOrderThatHasBeenClosedUnpaidStopsNothing(t *testing.T) {
 	w.untilClosed(declined)
 	s.check(s.run("pay alice metro 1").Order != declined.Order, "a closed order")
 }
+
+// Each layer has its own window, so only the wallet can see to this.
+func TestAnOrderThatOneDeviceHasPaidIsNotPaidByAnotherOnTheOtherLayer(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach())
+	s := w.shell()
+	onBase := s.run("transfer alice metro 3 --order %s", s.run("order").Order)
+	w.shell().fails(1, "wrong_layer", "pay alice metro 3 --order %s", onBase.Order)
+
+	onRollup := s.run("pay alice metro 2 --order %s --wait=posted", s.run("order").Order)
+	w.shell().fails(1, "wrong_layer", "transfer alice metro 2 --order %s", onRollup.Order)
+	s.run("status %s --wait=final", onRollup.ID)
+	w.laptop().fails(1, "wrong_layer", "transfer alice metro 2 --order %s %s", onRollup.Order, w.baseNodesFlag())
+	w.wantConfirmed(w.alice, startRollup-2_00)
+	w.wantBase(w.alice, startBase-3_00)
+}

@@ -97,6 +97,7 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 			purchase.Expiry = (*protocol.Height)(expiry)
 		}
 		if flags.Changed("order") {
+			purchase.IsBill = protocol.IsBill(strings.TrimSpace(*order))
 			purchase.Order, err = parseOrder(strings.TrimSpace(*order), purchase.Kind)
 			if err != nil {
 				return err

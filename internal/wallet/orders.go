@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -113,4 +114,37 @@ func (w *Wallet) changeRun(account outbox.Account, change func(*outbox.Run)) {
 		change(&run)
 		tx.PutRun(run)
 	})
+}
+
+// checkOtherLayer refuses an order that nodes show as used on the other layer, since payees hand out orders as well as bills. It
+// asks once, and silence stops nothing: no node knows of a request that is on its way, so only a bill is safe on any number of devices.
+func (w *Wallet) checkOtherLayer(ctx context.Context, payer protocol.Key, p *Purchase) error {
+	if !w.terms.fromBase {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(client.WithHedging(ctx), shareOfTime(ctx, 4))
+	defer cancel()
+	isClosedOnBase, _, _ := w.Base.OrderClosed(ctx, payer, *p.Order)
+	if isClosedOnBase && p.Kind.OnRollup() {
+		return WrongLayer.With("the order %v is closed on the base chain, perhaps by a transfer or deposit. If none has paid it, `kestrel pay` takes it as %s", p.Order, p.Order.Bill())
+	}
+	if isClosedOnBase || p.Kind.OnRollup() { // base money that may have been paid hears that from its own layer
+		return nil
+	}
+	var isSaidClosed bool
+	var operator sync.WaitGroup
+	if w.Gate != nil {
+		operator.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, secondOpinionTime)
+			defer cancel()
+			isSaidClosed, _ = w.Gate.OrderClosed(ctx, payer, *p.Order)
+		})
+	}
+	answer := w.orders().Look(ctx, client.OrderQuestion{Payer: payer, Order: *p.Order})[0]
+	operator.Wait()
+	isUnpaid := answer.State == client.OrderForgotten || answer.Paid != nil && answer.Paid.Returned
+	if !isUnpaid && (isSaidClosed || answer.Closed || answer.Paid != nil || answer.Covered != nil) {
+		return WrongLayer.With("the order %v is closed on the rollup, perhaps by its payment; see `kestrel history`. If this is another purchase, take a new order", p.Order)
+	}
+	return nil
 }

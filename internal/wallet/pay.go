@@ -24,6 +24,7 @@ type Purchase struct {
 	Force  bool // a payment or burn goes to the base chain's queue, not to the operator
 
 	Order  *protocol.Order  // it is this order, which is charged at most once. With none it is a new purchase
+	IsBill bool             // the Order is one that only the rollup pays
 	New    bool             // an earlier purchase with no verdict does not stop it
 	Nonce  *protocol.Nonce  // sign just this, whatever the wallet remembers
 	Expiry *protocol.Height // nil: about a day of 2 s blocks ahead
@@ -192,6 +193,11 @@ func (w *Wallet) prepare(ctx context.Context, signer protocol.Signer, p Purchase
 	isQueued := job.State == purchase.Included && job.Kind.OnRollup()
 	if isQueued && w.Base == nil && !handOut {
 		return nil, NoEndpoint.With("the order %v has been forced, so this needs the address of a base node (--base)", job.Order)
+	}
+	if p.Order != nil && !p.IsBill && !job.State.IsAccepted() {
+		if err := w.checkOtherLayer(ctx, account.Payer, &p); err != nil {
+			return nil, &OrderError{Order: *p.Order, Err: err}
+		}
 	}
 	// A forced try that is spent would fail only half an hour later. And a payment that stands in the way may have been lost.
 	if p.Order != nil && (job.Terms != p.terms() || (p.Force || isQueued || job.Payment != nil) && !job.State.IsSettled()) {

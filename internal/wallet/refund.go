@@ -172,7 +172,7 @@ func (r *Refund) pay(ctx context.Context, order protocol.Order, expiry protocol.
 	if order == r.closed && r.mayWait() {
 		return nil, nil, ErrRefundPending
 	}
-	refund := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, Expiry: &expiry}
+	refund := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, IsBill: true, Expiry: &expiry}
 	if _, err := protocol.NewRefund(refund.To, refund.Amount, *r.Sale.Order, order.Try(0), expiry); err == nil && r.terms.hasRefunds {
 		refund.Sale = r.Sale.Order
 	}

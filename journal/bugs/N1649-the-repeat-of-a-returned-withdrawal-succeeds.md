@@ -15,5 +15,5 @@ With no base node, another device got `already_paid`. A `transfer` was told that
 
 ## Ended
 
-Nothing asks about an order on the other layer any more, and a withdrawal pays no bill ([decision 530](../decisions/530-a-purchase-is-its-order.md)). The repeat of a withdrawal looks at its order, which says whom the claim paid.
+A withdrawal pays no bill, and one that went back does not keep base money from taking its order ([decision 530](../decisions/530-a-purchase-is-its-order.md)). The repeat of a withdrawal looks at its order, which says whom the claim paid.
 With no base node another device ends with 4, and not with `already_paid`.

@@ -12,7 +12,7 @@ Thirteen flags on a request steered that, and each guess needed another to corre
 | Go on guessing, and ask the other layer | A request that is on its way is known to no node (N562) |
 | Let the order name its layer | Its 28 bits are all used by refunds, and it would take a new rule |
 | Make every order a bill | `transfer --order $(kestrel order)`, which the manual shows, would stop working |
-| **A purchase is its order, and a bill is an order that only the rollup pays** | A repeat must name its order. Another device can pay an `ord1…` on the other layer, so payees hand out only `bill1…` |
+| **A purchase is its order, and a bill is an order that only the rollup pays** | A repeat must name its order. Two devices can still race with an `ord1…`, so payees hand out only `bill1…` |
 
 ## The design
 
@@ -30,6 +30,7 @@ And a running command still holds a lock, or commands that run side by side woul
 - **A reorg of another device's payment** made a wallet send its own try unasked. The pages' model found it. A payment now says whether it is the wallet's newest try.
 - **Looking before each rerun of a payout** used up a try each time on an empty account, since a look shows the last try as spent. A row that the balance does not cover is no longer sent, unless it may have been paid.
 - **Asking followers for an office's refund** paid one twice when they all hid it and no office was named; an existing test showed that. `GetOrder` with no payer now lists the keys with that number, and a base node vouches for it.
+- **Asking the other layer nothing at all** had three old failing cases charge twice with no race, since programs hand out what `kestrel order` prints. So a command that names an `ord1…` asks once, in 35 lines, and is refused if that layer shows it closed. It holds nothing for silence, and a bill asks nobody.
 
 ## What it costs
 
