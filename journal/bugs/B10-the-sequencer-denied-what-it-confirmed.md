@@ -129,3 +129,7 @@ Every power cut would void every ticket, so it was undone. A gateway that asked 
 
 An internal review found a cost of that file. If the base chain goes back to before a loss that a gateway has heard of, it takes the next, lower one for no news, and a restart no longer frees it. That is [N1520](N1520-a-gateway-was-stuck-after-the-base-chain-went-back.md).
 The file at first left out that a restore had been noticed. The restored log soon outgrew it, so after a restart the gateway confirmed a fare at a second gate. It now keeps that too.
+
+## On version 5
+
+It stays open below version 5. From there on, it is P7's one exception, which no sequencer can avoid. `TestLostDisksCostOnePassageForEachConfirmationInNoBlockAndNoTicket` tests its bound.

@@ -28,3 +28,7 @@ A rebase no longer undoes a decline by its own choice. It keeps it ahead of any 
 ## Tests
 
 `TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn`, `TestARebaseOverturnsNoVerdictForAnEntryThatStillWaits`, `TestADeclineOutlivesARebaseThatPutsATopUpFirst`, and the marked `TestTheQueueDoesNotPayATryWhoseDeclineARebaseUndid`.
+
+## On version 5
+
+It stays open below version 5. From there on, the refusal is a void, which no top-up undoes (`TestACutOffLeaderConfirmsOnlyWhatTheFloatGuarantees`).

@@ -30,3 +30,7 @@ The protocol's vectors had other outcomes from block 67 on, so no chain that exi
 ## Tests
 
 `TestLaterRidesDoNotCloseAFareThatAnOfflineGateHolds`, marked.
+
+## On version 5
+
+It stays open below version 5. From there on, the tap that would close the fare waits (`TestARiderWaitsRatherThanForgetATicketAtAGateWithNoSignal`). Decision 513 has the two kinds of sender who are excepted.

@@ -24,3 +24,7 @@ But wallets, the released ones too, go by the height, and one then paid twice ([
 
 `TestAnOperatorComesBackThoughNoCopyIsLeftOfWhatItMissed`, with real processes.
 `TestAConfirmationOutlivesAnOutageThatIsLongerThanItsLife` is marked.
+
+## On version 5
+
+It stays open below version 5. From there on, a tap expires by the batch clock, and its batch is posted as it was sealed (`TestALateBatchFindsNoTapExpired`).

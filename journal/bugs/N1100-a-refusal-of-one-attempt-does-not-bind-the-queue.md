@@ -38,3 +38,7 @@ Seed 52002553 fails for a leader that had missed 13 blocks, where the simulation
 
 `TestARequestThatWaitsInTheQueueIsNotRefused`, `TestALeaderThatIsCutOffGivesNoRefusalThatTheQueueCouldOverturn`, `TestALeaderThatHasNotReadTheQueueGivesOnlyRefusalsThatBindIt` and `TestNobodyIsToldOfARefusalThatMayNotLast`.
 The simulation excuses no charge of a request that was refused while it was queued. `TestATryThatWasRefusedForItsPayeeCannotBeForcedLater` is marked.
+
+## On version 5
+
+It stays open below version 5. From there on, the queue takes no tap, and every such refusal is a void (`TestOnVersion5AFareOpensOneGateAndARefusalIsNeverCharged`).

@@ -37,3 +37,7 @@ Decision 411 has it.
 `TestAfterASeriesOfReorgsTapsWaitJustAsLongAsOneCouldBeDropped`, in `internal/sequencer`.
 `TestTapsAreConfirmedWithin30SecondsOfASeriesOfReorgs` asks for the promised 30 s, and `TestNoTapThatPassesAHoldIsDroppedByAReorg` that this is safe.
 `TestMoneyThatAReorgCouldTakeBackIsSpentWithin30Seconds` is marked.
+
+## On version 5
+
+It stays open below version 5. From there on, a guaranteed tap never waits, and any other only if its money or order may differ in another order of events (`TestAfterAnOutageOnlyThoseWaitWhoseVerdictAnOrderOfEventsChanges`, decision 514).

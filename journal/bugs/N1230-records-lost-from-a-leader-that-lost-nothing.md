@@ -33,3 +33,7 @@ And a note that has gone back with its disk hides a real loss, as D3's run shows
 ## Test
 
 `TestALeaderThatKeptItsDiskBreaksNoPromise`, in `lab/promisecheck`, is expected to fail.
+
+## On version 5
+
+It stays open below version 5. From there on, nothing says `records_lost`.

@@ -27,3 +27,7 @@ A review of a cluster's record found promises 15, 54, 72 and 80 broken in this w
 ## Tests
 
 `TestAConfirmationOutlivesAFallbackThatRunsAQueuedWithdrawal`, marked, queues the withdrawal after the confirmation, and `TestAConfirmationOutlivesAFallbackThatRunsAnEarlierWithdrawal` before it.
+
+## On version 5
+
+It stays open below version 5. From there on, a guaranteed payment is paid by the float (`TestEveryGuaranteedFareIsPaidThoughAllRidersQueueTheirMoney`). For other payees it is a limit that no sequencer can avoid, stated in section 14.3 of the protocol. `TestACutOffLeaderConfirmsOnlyWhatTheFloatGuarantees` tests its bound.

@@ -15,3 +15,7 @@ Open. It is what [N1360](N1360-a-doubted-ticket-rides-at-risk-after-lost-disks.m
 400 blocks later her next try still had no verdict. It was undone. Putting the orders in snapshots would change their format, and was not tried.
 
 **Tests.** `TestALaterTryOfADoubtedOrderOpensNoSecondGate` and `TestADoubtedOrderOutlastsASnapshot` are marked.
+
+## On version 5
+
+It stays open below version 5. From there on, there is no doubt, and gates are without verdicts for 41 blocks. What remains is B10's exception.

@@ -11,3 +11,7 @@ Open.
 **What was tried.** To keep the refusal is the attempt that [N314](N314-a-late-copy-gets-another-reason.md) describes. It told `insufficient_funds` of a fare that the queue had paid, and was undone.
 
 **Test.** `TestADeclinedAttemptStaysSoOnceAnothersPaymentIsFinal` is marked.
+
+## On version 5
+
+It stays open below version 5. From there on, the refusal is a void, so no other attempt can pay the same bytes.

@@ -13,3 +13,7 @@ Narrowed.
 **What is left.** A provisional drop may yet be charged, so it is not called declined. A plain fare that she can now pay should be admitted. That changes what replicas compute, and was not tried.
 
 **Tests.** `TestATryThatFailedInTheQueueIsNotCalledUsed`. `TestAPlainFareThatFailedInTheQueueIsNotCalledUsed` is marked.
+
+## On version 5
+
+It stays open below version 5. From there on, a forced request has other bytes than any ticket, and the sequencer keeps no book of drops.

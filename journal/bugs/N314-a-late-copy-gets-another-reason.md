@@ -55,3 +55,7 @@ for which the first reason would be a wrong answer ([N1100](N1100-a-refusal-of-o
 
 We then had a refusal keep its reason once its nonce is used, unless the machine holds the payment. The marked test of that case passed, and so did the tests of lasting refusals.
 But a fare that the queue had paid, and that was final, was then told `insufficient_funds`, so she would pay again. It was undone, and `TestARefusalLosesItsReasonOnceTheQueuesPaymentIsFinal` keeps the history.
+
+## On version 5
+
+It stays open below version 5. From there on, no refusal is kept in memory, so no flood changes one. A copy hears the reason while that holds, and `declined` otherwise.

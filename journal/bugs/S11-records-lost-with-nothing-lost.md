@@ -37,3 +37,7 @@ But a stand-in on snapshots of the volumes knows of no loss, and does admit olde
 ## Tests
 
 `TestAPlainFareThatIsLeftOutInDoubtIsReportedAsDropped` and `TestAFollowerThatTrailsGivesNoOldBalance`. `TestAThiefsBatchIsNotTakenForLostRecords` and `TestAFareThatIsLeftOutBeforeTheUpgradeIsReportedAsDropped` are marked.
+
+## On version 5
+
+It stays open below version 5. From there on, nothing says `records_lost`, and an unused ticket works (`TestOnVersion5AnUnusedTicketWorksAfterLostDisks`).
