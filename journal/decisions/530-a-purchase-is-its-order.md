@@ -28,6 +28,7 @@ And a running command still holds a lock, or commands that run side by side woul
 
 - **A follower's word that an order is paid** was first taken like any other. A liar could then have kept a forced payment from being signed. It now counts only once the operator or a base node has said that the order is closed.
 - **A reorg of another device's payment** made a wallet send its own try unasked. The pages' model found it. A payment now says whether it is the wallet's newest try.
+- **A confirmed purchase always sent its newest try again,** even a forced one that had expired, so it could never be forced. Seed 271 of 300 found that.
 - **Looking before each rerun of a payout** used up a try each time on an empty account, since a look shows the last try as spent. A row that the balance does not cover is no longer sent, unless it may have been paid.
 - **Asking followers for an office's refund** paid one twice when they all hid it and no office was named; an existing test showed that. `GetOrder` with no payer now lists the keys with that number, and a base node vouches for it.
 - **Asking the other layer nothing at all** had three old failing cases charge twice with no race, since programs hand out what `kestrel order` prints. So a command that names an `ord1…` asks once, in 35 lines, and is refused if that layer shows it closed. It holds nothing for silence, and a bill asks nobody.

@@ -90,7 +90,7 @@ func (p *Purchase) canResend(e Event) bool {
 	if len(p.Tries) == 0 || e.Terms != p.Terms || e.Forced != p.Newest().Forced {
 		return false
 	}
-	if p.State == Confirmed {
+	if p.State == Confirmed && !e.Forced { // the operator confirms it again, however old it is
 		return true
 	}
 	// Whoever asks for another ticket has had the last one refused, which the wallet did not hear.

@@ -111,6 +111,10 @@ var stories = []struct {
 	{"bytes of a kind that the queue no longer takes are signed anew", fare, []line{
 		{forced(press(fare)), Sending, Sign}, {answer(0, protocol.WrongKind), Refused, Rest}, {forced(press(fare)), Sending, Sign},
 	}},
+	{"a confirmation does not keep a forced try that is spent", fare, []line{
+		{press(fare), Sending, Sign}, {answer(0, ""), Confirmed, Rest}, {forced(press(fare)), Confirmed, Sign},
+		{answer(1, protocol.Expired), Confirmed, Rest}, {forced(press(fare)), Confirmed, Sign},
+	}},
 	{"another device has paid the bill", fare, []line{
 		{press(fare), Sending, Sign}, {answer(0, protocol.NonceUsed), Closed, Look}, {open(105, 0, 0), Closed, Rest}, {paid(Payment{Terms: fare}), Posted, Rest},
 	}},

@@ -155,7 +155,7 @@ function press(p: Purchase, event: EventOf<"press">): Action {
 /** Whether the newest try will do for a press. An order has few tries, so none is signed without need. */
 function canResend(p: Purchase, { terms, forced, handOut, height }: EventOf<"press">): boolean {
   if (p.tries.length === 0 || !hasTerms(terms, p) || Boolean(forced) !== Boolean(newest(p).forced)) return false;
-  if (is(p, "confirmed")) return true;
+  if (is(p, "confirmed") && !forced) return true; // the operator confirms it again, however old it is
   // Whoever asks for another ticket has had the last one refused, which the wallet did not hear.
   return !handOut && !is(p, "lapsed") && newest(p).try >= p.next && newest(p).expiry >= height;
 }
