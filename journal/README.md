@@ -274,6 +274,12 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [570](decisions/570-joining-on-a-fresh-entry.md) | How does a member rejoin while another is dead, with no trust in any disk or clock? |
 | [571](decisions/571-a-lost-site-and-then-a-crash.md) | Can a lost site and then a crash be survived with no person? |
 | [572](decisions/572-which-releases-run-together.md) | Which releases may run together, and what is left of levels? |
+| [510](decisions/510-what-does-the-sequencer-do-after-an-outage.md) | What does the sequencer do after an outage? |
+| [511](decisions/511-where-is-a-verdict-made.md) | Where is a verdict made? |
+| [512](decisions/512-how-much-may-the-float-promise.md) | How much may the float promise? |
+| [513](decisions/513-who-waits-for-a-gap.md) | Who waits for a gap? |
+| [514](decisions/514-which-taps-wait-after-an-outage.md) | Which taps wait after an outage? |
+| [515](decisions/515-when-does-the-new-sequencer-take-over.md) | When does the new sequencer take over? |
 
 ## Incidents
 

@@ -71,7 +71,7 @@ func TestEveryVerdictIsTrueInRandomHistories(t *testing.T) {
 }
 
 func playHistory(t *testing.T, seed uint64) *model {
-	float := []protocol.Amount{40 * fare, 4000 * fare}[seed%2]
+	float := []protocol.Amount{6 * fare, 4000 * fare}[seed%2]
 	w := newWorld(t, worldConfig{riders: 10, unopened: 2, balance: 12 * fare, float: float, seed: seed})
 	w.config.StepEntries = 3
 	w.config.CheckpointAfter = []uint64{0, 5}[seed/2%2]
@@ -155,7 +155,9 @@ func (m *model) trouble(mayLoseRecords bool) {
 		m.deaf = false
 		m.mute = false
 	}()
-	switch kind := m.random.IntN(10); {
+	switch kind := m.random.IntN(14); {
+	case kind >= 11 && !mayLoseRecords:
+		m.raceAFallback()
 	case kind < 2:
 		m.deaf = true
 		m.live(m.blocks(20, 260))
@@ -175,10 +177,20 @@ func (m *model) trouble(mayLoseRecords bool) {
 			m.mute = m.chance(2)
 			m.live(m.blocks(1, 35))
 		}
-	case kind < 8:
+	case kind < 8, kind == 10:
+		m.mute = m.chance(2)
+		m.live(m.blocks(0, 6))
 		m.appoint()
-	case mayLoseRecords && kind < 9:
+		m.mute = false
+		m.live(m.blocks(1, 8))
+		m.reviveBatches()
+	case mayLoseRecords && kind != 9:
+		m.mute = true
+		m.live(m.blocks(0, 12))
 		m.loseDisks()
+		m.mute = false
+		m.live(m.blocks(1, 20))
+		m.reviveBatches()
 	case mayLoseRecords:
 		m.steal()
 	}
@@ -195,6 +207,64 @@ func (m *model) randomReorg() {
 	m.reorgs = append(m.reorgs, m.height())
 	m.reorg(r)
 	m.round()
+}
+
+// raceAFallback has riders pay and then exit, and ends an outage so that one reorg decides which goes first. Before that reorg, all spend what they have.
+func (m *model) raceAFallback() {
+	for _, rider := range m.riders {
+		m.deposit(rider, 4*fare)
+	}
+	m.live(66)
+	m.mute = true
+	for range 5 {
+		payer := m.rider()
+		m.buy(payer, protocol.Request{Kind: protocol.KindPay, To: m.rider().Key(), Amount: fare})
+		m.buy(payer, protocol.Request{Kind: protocol.KindPay, To: agency.Key(), Amount: 2 * fare})
+		_ = m.exit(payer)
+	}
+	m.live(m.blocks(134, 148))
+	m.mute = false
+	m.round()
+	m.live(2)
+	for _, rider := range m.riders {
+		if account, err := m.leader.machine.Account(new(rider.Key())); err == nil && account.Balance > 0 {
+			m.buy(rider, protocol.Request{Kind: protocol.KindPay, To: kiosk.Key(), Amount: account.Balance})
+		}
+	}
+	m.resendAll()
+	m.reorgs = append(m.reorgs, m.height())
+	depth := m.blocks(2, 12)
+	m.reorg(chain.Reorg{Depth: depth, Growth: protocol.MaxReorgGrowth, Orphans: chain.Drop, Inject: m.rivalBatches(depth * m.blocks(0, 1))})
+	m.live(100)
+}
+
+// resendAll shows each recent ticket at its first gate again, and at another.
+func (m *model) resendAll() {
+	for _, p := range m.purchases[max(0, len(m.purchases)-100):] {
+		if len(p.attempts) > 0 {
+			m.send(p, 1+m.random.Uint64N(1<<60))
+			m.send(p, p.attempts[0])
+		}
+		m.send(p, 0)
+	}
+}
+
+// rivalBatches returns the oldest line that was ever sent of those that follow the inbox's latest batch, so many blocks ago.
+func (m *model) rivalBatches(depth protocol.Height) (line []*protocol.Tx) {
+	for parent := m.chain.Block(m.height() - depth).Inbox.Batch; len(m.everSent[parent]) > 0; parent = line[len(line)-1].BatchRef() {
+		line = append(line, m.everSent[parent][0])
+	}
+	return line
+}
+
+// reviveBatches has a reorg mine those that the sequencer has lost or sealed again, if it reaches so far.
+func (m *model) reviveBatches() {
+	m.resendAll()
+	depth := m.blocks(8, 40)
+	m.reorgs = append(m.reorgs, m.height())
+	m.reorg(chain.Reorg{Depth: depth, Orphans: chain.Drop, Inject: m.rivalBatches(depth)})
+	m.round()
+	m.resendAll()
 }
 
 func (m *model) appoint() {

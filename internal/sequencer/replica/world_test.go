@@ -62,7 +62,8 @@ type world struct {
 
 	chain      *basetest.Chain
 	endedForks []client.EndedFork
-	receipts   map[protocol.Hash][]rollup.Receipt // in fixed blocks
+	everSent   map[protocol.BatchRef][]*protocol.Tx // by their parents. Anyone may have kept a batch, though it never arrived
+	receipts   map[protocol.Hash][]rollup.Receipt   // in fixed blocks
 
 	leader   *leader
 	twin     *machine.Machine // may be nil
@@ -75,6 +76,7 @@ type world struct {
 
 func newWorld(t testing.TB, cfg worldConfig) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(cfg.seed, 5)), keys: []protocol.Signer{operator}, receipts: map[protocol.Hash][]rollup.Receipt{}}
+	w.everSent = map[protocol.BatchRef][]*protocol.Tx{}
 	g := &protocol.Genesis{Owner: owner.Key(), Params: protocol.Params{
 		Sequencer: operator.Key(), BlockTime: protocol.DefaultBlockTime, Deadline: max(cfg.deadline, protocol.MinDeadline),
 		Space: protocol.DefaultSpace, Depths: protocol.StandardDepths, Fees: protocol.Fees{GapBond: 1_00},
@@ -388,6 +390,11 @@ func (w *world) CheckpointWithoutQueue(_ context.Context, accept func(client.Agr
 
 func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result) {
 	for _, encoded := range txs {
+		tx, err := protocol.DecodeTx(w.genesis.Chain, encoded)
+		w.must(err)
+		if sent := w.everSent[tx.Batch.Parent]; !slices.ContainsFunc(sent, func(old *protocol.Tx) bool { return old.ID == tx.ID }) {
+			w.everSent[tx.Batch.Parent] = append(sent, tx)
+		}
 		result := client.Result{Err: protocol.Unavailable}
 		if !w.deaf && !w.mute {
 			result.Err = w.submit(encoded)
