@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -177,4 +178,17 @@ func TestAKeyFileFromBeforeAddressesStillOpens(t *testing.T) {
 	if err != nil || got != private {
 		t.Errorf("got %x, %v", got, err)
 	}
+}
+
+func TestACoveredSaleIsShownAsSuchAndNeverRefunded(t *testing.T) {
+	payee := devkeys.Numbered(1).Key()
+	receipt := &kestrelv1.Receipt{
+		Kind: "pay", From: devkeys.Numbered(0).Key().String(), To: payee.String(), Amount: 275,
+		Stage: kestrelv1.Stage_STAGE_POSTED, Failure: string(protocol.InsufficientFunds), Covered: true,
+	}
+	sale := fromReceipt(receipt, 0).advise()
+	if !sale.Covered || sale.Amount != 275 || sale.Err() != nil {
+		t.Errorf("got %+v", sale)
+	}
+	wantCode(t, CheckSale(sale, payee), NoEffect)
 }

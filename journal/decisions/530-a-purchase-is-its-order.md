@@ -43,4 +43,6 @@ A row that is paid by hand in base money, or on the other layer, is seen only by
 `lab/wallettest` runs the real rules in memory, on versions 4 and 5. The models in `internal/wallet/send` and `internal/payout` lose requests and answers, crash before and after each write, put back old wallets, and use two devices,
 with reorgs and an operator that is dead, denies what it charges, or confirms what it forgets. They judge each lasting state against the chain. The operator and follower there are stand-ins; `test/purchases_test.go` has one real case of each fault.
 
-Without tests, `wallet` and `payout` went from 9,115 lines to 8,603.
+Of six bugs that were planted, the models' usual 24 seeds caught four. One more showed that nothing checked when a payment is called final, which they now do. The last, the put-back of another device's payment, is caught only by the transcripts.
+
+Without tests, `wallet` and `payout` went from 9,115 lines to 8,648. That is far from the third that was hoped for: 3,438 lines went and 2,971 came, most of them for the store, the step and the batched sending. `status ID` still weighs each party's report by itself, since it has no order to ask about.

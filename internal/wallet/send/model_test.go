@@ -114,6 +114,9 @@ func (m *model) sign(r *outbox.Record) []byte {
 // hear notes what a record promises, to be judged against the chain as it ends.
 func (m *model) hear(r outbox.Record) {
 	m.reached[r.State] = true
+	if r.State.IsSettled() && r.Payment != nil && r.Payment.Height > m.Tip().Settled.Height {
+		m.Errorf("%d is called %s before its block is final", r.Order.Number(), r.State)
+	}
 	m.told = append(m.told, func(runs []wallettest.Run) {
 		has := func(wanted func(run wallettest.Run, terms purchase.Terms) bool) bool {
 			return slices.ContainsFunc(runs, func(run wallettest.Run) bool {
@@ -243,11 +246,13 @@ func (m *model) wantAtMostOneCharge(runs []wallettest.Run) (charges int) {
 
 func TestTwoDevicesTellTheTruthThroughAnyFaults(t *testing.T) {
 	reached := map[purchase.State]bool{}
+	var ran uint64
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				m := newModel(t, seed)
 				m.reached = reached
+				ran++
 				for range 80 {
 					m.act()
 				}
@@ -255,8 +260,9 @@ func TestTwoDevicesTellTheTruthThroughAnyFaults(t *testing.T) {
 			})
 		})
 	}
-	if len(reached) > 0 && !t.Failed() {
-		t.Log(reached)
+	rare := []purchase.State{purchase.Reverted, purchase.Closed, purchase.Lapsed, purchase.Taken, purchase.Forgotten}
+	if missed := slices.DeleteFunc(rare, func(state purchase.State) bool { return reached[state] }); ran == *seeds && len(missed) > 0 {
+		t.Errorf("no history reached %v", missed)
 	}
 }
 
@@ -301,4 +307,22 @@ func TestRetriesOnAnEmptyAccountUseUpNoOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAConfirmationThatSheOverdrawsThroughTheQueueIsCovered(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newModel(t, 1)
+		fare := m.newBill(protocol.KindPay, 2_75)
+		m.run(m.devices[0], fare, &purchase.Event{Expiry: protocol.DefaultLifetime}, wallettest.Faults{})
+		m.Operator = wallettest.Dead
+		m.run(m.devices[1], m.newBill(protocol.KindBurn, wallettest.Start), &purchase.Event{Forced: true, Expiry: protocol.DefaultLifetime}, wallettest.Faults{})
+		m.Wait(protocol.MinDeadline + 1)
+		m.Operator = wallettest.Honest
+		m.finish()
+		for _, device := range m.devices {
+			if state := m.run(device, fare, nil, wallettest.Faults{}); state != purchase.Covered {
+				t.Errorf("it is %s", state)
+			}
+		}
+	})
 }
