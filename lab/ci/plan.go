@@ -50,7 +50,7 @@ var rules = append(racedRules(), []rule{
 	// These are large cases, whose packages have small ones under the race detector.
 	{pattern: `internal/(office|follower|sequencer|base/machine) Test\w*(AtEveryHeight|AProvisionalCore|WhereverThePowerFails|Millions|AFlood|FullLanes|MemoryDoesNotGrow)\w*`, traits: plain},
 	{pattern: `lab/(planted|scenario) \w+`, traits: plain},
-	{pattern: `internal/sequencer/(machine|replica) Test(AHoldAgainst|EveryVerdictIsTrue|EveryGuaranteedFare)\w+`, traits: plain | timeless},
+	{pattern: `internal/sequencer/(machine|replica) Test(AHoldAgainst|EveryVerdictIsTrue|EveryGuaranteedFare|ALargeChain)\w+`, traits: plain | timeless},
 
 	// These measure time or memory, which the race detector would distort.
 	{pattern: `test TestThreeTimesCapacityIsShed`, traits: plain | quiet},

@@ -12,6 +12,28 @@ import (
 
 const parties = 3
 
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+// raceGenesis has the parties, and then the float.
+func raceGenesis(t *testing.T) *account.Genesis {
+	g := &protocol.Genesis{Owner: protocol.NewSigner([32]byte{8}).Key(), Params: protocol.Params{
+		Sequencer: protocol.NewSigner([32]byte{9}).Key(), BlockTime: protocol.DefaultBlockTime, Deadline: protocol.MinDeadline,
+		Space: protocol.DefaultSpace, Depths: protocol.StandardDepths,
+	}}
+	for i := range parties {
+		g.Keys = append(g.Keys, protocol.NewSigner([32]byte{byte(i)}).Key())
+		g.BaseBalances = append(g.BaseBalances, 0)
+		g.Balances = append(g.Balances, protocol.Amount(1+3*i))
+	}
+	g.StartOnVersion5(100)
+	g.Seal()
+	genesis, err := account.IndexGenesis(g)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return genesis
+}
+
 // race is some operations, among which are the advances that put each entry last, and the entries.
 type race struct {
 	ops     []protocol.Op
@@ -45,7 +67,7 @@ func drawRace(random *rand.Rand, keys []protocol.Key) (r race) {
 		}
 		switch random.IntN(4) {
 		case 0:
-			request = protocol.Request{Kind: protocol.KindExit, From: keys[from], To: keys[from]}
+			request = protocol.Request{Kind: protocol.KindExit, From: keys[from], To: keys[from], Expiry: protocol.ExitLifetime}
 		case 1:
 			request = protocol.Request{Kind: protocol.KindDeposit, From: keys[from], To: keys[to], Amount: 3}
 		default:
@@ -90,26 +112,12 @@ func (r *race) run(start *rollup.State, through protocol.Height, leads []protoco
 
 // Whichever order the chain has now, a tap that the hold lets through has the same verdict in every order. And few wait for nothing.
 func TestAHoldAgainstEveryOrderOfEvents(t *testing.T) {
-	g := &protocol.Genesis{Owner: protocol.NewSigner([32]byte{8}).Key(), Params: protocol.Params{
-		Sequencer: protocol.NewSigner([32]byte{9}).Key(), BlockTime: protocol.DefaultBlockTime, Deadline: protocol.MinDeadline,
-		Space: protocol.DefaultSpace, Depths: protocol.StandardDepths,
-	}}
-	for i := range parties {
-		g.Keys = append(g.Keys, protocol.NewSigner([32]byte{byte(i)}).Key())
-		g.BaseBalances = append(g.BaseBalances, 0)
-		g.Balances = append(g.Balances, protocol.Amount(1+3*i))
-	}
-	g.StartOnVersion5(100)
-	g.Seal()
-	genesis, err := account.IndexGenesis(g)
-	if err != nil {
-		t.Fatal(err)
-	}
+	genesis := raceGenesis(t)
 	start := rollup.New(genesis)
-	random := rand.New(rand.NewPCG(1, 2))
+	random := newRandom()
 	var orders, safe, needless int
 	for range 8000 {
-		r := drawRace(random, g.Keys)
+		r := drawRace(random, genesis.Keys)
 		through := protocol.Height(len(r.entries)).Minus(protocol.Height(random.IntN(2)))
 		var outcomes []*Machine
 		r.leads(through, nil, func(leads []protocol.Height) { outcomes = append(outcomes, r.run(start, through, leads)) })
@@ -121,7 +129,7 @@ func TestAHoldAgainstEveryOrderOfEvents(t *testing.T) {
 			}
 			for _, m := range outcomes {
 				for amount := protocol.Amount(1); amount <= m.state.Balance(sender); amount++ {
-					waits := m.hold.contestsMoney(m.state, &protocol.Request{Kind: protocol.KindPay, From: g.Keys[sender], Amount: amount})
+					waits := m.hold.contestsMoney(m.state, &protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[sender], Amount: amount})
 					if amount > least && !waits {
 						t.Fatalf("account %d may have only %d, and is let pay %d, after %+v", sender, least, amount, r)
 					}
@@ -130,7 +138,7 @@ func TestAHoldAgainstEveryOrderOfEvents(t *testing.T) {
 				}
 				for nonce := protocol.NewOrder(0, 0).Try(0); nonce < protocol.NewOrder(0, 6).Try(0); nonce += 1 + 29*protocol.Nonce(nonce.Try()/2) {
 					differs := m.state.CheckNonce(sender, nonce) != outcomes[0].state.CheckNonce(sender, nonce)
-					if differs && !m.hold.contestsOrder(&protocol.Request{From: g.Keys[sender], Nonce: nonce}) {
+					if differs && !m.hold.contestsOrder(&protocol.Request{From: genesis.Keys[sender], Nonce: nonce}) {
 						t.Fatalf("nonce %x of account %d depends on the order, after %+v", nonce, sender, r)
 					}
 				}

@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
+	"github.com/kestrel-transit/kestrel/lab/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -206,6 +210,60 @@ func TestALateBatchFindsNoTapExpired(t *testing.T) {
 	w.restart(w.snapshot())
 	w.run(110)
 	w.wantPaid(brief)
+}
+
+// A backlog that takes over 256 blocks to post has the chain move the batch clock under it.
+func TestTheFloatPaysAFareThatTheCapOnLateBatchesExpires(t *testing.T) {
+	w := newRunningWorld(t, worldConfig{riders: 1, balance: 10 * fare, float: 10 * fare})
+	w.mute = true
+	w.run(270)
+	brief := w.wantGuaranteed(w.sign(w.riders[0], protocol.Request{Kind: protocol.KindPay, To: agency.Key(), Amount: fare, Expiry: w.height()}), true)
+	w.mute = false
+	w.slow = true
+	w.run(280)
+	w.restart(w.snapshot())
+	w.slow = false
+	w.run(70)
+	if w.wantPaid(brief) != 1 || w.payouts(&brief)[0].Failure != protocol.Expired {
+		t.Errorf("it ran as %+v", w.payouts(&brief))
+	}
+}
+
+func TestAReplicaThatLacksAnOldKeyRefusesNoAttempt(t *testing.T) {
+	w := newRunningWorld(t, worldConfig{riders: 1, balance: 10 * fare})
+	ticket := w.payment(w.riders[0], agency, fare)
+	w.want(w.admit(ticket, 1), machine.Confirmed, "")
+	next := signerOf(1000)
+	w.keys = append(w.keys, next)
+	w.must(w.submit(protocol.NewAppointment(w.genesis.Chain, owner, 2, next.Key(), owner.Key()).Encoded))
+	w.run(3)
+	w.want(w.admit(ticket, 1), machine.Confirmed, "")
+	w.want(w.admit(ticket, 2), machine.Refused, protocol.AlreadyUsed)
+
+	w.keys = []protocol.Signer{next}
+	w.restart(w.snapshot())
+	w.run(1)
+	w.want(w.admit(ticket, 1), machine.Retry, protocol.OutcomeUnknown)
+	w.run(70)
+	w.want(w.admit(ticket, 1), machine.LookUp, protocol.OutcomeUnknown)
+}
+
+func TestALeaderHaltsIfTheChainHasLostWhatItSawFinal(t *testing.T) {
+	w := newRunningWorld(t, worldConfig{riders: 1, balance: 10 * fare})
+	w.deposit(w.riders[0], 1)
+	w.run(140)
+	snapshot := w.snapshot()
+	w.chain = basetest.NewChain(w.genesis, parallel.Serial)
+	w.mine(220)
+	w.restart(snapshot)
+	var cause error
+	w.leader.halt = func(err error) { cause = err }
+	w.leader.hear(client.Event{Block: w.chain.Block(w.height())})
+	w.must(w.leader.ask(t.Context()))
+	if err := w.leader.rounds(t.Context(), 1); err == nil || !errors.Is(cause, ErrHalted) {
+		t.Errorf("its round ended with %v, and it halted with %v", err, cause)
+	}
+	w.want(w.collect(w.payment(w.riders[0], agency, fare)), machine.Retry, protocol.Unavailable)
 }
 
 func TestAForgeryFromAStolenGatewayPaysNobodyAndHaltsNoReplica(t *testing.T) {

@@ -59,6 +59,7 @@ type world struct {
 	keys    []protocol.Signer // in the sequencer's file
 	riders  []protocol.Signer
 	config  Config
+	keep    blob.Keeper
 
 	chain      *basetest.Chain
 	endedForks []client.EndedFork
@@ -70,12 +71,14 @@ type world struct {
 	endRound context.CancelFunc
 	deaf     bool // the leader hears nothing of the chain
 	mute     bool // nothing that it posts arrives
+	slow     bool // only the inbox's next batch does
 	wentBack bool
 	failIn   int // the command after so many more is committed, and its answer lost. 0 for none
 }
 
 func newWorld(t testing.TB, cfg worldConfig) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(cfg.seed, 5)), keys: []protocol.Signer{operator}, receipts: map[protocol.Hash][]rollup.Receipt{}}
+	w.keep = blob.InMemory
 	w.everSent = map[protocol.BatchRef][]*protocol.Tx{}
 	g := &protocol.Genesis{Owner: owner.Key(), Params: protocol.Params{
 		Sequencer: operator.Key(), BlockTime: protocol.DefaultBlockTime, Deadline: max(cfg.deadline, protocol.MinDeadline),
@@ -127,7 +130,7 @@ func (w *world) machineConfig() machine.Config {
 		Genesis: w.genesis,
 		Keyring: func() []protocol.Signer { return w.keys },
 		Cores:   parallel.Serial,
-		Keep:    blob.InMemory,
+		Keep:    func(data []byte) blob.Blob { return w.keep(data) },
 		Audit:   machine.AuditAtOnce(parallel.Serial, func(_ protocol.Commitment, err error) { w.must(err) }),
 	}
 }
@@ -223,7 +226,7 @@ func (w *world) round() {
 		case errors.Is(err, errLostAnswer):
 			w.restart(w.snapshot())
 			return
-		case err != nil && (w.deaf || w.mute):
+		case err != nil && (w.deaf || w.mute || w.slow):
 			return
 		default:
 			w.must(err)
@@ -396,7 +399,7 @@ func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result)
 			w.everSent[tx.Batch.Parent] = append(sent, tx)
 		}
 		result := client.Result{Err: protocol.Unavailable}
-		if !w.deaf && !w.mute {
+		if !w.deaf && !w.mute && (!w.slow || tx.Batch.Parent == w.chain.Tip().Inbox.Batch) {
 			result.Err = w.submit(encoded)
 		}
 		results = append(results, result)
