@@ -222,7 +222,8 @@ func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
 	case protocol.InsufficientFunds:
 		return !c.alwaysSolvent(solvency{slot: r.From, base: deposit})
 	case protocol.Declined:
-		return h.Nonce(row).IsTry() && c.couldBe(row, protocol.InsufficientFunds)
+		voidedForItsPayee := h.Version5() && c.couldBe(row, protocol.UnknownPayee)
+		return h.Nonce(row).IsTry() && (voidedForItsPayee || c.couldBe(row, protocol.InsufficientFunds))
 	case protocol.NonceUsed: // the window can slide past a nonce only if many come after it
 		mayBeClosed := len(h.sentBy(r.From, deposit))-int(h.counts[row]) > protocol.MaxGaps || h.DrawsLate(row) // or its account opened after it was drawn
 		return mayBeClosed && h.Outcomes[row].Effect != Applied
