@@ -4,11 +4,12 @@ from collections import Counter
 from itertools import accumulate
 from math import inf
 
+import guarantees
 import orders
 import passages
 import reads
 from model import FINALITY, is_try
-from record import ADMITS, BURNS, EMPTY, FARES, NO_VERDICT, REPEATS, TAPS, USED, proposed_at
+from record import ADMITS, BURNS, EMPTY, FARES, NO_VERDICT, PAID, REPEATS, TAPS, USED, proposed_at
 
 HARMS = {"kill": "start", "wipe": "start", "restore": "start", "pause": "resume", "isolate": "heal"}
 HEALINGS = ("start", "resume", "heal", "relent")
@@ -146,7 +147,7 @@ class Reasons:
         self.record, self.timeline, self.clock = record, timeline, clock
         r = record
         # The most that each sender can have spent, in any order that ever existed.
-        self.spent = [0] * len(r.accounts)
+        self.spent = [0] * r.slots
         for row, (kind, sender, answer) in enumerate(zip(r.kind, r.sender, r.answer)):
             if kind not in ("resend", "readmit", "claim", "deposit"):
                 if not answer.startswith("refused") or answer in USED or row in r.resends:
@@ -159,6 +160,8 @@ class Reasons:
             return code == "bad_signature"
         if code == "nonce_used":
             return r.may_be_closed(row)
+        if code == "declined" and r.version_5 and self.ever(row, "unknown_payee"):
+            return True
         if code == "insufficient_funds" or (code == "declined" and is_try(r.nonce[row])):
             start = r.settings["balance"] if sender < r.open_at_genesis else 0
             return start - self.spent[sender] < (r.amount[row] or 1)
@@ -193,7 +196,7 @@ def check(record, verdict, timeline, skew_ms=0, base_skew_ms=0):
             if kind in ADMITS:
                 passages.check_opened(r, verdict, facts, reasons, row)
             original = r.original(row)
-            if r.outcome[original] != "applied":
+            if r.outcome[original] not in PAID:
                 lost[original] = row
                 continue
             if facts.one_order and r.confirmed_position[row] != r.position[original]:
@@ -209,6 +212,7 @@ def check(record, verdict, timeline, skew_ms=0, base_skew_ms=0):
             check_base_answer(r, verdict, facts, row)
     check_lost(r, verdict, facts, reasons, lost)
     orders.check(r, verdict, facts)
+    guarantees.check(r, verdict, facts)
     check_deposit_refusals(r, verdict)
     check_young_deposits(r, verdict, facts, allowance_us)
     reads.check(r, verdict, facts, clock, timeline, allowance_us)

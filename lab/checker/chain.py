@@ -147,7 +147,7 @@ class Chain:
         self.verdict.equal((p.fee, p.opening_fee, p.gap_bond), (r.fee, r.opening_fee, 0),
                            "chain.genesis", "(fee, opening fee, gap bond)")
         self.verdict.equal((len(self.keys), len(self.rollup.opened), self.deadline),
-                           (len(r.accounts), r.open_at_genesis, r.deadline), "chain.genesis", "(accounts, open, D)")
+                           (r.slots, len(r.first_balances), r.deadline), "chain.genesis", "(accounts, open, D)")
         self.root_every = 1 + r.tip * len(self.keys) // LEAF_BUDGET
         self.verify_every = 1 + len(r.by_position) // SIGNATURE_BUDGET
         self.last_rooted = r.tip - FINALITY

@@ -2,9 +2,10 @@
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from math import inf
 
 from model import DEEPEST_REORG, FINALITY, GRACE, Accounts
-from record import BURNS, EMPTY, FORCED
+from record import BURNS, EMPTY, FARES, FORCED, VOIDABLE
 
 
 class Timeline(dict):
@@ -20,7 +21,7 @@ class Timeline(dict):
 def execute(record, verdict):
     """Check each receipt and header. Return the final accounts, and a Timeline."""
     r = record
-    accounts = Accounts([r.settings["balance"]] * r.open_at_genesis, len(r.accounts))
+    accounts = Accounts(r.first_balances, r.slots)
     doubted = [r.original(row) for row, answer in enumerate(r.answer)
                if answer.startswith(("refused:insufficient", "refused:unknown"))]
     watched = {account for row in doubted for account in (r.sender[row], r.to[row])}
@@ -45,8 +46,7 @@ def execute(record, verdict):
         else:
             # The record lacks a batch's clock, so take the latest that it can have. chain.py has the true one.
             time = r.height[row] if kind in FORCED else max(0, height - FINALITY)
-            result = accounts.spend(sender, None if kind in BURNS else to, r.amount[row], r.nonce[row], time,
-                                    forced=kind in FORCED)
+            result = spend(r, accounts, row, time)
         if result != (r.outcome[row], r.moved[row]):
             verdict.broken("P6.receipt", f"moved {r.moved[row]}, but the model gives {result}", row)
         for account in (sender, to):
@@ -59,6 +59,19 @@ def execute(record, verdict):
     return accounts, timeline
 
 
+def spend(r, accounts, row, time):
+    """The record does not show an operation's mode, so on version 5 this goes by its outcome. chain.py has the true one."""
+    kind, sender, amount, nonce = r.kind[row], r.sender[row], r.amount[row], r.nonce[row]
+    to = None if kind in BURNS else r.to[row]
+    if r.version_5 and kind not in FORCED and r.outcome[row] in VOIDABLE:
+        outcome, moved = accounts.void(sender, to is not None, amount, nonce, time, inf, r.outcome[row].removeprefix("failed:"))
+        return outcome.replace("voided", "failed"), moved
+    if r.version_5 and kind in FARES and r.outcome[row] == "covered":
+        outcome, moved = accounts.cover(sender, to, amount, nonce, time, inf, r.open_at_genesis)
+        return "covered" if outcome.startswith("covered") else outcome, moved
+    return accounts.spend(sender, to, amount, nonce, time, forced=kind in FORCED)
+
+
 def check_bridge(record, verdict):
     r = record
     for block in r.blocks:
@@ -68,8 +81,10 @@ def check_bridge(record, verdict):
     for row in r.rows("deposit", "claim"):
         if r.height[row] != EMPTY:
             moves[r.height[row]].append(row)
-    locked, claimed = r.settings["balance"] * r.open_at_genesis, 0
-    base = [r.settings.get("base_balance", 0)] * len(r.accounts)
+    locked, claimed = sum(r.first_balances), 0
+    base = [r.settings.get("base_balance", 0)] * r.slots
+    if r.version_5:
+        base[r.open_at_genesis] = 0
     began = locked + sum(base)
     fees, opened = 0, set()
     for block in r.chain:
@@ -192,6 +207,8 @@ def check_final_state(record, verdict, accounts, keys):
     for number, found in zip(r.listed, r.rollup_balance):
         if found != (expected := accounts.balance[r.place(number)] or 0):
             verdict.equal(found, expected, "P6.balance", f"the rollup balance of {number}")
+    if r.version_5:
+        verdict.equal(r.report["float"], accounts.balance[r.open_at_genesis], "P6.balance", "the float")
     root = r.chain[-1].state_root
     if keys:
         verdict.equal(root, accounts.root(keys).hex(), "P6.root", "the last header's state root")

@@ -1,7 +1,7 @@
 """Reads a workload and what bench recorded of it (lab/bench/README.md), and judges nothing.
 
 Rows are held as columns of machine integers, so that 15 million take about 2 GB.
-Accounts are renumbered by their place in the genesis: the open ones, then the others as rows first name them.
+Accounts are renumbered by their place in the genesis: the open ones, any float, then the others as rows first name them.
 """
 
 import csv
@@ -29,6 +29,8 @@ NO_VERDICT = ("unknown", "refused:unavailable", "refused:busy", "refused:backlog
 # each row has a nonce of its own: the window slid past it while the system kept it waiting.
 JUDGED = frozenset(("confirmed", "refused:insufficient_funds", "refused:unknown_account", "refused:unknown_payee",
                     "refused:zero_amount", "refused:overflow", "refused:declined"))
+PAID = frozenset(("applied", "covered"))  # the outcomes in which the payee has the money
+VOIDABLE = frozenset(("failed:insufficient_funds", "failed:unknown_payee"))
 USED = frozenset(("refused:already_used", "refused:spent"))  # only an admit is told so
 CHUNK = 1 << 16
 HOUR_US = 3_600_000_000
@@ -86,13 +88,20 @@ class Record:
         self.deadline = self.settings.get("deadline", 900)
         self.fee = self.settings.get("fee", 0)
         self.opening_fee = self.settings.get("opening_fee", 0)
-        self.orders = self.settings.get("orders", False)
+        self.version_5 = "float" in self.settings
+        self.orders = self.version_5 or self.settings.get("orders", False)
+        # The rollup's, of the accounts that are open at genesis. The float is the last.
+        self.first_balances = [self.settings["balance"]] * self.open_at_genesis
+        if self.version_5:
+            self.first_balances.append(self.settings["float"])
         self.at, self.kind, self.sender, self.to, self.amount = read_columns(
             workload / "events.csv", at_us="q", kind=str, **{"from": "Q"}, to="Q", amount="Q")
         self.number_accounts()
         self.number_nonces()
         if self.orders:  # the player draws those
             self.nonce, = read_columns(output / "history.csv", nonce="Q")
+        if self.version_5:
+            self.guaranteed, = read_columns(output / "history.csv", guaranteed="Q")
 
         (self.row, self.answered, self.answer, self.outcome, self.moved, self.height,
          self.batch_height, self.position, self.queue_index, self.poster,
@@ -107,15 +116,16 @@ class Record:
         self.reads, self.events = read_lines(output / "reads.jsonl"), read_lines(output / "watch.jsonl")
 
     def number_accounts(self):
-        """Fill in `accounts`, the workload's number for each of ours."""
+        """Fill in `accounts`, the workload's numbers, and `slots`, which counts ours."""
         first = self.open_at_genesis
         places: dict[int, int] = {}
         for row, (kind, sender, to) in enumerate(zip(self.kind, self.sender, self.to)):
             if (sender >= first or to >= first) and kind not in NAMES_A_ROW:
                 for column in (self.sender,) if kind in BURNS else (self.sender, self.to):
                     if column[row] >= first:
-                        column[row] = places.setdefault(column[row], first + len(places))
+                        column[row] = places.setdefault(column[row], len(self.first_balances) + len(places))
         self.accounts = array("Q", [*range(first), *places])
+        self.slots = len(self.first_balances) + len(places)
         self.places = places
 
     def place(self, number):
@@ -123,7 +133,7 @@ class Record:
 
     def number_nonces(self):
         """Fill in each row's plain `nonce`, or 0 if it has none, and its `claims` and `resends`, readmits among them."""
-        rollup, base = [0] * len(self.accounts), [0] * len(self.accounts)
+        rollup, base = [0] * self.slots, [0] * self.slots
         self.nonce = array("Q", [0]) * len(self.kind)
         self.resends: dict[int, list[int]] = defaultdict(list)
         self.claims: dict[int, list[int]] = defaultdict(list)

@@ -360,6 +360,19 @@ def flip_in_transaction(export, height, kind, offset):
     flip(export, height, export[height].index(chain_id + bytes([kind])) + offset)
 
 
+def find_guaranteed(r):
+    return find(r, "pay", answer="confirmed", where=lambda row: r.guaranteed[row])
+
+
+# A record of version 5 gets only these.
+FLOAT_CASES = [
+    ("P7.guaranteed", lambda r: erase(r, find_guaranteed(r))),
+    ("P7.listed", lambda r: change(r, find(r, "pay", where=lambda row: not r.guaranteed[row]), outcome="covered")),
+    ("P12.refused", lambda r: change(r, find_declined(r), outcome="covered")),
+    ("P6.receipt", lambda r: change(r, find_guaranteed(r), outcome="covered")),
+    ("P6.balance", lambda r: r.report.update(float=r.report["float"] - 1)),
+]
+
 CHAIN_CASES = [
     ("chain.genesis", lambda r, export: flip(export, 0, chain.accounts_at(export[0]) + 8 + 40)),
     ("chain.genesis", lambda r, export: flip(export, 0, chain.OWNER_AT + 7)),
@@ -480,11 +493,12 @@ def main(directory):
                ("the appointment vector agrees", appointments_agree_with_vectors(record)),
                ("the vectors of version 5 agree", version5.agrees(json.loads(VECTORS.read_text())))]
     has_reads = bool(record.reads)
-    for rule, doctor in READER_CASES if has_reads else RECORD_CASES + (ORDER_CASES if record.orders else []):
+    cases = FLOAT_CASES if record.version_5 else RECORD_CASES + (ORDER_CASES if record.orders else [])
+    for rule, doctor in READER_CASES if has_reads else cases:
         record, _ = load()
         doctor(record)
         results.append((f"{rule} is caught", rule in check(record).counts))
-    for rule, doctor in () if has_reads else CHAIN_CASES:
+    for rule, doctor in () if has_reads or record.version_5 else CHAIN_CASES:
         record, export = load()
         doctor(record, export)
         results.append((f"{rule} is caught, with the chain", rule in check(record, iter(export)).counts))

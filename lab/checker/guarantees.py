@@ -1,0 +1,30 @@
+"""P7 and P12 on version 5: is each guarantee paid, does the float pay for nothing else, and is no refusal ever paid?"""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from record import NO_VERDICT, PAID, TAPS, USED, Record, Verdict
+
+if TYPE_CHECKING:
+    from answers import Circumstances
+
+
+def check(r: Record, verdict: Verdict, facts: Circumstances) -> None:
+    if not r.version_5:
+        return
+    low, high = r.settings.get("guaranteed") or (1, 0)
+    for row, (kind, answer) in enumerate(zip(r.kind, r.answer)):
+        if kind not in TAPS:
+            continue
+        original = r.original(row)
+        paid = r.outcome[original] in PAID
+        if r.outcome[row] == "covered":
+            verdict.require(low <= r.to[original] <= high, "P7.listed", "was covered, and its payee is not listed", row)
+        if r.at[row] <= facts.disks_lost_at:
+            continue
+        if r.guaranteed[row]:
+            verdict.require(paid or facts.operator_gone, "P7.guaranteed", "was guaranteed, and its payee is not paid", row)
+        elif answer.startswith("refused") and answer not in USED and answer not in NO_VERDICT:
+            verdict.require(not paid, "P12.refused", "was refused, and its bytes paid the payee", row)
+    verdict.notes["payments that the float covered"] = r.outcome.count("covered")
