@@ -24,6 +24,10 @@ interrupted, run it again: it goes on with the same appointment.
 replicas lack it, the appointment is not sent, and the command ends with
 key_not_delivered. Copy the file to every replica, and run appoint again.
 
+--upgrade also takes the chain to version 5 of the protocol, for good. It refuses
+unless every node answers and runs this release. Upgrade other people's followers
+and gates first, since an older program stops there.
+
 On a chain that began without a cold key, the first appointment makes one, as
 secrets/cold.key, and turns orders on. It needs kestrel upgrade finalize first, the
 sequencer's key to sign it, and the base chain's admin.token to send it. Where the
@@ -42,10 +46,11 @@ func (a *app) appointCommand() *cobra.Command {
 	appointer := &admin.Appointer{Note: a.Note}
 	command := &cobra.Command{
 		Use:     "appoint [FILE]",
-		Short:   "Replace the sequencer's key or the cold key, or turn orders on",
+		Short:   "Replace the sequencer's key or the cold key, or begin version 5",
 		GroupID: groupOperator,
 		Long:    appointHelp,
 		Example: `  kestrel appoint
+  kestrel appoint --cold-key /media/safe/cold.key --upgrade
   kestrel appoint --cold-key /media/safe/cold.key --new-sequencer-key
   kestrel appoint --cold-key /media/safe/cold.key --new-cold-key /media/safe/cold-2.key`,
 		Args: cobra.MaximumNArgs(1),
@@ -78,7 +83,6 @@ func (a *app) appointCommand() *cobra.Command {
 	// It makes refusals facts and lets the float back confirmations. It is off because it cannot be undone, and
 	// older programs stop at it. Turn it on once every program has been replaced (journal/decisions/500).
 	flags.BoolVar(&appointer.Upgrade, "upgrade", false, "take the chain to version 5 of the protocol, for good")
-	_ = flags.MarkHidden("upgrade") // until the sequencer serves version 5; the flag exists
 	// It lets the replicas have a new key before it is needed. It is off because it leaves the job half done. Turn it on
 	// for a planned change, or when another party must send the appointment (journal/decisions/121).
 	flags.BoolVar(&appointer.SignOnly, "sign-only", false, "store the keys and the appointment, and send nothing")

@@ -23,7 +23,6 @@ func (a *app) floatCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "float", Short: "Show the money that backs guaranteed payments, add to it, or take from it", Long: floatHelp,
 		GroupID: groupOperator, Args: cobra.NoArgs,
-		Hidden: true, // until the sequencer serves version 5
 	}
 	command.AddCommand(a.floatAddCommand(), a.floatTakeCommand())
 	return a.riderCommand(command, func(ctx context.Context, r *rider, _ []string) error {

@@ -287,10 +287,9 @@ func feeFlags(command *cobra.Command, fees *deploy.FeeSettings) {
 
 // floatFlag adds the flag for the money that backs a new chain's guarantees.
 func floatFlag(command *cobra.Command, float *string) {
-	// It gives a chain version 5 from its first block. It is off, and hidden, until the sequencer serves that version.
+	// It gives a chain version 5 from its first block. It is off because wallets of earlier releases cannot force a payment there.
 	// Turn it on to try guaranteed payments (journal/decisions/500).
 	command.Flags().StringVar(float, "float", "", "start on version 5, with this `amount` to pay guaranteed payments that fail")
-	_ = command.Flags().MarkHidden("float") // the flag exists
 }
 
 func describeFees(fees protocol.Fees) string {
