@@ -35,7 +35,7 @@ The price is a pause that grows with what is not final, each time that a lead ch
 Nothing is deleted yet, since the earlier sequencer still serves older chains. Over 2,000 of the new lines are copied from it: the feed, keys, saved states and tables.
 
 `BenchmarkStages` ran alternately on a busy shared machine, with four million accounts. Applying a tap took 1,816, 2,116 and 1,392 ns before, and 1,562, 2,216 and 1,349 ns now, with a guarantee.
-That shows no difference, and says little about a quiet machine.
+On a quieter one it was 1,497, 1,770 and 1,674 before, and 1,487, 1,443 and 1,441 now. So it is no slower.
 
 ## A wrong guess: a model that passes is a good one
 

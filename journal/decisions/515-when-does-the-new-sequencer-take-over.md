@@ -14,7 +14,8 @@ Its first leader commits one entry, at which every replica converts. The result 
 Batches, unsealed confirmations, keys and a fence are carried over. Refusals in memory, drops, doubts and the allowances of burns are not. So a late copy of a tap that was refused as `unknown_payee` before the upgrade is judged afresh.
 So is a decline that a rebase under way had yet to run again.
 
-With 50 ms blocks on a busy machine, and one rider paying all the time, the longest tap of an upgrade took 1.9 s. It has not been measured with millions of accounts.
+With 50 ms blocks on a busy machine, and one rider paying all the time, the longest tap of an upgrade took 1.9 s. With four million accounts and as many unfinal taps, the conversion and the first survey took 3.4 s on four cores (`BenchmarkUpgrade`, one run).
+An election comes on top of that. A whole cluster of that size has not been upgraded under load.
 The clusters that `8ffac259` and `27ebbd79` stored both go on to version 5, and each stored admit keeps its position.
 
 The earlier sequencer still leads below U, so none of it can be deleted until new chains begin with version 5, and older ones must be upgraded first.

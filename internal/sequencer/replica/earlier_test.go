@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/level"
+	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
@@ -50,6 +53,43 @@ func TestAnUpgradeKeepsEveryConfirmationAndPassage(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The first release's machine keeps its batches in memory, and its chain has no orders until the upgrade.
+func TestAnUpgradeTakesTheFirstReleasesMachineStraightToVersion5(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, worldConfig{riders: 1, balance: 10 * fare, version3: true})
+	store, _, err := wal.Open(new(disktest.Disk), "group", 1, 4<<10)
+	w.must(err)
+	w.keep = store.Keep
+	plain := func(nonce protocol.Nonce) protocol.Request {
+		return w.sign(w.riders[0], protocol.Request{Kind: protocol.KindPay, To: agency.Key(), Amount: fare, Nonce: nonce})
+	}
+	w.earlierRun(70)
+	w.must(w.submit(protocol.NewUpgrade(w.genesis.Chain, operator, 1, operator.Key(), owner.Key()).Encoded))
+	w.earlierRun(41)
+	w.mute = true
+	unposted := plain(1)
+	_, err = w.Commit(t.Context(), ordering.Order([]machine.Tap{{Request: unposted, Purpose: tapwire.Admit, Attempt: 1}}, w.height()))
+	w.must(err)
+	w.earlierRun(1)
+
+	w.round()
+	at := wire.Snapshot{Position: wire.Position{Term: 1, Index: 1}, Membership: wire.Membership{Members: []wire.Member{{ID: 1}}}}
+	w.must(store.SaveSnapshot(at, w.leader.Snapshot()))
+	w.restart(nil)
+	w.must(store.ReadSnapshot(1, w.leader.Restore))
+	w.mute = false
+	w.run(1)
+	w.want(w.admit(unposted, 1), machine.Confirmed, "")
+	w.want(w.admit(unposted, 2), machine.Refused, protocol.AlreadyUsed)
+	lastPlain := w.wantGuaranteed(plain(2), false)
+	first := w.payment(w.riders[0], agency, fare)
+	w.want(w.collect(first), machine.Retry, protocol.TooEarly)
+	w.run(24)
+	w.wantGuaranteed(first, false)
+	w.run(70)
+	w.wantPaid(unposted, lastPlain, first)
 }
 
 func upgradeWithUnpostedTaps(w *world, inRebase bool, away protocol.Height) {

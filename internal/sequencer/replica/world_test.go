@@ -41,11 +41,11 @@ var (
 )
 
 type worldConfig struct {
-	riders, unopened int
-	balance, float   protocol.Amount
-	deadline         protocol.Height
-	seed             uint64
-	version4         bool
+	riders, unopened   int
+	balance, float     protocol.Amount
+	deadline           protocol.Height
+	seed               uint64
+	version3, version4 bool
 }
 
 // world is a real base chain and a real leader, with no network between them and no clock: the test makes each move.
@@ -94,7 +94,9 @@ func newWorld(t testing.TB, cfg worldConfig) *world {
 		}
 	}
 	g.BaseBalances = slices.Repeat([]protocol.Amount{1 << 40}, len(g.Keys))
-	if !cfg.version4 {
+	if cfg.version3 {
+		g.Owner = protocol.Key{}
+	} else if !cfg.version4 {
 		g.StartOnVersion5(cfg.float)
 	}
 	g.Seal()
@@ -246,6 +248,7 @@ func (w *world) fillFeed() (brought bool) {
 		taken, err := w.leader.feed.add(moves, client.QueuePage{
 			Entries:      entries[max(0, len(entries)-int(block.Queue.Length-end.Next)):],
 			Through:      block.Height,
+			OrdersFrom:   w.chain.Rules.FixedMandate().OrdersFrom,
 			Version5From: w.chain.Rules.FixedMandate().Version5From,
 		})
 		w.must(err)
