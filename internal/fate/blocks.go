@@ -24,9 +24,6 @@ func (f FinalBlocks) Span(ctx context.Context, request Request) (Blocks, error) 
 	if err != nil {
 		return Blocks{}, fmt.Errorf("asking for the base chain's tip: %w", err)
 	}
-	if tip.Settled.Position < request.Below {
-		return Blocks{}, protocol.Unavailable.With("position %d is not final yet", request.Below)
-	}
 	last, err := f.lastBlock(ctx, &params, &tip, request.Signed.Expiry)
 	if err != nil {
 		return Blocks{}, fmt.Errorf("asking when the rollup's clock passed a request's expiry: %w", err)
@@ -104,12 +101,6 @@ func (f FinalBlocks) Find(ctx context.Context, height protocol.Height, requests 
 		return payments, nil
 	}
 	return payments, unread
-}
-
-// VisitBaseMoney is an [Audit] of a key's transfers and deposits. It reads up to the tip.
-func (f FinalBlocks) VisitBaseMoney(ctx context.Context, payer protocol.Key, since protocol.Height, visit func(Payment) bool) error {
-	_, err := Asker{Base: f.Base}.Audit(ctx, Audit{Payer: payer, OnBase: true, Since: since, Visit: visit})
-	return err
 }
 
 // eachRun visits the requests and queue entries that a block ran, in the order of their positions.

@@ -1,4 +1,4 @@
-// Package fate answers the question "what became of this request, or this order?".
+// Package fate tells the office what became of a request. Wallets use [client.Orders], which believes no follower.
 //
 // There are three answers: it was paid, it was not, or nobody in reach can tell. What was not found
 // is never taken for what did not happen. An answer of "not paid" needs nodes that, between
@@ -25,19 +25,18 @@ type Payment struct {
 	From     protocol.Key
 	To       protocol.Key
 	Amount   protocol.Amount // what moved
-	Order    *protocol.Order // nil for an exit, and for a plain nonce unless it is Proved
+	Order    *protocol.Order // nil for an exit, and for a plain nonce unless it was read from a block
 	Position protocol.Position
 	Height   protocol.Height           // of its batch
 	Attempt  protocol.EncryptedAttempt // that admitted it, or 0
 	Final    bool
-	Proved   bool               // a base node has executed it. If not, all this is a follower's word
-	Receipt  *kestrelv1.Receipt // as a follower gave it; nil if only a base node showed it
+	Receipt  *kestrelv1.Receipt // as a follower gave it; nil if it was read from a block
 }
 
 // Paid is the answer that money moved. Its Payment is the first of All.
 type Paid struct {
 	Payment
-	All []Payment // those that are proved, and then the rest, each oldest first. Only a [Search] finds several
+	All []Payment // oldest first. Only a [Search] finds several
 }
 
 // Unpaid is the answer that no block has paid it. The operator may have confirmed it, or the queue may hold it.
@@ -45,7 +44,6 @@ type Unpaid struct {
 	// Through is the last block of which that is known, or [protocol.Never] if no later one can pay it either.
 	// A reorg can replace the newest of those blocks.
 	Through protocol.Height
-	Proved  bool // by base nodes alone. If not, it rests on followers' word
 	// Failed is a follower's receipt of a run that took no effect, if one has shown any. Another run may yet succeed.
 	Failed *kestrelv1.Receipt
 }
@@ -78,9 +76,4 @@ func (a Answer) Switch(paid func(Paid), unpaid func(Unpaid), cannotTell func(why
 
 // Earliest returns the first block in which a nonce can have run. A plain one has no such
 // bound, whatever its expiry, since the queue takes a request of any lifetime.
-func Earliest(nonce protocol.Nonce) protocol.Height {
-	if !nonce.IsTry() {
-		return 0
-	}
-	return nonce.Order().Height().Minus(protocol.OrderLead)
-}
+func Earliest(nonce protocol.Nonce) protocol.Height { return nonce.FirstBlock() }

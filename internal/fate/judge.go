@@ -16,33 +16,19 @@ func (b Blocks) has(height protocol.Height) bool { return b.From <= height && he
 
 // Evidence is what one node has shown. The zero value shows nothing.
 type Evidence struct {
-	OfBase       bool // it is a base node's, and so is believed
-	Payments     []Payment
-	None         *Blocks            // it has searched all of these, and found no payment
-	Failed       *kestrelv1.Receipt // see [Unpaid.Failed]
-	Contradicted bool               // a base node has shown some of it to be false, so none of it counts
-	Err          error              // why it shows no more
+	Payments []Payment
+	None     *Blocks            // it has searched all of these, and found no payment
+	Failed   *kestrelv1.Receipt // see [Unpaid.Failed]
+	Err      error              // why it shows no more
 }
 
 // Judge weighs the evidence about something that could have been paid in some blocks.
 func Judge(possible Blocks, evidence []Evidence) Answer {
-	var proved, searched []Blocks
-	for _, e := range evidence {
-		if e.OfBase && e.None != nil {
-			proved = append(proved, *e.None)
-		}
-	}
-	isRuledOut := func(p Payment) bool {
-		return !p.Proved && slices.ContainsFunc(proved, func(none Blocks) bool { return none.has(p.Height) })
-	}
+	var searched []Blocks
 	var payments []Payment
 	var reason error
 	var failed *kestrelv1.Receipt
 	for _, e := range evidence {
-		if e.Contradicted || slices.ContainsFunc(e.Payments, isRuledOut) {
-			reason = errContradicted
-			continue
-		}
 		payments = append(payments, e.Payments...)
 		if e.None != nil {
 			searched = append(searched, *e.None)
@@ -57,8 +43,7 @@ func Judge(possible Blocks, evidence []Evidence) Answer {
 
 	through, isCovered := reach(searched, possible)
 	if isCovered {
-		_, isProved := reach(proved, possible)
-		return Answer{unpaid: &Unpaid{Through: through, Proved: isProved, Failed: failed}}
+		return Answer{unpaid: &Unpaid{Through: through, Failed: failed}}
 	}
 	if len(evidence) == 0 {
 		return Answer{}
@@ -69,8 +54,6 @@ func Judge(possible Blocks, evidence []Evidence) Answer {
 	}
 	return Answer{why: protocol.OutcomeUnknown.With("%s", text)}
 }
-
-var errContradicted = protocol.BadProof.With("the base chain contradicts what a follower says")
 
 // reach returns how far some ranges go without leaving out a possible block, and whether that is far enough.
 func reach(ranges []Blocks, possible Blocks) (through protocol.Height, isCovered bool) {
@@ -96,7 +79,7 @@ func distinct(payments []Payment) []Payment {
 		return 1
 	}
 	slices.SortStableFunc(payments, func(a, b Payment) int {
-		return cmp.Or(trueFirst(a.Proved, b.Proved), cmp.Compare(a.Position, b.Position), trueFirst(a.Final, b.Final))
+		return cmp.Or(cmp.Compare(a.Position, b.Position), trueFirst(a.Final, b.Final))
 	})
 	seen := map[protocol.Hash]bool{}
 	return slices.DeleteFunc(payments, func(p Payment) bool {

@@ -13,10 +13,8 @@ import (
 )
 
 type tableEvidence struct {
-	Source string
-	Error  protocol.Code
-	Check  string
-	None   *struct {
+	Error protocol.Code
+	None  *struct {
 		From    protocol.Height
 		Through *protocol.Height
 	}
@@ -27,7 +25,7 @@ type tableEvidence struct {
 }
 
 func (e tableEvidence) evidence() Evidence {
-	evidence := Evidence{OfBase: e.Source == "base", Contradicted: e.Check == "contradicted"}
+	var evidence Evidence
 	if e.Error != "" {
 		evidence.Err = e.Error
 	}
@@ -35,7 +33,7 @@ func (e tableEvidence) evidence() Evidence {
 		evidence.None = &Blocks{e.None.From, *cmp.Or(e.None.Through, new(protocol.Never))}
 	}
 	for _, p := range e.Payments {
-		evidence.Payments = append(evidence.Payments, Payment{ID: protocol.Hash{p.ID}, Position: protocol.Position(p.ID), Height: p.Height, Proved: e.Check == "proved"})
+		evidence.Payments = append(evidence.Payments, Payment{ID: protocol.Hash{p.ID}, Position: protocol.Position(p.ID), Height: p.Height})
 	}
 	return evidence
 }
@@ -44,20 +42,19 @@ type tableAnswer struct {
 	Is      string
 	IDs     []int
 	Through *protocol.Height
-	Proved  bool
 }
 
 func tabulate(t *testing.T, answer Answer) tableAnswer {
 	return Match(answer,
 		func(paid Paid) tableAnswer {
-			got := tableAnswer{Is: "paid", Proved: paid.Proved}
+			got := tableAnswer{Is: "paid"}
 			for _, payment := range paid.All {
 				got.IDs = append(got.IDs, int(payment.ID[0]))
 			}
 			return got
 		},
 		func(unpaid Unpaid) tableAnswer {
-			got := tableAnswer{Is: "unpaid", Proved: unpaid.Proved}
+			got := tableAnswer{Is: "unpaid"}
 			if unpaid.Through != protocol.Never {
 				got.Through = &unpaid.Through
 			}
@@ -72,7 +69,6 @@ func tabulate(t *testing.T, answer Answer) tableAnswer {
 	)
 }
 
-// The TypeScript client passes the same table.
 func TestJudgePassesTheTable(t *testing.T) {
 	text, err := os.ReadFile("testdata/cases.json")
 	if err != nil {

@@ -31,8 +31,7 @@ func (a Asker) Search(ctx context.Context, search Search) Answer {
 	if !search.AnyHeight {
 		search.Since = max(search.Since, Earliest(search.Order.Try(0)))
 	}
-	tip, _ := a.tip(ctx) // without it, followers say how far the chain has got
-	q := &inquiry{possible: Blocks{search.Since, tip.Height}}
+	q := &inquiry{possible: Blocks{From: search.Since}}
 	a.canvass(ctx, []*inquiry{q}, func(ctx context.Context, follower Follower) []Evidence {
 		return []Evidence{a.askPayments(ctx, follower, search)}
 	})
@@ -60,7 +59,7 @@ func (a Asker) askPayments(ctx context.Context, follower Follower, search Search
 		return silence("a follower", err)
 	}
 	if payments := paymentsIn(found.Receipts, search.wants); len(payments) > 0 {
-		return a.checkFound(ctx, payments, search.wants)
+		return Evidence{Payments: payments}
 	}
 	return denial(pruned, found.Height)
 }
