@@ -27,6 +27,6 @@ func describeSizes(params *protocol.Params, accounts int) string {
 	rows.add(deploy.Base, memory(21.5), disk(base.RoomToBegin(params, accounts)+gib), "104 bytes a fare, and 512 a block")
 	rows.add(deploy.Sequencer, memory(13.5), disk(16*gib), "nothing")
 	rows.add(deploy.Gateway, "2 GiB", "none", "nothing")
-	rows.add(deploy.Follower, memory(5.5), disk(gib), "80 bytes a fare")
+	rows.add(deploy.Follower, memory(5.5), disk(gib), "88 bytes a fare")
 	return rows.String()
 }

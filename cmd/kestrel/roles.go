@@ -214,7 +214,7 @@ func (a *app) followerCommand() *cobra.Command {
 	// them, or to rehearse that wait (journal/decisions/003).
 	command.Flags().BoolVar(&noFallbacks, "no-fallbacks", false, "leave overdue queue entries for others to post")
 	command.Flags().Uint64Var(&maxReplay, "max-replay", 0, "with more `requests` than this to replay at its start, answer from a checkpoint meanwhile (default: 2 million for each worker)")
-	// It keeps a follower's disk from growing with the fares, by 80 bytes each. It is off because statements and refunds
+	// It keeps a follower's disk from growing with the fares, by 88 bytes each. It is off because statements and refunds
 	// then reach no further back. Turn it on before the disk runs short (journal/decisions/197).
 	command.Flags().DurationVar(&keep, "keep", 0, "give up the receipts that are older than this, such as 2160h (default: keep all)")
 	pages.addFlags(command)
