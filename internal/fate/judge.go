@@ -12,8 +12,6 @@ import (
 // Blocks is a range of heights, with both ends.
 type Blocks struct{ From, Through protocol.Height }
 
-func (b Blocks) has(height protocol.Height) bool { return b.From <= height && height <= b.Through }
-
 // Evidence is what one node has shown. The zero value shows nothing.
 type Evidence struct {
 	Payments []Payment
