@@ -73,7 +73,7 @@ test("a deposit that a reorg takes is put back, and is shown as reverted until i
   await rider.seeAmount("Base", "$60.00");
   await rider.check("wallet-reverted");
 
-  await rider.open("/");
+  await rider.page.reload(); // a tab that is closed lets go of a call that is about to be aborted
   await cluster.mine(70n);
   await eventually(() => shows("+$40.00", /Final/));
   await shows("+$15.00", /Reverted/);
