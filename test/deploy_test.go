@@ -263,6 +263,9 @@ func TestAClusterFromATopologyPaysAndExportsWhatIsWatched(t *testing.T) {
 		if strings.HasPrefix(name, "kestrel_gates") || strings.HasPrefix(name, "kestrel_office_") { // there is no office here, and package control checks its own
 			continue
 		}
+		if name == "kestrel_sequencer_free_float_cents" { // only a sequencer of version 5 has it
+			continue
+		}
 		if !strings.Contains(exported, "\n"+name+" ") && !strings.Contains(exported, "\n"+name+"{") {
 			t.Errorf("no node exports %s", name)
 		}

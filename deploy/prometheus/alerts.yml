@@ -298,3 +298,11 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} from Prometheus's."
           runbook: docs/runbook.md#kestrelclockwrong
+
+      - alert: KestrelFloatShort
+        expr: max((kestrel_sequencer_free_float_cents < 0.1 * max_over_time(kestrel_sequencer_free_float_cents[7d])) and on (instance) kestrel_replica_leading == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Under a tenth of the float is left for new guarantees."
+          runbook: docs/runbook.md#kestrelfloatshort

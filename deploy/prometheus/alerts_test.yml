@@ -508,3 +508,17 @@ tests:
         expr: *firing
         exp_samples:
           - { labels: '{alertname="KestrelClockWrong"}', value: 1 }
+
+  - name: guarantees come to take nearly all of the float
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_sequencer_free_float_cents{instance="a"}', values: 100000 50000 20000 500x5 }
+      - { series: 'kestrel_replica_leading{instance="a"}', values: 1x8 }
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelFloatShort"}', value: 1 }
