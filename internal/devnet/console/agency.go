@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -101,11 +102,7 @@ func (a *Agency) startOffice(ctx context.Context, local *devnet.Net, fare protoc
 		Dir:    file.DataDir(deploy.Office, 0),
 		Key:    metro,
 		Terms:  gate.Agency{Name: "Metro", Payee: metro.Key(), Fare: fare, Limits: gate.DefaultLimits, Office: addresses[0]},
-		Gates: func() map[protocol.Key]string {
-			all := maps.Clone(own)
-			maps.Copy(all, others.Gates())
-			return all
-		},
+		Gates:  withOwn(own, others.Gates),
 	})
 	if err != nil {
 		return err // as it is: it says that it was opening the office
@@ -117,6 +114,23 @@ func (a *Agency) startOffice(ctx context.Context, local *devnet.Net, fare protoc
 		}
 	}
 	return context.Cause(a.life)
+}
+
+// withOwn adds the console's gates to those that are listed. It is called for every heartbeat, so it copies only a list that is new.
+func withOwn(own map[protocol.Key]string, listed func() map[protocol.Key]string) func() map[protocol.Key]string {
+	var mu sync.Mutex
+	var last map[protocol.Key]string
+	all := own
+	return func() map[protocol.Key]string {
+		mu.Lock()
+		defer mu.Unlock()
+		if others := listed(); reflect.ValueOf(others).Pointer() != reflect.ValueOf(last).Pointer() {
+			last = others
+			all = maps.Clone(own)
+			maps.Copy(all, others)
+		}
+		return all
+	}
 }
 
 func (a *Agency) startGate(ctx context.Context, name string, home *gate.Home) (*gate.Bulletin, error) {
