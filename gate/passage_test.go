@@ -230,6 +230,23 @@ func TestAGateThatDiesAsItsBarrierMovesOpensNoSecondTime(t *testing.T) {
 	}
 }
 
+// This is the bound of what N661 leaves.
+func TestABarrierThatCannotAnswerGivesOneMorePassageForACut(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		g := w.start(dir)
+		r := w.ride(0)
+		var cut FS
+		g.Show(r.textAt(time.Now()), func(Verdict) { cut = dir.Synced() })
+		_ = g.stop()
+		g = w.start(cut)
+		g.expect(r, confirmed)
+		g.expect(r, protocol.AlreadyUsed)
+		w.newGate().expect(r, protocol.AlreadyUsed)
+		w.expectCharges(1)
+	})
+}
+
 func TestABarrierThatOutlivesItsGateReportsThePassage(t *testing.T) {
 	inWorld(t, func(w *world) {
 		dir := new(disktest.Disk)

@@ -14,6 +14,11 @@ It meant that the nodes answered. `status` said so with 8,998 of 9,000 gates sil
 
 We chose the heartbeat. `internal/office/control` reads none of the books. Its summary names ten gates for each fault, so its size does not grow with the network.
 
+## What 100,000 gates showed
+
+The first run at that size, beside `kestrel up`, took only about 30 heartbeats a second. The console added its two gates to a copy of the whole list at every call. It now copies only a list that has changed.
+On that starved machine the summary was also far older than the page's own rows, since it was kept for twenty times as long as it took to make. It is now kept for at most 5 s.
+
 ## Choices within it
 
 - **Commands ride on the reply,** so they need no connection of their own. A hold has an end, so that a bus which is cut off does not stay open. The list of revoked phones is sent only to a gate that names another.

@@ -103,7 +103,9 @@ func (c *Commanded) holdOf(key protocol.Key, name, place string, now time.Time) 
 func (c *Commanded) directiveFor(beat *gate.Heartbeat, name string, now time.Time) gate.Directive {
 	hold := c.holdOf(beat.Gate, name, beat.Place, now)
 	directive := gate.Directive{Mode: hold.Mode, UntilMs: hold.UntilMs, Revocations: c.revocations}
-	if beat.Revocations != c.revocations && c.Gates[beat.Gate] == "" {
+	if c.Gates[beat.Gate] != "" { // a thief is not sent the list, and the gate must ask for it once it is restored
+		directive.Revocations = beat.Revocations
+	} else if beat.Revocations != c.revocations {
 		directive.Revoked = c.revoked
 	}
 	return directive

@@ -169,6 +169,16 @@ func TestAStolenPhoneOrGateIsRevokedUntilItIsRestored(t *testing.T) {
 	})
 }
 
+func TestAGateThatIsRestoredLearnsOfThePhonesThatWereRevokedMeanwhile(t *testing.T) {
+	inWorld(t, threeGates, func(w *world) {
+		bus := w.start("bus", "")
+		w.command(control.RevokeGate, "bus")
+		w.command(control.RevokePhone, signer('r', 1).Key().String())
+		w.command(control.Restore, "bus")
+		bus.expect(1, gate.Revoked)
+	})
+}
+
 func (w *world) call(token, method, path, body string, answer any) error {
 	mux := http.NewServeMux()
 	w.room.Load().Mount(mux, func(r *http.Request) error {

@@ -13,8 +13,8 @@ import (
 const (
 	// NamedGates is how many gates a summary names for each kind of fault.
 	NamedGates = 10
-	// summaryShare bounds the work that callers can ask for: a summary is given again for so many times as long as it took.
-	summaryShare = 20
+	// summaryShare bounds the work that callers can ask for: a summary is given again for so many times as long as it took, up to oldestSummary.
+	summaryShare, oldestSummary = 20, 5 * time.Second
 )
 
 // Summary is all gates at a glance. Its size does not grow with their number.
@@ -134,7 +134,7 @@ func (r *Room) Summary() *Summary {
 	}
 	r.mu.Unlock()
 	r.summary = s
-	r.summaryAt = began.Add(summaryShare * time.Since(began))
+	r.summaryAt = time.Now().Add(min(summaryShare*time.Since(began), oldestSummary))
 	return s
 }
 
