@@ -236,14 +236,20 @@ func (w *world) checkPromises(m *machine.Machine) {
 		if errors.Is(err, protocol.Unavailable) {
 			return
 		}
-		if err != nil && w.fork.robbed && isUsed(m, p.request) {
-			w.reach("confirmation hidden by a thief's checkpoint")
+		if err != nil && (w.wasPaidFromQueue(p.request) || w.fork.robbed && isUsed(m, p.request)) {
+			w.reach("confirmation that no batch holds")
 			w.verdicts.open = slices.DeleteFunc(w.verdicts.open, func(other *promise) bool { return other == p })
 			continue
 		}
 		w.require(err == nil, "P7: %v was confirmed in block %d, and has vanished: %v", id, p.height, err)
 		w.require(status.Dropped == "" || !p.guaranteed, "P7: %v was guaranteed in block %d, and is dropped as %s", id, p.height, string(status.Dropped))
 	}
+}
+
+// wasPaidFromQueue reports whether a fixed block has run a tap's own bytes as an entry, which can be only below version 5.
+func (w *world) wasPaidFromQueue(request *protocol.Request) bool {
+	effect, took := w.fork.effects[request.Signature]
+	return took && effect.queuedAt > 0 && effect.height <= w.verdicts.fixedHeight
 }
 
 func isUsed(m *machine.Machine, request *protocol.Request) bool {
