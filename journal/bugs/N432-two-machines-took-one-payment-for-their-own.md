@@ -65,3 +65,4 @@ An admit would tell two copies apart by their attempts. That was not built: it c
 
 No wallet takes an unpaid order for its next purchase any more, so two copies have no order to share ([decision 530](../decisions/530-a-purchase-is-its-order.md)). A copy draws a fresh order, as before.
 The tests are `TestACopiedWalletSharesNoRun` and `TestAWalletAndItsCopyAreNotBothToldThatOnePaymentIsTheirs`.
+The pages draw a fresh order at every start ([decision 540](../decisions/540-what-the-pages-stopped-guessing.md)). Their test names N432, in `web/test/model.test.ts`.

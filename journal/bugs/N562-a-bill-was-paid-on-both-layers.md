@@ -40,3 +40,4 @@ No wallet can do better. To keep each other out, two devices must each leave a m
 
 A bill is now written `bill1…`, and no command takes one for base money, so it lives in one window and nobody is asked ([decision 530](../decisions/530-a-purchase-is-its-order.md)). The test is `TestBaseMoneyNeverPaysABill`.
 An `ord1…` is a payer's own key for retries. Her wallet keeps it to one layer, and another device refuses it once that layer shows it closed.
+The pages refuse every link with an order for base money. Their tests are the two that name N562, in `web/test/model.test.ts` and `orders.test.ts`.

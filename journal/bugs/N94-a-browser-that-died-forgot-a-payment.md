@@ -50,3 +50,7 @@ With no record, and nothing on the chain, the page sees the same as if only one 
 The search for lost transfers is deleted, and a transfer is valid for a whole day again. The form has its order in the page's address before she can press ([decision 128](../decisions/128-where-a-page-keeps-an-order.md)),
 so the same address is charged once with no storage at all, through any reorg. All three tests reopen or name that order, and pass.
 If both the storage and the address are lost, a transfer that she types again is a new one. The old search did stop some of those.
+
+## Since then
+
+IndexedDB is the only copy, so the stamps, the tombstones and `durable.ts` are gone ([decision 541](../decisions/541-one-copy-of-the-pages-state.md)).

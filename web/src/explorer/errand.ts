@@ -8,6 +8,7 @@ import { codeOf, unless } from "@kestrel-transit/client/errors";
 import { Stage } from "@kestrel-transit/client/gen/kestrel/v1/follower_pb";
 import { named } from "@kestrel-transit/client/keys";
 import { type FinalBurn, Network } from "@kestrel-transit/client/network";
+import { nonceOf } from "@kestrel-transit/client/orders";
 import { idOf, lifetime, signRequest } from "@kestrel-transit/client/transactions";
 import type { Signal } from "@preact/signals";
 import { services } from "../ui/page";
@@ -39,27 +40,26 @@ export async function startErrand(rider: string, errand: Signal<Errand | undefin
   const network = new Network({ ...services, base: dialBaseNodes(params.chain, settings.baseNodes) }, params);
   const signer = named(rider);
   const tip = await network.tip();
-  const request = signRequest(params.chain, signer, {
-    kind: "burn",
-    to: signer.key,
-    amount: errandAmount,
-    nonce: network.drawOrder(tip),
-    expiry: tip.height + lifetime,
-  });
+  const order = network.drawOrder(tip);
+  const burn = { kind: "burn", to: signer.key, amount: errandAmount, expiry: tip.height + lifetime } as const;
+  const tap = signRequest(params.chain, signer, { ...burn, nonce: order });
+  const refusal = await network.pay(tap).then(() => "", codeOf);
+  const request = network.takesForcedKinds
+    ? signRequest(params.chain, signer, { ...burn, nonce: nonceOf(order, 1n), forced: true })
+    : tap;
   const id = idOf(request);
-  const refusal = await network.pay(request).then(() => "", codeOf);
   errand.value = { id, refusal, stage: Stage.UNSPECIFIED };
 
   const isCurrent = () => errand.value?.id === id && !errand.value.over;
   async function step() {
-    const standing = await advance(network, signer.key, request);
+    const standing = await advance(network, signer.key, request, idOf(tap));
     if (isCurrent()) errand.value = { id, refusal, ...standing };
   }
   void repeat(stepMs, step, isCurrent);
 }
 
 /** Sends whatever the withdrawal lacks, and says how it stood before that. */
-async function advance(network: Network, key: Key, request: Uint8Array): Promise<Standing> {
+async function advance(network: Network, key: Key, request: Uint8Array, tapId: Hash): Promise<Standing> {
   const id = idOf(request);
   const tip = await network.tip();
   const entry = await unless("not_found", network.services.base.findRequest({ id }));
@@ -78,7 +78,7 @@ async function advance(network: Network, key: Key, request: Uint8Array): Promise
     return { stage: Stage.POSTED, byOperator, blocksLeft: processed.height + finalityDepth - tip.height };
   }
 
-  const burn = await findBurn(network, key, id);
+  const burn = await findBurn(network, key, [id, tapId]);
   if (burn) return { ...(await claim(network, burn, tip)), byOperator };
   // A burn is not listed if it failed, or if it was paid for good while this tab was hidden.
   const { receipts } = await network.services.base.getReceipts({ queueIndexes: [entry.queueIndex] });
@@ -88,11 +88,11 @@ async function advance(network: Network, key: Key, request: Uint8Array): Promise
   return { stage: Stage.CLAIMED, byOperator, over: true };
 }
 
-async function findBurn(network: Network, key: Key, id: Hash): Promise<FinalBurn | undefined> {
+async function findBurn(network: Network, key: Key, ids: Hash[]): Promise<FinalBurn | undefined> {
   let from: bigint | undefined = 0n;
   while (from !== undefined) {
     const { burns, next }: Awaited<ReturnType<Network["burnsFor"]>> = await network.burnsFor(key, from);
-    const burn = burns.find(({ claim }) => claim.burn === id);
+    const burn = burns.find(({ claim }) => ids.includes(claim.burn));
     if (burn) return burn;
     from = next;
   }
