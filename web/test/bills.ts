@@ -21,7 +21,9 @@ export function orderIn(link: string): Order {
 export async function cash({ network }: Cluster, requests: Uint8Array[]): Promise<void> {
   for (const request of requests) {
     await eventually(async () => {
-      const answer = await network.services.gateway.pay({ request, attempt: 1n }).then(() => "charged", codeOf);
+      const answer = await network.services.gateway
+        .pay({ request, attempt: 1n, protocol: 5 })
+        .then(() => "charged", codeOf);
       assert.match(answer, /^(charged|nonce_used)$/);
     });
   }

@@ -166,7 +166,7 @@ test("a declined payment's next try closes its order, so the operator cannot cas
   assert.equal(failure, "insufficient_funds");
   await new Wallet(cluster.network, named("frank"), memoryStore()).pay(named("erin").key, 50_00n);
   assert.equal((await wallet.pay(named("kiosk").key, 1_00n, { order })).state, "confirmed");
-  await assert.rejects(services.gateway.pay({ request: kept[0], attempt: 1n }), { code: "nonce_used" });
+  await assert.rejects(services.gateway.pay({ request: kept[0], attempt: 1n, protocol: 5 }), { code: "nonce_used" });
 });
 
 test("the operator cannot have the wallet spend the nonces that a forced payment needs", async () => {

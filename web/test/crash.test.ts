@@ -53,7 +53,7 @@ test("a browser that is killed as it pays knows of the payment when it starts ag
   await rider.press("Pay $2.75");
   const request = Buffer.from(await pay, "base64");
   await kill(rider);
-  await eventually(() => cluster.network.services.gateway.pay({ request, attempt: 1n }));
+  await eventually(() => cluster.network.services.gateway.pay({ request, attempt: 1n, protocol: 5 }));
 
   rider = await Visitor.withProfile(folder, cluster.report.web);
   await rider.open(fareLink);

@@ -50,7 +50,9 @@ async function riderWithTicket(name: string) {
 
 async function riderWhoPaid(name: string) {
   const rider = await riderWithTicket(name);
-  await eventually(() => cluster.network.services.gateway.pay({ request: fromHex(rider.ride.encoded), attempt: 1n }));
+  await eventually(() =>
+    cluster.network.services.gateway.pay({ request: fromHex(rider.ride.encoded), attempt: 1n, protocol: 5 }),
+  );
   assert.deepEqual(await rider.rides.newsOf(rider.ride.id), { paid: true });
   await cluster.mine(70n);
   return rider;

@@ -15,7 +15,7 @@ test("an exit takes her own withdrawal from behind more dust than it lists", asy
     );
     const order = { kind: "burn", to: alice.key, amount, nonce, expiry: lifetime } as const;
     const request = signRequest(network.params.chain, signer, order);
-    await eventually(() => network.services.gateway.pay({ request }));
+    await eventually(() => network.services.gateway.pay({ request, protocol: 5 }));
   }
   const { balance } = await eventually(() => network.services.gateway.getConfirmedAccount({ key: alice.key }));
   const before = await network.baseAccount(alice.key);

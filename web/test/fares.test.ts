@@ -74,7 +74,9 @@ test("a rider who was charged and kept out is told that a refund is due", async 
   signal("SIGSTOP");
   assert.equal((await showAt("south", shown).finally(() => signal("SIGCONT"))).open, false);
   // A gateway may instead drop a tap that late. Then this charges it.
-  await eventually(() => cluster.network.services.gateway.pay({ request: paymentIn(shown).encoded, attempt: 1n }));
+  await eventually(() =>
+    cluster.network.services.gateway.pay({ request: paymentIn(shown).encoded, attempt: 1n, protocol: 5 }),
+  );
   await cluster.mineUntil(() => rider.sees(/You were charged \$2\.75 .* no gate opened.* refunded/));
   assert.doesNotMatch(await card(rider), /Fare taken|good ride/);
   await rider.check("ride-kept-out");

@@ -53,7 +53,7 @@ async function unsent(rider: Signer, amount: bigint, base = honest.base) {
   return {
     id,
     force: () => wallet.sendAgain(id, true),
-    collect: () => eventually(() => honest.gateway.pay({ request })),
+    collect: () => eventually(() => honest.gateway.pay({ request, protocol: 5 })),
     state: async () => (await wallet.tend(await network.tip()))[0]!.state,
   };
 }

@@ -129,7 +129,9 @@ test("after a decline, more money and another payment, trying again is confirmed
   await rider.press("Try again");
   await eventually(async () => assert.equal(await confirmed(named("carol").key), 39_00n));
   const request = Buffer.from((await sending).postDataJSON().request, "base64");
-  await assert.rejects(cluster.network.services.gateway.pay({ request, attempt: 1n }), { code: "nonce_used" });
+  await assert.rejects(cluster.network.services.gateway.pay({ request, attempt: 1n, protocol: 5 }), {
+    code: "nonce_used",
+  });
   assert.equal(await confirmed(named("carol").key), 39_00n);
 
   await rider.open(`/explorer.html#${id}`);
