@@ -20,10 +20,11 @@ A record had 13 flags. Each guess had a counterexample: [N562](../bugs/N562-a-bi
 - A reorg now makes a posted payment `reverted`, where it used to fall back to `confirmed`. The balance then gave its money back to her while the operator was away. A test of the outage caught it, and a reverted tap now counts as spent.
 - Forcing signs other bytes than the tap. A till that had shown the tap as confirmed kept it beside the forced try, and would have shown twice the price. The operator names no payer, so a later try that was never confirmed beside it is taken for the same payer's. That can only understate what was paid.
 - The model's seed 367 had a reorg take another device's try, and this device then sent its own, which no block had held. With a listed payee the float could have paid him a second time. `step` now puts back only the wallet's own newest try, and the history has a test of its own.
+- A follower that named an ever newer block for a payment kept it `posted` for good, so that she could not force it. The first block that it names on a fork now binds it.
 - A provisional drop was first treated as a plain refusal. "Try again" then sent the same bytes, which get no verdict. Any drop now spends the try.
 - Twelve declined payments with no order are now twelve orders, and each leaves a gap. Below version 5 one of them got `busy`, which lasts a minute. "Try again" keeps the order and leaves none.
 
 **The model** (`web/test/model.test.ts`) runs the real client against a chain in memory. It loses each call and each answer and crashes at each write, for five kinds of purchase through a reorg, and draws histories of two devices. Seeds 1 to 3,100 were run once, and 367 was the one failure.
-Seven faults were planted, and it caught each: no flush, a new order for a retry, an unasked resend, a bill taken by a transfer, expiry by the wrong clock, early finality, and no put-back. Its nodes are honest, so lies are still tested on a cluster.
+Seven faults were planted, and it caught each: no flush, a new order for a retry, an unasked resend, a bill taken by a transfer, expiry by the wrong clock, early finality, and no put-back. Its nodes are honest but for two tests, so most lies are tested on a cluster.
 
 **Lines.** The client went from 6,793 to 6,033 lines, and its parts for purchases from 2,678 to about 1,830. The tests went from 11,782 to about 9,630.

@@ -1,10 +1,12 @@
 // A purchase is charged once, and no row says more than the chain shows, whichever answer is lost and wherever a
 // device dies. The real client runs in one process, against model/. KESTREL_SEEDS sets how many histories are drawn.
 
+import { create } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { type Activity, type Intent, KestrelError, type Order, Repeat, type Transfer } from "../src/client";
-import { orderOf } from "../src/client/orders";
+import { ReceiptSchema, Stage } from "../src/client/gen/kestrel/v1/follower_pb";
+import { formatOrder, orderOf } from "../src/client/orders";
 import { agency, Device, type Fault, kiosk, rider, seeded, virtualClock, World } from "./model/world";
 
 type Row = Activity | Transfer;
@@ -157,6 +159,36 @@ test("what a program was sending when it died is soon offered to be sent again",
   world.mine(11);
   assert.equal((await phone.poll())![0]!.paused, true);
 });
+
+for (const [lie, lead] of [
+  ["always in the newest block", 0n],
+  ["in a block that is far off", 1_000_000n],
+] as const) {
+  test(`a follower that says that a payment is ${lie} does not keep her from forcing it`, async (t) => {
+    const { world, phone } = begin(t);
+    world.chain.isOperatorUp = false;
+    const sent = (await phone.press(() => phone.wallet.pay(kiosk, 5_00n))) as Activity;
+    const { follower } = world.nodes;
+    const honest = follower.getOrder;
+    follower.getOrder = async (call) => {
+      const { orders, height } = await honest(call);
+      const claim = { stage: Stage.POSTED, batchHeight: height + lead, position: 0n, order: formatOrder(sent.order!) };
+      const paid = create(ReceiptSchema, {
+        id: sent.id,
+        kind: "pay",
+        from: rider.key,
+        to: kiosk,
+        amount: 5_00n,
+        ...claim,
+      });
+      return { orders: [{ ...orders[0]!, paid }], height };
+    };
+    assert.equal((await phone.poll())![0]!.state, lead ? "unsent" : "posted");
+    world.held.add(sent.id); // as the wallet has been told
+    assert.notEqual((await follow(world, phone, 120)).get(sent.order!)!.state, "posted");
+    assert.equal(stateOf(await again(phone, sent, true)), "queued");
+  });
+}
 
 /** One history of two devices with one key, under every kind of fault. Each purchase has an amount of its own. */
 async function history(t: TestContext, seed: number): Promise<string[]> {

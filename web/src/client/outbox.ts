@@ -25,6 +25,8 @@ export interface OrderRecord {
   attempt: bigint;
   /** Where it is said to have run. */
   position?: bigint;
+  /** The first block in which a follower said that it was paid, since the last reorg. */
+  claim?: { height: bigint; fork: bigint };
   /** No burn below this index can be its own. */
   burnsFrom: bigint;
   /** Its expiry was named, and later tries keep it. */

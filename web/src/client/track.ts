@@ -40,6 +40,7 @@ interface Shared {
 interface Found {
   events: Event[];
   position?: bigint;
+  claim?: OrderRecord["claim"];
   /** Where a block has its newest try. */
   entry?: QueueEntry;
   /** The operator says that it has no record of it. */
@@ -86,7 +87,7 @@ export class Tracker {
     if (isLeft && is(known.purchase, "sending"))
       found.events.unshift({ type: "answer", sent: known.purchase.tries.length - 1, code: "outcome_unknown" });
 
-    const news = { position: found.position ?? known.position };
+    const news = { position: found.position ?? known.position, claim: found.claim ?? known.claim };
     let [record, actions] = stepAll({ ...known, ...news }, found.events);
     // If it was pressed or answered meanwhile, what was asked before says nothing of it.
     const isStale = (now: OrderRecord) => toText(now.purchase) !== toText(known.purchase);
@@ -182,12 +183,13 @@ export class Tracker {
         covered,
         returned: state === "returned",
       };
-      // A base node that shows the order as open contradicts a payment in any block that it has run.
-      const isCredible = closed || height > window.height;
-      // It keeps the first block that was named, or a follower could put off that test for ever.
-      const isKnown = purchase.payment?.id === id && !closed && purchase.payment.height > window.height;
-      if (isCredible && !isKnown) found.events.push({ type: "paid", payment, final: fate.isFinal });
-      if (isCredible) return { ...found, position, isUnchecked: state === "unchecked" };
+      // A base node that shows the order as open contradicts a payment in any block that it has run. The first block
+      // that was named on this fork counts too, or a follower could put off that test for ever.
+      const claim = record.claim?.fork === tip.fork ? record.claim : { height, fork: tip.fork };
+      if (closed || (min(height, claim.height) > window.height && height <= tip.height + deepestReorg)) {
+        found.events.push({ type: "paid", payment, final: fate.isFinal });
+        return { ...found, position, claim, isUnchecked: state === "unchecked" };
+      }
     }
     if (fate.is === "forgotten") return { events: [{ type: "forgotten" }] };
     if (fate.is === "open" && !closed) found.events.push({ type: "open", height: fate.height });
