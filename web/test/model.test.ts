@@ -190,6 +190,15 @@ for (const [lie, lead] of [
   });
 }
 
+test("forcing a purchase that has become final unseen sends nothing, and says so", async (t) => {
+  const { world, phone } = begin(t);
+  world.fault = (call) => (call === "pay" ? "busy" : undefined);
+  const unsent = (await phone.press(() => phone.wallet.pay(kiosk, 5_00n))) as Activity;
+  for (const tx of world.seen.values()) await world.present(tx);
+  world.mine(70);
+  assert.deepEqual([unsent.state, stateOf(await again(phone, unsent, true)), world.seen.size], ["unsent", "final", 1]);
+});
+
 /** One history of two devices with one key, under every kind of fault. Each purchase has an amount of its own. */
 async function history(t: TestContext, seed: number): Promise<string[]> {
   const random = seeded(seed);

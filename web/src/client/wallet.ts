@@ -47,9 +47,10 @@ export class Purchases {
     forced = !isOnBase(purchase.kind) && (forced ?? newest(purchase).forced);
     // The same bytes can go to the operator while no base node answers.
     const tip = forced || isOnBase(purchase.kind) || !terms.guess() ? await this.network.tip() : undefined;
-    if (forced) await this.#tracker.look([record], tip!).catch(() => {}); // to learn which tries are spent
+    // A look shows which tries are spent. It removes a purchase that it finds final.
+    const [seen] = forced ? await this.#tracker.look([record], tip!).catch(() => []) : [];
     record = outbox.get(record) ?? record;
-    if (isSettled(record.purchase) || !outbox.get(record)) return this.describe(record, tip);
+    if (isSettled(record.purchase) || !outbox.get(record)) return seen ?? this.describe(record, tip);
     const { expiry, checkStillWanted, willSend } = intent;
     const height = tip?.height ?? max(this.network.height - this.network.operatorLag, terms.guess()!.height);
     const how = { terms: termsOf(purchase), height, forced, expiry, checkStillWanted, willSend };
