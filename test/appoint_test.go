@@ -63,10 +63,10 @@ func TestOnlyThePresentColdKeyAppoints(t *testing.T) {
 func TestTheFirstAppointmentMakesAColdKey(t *testing.T) {
 	s := newRealWorld(t, devnet.Config{Ownerless: true, Base: 1, Sequencers: 1, Gateways: 1, Followers: 1}).shell()
 	file := s.net.File()
-	s.says("status", "orders are off", "base 1, sequencer 1", "kestrel upgrade finalize")
-	s.says("upgrade finalize", "level 2")
+	s.says("status", "orders are off", "levels  sequencer 1", "kestrel upgrade finalize")
+	s.says("upgrade finalize", "Every node runs this release")
 	s.says("appoint", "The appointment is final", "The cold key is "+file.ColdKeyPath())
-	s.says("status", "base 2, sequencer 3", s.keyIn(file.ColdKeyPath()).String(), s.net.Params().Sequencer.String())
+	s.says("status", "levels  sequencer 3", s.keyIn(file.ColdKeyPath()).String(), s.net.Params().Sequencer.String())
 }
 
 func TestAnAppointmentOutlivesInterruptionsAndReorgs(t *testing.T) {

@@ -119,7 +119,7 @@ func TestAChangeThatWouldDoHarmIsRefused(t *testing.T) {
 	refused(1, "base:1 still answers", "excuse", "base:1")
 	w.do("kill", "base:2")
 	refused(3, "no answer from base:2", "remove", "base:1")
-	refused(3, "first bring back or remove base:2", "add", w.enlist(deploy.Base))
+	refused(3, "no answer from base:2, base:3", "add", w.enlist(deploy.Base))
 	w.waitBlocks(3) // which it would not, had either been carried out
 }
 

@@ -148,7 +148,7 @@ func TestCommandsRefuseWhatIsUnsafe(t *testing.T) {
 		{"init --development --base a:1,b:1", 1, protocol.Malformed},
 		{"init --accounts " + accounts, 0, ""},
 		{"init --development", 1, protocol.DirectoryInUse},
-		{"base 3", 2, "usage"},
+		{"base 5", 2, "usage"},
 		{"follower", 2, "usage"},
 		{"sequencer 0 --allow-faults", 1, protocol.Forbidden},
 	} {
