@@ -8,3 +8,7 @@ and every test in one process but the largest cases. No test was dropped. **What
 
 The same list is `make test`, with `make quick`, so that a small machine has one command that needs only Go. `go test -short ./...` was tried for that first. It was stopped after six minutes on a loaded machine,
 with the office's model, the client and the base node each over 160 s.
+
+**What it gained is not known yet.** The first full run after it took 1,569 s, and its 2,376 jobs used 24,648 core-seconds. But the host withheld about a third of the cores throughout,
+and the run also had the new simulations and models of protocol 5. The target of 15 minutes is not met. The longest job was the simulation's `TestSeeds`, at 1,179 s on the time that the others left it.
+The cores in `lab/ci/costs.txt` are that run's, raised by three tenths for what the host withheld, and never below the earlier figure.
