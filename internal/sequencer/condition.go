@@ -41,7 +41,7 @@ func (s *sequencer) condition() raft.Condition {
 // followedTo returns the height up to which this replica has both the headers and the queue.
 func (s *sequencer) followedTo(tip protocol.Height) protocol.Height {
 	through, full := s.feed.reach()
-	if full || s.unlessOverruled(errCatchingUp) == nil { // it reads no further because it does not want to
+	if full || s.handingOver.Load() || s.unlessOverruled(errCatchingUp) == nil { // it reads no further because it does not want to
 		return tip
 	}
 	return min(tip, through+s.params.Depths.Reorg)

@@ -23,6 +23,7 @@ const (
 
 // awaitHandover takes word that the upgrade is fixed, and returns once ctx has ended.
 func (s *sequencer) awaitHandover(ctx context.Context, from protocol.Height) error {
+	s.handingOver.Store(true)
 	for ctx.Err() == nil {
 		_, tipChanged := s.tip.get()
 		turn := protocol.Height(s.ID) % leadersTurn

@@ -183,6 +183,7 @@ type sequencer struct {
 	fixedBatch   atomic.Uint64                      // the number of a batch of the machine's that no reorg can reach
 	replayed     atomic.Bool                        // it has caught up with its group since the start
 	level        atomic.Uint32                      // the machine's, or 0 for the released one
+	handingOver  atomic.Bool                        // so it reads no more of the queue
 	overtaken    atomic.Bool                        // by a fallback in the tip, so a rebase is due
 	backlog      atomic.Int64
 	backlogAge   backlogAge
