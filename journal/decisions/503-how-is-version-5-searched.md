@@ -30,7 +30,7 @@ Version 4 allowed the same with far fewer, by charging every other one. Her exit
 
 `TestSeedsOfVersion5` runs the sequencer of version 5 under the same faults as the earlier one, on new chains and on ones that are upgraded on the way. Its observer holds each verdict to every fork: a refusal is never paid, and a guarantee always is.
 Some 700 seeds have been run, and 120 are in every full test run. An upgraded chain has the new sequencer from its first block there, so the hand-over between the two is not simulated.
-Three planted bugs in the sequencer show that it would notice: `go run ./lab/planted 'simulation of version 5'`.
+Three bugs were planted in the sequencer, for `go run ./lab/planted 'simulation of version 5'`. Two were seen to be caught. `guarantee-is-not-posted` was not, in the 8 seeds that were tried, and its check of 40 seeds has not been run.
 
 It found one bug. A standby that had been paused across a reorg compared the queue in its log with the last fork that it had heard of, and halted.
 It now halts only if the block that differs is fixed below that tip.
