@@ -66,7 +66,8 @@ func TestTheFirstAppointmentMakesAColdKey(t *testing.T) {
 	s.says("status", "orders are off", "levels  sequencer 1", "kestrel upgrade finalize")
 	s.says("upgrade finalize", "Every node runs this release")
 	s.says("appoint", "The appointment is final", "The cold key is "+file.ColdKeyPath())
-	s.says("status", "levels  sequencer 3", s.keyIn(file.ColdKeyPath()).String(), s.net.Params().Sequencer.String())
+	s.check(s.describe("sequencer:0").GetLevel() == 3, "a sequencer that was not raised")
+	s.says("status", s.keyIn(file.ColdKeyPath()).String(), s.net.Params().Sequencer.String())
 }
 
 func TestAnAppointmentOutlivesInterruptionsAndReorgs(t *testing.T) {
