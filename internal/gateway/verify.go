@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/phase"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -51,6 +52,7 @@ func (g *gateway) nextGroup(group []*tap) []*tap {
 // Those that find tokens are verified together, and the others alone.
 func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*tap {
 	for _, t := range group {
+		t.watch.End(phase.Queued)
 		t.staked = t.tokens.stake()
 		if !t.staked {
 			t.addSignatures(verifier, g.chain)
@@ -68,6 +70,7 @@ func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*ta
 			valid, t.forgery = t.takeVerdicts(valid)
 			t.tokens.release(t.forgery != nil)
 		}
+		t.watch.End(phase.Verifying)
 		if t.forgery != nil {
 			t.fail(t.forgery)
 		}

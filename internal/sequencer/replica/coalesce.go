@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/phase"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 )
 
@@ -35,19 +36,20 @@ type coalescer struct {
 }
 
 type heldGroup struct {
-	taps int
-	done func(machine.Verdicts, error)
+	taps  int
+	done  func(machine.Verdicts, error)
+	watch *phase.Watch
 }
 
 // coalesce returns an Order that calls next less often.
-func coalesce(next Order) Order {
+func coalesce(next Order, phases *phase.Recorder) Order {
 	c := &coalescer{next: next}
 	c.timer = time.AfterFunc(time.Hour, func() { c.pass(func() {}) })
 	c.timer.Stop()
 	return func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 		c.pass(func() {
 			c.taps = append(c.taps, taps...)
-			c.groups = append(c.groups, heldGroup{taps: len(taps), done: done})
+			c.groups = append(c.groups, heldGroup{taps: len(taps), done: done, watch: phases.Sample(len(taps))})
 		})
 	}
 }
@@ -74,6 +76,9 @@ func (c *coalescer) pass(change func()) {
 		c.rested = time.Now().Add(min(pause, longestCoalesceTime))
 		c.passing = true
 		c.mu.Unlock()
+		for _, group := range groups {
+			group.watch.End(phase.Gathering)
+		}
 		c.next(taps, func(verdicts machine.Verdicts, err error) { shareOut(groups, verdicts, err) })
 		c.mu.Lock()
 		c.passing = false

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/phase"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 )
 
@@ -16,6 +17,7 @@ const (
 
 type metrics struct {
 	commit  prometheus.Histogram
+	phases  *phase.Recorder
 	posted  prometheus.Counter
 	rebases *prometheus.CounterVec
 }
@@ -40,6 +42,7 @@ func newMetrics(registry prometheus.Registerer, s *replica) *metrics {
 	gauge("unknown_batch", "1 from when the chain shows a batch that the sequencer never held, until a later one of its own is final.",
 		func(p *progress) float64 { return oneIf(p.HasRival) })
 	m := &metrics{
+		phases: phase.NewRecorder(registry),
 		commit: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kestrel_sequencer_commit_seconds", Help: "From proposing a group of requests to their verdicts.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/phase"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -46,12 +47,17 @@ func (s *replica) order(taps []machine.Tap, done func(machine.Verdicts, error)) 
 		return
 	}
 	proposed := time.Now()
+	watch := s.metrics.phases.Sample(len(taps))
 	count := int64(len(taps))
 	s.unanswered.Add(count)
 	billed := s.bills.match(s.Genesis.Chain, taps)
 	s.group.Propose(machine.Pack(s.Genesis, taps, decided.stance), func(result any, err error) {
 		s.unanswered.Add(-count)
 		s.metrics.commit.Observe(time.Since(proposed).Seconds())
+		if began := s.applyBegan.Load(); err == nil && began != nil {
+			watch.EndAt(phase.Replicating, *began)
+			watch.End(phase.Executing)
+		}
 		verdicts, _ := result.(machine.Verdicts)
 		s.bills.note(billed, verdicts.Each)
 		refused, _ := result.(error)

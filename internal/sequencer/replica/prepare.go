@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 )
@@ -20,6 +21,7 @@ func (s *replica) prepare(command []byte) (apply func() any) {
 	var preparing sync.WaitGroup
 	preparing.Go(func() { prepared.Fill(s.Genesis, s.postingSigner(), command) })
 	return func() any {
+		s.applyBegan.Store(new(time.Now()))
 		preparing.Wait()
 		defer sparePrepared.Put(prepared)
 		return s.applyWith(func() any { return s.machine.ApplyPrepared(prepared) })

@@ -160,6 +160,7 @@ type replica struct {
 	readyTerm    watched[uint64]              // in which it leads and has caught up with the chain, or 0
 	unanswered   atomic.Int64
 	gatewayHeard lastGateway
+	applyBegan   atomic.Pointer[time.Time] // of the latest command
 	bills        bills
 }
 
@@ -322,7 +323,7 @@ func (s *replica) openReplica() (*raft.Node, error) {
 
 func (s *replica) newServer() *node.Server {
 	server := node.NewServer(s.env, s.describe)
-	service := &service{replica: s, order: coalesce(s.order)}
+	service := &service{replica: s, order: coalesce(s.order, s.metrics.phases)}
 	if s.FaultHooks != nil {
 		service.order = s.FaultHooks.WrapOrder(service.order)
 		s.base = s.FaultHooks.WrapBase(s.base)
@@ -353,6 +354,7 @@ func (s *replica) awaitReplay(ctx context.Context) error {
 
 // Apply implements raft.Machine.
 func (s *replica) Apply(command []byte) any {
+	s.applyBegan.Store(new(time.Now()))
 	return s.applyWith(func() any { return s.applyEntry(command) })
 }
 
