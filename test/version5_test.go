@@ -29,7 +29,7 @@ func newWorldOnVersion5(t *testing.T, config devnet.Config) *world {
 
 // purchase is the first try of a rider's next order.
 func (w *world) purchase(from, to *rider, amount protocol.Amount) signed {
-	return w.sign(protocol.KindPay, from, to, amount, func(r *protocol.Request) { r.Nonce = protocol.NewOrder(0, uint32(r.Nonce)).Try(0) })
+	return w.sign(protocol.KindPay, from, to, amount)
 }
 
 // verdictOf sends a tap until it has one. An attempt of 0 makes it a collect.
@@ -118,7 +118,7 @@ func TestOnVersion5AFareOpensOneGateAndARefusalIsNeverCharged(t *testing.T) {
 	toNobody := w.purchase(w.bob, unlisted(5), 1)
 	w.wantCode("too dear", w.verdictOf(tooDear, 0), protocol.InsufficientFunds)
 	w.wantCode("to nobody", w.verdictOf(toNobody, 0), protocol.UnknownPayee)
-	w.wantCode("a plain nonce", w.verdictOf(w.sign(protocol.KindPay, w.bob, w.carol, 1), 0), protocol.WrongKind)
+	w.wantCode("a plain nonce", w.verdictOf(w.sign(protocol.KindPay, w.bob, w.carol, 1, func(r *protocol.Request) { r.Nonce = 1 }), 0), protocol.WrongKind)
 	w.wantCode("forcing a refused tap", w.base.Submit(w.ctx, tooDear.bytes)[0].Err, protocol.WrongKind)
 	w.must(w.verdictOf(w.purchase(w.carol, w.bob, 1), 0))
 	w.do("kill", deploy.Sequencer)

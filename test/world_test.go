@@ -56,6 +56,8 @@ func namedRider(name string) *rider {
 	return &rider{Signer: signer}
 }
 
+func (r *rider) nextOrder() protocol.Order { return protocol.NewOrder(0, uint32(r.nonces.Add(1))) }
+
 // unlisted returns a rider that the genesis does not list.
 func unlisted(number uint64) *rider { return &rider{Signer: devkeys.Numbered(number)} }
 
@@ -192,7 +194,7 @@ func (w *world) waitBlocks(blocks protocol.Height) {
 
 // sign makes a request that is valid, unless a tweak spoils it first.
 func (w *world) sign(kind protocol.Kind, from, to *rider, amount protocol.Amount, tweaks ...func(*protocol.Request)) signed {
-	request := protocol.Request{Kind: kind, To: to.Key(), Amount: amount, Nonce: protocol.Nonce(from.nonces.Add(1)), Expiry: protocol.DefaultLifetime}
+	request := protocol.Request{Kind: kind, To: to.Key(), Amount: amount, Nonce: from.nextOrder().Try(0), Expiry: protocol.DefaultLifetime}
 	for _, tweak := range tweaks {
 		tweak(&request)
 	}

@@ -75,8 +75,6 @@ lab/bench/README.md describes the input and the results.`,
 	// is for even traffic. Turn it on to look for a hot spot. There is no journal entry.
 	flags.StringVar((*string)(&f.traffic.Shape), "shape", "", "generate: uneven traffic, which is bursts, surge, one-vendor or few-gates")
 	flags.Float64Var(&f.traffic.Declined, "declined", 0, "generate: the `share` of fares that their senders cannot pay, such as 0.1")
-	// It tries voids and guarantees. It is off while new chains start on version 4. Nothing was measured (journal/decisions/522).
-	flags.BoolVar(&f.traffic.Version5, "version5", false, "generate: start the chain on version 5, and guarantee the busiest vendors")
 	// It shows how long taps wait through a failover: at most 304 ms over 29 faults in docs/performance.md. It is off
 	// because the faults raise the run's p99, there to 52 ms. Turn it on to measure failovers
 	// (journal/incidents/036).

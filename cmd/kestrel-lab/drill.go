@@ -53,8 +53,6 @@ reported apart, and judged only at full size, which needs a large machine: try
 	// the fast-forwarded drill takes some three and a half minutes. Turn it on after a change to timeouts or expiry.
 	// Whether it finds more was not measured (journal/incidents/017).
 	flags.BoolVar(&config.RealTime, "real-time", false, "sit through idle stretches, such as an outage's hour, without fast-forwarding the chain")
-	// It tries voids and guarantees. It is off while new chains start on version 4. Nothing was measured (journal/decisions/522).
-	flags.BoolVar(&config.Version5, "version5", false, "for the drills that play a workload: start the chain on version 5")
 	flags.StringVar(&config.Out, "out", "", "the `directory` for the workload, the results and the report (default: drill-NAME)")
 	// It leaves a good run's disks and logs to look at. It is off because they are large. Turn it on to study a drill
 	// that passed. Nothing was measured, and there is no journal entry.

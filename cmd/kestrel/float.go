@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const floatHelp = `The float is the operator's money on the rollup. From version 5 it pays a guaranteed
+const floatHelp = `The float is the operator's money on the rollup. It pays a guaranteed
 payment that fails after it was confirmed. Nobody has its key.
 
 This shows what it held some 40 blocks ago, as a base node proves it.`
@@ -97,6 +97,9 @@ func (a *app) floatTakeCommand() *cobra.Command {
 
 // checkFirstFloat refuses a setting that differs from the one that a chain began with, since it would be ignored.
 func checkFirstFloat(dir, setting string) error {
+	if setting == "" {
+		return nil
+	}
 	var asked protocol.Genesis
 	if err := deploy.FundFloat(&asked, setting); err != nil {
 		return err // as it is: it names the setting

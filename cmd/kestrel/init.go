@@ -88,9 +88,6 @@ func (a *app) initCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := deploy.FundFloat(genesis, float); err != nil {
-				return err // as it is: it names the setting
-			}
 			params.Fees, err = fees.Parse(params.Development)
 			if err != nil {
 				return fmt.Errorf("reading the fees: %w", err)
@@ -102,6 +99,9 @@ func (a *app) initCommand() *cobra.Command {
 				return fmt.Errorf("reading --peak: %w", err)
 			}
 			genesis.Params = params
+			if err := deploy.FundFloat(genesis, float); err != nil {
+				return err // as it is: it names the setting
+			}
 			layout.RoundTripMs, err = topology.ParseRoundTrip(roundTrip)
 			if err != nil {
 				return err // as it is: it names the flag
@@ -124,7 +124,8 @@ func (a *app) initCommand() *cobra.Command {
 			return a.Print(file, "Wrote chain %v, with %d accounts, to %s.\n%s\n"+
 				"Start each node by its role and number, as in: kestrel base 0 --dir %[3]s\n"+
 				"`kestrel init --help` says which files go to which machine.%[5]s",
-				file.Chain, len(genesis.Keys), a.dir, describeFees(genesis.Params.Fees)+"\n\n"+describeSizes(&genesis.Params, len(genesis.Keys))+"\n", coldKeyAdvice(file.ColdKeyPath()))
+				file.Chain, len(genesis.Keys)-1, a.dir, describeFees(genesis.Params.Fees)+"\n"+describeFloat(genesis)+"\n\n"+describeSizes(&genesis.Params, len(genesis.Keys))+"\n",
+				coldKeyAdvice(file.ColdKeyPath()))
 		},
 	}
 	flags := command.Flags()
@@ -197,6 +198,9 @@ func (a *app) initTopology(path string, update bool) error {
 		return err // as it is: it says that it was reading the genesis
 	}
 	sizes := describeSizes(&genesis.Params, len(genesis.Keys)) + "\nA machine needs the sum for the nodes that it runs."
+	if !update {
+		sizes = describeFloat(genesis.Genesis) + "\n\n" + sizes
+	}
 	return a.Print(deployment, "Chain %v\n\n%s\n\n%s\n\n%s", deployment.Chain, rows.withoutEmptyColumn(0), sizes, next)
 }
 
@@ -226,6 +230,7 @@ func (a *app) deploy(path string, update bool) (*topology.Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
+	genesis.Params = plan.Params
 	if err := deploy.FundFloat(genesis, plan.Float); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -287,9 +292,12 @@ func feeFlags(command *cobra.Command, fees *deploy.FeeSettings) {
 
 // floatFlag adds the flag for the money that backs a new chain's guarantees.
 func floatFlag(command *cobra.Command, float *string) {
-	// It gives a chain version 5 from its first block. It is off because wallets of earlier releases cannot force a payment there.
-	// Turn it on to try guaranteed payments (journal/decisions/500).
-	command.Flags().StringVar(float, "float", "", "start on version 5, with this `amount` to pay guaranteed payments that fail")
+	command.Flags().StringVar(float, "float", "", fmt.Sprintf("the `amount` that the operator starts with, to pay guaranteed payments that fail "+
+		"(default: a hundredth of the accounts' money, or %v on a development chain)", deploy.DevelopmentFloat))
+}
+
+func describeFloat(genesis *protocol.Genesis) string {
+	return fmt.Sprintf("The operator's float, which backs guaranteed fares, starts with %v on top of the accounts' money.", deploy.FloatOf(genesis))
 }
 
 func describeFees(fees protocol.Fees) string {

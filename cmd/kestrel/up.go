@@ -159,14 +159,13 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 	if _, err := deploy.Load(dir); errors.Is(err, protocol.NotFound) {
 		config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
 		config.Genesis.Params = u.params
+		config.Genesis.Params.Development = true
 		console.Fund(config.Genesis, u.demo)
 		if err := deploy.FundFloat(config.Genesis, u.float); err != nil {
 			return nil, false, err // as it is: it names the setting
 		}
-	} else if u.given("float") {
-		if err := checkFirstFloat(dir, u.float); err != nil {
-			return nil, false, err
-		}
+	} else if err := checkFirstFloat(dir, u.float); err != nil {
+		return nil, false, err
 	}
 	if local, err = devnet.Create(config); err != nil {
 		return nil, false, fmt.Errorf("preparing the cluster: %w", err)

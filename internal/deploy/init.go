@@ -35,11 +35,16 @@ type seeds struct {
 }
 
 // Init starts a new chain in dir. It completes genesis in place, with a salt, a
-// new sequencer key, a cold key and a fee account unless it names them, and a
+// new sequencer key, a cold key, a fee account and a float unless it has them, and a
 // default for each parameter left at zero, and seals it.
 //
 // It writes nothing unless all is safe, and never touches an earlier chain.
 func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
+	if !genesis.Version5 {
+		if err := FundFloat(genesis, ""); err != nil {
+			return nil, err
+		}
+	}
 	var coldSeed *protocol.Hash
 	if genesis.Params.Development {
 		genesis.Owner = cmp.Or(genesis.Owner, devkeys.Cold().Key())

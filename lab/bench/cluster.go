@@ -103,11 +103,9 @@ func (r *run) create(genesis *protocol.Genesis) (err error) {
 	config.Sequencers = sizes.Sequencers
 	config.Gateways = sizes.Gateways
 	config.Followers = sizes.Followers
-	if r.workload.Version5() {
-		config.Flags = map[string][]string{}
-		maps.Copy(config.Flags, r.Local.Flags)
-		config.Flags[deploy.Sequencer] = slices.Concat([]string{r.workload.GuaranteeFlag()}, config.Flags[deploy.Sequencer])
-	}
+	config.Flags = map[string][]string{}
+	maps.Copy(config.Flags, r.Local.Flags)
+	config.Flags[deploy.Sequencer] = slices.Concat([]string{r.workload.GuaranteeFlag()}, config.Flags[deploy.Sequencer])
 	r.Net, err = devnet.Create(config)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(r.scratch))

@@ -34,9 +34,7 @@ func Prepare(dir, out string) (arguments string, err error) {
 		writeAddresses(out, genesis.Keys[len(genesis.Balances):], fmt.Sprintf(",,%v\n", w.BaseBalance))
 	})
 	arguments = fmt.Sprintf("--development --accounts %s --block-time %v --deadline %d", filepath.Join(out, accountsFile), w.BlockTime(), w.Deadline)
-	if w.Version5() {
-		arguments += fmt.Sprint(" --float ", *w.Float)
-	}
+	arguments += fmt.Sprint(" --float ", w.Float)
 	if w.Peak != 0 {
 		arguments += fmt.Sprint(" --peak ", w.Peak)
 	}

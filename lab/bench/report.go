@@ -104,7 +104,7 @@ func (r *run) result(found findings) *Result {
 	if found.roots != nil {
 		report.StateRoots = found.roots
 	}
-	if r.workload.Version5() && found.rollup != nil {
+	if found.rollup != nil {
 		report.Float = &found.rollup[r.workload.Accounts]
 	}
 	r.countRows(report)

@@ -79,7 +79,6 @@ type Config struct {
 	Scale     float64 // multiplies accounts, gates, rates and counts, but no number of blocks
 	BlockTime time.Duration
 	RealTime  bool   // sit through the idle stretches, which are otherwise fast-forwarded
-	Version5  bool   // the chain starts on that, and the busiest vendors are guaranteed
 	Out       string // the directory for the workload, the results and the report
 
 	Production Production
@@ -202,11 +201,8 @@ func (c Config) city(deadline protocol.Height) workload.Spec {
 		Gates:    uint32(c.scaled(fullGates)),
 		BlockMs:  uint32(c.BlockTime.Milliseconds()),
 		Deadline: deadline,
-		Orders:   true,
 	}
-	if c.Version5 {
-		spec.GuaranteeVendors()
-	}
+	spec.GuaranteeVendors()
 	return spec
 }
 

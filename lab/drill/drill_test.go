@@ -61,24 +61,3 @@ func TestEveryDrillKeepsItsPromises(t *testing.T) {
 		})
 	}
 }
-
-// The three disasters, of which the outage has riders who tap and then exit.
-func TestTheDisastersKeepTheirPromisesOnVersion5(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each drill runs a cluster")
-	}
-	for _, name := range []string{"outage-fallback", "reorg", "exodus"} {
-		t.Run(name, func(t *testing.T) {
-			config := small(t)
-			config.Version5 = true
-			drill, _ := Find(name)
-			verdict, err := drill.Run(t.Context(), config)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if !verdict.OK {
-				t.Error(verdict.Summary())
-			}
-		})
-	}
-}

@@ -70,7 +70,7 @@ func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
 		case reply == Refused:
 			check.refused(row)
 		}
-		if h.Genesis.Version5 && r.Kind.AtGate() && h.Answers[row].Reply != Unsent {
+		if r.Kind.AtGate() && h.Answers[row].Reply != Unsent {
 			check.checkVersion5(row)
 		}
 	}
@@ -222,7 +222,7 @@ func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
 	case protocol.InsufficientFunds:
 		return !c.alwaysSolvent(solvency{slot: r.From, base: deposit})
 	case protocol.Declined:
-		voidedForItsPayee := h.Version5() && c.couldBe(row, protocol.UnknownPayee)
+		voidedForItsPayee := c.couldBe(row, protocol.UnknownPayee)
 		return h.Nonce(row).IsTry() && (voidedForItsPayee || c.couldBe(row, protocol.InsufficientFunds))
 	case protocol.NonceUsed: // the window can slide past a nonce only if many come after it
 		mayBeClosed := len(h.sentBy(r.From, deposit))-int(h.counts[row]) > protocol.MaxGaps || h.DrawsLate(row) // or its account opened after it was drawn

@@ -90,9 +90,7 @@ func newHistory(t *testing.T, w *workload.Workload, space protocol.Space) *Histo
 	g.Params.Sequencer = operator.Key()
 	g.Params.Depths = protocol.StandardDepths
 	g.Params.Space = space
-	if w.Orders {
-		g.Owner = devkeys.Cold().Key()
-	}
+	g.Owner = devkeys.Cold().Key()
 	g.Seal()
 	genesis, err := account.IndexGenesis(g)
 	if err != nil {

@@ -135,7 +135,7 @@ func NewHistory(w *workload.Workload, genesis *account.Genesis, expiry protocol.
 		exits:        map[exitName]signedExit{},
 		repeats:      map[int][]int{},
 	}
-	if w.Version5() && uint64(w.Slots()) > w.Accounts+1 {
+	if uint64(w.Slots()) > w.Accounts+1 {
 		h.drawn = spill.Table[atomic.Uint64](w.Spill, rows)
 	}
 	for i, row := range w.Rows {
@@ -186,7 +186,7 @@ func (h *History) Request(row int) protocol.Request {
 	}
 	return protocol.Request{
 		Kind:   kind,
-		Forced: h.Genesis.Version5 && (r.Kind == workload.ForcePay || r.Kind == workload.ForceBurn),
+		Forced: r.Kind == workload.ForcePay || r.Kind == workload.ForceBurn,
 		From:   h.Genesis.Keys[r.From],
 		To:     h.Genesis.Keys[r.To],
 		Amount: r.Amount,

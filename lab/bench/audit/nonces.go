@@ -13,9 +13,6 @@ func (h *History) Nonce(row int) protocol.Nonce {
 	if h.DrawsLate(row) {
 		return protocol.NewOrder(protocol.Height(h.drawn[row].Load()), drawOf(r.From)+h.counts[row]).Try(0)
 	}
-	if !h.Orders || h.opensLater(r) {
-		return protocol.Nonce(h.counts[row])
-	}
 	height := protocol.Height(r.At() / h.BlockTime())
 	return protocol.NewOrder(height-height%wallets.RunLife, drawOf(r.From)+h.counts[row]).Try(0)
 }
@@ -25,7 +22,7 @@ func (h *History) opensLater(r *workload.Row) bool {
 	return uint64(r.From) >= h.Accounts && r.Kind.TakesNonce() && r.Kind != workload.Deposit
 }
 
-// DrawsLate reports whether a row's order must be drawn as it is sent. Before version 5 such a row has a plain nonce.
+// DrawsLate reports whether a row's order must be drawn as it is sent.
 func (h *History) DrawsLate(row int) bool {
 	return h.drawn != nil && h.Rows[row].Kind.Presigned() && h.opensLater(&h.Rows[h.Original(row)])
 }

@@ -13,7 +13,7 @@ func TestADeclinedTryThatIsChargedIsCaught(t *testing.T) {
 	const declined, topUp, again = 0, 1, 2
 	play := func(resent error, posted ...int) []string {
 		w := &workload.Workload{
-			Spec: workload.Spec{Accounts: 2, Balance: 100, BlockMs: 1000, Deadline: protocol.MinDeadline, Orders: true},
+			Spec: workload.Spec{Accounts: 2, Balance: 100, BlockMs: 1000, Deadline: protocol.MinDeadline},
 			Rows: []workload.Row{
 				declined: {Kind: workload.Pay, From: 0, To: 1, Amount: 150},
 				topUp:    {Kind: workload.Pay, From: 1, To: 0, Amount: 100},

@@ -30,5 +30,5 @@ func (c *answerCheck) checkVersion5(row int) {
 
 // ShowsDrop reports whether the chain itself says that a confirmed row was dropped, as it does from version 5.
 func (h *History) ShowsDrop(row int) bool {
-	return h.Genesis.Version5 && h.Outcomes[row].Effect == Failed
+	return h.Outcomes[row].Effect == Failed
 }

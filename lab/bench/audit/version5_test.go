@@ -25,7 +25,7 @@ func TestABrokenGuaranteeOrRefusalIsCaught(t *testing.T) {
 		"refused, and covered": {refusal: protocol.InsufficientFunds, outcome: covered, want: "its bytes paid their payee"},
 	} {
 		w := &workload.Workload{
-			Spec: workload.Spec{Accounts: 3, BlockMs: 1000, Deadline: protocol.MinDeadline, Orders: true, Guaranteed: []uint64{0, 0}},
+			Spec: workload.Spec{Accounts: 3, BlockMs: 1000, Deadline: protocol.MinDeadline, Guaranteed: []uint64{0, 0}},
 			Rows: []workload.Row{{Kind: workload.Admit, From: 1, To: c.payee, Amount: 5}},
 		}
 		h := newHistory(t, w, protocol.DefaultSpace)

@@ -54,7 +54,6 @@ type Traffic struct {
 	Seed     uint64
 	Shape    Shape
 	Declined float64 // the share of fares that are for more than the sender has
-	Version5 bool    // the chain starts on that, and the busiest vendors are guaranteed
 	// Failures injects a fault into one node after another throughout.
 	Failures bool
 }
@@ -90,18 +89,15 @@ func (t Traffic) Spec(blockTime time.Duration) Spec {
 		BlockMs:  uint32(blockTime.Milliseconds()),
 		Deadline: protocol.DefaultDeadline,
 		Peak:     busiest,
-		Orders:   true,
 		Faults:   t.faults(),
 	}
-	if t.Version5 {
-		spec.GuaranteeVendors()
-	}
+	spec.GuaranteeVendors()
 	return spec
 }
 
-// GuaranteeVendors starts the chain on version 5, with a float that no generated traffic can empty, and lists the busiest vendors.
+// GuaranteeVendors gives the chain a float that no generated traffic can empty, and lists the busiest vendors.
 func (s *Spec) GuaranteeVendors() {
-	s.Float = new(Riches)
+	s.Float = Riches
 	s.Guaranteed = []uint64{0, min(max(s.Accounts/accountsPerVendor, 1), MaxGuaranteed) - 1}
 }
 

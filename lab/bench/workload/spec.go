@@ -53,12 +53,11 @@ type Spec struct {
 	Peak        peak.Rate       `json:"peak,omitempty"`
 	Fee         protocol.Amount `json:"fee,omitempty"`
 	OpeningFee  protocol.Amount `json:"opening_fee,omitempty"`
-	Orders      bool            `json:"orders,omitempty"` // sign orders, and not plain nonces
-	// Float starts the chain on version 5, with so much to back the payments to the Guaranteed accounts: the lowest and the highest.
-	Float      *protocol.Amount `json:"float,omitempty"`
-	Guaranteed []uint64         `json:"guaranteed,omitempty"`
-	Cluster    Cluster          `json:"cluster,omitzero"`
-	Faults     []Fault          `json:"faults,omitempty"`
+	// Float backs the payments to the Guaranteed accounts: the lowest and the highest.
+	Float      protocol.Amount `json:"float,omitempty"`
+	Guaranteed []uint64        `json:"guaranteed,omitempty"`
+	Cluster    Cluster         `json:"cluster,omitzero"`
+	Faults     []Fault         `json:"faults,omitempty"`
 }
 
 // Cluster says how many processes of each role to start. A zero count is the default.
@@ -122,9 +121,6 @@ func (f *Fault) String() string { return fmt.Sprintf("%s %s at %v", f.Do, f.Targ
 // BlockTime returns the base chain's block interval.
 func (s *Spec) BlockTime() time.Duration { return time.Duration(s.BlockMs) * time.Millisecond }
 
-// Version5 reports whether the chain starts on that version, which takes no plain nonce at a gate.
-func (s *Spec) Version5() bool { return s.Float != nil }
-
 // Guarantees reports whether the sequencer lists an account as a payee.
 func (s *Spec) Guarantees(account uint64) bool {
 	return s.Guaranteed != nil && s.Guaranteed[0] <= account && account <= s.Guaranteed[1]
@@ -161,7 +157,6 @@ func ReadSpec(dir string) (Spec, error) {
 	if err != nil {
 		return Spec{}, protocol.Malformed.With("%s: %v", specFile, err)
 	}
-	spec.Orders = spec.Orders || spec.Version5()
 	slices.SortStableFunc(spec.Faults, func(a, b Fault) int { return cmp.Compare(a.AtMs, b.AtMs) })
 	return spec, nil
 }
@@ -183,7 +178,7 @@ func (s *Spec) check() error {
 		return fmt.Errorf("fee and opening_fee are at most %d", protocol.MaxFee)
 	case s.Guaranteed != nil && (len(s.Guaranteed) != 2 || s.Guaranteed[0] > s.Guaranteed[1] || s.Guaranteed[1]-s.Guaranteed[0] >= MaxGuaranteed):
 		return fmt.Errorf("guaranteed is [low, high], and at most %d accounts", MaxGuaranteed)
-	case s.Guaranteed != nil && s.Float == nil:
+	case s.Guaranteed != nil && s.Float == 0:
 		return errors.New("guaranteed needs a float")
 	case min(c.Base, c.Sequencers, c.Gateways, c.Followers) < 0:
 		return errors.New("cluster holds a negative count")

@@ -62,9 +62,7 @@ func LoadInto(dir string, area *spill.Area) (*Workload, error) {
 		return nil, protocol.TooLarge.With("%s has more than %d rows", eventsFile, maxRows)
 	}
 	l := loader{Workload: &Workload{Spec: spec, Rows: spill.Table[Row](area, count)[:0], Spill: area}, count: count, slots: map[uint64]uint32{}}
-	if spec.Version5() { // the float has the slot after the accounts that are open, as in every genesis
-		l.later = []uint64{math.MaxUint64}
-	}
+	l.later = []uint64{math.MaxUint64} // the float has the slot after the accounts that are open, as in every genesis
 	if err := scanLines(dir, l.add); err != nil {
 		return nil, err
 	}
@@ -132,17 +130,17 @@ func (w *Workload) checkMoney() error {
 	rollupHigh, rollup := bits.Mul64(w.Accounts, uint64(w.Balance))
 	baseHigh, base := bits.Mul64(uint64(w.Slots()), uint64(w.BaseBalance))
 	both, carry := bits.Add64(rollup, base, 0)
-	if rollupHigh|baseHigh|carry != 0 || w.Version5() && both+uint64(*w.Float) < both {
+	if rollupHigh|baseHigh|carry != 0 || both+uint64(w.Float) < both {
 		return protocol.Overflow.With("%s: the balances of all accounts add up to 2^64 cents or more", specFile)
 	}
 	return nil
 }
 
-// Slots returns the number of accounts: those open at genesis, the float of version 5, and any others that a row names.
+// Slots returns the number of accounts: those open at genesis, the float, and any others that a row names.
 func (w *Workload) Slots() int { return int(w.Accounts) + len(w.later) }
 
 // IsFloat reports whether a slot is the float's, which no row can name.
-func (w *Workload) IsFloat(slot uint32) bool { return w.Version5() && uint64(slot) == w.Accounts }
+func (w *Workload) IsFloat(slot uint32) bool { return uint64(slot) == w.Accounts }
 
 // Account returns the number of the account in a slot.
 func (w *Workload) Account(slot uint32) uint64 {
@@ -191,15 +189,13 @@ func (w *Workload) GenesisFrom(keys []protocol.Key, run parallel.Runner) *protoc
 	_ = w.Peak.Size(&params) // the spec has been checked
 	genesis := &protocol.Genesis{
 		Params:       params,
+		Version5:     true,
 		Keys:         keys,
 		BaseBalances: slices.Repeat([]protocol.Amount{w.BaseBalance}, w.Slots()),
 		Balances:     slices.Repeat([]protocol.Amount{w.Balance}, int(w.Accounts)),
 	}
-	if w.Version5() {
-		genesis.Version5 = true
-		genesis.Balances = append(genesis.Balances, *w.Float)
-		genesis.BaseBalances[w.Accounts] = 0
-	}
+	genesis.Balances = append(genesis.Balances, w.Float)
+	genesis.BaseBalances[w.Accounts] = 0
 	return genesis
 }
 

@@ -65,7 +65,6 @@ func (p Plan) Spec() workload.Spec {
 		Deadline:    protocol.MinDeadline,
 		Fee:         fee,
 		OpeningFee:  openingFee,
-		Orders:      true,
 		Cluster:     workload.Cluster{NoFallbacks: p.Seed%3 == 0},
 		Faults:      p.Schedule().Faults,
 	}
