@@ -257,7 +257,7 @@ func (g *Gate) Account(ctx context.Context, key protocol.Key) (protocol.Amount, 
 // Confirmation is what the operator says of a request that it once confirmed.
 type Confirmation struct {
 	Position protocol.Position // where it took effect, unless it was dropped
-	// Guaranteed says that its payee is paid whatever its payer does, by the operator's float if need be. Only [Gate.Present] and [Gate.Confirm] say.
+	// Guaranteed says that its payee is paid whatever its payer does, by the operator's float if need be.
 	Guaranteed bool
 	// Dropped is empty unless the request had to be run again, after a fallback
 	// or a long outage, and then failed. It is the reason.
@@ -284,6 +284,7 @@ func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (Confirmation
 	}
 	return Confirmation{
 		Position:    protocol.Position(response.GetPosition()),
+		Guaranteed:  response.GetGuaranteed(),
 		Dropped:     protocol.Code(response.GetDropped()),
 		Provisional: response.GetProvisional(),
 	}, nil

@@ -118,7 +118,7 @@ func (s *service) watchBill(ctx context.Context, asked *kestrelv1.WatchBillReque
 			return nil, err // as it is: it is the answer to the client
 		}
 		if err == nil && found.Dropped == "" {
-			answer.Payments = append(answer.Payments, &kestrelv1.BillPayment{Id: payment.id.String(), Amount: uint64(payment.amount), Position: uint64(found.Position)})
+			answer.Payments = append(answer.Payments, &kestrelv1.BillPayment{Id: payment.id.String(), Amount: uint64(payment.amount), Position: uint64(found.Position), Guaranteed: found.Guaranteed})
 		}
 	}
 	return &kestrelv1.QueryResponse{Bill: answer}, nil

@@ -84,7 +84,7 @@ func (s *service) confirmation(asked *kestrelv1.GetConfirmationRequest) (*kestre
 	if err != nil {
 		return nil, err // as it is: it is the answer to the client
 	}
-	answer := &kestrelv1.GetConfirmationResponse{Position: uint64(found.Position)}
+	answer := &kestrelv1.GetConfirmationResponse{Position: uint64(found.Position), Guaranteed: found.Guaranteed}
 	if found.Dropped != "" {
 		answer = &kestrelv1.GetConfirmationResponse{Dropped: string(found.Dropped), Provisional: true}
 	}

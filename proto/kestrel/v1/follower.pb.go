@@ -975,7 +975,7 @@ type OrderQuestion struct {
 	// If it is empty, this must be the only question. The answer then has a status for each of the
 	// first 64 keys that have run or queued a try of the order, and none if no key has.
 	Payer         string `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
-	Order         string `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`                                    // ord1... or bill1...
+	Order         string `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`                                    // ord1...
 	WithRenewals  bool   `protobuf:"varint,3,opt,name=with_renewals,json=withRenewals,proto3" json:"with_renewals,omitempty"` // asks for OrderStatus.renewals
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -918,6 +918,7 @@ type BillPayment struct {
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Guaranteed    bool                   `protobuf:"varint,4,opt,name=guaranteed,proto3" json:"guaranteed,omitempty"` // as in TapResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +974,13 @@ func (x *BillPayment) GetPosition() uint64 {
 	return 0
 }
 
+func (x *BillPayment) GetGuaranteed() bool {
+	if x != nil {
+		return x.Guaranteed
+	}
+	return false
+}
+
 type GetConfirmationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1025,6 +1033,7 @@ type GetConfirmationResponse struct {
 	Dropped string `protobuf:"bytes,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// A reorg could still bring back a batch that holds the dropped request.
 	Provisional   bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Guaranteed    bool `protobuf:"varint,4,opt,name=guaranteed,proto3" json:"guaranteed,omitempty"` // as in TapResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1085,13 @@ func (x *GetConfirmationResponse) GetDropped() string {
 func (x *GetConfirmationResponse) GetProvisional() bool {
 	if x != nil {
 		return x.Provisional
+	}
+	return false
+}
+
+func (x *GetConfirmationResponse) GetGuaranteed() bool {
+	if x != nil {
+		return x.Guaranteed
 	}
 	return false
 }
@@ -1152,17 +1168,23 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\x05payee\x18\x01 \x01(\tR\x05payee\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\tR\x05order\"H\n" +
 	"\x11WatchBillResponse\x123\n" +
-	"\bpayments\x18\x01 \x03(\v2\x17.kestrel.v1.BillPaymentR\bpayments\"Q\n" +
+	"\bpayments\x18\x01 \x03(\v2\x17.kestrel.v1.BillPaymentR\bpayments\"q\n" +
 	"\vBillPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"(\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1e\n" +
+	"\n" +
+	"guaranteed\x18\x04 \x01(\bR\n" +
+	"guaranteed\"(\n" +
 	"\x16GetConfirmationRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"q\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x91\x01\n" +
 	"\x17GetConfirmationResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\tR\adropped\x12 \n" +
-	"\vprovisional\x18\x03 \x01(\bR\vprovisional*1\n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x12\x1e\n" +
+	"\n" +
+	"guaranteed\x18\x04 \x01(\bR\n" +
+	"guaranteed*1\n" +
 	"\aPurpose\x12\x13\n" +
 	"\x0fPURPOSE_COLLECT\x10\x00\x12\x11\n" +
 	"\rPURPOSE_ADMIT\x10\x012\xd8\x04\n" +

@@ -497,7 +497,7 @@ export type OrderQuestion = Message<"kestrel.v1.OrderQuestion"> & {
   payer: string;
 
   /**
-   * ord1... or bill1...
+   * ord1...
    *
    * @generated from field: string order = 2;
    */
