@@ -28,7 +28,7 @@ func TestThirtyBalancesCanBeAskedForInJSON(t *testing.T) {
 // S7.
 func TestAFinalPaymentHasNoVerdictUntilAFollowerIsBack(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	forced := w.sign(protocol.KindPay, w.carol, w.bob, 1)
+	forced := w.force(protocol.KindPay, w.carol, w.bob, 1)
 	w.post(forced.bytes)
 	fares := []signed{forced}
 	for w.tip().Inbox.Processed == 0 { // so that some share its block

@@ -85,7 +85,7 @@ func TestRunbookAfterALongOutage(t *testing.T) {
 	operator := s.named(deploy.Sequencer, deploy.Gateway)
 	s.kill(slices.Concat(operator, s.named(deploy.Follower))...)
 	dave := namedRider("dave")
-	forced := s.sign(protocol.KindPay, dave, dave, 5)
+	forced := s.force(protocol.KindPay, dave, dave, 5)
 	queuedAt := s.post(forced.bytes)
 	s.untilStatus("the deadline", func(o *health.Report) bool {
 		return o.Health == health.Failing && o.Chain != nil && o.Chain.DueAt == queuedAt+protocol.MinDeadline

@@ -202,6 +202,11 @@ func (w *world) sign(kind protocol.Kind, from, to *rider, amount protocol.Amount
 	return signed{Request: request, id: request.ID(w.chain), bytes: request.Encode(w.chain), payer: from.Signer}
 }
 
+// force is sign for a payment or a burn that goes through the base chain's queue.
+func (w *world) force(kind protocol.Kind, from, to *rider, amount protocol.Amount, tweaks ...func(*protocol.Request)) signed {
+	return w.sign(kind, from, to, amount, append(tweaks, func(r *protocol.Request) { r.Forced = true })...)
+}
+
 // tap has a request confirmed at a gate.
 func (w *world) tap(request signed) protocol.Position {
 	w.Helper()
