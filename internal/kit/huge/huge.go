@@ -34,6 +34,9 @@ func Reserve(bytes int64) (reserved Reserved) {
 	return reserved
 }
 
+// Advise has memory that is yet to be touched lie in huge pages.
+func Advise(memory []byte) { advise(memory) }
+
 // Reserved is a part of the heap. The runtime never unmaps it.
 type Reserved struct{ pieces []uintptr }
 

@@ -9,16 +9,19 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/keypool"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Genesis is a genesis with its keys indexed. It never changes, so every state
-// in a process shares one copy.
+// Genesis is a genesis with its keys indexed. Every state in a process shares
+// one copy, and through it one copy of the keys that came later.
 type Genesis struct {
 	*protocol.Genesis
 	Chain protocol.Hash
 	index index
+
+	rollupKeys, baseKeys *keypool.Pool
 }
 
 // IndexGenesis indexes a valid genesis. It fails if a key is listed twice.
@@ -26,7 +29,7 @@ func IndexGenesis(g *protocol.Genesis) (*Genesis, error) { return IndexGenesisOn
 
 // IndexGenesisOn is IndexGenesis on many cores.
 func IndexGenesisOn(g *protocol.Genesis, run parallel.Runner) (*Genesis, error) {
-	indexed := &Genesis{Genesis: g, Chain: g.Params.Chain(), index: index{keys: g.Keys}}
+	indexed := &Genesis{Genesis: g, Chain: g.Params.Chain(), index: index{keys: g.Keys}, rollupKeys: new(keypool.Pool), baseKeys: new(keypool.Pool)}
 	if twice := indexed.index.rebuild(run); twice != nil {
 		return nil, protocol.Malformed.With("the genesis lists key %v twice", *twice)
 	}
@@ -44,35 +47,67 @@ func DecodeGenesis(encoded []byte, run parallel.Runner) (*Genesis, error) {
 
 // RollupDirectory returns a new directory of the accounts open at genesis.
 func (g *Genesis) RollupDirectory() Directory {
-	return Directory{genesis: &g.index, fromGenesis: len(g.Balances)}
+	return Directory{genesis: &g.index, fromGenesis: len(g.Balances), pool: g.rollupKeys}
 }
 
 // BaseDirectory returns a new directory of every key in the genesis.
 func (g *Genesis) BaseDirectory() Directory {
-	return Directory{genesis: &g.index, fromGenesis: len(g.Keys)}
+	return Directory{genesis: &g.index, fromGenesis: len(g.Keys), pool: g.baseKeys}
 }
 
-// Directory numbers keys in the order in which they were added.
+// Directory numbers keys in the order in which they were added: those of the genesis, then whole pages in a pool, and then
+// a tail of its own. Directories that add the same keys get the same pages, be they clones or not (journal/decisions/650).
 type Directory struct {
 	genesis     *index
 	fromGenesis int // how many of the genesis keys count
-	later       index
+	pool        *keypool.Pool
+	pages       []keypool.PageID // its elements never change, nor do the tail's keys
+	tail        index            // less than a page
 }
 
 // Len returns the number of keys.
-func (d *Directory) Len() int { return d.fromGenesis + len(d.later.keys) }
+func (d *Directory) Len() int { return d.beforeTail() + len(d.tail.keys) }
+
+func (d *Directory) beforeTail() int { return d.fromGenesis + len(d.pages)*keypool.PageSize }
 
 // Key returns the key at an index below Len. The caller must not change it.
 func (d *Directory) Key(i protocol.AccountIndex) *protocol.Key {
 	if int(i) < d.fromGenesis {
 		return &d.genesis.keys[i]
 	}
-	return &d.later.keys[int(i)-d.fromGenesis]
+	return laterKey(d.pool, d.pages, d.tail.keys, uint(i)-uint(d.fromGenesis))
 }
 
-// Keys returns the keys in order, in two parts. Their elements never change.
-func (d *Directory) Keys() (genesis, later []protocol.Key) {
-	return d.genesis.keys[:d.fromGenesis], d.later.keys
+// laterKey returns nil past the end of the tail.
+func laterKey(pool *keypool.Pool, pages []keypool.PageID, tail []protocol.Key, n uint) *protocol.Key {
+	if page := n / keypool.PageSize; page < uint(len(pages)) {
+		return &pool.Page(pages[page])[n%keypool.PageSize]
+	}
+	n -= uint(len(pages)) * keypool.PageSize
+	if n < uint(len(tail)) {
+		return &tail[n]
+	}
+	return nil
+}
+
+// Keys is the keys that a directory had at some time. It may be read while that moves on.
+type Keys struct {
+	genesis, tail []protocol.Key
+	pool          *keypool.Pool
+	pages         []keypool.PageID
+}
+
+// Keys costs nothing.
+func (d *Directory) Keys() Keys {
+	return Keys{genesis: d.genesis.keys[:d.fromGenesis], tail: d.tail.keys, pool: d.pool, pages: d.pages}
+}
+
+// Key returns nil for an index that has none. The caller must not change it.
+func (k *Keys) Key(i protocol.AccountIndex) *protocol.Key {
+	if uint(i) < uint(len(k.genesis)) {
+		return &k.genesis[i]
+	}
+	return laterKey(k.pool, k.pages, k.tail, uint(i)-uint(len(k.genesis)))
 }
 
 // Find returns the index of key.
@@ -80,8 +115,17 @@ func (d *Directory) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
 	if i, found := d.genesis.find(key); found && i < d.fromGenesis {
 		return protocol.AccountIndex(i), true
 	}
-	i, found := d.later.find(key)
-	return protocol.AccountIndex(d.fromGenesis + i), found
+	if len(d.pages) > 0 {
+		if place := d.pool.Find(key, d.pages); place.Position != 0 {
+			return d.indexAt(place), true
+		}
+	}
+	i, found := d.tail.find(key)
+	return protocol.AccountIndex(d.beforeTail() + i), found
+}
+
+func (d *Directory) indexAt(place keypool.Place) protocol.AccountIndex {
+	return protocol.AccountIndex(d.fromGenesis) + protocol.AccountIndex(place.Position-1)
 }
 
 // Has reports whether key has an index.
@@ -95,32 +139,46 @@ func (d *Directory) Add(key *protocol.Key) protocol.AccountIndex {
 	if i, found := d.Find(key); found {
 		return i
 	}
-	d.later.add(key)
+	d.tail.add(key)
+	if len(d.tail.keys) == keypool.PageSize {
+		d.pages = append(d.pages, d.pool.Add((*keypool.Page)(d.tail.keys), len(d.pages)))
+		clear(d.tail.slots)
+		d.tail.keys = make([]protocol.Key, 0, keypool.PageSize)
+	}
 	return protocol.AccountIndex(d.Len() - 1)
 }
 
 // Clone returns a directory that is independent of d from now on.
 func (d *Directory) Clone() Directory {
 	clone := *d
-	clone.later = index{keys: slices.Clip(d.later.keys), slots: slices.Clone(d.later.slots)}
+	clone.pages = slices.Clip(d.pages)
+	clone.tail = index{keys: slices.Clip(d.tail.keys), slots: slices.Clone(d.tail.slots)}
 	return clone
 }
 
 // Write writes the keys that were added after genesis.
 func (d *Directory) Write(w *codec.Writer) {
-	w.Len(len(d.later.keys))
-	for i := range d.later.keys {
-		w.Fixed(d.later.keys[i][:])
+	w.Len(d.Len() - d.fromGenesis)
+	for i := d.fromGenesis; i < d.Len(); i++ {
+		w.Fixed(d.Key(protocol.AccountIndex(i))[:])
 	}
 }
 
 // Read adds to a new directory the keys that Write wrote.
 func (d *Directory) Read(r *codec.Reader) {
-	for range r.Each {
-		key := r.Key()
-		next := d.Len()
-		if int(d.Add(&key)) != next {
-			r.Fail(fmt.Errorf("key %v is listed twice", key))
+	var keys [WarmAtOnce]protocol.Key
+	var some []*protocol.Key
+	for left := r.Uint(); left > 0 && r.OK(); left -= uint64(len(some)) {
+		some = some[:0]
+		for i := range min(left, WarmAtOnce) {
+			r.Fixed(keys[i][:])
+			some = append(some, &keys[i])
+		}
+		Warm(d, nil, some)
+		for _, key := range some {
+			if next := d.Len(); r.OK() && int(d.Add(key)) != next {
+				r.Fail(fmt.Errorf("key %v is listed twice", *key))
+			}
 		}
 	}
 }

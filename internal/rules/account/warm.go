@@ -1,29 +1,39 @@
 package account
 
 import (
+	"github.com/kestrel-transit/kestrel/internal/kit/keypool"
 	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // WarmAtOnce is how many accounts it pays to warm together.
-const WarmAtOnce = 64
+const WarmAtOnce = keypool.AtOnce
 
 // Warm brings into the processor's cache what finding some keys, and then moving
 // money between their accounts, will read. It changes nothing, and t may be nil.
 //
 // Among millions of accounts that is three misses for each, and each needs the one
 // before. Taken in stages, with no branch on what was read, the misses of different
-// keys overlap. Accounts opened after genesis are left out. The result means
-// nothing: it keeps the compiler from leaving out the reads.
+// keys overlap. The result means nothing: it keeps the compiler from leaving out the reads.
 //
 //go:noinline
 func Warm(d *Directory, t *Table, keys []*protocol.Key) (read uint64) {
+	keys = keys[:min(len(keys), WarmAtOnce)]
+	if len(d.pages) > 0 {
+		var guesses [WarmAtOnce]Guess
+		d.pool.Guess(guesses[:], keys)
+		for _, guess := range guesses[:len(keys)] {
+			if i := d.indexAt(guess); t != nil && guess.In(d.pages) && t.Has(i) {
+				read += t.pages[i/PageSize].touchAccount(int(i % PageSize))
+			}
+		}
+	}
 	x := d.genesis
 	if d.fromGenesis == 0 || len(keys) == 0 {
-		return 0
+		return read
 	}
 	var scratch [WarmAtOnce]int
-	places := scratch[:min(len(keys), WarmAtOnce)]
+	places := scratch[:len(keys)]
 	for i := range places {
 		places[i] = x.home(keys[i])
 	}
@@ -115,7 +125,7 @@ func (p *page) touchAccount(n int) uint64 {
 	return uint64(p.balances[n]) + uint64(p.orders[n]) + uint64(p.next(protocol.AccountIndex(n))) + uint64(p.shelf.places[n])
 }
 
-// Hint is one more than the index of an account that is open at genesis, and so in every state, or else 0.
+// Hint is one more than the index of an open account, or else 0. Those that a Genesis gives hold in every state.
 type Hint uint32
 
 // Index is for a hint other than 0.
@@ -139,4 +149,18 @@ func (g *Genesis) Hints(keys []*protocol.Key) (hints [WarmAtOnce]Hint) {
 		}
 	}
 	return hints
+}
+
+// Guess is where some state of this process has a key that came after genesis. It takes a Directory to make a Hint of it.
+type Guess = keypool.Place
+
+// Guesses returns the guesses for at most WarmAtOnce keys. Any goroutine may call it at any time.
+func (g *Genesis) Guesses(keys []*protocol.Key) (guesses [WarmAtOnce]Guess) {
+	g.rollupKeys.Guess(guesses[:], keys)
+	return guesses
+}
+
+// Confirm returns the index of the key that a guess was made for, if that is right for this rollup directory of the same Genesis.
+func (d *Directory) Confirm(guess Guess) (protocol.AccountIndex, bool) {
+	return d.indexAt(guess), guess.In(d.pages)
 }

@@ -2,21 +2,19 @@ package rollup
 
 import (
 	"github.com/kestrel-transit/kestrel/internal/kit/warm"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Keys is as much of a state as it takes to check signatures: the key behind each
 // index. It costs nothing to take, and may be read while the state moves on.
 type Keys struct {
-	Chain          protocol.Hash
-	genesis, later []protocol.Key
+	Chain protocol.Hash
+	account.Keys
 }
 
 // Keys returns the keys numbered so far.
-func (s *State) Keys() Keys {
-	genesis, later := s.keys.Keys()
-	return Keys{Chain: s.chain, genesis: genesis, later: later}
-}
+func (s *State) Keys() Keys { return Keys{Chain: s.chain, Keys: s.keys.Keys()} }
 
 // Request returns the signed request that a payment or burn stands for.
 func (s *State) Request(op *protocol.Op) protocol.Request {
@@ -48,18 +46,6 @@ func (k *Keys) Fill(r *protocol.Request, op *protocol.Op) {
 	r.Nonce = op.Nonce
 	r.Expiry = op.Expiry
 	r.Signature = op.Signature
-}
-
-// Key returns nil for an index that has none. The caller must not change it.
-func (k *Keys) Key(i protocol.AccountIndex) *protocol.Key {
-	later := int(i) - len(k.genesis)
-	switch {
-	case later < 0:
-		return &k.genesis[i]
-	case later < len(k.later):
-		return &k.later[later]
-	}
-	return nil
 }
 
 // Prefetch is called before Request is given ops[now], and asks for the keys that later

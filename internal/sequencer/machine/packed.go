@@ -3,6 +3,7 @@ package machine
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/fields"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
@@ -90,6 +91,7 @@ type preparedTap struct {
 	Tap
 	id        protocol.Hash
 	parties   rollup.Parties
+	guesses   [2]account.Guess // for the sender and the payee, where the entry has no hint
 	encrypted protocol.EncryptedAttempt
 }
 
@@ -107,6 +109,7 @@ func (p *Prepared) Fill(genesis *account.Genesis, signer *protocol.Signer, entry
 	}
 	request := func(i int) *protocol.Request { return &p.taps[i].Request }
 	protocol.RequestIDs(genesis.Chain, len(p.taps), request, func(i int, id protocol.Hash) { p.taps[i].id = id })
+	p.guess(genesis)
 	if signer == nil {
 		return
 	}
@@ -114,6 +117,44 @@ func (p *Prepared) Fill(genesis *account.Genesis, signer *protocol.Signer, entry
 	for i := range p.taps {
 		if tap := &p.taps[i]; tap.Purpose == tapwire.Admit {
 			tap.encrypted = signer.EncryptAttempt(tap.id, tap.Attempt)
+		}
+	}
+}
+
+// guess looks for the accounts that deposits have opened, so that the goroutine that executes need not.
+func (p *Prepared) guess(genesis *account.Genesis) {
+	keys := make([]*protocol.Key, 0, account.WarmAtOnce)
+	into := make([]*account.Guess, 0, account.WarmAtOnce)
+	for some := range slices.Chunk(p.taps, tapsPerWarming) {
+		keys = keys[:0]
+		into = into[:0]
+		for i := range some {
+			tap := &some[i]
+			if tap.parties.From == 0 {
+				keys = append(keys, &tap.Request.From)
+				into = append(into, &tap.guesses[0])
+			}
+			if tap.parties.To == 0 {
+				keys = append(keys, &tap.Request.To)
+				into = append(into, &tap.guesses[1])
+			}
+		}
+		guesses := genesis.Guesses(keys)
+		for i := range into {
+			*into[i] = guesses[i]
+		}
+	}
+}
+
+// confirm gives each tap the hints that its guesses come to in a state.
+func (p *Prepared) confirm(state *rollup.State) {
+	for i := range p.taps {
+		tap := &p.taps[i]
+		if guess := tap.guesses[0]; guess != (account.Guess{}) {
+			tap.parties.From = state.Confirm(guess)
+		}
+		if guess := tap.guesses[1]; guess != (account.Guess{}) {
+			tap.parties.To = state.Confirm(guess)
 		}
 	}
 }

@@ -23,6 +23,7 @@ type Stance struct {
 // meanwhile: waiting for memory would be most of what executing costs, and one goroutine executes everything.
 func (m *Machine) answer(p *Prepared) Verdicts {
 	verdicts := make([]Verdict, len(p.taps))
+	p.confirm(m.state)
 	for i := range p.taps {
 		if i%tapsPerWarming == 0 {
 			m.warm(p.taps[i:min(i+tapsPerWarming, len(p.taps))])

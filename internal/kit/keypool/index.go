@@ -1,0 +1,197 @@
+package keypool
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/offheap"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// AtOnce is how many keys it pays to look for together.
+const AtOnce = 64
+
+const (
+	partBits = 14
+	partSize = 1 << partBits
+	// maxLevel leaves a slot no bit for a tag. The pool then has 100 GB of keys.
+	maxLevel = 32 - partBits
+)
+
+// index is a hash table in parts, which are split one at a time and in order (linear hashing). So no
+// addition moves more than a few parts' keys, however many there are in all.
+//
+// A slot is 0, or one more than a key's number in the pool below a tag of as many bits of its hash as there is room for.
+// Readers take no lock. What they find they check against the key itself, so all that a split can do to them is to hide it.
+type index struct {
+	parts   offheap.Array[part]
+	current atomic.Uint32 // a shape
+}
+
+type part [partSize]uint32
+
+// shape is the number of parts, above a bit that says whether the next is being split off.
+type shape uint32
+
+func (x *index) shape() shape { return shape(x.current.Load()) }
+
+func (s shape) parts() int        { return int(s >> 1) }
+func (s shape) isSplitting() bool { return s&1 != 0 }
+
+// level is how many bits of a hash choose among the parts that have yet to be split in this round. The others take one more.
+func (s shape) level() int { return bits.Len(uint(s.parts())) - 1 }
+
+// seed keeps anyone from choosing keys that collide.
+var seed = maphash.MakeSeed()
+
+func hashOf(key *protocol.Key) uint64 { return maphash.Bytes(seed, key[:]) }
+
+// probe goes through the slots that a key may be in.
+type probe struct {
+	part *part
+	at   uint32
+	mask uint32 // of a slot's number
+	tag  uint32
+}
+
+func probeIn(in *part, level int, hash uint64) probe {
+	mask := uint32(uint64(partSize)<<level - 1)
+	return probe{part: in, at: uint32(hash>>maxLevel) % partSize, mask: mask, tag: uint32(hash>>32) &^ mask}
+}
+
+func (x *index) probe(s shape, hash uint64) probe {
+	level := s.level()
+	n := int(hash & (1<<level - 1))
+	if n < s.parts()-1<<level {
+		level++
+		n = int(hash & (1<<level - 1))
+	}
+	return probeIn(x.parts.At(n), level, hash)
+}
+
+// next returns the number of the next key that has the tag. In a part that is being split it may be that of no key.
+func (p *probe) next() (n uint32, found bool) {
+	for ; p.at < 2*partSize; p.at++ {
+		slot := atomic.LoadUint32(&p.part[p.at%partSize])
+		if slot == 0 {
+			break
+		}
+		if slot&^p.mask == p.tag {
+			p.at++
+			return slot&p.mask - 1, true
+		}
+	}
+	return 0, false
+}
+
+// free returns the slot in which the key is to be put.
+func (p *probe) free() *uint32 {
+	for ; p.at < 2*partSize; p.at++ {
+		if slot := &p.part[p.at%partSize]; *slot == 0 {
+			return slot
+		}
+	}
+	panic("keypool: a part of the index is full") // it would be 17 standard deviations fuller than the others
+}
+
+// search returns the first place of a key that is wanted.
+func (p *Pool) search(s shape, hash uint64, key *protocol.Key, wanted func(Place) bool) Place {
+	if s.parts() == 0 {
+		return Place{}
+	}
+	numbers := p.pageNumbers()
+	probe := p.index.probe(s, hash)
+	for n, found := probe.next(); found; n, found = probe.next() {
+		if id := n / PageSize; int(id) < len(numbers) && *p.key(n) == *key {
+			if place := (Place{Position: numbers[id]*PageSize + n%PageSize + 1, Page: PageID(id)}); wanted(place) {
+				return place
+			}
+		}
+	}
+	return Place{}
+}
+
+// warm hashes some keys, and asks for what a search for each will read. Taken in stages, the misses of different keys overlap.
+func (p *Pool) warm(s shape, hashes []uint64, keys []*protocol.Key) {
+	var probes [AtOnce]probe
+	for i, key := range keys {
+		hashes[i] = hashOf(key)
+		probes[i] = p.index.probe(s, hashes[i])
+		warm.Value(&probes[i].part[probes[i].at])
+	}
+	numbers := p.pageNumbers()
+	for i := range keys {
+		if n, found := probes[i].next(); found && int(n/PageSize) < len(numbers) {
+			warm.Value(p.key(n))
+			warm.Value(&numbers[n/PageSize])
+		}
+	}
+}
+
+// insert indexes the keys of a page.
+func (p *Pool) insert(id PageID) {
+	s := p.index.shape()
+	page := p.Page(id)
+	var probes [AtOnce]probe
+	for first := 0; first < PageSize; first += AtOnce {
+		for i := range probes {
+			probes[i] = p.index.probe(s, hashOf(&page[first+i]))
+			warm.Value(&probes[i].part[probes[i].at])
+		}
+		for i := range probes {
+			atomic.StoreUint32(probes[i].free(), probes[i].tag|(uint32(id)*PageSize+uint32(first+i)+1))
+		}
+	}
+}
+
+// makeRoom splits parts until so many keys fit. A round begins when they are 3/4 full, and has ended before any is 7/8 full.
+func (p *Pool) makeRoom(keys uint64) {
+	if p.index.shape().parts() == 0 {
+		p.index.parts.Grow(1)
+		p.index.current.Store(1 << 1)
+	}
+	for {
+		s := p.index.shape()
+		unsplit := uint64(1) << s.level()
+		if keys <= unsplit*(partSize/4*3)+(uint64(s.parts())-unsplit)*(partSize/8) {
+			return
+		}
+		if s.level() == maxLevel {
+			panic("keypool: out of room for keys")
+		}
+		p.split(s)
+	}
+}
+
+// split shares the keys of the next part between it and a new one.
+func (p *Pool) split(s shape) {
+	level := s.level()
+	old := p.index.parts.At(s.parts() - 1<<level)
+	mask := probeIn(old, level, 0).mask
+	var halves [2]part
+	var taken [AtOnce]uint32
+	for slots := range slices.Chunk(old[:], AtOnce) {
+		some := taken[:0]
+		for _, slot := range slots {
+			if slot != 0 {
+				some = append(some, slot&mask)
+				warm.Value(p.key(slot&mask - 1))
+			}
+		}
+		for _, slot := range some {
+			hash := hashOf(p.key(slot - 1))
+			probe := probeIn(&halves[hash>>level&1], level+1, hash)
+			*probe.free() = probe.tag | slot
+		}
+	}
+	p.index.parts.Grow(s.parts() + 1)
+	*p.index.parts.At(s.parts()) = halves[1]
+	p.index.current.Store(uint32(s) + 1)
+	for at, slot := range &halves[0] {
+		atomic.StoreUint32(&old[at], slot)
+	}
+	p.index.current.Store(uint32(s) + 2)
+}

@@ -1,0 +1,106 @@
+// Package keypool keeps pages of keys once for a whole process, outside Go's heap, and finds a key among them.
+//
+// A pool only grows, and knows nothing of forks. Whoever uses it lists the pages that are its own, and a key in
+// any other page is not there for it. So no result depends on what others have added, or when (journal/decisions/650).
+package keypool
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/offheap"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// PageSize is the number of keys in a page.
+const PageSize = 1 << 12
+
+// Page is a run of keys, no two of which are equal.
+type Page = [PageSize]protocol.Key
+
+// PageID names a page of a pool.
+type PageID uint32
+
+// Place is where a pool has a key. The zero value is nowhere.
+type Place struct {
+	// Position is one more than that of the key in any list that has its page.
+	Position uint32
+	Page     PageID
+}
+
+// In reports whether a list of pages has the place.
+func (p Place) In(list []PageID) bool {
+	number := (p.Position - 1) / PageSize
+	return p.Position != 0 && uint64(number) < uint64(len(list)) && list[number] == p.Page
+}
+
+// Pool is safe for concurrent use, and readers seldom wait. The zero value is empty, and holds no memory.
+type Pool struct {
+	adding sync.Mutex
+	pages  offheap.Array[Page]
+	// numbers says, for each page, how many come before it in the lists that have it. A page is written before it is counted here.
+	numbers atomic.Pointer[[]uint32]
+	index   index
+}
+
+func (p *Pool) pageNumbers() []uint32 {
+	if numbers := p.numbers.Load(); numbers != nil {
+		return *numbers
+	}
+	return nil
+}
+
+// Page returns a page that Add has named. The caller must not change it.
+func (p *Pool) Page(id PageID) *Page { return p.pages.At(int(id)) }
+
+// key returns the nth key that was added.
+func (p *Pool) key(n uint32) *protocol.Key { return &p.pages.At(int(n / PageSize))[n%PageSize] }
+
+// Add returns the page that has these keys and is preceded by so many others, and copies them only if there is none yet.
+func (p *Pool) Add(keys *Page, number int) PageID {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	same := func(place Place) bool {
+		return int(place.Position-1) == number*PageSize && *p.Page(place.Page) == *keys
+	}
+	if place := p.search(p.index.shape(), hashOf(&keys[0]), &keys[0], same); place.Position != 0 {
+		return place.Page
+	}
+	numbers := p.pageNumbers()
+	id := len(numbers)
+	p.pages.Grow(id + 1)
+	*p.pages.At(id) = *keys
+	numbers = append(numbers, uint32(number))
+	p.numbers.Store(&numbers)
+	p.makeRoom(uint64(len(numbers)) * PageSize)
+	p.insert(PageID(id))
+	return PageID(id)
+}
+
+// Find returns the place of a key in a list of pages.
+func (p *Pool) Find(key *protocol.Key, list []PageID) Place {
+	hash := hashOf(key)
+	listed := func(place Place) bool { return place.In(list) }
+	before := p.index.shape()
+	place := p.search(before, hash, key, listed)
+	if place.Position != 0 || !before.isSplitting() && p.index.shape() == before {
+		return place
+	}
+	p.adding.Lock() // a split may have moved it meanwhile
+	defer p.adding.Unlock()
+	return p.search(p.index.shape(), hash, key, listed)
+}
+
+// Guess sets a place that each of at most AtOnce keys has, in whichever list. It may miss a key that is there.
+func (p *Pool) Guess(places []Place, keys []*protocol.Key) {
+	shape := p.index.shape()
+	if shape.parts() == 0 {
+		clear(places[:len(keys)])
+		return
+	}
+	var hashes [AtOnce]uint64
+	p.warm(shape, hashes[:len(keys)], keys)
+	for n, key := range keys {
+		places[n] = p.search(shape, hashes[n], key, func(Place) bool { return true })
+	}
+}

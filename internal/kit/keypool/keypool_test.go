@@ -1,0 +1,74 @@
+package keypool_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/keypool"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func keyAt(n int) (key protocol.Key) {
+	binary.BigEndian.PutUint64(key[1:], uint64(n))
+	return key
+}
+
+func pageAt(number int) *keypool.Page {
+	var page keypool.Page
+	for i := range page {
+		page[i] = keyAt(number*keypool.PageSize + i)
+	}
+	return &page
+}
+
+func TestNoSplitHidesAKeyFromAReader(t *testing.T) {
+	const pages = 110 // the last round of splits is under way
+	var pool keypool.Pool
+	var published atomic.Pointer[[]keypool.PageID]
+	list := []keypool.PageID{pool.Add(pageAt(0), 0)}
+	published.Store(new(list))
+	check := func(n int, list []keypool.PageID) {
+		want := n + 1
+		if n >= len(list)*keypool.PageSize {
+			want = 0
+		}
+		if place := pool.Find(new(keyAt(n)), list); int(place.Position) != want {
+			t.Errorf("key %d is at %+v among %d pages", n, place, len(list))
+		}
+	}
+	var readers sync.WaitGroup
+	for seed := range uint64(3) {
+		readers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 1))
+			for list := *published.Load(); len(list) < pages && !t.Failed(); list = *published.Load() {
+				check(random.IntN((len(list)+1)*keypool.PageSize), list)
+			}
+		})
+	}
+	for len(list) < pages {
+		list = append(list, pool.Add(pageAt(len(list)), len(list)))
+		published.Store(new(list))
+	}
+	readers.Wait()
+	for n := 0; n < (pages+1)*keypool.PageSize && !t.Failed(); n++ {
+		check(n, list)
+	}
+}
+
+func TestAPageIsSharedOnlyIfItsKeysAndItsNumberAreTheSame(t *testing.T) {
+	var pool keypool.Pool
+	other := pageAt(0)
+	other[keypool.PageSize-1] = keyAt(-1)
+	first := pool.Add(pageAt(0), 0)
+	differs := pool.Add(other, 0)
+	moved := pool.Add(pageAt(0), 1)
+	if first == differs || first == moved || pool.Add(pageAt(0), 0) != first || pool.Add(other, 0) != differs || pool.Add(pageAt(0), 1) != moved {
+		t.Errorf("the pages are %d, %d and %d, or have changed", first, differs, moved)
+	}
+	if place := pool.Find(new(keyAt(-1)), []keypool.PageID{first}); place.Position != 0 {
+		t.Errorf("another fork's key is at %+v", place)
+	}
+}
