@@ -67,7 +67,8 @@ var rules = append(racedRules(), []rule{
 	{pattern: `internal/lanes \w+`, traits: plain | timeless},
 	{pattern: `internal/lanes TestGroupsShareNothing`, traits: usualToo},
 	{pattern: `internal/raft/(core|recovery) \w+`, traits: plain | timeless},
-	{pattern: `lab/sim (TestSeeds|TestSeedsAtFive|TestSeedsOfVersion5|TestAMissingSyncIsCaught)`, traits: plain},
+	{pattern: `lab/sim (TestSeeds|TestAMissingSyncIsCaught)`, traits: plain},
+	{pattern: `lab/sim TestSeeds`, parts: []string{"0", "1", "2", "3", "4", "5"}},
 	{pattern: `(lab/(sim|scenario|planted)|internal/rules/\w+|internal/sequencer/ordering) \w+`, traits: timeless},
 	{pattern: `internal/office/ledger \w+`, traits: plain | timeless},
 	// The same model with many faults runs under the race detector.

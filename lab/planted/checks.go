@@ -32,9 +32,6 @@ var (
 	liars         = check{name: "the search of a liar's landings", test: []string{"./lab/scenario", "-run", "TestEveryLanding/liar"}}
 	version5      = check{name: "the search of version 5", test: []string{"./lab/scenario", "-run", "TestEveryInterleaving/upgrade|TestEveryInterleaving/late"}}
 	simulation    = check{name: "the simulation", test: []string{"./lab/sim", "-run", "TestSeeds$", "-seeds", "100"}}
-	simulation5   = check{name: "the simulation of version 5", test: []string{"./lab/sim", "-run", "TestSeedsOfVersion5", "-short"}}
-	histories     = check{name: "the sequencer's random histories", test: []string{"./internal/sequencer", "-run", "TestRandomHistoriesOfOrders"}}
-	outages       = check{name: "the sequencer's outages", test: []string{"./internal/sequencer", "-run", "TestNoTapAfterAnOutage"}}
 
 	hostile = check{name: "the hostile drill", prepare: func(string) ([]string, error) {
 		return []string{"drill", "hostile", "--scale", "0.002", "--block-time", "200ms"}, nil

@@ -1,23 +1,19 @@
 package sim
 
 import (
-	"context"
 	"slices"
 
-	basemachine "github.com/kestrel-transit/kestrel/internal/base/machine"
-	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// administrator holds the keys, and takes a chain of protocol 3 through its upgrade.
+// administrator holds the keys, and takes an older chain through its upgrade.
 type administrator struct {
 	signers    []protocol.Signer // the sequencer's, oldest first
 	cold       protocol.Signer
-	upgraded   bool // both groups have been raised to the newest level
 	appointing bool
 }
 
-// appoint turns orders on, or changes the sequencer's key, or both. Like the command, it sends the appointment until that is final.
+// appoint upgrades the chain, or changes the sequencer's key, or both. Like the command, it sends the appointment until that is final.
 func (w *world) appoint() {
 	a := &w.administrator
 	if a.appointing {
@@ -25,10 +21,6 @@ func (w *world) appoint() {
 	}
 	a.appointing = true
 	w.city.spawn(func() {
-		if !w.Version5 && !a.upgraded && !w.finalizeUpgrade() {
-			return
-		}
-		a.upgraded = true
 		last := w.fork.tip().model.Mandate()
 		owner := a.cold
 		if last.Epoch == 0 {
@@ -38,7 +30,7 @@ func (w *world) appoint() {
 			a.signers = append(slices.Clip(a.signers), protocol.NewSigner([32]byte{0xff, byte(len(a.signers))}))
 		}
 		sign := protocol.NewAppointment
-		if w.Version5 && (w.calm || w.chance(0.8)) {
+		if w.calm || w.chance(0.8) {
 			sign = protocol.NewUpgrade
 		}
 		tx := sign(w.genesis.Chain, owner, last.Epoch+1, a.signers[len(a.signers)-1].Key(), a.cold.Key())
@@ -52,32 +44,12 @@ func (w *world) appoint() {
 	})
 }
 
-// finalizeUpgrade raises both groups, and gives up once the faults have ended.
-func (w *world) finalizeUpgrade() (done bool) {
-	w.tell("the upgrade is finalized")
-	_, err := ask(context.Background(), w.newClient(), func(n *baseNode) (any, error) {
-		_, err := n.Commit(context.Background(), basemachine.RaiseCommand{}.Encode())
-		return nil, membership.Err(err)
-	})
-	w.must(err)
-	return w.raiseSequencer()
-}
-
-func (w *world) raiseSequencer() (done bool) {
-	return w.tellSequencer(func(n *sequencerNode) error { return n.inline.RaiseLevel(context.Background()) })
-}
-
-func (w *world) tellSequencer(order func(*sequencerNode) error) (done bool) {
-	return tellOneOf(w, w.sequencers, order)
-}
-
-// tellOneOf tries one replica after another, until one obeys or the faults end.
-func tellOneOf[Node any](w *world, nodes []Node, order func(Node) error) (done bool) {
+// declareRestore tries one replica after another, until one obeys or the faults end.
+func (w *world) declareRestore() {
 	for ; !w.calm; w.sleep(retryPause) {
-		i := w.random.IntN(len(nodes))
-		if _, err := call(w.operator.members[i].host, func() (any, error) { return nil, order(nodes[i]) }); err == nil {
-			return true
+		n := pick(w, w.replicas...)
+		if _, err := call(n.host, func() (any, error) { return nil, n.inline.Restored(n.within(gateTimeout)) }); err == nil {
+			return
 		}
 	}
-	return false
 }

@@ -3,13 +3,14 @@ package sim
 import (
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // fares is the observer's book of the payments that have been presented, and of the gates that opened (P11).
 type fares struct {
 	all       []*fare // oldest first
+	failed    []*fare // those that were confirmed, and that some fork has then failed or covered
 	byRequest map[*protocol.Request]*fare
 }
 
@@ -21,7 +22,7 @@ type fare struct {
 	attempts      []uint64 // of its admits
 	tooLate       []uint64 // those that were drawn when it had already taken effect
 	opened        uint64   // the attempt that was confirmed, or 0
-	openedAt      protocol.Height
+	answered      bool     // some tap of it has had a verdict
 	// excused is set once the sequencer's disks are lost, and its attempt with them.
 	excused bool
 }
@@ -43,9 +44,7 @@ func (w *world) present(request *protocol.Request) *fare {
 
 // encodeForQueue counts a rider's request as presented to the base chain, and returns its bytes.
 func (w *world) encodeForQueue(request *protocol.Request) []byte {
-	if w.Version5 {
-		request = w.forced(request)
-	}
+	request = w.forced(request)
 	f := w.present(request)
 	if f != nil {
 		f.forced = true
@@ -83,12 +82,12 @@ func (w *world) admit(request *protocol.Request) {
 	if w.hasTakenEffect(request) {
 		f.tooLate = append(f.tooLate, attempt)
 	}
-	w.send(ordering.Admit, request, attempt)
+	w.send(tapwire.Admit, request, attempt)
 }
 
-// hasTakenEffect reports whether a leader has executed a request, even if a rebase has dropped it since.
+// hasTakenEffect reports whether a leader has executed a request, even if it has been dropped since.
 func (w *world) hasTakenEffect(request *protocol.Request) bool {
-	return slices.ContainsFunc(w.sequencers, func(n *sequencerNode) bool {
+	return slices.ContainsFunc(w.replicas, func(n *replicaNode) bool {
 		if !n.up || !n.Status().Leading {
 			return false
 		}
@@ -103,7 +102,7 @@ func (w *world) readmit() {
 	switch {
 	case f == nil:
 	case len(f.attempts) > 0 && w.chance(0.5):
-		w.send(ordering.Admit, f.request, pick(w, f.attempts...))
+		w.send(tapwire.Admit, f.request, pick(w, f.attempts...))
 	default:
 		w.admit(f.request)
 	}
@@ -114,7 +113,7 @@ func (w *world) earlierFare() *fare {
 	var candidates []*fare
 	switch w.random.IntN(4) {
 	case 0:
-		candidates = w.droppedFares()
+		candidates = w.fares.failed
 	case 1:
 		candidates = w.fares.all
 	}
@@ -127,63 +126,30 @@ func (w *world) earlierFare() *fare {
 	return pick(w, candidates...)
 }
 
-func (w *world) droppedFares() []*fare {
-	var dropped []*fare
-	for _, c := range slices.Concat(w.confirmations.open, w.confirmations.void) {
-		f := w.fares.byRequest[c.request]
-		if c.dropped && f != nil {
-			dropped = append(dropped, f)
-		}
-	}
-	return dropped
-}
-
-// checkAdmit takes the verdict on an admit as it leaves a replica, whether or not it arrives.
-func (w *world) checkAdmit(request *protocol.Request, attempt uint64, failure protocol.Code) {
-	f := w.fares.byRequest[request]
-	id := request.ID(w.genesis.Chain)
-	switch failure {
-	case "":
-		w.require(f.opened == 0 || f.opened == attempt, "P11: %v opened a gate in block %d, and now opens another", id, f.openedAt)
-		w.require(!slices.Contains(f.tooLate, attempt), "P11: %v opens a gate that was shown it after it had taken effect", id)
-		w.noteOpening(f, attempt)
-	case protocol.AlreadyUsed:
-		w.require(f.opened != attempt, "P11: %v is already used, says the sequencer to the attempt that it confirmed", id)
-		w.require(f.presentations > 1 || f.excused, "P11: %v is already used, says the sequencer to its only attempt", id)
-		w.noteTurningAway(f)
-	case protocol.Spent:
-		rebased := w.readiness.rebasedAt >= f.openedAt // a rival may have its nonce now
-		w.require(f.opened != attempt || rebased, "P11: %v is spent, says the sequencer to the attempt that it confirmed", id)
-		w.reach("admit of a spent payment")
-	case protocol.NonceUsed:
-		// A gateway asks a follower, and confirms it if the payment took effect.
-		w.require(f.opened == 0 || f.opened == attempt, "P11: %v opened a gate, and another attempt is sent to a follower", id)
-		w.require(!slices.Contains(f.tooLate, attempt), "P11: an attempt that came after %v had taken effect is sent to a follower", id)
-		w.require(w.readiness.rebasedAt > 0, "P11: with no rebase, an admit of %v is sent to a follower", id)
-	}
-}
-
+// noteOpening takes the confirmation of an admit as it leaves a replica, whether or not it arrives.
 func (w *world) noteOpening(f *fare, attempt uint64) {
+	id := f.request.ID(w.genesis.Chain)
+	w.require(f.opened == 0 || f.opened == attempt, "P11: %v has opened a gate, and now opens another", id)
+	w.require(!slices.Contains(f.tooLate, attempt), "P11: %v opens a gate that was shown it after it had taken effect", id)
 	if f.opened == 0 {
 		w.reach("gate opened")
-		f.opened = attempt
-		f.openedAt = w.fork.height()
-		return
+	} else {
+		w.reach("admit confirmed again")
 	}
-	w.reach("admit confirmed again")
-	if w.readiness.rebasedAt > f.openedAt {
-		w.reach("admit confirmed again after a rebase")
-	}
+	f.opened = attempt
 }
 
-func (w *world) noteTurningAway(f *fare) {
+// noteTurningAway takes a refusal that says only that the payment opens no gate.
+func (w *world) noteTurningAway(f *fare, attempt uint64, code protocol.Code) {
+	id := f.request.ID(w.genesis.Chain)
+	hasFailed := code == protocol.Spent && (w.hasFailedForGood(f.request) || w.wasPaidFromQueue(f.request))
+	w.require(f.opened != attempt || hasFailed, "P11: %v is %s, says the sequencer to the attempt that it confirmed", id, string(code))
+	w.require(code == protocol.Spent || f.presentations > 1 || f.excused, "P11: %v is already used, says the sequencer to its only attempt", id)
 	if f.opened != 0 {
 		w.reach("second gate stays shut")
-	} else if f.forced {
-		w.reach("gate stays shut for a forced payment")
 	}
-	if slices.Contains(w.droppedFares(), f) {
-		w.reach("gate stays shut for a dropped payment")
+	if slices.Contains(w.fares.failed, f) {
+		w.reach("gate stays shut for a payment that failed")
 	}
 }
 

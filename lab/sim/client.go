@@ -25,7 +25,7 @@ const (
 	current protocol.Height = math.MaxUint64
 )
 
-// baseClient stands in for client.Base, and implements sequencer.Base. Like the
+// baseClient stands in for client.Base, and implements replica.Base. Like the
 // real one it tries node after node until it is answered or refused, or ctx ends.
 type baseClient struct {
 	*world

@@ -156,10 +156,7 @@ func (w *world) floodQueue() {
 		requests = append(requests, w.sign(anyone(), protocol.KindBurn, outsider, w.cents(2*openingFee)))
 	}
 	for _, request := range requests {
-		if w.Version5 {
-			request = w.forced(request)
-		}
-		w.postAside(request.Encode(w.genesis.Chain))
+		w.postAside(w.forced(request).Encode(w.genesis.Chain))
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 
 // recoveryTime outlasts the last delayed message and some elections.
 const recoveryTime = maxDelay + 90*time.Second
+
+const lateCollects = 16
 
 // end stops the faults, and requires that everything then comes right. In half the
 // runs the operator is gone for good; in some of the others it censors to the last.
@@ -48,26 +51,46 @@ func (w *world) eventually(limit time.Duration, complaint string, holds func() b
 	}
 }
 
-// awaitOperator requires taps to be answered again, and every confirmation to end up fixed or dropped for good.
+// awaitOperator requires taps to be answered again, and every confirmation to end up in a fixed block.
 func (w *world) awaitOperator() {
-	if w.Version5 { // below which a tap that lacks the money gets no verdict
-		w.eventually(recoveryTime+blocks(6*w.params.Depths.Finality), "P8: the chain does not reach version 5", func() bool {
-			tip := w.fork.tip()
-			if !tip.model.Mandate().TakesForcedKinds() {
-				w.appoint()
-			}
-			return tip.block.Inbox.BatchClock >= tip.model.Mandate().Version5From
-		})
-	}
+	// Below version 5 a tap that lacks the money gets no verdict.
+	w.eventually(recoveryTime+blocks(6*w.params.Depths.Finality), "P8: the chain does not reach version 5", func() bool {
+		tip := w.fork.tip()
+		if !tip.model.Mandate().TakesForcedKinds() {
+			w.appoint()
+		}
+		return tip.block.Inbox.BatchClock >= tip.model.Mandate().Version5From
+	})
 	w.eventually(recoveryTime, "P8: the sequencer answers no taps", func() bool {
 		return w.tap(w.sign(w.riders[0], protocol.KindPay, w.riders[1], 1))
 	})
-	w.eventually(recoveryTime+blocks(2*w.params.Depths.Finality), "P7: a confirmation is neither on the chain nor dropped", func() bool {
-		return len(w.confirmations.open)+len(w.verdicts.open) == 0
+	w.collectUnanswered()
+	w.eventually(recoveryTime+blocks(2*w.params.Depths.Finality), "P7: a confirmation is in no fixed block", func() bool {
+		return len(w.verdicts.open) == 0
 	})
 	if w.chance(0.3) {
 		w.reach("exit past a censor")
 		w.orderCensor(&kestrelv1.CensorRequest{Queue: true})
+	}
+}
+
+// collectUnanswered requires a verdict for the last few payments that have had none. It leaves out an order that is still ahead of the chain.
+func (w *world) collectUnanswered() {
+	waiting := 0
+	for _, f := range slices.Backward(w.fares.all) {
+		if f.answered || f.forced || f.request.Nonce.IsTry() && f.request.Nonce.Order().Height() > w.fork.height() || waiting == lateCollects {
+			continue
+		}
+		waiting++
+		w.city.spawn(func() {
+			complaint := fmt.Sprintf("P8: %v never gets a verdict", f.request.ID(w.genesis.Chain))
+			w.eventually(recoveryTime+blocks(3*w.params.Depths.Finality), complaint, func() bool { return w.tap(f.request) })
+			w.reach("verdict after the faults")
+			waiting--
+		})
+	}
+	for waiting > 0 {
+		w.sleep(blockTime)
 	}
 }
 

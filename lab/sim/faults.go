@@ -30,12 +30,9 @@ func (w *world) injectFaults() {
 	} {
 		menu = append(menu, slices.Repeat([]func(){f.do}, f.weight*pick(w, 0, 1, 1, 3))...)
 	}
-	menu = append(menu, w.backUp, w.backUp, w.backUp, w.backUp)
-	if w.Five {
+	menu = append(menu, w.backUp, w.backUp, w.backUp, w.backUp, w.leaveUnseen, w.leaveUnseen)
+	if w.atFive() {
 		menu = append(menu, slices.Repeat([]func(){w.loseMemberForLong}, 4)...)
-	}
-	if w.Version5 {
-		menu = append(menu, w.leaveUnseen)
 	}
 	w.cuts = map[link]int{}
 	length := 4 * blocks(w.params.Deadline)
@@ -51,7 +48,7 @@ func (w *world) injectFaults() {
 // brief is how long most faults last: from less than a heartbeat to several elections.
 func (w *world) brief() time.Duration { return w.upTo(pick(w, tick, blocks(2), blocks(8))) }
 
-// long is often enough for a batch to go stale.
+// long is often enough for a fallback to overtake a batch.
 func (w *world) long() time.Duration {
 	return w.upTo(blocks(w.params.Deadline + w.params.Depths.Finality))
 }
@@ -109,6 +106,9 @@ func (w *world) loseMemberForLong() {
 	w.tell("%s is dead for %v", m.name, duration)
 	m.halt(w.chance(0.5))
 	w.startLater(m.host, duration)
+	if w.chance(0.5) {
+		w.undo(w.brief(), func() { w.killHost(pick(w, m.group.members...).host) })
+	}
 }
 
 func (w *world) cutAllPower() {
@@ -270,25 +270,15 @@ func (w *world) loseOperatorDisks() {
 	g.log = nil
 	g.leaders = map[uint64]uint64{}
 	g.rewound = true
-	clear(w.readiness.sealedAt) // empty disks may seal the same bytes again
 	for _, m := range g.members {
 		g.spoil(m, w.chance(old))
 		m.backup = nil // it would be of a history that the group has left
 		w.startLater(m.host, w.brief())
 	}
 	w.forgive()
-	if w.Version5 {
-		w.verdicts.loseDisks()
-	}
 	if w.chance(0.5) {
 		w.reach("restore declared")
-		w.city.spawn(func() {
-			if w.Version5 {
-				tellOneOf(w, w.replicas, func(n *replicaNode) error { return n.inline.Restored(n.within(gateTimeout)) })
-				return
-			}
-			w.tellSequencer(func(n *sequencerNode) error { return n.inline.Restored(n.within(gateTimeout)) })
-		})
+		w.city.spawn(w.declareRestore)
 	}
 }
 

@@ -8,20 +8,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// startVersion5 sets what the float backs. One chain in releasedEvery begins on version 4, with no float, and is upgraded on the way.
-func (w *world) startVersion5(g *protocol.Genesis) {
-	w.verdicts = newVerdicts()
-	w.plainShare = pick(w, 0, 0, 0.05)
+// chooseTerms sets what the float backs.
+func (w *world) chooseTerms() {
 	w.terms = machine.Terms{PerPayment: 70, PerPayer: pick[protocol.Amount](w, 100, 1000)}
 	for _, r := range w.riders[:pick(w, 0, 2, 2, riderCount)] {
 		w.terms.Payees = append(w.terms.Payees, r.key)
-	}
-	g.Owner = w.administrator.cold.Key()
-	if w.Seed%releasedEvery != 0 {
-		g.StartOnVersion5(pick[protocol.Amount](w, 0, 150, 5000, 5000))
-		if g.Params.Space.Accounts < protocol.DefaultSpace.Accounts {
-			g.Params.Space.Accounts++ // a crowd's limit leaves no room for the float
-		}
 	}
 }
 

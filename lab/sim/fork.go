@@ -22,7 +22,7 @@ type fork struct {
 	executed   []protocol.Entry              // the longest run of the queue that any fork has processed
 	everPosted []*protocol.Tx                // sequencer batches, abandoned ones included
 	// troubled is the last height at which P7's exception was in sight: the inbox's
-	// last sequencer batch was stale, or a fallback was ahead of it.
+	// last sequencer batch was late, or a fallback was ahead of it.
 	troubled protocol.Height
 	stolen   []protocol.Hash // the batches that a thief has signed
 	robbed   bool            // some fork has held one
@@ -44,7 +44,6 @@ type effect struct {
 	height   protocol.Height
 	position protocol.Position
 	queuedAt protocol.Height // 0 if it came in a batch
-	batch    protocol.Hash
 }
 
 func (f *fork) tip() *frame             { return f.frames[len(f.frames)-1] }
@@ -70,7 +69,9 @@ func (w *world) openBooks() {
 	w.fork.checker = audit.NewChainChecker(w.genesis.Genesis, burnsAfter, func(promise audit.Promise, format string, args ...any) {
 		w.require(false, string(promise)+": "+format, args...)
 	})
-	w.readiness = readiness{sealedAt: map[protocol.Hash]protocol.Height{}, mined: map[protocol.Hash]bool{}}
+	w.verdicts = newVerdicts()
+	w.batches = newBatches()
+	w.readiness.proposals = map[*protocol.Request]int{}
 }
 
 // follow brings the books up to a node's tip.
@@ -101,9 +102,7 @@ func (w *world) follow(node *basemachine.Inline) {
 	queue := f.tip().model.Queue
 	w.require(len(queue) >= len(f.executed) && slices.Equal(queue[:len(f.executed)], f.executed), "P2: a reorg took an entry that had been processed")
 	w.checkAccounts(node.Bridge())
-	if w.Version5 {
-		w.takeInFixedBlocks()
-	}
+	w.takeInFixedBlocks()
 	if w.crowd.members != nil {
 		w.city.spawn(w.besiege)
 	}
@@ -146,6 +145,7 @@ func (w *world) unwind(to protocol.Height) {
 	}
 	if f.frames[to].model.Mandate() != f.tip().model.Mandate() {
 		w.reach("appointment undone by a reorg")
+		w.batches.keyWentBack = true
 	}
 	for _, orphan := range f.frames[to+1:] {
 		for _, signature := range orphan.took {
@@ -185,11 +185,7 @@ func (w *world) extend(block *protocol.Block) {
 	w.checkSolvency(next)
 	w.checkQueue(next, len(parent.model.Queue))
 	w.checkWaits(parent.model, next.model)
-	w.checkVoid()
-	w.checkDeclines()
-	if w.Version5 {
-		w.checkRuns(next)
-	}
+	w.checkRuns(next)
 }
 
 // checkQueue looks at the entries from first on, which are new.
@@ -197,7 +193,6 @@ func (w *world) checkQueue(f *frame, first int) {
 	queue := f.model.Queue
 	for i := first; i < len(queue); i++ {
 		request := &queue[i].Request
-		w.orders.minedAt[request.Signature] = w.now
 		for earlier := range i {
 			if queue[earlier].Request.Signature == request.Signature {
 				w.require(false, "P9: the %v of block %d is queued again in block %d", request.Kind, queue[earlier].Height, f.block.Height)
@@ -224,11 +219,9 @@ func (w *world) enter(f *frame, tx *protocol.Tx) {
 		w.tell("a %v for block %d is mined", tx.Kind, tx.Clock)
 		w.reach(tx.Kind.String() + " mined")
 		w.advance(f, tx.Clock)
-		if w.Version5 { // its batches may follow in the same block
-			w.fork.troubled = max(w.fork.troubled, f.block.Height)
-		}
+		w.fork.troubled = max(w.fork.troubled, f.block.Height) // the sequencer's batches may follow in the same block
 	case tx.Batch != nil:
-		w.readiness.mined[tx.ID] = true
+		w.batches.mined[tx.ID] = true
 		w.noteIfStolen(tx)
 		for _, op := range tx.Batch.Ops.All() {
 			switch {
@@ -240,8 +233,8 @@ func (w *world) enter(f *frame, tx *protocol.Tx) {
 				f.position++
 			default:
 				request := w.signedAs(op.Signature)
-				f.runs = append(f.runs, run{request: request, outcome: f.model.Rollup.Outcomes[f.position], position: f.position, attempt: op.Attempt})
-				w.execute(f, request, effect{batch: tx.ID})
+				f.runs = append(f.runs, run{request: request, outcome: f.model.Rollup.Outcomes[f.position], position: f.position, attempt: op.Attempt, mode: op.Mode})
+				w.execute(f, request, effect{})
 			}
 		}
 	case tx.Appointment != nil:
@@ -285,6 +278,7 @@ func (w *world) execute(f *frame, r *protocol.Request, e effect) bool {
 	}
 	if outcome.Covered {
 		w.payFromFloat(f, r.To, outcome.Moved)
+		w.requireNotRefused(r)
 	}
 	if outcome.Failure != "" {
 		return false
@@ -292,6 +286,7 @@ func (w *world) execute(f *frame, r *protocol.Request, e effect) bool {
 	_, again := w.fork.effects[r.Signature]
 	w.require(!again, "P1: one signed %v took effect twice", r.Kind)
 	w.noteCharge(r)
+	w.requireNotRefused(r)
 	e.height = f.block.Height
 	e.position = f.position - 1
 	w.fork.effects[r.Signature] = e

@@ -297,24 +297,24 @@ func (m *member) receive(from wire.ID, encoded, state []byte) bool {
 	return true
 }
 
-// Status implements sequencer.Group.
+// Status implements replica.Group.
 func (m *member) Status() raft.Status { return m.core.Status() }
 
 // LossRecorded implements replica.Group. No group here reports a loss: the administrator does, or nobody.
 func (*member) LossRecorded() {}
 
-// Propose implements sequencer.Group.
+// Propose implements replica.Group.
 func (m *member) Propose(command []byte, done func(any, error)) {
 	m.core.Propose(command, done)
 	m.dispatch()
 }
 
-// Commit implements sequencer.Group.
+// Commit implements replica.Group.
 func (m *member) Commit(_ context.Context, command []byte) (any, error) {
 	return await(m.world, proposalTimeout, func(done func(any, error)) { m.Propose(command, done) })
 }
 
-// ReadIndex implements sequencer.Group, and checks what a read index is for.
+// ReadIndex implements replica.Group, and checks what a read index is for.
 func (m *member) ReadIndex(context.Context) error {
 	if m.Status().Recovering != "" {
 		return raft.ErrRecovering

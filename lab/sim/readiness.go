@@ -3,33 +3,18 @@ package sim
 import (
 	"fmt"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// readiness is the observer's book of when the sequencer may confirm nothing (P7). It
+// readiness is the observer's book of when the sequencer may confirm only what it guarantees (P7). It
 // holds a replica to what that has heard of the base chain, and never to more.
 type readiness struct {
-	rebasedAt protocol.Height                   // the tip that the latest rebase went by
-	sealedAt  map[protocol.Hash]protocol.Height // by batch
-	mined     map[protocol.Hash]bool            // on any fork
+	proposals map[*protocol.Request]int // how often a leader has been given each
 
 	// A sequencer that censors the queue is behind on purpose, and is held to none of this.
 	censoring  bool
 	censoredAt protocol.Height // when it last did
-}
-
-// noteView follows each command of the sequencer's that is not a tap.
-func (w *world) noteView(view *ordering.View) {
-	r := &w.readiness
-	if view.Rebasing {
-		r.rebasedAt = view.Seen.Height
-	}
-	for _, batch := range view.Unfinalized {
-		if _, known := r.sealedAt[batch.ID]; !known {
-			r.sealedAt[batch.ID] = view.Seen.Height
-		}
-	}
 }
 
 // noteCensor follows each order to the censor.
@@ -47,23 +32,25 @@ type condition struct {
 	since   string
 }
 
-// watchTap is called as a tap reaches a replica. It returns the check to make if that confirms it.
-func (n *sequencerNode) watchTap() (confirmed func()) {
+// watchTap is called as a tap reaches a replica. It returns the check to make of its verdict.
+func (n *replicaNode) watchTap(request *protocol.Request) (check func(machine.Verdict)) {
 	r := &n.readiness
 	tip := n.inline.Tip()
+	if n.Status().Leading {
+		r.proposals[request]++
+	}
 	if r.censoring {
-		return func() {}
+		return func(machine.Verdict) {}
 	}
 	if tip == nil {
-		return func() { n.require(false, "P7: %s confirms a tap before it has heard from the base chain", n.name) }
+		return func(machine.Verdict) {
+			n.require(false, "P7: %s judges a tap before it has heard from the base chain", n.name)
+		}
 	}
 	finality := n.params.Depths.Finality
 	conditions := []condition{{through: tip.Height.Minus(2 * finality), since: fmt.Sprintf("for %d blocks", finality)}}
 	if n.bornAt >= r.censoredAt {
 		conditions = append(conditions, condition{through: n.params.Eligible(n.bornAt), since: "since its start"})
-	}
-	if r.rebasedAt >= r.censoredAt {
-		conditions = append(conditions, condition{through: n.params.Eligible(r.rebasedAt), since: "since a rebase"})
 	}
 	unposted := n.longUnposted(tip)
 	if n.Status().Leading {
@@ -74,7 +61,10 @@ func (n *sequencerNode) watchTap() (confirmed func()) {
 			n.reach("tap while a batch is long unposted")
 		}
 	}
-	return func() {
+	return func(verdict machine.Verdict) {
+		if verdict.Kind != machine.Confirmed || verdict.Guaranteed || n.isCopy(request) {
+			return
+		}
 		n.require(!unposted, "P7: %s confirms a tap while a batch has gone %d blocks without being posted", n.name, finality)
 		if c := n.unmet(conditions); c != nil {
 			n.require(false, "P7: %s confirms a tap ahead of an entry that has been eligible %s", n.name, c.since)
@@ -82,8 +72,11 @@ func (n *sequencerNode) watchTap() (confirmed func()) {
 	}
 }
 
+// isCopy reports whether a request may have reached the log before the tap that is being judged did.
+func (w *world) isCopy(request *protocol.Request) bool { return w.readiness.proposals[request] > 1 }
+
 // unmet returns a condition that the replica's machine does not meet, or nil.
-func (n *sequencerNode) unmet(conditions []condition) *condition {
+func (n *replicaNode) unmet(conditions []condition) *condition {
 	clock := n.inline.Machine().View().Clock
 	for _, entry := range n.fork.tip().model.Queue {
 		if entry.Height <= clock {
@@ -100,11 +93,11 @@ func (n *sequencerNode) unmet(conditions []condition) *condition {
 }
 
 // longUnposted reports whether a replica holds a batch that no fork has had, though it was sealed long before a tip.
-func (n *sequencerNode) longUnposted(tip *protocol.Header) bool {
-	r := &n.readiness
-	for _, batch := range n.inline.Machine().View().Unfinalized {
-		sealedAt, known := r.sealedAt[batch.ID]
-		if known && !r.mined[batch.ID] && sealedAt+n.params.Depths.Finality <= tip.Height {
+func (n *replicaNode) longUnposted(tip *protocol.Header) bool {
+	book := &n.batches
+	for _, batch := range n.inline.Machine().View().Pending {
+		sealedAt, known := book.sealedAt[batch.ID]
+		if known && !book.mined[batch.ID] && sealedAt+n.params.Depths.Finality <= tip.Height {
 			return true
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -14,13 +15,21 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/replica"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// replicaNode is one of the operator's replicas, with the sequencer of version 5.
+const (
+	roundTime = 2 * time.Minute // as in the sequencer
+	// compareEvery is how many entries lie between comparisons of the replicas' whole state.
+	compareEvery = 32
+)
+
+// replicaNode is one of the operator's replicas.
 type replicaNode struct {
 	*member
 	inline *replica.Inline
+	bornAt protocol.Height
 }
 
 func newReplicaNode(m *member) *replicaNode {
@@ -31,6 +40,7 @@ func newReplicaNode(m *member) *replicaNode {
 }
 
 func (n *replicaNode) begin() raft.Machine {
+	n.bornAt = n.fork.height()
 	// Small limits make a few entries take many steps, between any two of which a fault may come.
 	config := replica.Config{
 		Genesis: n.genesis, Terms: n.terms, FaultHooks: censor.Hooks{Switch: n.censor}, Workers: 1,
@@ -41,7 +51,7 @@ func (n *replicaNode) begin() raft.Machine {
 	n.inline = replica.NewInline(config, replica.Surroundings{
 		Group:  n.member,
 		Base:   n.newClient(),
-		Log:    slog.New(rebaseLog{silent.Handler(), n.member}),
+		Log:    slog.New(storyLog{silent.Handler(), n.member}),
 		Keep:   n.store.Keep,
 		Nap:    func() { n.sleep(retryPause) },
 		Halt:   func(err error) { n.must(fmt.Errorf("P6: %s halts: %w", n.name, err)) },
@@ -75,6 +85,21 @@ func (n *replicaNode) lead() {
 	}
 }
 
+// whileLeading is a context that ends with a term, or at a simulated time. Nothing here selects on Done.
+type whileLeading struct {
+	context.Context
+	node  *member
+	term  uint64
+	until time.Duration
+}
+
+func (c whileLeading) Err() error {
+	if n := c.node; !n.up || !n.Status().Leading || n.Status().Term != c.term || n.now > c.until {
+		return context.Canceled
+	}
+	return nil
+}
+
 // timed is a context that ends at a simulated time.
 type timed struct {
 	context.Context
@@ -98,9 +123,7 @@ func (n *replicaNode) applied(index uint64, result any, first bool) uint32 {
 	if first {
 		view := m.View()
 		n.require(view.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has processed the queue up to block %d", n.name, view.Clock)
-		for _, batch := range view.Pending {
-			n.verdicts.sealed[batch.ID] = batch.Batch.Parent
-		}
+		n.noteView(&view)
 		for state, holds := range map[string]bool{"rejoining": view.Rejoining, "fenced": view.Fenced, "holding": view.Holding} {
 			if holds {
 				n.reach("entry applied while " + state)
@@ -130,9 +153,9 @@ func (*replicaNode) backUp()        {}
 func (*replicaNode) spoil(bool)     {}
 func (*replicaNode) complete() bool { return true }
 
-// sendToReplicas does a gate's part and a gateway's: it sends the same bytes to one replica
+// send does a gate's part and a gateway's: it sends the same bytes to one replica
 // after another. It reports whether they were confirmed or refused.
-func (w *world) sendToReplicas(purpose tapwire.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
+func (w *world) send(purpose tapwire.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
 	tap := &tapwire.Tap{Request: *request, Attempt: attempt, Purpose: purpose}
 	if tap.Check() != nil {
 		return true
@@ -141,8 +164,10 @@ func (w *world) sendToReplicas(purpose tapwire.Purpose, request *protocol.Reques
 		n := w.replicas[turn%len(w.replicas)]
 		_, err := call(n.host, func() (any, error) {
 			return await(w, proposalTimeout, func(done func(any, error)) {
+				checkReadiness := n.watchTap(request)
 				n.inline.Order(tap.Append(nil), func(verdicts machine.Verdicts, err error) {
 					if err == nil {
+						checkReadiness(verdicts.Each[0])
 						err = w.noteVerdict(tap, request, verdicts.Each[0], verdicts.ForgottenBelow)
 					}
 					if err == nil {
@@ -158,4 +183,38 @@ func (w *world) sendToReplicas(purpose tapwire.Purpose, request *protocol.Reques
 		}
 	}
 	return answered
+}
+
+// askAfterConfirmation asks a replica about the newest confirmation. One that is
+// paused may wake to the question still believing that it leads.
+func (w *world) askAfterConfirmation(n *replicaNode) {
+	open := w.verdicts.open
+	if len(open) == 0 {
+		return
+	}
+	p := open[len(open)-1]
+	id := p.request.ID(w.genesis.Chain)
+	_, _ = call(n.host, func() (any, error) {
+		query := &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: &kestrelv1.GetConfirmationRequest{Id: id.String()}}}
+		_, err := n.inline.Query(context.Background(), query)
+		w.require(!errors.Is(err, protocol.NotFound) || !slices.Contains(w.verdicts.open, p), "P8: %s denies the confirmation of %v", n.name, id)
+		return nil, err // as it is: the simulated transport passes it on unchanged
+	})
+}
+
+// storyLog puts what a replica logs in the story.
+type storyLog struct {
+	slog.Handler
+	node *member
+}
+
+func (storyLog) Enabled(_ context.Context, level slog.Level) bool { return level > slog.LevelDebug }
+
+func (l storyLog) Handle(_ context.Context, record slog.Record) error {
+	line := record.Message
+	for attribute := range record.Attrs {
+		line += " " + attribute.String()
+	}
+	l.node.tell("%s: %s", l.node.name, line)
+	return nil
 }

@@ -2,12 +2,11 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -113,17 +112,15 @@ func (w *world) commute() {
 	every(deadline/6, w.tryAgain)
 	every(deadline/4, func(r *rider) { w.claim(r) })
 	every(deadline/pick[time.Duration](w, 1, 3), w.leave)
-	if w.Version5 {
-		every(deadline/4, w.tendFloat)
-		every(deadline/4, w.refund)
-	}
+	every(deadline/4, w.tendFloat)
+	every(deadline/4, w.refund)
 }
 
 func (w *world) ride(r *rider) {
 	switch choice := w.random.IntN(20); {
 	case choice == 0:
 		amount := w.cents(20)
-		if w.Version5 && w.chance(0.2) {
+		if w.chance(0.2) {
 			amount = protocol.Everything
 		}
 		w.tap(w.sign(r, protocol.KindBurn, r, amount))
@@ -138,7 +135,7 @@ func (w *world) ride(r *rider) {
 		}
 		w.admit(payment)
 	}
-	for _, n := range w.sequencers {
+	for _, n := range w.replicas {
 		if n.paused || w.chance(0.1) {
 			w.city.spawn(func() { w.askAfterConfirmation(n) })
 		}
@@ -162,59 +159,7 @@ func (w *world) tryAgain(r *rider) {
 // tap collects a request, and reports whether it was confirmed or refused.
 func (w *world) tap(request *protocol.Request) (answered bool) {
 	w.present(request)
-	return w.send(ordering.Collect, request, w.random.Uint64())
-}
-
-// send does a gate's part and a gateway's: it sends the same bytes to one replica
-// after another. It reports whether they were confirmed or refused.
-func (w *world) send(purpose ordering.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
-	if w.Version5 {
-		return w.sendToReplicas(purpose, request, attempt)
-	}
-	encoded := (&ordering.Tap{Request: *request, Attempt: attempt, Purpose: purpose, Height: w.fork.height()}).Append(nil)
-	for until, turn := w.now+gateTimeout, w.random.IntN(3); w.now < until && !answered; turn++ {
-		n := w.sequencers[turn%len(w.sequencers)]
-		_, err := call(n.host, func() (any, error) {
-			return await(w, proposalTimeout, func(done func(any, error)) {
-				check := n.watchTap()
-				n.inline.Order(encoded, func(verdicts ordering.Verdicts, err error) {
-					if err == nil && purpose == ordering.Admit {
-						w.checkAdmit(request, attempt, verdicts.Each[0].Failure)
-					}
-					if err == nil && verdicts.Each[0].Failure != "" {
-						err = verdicts.Each[0].Failure
-						w.noteRefusal(request, verdicts.Each[0].Failure)
-						n.noteUnrecorded(purpose, request, verdicts.Each[0].Failure)
-					} else if err == nil {
-						check()
-						w.confirm(request, verdicts.Each[0].Position)
-						n.reaches(confirming)
-					}
-					done(nil, err)
-				})
-			})
-		})
-		if answered = err == nil || protocol.CodeOf(err).Class() == protocol.Refused; !answered && turn%len(w.sequencers) == 0 {
-			w.sleep(blockTime)
-		}
-	}
-	return answered
-}
-
-// askAfterConfirmation asks a replica about the newest confirmation. One that is
-// paused may wake to the question still believing that it leads.
-func (w *world) askAfterConfirmation(n *sequencerNode) {
-	open := w.confirmations.open
-	if len(open) == 0 {
-		return
-	}
-	c := open[len(open)-1]
-	_, _ = call(n.host, func() (any, error) {
-		query := &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: &kestrelv1.GetConfirmationRequest{Id: c.id.String()}}}
-		_, err := n.inline.Query(context.Background(), query)
-		w.require(!errors.Is(err, protocol.NotFound) || w.confirmationOf(c.request) != c || w.fixed(c.request), "P8: %s denies the confirmation of %v", n.name, c.id)
-		return nil, err // as it is: the simulated transport passes it on unchanged
-	})
+	return w.send(tapwire.Collect, request, w.random.Uint64())
 }
 
 // useQueue posts a deposit or a forced request, often one that takes the ground from under a tap.

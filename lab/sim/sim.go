@@ -3,22 +3,22 @@
 // from one seed, so a failure can be repeated and stepped through.
 //
 // The logic is the product's own: Raft's core and log, the base chain's machine,
-// the sequencer with its batcher, the censor, and the follower's core. This package
-// stands in only for what they wait on. Code that blocks, such as the batcher, runs
+// the sequencer, the censor, and the follower's core. This package
+// stands in only for what they wait on. Code that blocks, such as its leader, runs
 // as a coroutine, so that one thing happens at a time.
 //
 //	clock, network       time, machines, coroutines, messages and calls
 //	member, group        one replica on its disk, and what must hold of a group
 //	base, client         a base node, and how the others reach it
-//	operator, watcher    a sequencer replica, and a follower
-//	replica, verdicts    the same replica with the sequencer of version 5, and the observer's book of what that has said
-//	float                what version 5 adds to the riders' errands
+//	replica, watcher     a sequencer replica, and a follower
 //	riders, faults       what happens in a run
-//	crowd                hostile accounts, which keep the lanes full
-//	fork, confirmations  the observer's own books, against which the promises are checked
-//	readiness            its book of when the sequencer may confirm nothing
+//	float                the operator's float, refunds and forced requests
+//	crowd, thief         hostile accounts, which keep the lanes full, and a thief of the sequencer's key
+//	fork, verdicts       the observer's own books, against which the promises are checked
+//	batches              its book of what the sequencer has sealed
+//	readiness            its book of when the sequencer may confirm only what it guarantees
 //	admits               gates that are shown a payment again, and its book of which opened
-//	orders               how riders number their purchases, and its book of charges and declines
+//	orders               how riders number their purchases, and its book of charges
 //	administrator        upgrades and appointments
 //	waits                its count of the blocks that each rider's exit and claim wait
 //	ending               faults stop, and everyone must get out
@@ -47,22 +47,18 @@ const (
 	realDepthsEvery = 16
 	// One run in crowdEvery has small lanes and a crowd. It is never one at the real depths.
 	crowdEvery = 8
-	// One run in level2Every has a sequencer that is not raised until the first appointment.
-	level2Every = 7
-	// One run in releasedEvery begins on a chain of protocol 3, which may be upgraded on the way.
+	// One run in releasedEvery begins on a chain of protocol 3 or 4, which is upgraded on the way.
 	releasedEvery = 3
+	// Two runs in fiveEvery give both groups five members, and keep one of each away for long. In the others the sequencer has three.
+	fiveEvery = 5
 
 	openingFee = 5
 )
 
 // Config describes a run.
 type Config struct {
-	Seed uint64
-	// Five gives both groups five members, and keeps one of each away for long. Otherwise the sequencer has three.
-	Five bool
-	// Version5 runs the sequencer of that version, on a chain that has it or is upgraded to it.
-	Version5 bool
-	Story    io.Writer // if set, gets a line for each thing worth telling
+	Seed  uint64
+	Story io.Writer // if set, gets a line for each thing worth telling
 	// WrapDisk, if set, stands between each replica and its disk. A test plants bugs there.
 	WrapDisk func(disk.FS) disk.FS
 }
@@ -92,8 +88,7 @@ type world struct {
 	city               *host // gates, phones and the administrator; it never fails
 	base, operator     *group
 	bases              []*baseNode
-	sequencers         []*sequencerNode
-	replicas           []*replicaNode // in their place, with Version5
+	replicas           []*replicaNode
 	watchers           []*watcher
 	riders             []*rider
 	crowd              crowd
@@ -102,14 +97,14 @@ type world struct {
 	traps              [moments]func(*member)
 	calm, operatorGone bool
 
-	fork          fork
-	confirmations confirmations
-	fares         fares
-	readiness     readiness
-	orders        orders
-	waits         []*wait
-	verdicts      verdicts
-	terms         machine.Terms
+	fork      fork
+	batches   batches
+	fares     fares
+	readiness readiness
+	orders    orders
+	waits     []*wait
+	verdicts  verdicts
+	terms     machine.Terms
 }
 
 // broken is a broken promise, on its way up to Run as a panic.
@@ -158,11 +153,6 @@ func (w *world) build() {
 		g.Params.Depths = protocol.StandardDepths
 		w.reach("run at the real depths")
 	}
-	if w.Seed%releasedEvery != 0 {
-		g.Owner = w.administrator.cold.Key()
-	}
-	w.plainShare = pick(w, 0, 0.1, 0.5)
-	w.orders.minedAt = map[protocol.Signature]time.Duration{}
 	w.orders.paidBy = map[purchase][]protocol.Signature{}
 	w.signed = map[protocol.Signature]*protocol.Request{}
 	w.fares.byRequest = map[*protocol.Request]*fare{}
@@ -174,9 +164,8 @@ func (w *world) build() {
 	if w.chance(0.5) {
 		w.chargeFees(g)
 	}
-	if w.Version5 {
-		w.startVersion5(g)
-	}
+	w.chooseVersion(g)
+	w.chooseTerms()
 	g.Seal()
 	var err error
 	w.genesis, err = account.IndexGenesis(g)
@@ -185,7 +174,8 @@ func (w *world) build() {
 	w.openBooks()
 
 	w.city = w.newHost("city", func() {}, func(bool) {})
-	if w.Five {
+	if w.atFive() {
+		w.reach("run with both groups at five")
 		w.base = w.newGroup("base", 5)
 		w.operator = w.newGroup("sequencer", 5)
 	} else {
@@ -196,11 +186,7 @@ func (w *world) build() {
 		w.bases = append(w.bases, newBaseNode(m))
 	}
 	for _, m := range w.operator.members {
-		if w.Version5 {
-			w.replicas = append(w.replicas, newReplicaNode(m))
-		} else {
-			w.sequencers = append(w.sequencers, newSequencerNode(m))
-		}
+		w.replicas = append(w.replicas, newReplicaNode(m))
 	}
 	for i := range 2 {
 		w.watchers = append(w.watchers, w.newWatcher(i))
@@ -208,8 +194,25 @@ func (w *world) build() {
 	for _, h := range w.hosts {
 		h.start()
 	}
-	if !w.Version5 && g.Owner != (protocol.Key{}) && w.Seed%level2Every != 0 {
-		w.city.spawn(func() { w.raiseSequencer() }) // as a new group does by itself
+}
+
+func (w *world) atFive() bool { return w.Seed%fiveEvery < 2 }
+
+// chooseVersion leaves a chain that begins below version 5 with no float.
+func (w *world) chooseVersion(g *protocol.Genesis) {
+	w.plainShare = pick(w, 0, 0, 0.05)
+	if w.Seed%(2*releasedEvery) == releasedEvery {
+		w.reach("run from version 3")
+		return
+	}
+	g.Owner = w.administrator.cold.Key()
+	if w.Seed%releasedEvery == 0 {
+		w.reach("run from version 4")
+		return
+	}
+	g.StartOnVersion5(pick[protocol.Amount](w, 0, 150, 5000, 5000))
+	if g.Params.Space.Accounts < protocol.DefaultSpace.Accounts {
+		g.Params.Space.Accounts++ // a crowd's limit leaves no room for the float
 	}
 }
 

@@ -3,84 +3,87 @@ package sim_test
 import (
 	"flag"
 	"fmt"
-	"io"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/lab/sim"
 )
 
 var (
 	seed  = flag.Int64("seed", -1, "run only this seed, and tell its story")
 	first = flag.Uint64("first", 0, "the first seed")
-	seeds = flag.Int("seeds", 0, "how many seeds to run; by default as many as suit the machine")
+	seeds = flag.Int("seeds", 0, "how many seeds to run; by default 600, in six parts")
 )
 
 // rare is what the runs must reach between them, or their passing would mean little.
 var rare = []string{
-	"run at the real depths", "confirmed", "confirmed again", "confirmation dropped", "drop made certain", "confirmation held to its position",
-	"ambush", "rebase: stale", "rebase: diverged", "rebase resumed", "checkpoint fetched", "all sequencer disks lost",
+	"run at the real depths", "run with both groups at five", "run from version 3", "run from version 4", "run with fees", "run with a crowd",
+	"confirmed", "confirmed again", "confirmed by a look-up", "confirmation held to its position", "verdict after the faults",
+	"guaranteed", "covered after insufficient_funds", "unguaranteed payment failed", "void mined", "draw mined", "batch sealed again",
+	"entry applied while fenced", "entry applied while holding", "entry applied while rejoining",
+	"ambush", "checkpoint fetched", "all sequencer disks lost",
 	"reorg", "fallback mined", "last-call mined", "claim paid", "censorship",
 	"snapshot sent to a base", "snapshot sent to a sequencer", "old block backfilled", "held back by a minimum log position",
 	"old disk of a base", "empty disk of a base", "old disk of a sequencer", "empty disk of a sequencer",
+	"base joined while a peer was dead", "sequencer joined while a peer was dead",
 	"power cut of all", "write cut short", "disk failed", "pause", "one-way partition", "reply lost",
 	"follower resumed from a checkpoint", "exit without the operator", "exit past a censor",
-	"run with fees", "run with a crowd", "lanes narrowed", "claim opened an account", "claim paid to the burner",
+	"lanes narrowed", "claim opened an account", "claim paid to the burner",
 	"exit queued", "claim of an exit paid", "rider's exit passed over", "rider's claim passed over",
 	"exit waits for an earlier one", "wait cut by a reorg",
 	"operator cannot read the queue", "operator cannot post", "tap while an old entry waits", "tap while a batch is long unposted",
-	"gate opened", "admit confirmed again", "admit confirmed again after a rebase", "admit of a spent payment",
-	"second gate stays shut", "gate stays shut for a forced payment", "gate stays shut for a dropped payment",
-	"order paid", "order paid by a later try", "bill", "try refused as insufficient_funds", "try refused as declined",
-	"try refused as expired", "try refused as unknown_account", "appointment mined", "appointment undone by a reorg", "restore declared",
-	"thief's batch mined", "queued request refused",
+	"gate opened", "admit confirmed again", "second gate stays shut", "gate stays shut for a payment that failed",
+	"order paid", "order paid by a later try", "bill", "refused as insufficient_funds", "refused as declined", "refused as expired",
+	"refused as unknown_account", "refused as already_used", "refused as spent", "refused as wrong_kind",
+	"appointment mined", "appointment undone by a reorg", "restore declared", "thief's batch mined",
 }
 
-// rareOnVersion5 is the same for the sequencer of version 5.
-var rareOnVersion5 = []string{
-	"run at the real depths", "run with fees", "run with a crowd", "reorg", "fallback mined", "censorship", "ambush",
-	"confirmed", "confirmed again", "confirmed by a look-up", "guaranteed", "covered after insufficient_funds", "unguaranteed payment failed",
-	"void mined", "draw mined", "gate opened", "refused as already_used", "refused as spent", "refused as declined", "refused as wrong_kind",
-	"entry applied while fenced", "entry applied while holding", "entry applied while rejoining", "checkpoint fetched",
-	"all sequencer disks lost", "restore declared", "snapshot sent to a sequencer", "appointment undone by a reorg", "thief's batch mined",
-	"exit without the operator", "exit past a censor",
+// The usual seeds are in parts, each of which is a job of CI's.
+const (
+	parts        = 6
+	seedsPerPart = 100
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // a run keeps little and allocates much, so the collector would take a third of the time
+	m.Run()
 }
 
-func TestSeeds(t *testing.T)           { runSeeds(t, false, 400, rare) }
-func TestSeedsOfVersion5(t *testing.T) { runSeeds(t, true, 120, rareOnVersion5) }
-
-func runSeeds(t *testing.T, version5 bool, usual int, rare []string) {
-	run := func(seed uint64, story io.Writer) sim.Report {
-		return sim.Run(sim.Config{Seed: seed, Version5: version5, Five: version5 && seed%7 == 6, Story: story})
-	}
-	if *seed >= 0 {
-		report := run(uint64(*seed), os.Stdout)
+func TestSeeds(t *testing.T) {
+	switch {
+	case *seed >= 0:
+		report := sim.Run(sim.Config{Seed: uint64(*seed), Story: os.Stdout})
 		t.Logf("trace %016x", report.Trace)
 		if report.Failure != nil {
 			t.Fatal(report.Failure)
 		}
-		return
+	case *seeds > 0:
+		runSeeds(t, *first, *seeds)
+	case testing.Short():
+		runSeeds(t, *first, 40)
+	default:
+		for part := range parts {
+			t.Run(strconv.Itoa(part), func(t *testing.T) { runSeeds(t, *first+uint64(part*seedsPerPart), seedsPerPart) })
+		}
 	}
-	count := *seeds
-	if count == 0 && testing.Short() {
-		count = 40
-	} else if count == 0 {
-		count = usual
-	}
+}
+
+func runSeeds(t *testing.T, first uint64, count int) {
 	var mutex sync.Mutex
 	times := map[string]int{}
 	runs := map[string]int{}
 	parallel.EveryCore()(count, func(i int) {
-		report := run(*first+uint64(i), nil)
+		report := sim.Run(sim.Config{Seed: first + uint64(i)})
 		if report.Failure != nil {
-			t.Errorf("go test ./lab/sim -run '%s$' -seed %d\n%v", t.Name(), *first+uint64(i), report.Failure)
+			t.Errorf("go test ./lab/sim -run Seeds -seed %d\n%v", first+uint64(i), report.Failure)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -93,24 +96,16 @@ func runSeeds(t *testing.T, version5 bool, usual int, rare []string) {
 		t.Logf("%9d times in %5d of %d runs: %s", times[what], runs[what], count, what)
 	}
 	for _, what := range rare {
-		if times[what] == 0 && !testing.Short() {
+		if times[what] == 0 && count >= seedsPerPart {
 			t.Errorf("no run reached %q", what)
 		}
-	}
-}
-
-// The seed loses every disk of the sequencer at level 1. A rebase then leaves out a plain fare that was confirmed after the loss.
-func TestAFareThatIsLeftOutBeforeTheUpgradeIsReportedAsDropped(t *testing.T) {
-	knownbug.Open(t, "S11")
-	if report := sim.Run(sim.Config{Seed: 53000121}); report.Failure != nil {
-		t.Fatal(report.Failure)
 	}
 }
 
 func TestASeedRepeats(t *testing.T) {
 	traces := make([]uint64, 2*8)
 	parallel.EveryCore()(len(traces), func(i int) {
-		traces[i] = sim.Run(sim.Config{Seed: 1 + uint64(i/2), Version5: i/2 >= 6}).Trace
+		traces[i] = sim.Run(sim.Config{Seed: 1 + uint64(i/2)}).Trace
 	})
 	for i := 0; i < len(traces); i += 2 {
 		if traces[i] != traces[i+1] {

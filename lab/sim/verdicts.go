@@ -10,12 +10,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// verdicts is the observer's book of what the sequencer of version 5 has said (P7, P11 and P12).
+// verdicts is the observer's book of what the sequencer has said (P7 and P12).
 //
-//	refused      the bytes are never charged by a batch, nor covered, on any fork
-//	guaranteed   every fork that runs it pays its payee, and it ends in a fixed block
-//	confirmed    it ends in a fixed block, and fails only if an entry or the cap has overtaken a batch
-//	admitted     no other attempt opens a gate
+//	refused      the bytes are never charged, nor covered, on any fork, and the reason is one that they can have
+//	guaranteed   it is posted as covered, every fork that runs it pays its payee, and it ends in a fixed block
+//	confirmed    it ends in a fixed block, and moves or fails only if an entry or the cap has overtaken a batch
 //
 // One exception is a verdict that lost disks held, or that was given while a lost batch could still be mined. The other is
 // a confirmation whose order is used in a checkpoint that follows a thief's batch, for that does not say by which try.
@@ -24,18 +23,15 @@ type verdicts struct {
 	promised map[*protocol.Request]*promise
 	refusals []refusal
 	refused  map[*protocol.Request]refusal
-	openedBy map[*protocol.Request]uint64 // the attempt
 
 	fixedHeight protocol.Height             // the runs up to this block have been taken in
 	fixedRuns   map[*protocol.Request][]run // of requests in batches
-
-	sealed      map[protocol.Hash]protocol.BatchRef // the parent of each batch that the replicated machine has held
-	lostParents map[protocol.BatchRef]bool          // those of the batches that were sealed before a loss of the disks
 }
 
 type promise struct {
 	request    *protocol.Request
 	guaranteed bool
+	position   protocol.Position
 	height     protocol.Height // of the base chain when it was given
 }
 
@@ -51,12 +47,13 @@ type run struct {
 	outcome  oracle.Outcome
 	position protocol.Position
 	attempt  protocol.EncryptedAttempt
+	mode     protocol.Mode
 }
 
 func (r run) paid() bool { return r.outcome.Failure == "" || r.outcome.Covered }
 
 func newVerdicts() verdicts {
-	book := verdicts{fixedRuns: map[*protocol.Request][]run{}, sealed: map[protocol.Hash]protocol.BatchRef{}, lostParents: map[protocol.BatchRef]bool{}}
+	book := verdicts{fixedRuns: map[*protocol.Request][]run{}}
 	book.forget()
 	return book
 }
@@ -66,20 +63,31 @@ func (book *verdicts) forget() {
 	book.refusals = nil
 	book.promised = map[*protocol.Request]*promise{}
 	book.refused = map[*protocol.Request]refusal{}
-	book.openedBy = map[*protocol.Request]uint64{}
 }
 
-// loseDisks closes the book.
-func (book *verdicts) loseDisks() {
-	book.forget()
-	for _, parent := range book.sealed {
-		book.lostParents[parent] = true
+// forgive closes the books when most of the sequencer's disks are lost. That is
+// P7's exception; and a batch from before may yet overtake those made after.
+func (w *world) forgive() {
+	w.verdicts.forget()
+	w.fares.excuse()
+	w.batches.lose()
+	w.fork.troubled = max(w.fork.troubled, w.fork.height()+w.params.Depths.Reorg+protocol.Height(maxDelay/blockTime))
+}
+
+// excepted reports whether P7 allows a confirmation to move or fail: since a time
+// when the batches before it were not final, one has been late or overtaken.
+func (w *world) excepted(given protocol.Height) bool {
+	return w.fork.troubled > 0 && w.fork.troubled+w.params.Depths.Finality >= given
+}
+
+func (w *world) requirePosition(p *promise, position protocol.Position) {
+	if position != p.position && !w.excepted(p.height) {
+		w.require(false, "P7: %v was confirmed at position %d in block %d, and has moved to %d for no cause", p.request.ID(w.genesis.Chain), p.position, p.height, position)
 	}
 }
 
-// mayMineLostBatch reports whether a batch from before a loss of the disks could still follow the newest fixed one.
-func (w *world) mayMineLostBatch() bool {
-	return w.verdicts.lostParents[w.fork.frames[w.verdicts.fixedHeight].block.Inbox.Batch]
+func (w *world) hasFailedForGood(request *protocol.Request) bool {
+	return slices.ContainsFunc(w.verdicts.fixedRuns[request], func(r run) bool { return !r.paid() })
 }
 
 // runsOf returns a request's runs in the batches of the current fork.
@@ -100,13 +108,15 @@ func (w *world) noteVerdict(tap *tapwire.Tap, request *protocol.Request, verdict
 	if verdict.Kind == machine.LookUp {
 		verdict = w.lookUp(tap, request, verdict, forgottenBelow)
 	}
-	isBinding := !w.mayMineLostBatch()
+	if f := w.fares.byRequest[request]; f != nil && verdict.Kind != machine.Retry {
+		f.answered = true
+	}
 	switch {
 	case verdict.Kind == machine.Retry:
 		w.require(verdict.Failure.Class() != protocol.Refused, "P12: a tap is to be sent again, and hears %s", string(verdict.Failure))
 		w.reach("no verdict: " + string(verdict.Failure))
 		return verdict.Failure
-	case !isBinding:
+	case w.mayMineLostBatch():
 		w.reach("verdict while a lost batch may be mined")
 	case verdict.Kind == machine.Confirmed:
 		w.noteConfirmed(tap, request, verdict)
@@ -142,12 +152,9 @@ func (w *world) noteConfirmed(tap *tapwire.Tap, request *protocol.Request, verdi
 	book := &w.verdicts
 	id := request.ID(w.genesis.Chain)
 	earlier, wasRefused := book.refused[request]
-	w.require(!wasRefused, "P12: %v was refused as %s in block %d, and is now confirmed", id, string(earlier.code), earlier.height)
+	w.require(!wasRefused || w.followedDroppedTry(earlier), "P12: %v was refused as %s in block %d, and is now confirmed", id, string(earlier.code), earlier.height)
 	if tap.Purpose == tapwire.Admit {
-		opener, opened := book.openedBy[request]
-		w.require(!opened || opener == tap.Attempt, "P11: %v has opened a gate, and now opens another", id)
-		book.openedBy[request] = tap.Attempt
-		w.reach("gate opened")
+		w.noteOpening(w.fares.byRequest[request], tap.Attempt)
 	}
 	if verdict.Guaranteed {
 		w.require(w.isGuaranteeable(request), "P7: %v is guaranteed, against the terms", id)
@@ -155,11 +162,12 @@ func (w *world) noteConfirmed(tap *tapwire.Tap, request *protocol.Request, verdi
 	}
 	if p := book.promised[request]; p != nil {
 		w.reach("confirmed again")
+		w.requirePosition(p, verdict.Position)
 		p.guaranteed = p.guaranteed || verdict.Guaranteed
 		return
 	}
 	w.reach("confirmed")
-	p := &promise{request: request, guaranteed: verdict.Guaranteed, height: w.fork.height()}
+	p := &promise{request: request, guaranteed: verdict.Guaranteed, position: verdict.Position, height: w.fork.height()}
 	book.promised[request] = p
 	if len(book.fixedRuns[request]) == 0 {
 		book.open = append(book.open, p)
@@ -170,18 +178,57 @@ func (w *world) noteRefused(tap *tapwire.Tap, request *protocol.Request, code pr
 	book := &w.verdicts
 	id := request.ID(w.genesis.Chain)
 	w.reach("refused as " + string(code))
-	p := book.promised[request]
-	hasFailed := slices.ContainsFunc(book.fixedRuns[request], func(r run) bool { return !r.paid() })
-	if code == protocol.AlreadyUsed || code == protocol.Spent { // which say only that it opens no gate
-		opener, opened := book.openedBy[request]
-		w.require(!opened || opener != tap.Attempt || hasFailed, "P11: %v is %s, says the sequencer to the attempt that it confirmed", id, string(code))
+	if code == protocol.AlreadyUsed || code == protocol.Spent {
+		w.noteTurningAway(w.fares.byRequest[request], tap.Attempt, code)
 		return
 	}
-	w.require(p == nil || hasFailed, "P7: %v was confirmed, has not failed for good, and is now refused as %s", id, string(code))
+	w.require(w.canHave(request, code), "P12: %v is refused as %s, which cannot be true of it", id, string(code))
+	w.require(book.promised[request] == nil || w.hasFailedForGood(request), "P7: %v was confirmed, has not failed for good, and is now refused as %s", id, string(code))
 	w.require(!slices.ContainsFunc(w.runsOf(request), run.paid), "P12: %v has been paid, and is refused as %s", id, string(code))
 	if _, known := book.refused[request]; !known {
 		book.refused[request] = refusal{request: request, code: code, height: w.fork.height()}
 		book.refusals = append(book.refusals, book.refused[request])
+	}
+}
+
+// canHave reports whether some order of events gives a request this reason for a refusal.
+func (w *world) canHave(request *protocol.Request, code protocol.Code) bool {
+	switch code {
+	case protocol.WrongKind:
+		return !request.Nonce.IsTry()
+	case protocol.Expired:
+		return request.Expiry < w.params.Eligible(w.fork.height())
+	case protocol.UnknownAccount:
+		return !w.isOpenAtGenesis(request.From)
+	case protocol.UnknownPayee:
+		return !w.isOpenAtGenesis(request.To)
+	case protocol.NonceUsed: // no rider here has so many gaps that an order may be forgotten
+		wasBeforeOpening := !w.isOpenAtGenesis(request.From)
+		return len(w.rivalsOf(request)) > 0 || wasBeforeOpening || !request.Nonce.IsTry() || request.Nonce.Try() == protocol.Tries-1
+	}
+	return true
+}
+
+// followedDroppedTry reports whether a request was told that its order is closed, by a confirmation that has not held (protocol 14.3).
+func (w *world) followedDroppedTry(said refusal) bool {
+	return said.code == protocol.NonceUsed && w.excepted(said.height) && slices.ContainsFunc(w.rivalsOf(said.request), func(rival *protocol.Request) bool {
+		_, holds := w.fork.effects[rival.Signature]
+		p := w.verdicts.promised[rival]
+		return !holds && w.readiness.proposals[rival] > 0 && (p == nil || !p.guaranteed)
+	})
+}
+
+// rivalsOf returns all else that a rider has signed for a request's order.
+func (w *world) rivalsOf(request *protocol.Request) []*protocol.Request {
+	return slices.DeleteFunc(slices.Clone(w.riderOf(request.From).signed), func(other *protocol.Request) bool {
+		return other == request || !other.Kind.OnRollup() || other.Nonce.Order() != request.Nonce.Order()
+	})
+}
+
+// requireNotRefused takes a request that pays its payee, from a batch or from the queue.
+func (w *world) requireNotRefused(request *protocol.Request) {
+	if said, refused := w.verdicts.refused[w.signed[request.Signature]]; refused && !w.followedDroppedTry(said) {
+		w.require(false, "P12: %v was refused as %s in block %d, and is paid", request.ID(w.genesis.Chain), string(said.code), said.height)
 	}
 }
 
@@ -190,9 +237,6 @@ func (w *world) checkRuns(f *frame) {
 	book := &w.verdicts
 	for _, r := range f.runs {
 		id := r.request.ID(w.genesis.Chain)
-		if said, refused := book.refused[r.request]; refused && r.paid() {
-			w.require(false, "P12: %v was refused as %s in block %d, and is paid in block %d", id, string(said.code), said.height, f.block.Height)
-		}
 		if r.outcome.Covered {
 			w.reach("covered after " + string(r.outcome.Failure))
 			w.require(w.isGuaranteeable(r.request), "P7: the float pays for %v, against the terms", id)
@@ -202,7 +246,15 @@ func (w *world) checkRuns(f *frame) {
 		if r.outcome.Voided {
 			w.reach("void mined")
 		}
-		if p := book.promised[r.request]; p != nil && !slices.ContainsFunc(w.runsOf(r.request), run.paid) {
+		p := book.promised[r.request]
+		if p == nil {
+			continue
+		}
+		if fare := w.fares.byRequest[r.request]; fare != nil && r.outcome.Failure != "" {
+			w.fares.failed = append(w.fares.failed, fare)
+		}
+		w.require(!p.guaranteed || r.mode == protocol.Covered, "P7: %v was guaranteed in block %d, and is not posted as covered", id, p.height)
+		if !slices.ContainsFunc(w.runsOf(r.request), run.paid) {
 			w.checkFailure(p, r)
 		}
 	}
@@ -222,6 +274,10 @@ func (w *world) takeInFixedBlocks() {
 	book := &w.verdicts
 	for ; book.fixedHeight < w.fork.height().Minus(w.params.Depths.Reorg); book.fixedHeight++ {
 		for _, r := range w.fork.frames[book.fixedHeight+1].runs {
+			if p := book.promised[r.request]; p != nil && !w.excepted(p.height) {
+				w.requirePosition(p, r.position)
+				w.reach("confirmation held to its position")
+			}
 			book.fixedRuns[r.request] = append(book.fixedRuns[r.request], r)
 		}
 	}
@@ -243,6 +299,8 @@ func (w *world) checkPromises(m *machine.Machine) {
 		}
 		w.require(err == nil, "P7: %v was confirmed in block %d, and has vanished: %v", id, p.height, err)
 		w.require(status.Dropped == "" || !p.guaranteed, "P7: %v was guaranteed in block %d, and is dropped as %s", id, p.height, string(status.Dropped))
+		w.require(status.Dropped == "" || w.excepted(p.height), "P7: %v was confirmed in block %d, and is dropped for no cause", id, p.height)
+		w.requirePosition(p, status.Position)
 	}
 }
 

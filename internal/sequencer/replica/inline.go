@@ -116,6 +116,11 @@ func (in *Inline) Order(encoded []byte, done func(machine.Verdicts, error)) {
 	in.service.order(taps, done)
 }
 
+// Query answers a gateway's question.
+func (in *Inline) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
+	return in.service.Query(ctx, query)
+}
+
 // DrawFloat answers the administrator's call.
 func (in *Inline) DrawFloat(ctx context.Context, asked *kestrelv1.DrawFloatRequest) (*kestrelv1.DrawFloatResponse, error) {
 	return in.service.DrawFloat(ctx, asked)
