@@ -1,6 +1,6 @@
 # N1230: `records_lost` from a leader that lost nothing
 
-This bug is open.
+This bug went with the sequencer of version 4.
 
 ## How it showed
 
@@ -32,8 +32,8 @@ And a note that has gone back with its disk hides a real loss, as D3's run shows
 
 ## Test
 
-`TestALeaderThatKeptItsDiskBreaksNoPromise`, in `lab/promisecheck`, is expected to fail.
+`TestALeaderThatKeptItsDiskBreaksNoPromise`, in `lab/promisecheck`.
 
 ## On version 5
 
-It stays open below version 5. From there on, nothing says `records_lost`.
+Nothing says `records_lost` any more, so that test passes and has lost its mark.

@@ -52,7 +52,7 @@ func (in *injection) copiedDisks() {
 }
 
 // snapshots takes every replica's whole volume back some seconds, in which nothing was posted.
-// Only the gateways can notice that, until the administrator at last says so.
+// Nobody can notice that, until the administrator at last says so.
 func (in *injection) snapshots() {
 	if !in.takeDisk("sequencer") {
 		return

@@ -79,7 +79,9 @@ func (w *world) flood(ctx context.Context, random *rand.Rand, senders []*person)
 		var txs [][]byte
 		for _, sender := range senders {
 			for range each {
-				signed := w.request(w.pay("forced", sender, pick(random, w.vendors), 1))
+				request := w.draft(protocol.KindPay, sender, pick(random, w.vendors).Key(), 1)
+				request.Forced = true
+				signed := w.request(w.sign("forced", sender, request))
 				txs = append(txs, signed.Request.Encode(w.chain))
 				w.keepRead(Read{Kind: "submit", Node: "base", ID: signed.ID, Answer: string(protocol.OutcomeUnknown)}, w.now())
 			}

@@ -63,6 +63,46 @@ func (in *injection) fallback() {
 	in.startAll(in.sequencers...)
 }
 
+// leaveUnseen has riders exit, and pay while the sequencer is cut off, until a fallback has run their exits ahead of those payments.
+// The listed vendors are then asked to refund what the float has paid them.
+func (in *injection) leaveUnseen() {
+	const leavers = 8
+	var gone []*person
+	for range leavers {
+		leaver := in.leavers[int(in.nextLeaver.Add(1))%len(in.leavers)]
+		exit := in.keepRequest(Signed{Request: protocol.NewExit(in.chain, leaver.Signer, in.tip().Minus(1)), Story: "exit"})
+		if in.submit(in.random, exit) == "" {
+			gone = append(gone, leaver)
+		}
+	}
+	end := in.begin("")
+	heal := in.cutOffSequencer()
+	overdue := in.tip() + deadline + 1
+	for _, leaver := range gone {
+		vendor := pick(in.random, in.listedVendors())
+		unlisted := in.vendors[len(in.vendors)-1]
+		in.tap(pick(in.random, in.gates), admitOf(in.pay("leaver", leaver, unlisted, 100)))
+		sale := in.pay("leaver", leaver, vendor, 3_21)
+		if in.tap(pick(in.random, in.gates), admitOf(sale)).Guaranteed {
+			in.stories.Go(func() { in.refundCoveredSale(vendor, sale) })
+		}
+	}
+	for limit := in.now() + 10*in.blocks(deadline); in.tip() < overdue && in.now() < limit; {
+		time.Sleep(in.blocks(1))
+	}
+	heal()
+	end()
+}
+
+// refundCoveredSale asks for the refund once the sale is final.
+func (w *world) refundCoveredSale(vendor *person, sale int) {
+	signed := w.request(sale)
+	if w.awaitBlocks(w.living, deadline+int(protocol.FinalityDepth)) {
+		w.runCommand(w.living, time.Minute, Command{Name: "refund", ID: signed.ID, Key: vendor.Key()}, "refund", signed.ID.String(), w.keyFile(vendor))
+		w.runCommand(w.living, time.Minute, Command{Name: "status", ID: signed.ID}, "status", signed.ID.String())
+	}
+}
+
 // unposted loses the sequencer's batches on their way to the base chain, whose blocks it still hears.
 func (in *injection) unposted() {
 	defer in.begin("")()

@@ -96,7 +96,7 @@ func (a *agencyCourt) judgeScan(scan *Scan) {
 	if !a.check(eachScanIsAnswered, scan.Answered && scan.Open == (scan.Code == ""), "it said "+scan.verdict(), "%v", story) {
 		return
 	}
-	charged := a.final.effect(scan.ID) != nil
+	charged := a.final.payment(scan.ID) != nil
 	switch {
 	case scan.Flaw != "":
 		a.check(onlyTheFareOpens, scan.Code == scan.Flaw, "a code with "+string(scan.Flaw)+" got "+scan.verdict(), "%v", story)

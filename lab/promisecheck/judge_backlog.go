@@ -13,7 +13,7 @@ import (
 const (
 	// unpostedBlocks is for a leader that does not say what it knows: the promised 64, and 20 in which to seal a batch and to hear of a block.
 	unpostedBlocks = protocol.FinalityDepth + 20
-	// breakBlocks with no confirmation may hide a start or a rebase, after which the batches are new.
+	// breakBlocks with no confirmation may hide a start or a rejoin, after which the batches are new.
 	breakBlocks = 8
 )
 
@@ -31,12 +31,15 @@ func (t *tapCourt) judgeOverloads() {
 	}
 }
 
-// judgeUnposted requires that an honest sequencer does not confirm on and on while no fork takes a batch of its own.
+// judgeUnposted requires that an honest sequencer does not confirm on and on, with no guarantee, while no fork takes a batch of its own.
 // One that hears no base node can only go by its clock, so both the blocks and their time must have passed.
 func (t *tapCourt) judgeUnposted() {
 	postings := t.postingHeights()
 	var unbrokenSince, lastStart time.Duration
 	for i, tap := range t.firsts {
+		if tap.Guaranteed {
+			continue
+		}
 		censors := slices.ContainsFunc(t.Faults, func(f Fault) bool { return f.Name == "censor" && f.overlaps(tap.Span) })
 		if censors || tap.Start < t.Upgraded || tap.End-lastStart > breakBlocks*t.params.BlockTime {
 			unbrokenSince = tap.End

@@ -9,12 +9,12 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// judgeLasting checks the refusals that no rebase excuses.
+// judgeLasting checks the refusals that nothing excuses.
 func (t *tapCourt) judgeLasting() {
 	for id, taps := range t.tapsOf {
 		for _, tap := range taps {
 			if tap.Code == protocol.Expired {
-				t.check(expiryLasts, t.final.effect(id) == nil, "it was told expired, and charged", "%v", t.tell(id))
+				t.check(expiryLasts, t.final.payment(id) == nil, "it was told expired, and charged", "%v", t.tell(id))
 			}
 		}
 	}

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 )
 
 // judgeSilences checks the times in which the sequencer cannot know the state, and so must not speak of it.
+// One that is only cut off may still refuse, since it posts a void, and confirm what it guarantees.
 func (t *tapCourt) judgeSilences() {
 	trusted := time.Duration(t.params.Deadline-2*protocol.FinalityDepth) * t.params.BlockTime
 	for _, cut := range t.Cuts {
@@ -31,9 +31,9 @@ func (t *tapCourt) judgeSilence(p promise, span Span) {
 	for i := range t.Taps {
 		tap := &t.Taps[i]
 		signed := &t.Requests[tap.Request]
-		// A follower can confirm what the queue has run.
-		if signed.Made > span.Start && tap.End < span.End && len(t.sentBase[signed.ID]) == 0 {
-			t.check(p, !slices.Contains(ofState, tap.Code), "a new tap was judged", "within %v: %v", span, t.tell(signed.ID))
+		if signed.Made > span.Start && tap.End < span.End {
+			needsNoChain := p == blindSaysSo && (tap.Code != "" || tap.Guaranteed)
+			t.check(p, needsNoChain || !slices.Contains(ofState, tap.Code), "a new tap was judged", "within %v: %v", span, t.tell(signed.ID))
 		}
 	}
 	for _, read := range t.Reads {
@@ -51,16 +51,16 @@ func (t *tapCourt) judgeUpgrade() {
 		}
 	}
 	if t.Upgraded > 0 {
-		t.check(upgradeLosesNothing, len(t.final.byPurchase) > 0, "orders never came on", "the mandate is %+v", t.final.mandate)
+		t.check(upgradeLosesNothing, t.final.mandate.Version5From != protocol.Never, "version 5 never came on", "the mandate is %+v", t.final.mandate)
 	}
 }
 
-// checkSurvives checks a confirmation that came before some danger. A rebase may move a fare, but nothing makes one fail.
+// checkSurvives checks a confirmation that came before some danger. A fallback may move a fare, but nothing makes one fail.
 func (t *tapCourt) checkSurvives(p promise, way string, tap *Tap) {
 	id := t.Requests[tap.Request].ID
-	effect := t.final.effect(id)
-	lost := effect == nil && t.Requests[tap.Request].Story == "fare" && !t.disksLost(Span{Start: tap.Start, End: math.MaxInt64})
-	t.check(p, !lost && (t.kept(tap) || t.rebaseExpected(tap, effect)), way, "%v", t.tell(id))
+	effect := t.final.payment(id)
+	lost := effect == nil && t.Requests[tap.Request].Story == "fare" && !t.mayBeLost(tap)
+	t.check(p, !lost && (t.kept(tap) || t.mayHaveMoved(tap, effect)), way, "%v", t.tell(id))
 }
 
 func (c *court) judgeThefts() {

@@ -5,7 +5,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -17,11 +16,6 @@ func (t *tapCourt) judgeOrders() {
 		var paid *Tap
 		for _, signed := range tries {
 			taps := t.tapsOf[signed.ID]
-			for _, tap := range taps {
-				if isDecline(tap.Code) {
-					t.judgeDeclinedTry(signed, tap)
-				}
-			}
 			i := slices.IndexFunc(taps, func(tap *Tap) bool { return tap.Code == "" })
 			if i < 0 {
 				continue
@@ -40,29 +34,47 @@ func (t *tapCourt) judgeOrders() {
 
 // mayBeDropped reports whether a confirmation moved no money, with one of P7's causes.
 func (t *tapCourt) mayBeDropped(tap *Tap) bool {
-	return t.final.effect(t.Requests[tap.Request].ID) == nil && t.rebaseExpected(tap, nil)
+	return t.final.payment(t.Requests[tap.Request].ID) == nil && t.mayHaveMoved(tap, nil)
 }
 
-// isDecline reports whether a code tells a rider that her try is unpaid, and will stay so.
-func isDecline(code protocol.Code) bool {
-	return slices.Contains([]protocol.Code{protocol.InsufficientFunds, protocol.BelowFee, protocol.Declined, protocol.UnknownAccount, protocol.Expired}, code)
-}
-
-// judgeDeclinedTry grants P7's exceptions no further than they must go: the decline went with the disks, or
-// a rebase found that the queue, or a batch from before the decline, had run the same bytes first.
-func (t *tapCourt) judgeDeclinedTry(signed *Signed, tap *Tap) {
-	effect := t.final.effect(signed.ID)
-	held := effect == nil
+// judgeLastingRefusal holds a refusal to every fork and every other verdict: nothing revises it. It grants the two
+// exceptions of protocol 14.3. The refusal went with the disks, or it rested on another try's confirmation, which was dropped.
+func (t *tapCourt) judgeLastingRefusal(signed *Signed, taps []*Tap, tap *Tap) {
+	if tap.Code == protocol.AlreadyUsed || tap.Code == protocol.Spent || tap.Code == protocol.NonceUsed && t.hasDroppedRival(signed) || t.mayBeLost(tap) {
+		return
+	}
+	story := t.tell(signed.ID)
+	way := "it was told " + string(tap.Code)
+	isPaid := slices.ContainsFunc(t.final.byID[signed.ID], (*receipt).paysPayee)
+	// A fork may have paid what was confirmed, and then dropped for good.
+	wasDropped := slices.ContainsFunc(taps, func(other *Tap) bool {
+		return other.Start < tap.End && (other.Code == "" || other.Code.Class() == protocol.Unknown) && t.mayBeDropped(other)
+	})
+	p := refusalIsAFact
 	if tap.Code == protocol.UnknownAccount {
-		t.check(noAccountLasts, held, "it was charged", "%v", t.tell(signed.ID))
+		p = noAccountLasts
 	}
-	if !held && tap.Code != protocol.Expired && t.rebaseExpected(tap, effect) {
-		ranBefore := slices.ContainsFunc(t.tapsOf[signed.ID], func(other *Tap) bool {
-			return other.Start < tap.End && (other.Code == "" || other.Code.Class() == protocol.Unknown)
-		})
-		held = effect.entry != nil || ranBefore || t.disksLost(Span{Start: tap.Start, End: math.MaxInt64})
+	t.check(p, !isPaid || wasDropped, way+", and paid", "%v", story)
+	for _, other := range taps {
+		if other != tap && isVerdict(other.Code) {
+			t.check(oneVerdict, other.Code != "" || other.Start < tap.End && t.mayBeDropped(other), way+", and confirmed", "%v", story)
+		}
 	}
-	t.check(declinedTryIsDead, held, "it was told "+string(tap.Code)+", and charged", "%v", t.tell(signed.ID))
+	needsVoid := tap.Code == protocol.InsufficientFunds || tap.Code == protocol.BelowFee || tap.Code == protocol.UnknownPayee
+	if payer := t.final.account(signed.Request.From); needsVoid && tap.Start > t.Upgraded {
+		t.check(refusalIsAFact, payer != nil && payer.nonces.refusal(signed.Request.Nonce) != "", way+", and no void has used its try", "%v", story)
+	}
+}
+
+func (t *tapCourt) hasDroppedRival(signed *Signed) bool {
+	for _, rival := range t.triesOf[purchaseOf(&signed.Request)] {
+		for _, tap := range t.tapsOf[rival.ID] {
+			if rival != signed && (tap.Code == "" || tap.Code.Class() == protocol.Unknown) && t.mayBeDropped(tap) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // judgeNewOrder checks that a purchase is not taken for another. These riders have the money, and the widest window.
@@ -74,26 +86,6 @@ func (t *tapCourt) judgeNewOrder(signed *Signed) {
 	code := taps[0].Code
 	mistaken := slices.Contains([]protocol.Code{protocol.NonceUsed, protocol.Spent, protocol.AlreadyUsed, protocol.Declined, protocol.TooOld}, code)
 	t.check(twoOrdersTwoPurchases, !mistaken, "a new order was told "+string(code), "%v", t.tell(signed.ID))
-}
-
-// declineWasAbandoned reports whether this try or a later one may have been declined in a batch that a rebase
-// abandoned. The sequencer must then go on refusing it, though the chain does not show why.
-func (t *tapCourt) declineWasAbandoned(signed *Signed, tap *Tap) bool {
-	for _, try := range t.triesOf[purchaseOf(&signed.Request)] {
-		for _, other := range t.tapsOf[try.ID] {
-			declined := other.Code == protocol.InsufficientFunds || other.Code == protocol.BelowFee || other.Code == protocol.OutcomeUnknown
-			if try.Request.Nonce >= signed.Request.Nonce && other.Start < tap.End && declined && t.rebaseExpected(other, nil) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// mayOverflow reports whether a gate may be told overflow of a try. One that only waits for the clock is too_early.
-func (t *tapCourt) mayOverflow(request *protocol.Request, tap *Tap) bool {
-	final := t.tips.floor(tap.Start).Height.Minus(protocol.FinalityDepth)
-	return isTry(request.Nonce) && (final < t.final.mandate.OrdersFrom || heightOf(request.Nonce) > request.Expiry+orderLead)
 }
 
 // judgeDevices judges the payments that several wallets of one key made at once, of one order or each of its own.
@@ -114,7 +106,7 @@ func (t *tapCourt) judgeDevices() {
 		}
 		charged := 0
 		for _, r := range t.final.account(group.key).history {
-			if r.failure == "" && r.amount == price {
+			if r.paysPayee() && r.amount == price {
 				charged++
 			}
 		}
@@ -130,8 +122,8 @@ func (t *tapCourt) judgeDevices() {
 			}
 			var out printed
 			_ = json.Unmarshal([]byte(command.Output), &out) // then it names nothing that was charged
-			effect := t.final.effect(out.ID)
-			t.check(p, effect != nil || t.rebaseExpected(&Tap{Span: command.Span}, nil), "a device was told of a payment that was not made", "%v", text)
+			effect := t.final.payment(out.ID)
+			t.check(p, effect != nil || t.mayHaveMoved(&Tap{Span: command.Span}, nil), "a device was told of a payment that was not made", "%v", text)
 			t.check(p, group.order != 0 || !told[out.ID], "two devices were told of one payment", "%v", text)
 			told[out.ID] = true
 			if effect != nil {

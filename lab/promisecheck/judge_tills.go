@@ -9,10 +9,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func isRefusal(code protocol.Code) bool { return code != "" && isVerdict(code) }
-
-// judgeWhateverTheOrder judges what does not depend on the order of execution, and so holds around a rebase too.
-func (t *tapCourt) judgeWhateverTheOrder(signed *Signed, taps []*Tap, tap *Tap) {
+// judgeWhateverTheOrder judges what does not depend on the order of execution, and so holds around a fallback too.
+func (t *tapCourt) judgeWhateverTheOrder(signed *Signed, tap *Tap) {
 	if !isVerdict(tap.Code) {
 		return
 	}
@@ -20,24 +18,20 @@ func (t *tapCourt) judgeWhateverTheOrder(signed *Signed, taps []*Tap, tap *Tap) 
 	switch signed.Story {
 	case "busy":
 		t.check(busySenderIsServed, tap.Code == "", "it was told "+string(tap.Code), "%v", story)
-	case "fare", "collect", "single call", "probe", "bill":
+	case "fare", "collect", "single call", "probe", "bill", "spender", "refund":
 		t.check(declineIsTrue, tap.Code == "", "a good fare was told "+string(tap.Code), "%v", story)
-	}
-	if !tap.Admit || tap.Code != "" {
-		return
-	}
-	for _, earlier := range taps {
-		if earlier.Admit && earlier.End < tap.Start && earlier.Attempt == tap.Attempt {
-			t.check(refusedHasNoEffect, !isRefusal(earlier.Code), "an attempt was told "+string(earlier.Code)+", and then confirmed"+t.excuse(taps), "%v", story)
-		}
+	case "held", "hoarder":
+		t.check(noLiveOrderIsForgotten, tap.Code == "", "it was told "+string(tap.Code), "%v", story)
+	case "wrong door":
+		t.check(oneDoor, tap.Code == protocol.WrongKind && len(t.final.byID[signed.ID]) == 0, "a gate took it", "%v", story)
 	}
 }
 
-// judgeSecondGates counts again the admits that follow a confirmed one across a loss of disks.
+// judgeSecondGates counts again the admits that follow, across a loss of disks, a confirmed one that a fixed block held.
 func (t *tapCourt) judgeSecondGates() {
 	for id, taps := range t.tapsOf {
 		first := slices.IndexFunc(taps, func(tap *Tap) bool { return tap.Admit && tap.Code == "" })
-		if first < 0 {
+		if first < 0 || t.mayBeLost(taps[first]) {
 			continue
 		}
 		for _, tap := range taps[first+1:] {
@@ -55,6 +49,10 @@ func (t *tapCourt) judgeGatewayCalls() {
 		switch read := &t.Reads[i]; read.Kind {
 		case "bill":
 			t.judgeBill(read)
+		case "submit":
+			if signed := t.signed[read.ID]; signed != nil && signed.Story == "wrong door" && isVerdict(read.refusal()) {
+				t.check(oneDoor, read.refusal() == protocol.WrongKind, "the queue took a tap", "%v %s said %q of %v", read.Span, read.Node, read.Answer, read.ID)
+			}
 		case "malformed":
 			code := protocol.Code(read.Answer)
 			t.check(malformedIsRefused, t.final.effect(read.ID) == nil && (code == protocol.Malformed || !isVerdict(code)), "it was taken", "%v %s said %q of %v", read.Span, read.Node, read.Answer, read.ID)
@@ -76,7 +74,7 @@ func (t *tapCourt) judgeBill(read *Read) {
 	}
 	asConfirmed := slices.ContainsFunc(t.tapsOf[read.ID], func(tap *Tap) bool { return tap.Code == "" && uint64(tap.Position) == read.Number })
 	if asConfirmed || t.steady(Span{Start: signed.Made, End: read.End}) {
-		effect := t.final.effect(read.ID)
+		effect := t.final.payment(read.ID)
 		check(asConfirmed || effect != nil && uint64(effect.position) == read.Number, "it lists a payment that is not there")
 	}
 }

@@ -19,13 +19,13 @@ func (w *world) sameAttemptLater(random *rand.Rand) {
 	}
 }
 
-// forcedNearExpiry is a payee who forces a payment shortly before it expires, and then asks a gateway whether it is paid.
+// forcedNearExpiry forces a payment shortly before it expires, and its payee then collects the tap of the same try.
 func (w *world) forcedNearExpiry(random *rand.Rand) {
 	rider := pick(random, w.riders)
 	request := w.draft(protocol.KindPay, rider, pick(random, w.vendors).Key(), 100)
 	request.Expiry = w.tip() + 15
 	payment := w.sign("forced", rider, request)
-	if w.submit(random, payment) == "" && w.awaitBlocks(w.loading, 18+random.IntN(150)) {
+	if w.force(random, payment) == "" && w.awaitBlocks(w.loading, 18+random.IntN(150)) {
 		w.tap(pick(random, w.gates), collectOf(payment))
 	}
 }

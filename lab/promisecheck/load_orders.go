@@ -3,14 +3,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
 
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -18,7 +16,7 @@ import (
 type person struct {
 	protocol.Signer
 	seed     [32]byte
-	plain    bool // she counts plain nonces from 0, as a wallet from before orders does
+	plain    bool // on the base chain she counts plain nonces from 0, as a wallet from before orders does
 	unopened bool // she has not seen her account open, and so draws every order
 
 	mu           sync.Mutex
@@ -33,14 +31,14 @@ type count struct {
 }
 
 // nextOrder draws once, and then counts.
-func (w *world) nextOrder(p *person, kind protocol.Kind) protocol.Order {
+func (w *world) nextOrder(p *person, onRollup bool) protocol.Order {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := &p.base
-	if kind.OnRollup() {
+	if onRollup {
 		c = &p.rollup
 	}
-	if !p.plain && (!c.drawn || p.unopened || c.next.IsPlain() && w.ordersOn.Load()) {
+	if (onRollup || !p.plain) && (!c.drawn || p.unopened) {
 		if p.draws == nil {
 			p.draws = rand.New(rand.NewChaCha8(p.seed))
 		}
@@ -52,10 +50,7 @@ func (w *world) nextOrder(p *person, kind protocol.Kind) protocol.Order {
 }
 
 func (w *world) drawOrder(random *rand.Rand, height protocol.Height) protocol.Order {
-	if w.ordersOn.Load() {
-		return protocol.NewOrder(height, random.Uint32())
-	}
-	return protocol.NewPlainOrder(height, random.Uint32())
+	return protocol.NewOrder(height, random.Uint32())
 }
 
 // endRun makes her next order on the rollup a fresh draw.
@@ -65,22 +60,9 @@ func (p *person) endRun() {
 	p.rollup.drawn = false
 }
 
-func (w *world) learnOfOrders(ctx context.Context, random *rand.Rand) {
-	if w.ordersOn.Load() {
-		return
-	}
-	gateway := w.gatewayService(pick(random, w.gateways))
-	if terms, err := gateway.GetTerms(ctx, &kestrelv1.GetTermsRequest{}); err == nil && terms.GetOrders() {
-		w.ordersOn.Store(true)
-	}
-}
-
-// draftOf returns a rider whose wallet knows orders, and her payment of one that is not from her count.
+// draftOf returns a rider, and her payment of an order that is not from her count.
 func (w *world) draftOf(random *rand.Rand, order protocol.Order) (*person, protocol.Request) {
 	rider := pick(random, w.riders)
-	for rider.plain {
-		rider = pick(random, w.riders)
-	}
 	rider.endRun()
 	return rider, protocol.Request{
 		Kind: protocol.KindPay, To: pick(random, w.vendors).Key(), Amount: protocol.Amount(1 + random.IntN(500)), Nonce: order.Try(0), Expiry: w.tip() + protocol.DefaultLifetime,
@@ -93,10 +75,10 @@ func (w *world) bill(random *rand.Rand) {
 	w.present(random, collectOf(w.sign("bill", rider, request)))
 }
 
-// sendAnyhow sends a payment to a gate, to a till or to the queue.
+// sendAnyhow sends a payment to a gate, or to a till. Or its payer forces the same try.
 func (w *world) sendAnyhow(random *rand.Rand, payment int) {
 	if random.IntN(5) == 0 {
-		w.submit(random, payment)
+		w.force(random, payment)
 		return
 	}
 	w.present(random, pick(random, []Tap{admitOf(payment), collectOf(payment)}))
@@ -135,7 +117,7 @@ func (w *world) tryAgain(random *rand.Rand) {
 	request := w.draft(protocol.KindPay, payer, pick(random, w.vendors).Key(), price)
 	first := w.sign("try again", payer, request)
 	if random.IntN(8) == 0 {
-		w.submit(random, first)
+		w.force(random, first)
 		w.awaitBlocks(w.loading, random.IntN(150))
 	} else if w.present(random, admitOf(first)).Code != protocol.InsufficientFunds {
 		return
@@ -156,17 +138,17 @@ func (w *world) tryAgain(random *rand.Rand) {
 	}
 }
 
-// forcedInVain forces a payment to a key with no account, or a try that may be too early, whether or not orders are on.
+// forcedInVain forces a payment to a key with no account, or a try that may be too early.
 func (w *world) forcedInVain(random *rand.Rand) {
 	sender := pick(random, w.crowd)
 	if random.IntN(2) == 0 {
-		w.submit(random, w.pay("no payee", sender, w.stranger(), 100))
+		w.force(random, w.pay("no payee", sender, w.stranger(), 100))
 		return
 	}
 	request := w.draft(protocol.KindPay, sender, pick(random, w.vendors).Key(), 100)
 	request.Nonce = protocol.NewOrder(w.tip()+protocol.Height(random.IntN(200)), random.Uint32()).Try(0)
 	early := w.sign("early", sender, request)
-	w.submit(random, early)
+	w.force(random, early)
 	w.tap(pick(random, w.gates), collectOf(early))
 }
 

@@ -21,9 +21,6 @@ func (w *world) gatewayService(m *machine) kestrelv1.GatewayServiceClient {
 
 // watchedBill is a till that watches a bill while up to three keys pay it, one of which may be unable to.
 func (w *world) watchedBill(random *rand.Rand) {
-	if !w.ordersOn.Load() {
-		return
-	}
 	order := w.drawOrder(random, w.tip())
 	rider, request := w.draftOf(random, order)
 	ask := func() {
@@ -39,10 +36,8 @@ func (w *world) watchedBill(random *rand.Rand) {
 	}
 	ask()
 	for _, payer := range []*person{rider, pick(random, w.thrifty), pick(random, w.crowd)}[:1+random.IntN(3)] {
-		if !payer.plain {
-			payer.endRun()
-			w.present(random, collectOf(w.sign("two devices", payer, request)))
-		}
+		payer.endRun()
+		w.present(random, collectOf(w.sign("two devices", payer, request)))
 	}
 	for i := 0; i < 3 && w.awaitBlocks(w.loading, i*random.IntN(60)); i++ {
 		ask()
@@ -62,8 +57,8 @@ func (w *world) declineBeforeTopUp(random *rand.Rand) {
 	if w.present(random, tap).Code != protocol.InsufficientFunds {
 		return
 	}
-	if random.IntN(2) == 0 && isTry(w.request(tap.Request).Request.Nonce) {
-		w.submit(random, tap.Request)
+	if random.IntN(2) == 0 {
+		w.force(random, tap.Request)
 	}
 	for i := 0; i < 2 && w.awaitBlocks(w.loading, random.IntN(150)); i++ {
 		w.tap(pick(random, w.gates), tap)
@@ -77,13 +72,11 @@ func (w *world) busySender(random *rand.Rand) {
 
 // malformed is a good fare in a call with an unknown purpose, or in an admit with no attempt.
 func (w *world) malformed(random *rand.Rand) {
-	if w.released != "" {
-		return
-	}
 	signed := w.request(w.newFare("malformed", random))
 	m := pick(random, w.gateways)
 	request := pick(random, []*kestrelv1.PayRequest{{Purpose: 7, Attempt: 5}, {Purpose: kestrelv1.Purpose_PURPOSE_ADMIT}})
 	request.Request = w.ticket(&signed)
+	request.Protocol = protocol.Version
 	ctx, cancel := context.WithTimeout(w.living, patience)
 	defer cancel()
 	start := w.now()

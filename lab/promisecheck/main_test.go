@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -79,8 +78,12 @@ func TestAnAgencyAndNodesThatPruneBreakNoPromise(t *testing.T) {
 	}
 }
 
+func TestRidersWhoLeaveDuringACutBreakNoPromise(t *testing.T) {
+	output := check(t, "-duration", "1s", "-faults", "leave-unseen", "-agency=false", "-selftest")
+	wantEvents(t, output, `the float paid [1-9]`, `caught +by 141`)
+}
+
 func TestALeaderThatKeptItsDiskBreaksNoPromise(t *testing.T) {
-	knownbug.Open(t, "N1230")
 	check(t, "-duration", "10s", "-faults", "two-disks")
 }
 

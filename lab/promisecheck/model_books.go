@@ -69,7 +69,7 @@ func (l *ledger) statement(key protocol.Key, first protocol.Height, final *proto
 	var lines []*kestrelv1.StatementLine
 	for _, r := range receipts {
 		switch {
-		case r.failure != "" || r.position < from || !l.has(r):
+		case !r.paysPayee() || r.covered && r.request.From == key || r.position < from || !l.has(r):
 		case r.position >= below:
 			period.Pending++
 		default:

@@ -62,4 +62,6 @@ func (l *ledger) cover(r *receipt, from *account, failure protocol.Code, now pro
 	float.balance -= r.amount
 	float.nonces = l.narrow(float.nonces, float.balance, now)
 	float.leaf = protocol.Hash{}
+	float.history = append(float.history, r)
+	r.float = holding{balance: float.balance, nonces: float.nonces}
 }

@@ -29,9 +29,7 @@ func (w *world) startBookkeepers() {
 		w.clients.Go(func() {
 			for sleep(w.living, 100*time.Millisecond) {
 				ctx, cancel := context.WithTimeout(w.living, 2*time.Second)
-				if w.ordersOn.Load() { // until then a node may run a release that lacks these calls
-					ask(ctx, random)
-				}
+				ask(ctx, random)
 				cancel()
 			}
 		})

@@ -34,15 +34,20 @@ func confirmThroughout(r *Record, span Span) bool {
 	for i := range r.Taps {
 		if tap := &r.Taps[i]; tap.Code == "" && r.Requests[tap.Request].Story == "fare" && at < span.End {
 			tap.Span = Span{Start: at, End: at + time.Millisecond}
+			tap.Guaranteed = false
 			at += every
 		}
 	}
 	return at >= span.End
 }
 
-// loseToAnOverload gives a confirmed fare an ID that no block has.
 func loseToAnOverload(r *Record, t *Tap) {
 	r.Faults = append(r.Faults, Fault{Span: t.Span, Name: overloadFault})
+	vanish(r, t)
+}
+
+// vanish gives a confirmed fare an ID that no block has.
+func vanish(r *Record, t *Tap) {
 	lost := r.Requests[t.Request]
 	lost.ID[0]++
 	r.Requests = append(r.Requests, lost)

@@ -13,7 +13,7 @@ var bookCorruptions = []corruption{
 	{name: "a paid request was told that it had expired", breaks: expiryLasts, corrupt: changeTap("collect", "", func(_ *Record, t *Tap) { t.Code = protocol.Expired })},
 	{name: "one of a list of balances was wrong", breaks: balancesAreTrue, corrupt: func(r *Record) (found bool) {
 		for i := range r.Reads {
-			if r.Reads[i].Kind == "balances" { // all of them, since none near a rebase is judged
+			if r.Reads[i].Kind == "balances" { // all of them, since none near a fallback is judged
 				r.Reads[i].Answer += "1"
 				found = true
 			}
@@ -38,7 +38,8 @@ var bookCorruptions = []corruption{
 		other.Admit = true
 		other.Attempt++
 		other.Span = stallAfterTheRun(r, 0, 1)
-		r.Faults = append(r.Faults, Fault{Span: Span{Start: t.End, End: t.End + time.Second}, DisksLost: true})
+		end := r.Tips[len(r.Tips)-1].End
+		r.Faults = append(r.Faults, Fault{Span: Span{Start: end, End: end + time.Second}, DisksLost: true})
 	})},
 	{name: "a try was charged after unknown_account", breaks: noAccountLasts, corrupt: answerTries("bill", "", protocol.UnknownAccount)},
 	{name: "a sender had another burn", breaks: ownBurnsAreListed, corrupt: changeRead("own burns", "[", "[#0")},

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,15 +12,8 @@ import (
 
 // orderCorruptions are those of orders, appointments, upgrades, and a sequencer that cannot know.
 var orderCorruptions = []corruption{
-	{name: "a confirmation's record was lost with no disk", breaks: lossIsReported, corrupt: changeTap("overdraft", protocol.InsufficientFunds, func(r *Record, t *Tap) {
-		t.Code = ""
-		t.Span = stallAfterTheRun(r, 0, time.Millisecond)
-		fates := map[protocol.Hash]string{r.Requests[t.Request].ID: recordsLost}
-		maps.Copy(fates, r.Fates)
-		r.Fates = fates
-	})},
 	{name: "the copy of a declined attempt was confirmed", breaks: declinedStaysDeclined, corrupt: declineFirst(0)},
-	{name: "a declined try was confirmed at another gate", breaks: declinedTryIsDead, corrupt: declineFirst(1)},
+	{name: "a declined try was confirmed at another gate", breaks: refusalIsAFact, corrupt: declineFirst(1)},
 	{name: "two devices' requests of one order were confirmed", breaks: orderIsChargedOnce, corrupt: answerTries("two devices", protocol.NonceUsed, "")},
 	{name: "a device took a closed order for its own payment", breaks: orderIsChargedOnce, corrupt: addDevice(true, func(c *Command) { c.Output = "{}" })},
 	{name: "two devices were told of one payment", breaks: twoOrdersTwoPurchases, corrupt: addDevice(false, func(*Command) {})},
@@ -30,7 +22,13 @@ var orderCorruptions = []corruption{
 	{name: "a try that was only early overflowed", breaks: orderRefusalIsTrue, corrupt: answerTries("offline", protocol.TooEarly, protocol.Overflow)},
 	{name: "a receipt named another order", breaks: receiptShowsOrder, corrupt: changeRead("order", "ord1", "ord1q")},
 	{name: "a failure's receipt had moved money", breaks: receiptShowsOrder, corrupt: changeRead("order", "moved 0.00", "moved 5.00")},
-	{name: "a refused plain request was posted", breaks: plainWorksAsBefore, corrupt: answerAll(false, "fare", "", protocol.InsufficientFunds)},
+	{name: "a gate took what belongs in the queue", breaks: oneDoor, corrupt: changeTap("wrong door", protocol.WrongKind, func(_ *Record, t *Tap) { t.Code = "" })},
+	{name: "a ticket was refused, and then confirmed", breaks: oneVerdict, corrupt: declineFirst(1)},
+	{name: "a refusal had no void", breaks: refusalIsAFact, corrupt: changeTap("forged", protocol.BadSignature, func(r *Record, t *Tap) {
+		t.Code = protocol.InsufficientFunds
+		r.Requests[t.Request].Request.Nonce = firstTryAt(lastHeight)
+	})},
+	{name: "a ticket that a gate held was forgotten", breaks: noLiveOrderIsForgotten, corrupt: answerTries("held", "", protocol.NonceUsed)},
 	{name: "a fork took a stranger's batch", breaks: onlyAppointedPosts, corrupt: forgeFork(func(b *protocol.Block) {
 		b.Txs = append(b.Txs, protocol.NewBatchBuilder(0).Seal(chainOf(b), usurper, b.Inbox.Batch, b.Queue))
 	})},
@@ -78,16 +76,12 @@ var usurper = protocol.NewSigner([32]byte{1})
 
 func chainOf(b *protocol.Block) protocol.Hash { return protocol.Hash(b.Txs[0].Encoded[:32]) }
 
+// answerTries replaces one answer by another, in all of a story's taps.
 func answerTries(story string, old, replacement protocol.Code) func(*Record) bool {
-	return answerAll(true, story, old, replacement)
-}
-
-// answerAll replaces one answer by another, in all of a story's taps of tries, or else of plain nonces.
-func answerAll(tries bool, story string, old, replacement protocol.Code) func(*Record) bool {
 	return func(r *Record) (found bool) {
 		for i := range r.Taps {
 			tap := &r.Taps[i]
-			if signed := &r.Requests[tap.Request]; signed.Story == story && tap.Code == old && isTry(signed.Request.Nonce) == tries {
+			if r.Requests[tap.Request].Story == story && tap.Code == old {
 				tap.Code = replacement
 				found = true
 			}
