@@ -125,24 +125,24 @@ func TestOneFareOpensOneGateThroughFailoversAndSnapshots(t *testing.T) {
 	s.wantConfirmed(s.alice, startRollup-protocol.Amount(paid))
 }
 
-func TestOneFareOpensOneGateThroughARebaseAndFinality(t *testing.T) {
+func TestOneFareOpensOneGateThroughALateBatchAndFinality(t *testing.T) {
 	s := newStation(t)
 	passages := s.raceFares(8)
 
-	// The reorg drops whatever the sequencer has posted, and the outage makes it all stale.
+	// The reorg drops whatever the sequencer has posted, and the outage lets a fallback go ahead of it.
 	s.do("kill", "sequencer")
 	s.mine(1)
 	s.reorg(client.Reorg{Depth: 1, Orphans: client.OrphansDrop})
-	forced := s.sign(protocol.KindPay, s.bob, s.metro, 1)
+	forced := s.force(protocol.KindPay, s.bob, s.metro, 1)
 	s.must(s.base.Post(s.ctx, forced.bytes)[0].Err)
 	s.mine(s.tip().Height + 1)
 	s.skipTo(s.tip().Height + protocol.MinDeadline)
 	s.do("start", "sequencer")
-	s.wantAdmits("after a rebase", passages, protocol.AlreadyUsed, "")
+	s.wantAdmits("after a late batch", passages, protocol.AlreadyUsed, "")
 	_, err := s.gates[0].Admit(s.ctx, forced.ticket(), client.NewAttempt())
-	s.wantCode("its payer's ticket for a payment that the queue executed", err, protocol.AlreadyUsed)
-	if s.tap(forced) != 0 {
-		t.Fatal("the forced payment did not go ahead of the confirmed ones, so there was no rebase")
+	s.wantCode("its payer's ticket for a payment that the queue executed", err, protocol.WrongKind)
+	if s.tap(passages[0].signed) == 0 || s.tip().Inbox.Processed != 1 {
+		t.Fatal("the forced payment did not go ahead of the confirmed ones")
 	}
 
 	s.until("the sequencer to forget them", func() bool {
@@ -193,8 +193,7 @@ func TestATicketThatIsSentOnLeavesItsProofBehind(t *testing.T) {
 	s.must(ticket.Verify(s.chain))
 	s.check(len(s.run("force pay alice metro 1 --sign-only").Ticket) == 0, "a payment for the queue has a proof")
 
-	// A base node takes nothing but the request, so it would refuse this if the proof were still there.
-	s.check(s.run("send %s --force", base64.StdEncoding.EncodeToString(printed.Ticket)).ID == printed.ID, "another ID")
+	s.check(s.run("send %s", base64.StdEncoding.EncodeToString(printed.Ticket)).ID == printed.ID, "another ID")
 	_, err = s.gate.Tap(s.ctx, printed.Ticket)
 	s.must(err)
 	s.wantConfirmed(s.alice, startRollup-275)
@@ -204,7 +203,7 @@ func TestAdmitsByCurlAndBadAdmits(t *testing.T) {
 	s := newStation(t)
 	pay := func(request signed, purpose any, attempt string, wantStatus int, wantText protocol.Code) {
 		t.Helper()
-		body, err := json.Marshal(map[string]any{"request": request.ticket(), "purpose": purpose, "attempt": attempt})
+		body, err := json.Marshal(map[string]any{"request": request.ticket(), "purpose": purpose, "attempt": attempt, "protocol": 5})
 		s.must(err)
 		s.curl(s.net.File().Gateways[0], kestrelv1.GatewayServicePayProcedure, string(body), wantStatus, string(wantText))
 	}

@@ -83,15 +83,20 @@ func TestPayingWithCurl(t *testing.T) {
 		w.must(err)
 		return string(encoded)
 	}
+	collect := func(request signed) string {
+		encoded, err := json.Marshal(map[string]any{"request": request.bytes, "protocol": protocol.Version})
+		w.must(err)
+		return string(encoded)
+	}
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, 275)
-	w.curl(file.Gateways[0], kestrelv1.GatewayServicePayProcedure, asJSON("request", payment.bytes), http.StatusOK, "TIER_CONFIRMED")
+	w.curl(file.Gateways[0], kestrelv1.GatewayServicePayProcedure, collect(payment), http.StatusOK, "TIER_CONFIRMED")
 	w.curl(file.Gateways[1], kestrelv1.GatewayServiceGetConfirmedAccountProcedure, asJSON("key", w.metro.Key()), http.StatusOK, `"1000275"`)
 	w.curl(file.Base[0].API, kestrelv1.BaseServiceGetBaseAccountsProcedure, asJSON("keys", []protocol.Key{w.alice.Key()}), http.StatusOK, `"500000"`)
 	w.final(payment)
 	w.curl(file.Followers[0], kestrelv1.FollowerServiceGetStatusProcedure, asJSON("ids", []protocol.Hash{payment.id}), http.StatusOK, `"275"`)
 
 	overdraft := w.sign(protocol.KindPay, w.alice, w.metro, startRollup)
-	w.curl(file.Gateways[0], kestrelv1.GatewayServicePayProcedure, asJSON("request", overdraft.bytes), http.StatusBadRequest, string(protocol.InsufficientFunds))
+	w.curl(file.Gateways[0], kestrelv1.GatewayServicePayProcedure, collect(overdraft), http.StatusBadRequest, string(protocol.InsufficientFunds))
 	w.curl(file.Followers[0], kestrelv1.FollowerServiceGetAccountProcedure, asJSON("key", "alice"), http.StatusBadRequest, string(protocol.BadAddress))
 	w.curl(file.Base[0].API, kestrelv1.BaseServiceSubmitProcedure, "{not json", http.StatusBadRequest, "invalid_argument")
 	w.curl(file.Sequencers[0].API, kestrelv1.SequencerServiceQueryProcedure, "{}", http.StatusForbidden, string(protocol.Forbidden))

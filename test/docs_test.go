@@ -127,7 +127,7 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 		if found := row(code); found != nil {
 			_, _ = fmt.Sscan(found[2], &status)
 		}
-		body := fmt.Sprintf(`{"request": %q}`, base64.StdEncoding.EncodeToString(request))
+		body := fmt.Sprintf(`{"request": %q, "protocol": 5}`, base64.StdEncoding.EncodeToString(request))
 		w.curl(w.net.File().Gateways[0], "/kestrel.v1.GatewayService/Pay", body, status, `"`+string(code))
 	}
 	good := w.sign(protocol.KindPay, w.alice, w.metro, 2)

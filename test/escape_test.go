@@ -22,7 +22,7 @@ func TestCensoredRiderLeavesThroughTheQueue(t *testing.T) {
 			gate.Send(w.sign(protocol.KindPay, w.carol, w.metro, 275).bytes, deadline, func(_ protocol.Position, err error) { answer <- err })
 			before := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1))
 
-			burn := w.sign(protocol.KindBurn, w.carol, w.carol, protocol.Everything)
+			burn := w.force(protocol.KindBurn, w.carol, w.carol, protocol.Everything)
 			queuedAt := w.post(burn.bytes)
 			receipt := w.final(burn)[0]
 			w.wantInTime(receipt, queuedAt)
@@ -59,10 +59,11 @@ func TestExitWithNoSequencerEverStarted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, devnet.Config{NoFallbacks: lastCall}, "base", "follower")
 			newcomer := unlisted(0) // who has nothing on the base chain
+			afterHerOpening := drawnAt(w.tip().Height + protocol.OrderLead)
 			requests := []signed{
 				w.sign(protocol.KindDeposit, w.alice, newcomer, 1000),
-				w.sign(protocol.KindPay, newcomer, w.metro, 275),
-				w.sign(protocol.KindBurn, newcomer, newcomer, protocol.Everything),
+				w.force(protocol.KindPay, newcomer, w.metro, 275, afterHerOpening),
+				w.force(protocol.KindBurn, newcomer, newcomer, protocol.Everything, afterHerOpening),
 			}
 			var heights []protocol.Height
 			for _, request := range requests {
@@ -94,7 +95,7 @@ func TestACensorOfTheQueueGoesOnConfirmingOthers(t *testing.T) {
 	genesis.Params.Deadline = 100_000 // so that nobody else processes the entry
 	w := newWorld(t, devnet.Config{Genesis: genesis})
 	w.must(w.net.Censor(w.ctx, []protocol.Key{w.carol.Key()}, true))
-	burn := w.sign(protocol.KindBurn, w.carol, w.carol, protocol.Everything)
+	burn := w.force(protocol.KindBurn, w.carol, w.carol, protocol.Everything)
 	w.skipTo(w.post(burn.bytes) + 3*protocol.FinalityDepth)
 	w.final(w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1)))
 	if processed := w.tip().Inbox.Processed; processed > 0 {

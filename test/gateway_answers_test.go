@@ -28,9 +28,8 @@ func TestThirtyBalancesCanBeAskedForInJSON(t *testing.T) {
 // S7.
 func TestAFinalPaymentHasNoVerdictUntilAFollowerIsBack(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	forced := w.force(protocol.KindPay, w.carol, w.bob, 1)
-	w.post(forced.bytes)
-	fares := []signed{forced}
+	w.post(w.force(protocol.KindPay, w.carol, w.bob, 1).bytes)
+	fares := []signed{w.tapped(w.sign(protocol.KindPay, w.carol, w.bob, 1))}
 	for w.tip().Inbox.Processed == 0 { // so that some share its block
 		fares = append(fares, w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 1)))
 		time.Sleep(10 * time.Millisecond)

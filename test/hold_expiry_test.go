@@ -12,9 +12,9 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// N520. Promises 22 and 23, and the hold of protocol 14.3. A rebase raises the clock, so a fare with a short life fails in it though
-// the queue is empty. Its old batch can still be mined.
-func TestAFareThatIsRefusedAfterARebaseIsNeverCharged(t *testing.T) {
+// N520. Promises 22 and 23, and the hold of protocol 14.3. A fare with a short life is posted late, long after the
+// chain's height has passed its expiry, and a reorg then mines its batch in another place.
+func TestAFareThatIsRefusedAfterALateBatchIsNeverCharged(t *testing.T) {
 	genesis := testGenesis()
 	genesis.Params.BlockTime = protocol.DefaultBlockTime
 	genesis.Params.Deadline = protocol.DefaultDeadline
@@ -59,7 +59,7 @@ func TestAFareThatIsRefusedAfterARebaseIsNeverCharged(t *testing.T) {
 	w.waitBlocks(1)
 	w.reorg(client.Reorg{Depth: w.tip().Height - before.Height, Orphans: client.OrphansDrop})
 
-	// The operator is back 15 blocks after that batch went stale.
+	// The operator is back 15 blocks after that batch became late.
 	mineTo(genesis.Params.OverdueAt(before.Inbox.BatchClock) + 15)
 	w.do("start", deploy.Sequencer)
 	refusal := admit(fare, attempt)

@@ -1,10 +1,9 @@
 package test
 
 import (
-	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,10 +46,20 @@ func TestALossIsFoundThoughAReorgHasDroppedEveryBatch(t *testing.T) {
 		w.must(disk.MarkOriginal(w.disk(name)))
 	}
 	w.do("start", deploy.Sequencer)
-	_, err := w.gate.Confirmation(w.ctx, fare.id)
-	if !errors.Is(err, client.ErrRecordsLost) {
-		t.Fatalf("of a payment that it confirmed, the operator says: %v", err)
-	}
+	w.untilFenced()
+	w.wantCode("a collect of the lost fare", w.verdictOf(fare, 0), "")
+	w.final(fare)
+	w.wantFinal(w.alice, startRollup-gateFare)
+}
+
+// untilFenced waits for the leader to say that it gives no verdict, since a lost batch could still be mined.
+func (w *world) untilFenced() {
+	w.Helper()
+	w.until("the sequencer's fence", func() bool {
+		return slices.ContainsFunc(allReplicas, func(name string) bool {
+			return strings.Contains(w.describe(name).GetNotConfirming(), "has lost its disks")
+		})
+	})
 }
 
 // B10. One fare is inside the checkpoint that the sequencer starts from, so that only a follower has its attempt.
@@ -80,43 +89,24 @@ func TestOnlyTheAttemptThatPaidOpensAfterLostDisks(t *testing.T) {
 			_, err = gateway.Pay(w.ctx, other)
 			return err == nil || protocol.CodeOf(rpc.FromWire(err)).Class() != protocol.TryAgain
 		})
-		w.wantCode("another attempt", rpc.FromWire(err), protocol.OutcomeUnknown)
-	}
-}
-
-// wantCollect sends a collect in JSON, unchanged, until the answer is the sequencer's own.
-func (w *world) wantCollect(request signed, fields string, wantStatus int, wantTexts ...string) {
-	w.Helper()
-	body := fmt.Sprintf(`{"request": %q%s}`, base64.StdEncoding.EncodeToString(request.bytes), fields)
-	var status int
-	var text string
-	w.until("the sequencer's answer", func() bool {
-		status, text = w.tryCurl(w.net.File().Gateways[0], kestrelv1.GatewayServicePayProcedure, body)
-		return status < http.StatusInternalServerError || strings.Contains(text, string(protocol.TooEarly)) || strings.Contains(text, "has lost records")
-	})
-	for _, wantText := range wantTexts {
-		if status != wantStatus || !strings.Contains(text, wantText) {
-			w.Fatalf("a collect got %d and %.300s, not %d and %q", status, text, wantStatus, wantText)
+		if code := protocol.CodeOf(rpc.FromWire(err)); code != protocol.Spent && code != protocol.AlreadyUsed {
+			t.Errorf("P11: another attempt gets %v", err)
 		}
 	}
 }
 
 // B10. The late copy is what a paused gateway would deliver.
-func TestOnlyASenderThatStillWaitsCanCollectAcrossLostDisks(t *testing.T) {
+func TestARefusalOutlivesLostDisks(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
 	declined := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
-	sameAttempt := fmt.Sprintf(`, "attempt": "7", "height": "%d"`, w.tip().Height)
-	w.wantCollect(declined, sameAttempt, http.StatusBadRequest, string(protocol.InsufficientFunds))
+	w.wantCode("too dear", w.verdictOf(declined, 0), protocol.InsufficientFunds)
+	w.untilPosted(declined)
 
 	w.do("wipe", deploy.Sequencer)
 	w.do("start", deploy.Sequencer)
-	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1)) // the client raises its height by itself
-	w.wantCollect(declined, sameAttempt, http.StatusInternalServerError, string(protocol.OutcomeUnknown), "has lost records")
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
+	w.wantCode("a late copy, now that she has the money", w.verdictOf(declined, 0), protocol.Declined)
 	w.wantConfirmed(w.alice, startRollup+1)
-
-	w.wantCollect(w.sign(protocol.KindPay, w.bob, w.metro, 1), "", http.StatusOK, "TIER_CONFIRMED")
-	w.wantCollect(declined, fmt.Sprintf(`, "attempt": "8", "height": "%d"`, w.tip().Height), http.StatusOK, "TIER_CONFIRMED")
 }
 
 // N410. The batch that shuts out the lost ones is beyond a reorg, and not yet final, when the base chain stops.
@@ -151,14 +141,5 @@ func TestStatusPromisesNoRepostOfAPaymentThatTheOperatorHasLost(t *testing.T) {
 	status := fmt.Sprintf("status %v --follower %s --gateway %s --base %s", id, follower, w.net.File().Gateways[0], w.api("base:0"))
 	if got := sh.run("%s", status); got.State != "reverted" || !strings.Contains(got.Next, "the operator has no record of it") {
 		t.Errorf("the operator knows nothing of it, and status says %+v", got)
-	}
-
-	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
-	w.do("wipe", deploy.Sequencer)
-	w.do("start", deploy.Sequencer)
-	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
-	got := sh.fails(4, protocol.OutcomeUnknown, "%s", status)
-	if !strings.Contains(got.Error.Detail, "lost records") {
-		t.Errorf("the operator has lost its records, and status says %+v", got)
 	}
 }

@@ -163,7 +163,7 @@ func TestNewFollowerAndReplayReachTheSameRoots(t *testing.T) {
 	defer w.follower.Close()
 	load := w.startTraffic()
 	dave := namedRider("dave")
-	queued := []signed{w.sign(protocol.KindDeposit, dave, unlisted(0), 10), w.sign(protocol.KindBurn, dave, dave, 20)}
+	queued := []signed{w.sign(protocol.KindDeposit, dave, unlisted(0), 10), w.force(protocol.KindBurn, dave, dave, 20)}
 	for _, request := range queued {
 		w.post(request.bytes)
 	}

@@ -33,7 +33,7 @@ func TestAnOperatorAndAWatcherComeBackAfterLongerThanBaseNodesKeep(t *testing.T)
 	w.tap(unposted)
 	w.do("kill", "operator")
 	deposit := w.sign(protocol.KindDeposit, w.bob, w.bob, 5_00)
-	burn := w.sign(protocol.KindBurn, w.bob, w.bob, 2_00)
+	burn := w.force(protocol.KindBurn, w.bob, w.bob, 2_00)
 	first := w.post(deposit.bytes)
 	last := w.post(burn.bytes)
 	w.until("those blocks to be pruned", func() bool {

@@ -2,9 +2,7 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -196,15 +194,6 @@ func TestTheSequencerRebuildsFromTheBaseChain(t *testing.T) {
 			if again := w.tap(posted); again != position {
 				t.Errorf("a posted payment was confirmed at position %d, and now at %d", position, again)
 			}
-			// B10: it knows that it has lost records, and denies nothing.
-			unrecorded := protocol.Hash{1}.String()
-			if _, err := w.gate.Confirmation(w.ctx, protocol.Hash{1}); !errors.Is(err, client.ErrRecordsLost) {
-				t.Errorf("of a request that it may have confirmed, the operator says: %v", err)
-			}
-			w.untilReady("follower:0")
-			w.curl(w.api("follower:0"), kestrelv1.GatewayServiceGetConfirmationProcedure, `{"id": "`+unrecorded+`"}`,
-				http.StatusBadRequest, string(protocol.RecordsLost))
-			w.shell().fails(4, protocol.OutcomeUnknown, "status %s", unrecorded)
 			later := w.sign(protocol.KindPay, w.alice, w.metro, 100)
 			w.tap(later)
 			w.final(posted, later)

@@ -55,6 +55,8 @@ func TestGateRefusesBadInputAndNothingChanges(t *testing.T) {
 		badInput{"an exit", exit.Encode(w.chain), protocol.WrongKind},
 		badInput{"an unopened payee", w.sign(protocol.KindPay, w.alice, unlisted(0), 1).bytes, protocol.UnknownPayee},
 		badInput{"an unopened payer", w.sign(protocol.KindPay, unlisted(0), w.bob, 1).bytes, protocol.UnknownAccount},
+		badInput{"a forced payment", w.force(protocol.KindPay, w.alice, w.bob, 1).bytes, protocol.WrongKind},
+		badInput{"a plain nonce", w.sign(protocol.KindPay, w.alice, w.bob, 1, func(r *protocol.Request) { r.Nonce = 1 }).bytes, protocol.WrongKind},
 		badInput{"a deposit", w.sign(protocol.KindDeposit, w.alice, w.bob, 1).bytes, protocol.WrongKind},
 		badInput{"a burn for a key that anyone can sign for", w.sign(protocol.KindBurn, w.alice, w.bob, 1, smallOrderPayee).bytes, protocol.BadKey},
 	) {
@@ -97,8 +99,9 @@ func TestBaseRefusesBadInputAndNothingChanges(t *testing.T) {
 
 	for _, bad := range append(w.badRequests(protocol.KindDeposit, used),
 		badInput{"a deposit for a key that anyone can sign for", w.sign(protocol.KindDeposit, w.alice, w.bob, 1, smallOrderPayee).bytes, protocol.BadKey},
-		badInput{"a forced burn of an unopened account", w.sign(protocol.KindBurn, unlisted(0), w.bob, 1).bytes, protocol.UnknownAccount},
-		badInput{"an expired forced payment", w.sign(protocol.KindPay, w.alice, w.bob, 1, func(r *protocol.Request) { r.Expiry = 1 }).bytes, protocol.Expired},
+		badInput{"a forced burn of an unopened account", w.force(protocol.KindBurn, unlisted(0), w.bob, 1).bytes, protocol.UnknownAccount},
+		badInput{"an expired forced payment", w.force(protocol.KindPay, w.alice, w.bob, 1, func(r *protocol.Request) { r.Expiry = 1 }).bytes, protocol.Expired},
+		badInput{"a tap", w.sign(protocol.KindPay, w.alice, w.bob, 1).bytes, protocol.WrongKind},
 		badInput{"a claim of more than was burned", spoiled(func(c *protocol.Claim) { c.Burn.Amount++ }), protocol.BadProof},
 		badInput{"a claim for somebody else", spoiled(func(c *protocol.Claim) { c.Burn.Recipient = w.alice.Key() }), protocol.BadProof},
 		badInput{"a claim with a wrong path", spoiled(func(c *protocol.Claim) { c.Proof.Path[0][0]++ }), protocol.BadProof},

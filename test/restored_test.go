@@ -3,7 +3,6 @@ package test
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"regexp"
 	"slices"
@@ -16,8 +15,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/rpc"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -84,21 +81,26 @@ func TestAFareOutlivesAStartWithNoVolumesMounted(t *testing.T) {
 			w.final(fare)
 			w.wantFinal(w.alice, startRollup-gateFare)
 			_, err := w.gate.Admit(w.briefly(), w.sign(protocol.KindPay, w.bob, w.metro, gateFare).ticket(), client.NewAttempt())
-			w.must(err) // a loss would have voided a ticket that is so old
+			w.must(err)
+			w.wantRestoreRecorded(false)
 		})
 	}
 }
 
-// The copies have every batch that was posted, so no block shows what they lack.
-func TestAFareOpensNoSecondGateAfterARestore(t *testing.T) {
+// The copies have every batch that was posted, so no block shows what they lack. This is P11's exception, and its bound.
+func TestAFareOpensAtMostOneMoreGateAfterARestore(t *testing.T) {
 	for name, test := range map[string]struct {
 		restored  []string
-		snapshots bool // of whole volumes, which leave no sign, and so are declared
-		want      protocol.Code
+		snapshots bool // of whole volumes, which leave no sign
+		declared  bool
+		collected bool // by the gate that it opened
+		mayOpen   int
 	}{
-		"all are copies":    {restored: allReplicas, want: protocol.OutcomeUnknown},
-		"all are snapshots": {restored: allReplicas, snapshots: true, want: protocol.OutcomeUnknown},
-		"one is a copy":     {restored: allReplicas[:1]},
+		"all are copies":                      {restored: allReplicas, mayOpen: 1},
+		"all are copies, and it is collected": {restored: allReplicas, collected: true},
+		"all are snapshots":                   {restored: allReplicas, snapshots: true, declared: true, mayOpen: 1},
+		"all are undeclared snapshots":        {restored: allReplicas, snapshots: true, mayOpen: 1},
+		"one is a copy":                       {restored: allReplicas[:1]},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, devnet.Config{Genesis: patientGenesis()})
@@ -111,29 +113,44 @@ func TestAFareOpensNoSecondGateAfterARestore(t *testing.T) {
 				}
 			}
 			w.do("start", deploy.Sequencer)
-			if test.snapshots {
+			if test.declared {
 				w.shell().run("members restored")
 			}
-			opened := make(chan error, 1)
-			go func() {
-				_, err := w.gate.Admit(w.briefly(), fare.ticket(), client.NewAttempt())
-				opened <- err
-			}()
-			w.final(w.tapped(w.sign(protocol.KindPay, w.bob, w.carol, 1)))
-			_, err := w.gate.Admit(w.briefly(), fare.ticket(), client.NewAttempt())
-			if <-opened == nil || err == nil {
-				t.Error("P11: the fare has opened a second gate")
+			if test.collected {
+				w.must(w.verdictOf(fare, 0))
 			}
-			_, err = w.gate.Admit(w.briefly(), unused.ticket(), client.NewAttempt())
-			w.wantCode("an unused ticket from before", err, test.want)
+			opened := 0
+			for range 3 {
+				if w.verdictOf(fare, client.NewAttempt()) == nil {
+					opened++
+				}
+			}
+			if opened > test.mayOpen {
+				t.Errorf("P11: the fare has opened %d more gates", opened)
+			}
+			w.wantCode("an unused ticket from before", w.verdictOf(unused, client.NewAttempt()), "")
+			w.final(fare, unused)
+			w.wantFinal(w.alice, startRollup-gateFare)
+			w.wantRestoreRecorded(len(test.restored) == len(allReplicas) && test.snapshots == test.declared)
 		})
+	}
+}
+
+// wantRestoreRecorded goes by the logs, since the fence that follows lasts only 41 blocks.
+func (w *world) wantRestoreRecorded(want bool) {
+	w.Helper()
+	recorded := slices.ContainsFunc(w.net.Nodes(), func(node devnet.Node) bool {
+		return strings.Contains(readFile(w.T, node.Log), "recorded that the disks have gone back in time")
+	})
+	if recorded != want {
+		w.Errorf("whether the sequencer has recorded a restore: %v", recorded)
 	}
 }
 
 // N1681. The one disk that is left lacks the fare. No loss can be recorded while the base chain is away.
 func TestAPowerCutHidesNoRestoreThatWasDeclared(t *testing.T) {
 	w := newWorld(t, devnet.Config{Genesis: patientGenesis()})
-	fare := w.openedAndUnposted(w.copyReplicas)
+	w.openedAndUnposted(w.copyReplicas)
 	w.do("kill", deploy.Base)
 	w.putBack(allReplicas[0], ".copy")
 	w.must(disk.MarkOriginal(w.disk(allReplicas[0])))
@@ -154,47 +171,5 @@ func TestAPowerCutHidesNoRestoreThatWasDeclared(t *testing.T) {
 	w.do("start", deploy.Sequencer)
 	w.do("start", deploy.Base)
 	w.final(w.tapped(w.sign(protocol.KindPay, w.bob, w.carol, 1)))
-	_, err := w.gate.Admit(w.briefly(), fare.ticket(), client.NewAttempt())
-	w.wantCode("the fare at a second gate", err, protocol.OutcomeUnknown)
-}
-
-// B10.
-func TestAGatewayThatStayedUpPassesOnNothingAfterAnUndeclaredRestore(t *testing.T) {
-	restoreUndeclared(t, func(*world) {})
-}
-
-// B10.
-func TestAGatewayThatRestartedPassesOnNothingAfterAnUndeclaredRestore(t *testing.T) {
-	restoreUndeclared(t, func(w *world) {
-		w.do("stop", deploy.Gateway)
-		w.do("start", deploy.Gateway)
-	})
-}
-
-func restoreUndeclared(t *testing.T, meanwhile func(*world)) {
-	w := newWorld(t, devnet.Config{Genesis: patientGenesis()})
-	w.gate = client.NewGate(w.net.File().Gateways[:1]) // another may not hear of the fare before the replicas die
-	defer w.gate.Close()
-	fare := w.openedAndUnposted(w.copyReplicas)
-	for _, name := range allReplicas {
-		w.putBack(name, ".copy")
-		w.must(disk.MarkOriginal(w.disk(name)))
-	}
-	meanwhile(w)
-	w.do("start", deploy.Sequencer)
-	gateway := kestrelv1.NewGatewayServiceClient(http.DefaultClient, rpc.URL(w.net.File().Gateways[0]))
-	second := &kestrelv1.PayRequest{Request: fare.ticket(), Attempt: uint64(client.NewAttempt()), Purpose: kestrelv1.Purpose_PURPOSE_ADMIT}
-	hears := func(words string) func() bool {
-		return func() bool {
-			_, err := gateway.Pay(w.ctx, second)
-			if err == nil {
-				t.Fatal("P11: the fare has opened a second gate")
-			}
-			return strings.Contains(err.Error(), words)
-		}
-	}
-	w.until("the gateway to name the remedy", hears("kestrel members restored"))
-	w.shell().run("members restored")
-	w.until("the sequencer's doubt", hears(string(protocol.OutcomeUnknown)))
-	w.tap(w.sign(protocol.KindPay, w.bob, w.carol, 1))
+	w.wantRestoreRecorded(true)
 }

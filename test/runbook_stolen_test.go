@@ -64,7 +64,7 @@ func TestAFollowerStopsRelayingToARetiredGateway(t *testing.T) {
 	s := newSite(t)
 	payment := s.sign(protocol.KindPay, s.alice, s.metro, 1)
 	pay := func() (status int, byThief bool) {
-		body := fmt.Sprintf(`{"request": %q}`, base64.StdEncoding.EncodeToString(payment.bytes))
+		body := fmt.Sprintf(`{"request": %q, "protocol": 5}`, base64.StdEncoding.EncodeToString(payment.bytes))
 		status, text := s.tryCurl(s.api("follower:0"), kestrelv1.GatewayServicePayProcedure, body)
 		return status, strings.Contains(text, `"777777"`)
 	}

@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"encoding/base64"
 	"fmt"
 	"net/http"
 	"slices"
@@ -36,7 +35,7 @@ func withCuttableReplicas(t *testing.T) (w *world, route *cuttableRoute, replica
 // paidThroughTheQueue returns a payment that is final, and that needed a deposit which came just before it.
 func (w *world) paidThroughTheQueue() signed {
 	w.post(w.sign(protocol.KindDeposit, w.alice, w.alice, 500).bytes)
-	bill := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
+	bill := w.force(protocol.KindPay, w.alice, w.metro, startRollup+1)
 	w.post(bill.bytes)
 	w.final(bill)
 	return bill
@@ -49,19 +48,16 @@ func paidBehindTheSequencer(t *testing.T) (*world, *cuttableRoute, signed) {
 	return w, route, w.paidThroughTheQueue()
 }
 
-// N473.
-func TestACollectOfAFinalPaymentIsConfirmedWhileTheSequencerIsCutOff(t *testing.T) {
+// The sequencer cannot know that the order is paid, and a guaranteed fare does not wait.
+func TestAnOrderThatWasForcedBehindTheSequencerIsChargedOnce(t *testing.T) {
 	w, route, bill := paidBehindTheSequencer(t)
-	const sameAttempt = `, "attempt": "7"`
-	w.wantCollect(bill, sameAttempt, http.StatusOK, bill.id.String())
-	w.shell().run("send %s", base64.StdEncoding.EncodeToString(bill.bytes))
-
+	fare := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, gateFare, func(r *protocol.Request) { r.Nonce = bill.Nonce }))
 	route.set(false)
-	w.until("the sequencer to catch up", func() bool {
-		balance, _, err := w.gate.Account(w.ctx, w.metro.Key())
-		return err == nil && balance == startRollup+bill.Amount
-	})
-	w.wantCollect(bill, sameAttempt, http.StatusOK, bill.id.String())
+	if receipt := w.finalReceipt(fare); !receipt.Covered {
+		t.Errorf("P7: the float has not paid: %v", receipt)
+	}
+	w.wantFinal(w.alice, startRollup+500-bill.Amount)
+	w.wantFinal(w.metro, startRollup+bill.Amount+gateFare)
 }
 
 // briefly returns the context for a call that would be tried again for ever.
@@ -71,7 +67,7 @@ func (w *world) briefly() context.Context {
 	return ctx
 }
 
-// wantNothingJudged makes single calls, since a client's own deadline would turn "try again" into "unknown".
+// wantNothingJudged takes funded fares that are not guaranteed. It makes single calls, since a client's own deadline would turn "try again" into "unknown".
 func (w *world) wantNothingJudged(fares ...signed) {
 	w.Helper()
 	gateway := kestrelv1.NewGatewayServiceClient(http.DefaultClient, "http://"+w.net.File().Gateways[0])
@@ -85,12 +81,21 @@ func (w *world) wantNothingJudged(fares ...signed) {
 	}
 }
 
-// Promises 24, 29 and 31. The first fare is good and looks overdrawn, and the second is the reverse.
-func TestASequencerThatIsCutOffJudgesNothingOnAStaleBalance(t *testing.T) {
-	w, _, _ := paidBehindTheSequencer(t)
+// Promises 24, 29 and 31. The first fare looks funded and is not, and the second is the reverse.
+func TestASequencerThatIsCutOffGivesNoFalseVerdictOnAStaleBalance(t *testing.T) {
+	w, route, _ := paidBehindTheSequencer(t)
 	w.wantFinal(w.metro, 2*startRollup+1)
 	w.wantFinal(w.alice, 499)
-	w.wantNothingJudged(w.sign(protocol.KindPay, w.metro, w.carol, startRollup+1), w.sign(protocol.KindPay, w.alice, w.carol, 100_000))
+	w.wantNothingJudged(w.sign(protocol.KindPay, w.alice, w.carol, 100_000))
+	refused := w.sign(protocol.KindPay, w.metro, w.carol, startRollup+1)
+	w.wantCode("a fare that looks overdrawn", w.verdictOf(refused, 0), protocol.InsufficientFunds)
+
+	route.set(false)
+	if receipt := w.finalReceipt(refused); !receipt.Voided {
+		t.Errorf("P12: the refusal is not on the chain: %v", receipt)
+	}
+	w.wantCode("a copy of it", w.verdictOf(refused, 0), protocol.Declined)
+	w.wantFinal(w.metro, 2*startRollup+1)
 }
 
 // Promise 27. The payment and the withdrawal that nobody has claimed are the controls.
@@ -106,7 +111,7 @@ func TestAClaimedWithdrawalIsConfirmedAgainWhileTheSequencerIsCutOff(t *testing.
 	if stage := w.final(claimed)[0].Stage; stage != kestrelv1.Stage_STAGE_CLAIMED {
 		t.Fatalf("its stage is %v", stage)
 	}
-	w.wantNothingJudged(w.sign(protocol.KindPay, w.bob, w.metro, 1))
+	w.wantNothingJudged(w.sign(protocol.KindPay, w.bob, w.carol, 1))
 	for name, request := range map[string]signed{"payment": payment, "claimed withdrawal": claimed, "unclaimed withdrawal": unclaimed} {
 		if _, err := w.gate.Tap(w.briefly(), request.bytes); err != nil {
 			t.Errorf("a collect of the final %s: %v", name, err)
@@ -115,7 +120,7 @@ func TestAClaimedWithdrawalIsConfirmedAgainWhileTheSequencerIsCutOff(t *testing.
 }
 
 // P8, and promise 26. The replicas are frozen for longer than D, and headers that came meanwhile wait in their sockets.
-func TestASequencerThatWakesRefusesNoFinalPayment(t *testing.T) {
+func TestASequencerThatWakesRefusesNoFinalPaymentAndConfirmsNoSpentMoney(t *testing.T) {
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut off: ", cut), func(t *testing.T) {
 			w, route, replicas := withCuttableReplicas(t)
@@ -124,21 +129,30 @@ func TestASequencerThatWakesRefusesNoFinalPayment(t *testing.T) {
 					w.must(replica.command.Process.Signal(signal))
 				}
 			}
+			paid := w.tapped(w.sign(protocol.KindPay, w.bob, w.carol, 1))
+			w.untilPosted(paid)
 			signal(syscall.SIGSTOP)
 			w.waitBlocks(3)
 			if cut {
 				route.set(true)
 			}
-			bill := w.paidThroughTheQueue()
+			w.paidThroughTheQueue()
+			w.final(paid)
 
-			// The payee's first collects are waiting when the replicas wake.
+			// The first collects are waiting when the replicas wake.
 			var answered sync.WaitGroup
 			for sent := range 200 {
 				if sent == 10 {
 					signal(syscall.SIGCONT)
 				}
-				answered.Add(1)
-				w.gate.Send(bill.bytes, time.Now().Add(30*time.Second), func(_ protocol.Position, err error) {
+				answered.Add(2)
+				w.gate.Send(w.sign(protocol.KindPay, w.alice, w.carol, 500).bytes, time.Now().Add(5*time.Second), func(_ protocol.Position, err error) {
+					defer answered.Done()
+					if err == nil {
+						t.Error("a payment is confirmed with money that the queue has taken")
+					}
+				})
+				w.gate.Send(paid.bytes, time.Now().Add(30*time.Second), func(_ protocol.Position, err error) {
 					defer answered.Done()
 					if err != nil && protocol.CodeOf(err).Class() == protocol.Refused {
 						t.Errorf("a payment that is final is refused: %v", err)
@@ -147,16 +161,16 @@ func TestASequencerThatWakesRefusesNoFinalPayment(t *testing.T) {
 				time.Sleep(5 * time.Millisecond)
 			}
 			answered.Wait()
-			w.shell().run("send %s", base64.StdEncoding.EncodeToString(bill.bytes))
+			w.tap(paid)
 		})
 	}
 }
 
 // To the sequencer this looks the same as being cut off.
-func TestABaseOutageThatIsLongerThanTheDeadlineShutsTheGatesUntilItEnds(t *testing.T) {
+func TestABaseOutageThatIsLongerThanTheDeadlineStopsOnlyWhatIsNotGuaranteed(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	w.final(w.tapped(w.sign(protocol.KindPay, w.bob, w.carol, 1)))
-	paid := w.sign(protocol.KindPay, w.bob, w.metro, gateFare)
+	paid := w.sign(protocol.KindPay, w.bob, w.carol, gateFare)
 	overdrawn := w.sign(protocol.KindPay, w.bob, w.metro, startRollup)
 	attempt := client.NewAttempt()
 	admit := func(fare signed) error {
@@ -169,14 +183,10 @@ func TestABaseOutageThatIsLongerThanTheDeadlineShutsTheGatesUntilItEnds(t *testi
 	time.Sleep(time.Duration(protocol.MinDeadline) * testBlockTime)
 
 	w.must(admit(paid))
-	w.until("its copy to be put off, since the queue may have paid it", func() bool {
-		err := admit(overdrawn)
-		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
-			t.Fatalf("in the outage the overdrawn fare is told %v", err)
-		}
-		return protocol.IsPutOff(err)
-	})
-	w.wantNothingJudged(w.sign(protocol.KindPay, w.bob, w.metro, gateFare))
+	w.wantCode("its copy in the outage", admit(overdrawn), protocol.InsufficientFunds)
+	guaranteed := w.sign(protocol.KindPay, w.alice, w.metro, gateFare)
+	w.must(admit(guaranteed))
+	w.wantNothingJudged(w.sign(protocol.KindPay, w.bob, w.carol, gateFare))
 	w.until("the leader to say why", func() bool {
 		return slices.ContainsFunc(w.net.File().SequencerAPIs(), func(address string) bool {
 			said, _ := client.Describe(w.ctx, address)
@@ -185,7 +195,7 @@ func TestABaseOutageThatIsLongerThanTheDeadlineShutsTheGatesUntilItEnds(t *testi
 	})
 
 	w.do("start", deploy.Base)
-	w.final(paid, w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, gateFare)))
+	w.final(paid, guaranteed, w.tapped(w.sign(protocol.KindPay, w.alice, w.carol, gateFare)))
 	w.wantCode("its copy after the outage", admit(overdrawn), protocol.InsufficientFunds)
 	w.wantFinal(w.bob, startRollup-1-gateFare)
 }
@@ -200,8 +210,8 @@ func TestRidersPayThroughALongOutageIfMostBaseNodesSayThatNothingHasMoved(t *tes
 	w.do("start", "base:1")
 	time.Sleep(time.Duration(protocol.MinDeadline) * testBlockTime)
 
-	w.shell().run("pay alice metro 1")
-	_, err := w.gate.Admit(w.briefly(), w.sign(protocol.KindPay, w.bob, w.metro, gateFare).ticket(), client.NewAttempt())
+	w.shell().run("pay alice carol 1")
+	_, err := w.gate.Admit(w.briefly(), w.sign(protocol.KindPay, w.bob, w.carol, gateFare).ticket(), client.NewAttempt())
 	w.must(err)
 	_, err = w.gate.Admit(w.briefly(), w.sign(protocol.KindPay, w.bob, w.metro, startRollup).ticket(), client.NewAttempt())
 	w.wantCode("an overdrawn fare", err, protocol.InsufficientFunds)

@@ -9,9 +9,7 @@ import (
 
 // J19.
 func TestAWalletDoesNotCountOnToANonceThatAnOlderOneHasTaken(t *testing.T) {
-	config := oneNodeOfEach()
-	config.Ownerless = true
-	s := newWorld(t, config).shell()
+	s := newWorld(t, oneNodeOfEach()).shell()
 	for _, kind := range []string{"pay", "transfer"} {
 		last, err := protocol.ParseOrder(s.run("%s alice metro 1", kind).Order)
 		s.must(err)

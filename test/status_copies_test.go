@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Anyone can copy a payment out of a batch, and force it when a reorg gives him the chance. The copy fails,
-// and is the only one that FindRequest knows. The payment itself took effect, and is final.
+// Anyone can copy a payment out of a batch, and try to force it when a reorg gives him the chance.
+// The queue does not take it. The payment itself took effect, and is final.
 func TestAStrangersCopyDoesNotMakeAPaidFareLookUnpaid(t *testing.T) {
 	genesis := testGenesis()
 	genesis.Params.BlockTime = 2 * testBlockTime
@@ -23,11 +23,10 @@ func TestAStrangersCopyDoesNotMakeAPaidFareLookUnpaid(t *testing.T) {
 		return err == nil && status.Receipts[0].Stage == kestrelv1.Stage_STAGE_POSTED
 	})
 	w.reorg(client.Reorg{Depth: 1, Inject: [][]byte{fare.bytes}})
-	copied, err := w.base.FindRequest(w.ctx, fare.id)
-	w.must(err)
+	_, err := w.base.FindRequest(w.ctx, fare.id)
+	w.wantCode("the copy in the queue", err, protocol.NotFound)
 	w.final(fare)
 	w.wantFinal(w.metro, startRollup+2_75)
-	w.until("the copy to be final", func() bool { return w.tip().Settled.Clock >= copied.Height })
 
 	report := func(what string, s shell, flags string) {
 		exitStatus, got := s.try("status %v %s", fare.id, flags)

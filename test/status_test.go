@@ -1,11 +1,8 @@
 package test
 
 import (
-	"cmp"
-	"errors"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -26,12 +23,12 @@ func awaitFinalEntry(w *world, queuedAt protocol.Height) {
 	w.until("the queue entry to be final", func() bool { return w.tip().Settled.Clock >= queuedAt })
 }
 
-// docs/gates.md tells a gate that got no verdict to force the same bytes. If the tap had gone through,
-// the queue's copy fails with nonce_used, and that is the only receipt that a base node can find by ID.
-func TestAPaymentBothTappedAndForcedIsNotCalledFailed(t *testing.T) {
+// A rider who got no verdict may force the same order. If the tap had gone through, the forced request
+// fails with nonce_used, and that is the only receipt of the order that a base node can find by ID.
+func TestAnOrderBothTappedAndForcedIsNotCalledFailed(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, 275)
-	queuedAt := w.post(payment.bytes)
+	queuedAt := w.post(w.force(protocol.KindPay, w.alice, w.metro, 275, func(r *protocol.Request) { r.Nonce = payment.Nonce }).bytes)
 	w.tap(payment)
 	awaitFinalEntry(w, queuedAt)
 	w.wantFinal(w.metro, startRollup+275)
@@ -44,72 +41,22 @@ func TestAPaymentBothTappedAndForcedIsNotCalledFailed(t *testing.T) {
 	}
 }
 
-// A forced payment that fails stays valid. Once the operator has confirmed the same bytes, the old failure is not the answer.
-func TestAFailedForcedPaymentThatIsPaidLaterIsNotCalledFailed(t *testing.T) {
+// Anyone can copy a forced payment from its block, its payee too. Its failure is its fate only because no door takes it again.
+func TestAForcedPaymentThatHasFailedIsCalledSoAndIsNeverCharged(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
+	payment := w.force(protocol.KindPay, w.alice, w.metro, startRollup+1)
 	awaitFinalEntry(w, w.post(payment.bytes))
-	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
+	topUp := w.tapped(w.sign(protocol.KindPay, w.bob, w.alice, 1))
+	_, err := w.gate.Tap(w.ctx, payment.bytes)
+	w.wantCode("a collect of it", err, protocol.WrongKind)
+	w.wantCode("forcing it again", w.base.Submit(w.ctx, payment.bytes)[0].Err, protocol.NonceUsed)
+	w.final(topUp)
+	w.wantFinal(w.alice, startRollup+1)
 
-	w.do("kill", "follower")
-	w.tap(payment)
-	w.wantConfirmed(w.alice, 0)
-	wantNotFailed(w, "just after the operator confirmed it", payment)
-}
-
-// Anyone can copy a forced payment from its block and collect it at a gate, its payee too. The rider,
-// who has only base nodes, must not then be told that it failed.
-func TestAForcedPaymentThatItsPayeeCollectsIsNotCalledFailed(t *testing.T) {
-	w := newWorld(t, devnet.Config{})
-	rider := w.laptop()
-	base := w.net.File().BaseAPIs()[0]
-	go func() {
-		_ = w.base.Subscribe(w.ctx, client.Subscription{}, func(event client.Event) error { // until the test ends
-			if event.Block == nil {
-				return nil
-			}
-			for _, tx := range event.Block.Txs {
-				if tx.Kind == protocol.KindPay {
-					_, err := w.gate.Tap(w.ctx, tx.Encoded)
-					return cmp.Or(err, errors.New("the first is collected"))
-				}
-			}
-			return nil
-		})
-	}()
-
-	exit, last := rider.try("force pay alice metro 2.75 --wait=final --base %s", base)
-	w.wantFinal(w.metro, startRollup+275)
-	if exit == 1 {
-		t.Errorf("the payee has the money, but `kestrel force pay` ends with 1, which means failed: %+v", last.Error)
-	}
-}
-
-// A failure is the answer only with proof that no other run of the same bytes has succeeded.
-func TestAFailureIsTheFateOfARequestOnlyWithProof(t *testing.T) {
-	w := newWorld(t, devnet.Config{})
-	s := w.shell()
-	replaced := s.run("force pay carol metro 20000 --nonce 0") // the failure of a try is its own proof
-	payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
-	queuedAt := w.post(payment.bytes)
-	w.until("the queue entries to be final", func() bool { return w.tip().Settled.Clock >= queuedAt })
-	saysFailed := func(id string) {
-		t.Helper()
-		w.until("the failure of "+id, func() bool { return s.answered("status %s", id).Failure == string(protocol.InsufficientFunds) })
-	}
-	saysFailed(replaced.ID)
-
-	// Its own wallet knows which request has used the nonce since, and no other does.
-	s.run("pay carol metro 1 --order %s --wait=final", replaced.Order)
-	saysFailed(replaced.ID)
-	stranger := w.shell().answered("status %s", replaced.ID)
-	s.check(stranger.Unjudged && stranger.Failure == "", stranger)
-
-	// The operator may be all that knows of a success, so its silence proves nothing.
-	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
-	w.do("kill", "follower")
-	w.tap(payment)
 	w.do("kill", "operator")
-	got := s.answered("status %v", payment.id)
-	s.check(got.Unjudged && got.Failure == "", got)
+	w.do("kill", "follower")
+	s := w.laptop()
+	s.fails(1, protocol.InsufficientFunds, "status %v --wait=final %s", payment.id, w.baseNodesFlag())
+	got := s.answered("status %v %s", payment.id, w.baseNodesFlag())
+	s.check(got.Failure == string(protocol.InsufficientFunds) && !got.Provisional && !got.Unjudged, got)
 }

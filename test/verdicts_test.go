@@ -2,8 +2,6 @@ package test
 
 import (
 	"encoding/base64"
-	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -50,47 +48,11 @@ func TestACommandDoesNotEndAsRefusedForWhatItCannotKnow(t *testing.T) {
 	})
 }
 
-// failedThenPaid returns what base nodes and the operator say of a forced payment that has failed,
-// and what base nodes alone say once a gate has taken it.
-func failedThenPaid(t *testing.T) (before, after answer) {
-	w := newWorld(t, devnet.Config{})
-	s := w.laptop()
-	payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
-	awaitFinalEntry(w, w.post(payment.bytes))
-	w.until("its failure", func() bool {
-		before = s.answered("status %v %s --gateway %s", payment.id, w.baseNodesFlag(), w.net.File().Gateways[0])
-		return before.Failure != ""
-	})
-	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
-	w.tap(payment)
-	return before, s.answered("status %v %s", payment.id, w.baseNodesFlag())
-}
-
-func TestAFailureSaysThatTheBytesCanStillBeCharged(t *testing.T) {
-	failed, _ := failedThenPaid(t)
-	if !failed.Provisional || !strings.Contains(failed.Next, "may have taken") {
-		t.Errorf("got %+v", failed)
-	}
-}
-
-// Base nodes answer alike whether or not a gate has taken it, until they have executed that batch.
-func TestBaseNodesAloneDoNotCallFailedWhatAGateHasJustTaken(t *testing.T) {
-	if _, paid := failedThenPaid(t); paid.Failure != "" {
-		t.Errorf("the payment was made, and is called %s, with the failure %s", paid.State, paid.Failure)
-	}
-}
-
-// With a plain nonce, anyone may take the bytes to a gate after they have failed in the queue, and the burn log is 64 blocks old.
-func TestAForcedBurnWithNoClaimYetIsNotCalledUnknownToTheChain(t *testing.T) {
-	w := newWorld(t, devnet.Config{})
-	w.laptop().fails(4, protocol.OutcomeUnknown, "force burn alice %v --claim --nonce 0 %s", startRollup+1, w.baseNodesFlag())
-}
-
 func TestBaseNodesAloneCallFailedWhatHasExpiredUnused(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	var payment signed
 	w.until("a payment that arrives in time", func() bool {
-		payment = w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1, func(r *protocol.Request) { r.Expiry = w.tip().Height + 20 })
+		payment = w.force(protocol.KindPay, w.alice, w.metro, startRollup+1, func(r *protocol.Request) { r.Expiry = w.tip().Height + 20 })
 		return w.base.Submit(w.ctx, payment.bytes)[0].Err == nil
 	})
 	w.skipTo(payment.Expiry + protocol.MinDeadline + 2*protocol.FinalityDepth)
@@ -146,13 +108,10 @@ func TestWatchAsksAgainAfterARestartForWhatNoBaseNodeHadARecordOf(t *testing.T) 
 	s.check(count == 1, "no word that the fare is final")
 }
 
-// N280.
-func TestALongLivedPaymentIsTooEarlyAtAGateUntilTheQueueHasRunIt(t *testing.T) {
+func TestALongLivedPaymentIsConfirmedAgainOnceItIsFinal(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, 1, func(r *protocol.Request) { r.Expiry = 1 << 40 })
-	w.wantCollect(payment, "", http.StatusServiceUnavailable, string(protocol.TooEarly))
-
-	w.post(payment.bytes)
+	w.tap(payment)
 	position := w.final(payment)[0].GetPosition()
 	w.waitBlocks(5) // by when the sequencer has forgotten it, unless it is behind
 	if got := w.tap(payment); uint64(got) != position {

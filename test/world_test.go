@@ -207,6 +207,13 @@ func (w *world) force(kind protocol.Kind, from, to *rider, amount protocol.Amoun
 	return w.sign(kind, from, to, amount, append(tweaks, func(r *protocol.Request) { r.Forced = true })...)
 }
 
+// drawnAt is the tweak for an account that a deposit opens, which closes the orders of lower heights.
+func drawnAt(height protocol.Height) func(*protocol.Request) {
+	return func(r *protocol.Request) {
+		r.Nonce = protocol.NewOrder(height, r.Nonce.Order().Number()).Try(0)
+	}
+}
+
 // tap has a request confirmed at a gate.
 func (w *world) tap(request signed) protocol.Position {
 	w.Helper()

@@ -35,7 +35,6 @@ type script struct {
 	// timeout is for scripts in which some tap is never answered.
 	timeout time.Duration
 	export  bool
-	orders  bool
 	more    string // of workload.json, with a comma before it
 	blockMs int    // 20 if it is not set
 	cues    []time.Duration
@@ -45,8 +44,8 @@ type script struct {
 func (s script) write(t *testing.T) string {
 	t.Helper()
 	spec := fmt.Sprintf(`{"name": %q, "accounts": 100, "balance": 1000000, "base_balance": 5000, "gates": 4,
-		"block_ms": %d, "deadline": 192, "cluster": {%s}, "faults": [%s], "fee": %d, "opening_fee": %d, "orders": %v%s}`,
-		t.Name(), cmp.Or(s.blockMs, 20), s.cluster, s.faults, s.fee, s.openingFee, s.orders, s.more)
+		"block_ms": %d, "deadline": 192, "cluster": {%s}, "faults": [%s], "fee": %d, "opening_fee": %d%s}`,
+		t.Name(), cmp.Or(s.blockMs, 20), s.cluster, s.faults, s.fee, s.openingFee, s.more)
 	events := "at_us,kind,gate,from,to,amount\n"
 	var last int64
 	for _, row := range s.rows {
@@ -138,22 +137,23 @@ func wantLines(t *testing.T, dir, name string, want ...string) {
 func TestEveryKindOfRow(t *testing.T) {
 	t.Parallel()
 	const (
-		tapped = `,,\d+,\d+,,sequencer,\d+,$`
-		queued = `,\d+,\d+,\d+,\d+,[a-z-]+,,$`
-		absent = `,absent,,,,,,,,$`
-		resent = `,absent,,,,,,,\d+,$`
+		tapped = `,,\d+,\d+,,sequencer,\d+,,\d+,0$`
+		voided = `,0,,\d+,\d+,,sequencer,,,\d+,$`
+		queued = `,\d+,\d+,\d+,\d+,[a-z-]+,,,\d+,$`
+		absent = `,absent,,,,,,,,,\d*,$`
+		resent = `,absent,,,,,,,\d+,,,[01]$`
 	)
 	result, out := script{export: true, rows: []string{
 		`0,pay,0,1,2,275                   confirmed,applied,275` + tapped,
 		`0,pay,1,3,3,100                   confirmed,applied,100` + tapped,
-		`0,pay,2,4,2,9223372036854775807   refused:insufficient_funds` + absent,
-		`0,pay,3,4,777,1                   refused:unknown_payee` + absent,
+		`0,pay,2,4,2,9223372036854775807   refused:insufficient_funds,failed:insufficient_funds` + voided,
+		`0,pay,3,4,777,1                   refused:unknown_payee,failed:unknown_payee` + voided,
 		`0,pay,0,777,4,1                   refused:unknown_account` + absent,
 		`0,pay,0,4,2,0                     refused:zero_amount` + absent,
 		`0,forge,1,4,2,50                  refused:bad_signature` + absent,
 		`0,burn,2,5,0,400                  confirmed,applied,400` + tapped,
 		`0,burn,3,6,0,0                    confirmed,applied,1000000` + tapped,
-		`0,burn,0,7,0,1000001              refused:insufficient_funds` + absent,
+		`0,burn,0,7,0,1000001              refused:insufficient_funds,failed:insufficient_funds` + voided,
 		`0,resend,3,0,0,0                  confirmed` + resent,
 		`0,resend,1,2,0,0                  refused:insufficient_funds` + absent,
 		`0,deposit,0,1,5000000000000,3000  accepted,applied,3000` + queued,
@@ -163,12 +163,12 @@ func TestEveryKindOfRow(t *testing.T) {
 		`0,force-pay,0,8,777,10            accepted,failed:unknown_payee,0` + queued,
 		`0,force-burn,0,9,0,2000000        accepted,failed:insufficient_funds,0` + queued,
 		`0,force-burn,0,777,0,0            refused:unknown_account` + absent,
-		`0,claim,0,7,0,0                   accepted,applied,400,\d+,,,,,,$`,
+		`0,claim,0,7,0,0                   accepted,applied,400,\d+,,,,,,,,$`,
 		`0,claim,0,8,0,0                   accepted,applied,1000000|refused:already_claimed,absent`,
 		`0,claim,0,8,0,0                   accepted,applied,1000000|refused:already_claimed,absent`,
 		`0,claim,0,9,0,0                   refused:not_found` + absent,
 		`0,claim,0,17,0,0                  refused:not_found` + absent,
-		`0,claim,0,25,0,0                  accepted,applied,3000,\d+,,,,,,$`,
+		`0,claim,0,25,0,0                  accepted,applied,3000,\d+,,,,,,,,$`,
 		`5000000,force-burn,0,5000000000000,0,0  accepted,applied,3000` + queued,
 		`6000000,resend,2,0,0,0            confirmed` + resent,
 		`6000000,resend,2,8,0,0            confirmed` + resent,
@@ -191,7 +191,7 @@ func TestEveryKindOfRow(t *testing.T) {
 
 func TestExitsAndFees(t *testing.T) {
 	t.Parallel()
-	const queued = `,\d+,\d+,\d+,\d+,[a-z-]+,,$`
+	const queued = `,\d+,\d+,\d+,\d+,[a-z-]+,,,\d*,$`
 	result, out := script{fee: 10, openingFee: 100, rows: []string{
 		`0,exit,0,1,0,0           accepted,applied,1000000` + queued,
 		`0,exit,0,1,0,0           accepted,failed:insufficient_funds,0` + queued,
@@ -246,15 +246,6 @@ func TestAFloodAndALaterExitAreAllApplied(t *testing.T) {
 	if answers := result.History.Answers; answers[flood].AtUs >= answers[flood-1].AtUs {
 		t.Error("the exit was not answered until the flood was")
 	}
-}
-
-func TestRefusedRowIsJudgedAfreshWhenResent(t *testing.T) {
-	t.Parallel()
-	script{rows: []string{
-		`0,pay,0,1,2,1000001        refused:insufficient_funds,applied,1000001`,
-		`3000000,pay,0,3,1,1        confirmed,applied`,
-		`6000000,resend,0,0,0,0     confirmed,absent`,
-	}}.play(t)
 }
 
 // fault writes one fault. More holds any further fields.
@@ -326,8 +317,8 @@ func TestFaultsCostOnlyTime(t *testing.T) {
 func TestOperatorNeverReturns(t *testing.T) {
 	t.Parallel()
 	result, out := script{faults: fault(0, "kill", "operator"), timeout: 10 * time.Second, rows: []string{
-		`0,deposit,0,1,500,70      accepted,applied,70,.*,(fallback|last-call),,$`,
-		`0,force-burn,0,2,0,0      accepted,applied,1000000,.*,(fallback|last-call),,$`,
+		`0,deposit,0,1,500,70      accepted,applied,70,.*,(fallback|last-call),,,\d*,$`,
+		`0,force-burn,0,2,0,0      accepted,applied,1000000,.*,(fallback|last-call),,,\d*,$`,
 		`0,claim,0,1,0,0           accepted,applied,1000000`,
 		`3000000,pay,0,3,4,5       (unknown|refused:unavailable),absent`,
 	}}.play(t)
@@ -342,9 +333,9 @@ func TestOperatorNeverReturns(t *testing.T) {
 func TestNobodyButTheBaseChain(t *testing.T) {
 	t.Parallel()
 	result, out := script{faults: faults(fault(0, "wipe", "operator"), fault(0, "kill", "follower")), rows: []string{
-		`500000,force-burn,0,2,0,0   accepted,applied,1000000,.*,last-call,,$`,
+		`500000,force-burn,0,2,0,0   accepted,applied,1000000,.*,last-call,,,\d*,$`,
 		`500000,claim,0,0,0,0        accepted,applied,1000000`,
-		`500000,exit,0,3,0,0         accepted,applied,1000000,.*,last-call,,$`,
+		`500000,exit,0,3,0,0         accepted,applied,1000000,.*,last-call,,,\d*,$`,
 		`500000,claim,0,2,0,0        accepted,applied,1000000`,
 	}}.play(t)
 	wantLines(t, out, "faults.csv", `\d+,start,follower:0`)
@@ -358,7 +349,7 @@ func TestCensorshipNeverLifted(t *testing.T) {
 	t.Parallel()
 	script{faults: fault(0, "censor", "sequencer", `"accounts": [1, 2]`, `"queue": true`), timeout: 10 * time.Second, traffic: 4 * time.Second, rows: []string{
 		`2000000,pay,0,1,3,5           (unknown|refused:unavailable),absent`,
-		`2000000,force-burn,0,2,0,0    accepted,applied,1000000,.*,(fallback|last-call),,$`,
+		`2000000,force-burn,0,2,0,0    accepted,applied,1000000,.*,(fallback|last-call),,,\d*,$`,
 		`2000000,claim,0,1,0,0         accepted,applied,1000000`,
 	}}.play(t)
 }

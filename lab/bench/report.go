@@ -90,7 +90,7 @@ func (r *run) result(found findings) *Result {
 		Name:              r.workload.Name,
 		ConfirmedNotFinal: len(r.History.Unkept()),
 		OwnProofs:         r.claimer.ownProofs,
-		CauseToRebase:     status.Rebases,
+		CauseToRebase:     status.Overtaken,
 		Locked:            status.Tip.Locked,
 		Claimed:           status.Tip.Claimed,
 		Fees:              found.fees,

@@ -68,7 +68,7 @@ func (c *answerCheck) undoneBetween(first, second int) bool {
 	if lost && h.Answers[second].AtUs > c.DisksFirstLostUs {
 		return true
 	}
-	return c.rebases && c.canFailAgain(h.Original(first))
+	return c.overtaken && c.canFailAgain(h.Original(first))
 }
 
 // canFailAgain reports whether a payment that was executed could fail when it is run again in another order.
@@ -125,9 +125,6 @@ func (c *answerCheck) mayHaveExecuted(row int) bool {
 	outcome := &h.Outcomes[original]
 	if outcome.Effect != Applied || c.postedBefore(original, h.Rows[row].AtUs) {
 		return false
-	}
-	if c.rebases {
-		return true // it may have adopted a batch that it had abandoned
 	}
 	if h.Code(answer.Reason) != protocol.Spent {
 		return false

@@ -77,7 +77,7 @@ func (s *story) tell(row int, err error) {
 	s.Record(row, s.Rows[row].AtUs+1, positions[s.Original(row)], err)
 }
 
-// overtake gives the sequencer cause to rebase.
+// overtake has a fallback land on some fork.
 func (s *story) overtake() {
 	s.sideFork(200, func(b *protocol.Block) { b.Txs = append(b.Txs, protocol.NewFallback(s.Genesis.Chain, 1)) })
 }
@@ -100,13 +100,9 @@ func TestAdmitsThatKeepThePromise(t *testing.T) {
 			s.tell(fare, protocol.AlreadyUsed)
 			s.tell(rival, nil)
 		},
-		"the resend wins":              func(s *story) { s.tell(fare, protocol.AlreadyUsed) },
-		"the resend is answered first": func(s *story) { s.Answers[fare].AtUs++ },
-		"the winner never hears":       (*story).forgetWhoExecuted,
-		"a declined admit is judged afresh": func(s *story) {
-			s.tell(riskyFare, protocol.InsufficientFunds)
-			s.tell(riskyRival, nil)
-		},
+		"the resend wins":                         func(s *story) { s.tell(fare, protocol.AlreadyUsed) },
+		"the resend is answered first":            func(s *story) { s.Answers[fare].AtUs++ },
+		"the winner never hears":                  (*story).forgetWhoExecuted,
 		"a retry comes once the payment is final": func(s *story) { s.Record(loneFare, finalUs, 0, protocol.Spent) },
 		"the first passage is lost with the disks": func(s *story) {
 			s.loseDisks(tappedUs + blockUs)
@@ -116,11 +112,11 @@ func TestAdmitsThatKeepThePromise(t *testing.T) {
 			s.loseDisks(tappedUs)
 			s.tell(loneFare, protocol.AlreadyUsed)
 		},
-		"a rebase may have dropped a rival that never heard": func(s *story) {
+		"a fallback may have dropped a rival that never heard": func(s *story) {
 			s.overtake()
 			s.tell(tooDearAgain, protocol.AlreadyUsed)
 		},
-		"a rebase may have dropped the first passage": func(s *story) {
+		"a fallback may have dropped the first passage": func(s *story) {
 			s.overtake()
 			s.tell(riskyRival, nil)
 		},
@@ -143,12 +139,16 @@ func TestAdmitsThatBreakThePromise(t *testing.T) {
 	}{
 		"two gates at once":      {"P11 both opened a gate", func(s *story) { s.tell(rival, nil) }},
 		"one gate after another": {"P11 both opened a gate", func(s *story) { s.tell(soonAfter, nil) }},
+		"a declined admit is judged afresh": {"P12 its bytes paid their payee", func(s *story) {
+			s.tell(riskyFare, protocol.InsufficientFunds)
+			s.tell(riskyRival, nil)
+		}},
 		"two readmits": {"P11 both opened a gate", func(s *story) {
 			s.tell(fare, protocol.AlreadyUsed)
 			s.tell(rival, nil)
 			s.tell(soonAfter, nil)
 		}},
-		"a rebase that cannot have dropped it": {"P11 both opened a gate", func(s *story) {
+		"a fallback that cannot have dropped it": {"P11 both opened a gate", func(s *story) {
 			s.overtake()
 			s.tell(soonAfter, nil)
 		}},
@@ -175,7 +175,7 @@ func TestAdmitsThatBreakThePromise(t *testing.T) {
 			s.tell(loneFare, protocol.AlreadyUsed)
 			s.loseDisks(2 * tappedUs)
 		}},
-		"after a rebase, each rival is told that the other used it": {"P11 no row can have used", func(s *story) {
+		"after a fallback, each rival is told that the other used it": {"P11 no row can have used", func(s *story) {
 			s.overtake()
 			s.tell(tooDear, protocol.AlreadyUsed)
 			s.tell(tooDearAgain, protocol.AlreadyUsed)

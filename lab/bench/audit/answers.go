@@ -38,7 +38,7 @@ type HeightProbe struct {
 
 // Unkept counts the confirmed requests that did not become final, by cause.
 type Unkept struct {
-	Dropped      int `json:"dropped"`       // run again after a rebase, failed, and reported so
+	Dropped      int `json:"dropped"`       // a fallback went ahead of it, and it failed
 	DisksLost    int `json:"disks_lost"`    // most sequencer disks went before its batch was safe
 	OperatorGone int `json:"operator_gone"` // it is on the disks of an operator that never came back
 	Vanished     int `json:"vanished"`      // P7 has no exception for it
@@ -71,7 +71,7 @@ func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
 			check.refused(row)
 		}
 		if r.Kind.AtGate() && h.Answers[row].Reply != Unsent {
-			check.checkVersion5(row)
+			check.verdict(row)
 		}
 	}
 	return check.unkept()
@@ -118,7 +118,7 @@ type solvency struct {
 }
 
 // reordered reports whether the sequencer may have changed the order that it confirmed.
-func (c *answerCheck) reordered() bool { return c.rebases || c.DisksLostUs > 0 }
+func (c *answerCheck) reordered() bool { return c.overtaken || c.DisksLostUs > 0 }
 
 func (c *answerCheck) confirmed(row int) {
 	h := c.history
@@ -174,9 +174,6 @@ func (c *answerCheck) refused(row int) {
 	if row == original && applied && c.repeated[row].executors == 0 {
 		c.violations.add(Faults, "row %d was refused with %s, and took effect", row, code)
 	}
-	if applied && h.Nonce(original).IsTry() && (code == protocol.InsufficientFunds || code == protocol.Declined) && !c.reordered() {
-		c.violations.add(Orders, "row %d was refused with %s, and that try was charged", row, code)
-	}
 	if code.Class() != protocol.Refused {
 		return
 	}
@@ -222,8 +219,7 @@ func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
 	case protocol.InsufficientFunds:
 		return !c.alwaysSolvent(solvency{slot: r.From, base: deposit})
 	case protocol.Declined:
-		voidedForItsPayee := c.couldBe(row, protocol.UnknownPayee)
-		return h.Nonce(row).IsTry() && (voidedForItsPayee || c.couldBe(row, protocol.InsufficientFunds))
+		return c.couldBe(row, protocol.UnknownPayee) || c.couldBe(row, protocol.InsufficientFunds)
 	case protocol.NonceUsed: // the window can slide past a nonce only if many come after it
 		mayBeClosed := len(h.sentBy(r.From, deposit))-int(h.counts[row]) > protocol.MaxGaps || h.DrawsLate(row) // or its account opened after it was drawn
 		return mayBeClosed && h.Outcomes[row].Effect != Applied
@@ -326,13 +322,13 @@ func (c *answerCheck) unkept() (counts Unkept) {
 	executed := c.commitments[len(c.commitments)-1].Position
 	for _, row := range h.Unkept() {
 		at, _ := c.firstConfirmed(row)
-		// Without a rebase positions never change, so one that was handed out twice is a loss.
+		// Unless a fallback goes ahead, positions never change, so one that was handed out twice is a loss.
 		overwritten := !c.reordered() && h.Answers[row].Reply == Confirmed && h.Answers[row].Position < executed
 		switch {
 		case h.Rows[row].Kind == workload.Forge:
 			counts.Vanished++
 			c.violations.add(Confirmations, "row %d is forged, and was confirmed", row)
-		case c.Dropped[row] && c.rebases:
+		case c.Dropped[row] && c.overtaken:
 			counts.Dropped++
 		case c.lostWithDisks(row, at):
 			counts.DisksLost++
@@ -340,7 +336,7 @@ func (c *answerCheck) unkept() (counts Unkept) {
 			counts.OperatorGone++
 		case c.Dropped[row]:
 			counts.Vanished++
-			c.violations.add(Confirmations, "row %d was confirmed and then dropped, though no batch went stale or was overtaken", row)
+			c.violations.add(Confirmations, "row %d was confirmed and then dropped, though no batch was overtaken", row)
 		default:
 			counts.Vanished++
 			c.violations.add(Confirmations, "row %d was confirmed, did not take effect, and is not reported as dropped", row)

@@ -70,7 +70,7 @@ func newStory(t *testing.T) *story {
 	}
 	s := &story{
 		T: t, History: newHistory(t, w, protocol.DefaultSpace), circumstances: Circumstances{Clock: storyClock},
-		rollup: []protocol.Amount{90, 135, 0}, base: []protocol.Amount{20, 50, 155},
+		rollup: []protocol.Amount{90, 135, 0, 0}, base: []protocol.Amount{20, 50, 155, 0},
 	}
 	s.mine(lastHeight, s.firstStory)
 	for _, row := range []int{deposit, forced, claim} {
@@ -216,7 +216,7 @@ func TestHonestRun(t *testing.T) {
 	s := newStory(t)
 	s.sideFork(claimedAt, func(*protocol.Block) {}) // a claim that is mined again is not paid twice
 	auditor, _ := s.audit()
-	if status := auditor.Status(); len(auditor.Violations()) > 0 || !status.AtRest() || status.Rebases {
+	if status := auditor.Status(); len(auditor.Violations()) > 0 || !status.AtRest() || status.Overtaken {
 		t.Fatalf("%q, with status %+v", auditor.Violations(), status)
 	}
 	want := []Outcome{
@@ -291,12 +291,12 @@ func TestDoctoredRunsAreCaught(t *testing.T) {
 			}
 		}},
 		{"P6 the model finds", func(s *story) { // the real rules let through what the model does not
-			s.before = func(a *Auditor, _ protocol.Height) { a.model.wallets[0].plain.to = 9 }
+			s.before = func(a *Auditor, _ protocol.Height) { a.model.wallets[0].rollup = 9 }
 		}},
 		{"P7 not reported as dropped", func(s *story) { s.Record(unposted, 0, 6, nil) }},
 		{"P7 not reported as dropped", func(s *story) { s.Record(unposted, 0, 4, nil); s.circumstances.OperatorGone = true }},
 		{"P7 not reported as dropped", func(s *story) { s.Record(unposted, 9, 6, nil); s.circumstances.DisksLostUs = 8 }},
-		{"P7 no batch went stale", func(s *story) { s.Record(unposted, 0, 6, nil); s.circumstances.Dropped = map[int]bool{unposted: true} }},
+		{"P7 no batch was overtaken", func(s *story) { s.Record(unposted, 0, 6, nil); s.circumstances.Dropped = map[int]bool{unposted: true} }},
 		{"P7 is final at 4", func(s *story) { s.Answers[resend].Position = 5 }},
 		{"P7 resends the confirmed row", func(s *story) { s.Record(resend, 101*blockUs, 0, protocol.NonceUsed) }},
 		{"P7 is forged", func(s *story) { s.Record(forge, 0, 3, nil) }},

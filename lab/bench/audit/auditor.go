@@ -17,12 +17,12 @@ type Auditor struct {
 	params     *protocol.Params
 	violations violations
 
-	seen    []Block           // every block, on any fork
-	fork    []level           // the current fork, by height
-	unfixed []*protocol.Block // the blocks above the engine's height
-	chain   *ChainChecker
-	reorgs  bool // some block came after a reorg
-	rebases bool
+	seen      []Block           // every block, on any fork
+	fork      []level           // the current fork, by height
+	unfixed   []*protocol.Block // the blocks above the engine's height
+	chain     *ChainChecker
+	reorgs    bool // some block came after a reorg
+	overtaken bool
 	// finalBurns is the most that any header has settled. In the middle of a reorg the tip has fewer.
 	finalBurns protocol.BurnIndex
 
@@ -89,9 +89,9 @@ func (a *Auditor) Violations() []string {
 type Status struct {
 	Tip  protocol.Header
 	Busy protocol.Height // the last block that moved money or asked to
-	// Rebases says that on some fork a batch went stale or a fallback landed, so
+	// Overtaken says that a fallback landed on some fork, so
 	// that the sequencer had cause to run its confirmed payments again.
-	Rebases bool
+	Overtaken bool
 }
 
 // AtRest reports whether everything on the chain has been processed and is final.
@@ -106,7 +106,7 @@ func (a *Auditor) Status() Status {
 	if len(a.fork) == 0 {
 		return Status{}
 	}
-	return Status{Tip: a.tip(), Busy: a.fork[len(a.fork)-1].busy, Rebases: a.rebases}
+	return Status{Tip: a.tip(), Busy: a.fork[len(a.fork)-1].busy, Overtaken: a.overtaken}
 }
 
 func (a *Auditor) tip() protocol.Header { return a.seen[a.fork[len(a.fork)-1].seen].Header }

@@ -23,14 +23,14 @@ const (
 
 const (
 	flatFee, openingFee = 2, 10
-	newcomer            = 3 // the slot that the first deposit opens
+	newcomer            = 3 // the account that the first deposit opens
 	secondExitAt        = claimedAt
 	exitsEndAt          = 290
 )
 
 // outsidersBurn is a forced burn by account 2, which no row sends, to a key with no base account.
 func (s *story) outsidersBurn(nonce protocol.Nonce, amount protocol.Amount) *protocol.Tx {
-	r := protocol.Request{Kind: protocol.KindBurn, To: devkeys.Numbered(500 + uint64(nonce)).Key(), Amount: amount, Nonce: nonce, Expiry: 1000}
+	r := protocol.Request{Kind: protocol.KindBurn, To: devkeys.Numbered(500 + uint64(nonce)).Key(), Amount: amount, Nonce: nonce, Expiry: 1000, Forced: true}
 	r.Sign(s.Genesis.Chain, devkeys.Numbered(2))
 	return s.tx(r)
 }
@@ -60,7 +60,7 @@ func newExitStory(t *testing.T) *story {
 	w, err := workload.Load(dir)
 	s.must(err)
 	space := protocol.DefaultSpace
-	space.Accounts = 6
+	space.Accounts = 7
 	s.History = newHistory(t, w, space)
 	s.mine(exitsEndAt, s.exitStory)
 	for _, row := range []int{opening, topUp, firstExit, secondExit, exitClaim} {
@@ -68,8 +68,8 @@ func newExitStory(t *testing.T) *story {
 	}
 	s.Record(unaffordable, 0, 0, protocol.InsufficientFunds)
 	s.Record(declined, 0, 0, protocol.InsufficientFunds)
-	s.rollup = []protocol.Amount{100, 0, 70, 43}
-	s.base = []protocol.Amount{0, 150, 43 + 20, 50}
+	s.rollup = []protocol.Amount{100, 0, 70, 0, 43}
+	s.base = []protocol.Amount{0, 150, 43 + 20, 0, 50}
 	s.fees = 2*flatFee + 2*openingFee
 	return s
 }

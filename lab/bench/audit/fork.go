@@ -37,7 +37,6 @@ func (a *Auditor) Add(block *protocol.Block, seenUs int64) error {
 	}
 	a.finalBurns = max(a.finalBurns, block.Settled.Burns)
 	a.reorgs = a.reorgs || block.Fork > 0
-	a.rebases = a.rebases || block.Inbox.BatchClock < a.params.Overdue(block.Height+1)
 
 	if block.Height > 0 {
 		a.unfixed = append(a.unfixed, block)
@@ -80,7 +79,7 @@ func (a *Auditor) halt(format string, args ...any) error {
 // noteTx enters a base transaction in the history, if a row sent it.
 func (a *Auditor) noteTx(block *protocol.Block, tx *protocol.Tx) {
 	if tx.IsFallback() {
-		a.rebases = true
+		a.overtaken = true
 	}
 	if tx.Batch == nil || tx.Batch.Shape.Requests > 0 {
 		a.fork[block.Height].busy = block.Height

@@ -28,7 +28,7 @@ type Workload struct {
 	Spill *spill.Area // where Rows is, and other tables as long may go
 
 	// later lists the accounts that rows name beyond those open at genesis.
-	// Their numbers may be far apart, so they get the next free slots.
+	// Their numbers may be far apart, so they get the next free slots after the float's.
 	later []uint64
 }
 
@@ -62,7 +62,6 @@ func LoadInto(dir string, area *spill.Area) (*Workload, error) {
 		return nil, protocol.TooLarge.With("%s has more than %d rows", eventsFile, maxRows)
 	}
 	l := loader{Workload: &Workload{Spec: spec, Rows: spill.Table[Row](area, count)[:0], Spill: area}, count: count, slots: map[uint64]uint32{}}
-	l.later = []uint64{math.MaxUint64} // the float has the slot after the accounts that are open, as in every genesis
 	if err := scanLines(dir, l.add); err != nil {
 		return nil, err
 	}
@@ -137,17 +136,20 @@ func (w *Workload) checkMoney() error {
 }
 
 // Slots returns the number of accounts: those open at genesis, the float, and any others that a row names.
-func (w *Workload) Slots() int { return int(w.Accounts) + len(w.later) }
+func (w *Workload) Slots() int { return int(w.Accounts) + 1 + len(w.later) }
 
 // IsFloat reports whether a slot is the float's, which no row can name.
 func (w *Workload) IsFloat(slot uint32) bool { return uint64(slot) == w.Accounts }
 
-// Account returns the number of the account in a slot.
+// Account returns the number of the account in a slot. The float has none, and gets the highest.
 func (w *Workload) Account(slot uint32) uint64 {
 	if uint64(slot) < w.Accounts {
 		return uint64(slot)
 	}
-	return w.later[uint64(slot)-w.Accounts]
+	if w.IsFloat(slot) {
+		return math.MaxUint64
+	}
+	return w.later[uint64(slot)-w.Accounts-1]
 }
 
 // Original returns the row that a resend, readmit or claim refers to, or else row itself.

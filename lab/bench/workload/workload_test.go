@@ -33,12 +33,12 @@ func TestLoadTakesWhatOtherProgramsWrite(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := []Row{{Kind: Claim, From: 2}, {Kind: Deposit, From: 10, To: 11, Amount: protocol.MaxAmount}, {AtUs: 5, Kind: Burn, Gate: 1, From: 11, To: 11}}
-	if !slices.Equal(w.Rows, want) || w.Account(10) != math.MaxUint64 || w.Faults[0].At() != 1500*time.Microsecond {
+	want := []Row{{Kind: Claim, From: 2}, {Kind: Deposit, From: 11, To: 12, Amount: protocol.MaxAmount}, {AtUs: 5, Kind: Burn, Gate: 1, From: 12, To: 12}}
+	if !slices.Equal(w.Rows, want) || w.Account(11) != math.MaxUint64 || w.Faults[0].At() != 1500*time.Microsecond {
 		t.Errorf("loaded %+v", w)
 	}
 	g := w.Genesis(parallel.Serial)
-	if len(g.Balances) != 10 || g.Keys[11] != devkeys.Numbered(12).Key() || g.BaseBalances[11] != 7 || g.Params.BlockTime != protocol.DefaultBlockTime {
+	if len(g.Balances) != 11 || g.Keys[10] != protocol.FloatKey || g.Keys[12] != devkeys.Numbered(12).Key() || g.BaseBalances[12] != 7 || g.Params.BlockTime != protocol.DefaultBlockTime {
 		t.Errorf("the genesis is %+v", g)
 	}
 }
@@ -48,7 +48,7 @@ func TestLoadTakesExitsAndFees(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if want := []Row{{Kind: Exit, From: 10, To: 10}, {Kind: Claim}}; !slices.Equal(w.Rows, want) {
+	if want := []Row{{Kind: Exit, From: 11, To: 11}, {Kind: Claim}}; !slices.Equal(w.Rows, want) {
 		t.Errorf("loaded %+v", w.Rows)
 	}
 	g := w.Genesis(parallel.Serial)
@@ -121,7 +121,7 @@ func TestGeneratedTraffic(t *testing.T) {
 		sent[row.From]++
 		received[row.To]++
 	}
-	if n := len(w.Rows); n < 19_000 || n > 21_000 || w.Slots() != 40_000 || received[0] < 5*received[9] || sent[100] < 10 {
+	if n := len(w.Rows); n < 19_000 || n > 21_000 || w.Slots() != 40_001 || received[0] < 5*received[9] || sent[100] < 10 {
 		t.Errorf("%d payments; vendors 0 and 9 took %d and %d; a hot sender made %d", n, received[0], received[9], sent[100])
 	}
 	traffic.Seed++

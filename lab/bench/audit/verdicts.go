@@ -4,10 +4,10 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// This file checks what version 5 adds to P7 and P12: a guarantee is kept, and a refusal is a fact.
+// This file checks the heart of P7 and P12: a guarantee is kept, and a refusal is a fact.
 
-// checkVersion5 holds one answered tap against the outcome of its bytes.
-func (c *answerCheck) checkVersion5(row int) {
+// verdict holds one answered tap against the outcome of its bytes.
+func (c *answerCheck) verdict(row int) {
 	h := c.history
 	answer := &h.Answers[row]
 	original := h.Original(row)
@@ -28,7 +28,7 @@ func (c *answerCheck) checkVersion5(row int) {
 	}
 }
 
-// ShowsDrop reports whether the chain itself says that a confirmed row was dropped, as it does from version 5.
+// ShowsDrop reports whether the chain itself says that a confirmed row was dropped.
 func (h *History) ShowsDrop(row int) bool {
 	return h.Outcomes[row].Effect == Failed
 }

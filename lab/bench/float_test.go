@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const version5 = `, "float": 10000, "guaranteed": [0, 1]`
+const withFloat = `, "float": 10000, "guaranteed": [0, 1]`
 
 // awaitTip returns once the audit has a tip that passes a test.
 func awaitTip(ctx context.Context, s *bench.Stage, passes func(protocol.Header) bool) error {
@@ -21,9 +21,9 @@ func awaitTip(ctx context.Context, s *bench.Stage, passes func(protocol.Header) 
 	return ctx.Err()
 }
 
-func TestOnVersion5EveryRowHasAnOrder(t *testing.T) {
+func TestGuaranteesVoidsAndTheOrdersOfANewAccount(t *testing.T) {
 	t.Parallel()
-	result, out := script{more: version5, cues: []time.Duration{time.Second}, rows: []string{
+	result, out := script{more: withFloat, cues: []time.Duration{time.Second}, rows: []string{
 		`0,admit,0,2,1,275                 confirmed,applied,275,.*,1$`,
 		`0,pay,1,3,4,100                   confirmed,applied,100,.*,0$`,
 		`0,pay,2,4,1,2000000               refused:insufficient_funds,failed:insufficient_funds,0,`,
@@ -48,7 +48,7 @@ func TestOnVersion5EveryRowHasAnOrder(t *testing.T) {
 
 func TestRidersWhoTapAndThenExitFromASeveredOperatorAreCovered(t *testing.T) {
 	t.Parallel()
-	result, out := script{more: version5, blockMs: 50, cues: []time.Duration{time.Millisecond, time.Second}, rows: []string{
+	result, out := script{more: withFloat, blockMs: 50, cues: []time.Duration{time.Millisecond, time.Second}, rows: []string{
 		`1000,admit,0,2,1,275   confirmed,covered,275,.*,1$`,
 		`1000,admit,0,3,1,300   confirmed,applied,300,.*,1$`,
 		`1000000,exit,0,2,0,0   accepted,applied,1000000,`,

@@ -33,7 +33,7 @@ func TestABrokenGuaranteeOrRefusalIsCaught(t *testing.T) {
 		h.Answers[0].Guaranteed = c.refusal == nil
 		h.Outcomes[0] = c.outcome
 		check := answerCheck{Auditor: &Auditor{history: h}}
-		check.checkVersion5(0)
+		check.verdict(0)
 		found := check.violations.list()
 		isWanted := func(violation string) bool { return strings.Contains(violation, c.want) }
 		if (len(found) == 0) != (c.want == "") || c.want != "" && !slices.ContainsFunc(found, isWanted) {
