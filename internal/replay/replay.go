@@ -189,6 +189,7 @@ func (r *Replayer) execute(next verified) error {
 	if err := r.bridge.Replay(block); err != nil {
 		return Mismatch.With("%v", err)
 	}
+	r.bridge.Pack()
 	commitment, err := r.engine.Settle(block, next.signatureVerifier, nil)
 	*r.commitment(height) = commitment
 	*r.hash(height) = block.Hash()

@@ -27,6 +27,7 @@ var harmless = []string{
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
 	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
 	module + "internal/sequencer/ordering/orderingpb",
+	"github.com/RaduBerinde/btreemap",
 	module + "internal/kit/keypool", // what others add to a pool changes no result
 	module + "internal/kit/warm",    // it only asks for memory ahead
 	module + "internal/lanes",       // like the library, it draws random numbers that change no verdict

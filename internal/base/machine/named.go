@@ -123,7 +123,7 @@ func (m *Machine) Export(stored io.Reader, to io.Writer) error {
 			head := r.Bytes()
 			r.Fail(s.decodeHead(head))
 			w.Bytes(head)
-			if !s.unpacked {
+			if s.level > 0 {
 				m.encloseBlocks(r, w)
 			}
 			r.CopyRest(w)

@@ -28,16 +28,20 @@ import (
 //	basepb.SnapshotHead
 //	the recent blocks, as named.go has them
 //	the nullifiers
-//	the chain: the bridge and the mempool
 //	settlement's checkpoint
 //	basepb.Commitments
+//	the chain: the bridge's rows, which go by the checkpoint's keys, and the mempool
 //	the latest attempt of each retried call
 //
-// The first release wrote the same version with no level in its head. That has the recent blocks
-// inside the chain, and no account packed. It is still read, and the next snapshot replaces it.
+// That is rowsLevel. Below version 5 a peer may run an earlier program, so the snapshot is of formatLevel:
+// the chain comes before the checkpoint, and lists every key twice more.
+//
+// The first release wrote no level in its head. That has the recent blocks inside the
+// chain too, and no account packed. It is still read, and the next snapshot replaces it.
 const (
 	snapshotVersion = 8
 	formatLevel     = 2
+	rowsLevel       = 3
 )
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
@@ -48,6 +52,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	}
 	c := &capture{
 		paid:      m.paid.Capture(),
+		opened:    m.chain.FixedOpened(),
 		repaidAt:  m.growth.repaidAt.Load(),
 		fence:     m.fence,
 		reorgs:    slices.Clone(m.reorgs),
@@ -57,7 +62,13 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	recent := slices.Clone(m.chain.Recent())
 	shelf := m.shelf
 	c.writeBlocks = func(w *codec.Writer) error { return m.writeBlocks(w, recent, shelf) }
-	c.writeChain = m.chain.SnapshotPacked()
+	if m.chain.FixedMandate().Version5From == protocol.Never {
+		c.level = formatLevel
+		c.writeChain = m.chain.SnapshotPacked()
+	} else {
+		c.level = rowsLevel
+		c.writeChain = m.chain.SnapshotRows()
+	}
 	m.store.Covered(m.snapshotted) // Raft asks for a snapshot only once the last is durable
 	m.noteSnapshot()
 	settledSoFar, settlerErr := m.settler.mark(m.running)
@@ -87,6 +98,8 @@ func (m *Machine) noteSnapshot() {
 
 // capture is the machine at one moment, apart from settlement.
 type capture struct {
+	level       uint32
+	opened      int // keys, which settlement must have too
 	paid        *nullifiers.Capture
 	writeBlocks func(*codec.Writer) error
 	writeChain  func(*codec.Writer)
@@ -97,13 +110,13 @@ type capture struct {
 	agreement   *Agreement
 }
 
-// write waits for nothing until the chain is written, since until then it keeps 40 blocks in memory.
+// write waits for nothing until the blocks are written, since until then it keeps 40 of them in memory.
 func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-chan settled) error {
 	head := &basepb.SnapshotHead{
 		Version:        snapshotVersion,
 		GrowthRepaidAt: c.repaidAt,
 		FenceHeight:    uint64(c.fence),
-		Level:          formatLevel,
+		Level:          c.level,
 		Blocks:         encodeTally(c.agreement.blocks),
 		Roots:          encodeTally(c.agreement.roots),
 	}
@@ -117,13 +130,21 @@ func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-cha
 	if err := c.paid.Write(w); err != nil {
 		return fmt.Errorf("copying the nullifiers: %w", err)
 	}
-	c.writeChain(w)
-	c.writeChain = nil
+	if c.level == formatLevel {
+		c.writeChain(w)
+		c.writeChain = nil
+	}
 	s, err := await.Receive(ctx, settledSoFar)
 	if err != nil {
 		return fmt.Errorf("waiting for settlement: %w", err)
 	}
+	if keys := s.checkpoint.State.Directory(); keys.Len() != c.opened {
+		return fmt.Errorf("after block %d the bridge has %d rollup accounts, and settlement %d", s.checkpoint.Height, c.opened, keys.Len())
+	}
 	s.write(w)
+	if c.level == rowsLevel {
+		c.writeChain(w)
+	}
 	w.Len(c.retries.Len())
 	for retry := range c.retries.All {
 		w.Uint(retry.Key)
@@ -173,7 +194,7 @@ type snapshot struct {
 	settled  settled
 	repaidAt uint64
 	fence    protocol.Height
-	unpacked bool // the first release wrote it
+	level    uint32 // 0 if the first release wrote it
 	reorgs   []ReorgAnswer
 	retries  bounded.Map[uint64, uint64]
 	blocks   tally
@@ -185,19 +206,24 @@ func (m *Machine) readSnapshot(in io.Reader) (snapshot, error) {
 	err := codec.Read(in, func(r *codec.Reader) {
 		r.Fail(s.decodeHead(r.Bytes()))
 		var recent []*protocol.Block
-		if !s.unpacked {
+		if s.level > 0 {
 			recent = m.readBlocks(r)
 		}
 		if !r.OK() {
 			return
 		}
 		s.paid = nullifiers.Read(r, m.store.Scratch)
-		if !s.unpacked {
+		switch s.level {
+		case rowsLevel:
+			s.settled = readSettled(r, m.genesis, s.level)
+			s.chain = chain.ReadRows(r, m.genesis, s.paid, recent, s.settled.checkpoint.State.Directory())
+		case formatLevel:
 			s.chain = chain.ReadPacked(r, m.genesis, s.paid, recent, m.workers)
-		} else {
+			s.settled = readSettled(r, m.genesis, s.level)
+		default:
 			s.chain = chain.Read(r, m.genesis, s.paid)
+			s.settled = readSettled(r, m.genesis, s.level)
 		}
-		s.settled = readSettled(r, m.genesis, s.unpacked)
 		s.retries = bounded.NewMap[uint64, uint64](rememberedRetries)
 		for range r.Each {
 			series := r.Uint()
@@ -226,10 +252,10 @@ func (s *snapshot) decodeHead(encoded []byte) error {
 	if err != nil {
 		return err // as it is: it names the message and what is wrong with it
 	}
-	if head.Level != 0 && head.Level != formatLevel {
+	if head.Level != 0 && head.Level != formatLevel && head.Level != rowsLevel {
 		return fmt.Errorf("this release does not know level %d", head.Level)
 	}
-	s.unpacked = head.Level == 0
+	s.level = head.Level
 	s.repaidAt = head.GrowthRepaidAt
 	s.fence = protocol.Height(head.FenceHeight)
 	for _, message := range head.Reorgs {
@@ -313,9 +339,9 @@ func (s *settled) write(w *codec.Writer) {
 	w.Bytes(versioned.Marshal(message))
 }
 
-func readSettled(r *codec.Reader, genesis *account.Genesis, unpacked bool) settled {
+func readSettled(r *codec.Reader, genesis *account.Genesis, level uint32) settled {
 	var s settled
-	if unpacked {
+	if level == 0 {
 		s.checkpoint = settlement.ReadCheckpoint(r, genesis)
 	} else {
 		s.checkpoint = settlement.ReadPackedCheckpoint(r, genesis, parallel.EveryCore())

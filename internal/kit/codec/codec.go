@@ -59,6 +59,9 @@ func (w *Writer) Fixed(b []byte) {
 	}
 }
 
+// Abandon ends the writing with an error. It does not return.
+func (w *Writer) Abandon(err error) { panic(abandoned{err}) }
+
 // Bytes writes bytes with their length.
 func (w *Writer) Bytes(b []byte) {
 	w.Len(len(b))

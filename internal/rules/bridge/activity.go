@@ -1,10 +1,9 @@
 package bridge
 
 import (
-	"errors"
-	"slices"
+	"encoding/binary"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/fields"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -60,81 +59,68 @@ func (s *Activity) fields() [7]*protocol.Height {
 	return [...]*protocol.Height{&s.Turn, &s.ForcedTurn, &s.ClaimTurn, &s.LastExit, &s.LastDeposit, &s.PaysRefilledAt, &s.BurnsRefilledAt}
 }
 
-const activitiesPerPage = 256
+// A packed Activity is a byte of flags, and then the distance from an origin of each height whose flag says that it is
+// not as usual. So it is empty for an account that was opened at the origin, and has done nothing since.
+const turnIsAnExit = 1 << 7
 
-type activitiesPage [activitiesPerPage]Activity
-
-// activities holds an Activity for each rollup account. A page is made when it is first
-// written, and clones share it until one of them writes.
-type activities struct {
-	pages []*activitiesPage
-	owned []bool // whether no clone can see the page
-}
-
-func (t *activities) get(i protocol.AccountIndex) Activity {
-	n := int(i / activitiesPerPage)
-	if n >= len(t.pages) || t.pages[n] == nil {
-		return Activity{}
-	}
-	return t.pages[n][i%activitiesPerPage]
-}
-
-// edit returns an account's Activity, for changing at once.
-func (t *activities) edit(i protocol.AccountIndex) *Activity {
-	n := int(i / activitiesPerPage)
-	for len(t.pages) <= n {
-		t.pages = append(t.pages, nil)
-		t.owned = append(t.owned, false)
-	}
-	if !t.owned[n] {
-		page := new(activitiesPage)
-		if t.pages[n] != nil {
-			*page = *t.pages[n]
+// usual returns what one of the fields mostly is, given those before it.
+func (s *Activity) usual(field int, origin protocol.Height, flags byte) protocol.Height {
+	switch s.fields()[field] {
+	case &s.Turn:
+		return origin
+	case &s.ForcedTurn:
+		if flags&turnIsAnExit != 0 {
+			return origin
 		}
-		t.pages[n] = page
-		t.owned[n] = true
-	}
-	return &t.pages[n][i%activitiesPerPage]
-}
-
-// clone counts as a change to t.
-func (t *activities) clone() activities {
-	clear(t.owned)
-	return activities{pages: slices.Clone(t.pages), owned: slices.Clone(t.owned)}
-}
-
-// write writes the pages that exist, each after its number.
-func (t *activities) write(w *codec.Writer) {
-	var made []int
-	for n, page := range t.pages {
-		if page != nil {
-			made = append(made, n)
+		return s.Turn
+	case &s.ClaimTurn, &s.LastDeposit:
+		return s.ForcedTurn
+	case &s.LastExit:
+		if flags&turnIsAnExit != 0 {
+			return s.Turn
 		}
 	}
-	w.Len(len(made))
-	for _, n := range made {
-		w.Len(n)
-		for i := range t.pages[n] {
-			for _, height := range t.pages[n][i].fields() {
-				w.Uint(uint64(*height))
-			}
-		}
-	}
+	return 0
 }
 
-func readActivities(r *codec.Reader, accounts int) activities {
-	var t activities
-	for range r.Each {
-		n := r.Uint()
-		if n > uint64(accounts/activitiesPerPage) {
-			r.Fail(errors.New("a page of activity belongs to no account"))
-			break
-		}
-		for i := range protocol.AccountIndex(activitiesPerPage) {
-			for _, height := range t.edit(protocol.AccountIndex(n)*activitiesPerPage + i).fields() {
-				*height = r.Height()
-			}
+// pack appends a record. Distances wrap around, so any heights come back as they were.
+func (s *Activity) pack(packed []byte, origin protocol.Height) []byte {
+	var flags byte
+	if s.LastExit != 0 {
+		flags = turnIsAnExit
+	}
+	start := len(packed)
+	packed = append(packed, 0)
+	for field, height := range s.fields() {
+		if *height != s.usual(field, origin, flags) {
+			flags |= 1 << field
+			packed = binary.AppendUvarint(packed, uint64(*height-origin))
 		}
 	}
-	return t
+	if flags == 0 {
+		return packed[:start]
+	}
+	packed[start] = flags
+	return packed
+}
+
+func unpackActivity(packed []byte, origin protocol.Height) (s Activity) {
+	if len(packed) == 0 {
+		return openedAt(origin)
+	}
+	d := fields.NewDecoder(packed)
+	flags := d.Byte()
+	for field, height := range s.fields() {
+		if flags&(1<<field) != 0 {
+			*height = origin + protocol.Height(d.Varint())
+		} else {
+			*height = s.usual(field, origin, flags)
+		}
+	}
+	return s
+}
+
+// openedAt returns the Activity of a new account. Those of the genesis are opened at 0.
+func openedAt(height protocol.Height) Activity {
+	return Activity{Turn: height, ForcedTurn: height, ClaimTurn: height, LastDeposit: height}
 }

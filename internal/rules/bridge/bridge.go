@@ -2,11 +2,12 @@
 // the forced inclusion queue with its turns, the inbox, the mandate and the nullifiers.
 //
 // A Bridge only moves forward, a block at a time. There is no undo that could
-// forget something: a reorg starts again from a clone taken below the fork.
+// forget something: a reorg starts again from a bridge that stayed below the fork.
 package bridge
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
@@ -33,11 +34,7 @@ type Bridge struct {
 	// lateBlocks is how many blocks have taken batches since the batch clock was last on time.
 	lateBlocks protocol.Height
 
-	keys   account.Directory // base accounts
-	funds  account.Table
-	opened account.Directory // rollup accounts, those of queued deposits included
-
-	activities activities // by rollup account
+	accounts
 
 	marks []mark     // from the settled clock onwards
 	roots []burnRoot // those that a claim may still use, by ascending size; never empty
@@ -59,19 +56,18 @@ type mark struct {
 func New(genesis *account.Genesis, settled protocol.Commitment, paid Nullifiers) *Bridge {
 	locked := genesis.Locked()
 	b := &Bridge{
-		params: &genesis.Params,
-		chain:  genesis.Chain,
-		head:   protocol.Header{Parent: genesis.Chain, TxHash: protocol.TxHash(nil), Locked: locked, Settled: settled},
-		terms:  []term{{Mandate: genesis.Mandate()}},
-		keys:   genesis.BaseDirectory(),
-		funds:  account.NewTable(genesis.BaseBalances),
-		opened: genesis.RollupDirectory(),
-		marks:  []mark{{locked: locked}},
-		roots:  []burnRoot{{}},
-		paid:   paid,
+		params:   &genesis.Params,
+		chain:    genesis.Chain,
+		head:     protocol.Header{Parent: genesis.Chain, TxHash: protocol.TxHash(nil), Locked: locked, Settled: settled},
+		terms:    []term{{Mandate: genesis.Mandate()}},
+		accounts: newAccounts(genesis),
+		marks:    []mark{{locked: locked}},
+		roots:    []burnRoot{{}},
+		paid:     paid,
 	}
 	if fees := &b.params.Fees; fees.Charged() {
-		b.credit(&fees.Account, 0) // so that no fee has to open it
+		b.pay(&fees.Account, 0) // so that no fee has to open it
+		b.pack()
 	}
 	return b
 }
@@ -81,30 +77,24 @@ func (b *Bridge) Head() protocol.Header { return b.head }
 
 // Account returns a base account's balance, and its lowest plain nonce above all used ones.
 func (b *Bridge) Account(key *protocol.Key) (protocol.Amount, protocol.Nonce) {
-	i, found := b.keys.Find(key)
-	if !found {
-		return 0, 0
-	}
-	return b.funds.Balance(i), b.funds.Next(i)
+	f, _ := b.funds(key)
+	return f.balance, f.nonces().plain.Next
 }
 
 // Unused reports whether a base account can still use a plain nonce or a try.
 func (b *Bridge) Unused(key *protocol.Key, nonce protocol.Nonce) bool {
-	i, found := b.keys.Find(key)
-	return !found || b.funds.Unused(i, nonce)
+	f, _ := b.funds(key)
+	return f.nonces().check(nonce) == ""
 }
 
 // Nonces returns a copy of both nonce windows of a base account.
 func (b *Bridge) Nonces(key *protocol.Key) protocol.Nonces {
-	i, found := b.keys.Find(key)
-	if !found {
-		return protocol.Nonces{}
-	}
-	return b.funds.Nonces(i)
+	f, _ := b.funds(key)
+	return f.nonces().listed()
 }
 
 // HasAccount reports whether key has a base account, though that may be empty.
-func (b *Bridge) HasAccount(key *protocol.Key) bool { return b.keys.Has(key) }
+func (b *Bridge) HasAccount(key *protocol.Key) bool { return b.has(key) }
 
 // Opened reports whether key has a rollup account, or a queued deposit that opens one.
 func (b *Bridge) Opened(key *protocol.Key) bool { return b.opened.Has(key) }
@@ -118,11 +108,11 @@ func (b *Bridge) Activity(key *protocol.Key) (activity Activity, opened bool) {
 	if !opened {
 		return Activity{}, false
 	}
-	return b.activities.get(i), true
+	return b.activity(i), true
 }
 
 // ActivityAt is Activity for an index. It is zero for one that no account has.
-func (b *Bridge) ActivityAt(i protocol.AccountIndex) Activity { return b.activities.get(i) }
+func (b *Bridge) ActivityAt(i protocol.AccountIndex) Activity { return b.activity(i) }
 
 // OpenedAccounts returns how many keys are Opened.
 func (b *Bridge) OpenedAccounts() int { return b.opened.Len() }
@@ -163,7 +153,7 @@ func (b *Bridge) precheck(tx *protocol.Tx, block protocol.Height, sequencer prot
 			err = b.checkVersion(tx.Batch.Shape)
 		}
 	case protocol.KindTransfer, protocol.KindDeposit:
-		_, _, err = b.checkDebit(tx.Request, block)
+		_, err = b.checkDebit(tx.Request, block)
 	case protocol.KindFallback:
 		err = b.checkFallback(tx.Clock, block)
 	case protocol.KindPay, protocol.KindBurn:
@@ -192,35 +182,47 @@ func (b *Bridge) Expiry(tx *protocol.Tx) protocol.Height {
 	return never
 }
 
-// Clone returns a bridge that is independent of b from now on, given nullifiers that
-// are too. It counts as a change to b.
-func (b *Bridge) Clone(paid Nullifiers) *Bridge {
+// Clone returns a bridge that is independent of b from now on, given nullifiers that are too. It takes
+// time for what b has not packed, and counts as a change to b, and to the bridge that b is a fork of.
+func (b *Bridge) Clone(paid Nullifiers) *Bridge { return b.copyOver(b.rows.clone(), paid) }
+
+// Fork returns a bridge that runs ahead of b, and holds only the accounts that it changes. From then on b may
+// take only blocks that the fork has taken, and be packed only by PackBelow, or else the fork is spoiled.
+func (b *Bridge) Fork(paid Nullifiers) *Bridge { return b.CloneFork(b, paid) }
+
+// CloneFork is Clone for a fork, given a clone of the bridge that it came from. The result is a fork of that.
+func (b *Bridge) CloneFork(of *Bridge, paid Nullifiers) *Bridge { return b.copyOver(of.rows, paid) }
+
+func (b *Bridge) copyOver(rows *rows, paid Nullifiers) *Bridge {
 	clone := *b
-	clone.keys = b.keys.Clone()
-	clone.funds = b.funds.Clone()
-	clone.opened = b.opened.Clone()
-	clone.activities = b.activities.clone()
+	clone.accounts = b.over(rows)
 	clone.marks = slices.Clone(b.marks)
 	clone.roots = slices.Clip(b.roots)
 	clone.paid = paid
 	return &clone
 }
 
+// Pack shrinks each account that blocks have changed from some 100 bytes to a few. It changes no answer, and is not for a fork.
+func (b *Bridge) Pack() { b.pack() }
+
+// PackBelow is Pack for a bridge that has a fork, which nobody may read meanwhile. After an error neither may be used.
+func (b *Bridge) PackBelow(fork *Bridge) error {
+	if err := fork.release(&b.accounts, b.head.Height); err != nil {
+		return fmt.Errorf("%w: after block %d %w", ErrBroken, b.head.Height, err)
+	}
+	b.pack()
+	return nil
+}
+
 // hasRoom reports whether another base account may be opened.
-func (b *Bridge) hasRoom() bool { return uint64(b.keys.Len()) < uint64(b.params.Space.Accounts) }
+func (b *Bridge) hasRoom() bool { return uint64(b.count) < uint64(b.params.Space.Accounts) }
 
 // collect pays a fee to the account that the genesis names.
 func (b *Bridge) collect(fee protocol.Amount) {
 	if fee > 0 {
-		b.credit(&b.params.Fees.Account, fee)
+		b.pay(&b.params.Fees.Account, fee)
 	}
 }
 
-// credit pays into a base account, opening it if need be.
-func (b *Bridge) credit(key *protocol.Key, amount protocol.Amount) {
-	i := b.keys.Add(key)
-	if !b.funds.Has(i) {
-		b.funds.Open()
-	}
-	b.funds.Credit(i, amount)
-}
+// pay credits a base account in the block being made, opening it if need be.
+func (b *Bridge) pay(key *protocol.Key, amount protocol.Amount) { b.credit(key, amount, b.head.Height) }

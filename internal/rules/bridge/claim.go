@@ -59,7 +59,9 @@ func (b *Bridge) claim(c *protocol.PostedClaim) error {
 	b.paidBurns++
 	b.head.Claimed += c.Burn.Amount
 	b.payOut(&c.Burn)
-	b.activities.edit(c.Burn.Sender).ClaimTurn = b.head.Height
+	activity := b.activity(c.Burn.Sender)
+	activity.ClaimTurn = b.head.Height
+	b.setActivity(c.Burn.Sender, activity, b.head.Height)
 	return nil
 }
 
@@ -67,14 +69,14 @@ func (b *Bridge) claim(c *protocol.PostedClaim) error {
 // has none and there is no room for one, the money goes back to whoever burned it.
 func (b *Bridge) payOut(burn *protocol.Burn) {
 	switch {
-	case b.keys.Has(&burn.Recipient):
-		b.credit(&burn.Recipient, burn.Amount)
+	case b.has(&burn.Recipient):
+		b.pay(&burn.Recipient, burn.Amount)
 	case b.hasRoom():
 		fee := min(b.params.Fees.Opening, burn.Amount) // the rollup lets no smaller burn through
 		b.collect(fee)
-		b.credit(&burn.Recipient, burn.Amount-fee)
+		b.pay(&burn.Recipient, burn.Amount-fee)
 	default:
-		b.credit(b.opened.Key(burn.Sender), burn.Amount)
+		b.pay(b.opened.Key(burn.Sender), burn.Amount)
 	}
 }
 

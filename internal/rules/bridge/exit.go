@@ -9,9 +9,10 @@ func (b *Bridge) exit(tx *protocol.Tx) error {
 	if err != nil {
 		return err
 	}
-	activity := b.activities.edit(from)
+	activity := b.activity(from)
 	activity.Turn = b.head.Height
 	activity.LastExit = b.head.Height
+	b.setActivity(from, activity, b.head.Height)
 	b.enqueue(tx)
 	return nil
 }
@@ -23,7 +24,7 @@ func (b *Bridge) checkExit(r *protocol.Request, block protocol.Height) (protocol
 	if !opened {
 		return 0, protocol.UnknownAccount
 	}
-	activity := b.activities.get(from)
+	activity := b.activity(from)
 	switch {
 	case r.Expiry < block:
 		return 0, protocol.Expired

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"errors"
 	"math"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -17,18 +16,31 @@ const mandateMarker = math.MaxUint64
 // version5Marker likewise says that the height of version 5 and the count of late blocks come first.
 const version5Marker = mandateMarker - 1
 
-// Write writes everything that the genesis does not already say, but for the nullifiers.
-func (b *Bridge) Write(w *codec.Writer) { b.write(w, b.funds.Write) }
+// Write writes everything that the genesis does not already say, but for the nullifiers, as the first
+// release did. Like the other ways to write a bridge, it counts as a Clone.
+func (b *Bridge) Write(w *codec.Writer) {
+	b.write(w, func(a *accounts) { a.writeListed(w, a.writeFunds) })
+}
 
 // WritePacked is Write for a node's own files and its Raft group only. Many cores can read it.
-func (b *Bridge) WritePacked(w *codec.Writer) { b.write(w, b.funds.WritePacked) }
+func (b *Bridge) WritePacked(w *codec.Writer) {
+	b.write(w, func(a *accounts) { a.writeListed(w, a.writePackedFunds) })
+}
 
-func (b *Bridge) write(w *codec.Writer, writeFunds func(*codec.Writer)) {
+// WriteRows is WritePacked in a few bytes for each account, which only programs that know version 5 can read.
+// It leaves out the rollup accounts' keys, since the rollup's state after the same block has them.
+func (b *Bridge) WriteRows(w *codec.Writer) {
+	b.write(w, func(a *accounts) {
+		w.Len(a.count)
+		a.rows.write(w)
+	})
+}
+
+func (b *Bridge) write(w *codec.Writer, writeAccounts func(packed *accounts)) {
+	packed := b.over(b.rows.clone())
+	packed.pack()
 	w.Header(&b.head)
-	b.keys.Write(w)
-	writeFunds(w)
-	b.opened.Write(w)
-	b.activities.write(w)
+	writeAccounts(&packed)
 	if b.mandate().Height > 0 {
 		w.Uint(mandateMarker)
 		writeTerms(w, b.terms)
@@ -56,28 +68,34 @@ func (b *Bridge) write(w *codec.Writer, writeFunds func(*codec.Writer)) {
 
 // Read reads what Write wrote, given the nullifiers as they were then.
 func Read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers) *Bridge {
-	return read(r, genesis, paid, account.ReadTable)
+	return read(r, genesis, paid, func(a *accounts) { a.readListed(r, account.ReadTable) })
 }
 
 // ReadPacked reads what WritePacked wrote.
 func ReadPacked(r *codec.Reader, genesis *account.Genesis, paid Nullifiers, run parallel.Runner) *Bridge {
-	return read(r, genesis, paid, func(r *codec.Reader) account.Table { return account.ReadPackedTable(r, run) })
+	readFunds := func(r *codec.Reader) account.Table { return account.ReadPackedTable(r, run) }
+	return read(r, genesis, paid, func(a *accounts) { a.readListed(r, readFunds) })
 }
 
-func read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers, readFunds func(*codec.Reader) account.Table) *Bridge {
+// ReadRows reads what WriteRows wrote, and takes over the keys that it left out.
+func ReadRows(r *codec.Reader, genesis *account.Genesis, paid Nullifiers, opened account.Directory) *Bridge {
+	return read(r, genesis, paid, func(a *accounts) {
+		a.opened = opened
+		a.count = int(r.Uint())
+		a.rows.read(r, opened.Len())
+	})
+}
+
+func read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers, readAccounts func(*accounts)) *Bridge {
 	b := &Bridge{
-		params: &genesis.Params,
-		chain:  genesis.Chain,
-		head:   r.Header(),
-		terms:  []term{{Mandate: genesis.Mandate()}},
-		keys:   genesis.BaseDirectory(),
-		opened: genesis.RollupDirectory(),
-		paid:   paid,
+		params:   &genesis.Params,
+		chain:    genesis.Chain,
+		head:     r.Header(),
+		terms:    []term{{Mandate: genesis.Mandate()}},
+		accounts: newAccounts(genesis),
+		paid:     paid,
 	}
-	b.keys.Read(r)
-	b.funds = readFunds(r)
-	b.opened.Read(r)
-	b.activities = readActivities(r, b.opened.Len())
+	readAccounts(&b.accounts)
 	b.paidBurns = r.Uint()
 	if b.paidBurns == mandateMarker {
 		b.terms = readTerms(r, genesis.Mandate().Version5From)
@@ -104,8 +122,8 @@ func read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers, readFunds 
 	for range r.Each {
 		b.roots = append(b.roots, burnRoot{size: protocol.BurnIndex(r.Uint()), root: r.Hash(), since: r.Height()})
 	}
-	if b.funds.Len() != b.keys.Len() || len(b.marks) == 0 || len(b.roots) == 0 || len(b.terms) == 0 {
-		r.Fail(errors.New("the bridge's parts do not fit together"))
+	if len(b.marks) == 0 || len(b.roots) == 0 || len(b.terms) == 0 {
+		r.Fail(errMisfit)
 	}
 	return b
 }

@@ -3,8 +3,8 @@
 // replicates its three commands, Submit, Mine and Reorg, and adds only I/O.
 //
 // It keeps the bridge twice: at the tip, and at the newest block that no reorg
-// can reach. A reorg clones the second and builds forward, so everything that
-// the bridge holds unwinds with its block by construction.
+// can reach. The first is a fork of the second, and holds only the accounts that differ. A reorg
+// starts a new fork, so everything that the bridge holds unwinds with its block by construction.
 //
 // The rules hold no request's ID. So that sending a transaction twice gives its first
 // answer again, the chain remembers the blocks that are not yet final, and whoever
@@ -75,7 +75,7 @@ func New(genesis *account.Genesis, settled protocol.Commitment, paid bridge.Null
 // rewindTip puts the tip back at the fixed block, whose nullifiers are given.
 func (c *Chain) rewindTip(fixed bridge.Nullifiers) {
 	c.paid = newOverlay(fixed)
-	c.tip = c.fixed.Clone(c.paid)
+	c.tip = c.fixed.Fork(c.paid)
 }
 
 // Tip returns the state after the latest block, for reading only.
@@ -86,6 +86,9 @@ func (c *Chain) Fixed() protocol.Header { return c.fixed.Head() }
 
 // FixedMandate returns the mandate after that block.
 func (c *Chain) FixedMandate() protocol.Mandate { return c.fixed.Mandate() }
+
+// FixedOpened returns how many rollup accounts that block and those before it have opened or queued.
+func (c *Chain) FixedOpened() int { return c.fixed.OpenedAccounts() }
 
 // FixedUnused reports whether a base account could still use a nonce after that block.
 func (c *Chain) FixedUnused(key *protocol.Key, nonce protocol.Nonce) bool {
@@ -256,7 +259,7 @@ func (c *Chain) MineAndAnnounce(timeMs uint64, policy Policy, settled Settled, r
 	announce()
 	update.Results = append(update.Results, c.mempool.expireAll(c.tip.Head().Height)...)
 	update.Results = append(update.Results, c.mempool.dismiss(sequencer, c.tip)...)
-	// A lane reads only itself and the tip's accounts, and fix changes neither.
+	// A lane reads only itself and the tip's accounts, and until it is packed the fixed bridge changes neither.
 	run(1+len(c.mempool.lanes), func(job int) {
 		if job == 0 {
 			err = c.fix(&update)
@@ -264,7 +267,10 @@ func (c *Chain) MineAndAnnounce(timeMs uint64, policy Policy, settled Settled, r
 			c.mempool.lanes[job-1].tidy(c.tip)
 		}
 	})
-	return update, err
+	if err != nil {
+		return update, err
+	}
+	return update, c.fixed.PackBelow(c.tip)
 }
 
 // nextSettlement returns the commitment that the block after the tip has to record.
@@ -285,7 +291,7 @@ func (c *Chain) extend(draft *bridge.Draft, update *Update) error {
 	return err
 }
 
-// fix moves the fixed bridge up behind the tip.
+// fix moves the fixed bridge up behind the tip. It needs packing afterwards.
 func (c *Chain) fix(update *Update) (err error) {
 	deep := max(0, len(c.recent)-int(c.params.Depths.Reorg))
 	update.Fixed, err = c.unabridged(c.recent[:deep:deep])

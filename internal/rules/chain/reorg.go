@@ -114,7 +114,10 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	update.Results = slices.DeleteFunc(update.Results, func(result Result) bool {
 		return result.Err != nil && c.mempool.has(result.ID)
 	})
-	return update, c.fix(&update)
+	if err := c.fix(&update); err != nil {
+		return update, err
+	}
+	return update, c.fixed.PackBelow(c.tip)
 }
 
 // readmit puts in the mempool the orphans that found no place in the new blocks, and

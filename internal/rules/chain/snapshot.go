@@ -16,12 +16,13 @@ import (
 // nullifiers. It counts as a change to c.
 func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 	tipPaid := &overlay{fixed: paid, recent: maps.Clone(c.paid.recent)}
+	fixed := c.fixed.Clone(paid)
 	clone := &Chain{
 		params:  c.params,
-		fixed:   c.fixed.Clone(paid),
+		fixed:   fixed,
 		recent:  c.Recent(),
 		whole:   c.whole,
-		tip:     c.tip.Clone(tipPaid),
+		tip:     c.tip.CloneFork(fixed, tipPaid),
 		paid:    tipPaid,
 		index:   c.index.clone(),
 		mempool: newMempool(&c.params.Space),
@@ -42,6 +43,11 @@ func (c *Chain) Snapshot() func(*codec.Writer) {
 // SnapshotPacked is Snapshot for a node, which keeps the Recent blocks elsewhere, and gives them back to ReadPacked.
 func (c *Chain) SnapshotPacked() func(*codec.Writer) {
 	return c.snapshot((*bridge.Bridge).WritePacked, nil)
+}
+
+// SnapshotRows is SnapshotPacked in the form of [bridge.Bridge.WriteRows].
+func (c *Chain) SnapshotRows() func(*codec.Writer) {
+	return c.snapshot((*bridge.Bridge).WriteRows, nil)
 }
 
 func (c *Chain) snapshot(writeBridge func(*bridge.Bridge, *codec.Writer), recent []*protocol.Block) func(*codec.Writer) {
@@ -79,6 +85,11 @@ func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Ch
 // ReadPacked reads what SnapshotPacked wrote, given the blocks that it left out.
 func ReadPacked(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers, recent []*protocol.Block, run parallel.Runner) *Chain {
 	return readRest(r, genesis, paid, bridge.ReadPacked(r, genesis, paid, run), recent)
+}
+
+// ReadRows reads what SnapshotRows wrote, given the blocks that it left out, and the rollup's keys after the fixed block.
+func ReadRows(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers, recent []*protocol.Block, opened account.Directory) *Chain {
+	return readRest(r, genesis, paid, bridge.ReadRows(r, genesis, paid, opened), recent)
 }
 
 func readRest(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers, fixed *bridge.Bridge, recent []*protocol.Block) *Chain {

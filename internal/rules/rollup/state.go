@@ -142,6 +142,9 @@ func (s *State) WithoutWaiting() *State {
 // Accounts returns the number of open accounts.
 func (s *State) Accounts() int { return s.accounts.Len() }
 
+// Directory returns a copy of the keys numbered so far, those of waiting deposits included.
+func (s *State) Directory() account.Directory { return s.keys.Clone() }
+
 // Find returns the index of key, if its account is open.
 func (s *State) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
 	i, found := s.keys.Find(key)
