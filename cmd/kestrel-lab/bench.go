@@ -67,6 +67,9 @@ lab/bench/README.md describes the input and the results.`,
 	flags.StringVar(&f.Workload, "workload", "", "the `directory` of a workload")
 	flags.StringVar(&f.Out, "out", "", "the `directory` for the results (default: a temporary one, kept only if the run is not ok)")
 	flags.Uint64Var(&f.traffic.Accounts, "accounts", 100_000, "generate: how many accounts")
+	// It gives the accounts that a real chain has, and every headline figure uses it. It is off because opening
+	// them takes longer than a short run does (journal/decisions/691).
+	flags.BoolVar(&f.traffic.ByDeposit, "by-deposit", false, "generate: open the accounts by deposit before the clock starts, and not in the genesis")
 	flags.Uint32Var(&f.traffic.Gates, "gates", 200, "generate: how many gates, each with a connection of its own")
 	flags.Float64Var(&f.traffic.Rate, "rate", 2000, "generate: payments a second")
 	flags.DurationVar(&f.traffic.Duration, "duration", time.Minute, "generate: for how long")
@@ -106,7 +109,7 @@ lab/bench/README.md describes the input and the results.`,
 	// payment. Turn it on for a run that others will check. Nothing was measured, and there is no journal entry.
 	flags.BoolVar(&f.Export, "export", false, "leave the chain in --out as chain.bin, for kestrel replay")
 	flags.BoolVar(&f.Baselines, "baselines", true, "first time a bare round trip and a bare sync, unless the run is tiny or its blocks are under 1s")
-	for _, generator := range []string{"accounts", "gates", "rate", "duration", "seed", "shape", "declined", "failures", "block-time"} {
+	for _, generator := range []string{"accounts", "by-deposit", "gates", "rate", "duration", "seed", "shape", "declined", "failures", "block-time"} {
 		command.MarkFlagsMutuallyExclusive("workload", generator)
 	}
 	return command

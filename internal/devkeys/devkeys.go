@@ -49,6 +49,11 @@ func Fees() protocol.Signer {
 	return protocol.NewSigner(sha256.Sum256([]byte("kestrel development fees")))
 }
 
+// Funder returns the key whose deposits open a workload's accounts. It is no account's number or name.
+func Funder() protocol.Signer {
+	return protocol.NewSigner(sha256.Sum256([]byte("kestrel development funder")))
+}
+
 // Cold returns the cold key of a development chain, which appoints its sequencer.
 func Cold() protocol.Signer {
 	return protocol.NewSigner(sha256.Sum256([]byte("kestrel development cold key")))

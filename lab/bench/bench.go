@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/lab/bench/gates"
 	"github.com/kestrel-transit/kestrel/lab/bench/spill"
@@ -255,8 +256,8 @@ func (r *run) load() (err error) {
 	return r.checkOptions()
 }
 
-// sign finds the chain, and returns once the share's rows are signed for it.
-func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
+// findChain finds the chain and the keys of its accounts.
+func (r *run) findChain(ctx context.Context) error {
 	r.enter("deriving keys")
 	genesis, err := r.findCluster(ctx)
 	if err != nil {
@@ -264,7 +265,21 @@ func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 	}
 	// Every load generator must sign the same bytes. This is what a wallet signs at block 0, and so a gate takes it at any height.
 	r.History = audit.NewHistory(r.workload, genesis, protocol.DefaultLifetime)
+	if r.workload.ByDeposit {
+		opened := r.workload.Genesis(parallel.EveryCore())
+		opened.Params = genesis.Params
+		opened.Owner = genesis.Owner
+		opened.Seal()
+		r.History.Opened, err = account.IndexGenesisOn(opened, parallel.EveryCore())
+	}
+	return err // as it is: no key is listed twice
+}
 
+// sign returns once the accounts are open, and the share's rows are signed.
+func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
+	if err := r.awaitOpenings(ctx); err != nil {
+		return err
+	}
 	r.enter("signing")
 	var signers errgroup.Group
 	for _, shard := range shardsOf(r.workload, r.Share) {
@@ -296,8 +311,13 @@ func (r *run) auditCores(n int, job func(int)) {
 
 // prepare does everything that can be done before the clock starts.
 func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
-	if err := r.sign(ctx, background); err != nil {
+	if err := r.findChain(ctx); err != nil {
 		return err
+	}
+	if !r.workload.ByDeposit { // or else no row can be signed yet
+		if err := r.sign(ctx, background); err != nil {
+			return err
+		}
 	}
 	r.Auditor = audit.New(r.History, r.auditCores)
 	r.enter("starting the cluster")
@@ -309,6 +329,14 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 		background.Go(func() { r.watchNode(ctx, node) })
 	}
 	background.Go(func() { r.follow(ctx) })
+	if r.workload.ByDeposit {
+		if err := r.openAccounts(ctx); err != nil {
+			return err
+		}
+		if err := r.sign(ctx, background); err != nil {
+			return err
+		}
+	}
 	if err := r.connectGates(ctx); err != nil {
 		return err
 	}

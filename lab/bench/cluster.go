@@ -54,8 +54,12 @@ func (r *run) checkOptions() error {
 // findCluster creates the cluster or finds the running one, and completes the genesis to match.
 func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
 	var genesis *protocol.Genesis
-	if r.Cluster == "" {
+	if r.workload.ByDeposit {
+		genesis = r.workload.FundersGenesis()
+	} else if r.Cluster == "" {
 		genesis = r.workload.Genesis(parallel.EveryCore())
+	}
+	if r.Cluster == "" {
 		if err := r.create(genesis); err != nil {
 			return nil, err
 		}
@@ -64,7 +68,9 @@ func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("reading the cluster's file: %w", err)
 		}
-		genesis = r.recallGenesis()
+		if genesis == nil {
+			genesis = r.recallGenesis()
+		}
 	}
 	options := []client.Option{r.File.Trust(deploy.Base)}
 	if token, err := r.File.AdminToken(deploy.Base); err == nil {
@@ -132,7 +138,7 @@ func (r *run) adopt(ctx context.Context, genesis *protocol.Genesis) error {
 	if params.Fees != fees {
 		return protocol.WrongGenesis.With("the cluster's fees are not the workload's: `kestrel-lab bench --prepare` says how to make one")
 	}
-	if tip.Queue.Length > 0 || tip.Settled.Position > 0 {
+	if opened := r.openings(); tip.Queue.Length > opened || tip.Settled.Position > protocol.Position(opened) {
 		return protocol.NonceUsed.With("money has moved on this chain: a workload needs a new one")
 	}
 	if tip.Height+min(protocol.Height(r.workload.Span()/params.BlockTime), audit.SameExpiryBlocks) > protocol.DefaultLifetime {

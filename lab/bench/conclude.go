@@ -331,7 +331,7 @@ func (r *run) readRollup(ctx context.Context, followers []string, found *finding
 	follower := client.NewFollower(followers, r.File.Trust(deploy.Follower))
 	defer follower.Close()
 	balances := make([]protocol.Amount, r.workload.Slots())
-	slots := r.History.Genesis.BaseDirectory()
+	slots := r.History.Opened.BaseDirectory()
 	readers, ctx := errgroup.WithContext(ctx)
 	part := uint64(max(len(balances)/readersAtOnce+1, keysPerReader))
 	for first := uint64(0); first < uint64(len(balances)); first += part {
@@ -376,7 +376,7 @@ func listAccounts(ctx context.Context, follower *client.Follower, next, end uint
 func (r *run) readBase(ctx context.Context, found *findings) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*r.Timeout)
 	defer cancel()
-	keys := r.History.Genesis.Keys
+	keys := r.History.Opened.Keys
 	balances := make([]protocol.Amount, len(keys))
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(readersAtOnce)

@@ -127,7 +127,7 @@ func (c *censorship) add(h *audit.History, fault *workload.Fault) {
 	c.queue = c.queue || fault.Queue
 	for slot := 0; slot < h.Slots() && len(fault.Accounts) > 0; slot++ {
 		if account := h.Account(uint32(slot)); fault.Accounts[0] <= account && account <= fault.Accounts[1] && !h.IsFloat(uint32(slot)) {
-			c.keys = append(c.keys, h.Genesis.Keys[slot])
+			c.keys = append(c.keys, h.Opened.Keys[slot])
 		}
 	}
 }

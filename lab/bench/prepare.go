@@ -28,8 +28,13 @@ func Prepare(dir, out string) (arguments string, err error) {
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return "", fmt.Errorf("making the output directory: %w", err)
 	}
-	genesis := w.Genesis(parallel.EveryCore())
 	err = writeCSV(out, accountsFile, "account,rollup,base", func(out *bufio.Writer) {
+		if w.ByDeposit {
+			genesis := w.FundersGenesis()
+			writeAddresses(out, genesis.Keys[1:], fmt.Sprintf(",,%v\n", genesis.BaseBalances[1]))
+			return
+		}
+		genesis := w.Genesis(parallel.EveryCore())
 		writeAddresses(out, genesis.Keys[:w.Accounts], fmt.Sprintf(",%v,%v\n", w.Balance, w.BaseBalance))
 		writeAddresses(out, genesis.Keys[len(genesis.Balances):], fmt.Sprintf(",,%v\n", w.BaseBalance))
 	})

@@ -54,6 +54,9 @@ func (r *run) register(ctx context.Context, background *sync.WaitGroup, address 
 	if err := r.load(); err != nil {
 		return nil, err
 	}
+	if err := r.findChain(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.sign(ctx, background); err != nil {
 		return nil, err
 	}

@@ -14,14 +14,18 @@ const (
 )
 
 // fetchAuthors asks for what identify will read, a step for all of ops at a time. It guesses
-// that an account's index is its slot, which holds for those that are open at genesis.
+// that the accounts were opened in the order of their slots.
 func (e *execution) fetchAuthors(ops []protocol.Op) {
 	h := e.history
+	var float protocol.AccountIndex // how many come before them
+	if h.ByDeposit {
+		float = 1
+	}
 	keys := make([]*protocol.Key, 0, requestsPerFetch)
 	for i := range ops {
-		if from := ops[i].From; int(from) < h.Slots() {
+		if from := ops[i].From - float; int(from) < h.Slots() {
 			warm.Object(&h.series[seriesOf(uint32(from), false)])
-			keys = append(keys, &h.Genesis.Keys[from])
+			keys = append(keys, &h.Opened.Keys[from])
 		}
 	}
 	for _, key := range keys {
@@ -30,7 +34,7 @@ func (e *execution) fetchAuthors(ops []protocol.Op) {
 	account.Warm(&e.model.slots, nil, keys)
 	rows := make([]*uint32, 0, requestsPerFetch)
 	for i := range ops {
-		if from := uint32(ops[i].From); int(from) < h.Slots() {
+		if from := uint32(ops[i].From - float); int(from) < h.Slots() {
 			sent := h.sentBy(from, false)
 			if count := countOf(from, ops[i].Nonce); count < uint64(len(sent)) {
 				warm.Object(&sent[count])

@@ -65,7 +65,7 @@ func New(history *History, run parallel.Runner) *Auditor {
 		params:      &history.Genesis.Params,
 		engine:      engine,
 		commitments: []protocol.Commitment{engine.Commit()},
-		model:       newModel(history.Genesis),
+		model:       newModel(history.Genesis, history.Opened),
 	}
 	a.chain = NewChainChecker(history.Genesis.Genesis, a.burnsAfter, a.violations.add)
 	return a

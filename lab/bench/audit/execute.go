@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const requestsPerJob = 512
+
+var funder = devkeys.Funder().Key()
 
 // execution is the auditor at work on one fixed block.
 type execution struct {
@@ -106,7 +109,7 @@ func (e *execution) identify(r *protocol.Request) (by author) {
 	}
 	if by.found {
 		by.forged = e.history.Rows[by.row].Kind == workload.Forge
-	} else {
+	} else if !e.history.ByDeposit || r.From != funder { // which is a load generator too
 		by.forged = !r.Verify(e.history.Genesis.Chain)
 	}
 	return by

@@ -27,9 +27,13 @@ import (
 // History is what became of each row. Its slices hold no pointers.
 type History struct {
 	*workload.Workload
-	Genesis  *account.Genesis
-	Answers  []Answer  // each is written by whoever sends the row, and read once all are in
-	Outcomes []Outcome // written by the Auditor
+	Genesis *account.Genesis
+	// Opened has the accounts by slot, as they are when the clock starts. It is the Genesis, unless deposits open them.
+	Opened *account.Genesis
+	// OrdersFrom is the lowest height that those deposits have left open for an order.
+	OrdersFrom protocol.Height
+	Answers    []Answer  // each is written by whoever sends the row, and read once all are in
+	Outcomes   []Outcome // written by the Auditor
 
 	expiry protocol.Height
 	counts []uint32 // by row: how many came before it in its series
@@ -124,6 +128,7 @@ func NewHistory(w *workload.Workload, genesis *account.Genesis, expiry protocol.
 	h := &History{
 		Workload:     w,
 		Genesis:      genesis,
+		Opened:       genesis,
 		Answers:      make([]Answer, rows),
 		Outcomes:     make([]Outcome, rows),
 		expiry:       expiry,
@@ -187,8 +192,8 @@ func (h *History) Request(row int) protocol.Request {
 	return protocol.Request{
 		Kind:   kind,
 		Forced: r.Kind == workload.ForcePay || r.Kind == workload.ForceBurn,
-		From:   h.Genesis.Keys[r.From],
-		To:     h.Genesis.Keys[r.To],
+		From:   h.Opened.Keys[r.From],
+		To:     h.Opened.Keys[r.To],
 		Amount: r.Amount,
 		Nonce:  h.Nonce(row),
 		Expiry: h.expiryOf(r),

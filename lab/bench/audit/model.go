@@ -39,9 +39,9 @@ type wallet struct {
 	onBase         bool                  // it has a base account
 }
 
-func newModel(genesis *account.Genesis) *model {
-	m := &model{slots: genesis.BaseDirectory(), spent: map[purchase]struct{}{}}
-	m.wallets = make([]wallet, len(genesis.Keys), len(genesis.Keys)+1) // the fee account comes next
+func newModel(genesis, opened *account.Genesis) *model {
+	m := &model{slots: opened.BaseDirectory(), spent: map[purchase]struct{}{}}
+	m.wallets = make([]wallet, len(opened.Keys), len(opened.Keys)+2) // the fee account and the funder come next
 	m.declined = map[purchase]protocol.Nonce{}
 	m.ordersFrom = genesis.Mandate().OrdersFrom
 	m.fees = genesis.Params.Fees
@@ -50,12 +50,18 @@ func newModel(genesis *account.Genesis) *model {
 	if m.fees.Flat > 0 || m.fees.Opening > 0 {
 		m.creditBase(m.collector, 0)
 	}
+	slotOf := func(i int) uint32 {
+		if genesis == opened {
+			return uint32(i)
+		}
+		return m.slot(&genesis.Keys[i])
+	}
 	for i, balance := range genesis.BaseBalances {
-		m.creditBase(uint32(i), balance)
+		m.creditBase(slotOf(i), balance)
 	}
 	for i, balance := range genesis.Balances {
-		m.wallets[i].announced = true
-		m.creditRollup(uint32(i), balance)
+		m.wallets[slotOf(i)].announced = true
+		m.creditRollup(slotOf(i), balance)
 	}
 	return m
 }

@@ -14,7 +14,7 @@ func (h *History) Nonce(row int) protocol.Nonce {
 		return protocol.NewOrder(protocol.Height(h.drawn[row].Load()), drawOf(r.From)+h.counts[row]).Try(0)
 	}
 	height := protocol.Height(r.At() / h.BlockTime())
-	return protocol.NewOrder(height-height%wallets.RunLife, drawOf(r.From)+h.counts[row]).Try(0)
+	return protocol.NewOrder(h.OrdersFrom+height-height%wallets.RunLife, drawOf(r.From)+h.counts[row]).Try(0)
 }
 
 // A deposit that opens an account closes the orders below its own height, which is not known when the clock starts.

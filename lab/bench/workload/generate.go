@@ -47,13 +47,14 @@ const (
 
 // Traffic describes a stream of fares.
 type Traffic struct {
-	Accounts uint64
-	Gates    uint32
-	Rate     float64 // payments a second, on average
-	Duration time.Duration
-	Seed     uint64
-	Shape    Shape
-	Declined float64 // the share of fares that are for more than the sender has
+	Accounts  uint64
+	Gates     uint32
+	Rate      float64 // payments a second, on average
+	Duration  time.Duration
+	Seed      uint64
+	Shape     Shape
+	Declined  float64 // the share of fares that are for more than the sender has
+	ByDeposit bool    // see Spec
 	// Failures injects a fault into one node after another throughout.
 	Failures bool
 }
@@ -82,14 +83,15 @@ func (t Traffic) Spec(blockTime time.Duration) Spec {
 		busiest = peak.Rate(min(t.Rate, float64(highest)))
 	}
 	spec := Spec{
-		Name:     fmt.Sprintf("%g fares a second for %v, seed %d", t.Rate, t.Duration, t.Seed),
-		Accounts: t.Accounts,
-		Balance:  Riches,
-		Gates:    t.Gates,
-		BlockMs:  uint32(blockTime.Milliseconds()),
-		Deadline: protocol.DefaultDeadline,
-		Peak:     busiest,
-		Faults:   t.faults(),
+		Name:      fmt.Sprintf("%g fares a second for %v, seed %d", t.Rate, t.Duration, t.Seed),
+		Accounts:  t.Accounts,
+		Balance:   Riches,
+		ByDeposit: t.ByDeposit,
+		Gates:     t.Gates,
+		BlockMs:   uint32(blockTime.Milliseconds()),
+		Deadline:  protocol.DefaultDeadline,
+		Peak:      busiest,
+		Faults:    t.faults(),
 	}
 	spec.GuaranteeVendors()
 	return spec

@@ -47,12 +47,14 @@ type Spec struct {
 	Accounts    uint64          `json:"accounts"`
 	Balance     protocol.Amount `json:"balance"`
 	BaseBalance protocol.Amount `json:"base_balance"`
-	Gates       uint32          `json:"gates"`
-	BlockMs     uint32          `json:"block_ms"`
-	Deadline    protocol.Height `json:"deadline"`
-	Peak        peak.Rate       `json:"peak,omitempty"`
-	Fee         protocol.Amount `json:"fee,omitempty"`
-	OpeningFee  protocol.Amount `json:"opening_fee,omitempty"`
+	// ByDeposit leaves the accounts out of the genesis. Deposits open them before the clock starts.
+	ByDeposit  bool            `json:"by_deposit,omitempty"`
+	Gates      uint32          `json:"gates"`
+	BlockMs    uint32          `json:"block_ms"`
+	Deadline   protocol.Height `json:"deadline"`
+	Peak       peak.Rate       `json:"peak,omitempty"`
+	Fee        protocol.Amount `json:"fee,omitempty"`
+	OpeningFee protocol.Amount `json:"opening_fee,omitempty"`
 	// Float backs the payments to the Guaranteed accounts: the lowest and the highest.
 	Float      protocol.Amount `json:"float,omitempty"`
 	Guaranteed []uint64        `json:"guaranteed,omitempty"`
@@ -170,6 +172,8 @@ func (s *Spec) check() error {
 		return fmt.Errorf("accounts is at most %d", uint64(protocol.MaxAccounts))
 	case s.Gates > maxGates:
 		return fmt.Errorf("gates is at most %d", maxGates)
+	case s.ByDeposit && (s.Balance == 0 || max(s.BaseBalance, s.Fee, s.OpeningFee) > 0):
+		return errors.New("by_deposit needs a balance, and no base_balance, fee or opening_fee")
 	case s.BlockMs == 0:
 		return errors.New("block_ms is at least 1")
 	case s.Deadline < protocol.MinDeadline:

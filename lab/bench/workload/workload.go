@@ -187,10 +187,8 @@ func (w *Workload) GenesisFrom(keys []protocol.Key, run parallel.Runner) *protoc
 			}
 		})
 	}
-	params := protocol.Params{BlockTime: w.BlockTime(), Deadline: w.Deadline, Space: protocol.DefaultSpace, Fees: w.Fees()}
-	_ = w.Peak.Size(&params) // the spec has been checked
 	genesis := &protocol.Genesis{
-		Params:       params,
+		Params:       w.params(),
 		Version5:     true,
 		Keys:         keys,
 		BaseBalances: slices.Repeat([]protocol.Amount{w.BaseBalance}, w.Slots()),
@@ -199,6 +197,23 @@ func (w *Workload) GenesisFrom(keys []protocol.Key, run parallel.Runner) *protoc
 	genesis.Balances = append(genesis.Balances, w.Float)
 	genesis.BaseBalances[w.Accounts] = 0
 	return genesis
+}
+
+// FundersGenesis is the chain's genesis if the accounts are opened by deposit. It has the float, and their money in one base account.
+func (w *Workload) FundersGenesis() *protocol.Genesis {
+	genesis := &protocol.Genesis{
+		Params:       w.params(),
+		Keys:         []protocol.Key{devkeys.Funder().Key()},
+		BaseBalances: []protocol.Amount{w.Balance * protocol.Amount(w.Accounts)},
+	}
+	genesis.StartOnVersion5(w.Float)
+	return genesis
+}
+
+func (w *Workload) params() protocol.Params {
+	params := protocol.Params{BlockTime: w.BlockTime(), Deadline: w.Deadline, Space: protocol.DefaultSpace, Fees: w.Fees()}
+	_ = w.Peak.Size(&params) // the spec has been checked
+	return params
 }
 
 func (w *Workload) key(slot int) protocol.Key {
