@@ -127,8 +127,8 @@ func TestAnExitDownloadsLittleWhateverTheChainAndTheQueue(t *testing.T) {
 	for number := range uint64(*floodAccounts) {
 		attacker := unlisted(number)
 		for range protocol.DefaultSpace.ForcedPerAccount {
-			flood = append(flood, w.sign(protocol.KindPay, attacker, w.metro, 1).bytes)
-			flood = append(flood, w.sign(protocol.KindBurn, attacker, w.alice, 1).bytes)
+			flood = append(flood, w.force(protocol.KindPay, attacker, w.metro, 1).bytes)
+			flood = append(flood, w.force(protocol.KindBurn, attacker, w.alice, 1).bytes)
 		}
 	}
 	for _, result := range w.base.Submit(w.ctx, flood...) {

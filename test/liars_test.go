@@ -122,7 +122,7 @@ func TestAFollowerCannotFoolTheCommandLine(t *testing.T) {
 	w.must(err)
 	cent := w.sign(protocol.KindPay, w.bob, w.metro, 1)
 	burn := w.sign(protocol.KindBurn, w.alice, w.alice, protocol.Everything)
-	overdraft := w.sign(protocol.KindPay, w.carol, w.metro, 2*startRollup)
+	overdraft := w.force(protocol.KindPay, w.carol, w.metro, 2*startRollup)
 	w.post(overdraft.bytes)
 	w.tap(cent)
 	w.tap(burn)
@@ -218,8 +218,6 @@ func TestAFollowerCannotFoolTheCommandLine(t *testing.T) {
 		receipt.Failure = ""
 		liar := s.lyingFollower(receipt)
 		got := s.answered("status %v --wait=final %s --follower %s", overdraft.id, base, liar)
-		s.check(got.Error.Code == protocol.OutcomeUnknown, got) // a gate could have taken it since
-		got = s.answered("status %v --wait=final %s --follower %s --gateway %s", overdraft.id, base, liar, w.net.File().Gateways[0])
 		s.check(got.Error.Code == protocol.InsufficientFunds, got)
 	})
 

@@ -40,14 +40,6 @@ func (s shell) stops(format string, args ...any) {
 	s.check(refused || status == 4 && strings.Contains(got.Error.Detail, "is closed"), got)
 }
 
-// onBothChains runs a test on a chain with orders, and on one where plain nonces stand for them.
-func onBothChains(t *testing.T, test func(w *world)) {
-	t.Parallel()
-	for name, ownerless := range map[string]bool{"orders": false, "plain": true} {
-		t.Run(name, func(t *testing.T) { test(newWorld(t, devnet.Config{Ownerless: ownerless})) })
-	}
-}
-
 // onSixDevices runs a command in six new wallets at once.
 func (w *world) onSixDevices(line string) []answer {
 	answers := make([]answer, 6)
@@ -61,42 +53,36 @@ func (w *world) onSixDevices(line string) []answer {
 }
 
 func TestSixDevicesMakeSixPaymentsOrOneForOneOrder(t *testing.T) {
-	onBothChains(t, func(w *world) {
-		s := w.shell()
-		ids := map[string]bool{}
-		for _, paid := range w.onSixDevices("pay alice metro 2.75") {
-			s.check(paid.State == "confirmed" && !ids[paid.ID], paid)
-			ids[paid.ID] = true
-		}
-		w.wantConfirmed(w.metro, startRollup+6*2_75)
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	ids := map[string]bool{}
+	for _, paid := range w.onSixDevices("pay alice metro 2.75") {
+		s.check(paid.State == "confirmed" && !ids[paid.ID], paid)
+		ids[paid.ID] = true
+	}
+	w.wantConfirmed(w.metro, startRollup+6*2_75)
 
-		order := s.run("order").Order
-		var payment string
-		answers := w.onSixDevices("pay alice metro 2.75 --order " + order)
-		for _, got := range answers {
-			payment = cmp.Or(payment, got.ID)
-		}
-		for _, got := range answers {
-			named := got.Error.Code == "already_paid" && strings.Contains(got.Error.Detail, payment)
-			s.check(got.Order == order && (got.ID == payment || named || got.Error.Code == protocol.OutcomeUnknown), got)
-		}
-		s.check(s.run("status %s --wait=final", payment).Order == order, "another order")
-		s.says("history metro", order)
-		if w.chainState().Mandate.OrdersFrom == protocol.Never { // no node finds a plain nonce by its order
-			w.shell().fails(4, protocol.OutcomeUnknown, "pay alice metro 2.75 --order %s", order)
-			w.wantConfirmed(w.metro, startRollup+7*2_75)
-			return
-		}
-		late := w.shell().fails(1, "already_paid", "pay alice metro 2.75 --order %s", order)
-		s.check(strings.Contains(late.Error.Detail, payment), late)
-		w.wantConfirmed(w.metro, startRollup+7*2_75)
+	order := s.run("order").Order
+	var payment string
+	answers := w.onSixDevices("pay alice metro 2.75 --order " + order)
+	for _, got := range answers {
+		payment = cmp.Or(payment, got.ID)
+	}
+	for _, got := range answers {
+		named := got.Error.Code == "already_paid" && strings.Contains(got.Error.Detail, payment)
+		s.check(got.Order == order && (got.ID == payment || named || got.Error.Code == protocol.OutcomeUnknown), got)
+	}
+	s.check(s.run("status %s --wait=final", payment).Order == order, "another order")
+	s.says("history metro", order)
+	late := w.shell().fails(1, "already_paid", "pay alice metro 2.75 --order %s", order)
+	s.check(strings.Contains(late.Error.Detail, payment), late)
+	w.wantConfirmed(w.metro, startRollup+7*2_75)
 
-		// Closed does not mean paid.
-		w.shell().fails(1, protocol.NonceUsed, "pay alice bob 2.75 --order %s", order)
-		w.laptop().fails(4, protocol.OutcomeUnknown, "pay alice bob 2.75 --order %s --gateway %s", order, w.net.File().Gateways[0])
-		s.fails(1, protocol.BadOrder, "pay alice bob 1 --order %s", order[:len(order)-1])
-		s.fails(2, "usage", "pay alice bob 1 --order %s --new", order)
-	})
+	// Closed does not mean paid.
+	w.shell().fails(1, protocol.NonceUsed, "pay alice bob 2.75 --order %s", order)
+	w.laptop().fails(4, protocol.OutcomeUnknown, "pay alice bob 2.75 --order %s --gateway %s", order, w.net.File().Gateways[0])
+	s.fails(1, protocol.BadOrder, "pay alice bob 1 --order %s", order[:len(order)-1])
+	s.fails(2, "usage", "pay alice bob 1 --order %s --new", order)
 }
 
 func TestADeviceWithNoRecordGoesOnPastDeclinedTries(t *testing.T) {
@@ -147,25 +133,24 @@ func TestANewRiderIsNotHeldUpByOrdersFromBeforeHerAccount(t *testing.T) {
 }
 
 func TestATicketSignedWithEveryNodeDownOpensAGate(t *testing.T) {
-	onBothChains(t, func(w *world) {
-		s := w.shell()
-		s.run("key new me")
-		deposit := s.run("deposit alice 20 --to me") // the last that her wallet hears is from before her account opens
-		w.shell().run("status %s --wait=posted", deposit.ID)
-		w.do("kill", "all")
-		tickets := []answer{s.run("pay me metro 2.75 --sign-only"), s.run("pay me metro 2.75 --sign-only")}
-		w.shell().fails(3, protocol.Unavailable, "pay alice metro 2.75 --sign-only --timeout 1s")
-		w.do("start", "all")
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	s.run("key new me")
+	deposit := s.run("deposit alice 20 --to me") // the last that her wallet hears is from before her account opens
+	w.shell().run("status %s --wait=posted", deposit.ID)
+	w.do("kill", "all")
+	tickets := []answer{s.run("pay me metro 2.75 --sign-only"), s.run("pay me metro 2.75 --sign-only")}
+	w.shell().fails(3, protocol.Unavailable, "pay alice metro 2.75 --sign-only --timeout 1s")
+	w.do("start", "all")
 
-		script := fmt.Sprintf("printf '%%s\\n' %s %s | go run ./examples/gate --vendor %v --timeout 1m --gateways 127.0.0.1:7403",
-			base64.StdEncoding.EncodeToString(tickets[0].Ticket), base64.StdEncoding.EncodeToString(tickets[1].Ticket), w.metro.Key())
-		shown := s.paste("..", script)
-		s.check(shown == "open\nopen\n", shown)
-		for _, ticket := range tickets {
-			s.run("status %s --wait=final", ticket.ID)
-		}
-		w.wantFinal(w.metro, startRollup+5_50)
-	})
+	script := fmt.Sprintf("printf '%%s\\n' %s %s | go run ./examples/gate --vendor %v --timeout 1m --gateways 127.0.0.1:7403",
+		base64.StdEncoding.EncodeToString(tickets[0].Ticket), base64.StdEncoding.EncodeToString(tickets[1].Ticket), w.metro.Key())
+	shown := s.paste("..", script)
+	s.check(shown == "open\nopen\n", shown)
+	for _, ticket := range tickets {
+		s.run("status %s --wait=final", ticket.ID)
+	}
+	w.wantFinal(w.metro, startRollup+5_50)
 }
 
 func TestAPaymentThatNobodyTookIsMadeOnceWhenItIsRunAgain(t *testing.T) {
@@ -213,25 +198,33 @@ func TestADeclinedOrderThatHasBeenClosedUnpaidStopsNothing(t *testing.T) {
 	s := w.shell()
 	declined := s.run("pay alice metro 1000000 --sign-only")
 	s.fails(1, protocol.InsufficientFunds, "send %s", base64.StdEncoding.EncodeToString(declined.Request))
-	for i := range uint32(protocol.FreeGaps + 1) {
-		order := protocol.NewOrder(w.tip().Height+1, (i+1)<<20) // as far apart as draws are
-		w.tap(w.sign(protocol.KindPay, w.alice, w.bob, 1, func(r *protocol.Request) { r.Nonce = order.Try(0) }))
-	}
+	w.crowdOut(w.alice, w.orderOf(declined.Request))
 	w.untilClosed(declined)
 	s.check(s.run("pay alice metro 1").Order != declined.Order, "a closed order")
 }
 
-// Each layer has its own window, so only the wallet can see to this.
-func TestAnOrderThatOneDeviceHasPaidIsNotPaidByAnotherOnTheOtherLayer(t *testing.T) {
-	w := newWorld(t, oneNodeOfEach())
+// Each layer has its own window, so only its name can keep an order to one. No node is asked.
+func TestNoOrderPaysAnotherKeyOnBothLayers(t *testing.T) {
+	w := newWorld(t, oneNodeOfEach(), "base")
 	s := w.shell()
-	onBase := s.run("transfer alice metro 3 --order %s", s.run("order").Order)
-	w.shell().fails(1, "wrong_layer", "pay alice metro 3 --order %s", onBase.Order)
+	for _, line := range []string{"transfer alice metro 3", "deposit alice 3 --to metro"} {
+		order := s.run("order --base-money").Order
+		unsent := s.run("%s --order %s --sign-only", line, order)
+		s.check(unsent.Order == order && s.run("%s --sign-only", line).Order[:5] == "base1", unsent)
+		for _, other := range []string{"pay alice metro 3", "force pay alice metro 3", "withdraw alice 3 --to metro"} {
+			w.shell().fails(1, "wrong_layer", "%s --order %s", other, order)
+		}
+		w.shell().fails(1, "wrong_layer", "%s --order %s", line, s.newBill())
+		paid := w.shell().run("%s --order %s", line, order)
+		s.check(paid.Order == order && s.run("status %s %s", paid.ID, w.baseNodesFlag()).Order == order, paid)
+	}
+	w.wantBase(w.alice, startBase-6_00)
 
-	onRollup := s.run("pay alice metro 2 --order %s --wait=posted", s.run("order").Order)
-	w.shell().fails(1, "wrong_layer", "transfer alice metro 2 --order %s", onRollup.Order)
-	s.run("status %s --wait=final", onRollup.ID)
-	w.laptop().fails(1, "wrong_layer", "transfer alice metro 2 --order %s %s", onRollup.Order, w.baseNodesFlag())
-	w.wantConfirmed(w.alice, startRollup-2_00)
-	w.wantBase(w.alice, startBase-3_00)
+	// A release printed every order so. Her own top-up pays nobody.
+	sent := s.run("transfer alice metro 1")
+	name, err := protocol.ParseOrderName(sent.Order)
+	s.must(err)
+	s.check(s.run("transfer alice metro 1 --order %v", name.Order).ID == sent.ID, "a second transfer")
+	s.run("deposit alice 1 --order %s", s.newBill())
+	w.wantBase(w.alice, startBase-8_00)
 }

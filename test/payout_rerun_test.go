@@ -48,7 +48,7 @@ func (s shell) signPayout(rows int) (string, protocol.Order) {
 	return list, request.Nonce.Order()
 }
 
-// forgetful has so large a bond that every window keeps only eight gaps.
+// forgetful has so large a bond that every window keeps only its free gaps.
 func forgetful() devnet.Config {
 	config := oneNodeOfEach()
 	config.Genesis = testGenesis()
@@ -122,10 +122,10 @@ func TestARowThatWasPaidByHandIsNotPaidAgain(t *testing.T) {
 	}
 	s := w.shell()
 	list, order := s.refusedDeposit()
-	s.fails(1, wallet.WrongLayer, "pay alice metro 2 --order %s", order)
+	w.shell().fails(1, wallet.WrongLayer, "pay alice metro 2 --order %s", order)
 	rerun(s, list, s.run("deposit alice 2 --to metro --order %s", order))
 	list, first := s.signPayout(1)
-	s.fails(1, wallet.WrongLayer, "transfer alice bob 1 --order %v", first)
+	w.shell().fails(1, wallet.WrongLayer, "transfer alice bob 1 --order %v", first)
 	rerun(s, list, w.shell().run("pay alice bob 1 --order %v --expiry 40000", first))
 	w.wantBase(w.alice, startBase-2_00)
 	w.wantConfirmed(w.alice, startRollup-1_00)
@@ -176,7 +176,8 @@ func TestAPayoutDoesNotPayARowWhoseOrderAnotherRequestHasPaid(t *testing.T) {
 	s.wantBase(s.alice, startBase-2_00)
 }
 
-// crowdOut makes payments, each with a gap below it, until their payer's account has forgotten an order. It returns their sum.
+// crowdOut forces payments, each with a gap below it, until their payer's account has forgotten an order. It returns their sum.
+// The sequencer would hold them back, to spare that order.
 func (w *world) crowdOut(payer *rider, order protocol.Order) (paid protocol.Amount) {
 	w.Helper()
 	for {
@@ -185,9 +186,15 @@ func (w *world) crowdOut(payer *rider, order protocol.Order) (paid protocol.Amou
 		if isClosed {
 			return paid
 		}
-		paid++
-		later := protocol.NewOrder(order.Height()+10, uint32(paid)<<16)
-		w.tap(w.sign(protocol.KindPay, payer, w.metro, 1, func(r *protocol.Request) { r.Nonce = later.Try(0) }))
+		var round []signed
+		for range protocol.DefaultSpace.ForcedPerAccount / 2 {
+			paid++
+			later := protocol.NewOrder(order.Height()+10, uint32(paid)<<16)
+			round = append(round, w.force(protocol.KindPay, payer, w.metro, 1, func(r *protocol.Request) { r.Nonce = later.Try(0) }))
+			w.post(round[len(round)-1].bytes)
+		}
+		w.skipTo(w.tip().Height + protocol.FinalityDepth)
+		w.final(round...)
 	}
 }
 
@@ -213,4 +220,13 @@ func TestARerunPaysTheRowsOfFinalBlocksThatWereLost(t *testing.T) {
 	whileStopped(func() error { return errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(backup))) })
 	s.run("payout alice %s", list)
 	s.wantConfirmed(s.bob, startRollup+1_00)
+}
+
+func TestARerunThatCannotCheckItsAnchorListsItsRowsAsUnknown(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	list := s.writeFile("list.csv", "account,amount\nbob,1\n")
+	s.run("payout alice %s --wait=final", list)
+	mute := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetBlockProcedure: refuses(protocol.Forbidden)})
+	row := s.firstRow(4, "payout alice %s --base %s --dir %s", list, mute, s.net.File().Dir())
+	s.check(row.Failure == string(protocol.OutcomeUnknown), row)
 }

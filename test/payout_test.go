@@ -84,24 +84,24 @@ func TestAPayoutThatIsKilledAndReorgedGoesOnByNameAfterANewOneWasRefused(t *test
 	s.wantBase(s.alice, startBase-3_00)
 }
 
-// With so large a bond, the payer's window keeps only eight gaps.
+// With so large a bond, the payer's window keeps only its free gaps.
 func TestAPayoutRenewsTheDepositsThatAShuffleClosedUnpaid(t *testing.T) {
 	genesis := testGenesis()
 	genesis.Params.Fees.GapBond = 10 * startBase
 	genesis.Params.BlockTime = 500 * time.Millisecond
 	s := newWorld(t, devnet.Config{Genesis: genesis}, "base").shell()
-	list := s.writeFile("list.csv", "account,amount\n"+strings.Repeat("bob,0.01\n", 100))
+	list := s.writeFile("list.csv", "account,amount\n"+strings.Repeat("bob,0.01\n", 400))
 	s.run("payout alice %s --top-up", list)
 	s.run("reorg --depth %d --orphans shuffle --seed 1", min(40, s.tip().Height))
-	s.check(s.tip().Queue.Length < 100, "a shuffle that lost nothing")
+	s.check(s.tip().Queue.Length < 400, "a shuffle that lost nothing")
 
 	again := s.start("payout alice %s --top-up", list)
 	s.waitBlocks(4)
-	s.check(s.tip().Queue.Length < 100, "a new order while a reorg could reopen the old one")
+	s.check(s.tip().Queue.Length < 400, "a new order while a reorg could reopen the old one")
 	s.skipTo(s.tip().Height + protocol.MaxReorgDepth)
 	s.must(again.process.Wait())
-	s.check(s.tip().Queue.Length == 100, s.tip().Queue)
-	s.wantBase(s.alice, startBase-1_00)
+	s.check(s.tip().Queue.Length == 400, s.tip().Queue)
+	s.wantBase(s.alice, startBase-4_00)
 }
 
 func TestAPayoutSignsTheNextTryOfARowThatWasDeclined(t *testing.T) {

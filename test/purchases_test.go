@@ -23,9 +23,7 @@ import (
 
 func (s shell) newBill() string {
 	s.Helper()
-	printed, err := s.command("order --bill").Output()
-	s.must(err)
-	return strings.TrimSpace(string(printed))
+	return s.run("order").Order
 }
 
 // N562.
@@ -33,8 +31,8 @@ func TestBaseMoneyNeverPaysABill(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()
 	bill, onItsWay := s.payBillUnanswered()
 	other := s.world.shell()
-	for _, line := range []string{"transfer alice metro 2", "deposit alice 2 --to metro", "withdraw alice 2 --to metro", "force burn alice 2 --to metro"} {
-		other.fails(1, protocol.WrongKind, "%s --order %s", line, bill)
+	for _, line := range []string{"transfer alice metro 2", "deposit alice 2 --to metro", "transfer alice metro 2 --sign-only"} {
+		other.fails(1, wallet.WrongLayer, "%s --order %s", line, bill)
 	}
 	other.run("pay alice metro 2 --order %s --expiry 40000", bill)
 	_, err := s.gate.Tap(s.ctx, onItsWay)
@@ -44,30 +42,20 @@ func TestBaseMoneyNeverPaysABill(t *testing.T) {
 }
 
 func TestWithNoOperatorABillIsForcedAndItsLostTapIsNeverCharged(t *testing.T) {
-	t.Parallel()
-	for name, version5 := range map[string]bool{"version 4": false, "version 5": true} {
-		t.Run(name, func(t *testing.T) {
-			config := oneNodeOfEach()
-			config.Genesis = testGenesis()
-			if version5 {
-				config.Genesis.StartOnVersion5(startRollup)
-			}
-			s := newWorld(t, config, "base", "follower").shell()
-			base := s.baseNodesFlag()
-			bill := s.newBill()
-			ticket := s.run("pay alice metro 2 --order %s --sign-only", bill)
-			forced := s.run("force pay alice metro 2 --order %s %s", bill, base)
-			s.check(forced.State == "observed" && forced.ID != ticket.ID && forced.Order == ticket.Order, forced)
-			s.check(s.run("force pay alice metro 2 --order %s %s", bill, base).ID == forced.ID, "a second forced try")
-			s.mineUpTo(s.tip().Height + protocol.MinDeadline + protocol.FinalityDepth)
-			paid := s.run("force pay alice metro 2 --order %s --wait=final %s", bill, base)
-			s.check(paid.ID == forced.ID && paid.State == "final", paid)
-			s.wantDetail(s.world.shell().fails(1, wallet.AlreadyPaid, "force pay alice metro 2 --order %s", bill), forced.ID)
-			status, _ := s.try("send %s --force %s", base64.StdEncoding.EncodeToString(ticket.Request), base)
-			s.check(status == 1, status)
-			s.wantFinal(s.alice, startRollup-2_00)
-		})
-	}
+	s := newWorld(t, oneNodeOfEach(), "base", "follower").shell()
+	base := s.baseNodesFlag()
+	bill := s.newBill()
+	ticket := s.run("pay alice metro 2 --order %s --sign-only", bill)
+	forced := s.run("force pay alice metro 2 --order %s %s", bill, base)
+	s.check(forced.State == "observed" && forced.ID != ticket.ID && forced.Order == ticket.Order, forced)
+	s.check(s.run("force pay alice metro 2 --order %s %s", bill, base).ID == forced.ID, "a second forced try")
+	s.mineUpTo(s.tip().Height + protocol.MinDeadline + protocol.FinalityDepth)
+	paid := s.run("force pay alice metro 2 --order %s --wait=final %s", bill, base)
+	s.check(paid.ID == forced.ID && paid.State == "final", paid)
+	s.wantDetail(s.world.shell().fails(1, wallet.AlreadyPaid, "force pay alice metro 2 --order %s", bill), forced.ID)
+	status, _ := s.try("send %s --force %s", base64.StdEncoding.EncodeToString(ticket.Request), base)
+	s.check(status == 1, status)
+	s.wantFinal(s.alice, startRollup-2_00)
 }
 
 func TestAPaymentWithNoVerdictStopsTheNextOnceItIsFound(t *testing.T) {
@@ -119,7 +107,7 @@ func TestARepeatOfATransferOfEverythingIsNotCalledUnpaid(t *testing.T) {
 	w := newWorld(t, oneNodeOfEach())
 	paid := w.shell().run("transfer alice bob all")
 	w.shell().fails(4, protocol.OutcomeUnknown, "transfer alice bob all --order %s", paid.Order)
-	w.shell().fails(1, protocol.InsufficientFunds, "transfer alice bob all --order %s", w.shell().run("order").Order)
+	w.shell().fails(1, protocol.InsufficientFunds, "transfer alice bob all --order %s", w.shell().run("order --base-money").Order)
 }
 
 // W9.
@@ -128,7 +116,7 @@ func TestARepeatReportsTheFeeThatWasCharged(t *testing.T) {
 	config.Genesis = testGenesis()
 	config.Genesis.Params.Fees = protocol.Fees{Flat: 1, Opening: 1_00, Account: unlisted(99).Key()}
 	s := newWorld(t, config).shell()
-	order := s.run("order").Order
+	order := s.run("order --base-money").Order
 	for range 2 {
 		got := s.run("deposit alice 2 --to %v --order %s", unlisted(1<<40).Key(), order)
 		s.check(got.Fee == 1_01, got)
@@ -188,7 +176,7 @@ func TestAnotherPurchaseDoesNotSendABillWithNoVerdict(t *testing.T) {
 	order, _ := s.payBillUnanswered()
 	s.world.shell().run("pay alice metro 2 --order %s", s.run("order").Order)
 	stop := s.fails(1, wallet.CheckUnanswered, "pay alice metro 1")
-	s.check(stop.Order[len("ord1"):][:13] == order[len("bill1"):][:13], stop)
+	s.check(stop.Order == order, stop)
 	s.run("pay alice metro 1 --new")
 	s.wantConfirmed(s.alice, startRollup-3_00)
 	s.run("pay alice metro 2 --order %s", order) // she did owe both
@@ -271,7 +259,7 @@ func TestAStatusThatCannotSeeAPaymentDoesNotDeclineIt(t *testing.T) {
 // A program that takes its nonces from the operator can be led to any.
 func TestAnotherDevicePaysFromAnAccountThatWasLedToAHighNonce(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	w.shell().run("pay alice metro 1 --nonce %d --wait=final", uint64(1<<62))
+	w.shell().run("force pay alice metro 1 --nonce %d --wait=final", uint64(1<<62))
 	w.shell().run("pay alice metro 2")
 }
 
@@ -335,8 +323,8 @@ func (w *world) bytesOnChain(request answer) []byte {
 	return block.Txs[slices.IndexFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.ID == id })].Encoded
 }
 
-func TestOnVersion5TheCommandsRetryForceRefundAndPayAList(t *testing.T) {
-	s := newWorldOnVersion5(t, oneNodeOfEach()).shell()
+func TestTheCommandsRetryForceRefundAndPayAList(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
 	dear := fmt.Sprintf("pay alice bob %v --order %s", startRollup+1_00, s.newBill())
 	for range 2 {
 		s.fails(1, protocol.InsufficientFunds, "%s", dear)
@@ -366,4 +354,30 @@ func TestPayGivesAVerdictOnAnOrderThatWasForced(t *testing.T) {
 	s.run("pay bob alice 1")
 	s.check(s.run("%s", dear).State == "confirmed", "no confirmation")
 	s.wantConfirmed(s.alice, 0)
+}
+
+func TestAConfirmationSaysWhetherItIsGuaranteed(t *testing.T) {
+	config := oneNodeOfEach()
+	config.Genesis = testGenesis()
+	config.Genesis.Params.BlockTime = time.Hour // so that none is posted
+	s := newWorld(t, config).shell()
+	for payee, want := range map[string][2]string{"metro": {"confirmed and guaranteed", `"guaranteed":true`}, "bob": {"confirmed but not guaranteed", `"guaranteed":false`}} {
+		s.says("pay alice "+payee+" 1", want[0])
+		s.says("status --json "+s.run("pay alice %s 1", payee).ID, want[1])
+	}
+}
+
+func TestAFareIsPaidWhileTheOperatorIsCutOffFromTheBaseChain(t *testing.T) {
+	w, route, _ := withCuttableReplicas(t)
+	route.set(true)
+	w.skipTo(w.tip().Height + 3*protocol.OrderLead)
+	s := w.shell()
+	s.check(s.run("pay alice metro 2.75").State == "confirmed", "a new order")
+	s.check(w.shell().run("pay alice metro 2.75 --order %s", s.newBill()).State == "confirmed", "a bill")
+	_, err := w.gate.Tap(w.ctx, w.shell().run("pay alice metro 2.75 --sign-only").Request)
+	w.must(err)
+	route.set(false)
+	w.until("the fares to be final", func() bool {
+		return string(s.answered("balance alice").Final) == fmt.Sprint(uint64(startRollup-3*2_75))
+	})
 }

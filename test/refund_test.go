@@ -15,12 +15,12 @@ import (
 // twins makes two final sales of 3.20 to bob, in one block, whose IDs have the same number.
 func (w *world) twins(first, second *rider) [2]signed {
 	for {
-		nonces := [2]protocol.Nonce{protocol.Nonce(first.nonces.Add(1)), protocol.Nonce(second.nonces.Add(1))}
+		nonces := [2]protocol.Nonce{first.nextOrder().Try(0), second.nextOrder().Try(0)}
 		seen := [2]map[uint32]signed{{}, {}}
 		var pair [2]signed
 		for n := 0; pair[0].bytes == nil && n < 70_000; n++ {
 			i := n % 2
-			sale := w.sign(protocol.KindPay, []*rider{first, second}[i], w.bob, 3_20, func(r *protocol.Request) {
+			sale := w.force(protocol.KindPay, []*rider{first, second}[i], w.bob, 3_20, func(r *protocol.Request) {
 				r.Nonce = nonces[i]
 				r.Expiry -= protocol.Height(n / 2)
 			})
@@ -61,7 +61,7 @@ func TestTwoSalesWhoseIDsBeginAlikeAreEachRefundedOnce(t *testing.T) {
 	}
 }
 
-// N771. With so large a bond, the payee's window keeps only eight gaps.
+// N771. With so large a bond, the payee's window keeps only its free gaps.
 func TestASaleWhoseOrderThePayeeHasForgottenIsRefundedOnce(t *testing.T) {
 	config := oneNodeOfEach()
 	config.Genesis = testGenesis()

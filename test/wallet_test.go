@@ -18,7 +18,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -229,14 +228,6 @@ func TestTheRepeatOfAWithdrawalThatWentBackDoesNotSucceed(t *testing.T) {
 	s.laptop().fails(4, protocol.OutcomeUnknown, "withdraw alice 5 --to %s --order %s --gateway %s --follower %s", s.run("balance next").Key, burn.Order, s.api("gateway:0"), s.api("follower:0"))
 }
 
-func TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaidOnTheOtherLayer(t *testing.T) {
-	s := onAFullChain(t)
-	burn := s.run("withdraw alice 5 --to next --wait=final")
-	s.fails(1, protocol.AccountLimit, "claim %s", burn.ID)
-	said, _ := s.world.shell().command("transfer alice %s 5 --order %s --json", s.run("balance next").Key, burn.Order).Output() // it may be refused
-	s.check(len(said) > 0 && !strings.Contains(string(said), "has been paid"), string(said))
-}
-
 // N1644.
 func TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaid(t *testing.T) {
 	s := onAFullChain(t)
@@ -286,87 +277,38 @@ func TestTheWalletChargesADroppedTransferOnlyOnce(t *testing.T) {
 	s.wantBase(s.bob, startBase+100_00)
 }
 
-// docs/cli.md: "However often those bytes are sent, at a gate or through the queue, they move their money once."
+// docs/cli.md: however often the same bytes are sent, they move their money once.
 func TestSendDoesNotCallAPaidPaymentUnpaid(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	old := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
-	w.tap(old)
-	w.final(old)
-	fresh := w.sign(protocol.KindPay, w.bob, w.metro, 2_75)
-	w.tap(fresh)
-	w.until("its batch", func() bool {
-		status, err := w.follower.Status(w.ctx, fresh.id)
-		w.must(err)
-		return status.Receipts[0].Stage != kestrelv1.Stage_STAGE_UNSPECIFIED
-	})
-	queued := w.shell().start("send %s --force --wait=final %s", base64.StdEncoding.EncodeToString(fresh.bytes), w.baseNodesFlag())
+	tapped := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 2_75))
+	forced := w.force(protocol.KindPay, w.bob, w.metro, 2_75)
+	w.post(forced.bytes)
+	w.final(tapped, forced)
 	w.do("kill", "operator")
 	s := w.shell()
 
-	if _, got := s.try("send %s --timeout 2s", base64.StdEncoding.EncodeToString(old.bytes)); strings.Contains(got.Error.Detail, "has not taken effect") {
+	if _, got := s.try("send %s --timeout 2s", base64.StdEncoding.EncodeToString(tapped.bytes)); strings.Contains(got.Error.Detail, "has not taken effect") {
 		t.Errorf("at a gate, a final payment: %.110s", got.Error.Detail)
 	}
-	if status, got := s.try("send %s --force", base64.StdEncoding.EncodeToString(old.bytes)); status == 1 {
-		t.Errorf("through the queue, a final payment: status 1, %+v", got.Error)
-	}
-	w.skipTo(w.tip().Height + protocol.MinDeadline + protocol.FinalityDepth)
-	last := queued.next("its end", func(line answer) bool { return line.Error.Code != "" || line.Failure == "" && line.Tier == "final" })
-	if last.Error.Code == protocol.NonceUsed {
-		t.Errorf("through the queue, a posted payment: %+v", last.Error)
-	}
+	again := s.run("send %s --wait=final %s", base64.StdEncoding.EncodeToString(forced.bytes), w.baseNodesFlag())
+	s.check(again.ID == forced.id.String() && again.Failure == "", again)
 	w.wantFinal(w.metro, startRollup+5_50)
 }
 
-// Anyone who reads the queue can take a forced request to a gate first. Its entry then fails, and the money has moved.
-func TestTheWalletDoesNotCallAForcedPaymentFailedThatAGateTook(t *testing.T) {
+// Anyone can read the queue, and no gate takes what is in it.
+func TestAForcedPaymentThatHasFailedIsNeverPaid(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	forcing := w.laptop().start("force pay alice metro 2.75 --wait=final %s", w.baseNodesFlag())
-	w.until("the entry", func() bool { return w.tip().Queue.Length == 1 })
-	entries, _, err := w.base.Queue(w.ctx, 1, w.tip().Height, 0)
-	w.must(err)
-	_, err = w.gate.Tap(w.ctx, entries[0].Request.Encode(w.chain))
-	w.must(err)
+	s := w.shell()
+	payment := w.force(protocol.KindPay, w.alice, w.metro, startRollup+1_00)
+	w.post(payment.bytes)
+	s.fails(1, protocol.InsufficientFunds, "status %v --wait=final", payment.id)
+	s.run("pay bob alice 1 --wait=posted")
 
-	_ = forcing.process.Wait()
-	w.wantFinal(w.metro, startRollup+2_75)
-	if forcing.process.ProcessState.ExitCode() == 1 {
-		t.Error("metro has been paid for good, and the command ends with status 1")
-	}
-}
-
-// protocol.md, insufficient_funds: "Top up; the same bytes stay valid, but can be forced only once".
-func TestSendAfterAForcedPaymentHasFailed(t *testing.T) {
-	failed := func(t *testing.T) (shell, string) {
-		genesis := testGenesis()
-		genesis.Params.BlockTime = 400 * time.Millisecond
-		w := newWorld(t, devnet.Config{Genesis: genesis})
-		s := w.shell()
-		payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1_00)
-		w.skipTo(w.post(payment.bytes) + protocol.FinalityDepth)
-		w.until("the operator to process it", func() bool { return w.tip().Inbox.Processed == 1 })
-		w.skipTo(w.tip().Height + protocol.FinalityDepth)
-		s.fails(1, protocol.InsufficientFunds, "status %v --wait=final", payment.id)
-		s.run("pay bob alice 1 --wait=posted")
-		return s, base64.StdEncoding.EncodeToString(payment.bytes)
-	}
-
-	t.Run("at a gate it is paid", func(t *testing.T) {
-		s, bytes := failed(t)
-		status, got := s.try("send %s --wait=posted", bytes)
-		s.wantConfirmed(s.alice, 0)
-		if status != 0 {
-			t.Errorf("the payment has been charged, and the command ends with status %d, %+v", status, got.Error)
-		}
-	})
-
-	t.Run("through the queue it is not", func(t *testing.T) {
-		s, bytes := failed(t)
-		status, got := s.try("send %s --force", bytes)
-		s.check(s.tip().Queue.Length == 1, "it was queued again")
-		if status == 0 {
-			t.Errorf("it failed for good and is not queued, and the command ends with status 0, %q: %s", got.State, got.Next)
-		}
-	})
+	_, err := w.gate.Tap(w.ctx, payment.bytes)
+	w.wantCode("at a gate", err, protocol.WrongKind)
+	status, got := s.try("send %s", base64.StdEncoding.EncodeToString(payment.bytes))
+	s.check(status == 1 && s.tip().Queue.Length == 1, got)
+	s.wantConfirmed(s.alice, startRollup+1_00)
 }
 
 // History refuses both of these, since each would pass for money received.
@@ -441,7 +383,7 @@ func TestTheWalletPaysOnAfterAReorgThatWatchHasSeen(t *testing.T) {
 // A base node has proved that the payment failed, and a follower says that it is posted, but not where.
 func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	overdraft := w.sign(protocol.KindPay, w.carol, w.metro, 2*startRollup)
+	overdraft := w.force(protocol.KindPay, w.carol, w.metro, 2*startRollup)
 	w.post(overdraft.bytes)
 	s := w.laptop()
 	nodes := w.baseNodesFlag() + " --gateway " + w.net.File().Gateways[0]
@@ -460,30 +402,6 @@ func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
 	if got != 1 {
 		t.Errorf("status %d, %+v", got, last.Error)
 	}
-}
-
-// The next payment to that payee is the next try of an order that status has shown as failed.
-func TestTheWalletRemembersAFailedPaymentThroughManyOthers(t *testing.T) {
-	w := newWorld(t, oneNodeOfEach())
-	s := w.shell()
-	forced := s.run("force pay alice metro 10001")
-	// Under the race detector, starting so many commands would take most of the test's time.
-	quickly := s.running(devnettest.ShippedBinary(t))
-	for range 256 { // of any key in the wallet
-		quickly.run("pay bob carol 0.01")
-	}
-	s.fails(1, protocol.InsufficientFunds, "status %s --wait=final", forced.ID)
-	receipt, err := w.base.QueueReceipt(w.ctx, 0)
-	w.must(err)
-	seenByAnyone := receipt.Request.Encode(w.chain)
-
-	s.run("deposit dave 5000 --to alice")
-	s.run("deposit erin 5000 --to alice")
-	s.run("pay frank alice 2")
-	w.until("the deposits", func() bool { return w.tip().Inbox.Processed == 3 })
-	s.run("pay alice metro 10001")
-	_, _ = w.gate.Tap(w.ctx, seenByAnyone)
-	w.wantConfirmed(w.metro, startRollup+10001_00)
 }
 
 func TestTheWalletPaysFromAnotherDeviceAfterAFalseNonce(t *testing.T) {

@@ -113,7 +113,7 @@ func TestAPageOutlivesNodesAndTheOperator(t *testing.T) {
 	w.do("pause", "gateway:0")
 	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
 	answered("a fare", func() error {
-		_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes, Attempt: 1})
+		_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes, Attempt: 1, Protocol: 5})
 		return err
 	})
 	w.do("resume", "gateway:0")
@@ -123,10 +123,10 @@ func TestAPageOutlivesNodesAndTheOperator(t *testing.T) {
 	w.do("kill", "operator")
 	w.do("pause", "base:0")
 	w.until("word that the operator is gone", func() bool {
-		_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes, Attempt: 1})
+		_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes, Attempt: 1, Protocol: 5})
 		return protocol.CodeOf(rpc.FromWire(err)) == protocol.Unavailable
 	})
-	burn := w.sign(protocol.KindBurn, w.alice, w.alice, 0)
+	burn := w.force(protocol.KindBurn, w.alice, w.alice, 0)
 	try := uint64(0)
 	answered("a forced burn", func() error {
 		try++
@@ -153,7 +153,7 @@ func TestRelayedAnswersAreTrueUnderFaults(t *testing.T) {
 		pages.Go(func() {
 			for ; running.Err() == nil; time.Sleep(4 * tapGap) {
 				fare := w.sign(protocol.KindPay, w.alice, w.metro, 1)
-				_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes})
+				_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes, Protocol: 5})
 				code := protocol.CodeOf(rpc.FromWire(err))
 				mu.Lock()
 				told[code] = append(told[code], fare)

@@ -61,12 +61,8 @@ func (a *app) refundCommand() *cobra.Command {
 func (r *rider) finalSale(ctx context.Context, id protocol.Hash) (*wallet.Status, error) {
 	promptly, cancel := r.promptly(ctx)
 	defer cancel()
-	terms, err := r.Terms(promptly)
-	if err != nil {
+	if _, err := r.Terms(promptly); err != nil {
 		return nil, err // as it is: it says who was silent
-	}
-	if !terms.Orders {
-		return nil, protocol.TooEarly.With("a refund needs orders, which this chain has not turned on yet")
 	}
 	sale, err := r.Status(promptly, id)
 	if err != nil {

@@ -60,7 +60,7 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 	}
 	command.Args = cobra.ExactArgs(names + 1)
 	command.ValidArgsFunction = completeNames(names)
-	order := flags.String("order", "", "the bill that this pays, or an order from \"kestrel order\" or an earlier try; it is charged at most once (default: a new purchase)")
+	order := flags.String("order", "", "the order of the bill that this pays, or one from \"kestrel order\" or an earlier try; it is charged at most once (default: a new purchase)")
 	// It never stops for an earlier purchase with no verdict. It is off because a repeat could then be charged beside the
 	// first. Turn it on for a purchase that is known to be another (journal/decisions/530).
 	flags.BoolVar(&purchase.New, "new", false, "this is another purchase, even if an earlier one to the same payee has no verdict")
@@ -97,11 +97,11 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 			purchase.Expiry = (*protocol.Height)(expiry)
 		}
 		if flags.Changed("order") {
-			purchase.IsBill = protocol.IsBill(strings.TrimSpace(*order))
-			purchase.Order, err = parseOrder(strings.TrimSpace(*order), purchase.Kind)
+			name, err := protocol.ParseOrderName(strings.TrimSpace(*order))
 			if err != nil {
-				return err
+				return err // as it is: it says what an order looks like
 			}
+			purchase.Order = &name
 		}
 		tier := wallet.Tier(wait.value)
 		if claim {
@@ -133,28 +133,15 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 	})
 }
 
-// parseOrder reads an order, or a bill, which only a payment on the rollup can pay.
-func parseOrder(text string, kind protocol.Kind) (*protocol.Order, error) {
-	if !protocol.IsBill(text) {
-		order, err := protocol.ParseOrder(text)
-		return &order, err // as it is: it says what an order looks like
-	}
-	order, err := protocol.ParseBill(text)
-	if err == nil && kind != protocol.KindPay {
-		err = protocol.WrongKind.With("a bill is paid only on the rollup: use `kestrel pay`, or with no operator `kestrel force pay`")
-	}
-	return &order, err
-}
-
 func (a *app) orderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "order", Short: "Print a new order, which names one purchase", GroupID: groupWallet,
 		Long: "Print a new order. Give it to --order, on any device and as often as you like:\none key is charged for it at most once. Use it within a day.",
 		Args: cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	// No wallet pays it in base money. It is off because an order also serves to repeat a transfer, a deposit or a
-	// withdrawal. Turn it on for whatever is handed to a payer (journal/decisions/530).
-	bill := command.Flags().Bool("bill", false, "print it as a bill, for a payer, which can be paid only on the rollup")
+	// It lets a transfer, or a deposit for another key, be repeated safely. It is off because nothing on the rollup then takes the
+	// order: no purchase may have a name on both layers. Turn it on for those two (journal/decisions/630).
+	baseMoney := command.Flags().Bool("base-money", false, "print one for a transfer, or a deposit to another key, which take no other")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, _ []string) error {
 		if err := r.termsOrGuess(ctx); err != nil {
 			return err
@@ -163,10 +150,8 @@ func (a *app) orderCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("drawing an order: %w", err)
 		}
-		if *bill {
-			return r.Print(map[string]any{"order": order, "bill": order.Bill()}, "%s", order.Bill())
-		}
-		return r.Print(map[string]any{"order": order}, "%v", order)
+		name := protocol.OrderName{Order: order, BaseMoney: *baseMoney}
+		return r.Print(map[string]any{"order": name}, "%v", name)
 	})
 }
 
@@ -199,7 +184,7 @@ func (r *rider) signOnly(ctx context.Context, signer protocol.Signer, purchase w
 	}
 	r.noteFee(signed.Fee, signed.Amount)
 	if isTerminal(r.Stderr) { // a script that reads both outputs expects only the bytes
-		r.Note("If this is refused, sign the next with --order %v.", signed.Nonce.Order())
+		r.Note("If this is refused, sign the next with --order %v.", signed.OrderName())
 	}
 	return r.printSigned(signer, signed)
 }
@@ -311,19 +296,19 @@ func (a *app) sendCommand() *cobra.Command {
 
 // sealed is a signed request, as JSON.
 type sealed struct {
-	ID      protocol.Hash   `json:"id"`
-	Order   protocol.Order  `json:"order"`
-	Try     int             `json:"try,omitempty"`
-	Nonce   protocol.Nonce  `json:"nonce"`
-	Expiry  protocol.Height `json:"expiry"`
-	Fee     protocol.Amount `json:"fee,omitempty"`
-	Request []byte          `json:"request"`
-	Ticket  []byte          `json:"ticket,omitempty"`
+	ID      protocol.Hash      `json:"id"`
+	Order   protocol.OrderName `json:"order"`
+	Try     int                `json:"try,omitempty"`
+	Nonce   protocol.Nonce     `json:"nonce"`
+	Expiry  protocol.Height    `json:"expiry"`
+	Fee     protocol.Amount    `json:"fee,omitempty"`
+	Request []byte             `json:"request"`
+	Ticket  []byte             `json:"ticket,omitempty"`
 }
 
 func sealedOf(signed *wallet.Signed) sealed {
 	return sealed{
-		ID: signed.ID, Order: signed.Nonce.Order(), Try: signed.Nonce.Try(), Nonce: signed.Nonce,
+		ID: signed.ID, Order: signed.OrderName(), Try: signed.Nonce.Try(), Nonce: signed.Nonce,
 		Expiry: signed.Expiry, Fee: signed.Fee, Request: signed.Encoded,
 	}
 }
@@ -361,7 +346,7 @@ func (r *rider) report(ctx context.Context, signed *wallet.Signed, status *walle
 	if err == nil {
 		return nil
 	}
-	return &wallet.OrderError{Order: signed.Nonce.Order(), Err: err}
+	return &wallet.OrderError{Order: signed.OrderName(), Err: err}
 }
 
 // withRemedy says how a request that was not taken can safely be repeated.
@@ -373,7 +358,7 @@ func (r *rider) withRemedy(signed *wallet.Signed, err error) error {
 		if signed.ToBase || slices.Contains(over, code) {
 			return err
 		}
-		return fmt.Errorf("%w. That is the operator's word, and it has the signed bytes: repeat this only with --order %v", err, signed.Nonce.Order())
+		return fmt.Errorf("%w. That is the operator's word, and it has the signed bytes: repeat this only with --order %v", err, signed.OrderName())
 	}
 	if errors.Is(err, wallet.ErrNonceUsed) {
 		return fmt.Errorf("%w. Signing another could pay twice; see `kestrel status %v`, with a follower", err, signed.ID)
@@ -392,7 +377,7 @@ func (r *rider) withRemedy(signed *wallet.Signed, err error) error {
 	if code.Class() == protocol.Unknown {
 		fate = "may or may not have taken effect, and another order could pay twice"
 	}
-	return code.With("%v %s (%v). Repeat it with --order %v, or send the same bytes again with:\n  %s", signed.ID, fate, wallet.Cause(err), signed.Nonce.Order(), resend)
+	return code.With("%v %s (%v). Repeat it with --order %v, or send the same bytes again with:\n  %s", signed.ID, fate, wallet.Cause(err), signed.OrderName(), resend)
 }
 
 // await shows a request's progress up to a tier, and prints where it got to.

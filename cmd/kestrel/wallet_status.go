@@ -243,6 +243,12 @@ func whereItStands(s *wallet.Status) string {
 	switch s.State {
 	case wallet.StateObserved, wallet.StatePosted:
 		text += fmt.Sprintf(" (%d of %d)", s.Depth, protocol.FinalityDepth)
+	case wallet.StateConfirmed:
+		if s.Guaranteed != nil && *s.Guaranteed {
+			text += " and guaranteed"
+		} else if s.Guaranteed != nil {
+			text += " but not guaranteed"
+		}
 	case wallet.StateCredited:
 		text += fmt.Sprintf(", posted (%d of %d)", s.Depth, protocol.FinalityDepth)
 	case wallet.StateClaimed:

@@ -47,11 +47,7 @@ func parseOrderQuestions(asked []*kestrelv1.OrderQuestion) ([]OrderQuestion, err
 	}
 	questions := make([]OrderQuestion, len(asked))
 	for i, question := range asked {
-		parse := protocol.ParseOrder
-		if protocol.IsBill(question.Order) {
-			parse = protocol.ParseBill
-		}
-		order, err := parse(question.Order)
+		order, err := protocol.ParseOrder(question.Order)
 		if err != nil {
 			return nil, err
 		}

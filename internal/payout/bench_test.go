@@ -18,7 +18,9 @@ import (
 // instant confirms every tap.
 type instant struct{}
 
-func (instant) Send(_ []byte, _ time.Time, done func(protocol.Position, error)) { done(1, nil) }
+func (instant) Present(_ client.Presentation, _ time.Time, done func(client.Confirmation, error)) {
+	done(client.Confirmation{Position: 1}, nil)
+}
 
 func (instant) Account(context.Context, protocol.Key) (protocol.Amount, protocol.Nonce, error) {
 	return protocol.MaxAmount, 0, nil
@@ -26,7 +28,7 @@ func (instant) Account(context.Context, protocol.Key) (protocol.Amount, protocol
 
 // BenchmarkOwnWork times what the wallet itself does for 50,000 payments: signing them, and storing each twice.
 func BenchmarkOwnWork(b *testing.B) {
-	world := wallettest.New(b, true)
+	world := wallettest.New(b)
 	list, err := ReadList(strings.NewReader("account,amount\n"+strings.Repeat("bob,1\n", 50_000)), func(protocol.Key) error { return nil })
 	for err == nil && b.Loop() {
 		device := world.NewDevice()
@@ -35,7 +37,7 @@ func BenchmarkOwnWork(b *testing.B) {
 			return new(protocol.NewOrder(0, 0)), nil
 		}
 		var p *Payout
-		p, err = Open(device.Dir, nodes, &wallet.Terms{SigningTerms: client.SigningTerms{Params: world.Params}}, payer, list, Choice{})
+		p, err = Open(device.Dir, nodes, &wallet.Terms{Params: world.Params}, payer, list, Choice{})
 		if err == nil {
 			_, err = p.Plan(b.Context(), false)
 			err = errors.Join(err, p.Sign(b.Context()), p.Run(b.Context(), false, func(Progress) {}))

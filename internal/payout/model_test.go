@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
@@ -33,7 +32,7 @@ type model struct {
 }
 
 func newModel(t *testing.T, seed uint64, rows int) *model {
-	m := &model{T: t, World: wallettest.New(t, seed%2 == 1), random: rand.New(rand.NewPCG(seed, 0)), list: "account,amount\n", rows: rows, topUp: seed%4 >= 2}
+	m := &model{T: t, World: wallettest.New(t), random: rand.New(rand.NewPCG(seed, 0)), list: "account,amount\n", rows: rows, topUp: seed%4 >= 2}
 	m.device = m.NewDevice()
 	for n := 1; n <= rows; n++ {
 		m.list += fmt.Sprintf("bob,%v\n", protocol.Amount(n))
@@ -51,7 +50,7 @@ func (m *model) run(untilFinal bool, faults wallettest.Faults) (p *Payout, err e
 		nodes := Nodes{Base: m.device, Sender: sender, TakeOrders: func(context.Context, outbox.Account, protocol.Kind, int) (*protocol.Order, error) {
 			return new(protocol.NewOrder(m.Tip().Height, m.random.Uint32())), nil
 		}}
-		p, err = Open(m.device.Dir, nodes, &wallet.Terms{SigningTerms: client.SigningTerms{Params: m.Params}}, payer, list, Choice{Name: "march"})
+		p, err = Open(m.device.Dir, nodes, &wallet.Terms{Params: m.Params}, payer, list, Choice{Name: "march"})
 		m.must(err)
 		defer p.Close()
 		if _, err = p.Plan(ctx, m.topUp); err == nil {

@@ -40,12 +40,17 @@ func (p *Payout) renew(ctx context.Context) error {
 
 // load gives each row its record.
 func (p *Payout) load(ctx context.Context) error {
-	isLost, err := p.isAnchorLost(ctx)
-	if err != nil {
-		return err
-	}
 	p.Sender.Sign = func(r *outbox.Record) []byte { return p.terms.Sign(p.signer, r, nil) }
-	if err := p.attach(p.rows); err != nil || !isLost {
+	isLost, err := p.isAnchorLost(ctx)
+	if err == nil {
+		err = p.attach(p.rows)
+	}
+	if err != nil {
+		for _, row := range p.rows { // nothing is known of any
+			row.job = &send.Job{Record: outbox.NewRecord(p.account, row.Order, row.terms())}
+		}
+	}
+	if err != nil || !isLost {
 		return err
 	}
 	// The rows keep their orders, so none is paid twice.

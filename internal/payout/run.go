@@ -34,22 +34,22 @@ type Progress struct {
 
 // Outcome is what has become of a row.
 type Outcome struct {
-	Line    int             `json:"line"`
-	To      protocol.Key    `json:"to"`
-	Amount  protocol.Amount `json:"amount"`
-	Kind    string          `json:"kind"`
-	Order   protocol.Order  `json:"order"`
-	ID      protocol.Hash   `json:"id"`
-	Final   bool            `json:"final"`
-	Covered bool            `json:"covered,omitempty"` // the operator's float paid it, and the payer did not
-	Failure protocol.Code   `json:"failure,omitempty"`
+	Line    int                `json:"line"`
+	To      protocol.Key       `json:"to"`
+	Amount  protocol.Amount    `json:"amount"`
+	Kind    string             `json:"kind"`
+	Order   protocol.OrderName `json:"order"`
+	ID      protocol.Hash      `json:"id"`
+	Final   bool               `json:"final"`
+	Covered bool               `json:"covered,omitempty"` // the operator's float paid it, and the payer did not
+	Failure protocol.Code      `json:"failure,omitempty"`
 }
 
 // Outcomes yields each row's, after Run.
 func (p *Payout) Outcomes(yield func(Outcome) bool) {
 	for _, row := range p.rows {
 		outcome := Outcome{
-			Line: row.line, To: row.To, Amount: row.Amount, Kind: row.Kind.String(), Order: row.Order,
+			Line: row.line, To: row.To, Amount: row.Amount, Kind: row.Kind.String(), Order: protocol.NameOrder(row.Order, row.Kind, p.account.Payer, row.To),
 			ID: row.id(), Final: row.isFinal(), Covered: row.job.Payment != nil && row.job.Payment.Covered, Failure: protocol.CodeOf(row.failure()),
 		}
 		if !yield(outcome) {

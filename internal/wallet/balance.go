@@ -52,8 +52,9 @@ func (w *Wallet) Balance(ctx context.Context, key protocol.Key) (*Balance, error
 		})
 	}
 	others.Go(func() {
-		_, _ = w.Terms(briefly) // only so that a ticket can be signed later, with no network
-		w.keepTerms()
+		if _, err := w.Terms(briefly); err == nil {
+			w.tapHeight(briefly) // only so that a ticket can be signed later, with no network
+		}
 	})
 	// The followers come after the base chain, so that an honest one has usually seen its tip.
 	if w.Base != nil {

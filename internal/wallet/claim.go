@@ -127,41 +127,16 @@ func (w *Wallet) Claim(ctx context.Context, claims []protocol.Claim) ([]Payout, 
 	return payouts, err
 }
 
-// MarkReturned finds out whether some payouts, all for one recipient, went back to their senders (protocol.md, 10.6).
-// They did if they are paid, and the recipient has no base account. It returns what it read of that account.
+// MarkReturned finds out whether some payouts, all for one recipient, went back to their senders. It returns the recipient's account.
 func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) (client.BaseAccount, error) {
-	indexes := make([]protocol.BurnIndex, len(payouts))
-	for i := range payouts {
-		indexes[i] = payouts[i].Index
+	accounts, err := w.Base.Accounts(ctx, payouts[0].Recipient)
+	if err != nil {
+		return client.BaseAccount{}, fmt.Errorf("asking for the recipient's account: %w", err)
 	}
-	for {
-		_, before, err := w.Base.Chain(ctx)
-		if err != nil {
-			return client.BaseAccount{}, fmt.Errorf("asking for the tip: %w", err)
-		}
-		heights, err := w.Base.Payouts(ctx, indexes...)
-		if err != nil {
-			return client.BaseAccount{}, fmt.Errorf("asking which burns are paid: %w", err)
-		}
-		accounts, err := w.Base.Accounts(ctx, payouts[0].Recipient)
-		if err != nil {
-			return client.BaseAccount{}, fmt.Errorf("asking for the recipient's account: %w", err)
-		}
-		if accounts[0].Exists {
-			return accounts[0], nil
-		}
-		_, after, err := w.Base.Chain(ctx)
-		if err != nil {
-			return client.BaseAccount{}, fmt.Errorf("asking for the tip: %w", err)
-		}
-		if after.Fork != before.Fork { // a reorg may have taken the account away again
-			continue
-		}
-		for i := range payouts {
-			payouts[i].Returned = heights[i] != 0
-		}
-		return accounts[0], nil
+	for i := 0; i < len(payouts) && !accounts[0].Exists && err == nil; i++ {
+		_, payouts[i].Returned, err = w.Base.Returned(ctx, payouts[i].Burn, payouts[i].Index)
 	}
+	return accounts[0], err // as it is: it says what was asked
 }
 
 const wentBack = "the chain has no room for the recipient's account, so the money went back to the base account of whoever withdrew it"

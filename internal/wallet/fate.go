@@ -10,10 +10,9 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// A receipt tells of one run of a request, and a payment or burn can run many times: at gates,
-// through the queue, and by anyone who has copied it. One success is its fate. A failure is its
-// fate if it uses up the try. Any other is only if no other run has succeeded, which takes proof
-// (journal/bugs/B1-command-line-*.md).
+// A receipt tells of one run of a request. Below version 5 the same bytes could run at gates and through the queue, and a
+// dishonest operator can still post them twice. One success is their fate. A failure is if it uses up the try, and any
+// other only if no other run has succeeded, which takes proof (journal/bugs/B1-command-line-*.md).
 
 // fate is inquire, but leaves a request unjudged if all that is known is that one run of it failed.
 func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaBase bool) (*Status, error) {
@@ -26,8 +25,6 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 		return status, nil
 	}
 
-	// The operator forgets a confirmation once it is final, and by then a base node has executed
-	// it. So the base node is asked last, and no success falls between the two answers.
 	briefly, cancel := optional(ctx, true)
 	defer cancel()
 	_, tip, err := w.Base.Chain(briefly)
@@ -35,21 +32,10 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 	if err == nil { // after the tip, so that they are no older than what that has settled
 		nonces, err = w.Base.Nonces(briefly, status.From)
 	}
-	switch {
-	case err != nil:
-		status.doubt(doubtBase)
-	case !nonces.Unused(status.nonce):
-		if !w.rivalTookEffect(ctx, status) {
-			status.doubt(doubtNonce)
-		}
-	case status.expiry < tip.Settled.Clock:
-		// It has expired unused, so no run can ever succeed.
-	case w.Gate == nil:
-		status.doubt(doubtUnasked)
-	case status.operatorError != nil && !isDenial(status.operatorError):
-		status.doubt(doubtOperator)
-	default:
-		status.Provisional = true
+	if err == nil && nonces.Unused(status.nonce) {
+		status.Provisional = status.expiry >= tip.Settled.Clock
+	} else if !w.rivalTookEffect(ctx, status) {
+		status.doubt()
 	}
 	return status.advise(), nil
 }
@@ -77,7 +63,7 @@ func (w *Wallet) doubtDenial(ctx context.Context, id protocol.Hash) error {
 	case job.State == purchase.Reverted && job.Position == nil && w.Base != nil: // out of the queue
 		return nil
 	}
-	return protocol.OutcomeUnknown.With("those who were asked know nothing of %v, but a gate may have taken it all the same. Before you pay again, ask with both --gateway and --follower, or repeat it with --order %v", id, r.Order)
+	return protocol.OutcomeUnknown.With("those who were asked know nothing of %v, but a gate may have taken it all the same. Before you pay again, ask with both --gateway and --follower, or repeat it with --order %v", id, r.Name())
 }
 
 // rivalTookEffect reports whether a request's order has been paid by another, beyond a reorg's reach.

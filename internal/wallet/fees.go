@@ -17,7 +17,7 @@ func (w *Wallet) AllBaseMoney(ctx context.Context, from protocol.Key, p Purchase
 		return 0, err
 	}
 	if p.Order != nil { // "all" has not changed because an earlier try has moved it
-		earlier := w.stored(outbox.NewRecord(outbox.Account{Chain: terms.Params.Chain(), Payer: from}, *p.Order, p.terms()))
+		earlier := w.stored(outbox.NewRecord(outbox.Account{Chain: terms.Params.Chain(), Payer: from}, p.Order.Order, p.terms()))
 		if earlier.Kind == p.Kind && earlier.To == p.To && (earlier.State.IsAccepted() || earlier.State.IsInDoubt()) {
 			return earlier.Amount, nil
 		}
@@ -31,7 +31,7 @@ func (w *Wallet) AllBaseMoney(ctx context.Context, from protocol.Key, p Purchase
 		return 0, Unanswered("the base chain", err)
 	}
 	if accounts[0].Balance <= fee && p.Order != nil { // the account may be empty because it has paid this order
-		if isClosed, _, err := w.Base.OrderClosed(ctx, from, *p.Order); err != nil {
+		if isClosed, _, err := w.Base.OrderClosed(ctx, from, p.Order.Order); err != nil {
 			return 0, Unanswered("the base chain", err)
 		} else if isClosed {
 			return 0, &OrderError{Order: *p.Order, Err: errClosedUnexplained(*p.Order)}

@@ -24,7 +24,7 @@ type opening struct {
 func (w *Wallet) askOpening(ctx context.Context, terms *Terms, key protocol.Key) opening {
 	ctx, cancel := context.WithTimeout(client.WithHedging(ctx), shareOfTime(ctx, 4))
 	defer cancel()
-	if !terms.fromBase {
+	if !terms.fromBase() {
 		if _, _, err := w.Gate.Account(ctx, key); err != nil {
 			return opening{}
 		}
@@ -61,7 +61,7 @@ func (w *Wallet) askOpening(ctx context.Context, terms *Terms, key protocol.Key)
 }
 
 // learn takes in what a node has just said, and returns purchase.Drawing.Opening.
-func learn(r *outbox.Run, terms *Terms, said opening, isBlind bool) *protocol.Height {
+func learn(r *outbox.Run, terms *Terms, height protocol.Height, said opening, isBlind bool) *protocol.Height {
 	if r.OnBase {
 		return new(protocol.Height)
 	}
@@ -74,7 +74,7 @@ func learn(r *outbox.Run, terms *Terms, said opening, isBlind bool) *protocol.He
 	if r.Opening != nil || !isBlind { // and so is better off with unknown_account than with too_early
 		return r.Opening
 	}
-	return new(max(terms.Height, r.Floor)) // a reorg can still move the deposit, so no run may rest on it
+	return new(max(height, r.Floor)) // a reorg can still move the deposit, so no run may rest on it
 }
 
 // isSeenOpen disregards an opening that a node's height shows to have been a lie.

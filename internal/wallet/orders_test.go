@@ -8,14 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/wallet/outbox"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // drawIn draws an order as a command does that reaches no node.
 func drawIn(t *testing.T, dir string, onBase bool) protocol.Order {
-	w := &Wallet{Store: Store{Dir: dir}, terms: &Terms{SigningTerms: client.SigningTerms{Height: 1000, Orders: true}, HeardAt: time.Now()}}
+	w := &Wallet{Store: Store{Dir: dir}, terms: &Terms{Height: 1000, HeardAt: time.Now()}}
 	defer w.Close()
 	order, err := w.drawOrders(t.Context(), outbox.Account{}, onBase, true, 1)
 	if err != nil {

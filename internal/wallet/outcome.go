@@ -21,7 +21,7 @@ var ErrNonceUsed = protocol.OutcomeUnknown.With("its nonce is used, perhaps by t
 
 // OrderError is a failure that concerns one order, which a program can name when it tries again.
 type OrderError struct {
-	Order protocol.Order
+	Order protocol.OrderName
 	Err   error
 }
 
@@ -57,7 +57,7 @@ func (w *Wallet) outcome(ctx context.Context, signed *Signed) (*Status, error) {
 	if signed.ToBase {
 		status.Source = SourceBase
 		status.Height = job.Inclusion.Height
-		if w.terms.fromBase { // the operator could name a height that made it look final
+		if w.terms.fromBase() { // the operator could name a height that made it look final
 			status.Height = max(w.terms.Height, status.Height)
 		}
 		status.includedAt(job.Inclusion, &w.terms.Params)
@@ -65,9 +65,10 @@ func (w *Wallet) outcome(ctx context.Context, signed *Signed) (*Status, error) {
 		status.Source = SourceOperator
 		status.State = StateConfirmed
 		status.Position = job.Position
+		status.Guaranteed = &job.Guaranteed
 	}
 	// The queue takes a request once, and answers a copy with the entry that it made then.
-	if status.State == StateObserved && job.IsResent && (!w.terms.fromBase || status.Depth >= protocol.FinalityDepth) {
+	if status.State == StateObserved && job.IsResent && (!w.terms.fromBase() || status.Depth >= protocol.FinalityDepth) {
 		earlier, err := w.fate(ctx, signed.ID, signed, true)
 		if err != nil {
 			return nil, protocol.OutcomeUnknown.With("it entered the queue in block %d, and what became of it is not known: %v", status.QueueHeight, Cause(err))
@@ -98,32 +99,32 @@ func (w *Wallet) whyNot(job *send.Job) error {
 	var err error
 	switch wanted := job.Press.Terms; {
 	case job.Action == purchase.WrongLayer:
-		err = WrongLayer.With("this wallet has signed the order %v for a %v, and an order keeps to its layer. If that can never be charged, or this is another purchase, take a new order", job.Order, job.Kind)
+		err = WrongLayer.With("this wallet has signed the order %v for a %v, and an order keeps to its layer. If that can never be charged, or this is another purchase, take a new order", job.Name(), job.Kind)
 	case job.State == purchase.Forgotten:
-		err = protocol.NonceUsed.With("the order %v is closed, and was never paid: it is too old, or older than the account. This purchase needs another", job.Order)
+		err = protocol.NonceUsed.With("the order %v is closed, and was never paid: it is too old, or older than the account. This purchase needs another", job.Name())
 	case holder == nil && job.State == purchase.Closed:
-		err = errClosedUnexplained(job.Order)
+		err = errClosedUnexplained(job.Name())
 	case holder == nil, holder.Terms == wanted && job.Index(holder.ID) >= 0 && !job.IsTurnedDown():
 		return nil
 	case holder.Kind != wanted.Kind || holder.To != wanted.To:
-		err = protocol.NonceUsed.With("the order %v has gone to another purchase, %s, so this one needs another", job.Order, w.summary(holder.Terms, holder.ID))
+		err = protocol.NonceUsed.With("the order %v has gone to another purchase, %s, so this one needs another", job.Name(), w.summary(holder.Terms, holder.ID))
 	case holder.Returned:
-		err = protocol.NonceUsed.With("the order %v has gone to %s, but %s. Its payee was not paid, so this needs another order", job.Order, w.summary(holder.Terms, holder.ID), wentBack)
+		err = protocol.NonceUsed.With("the order %v has gone to %s, but %s. Its payee was not paid, so this needs another order", job.Name(), w.summary(holder.Terms, holder.ID), wentBack)
 	case holder.Kind == protocol.KindBurn && holder.To != job.Payer && w.Base == nil:
-		err = protocol.OutcomeUnknown.With("the order %v has gone to %s, and only a base node (--base) can show whom its claim paid", job.Order, w.summary(holder.Terms, holder.ID))
+		err = protocol.OutcomeUnknown.With("the order %v has gone to %s, and only a base node (--base) can show whom its claim paid", job.Name(), w.summary(holder.Terms, holder.ID))
 	case holder.Covered:
-		err = AlreadyPaid.With("the order %v is closed: the operator's float covered %s, and you were not charged", job.Order, w.summary(holder.Terms, holder.ID))
+		err = AlreadyPaid.With("the order %v is closed: the operator's float covered %s, and you were not charged", job.Name(), w.summary(holder.Terms, holder.ID))
 	default:
-		err = AlreadyPaid.With("the order %v has been taken by %s; see `kestrel status %v`", job.Order, w.summary(holder.Terms, holder.ID), holder.ID)
+		err = AlreadyPaid.With("the order %v has been taken by %s; see `kestrel status %v`", job.Name(), w.summary(holder.Terms, holder.ID), holder.ID)
 	}
-	return &OrderError{Order: job.Order, Err: err}
+	return &OrderError{Order: job.Name(), Err: err}
 }
 
 func (w *Wallet) summary(terms purchase.Terms, id protocol.Hash) string {
 	return fmt.Sprintf("%v %v to %s (%v)", terms.Kind, terms.Amount, w.Names()(terms.To), id)
 }
 
-func errClosedUnexplained(order protocol.Order) error {
+func errClosedUnexplained(order protocol.OrderName) error {
 	return protocol.OutcomeUnknown.With("the order %v is closed, and nobody who answered shows whether it was paid. "+
 		"Run this again with a follower and --order %[1]v, or ask its payee, before you pay with another", order)
 }
@@ -170,9 +171,9 @@ func (w *Wallet) errCheckEarlier(earlier []*send.Job) error {
 		if job.State.IsAccepted() {
 			fate = "had no verdict, and has gone through"
 		}
-		fmt.Fprintf(&text, "%s %s. If this is the same purchase, add --order %v. ", w.summary(job.Terms, job.ID(len(job.Tries)-1)), fate, job.Order)
+		fmt.Fprintf(&text, "%s %s. If this is the same purchase, add --order %v. ", w.summary(job.Terms, job.ID(len(job.Tries)-1)), fate, job.Name())
 	}
-	return &OrderError{Order: earlier[len(earlier)-1].Order, Err: CheckUnanswered.With("nothing was sent. %sIf it is another, add --new", &text)}
+	return &OrderError{Order: earlier[len(earlier)-1].Name(), Err: CheckUnanswered.With("nothing was sent. %sIf it is another, add --new", &text)}
 }
 
 // explain adds a remedy to a refusal that came as a bare code.
@@ -196,17 +197,17 @@ func explain(err error, r *Signed) error {
 		}
 		return code.With("the account has too little on %s; see `kestrel balance`", layer)
 	case protocol.NonceUsed:
-		return code.With("the order %v is closed", r.Nonce.Order())
+		return code.With("the order %v is closed", r.OrderName())
 	case protocol.Declined:
-		return code.With("this try has been declined before; sign the next with --order %v", r.Nonce.Order())
+		return code.With("this try has been declined before; sign the next with --order %v", r.OrderName())
 	case protocol.Overflow:
-		return code.With("the amount is beyond any that can exist, or the chain has not reached the order %v; --new takes another", r.Nonce.Order())
+		return code.With("the amount is beyond any that can exist, or the chain has not reached the order %v; --new takes another", r.OrderName())
 	case protocol.Expired:
 		return code.With("it was valid up to block %d", r.Expiry)
-	case protocol.TooOld:
-		return code.With("the operator has forgotten whether it declined this tap before, and so takes only a request that is signed anew")
+	case protocol.WrongKind:
+		return code.With("the operator takes no plain nonce, which an earlier release or --nonce has signed; `kestrel force` with --order %v pays it once", r.OrderName())
 	case protocol.TooEarly:
-		return code.With("it is valid up to block %d, and the operator takes it only in the last %d blocks of that, and once its clock is near the order's height. If a gateway gave a false height, --new takes another order", r.Expiry, protocol.MaxTapLifetime)
+		return code.With("the operator is behind the height of the order %v, and takes it once it has caught up", r.OrderName())
 	case protocol.QuotaExceeded:
 		return code.With("the account has made too many of this kind lately; try again in a minute")
 	case protocol.UnknownAccount:

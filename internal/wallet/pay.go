@@ -23,12 +23,11 @@ type Purchase struct {
 	All    bool // a burn takes the whole balance, and has no Amount
 	Force  bool // a payment or burn goes to the base chain's queue, not to the operator
 
-	Order  *protocol.Order  // it is this order, which is charged at most once. With none it is a new purchase
-	IsBill bool             // the Order is one that only the rollup pays
-	New    bool             // an earlier purchase with no verdict does not stop it
-	Nonce  *protocol.Nonce  // sign just this, whatever the wallet remembers
-	Expiry *protocol.Height // nil: about a day of 2 s blocks ahead
-	Sale   *protocol.Order  // the one that it refunds
+	Order  *protocol.OrderName // it is this order, which is charged at most once. With none it is a new purchase
+	New    bool                // an earlier purchase with no verdict does not stop it
+	Nonce  *protocol.Nonce     // sign just this, whatever the wallet remembers
+	Expiry *protocol.Height    // nil: about a day of 2 s blocks ahead
+	Sale   *protocol.Order     // the one that it refunds
 }
 
 func (p *Purchase) terms() purchase.Terms {
@@ -105,7 +104,7 @@ func (w *Wallet) Sender() *send.Sender {
 func (t *Terms) Sign(signer protocol.Signer, r *outbox.Record, sale *protocol.Order) []byte {
 	try := r.Newest()
 	request := protocol.Request{Kind: r.Kind, To: r.To, Amount: r.Amount, Nonce: r.Order.Try(try.Try), Expiry: try.Expiry}
-	request.Forced = try.Forced && t.hasForcedKinds
+	request.Forced = try.Forced && t.hasForcedKinds()
 	if sale != nil {
 		request.Refund = true
 		request.Sale = *sale
@@ -129,14 +128,6 @@ func (w *Wallet) check(ctx context.Context, payer protocol.Key, p *Purchase) (pr
 	terms, err := w.Terms(ctx)
 	if err != nil {
 		return 0, err
-	}
-	w.keepTerms()
-	if p.Force && !terms.fromBase && terms.HeardAt.IsZero() { // the operator has no say in what the queue takes
-		state, err := w.Base.State(ctx)
-		if err != nil {
-			return 0, Unanswered("the base chain", err)
-		}
-		terms.hasForcedKinds = state.Mandate.TakesForcedKinds()
 	}
 	if err := w.Allow(ctx, p.To); err != nil {
 		return 0, err
@@ -175,8 +166,11 @@ func (w *Wallet) prepare(ctx context.Context, signer protocol.Signer, p Purchase
 		return w.adoptBytes(record, fee), nil
 	}
 
-	order := p.Order
-	if order == nil {
+	var order *protocol.Order
+	if p.Order != nil {
+		order = &p.Order.Order
+		w.keepTerms(terms.Height)
+	} else {
 		if !p.New && !handOut {
 			err = w.checkEarlier(ctx, account, p.terms())
 		}
@@ -192,10 +186,10 @@ func (w *Wallet) prepare(ctx context.Context, signer protocol.Signer, p Purchase
 	signed.sender.Sign = func(r *outbox.Record) []byte { return terms.Sign(signer, r, p.Sale) }
 	isQueued := job.State == purchase.Included && job.Kind.OnRollup()
 	if isQueued && w.Base == nil && !handOut {
-		return nil, NoEndpoint.With("the order %v has been forced, so this needs the address of a base node (--base)", job.Order)
+		return nil, NoEndpoint.With("the order %v has been forced, so this needs the address of a base node (--base)", job.Name())
 	}
-	if p.Order != nil && !p.IsBill && !job.State.IsAccepted() {
-		if err := w.checkOtherLayer(ctx, account.Payer, &p); err != nil {
+	if p.Order != nil {
+		if err := checkLayer(*p.Order, protocol.NameOrder(*order, p.Kind, account.Payer, p.To), p.Kind, job.Record); err != nil {
 			return nil, &OrderError{Order: *p.Order, Err: err}
 		}
 	}
@@ -205,7 +199,7 @@ func (w *Wallet) prepare(ctx context.Context, signer protocol.Signer, p Purchase
 		defer cancel()
 		signed.sender.Refresh(looking, job)
 	}
-	if len(job.Tries) > 0 && (p.Expiry != nil && *p.Expiry != job.Newest().Expiry || job.Newest().Expiry > terms.Height+protocol.MaxTapLifetime) {
+	if len(job.Tries) > 0 && p.Expiry != nil && *p.Expiry != job.Newest().Expiry {
 		job.Press.Height = protocol.Never // so that the newest try will not do
 	}
 	return signed, nil
@@ -263,7 +257,7 @@ func (w *Wallet) Decode(ctx context.Context, encoded []byte, force bool) (*Signe
 		return nil, err
 	}
 	force = request.Forced || force && request.Kind.OnRollup()
-	if force && !request.Forced && terms.hasForcedKinds {
+	if force && !request.Forced && terms.hasForcedKinds() {
 		return nil, protocol.WrongKind.With("it was signed for the operator, and the queue takes only what is signed for the queue; its payer can run `kestrel force` with --order %v", request.Nonce.Order())
 	}
 	if err := w.needRoute(force || !request.Kind.OnRollup()); err != nil {

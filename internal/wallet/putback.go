@@ -63,7 +63,7 @@ func (r *resender) mend(ctx context.Context, setback *Status) (*Status, error) {
 		return setback, answer
 	default:
 		return setback, protocol.OutcomeUnknown.With("a reorg took %v back, and it could not be put back (%v). Whoever has its bytes can have it charged up to block %d, so pay again only with --order %v",
-			setback.ID, answer, r.signed.Expiry, r.signed.Nonce.Order())
+			setback.ID, answer, r.signed.Expiry, r.signed.OrderName())
 	}
 	return setback, nil
 }

@@ -81,13 +81,18 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 		return r.pay(ctx, order, sale.RefundExpiry())
 	}
 
+	// An office's refund can run until the batch clock has passed it, and a fallback does not move that.
+	final, err := r.Base.Header(ctx, tip.Settled.Height)
+	if err != nil {
+		return nil, nil, Unanswered("the base chain", err)
+	}
+	turn := amends.TurnAt(sale.Expiry, min(final.Inbox.BatchClock, tip.Settled.Clock))
 	earlier, doubt := r.findEarlier(ctx, sale, order, isLate)
-	turn := amends.TurnAt(sale.Expiry, tip.Settled.Clock)
 	isOwnOrder, _ := sale.Claims(order)
 	switch {
 	case earlier != nil && earlier.Proved:
 		status := &Status{ID: earlier.ID, Kind: earlier.Kind.String(), From: earlier.From, To: earlier.To, Amount: earlier.Amount, Position: &earlier.Position, Source: SourceBase, Height: tip.Height}
-		status.Order = new(earlier.Nonce.Order())
+		status.Order = &protocol.OrderName{Order: earlier.Nonce.Order()}
 		status.postedAt(earlier.Height)
 		return nil, status.advise(), nil
 	case earlier != nil && r.mayWait():
@@ -105,8 +110,8 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 	default:
 		return r.pay(ctx, order, turn.Expiry(tip.Height))
 	}
-	return nil, nil, &OrderError{Order: order, Err: RefundUnknown.With("nothing was sent, since %s. "+
-		"If your own books have no refund, and no office has made one, `kestrel pay %s %v %v --order %s` pays it back", doubt, r.Names()(r.Sale.To), r.Sale.From, r.Sale.Amount, order.Bill())}
+	return nil, nil, &OrderError{Order: protocol.OrderName{Order: order}, Err: RefundUnknown.With("nothing was sent, since %s. "+
+		"If your own books have no refund, and no office has made one, `kestrel pay %s %v %v --order %s` pays it back", doubt, r.Names()(r.Sale.To), r.Sale.From, r.Sale.Amount, order)}
 }
 
 // mayWait reports whether base nodes may yet show what was posted as this command began.
@@ -172,9 +177,9 @@ func (r *Refund) pay(ctx context.Context, order protocol.Order, expiry protocol.
 	if order == r.closed && r.mayWait() {
 		return nil, nil, ErrRefundPending
 	}
-	refund := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &order, IsBill: true, Expiry: &expiry}
-	if _, err := protocol.NewRefund(refund.To, refund.Amount, *r.Sale.Order, order.Try(0), expiry); err == nil && r.terms.hasRefunds {
-		refund.Sale = r.Sale.Order
+	refund := Purchase{Kind: protocol.KindPay, To: r.Sale.From, Amount: r.Sale.Amount, Order: &protocol.OrderName{Order: order}, Expiry: &expiry}
+	if _, err := protocol.NewRefund(refund.To, refund.Amount, r.Sale.Order.Order, order.Try(0), expiry); err == nil && r.terms.hasRefunds() {
+		refund.Sale = &r.Sale.Order.Order
 	}
 	signed, status, err := r.Pay(ctx, r.Signer, refund, func(protocol.Amount) {})
 	if _, isOfOrder := asOrderError(err); isOfOrder && !errors.Is(err, WrongLayer) && order != r.closed {

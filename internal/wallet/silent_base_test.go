@@ -78,7 +78,7 @@ func TestASilentBaseNodeLeavesAPaymentTimeForTheOperator(t *testing.T) {
 			silent := serveInMemory(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 			_, operator := kestrelv1.NewGatewayServiceHandler(promptOperator{params: testParams})
 			store := Store{Dir: t.TempDir()}
-			var repeated *protocol.Order
+			var repeated *protocol.OrderName
 			for _, order := range []string{"a first payment", "its repeat", "a payment that counts on"} {
 				w := &Wallet{
 					Store:    store,
@@ -95,7 +95,7 @@ func TestASilentBaseNodeLeavesAPaymentTimeForTheOperator(t *testing.T) {
 					t.Fatalf("of %v, signing %s left %v for the tap (%v)", timeout, order, left, err)
 				}
 				if repeated == nil {
-					repeated = new(signed.Nonce.Order())
+					repeated = new(signed.OrderName())
 				} else {
 					repeated = nil
 				}

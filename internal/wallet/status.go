@@ -85,15 +85,15 @@ var ErrUnjudged = protocol.OutcomeUnknown.With("the request was processed, but n
 
 // Status is what became of a request, and what happens next.
 type Status struct {
-	ID        protocol.Hash   `json:"id"`
-	Kind      string          `json:"kind,omitempty"`
-	From      protocol.Key    `json:"from,omitzero"`
-	To        protocol.Key    `json:"to,omitzero"`
-	Amount    protocol.Amount `json:"amount,omitempty"`    // 0 if it failed, and for an exit or a burn of everything until it is posted
-	Requested protocol.Amount `json:"requested,omitempty"` // the amount that was asked for, if it failed
-	Order     *protocol.Order `json:"order,omitempty"`
-	Try       int             `json:"try,omitempty"`
-	Fee       protocol.Amount `json:"fee,omitempty"` // known only to the command that sent it
+	ID        protocol.Hash       `json:"id"`
+	Kind      string              `json:"kind,omitempty"`
+	From      protocol.Key        `json:"from,omitzero"`
+	To        protocol.Key        `json:"to,omitzero"`
+	Amount    protocol.Amount     `json:"amount,omitempty"`    // 0 if it failed, and for an exit or a burn of everything until it is posted
+	Requested protocol.Amount     `json:"requested,omitempty"` // the amount that was asked for, if it failed
+	Order     *protocol.OrderName `json:"order,omitempty"`
+	Try       int                 `json:"try,omitempty"`
+	Fee       protocol.Amount     `json:"fee,omitempty"` // known only to the command that sent it
 
 	State       State           `json:"state"`
 	Tier        Tier            `json:"tier"`
@@ -119,18 +119,20 @@ type Status struct {
 	Poster      string             `json:"poster,omitempty"`
 	ClaimHeight protocol.Height    `json:"claim_height,omitempty"`
 	Returned    bool               `json:"returned,omitempty"` // as in [Payout]
+	// Guaranteed is set while a payment is confirmed. It is the operator's word that its float pays the payee, should the payer fail to.
+	Guaranteed *bool `json:"guaranteed,omitempty"`
 	// Covered says that the operator's float paid the payee, and that the payer was not charged.
 	Covered bool `json:"covered,omitempty"`
 
-	nonce         protocol.Nonce      // known if the Source is the base chain
-	expiry        protocol.Height     // so is this
-	operatorError error               // its denial or its silence, if it was asked whether it has confirmed the request
-	doubted       doubt               // why a RunFailure is not the request's Failure
-	burnIndex     *protocol.BurnIndex // where a follower says that its burn is
-	voided        bool                // the operator posted its refusal
-	unprovable    bool                // the base nodes have no record of its position
-	unchecked     bool                // no base node answered when it was to be verified
-	early         bool                // it is said to be final, and the base node has not reached its position
+	nonce      protocol.Nonce      // known if the Source is the base chain
+	expiry     protocol.Height     // so is this
+	isForced   bool                // and this
+	isDisowned bool                // the operator was asked, and has no record of it
+	burnIndex  *protocol.BurnIndex // where a follower says that its burn is
+	voided     bool                // the operator posted its refusal
+	unprovable bool                // the base nodes have no record of its position
+	unchecked  bool                // no base node answered when it was to be verified
+	early      bool                // it is said to be final, and the base node has not reached its position
 }
 
 func describe(id protocol.Hash, r *protocol.Request) *Status {
@@ -147,8 +149,9 @@ func (s *Status) restate(r *protocol.Request) {
 	s.Amount = r.Amount
 	s.nonce = r.Nonce
 	s.expiry = r.Expiry
+	s.isForced = r.Forced
 	if r.Kind != protocol.KindExit {
-		s.Order = new(r.Nonce.Order())
+		s.Order = new(r.OrderName())
 		s.Try = r.Nonce.Try()
 	}
 }
@@ -158,8 +161,11 @@ func (s *Status) isSetback() bool {
 	return s.Failure != "" || s.RunFailure != "" || s.State == StateReverted && s.Reverts != StateClaimed
 }
 
-// endsTry reports whether a base node shows a failure that finds a try's order unpaid, and leaves the try used. No run of it ever succeeds.
+// endsTry reports whether a base node shows a failure after which no run of the request ever succeeds, and before which none had.
 func (s *Status) endsTry() bool {
+	if s.Source == SourceBase && s.isForced { // only the queue runs it, and that takes it once
+		return s.Failure != ""
+	}
 	usesTry := s.Failure == protocol.Declined || s.Failure == protocol.InsufficientFunds || s.Failure == protocol.BelowFee
 	return s.Source == SourceBase && s.nonce.IsTry() && (usesTry || s.Failure == protocol.UnknownPayee && (s.QueueHeight != 0 || s.voided))
 }
@@ -169,25 +175,14 @@ func (s *Status) isTaken() bool {
 	return (s.Tier != TierNone || s.rank() == rankSuccess) && !s.isSetback() && !s.Unjudged
 }
 
-// doubt is why a failed run may not be the fate of its request.
-type doubt string
-
-const (
-	doubtNonce    doubt = "its nonce is used, perhaps by the same bytes at a gate; see `kestrel history` or `kestrel balance` before you pay again"
-	doubtBase     doubt = "no base node has said whether the same bytes have used its nonce since"
-	doubtOperator doubt = "the operator has not said whether it has taken the same bytes since"
-	doubtUnasked  doubt = "only the operator knows whether a gate has taken the same bytes since; ask with --gateway, and pay again only with the same --order"
-)
-
 // stillValid is what is not known of a failed request whose nonce a base node shows to be unused.
 const stillValid = "the same bytes stay valid until they expire, and a gate may have taken them since the block that base nodes have executed; pay again only with the same --order"
 
 // doubt takes back the word that a request had no effect.
-func (s *Status) doubt(why doubt) {
+func (s *Status) doubt() {
 	s.RunFailure = s.Failure
 	s.Failure = ""
 	s.Unjudged = true
-	s.doubted = why
 }
 
 // timeOf reads a follower's word for a block's time. It is zero unless that can be written as a date.
@@ -226,7 +221,7 @@ func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 	s.From, _ = rpc.ParseKey(r.From)
 	s.To, _ = rpc.ParseKey(r.To)
 	if order, err := protocol.ParseOrder(r.Order); err == nil {
-		s.Order = &order
+		s.Order = &protocol.OrderName{Order: order, BaseMoney: s.is(protocol.KindDeposit) && s.From != s.To}
 		s.Try = int(r.Try % protocol.Tries)
 	}
 	s.Source = SourceFollower
@@ -286,6 +281,9 @@ func (s *Status) advise() *Status {
 	const full = protocol.FinalityDepth
 	s.Tier = TierNone
 	s.Depth = min(s.Depth, full)
+	if s.burns() {
+		s.Guaranteed = nil
+	}
 	if s.Failure != "" || s.RunFailure != "" {
 		s.Requested = cmp.Or(s.Amount, s.Requested)
 		s.Amount = 0
@@ -330,23 +328,20 @@ func (s *Status) advise() *Status {
 		if s.Reverts == StatePosted {
 			s.Next = "a reorg took its batch; what was confirmed or queued is posted again, so ask again before you send another"
 		}
-		if s.awaitsRepost() && isDenial(s.operatorError) {
+		if s.awaitsRepost() && s.isDisowned {
 			s.Next = "a reorg took its batch, and the operator has no record of it; send the same bytes again, and no others"
 		}
 		if s.Reverts == StateClaimed {
 			s.Next = "a reorg took its claim; unless that is mined again, claim it again"
 		}
 	case StateDropped:
-		s.Next = "it has had no effect; try again with the same --order"
-		if s.Provisional {
-			s.Next = "wait: a reorg could still bring it back"
-		}
+		s.Next = "wait: a reorg could still bring it back"
 	}
 	if s.Provisional && s.State != StateDropped {
 		s.Next = stillValid
 	}
 	if s.RunFailure != "" {
-		s.Next = fmt.Sprintf("one run of it failed with %s, but %s", s.RunFailure, s.doubted)
+		s.Next = fmt.Sprintf("one run of it failed with %s, and another may not have; see `kestrel history`, and pay again only with the same --order", s.RunFailure)
 	}
 	return s
 }
@@ -389,8 +384,6 @@ func (s *Status) Reached(tier Tier) bool {
 // Err returns the request's failure, if it has one or might.
 func (s *Status) Err() error {
 	switch {
-	case s.State == StateDropped:
-		return s.Failure.With("%v was confirmed, then dropped: it failed when it had to be run again", s.ID)
 	case s.Failure != "" && s.Source == SourceFollower:
 		return protocol.OutcomeUnknown.With("a follower says that one run of %v failed with %s; ask a base node (--base)", s.ID, s.Failure)
 	case s.Failure != "" && s.Provisional:

@@ -19,14 +19,23 @@ import (
 
 // Terms are what a wallet must know of a chain in order to sign.
 type Terms struct {
-	client.SigningTerms
+	Params protocol.Params
+	Height protocol.Height
 	// HeardAt is zero unless no node answered. Then it is when one last did, and Height is a guess.
 	HeardAt     time.Time
 	HeardHeight protocol.Height // what was heard then
 
-	fromBase       bool // or else they are the operator's word, or remembered
-	hasForcedKinds bool // the queue takes only requests that are signed for it
-	hasRefunds     bool // batches take refunds that name their sales
+	state *client.ChainState // nil if they are the operator's word, or remembered
+}
+
+func (t *Terms) fromBase() bool { return t.state != nil }
+
+// Until a chain's administrator takes it to version 5, its queue takes a tap's own kind, and no refund names its sale.
+
+func (t *Terms) hasForcedKinds() bool { return t.state == nil || t.state.Mandate.TakesForcedKinds() }
+
+func (t *Terms) hasRefunds() bool {
+	return t.state != nil && t.state.Tip.Inbox.BatchClock >= t.state.FinalMandate.Version5From
 }
 
 // BlockTime returns the time between blocks, or the usual one until Terms has been called.
@@ -50,19 +59,23 @@ func (w *Wallet) Terms(ctx context.Context) (*Terms, error) {
 	if w.Chain != (protocol.Hash{}) && chain != w.Chain {
 		return nil, protocol.WrongChain.With("the cluster file is of chain %v, and the nodes at its addresses are of %v", w.Chain, chain)
 	}
-	proved := terms.Orders
-	if !terms.fromBase { // the operator would gain by plain nonces, whose declines it can take back
-		last := readHeard(w.Store.heardPath(chain.String()))
-		proved = last != nil && last.OrdersProved
-		terms.Orders = terms.Orders || proved
-		terms.hasForcedKinds = last != nil && last.ForcedKinds
-	}
 	w.terms = &terms
-	w.heard = &heardTerms{
-		Params: terms.Params.Append(nil), Height: terms.Height, At: time.Now(),
-		Orders: terms.Orders, OrdersProved: proved, ForcedKinds: terms.hasForcedKinds, Addresses: w.Addresses,
-	}
 	return w.terms, nil
+}
+
+// tapHeight returns the height at which to draw an order for the operator, and remembers it for a ticket with no network.
+func (w *Wallet) tapHeight(ctx context.Context) protocol.Height {
+	terms := w.terms
+	height := terms.Height
+	if terms.fromBase() && w.Gate != nil && !purchase.IsPosting(&terms.state.Tip) {
+		ctx, cancel := context.WithTimeout(client.WithHedging(ctx), min(secondOpinionTime, shareOfTime(ctx, 4)))
+		defer cancel()
+		if said, err := w.Gate.SigningTerms(ctx); err == nil {
+			height = purchase.TapHeight(&terms.state.Tip, said.Height)
+		}
+	}
+	w.keepTerms(height)
+	return height
 }
 
 // askTerms gives the base chain a head start, and goes on asking it while it asks the operator.
@@ -82,8 +95,7 @@ func (w *Wallet) askTerms(ctx context.Context) (Terms, error) {
 		asked++
 		go func() {
 			state, err := base.State(client.WithHedging(ctx))
-			terms := client.SigningTerms{Params: state.Params, Height: state.Tip.Height, Orders: state.FinalMandate.OrdersFrom != protocol.Never}
-			answers <- answer{terms: Terms{SigningTerms: terms, fromBase: true, hasForcedKinds: state.Mandate.TakesForcedKinds(), hasRefunds: state.Tip.Inbox.BatchClock >= state.FinalMandate.Version5From}, err: err}
+			answers <- answer{terms: Terms{Params: state.Params, Height: state.Tip.Height, state: &state}, err: err}
 			if err != nil {
 				endHeadStart()
 			}
@@ -96,7 +108,7 @@ func (w *Wallet) askTerms(ctx context.Context) (Terms, error) {
 		go func() {
 			<-headStart.Done()
 			terms, err := gate.SigningTerms(client.WithHedging(ctx))
-			answers <- answer{terms: Terms{SigningTerms: terms}, err: err}
+			answers <- answer{terms: Terms{Params: terms.Params, Height: terms.Height}, err: err}
 		}()
 	}
 	last := answer{err: NoEndpoint.With("this needs the address of a base node (--base) or of a gateway (--gateway)")}
@@ -119,20 +131,17 @@ func (w *Wallet) TermsOrGuess(ctx context.Context) (*Terms, error) {
 		return nil, fmt.Errorf("%w. A wallet signs without a node only once it has signed with one, or shown a balance", err)
 	}
 	height := purchase.GuessHeight(last.Height, time.Since(last.At), last.params.BlockTime)
-	w.terms = &Terms{SigningTerms: client.SigningTerms{Params: last.params, Height: height, Orders: last.Orders}, HeardAt: last.At, HeardHeight: last.Height, hasForcedKinds: last.ForcedKinds}
+	w.terms = &Terms{Params: last.params, Height: height, HeardAt: last.At, HeardHeight: last.Height}
 	return w.terms, nil
 }
 
 // heardTerms is the file with the last answer about one chain. Each replaces the one before, even by a
 // lower height, so that a gateway's lie lasts only until the next answer.
 type heardTerms struct {
-	Params       []byte          `json:"params"`
-	Height       protocol.Height `json:"height"`
-	At           time.Time       `json:"at"`
-	Orders       bool            `json:"orders,omitempty"`
-	OrdersProved bool            `json:"orders_proved,omitempty"` // by a base node
-	ForcedKinds  bool            `json:"forced_kinds,omitempty"`  // likewise
-	Addresses    []string        `json:"addresses"`
+	Params    []byte          `json:"params"`
+	Height    protocol.Height `json:"height"`
+	At        time.Time       `json:"at"`
+	Addresses []string        `json:"addresses"`
 
 	params protocol.Params
 }
@@ -140,12 +149,11 @@ type heardTerms struct {
 func (s *Store) heardPath(chain string) string { return filepath.Join(s.Dir, "chains", chain+".json") }
 
 // keepTerms stores the terms that a node has just given. A failure costs only a later ticket with no network.
-func (w *Wallet) keepTerms() {
-	heard := w.heard
-	if heard == nil {
+func (w *Wallet) keepTerms(height protocol.Height) {
+	if !w.terms.HeardAt.IsZero() {
 		return
 	}
-	w.heard = nil
+	heard := heardTerms{Params: w.terms.Params.Append(nil), Height: height, At: time.Now(), Addresses: w.Addresses}
 	path := w.Store.heardPath(w.terms.Params.Chain().String())
 	_ = disk.WhileLocked(filepath.Dir(path), func() error {
 		return disk.WriteFile(path, func(out io.Writer) error { return json.NewEncoder(out).Encode(heard) })

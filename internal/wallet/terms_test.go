@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// liar is an operator that reports whatever nonce and height it likes, and says that orders are off.
+// liar is an operator that reports whatever nonce and height it likes.
 type liar struct {
 	promptOperator
 	lie uint64
@@ -36,37 +36,22 @@ func walletOfLiar(t *testing.T, dir string, lie uint64) *Wallet {
 	return w
 }
 
-// An operator that could choose a rider's nonces would use up the last ones, and let
-// the window slide past the rest. She could never force a payment after that.
-func TestTheOperatorCannotSpendTheNoncesThatAForcedPaymentNeeds(t *testing.T) {
+// An operator that could choose a rider's nonces would use up the last ones, and she could never force a payment after that.
+// An order from a false height never runs, so it is enough that she does not count on from one.
+func TestTheOperatorCannotSpendTheOrdersThatAForcedPaymentNeeds(t *testing.T) {
 	dir := t.TempDir()
-	var window protocol.Nonces
-	for _, lie := range []protocol.Nonce{protocol.MaxNonce - 2, protocol.MaxNonce, protocol.MaxNonce + 1, 1000} {
-		signed, err := walletOfLiar(t, dir, uint64(lie)).SignOnly(t.Context(), devkeys.Numbered(0), aFare)
+	for _, lie := range []uint64{uint64(protocol.MaxNonce), 1 << 29, 2000} {
+		_, err := walletOfLiar(t, dir, lie).SignOnly(t.Context(), devkeys.Numbered(0), aFare)
 		wantCode(t, err, "")
-		var fresh bool
-		if window, fresh = window.Narrow(0).Spend(signed.Nonce); !fresh || window.Next > protocol.MaxNonce/4*3 {
-			t.Fatalf("told %d, the wallet signed with nonce %d", lie, signed.Nonce)
+		signed, err := walletOfLiar(t, dir, 1000).SignOnly(t.Context(), devkeys.Numbered(0), aFare)
+		wantCode(t, err, "")
+		if height := signed.Nonce.Order().Height(); height > 1000+gatewayLag {
+			t.Fatalf("once told %d, the wallet signs at height %d", lie, height)
 		}
 	}
 }
 
 var aFare = Purchase{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
-
-func TestAGatewayCannotTurnOffOrdersThatABaseNodeHasShown(t *testing.T) {
-	for _, proved := range []bool{true, false} {
-		w := walletOfLiar(t, t.TempDir(), 1000)
-		_, err := w.Terms(t.Context())
-		wantCode(t, err, "")
-		w.heard.Orders = true
-		w.heard.OrdersProved = proved
-		w.keepTerms()
-		order, err := walletOfLiar(t, w.Store.Dir, 1000).NewOrder(t.Context())
-		if err != nil || order.IsPlain() == proved {
-			t.Errorf("proved is %v, and the order is %d (%v)", proved, order, err)
-		}
-	}
-}
 
 func TestWithNoNodeAWalletGoesByTheLastAnswerOfTheSameChain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -18,10 +18,7 @@ import (
 // the best answer. It says protocol.NotFound only if all answered.
 func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) {
 	status, err := w.fate(ctx, id, nil, false)
-	if err == nil && status.awaitsRepost() && errors.Is(status.operatorError, client.ErrRecordsLost) {
-		err = client.ErrRecordsLost
-	}
-	if errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) {
+	if errors.Is(err, protocol.NotFound) {
 		return nil, cmp.Or(w.doubtDenial(ctx, id), err)
 	}
 	if err != nil {
@@ -59,11 +56,11 @@ func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, t
 	for _, follower := range w.followers() {
 		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askFollower(ctx, follower, id, known) })
 	}
-	var operatorError error
+	var isDisowned bool
 	if w.Gate != nil && (known == nil || known.Kind.OnRollup()) { // anyone can take a forced request to a gate
 		questions = append(questions, func(ctx context.Context) (*Status, error) {
 			report, err := w.askOperator(ctx, id, known)
-			operatorError = err
+			isDisowned = isDenial(err)
 			return report, err
 		})
 	}
@@ -79,9 +76,9 @@ func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, t
 	})
 	if len(reports) > 0 {
 		chosen := best(reports)
-		chosen.operatorError = operatorError
+		chosen.isDisowned = isDisowned
 		if own := w.ownRequest(id, known); own != nil && own.Kind != protocol.KindExit { // a follower shows no plain order
-			chosen.Order = new(own.Nonce.Order())
+			chosen.Order = new(own.OrderName())
 			chosen.Try = own.Nonce.Try()
 		}
 		return chosen.advise(), nil
@@ -92,8 +89,6 @@ func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, t
 		return nil, errNotOnBase
 	case silent >= 0:
 		return nil, failures[silent]
-	case slices.Contains(failures, client.ErrRecordsLost):
-		return nil, client.ErrRecordsLost
 	case slices.Contains(failures, errContradicted):
 		return nil, protocol.NotFound.With("a follower says that it knows %v, but the base chain contradicts it; nobody else knows of it", id)
 	case w.Base == nil && w.Follower == nil:
@@ -190,7 +185,7 @@ func best(reports []*Status) *Status {
 
 // silence restates a party's failure to answer. Not even its refusal is the last word.
 func silence(party string, err error) error {
-	if errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) {
+	if errors.Is(err, protocol.NotFound) {
 		return err
 	}
 	if errors.Is(err, protocol.Pruned) { // asking again will not help
@@ -343,6 +338,7 @@ func (w *Wallet) askOperator(ctx context.Context, id protocol.Hash, known *Signe
 	}
 	status.State = StateConfirmed
 	status.Position = new(response.Position)
+	status.Guaranteed = &response.Guaranteed
 	_ = w.verify(ctx, status) // a rebase can move a request, so the wrong position leaves it confirmed
 	return status, nil
 }
@@ -359,8 +355,8 @@ func (w *Wallet) CanAwait(tier Tier) error {
 // settle the matter, it does not end in a follower's word of a failure, or in doubt.
 func (w *Wallet) isAnswer(status *Status, tier Tier) bool {
 	switch {
-	case status.State == StateDropped:
-		return !status.Provisional
+	case status.State == StateDropped: // once no reorg can undo that, it is a failure with a receipt
+		return false
 	case status.Unjudged && tier != TierConfirmed:
 		return status.Tier == TierFinal
 	case status.Failure != "" && status.Source == SourceFollower && w.Base != nil:
@@ -381,7 +377,7 @@ type lastWord struct {
 
 func (w *Wallet) lastWordAt(status *Status) lastWord {
 	word := lastWord{time: time.Now()}
-	if w.terms != nil && w.terms.fromBase {
+	if w.terms != nil && w.terms.fromBase() {
 		word.height = w.terms.Height
 	}
 	if status.Source == SourceBase {
@@ -409,11 +405,11 @@ func (w *Wallet) isOverdue(ctx context.Context, since lastWord) (protocol.Height
 	return blocks, err == nil && tip.Height >= since.height+blocks
 }
 
-// patientPolls is how often a wait asks again, if only somebody's silence leaves a request unjudged, or may have made it overdue.
+// patientPolls is how often a wait asks again, if only somebody's silence may have made a request overdue.
 const patientPolls = 2
 
-// Await reports a request's status until it reaches a tier, or is dropped for
-// good. Given the signed request, it puts back one that a reorg takes off the
+// Await reports a request's status until it reaches a tier.
+// Given the signed request, it puts back one that a reorg takes off the
 // base chain. Without it, it gives up on one that stays reverted. It also gives up on
 // one that the base chain never bears out. The last status seen comes with any error.
 func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
@@ -423,16 +419,12 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 }
 
 func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
-	patience := patientPolls
 	overduePolls := 0
 	heard := w.lastWordAt(last)
 	resender := resender{Wallet: w, signed: signed}
 	for unreverted := time.Now(); ; {
 		if w.isAnswer(last, tier) {
-			if patience == 0 || last.doubted != doubtBase && last.doubted != doubtOperator {
-				return last, last.Err()
-			}
-			patience--
+			return last, last.Err()
 		}
 		if last.State == StateUnverified && last.unprovable {
 			return last, protocol.OutcomeUnknown.With("a follower says that %v is final, but no base node has a record to check that against", last.ID)
@@ -454,8 +446,7 @@ func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier T
 		}
 		onlyByBase := last.is(protocol.KindTransfer) || last.is(protocol.KindDeposit) && last.Source == SourceBase
 		status, err := w.fate(ctx, last.ID, signed, onlyByBase || signed != nil && signed.ToBase)
-		unknown := errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost)
-		if unknown && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
+		if errors.Is(err, protocol.NotFound) && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
 			gone := *last
 			gone.State = StateReverted
 			gone.Reverts = ""

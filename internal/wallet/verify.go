@@ -176,5 +176,5 @@ func (w *Wallet) adopt(ctx context.Context, report *Status, receipt *client.Rece
 
 // isDenial reports whether a party knows nothing of a request, or has lied about it.
 func isDenial(err error) bool {
-	return errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) || errors.Is(err, errContradicted)
+	return errors.Is(err, protocol.NotFound) || errors.Is(err, errContradicted)
 }

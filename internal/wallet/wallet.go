@@ -36,7 +36,7 @@ const (
 	AlreadyPaid protocol.Code = "already_paid"
 	// RefundUnknown says that nothing was sent, because the base chain cannot rule out an earlier refund, and nobody shows one.
 	RefundUnknown protocol.Code = "refund_unknown"
-	// WrongLayer says that the wallet has signed an order on the other layer, which could charge it as well.
+	// WrongLayer says that an order belongs to the other layer, which could charge it as well.
 	WrongLayer protocol.Code = "wrong_layer"
 )
 
@@ -54,7 +54,6 @@ type Wallet struct {
 	Addresses []string
 
 	terms  *Terms
-	heard  *heardTerms // the terms, until they are stored
 	outbox *outbox.Outbox
 }
 

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -80,7 +79,7 @@ func TestPassphrase(t *testing.T) {
 func TestWellKnownKeysNeedADevelopmentChain(t *testing.T) {
 	alice, _ := devkeys.Named("alice")
 	for development, want := range map[bool]protocol.Code{true: "", false: DevelopmentKey} {
-		w := Wallet{Store: Store{Dir: t.TempDir()}, terms: &Terms{SigningTerms: client.SigningTerms{Params: protocol.Params{Development: development}}}}
+		w := Wallet{Store: Store{Dir: t.TempDir()}, terms: &Terms{Params: protocol.Params{Development: development}}}
 		_, err := w.Signer(t.Context(), "alice")
 		wantCode(t, err, want)
 		_, err = w.Address(t.Context(), "alice")

@@ -127,7 +127,7 @@ func (t *tapCourt) judgeDevices() {
 			t.check(p, group.order != 0 || !told[out.ID], "two devices were told of one payment", "%v", text)
 			told[out.ID] = true
 			if effect != nil {
-				right := protocol.Nonce(out.Order) == purchaseOf(&effect.request).order && (group.order == 0 || out.Order == command.Order)
+				right := protocol.Nonce(out.Order.Order) == purchaseOf(&effect.request).order && (group.order == 0 || out.Order.Order == command.Order)
 				t.check(receiptShowsOrder, right, "kestrel pay names another order", "%v", text)
 			}
 		}

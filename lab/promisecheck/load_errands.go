@@ -102,7 +102,7 @@ func (w *world) payBillTwice(random *rand.Rand, clerk *person) {
 	for i, again := range [][]string{{"transfer"}, pick(random, [][]string{{"force", "pay"}, {"pay"}})} {
 		due := Due{pick(random, w.vendors).Key(), protocol.Amount(4_00 + i)}
 		errand := w.newErrand("bill", clerk, due)
-		terms := []string{key, due.To.String(), due.Amount.String(), "--order", w.drawOrder(random, w.tip()).Bill(), "--timeout", "10s"}
+		terms := []string{key, due.To.String(), due.Amount.String(), "--order", w.drawOrder(random, w.tip()).String(), "--timeout", "10s"}
 		w.runErrand(errand, 0, time.Minute, append([]string{"pay"}, terms...)...)
 		w.awaitBlocks(w.loading, pick(random, []int{0, random.IntN(100), random.IntN(700)}))
 		w.runErrand(errand, random.IntN(2), time.Minute, append(again, terms...)...)

@@ -35,7 +35,7 @@ func (w *world) nonceFor(r *rider, kind protocol.Kind) protocol.Nonce {
 	case 2: // and one whose clock is fast, high
 		height += w.blocksUpTo(pick(w, w.params.Depths.Finality, protocol.OrderLead))
 	}
-	drawing := wallets.Drawing{OrdersOn: true, Last: r.runs[kind.OnRollup()], Height: height, Opening: w.openingOf(r), Random: w.random.Uint32()}
+	drawing := wallets.Drawing{Last: r.runs[kind.OnRollup()], Height: height, Opening: w.openingOf(r), Random: w.random.Uint32()}
 	nonce := wallets.Draw(drawing).Try(0)
 	r.runs[kind.OnRollup()] = new(nonce.Order())
 	return nonce

@@ -89,19 +89,19 @@ func (d *Device) leaves(encoded []byte) (arrives, isAnswered bool) {
 	return arrives, arrives && d.sendings != d.faults.LoseAnswer
 }
 
-// Send is that of [client.Gate].
-func (d *Device) Send(request []byte, _ time.Time, done func(protocol.Position, error)) {
-	arrives, isAnswered := d.leaves(request)
+// Present is that of [client.Gate].
+func (d *Device) Present(p client.Presentation, _ time.Time, done func(client.Confirmation, error)) {
+	arrives, isAnswered := d.leaves(p.Request)
 	defer d.enter()()
 	var position protocol.Position
 	var err error = protocol.OutcomeUnknown
 	if arrives && d.Operator != Dead {
-		position, err = d.judge(request)
+		position, err = d.judge(p.Request)
 	}
 	if !isAnswered {
 		err = protocol.OutcomeUnknown
 	}
-	done(position, err)
+	done(client.Confirmation{Position: position}, err)
 }
 
 // Account is that of [client.Gate].

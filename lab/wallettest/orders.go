@@ -30,10 +30,8 @@ func (d *Device) readWindow(question client.OrderQuestion) client.OrderAnswer {
 		return client.OrderAnswer{Closed: true}
 	}
 	settled := d.chain.Tip().Settled
-	answer := client.OrderAnswer{State: client.OrderOpen, Proved: true, Height: d.chain.Rules.Fixed().Height, Next: next, Clock: settled.Clock, BatchClock: settled.Clock}
-	if d.Version5 {
-		answer.BatchClock = d.chain.Block(settled.Height).Header.Inbox.BatchClock
-	}
+	answer := client.OrderAnswer{State: client.OrderOpen, Proved: true, Height: d.chain.Rules.Fixed().Height, Next: next, Clock: settled.Clock}
+	answer.BatchClock = d.chain.Block(settled.Height).Header.Inbox.BatchClock
 	return answer
 }
 

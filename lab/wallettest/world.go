@@ -42,7 +42,6 @@ type Run struct {
 type World struct {
 	Params   protocol.Params
 	ID       protocol.Hash
-	Version5 bool
 	Operator Conduct
 
 	t         testing.TB
@@ -70,8 +69,8 @@ type view struct {
 }
 
 // New starts a chain on which an account keeps as few gaps as the rules allow.
-func New(t testing.TB, version5 bool) *World {
-	w := &World{t: t, Version5: version5, Operator: Honest, sequencer: protocol.NewSigner([32]byte{1}), everHeld: map[protocol.Hash]bool{}, fixedTxs: map[protocol.Hash]chain.Inclusion{}}
+func New(t testing.TB) *World {
+	w := &World{t: t, Operator: Honest, sequencer: protocol.NewSigner([32]byte{1}), everHeld: map[protocol.Hash]bool{}, fixedTxs: map[protocol.Hash]chain.Inclusion{}}
 	genesis := devkeys.Genesis(Start, Start)
 	genesis.Owner = protocol.NewSigner([32]byte{2}).Key()
 	params := &genesis.Params
@@ -81,9 +80,7 @@ func New(t testing.TB, version5 bool) *World {
 	params.Space = protocol.DefaultSpace
 	params.Depths = protocol.StandardDepths
 	params.Fees.GapBond = 100 * Start
-	if version5 {
-		genesis.StartOnVersion5(Start)
-	}
+	genesis.StartOnVersion5(Start)
 	genesis.Seal()
 	indexed, err := account.IndexGenesis(genesis)
 	w.must(err)
@@ -254,15 +251,13 @@ func (w *World) judge(encoded []byte) (protocol.Position, error) {
 		w.held = append(w.held, tap{id: id, op: op})
 		return 0, protocol.InsufficientFunds
 	case receipt.Failure == "":
-		if state.OnVersion5() && request.Kind == protocol.KindPay {
+		if request.Kind == protocol.KindPay {
 			op.Mode = protocol.Covered
 		}
 		w.held = append(w.held, tap{id: id, op: op, position: new(state.Position())})
 		return state.Position(), nil
 	case receipt.UsedTry:
-		if state.OnVersion5() {
-			op.Void(receipt.Failure, request.To)
-		}
+		op.Void(receipt.Failure, request.To)
 		w.held = append(w.held, tap{id: id, op: op})
 	}
 	return 0, receipt.Failure

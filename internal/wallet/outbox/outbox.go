@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"hash/maphash"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -43,7 +44,11 @@ type Record struct {
 	Fee      protocol.Amount    `json:"fee,omitempty"`      // what a transfer or deposit cost, if the wallet knows
 	Row      bool               `json:"row,omitempty"`      // it is a payout's, and so is found only by its order
 	Sender   string             `json:"sender,omitempty"`   // the command that waits for its answer, while it is sending
+
+	storedAs uint64 // a hash of the bytes that it was last read from or written as
 }
+
+var hashSeed = maphash.MakeSeed()
 
 // NewRecord returns that of an order for which nothing has been signed.
 func NewRecord(account Account, order protocol.Order, terms purchase.Terms) *Record {
@@ -63,6 +68,9 @@ func (r *Record) add(request *protocol.Request, forced bool, state purchase.Stat
 	r.Tries = append(r.Tries, purchase.Try{Try: request.Nonce.Try(), Forced: forced, Expiry: request.Expiry})
 	r.Requests = append(r.Requests, request.Encode(r.Chain))
 }
+
+// Name returns its order as the rider is to repeat it.
+func (r *Record) Name() protocol.OrderName { return protocol.NameOrder(r.Order, r.Kind, r.Payer, r.To) }
 
 // ID returns that of a try.
 func (r *Record) ID(sent int) protocol.Hash {
@@ -180,16 +188,20 @@ func (o *Outbox) create() error {
 	return errors.Join(os.Rename(draft, o.path()), disk.SyncDir(o.Dir))
 }
 
+// A change that outgrows its mapping copies all that it has written, at each doubling. The file grows only as it is filled.
+const mappedAtOnce, growthStep = 256 << 20, 64 << 10
+
 func (o *Outbox) open(writes bool, work func(*Tx)) error {
 	isCopy := writes && !o.isStamped()
 	// Nobody else has the file now, unless an earlier call found it damaged as it opened.
-	db, err := bbolt.Open(o.path(), 0o600, &bbolt.Options{ReadOnly: !writes, Timeout: time.Second})
+	db, err := bbolt.Open(o.path(), 0o600, &bbolt.Options{ReadOnly: !writes, Timeout: time.Second, InitialMmapSize: mappedAtOnce})
 	if _, isOfDisk := errors.AsType[*fs.PathError](err); isOfDisk {
 		return err // as it is: it names the file
 	} else if err != nil {
 		return fmt.Errorf("%w (%v)", errDamaged, err)
 	}
 	defer db.Close()
+	db.AllocSize = growthStep
 	run := func(bolt *bbolt.Tx) error {
 		tx := &Tx{outbox: o, bolt: bolt}
 		if isCopy {
@@ -211,20 +223,18 @@ func (o *Outbox) open(writes bool, work func(*Tx)) error {
 func (tx *Tx) fail(err error) { tx.err = cmp.Or(tx.err, err) }
 
 // Get returns what the outbox has of a record's order, or else that record.
-func (tx *Tx) Get(wanted *Record) *Record { return cmp.Or(tx.get(wanted.key()), wanted) }
+func (tx *Tx) Get(wanted *Record) *Record { return cmp.Or(tx.get(wanted.key(), wanted), wanted) }
 
-func (tx *Tx) get(key []byte) *Record {
+// get copies the record that the caller knows, if no other command has changed it since. Decoding is a third of what a payout costs.
+func (tx *Tx) get(key []byte, known *Record) *Record {
 	value := tx.bolt.Bucket(records).Get(key)
 	if value == nil {
 		return nil
 	}
-	var r Record
-	order := key[copy(r.Chain[:], key):]
-	order = order[copy(r.Payer[:], order):]
-	r.Order = protocol.Order(binary.BigEndian.Uint64(order))
-	text := value[:len(value)-crc32.Size]
-	sum := value[len(text):] // bbolt checks only its own first pages
-	if crc32.ChecksumIEEE(text) != binary.BigEndian.Uint32(sum) || json.Unmarshal(text, &r) != nil {
+	r := Record{storedAs: maphash.Bytes(hashSeed, value)}
+	if known != nil && known.storedAs == r.storedAs {
+		r = *known
+	} else if !r.decode(key, value) {
 		tx.fail(errDamaged)
 		return nil
 	}
@@ -234,10 +244,20 @@ func (tx *Tx) get(key []byte) *Record {
 	return &r
 }
 
+// decode reports whether a stored value is whole.
+func (r *Record) decode(key, value []byte) bool {
+	order := key[copy(r.Chain[:], key):]
+	order = order[copy(r.Payer[:], order):]
+	r.Order = protocol.Order(binary.BigEndian.Uint64(order))
+	text := value[:len(value)-crc32.Size]
+	sum := value[len(text):] // bbolt checks only its own first pages
+	return crc32.ChecksumIEEE(text) == binary.BigEndian.Uint32(sum) && json.Unmarshal(text, r) == nil
+}
+
 // Find returns the record that has a request, or nil. It knows of no payout's rows.
 func (tx *Tx) Find(id protocol.Hash) *Record {
 	if key := tx.bolt.Bucket(ids).Get(id[:]); key != nil {
-		return tx.get(key)
+		return tx.get(key, nil)
 	}
 	return nil
 }
@@ -246,7 +266,7 @@ func (tx *Tx) Find(id protocol.Hash) *Record {
 func (tx *Tx) InDoubt(account Account) (found []*Record) {
 	cursor := tx.bolt.Bucket(doubts).Cursor()
 	for key, _ := cursor.Seek(account.key()); bytes.HasPrefix(key, account.key()); key, _ = cursor.Next() {
-		if r := tx.get(key); r != nil && r.State != purchase.Sending {
+		if r := tx.get(key, nil); r != nil && r.State != purchase.Sending {
 			found = append(found, r)
 		}
 	}
@@ -263,6 +283,7 @@ func (tx *Tx) Put(r *Record) {
 	key := r.key()
 	value, _ := json.Marshal(r) // it has only numbers, strings and bytes
 	value = binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
+	r.storedAs = maphash.Bytes(hashSeed, value)
 	bucket := tx.bolt.Bucket(records)
 	bucket.FillPercent = 0.8 // orders mostly rise, and records grow a little
 	tx.fail(bucket.Put(key, value))

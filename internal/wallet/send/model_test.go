@@ -47,7 +47,7 @@ type model struct {
 }
 
 func newModel(t *testing.T, seed uint64) *model {
-	m := &model{T: t, World: wallettest.New(t, seed%2 == 1), random: rand.New(rand.NewPCG(seed, 0)), reached: map[purchase.State]bool{}}
+	m := &model{T: t, World: wallettest.New(t), random: rand.New(rand.NewPCG(seed, 0)), reached: map[purchase.State]bool{}}
 	m.devices = [2]*wallettest.Device{m.NewDevice(), m.NewDevice()}
 	return m
 }
@@ -106,7 +106,7 @@ func (m *model) run(d *wallettest.Device, b *bill, press *purchase.Event, faults
 
 func (m *model) sign(r *outbox.Record) []byte {
 	try := r.Newest()
-	request := protocol.Request{Kind: r.Kind, To: r.To, Amount: r.Amount, Nonce: r.Order.Try(try.Try), Expiry: try.Expiry, Forced: try.Forced && m.Version5}
+	request := protocol.Request{Kind: r.Kind, To: r.To, Amount: r.Amount, Nonce: r.Order.Try(try.Try), Expiry: try.Expiry, Forced: try.Forced}
 	request.Sign(m.ID, alice)
 	return request.Encode(m.ID)
 }

@@ -38,7 +38,7 @@ type Base interface {
 
 // Operator is a [client.Gate].
 type Operator interface {
-	Send(request []byte, deadline time.Time, done func(protocol.Position, error))
+	Present(p client.Presentation, deadline time.Time, done func(client.Confirmation, error))
 	Account(ctx context.Context, key protocol.Key) (protocol.Amount, protocol.Nonce, error)
 }
 
@@ -59,11 +59,12 @@ type Job struct {
 	Press          purchase.Event  // what she has asked for
 	PressFee       protocol.Amount // what a try that is signed now will cost
 
-	Action    purchase.Action  // the last that Step gave
-	Answer    error            // to its last sending
-	Inclusion client.Inclusion // in that answer, if a block took it
-	Seen      []purchase.Event // by the last look
-	IsResent  bool             // that sending was of bytes that may have left before
+	Action     purchase.Action  // the last that Step gave
+	Answer     error            // to its last sending
+	Inclusion  client.Inclusion // in that answer, if a block took it
+	Guaranteed bool             // by that answer, if the operator confirmed it
+	Seen       []purchase.Event // by the last look
+	IsResent   bool             // that sending was of bytes that may have left before
 }
 
 // IsTurnedDown reports whether the press was, so that nothing was signed or sent.
@@ -146,9 +147,6 @@ func (s *Sender) Send(ctx context.Context, jobs ...*Job) {
 	s.spareTries(ctx, taps)
 	s.Note(jobs, func(i int) []purchase.Event {
 		answers[i].Code = protocol.CodeOf(jobs[i].Answer)
-		if protocol.IsWithheld(jobs[i].Answer) { // no gate will run this try
-			answers[i].Code = protocol.Declined
-		}
 		return answers[i : i+1]
 	})
 	// A copy gets its first answer again, though the queue may since have failed it, or its claim have paid its sender.
@@ -177,9 +175,9 @@ func (s *Sender) submit(ctx context.Context, jobs []*Job) {
 // tap stops sending once the operator is silent, or the money has run out: each decline costs the account a gap.
 func (s *Sender) tap(ctx context.Context, jobs []*Job) {
 	type answer struct {
-		job      *Job
-		position protocol.Position
-		err      error
+		job  *Job
+		said client.Confirmation
+		err  error
 	}
 	answers := make(chan answer, len(jobs))
 	cancelled := ctx.Done()
@@ -193,7 +191,9 @@ func (s *Sender) tap(ctx context.Context, jobs []*Job) {
 			if !isBounded {
 				deadline = time.Now().Add(answerTime)
 			}
-			s.Operator.Send(newest(job), deadline, func(position protocol.Position, err error) { answers <- answer{job: job, position: position, err: err} })
+			s.Operator.Present(client.Presentation{Request: newest(job)}, deadline, func(said client.Confirmation, err error) {
+				answers <- answer{job: job, said: said, err: err}
+			})
 			continue
 		}
 		select {
@@ -202,8 +202,8 @@ func (s *Sender) tap(ctx context.Context, jobs []*Job) {
 			a.job.Answer = a.err
 			switch {
 			case a.err == nil:
-				a.job.Position = &a.position
-			case protocol.IsWithheld(a.err):
+				a.job.Position = &a.said.Position
+				a.job.Guaranteed = a.said.Guaranteed
 			case protocol.CodeOf(a.err).Class() != protocol.Refused, errors.Is(a.err, protocol.InsufficientFunds):
 				jobs = nil
 			}

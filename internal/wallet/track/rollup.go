@@ -96,11 +96,8 @@ func (t Tracker) findForced(ctx context.Context, s *sighting, tip *protocol.Head
 }
 
 func (t Tracker) askOperator(ctx context.Context, s *sighting) {
-	switch said, err := t.Operator.Confirmation(ctx, s.ID(s.newest())); {
-	case err != nil, said.Provisional:
-	case said.Dropped != "":
-		s.add(purchase.Event{Type: purchase.SeenOpen, Next: s.Newest().Try + 1, Code: said.Dropped})
-	default:
+	// A reorg can undo any drop that the operator still knows of.
+	if said, err := t.Operator.Confirmation(ctx, s.ID(s.newest())); err == nil && said.Dropped == "" {
 		s.events = slices.Insert(s.events, 0, purchase.Event{Type: purchase.Answer, Sent: s.newest()})
 	}
 }
