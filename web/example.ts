@@ -15,7 +15,6 @@ console.log(fare.state, fare.failure ?? "");
 while (["sending", "confirmed", "posted"].includes(fare.state)) {
   await sleep(network.params.blockMs);
   try {
-    if (fare.paused) await wallet.sendAgain(fare.id);
     fare = (await wallet.tend(await network.tip()))[0]!;
   } catch (error) {
     console.error(`asking again: ${error}`);

@@ -17,7 +17,6 @@ test("no request of 0 is signed, and the whole balance is asked for by name", as
   };
   const network = {
     params: { chain, blockMs: 2000 },
-    ordersOn: true,
     pay,
     tapHeight: async () => 100n,
     tip: async () => ({ height: 100n, settled: { burns: 0n } }),

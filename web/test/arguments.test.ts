@@ -19,22 +19,16 @@ test("an intent's other fields change neither the amount, the payee nor the kind
   const sent = [
     await wallet.pay(kiosk, 5_00n, await intent()),
     await wallet.withdraw(5_00n, kiosk, await intent()),
-    await wallet.topUp(5_00n, kiosk, await intent()),
-    await new Transfers(cluster.network, named("alice"), memoryStore()).send(kiosk, 5_00n, await intent()),
+    await wallet.topUp(5_00n, kiosk, { ...(await intent()), isBaseOrder: true }),
+    await new Transfers(cluster.network, named("alice"), memoryStore()).send(kiosk, 5_00n, {
+      ...(await intent()),
+      isBaseOrder: true,
+    }),
   ];
   assert.deepEqual(
     sent.map(({ kind, to, amount }) => [kind, to, amount]),
     ["pay", "burn", "deposit", "transfer"].map((kind) => [kind, kiosk, 5_00n]),
   );
-});
-
-test("a bill whose expiry was too far off can be paid with another, or with none", async () => {
-  const height = await cluster.height();
-  for (const expiry of [height + 40_000n, undefined]) {
-    const [wallet, bill] = [walletOf("bob"), await newBill(cluster)];
-    assert.equal((await wallet.pay(kiosk, 1_00n, { ...bill, expiry: height + 1_000_000n })).state, "unsent");
-    assert.equal((await wallet.pay(kiosk, 1_00n, { ...bill, expiry })).state, "confirmed");
-  }
 });
 
 test("the next try has the expiry that it is given", async () => {

@@ -3,7 +3,7 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import type { Route } from "playwright-core";
-import { type Activity, codeOf, type Order, parseBill, type Services } from "../src/client";
+import { type Activity, codeOf, type Order, parseOrder } from "../src/client";
 import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { type Cluster, eventually } from "./harness";
 
@@ -14,7 +14,7 @@ export async function newBill({ network }: Cluster): Promise<{ order: Order }> {
 
 /** The order in a bill's link. */
 export function orderIn(link: string): Order {
-  return parseBill(/order=(\w+)/.exec(link)![1]!).order;
+  return parseOrder(/order=(\w+)/.exec(link)![1]!);
 }
 
 /** Presents signed requests to the honest gateway, as whoever has kept them can. Each is charged, or its order is closed. */
@@ -39,12 +39,4 @@ export function failWith(route: Route, code: string): Promise<void> {
   const failure = toBinary(FailureSchema, create(FailureSchema, { code }));
   const details = [{ type: FailureSchema.typeName, value: Buffer.from(failure).toString("base64") }];
   return route.fulfill({ status: 400, json: { code: "failed_precondition", details } });
-}
-
-/** A base node that knows nothing of orders, so that a wallet signs plain nonces. */
-export function withOrdersOff(base: Services["base"]): Services["base"] {
-  return {
-    ...base,
-    getChain: async (call) => ({ ...(await base.getChain(call)), mandate: undefined, finalMandate: undefined }),
-  };
 }

@@ -180,7 +180,7 @@ test("the second of two lost transfers that a reorg drops is not charged beside 
   const reopened = () => new Transfers(watched, named("ferry"), memoryStore());
   await cluster.mine(45n);
   const before = (await network.baseAccount(payee)).balance;
-  const bill = await newBill(cluster); // the form's address has it
+  const bill = { ...(await newBill(cluster)), isBaseOrder: true }; // the form's address has it
   await reopened().send(named("kiosk").key, 4_00n);
   await reopened().send(payee, 4_00n, bill);
   const copy = seen.at(-1)!;

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Exit, memoryStore, type Signer } from "../src/client";
+import { orderAfter } from "../src/client/orders";
 import { everything, lifetime, signRequest } from "../src/client/transactions";
 import { Cluster, eventually, named } from "./harness";
 
@@ -9,10 +10,9 @@ test("an exit takes her own withdrawal from behind more dust than it lists", asy
   t.after(() => cluster.stop());
   const { network } = cluster;
   const alice = named("alice");
+  let nonce = network.drawOrder(await network.tip());
   async function burn(signer: Signer, amount: bigint): Promise<void> {
-    const { nextNonce: nonce } = await eventually(() =>
-      network.services.gateway.getConfirmedAccount({ key: signer.key }),
-    );
+    nonce = orderAfter(nonce);
     const order = { kind: "burn", to: alice.key, amount, nonce, expiry: lifetime } as const;
     const request = signRequest(network.params.chain, signer, order);
     await eventually(() => network.services.gateway.pay({ request, protocol: 5 }));

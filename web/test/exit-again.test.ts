@@ -70,9 +70,16 @@ test("an exit collects a forced withdrawal that is in the queue when it begins",
   await topUp(payer, 20_00n);
   await topUp(exited, 1_00n);
   await exitAll(exited);
-  for (const [i, payee] of [unopened, exited].entries()) {
-    const expiry = (await network.tip()).height + lifetime;
-    const burn = { kind: "burn", to: payee.key, amount: 7_00n, nonce: BigInt(i), expiry } as const;
+  for (const payee of [unopened, exited]) {
+    const tip = await network.tip();
+    const burn = {
+      kind: "burn",
+      to: payee.key,
+      amount: 7_00n,
+      nonce: network.drawOrder(tip),
+      expiry: tip.height + lifetime,
+      forced: true,
+    } as const;
     await network.submit(signRequest(network.params.chain, payer, burn));
     assert.equal(await exitAll(payee), 7_00n);
   }

@@ -28,7 +28,7 @@ async function pledgesHold({ page }: Visitor): Promise<void> {
 
 describe("on a quiet chain", () => {
   let cluster: Cluster;
-  before(async () => void (cluster = await Cluster.start()));
+  before(async () => void (cluster = await Cluster.start("--float=100")));
   after(() => cluster?.stop());
 
   async function visit(origin = cluster.report.web): Promise<Visitor> {
@@ -41,16 +41,16 @@ describe("on a quiet chain", () => {
   test("a deposit is followed into the queue, out by a reorg, and through a fallback (P1, P2, P3)", async () => {
     const visitor = await visit();
     await cluster.mine(10n);
-    await seeFigure(visitor, "Locked", "$900.00");
+    await seeFigure(visitor, "Locked", "$1,000.00");
     await seeFigure(visitor, "Next deadline", "None");
     await seeFigure(visitor, "Operator", "Up");
 
     const lost = await cluster.kestrel("deposit carol 25");
     await seeFigure(visitor, "Deposited, still in the queue", "$25.00");
-    await seeFigure(visitor, "In posted balances", "$900.00");
+    await seeFigure(visitor, "In posted balances", "$1,000.00");
     await cluster.console.reorg({ depth: 10n, drop: true });
     await seeFigure(visitor, "Reorgs", "1");
-    await seeFigure(visitor, "Locked", "$900.00");
+    await seeFigure(visitor, "Locked", "$1,000.00");
     assert.equal(await visitor.page.locator(".fork .orphan").count(), 10);
     await visitor.page.goto(`/explorer.html#${lost.id}`);
     await visitor.see("A reorg took the block that it was in");
@@ -62,7 +62,7 @@ describe("on a quiet chain", () => {
     await seeFigure(visitor, "Operator", "Down");
     await visitor.see(`at block ${height + 192n}`);
     await cluster.mineTo(height + cluster.network.params.overdueAfter);
-    await seeFigure(visitor, "In posted balances", "$907.00");
+    await seeFigure(visitor, "In posted balances", "$1,007.00");
     await visitor.see("Fallback, by anyone");
     await visitor.see(/Longest wait: 14\d of 192 blocks/);
     await pledgesHold(visitor);

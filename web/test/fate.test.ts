@@ -17,7 +17,6 @@ import {
   Wallet,
 } from "../src/client";
 import { launch, Visitor } from "./browser";
-import { withOrdersOff } from "./bills";
 import { Cluster, eventually, named } from "./harness";
 
 const metro = named("metro").key;
@@ -34,10 +33,10 @@ before(async () => {
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
 /** A payment that the gateway has kept, and called unsent. The wallet has no follower. */
-async function unsent(rider: Signer, amount: bigint, base = honest.base) {
+async function unsent(rider: Signer, amount: bigint) {
   let request = new Uint8Array();
   const network = await Network.open({
-    base,
+    base: honest.base,
     gateway: {
       ...honest.gateway,
       pay: async (call) => {
@@ -58,17 +57,7 @@ async function unsent(rider: Signer, amount: bigint, base = honest.base) {
   };
 }
 
-test("a forced payment that failed, and that its payee has since collected, is not called failed", async () => {
-  const dave = named("dave");
-  const payment = await unsent(dave, 120_00n, withOrdersOff(honest.base)); // only a plain nonce outlives its failure
-  await payment.force();
-  await cluster.mineUntil(async () => assert.equal(await payment.state(), "failed"));
-  await new Wallet(cluster.network, named("alice"), memoryStore()).pay(dave.key, 50_00n);
-  await payment.collect();
-  assert.match(await eventually(payment.state), /processed|confirmed|final/);
-});
-
-test("nor is one called reverted that was collected while a reorg took it from the queue", async () => {
+test("a forced payment is not called reverted that was collected while a reorg took it from the queue", async () => {
   const payment = await unsent(named("erin"), 1_00n);
   const forced = await payment.force();
   await payment.collect();

@@ -45,9 +45,10 @@ test("a top-up shows its fee first, and costs just that", async () => {
 
 test("a burn to another key of less than the opening fee is refused, in plain words", async () => {
   const { params, services } = cluster.network;
-  const burn = { kind: "burn", to: new Signer().key, amount: 99n, nonce: 0n, expiry: lifetime } as const;
+  const nonce = cluster.network.drawOrder(await cluster.network.tip());
+  const burn = { kind: "burn", to: new Signer().key, amount: 99n, nonce, expiry: lifetime } as const;
   const refusal = await services.gateway
-    .pay({ request: signRequest(params.chain, named("bob"), burn) })
+    .pay({ request: signRequest(params.chain, named("bob"), burn), protocol: 5 })
     .then(() => "confirmed", explain);
   assert.match(refusal, /at least the fee for opening an account/);
 });

@@ -85,6 +85,20 @@ export class Cluster {
     return Cluster.#runUp("./kestrel", this.scratch, [`--web-port=${new URL(this.report.web).port}`]);
   }
 
+  /** Starts the cluster of an earlier release. `program` is where lab/released puts its own. */
+  static async startReleased(program: string): Promise<Cluster> {
+    return Cluster.startWith(await findReleased(program));
+  }
+
+  /** Mines for as long as a command waits for blocks. */
+  async mineDuring(command: Promise<unknown>): Promise<void> {
+    let isOver = false;
+    const ended = command.finally(() => (isOver = true));
+    ended.catch(() => {}); // it is awaited below
+    await this.mineUntil(async () => assert(isOver));
+    await ended;
+  }
+
   static async #runUp(program: string, scratch: string, flags: string[]): Promise<Cluster> {
     const usual = ["up", "--json", "--port=0", "--web-port=0", "--deadline=192"];
     const up = spawn(program, [...usual, ...flags], { cwd: scratch });
@@ -170,6 +184,18 @@ export class Cluster {
     };
     return eventually(() => this.mine(4n).then(check), isTooSoon);
   }
+}
+
+let released: Promise<string> | undefined;
+
+/** The path of an earlier release's program, which is built at the first call unless CI has done that. */
+export async function findReleased(program: string): Promise<string> {
+  async function build(): Promise<string> {
+    const folder = mkdtempSync(join(tmpdir(), "kestrel-released-"));
+    process.once("exit", () => rmSync(folder, { recursive: true }));
+    return (await run("go", ["run", "./lab/released/build", folder], { cwd: repository })).stdout.trim();
+  }
+  return join(process.env.KESTREL_TEST_RELEASED ?? (await (released ??= build())), program);
 }
 
 function readReport(up: ChildProcess): Promise<Report> {

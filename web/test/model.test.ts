@@ -6,7 +6,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { type Activity, type Intent, KestrelError, type Order, Repeat, type Transfer } from "../src/client";
 import { ReceiptSchema, Stage } from "../src/client/gen/kestrel/v1/follower_pb";
-import { formatOrder, orderOf } from "../src/client/orders";
+import { formatBaseOrder, formatOrder, orderOf, parseBaseOrder, parseOrder } from "../src/client/orders";
 import { agency, Device, type Fault, kiosk, rider, seeded, virtualClock, World } from "./model/world";
 
 type Row = Activity | Transfer;
@@ -40,7 +40,7 @@ function begin(t: TestContext, balance?: bigint) {
 }
 
 async function billOf(device: Device, world: World): Promise<Intent> {
-  return { order: device.network.drawOrder(await world.run(device.network.tip())), isBill: true };
+  return { order: device.network.drawOrder(await world.run(device.network.tip())) };
 }
 
 /** Lets blocks pass with a poll after every few, and gives the last row of each order. */
@@ -118,6 +118,23 @@ for (const [way, forced] of [
   }
 }
 
+for (const way of ["pay", "withdraw", "topUp", "transfer"] as const) {
+  for (const fault of ["lost call", "lost answer"] as const) {
+    test(`a program that only calls tend has its ${way} charged once, after a ${fault} that lasts`, async (t) => {
+      virtualClock(t);
+      const world = new World(t);
+      const program = new Device(world, true);
+      world.fault = (call) => (call === "pay" || call === "submit" ? fault : undefined);
+      const first = (await program.press<Row>(() => ways[way](program, 5_00n, {}))) as Row;
+      assert.deepEqual([first.state, first.paused], ["sending", false]);
+      await follow(world, program, 0);
+      world.fault = () => undefined;
+      assert.match((await follow(world, program, 240)).get(first.order!)!.state, /final|claimed/);
+      assert.deepEqual([world.charges().length, world.seen.size], [1, 1]);
+    });
+  }
+}
+
 test("a device does not put back its own try when a reorg takes another device's", async (t) => {
   const { world, phone, laptop } = begin(t);
   const bill = await billOf(phone, world);
@@ -136,7 +153,7 @@ test("a device does not put back its own try when a reorg takes another device's
 test("an operator that is cut off from the base chain takes her payments, her tries and her tickets", async (t) => {
   const { world, phone, laptop } = begin(t);
   world.chain.cutOffAt = world.chain.height;
-  world.mine(300);
+  world.mine(1500);
   const declined = (await phone.press(() => phone.wallet.pay(kiosk, 101_00n))) as Activity;
   assert.equal(declined.failure, "insufficient_funds");
   assert.equal(((await phone.press(() => phone.wallet.tryAgain(declined.id))) as Activity).failure, declined.failure);
@@ -230,9 +247,8 @@ async function history(t: TestContext, seed: number): Promise<string[]> {
           ),
         ),
       async () => {
-        const intent = { order: device.network.drawOrder({ height: world.chain.height }), isBill: true };
-        if (random(2) === 0 && device.network.ordersOn)
-          bills.push({ amount: ++amount, way: pick(["pay", "fare"] as const)!, intent });
+        const intent = { order: device.network.drawOrder({ height: world.chain.height }) };
+        if (random(2) === 0) bills.push({ amount: ++amount, way: pick(["pay", "fare"] as const)!, intent });
         const bill = pick(bills);
         if (bill)
           note(
@@ -310,14 +326,21 @@ test("two devices, with lost answers, crashes, restores, reorgs and an operator 
   t.diagnostic([...reached].sort().join(" "));
 });
 
-test("no request but a payment takes a bill, so two devices cannot pay one on two layers (N562)", async (t) => {
+test("no order pays another key on both layers, whichever device names it (N562)", async (t) => {
   const { world, phone, laptop } = begin(t);
   const bill = await billOf(phone, world);
   world.fault = (call) => (call === "pay" ? "lost call" : undefined);
   assert.equal(stateOf(await phone.press(() => ways.pay(phone, 3_20n, bill))), "sending");
-  for (const way of ["transfer", "topUp", "withdraw"] as const) {
-    assert.equal(stateOf(await laptop.press<Row>(() => ways[way](laptop, 3_20n, bill))), "wrong_kind");
+  const ofBaseMoney = parseBaseOrder(formatBaseOrder((await billOf(phone, world)).order!));
+  for (const other of [
+    () => laptop.transfers.send(kiosk, 3_20n, bill),
+    () => laptop.wallet.topUp(3_20n, kiosk, bill),
+    () => laptop.wallet.pay(kiosk, 3_20n, ofBaseMoney),
+    () => laptop.wallet.withdraw(3_20n, kiosk, ofBaseMoney),
+  ]) {
+    assert.equal(stateOf(await laptop.press<Row>(other)), "wrong_kind");
   }
+  assert.throws(() => parseOrder(formatBaseOrder(ofBaseMoney.order)), { code: "bad_order" });
   assert.deepEqual(
     [...world.seen.values()].map(({ kind }) => kind),
     ["pay"],

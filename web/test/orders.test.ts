@@ -3,20 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import {
-  addressOf,
-  formatBill,
-  formatOrder,
-  KestrelError,
-  memoryStore,
-  Network,
-  parseOrder,
-  Signer,
-  Transfers,
-  Wallet,
-} from "../src/client";
-import { isPlain, orderAfter } from "../src/client/orders";
-import { cash, failWith, isToldOfEarlier, newBill, orderIn, withOrdersOff } from "./bills";
+import { addressOf, formatOrder, memoryStore, Signer, Transfers, Wallet } from "../src/client";
+import { failWith, newBill, orderIn } from "./bills";
 import { launch, scan, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -54,7 +42,7 @@ test("a till's bill is charged once through a reload, a new tab and a second dev
 
   await first.open(bill);
   await first.press("Pay $3.20");
-  assert.match(bill, /order=bill1/);
+  assert.match(bill, /order=ord1/);
   await first.see(`Order ${formatOrder(orderIn(bill))}`);
   await till.see("Paid $3.20");
   await till.check("vendor-paid");
@@ -139,7 +127,7 @@ test("after a decline, more money and another payment, trying again is confirmed
   for (const text of ["$110.00", /^ord1/, "Orders run from block 0"]) await rider.see(text);
   await rider.check("explorer-declined");
   const order = (await rider.page.getByText(/^ord1/).textContent())!;
-  for (const text of [order, `${cluster.report.web}${printed("110.00")}&order=${formatBill(parseOrder(order))}`]) {
+  for (const text of [order, `${cluster.report.web}${printed("110.00")}&order=${order}`]) {
     await rider.open("/explorer.html");
     await rider.page.getByRole("searchbox").fill(text);
     await rider.page.keyboard.press("Enter");
@@ -187,53 +175,19 @@ test("a payment from before her account opened does not hold up the next to that
   assert.equal((await wallet.pay(kiosk, 1_00n)).state, "confirmed");
 });
 
-test("a try that only the queue can pay is followed by the next try of its order (N1101)", async () => {
-  const { services } = cluster.network;
-  const kept: Uint8Array[] = [];
-  const pay: typeof services.gateway.pay = async (tap, options) => {
-    kept[0] ??= tap.request!;
-    if (Buffer.compare(kept[0], tap.request!) !== 0) return services.gateway.pay(tap, options);
-    throw new KestrelError("outcome_unknown", "only the queue can pay this try; sign the next try of the same order");
-  };
-  const withholding = await Network.open({ ...services, gateway: { ...services.gateway, pay } });
-  const before = await confirmed(kiosk);
-  assert.equal((await new Wallet(withholding, named("ferry"), memoryStore()).pay(kiosk, 1n)).state, "confirmed");
-  await cash(cluster, kept);
-  assert.equal(await confirmed(kiosk), before + 1n);
-});
-
-test("with orders off, plain nonces stand for them, and keep their space once orders are on", async () => {
-  const { services } = cluster.network;
-  const [metro, store] = [named("metro"), memoryStore()];
-  const before = await confirmed(metro.key);
-  const early = new Wallet(await Network.open({ ...services, base: withOrdersOff(services.base) }), metro, store);
-  const paid = await early.pay(kiosk, 1_00n);
-  const declined = await early.pay(kiosk, 900_00n);
-  assert.deepEqual([isPlain(paid.order!), declined.order], [true, orderAfter(paid.order!)]);
-  await isToldOfEarlier(early.pay(kiosk, 1_00n, { order: paid.order }));
-
-  const wallet = new Wallet(cluster.network, metro, store);
-  assert.equal((await wallet.pay(kiosk, 2_00n, { order: declined.order })).state, "confirmed");
-  assert.equal(isPlain((await wallet.pay(kiosk, 4_00n)).order!), false);
-  assert.equal(before - (await confirmed(metro.key)), 7_00n);
-});
-
-test("base money is refused for a bill, whichever release's till made its link (N562)", async (t) => {
+test("base money is refused for a bill (N562)", async (t) => {
   const rider = await phoneOf(t, "erin");
   const { order } = await newBill(cluster);
-  for (const format of [formatBill, formatOrder]) {
-    await rider.press("Send base money");
-    await rider.page.getByLabel("Their address").fill(`${printed("3.20")}&order=${format(order)}`);
-    await rider.press("Continue");
-    await rider.see("That is a bill, and base money cannot pay one");
-    await rider.check("bill-in-base-money");
-    await rider.escape();
-  }
+  await rider.press("Send base money");
+  await rider.page.getByLabel("Their address").fill(`${printed("3.20")}&order=${formatOrder(order)}`);
+  await rider.press("Continue");
+  await rider.see("That is a bill, and base money cannot pay one");
+  await rider.check("bill-in-base-money");
   assert.equal(await base(named("erin").key), 1000_00n);
 });
 
 test("a transfer whose order was paid is not called declined (W6)", async () => {
-  const retry = await newBill(cluster);
+  const retry = { ...(await newBill(cluster)), isBaseOrder: true };
   const send = () => new Transfers(cluster.network, named("ferry"), memoryStore()).send(kiosk, 2_00n, retry);
   await eventually(send);
   await cluster.mine(1n);

@@ -74,7 +74,7 @@ test("a queued payment takes nothing if its order is paid, or its payee has no a
     [kiosk, order! + 1n],
     [new Signer().key, network.drawOrder(tip)],
   ] as const) {
-    const payment = { kind: "pay", to, amount: 30_00n, nonce, expiry: tip.height + lifetime } as const;
+    const payment = { kind: "pay", to, amount: 30_00n, nonce, expiry: tip.height + lifetime, forced: true } as const;
     await network.submit(signRequest(network.params.chain, payer, payment));
   }
   await device("frank").topUp(1_00n, late); // which is behind her payment in the queue (N1394)
@@ -188,7 +188,7 @@ test("with the operator dead", async (t) => {
 
   const tip = await network.tip();
   for (const amount of [30_00n, 80_00n]) {
-    const payment = { kind: "pay", to: kiosk, amount, nonce: network.drawOrder(tip) } as const;
+    const payment = { kind: "pay", to: kiosk, amount, nonce: network.drawOrder(tip), forced: true } as const;
     await network.submit(
       signRequest(network.params.chain, named("erin"), { ...payment, expiry: tip.height + lifetime }),
     );

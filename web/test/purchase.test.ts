@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { draw, guessHeight } from "../src/client/draw";
-import { newOrder, newPlainOrder, orderAfter } from "../src/client/orders";
+import { newOrder, orderAfter } from "../src/client/orders";
 import { type Event, type Purchase, step } from "../src/client/purchase";
 import { repository } from "./harness";
 
@@ -47,14 +47,12 @@ test("every transcript is followed to the letter", () => {
 
 test("a wallet counts on from its draw while it can", () => {
   const last = newOrder(1000n, 5n);
-  const drawn = (facts: object) => draw({ last, ordersOn: true, height: 1010n, opening: 0n, random: 77n, ...facts });
+  const drawn = (facts: object) => draw({ last, height: 1010n, opening: 0n, random: 77n, ...facts });
   assert.equal(drawn({}), orderAfter(last));
   assert.equal(drawn({ last: undefined }), newOrder(1010n, 77n), "at a start");
   assert.equal(drawn({ height: 22_600n }), newOrder(22_600n, 77n), "half a day later");
   assert.equal(drawn({ opening: 1050n }), newOrder(1050n, 77n), "before her account opens");
   assert.equal(drawn({ height: 900n }), newOrder(900n, 77n), "after a height that was false");
-  assert.equal(drawn({ ordersOn: false }), newPlainOrder(1010n, 77n), "with orders off");
-  assert.equal(drawn({ last: newPlainOrder(1000n, 5n) }), newOrder(1010n, 77n), "once they are on");
 });
 
 test("with no network the height trails the clock, and never goes back", () => {

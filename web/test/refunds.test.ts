@@ -36,6 +36,8 @@ interface Scene {
   isVouched?: boolean;
   /** What the follower says of the refund, if not what it says of the sale. */
   receipt?: object;
+  /** The final one, if it is behind the clock. */
+  batchClock?: bigint;
 }
 
 /** The follower says that there is a refund at position 2, or not. The base node has `executed` there. */
@@ -62,6 +64,7 @@ function prepare(window: keyof typeof windows, height: bigint, says: boolean, ex
     params: { chain },
     services: { follower, base: { getOrder } },
     tip: async () => ({ height, fork: 0n, settled: { height: height - 64n, clock: height - 128n } }),
+    header: async () => ({ batchClock: scene.batchClock ?? height - 128n }),
     payouts: async () => [],
     nonceWindow: async () => ({
       height: height - 40n,
@@ -101,6 +104,8 @@ test("a refund that is hidden is not paid again", async () => {
 test("a sale that has expired is refunded in the payee's turn (N771)", async () => {
   assert.deepEqual(await prepare("untouched", expiry + 500n, false), { order, expiry: expiry + 768n, sale: 1n });
   await assert.rejects(prepare("untouched", expiry + 900n, false), { why: "office's turn" });
+  const inOutage = prepare("untouched", expiry + 500n, false, undefined, { batchClock: expiry + 100n });
+  await assert.rejects(inOutage, { why: "office's turn" });
   const offices = refundBy(office.key, expiry + 200n);
   await assert.rejects(prepare("untouched", expiry + 500n, true, offices, { isVouched: true }), {
     code: "refund_unknown",

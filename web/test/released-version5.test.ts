@@ -12,7 +12,7 @@ import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 import { parseAddress } from "../src/client";
 import { launch, Visitor } from "./browser";
-import { Cluster, named, repository } from "./harness";
+import { Cluster, findReleased, named } from "./harness";
 
 const run = promisify(execFile);
 const hex = (text: string) => Buffer.from(text, "hex");
@@ -33,12 +33,9 @@ test("so do those of a67a205", (t) => exitWith("kestrel", t));
 async function exitWith(program: string, t: TestContext): Promise<void> {
   const folder = mkdtempSync(join(tmpdir(), "kestrel-web-"));
   t.after(() => rmSync(folder, { recursive: true }));
-  const released =
-    process.env.KESTREL_TEST_RELEASED ??
-    (await run("go", ["run", "./lab/released/build", folder], { cwd: repository })).stdout.trim();
   const browser = await launch();
   t.after(() => browser.close());
-  let cluster = await Cluster.startWith(join(released, program));
+  let cluster = await Cluster.startReleased(program);
   t.after(() => cluster.stop());
 
   const rider = await Visitor.at(browser, cluster.report.web);
@@ -48,16 +45,8 @@ async function exitWith(program: string, t: TestContext): Promise<void> {
   await cluster.kestrel(`deposit frank 20 --to ${key}`);
   await cluster.mine(70n);
 
-  /** Mines for as long as a command waits for blocks. */
-  async function mineDuring(command: Promise<unknown>): Promise<void> {
-    let isOver = false;
-    const ended = command.finally(() => (isOver = true));
-    ended.catch(() => {}); // it is awaited below
-    await cluster.mineUntil(async () => assert(isOver));
-    await ended;
-  }
   cluster = await cluster.upgrade();
-  await mineDuring(cluster.kestrel("appoint --upgrade"));
+  await cluster.mineDuring(cluster.kestrel("appoint --upgrade"));
   await cluster.destroyOperator();
   const { base } = cluster.network.services;
   const { chain } = await base.getChain({});
@@ -73,9 +62,11 @@ async function exitWith(program: string, t: TestContext): Promise<void> {
   const elsewhere = await Visitor.at(browser, cluster.report.web);
   await elsewhere.open(pathToFileURL(path).href);
   await elsewhere.press("Get my money out");
-  const exit = run(join(released, program), ["exit", "carol", "--base", cluster.report.base[0]!.api], { cwd: folder });
+  const exit = run(await findReleased(program), ["exit", "carol", "--base", cluster.report.base[0]!.api], {
+    cwd: folder,
+  });
   t.after(() => exit.child.kill());
-  await mineDuring(exit);
+  await cluster.mineDuring(exit);
   await cluster.mineUntil(() => elsewhere.sees("Your money is out"));
   assert.equal((await cluster.network.tip()).claimed, 21_00n + 101_00n);
 }

@@ -1,16 +1,14 @@
 // A rider of the last release, whose chain `kestrel up` then upgrades. Her wallet gets new code, and her backup file never can.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { pathToFileURL } from "node:url";
-import { promisify } from "node:util";
 import { addressOf } from "../src/client";
 import { launch, Visitor } from "./browser";
-import { Cluster, named, repository } from "./harness";
+import { Cluster, named } from "./harness";
 
 test("the last release's wallet opens after an upgrade, and its backup file gets the money out", (t) =>
   upgradeFrom("level2/kestrel", t));
@@ -19,12 +17,9 @@ test("so do those of the release before it", (t) => upgradeFrom("kestrel", t));
 async function upgradeFrom(program: string, t: TestContext): Promise<void> {
   const folder = mkdtempSync(join(tmpdir(), "kestrel-web-"));
   t.after(() => rmSync(folder, { recursive: true }));
-  const released =
-    process.env.KESTREL_TEST_RELEASED ??
-    (await promisify(execFile)("go", ["run", "./lab/released/build", folder], { cwd: repository })).stdout.trim();
   const browser = await launch();
   t.after(() => browser.close());
-  let cluster = await Cluster.startWith(join(released, program));
+  let cluster = await Cluster.startReleased(program);
   t.after(() => cluster.stop());
 
   const site = cluster.report.web;

@@ -46,7 +46,6 @@ async function phone(t: TestContext, store: Store = memoryStore()) {
   const exitStatus = async () => ({ opened: true, turn: 990n, exitHeight: 0n });
   const network = {
     params,
-    ordersOn: true,
     exitStatus,
     tapHeight: async ({ height }: Header) => height,
   } as unknown as Network;

@@ -1,38 +1,22 @@
 // What the released pages stored in a browser opens whole. The test runs that very build, from the repository's history.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { extname } from "node:path";
 import { after, before, test } from "node:test";
 import type { Browser, Route } from "playwright-core";
 import { addressOf } from "../src/client";
 import { shortAddress } from "../src/ui/format";
 import { cash, failWith } from "./bills";
 import { launch, Visitor } from "./browser";
-import { Cluster, eventually, named, repository } from "./harness";
-
-const release = "a67a205";
-const types: Record<string, string> = {
-  ".html": "text/html",
-  ".js": "text/javascript",
-  ".css": "text/css",
-  ".svg": "image/svg+xml",
-};
+import { Cluster, eventually, named } from "./harness";
 
 let cluster: Cluster;
 let browser: Browser;
 
 before(async () => {
   browser = await launch();
-  cluster = await Cluster.start();
+  cluster = await Cluster.startReleased("kestrel");
 });
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
-
-function serveReleased(route: Route): Promise<void> {
-  const name = new URL(route.request().url()).pathname.slice(1) || "index.html";
-  const body = execFileSync("git", ["show", `${release}:web/dist/${name}`], { cwd: repository });
-  return route.fulfill({ body, contentType: types[extname(name)] });
-}
 
 test("the released pages' key, names, payments and transfers open, and each unpaid one is charged once when she sends it again", async () => {
   const dave = named("dave");
@@ -59,7 +43,6 @@ test("the released pages' key, names, payments and transfers open, and each unpa
     return Buffer.from((await submitted).postDataJSON().transactions[0], "base64");
   }
 
-  await rider.context.route(({ pathname }) => pathname === "/" || extname(pathname) in types, serveReleased);
   await rider.restore(dave);
   await pay("metro", "1.00", "Confirmed|Posted");
   await pay("ferry", "2.00", "Sending", (route) => route.abort());
@@ -72,15 +55,13 @@ test("the released pages' key, names, payments and transfers open, and each unpa
   const declined = await sendBase("bob", "Declined", (route) => failWith(route, "insufficient_funds"));
   await sendBase("carol", "Sending", (route) => route.abort());
   await rider.open("about:blank");
-  await rider.context.unrouteAll();
+  await rider.page.unrouteAll();
+  cluster = await cluster.upgrade();
+  await cluster.mineDuring(cluster.kestrel("appoint --upgrade"));
 
   await rider.open("/");
   const rows = async () => (await rider.page.locator(".activity li").allInnerTexts()).join();
-  for (const row of [
-    /To metro\s+−\$1.00\s+Posted/,
-    /To ferry\s+−\$2.00\s+No answer/,
-    /To kiosk\s+−\$4.00\s+Declined/,
-  ]) {
+  for (const row of [/To metro\s+−\$1.00\s+Final/, /To ferry\s+−\$2.00\s+No answer/, /To kiosk\s+−\$4.00\s+Declined/]) {
     await eventually(async () => assert.match(await rows(), row));
   }
   await rider.polled();
@@ -88,17 +69,24 @@ test("the released pages' key, names, payments and transfers open, and each unpa
   await rider.seeAmount("Base", "$1,000.00");
   const remedy = (text: string, button: string) =>
     rider.page.locator(".activity li, div.small", { hasText: text }).getByRole("button", { name: button }).click();
-  await remedy("To ferry", "Send again");
-  await remedy("To kiosk", "Try again");
+  // No gateway takes a plain nonce any more.
+  for (const [row, button] of [
+    ["To ferry", "Send again"],
+    ["To kiosk", "Try again"],
+  ] as const) {
+    await remedy(row, button);
+    await rider.page.locator(".activity li", { hasText: row }).getByText("An earlier version of this page").waitFor();
+    await remedy(row, "Send without the operator");
+  }
   await remedy(`$7.00 to ${shortAddress(named("carol").key)}`, "Send again");
   await rider.seeAmount("Spendable", "$93.00");
   await rider.seeAmount("Base", "$993.00");
   await pay("kiosk", "8.00", "Confirmed|Posted");
   await rider.check("released-storage");
 
+  await cluster.mineUntil(async () => assert.doesNotMatch(await rows(), /Queued|Processed|Posted|Confirmed|Declined/));
   await cash(cluster, kept);
   await assert.rejects(cluster.network.submit(declined), { code: "nonce_used" });
-  await cluster.mineUntil(async () => assert.doesNotMatch(await rows(), /Posted|Confirmed|Declined/));
   await rider.seeAmount("Final", "$85.00");
   await rider.seeAmount("Base", "$993.00");
 });

@@ -1,4 +1,4 @@
-// The pages on a chain that runs protocol 5, where forcing and refunds are kinds of their own, and a float covers fares.
+// Forcing and refunds are kinds of their own, and a float covers the fares that the operator guarantees.
 
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
@@ -14,7 +14,7 @@ let browser: Browser;
 
 before(async () => {
   browser = await launch();
-  cluster = await Cluster.start("--float=1000");
+  cluster = await Cluster.start();
 });
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
@@ -73,6 +73,26 @@ test("a bill is forced in an outage and charged once, and its refund names it", 
   assert.equal(await eventually(() => prepareRefund(cluster.network, sale!)), undefined);
 });
 
+for (const [payee, tillSays, riderSays] of [
+  [metro, "and guaranteed: you are paid", "The operator guarantees that its payee is paid"],
+  [kiosk, "but not guaranteed", "It is not guaranteed"],
+] as const) {
+  test(`both sides of a confirmed sale are told that it is ${payee === metro ? "" : "not "}guaranteed`, async (t) => {
+    const [till, link] = await tillOf(t, payee, "0.50");
+    const rider = await visit(t, named("frank"));
+    await rider.open(link);
+    await rider.see(/You have .* to spend/);
+    // So neither learns that it is posted.
+    await till.context.route("**/FindPayments", (route) => route.fulfill({ json: { height: "1000000" } }));
+    await till.context.route("**/GetReceipts", (route) => route.abort());
+    await rider.context.route(/GetOrder|GetHistory/, (route) => route.abort());
+    await till.polled();
+    await rider.press("Pay $0.50");
+    await rider.see(riderSays);
+    await till.see(tillSays);
+  });
+}
+
 test("a sale that an exit overtakes is paid by the float, and both sides are told", async (t) => {
   const { network } = cluster;
   const [till, link] = await tillOf(t, metro, "2.75");
@@ -92,7 +112,7 @@ test("a sale that an exit overtakes is paid by the float, and both sides are tol
   await rider.check("receipt-covered");
   await cluster.mineUntil(() => till.sees("It is posted, and final"));
   await till.see("The operator paid this in the customer’s place");
-  await till.seeAmount("Takings", "$5.50"); // with the fare that `kestrel up` begins with
+  await till.seeAmount("Takings", "$6.00"); // with the last test's, and the fare that `kestrel up` begins with
   await till.check("till-covered");
   assert.match(await till.download("Statement"), /,covered,.*,2.75,/);
   assert.equal((await cluster.kestrel(`balance ${addressOf(named("bob").key)}`)).final, 0);

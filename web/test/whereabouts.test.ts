@@ -69,7 +69,7 @@ test("a restore shows a withdrawal that was sent without the operator", async ()
   const { words, first } = await firstPhone();
   await give(first, 50_00n);
   const tip = await network.tip();
-  const burn = { kind: "burn", to: first.key, amount: 15_00n, nonce: network.drawOrder(tip) } as const;
+  const burn = { kind: "burn", to: first.key, amount: 15_00n, nonce: network.drawOrder(tip), forced: true } as const;
   await network.submit(signRequest(network.params.chain, first, { ...burn, expiry: tip.height + lifetime }));
   const rider = await listPhones(words);
   await rider.sees("$15.00 of it is queued to go out");

@@ -56,13 +56,15 @@ export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount
   refundOf?: Hash;
   /** The order of the sale that it refunds, if it names one. */
   sale?: Order;
+  /** While it is confirmed: whether the operator says that its float pays the payee, should the payer fail to. */
+  guaranteed?: boolean;
   /** Its payee was paid by the operator's float, and its payer was not charged. */
   covered?: boolean;
   /** Whether this wallet made it for a gate. */
   ticket?: boolean;
   /** Whether a base node has shown that it cannot be charged from now on. */
   over?: boolean;
-  /** It has no answer, and nobody is waiting for one. `Wallet.sendAgain` goes on with it. */
+  /** It has no answer, and is not being sent. `Wallet.sendAgain` goes on with it. */
   paused?: boolean;
   /** Of a repeat: the amount of the try that paid. */
   paid?: bigint;

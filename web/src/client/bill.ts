@@ -1,11 +1,11 @@
-// A payment link is the wallet's URL with #pay=ADDRESS, and perhaps &amount=2.75, &name=Kiosk and &order=bill1….
+// A payment link is the wallet's URL with #pay=ADDRESS, and perhaps &amount=2.75, &name=Kiosk and &order=ord1….
 // A browser keeps what follows # to itself, so the site does not see it.
 
 import type { Key } from "./bytes";
 import { KestrelError } from "./errors";
 import { addressOf, keyOf } from "./keys";
 import { decimal } from "./money";
-import { formatBill, type Order } from "./orders";
+import { formatOrder, type Order } from "./orders";
 import { largest } from "./transactions";
 
 export interface Bill {
@@ -26,6 +26,6 @@ export function paymentLink(site: string, { to, amount, name, order }: Bill): st
   const fields = new URLSearchParams({ pay: addressOf(keyOf(to)) });
   if (amount) fields.set("amount", decimal(amount));
   if (name) fields.set("name", name);
-  if (order !== undefined) fields.set("order", formatBill(order));
+  if (order !== undefined) fields.set("order", formatOrder(order));
   return new URL(`./#${fields}`, site).href;
 }

@@ -2,7 +2,7 @@
 
 import { max, min } from "./bytes";
 import { deepestReorg } from "./chain";
-import { heightOf, isPlain, newOrder, newPlainOrder, type Order, orderAfter } from "./orders";
+import { heightOf, newOrder, type Order, orderAfter } from "./orders";
 
 /** For how many blocks a wallet counts on from one draw. */
 const runLife = 21_600n;
@@ -13,8 +13,6 @@ const maxHeight = (1n << 30n) - 2n;
 export interface Drawing {
   /** The last that this program drew or counted, unless the one after it may be closed. */
   last?: Order;
-  /** Until they are, a plain nonce stands for one. */
-  ordersOn: boolean;
   height: bigint;
   /** The account's opening closes no order from this height on. */
   opening?: bigint;
@@ -22,10 +20,9 @@ export interface Drawing {
 }
 
 /** It counts on if it can, since each draw costs the account a gap. */
-export function draw({ last, ordersOn, opening, random, ...chain }: Drawing): Order {
+export function draw({ last, opening, random, ...chain }: Drawing): Order {
   let height = min(chain.height, maxHeight);
-  const run = last !== undefined && isPlain(last) !== ordersOn && height < heightOf(last) + runLife ? last : undefined;
-  if (!ordersOn) return run === undefined ? newPlainOrder(height, random) : orderAfter(run);
+  const run = last !== undefined && height < heightOf(last) + runLife ? last : undefined;
   const lowest = min(opening ?? height, maxHeight);
   height = max(height, lowest);
   if (run !== undefined && heightOf(run) >= lowest && heightOf(run) <= height + deepestReorg) return orderAfter(run);

@@ -76,11 +76,6 @@ export function saysRecordsLost(error: unknown): boolean {
   return codeOf(error) === "records_lost";
 }
 
-/** Whether the operator says that a rebase has undone a try's decline. The order's next try is then safe, and this one of no use. */
-export function isWithheld(error: unknown): boolean {
-  return error instanceof KestrelError && error.detail.startsWith("only the queue can pay this try");
-}
-
 /** An error with no code, such as a broken connection, says nothing about what happened. */
 export function codeOf(error: unknown): string {
   return error instanceof KestrelError ? error.code : "outcome_unknown";

@@ -17,7 +17,7 @@ export { addressOf, isUsableKey, parseAddress, Signer } from "./keys";
 export { decimal, parseMoney } from "./money";
 export { Move } from "./move";
 export { Network } from "./network";
-export { formatBill, formatOrder, type Order, parseBill, parseOrder } from "./orders";
+export { formatBaseOrder, formatOrder, type Order, parseBaseOrder, parseOrder } from "./orders";
 export { isRefundOf, prepareRefund, RefundUnknown, RefundWaits } from "./refunds";
 export { type RideNews, Rides, type Wish } from "./rides";
 export { connect, type Endpoints, type Services, sleep } from "./rpc";

@@ -26,8 +26,6 @@ import {
 export const briefly = { timeoutMs: 3000 };
 /** An operator that is no more than this behind takes whatever is signed at the tip. */
 const harmlessLag = 16n;
-/** One that is cut off stops confirming before it is this far behind. */
-const longestLag = 1024n;
 /** The most transactions, or burns to ask about, that a follower relays in one call. */
 const itemsPerCall = 64;
 /** The most block times, executions or burns that are kept, of each. */
@@ -95,8 +93,6 @@ export interface ExitStatus {
 }
 
 export class Network {
-  /** Whether a base node has said, with a tip, that orders are on for good. */
-  ordersOn = false;
   /** Whether the queue takes the forced kinds, and no longer a tap's own, at the last tip. */
   takesForcedKinds = false;
   /** Whether batches take a refund that names its sale, for good. */
@@ -121,7 +117,6 @@ export class Network {
   async tip(): Promise<Header> {
     const { chain, tip, mandate, finalMandate } = await this.services.base.getChain({});
     if (chain !== this.params.chain) throw new KestrelError("wrong_chain", "another chain now answers at this address");
-    this.ordersOn ||= finalMandate?.ordersFrom !== undefined;
     const header = decodeHeader(tip?.encoded ?? new Uint8Array());
     this.height = header.height;
     this.takesForcedKinds = mandate?.version5From !== undefined;
@@ -130,20 +125,20 @@ export class Network {
   }
 
   /**
-   * The height to draw orders and sign taps at. An operator that is cut off from the base chain goes on confirming, but
-   * nothing that is much newer than what it knows. It is asked only while its batches lag. This never throws.
+   * The height to draw orders and sign taps at. An operator that is cut off from the base chain goes on confirming what it
+   * guarantees, but nothing that is much newer than what it knows. It is asked only while its batches lag. This never throws.
    */
   async tapHeight({ height, batchClock }: Header): Promise<bigint> {
     const isPosting = height <= batchClock + finalityDepth + harmlessLag;
     const terms = isPosting ? undefined : await this.services.gateway.getTerms({}, { timeoutMs: 1000 }).catch(() => {});
-    const lag = height - (terms?.height ?? height);
-    this.operatorLag = harmlessLag < lag && lag <= longestLag ? lag : 0n;
+    const lag = height - max(terms?.height ?? height, batchClock); // it has seen the blocks that its own batches name
+    this.operatorLag = lag > harmlessLag ? lag : 0n;
     return height - this.operatorLag;
   }
 
   /** A random order of a tip's height, such as a bill has. */
   drawOrder({ height }: Pick<Header, "height">): Order {
-    return draw({ height, ordersOn: this.ordersOn, random: randomU64() });
+    return draw({ height, random: randomU64() });
   }
 
   async header(height: bigint): Promise<Header> {

@@ -2,7 +2,7 @@
 //
 //     nonce = 1 ‖ height: 30 bits ‖ number: 28 bits ‖ try: 5 bits
 //
-// On a chain whose orders are not on, a plain nonce stands for one. That has a single try.
+// Before a chain had orders, a plain nonce stood for one. That has a single try, and stores and histories still hold some.
 
 import { bech32m } from "@scure/base";
 import { Reader, u64 } from "./bytes";
@@ -60,12 +60,12 @@ export function formatOrder(order: Order): string {
   return bech32m.encode("ord", bech32m.toWords(u64(order)));
 }
 
-/** A bill's order has a prefix of its own, so that nothing which moves base money can read it. */
-export function formatBill(order: Order): string {
-  return bech32m.encode("bill", bech32m.toWords(u64(order)));
+/** The order of base money for another key has a prefix of its own, so that no purchase has a name on both layers. */
+export function formatBaseOrder(order: Order): string {
+  return bech32m.encode("base", bech32m.toWords(u64(order)));
 }
 
-export function decodeOrder(text: string, prefix: "ord" | "bill" = "ord"): Order | undefined {
+export function decodeOrder(text: string, prefix: "ord" | "base" = "ord"): Order | undefined {
   const decoded = bech32m.decodeUnsafe(text);
   if (!decoded || decoded.prefix !== prefix) return undefined;
   const bytes = bech32m.fromWordsUnsafe(decoded.words);
@@ -81,9 +81,11 @@ export function parseOrder(text: string): Order {
   return order;
 }
 
-/** Reads the order in a bill's link, as the intent that pays it. Earlier releases wrote it as any other order. */
-export function parseBill(text: string): { order: Order; isBill: true } {
-  return { order: decodeOrder(text, "bill") ?? parseOrder(text), isBill: true };
+/** Reads what `formatBaseOrder` wrote, as the intent that repeats its transfer or deposit. */
+export function parseBaseOrder(text: string): { order: Order; isBaseOrder: true } {
+  const order = decodeOrder(text, "base");
+  if (order === undefined) throw new KestrelError("bad_order", "this is not an order of base money, or it has a typo");
+  return { order, isBaseOrder: true };
 }
 
 /** A rollup account's nonces as a base node has executed them, in a block that no reorg can reach. */

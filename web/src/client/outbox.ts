@@ -25,6 +25,8 @@ export interface OrderRecord {
   attempt: bigint;
   /** Where it is said to have run. */
   position?: bigint;
+  /** What the operator last said with its confirmation. */
+  guaranteed?: boolean;
   /** The first block in which a follower said that it was paid, since the last reorg. */
   claim?: { height: bigint; fork: bigint };
   /** No burn below this index can be its own. */
@@ -35,6 +37,8 @@ export interface OrderRecord {
   sale?: Order;
   /** It is for a gate to send. If the wallet sent it first, she would be charged and no gate would open. */
   isTicket?: boolean;
+  /** Its newest try is sent at every look, for as long as it gets no verdict. */
+  isRetried?: boolean;
   /** It is out of her sight, unless it is charged after all. */
   isDismissed?: boolean;
 }

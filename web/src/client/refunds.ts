@@ -93,7 +93,7 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   if (unproved.some((other) => isOwn(other) && other.batchHeight > window.height)) throw new RefundWaits("pending");
 
   const isLate = tip.height > expiry;
-  const lastBlock = isLate ? expiryInHerTurn(run.request.expiry, tip.settled.clock, tip.height) : expiry;
+  const lastBlock = isLate ? expiryInHerTurn(run.request.expiry, await finalClock(network, tip), tip.height) : expiry;
   if (lastBlock === undefined && fate.is === "unpaid") throw new RefundWaits("office's turn");
   // The site's follower may hide a refund. An order that is open shows that she has made none, and a base site that nobody has.
   const payers = [...(order === first ? [] : [to]), ...(isLate && office ? [office] : [])];
@@ -110,6 +110,11 @@ export async function prepareRefund(network: Network, sale: Payment, office?: Ke
   }
   if (lastBlock === undefined) throw new RefundWaits("office's turn");
   return { ...named, expiry: lastBlock };
+}
+
+/** An office's refund can run until the batch clock has passed it, and a fallback does not move that. */
+async function finalClock(network: Network, { settled }: Header): Promise<bigint> {
+  return min(settled.clock, (await network.header(settled.height)).batchClock);
 }
 
 async function finalRunOf(network: Network, sale: Payment, tip: Header): Promise<Execution> {

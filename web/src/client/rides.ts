@@ -213,7 +213,7 @@ export class Rides {
   #need(ride: StoredRequest, wish: Wish | undefined): Wish["for"] | undefined {
     const { agency, terms } = this.#facts();
     const wished = wish?.after === ride.id ? wish.for : undefined;
-    const canRun = isPlain(ride.nonce) ? !terms.ordersOn : heightOf(ride.nonce) >= terms.opening;
+    const canRun = !isPlain(ride.nonce) && heightOf(ride.nonce) >= terms.opening;
     if (wished === "next ride" || (this.isOver() && !wished) || !canRun) return "next ride";
     const signedAt = ride.expiry - lifetime;
     const isInDate = signedAt <= terms.height + deepestReorg && this.#terms.guess(0n)!.height < signedAt + resignAfter;

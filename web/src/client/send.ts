@@ -2,8 +2,8 @@
 // It tries again only while she waits for that press.
 
 import { fromHex, type Hash, randomU64 } from "./bytes";
-import { deepestReorg, type Header } from "./chain";
-import { classOfCode, codeOf, isWithheld, KestrelError } from "./errors";
+import type { Header } from "./chain";
+import { classOfCode, codeOf, KestrelError } from "./errors";
 import { keyOf, type Signer } from "./keys";
 import type { Network } from "./network";
 import { isBeforeOpening } from "./opening";
@@ -24,8 +24,10 @@ const pressMs = 60_000;
 export interface Intent {
   /** The purchase that this is. However often and wherever it is named, one key pays it at most once. With none it is a new one. */
   order?: Order;
-  /** The order is a bill's, which only a payment on the rollup can pay. */
-  isBill?: boolean;
+  /** The order is for base money. Only then does a transfer, or a top-up of another key, take it, and nothing on the rollup does. */
+  isBaseOrder?: boolean;
+  /** She may pay another way if this gets no answer, so `tend` leaves it `paused`, and does not send it again. */
+  mayBeReplaced?: boolean;
   /** She has been shown that an earlier request to this payee has no verdict, and says that this is another purchase. */
   isNew?: boolean;
   /** The last block in which it may run, also after `tryAgain`. By default each try has a day. */
@@ -58,6 +60,7 @@ interface Press extends Intent {
   forced?: boolean;
   handOut?: boolean;
   burnsFrom?: bigint;
+  isRetried?: boolean;
 }
 
 export class Sender {
@@ -83,13 +86,12 @@ export class Sender {
   async buy(asked: Terms, intent: Intent): Promise<[OrderRecord, Header]> {
     const pressedMs = Date.now();
     const terms = { ...asked, to: keyOf(asked.to) };
-    if (intent.isBill && terms.kind !== "pay") throw new KestrelError("wrong_kind", "only a payment can pay a bill");
+    this.#checkLayer(terms, intent);
     const tip = await this.network.tip();
-    const heard = isOnBase(terms.kind)
-      ? { height: tip.height, ordersOn: this.network.ordersOn, opening: 0n }
-      : await this.terms.hear(tip);
-    const { order, isNew, expiry, sale, checkStillWanted, willSend } = intent;
-    const how = { terms, height: heard.height, burnsFrom: tip.settled.burns, expiry, sale, checkStillWanted, willSend };
+    const heard = isOnBase(terms.kind) ? { height: tip.height, opening: 0n } : await this.terms.hear(tip);
+    const { order, isNew, expiry, sale, mayBeReplaced, checkStillWanted, willSend } = intent;
+    const wishes = { expiry, sale, isRetried: !mayBeReplaced, checkStillWanted, willSend };
+    const how = { terms, height: heard.height, burnsFrom: tip.settled.burns, ...wishes };
     if (order === undefined) {
       // The turn lets another tab's press get its answer first.
       const buyNew = () => {
@@ -115,6 +117,17 @@ export class Sender {
     }
     if (!earlier) this.terms.endRun(terms.kind); // or its next order would lie in an older gap than this one leaves
     return [await this.press(order, how, pressedMs), tip];
+  }
+
+  /** The layers share no window, so an order that could pay another key on both could pay it twice. */
+  #checkLayer(terms: Terms, { order, isBaseOrder }: Intent): void {
+    if (isBaseOrder && !isOnBase(terms.kind)) throw new KestrelError("wrong_kind", "the order is for base money");
+    const isBaseMoney = ({ kind, to }: Terms) => isOnBase(kind) && to !== this.signer.key;
+    if (order === undefined || isBaseOrder || !isBaseMoney(terms)) return;
+    const earlier = this.#recordOf(order, terms);
+    if (!earlier || !isBaseMoney(earlier.purchase)) {
+      throw new KestrelError("wrong_kind", "base money pays no bill, and takes only an order with isBaseOrder");
+    }
   }
 
   /** The request to a payee that she has no verdict on, if any. A top-up does not repeat a withdrawal. */
@@ -156,18 +169,9 @@ export class Sender {
     // A try that nobody took does not hold her to its expiry.
     const last = known.tries.at(-1);
     const needsOtherBytes = last && (how.expiry ?? last.expiry) !== last.expiry;
-    const isTooFarOff = last && how.expiry === undefined && last.expiry > height + lifetime + deepestReorg;
-    if (is(known, "refused") && (needsOtherBytes || isTooFarOff)) known = { ...known, next: last.try + 1n };
+    if (is(known, "refused") && needsOtherBytes) known = { ...known, next: last.try + 1n };
 
-    const event = {
-      type: "press",
-      terms,
-      forced,
-      handOut,
-      height,
-      expiry: isTooFarOff ? height + lifetime : expiry,
-    } as const;
-    const [purchase, action] = step(known, event);
+    const [purchase, action] = step(known, { type: "press", terms, forced, handOut, height, expiry });
     const refusal = before && refusalOf(action, before);
     if (refusal) throw refusal;
     if (action === "rest") return [before!, action];
@@ -183,7 +187,8 @@ export class Sender {
       purchase,
       height,
       timeMs: Date.now(),
-      deadline: isTooFarOff ? undefined : deadline,
+      deadline,
+      isRetried: how.isRetried ?? before?.isRetried,
       isTicket: handOut,
       isDismissed: false,
       attempt: isAfresh ? randomU64() : before!.attempt,
@@ -208,7 +213,7 @@ export class Sender {
     const { name, purchase } = record;
     this.#waiting.set(name, (this.#waiting.get(name) ?? 0) + 1);
     const series = randomU64();
-    let answer: { code?: string; position?: bigint } = {};
+    let answer: { code?: string; position?: bigint; guaranteed?: boolean } = {};
     for (const [i, pauseMs] of [0, ...retryPausesMs].entries()) {
       if (pauseMs > 0) await sleep(pauseMs);
       if (pauseMs > 0 && !mayRetry()) break;
@@ -235,8 +240,8 @@ export class Sender {
   async #deliver({ purchase, signed, attempt }: OrderRecord, retry: { series: bigint; try: bigint }) {
     const request = fromHex(signed.at(-1)!.encoded);
     if (goesToBase(purchase)) return this.network.submit(request, retry).then(() => ({}));
-    const { position } = await this.network.pay(request, attempt);
-    return { position };
+    const { position, guaranteed } = await this.network.pay(request, attempt);
+    return { position, guaranteed };
   }
 }
 
@@ -253,7 +258,6 @@ function refusalOf(action: Action, record: OrderRecord): KestrelError | undefine
 }
 
 function codeOfAnswer(error: unknown, isOfBase: boolean): string {
-  if (isWithheld(error)) return "declined";
   // A base node's word goes by its tip alone, and a reorg can still put the request in an earlier block.
   return isOfBase && codeOf(error) === "expired" ? "outcome_unknown" : codeOf(error);
 }

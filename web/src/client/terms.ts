@@ -19,7 +19,7 @@ const blocksPerRunCheck = 8n;
  */
 const runs = new WeakMap<Store, Map<string, Order>>();
 
-export type ChainTerms = Pick<Drawing, "height" | "ordersOn" | "opening">;
+export type ChainTerms = Pick<Drawing, "height" | "opening">;
 
 interface Heard extends ChainTerms {
   /** By this device's clock, so that a clock which is wrong by a constant does no harm. */
@@ -73,8 +73,8 @@ export class KnownTerms {
     // A reorg can move an opening that has not been passed.
     const isPassed = before?.opening !== undefined && before.opening < before.height;
     const opening = isPassed ? before.opening : await this.#askOpening(tip);
-    const terms = { height, ordersOn: this.network.ordersOn, opening };
-    const isNews = !before || before.opening !== opening || before.ordersOn !== terms.ordersOn;
+    const terms = { height, opening };
+    const isNews = !before || before.opening !== opening;
     if (isNews || height < before.height || height >= before.height + blocksPerWrite) {
       this.#saved.set({ ...terms, atMs });
     }

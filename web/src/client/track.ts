@@ -40,6 +40,7 @@ interface Shared {
 interface Found {
   events: Event[];
   position?: bigint;
+  guaranteed?: boolean;
   claim?: OrderRecord["claim"];
   /** Where a block has its newest try. */
   entry?: QueueEntry;
@@ -56,7 +57,7 @@ export class Tracker {
     private readonly sender: Sender,
   ) {}
 
-  /** Says where some purchases stand, puts back what a reorg has taken, and removes those that need no more. */
+  /** Says where some purchases stand, sends what must go again, and removes those that need no more. */
   async look(records: OrderRecord[], tip: Header): Promise<Activity[]> {
     const { network, key } = this;
     const asked = records.filter(
@@ -87,7 +88,8 @@ export class Tracker {
     if (isLeft && is(known.purchase, "sending"))
       found.events.unshift({ type: "answer", sent: known.purchase.tries.length - 1, code: "outcome_unknown" });
 
-    const news = { position: found.position ?? known.position, claim: found.claim ?? known.claim };
+    const { position = known.position, guaranteed = known.guaranteed, claim = known.claim } = found;
+    const news = { position, guaranteed, claim };
     let [record, actions] = stepAll({ ...known, ...news }, found.events);
     // If it was pressed or answered meanwhile, what was asked before says nothing of it.
     const isStale = (now: OrderRecord) => toText(now.purchase) !== toText(known.purchase);
@@ -97,9 +99,9 @@ export class Tracker {
     const { purchase, isTicket, isDismissed } = record;
     // Its payee was told that it holds, and the operator has lost it (P7).
     const isLost = found.isDisowned && is(purchase, "confirmed") && purchase.kind === "pay";
-    const mustPutBack = isLost || (actions.includes("send") && is(purchase, "reverted"));
+    const mustSend = isLost || (actions.includes("send") && is(purchase, "reverted")) || isToBeRetried(record);
     // It is not awaited, so that a silent operator holds up no news of the rest.
-    if (mustPutBack && !isTicket && !this.sender.isWaitingFor(record)) void this.sender.send(record);
+    if (mustSend && !isTicket && !this.sender.isWaitingFor(record)) void this.sender.send(record);
 
     const activity = await this.#follow(record, found, tip);
     const isUnseen = isDismissed && !isAccepted(purchase);
@@ -208,7 +210,7 @@ export class Tracker {
     }
     const dropped = { type: "open", height: 0n, next: newest(purchase).try + 1n, code: said.dropped } as const;
     found.events.push(said.dropped ? dropped : { type: "answer", sent });
-    return { ...found, position: said.position };
+    return { ...found, position: said.position, guaranteed: said.guaranteed };
   }
 
   /** Asks about the newest try. A plain nonce has no tries, so a failure leaves its earlier requests good too. */
@@ -272,6 +274,12 @@ export class Tracker {
   }
 }
 
+/** Whether its last sending got no verdict, and whoever asked for it is still waiting. */
+function isToBeRetried({ purchase, isRetried, isDismissed }: OrderRecord): boolean {
+  const hasNoVerdict = purchase.code !== undefined && classOfCode(purchase.code) !== "refused";
+  return Boolean(isRetried) && !isDismissed && is(purchase, "unanswered") && hasNoVerdict;
+}
+
 function once<Answer>(ask: () => Promise<Answer>): () => Promise<Answer> {
   let answer: Promise<Answer> | undefined;
   return () => (answer ??= ask());
@@ -311,10 +319,11 @@ export function describe(record: OrderRecord, from: Key, isWaiting: boolean, tip
     depth: tip && since !== undefined ? depthOf(since, tip) : 0n,
     batchHeight: own && !isOnBase(purchase.kind) ? payment!.height : undefined,
     forced: goesToBase(purchase),
+    guaranteed: state === "confirmed" ? record.guaranteed : undefined,
     ticket: isTicket,
     paid: state === "repeat" ? payment!.amount : undefined,
     over: isSettled(purchase) || is(purchase, "lapsed"),
-    paused: state === "sending" && is(purchase, "unanswered") && !isWaiting,
+    paused: state === "sending" && is(purchase, "unanswered") && !isWaiting && !isToBeRetried(record),
   };
 }
 

@@ -149,7 +149,7 @@ export class Wallet extends Purchases {
     return this.sender.outbox.find(id) !== undefined;
   }
 
-  /** Says where each purchase in the outbox stands, newest first, and puts back what a reorg has taken. */
+  /** Says where each purchase in the outbox stands, newest first. It retries, and puts back what a reorg has taken. */
   async tend(tip: Header): Promise<Activity[]> {
     const { terms } = this.sender;
     const [activity] = await Promise.all([this.look(tip), terms.hear(tip), terms.checkRun(tip)]);

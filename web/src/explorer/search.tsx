@@ -197,7 +197,7 @@ const link = (key: string) => <a href={`#${addressOf(key)}`}>{names.get(key) ?? 
 
 /** Each key can pay an order once. What is said to be final is checked, and the rest is the follower's word. */
 async function order(network: Network, text: string): Promise<ComponentChildren> {
-  const sought = decodeOrder(text, "bill") ?? decodeOrder(text);
+  const sought = decodeOrder(text);
   if (sought === undefined) return <p class="notice warn">That order has a typo. Check it, or copy it again.</p>;
   const tip = await network.tip();
   const questions = [{ order: formatOrder(sought) }];
@@ -228,8 +228,8 @@ async function request(network: Network, id: string): Promise<ComponentChildren>
   if (!/^[0-9a-f]{64}$/.test(id)) {
     return (
       <p class="notice warn">
-        That is neither an address, which starts with kes1, nor an order, which starts with ord1 or bill1, nor an ID,
-        which has 64 hexadecimal digits.
+        That is neither an address, which starts with kes1, nor an order, which starts with ord1, nor an ID, which has
+        64 hexadecimal digits.
       </p>
     );
   }

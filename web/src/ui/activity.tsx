@@ -167,7 +167,9 @@ export function Remedies({ item, account, dismissable: mayDismiss, retried, chil
   const canRun = isInOutbox(item) && !ticket && (!over || failure === "expired");
   const isUnanswered = state === "sending" && paused;
   const canForce =
-    kind !== "deposit" && !forced && (forceable.includes(state) || isHeldUp(item, account.isOperatorAway));
+    kind !== "deposit" &&
+    !forced &&
+    (forceable.includes(state) || failure === "wrong_kind" || isHeldUp(item, account.isOperatorAway));
   return (
     <div class="row remedies" ref={row}>
       {children}

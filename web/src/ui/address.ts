@@ -1,7 +1,7 @@
 // A form that sends money keeps its order in the page's address, from before anything is sent until it is closed.
 // So the same address is the same purchase after a reload, in a reopened tab, with no storage and on another device.
 
-import { addressOf, formatBill, formatOrder, type Key, type Order } from "@kestrel-transit/client";
+import { addressOf, formatOrder, type Key, type Order } from "@kestrel-transit/client";
 import type { Terms } from "@kestrel-transit/client/purchase";
 import { attempt } from "./controls";
 import { decimal } from "./format";
@@ -13,7 +13,7 @@ export function putInAddress(kind: Terms["kind"], from: Key, bill: Bill & { orde
   fields.set(kind === "pay" ? "pay" : "to", addressOf(bill.to));
   if (bill.amount) fields.set("amount", decimal(bill.amount));
   if (bill.name) fields.set("name", bill.name);
-  fields.set("order", kind === "pay" ? formatBill(bill.order) : formatOrder(bill.order));
+  fields.set("order", formatOrder(bill.order));
   history.replaceState(history.state, "", `#${fields}`);
 }
 

@@ -1,6 +1,13 @@
 // A key's money on the base chain, and sending it on. None of it needs the operator or a follower.
 
-import { addressOf, deepestReorg, formatOrder, type Network, type Order, type Signer } from "@kestrel-transit/client";
+import {
+  addressOf,
+  deepestReorg,
+  formatBaseOrder,
+  type Network,
+  type Order,
+  type Signer,
+} from "@kestrel-transit/client";
 import { max } from "@kestrel-transit/client/bytes";
 import type { Store } from "@kestrel-transit/client/store";
 import { type Transfer, Transfers } from "@kestrel-transit/client/transfers";
@@ -121,7 +128,7 @@ function TransferRow({ transfer, base, isLost, dismissable }: RowProps) {
         <span class={`badge ${tone}`}>{label}</span>
       </p>
       <p class="muted">{next}</p>
-      <code class="order muted">{formatOrder(transfer.order)}</code>
+      <code class="order muted">{formatBaseOrder(transfer.order)}</code>
       {isStuck && (
         <div class="row remedies">
           {canRun && offer("Send again", () => base.transfers.sendAgain(id))}
@@ -221,7 +228,9 @@ function SendAmount({ base, bill, fee, drawn }: Payee & { base: LiveBase }) {
     if (!cents) throw new Mistake("Enter an amount, such as 2.75.");
     if (most !== undefined && cents > most) throw new Mistake(`You can send at most ${money(most)}.`);
     try {
-      sent.value = await order.send(cents, (intent) => base.transfers.send(to, cents, { ...intent, drawn }));
+      sent.value = await order.send(cents, (intent) =>
+        base.transfers.send(to, cents, { ...intent, drawn, isBaseOrder: true }),
+      );
     } finally {
       base.recent.value = base.transfers.list(); // a stop tells her to look there
     }

@@ -34,7 +34,7 @@ export function parseLink(text: string): Bill {
   if (amount === undefined) throw new Mistake("The amount in that link cannot be read. Ask for a new link.");
   // Invisible characters could turn the text that follows a name back to front.
   const name = fields.get("name")?.replace(/\p{C}/gu, "").trim().slice(0, longestName);
-  const order = decodeOrder(fields.get("order") ?? "", "bill") ?? decodeOrder(fields.get("order") ?? "");
+  const order = decodeOrder(fields.get("order") ?? "");
   if (fields.has("order") && order === undefined) {
     throw new Mistake("The order in that link cannot be read. Ask for a new link.");
   }

@@ -115,6 +115,7 @@ export function useOrder({ network, from, kind, bill, findSent, isUnderWay }: Fo
       return await buy({
         order: bill.order,
         isNew: isNew.value,
+        mayBeReplaced: true,
         checkStillWanted() {
           if (form.gone || isSince(pressedMs, Number(storage.getItem(latestFormName)))) {
             throw new Mistake("Nothing was sent, because you opened another form meanwhile.");

@@ -24,6 +24,7 @@ const reasons: Record<string, string> = {
   follower_failed: "This site is not answering, so this page asks base nodes instead.",
   expired: "It did not go through in time.",
   too_old: "It was signed too long ago. Pay again.",
+  wrong_kind: "An earlier version of this page signed it, and it can now be sent only without the operator.",
   too_early: "The operator is behind the base chain, and cannot take it yet.",
   below_fee: "A withdrawal to somebody else’s address must be at least the fee for opening an account.",
   account_limit: "The chain has no room for another account.",
@@ -58,6 +59,12 @@ export interface Status {
 /** For a request that was turned away and is still signed. */
 export const repeatIsSafe = " If you try it again, only one try can be charged.";
 
+const guarantees = {
+  true: " The operator guarantees that its payee is paid.",
+  false: " It is not guaranteed, so a long outage could undo it.",
+  undefined: "",
+};
+
 /** An operator that is at work posts within a few blocks. */
 const postedWithin = 16n;
 
@@ -77,6 +84,7 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params, isOp
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
   const toBase = burns(kind) ? `, then paid to ${item.to === item.from ? "your" : "its payee’s"} base account` : "";
   const party = forced ? "base chain" : "operator";
+  const guarantee = kind === "pay" ? guarantees[`${item.guaranteed}`] : "";
   const replace = over || ticket ? "" : repeatIsSafe;
   switch (state) {
     case "ticket":
@@ -161,13 +169,13 @@ export function statusOf(item: Activity, { blockMs, overdueAfter }: Params, isOp
     }
     case "confirmed":
       if (isHeldUp(item, isOperatorAway)) {
-        const next = "It has not been seen on the base chain, and is waiting for the operator to post it.";
+        const next = `It has not been seen on the base chain, and is waiting for the operator to post it.${guarantee}`;
         return { label: "Confirmed", tone: "warn", next };
       }
       return {
         label: "Confirmed",
         tone: "info",
-        next: `Says the operator. Final ${wait(finalityDepth, blockMs)} after it is posted${toBase}.`,
+        next: `Says the operator. Final ${wait(finalityDepth, blockMs)} after it is posted${toBase}.${guarantee}`,
       };
     case "queued": {
       const label = kind === "deposit" ? "Arriving" : "Queued";

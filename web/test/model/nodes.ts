@@ -3,12 +3,11 @@
 import { create } from "@bufbuild/protobuf";
 import { KestrelError } from "../../src/client";
 import { concat, fromHex, type Hash, type Key, max, u32, u64 } from "../../src/client/bytes";
-import { deepestReorg, finalityDepth } from "../../src/client/chain";
+import { finalityDepth } from "../../src/client/chain";
 import { Tier } from "../../src/client/gen/kestrel/v1/common_pb";
 import { OrderState, ReceiptSchema, Stage } from "../../src/client/gen/kestrel/v1/follower_pb";
 import { named } from "../../src/client/keys";
 import { formatOrder, heightOf, orderOf, parseOrder, tryOf } from "../../src/client/orders";
-import { lifetime } from "../../src/client/transactions";
 import { type Chain, chainId, type Ledger, type Run, txOf } from "./chain";
 
 /** The operator covers this payee's fares. */
@@ -141,8 +140,7 @@ export function nodesOf(chain: Chain, hold: (id: Hash) => void) {
       if (earlier && (!earlier.failure || earlier.covered)) return { position: earlier.position };
       const ledger = chain.confirmed();
       const known = chain.cutOffAt;
-      if (known && (heightOf(orderOf(tx.nonce)) > known + finalityDepth || tx.expiry > known + lifetime + deepestReorg))
-        throw new KestrelError("too_early");
+      if (known && heightOf(orderOf(tx.nonce)) > known + finalityDepth) throw new KestrelError("too_early");
       const refusal = ledger.refusal(tx, ledger.batchClock);
       if (refusal === "insufficient_funds") chain.unposted.push({ tx, mode: "void" });
       if (refusal) throw new KestrelError(refusal);

@@ -127,7 +127,11 @@ export class Device {
   #life = { isAlive: true };
   #presses = 0;
 
-  constructor(private readonly world: World) {
+  /** A program leaves its retries to `tend`. */
+  constructor(
+    private readonly world: World,
+    private readonly isProgram = false,
+  ) {
     this.restart();
   }
 
@@ -158,6 +162,11 @@ export class Device {
     this.network = new Network({ base: link(base), gateway: link(gateway), follower: link(follower) } as never, params);
     this.wallet = new Wallet(this.network, rider, store);
     this.transfers = new Transfers(this.network, rider, store);
+    if (this.isProgram) return;
+    // As the pages do.
+    const [buy, send] = [this.wallet.buy.bind(this.wallet), this.transfers.send.bind(this.transfers)];
+    this.wallet.buy = (terms, intent) => buy(terms, { ...intent, mayBeReplaced: true });
+    this.transfers.send = (to, amount, intent) => send(to, amount, { ...intent, mayBeReplaced: true });
   }
 
   async #call(life: { isAlive: boolean }, name: string, answer: (request: never) => Promise<unknown>, request: never) {
@@ -169,7 +178,7 @@ export class Device {
     for (const tx of transactions.map(txOf)) {
       const isStored = [...this.disk.values()].some((text) => text.includes(toHex(tx.bytes)));
       if (!isStored) world.broken.push("a request was sent before the disk had it");
-      if (this.#presses === 0 && !world.held.has(tx.id))
+      if (this.#presses === 0 && !this.isProgram && !world.held.has(tx.id))
         world.broken.push("a request that nobody had taken was sent unasked");
       world.seen.set(tx.id, tx);
     }
