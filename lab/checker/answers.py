@@ -8,7 +8,7 @@ import guarantees
 import orders
 import passages
 import reads
-from model import FINALITY, is_try
+from model import FINALITY
 from record import ADMITS, BURNS, EMPTY, FARES, NO_VERDICT, PAID, REPEATS, TAPS, USED, proposed_at
 
 HARMS = {"kill": "start", "wipe": "start", "restore": "start", "pause": "resume", "isolate": "heal"}
@@ -160,9 +160,9 @@ class Reasons:
             return code == "bad_signature"
         if code == "nonce_used":
             return r.may_be_closed(row)
-        if code == "declined" and r.version_5 and self.ever(row, "unknown_payee"):
+        if code == "declined" and self.ever(row, "unknown_payee"):
             return True
-        if code == "insufficient_funds" or (code == "declined" and is_try(r.nonce[row])):
+        if code in ("insufficient_funds", "declined"):
             start = r.settings["balance"] if sender < r.open_at_genesis else 0
             return start - self.spent[sender] < (r.amount[row] or 1)
         return {
@@ -174,7 +174,7 @@ class Reasons:
     def while_waiting(self, row, code):
         """The same, at some position between the sending and the answer."""
         r, original = self.record, self.record.original(row)
-        if code == "declined":  # a rebase may have left the failure out, and P12.posted knows if there was one
+        if code == "declined":  # P12.posted knows whether there was a void
             return r.position[original] < self.clock.first_after(r.answered[row])
         if code not in ("insufficient_funds", "unknown_account", "unknown_payee"):
             return True
@@ -194,7 +194,7 @@ def check(record, verdict, timeline, skew_ms=0, base_skew_ms=0):
     for row, (kind, answer) in enumerate(zip(r.kind, r.answer)):
         if answer == "confirmed":
             if kind in ADMITS:
-                passages.check_opened(r, verdict, facts, reasons, row)
+                passages.check_opened(r, verdict, facts, row)
             original = r.original(row)
             if r.outcome[original] not in PAID:
                 lost[original] = row
@@ -212,7 +212,7 @@ def check(record, verdict, timeline, skew_ms=0, base_skew_ms=0):
             check_base_answer(r, verdict, facts, row)
     check_lost(r, verdict, facts, reasons, lost)
     orders.check(r, verdict, facts)
-    guarantees.check(r, verdict, facts)
+    guarantees.check(r, verdict, facts, allowance_us)
     check_deposit_refusals(r, verdict)
     check_young_deposits(r, verdict, facts, allowance_us)
     reads.check(r, verdict, facts, clock, timeline, allowance_us)

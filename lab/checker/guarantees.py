@@ -1,26 +1,28 @@
-"""P7 and P12 on version 5: is each guarantee paid, does the float pay for nothing else, and is no refusal ever paid?"""
+"""P7 and P12: is each guarantee paid, does the float pay for nothing else, and is no refusal ever paid?"""
 
 from __future__ import annotations
 
+from math import inf
 from typing import TYPE_CHECKING
 
+from model import FINALITY
 from record import NO_VERDICT, PAID, TAPS, USED, Record, Verdict
 
 if TYPE_CHECKING:
     from answers import Circumstances
 
 
-def check(r: Record, verdict: Verdict, facts: Circumstances) -> None:
-    if not r.version_5:
-        return
+def check(r: Record, verdict: Verdict, facts: Circumstances, allowance_us: int) -> None:
     low, high = r.settings.get("guaranteed") or (1, 0)
     for row, (kind, answer) in enumerate(zip(r.kind, r.answer)):
         if kind not in TAPS:
             continue
         original = r.original(row)
         paid = r.outcome[original] in PAID
-        if r.outcome[row] == "covered":
-            verdict.require(low <= r.to[original] <= high, "P7.listed", "was covered, and its payee is not listed", row)
+        # What is final is called guaranteed, whoever its payee is.
+        final_at = r.reached.get(r.batch_height[original] + FINALITY, inf)
+        if r.outcome[row] == "covered" or r.guaranteed[row] and r.answered[row] + allowance_us < final_at:
+            verdict.require(low <= r.to[original] <= high, "P7.listed", "was guaranteed, and its payee is not listed", row)
         if r.at[row] <= facts.disks_lost_at:
             continue
         if r.guaranteed[row]:

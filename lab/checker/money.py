@@ -60,13 +60,13 @@ def execute(record, verdict):
 
 
 def spend(r, accounts, row, time):
-    """The record does not show an operation's mode, so on version 5 this goes by its outcome. chain.py has the true one."""
+    """The record does not show an operation's mode, so this goes by its outcome. chain.py has the true one."""
     kind, sender, amount, nonce = r.kind[row], r.sender[row], r.amount[row], r.nonce[row]
     to = None if kind in BURNS else r.to[row]
-    if r.version_5 and kind not in FORCED and r.outcome[row] in VOIDABLE:
+    if kind not in FORCED and r.outcome[row] in VOIDABLE:
         outcome, moved = accounts.void(sender, to is not None, amount, nonce, time, inf, r.outcome[row].removeprefix("failed:"))
         return outcome.replace("voided", "failed"), moved
-    if r.version_5 and kind in FARES and r.outcome[row] == "covered":
+    if kind in FARES and r.outcome[row] == "covered":
         outcome, moved = accounts.cover(sender, to, amount, nonce, time, inf, r.open_at_genesis)
         return "covered" if outcome.startswith("covered") else outcome, moved
     return accounts.spend(sender, to, amount, nonce, time, forced=kind in FORCED)
@@ -83,8 +83,7 @@ def check_bridge(record, verdict):
             moves[r.height[row]].append(row)
     locked, claimed = sum(r.first_balances), 0
     base = [r.settings.get("base_balance", 0)] * r.slots
-    if r.version_5:
-        base[r.open_at_genesis] = 0
+    base[r.open_at_genesis] = 0
     began = locked + sum(base)
     fees, opened = 0, set()
     for block in r.chain:
@@ -207,8 +206,7 @@ def check_final_state(record, verdict, accounts, keys):
     for number, found in zip(r.listed, r.rollup_balance):
         if found != (expected := accounts.balance[r.place(number)] or 0):
             verdict.equal(found, expected, "P6.balance", f"the rollup balance of {number}")
-    if r.version_5:
-        verdict.equal(r.report["float"], accounts.balance[r.open_at_genesis], "P6.balance", "the float")
+    verdict.equal(r.report["float"], accounts.balance[r.open_at_genesis], "P6.balance", "the float")
     root = r.chain[-1].state_root
     if keys:
         verdict.equal(root, accounts.root(keys).hex(), "P6.root", "the last header's state root")

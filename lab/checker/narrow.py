@@ -38,7 +38,7 @@ def write_workload(directory, seed):
             file.write(f"{int(at * 1e6)},pay,{draw.randrange(GATES)},{draw.randrange(VENDORS, ACCOUNTS)},{draw.randrange(VENDORS)},5\n")
     faults = [dict(at_ms=int(at * 1000), do=action, target=target) for at, action, target in FAULTS]
     (directory / "workload.json").write_text(json.dumps(
-        dict(name="narrow", accounts=ACCOUNTS, balance=10**6, base_balance=0, gates=GATES, orders=True, faults=faults)))
+        dict(name="narrow", accounts=ACCOUNTS, balance=10**6, base_balance=0, gates=GATES, faults=faults)))
 
 
 def run(*commands):

@@ -19,23 +19,21 @@ def posted_before(r, row):
     return r.outcome[original] == "applied" and r.chain[r.batch_height[original]].seen_us < r.at[row]
 
 
-def undone_between(r, facts, reasons, first, second):
-    """Whether one of P7's exceptions may have taken back one confirmation before the other was given."""
-    if min(r.at[first], r.at[second]) <= facts.disks_lost_at and r.answered[second] > facts.disks_first_lost_at:
-        return True
-    return facts.rebased and any(reasons.ever(r.original(first), code) for code in DROPS)
+def lost_between(r, facts, first, second):
+    """Whether P7's exception may have taken back one confirmation before the other was given."""
+    return min(r.at[first], r.at[second]) <= facts.disks_lost_at and r.answered[second] > facts.disks_first_lost_at
 
 
-def check_opened(r, verdict, facts, reasons, row):
+def check_opened(r, verdict, facts, row):
     """For an admit or readmit that was confirmed."""
-    if posted_before(r, row) and not facts.rebased and facts.disks_lost_at == -inf:
+    if posted_before(r, row) and facts.disks_lost_at == -inf:
         verdict.broken("P11.copied", "opened a gate with a payment that was already in a block", row)
     for other in r.attempts(row):
         if r.answer[other] != "confirmed" or (r.answered[other], other) >= (r.answered[row], row):
             continue
         # A resend that overlaps the admit may only be repeating the admit's own confirmation.
         rival = r.kind[other] in ADMITS or r.answered[other] < r.at[row]
-        if rival and not undone_between(r, facts, reasons, other, row):
+        if rival and not lost_between(r, facts, other, row):
             verdict.broken("P11.once", f"opened a gate with a payment that row {other} had used", row)
             return
 

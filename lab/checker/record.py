@@ -1,7 +1,7 @@
 """Reads a workload and what bench recorded of it (lab/bench/README.md), and judges nothing.
 
 Rows are held as columns of machine integers, so that 15 million take about 2 GB.
-Accounts are renumbered by their place in the genesis: the open ones, any float, then the others as rows first name them.
+Accounts are renumbered by their place in the genesis: the open ones, the float, then the others as rows first name them.
 """
 
 import csv
@@ -13,7 +13,7 @@ from functools import cached_property
 from itertools import islice
 from sys import intern
 
-from model import FINALITY, MOST_GAPS, height_of, is_try
+from model import FINALITY, MOST_GAPS, height_of
 
 EMPTY = -1  # a cell that does not apply
 FARES = frozenset(("pay", "admit"))
@@ -88,20 +88,13 @@ class Record:
         self.deadline = self.settings.get("deadline", 900)
         self.fee = self.settings.get("fee", 0)
         self.opening_fee = self.settings.get("opening_fee", 0)
-        self.version_5 = "float" in self.settings
-        self.orders = self.version_5 or self.settings.get("orders", False)
         # The rollup's, of the accounts that are open at genesis. The float is the last.
-        self.first_balances = [self.settings["balance"]] * self.open_at_genesis
-        if self.version_5:
-            self.first_balances.append(self.settings["float"])
+        self.first_balances = [self.settings["balance"]] * self.open_at_genesis + [self.settings.get("float", 0)]
         self.at, self.kind, self.sender, self.to, self.amount = read_columns(
             workload / "events.csv", at_us="q", kind=str, **{"from": "Q"}, to="Q", amount="Q")
         self.number_accounts()
-        self.number_nonces()
-        if self.orders:  # the player draws those
-            self.nonce, = read_columns(output / "history.csv", nonce="Q")
-        if self.version_5:
-            self.guaranteed, = read_columns(output / "history.csv", guaranteed="Q")
+        self.link_rows()
+        self.nonce, self.guaranteed = read_columns(output / "history.csv", nonce="Q", guaranteed="Q")
 
         (self.row, self.answered, self.answer, self.outcome, self.moved, self.height,
          self.batch_height, self.position, self.queue_index, self.poster,
@@ -131,10 +124,9 @@ class Record:
     def place(self, number):
         return self.places.get(number, number)
 
-    def number_nonces(self):
-        """Fill in each row's plain `nonce`, or 0 if it has none, and its `claims` and `resends`, readmits among them."""
+    def link_rows(self):
+        """Fill in each row's `claims` and `resends`, readmits among them, and the `busy_senders`."""
         rollup, base = [0] * self.slots, [0] * self.slots
-        self.nonce = array("Q", [0]) * len(self.kind)
         self.resends: dict[int, list[int]] = defaultdict(list)
         self.claims: dict[int, list[int]] = defaultdict(list)
         for row, (kind, sender) in enumerate(zip(self.kind, self.sender)):
@@ -144,7 +136,6 @@ class Record:
                 self.amount[row] = 0  # it has no nonce and no amount, whatever the row says
             else:
                 series = base if kind == "deposit" else rollup
-                self.nonce[row] = series[sender]
                 series[sender] += 1
         self.busy_senders = {sender for series in (rollup, base) for sender, count in enumerate(series) if count > MOST_GAPS}
 
@@ -160,11 +151,11 @@ class Record:
     def may_be_closed(self, row: int) -> bool:
         """Whether a row's nonce can count as used, though the row never took effect."""
         sender, nonce, on_base = self.sender[row], self.nonce[row], self.kind[row] == "deposit"
-        if is_try(nonce) and not on_base and sender in self.opened_at and height_of(nonce) < self.opened_at[sender] + FINALITY:
+        if not on_base and sender in self.opened_at and height_of(nonce) < self.opened_at[sender] + FINALITY:
             return True
         nonces = self.busy_nonces.get((sender, on_base), [])
-        # Each gap that is kept takes a declined order, or else a skipped nonce and a used one.
-        return len(nonces) - bisect(nonces, nonce) >= (MOST_GAPS if is_try(nonce) else 2 * MOST_GAPS)
+        # Each gap that is kept takes a later order.
+        return len(nonces) - bisect(nonces, nonce) >= MOST_GAPS
 
     def index(self):
         """Derive the views that the checks share."""

@@ -143,7 +143,7 @@ def main():
         rush = Rush(options, file)
         rush.write_rows()
     settings = {key: getattr(options, key) for key in ("name", "accounts", "gates", "block_ms", "deadline")}
-    settings.update(balance=BALANCE, base_balance=2 * BALANCE, orders=True, faults=rush.reorgs())
+    settings.update(balance=BALANCE, base_balance=2 * BALANCE, faults=rush.reorgs())
     (options.directory / "workload.json").write_text(json.dumps(settings, indent=1))
 
 

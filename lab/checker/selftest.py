@@ -31,7 +31,7 @@ def find(r, kind, outcome="applied", answer=None, where=lambda row: True):
 
 
 def find_declined(r: Record, where: Callable[[int], bool] = lambda row: True) -> int:
-    return find(r, "pay", "failed:insufficient_funds" if r.orders else "absent", "refused:insufficient_funds", where)
+    return find(r, "pay", "failed:insufficient_funds", "refused:insufficient_funds", where)
 
 
 def change(r, row, **cells):
@@ -315,7 +315,6 @@ RECORD_CASES = [
 
 
 def charge_a_declined_try(r: Record) -> None:
-    """By a resend, which is how a plain nonce may be."""
     row = find(r, "resend", "absent", "confirmed", lambda row: r.at[row] > r.answered[r.sender[row]])
     change(r, r.sender[row], answer="refused:insufficient_funds")
 
@@ -364,10 +363,10 @@ def find_guaranteed(r):
     return find(r, "pay", answer="confirmed", where=lambda row: r.guaranteed[row])
 
 
-# A record of version 5 gets only these.
 FLOAT_CASES = [
     ("P7.guaranteed", lambda r: erase(r, find_guaranteed(r))),
     ("P7.listed", lambda r: change(r, find(r, "pay", where=lambda row: not r.guaranteed[row]), outcome="covered")),
+    ("P7.listed", lambda r: change(r, find(r, "pay", where=lambda row: not r.guaranteed[row]), guaranteed=1, answered=0)),
     ("P12.refused", lambda r: change(r, find_declined(r), outcome="covered")),
     ("P6.receipt", lambda r: change(r, find_guaranteed(r), outcome="covered")),
     ("P6.balance", lambda r: r.report.update(float=r.report["float"] - 1)),
@@ -380,7 +379,7 @@ CHAIN_CASES = [
     ("chain.record", lambda r, export: add(r.batch_height, r.by_position[-1], 1)),
     ("chain.rules", lambda r, export: flip_in_transaction(export, r.batch_height[find(r, "pay")], chain.BATCH, 45)),
     ("chain.signature", lambda r, export: flip_in_transaction(
-        export, r.height[r.queue[0]], {"deposit": 4, "force-pay": 1, "force-burn": 2, "exit": 9}[r.kind[r.queue[0]]], 160)),
+        export, r.height[r.queue[0]], {"deposit": 4, "force-pay": 12, "force-burn": 13, "exit": 9}[r.kind[r.queue[0]]], 160)),
     ("P5.once", repeat_last_transaction),
     ("P5.proof", lambda r, export: flip_in_transaction(export, r.height[find(r, "claim")], chain.CLAIM, 78)),
     ("P5.proof", lambda r, export: flip_in_transaction(export, r.height[find(r, "claim")], chain.CLAIM, 37)),
@@ -493,12 +492,12 @@ def main(directory):
                ("the appointment vector agrees", appointments_agree_with_vectors(record)),
                ("the vectors of version 5 agree", version5.agrees(json.loads(VECTORS.read_text())))]
     has_reads = bool(record.reads)
-    cases = FLOAT_CASES if record.version_5 else RECORD_CASES + (ORDER_CASES if record.orders else [])
+    cases = RECORD_CASES + ORDER_CASES + FLOAT_CASES
     for rule, doctor in READER_CASES if has_reads else cases:
         record, _ = load()
         doctor(record)
         results.append((f"{rule} is caught", rule in check(record).counts))
-    for rule, doctor in () if has_reads or record.version_5 else CHAIN_CASES:
+    for rule, doctor in () if has_reads else CHAIN_CASES:
         record, export = load()
         doctor(record, export)
         results.append((f"{rule} is caught, with the chain", rule in check(record, iter(export)).counts))

@@ -3,7 +3,7 @@
 
     test.py KESTREL_LAB
 
-It plays a specimen of each version for selftest.py to doctor, and then for check.py a workload full of faults, and one with plain nonces.
+It plays a specimen for selftest.py to doctor, and then for check.py a workload full of faults.
 The records are kept if anything fails.
 """
 
@@ -37,9 +37,8 @@ def holds(kestrel_lab: str, name: str, directory: Path) -> bool:
 
 def main(kestrel_lab):
     records = Path(tempfile.mkdtemp(prefix="kestrel-checker-"))
-    passed = (all(plays(kestrel_lab, name, records / name) and passes("selftest.py", records / name)
-                  for name in ("specimen", "float-specimen"))
-              and all(holds(kestrel_lab, name, records / name) for name in (FAULTY, "plain-specimen")))
+    specimen = records / "specimen"
+    passed = plays(kestrel_lab, "specimen", specimen) and passes("selftest.py", specimen) and holds(kestrel_lab, FAULTY, records / FAULTY)
     if not passed:
         return f"FAILED: the records are in {records}"
     shutil.rmtree(records)

@@ -6,9 +6,8 @@
 
 The name is the random seed too, so it always gives the same files. `chaos-N`
 is a random fault schedule, for any N. With `rich-` before a name, its traffic has
-amounts so small that no payment can fail, and a rebase excuses no lost confirmation.
-With `plain-` before all that, it is signed with plain nonces in place of orders.
-With `float-` there instead, the chain is of version 5, and the hot accounts are guaranteed.
+amounts so small that no payment can fail, and a fallback excuses no lost confirmation.
+The float guarantees payments to the hot accounts.
 """
 
 import json
@@ -21,21 +20,15 @@ LARGEST_AMOUNT = 2**63 - 1
 SCENARIOS: dict[str, Callable[["Plan"], None]] = {}
 
 
-def without_version(name):
-    return name.removeprefix("plain-").removeprefix("float-")
-
-
 class Plan:
     """A workload in the making. Times are seconds. A resend, readmit or claim holds its original row."""
 
     def __init__(self, name):
-        self.random = random.Random(without_version(name))
-        self.rich = without_version(name).startswith("rich-")
+        self.random = random.Random(name)
+        self.rich = name.startswith("rich-")
         self.rows = []
         self.settings = dict(name=name, accounts=2000, balance=2000, base_balance=5000,
-                             gates=16, block_ms=40, deadline=192, orders=not name.startswith("plain-"), faults=[])
-        if name.startswith("float-"):
-            self.settings.update(float=10**9, guaranteed=[0, 3])
+                             gates=16, block_ms=40, deadline=192, float=10**9, guaranteed=[0, 3], faults=[])
 
     def row(self, at, kind, sender, to=0, amount=0):
         at_gate = kind in ("pay", "admit", "burn", "forge", "resend", "readmit")
@@ -573,7 +566,7 @@ def chaos(plan):
 
 def write(name, directory):
     plan = Plan(name)
-    name = without_version(name).removeprefix("rich-")
+    name = name.removeprefix("rich-")
     (chaos if name.startswith("chaos-") else SCENARIOS[name])(plan)
     if plan.rich:
         plan.settings["balance"] = 10**9
