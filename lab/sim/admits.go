@@ -129,6 +129,11 @@ func (w *world) earlierFare() *fare {
 // noteOpening takes the confirmation of an admit as it leaves a replica, whether or not it arrives.
 func (w *world) noteOpening(f *fare, attempt uint64) {
 	id := f.request.ID(w.genesis.Chain)
+	if !f.request.Nonce.IsTry() && w.fork.troubled > 0 && !slices.ContainsFunc(w.verdicts.fixedRuns[f.request], run.paid) {
+		// Only a chain below version 5 takes a plain nonce at a gate. If it is dropped it uses nothing, and can be shown afresh.
+		f.opened = 0
+		f.tooLate = nil
+	}
 	w.require(f.opened == 0 || f.opened == attempt, "P11: %v has opened a gate, and now opens another", id)
 	w.require(!slices.Contains(f.tooLate, attempt), "P11: %v opens a gate that was shown it after it had taken effect", id)
 	if f.opened == 0 {

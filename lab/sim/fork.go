@@ -272,6 +272,7 @@ func (w *world) advance(f *frame, clock protocol.Height) {
 // execute enters the next operation in the books, and reports whether it succeeded.
 func (w *world) execute(f *frame, r *protocol.Request, e effect) bool {
 	outcome := f.model.Rollup.Outcomes[f.position]
+	w.trail(r, "runs at %d, queued in block %d: %+v", f.position, e.queuedAt, outcome)
 	f.position++
 	if r.Kind == protocol.KindExit {
 		w.require(outcome.Moved == f.balances[r.From], "P9: an exit takes %d of %d: %s", outcome.Moved, f.balances[r.From], string(outcome.Failure))

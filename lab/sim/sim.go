@@ -246,6 +246,14 @@ func (w *world) tell(format string, args ...any) {
 	}
 }
 
+// trail adds a line about a request to the story, if that is told. Search the story for its ID to follow it.
+func (w *world) trail(r *protocol.Request, format string, args ...any) {
+	if w.Story != nil {
+		fmt.Fprintf(w.Story, "%9.3f  block %-4d   %.8s, %v of %v by %.10s, nonce %x: %s\n", w.now.Seconds(), w.fork.height(),
+			r.ID(w.genesis.Chain), r.WireKind(), r.Amount, r.From, uint64(r.Nonce), fmt.Sprintf(format, args...))
+	}
+}
+
 // note mixes a value into the trace's hash, as FNV does a byte.
 func (w *world) note(value uint64) { w.trace = (w.trace ^ value) * 0x100000001b3 }
 

@@ -105,6 +105,7 @@ func (w *world) runsOf(request *protocol.Request) []run {
 
 // noteVerdict takes a verdict as it leaves a replica, whether or not it arrives. It returns what the gate hears.
 func (w *world) noteVerdict(tap *tapwire.Tap, request *protocol.Request, verdict machine.Verdict, forgottenBelow protocol.Position) error {
+	w.trail(request, "purpose %d, attempt %x gets %+v", tap.Purpose, tap.Attempt, verdict)
 	if verdict.Kind == machine.LookUp {
 		verdict = w.lookUp(tap, request, verdict, forgottenBelow)
 	}
