@@ -38,6 +38,8 @@ func (l *ledger) bookAnswer(read *Read, final *protocol.Commitment) (answer stri
 			}
 		}
 		return fmt.Sprint(list), true
+	case "order state":
+		return l.orderState(purchase{key: read.Key, order: protocol.Nonce(read.Number), onRollup: true}), true
 	case "account list":
 		var keys []byte
 		var balances []uint64
@@ -50,6 +52,32 @@ func (l *ledger) bookAnswer(read *Read, final *protocol.Commitment) (answer stri
 		return l.statement(read.Key, protocol.Height(read.Number), final), true
 	}
 	return "", false
+}
+
+func (l *ledger) orderState(p purchase) string {
+	var paid, covered string
+	for _, r := range slices.Backward(l.byPurchase[p]) {
+		switch {
+		case !l.has(r):
+		case r.failure == "":
+			paid = r.id.String()
+		case r.covered:
+			covered = r.id.String()
+		}
+	}
+	switch {
+	case paid != "":
+		return orderStateText(kestrelv1.OrderState_ORDER_STATE_PAID, paid, covered, 0)
+	case covered != "":
+		return orderStateText(kestrelv1.OrderState_ORDER_STATE_COVERED, paid, covered, 0)
+	}
+	windows := cmp.Or(l.account(p.key), &account{}).nonces
+	for try := range lastTryMask + 1 {
+		if windows.refusal(p.order+try) == "" {
+			return orderStateText(kestrelv1.OrderState_ORDER_STATE_OPEN, "", "", uint32(try))
+		}
+	}
+	return orderStateText(kestrelv1.OrderState_ORDER_STATE_FORGOTTEN, "", "", 0)
 }
 
 func (l *ledger) statement(key protocol.Key, first protocol.Height, final *protocol.Commitment) string {

@@ -41,6 +41,7 @@ func (w *world) startBookkeepers() {
 	}
 	for _, m := range w.followers {
 		follower := client.NewFollower(addresses(m), w.operatorRoots)
+		keepAsking(func(ctx context.Context, random *rand.Rand) { w.readOrders(ctx, random, follower, m) })
 		keepAsking(func(ctx context.Context, random *rand.Rand) { w.readPayments(ctx, random, follower, m) })
 		keepAsking(func(ctx context.Context, random *rand.Rand) {
 			if random.IntN(4) == 0 {
@@ -102,6 +103,34 @@ func (w *world) readPayments(ctx context.Context, random *rand.Rand, follower *c
 	read := Read{Kind: "payments", Node: m.name, Key: request.To, Number: uint64(request.Nonce &^ lastTryMask), Answer: fmt.Sprint(list)}
 	read.dated(protocol.Height(found.GetHeight()), protocol.Height(found.GetHeight()))
 	w.keepAnswer(read, start, err)
+}
+
+func orderStateText(state kestrelv1.OrderState, paid, covered string, nextTry uint32) string {
+	return fmt.Sprintf("%v, paid by %q, covered for %q, next try %d", state, paid, covered, nextTry)
+}
+
+// readOrders asks what became of a few orders, mostly of riders whose payments can fail.
+func (w *world) readOrders(ctx context.Context, random *rand.Rand, follower *client.Follower, m *machine) {
+	var asked []protocol.Request
+	var request kestrelv1.GetOrderRequest
+	for range 40 {
+		signed := w.someRequest(random)
+		if r := signed.Request; r.Kind.OnRollup() && isTry(r.Nonce) && (signed.Story != "fare" || len(asked) == 0) {
+			asked = append(asked, r)
+			request.Questions = append(request.Questions, &kestrelv1.OrderQuestion{Payer: r.From.Hex(), Order: r.Nonce.Order().String()})
+		}
+	}
+	start := w.now()
+	response, _ := follower.Orders(ctx, &request) // then it has no answers
+	for i, status := range response.GetOrders() {
+		if state := status.GetState(); state == kestrelv1.OrderState_ORDER_STATE_UNSPECIFIED || state == kestrelv1.OrderState_ORDER_STATE_PRUNED {
+			continue
+		}
+		answer := orderStateText(status.GetState(), status.GetPaid().GetId(), status.GetCovered().GetId(), status.GetNextTry())
+		read := Read{Kind: "order state", Node: m.name, Key: asked[i].From, Number: uint64(asked[i].Nonce &^ lastTryMask), Answer: answer}
+		read.dated(protocol.Height(response.GetHeight()), protocol.Height(response.GetHeight()))
+		w.keepRead(read, start)
+	}
 }
 
 func accountListText(keys []byte, balances []uint64) string {

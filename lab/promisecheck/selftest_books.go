@@ -54,5 +54,6 @@ var bookCorruptions = []corruption{
 	}},
 	{name: "a fixed balance was wrong", breaks: fixedIsTrue, corrupt: changeRead("fixed balance", "fixed ", "fixed 1")},
 	{name: "an order's payment was at another position", breaks: paymentsAreFound, corrupt: changeRead("payments", "@", "@1")},
+	{name: "a paid order was forgotten", breaks: orderStateIsTrue, corrupt: changeRead("order state", "PAID", "FORGOTTEN")},
 	{name: "a list of accounts had another length", breaks: accountsAreListed, corrupt: changeRead("account list", " accounts", "1 accounts")},
 }
