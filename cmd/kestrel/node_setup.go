@@ -108,6 +108,7 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			node.ApplyMemoryLimit(n.env.Log, memlimit.FromCgroup)
 			if n.role == deploy.Base || n.role == deploy.Sequencer || n.role == deploy.Follower {
 				node.ReserveForAccounts(n.genesis)
+				go node.PaceCollector(command.Context())
 			}
 			return markHalt(serve(command.Context(), n))
 		},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -175,6 +176,7 @@ func (c *Core) Extend(block *protocol.Block) error {
 		if err := cmp.Or(failures[1], failures[0]); err != nil {
 			return err
 		}
+		c.posted.Follow(math.MaxInt, c.run)
 		c.recent = append(c.recent, kept)
 		c.queue = c.queue.After(c.settled.Clock)
 		return c.history.Finalize(c.finalHeader.Height)

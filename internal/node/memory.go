@@ -1,11 +1,16 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/huge"
+	"github.com/kestrel-transit/kestrel/internal/kit/offheap"
 )
 
 // heapShare is the part of a memory limit that the Go runtime is told to keep within. The
@@ -26,6 +31,34 @@ func ApplyMemoryLimit(log *slog.Logger, hardLimit func() (uint64, error)) {
 	soft := int64(heapShare * float64(limit))
 	debug.SetMemoryLimit(soft)
 	log.Info("keeping within the memory limit", "limit_mib", limit>>20, "heap_mib", soft>>20)
+}
+
+const (
+	// A heap may grow by mostGarbage between collections, or by leastGCPercent if that is more.
+	mostGarbage    = 2 << 30
+	leastGCPercent = 15
+)
+
+// PaceCollector follows a node's memory as accounts are opened, until the context ends. A large heap is mostly accounts,
+// which are quick to mark, and there is no room for it to double. It only tightens. GOGC and GOMEMLIMIT each override their part.
+func PaceCollector(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	var outside int64
+	for await.Sleep(ctx, time.Second) {
+		metrics.Read(samples)
+		percent := gcPercentFor(samples[0].Value.Uint64())
+		if now := int(samples[1].Value.Uint64()); percent < now && os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(percent)
+		}
+		if held := offheap.Held(); held > outside && os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(max(0, debug.SetMemoryLimit(-1)-(held-outside)))
+			outside = held
+		}
+	}
+}
+
+func gcPercentFor(live uint64) int {
+	return int(min(100, max(leastGCPercent, 100*mostGarbage/max(live, 1))))
 }
 
 // heapPerGenesisByte is about what a node holds for good of keys, states and their tree, with the collector's room.

@@ -29,3 +29,11 @@ func TestANodeKeepsItsHeapWithinItsCgroupsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeHeapIsLeftLessRoomToGrow(t *testing.T) {
+	for live, want := range map[uint64]int{0: 100, 2 << 30: 100, 8 << 30: 25, 100 << 30: 15} {
+		if got := gcPercentFor(live); got != want {
+			t.Errorf("a heap of %d bytes may grow by %d%%, not %d%%", live, got, want)
+		}
+	}
+}

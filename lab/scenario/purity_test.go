@@ -29,6 +29,7 @@ var harmless = []string{
 	module + "internal/sequencer/ordering/orderingpb",
 	"github.com/RaduBerinde/btreemap",
 	module + "internal/kit/keypool", // what others add to a pool changes no result
+	module + "internal/kit/mailbox", // it carries only what changes no result
 	module + "internal/kit/warm",    // it only asks for memory ahead
 	module + "internal/lanes",       // like the library, it draws random numbers that change no verdict
 }
@@ -47,7 +48,7 @@ var partlyHarmless = map[string][]string{
 	"time":     {"Duration", "Millisecond", "Second", "Minute", "Hour"},
 	"fmt":      {"Errorf", "Sprintf"},
 	"parallel": {"Runner"},
-	"warm":     {"Value", "Due"},
+	"warm":     {"Value", "Object", "Front", "Due"},
 }
 
 func TestPurePackagesHaveNoClockRandomnessGoroutinesOrIO(t *testing.T) {

@@ -107,6 +107,9 @@ func Object[T any](pointer *T) {
 	}
 }
 
+// Front does so for its first bytes. To take the address of a field would check the pointer, and that waits for the first.
+func Front[T any](pointer *T, bytes uintptr) { fetch(uintptr(unsafe.Pointer(pointer)), bytes) }
+
 // Bytes does so for the beginning of a slice.
 func Bytes(slice []byte) {
 	fetch(uintptr(unsafe.Pointer(unsafe.SliceData(slice))), uintptr(min(len(slice), sliceSize)))

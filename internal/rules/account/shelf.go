@@ -17,7 +17,7 @@ const (
 	slackShare = 32
 )
 
-// shelf holds a record for each account of a page, in any order, with holes where some have been replaced.
+// shelf holds a record for each slot of a page, in any order, with holes where some have been replaced.
 // Nearly every rider has gaps among her orders, so a slice for each, or for each few, would give
 // the garbage collector millions of pointers to follow (journal/decisions/102 and 244).
 type shelf struct {
@@ -36,8 +36,8 @@ func placeOf(start, size int) place { return place(start<<sizeBits | size) }
 func (p place) start() int { return int(p >> sizeBits) }
 func (p place) size() int  { return int(p % (1 << sizeBits)) }
 
-func (s *shelf) record(i protocol.AccountIndex) []byte {
-	at := s.places[i%PageSize]
+func (s *shelf) record(slot uint) []byte {
+	at := s.places[slot]
 	return s.records[at.start():][:at.size()]
 }
 
@@ -47,11 +47,11 @@ func (s *shelf) open() {
 	s.places = append(s.places, 0)
 }
 
-// put replaces the record of account i. It seldom copies the shelf: with a copy for each
+// put replaces a record. It seldom copies the shelf: with a copy for each
 // payment, a block of payments that skip orders would outlast a block's time (P9).
-func (s *shelf) put(i protocol.AccountIndex, record []byte) {
+func (s *shelf) put(slot uint, record []byte) {
 	s.unshare()
-	at := &s.places[i%PageSize]
+	at := &s.places[slot]
 	if len(record) <= at.size() {
 		s.holes += int32(at.size() - len(record))
 		*at = placeOf(at.start(), copy(s.records[at.start():], record))

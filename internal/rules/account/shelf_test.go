@@ -19,10 +19,11 @@ func TestAShelfKeepsEveryRecordInLittleMoreThanTheirRoom(t *testing.T) {
 		for step := range 4 * PageSize {
 			i := protocol.AccountIndex(random.IntN(PageSize))
 			want[i] = bytes.Repeat([]byte{byte(step)}, random.IntN(longest+1))
-			table.writable(i).shelf.put(i, want[i])
+			p, slot := table.writable(i)
+			p.shelf.put(slot, want[i])
 		}
 		held := 0
-		for i := range protocol.AccountIndex(PageSize) {
+		for i := range uint(PageSize) {
 			held += len(want[i])
 			if !bytes.Equal(table.pages[0].shelf.record(i), want[i]) || !bytes.Equal(clone.pages[0].shelf.record(i), wantInClone[i]) {
 				t.Fatalf("with records of up to %d bytes, that of account %d is wrong", longest, i)

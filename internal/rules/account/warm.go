@@ -24,7 +24,7 @@ func Warm(d *Directory, t *Table, keys []*protocol.Key) (read uint64) {
 		d.pool.Guess(guesses[:], keys)
 		for _, guess := range guesses[:len(keys)] {
 			if i := d.indexAt(guess); t != nil && guess.In(d.pages) && t.Has(i) {
-				read += t.pages[i/PageSize].touchAccount(int(i % PageSize))
+				read += t.pages[i/PageSize].touchAccount(uint(i % PageSize))
 			}
 		}
 	}
@@ -48,81 +48,159 @@ func Warm(d *Directory, t *Table, keys []*protocol.Key) (read uint64) {
 		key := &x.keys[i]
 		read += uint64(key[0]) + uint64(key[len(key)-1])
 		if t != nil {
-			read += t.pages[i/PageSize].touchAccount(int(i % PageSize))
+			read += t.pages[i/PageSize].touchAccount(uint(i % PageSize))
 		}
 	}
 	return read
 }
 
 // Prefetch is called before ops[now] is executed, and asks for what later ones will need. It follows
-// the way to the record of each sender whose order will change a gap, a step at a time.
+// the way to each account's row, and to the record of each sender whose order will change a gap, a step at a time.
 func (t *Table) Prefetch(ops []protocol.Op, now int) {
-	due := warm.Due(ops, now, 3)
-	for i := range due {
-		if from := due[i].From; t.Has(from) {
-			t.prefetchPage(int(from / PageSize))
-			warm.Value(&t.changed[from/64])
+	if len(warm.Due(ops, now, 0)) == 0 {
+		return
+	}
+	if len(t.pages) > flatPages {
+		t.forParties(warm.Due(ops, now, 5), func(i protocol.AccountIndex) { warm.Value(&t.pages[i/PageSize]) })
+		t.forParties(warm.Due(ops, now, 4), func(i protocol.AccountIndex) { warm.Object(t.pages[i/PageSize]) })
+		t.forParties(warm.Due(ops, now, 3), func(i protocol.AccountIndex) { t.pages[i/PageSize].prefetchWay(inPage(i), true) })
+	} else {
+		due := warm.Due(ops, now, 3)
+		for i := range due {
+			if from := due[i].From; t.Has(from) {
+				warm.Front(t.pages[from/PageSize], flatFields)
+			}
 		}
 	}
-	due = warm.Due(ops, now, 2)
+	due := warm.Due(ops, now, 2)
 	for i := range due {
 		if from := due[i].From; t.Has(from) {
-			t.pages[from/PageSize].prefetchAccount(uint(from % PageSize))
+			t.pages[from/PageSize].prefetchRow(inPage(from))
 		}
 		if to := due[i].To; t.Has(to) {
-			warm.Value(&t.pages[to/PageSize].balances[to%PageSize])
+			if p := t.pages[to/PageSize]; p.isFlat() {
+				warm.Value(&p.balances[inPage(to)])
+			} else {
+				p.prefetchRow(inPage(to))
+			}
 		}
 	}
 	due = warm.Due(ops, now, 1)
 	for i := range due {
 		op := &due[i]
-		if op.Nonce.IsTry() && t.Has(op.From) && op.Nonce.Order() != t.mark(op.From).next().Order() {
-			s := &t.pages[op.From/PageSize].shelf
-			s.prefetchRecord(uint(op.From % PageSize))
-			if len(s.records) < cap(s.records) {
-				warm.Value(&s.records[:cap(s.records)][len(s.records)])
-			}
+		if !op.Nonce.IsTry() || !t.Has(op.From) {
+			continue
+		}
+		p := t.pages[op.From/PageSize]
+		if slot, found := p.slot(inPage(op.From)); found && op.Nonce.Order() != p.orders[slot].next().Order() {
+			p.shelf.prefetchRecord(slot)
+			prefetchEnd(p.shelf.records)
 		}
 	}
 }
 
-// prefetchLeaves is Prefetch for all that the state tree holds of some accounts. They come in pairs, and take less time.
+func (t *Table) forParties(ops []protocol.Op, visit func(protocol.AccountIndex)) {
+	for i := range ops {
+		if t.Has(ops[i].From) {
+			visit(ops[i].From)
+		}
+		if t.Has(ops[i].To) {
+			visit(ops[i].To)
+		}
+	}
+}
+
+// prefetchLeaves is Prefetch for all that the state tree holds of some accounts. They come in pairs or longer runs, and take less time.
 func (t *Table) prefetchLeaves(accounts []int, now int, d *Directory) {
+	if len(t.pages) > flatPages {
+		for _, i := range warm.Due(accounts, now, 4) {
+			if i%8 == 0 {
+				warm.Object(t.pages[uint(i)/PageSize])
+			}
+		}
+		for _, i := range warm.Due(accounts, now, 3) {
+			t.pages[uint(i)/PageSize].prefetchWay(uint(i)%PageSize, false)
+		}
+	}
 	for _, i := range warm.Due(accounts, now, 2) {
 		warm.Value(d.Key(protocol.AccountIndex(i)))
-		if i%2 == 0 {
-			t.pages[uint(i)/PageSize].prefetchAccount(uint(i) % PageSize)
+		if p := t.pages[uint(i)/PageSize]; i%2 == 0 || !p.isFlat() {
+			p.prefetchRow(uint(i) % PageSize)
 		}
 	}
 	for _, i := range warm.Due(accounts, now, 1) {
-		t.pages[uint(i)/PageSize].shelf.prefetchRecord(uint(i) % PageSize)
+		p := t.pages[uint(i)/PageSize]
+		if slot, found := p.slot(uint(i) % PageSize); found {
+			p.shelf.prefetchRecord(slot)
+		}
 	}
 }
 
-// prefetchPage asks for a page's own fields, which span up to four cache lines. A check of a pointer to it would wait for the first.
-func (t *Table) prefetchPage(n int) {
-	warm.Value(&t.pages[n])
-	warm.Value(&t.pages[n].nexts)
-	warm.Value(&t.pages[n].shelf.records)
+func (t *Table) prefetchChanged(pages []int, now int) {
+	for _, n := range warm.Due(pages, now, 1) {
+		warm.Front(t.pages[n], flatFields)
+	}
 }
 
-func (p *page) prefetchAccount(n uint) {
-	warm.Value(&p.balances[n])
-	warm.Value(&p.orders[n])
-	warm.Value(&p.shelf.places[n])
+// prefetchWay asks for what says where a row is in a packed page, and for the room that it will be unpacked into.
+func (p *page) prefetchWay(n uint, forWriting bool) {
+	switch {
+	case p.isFlat():
+	case p.unpacked.has(n):
+		warm.Value(&p.slots[p.rank(n)])
+	default:
+		warm.Value(&p.packed.starts[n])
+		if forWriting {
+			prefetchEnd(p.slots[:p.rank(n)])
+			prefetchEnd(p.slots)
+			prefetchEnd(p.balances)
+			prefetchEnd(p.orders)
+			prefetchEnd(p.shelf.places)
+			prefetchEnd(p.shelf.records)
+		}
+	}
+}
+
+// prefetchEnd asks for where append will write.
+func prefetchEnd[T any](list []T) {
+	if len(list) < cap(list) {
+		warm.Value(&list[:cap(list)][len(list)])
+	}
+}
+
+func (p *page) prefetchRow(n uint) {
+	slot, found := p.slot(n)
+	if !found {
+		p.packed.prefetch(n)
+		return
+	}
+	warm.Value(&p.balances[slot])
+	warm.Value(&p.orders[slot])
+	warm.Value(&p.shelf.places[slot])
 	if p.nexts != nil {
-		warm.Value(&p.nexts[n])
+		warm.Value(&p.nexts[slot])
 	}
 }
 
-func (s *shelf) prefetchRecord(n uint) {
-	if at := s.places[n]; at.size() > 0 {
+func (p *packedRows) prefetch(n uint) {
+	const usualRow = 40
+	if rest := p.data[p.start(n):]; len(rest) >= usualRow {
+		warm.Value((*[usualRow]byte)(rest))
+	}
+}
+
+func (s *shelf) prefetchRecord(slot uint) {
+	if at := s.places[slot]; at.size() > 0 {
 		warm.Value(&s.records[at.start()])
 	}
 }
 
-func (p *page) touchAccount(n int) uint64 {
-	return uint64(p.balances[n]) + uint64(p.orders[n]) + uint64(p.next(protocol.AccountIndex(n))) + uint64(p.shelf.places[n])
+func (p *page) touchAccount(n uint) uint64 {
+	slot, found := p.slot(n)
+	if !found {
+		return uint64(p.packed.data[p.packed.start(n)])
+	}
+	return uint64(p.balances[slot]) + uint64(p.orders[slot]) + uint64(p.nextIn(slot)) + uint64(p.shelf.places[slot])
 }
 
 // Hint is one more than the index of an open account, or else 0. Those that a Genesis gives hold in every state.

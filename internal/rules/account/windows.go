@@ -23,7 +23,7 @@ const crowded = orderMark(protocol.FirstTry)
 func (m orderMark) next() protocol.Nonce { return protocol.Nonce(m) | protocol.FirstTry }
 
 func (t *Table) mark(i protocol.AccountIndex) orderMark {
-	return t.pages[i/PageSize].orders[i%PageSize]
+	return t.pages[i/PageSize].mark(inPage(i))
 }
 
 func markOf(window protocol.Orders) orderMark {
@@ -50,21 +50,30 @@ func (t *Table) Leaves(leaves []protocol.AccountLeaf, accounts []int, d *Directo
 		i := protocol.AccountIndex(accounts[n])
 		key := *d.Key(i) // so that the compiler sees no overlap, and makes no call to copy it
 		leaves[n].Key = key
-		leaves[n].Balance = t.Balance(i)
-		leaves[n].NextNonce = t.Next(i)
-		return t.listed(i, scratch[:0]).Gaps
+		p := t.pages[i/PageSize]
+		r := p.row(inPage(i))
+		leaves[n].Balance = r.balance
+		leaves[n].NextNonce = r.next
+		return p.listedGaps(i, &r, scratch[:0])
 	})
 }
 
 // listed returns both windows of account i, with their gaps appended to an empty slice.
 func (t *Table) listed(i protocol.AccountIndex, gaps []protocol.Gap) protocol.Nonces {
+	p := t.pages[i/PageSize]
+	r := p.row(inPage(i))
+	return protocol.Nonces{Next: r.next, Gaps: p.listedGaps(i, &r, gaps)}
+}
+
+func (p *page) listedGaps(i protocol.AccountIndex, r *row, gaps []protocol.Gap) []protocol.Gap {
 	var scratch gapScratch
-	plain := t.plain(i, gaps)
-	return protocol.Nonces{Next: plain.Next, Gaps: t.orders(i, &scratch).AppendListed(append(gaps, plain.Gaps...))}
+	return p.ordersOf(i, r, &scratch).AppendListed(append(gaps, p.plain.get(i, gaps)...))
 }
 
 // Next returns the lowest plain nonce of account i above all used ones.
-func (t *Table) Next(i protocol.AccountIndex) protocol.Nonce { return t.pages[i/PageSize].next(i) }
+func (t *Table) Next(i protocol.AccountIndex) protocol.Nonce {
+	return t.pages[i/PageSize].next(inPage(i))
+}
 
 // Unused reports whether account i can still use nonce.
 func (t *Table) Unused(i protocol.AccountIndex, nonce protocol.Nonce) bool {
@@ -208,12 +217,12 @@ func (t *Table) Take(i protocol.AccountIndex, amount protocol.Amount, widths pro
 // lower is the only way in which a balance falls. So both windows fit their balance
 // at all times, and the money that there is bounds all gaps (P10).
 func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, widths protocol.Widths) {
-	p := t.writable(i)
-	p.balances[i%PageSize] = balance
+	p, slot := t.writable(i)
+	p.balances[slot] = balance
 	if count := p.plain.count(i); count > protocol.FreeGaps && count > widths.Plain(balance) {
 		p.plain.set(i, t.plain(i, nil).Narrow(widths.Plain(balance)).Gaps)
 	}
-	if t.mark(i)&crowded != 0 {
+	if p.orders[slot]&crowded != 0 {
 		var scratch gapScratch
 		if window, width := t.orders(i, &scratch), widths.Orders(balance); len(window.Gaps) > width {
 			window.Gaps = window.Gaps[len(window.Gaps)-width:]
@@ -224,13 +233,13 @@ func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, widths p
 
 // plain returns the window of plain nonces of account i, with its gaps as plainGaps.get gives them.
 func (t *Table) plain(i protocol.AccountIndex, scratch []protocol.Gap) protocol.Nonces {
-	p := &t.pages[i/PageSize]
-	return protocol.Nonces{Next: p.next(i), Gaps: p.plain.get(i, scratch)}
+	p := t.pages[i/PageSize]
+	return protocol.Nonces{Next: p.next(inPage(i)), Gaps: p.plain.get(i, scratch)}
 }
 
 func (t *Table) usePlain(i protocol.AccountIndex, nonce protocol.Nonce, width int) {
-	p := t.writable(i)
-	p.setNext(i, p.plain.use(i, p.next(i), nonce, width))
+	p, slot := t.writable(i)
+	p.setNext(slot, p.plain.use(i, p.nextIn(slot), nonce, width))
 }
 
 func narrowInPlace(gaps []protocol.Gap, width int) []protocol.Gap {
@@ -240,21 +249,25 @@ func narrowInPlace(gaps []protocol.Gap, width int) []protocol.Gap {
 // orders returns the window of orders of account i. Its gaps are in scratch, unless it is wide:
 // then the caller must not change them, and the next write may.
 func (t *Table) orders(i protocol.AccountIndex, scratch *gapScratch) protocol.Orders {
-	p := &t.pages[i/PageSize]
-	mark := p.orders[i%PageSize]
-	window := protocol.Orders{Next: mark.next()}
-	if mark&crowded != 0 {
+	p := t.pages[i/PageSize]
+	r := p.row(inPage(i))
+	return p.ordersOf(i, &r, scratch)
+}
+
+func (p *page) ordersOf(i protocol.AccountIndex, r *row, scratch *gapScratch) protocol.Orders {
+	window := protocol.Orders{Next: r.orders.next()}
+	if r.orders&crowded != 0 {
 		window.Gaps = p.wideOrders.gaps[i]
 	}
 	if window.Gaps == nil {
-		window.Gaps = unpack(scratch[:], p.shelf.record(i), window.Next)
+		window.Gaps = unpack(scratch[:], r.record, window.Next)
 	}
 	return window
 }
 
 func (t *Table) useTry(i protocol.AccountIndex, try protocol.Nonce, paid bool, time protocol.Height, width int) {
-	p := t.writable(i)
-	mark := &p.orders[i%PageSize]
+	p, slot := t.writable(i)
+	mark := &p.orders[slot]
 	if next := mark.next(); try.Order() == next.Order() { // a wallet that counts changes no gap, so none is read
 		if after := (protocol.Orders{Next: next}).Use(try, paid, time); anchor(after.Next) == anchor(next) {
 			*mark = markOf(after) | *mark&crowded
@@ -280,8 +293,8 @@ func (t *Table) useTry(i protocol.AccountIndex, try protocol.Nonce, paid bool, t
 
 // setOrders stores a copy of a window: on its shelf, unless it is wide.
 func (t *Table) setOrders(i protocol.AccountIndex, window protocol.Orders) {
-	p := t.writable(i)
-	p.orders[i%PageSize] = markOf(window)
+	p, slot := t.writable(i)
+	p.orders[slot] = markOf(window)
 	record := make([]byte, 0, maxRecord)
 	var wide []protocol.Gap
 	if len(window.Gaps) < wideWindow {
@@ -290,8 +303,8 @@ func (t *Table) setOrders(i protocol.AccountIndex, window protocol.Orders) {
 		wide = append(wide, window.Gaps...)
 	}
 	p.wideOrders.set(i, wide)
-	if !slices.Equal(record, p.shelf.record(i)) {
-		p.shelf.put(i, record)
+	if !slices.Equal(record, p.shelf.record(slot)) {
+		p.shelf.put(slot, record)
 	}
 }
 

@@ -101,6 +101,7 @@ func commute(table *account.Table, fees *protocol.Fees) (next protocol.Order) {
 
 func TestAnOrdinaryRidersOrdersAreSmallAndAllocateNothing(t *testing.T) {
 	const riders, withoutOrders, most = 4 * account.PageSize, 16, 52
+	account.KeepFlat(t, riders/account.PageSize)
 	heap := func() int {
 		var stats runtime.MemStats
 		runtime.GC()

@@ -45,6 +45,12 @@ type Leaves func(hashes []protocol.Hash, indexes []int)
 // Size returns the number of leaves.
 func (t *Tree) Size() int { return t.size }
 
+// DropLevel adds one to Unstored, at any time.
+func (t *Tree) DropLevel() {
+	t.Unstored++
+	t.levels = slices.Delete(t.levels, 0, min(1, len(t.levels)))
+}
+
 // Update grows the tree to size leaves, and hashes again the new ones and those
 // in changed, which must ascend. It may call leaf from many goroutines. If levels
 // are unstored, Root and Prove call it too, and no leaf may change until the next Update.

@@ -254,6 +254,12 @@ func (s *State) Clone() *State {
 // Unshare does now the copying that a Clone left to later changes.
 func (s *State) Unshare(run parallel.Runner) { s.accounts.Unshare(run) }
 
+// Pack is that of account.Table. It is for the state that is furthest behind.
+func (s *State) Pack(run parallel.Runner) { s.accounts.Pack(run) }
+
+// Follow is that of account.Table. It is for the one clone that runs ahead.
+func (s *State) Follow(most int, run parallel.Runner) { s.accounts.Follow(most, run) }
+
 // ordersMarker is a clock that no state has. In a clock's place it says that an appointment has
 // turned orders on, and that their height and the real clock follow. So a state without
 // one is written as protocol 3 wrote it, and either kind may be followed by anything.
@@ -348,8 +354,8 @@ func (s *State) readVersion5(r *codec.Reader) {
 // opened in the order of their keys, and that all the money fits in an Amount.
 func (s *State) canCreditWaiting() bool {
 	var supply protocol.Amount
-	for i := range protocol.AccountIndex(s.accounts.Len()) {
-		supply += s.Balance(i) // ReadTable has checked this sum
+	for n := 0; n*account.PageSize < s.accounts.Len(); n++ {
+		supply += s.SumOfPage(n) // ReadTable has checked this sum
 	}
 	open := s.accounts.Len()
 	for entry := range s.waiting.all {

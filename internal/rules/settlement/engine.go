@@ -14,9 +14,11 @@ import (
 const (
 	// pagesPerJob makes a job long enough to be worth handing to another core.
 	pagesPerJob = 128
-	// unstoredLevels leaves out the state tree's leaves, which are half of it.
-	// Hashing a neighbour again takes no longer than fetching its hash from memory.
-	unstoredLevels = 1
+	// The state tree leaves out its leaves, which are half of it: hashing a neighbour again takes no longer than fetching
+	// its hash from memory. It leaves out more levels once the lowest has mostLowestNodes (journal/decisions/651).
+	leastUnstored   = 1
+	mostUnstored    = 3
+	mostLowestNodes = 1 << 22
 )
 
 // Checkpoint is the rollup after the batches of one base block.
@@ -111,7 +113,7 @@ type Engine struct {
 
 // NewEngine takes over a checkpoint. The first Commit hashes all of it.
 func NewEngine(from Checkpoint, run parallel.Runner) *Engine {
-	return &Engine{Checkpoint: from, Run: run, accounts: merkle.Tree{Unstored: unstoredLevels}}
+	return &Engine{Checkpoint: from, Run: run, accounts: merkle.Tree{Unstored: leastUnstored}}
 }
 
 // Settle executes the next block and commits to the result.
@@ -131,6 +133,7 @@ func (e *Engine) Execute(block *protocol.Block, verify SignatureVerifier, observ
 	e.State.OnBurn(func(burn protocol.Burn) { e.NewBurns = append(e.NewBurns, burn) })
 	ExecuteBlock(e.State, block, verify, observe)
 	e.State.OnBurn(nil)
+	e.State.Pack(e.Run)
 	if e.kept != nil {
 		e.kept.add(e.NewBurns, e.Run)
 	}
@@ -144,6 +147,9 @@ func (e *Engine) Commit() protocol.Commitment {
 	state := e.State
 	changed := state.TakeChanged()
 	supply := e.recount(changed)
+	for e.accounts.Unstored < mostUnstored && state.Accounts()>>e.accounts.Unstored > mostLowestNodes {
+		e.accounts.DropLevel()
+	}
 	e.accounts.UpdateInGroups(state.Accounts(), changed, state.HashLeaves, e.Run)
 	return protocol.Commitment{
 		Height:    e.Height,

@@ -138,6 +138,7 @@ func redoChanges(state *rollup.State, changes []blob.Blob, run parallel.Runner) 
 		if err != nil {
 			return err
 		}
+		state.Pack(run)
 		ready, loading = loading, ready
 	}
 	return nil

@@ -90,6 +90,7 @@ func (f *finalizedState) finalize(batches []batch, settled protocol.Commitment) 
 		f.lead(Lead{Clock: settled.Clock})
 		f.engine.Height = settled.Height
 		f.engine.Batch = settled.Batch
+		f.engine.State.Pack(f.audit.Run)
 		if ours := f.engine.Commit(); ours != settled {
 			f.audit.Report(ours, fmt.Errorf("the sequencer's state after batch %d differs from settlement's: it has %+v, and the base chain %+v",
 				settled.Batch.Number, ours, settled))

@@ -64,6 +64,7 @@ func (s *Step) apply(m *Machine) error {
 	}
 	m.staged = nil // what a deposed leader left unfinished
 	m.learn(s)
+	m.state.Follow(followedPerStep, m.cores)
 	rejoined := m.rejoin != nil
 	if rejoined && s.Survey == nil {
 		return nil

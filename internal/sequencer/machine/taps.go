@@ -9,7 +9,13 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const mostUpcoming = 512
+const (
+	mostUpcoming = 512
+	// The confirmed state takes over the pages that the final one packs: one for so many taps, which is more than those come to.
+	tapsPerFollowed = 32
+	// followedPerStep is for when taps have slackened, and takes a few milliseconds.
+	followedPerStep = 512
+)
 
 // Stance is what the leader knows of the world as it proposes some taps, and the machine does not.
 type Stance struct {
@@ -34,6 +40,7 @@ func (m *Machine) answer(p *Prepared) Verdicts {
 		m.state.Prefetch(m.upcoming, i%mostUpcoming, nil)
 		verdicts[i] = m.answerOne(p, &p.taps[i])
 	}
+	m.state.Follow(1+len(p.taps)/tapsPerFollowed, m.cores)
 	return Verdicts{Each: verdicts, ForgottenBelow: m.records.forgotten}
 }
 

@@ -1,0 +1,86 @@
+package account
+
+import "github.com/kestrel-transit/kestrel/internal/kit/parallel"
+
+// flatPages are never packed: a flat page is quicker, and a few million accounts take little room even twice. Only tests change it.
+var flatPages = 5 << 10
+
+const (
+	// A page is packed again once it has packAfter rows unpacked. Fewer would cost each fare more, and more would cost memory.
+	packAfter = 64
+	// pagesPerJob makes a job long enough to be worth handing to another core.
+	pagesPerJob = 32
+)
+
+// repacking tells the clones of a table that it has packed a page.
+type repacking struct {
+	page    int
+	rows    *packedRows
+	parent  *byte      // the id of the rows that it had before, if it had any
+	differs accountSet // no other account's row differs from theirs
+}
+
+// Pack changes no account. It packs the pages that have filled, or have many rows unpacked, and offers them to clones that Follow.
+// A table on which neither is ever called is only larger.
+func (t *Table) Pack(run parallel.Runner) {
+	var due []int
+	for n, flags := range t.flags {
+		if flags&packDue != 0 {
+			due = append(due, n)
+		}
+	}
+	run.Chunks(len(due), pagesPerJob, func(from, to int) {
+		var room []byte
+		for _, n := range due[from:to] {
+			p := t.own(n)
+			news := &repacking{page: n, parent: p.packed.id, differs: p.unpacked}
+			news.rows = p.pack(&room)
+			t.flags[n] &^= packDue
+			if t.repacked != nil {
+				t.repacked.Put(n, news)
+			}
+		}
+	})
+}
+
+// Follow changes no account. It takes over at most so many pages that a clone has packed, and keeps unpacked only the rows
+// in which it differs from them. So a table that runs a little ahead of another takes little room of its own.
+// It compares every row that it drops, so it is right whatever the clone holds. Each page goes to one follower.
+func (t *Table) Follow(most int, run parallel.Runner) {
+	if t.repacked == nil {
+		return
+	}
+	all := t.repacked.Take(most)
+	if len(all) == 0 {
+		return
+	}
+	run.Chunks(len(all), pagesPerJob, func(from, to int) {
+		for _, news := range all[from:to] {
+			if n := news.page; n < len(t.pages) && t.pages[n].isFull() && t.pages[n].packed.id != news.rows.id {
+				t.own(n).follow(news)
+			}
+		}
+	})
+}
+
+func (p *page) follow(news *repacking) {
+	old := *p
+	suspects := news.differs
+	for w := range suspects {
+		suspects[w] |= old.unpacked[w]
+		if old.isFlat() || old.packed.id != news.parent {
+			suspects[w] = ^uint64(0)
+		}
+	}
+	for n := range suspects.all {
+		news.rows.prefetch(n)
+	}
+	p.setPacked(news.rows, len(old.slots))
+	p.shelf.records = make([]byte, 0, min(len(old.shelf.records), len(old.slots)*maxRecord))
+	for n := range suspects.all {
+		ours := old.row(n)
+		if theirs := news.rows.row(n); !ours.equal(&theirs) {
+			p.hide(n, theirs.balance, &ours)
+		}
+	}
+}
