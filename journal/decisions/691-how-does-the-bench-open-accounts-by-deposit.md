@@ -1,0 +1,16 @@
+# 691: How does the bench open its accounts by deposit?
+
+Every figure had its accounts in the genesis, which hid what an opening costs: stalls of seconds, and over twice the memory.
+
+| Option | |
+| --- | --- |
+| A `deposit` row for each account | It works today, but each takes 240 bytes of the load generator, its fares must be signed as they are sent, and the clock runs meanwhile |
+| Write the nodes' snapshots directly | It would be the quickest. But it needs code for each role's private format, and would show nothing of the openings themselves |
+| **Real deposits from one funder, before the clock starts, in blocks that are made early** | The nodes do all that they would in life, and the audit checks every opening |
+
+A deposit closes its account's orders below its own height plus 64, so fares can be signed only afterwards. A hot sender pays through every load generator, and all must count on from the same order.
+So each finds the block of the last deposit by a binary search of the headers, and nothing has to be passed between them.
+
+The audit takes the funder's signatures on trust, as it does another load generator's. Checking them one by one would take longer than the rest.
+
+**The accounts have no past.** Two gaps each would take two more fares for every account, at the chain's own pace. So a real account costs some bytes more than these do.
