@@ -151,7 +151,7 @@ func TestOneFareOpensOneGateThroughALateBatchAndFinality(t *testing.T) {
 		_, err := s.gate.Confirmation(s.ctx, passages[len(passages)-1].id)
 		return protocol.CodeOf(err) == protocol.NotFound
 	})
-	// A collect would now need a follower, and there is none.
+	s.do("start", "follower") // which alone knows the attempts of final payments
 	s.wantAdmits("once it is final", passages, protocol.Spent, "")
 	s.wantConfirmed(s.alice, startRollup-protocol.Amount(len(passages)))
 }

@@ -115,7 +115,7 @@ func (w *world) pourTaps(ctx context.Context, gateway string, requests [][]byte,
 	go io.Copy(io.Discard, plain)
 	var burst []byte
 	for _, request := range requests {
-		message, _ := proto.Marshal(&kestrelv1.TapRequest{Tag: 1, Request: request})
+		message, _ := proto.Marshal(&kestrelv1.TapRequest{Tag: 1, Request: request, Protocol: protocol.Version})
 		burst = protowire.AppendBytes(burst, message)
 	}
 	for {
@@ -176,14 +176,14 @@ func TestOneAddressThatForgesCannotStopTheWallets(t *testing.T) {
 	transport := rpc.WithRoots(w.net.File().Authority(deploy.Gateway), rpc.NewTransport(strangerDial(2000)))
 	wallet := kestrelv1.NewGatewayServiceClient(&http.Client{Transport: transport}, "https://"+gateway)
 	pay := func(ctx context.Context, _ int, request []byte) error {
-		_, err := wallet.Pay(ctx, &kestrelv1.PayRequest{Request: request})
+		_, err := wallet.Pay(ctx, &kestrelv1.PayRequest{Request: request, Protocol: protocol.Version})
 		return rpc.FromWire(err)
 	}
 	t.Logf("wallets before: %v", w.rideFor(2*time.Second, w.carol, pay))
 
 	forged := w.sign(protocol.KindPay, w.bob, w.metro, 1)
 	forged.Amount++
-	message, err := proto.Marshal(&kestrelv1.TapRequest{Tag: 1, Request: forged.Encode(w.chain)})
+	message, err := proto.Marshal(&kestrelv1.TapRequest{Tag: 1, Request: forged.Encode(w.chain), Protocol: protocol.Version})
 	w.must(err)
 	enveloped := append([]byte{0, 0, 0, 0, byte(len(message))}, message...)
 	ctx, stop := context.WithCancel(w.ctx)

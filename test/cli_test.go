@@ -243,12 +243,14 @@ func TestCommandsFromDepositToClaim(t *testing.T) {
 
 func TestCommandsKeepFailuresApart(t *testing.T) {
 	s := newWorld(t, devnet.Config{}).shell()
-	s.run("pay alice bob 1 --nonce 7")
+	withNonce := fmt.Sprintf(" --nonce %d", protocol.NewOrder(0, 7).Try(0))
+	s.run("pay alice bob 1%s", withNonce)
 	s.waitBlocks(2)
 	for line, code := range map[string]protocol.Code{
 		"pay alice bob 1000000":                          protocol.InsufficientFunds,
 		"deposit alice 1000000":                          protocol.InsufficientFunds,
-		"pay alice carol 2 --nonce 7":                    protocol.NonceUsed,
+		"pay alice carol 2" + withNonce:                  protocol.NonceUsed,
+		"pay alice carol 2 --nonce 7":                    protocol.WrongKind,
 		"transfer alice bob 1 --expiry 1":                protocol.Expired,
 		"withdraw alice 0":                               protocol.ZeroAmount,
 		"pay alice nobody 1":                             "unknown_name",

@@ -263,9 +263,6 @@ func TestAClusterFromATopologyPaysAndExportsWhatIsWatched(t *testing.T) {
 		if strings.HasPrefix(name, "kestrel_gates") || strings.HasPrefix(name, "kestrel_office_") { // there is no office here, and package control checks its own
 			continue
 		}
-		if name == "kestrel_sequencer_free_float_cents" { // only a sequencer of version 5 has it
-			continue
-		}
 		if !strings.Contains(exported, "\n"+name+" ") && !strings.Contains(exported, "\n"+name+"{") {
 			t.Errorf("no node exports %s", name)
 		}
@@ -273,7 +270,7 @@ func TestAClusterFromATopologyPaysAndExportsWhatIsWatched(t *testing.T) {
 	free := s.metric("base:0", "kestrel_disk_free_bytes")
 	size := s.metric("base:0", "kestrel_disk_size_bytes")
 	s.check(0 < free && free <= size, []float64{free, size})
-	s.check(s.metric("base:0", "kestrel_base_locked_cents") == 5*float64(startRollup), "other funds")
+	s.check(s.metric("base:0", "kestrel_base_locked_cents") == float64(5*startRollup+deploy.DevelopmentFloat), "other funds")
 }
 
 func TestStatusTellsFrozenFromDownAndDegradedFromFailing(t *testing.T) {

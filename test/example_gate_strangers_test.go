@@ -9,7 +9,7 @@ import (
 )
 
 // P11 in the README: a copied fare opens no gate. A forced payment is in a block for 64 blocks
-// before it is executed, and one that failed there stays valid for a day.
+// before it is executed.
 func TestAPaymentCopiedFromTheQueueOpensNoGate(t *testing.T) {
 	s := newStation(t)
 	gate := s.startExampleGate(s.buildExampleGate(), s.net.File().Gateways...)
@@ -25,7 +25,7 @@ func TestAPaymentCopiedFromTheQueueOpensNoGate(t *testing.T) {
 		gate.wantVerdict("a stranger with a proof made up for "+what, withFalseProof(copied), gateBadProof)
 	}
 
-	failed := force(s.sign(protocol.KindPay, s.bob, s.metro, startRollup+1))
+	failed := force(s.force(protocol.KindPay, s.bob, s.metro, startRollup+1))
 	for range protocol.FinalityDepth + 2 {
 		s.mine(s.tip().Height + 1)
 	}
@@ -37,10 +37,10 @@ func TestAPaymentCopiedFromTheQueueOpensNoGate(t *testing.T) {
 
 	s.wantConfirmed(s.bob, startRollup+1)
 
-	waiting := s.sign(protocol.KindPay, s.alice, s.metro, gateFare)
+	waiting := s.force(protocol.KindPay, s.alice, s.metro, gateFare)
 	wantShut("a payment that is waiting in the queue", force(waiting))
 	s.wantConfirmed(s.alice, startRollup)
-	gate.wantVerdict("its payer, after the stranger", waiting.ticket(), gateOpens)
+	gate.wantVerdict("its payer, with a ticket of that order", s.signTry(s.alice, gateFare, waiting.Nonce.Order(), 1).ticket(), gateOpens)
 }
 
 // The example is "a whole gate", and its input is whatever a phone hands over.

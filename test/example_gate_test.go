@@ -172,15 +172,19 @@ func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 		},
 	}
 	// Each gate is new, so that nothing rests on what one remembers.
-	wantAllShut := func(when string) {
-		gate := w.startExampleGate(program, w.net.File().Gateways...)
-		for _, s := range invalidFares {
-			gate.wantVerdict(s.what+", "+when, s.request, s.want)
+	gate = w.startExampleGate(program, w.net.File().Gateways...)
+	for _, s := range invalidFares {
+		gate.wantVerdict(s.what+", with every node up", s.request, s.want)
+	}
+	w.do("pause", deploy.Follower)
+	gate = w.startExampleGate(program, w.net.File().Gateways...)
+	for _, s := range invalidFares {
+		if s.want != gateUsed { // only a follower knows which attempt paid a final fare
+			gate.wantVerdict(s.what+", with the followers paused", s.request, s.want)
+		} else if displayed := gate.show(s.request); displayed != gateUsed && displayed != gateNoAnswer {
+			t.Errorf("%s, with the followers paused: the gate displays %q", s.what, displayed)
 		}
 	}
-	wantAllShut("with every node up")
-	w.do("pause", deploy.Follower)
-	wantAllShut("with the followers paused")
 	w.do("resume", deploy.Follower)
 
 	gate = w.startExampleGate(program, w.net.File().Gateways...)
@@ -223,11 +227,12 @@ func TestTheExampleGateOpensOnceForATornTap(t *testing.T) {
 	gate.wantVerdict("the same once more", fare.ticket(), gateUsed)
 	w.wantConfirmed(w.metro, startRollup+gateFare)
 
-	// A gate that kept the declined attempt would decline her for ever.
 	dear := w.sign(protocol.KindPay, w.bob, w.metro, startRollup+1)
 	neighbor.wantVerdict("a fare beyond the balance", dear.ticket(), "shut: insufficient_funds")
 	w.tap(w.sign(protocol.KindPay, w.carol, w.bob, 1))
-	neighbor.wantVerdict("the same after a top-up", dear.ticket(), gateOpens)
+	neighbor.wantVerdict("the same after a top-up", dear.ticket(), "shut: declined")
+	nextTry := w.sign(protocol.KindPay, w.bob, w.metro, dear.Amount, func(r *protocol.Request) { r.Nonce = dear.Nonce + 1 })
+	neighbor.wantVerdict("her next try", nextTry.ticket(), gateOpens)
 }
 
 // lossyLink is a TCP proxy to a gateway. While it is losing, a gate can open

@@ -17,8 +17,9 @@ func TestDepositPayBurnClaim(t *testing.T) {
 
 	w.post(w.sign(protocol.KindDeposit, w.alice, newcomer, 1000).bytes)
 	w.until("the deposit to be credited", func() bool { return w.confirmedBalance(newcomer) == 1000 })
-	payment := w.sign(protocol.KindPay, newcomer, w.metro, 275)
-	burn := w.sign(protocol.KindBurn, newcomer, newcomer, 500)
+	now := drawnAt(w.tip().Height)
+	payment := w.sign(protocol.KindPay, newcomer, w.metro, 275, now)
+	burn := w.sign(protocol.KindBurn, newcomer, newcomer, 500, now)
 	w.tap(payment)
 	w.tap(burn)
 	w.wantConfirmed(newcomer, 225)

@@ -65,7 +65,7 @@ func (f *flood) pour(ctx context.Context, w *world, request signed) {
 		return
 	}
 	go func() {
-		for tag := uint64(1); conn.Send(&kestrelv1.TapRequest{Tag: tag, Request: request.bytes}) == nil; tag++ {
+		for tag := uint64(1); conn.Send(&kestrelv1.TapRequest{Tag: tag, Request: request.bytes, Protocol: protocol.Version}) == nil; tag++ {
 			if tag%64 == 0 && conn.Flush() != nil {
 				return
 			}

@@ -44,7 +44,7 @@ func (w *world) badRequests(kind protocol.Kind, used signed) []badInput {
 	}
 }
 
-func TestGateRefusesBadInputAndNothingChanges(t *testing.T) {
+func TestGateRefusesBadInputAndNoMoneyMoves(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	used := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 1))
 	w.final(used)
@@ -65,9 +65,16 @@ func TestGateRefusesBadInputAndNothingChanges(t *testing.T) {
 	}
 
 	w.wantConfirmed(w.alice, startRollup-1)
-	w.wantNothingSettledSince(before)
-	if next := w.tap(w.sign(protocol.KindPay, w.alice, w.bob, 1)); next != before.Position {
-		t.Errorf("the next payment took position %d, not %d", next, before.Position)
+	const voids = 2 // of the overdraft, and of the payment to nobody
+	next := w.sign(protocol.KindPay, w.carol, w.carol, 1)
+	if position := w.tap(next); position != before.Position+voids {
+		t.Errorf("the next payment took position %d, not %d", position, before.Position+voids)
+	}
+	w.final(next)
+	w.wantFinal(w.alice, startRollup-1)
+	w.wantFinal(w.bob, startRollup+1)
+	if after := w.tip().Settled; after.Supply != before.Supply || after.Accounts != before.Accounts || after.BurnRoot != before.BurnRoot {
+		t.Errorf("the rollup changed from %+v to %+v", before, after)
 	}
 }
 

@@ -74,7 +74,7 @@ func (w *world) wantNothingJudged(fares ...signed) {
 	for _, fare := range fares {
 		_, err := gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.ticket(), Attempt: 7, Purpose: kestrelv1.Purpose_PURPOSE_ADMIT})
 		w.wantCode(fmt.Sprint("an admit of ", fare.Amount), rpc.FromWire(err), protocol.Unavailable)
-		_, err = gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes})
+		_, err = gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes, Protocol: protocol.Version})
 		w.wantCode(fmt.Sprint("a collect of ", fare.Amount), rpc.FromWire(err), protocol.Unavailable)
 		_, err = gateway.GetConfirmedAccount(w.ctx, &kestrelv1.GetConfirmedAccountRequest{Key: fare.From.String()})
 		w.wantCode("its payer's balance", rpc.FromWire(err), protocol.Unavailable)
@@ -94,6 +94,10 @@ func TestASequencerThatIsCutOffGivesNoFalseVerdictOnAStaleBalance(t *testing.T) 
 	if receipt := w.finalReceipt(refused); !receipt.Voided {
 		t.Errorf("P12: the refusal is not on the chain: %v", receipt)
 	}
+	w.until("the sequencer to catch up", func() bool {
+		balance, _, err := w.gate.Account(w.ctx, w.metro.Key())
+		return err == nil && balance == 2*startRollup+1
+	})
 	w.wantCode("a copy of it", w.verdictOf(refused, 0), protocol.Declined)
 	w.wantFinal(w.metro, 2*startRollup+1)
 }

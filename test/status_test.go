@@ -45,11 +45,14 @@ func TestAnOrderBothTappedAndForcedIsNotCalledFailed(t *testing.T) {
 func TestAForcedPaymentThatHasFailedIsCalledSoAndIsNeverCharged(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	payment := w.force(protocol.KindPay, w.alice, w.metro, startRollup+1)
-	awaitFinalEntry(w, w.post(payment.bytes))
+	queuedAt := w.post(payment.bytes)
+	awaitFinalEntry(w, queuedAt)
 	topUp := w.tapped(w.sign(protocol.KindPay, w.bob, w.alice, 1))
 	_, err := w.gate.Tap(w.ctx, payment.bytes)
 	w.wantCode("a collect of it", err, protocol.WrongKind)
-	w.wantCode("forcing it again", w.base.Submit(w.ctx, payment.bytes)[0].Err, protocol.NonceUsed)
+	if again := w.base.Submit(w.ctx, payment.bytes)[0]; again.Err == nil && again.Height != queuedAt {
+		t.Errorf("it is in block %d, and again in block %d", queuedAt, again.Height)
+	}
 	w.final(topUp)
 	w.wantFinal(w.alice, startRollup+1)
 

@@ -53,18 +53,18 @@ func TestAdmitsAndReadmits(t *testing.T) {
 		`0,admit,0,1,2,275         confirmed,applied,275,`,
 		`0,admit,1,3,2,100         ` + either + `,applied,100,`,
 		`0,readmit,2,1,0,0         ` + either + `,absent,`,
-		`0,admit,2,4,2,1000001     refused:insufficient_funds,applied,1000001,`,
-		`0,admit,3,6,2,1000001     refused:insufficient_funds,applied,1000001,`,
+		`0,admit,2,4,2,1000001     refused:insufficient_funds,failed:insufficient_funds,0,`,
+		`0,admit,3,6,2,1000001     refused:insufficient_funds,failed:insufficient_funds,0,`,
 		`0,readmit,0,4,0,0         refused:insufficient_funds,absent,`,
 		`1000,readmit,0,0,0,0      refused:already_used,absent,`,
 		`1000,readmit,1,0,0,0      refused:already_used,absent,`,
 		`1000,resend,1,0,0,0       confirmed,absent,`,
-		`1000,pay,0,5,4,1          confirmed,applied,1,`,
+		`1000,admit,0,5,4,1        confirmed,applied,1,`,
 		`1000,pay,0,5,6,1          confirmed,applied,1,`,
-		`2000,readmit,3,3,0,0      confirmed,absent,`,
-		`2000,resend,3,4,0,0       confirmed,absent,`,
-		`3000,readmit,2,3,0,0      refused:already_used,absent,`,
-		`3000,readmit,2,4,0,0      refused:already_used,absent,`,
+		`2000,readmit,3,3,0,0      refused:declined,absent,`,
+		`2000,resend,3,4,0,0       refused:declined,absent,`,
+		`3000,readmit,2,9,0,0      refused:already_used,absent,`,
+		`3000,readmit,2,4,0,0      refused:declined,absent,`,
 		`4000,readmit,3,0,0,0      ` + used + `,absent,`,
 		`4000,resend,3,0,0,0       confirmed,absent,`,
 	}}
@@ -78,7 +78,7 @@ func TestAdmitsAndReadmits(t *testing.T) {
 		return fastForwardToFinality(ctx, stage)
 	}
 	result, out := s.play(t)
-	wantLines(t, out, "balances.csv", "2,3000377,5000", "4,0,5000", "6,0,5000")
+	wantLines(t, out, "balances.csv", "2,1000375,5000", "4,1000001,5000", "6,1000001,5000")
 	if result.Report.Unjudged != 0 || result.Seconds[0].Payments != 6 {
 		t.Errorf("%d taps are unjudged, and the waits are of %d payments", result.Report.Unjudged, result.Seconds[0].Payments)
 	}

@@ -111,7 +111,7 @@ func (r *run) create(genesis *protocol.Genesis) (err error) {
 	config.Followers = sizes.Followers
 	config.Flags = map[string][]string{}
 	maps.Copy(config.Flags, r.Local.Flags)
-	config.Flags[deploy.Sequencer] = slices.Concat([]string{r.workload.GuaranteeFlag()}, config.Flags[deploy.Sequencer])
+	config.Flags[deploy.Sequencer] = slices.Concat([]string{"--guarantee=" + r.workload.GuaranteedPayees()}, config.Flags[deploy.Sequencer])
 	r.Net, err = devnet.Create(config)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(r.scratch))

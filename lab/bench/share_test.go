@@ -95,6 +95,7 @@ func genesisFor(t *testing.T, dir string) *protocol.Genesis {
 	}
 	genesis.Params.BlockTime = 20 * time.Millisecond
 	genesis.Params.Deadline = 192
+	genesis.StartOnVersion5(0)
 	return genesis
 }
 

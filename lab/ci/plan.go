@@ -59,8 +59,6 @@ var rules = append(racedRules(), []rule{
 	{pattern: `test TestUnreadAnswersCannotCutOffOneThatIsRead`, traits: plain | quiet | usualToo},
 	{pattern: `test TestUnreadAnswersWithNoPagesCannotCutOffOneThatIsRead`, traits: plain | quiet},
 	{pattern: `internal/rules/settlement TestAFullBlockOfPaymentsIsExecutedInABlocksTime`, traits: plain | quiet},
-	// Its thief posts a batch every 200 ms, and the sequencer never catches up if a round of its log takes longer.
-	{pattern: `test TestAStolenSequencerKeyDoesNotGoUnnoticed`, traits: raced | quiet},
 
 	// These search code that has no goroutines. TestASeedRepeats runs the simulation under the race detector.
 	{pattern: `lab/recoverymodel \w+`, traits: plain, flags: []string{"-deep"}},

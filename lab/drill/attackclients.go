@@ -122,7 +122,7 @@ func (a *attackClients) forge(ctx context.Context, n int, began time.Time, span 
 		for i := range quota {
 			time.Sleep(time.Until(began.Add(span / time.Duration(quota*a.forgers) * time.Duration(i*a.forgers+n))))
 			request.Nonce++
-			_ = line.Send(&kestrelv1.TapRequest{Tag: uint64(i + 1), Request: request.Encode(a.file.Chain)}) // it only queues
+			_ = line.Send(&kestrelv1.TapRequest{Tag: uint64(i + 1), Request: request.Encode(a.file.Chain), Protocol: protocol.Version}) // it only queues
 			if err := line.Flush(); err != nil {
 				return fmt.Errorf("sending a forgery: %w", err)
 			}

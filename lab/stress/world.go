@@ -191,7 +191,9 @@ func (w *world) layOut(c *stressCase) (err error) {
 }
 
 func (w *world) topology() string {
-	text := fmt.Sprintf("[chain]\naccounts = 'accounts.csv'\ndevelopment = true\n[network]\nround-trip = '%v'\n", w.siteTrip)
+	spec := w.spec()
+	text := fmt.Sprintf("[chain]\naccounts = 'accounts.csv'\ndevelopment = true\nfloat = '%v'\n[network]\nround-trip = '%v'\n", spec.Float, w.siteTrip)
+	text += fmt.Sprintf("[settings.sequencer]\nguarantee = '%s'\n", spec.GuaranteedPayees())
 	for _, n := range w.nodes {
 		text += fmt.Sprintf("[[%s]]\nhost = '%s'\nmachine = '%s'\nsite = '%c'\n", n.role, n.Address, n.machine(), n.site)
 	}

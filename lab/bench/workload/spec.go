@@ -128,8 +128,8 @@ func (s *Spec) Guarantees(account uint64) bool {
 	return s.Guaranteed != nil && s.Guaranteed[0] <= account && account <= s.Guaranteed[1]
 }
 
-// GuaranteeFlag returns the sequencer's flag that lists those payees.
-func (s *Spec) GuaranteeFlag() string {
+// GuaranteedPayees lists those payees, as the sequencer's setting guarantee takes them.
+func (s *Spec) GuaranteedPayees() string {
 	addresses := []string{"none"}
 	if s.Guaranteed != nil {
 		addresses = nil
@@ -137,7 +137,7 @@ func (s *Spec) GuaranteeFlag() string {
 			addresses = append(addresses, devkeys.Numbered(s.Guaranteed[0]+i).Key().String())
 		}
 	}
-	return "--guarantee=" + strings.Join(addresses, ",")
+	return strings.Join(addresses, ",")
 }
 
 // Fees returns the base chain's fees. They go to a key that no account number

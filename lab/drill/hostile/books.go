@@ -20,6 +20,12 @@ func (h *attackRun) sign(kind protocol.Kind, from, to protocol.AccountIndex, amo
 	return h.signAs(from, o)
 }
 
+// force is sign for the queue, which takes no payment or burn that a batch could hold.
+func (h *attackRun) force(kind protocol.Kind, from, to protocol.AccountIndex, amount protocol.Amount, nonce protocol.Nonce) order {
+	request := protocol.Request{Kind: kind, To: h.keyOf(to), Amount: amount, Nonce: nonce, Expiry: forever, Forced: true}
+	return h.signAs(from, order{Request: request, from: from, to: to})
+}
+
 // signExit may be called from any goroutine.
 func (h *attackRun) signExit(from protocol.AccountIndex, at protocol.Height) order {
 	return order{Request: protocol.NewExit(h.genesis.Chain, devkeys.Numbered(uint64(from)), at), from: from, to: from}
@@ -68,15 +74,14 @@ type books struct {
 	newcomer        protocol.Amount // the base balance of the one key that a claim opens
 }
 
-func newBooks(accounts int) *books {
-	b := &books{nonces: make([]protocol.Nonces, accounts), locked: protocol.Amount(accounts) * balance}
-	b.rollup = b.opening()
-	b.base = b.opening()
-	return b
-}
-
-func (b *books) opening() []protocol.Amount {
-	return slices.Repeat([]protocol.Amount{balance}, len(b.nonces))
+// newBooks opens the accounts of a genesis.
+func newBooks(genesis *protocol.Genesis) *books {
+	return &books{
+		rollup: slices.Clone(genesis.Balances),
+		base:   slices.Clone(genesis.BaseBalances),
+		nonces: make([]protocol.Nonces, len(genesis.Keys)),
+		locked: genesis.Locked(),
+	}
 }
 
 // enter returns the money that the order moves. No order opens an account.

@@ -83,24 +83,24 @@ func (h *attackRun) obstructExit() {
 	quota := poolBlocks * int(h.params.Space.ForcedPerAccount)
 	var fares []step
 	var old [][]byte
-	replayed := h.operator("forcing the victim's old payments", protocol.NonceUsed)
+	replayed := h.operator("queueing the forced payments that the victim once signed for old fares", protocol.NonceUsed)
 	for nonce := range protocol.Nonce(quota) {
 		fare := h.sign(pay, victim, vendor, 1, nonce)
 		fares = append(fares, h.carry(fare))
-		old = append(old, h.queued(replayed, fare))
+		old = append(old, h.queued(replayed, h.force(pay, victim, vendor, 1, nonce)))
 	}
 	surplus := h.sign(pay, victim, vendor, 1, protocol.Nonce(quota))
 	fares = append(fares, h.carry(surplus))
 
-	withdrawal := h.sign(burn, victim, victim, 100, highNonce)
+	withdrawal := h.force(burn, victim, victim, 100, highNonce)
 	withdrawing := honest("the victim's forced burn, beside a full quota of payments")
 	exit, leaving := h.leave("victim", victim)
 	earlier := h.encode(h.signExit(victim, exit.Sent-1))
 	exit.Queued = h.try(forBlock, honest("an old payment within the quota").with(old...),
-		h.operator("filling the victim's queue quota", protocol.QuotaExceeded).with(h.encode(surplus)),
+		h.operator("filling the victim's queue quota", protocol.QuotaExceeded).with(h.encode(h.force(pay, victim, vendor, 1, surplus.Nonce))),
 		withdrawing.with(h.queued(withdrawing, withdrawal)), leaving)
-	h.post(fares...) // only now, since nothing can be forced while a recent batch holds it
-	h.try(forPool, h.outsider("forcing a payment that has just been posted", protocol.Busy).with(h.encode(surplus)))
+	h.post(fares...)
+	h.try(forPool, h.outsider("forcing a payment that has just been posted", protocol.WrongKind).with(h.encode(surplus)))
 	h.try(forBlock, h.outsider("a second exit while the first is pending", protocol.ExitPending).with(
 		earlier, h.encode(h.signExit(victim, exit.Queued))))
 	h.replayExit("a replayed exit", exit)
@@ -109,7 +109,8 @@ func (h *attackRun) obstructExit() {
 	// were signed, so they count, and the exit must take whatever they leave.
 	diverted := withdrawal
 	diverted.To = h.keyOf(thief)
-	steps := []step{h.operator("diverting the victim's queued burn", protocol.BadSignature).by(diverted)}
+	steps := []step{h.operator("diverting the victim's queued burn", protocol.BadSignature).by(diverted),
+		h.operator("running the victim's queued burn in a batch", protocol.BadSignature).by(withdrawal)}
 	withheld := h.operator("front-running a forced burn and an exit with withheld payments", "")
 	for n := range protocol.Nonce(protocol.MaxGaps + 8) {
 		fare := h.sign(pay, victim, vendor, 2, surplus.Nonce+2*(n+1))
@@ -127,8 +128,8 @@ func (h *attackRun) replayExit(name string, e *exit) {
 	h.require(height == e.Queued, "%s: the exit of block %d is in block %d as well", name, e.Queued, height)
 }
 
-// deadline has the operator hold out against the victim's exit, until an outsider
-// posts a fallback. Nobody helps the latecomer, who is left to the last call.
+// deadline has the operator hold out against the victim's exit, but a batch that
+// is late brings a fallback ahead of itself. Nobody helps the latecomer, who is left to the last call.
 func (h *attackRun) deadline() {
 	chain := h.genesis.Chain
 	height := h.exits[0].Queued
@@ -139,20 +140,15 @@ func (h *attackRun) deadline() {
 	h.try(forPool, h.outsider("a fallback a few blocks early", protocol.NotOverdue).with(fallback))
 	h.skipTo(h.params.OverdueAt(height))
 	h.try(forBlock,
-		h.operator("a frozen clock", protocol.SkipsOverdue).with(h.seal(h.head, h.queue).Encoded),
-		h.operator("stopping short of an overdue entry", protocol.SkipsOverdue).with(h.seal(h.head, before, advance(height-1)).Encoded),
-		h.operator("passing over an overdue entry", protocol.WrongQueueHash).with(h.seal(h.head, before, advance(height+protocol.FallbackLead)).Encoded),
-	)
+		h.operator("passing over an overdue entry", protocol.WrongQueueHash).with(h.seal(h.head, before, advance(height+protocol.FallbackLead)).Encoded))
 	h.require(with.Length > before.Length, "the victim's exit is not in block %d", height)
-	h.try(forBlock, honest("P3: a fallback for an overdue entry").with(fallback))
 
-	late := h.sign(pay, victim, thief, 1, highNonce-1)
-	clock := height + protocol.FallbackLead
-	h.try(forBlock,
-		h.outsider("a repeated fallback", protocol.NothingToProcess).with(fallback),
-		h.operator("a payment slipped in before a fallback that has landed", protocol.BehindFallback).with(
-			h.seal(h.head, h.queueAt(clock), step{Op: late.op()}, advance(clock)).Encoded),
-	)
+	slipped := h.operator("a payment slipped in before an overdue exit, with the clock frozen", protocol.InsufficientFunds)
+	landed := h.post(slipped.by(h.sign(pay, victim, thief, 1, highNonce+1)))
+	h.require(h.header(landed).Inbox.Processed >= with.Length, "P3: block %d took a batch, and left an overdue entry", landed)
+	h.try(forBlock, h.outsider("a repeated fallback", protocol.NothingToProcess).with(fallback))
+	h.queue = before
+	h.post(advance(height-1), h.operator("stopping short of an exit that has run", protocol.InsufficientFunds).by(h.sign(pay, victim, thief, 1, highNonce+2)))
 	h.skipTo(h.lastQueued + h.params.Deadline)
 }
 

@@ -27,7 +27,7 @@ const (
 	forgedNonce
 )
 
-func (h *attackRun) botnetSize() int { return len(h.genesis.Keys) - int(botnet) }
+func (h *attackRun) botnetSize() int { return len(h.genesis.Keys) - 1 - int(botnet) }
 
 // signBotnet has a run of the botnet's members each sign for a cent, or an exit. Only payments
 // leave the signer's hands.
@@ -44,7 +44,11 @@ func (h *attackRun) signBotnet(kind protocol.Kind, nonce protocol.Nonce, first, 
 			if kind == pay || kind == transfer {
 				payee = vendor
 			}
-			orders[i] = h.sign(kind, member, payee, 1, nonce)
+			sign := h.sign
+			if nonce == paymentNonce || nonce == burnNonce {
+				sign = h.force
+			}
+			orders[i] = sign(kind, member, payee, 1, nonce)
 		}
 	})
 	return orders
@@ -182,7 +186,7 @@ func (h *attackRun) floodWithOrders(attack *Attack, kind protocol.Kind, nonce pr
 	})
 	switch kind {
 	case pay:
-		withdrawal := h.sign(burn, latecomer, latecomer, 100, 0)
+		withdrawal := h.force(burn, latecomer, latecomer, 100, 0)
 		h.books.enter(withdrawal)
 		h.passFlood(attack.Name, h.queued(honest("the latecomer's forced burn"), withdrawal))
 	case protocol.KindExit:

@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// The cast, by account index. All the others are the botnet, whose keys sign the floods.
+// The cast, by account index. All the others but the last, which is the float, are the botnet, whose keys sign the floods.
 const (
 	thief     protocol.AccountIndex = iota
 	victim                          // whose exit the operator works against
@@ -157,9 +158,10 @@ func (h *attackRun) create() (err error) {
 			genesis.Keys[i] = devkeys.Numbered(uint64(i)).Key()
 		}
 	})
-	h.books = newBooks(accounts)
-	genesis.Balances = h.books.opening()
-	genesis.BaseBalances = h.books.opening()
+	genesis.Balances = slices.Repeat([]protocol.Amount{balance}, accounts)
+	genesis.BaseBalances = slices.Clone(genesis.Balances)
+	genesis.StartOnVersion5(balance)
+	h.books = newBooks(genesis)
 	h.net, err = devnet.Create(devnet.Config{Dir: h.Dir, Binary: h.Binary, Genesis: genesis})
 	if err != nil {
 		return fmt.Errorf("creating the cluster: %w", err)

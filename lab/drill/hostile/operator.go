@@ -95,7 +95,7 @@ func (h *attackRun) queueLies() {
 	const loot = 5000
 	topUp := h.sign(deposit, thief, thief, loot, 0)
 	deposited := h.try(forBlock, honest("a deposit").with(h.queued(honest("a deposit"), topUp)))
-	entries := []order{h.sign(deposit, rider, rider, 100, 0), h.sign(pay, rider, vendor, 100, 10)}
+	entries := []order{h.sign(deposit, rider, rider, 100, 0), h.force(pay, rider, vendor, 100, 10)}
 	later := h.try(forBlock, honest("an entry").with(h.queued(honest("a deposit"), entries[0]), h.queued(honest("a forced payment"), entries[1])))
 	h.runAhead(deposited, later)
 

@@ -26,16 +26,16 @@ func (h *attackRun) falseRequests() {
 	nobody := h.nobody()
 	anyones := h.sign(deposit, thief, thief, 1, 0)
 	anyones.To = protocol.Key{1, 1} // the identity point
-	stale := h.sign(pay, rider, thief, 1, 0)
+	stale := h.force(pay, rider, thief, 1, 0)
 	stale.Expiry = 0
 	unfinal := protocol.Claim{Burn: protocol.Burn{Recipient: h.keyOf(thief), Amount: balance}, Proof: protocol.Proof{Size: 1}}
 	h.try(forBlock,
-		h.outsider("a forced burn of someone else's money", protocol.BadSignature).with(h.encode(h.signAs(thief, h.sign(burn, victim, thief, balance, 0)))),
+		h.outsider("a forced burn of someone else's money", protocol.BadSignature).with(h.encode(h.signAs(thief, h.force(burn, victim, thief, balance, 0)))),
 		h.outsider("a deposit of someone else's money", protocol.BadSignature).with(h.encode(h.signAs(thief, h.sign(deposit, victim, thief, balance, 0)))),
-		h.outsider("another spelling of a signature", protocol.BadSignature).with(h.encode(respell(h.sign(pay, rider, thief, 1, 0)))),
+		h.outsider("another spelling of a signature", protocol.BadSignature).with(h.encode(respell(h.force(pay, rider, thief, 1, 0)))),
 		h.outsider("a deposit beyond its sender's funds", protocol.InsufficientFunds).with(h.encode(h.sign(deposit, thief, thief, balance+1, 0))),
 		h.outsider("opening an account that anyone can sign for", protocol.BadKey).with(h.encode(h.signAs(thief, anyones))),
-		h.outsider("a forced request without an account", protocol.UnknownAccount).with(h.encode(h.sign(burn, nobody, thief, 1, 0))),
+		h.outsider("a forced request without an account", protocol.UnknownAccount).with(h.encode(h.force(burn, nobody, thief, 1, 0))),
 		h.outsider("forcing an expired payment", protocol.Expired).with(h.encode(h.signAs(rider, stale))),
 		h.outsider("a last call out of turn", protocol.WrongKind).with(protocol.NewLastCall(chain, 1).Encoded),
 		h.outsider("a claim before any burn is final", protocol.UnknownBurnRoot).with(unfinal.Encode(chain)),
@@ -110,6 +110,6 @@ func (h *attackRun) falseClaims() {
 	h.books.claimForNewcomer(newcomersBurnAmount)
 	h.try(forBlock,
 		h.outsider("opening an account by a claim, which must pay the fee", "").with(opening.Encode(chain)),
-		h.operator("forcing a payment that is long settled", protocol.NonceUsed).with(h.encode(h.oldFare)),
+		h.operator("forcing a payment that is long settled", protocol.WrongKind).with(h.encode(h.oldFare)),
 	)
 }

@@ -90,7 +90,7 @@ type confirmedTap struct {
 }
 
 func (b *backlog) outage(requests int) {
-	// A sequencer that has confirmed and posted something has a state to rebase.
+	// A sequencer that has confirmed and posted something has batches for fallbacks to overtake.
 	gate := client.NewGate(b.net.File().Gateways)
 	defer gate.Close()
 	_, err := gate.Tap(b.ctx, b.encode(b.people.dust(0)))
@@ -136,7 +136,7 @@ func (b *backlog) cheats(requests int) *flood {
 }
 
 func (b *backlog) burnAll(rider int) []byte {
-	encoded := b.encode(order{kind: protocol.KindBurn, from: rider, to: rider, amount: protocol.Everything})
+	encoded := b.encode(order{kind: protocol.KindBurn, from: rider, to: rider, amount: protocol.Everything, forced: true})
 	burn, err := protocol.DecodeRequest(b.chain, encoded)
 	b.check("reading a burn back", err)
 	b.mu.Lock()

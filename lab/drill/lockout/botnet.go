@@ -42,7 +42,7 @@ func (w *world) fillLanes(ctx context.Context) {
 // forcedRequest returns the botnet's nth: a payment or a burn of a cent, in turn.
 func (w *world) forcedRequest(n int) []byte {
 	botnet := w.people.botnet
-	o := order{kind: protocol.KindPay, from: n % botnet, to: (n + 1) % botnet, amount: 1, nonce: n / botnet}
+	o := order{kind: protocol.KindPay, from: n % botnet, to: (n + 1) % botnet, amount: 1, nonce: n / botnet, forced: true}
 	if n%2 == 0 {
 		o.kind = protocol.KindBurn
 		o.to = o.from

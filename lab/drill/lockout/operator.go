@@ -164,7 +164,7 @@ func (o *operator) fill(clock protocol.Height) (*protocol.BatchBuilder, Posted) 
 			Kind:      protocol.KindPay,
 			From:      protocol.AccountIndex(w.people.total() - 1 - o.forged%w.people.riders),
 			Amount:    1,
-			Nonce:     protocol.Nonce(faresEach + o.forged/w.people.riders),
+			Nonce:     firstTry(faresEach + o.forged/w.people.riders),
 			Expiry:    forever,
 			Signature: o.forgery,
 		})

@@ -89,15 +89,19 @@ type order struct {
 	kind     protocol.Kind
 	from, to int
 	amount   protocol.Amount
-	nonce    int
+	nonce    int // the number of its order
+	forced   bool
 }
+
+func firstTry(number int) protocol.Nonce { return protocol.NewOrder(0, uint32(number)).Try(0) }
 
 func (w *world) sign(o order) protocol.Request {
 	request := protocol.Request{
 		Kind:   o.kind,
 		To:     w.people.keys[o.to],
 		Amount: o.amount,
-		Nonce:  protocol.Nonce(o.nonce),
+		Nonce:  firstTry(o.nonce),
+		Forced: o.forced,
 		Expiry: forever,
 	}
 	request.Sign(w.chain, w.people.signer(o.from))

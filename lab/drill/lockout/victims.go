@@ -40,7 +40,7 @@ type victims struct {
 	w *world
 	// fares holds each victim's first, and then each victim's second.
 	fares    []protocol.Op
-	forced   [][]byte // the same, for the base chain
+	forced   [][]byte // the same, for the base chain, which must refuse them
 	oldExits [][]byte
 	leaving  atomic.Bool
 

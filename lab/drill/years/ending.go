@@ -79,7 +79,7 @@ func (t *traffic) compareBooks() {
 		var balances []protocol.Amount
 		err := follower.ListAccounts(ctx, func(_ protocol.Key, balance protocol.Amount) { balances = append(balances, balance) })
 		t.check("reading a follower's balances", err)
-		t.compare("a follower", t.rollup, balances)
+		t.compare("a follower", append(slices.Clip(t.rollup), deploy.DevelopmentFloat), balances)
 
 		claims, err := follower.Claims(ctx, t.firstBurn)
 		t.check("asking a follower for the oldest burn", err)

@@ -170,33 +170,29 @@ func (t *traffic) amount() protocol.Amount { return protocol.Amount(100 + t.rand
 
 func (t *traffic) gate() *client.Gate { return t.gates[t.random.IntN(len(t.gates))] }
 
-// sign makes a new order, and tells the witness that it is to take effect once.
-func (t *traffic) sign(kind protocol.Kind, from, to int, amount protocol.Amount) *protocol.Request {
+// sign completes a request with a new order, and tells the witness that it is to take effect once.
+func (t *traffic) sign(request *protocol.Request, from, to int) *protocol.Request {
 	t.orders++
-	request := &protocol.Request{
-		Kind:   kind,
-		To:     t.people[to].Key(),
-		Amount: amount,
-		Nonce:  protocol.NewOrder(t.height, t.orders).Try(0),
-		Expiry: t.height + protocol.DefaultLifetime/2,
-	}
+	request.To = t.people[to].Key()
+	request.Nonce = protocol.NewOrder(t.height, t.orders).Try(0)
+	request.Expiry = t.height + protocol.DefaultLifetime/2
 	request.Sign(t.chain, t.people[from])
 	t.witness.expect(request)
 	return request
 }
 
-func (t *traffic) pay() (payer int, payment *protocol.Request) {
+func (t *traffic) pay(forced bool) (payer int, payment *protocol.Request) {
 	payer = t.rider()
 	payee := firstVendor + int(t.vendor.Uint64())
 	amount := t.amount()
 	t.rollup[payer] -= amount
 	t.rollup[payee] += amount
-	return payer, t.sign(protocol.KindPay, payer, payee, amount)
+	return payer, t.sign(&protocol.Request{Kind: protocol.KindPay, Amount: amount, Forced: forced}, payer, payee)
 }
 
 // ride shows a new ticket at a gate, and returns it.
 func (t *traffic) ride(taps *sync.WaitGroup) []byte {
-	payer, payment := t.pay()
+	payer, payment := t.pay(false)
 	ticket := protocol.NewTicket(t.chain, t.people[payer], payment)
 	encoded := ticket.Encode(t.chain)
 	t.report.Fares++
@@ -208,7 +204,7 @@ func (t *traffic) ride(taps *sync.WaitGroup) []byte {
 func (t *traffic) withdraw(taps *sync.WaitGroup, person int, amount protocol.Amount) protocol.Hash {
 	t.rollup[person] -= amount
 	t.report.Others++
-	burn := t.sign(protocol.KindBurn, person, person, amount)
+	burn := t.sign(&protocol.Request{Kind: protocol.KindBurn, Amount: amount}, person, person)
 	gate := t.gate()
 	send := func(deadline time.Time, done func(protocol.Position, error)) {
 		gate.Send(burn.Encode(t.chain), deadline, done)
@@ -222,11 +218,11 @@ func (t *traffic) deposit() []byte {
 	amount := t.amount()
 	t.onBase[rider] -= amount
 	t.rollup[rider] += amount
-	return t.forQueue(t.sign(protocol.KindDeposit, rider, rider, amount))
+	return t.forQueue(t.sign(&protocol.Request{Kind: protocol.KindDeposit, Amount: amount}, rider, rider))
 }
 
 func (t *traffic) force() []byte {
-	_, payment := t.pay()
+	_, payment := t.pay(true)
 	return t.forQueue(payment)
 }
 
