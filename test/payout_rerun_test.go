@@ -176,26 +176,35 @@ func TestAPayoutDoesNotPayARowWhoseOrderAnotherRequestHasPaid(t *testing.T) {
 	s.wantBase(s.alice, startBase-2_00)
 }
 
-// crowdOut forces payments, each with a gap below it, until their payer's account has forgotten an order. It returns their sum.
-// The sequencer would hold them back, to spare that order.
+// crowdOut has a payer's account forget an order, and returns the sum of the payments that this took. The sequencer would
+// spare the order, so they are forced, each with a gap below it. Some gaps are then filled, so that her next tap has room.
 func (w *world) crowdOut(payer *rider, order protocol.Order) (paid protocol.Amount) {
 	w.Helper()
-	for {
-		isClosed, err := w.gate.OrderClosed(w.ctx, payer.Key(), order)
-		w.must(err)
-		if isClosed {
-			return paid
+	const round, filled = 24, 16
+	numbered := func(number uint32) func(*protocol.Request) {
+		paid++
+		return func(r *protocol.Request) { r.Nonce = protocol.NewOrder(order.Height()+10, number).Try(0) }
+	}
+	var highest uint32
+	for isClosed := false; !isClosed; {
+		var txs [][]byte
+		for range round {
+			highest += 2
+			txs = append(txs, w.force(protocol.KindPay, payer, w.metro, 1, numbered(highest)).bytes)
 		}
-		var round []signed
-		for range protocol.DefaultSpace.ForcedPerAccount / 2 {
-			paid++
-			later := protocol.NewOrder(order.Height()+10, uint32(paid)<<16)
-			round = append(round, w.force(protocol.KindPay, payer, w.metro, 1, func(r *protocol.Request) { r.Nonce = later.Try(0) }))
-			w.post(round[len(round)-1].bytes)
+		for _, result := range w.base.Submit(w.ctx, txs...) {
+			w.must(result.Err)
 		}
 		w.skipTo(w.tip().Height + protocol.FinalityDepth)
-		w.final(round...)
+		w.until("the queue to be run", func() bool { return w.tip().Inbox.Processed == w.tip().Queue.Length })
+		var err error
+		isClosed, err = w.gate.OrderClosed(w.ctx, payer.Key(), order)
+		w.must(err)
 	}
+	for i := range uint32(filled) {
+		w.tap(w.sign(protocol.KindPay, payer, w.metro, 1, numbered(highest-1-2*i)))
+	}
+	return paid
 }
 
 // N1432.

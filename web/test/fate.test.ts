@@ -58,6 +58,7 @@ async function unsent(rider: Signer, amount: bigint) {
 }
 
 test("a forced payment is not called reverted that was collected while a reorg took it from the queue", async () => {
+  await cluster.mine(20n);
   const payment = await unsent(named("erin"), 1_00n);
   const forced = await payment.force();
   await payment.collect();
