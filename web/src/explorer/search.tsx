@@ -93,7 +93,7 @@ function Result({ typed }: { typed: string }) {
     <section class="card result" aria-label="Search result" tabIndex={-1} ref={card}>
       <div class="heading">
         <div>
-          <h2>{key ? `Account ${names.get(key) ?? ""}` : /^(ord|bill)1/.test(text) ? "Order" : "Request"}</h2>
+          <h2>{key ? `Account ${names.get(key) ?? ""}` : /^(ord|base)1/.test(text) ? "Order" : "Request"}</h2>
           <code class="muted">{key ? addressOf(key) : typed}</code>
         </div>
         <a class="button" href="#" aria-label="Close the result">
@@ -116,7 +116,12 @@ async function lookUp(key: string | undefined, text: string, rows: Signal<number
     opened = networkOf(connection);
   }
   if (key) return account(opened, key, rows);
-  return /^(ord|bill)1/.test(text) ? order(opened, text) : request(opened, text);
+  if (text.startsWith("base1")) {
+    return (
+      <p class="notice">That is an order of base money, and no node finds one. Search for its ID, or its payer.</p>
+    );
+  }
+  return text.startsWith("ord1") ? order(opened, text) : request(opened, text);
 }
 
 async function account(network: Network, key: string, rows: Signal<number>): Promise<ComponentChildren> {
@@ -247,8 +252,9 @@ async function request(network: Network, id: string): Promise<ComponentChildren>
   if (receipt && receipt.stage !== Stage.UNSPECIFIED) return <Details outcome={outcome} receipt={receipt} />;
   if (entry) return <p class="notice info">It is in block {count(entry.height)} of the base chain.</p>;
   try {
-    const { dropped, provisional } = await network.services.gateway.getConfirmation({ id }, briefly);
-    if (!dropped) return <p class="notice info">The operator has confirmed it, and not posted it yet.</p>;
+    const { dropped, provisional, guaranteed } = await network.services.gateway.getConfirmation({ id }, briefly);
+    const guarantee = guaranteed ? "It is guaranteed." : "It is not guaranteed.";
+    if (!dropped) return <p class="notice info">The operator has confirmed it, and not posted it yet. {guarantee}</p>;
     const hope = provisional ? " A reorg could still bring it back." : "";
     return (
       <p class="notice bad">{`Dropped, says the operator: it was confirmed, but failed when it had to be run again (${dropped}).${hope}`}</p>
