@@ -99,6 +99,8 @@ func TestAPayoutRenewsTheDepositsThatAShuffleClosedUnpaid(t *testing.T) {
 	s.waitBlocks(4)
 	s.check(s.tip().Queue.Length < 400, "a new order while a reorg could reopen the old one")
 	s.skipTo(s.tip().Height + protocol.MaxReorgDepth)
+	for again.lines.Decode(new(json.RawMessage)) == nil { // its rows are more than a pipe holds
+	}
 	s.must(again.process.Wait())
 	s.check(s.tip().Queue.Length == 400, s.tip().Queue)
 	s.wantBase(s.alice, startBase-4_00)

@@ -165,6 +165,7 @@ func TestSweepTakesAWithdrawalThatIsNotYetFinal(t *testing.T) {
 // With no room for the recipient's account, a claim pays the burn's sender (protocol.md, 10.6).
 func TestTheWalletDoesNotSayThatARecipientWithNoRoomWasPaid(t *testing.T) {
 	genesis := testGenesis()
+	genesis.StartOnVersion5(startRollup)
 	genesis.Params.Space.Accounts = uint32(len(genesis.Keys))
 	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
 	s.run("key new next")
@@ -177,6 +178,7 @@ func TestTheWalletDoesNotSayThatARecipientWithNoRoomWasPaid(t *testing.T) {
 
 func TestAClaimThatPaysTheSenderSaysSo(t *testing.T) {
 	genesis := testGenesis()
+	genesis.StartOnVersion5(startRollup)
 	genesis.Params.Space.Accounts = uint32(len(genesis.Keys))
 	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
 	s.run("key new next")
@@ -189,6 +191,7 @@ func TestAClaimThatPaysTheSenderSaysSo(t *testing.T) {
 func onAFullChain(t *testing.T) shell {
 	config := oneNodeOfEach()
 	config.Genesis = testGenesis()
+	config.Genesis.StartOnVersion5(startRollup)
 	config.Genesis.Params.Space.Accounts = uint32(len(config.Genesis.Keys))
 	s := newWorld(t, config).shell()
 	s.run("key new next")
@@ -242,6 +245,7 @@ func TestTheOrderOfAWithdrawalThatWentBackIsNotCalledPaid(t *testing.T) {
 func TestAClaimOfJustTheOpeningFeeSaysWhoWasPaid(t *testing.T) {
 	genesis := testGenesis()
 	genesis.Params.Fees = protocol.Fees{Account: unlisted(0).Key(), Flat: 1, Opening: 1_00}
+	genesis.StartOnVersion5(startRollup)
 	genesis.Params.Space.Accounts = uint32(len(genesis.Keys)) + 2 // the fee account, and one more
 	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
 	s.run("key new first")
