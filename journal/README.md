@@ -284,6 +284,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [513](decisions/513-who-waits-for-a-gap.md) | Who waits for a gap? |
 | [514](decisions/514-which-taps-wait-after-an-outage.md) | Which taps wait after an outage? |
 | [515](decisions/515-when-does-the-new-sequencer-take-over.md) | When does the new sequencer take over? |
+| [600](decisions/600-how-does-the-old-sequencer-go.md) | How does the old sequencer go? |
 
 ## Incidents
 

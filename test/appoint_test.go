@@ -63,10 +63,10 @@ func TestOnlyThePresentColdKeyAppoints(t *testing.T) {
 func TestTheFirstAppointmentMakesAColdKey(t *testing.T) {
 	s := newRealWorld(t, devnet.Config{Ownerless: true, Base: 1, Sequencers: 1, Gateways: 1, Followers: 1}).shell()
 	file := s.net.File()
-	s.says("status", "orders are off", "levels  sequencer 1", "kestrel upgrade finalize")
+	s.says("status", "orders are off", "kestrel appoint --upgrade")
 	s.says("upgrade finalize", "Every node runs this release")
 	s.says("appoint", "The appointment is final", "The cold key is "+file.ColdKeyPath())
-	s.check(s.describe("sequencer:0").GetLevel() == 3, "a sequencer that was not raised")
+	s.check(s.chainState().FinalMandate.Version5From != protocol.Never, "a first appointment that is no upgrade")
 	s.says("status", s.keyIn(file.ColdKeyPath()).String(), s.net.Params().Sequencer.String())
 }
 

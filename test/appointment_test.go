@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/replay"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -15,9 +14,7 @@ func TestEveryNodeLearnsOfOrdersFromAnAppointmentThatOnlyTheAdministratorCanPost
 	file := w.net.File()
 	signers, err := file.SequencerSigners()
 	w.must(err)
-	first := protocol.NewAppointment(w.chain, signers[0], 1, signers[0].Key(), unlisted(1).Key())
-	_, err = admin.Finalize(w.ctx, file)
-	w.must(err)
+	first := protocol.NewUpgrade(w.chain, signers[0], 1, signers[0].Key(), unlisted(1).Key())
 	for _, address := range append(file.BaseAPIs(), file.Followers...) {
 		thief := client.NewBase([]string{address})
 		w.wantCode("with no token at "+address, thief.Post(w.ctx, first.Encoded)[0].Err, protocol.Forbidden)
@@ -62,7 +59,8 @@ func TestEveryNodeLearnsOfOrdersFromAnAppointmentThatOnlyTheAdministratorCanPost
 			t.Errorf("the second try is %v", r)
 		}
 	}
-	w.wantCode("forcing a try of the order that is paid", w.base.Submit(w.ctx, declined.bytes)[0].Err, protocol.NonceUsed)
+	forced := w.force(protocol.KindPay, w.alice, w.metro, 1, func(r *protocol.Request) { r.Nonce = order.Try(2) })
+	w.wantCode("forcing a try of the order that is paid", w.base.Submit(w.ctx, forced.bytes)[0].Err, protocol.NonceUsed)
 	_, err = (&replay.Audit{Base: w.base, To: protocol.Never}).Run(w.ctx)
 	w.must(err)
 }

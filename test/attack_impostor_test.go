@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -33,7 +33,7 @@ func impostorSequencer(w http.ResponseWriter, r *http.Request) {
 	defer conn.Close()
 	for request := new(kestrelv1.OrderRequest); conn.Receive(request) == nil; {
 		response := &kestrelv1.OrderResponse{Term: 1 << 40, Accepting: true}
-		if taps := len(request.Requests) / ordering.TapSize; taps > 0 {
+		if taps := len(request.Requests) / tapwire.TapSize; taps > 0 {
 			response.Verdicts = []*kestrelv1.Verdicts{{Group: request.Group, Positions: make([]uint64, taps)}}
 		}
 		if conn.Send(response) != nil || conn.Flush() != nil {

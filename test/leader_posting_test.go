@@ -27,7 +27,7 @@ type postingFault struct {
 }
 
 func (f *postingFault) WrapOrder(honest sequencer.Order) sequencer.Order { return honest }
-func (f *postingFault) WrapPauseReason(reason error) error               { return reason }
+func (f *postingFault) IgnoresQueue() bool                               { return false }
 func (f *postingFault) Serve(*node.Server)                               {}
 
 func (f *postingFault) WrapBase(honest sequencer.Base) sequencer.Base {

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -167,7 +167,7 @@ func (s *site) forge(request protocol.Request) {
 			conn, err := rpc.DialFramed(s.ctx, transport, "http://"+s.api(name)+rpc.FramedOrderPath, 1<<10)
 			s.must(err)
 			defer conn.Close()
-			s.must(conn.Send(&kestrelv1.OrderRequest{Group: 1, Requests: (&ordering.Tap{Request: request, Attempt: 1}).Append(nil)}))
+			s.must(conn.Send(&kestrelv1.OrderRequest{Group: 1, Requests: (&tapwire.Tap{Request: request, Attempt: 1}).Append(nil)}))
 			s.must(conn.Flush())
 			var answer kestrelv1.OrderResponse
 			for len(answer.Verdicts) == 0 {

@@ -43,7 +43,6 @@ func TestEachReleasesClusterOpensWhole(t *testing.T) {
 			s := w.shell()
 
 			w.wantWhole(facts)
-			s.run("upgrade finalize")
 			w.do("kill", "all")
 			w.startAll()
 			w.wantWhole(facts)

@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -16,10 +17,11 @@ const tapGap = 5 * time.Millisecond
 
 // traffic is three riders who keep paying the metro, each at a gate of its own.
 type traffic struct {
-	w       *world
-	riders  []*rider
-	stop    context.CancelFunc
-	tapping sync.WaitGroup
+	w          *world
+	riders     []*rider
+	stop       context.CancelFunc
+	tapping    sync.WaitGroup
+	beganPlain bool // the chain had no orders
 
 	mu        sync.Mutex
 	confirmed []signed
@@ -27,9 +29,11 @@ type traffic struct {
 	longest   time.Duration // of the waits since longestWait was last called
 }
 
-func (w *world) startTraffic() *traffic {
+func (w *world) startTraffic() *traffic { return w.startRiders(false) }
+
+func (w *world) startRiders(plain bool) *traffic {
 	running, stop := context.WithCancel(w.ctx)
-	load := &traffic{w: w, riders: []*rider{w.alice, w.bob, w.carol}, stop: stop}
+	load := &traffic{w: w, riders: []*rider{w.alice, w.bob, w.carol}, stop: stop, beganPlain: plain}
 	for i, from := range load.riders {
 		gateways := slices.Clone(w.net.File().Gateways)
 		if i%2 == 1 {
@@ -46,10 +50,19 @@ func (w *world) startTraffic() *traffic {
 func (load *traffic) ride(running context.Context, gate *client.Gate, from *rider) {
 	defer gate.Close()
 	w := load.w
+	plain := load.beganPlain
 	for fare := protocol.Amount(1); running.Err() == nil; fare = fare%9 + 1 {
-		request := w.sign(protocol.KindPay, from, w.metro, fare)
+		request := w.sign(protocol.KindPay, from, w.metro, fare, func(r *protocol.Request) {
+			if plain {
+				r.Nonce = protocol.Nonce(from.nonces.Load())
+			}
+		})
 		sent := time.Now()
 		position, err := gate.Tap(w.ctx, request.bytes)
+		if plain && errors.Is(err, protocol.WrongKind) { // the chain has reached protocol 5
+			plain = false
+			continue
+		}
 		if err != nil {
 			w.Errorf("a funded tap was not confirmed: %v", err)
 			return

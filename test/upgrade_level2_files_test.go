@@ -16,13 +16,14 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// newLevel2World starts a cluster on the release of level 2, and returns that program too.
-func newLevel2World(t *testing.T, config devnet.Config) (*world, string) {
+// newOldWorld starts a cluster on an earlier release, and returns that program too.
+func newOldWorld(t *testing.T, release string, config devnet.Config) (*world, string) {
 	w := emptyWorld(t)
 	releases, err := released.Find(t.Context(), t.TempDir())
 	w.must(err)
-	program := filepath.Join(releases, released.Level2, "kestrel")
+	program := filepath.Join(releases, release, "kestrel")
 	config.Genesis = testGenesis()
+	config.Version4 = true
 	config.Workers = 2
 	config.SnapshotAfterBytes = 8 << 10
 	w.net = devnettest.Create(t, config)
@@ -34,7 +35,7 @@ func newLevel2World(t *testing.T, config devnet.Config) (*world, string) {
 
 func TestTheArchivesAndLiveBackupOfLevel2OpenWhole(t *testing.T) {
 	keep := fmt.Sprint("--keep=", time.Duration(protocol.MinDeadline+2*protocol.FinalityDepth)*testBlockTime)
-	w, oldProgram := newLevel2World(t, devnet.Config{
+	w, oldProgram := newOldWorld(t, released.Level2, devnet.Config{
 		Base: 1, Sequencers: 1, Gateways: 1, Followers: 1,
 		Flags: map[string][]string{deploy.Base: {keep, "--archive", t.TempDir(), "--archive", t.TempDir()}, deploy.Follower: {keep}},
 	})
@@ -72,7 +73,7 @@ func TestTheArchivesAndLiveBackupOfLevel2OpenWhole(t *testing.T) {
 }
 
 func TestAWalletAndAPowerCutOfLevel2OpenWhole(t *testing.T) {
-	w, oldProgram := newLevel2World(t, devnet.Config{Gateways: 1, Followers: 1})
+	w, oldProgram := newOldWorld(t, released.Level2, devnet.Config{Gateways: 1, Followers: 1})
 	s := w.shell().with("KESTREL_PASSPHRASE=correct horse")
 	old := s.running(oldProgram)
 	old.run("key new me")
@@ -98,6 +99,8 @@ func TestAWalletAndAPowerCutOfLevel2OpenWhole(t *testing.T) {
 	w.net.SetBinary("all", devnettest.Binary(t))
 	w.startAll()
 	w.final(unposted)
+	s.run("appoint --upgrade")
+	w.untilVersion5Runs()
 	s.fails(1, "check_unanswered", "pay alice ferry 4")
 	s.check(s.run("pay alice metro 3 --order %s", sale.Order).ID == sale.ID, "another payment of the bill")
 	s.check(s.run("pay me kiosk 1 --order %s", declined.Order).Try == 1, "the wallet forgot the try that was declined")

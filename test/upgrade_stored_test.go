@@ -2,8 +2,8 @@ package test
 
 import (
 	"encoding/json"
-	"flag"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -15,9 +15,6 @@ import (
 
 // storedArchive is described in testdata/README.md.
 const storedArchive = "testdata/released.tar.gz"
-
-// It is off because the committed files are the evidence. Turn it on to add to what they hold (journal/decisions/120).
-var remakeReleased = flag.Bool("remake-released", false, "write "+storedArchive+" again, with the last release")
 
 // storedFacts is what was known when the archive was made.
 type storedFacts struct {
@@ -52,11 +49,8 @@ func (w *world) renewSecrets(dir string) {
 	w.must(stored.Extend(stored.Layout)) // which saves it
 }
 
-func TestWhatTheLastReleaseStoredOpensWhole(t *testing.T) {
+func TestWhatTheFirstReleaseStoredOpensWhole(t *testing.T) {
 	w := emptyWorld(t)
-	if *remakeReleased {
-		w.storeWithLastRelease()
-	}
 	root := t.TempDir()
 	dir := filepath.Join(root, "chain")
 	w.outside(".", "tar", "-xzf", storedArchive, "-C", root)
@@ -102,17 +96,27 @@ func TestWhatTheLastReleaseStoredOpensWhole(t *testing.T) {
 		}
 	}
 	wantWhole()
-	for _, step := range []string{"upgrade finalize", "appoint"} {
-		s.run("%s", step)
+	for range 2 {
 		w.do("kill", "all")
 		w.startAll()
 		wantWhole()
+		s.run("appoint --upgrade")
 	}
-	w.untilOrdersRun()
+	w.untilVersion5Runs()
 	wantWhole()
 	s.run("claim carol")
 	w.wantBase(w.carol, 1011_00)
 	ordered := s.run("pay phone metro 7 --sign-only")
 	s.check(protocol.Nonce(ordered.Nonce).IsTry(), ordered)
 	w.tap(signed{bytes: ordered.Request})
+}
+
+// outside runs a program other than Kestrel.
+func (w *world) outside(dir, program string, args ...string) {
+	w.Helper()
+	command := exec.CommandContext(w.ctx, program, args...)
+	command.Dir = dir
+	if output, err := command.CombinedOutput(); err != nil {
+		w.Fatalf("%v: %v\n%s", command.Args, err, output)
+	}
 }

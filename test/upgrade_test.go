@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,24 +38,31 @@ func (w *world) chainState() client.ChainState {
 	return state
 }
 
-func (w *world) untilOrdersRun() {
+func (w *world) untilVersion5Runs() {
 	w.Helper()
-	w.until("the rollup's clock to reach the first appointment", func() bool {
+	w.until("the batch clock to reach the upgrade", func() bool {
 		state := w.chainState()
-		return state.Tip.Inbox.Clock >= state.FinalMandate.OrdersFrom
+		return state.Tip.Inbox.BatchClock >= state.FinalMandate.Version5From
 	})
 }
 
-// replaceProgram is step 1 of docs/upgrading.md.
+// wantVoid checks that an overdraft is refused, and that the chain records it.
+func (w *world) wantVoid() {
+	w.Helper()
+	refused := w.sign(protocol.KindPay, w.bob, w.carol, 1<<40)
+	w.wantCode("too dear", w.verdictOf(refused, 0), protocol.InsufficientFunds)
+	w.shell().check(w.finalReceipt(refused).Voided, "the refusal is no void")
+}
+
+// replaceProgram is step 3 of docs/upgrading.md.
 func (s *site) replaceProgram(program string, load *traffic, names ...string) {
 	s.Helper()
 	for _, name := range names {
-		if role, _ := splitName(name); s.describe(name).GetReplica().GetLeading() {
-			s.members("lead", slices.DeleteFunc(s.named(role), func(other string) bool { return other == name })[0])
-		}
 		s.nodes[name].stop()
 		s.bootProgram(program, name)
-		s.untilHealth(health.Healthy)
+		s.untilStatus("nothing amiss but the upgrade", func(o *health.Report) bool {
+			return !slices.ContainsFunc(o.Findings, func(f health.Finding) bool { return f.Code != "upgrade_unfinished" })
+		})
 		load.flows()
 	}
 }
@@ -88,55 +96,61 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	s.deployWith(oldProgram)
 	oldWallet := s.running(oldProgram).with("KESTREL_WALLET=" + t.TempDir())
 	oldGate := s.startExampleGate(filepath.Join(releases, released.Last, "gate"), s.net.File().Gateways...)
-	firstGate := s.startExampleGate(filepath.Join(releases, "gate"), s.net.File().Gateways...)
 	oldWallet.run("withdraw dave 5")
 	load := s.startTraffic()
 	logWait := func(during string) { t.Logf("the longest wait of a tap %s: %v", during, load.longestWait()) }
 	s.waitBlocks(protocol.FinalityDepth)
 	logWait("before the upgrade")
 
-	s.replaceProgram(newProgram, load, s.named(deploy.Follower)...)
-	s.replaceProgram(newProgram, load, s.named(deploy.Gateway)...)
-	logWait("while followers and gateways rolled")
-	for _, role := range []string{deploy.Sequencer, deploy.Base} {
-		s.replaceProgram(newProgram, load, role+":0")
-		s.members("lead", role+":0")
-		load.carriesOn()
-		// An old member takes the new leader's snapshot. Then that leader goes back, on the files that it wrote.
-		s.nodes[role+":2"].stop()
-		s.empty(role + ":2")
-		s.bootProgram(oldProgram, role+":2")
-		s.untilHealth(health.Healthy)
-		s.replaceProgram(oldProgram, load, role+":0")
-		s.replaceProgram(newProgram, load, role+":0", role+":1")
-		for _, line := range []string{"upgrade finalize", "appoint --upgrade"} {
-			refusal := s.fails(1, admin.NotUpgraded, "%s", line).Error.Detail
-			s.check(strings.Contains(refusal, role+":2 runs an earlier release"), refusal)
-		}
-		s.untilNextStep(role + ":2")
-		s.replaceProgram(newProgram, load, role+":2")
-		logWait("while the " + role + " group rolled")
+	s.run("appoint --upgrade --sign-only")
+	for _, role := range []string{deploy.Base, deploy.Follower} {
+		s.replaceProgram(newProgram, load, s.named(role)...)
+		logWait("while each " + role + " was replaced")
 	}
+	// A new replica hands the lead back, goes back on the files that it wrote, and takes an old leader's snapshot.
+	s.replaceProgram(newProgram, load, "sequencer:0")
+	_ = s.command("members lead sequencer:0").Run() // it may not keep the lead for long enough to be seen
+	load.carriesOn()
+	s.replaceProgram(oldProgram, load, "sequencer:0")
+	s.nodes["sequencer:0"].stop()
+	s.empty("sequencer:0")
+	s.bootProgram(newProgram, "sequencer:0")
+	s.untilHealth(health.Healthy)
+	s.replaceProgram(newProgram, load, "sequencer:1")
+	for _, line := range []string{"upgrade finalize", "appoint"} {
+		refusal := s.fails(1, admin.NotUpgraded, "%s", line).Error.Detail
+		s.check(strings.Contains(refusal, "sequencer:2 runs an earlier release"), refusal)
+	}
+	s.untilNextStep("sequencer:2")
+	logWait("while the standbys were replaced")
+	s.replaceProgram(newProgram, load, "sequencer:2")
+	logWait("while the leader was replaced")
+	toHimself := s.run("pay dave dave 1 --sign-only").Ticket
+	_, err := s.gate.Admit(s.ctx, toHimself, client.NewAttempt())
+	s.must(err)
+	_, err = s.gate.Admit(s.ctx, toHimself, client.NewAttempt())
+	s.check(errors.Is(err, protocol.AlreadyUsed) || errors.Is(err, protocol.Spent), err) // through an old gateway
+	s.replaceProgram(newProgram, load, s.named(deploy.Gateway)...)
+	s.untilNextStep("appoint --upgrade")
 	s.run("upgrade finalize")
+	oldWallet.run("claim dave")
+	s.run("appoint")
+	s.untilVersion5Runs()
+	logWait("until protocol 5 ran")
+	s.wantVoid()
 	s.finish(load)
 	t.Logf("%d taps were confirmed", len(load.confirmed))
 	s.check(s.untilHealth(health.Healthy).NextStep == "", "a step that is left")
 
-	for _, gate := range []*exampleGate{oldGate, firstGate} {
-		ordered := s.run("pay dave metro 2.75 --sign-only")
-		gate.wantVerdict("an order", ordered.Ticket, gateOpens)
-		gate.wantVerdict("its copy", ordered.Ticket, gateUsed)
-	}
-	oldGate.wantVerdict("the old wallet's ticket", oldWallet.run("pay dave metro 2.75 --sign-only").Ticket, gateOpens)
-	oldWallet.run("pay dave metro 1 --wait=final")
-	s.check(oldWallet.run("balance dave").Proved, "a balance with no proof")
-	oldWallet.run("claim dave")
+	ticket := oldWallet.run("pay dave metro 2.75 --sign-only").Ticket
+	oldGate.wantVerdict("the old wallet's ticket", ticket, gateOpens)
+	oldGate.wantVerdict("its copy", ticket, gateUsed)
 	oldWallet.run("exit dave")
-	s.wantBase(namedRider("dave"), startBase+startRollup-3*gateFare-1_00)
+	s.wantBase(namedRider("dave"), startBase+startRollup-gateFare)
 }
 
 // It follows docs/upgrading.md for a chain with no cold key, with the two parties apart.
-func TestTheTwoPartiesTurnOrdersOnUnderLoad(t *testing.T) {
+func TestTheTwoPartiesUpgradeTheFirstReleasesChainUnderLoad(t *testing.T) {
 	s := planSite(t)
 	firstProgram := filepath.Join(s.releases(), "kestrel")
 	s.startWith(firstProgram)
@@ -145,34 +159,26 @@ func TestTheTwoPartiesTurnOrdersOnUnderLoad(t *testing.T) {
 	firstWallet.run("withdraw dave 5")
 	s.stop(s.listed...)
 	s.boot(s.listed...)
-	s.untilHealth(health.Healthy)
-	load := s.startTraffic()
+	s.untilNextStep("appoint --upgrade")
+	load := s.startRiders(true)
 
 	baseOffice := s.handOverBase()
-	s.untilNextStep("level of the sequencer group")
-	baseOffice.run("upgrade finalize")
-	s.fails(1, admin.NotUpgraded, "appoint")
-	s.run("upgrade finalize")
-	s.run("upgrade finalize")
-	s.untilNextStep("kestrel appoint")
-
 	appointment := s.run("appoint --sign-only").Path
 	s.fails(1, protocol.Forbidden, "appoint")
 	sent, err := os.ReadFile(appointment)
 	s.must(err)
 	s.must(os.WriteFile(appointment, append([]byte("\uFEFF"), sent...), 0o600)) // as an editor may save it
 	baseOffice.run("appoint %s", appointment)
-	s.untilOrdersRun()
+	s.untilVersion5Runs()
 	s.check(s.run("appoint").State == "final" && s.run("appoint").State == "unchanged", "another appointment")
 	s.finish(load)
 
 	ordered := s.run("pay dave metro 2.75 --sign-only")
 	s.check(protocol.Nonce(ordered.Nonce).IsTry(), ordered)
-	firstWallet.run("pay dave metro 1 --wait=final")
-	s.check(firstWallet.run("balance dave").Proved, "a balance with no proof")
+	s.wantVoid()
 	firstWallet.run("claim dave")
 	firstWallet.run("exit dave")
-	s.wantBase(namedRider("dave"), startBase+startRollup-1_00)
+	s.wantBase(namedRider("dave"), startBase+startRollup)
 
 	for _, role := range []string{deploy.Base, deploy.Sequencer, deploy.Follower} {
 		s.nodes[role+":0"].stop()
@@ -183,8 +189,8 @@ func TestTheTwoPartiesTurnOrdersOnUnderLoad(t *testing.T) {
 	s.check(s.untilHealth(health.Healthy).NextStep == "", "a step that is left")
 }
 
-// cutPowerAtConversion runs a command, and kills every node the moment that one of a role marks its directory as converted.
-func (s shell) cutPowerAtConversion(role, line string) {
+// cutPowerAtConversion starts a role, and kills every node the moment that one of it marks its directory as converted.
+func (s shell) cutPowerAtConversion(role string) {
 	s.Helper()
 	identities := func() (all string) {
 		for number := range s.net.File().APIs(role) {
@@ -193,18 +199,17 @@ func (s shell) cutPowerAtConversion(role, line string) {
 		return all
 	}
 	before := identities()
-	command := s.start("%s", line)
+	s.do("start", role)
 	for identities() == before { // with no pause, since a conversion takes milliseconds
 		s.must(s.ctx.Err())
 	}
 	s.do("kill", "all")
-	_ = command.process.Process.Kill() // it may have ended
-	s.do("start", "all")
-	s.must(s.net.WaitReady(s.ctx))
+	s.startAll()
 }
 
 func TestAPowerCutDuringEachConversionLosesNothing(t *testing.T) {
-	s := newWorld(t, devnet.Config{Ownerless: true, SnapshotAfterBytes: frequentSnapshots}).shell()
+	w, _ := newOldWorld(t, released.Last, devnet.Config{})
+	s := w.shell()
 	load := s.startTraffic()
 	s.waitBlocks(protocol.FinalityDepth)
 	backedUp := []string{"base:0", "sequencer:0", "follower:0"}
@@ -212,24 +217,42 @@ func TestAPowerCutDuringEachConversionLosesNothing(t *testing.T) {
 		s.do("backup", name)
 	}
 
+	for _, role := range []string{deploy.Base, deploy.Follower, deploy.Sequencer, deploy.Gateway} {
+		s.do("kill", role)
+		s.net.SetBinary(role, devnettest.Binary(t))
+		if role == deploy.Base || role == deploy.Gateway {
+			s.do("start", role)
+			s.must(s.net.WaitReady(s.ctx))
+		} else {
+			s.cutPowerAtConversion(role)
+		}
+	}
+	load.flows()
 	s.do("kill", "follower:1")
-	refusal := s.fails(1, admin.NotUpgraded, "upgrade finalize").Error.Detail
-	s.check(strings.Contains(refusal, "follower:1 cannot be reached"), refusal)
+	refusal := s.fails(1, admin.NotUpgraded, "appoint --upgrade").Error.Detail
+	s.check(strings.Contains(refusal, "follower:1 cannot be reached") && s.chainState().Mandate.Epoch == 1, refusal)
 	s.do("start", "follower:1")
 	s.untilReady("follower:1")
 
-	s.cutPowerAtConversion(deploy.Sequencer, "upgrade finalize")
-	s.run("upgrade finalize")
-	load.flows()
-	s.cutPowerAtConversion(deploy.Follower, "appoint")
-	s.run("appoint")
-	s.untilOrdersRun()
-	s.check(s.chainState().Mandate.Epoch == 1, "a second appointment")
+	s.run("float add dave 7.50")
+	for _, want := range []string{"final", "unchanged"} {
+		s.check(s.run("appoint --upgrade").State == want, "other than "+want)
+	}
+	s.untilVersion5Runs()
+	s.until("the float to be open", func() bool {
+		float, err := s.base.RollupAccount(s.ctx, protocol.FloatKey)
+		return err == nil && float.Open
+	})
+	s.says("float", "held 7.50")
 	for _, name := range backedUp { // a directory from before the upgrade converts again
 		s.do("restore", name)
 		s.do("start", name)
 		s.wantRoot(s.api(name))
 	}
+	s.do("wipe", "sequencer:1") // it then knows only the genesis, which is of protocol 4
+	s.do("start", "sequencer:1")
+	s.wantRoot(s.api("sequencer:1"))
+	s.wantVoid()
 	load.carriesOn()
 	load.finish()
 }

@@ -7,12 +7,10 @@ import (
 	"os"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -208,49 +206,4 @@ func TestOnVersion5TheOperatorDrawsFromTheFloatOnce(t *testing.T) {
 	w.wantCode("more than there is", draw(token, 2, startFloat), protocol.InsufficientFunds)
 	w.final(w.tapped(w.purchase(w.alice, w.carol, 1)))
 	w.wantFinal(w.bob, startRollup+500)
-}
-
-// The members hand over to the sequencer of protocol 5 by themselves, while a rider keeps paying.
-func TestOnVersion5AfterAnUpgradeUnderLoadNoConfirmationIsLost(t *testing.T) {
-	s := newWorld(t, devnet.Config{Base: 1, SnapshotAfterBytes: 4 << 10}).shell()
-	s.run("float add carol 100")
-	ctx, stop := context.WithCancel(s.ctx)
-	var confirmed []signed
-	var longest time.Duration
-	var riding sync.WaitGroup
-	riding.Go(func() {
-		for await.Sleep(ctx, pollEvery) {
-			request := s.purchase(s.alice, s.metro, 1)
-			began := time.Now()
-			if _, err := s.gate.Admit(s.ctx, request.ticket(), client.NewAttempt()); err != nil {
-				t.Errorf("a funded fare was not confirmed: %v", err)
-				return
-			}
-			longest = max(longest, time.Since(began))
-			confirmed = append(confirmed, request)
-		}
-	})
-	s.run("appoint --upgrade")
-	from := s.chainState().FinalMandate.Version5From
-	s.until("the clock to reach the upgrade", func() bool { return s.tip().Inbox.BatchClock > from })
-	stop()
-	riding.Wait()
-	t.Logf("the longest of %d taps took %v", len(confirmed), longest)
-
-	s.wantCode("a plain nonce", s.verdictOf(s.sign(protocol.KindPay, s.bob, s.carol, 1), 0), protocol.WrongKind)
-	refused := s.purchase(s.bob, s.carol, startRollup+1)
-	s.wantCode("too dear", s.verdictOf(refused, 0), protocol.InsufficientFunds)
-	s.do("kill", deploy.Sequencer)
-	s.do("start", deploy.Sequencer)
-	s.final(confirmed...)
-	s.check(s.finalReceipt(refused).Voided, "the refusal is no void")
-
-	// A member with an empty disk knows only the genesis, which is of protocol 4.
-	s.do("kill", "sequencer:0")
-	s.must(os.RemoveAll(s.disk("sequencer:0")))
-	s.do("start", "sequencer:0")
-	for _, address := range s.net.File().SequencerAPIs() {
-		s.wantRoot(address)
-	}
-	s.wantFinal(s.metro, startRollup+protocol.Amount(len(confirmed)))
 }

@@ -24,15 +24,14 @@ interrupted, run it again: it goes on with the same appointment.
 replicas lack it, the appointment is not sent, and the command ends with
 key_not_delivered. Copy the file to every replica, and run appoint again.
 
---upgrade also takes the chain to version 5 of the protocol, for good. It refuses
-unless every node answers and runs this release. Upgrade other people's followers
-and gates first, since an older program stops there.
+--upgrade also takes an earlier release's chain to version 5 of the protocol, for
+good. It is not sent unless every node answers and runs this release. Upgrade other
+people's followers and gates first, since an older program stops there.
 
-On a chain that began without a cold key, the first appointment makes one, as
-secrets/cold.key, and turns orders on. It needs kestrel upgrade finalize first, the
-sequencer's key to sign it, and the base chain's admin.token to send it. Where the
-parties are apart, the operator uses --sign-only, and the base chain's
-administrator names that appointment.json as FILE.`
+On a chain that began without a cold key, the first appointment is such an upgrade,
+and makes one, as secrets/cold.key. It needs the sequencer's key to sign it, and the
+base chain's admin.token to send it. Where the parties are apart, the operator uses
+--sign-only, and the base chain's administrator names that appointment.json as FILE.`
 
 // appointReport is what `appoint` prints.
 type appointReport struct {
@@ -94,7 +93,7 @@ func (a *app) printAppointed(appointer *admin.Appointer, done admin.Appointed) e
 	var outcome string
 	switch done.Outcome {
 	case admin.Unchanged:
-		outcome = "Nothing was changed: orders are on, and no other key was asked for."
+		outcome = "Nothing was changed: no other key was asked for."
 	case admin.Signed:
 		report.Path = appointer.Path()
 		outcome = "The appointment is in " + report.Path + ". To send it, run `kestrel appoint` here, or `kestrel appoint FILE` elsewhere."

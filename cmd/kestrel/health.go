@@ -172,9 +172,6 @@ func upgradeFacts(report *health.Report) (facts table) {
 		}
 		facts.add("runs", program+", on "+names)
 	}
-	if report.Unraised() {
-		facts.add("levels", fmt.Sprint("sequencer ", report.SequencerLevel()))
-	}
 	if report.NextStep != "" {
 		facts.add("next", report.NextStep)
 	}

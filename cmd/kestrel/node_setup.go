@@ -33,7 +33,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/replica"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -120,7 +119,7 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 // markHalt tells a service manager which failures a restart would only repeat.
 func markHalt(err error) error {
 	for _, disagreement := range []error{
-		sequencer.ErrHalted, replica.ErrHalted, follower.ErrDiverged, office.ErrFinalityLost, store.ErrDiverged, bridge.ErrBroken, archive.ErrConflict, raft.ErrOtherHistory,
+		sequencer.ErrHalted, follower.ErrDiverged, office.ErrFinalityLost, store.ErrDiverged, bridge.ErrBroken, archive.ErrConflict, raft.ErrOtherHistory,
 	} {
 		if errors.Is(err, disagreement) {
 			return cli.CodeHalted.With("%v; keep its directory, and see docs/runbook.md", err)

@@ -19,8 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/gateway"
 	"github.com/kestrel-transit/kestrel/internal/node/pages"
 	"github.com/kestrel-transit/kestrel/internal/raft"
-	"github.com/kestrel-transit/kestrel/internal/sequencer"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 	"github.com/kestrel-transit/kestrel/web"
@@ -128,44 +126,9 @@ func (a *app) sequencerCommand() *cobra.Command {
 	return command
 }
 
-func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int, guarantees *guarantees) error {
-	genesis, err := n.loadGenesis()
-	if err != nil {
-		return err
-	}
-	if genesis.Version5 {
-		return runReplica(ctx, n, genesis, maxBacklog, guarantees)
-	}
-	config := sequencer.Config{
-		Genesis:            genesis,
-		Dir:                n.data,
-		Signers:            n.file.ReplicaSigners,
-		Base:               n.base,
-		Workers:            n.workers,
-		ID:                 deploy.MemberID(n.number),
-		Members:            n.file.ServingMembers(deploy.Sequencer),
-		MemberAPIs:         map[raft.ID]string{},
-		PeerListen:         n.peerListen,
-		SnapshotAfterBytes: n.snapshotAfterBytes,
-		MaxBacklog:         maxBacklog,
-	}
-	for number, address := range n.file.Tunnelled(n.file.SequencerAPIs()) {
-		config.MemberAPIs[deploy.MemberID(number)] = address
-	}
-	if n.allowFaults {
-		config.FaultHooks = censor.New()
-	}
-	err = sequencer.Run(ctx, n.env.ForOneRun(), config)
-	if errors.Is(err, sequencer.ErrUpgraded) {
-		return runReplica(ctx, n, genesis, maxBacklog, guarantees)
-	}
-	return err // as it is: it says what failed
-}
-
 func (a *app) gatewayCommand() *cobra.Command {
 	return a.roleCommand(deploy.Gateway, "Run a gateway, where gates connect", func(ctx context.Context, n *nodeSetup) error {
 		return gateway.Run(ctx, n.env, gateway.Config{
-			Dir:        n.data,
 			Params:     n.params,
 			Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()),
 			Followers:  n.file.Tunnelled(n.file.ServingAPIs(deploy.Follower)),

@@ -8,10 +8,10 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/replica"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -71,9 +71,12 @@ func (g *guarantees) terms(file *deploy.File, params *protocol.Params) machine.T
 	return terms
 }
 
-// runReplica runs the sequencer of a chain that is on protocol 5.
-func runReplica(ctx context.Context, n *nodeSetup, genesis *account.Genesis, maxBacklog int, guarantees *guarantees) error {
-	config := replica.Config{
+func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int, guarantees *guarantees) error {
+	genesis, err := n.loadGenesis()
+	if err != nil {
+		return err
+	}
+	config := sequencer.Config{
 		Genesis:            genesis,
 		Dir:                n.data,
 		Signers:            n.file.ReplicaSigners,
@@ -82,12 +85,16 @@ func runReplica(ctx context.Context, n *nodeSetup, genesis *account.Genesis, max
 		Terms:              guarantees.terms(n.file, &genesis.Params),
 		ID:                 deploy.MemberID(n.number),
 		Members:            n.file.ServingMembers(deploy.Sequencer),
+		MemberAPIs:         map[raft.ID]string{},
 		PeerListen:         n.peerListen,
 		SnapshotAfterBytes: n.snapshotAfterBytes,
 		MaxBacklog:         maxBacklog,
 	}
-	if n.allowFaults {
-		config.FaultHooks = censor.Hooks{Switch: censor.New()}
+	for number, address := range n.file.Tunnelled(n.file.SequencerAPIs()) {
+		config.MemberAPIs[deploy.MemberID(number)] = address
 	}
-	return replica.Run(ctx, n.env.ForOneRun(), config)
+	if n.allowFaults {
+		config.FaultHooks = censor.New()
+	}
+	return sequencer.Run(ctx, n.env.ForOneRun(), config)
 }

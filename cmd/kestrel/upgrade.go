@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -11,18 +9,17 @@ import (
 
 const upgradeHelp = `A cluster upgrades in place, and keeps its chain:
 
-  1. Replace the program on every node, one at a time. From a67a205 or
+  1. Sign the last step: kestrel appoint --upgrade --sign-only
+  2. Replace the program on every node, one at a time: base nodes, followers,
+     the office and its gates, sequencer replicas, gateways. From a67a205 or
      8ffac259, stop them all instead, and start them with the new program.
-  2. Run: kestrel upgrade finalize
-  3. On a chain that a67a205 made, have other people upgrade their
-     followers, and run: kestrel appoint
+  3. At once, send what you signed: kestrel appoint
 
 kestrel status says which step is next.`
 
 const finalizeHelp = `Finalize refuses unless every node that is listed and not retired, and every
-member, answers and runs this release. If the sequencer still works by the rules
-of an earlier one, it then raises that group's level, for which the operator's
-admin.token must be in --dir. It is safe to run again.`
+member, answers and runs this release. It changes nothing: the step that ends an
+upgrade is kestrel appoint --upgrade, which makes the same check.`
 
 func (a *app) upgradeCommand() *cobra.Command {
 	upgrade := &cobra.Command{
@@ -35,7 +32,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 	}
 	upgrade.AddCommand(&cobra.Command{
 		Use:   "finalize",
-		Short: "Check that every node has the new program, and end the old rules; there is no way back",
+		Short: "Check that every node has the new program",
 		Long:  finalizeHelp,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -43,15 +40,10 @@ func (a *app) upgradeCommand() *cobra.Command {
 			if err != nil {
 				return err // as it is: it names the cluster file, and the remedy
 			}
-			done, err := admin.Finalize(command.Context(), file)
-			if err != nil {
+			if err := admin.CheckRelease(command.Context(), file); err != nil {
 				return err // as it is: it is written for the administrator
 			}
-			next := "`kestrel status` shows any step that is left."
-			for _, role := range done.Remaining {
-				next = fmt.Sprintf("Whoever has %s must run this too.", file.AdminTokenPath(role))
-			}
-			return a.Print(done, "Every node runs this release.\n%s", next)
+			return a.Print(map[string]any{"remaining": []string{}}, "Every node runs this release.\n`kestrel status` shows any step that is left.")
 		},
 	})
 	return upgrade

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/machine"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	sequencer "github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -154,8 +154,8 @@ func TestOneAccountsAllowanceOfBurnsTakesUnderAHundredthOfTheDisk(t *testing.T) 
 		builder.Add(&protocol.Op{Kind: r.Kind, From: 1, Recipient: r.To, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature})
 	}
 	n.mine(builder.Seal(n.genesis.Chain, operator, protocol.BatchRef{}, protocol.QueueMark{}).Encoded)
-	if taken := (reserve() - before) * ordering.BurnBurst / burns; taken == 0 || taken > 1e9 {
-		t.Errorf("%d burns add %d bytes to the reserve", ordering.BurnBurst, taken)
+	if taken := (reserve() - before) * sequencer.BurnBurst / burns; taken == 0 || taken > 1e9 {
+		t.Errorf("%d burns add %d bytes to the reserve", sequencer.BurnBurst, taken)
 	}
 }
 

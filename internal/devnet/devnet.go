@@ -45,8 +45,8 @@ type Config struct {
 	// Production makes the new chain one for real money: it charges fees, has no
 	// well-known keys, and its nodes cannot be isolated, or told to mine or censor.
 	Production bool
-	// Ownerless makes the new chain as protocol 3 did: see deploy.InitOwnerless.
-	Ownerless bool
+	// Ownerless makes the new chain as protocol 3 did, and Version4 as that one did: see deploy.InitOwnerless.
+	Ownerless, Version4 bool
 	// How many nodes of each role there are; by default 3, 3, 2 and 2.
 	Base, Sequencers, Gateways, Followers int
 	// FirstPort is where the search for free ports begins; by default, anywhere.
@@ -180,6 +180,8 @@ func (n *Net) create() error {
 	initialize := deploy.Init
 	if c.Ownerless {
 		initialize = deploy.InitOwnerless
+	} else if c.Version4 {
+		initialize = deploy.InitVersion4
 	}
 	n.file, err = initialize(c.Dir, sizes.Layout(addresses), genesis)
 	if err != nil {

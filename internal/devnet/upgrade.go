@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
-	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // hurriedLag is how many blocks an upgrade mines ahead of the sequencer's batches. With no such
@@ -17,21 +17,18 @@ import (
 const hurriedLag = 8
 
 // Upgrade takes a running cluster that an earlier release made through the steps of an upgrade, and
-// returns once orders are on. On a development chain it mines the blocks that it has to wait for.
+// returns once version 5 runs. On a development chain it mines the blocks that it has to wait for.
 func (n *Net) Upgrade(ctx context.Context, note func(format string, args ...any)) error {
 	base := client.NewBase(n.file.BaseAPIs(), n.file.Trust(deploy.Base))
 	defer base.Close()
 	state, err := base.State(ctx)
 	if err != nil {
-		return fmt.Errorf("asking whether orders are on: %w", err)
+		return fmt.Errorf("asking for the chain's version: %w", err)
 	}
-	if state.FinalMandate.Epoch > 0 {
-		return n.finalize(ctx) // it may be at level 2
+	if state.FinalMandate.Version5From != protocol.Never {
+		return nil
 	}
-	note("An earlier release made this chain. Upgrading it, and turning orders on.")
-	if err := n.finalize(ctx); err != nil {
-		return err
-	}
+	note("An earlier release made this chain. Upgrading it to protocol 5.")
 	var mining sync.WaitGroup
 	defer mining.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -39,17 +36,17 @@ func (n *Net) Upgrade(ctx context.Context, note func(format string, args ...any)
 	if n.params.Development {
 		mining.Go(func() { n.hurry(ctx) })
 	}
-	appointer := admin.Appointer{File: n.file, Note: note}
+	appointer := admin.Appointer{File: n.file, Upgrade: true, Note: note}
 	done, err := appointer.Run(ctx)
 	if err != nil {
-		return fmt.Errorf("making the first appointment: %w", err)
+		return fmt.Errorf("sending the upgrade: %w", err)
 	}
 	for {
 		_, tip, err := base.Chain(ctx)
 		if err != nil {
 			return fmt.Errorf("waiting for the rollup's clock: %w", err)
 		}
-		if tip.Inbox.Clock >= done.Mandate.OrdersFrom {
+		if tip.Inbox.BatchClock >= done.Mandate.Version5From {
 			return nil
 		}
 		await.Sleep(ctx, pollInterval)
@@ -69,16 +66,4 @@ func (n *Net) hurry(ctx context.Context) {
 			_, _ = base.Mine(ctx, tip.Height+1)
 		}
 	}
-}
-
-// finalize asks nothing of a cluster whose sequencer is raised already.
-func (n *Net) finalize(ctx context.Context) error {
-	cluster := health.Check(ctx, health.Cluster{Layout: &n.file.Layout, Chain: n.file.Chain, Retired: n.file.Revoked, Trust: n.file.Trust})
-	if !cluster.Unraised() {
-		return nil
-	}
-	if _, err := admin.Finalize(ctx, n.file); err != nil {
-		return fmt.Errorf("finalizing: %w", err)
-	}
-	return nil
 }

@@ -9,8 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
-	"github.com/kestrel-transit/kestrel/internal/follower/history"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -163,16 +161,5 @@ func TestALateTicketIsNotTakenForTheRefundOfAPrunedSale(t *testing.T) {
 	page, err := s.Statement(new(scenario.Alice.Key()), &kestrelv1.GetStatementRequest{FromHeight: 202}, maxLines)
 	if err != nil || page.Lines[0].Kind != "payment" {
 		t.Errorf("the answer is %v, with %v", err, page)
-	}
-}
-
-func TestARefundThatWasRecordedWithNoFlagIsNotCalledAPayment(t *testing.T) {
-	knownbug.Open(t, "N1121")
-	s := newStage(t)
-	s.mine(200, s.appointment())
-	s.past.SetFloor(must(s.past.Prune(100, math.MaxUint64)))
-	refund := history.Record{Step: history.Executed, Kind: protocol.KindPay, Nonce: protocol.NewOrder(71, 9).Try(0), Height: 150}
-	if sale, _, err := s.findSale(&refund); !errors.Is(err, protocol.Pruned) {
-		t.Errorf("its sale is %q, %v", sale, err)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -44,7 +44,7 @@ func TestOnlyAWellFormedAdmitIsPassedOn(t *testing.T) {
 				return
 			}
 			got := g.unchecked.take(nil, 1)[0].Tap
-			if got.Purpose != ordering.Admit || got.Attempt != c.message.Attempt {
+			if got.Purpose != tapwire.Admit || got.Attempt != c.message.Attempt {
 				t.Errorf("it was passed on with purpose %d and attempt %d", got.Purpose, got.Attempt)
 			}
 		})

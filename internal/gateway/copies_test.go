@@ -28,7 +28,7 @@ func TestAFloodOfCopiesDoesNotTurnAnotherGateAway(t *testing.T) {
 	flooder = g.newStream(t.Context(), stranger(1), nil, func(answer) { <-flooder.open })
 	posted := protocol.WithoutPayerProof(ticket(1))
 	for tag := uint64(1); tag <= maxQueued; tag++ {
-		flooder.take(&kestrelv1.TapRequest{Tag: tag, Request: posted})
+		flooder.take(&kestrelv1.TapRequest{Tag: tag, Request: posted, Protocol: protocol.Version})
 	}
 
 	var told error

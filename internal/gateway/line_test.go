@@ -164,6 +164,7 @@ func TestAGroupsAnswersToOneGateTakeOneWrite(t *testing.T) {
 		}
 	}
 	for place := range group {
+		verdicts.Each = append(verdicts.Each, kestrelv1.Verdict_VERDICT_CONFIRMED)
 		verdicts.Positions = append(verdicts.Positions, uint64(place))
 	}
 

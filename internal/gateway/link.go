@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -117,6 +117,7 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 		}
 		silence.Reset(linkSilence)
 		l.restUs.Store(response.GetRestUs())
+		response.Accepting = response.Accepting && response.Protocol >= protocol.Version // an older leader's answers mean something else
 		l.uplink.heard(l, response)
 	}
 }
@@ -128,7 +129,7 @@ func (l *link) sendGroups(ctx context.Context, line *rpc.FramedConn) {
 			if line.Send(&request) != nil || line.Flush() != nil {
 				return // Receive will say why
 			}
-			l.rest(len(request.Requests) / ordering.TapSize)
+			l.rest(len(request.Requests) / tapwire.TapSize)
 		}
 		select {
 		case <-l.wake:

@@ -29,17 +29,9 @@ const (
 type lookup struct {
 	chain     protocol.Hash
 	followers *client.Follower
-	suspects  *lookupQueue
-	version4Lookup
+	suspects  tapQueue // requests that may be duplicates of final ones
+	due       chan struct{}
 }
-
-// lookupQueue holds requests that may be duplicates of final ones.
-type lookupQueue struct {
-	tapQueue
-	due chan struct{}
-}
-
-func newLookupQueue() *lookupQueue { return &lookupQueue{due: make(chan struct{}, 1)} }
 
 // inquiry is what a tap that is looked up waits for.
 type inquiry struct {
@@ -52,27 +44,25 @@ type inquiry struct {
 type finding struct {
 	isKnown  bool
 	isPaid   bool // its payee was, by its payer or by the float
-	isFinal  bool
 	position protocol.Position
 	attempt  uint64 // encrypted, as its batch has it
 }
 
 func newLookup(env *node.Env, chain protocol.Hash, followers []string) *lookup {
 	return &lookup{
-		chain:          chain,
-		followers:      client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")),
-		suspects:       newLookupQueue(),
-		version4Lookup: newVersion4Lookup(),
+		chain:     chain,
+		followers: client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")),
+		due:       make(chan struct{}, 1),
 	}
 }
 
 // enqueue takes over a tap, and returns at once.
-func (q *lookupQueue) enqueue(t *tap, asked inquiry) {
+func (l *lookup) enqueue(t *tap, asked inquiry) {
 	t.inquiry = &asked
-	if !q.put(t) {
+	if !l.suspects.put(t) {
 		t.conclude(finding{})
 	}
-	await.Wake(q.due)
+	await.Wake(l.due)
 }
 
 func (t *tap) conclude(found finding) {
@@ -83,21 +73,13 @@ func (t *tap) conclude(found finding) {
 
 func (l *lookup) run(ctx context.Context) error {
 	defer l.followers.Close()
-	var queues sync.WaitGroup
-	queues.Go(func() { l.serve(ctx, l.suspects, lookupTimeout) })
-	queues.Go(func() { l.serve(ctx, l.unjudged, unjudgedTimeout) })
-	queues.Wait()
-	return nil
-}
-
-func (l *lookup) serve(ctx context.Context, queue *lookupQueue, timeout time.Duration) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for ctx.Err() == nil {
-		suspects := queue.take(nil, suspectsPerCall)
+		suspects := l.suspects.take(nil, suspectsPerCall)
 		if len(suspects) == 0 {
 			select {
-			case <-queue.due:
+			case <-l.due:
 			case <-ctx.Done():
 			}
 			continue
@@ -109,12 +91,13 @@ func (l *lookup) serve(ctx context.Context, queue *lookupQueue, timeout time.Dur
 			for i, t := range suspects {
 				all[i] = sought{id: t.Request.ID(l.chain), nonce: t.Request.Nonce, below: t.inquiry.below}
 			}
-			for i, found := range l.find(ctx, timeout, all) {
+			for i, found := range l.find(ctx, all) {
 				suspects[i].conclude(found)
 			}
 		})
 		<-turn.Done()
 	}
+	return nil
 }
 
 // sought is a request that followers are asked about.
@@ -125,8 +108,8 @@ type sought struct {
 }
 
 // find asks one follower after another, until each request is known or all have been heard.
-func (l *lookup) find(ctx context.Context, timeout time.Duration, all []sought) []finding {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (l *lookup) find(ctx context.Context, all []sought) []finding {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	ids := make([]protocol.Hash, len(all))
 	for i := range all {
@@ -167,7 +150,6 @@ func (s *sought) read(receipt *kestrelv1.Receipt, status *kestrelv1.GetStatusRes
 		return finding{
 			isKnown:  true,
 			isPaid:   true,
-			isFinal:  receipt.Stage == kestrelv1.Stage_STAGE_FINAL || receipt.Stage == kestrelv1.Stage_STAGE_CLAIMED,
 			position: protocol.Position(receipt.GetPosition()),
 			attempt:  receipt.EncryptedAttempt,
 		}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -77,8 +76,12 @@ func resend(a *lookup, request protocol.Request) <-chan error {
 		verdict <- a.err
 	}}
 	sent.Request = request
-	suspicion{tap: sent, forgottenBelow: finalAt + 1}.lookUp(a)
+	lookUpClosed(a, sent)
 	return verdict
+}
+
+func lookUpClosed(a *lookup, sent *tap) {
+	(&uplink{lookup: a}).answer(sent, 0, verdictOf(kestrelv1.Verdict_VERDICT_LOOK_UP, protocol.NonceUsed))
 }
 
 func TestAFinalPaymentIsConfirmedAgainWhileOneFollowerIsWell(t *testing.T) {
@@ -118,75 +121,6 @@ func (f fixedFollower) GetStatus(context.Context, *kestrelv1.GetStatusRequest) (
 	return &kestrelv1.GetStatusResponse{Receipts: []*kestrelv1.Receipt{f.receipt}, PostedPosition: finalAt + 1}, nil
 }
 
-// B10.
-func TestAnAdmitInDoubtIsConfirmedOnlyIfItIsFinalWithItsAttempt(t *testing.T) {
-	const own, final = 99, kestrelv1.Stage_STAGE_FINAL
-	at := new(uint64(finalAt))
-	for name, test := range map[string]struct {
-		receipt *kestrelv1.Receipt
-		want    protocol.Code
-	}{
-		"its own":   {&kestrelv1.Receipt{Stage: final, Position: at, EncryptedAttempt: own}, ""},
-		"another's": {&kestrelv1.Receipt{Stage: final, Position: at, EncryptedAttempt: own + 1}, protocol.OutcomeUnknown},
-		"collected": {&kestrelv1.Receipt{Stage: final, Position: at}, protocol.OutcomeUnknown},
-		"failed":    {&kestrelv1.Receipt{Stage: final, Position: at, EncryptedAttempt: own, Failure: "expired"}, protocol.OutcomeUnknown},
-		"not final": {&kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_POSTED, Position: at, EncryptedAttempt: own}, protocol.OutcomeUnknown},
-		"unknown":   {&kestrelv1.Receipt{}, protocol.OutcomeUnknown},
-	} {
-		lookup := startLookup(t, []string{serveHandler(t, fixedFollower{receipt: test.receipt})}, nil)
-		verdict := make(chan error, 1)
-		sent := &tap{reply: onError(func(err error) { verdict <- err })}
-		sent.Purpose = ordering.Admit
-		suspicion{tap: sent, forgottenBelow: finalAt + 1, confirmIfPostedWith: own}.lookUp(lookup)
-		if err := <-verdict; protocol.CodeOf(err) != test.want {
-			t.Errorf("%s: the gate is told %v, not %q", name, err, test.want)
-		}
-	}
-}
-
-// P11. The sequencer no longer has the attempts of payments as old as this one.
-func TestAnOldAdmitIsSpentOnlyIfItsBatchLacksItsAttempt(t *testing.T) {
-	const own, final = 99, kestrelv1.Stage_STAGE_FINAL
-	at := new(uint64(finalAt))
-	for name, test := range map[string]struct {
-		follower kestrelv1.FollowerServiceHandler
-		want     protocol.Code
-	}{
-		"its own":   {fixedFollower{receipt: &kestrelv1.Receipt{Stage: final, Position: at, EncryptedAttempt: own}}, ""},
-		"another's": {fixedFollower{receipt: &kestrelv1.Receipt{Stage: final, Position: at, EncryptedAttempt: own + 1}}, protocol.Spent},
-		"collected": {fixedFollower{receipt: &kestrelv1.Receipt{Stage: final, Position: at}}, protocol.Spent},
-		"unknown":   {fixedFollower{receipt: &kestrelv1.Receipt{}}, protocol.Spent},
-		"behind":    {emptyFollower{}, protocol.OutcomeUnknown},
-		"silent":    {stubFollower{before: silent}, protocol.OutcomeUnknown},
-	} {
-		lookup := startLookup(t, []string{serveHandler(t, test.follower)}, nil)
-		verdict := make(chan error, 1)
-		sent := &tap{reply: onError(func(err error) { verdict <- err })}
-		sent.Purpose = ordering.Admit
-		u := &uplink{lookup: lookup}
-		u.answer(sent, 0, &kestrelv1.Verdicts{
-			Failures: map[uint32]string{0: string(protocol.Spent)}, ConfirmIfPostedWith: map[uint32]uint64{0: own}, ForgottenBelow: finalAt + 1,
-		})
-		if err := <-verdict; protocol.CodeOf(err) != test.want {
-			t.Errorf("%s: the gate is told %v, not %q", name, err, test.want)
-		}
-	}
-}
-
-// B7. The sequencer sends an admit here if it is the attempt of a payment that may lie inside a checkpoint.
-func TestAnAdmitThatWasNotPaidIsSpentAndACollectHasItsNonceUsed(t *testing.T) {
-	a := startLookup(t, []string{serveHandler(t, emptyFollower{})}, nil)
-	for purpose, want := range map[ordering.Purpose]protocol.Code{ordering.Admit: protocol.Spent, ordering.Collect: protocol.NonceUsed} {
-		verdict := make(chan error, 1)
-		sent := &tap{reply: onError(func(err error) { verdict <- err })}
-		sent.Purpose = purpose
-		suspicion{tap: sent, forgottenBelow: finalAt}.lookUp(a)
-		if err := <-verdict; protocol.CodeOf(err) != want {
-			t.Errorf("purpose %d got %v, not %s", purpose, err, want)
-		}
-	}
-}
-
 func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 	g := &gateway{uplink: new(uplink)}
 	g.registerMetrics(prometheus.NewRegistry())
@@ -196,21 +130,9 @@ func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 	message := &kestrelv1.TapRequest{Request: request.Encode(g.chain)}
 	g.accept(caller{ctx: t.Context(), tokens: newTokenBucket()}, message, func(a answer) { answered <- a })
 
-	suspicion{tap: g.unchecked.take(nil, 1)[0], forgottenBelow: finalAt + 1}.lookUp(startLookup(t, []string{serveFollower(t, well)}, nil))
+	lookUpClosed(startLookup(t, []string{serveFollower(t, well)}, nil), g.unchecked.take(nil, 1)[0])
 	if told := (<-answered).describe(new(kestrelv1.TapResponse)); !told.LookedUp || told.Position != finalAt {
 		t.Fatalf("the gate was told %v", told)
-	}
-}
-
-// After a checkpoint the sequencer cannot tell whether a request used its nonce itself.
-func TestADropForAUsedNonceIsCertainOnlyIfAFollowerAgrees(t *testing.T) {
-	said := &kestrelv1.GetConfirmationResponse{Dropped: string(protocol.NonceUsed)}
-	id := protocol.Hash{1}.String()
-	if got := startLookup(t, []string{serveFollower(t, well)}, nil).review(t.Context(), id, said); got.Position != finalAt || got.Dropped != "" {
-		t.Errorf("a follower knows that it took effect, and the answer is %v", got)
-	}
-	if got := startLookup(t, []string{serveFollower(t, silent)}, nil).review(t.Context(), id, said); got.Dropped != said.Dropped || !got.Provisional {
-		t.Errorf("no follower answers, and the answer is %v", got)
 	}
 }
 
@@ -240,32 +162,6 @@ func TestALookupThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
 	}
 }
 
-// N280. The sequencer has forgotten what is final, and gives no verdict on a long-lived request that it does not hold.
-func TestALongLivedCollectIsConfirmedIfItIsFinalAndNeverRefused(t *testing.T) {
-	paid := serveFollower(t, well)
-	for name, test := range map[string]struct {
-		follower       string
-		purpose        ordering.Purpose
-		forgottenBelow uint64
-		want           protocol.Code
-	}{
-		"it is final":                    {paid, ordering.Collect, finalAt + 1, ""},
-		"it is an admit":                 {paid, ordering.Admit, finalAt + 1, protocol.TooEarly},
-		"only the follower has it there": {paid, ordering.Collect, finalAt, protocol.TooEarly},
-		"it is unpaid":                   {serveHandler(t, emptyFollower{}), ordering.Collect, finalAt, protocol.TooEarly},
-		"no follower answers":            {serveFollower(t, silent), ordering.Collect, finalAt + 1, protocol.TooEarly},
-	} {
-		u := &uplink{lookup: startLookup(t, []string{test.follower}, nil)}
-		verdict := make(chan error, 1)
-		sent := &tap{reply: onError(func(err error) { verdict <- err })}
-		sent.Purpose = test.purpose
-		u.answer(sent, 0, &kestrelv1.Verdicts{Failures: map[uint32]string{0: string(protocol.TooEarly)}, ForgottenBelow: test.forgottenBelow})
-		if err := <-verdict; protocol.CodeOf(err) != test.want {
-			t.Errorf("%s, and it got %v, not %q", name, err, test.want)
-		}
-	}
-}
-
 // prunedFollower is up to date, and keeps no receipt up to block 1,000.
 type prunedFollower struct {
 	kestrelv1.UnimplementedFollowerServiceHandler
@@ -290,17 +186,5 @@ func TestWhatAFollowerHasPrunedIsNotCalledUnpaid(t *testing.T) {
 	}
 	if err := <-resend(alone, recent); !errors.Is(err, protocol.NonceUsed) {
 		t.Errorf("it is too new to have been pruned, and the gate is told %v", err)
-	}
-	verdict := make(chan error, 1)
-	admit := &tap{reply: onError(func(err error) { verdict <- err })}
-	admit.Request = old
-	admit.Purpose = ordering.Admit
-	suspicion{tap: admit, forgottenBelow: finalAt + 1, spentOtherwise: true, confirmIfPostedWith: 99}.lookUp(alone)
-	if err := <-verdict; !errors.Is(err, protocol.OutcomeUnknown) {
-		t.Errorf("the admit may be the one that paid, and is told %v", err)
-	}
-	dropped := &kestrelv1.GetConfirmationResponse{Dropped: string(protocol.NonceUsed)}
-	if got := alone.review(t.Context(), protocol.Hash{1}.String(), dropped); !got.Provisional {
-		t.Errorf("no follower can tell, and the drop is certain: %v", got)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	"github.com/kestrel-transit/kestrel/lab/bubble"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -45,11 +45,11 @@ func (r *rig) step() {
 		u.send(r.dropForgeries(new(protocol.Verifier), r.untrusted.take(nil, r.checks)))
 	}
 	for request := new(kestrelv1.OrderRequest); u.nextGroup(u.leader, request); {
-		taps, _ := ordering.DecodeTaps(nil, request.Requests)
+		taps, _ := tapwire.DecodeTaps(nil, request.Requests)
 		for _, each := range taps {
 			r.executed = append(r.executed, each.Attempt)
 		}
-		r.groups = append(r.groups, &kestrelv1.Verdicts{Group: request.Group, Positions: make([]uint64, len(taps))})
+		r.groups = append(r.groups, confirming(request.Group, len(taps)))
 	}
 	response := &kestrelv1.OrderResponse{Term: 1, Accepting: true}
 	for r.earned += r.verdicts; len(r.groups) > 0 && len(r.groups[0].Positions) <= r.earned; r.groups = r.groups[1:] {
@@ -69,7 +69,7 @@ func (r *rig) step() {
 
 func (r *rig) run(span time.Duration, perMillisecond int, purpose kestrelv1.Purpose) (all []*outcome) {
 	ticket := ticketOf(1)
-	message := &kestrelv1.TapRequest{Request: ticket.Encode(r.chain), Purpose: purpose}
+	message := &kestrelv1.TapRequest{Request: ticket.Encode(r.chain), Protocol: protocol.Version, Purpose: purpose}
 	for range span.Milliseconds() {
 		for i := range perMillisecond {
 			message.Attempt = uint64(time.Now().UnixMicro()) + uint64(i)
@@ -221,7 +221,7 @@ func TestATapThatIsOutOfTimeGoesNoFurther(t *testing.T) {
 			g := newSharedGateway()
 			told := map[uint32]error{}
 			for _, left := range []uint32{100, 0, 1000} {
-				message := &kestrelv1.TapRequest{Request: g.honest.Request, TimeLeftMs: left}
+				message := &kestrelv1.TapRequest{Request: g.honest.Request, Protocol: protocol.Version, TimeLeftMs: left}
 				g.accept(caller{ctx: t.Context(), tokens: newTokenBucket()}, message, func(a answer) { told[left] = a.err })
 			}
 			steps[0](g)

@@ -14,7 +14,7 @@ func TestAStreamIsServedAgainSoonAfterAPause(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g := newSharedGateway()
 		s := g.newStream(t.Context(), stranger(1), nil, func(answer) {})
-		message := &kestrelv1.TapRequest{Tag: 1, Request: g.honest.Request}
+		message := &kestrelv1.TapRequest{Tag: 1, Request: g.honest.Request, Protocol: protocol.Version}
 		for range 2 * protocol.VerifyGroupSize {
 			s.take(message)
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -14,12 +14,11 @@ import (
 func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
 	const height = 1000
 	alone := func(code protocol.Code) *kestrelv1.Verdicts {
-		return &kestrelv1.Verdicts{Failures: map[uint32]string{0: string(code)}, ForgottenBelow: 1}
+		return verdictOf(kestrelv1.Verdict_VERDICT_RETRY, code)
 	}
 	all := func(code protocol.Code) *kestrelv1.Verdicts { return &kestrelv1.Verdicts{Failure: string(code)} }
 	for name, c := range map[string]struct {
 		said                          *kestrelv1.Verdicts
-		doubtsThrough                 protocol.Height
 		late, orders, putOff, interim bool
 	}{
 		"a busy sender":                   {said: alone(protocol.Busy), putOff: true},
@@ -29,20 +28,19 @@ func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
 		"a full backlog":                  {said: all(protocol.BacklogFull)},
 		"a sequencer that is out of date": {said: alone(protocol.Unavailable)},
 		"a lost commit":                   {said: all(protocol.OutcomeUnknown)},
-		"an old ticket in doubt":          {said: alone(protocol.OutcomeUnknown), doubtsThrough: height + protocol.RideLifetime - 1, putOff: true},
-		"every ticket in doubt":           {said: alone(protocol.OutcomeUnknown), doubtsThrough: height + protocol.RideLifetime},
+		"a ticket behind a fence":         {said: alone(protocol.OutcomeUnknown), putOff: true},
 		"a try before orders are on":      {said: alone(protocol.TooEarly), putOff: true},
 		"a sequencer that may be behind":  {said: alone(protocol.TooEarly), orders: true},
-		"a used nonce, and no follower":   {said: alone(protocol.NonceUsed), putOff: true, interim: true},
+		"a closed order, and no follower": {said: verdictOf(kestrelv1.Verdict_VERDICT_LOOK_UP, protocol.Spent), putOff: true, interim: true},
 	} {
-		u := &uplink{height: height, doubtsThrough: c.doubtsThrough}
+		u := &uplink{height: height}
 		u.orders.Store(c.orders)
-		u.lookup = &lookup{suspects: newLookupQueue()}
+		u.lookup = new(lookup)
 		var told error
 		interim := false
 		sent := &tap{deadline: time.Now().Add(time.Hour), reply: onError(func(err error) { told = rpc.Err(rpc.Failure(err)) })}
 		sent.sendInterim = func(a answer) { interim = a.interim && protocol.IsPutOff(a.err) && told == nil }
-		sent.Purpose = ordering.Admit
+		sent.Purpose = tapwire.Admit
 		sent.Request.Nonce = protocol.NewOrder(height, 1).Try(0)
 		if c.late {
 			sent.deadline = time.Time{}
@@ -53,9 +51,6 @@ func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
 		}
 		if told == nil || protocol.IsPutOff(told) != c.putOff || interim != c.interim {
 			t.Errorf("%s: the gate is told %v, with an interim answer %v", name, told, interim)
-		}
-		if c.doubtsThrough != 0 && protocol.PutOffWith(told) == "" { // N1360
-			t.Errorf("%s: the gate would take %v for an outage, and not ask about the next ticket", name, told)
 		}
 	}
 }

@@ -147,30 +147,3 @@ func TestABurstOfQuestionsOpensOneConnection(t *testing.T) {
 		t.Fatalf("%d connections were opened", dials.Load())
 	}
 }
-
-// N330. Each question about a request that was dropped for its nonce is a call to a follower.
-func TestAFloodOfQuestionsAboutADropStaysAtTheGateway(t *testing.T) {
-	for _, takes := range []time.Duration{time.Millisecond, time.Second} {
-		bubble.Test(t, func(t *testing.T) {
-			lookup := newLookup(node.NewEnv("", slog.New(slog.DiscardHandler)), protocol.Hash{}, nil)
-			follower := &slowLeader{takes: takes}
-			var calls atomic.Int32
-			ask := func(ctx context.Context) {
-				calls.Add(1)
-				_, _ = follower.Query(ctx, nil)
-			}
-			var flood sync.WaitGroup
-			for range 4000 {
-				flood.Go(func() { _ = lookup.inReviewTurn(t.Context(), stranger(1).Source(), ask) })
-			}
-			time.Sleep(300 * time.Millisecond)
-			if err := lookup.inReviewTurn(t.Context(), stranger(2).Source(), ask); err != nil {
-				t.Errorf("another address was told %v", err)
-			}
-			flood.Wait()
-			if follower.most > maxReviews || calls.Load() > maxReviews+3*reviewsPerSecond {
-				t.Errorf("the follower had %d calls, and %d at once", calls.Load(), follower.most)
-			}
-		})
-	}
-}

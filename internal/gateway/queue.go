@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -25,7 +25,7 @@ const (
 // lane is the taps of one address that have one purpose.
 type lane struct {
 	source  fair.Source
-	purpose ordering.Purpose
+	purpose tapwire.Purpose
 }
 
 // tapQueue holds up to maxQueued taps. Lanes take turns, a tap each. The zero value is empty.
@@ -69,7 +69,7 @@ func (q *tapQueue) take(group []*tap, count int) []*tap {
 		q.giveTurn(func(own []*tap) []*tap {
 			next := 0
 			rest := own[1:]
-			if own[0].Purpose == ordering.Admit && now.Sub(own[0].arrived) > lateAfter {
+			if own[0].Purpose == tapwire.Admit && now.Sub(own[0].arrived) > lateAfter {
 				next = len(own) - 1
 				rest = own[:next]
 			}

@@ -29,7 +29,7 @@ func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.
 func (g *gateway) GetTerms(context.Context, *kestrelv1.GetTermsRequest) (*kestrelv1.GetTermsResponse, error) {
 	leader, height := g.uplink.current()
 	if leader == nil {
-		return nil, g.uplink.whyNoLeader()
+		return nil, errNoSequencer
 	}
 	return &kestrelv1.GetTermsResponse{
 		Chain:  g.chain.String(),
@@ -60,23 +60,13 @@ func (g *gateway) WatchBill(ctx context.Context, r *kestrelv1.WatchBillRequest) 
 // GetConfirmation implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) GetConfirmation(ctx context.Context, r *kestrelv1.GetConfirmationRequest) (*kestrelv1.GetConfirmationResponse, error) {
 	answer, err := g.query(ctx, &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: r}})
-	said := answer.GetConfirmation()
-	if err != nil || g.uplink.version.Load() > 0 || !needsReview(said) {
-		return said, err
-	}
-	err = g.lookup.inReviewTurn(ctx, node.Caller(ctx).Source(), func(ctx context.Context) {
-		said = g.lookup.review(ctx, r.GetId(), said)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return said, nil
+	return answer.GetConfirmation(), err
 }
 
 func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
 	leader, _ := g.uplink.current()
 	if leader == nil {
-		return nil, g.uplink.whyNoLeader()
+		return nil, errNoSequencer
 	}
 	return leader.query(ctx, node.Caller(ctx).Source(), query)
 }

@@ -37,9 +37,9 @@ func newSharedGateway() sharedGateway {
 	g.uplink.heard(g.uplink.links[0], &kestrelv1.OrderResponse{Term: 1, Accepting: true})
 	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 	request.Sign(g.chain, devkeys.Numbered(0))
-	g.honest = &kestrelv1.TapRequest{Request: request.Encode(g.chain)}
+	g.honest = &kestrelv1.TapRequest{Request: request.Encode(g.chain), Protocol: protocol.Version}
 	request.Amount++
-	g.forged = &kestrelv1.TapRequest{Request: request.Encode(g.chain)}
+	g.forged = &kestrelv1.TapRequest{Request: request.Encode(g.chain), Protocol: protocol.Version}
 	return g
 }
 
@@ -87,11 +87,11 @@ func TestForgeriesOnManyStreamsDoNotGoAheadOfAWallet(t *testing.T) {
 
 func TestCopiesLeaveRoomForAnotherAddressAtTheDuplicateLookup(t *testing.T) {
 	g := newSharedGateway()
-	lookup := &lookup{suspects: new(lookupQueue)}
+	lookup := new(lookup)
 	lookUp := func(address byte) bool {
 		before := lookup.suspects.len()
 		g.offer(t.Context(), address)
-		lookup.suspects.enqueue(g.unchecked.take(nil, 1)[0], inquiry{judge: closedOrder{}.judge})
+		lookup.enqueue(g.unchecked.take(nil, 1)[0], inquiry{judge: closedOrder{}.judge})
 		return lookup.suspects.len() > before
 	}
 	for range maxQueued {
@@ -106,7 +106,7 @@ func TestAnAddressGetsItsShareBackHoweverItsTapsEnd(t *testing.T) {
 	for name, finish := range map[string]func(u *uplink, hangUp func()){
 		"answered": func(u *uplink, _ func()) {
 			u.nextGroup(u.leader, new(kestrelv1.OrderRequest))
-			u.heard(u.leader, &kestrelv1.OrderResponse{Term: 1, Accepting: true, Verdicts: []*kestrelv1.Verdicts{{Group: 1, Positions: []uint64{1}}}})
+			u.heard(u.leader, &kestrelv1.OrderResponse{Term: 1, Accepting: true, Verdicts: []*kestrelv1.Verdicts{confirming(1, 1)}})
 		},
 		"expired": func(u *uplink, _ func()) { u.expire(time.Now().Add(time.Hour)) },
 		"hung up": func(u *uplink, hangUp func()) {

@@ -38,9 +38,9 @@ type answer struct {
 	guaranteed bool
 	err        error
 	lookedUp   bool
-	interim    bool            // the request stays unanswered
-	resendWith protocol.Height // the height with which a sequencer of protocol 4 would execute a collect that it doubts
-	gateways   []*kestrelv1.GatewayAddress
+	interim    bool // the request stays unanswered
+
+	gateways []*kestrelv1.GatewayAddress
 }
 
 func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
@@ -50,7 +50,6 @@ func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 	into.Failure = rpc.Failure(a.err)
 	into.LookedUp = a.lookedUp
 	into.Interim = a.interim
-	into.Height = uint64(a.resendWith)
 	into.Gateways = a.gateways
 	return into
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	"github.com/kestrel-transit/kestrel/lab/bubble"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -25,7 +25,7 @@ func TestTapsOfAGateThatHungUpGoNoFurther(t *testing.T) {
 		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held)
 	}
 	u.send([]*tap{{caller: caller{ctx: gone}, deadline: distant}, {caller: caller{ctx: t.Context()}, deadline: distant}})
-	if !u.nextGroup(leader, &request) || len(request.Requests) != ordering.TapSize || u.held != 1 {
+	if !u.nextGroup(leader, &request) || len(request.Requests) != tapwire.TapSize || u.held != 1 {
 		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held)
 	}
 }
@@ -56,7 +56,7 @@ func TestEachTapOfABacklogIsLookedAtOnce(t *testing.T) {
 	}
 	sent := 0
 	for request := new(kestrelv1.OrderRequest); u.nextGroup(leader, request); {
-		sent += len(request.Requests) / ordering.TapSize
+		sent += len(request.Requests) / tapwire.TapSize
 	}
 	if sent != each || u.held != each || live.asked != each {
 		t.Fatalf("of %d live taps %d were sent and %d are held, after %d looks", each, sent, u.held, live.asked)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -23,8 +23,6 @@ func (u *uplink) answer(t *tap, place int, verdicts *kestrelv1.Verdicts) {
 	switch failure := protocol.Code(verdicts.GetFailure()); {
 	case failure != "": // the group was not judged
 		u.turnDown(t, failure)
-	case len(verdicts.GetEach()) == 0:
-		u.answerVersion4(t, place, verdicts)
 	case place < min(len(verdicts.GetEach()), len(verdicts.GetPositions())):
 		u.passOn(t, place, verdicts)
 	default:
@@ -61,13 +59,13 @@ func (u *uplink) passOn(t *tap, place int, verdicts *kestrelv1.Verdicts) {
 	case verdict == kestrelv1.Verdict_VERDICT_RETRY:
 		t.fail(u.whyRetry(t, failure))
 	case verdict == kestrelv1.Verdict_VERDICT_LOOK_UP:
-		closed := closedOrder{isAdmit: t.Purpose == ordering.Admit, below: protocol.Position(verdicts.GetForgottenBelow()), otherwise: failure}
+		closed := closedOrder{isAdmit: t.Purpose == tapwire.Admit, below: protocol.Position(verdicts.GetForgottenBelow()), otherwise: failure}
 		closed.attempts = append(slices.Clip(verdicts.GetOrPostedWith()[uint32(place)].GetAttempts()), verdicts.GetConfirmIfPostedWith()[uint32(place)])
 		if closed.below == 0 { // nothing is final, so the sequencer has forgotten nothing
 			t.reply(closed.judge(finding{isKnown: true}))
 			return
 		}
-		lookUp(u.lookup.suspects, t, inquiry{below: closed.below, judge: closed.judge})
+		u.lookup.ask(t, inquiry{below: closed.below, judge: closed.judge})
 	default:
 		t.fail(errNoAnswer)
 	}
@@ -110,10 +108,10 @@ func (c closedOrder) judge(found finding) answer {
 	return answer{err: c.otherwise}
 }
 
-// lookUp hands a tap to the lookup. An admit gets there only if its order is closed, so it is no new fare.
+// ask hands a tap to the lookup. An admit gets there only if its order is closed, so it is no new fare.
 // Followers may take longer than its gate waits, which therefore hears that at once.
-func lookUp(queue *lookupQueue, t *tap, asked inquiry) {
-	if t.Purpose == ordering.Admit {
+func (l *lookup) ask(t *tap, asked inquiry) {
+	if t.Purpose == tapwire.Admit {
 		if t.sendInterim != nil {
 			t.sendInterim(answer{err: protocol.OutcomeUnknown.PutOff(), interim: true})
 		}
@@ -126,5 +124,5 @@ func lookUp(queue *lookupQueue, t *tap, asked inquiry) {
 			return a
 		}
 	}
-	queue.enqueue(t, asked)
+	l.enqueue(t, asked)
 }

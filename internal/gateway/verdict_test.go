@@ -2,13 +2,14 @@ package gateway
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -17,6 +18,11 @@ func verdictOf(verdict kestrelv1.Verdict, failure protocol.Code) *kestrelv1.Verd
 	return &kestrelv1.Verdicts{
 		Each: []kestrelv1.Verdict{verdict}, Positions: []uint64{finalAt}, Failures: map[uint32]string{0: string(failure)}, ForgottenBelow: finalAt + 1,
 	}
+}
+
+// confirming answers a group of so many taps.
+func confirming(group uint64, taps int) *kestrelv1.Verdicts {
+	return &kestrelv1.Verdicts{Group: group, Each: slices.Repeat([]kestrelv1.Verdict{kestrelv1.Verdict_VERDICT_CONFIRMED}, taps), Positions: make([]uint64, taps)}
 }
 
 func hear(u *uplink, sent *tap, said *kestrelv1.Verdicts) answer {
@@ -47,7 +53,7 @@ func TestAGatewayRevisesNoVerdict(t *testing.T) {
 	} {
 		for uncertain, want := range map[bool]protocol.Code{false: c.failure, true: c.afterCopy} {
 			a := hear(new(uplink), &tap{uncertain: uncertain}, verdictOf(c.verdict, c.failure))
-			if protocol.CodeOf(a.err) != want || protocol.IsPutOff(a.err) != c.putOff || a.guaranteed != c.guaranteed || a.resendWith != 0 {
+			if protocol.CodeOf(a.err) != want || protocol.IsPutOff(a.err) != c.putOff || a.guaranteed != c.guaranteed {
 				t.Errorf("%v with %q, after an unanswered copy: %v, is passed on as %+v", c.verdict, c.failure, uncertain, a)
 			}
 		}
@@ -72,6 +78,7 @@ func TestAClosedOrderIsConfirmedOnlyIfTheseBytesPaidItsPayee(t *testing.T) {
 		"it was declined":            {ran(protocol.InsufficientFunds, false, own), protocol.NonceUsed, protocol.Spent},
 		"it never ran":               {fixedFollower{receipt: &kestrelv1.Receipt{}}, protocol.NonceUsed, protocol.Spent},
 		"the follower is behind":     {emptyFollower{}, protocol.OutcomeUnknown, protocol.OutcomeUnknown},
+		"the follower is silent":     {stubFollower{before: silent}, protocol.OutcomeUnknown, protocol.OutcomeUnknown},
 		"the follower has pruned it": {prunedFollower{}, protocol.OutcomeUnknown, protocol.OutcomeUnknown},
 	} {
 		u := &uplink{lookup: startLookup(t, []string{serveHandler(t, c.follower)}, nil)}
@@ -79,7 +86,7 @@ func TestAClosedOrderIsConfirmedOnlyIfTheseBytesPaidItsPayee(t *testing.T) {
 			t.Errorf("%s, and a collect hears %+v", name, a)
 		}
 		admit := new(tap)
-		admit.Purpose = ordering.Admit
+		admit.Purpose = tapwire.Admit
 		said := verdictOf(kestrelv1.Verdict_VERDICT_LOOK_UP, protocol.Spent)
 		said.ConfirmIfPostedWith = map[uint32]uint64{0: own}
 		if a := hear(u, admit, said); protocol.CodeOf(a.err) != c.admit || protocol.IsPutOff(a.err) != (c.admit == protocol.OutcomeUnknown) {
@@ -88,21 +95,21 @@ func TestAClosedOrderIsConfirmedOnlyIfTheseBytesPaidItsPayee(t *testing.T) {
 	}
 }
 
-func TestVersion5TakesNoCollectFromAClientThatDoesNotNameIt(t *testing.T) {
+func TestAGatewayTakesNoCollectFromAClientThatDoesNotNameProtocol5(t *testing.T) {
 	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 	request.Sign(protocol.Hash{}, devkeys.Numbered(0))
 	for _, c := range []struct {
-		chains, clients uint32
-		isSent          bool
-	}{{0, 0, true}, {4, 0, true}, {5, 0, false}, {5, 4, false}, {5, 5, true}, {5, 6, true}} {
+		clients uint32
+		isSent  bool
+	}{{0, false}, {4, false}, {5, true}, {6, true}} {
 		leader := new(link)
 		g := &gateway{uplink: &uplink{links: []*link{leader}, sent: map[uint64][]*tap{}}}
 		g.registerMetrics(prometheus.NewRegistry())
 		var told error
 		message := &kestrelv1.TapRequest{Request: request.Encode(g.chain), Protocol: c.clients}
 		g.accept(caller{ctx: t.Context(), tokens: newTokenBucket()}, message, func(a answer) { told = a.err })
-		g.uplink.send(g.unchecked.take(nil, 1)) // before the gateway has heard which protocol the chain runs
-		g.uplink.heard(leader, &kestrelv1.OrderResponse{Term: 1, Accepting: true, Protocol: c.chains})
+		g.uplink.send(g.unchecked.take(nil, 1))
+		g.uplink.heard(leader, &kestrelv1.OrderResponse{Term: 1, Accepting: true})
 		if isSent := g.uplink.nextGroup(leader, new(kestrelv1.OrderRequest)); isSent != c.isSent || errors.Is(told, protocol.Unavailable) == isSent {
 			t.Errorf("%+v: it is sent: %v, and told %v", c, isSent, told)
 		}

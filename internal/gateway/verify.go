@@ -7,7 +7,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/phase"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -82,7 +82,7 @@ func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*ta
 // verified through this and takeVerdicts whichever way it goes, and however often it has come before.
 func (t *tap) addSignatures(verifier *protocol.Verifier, chain protocol.Hash) {
 	verifier.AddRequest(chain, &t.Request)
-	if t.Purpose == ordering.Admit {
+	if t.Purpose == tapwire.Admit {
 		verifier.AddPayerProof(chain, &t.Request, &t.payerProof)
 	}
 }
@@ -92,7 +92,7 @@ var errBadPayerProof = protocol.BadPayerProof.With("the proof is not the payer's
 // takeVerdicts takes the verdicts on t's signatures from the front of valid, and returns the others.
 func (t *tap) takeVerdicts(valid []bool) (others []bool, refusal error) {
 	count := 1
-	if t.Purpose == ordering.Admit {
+	if t.Purpose == tapwire.Admit {
 		count = 2
 	}
 	switch {

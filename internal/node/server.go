@@ -35,9 +35,9 @@ const (
 
 // Server serves a node's API to Connect, gRPC and gRPC-Web clients on one port.
 type Server struct {
-	env           *Env
-	describe      func() *kestrelv1.GetNodeResponse
-	group         Group // nil for a gateway or a follower
+	env      *Env
+	describe func() *kestrelv1.GetNodeResponse
+
 	mux           *http.ServeMux
 	services      []string
 	public        map[string]bool // the patterns of mux that pages of any site may call
@@ -168,9 +168,6 @@ func (s *Server) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrelv1
 	described := s.describe()
 	described.Release = Release()
 	described.MaxLevel = Generation
-	if s.group != nil {
-		described.Level = uint32(s.group.Level())
-	}
 	return described, nil
 }
 

@@ -7,7 +7,8 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -61,12 +62,12 @@ type billTap struct {
 }
 
 // match finds the taps that would pay a bill. A gate's admits are not looked up.
-func (b *bills) match(chain protocol.Hash, taps []ordering.Tap) (matched []billTap) {
+func (b *bills) match(chain protocol.Hash, taps []machine.Tap) (matched []billTap) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range taps {
 		r := &taps[i].Request
-		if taps[i].Purpose != ordering.Collect || r.Kind != protocol.KindPay {
+		if taps[i].Purpose != tapwire.Collect || r.Kind != protocol.KindPay {
 			continue
 		}
 		if known := b.known.Get(billName{r.Nonce.Order(), r.To}); known != nil {
@@ -77,7 +78,7 @@ func (b *bills) match(chain protocol.Hash, taps []ordering.Tap) (matched []billT
 }
 
 // note records those of the matched taps that are confirmed.
-func (b *bills) note(matched []billTap, verdicts []ordering.Verdict) {
+func (b *bills) note(matched []billTap, verdicts []machine.Verdict) {
 	if len(matched) == 0 || len(verdicts) == 0 {
 		return
 	}
@@ -85,7 +86,7 @@ func (b *bills) note(matched []billTap, verdicts []ordering.Verdict) {
 	defer b.mu.Unlock()
 	for _, tap := range matched {
 		noted := tap.bill.payments
-		if verdicts[tap.place].Failure == "" && len(noted) < maxBillPayments && !slices.Contains(noted, tap.payment) {
+		if verdicts[tap.place].Kind == machine.Confirmed && len(noted) < maxBillPayments && !slices.Contains(noted, tap.payment) {
 			tap.bill.payments = append(noted, tap.payment)
 		}
 	}
@@ -116,8 +117,8 @@ func (s *service) watchBill(ctx context.Context, asked *kestrelv1.WatchBillReque
 		if protocol.CodeOf(err).Class() == protocol.TryAgain {
 			return nil, err // as it is: it is the answer to the client
 		}
-		if err == nil && found.Dropped == "" && !s.isKeptOut(found.Position) {
-			answer.Payments = append(answer.Payments, &kestrelv1.BillPayment{Id: payment.id.String(), Amount: uint64(payment.amount), Position: uint64(found.Position)})
+		if err == nil && found.Dropped == "" {
+			answer.Payments = append(answer.Payments, &kestrelv1.BillPayment{Id: payment.id.String(), Amount: uint64(payment.amount), Position: uint64(found.Position), Guaranteed: found.Guaranteed})
 		}
 	}
 	return &kestrelv1.QueryResponse{Bill: answer}, nil

@@ -6,7 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/kit/phase"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 )
 
 const (
@@ -26,8 +27,8 @@ type coalescer struct {
 	next Order
 
 	mu      sync.Mutex
-	taps    []ordering.Tap
-	spare   []ordering.Tap // those of the last command, for their room
+	taps    []machine.Tap
+	spare   []machine.Tap // those of the last command, for their room
 	groups  []heldGroup
 	rested  time.Time   // when the last command will have had its time
 	passing bool        // some goroutine is in the loop of pass
@@ -35,19 +36,20 @@ type coalescer struct {
 }
 
 type heldGroup struct {
-	taps int
-	done func(ordering.Verdicts, error)
+	taps  int
+	done  func(machine.Verdicts, error)
+	watch *phase.Watch
 }
 
 // coalesce returns an Order that calls next less often.
-func coalesce(next Order) Order {
+func coalesce(next Order, phases *phase.Recorder) Order {
 	c := &coalescer{next: next}
 	c.timer = time.AfterFunc(time.Hour, func() { c.pass(func() {}) })
 	c.timer.Stop()
-	return func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+	return func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 		c.pass(func() {
 			c.taps = append(c.taps, taps...)
-			c.groups = append(c.groups, heldGroup{taps: len(taps), done: done})
+			c.groups = append(c.groups, heldGroup{taps: len(taps), done: done, watch: phases.Sample(len(taps))})
 		})
 	}
 }
@@ -74,15 +76,18 @@ func (c *coalescer) pass(change func()) {
 		c.rested = time.Now().Add(min(pause, longestCoalesceTime))
 		c.passing = true
 		c.mu.Unlock()
-		c.next(taps, func(verdicts ordering.Verdicts, err error) { shareOut(groups, verdicts, err) })
+		for _, group := range groups {
+			group.watch.End(phase.Gathering)
+		}
+		c.next(taps, func(verdicts machine.Verdicts, err error) { shareOut(groups, verdicts, err) })
 		c.mu.Lock()
 		c.passing = false
 	}
 }
 
-func shareOut(groups []heldGroup, all ordering.Verdicts, err error) {
+func shareOut(groups []heldGroup, all machine.Verdicts, err error) {
 	for _, group := range groups {
-		own := ordering.Verdicts{ForgottenBelow: all.ForgottenBelow}
+		own := machine.Verdicts{ForgottenBelow: all.ForgottenBelow}
 		if err == nil {
 			// With no spare capacity, or adding to one share would overwrite the next.
 			own.Each = slices.Clip(all.Each[:group.taps])

@@ -8,16 +8,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/lab/bubble"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // echo gives each tap its attempt as its position.
-func echo(taps []ordering.Tap) ordering.Verdicts {
-	verdicts := ordering.Verdicts{ForgottenBelow: 7}
+func echo(taps []machine.Tap) machine.Verdicts {
+	verdicts := machine.Verdicts{ForgottenBelow: 7}
 	for _, tap := range taps {
-		verdicts.Each = append(verdicts.Each, ordering.Verdict{Position: protocol.Position(tap.Attempt)})
+		verdicts.Each = append(verdicts.Each, machine.Verdict{Position: protocol.Position(tap.Attempt)})
 	}
 	return verdicts
 }
@@ -25,12 +25,12 @@ func echo(taps []ordering.Tap) ordering.Verdicts {
 func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		commands := make(chan func(error), 8)
-		order := coalesce(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+		order := coalesce(func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 			commands <- func(err error) { done(echo(taps), err) }
-		})
+		}, nil)
 		var failures []error
 		send := func() {
-			order(make([]ordering.Tap, 2), func(_ ordering.Verdicts, err error) { failures = append(failures, err) })
+			order(make([]machine.Tap, 2), func(_ machine.Verdicts, err error) { failures = append(failures, err) })
 		}
 		send()
 		if len(commands) != 1 {
@@ -66,12 +66,12 @@ func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
 func TestALargeCommandIsFollowedByALongerTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		went := make(chan time.Time, 1)
-		order := coalesce(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+		order := coalesce(func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 			went <- time.Now()
 			done(echo(taps), nil)
-		})
+		}, nil)
 		send := func(taps int) time.Time {
-			order(make([]ordering.Tap, taps), func(ordering.Verdicts, error) {})
+			order(make([]machine.Tap, taps), func(machine.Verdicts, error) {})
 			return <-went
 		}
 		for taps, want := range map[int]time.Duration{30: coalesceTime, 144: 1500 * time.Microsecond, 10_000: longestCoalesceTime} {
@@ -86,7 +86,7 @@ func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 	const gateways, groups = 8, 2000
 	var next [gateways]uint64 // guarded by the coalescer's calling one at a time
 	var answered, senders sync.WaitGroup
-	order := coalesce(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+	order := coalesce(func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 		for _, tap := range taps {
 			next[tap.Attempt%gateways]++
 			if tap.Attempt/gateways != next[tap.Attempt%gateways] {
@@ -98,19 +98,19 @@ func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 		} else {
 			go done(echo(taps), nil)
 		}
-	})
+	}, nil)
 	answered.Add(gateways * groups)
 	for gateway := range uint64(gateways) {
 		senders.Go(func() {
 			for group, attempt := 0, gateway; group < groups; group++ {
-				taps := make([]ordering.Tap, group%4)
+				taps := make([]machine.Tap, group%4)
 				for i := range taps {
 					attempt += gateways
 					taps[i].Attempt = attempt
 				}
-				order(taps, func(got ordering.Verdicts, err error) {
+				order(taps, func(got machine.Verdicts, err error) {
 					defer answered.Done()
-					if want := echo(taps); err != nil || got.ForgottenBelow != want.ForgottenBelow || !slices.Equal(got.Each, want.Each) {
+					if want := echo(taps); err != nil || got.ForgottenBelow != want.ForgottenBelow || !slices.EqualFunc(got.Each, want.Each, samePosition) {
 						t.Errorf("a group got %v and %v, not %v", got, err, want)
 					}
 				})
@@ -123,14 +123,16 @@ func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 
 // A FaultHooks that keeps some taps back adds verdicts of its own for them.
 func TestAGroupMayAddToItsVerdicts(t *testing.T) {
-	var second ordering.Verdicts
+	var second machine.Verdicts
 	shareOut([]heldGroup{
-		{1, func(own ordering.Verdicts, _ error) {
-			_ = slices.Insert(own.Each, 0, ordering.Verdict{Failure: protocol.Unavailable})
+		{taps: 1, done: func(own machine.Verdicts, _ error) {
+			_ = slices.Insert(own.Each, 0, machine.Verdict{Failure: protocol.Unavailable})
 		}},
-		{1, func(own ordering.Verdicts, _ error) { second = own }},
-	}, echo([]ordering.Tap{{Attempt: 1}, {Attempt: 2}}), nil)
+		{taps: 1, done: func(own machine.Verdicts, _ error) { second = own }},
+	}, echo([]machine.Tap{{Attempt: 1}, {Attempt: 2}}), nil)
 	if second.Each[0].Position != 2 {
 		t.Fatalf("P7: the second group was given %+v", second.Each[0])
 	}
 }
+
+func samePosition(a, b machine.Verdict) bool { return a.Position == b.Position }

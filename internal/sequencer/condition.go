@@ -22,7 +22,7 @@ const (
 )
 
 // condition tells Raft whether this replica could do a leader's job. It does not take the machine's lock.
-func (s *sequencer) condition() raft.Condition {
+func (s *replica) condition() raft.Condition {
 	condition := raft.Condition{Reached: s.gatewayHeard.within(gatewaySilence)}
 	tip, _ := s.tip.get()
 	switch {
@@ -39,9 +39,9 @@ func (s *sequencer) condition() raft.Condition {
 }
 
 // followedTo returns the height up to which this replica has both the headers and the queue.
-func (s *sequencer) followedTo(tip protocol.Height) protocol.Height {
+func (s *replica) followedTo(tip protocol.Height) protocol.Height {
 	through, full := s.feed.reach()
-	if full || s.handingOver.Load() || s.unlessOverruled(errCatchingUp) == nil { // it reads no further because it does not want to
+	if full || s.ignoresQueue() { // it reads no further because it does not want to
 		return tip
 	}
 	return min(tip, through+s.params.Depths.Reorg)
@@ -53,7 +53,7 @@ type pendingPost struct {
 	mu      sync.Mutex
 	batch   *protocol.Tx
 	since   protocol.Height
-	awaited bool // the batcher is still in its call, and does nothing else until that ends
+	awaited bool // the leader is still in its call, and does nothing else until that ends
 }
 
 func (p *pendingPost) sending(batch *protocol.Tx, now protocol.Height) {
@@ -66,7 +66,7 @@ func (p *pendingPost) sending(batch *protocol.Tx, now protocol.Height) {
 	p.awaited = true
 }
 
-// ended takes the outcome of the batcher's post.
+// ended takes the outcome of the leader's post.
 func (p *pendingPost) ended(err error) {
 	p.mu.Lock()
 	p.awaited = false
@@ -75,7 +75,7 @@ func (p *pendingPost) ended(err error) {
 }
 
 // probed takes the outcome of any post. A refusal by the inbox's rules is an answer: any replica would get it.
-// No answer to another call makes up for one in which the batcher hangs.
+// No answer to another call makes up for one in which the leader hangs.
 func (p *pendingPost) probed(err error) {
 	switch protocol.CodeOf(err) {
 	case "", protocol.WrongParent, protocol.WrongQueueHash, protocol.SkipsOverdue, protocol.BehindFallback, protocol.NotEligible, protocol.BadSignature:
@@ -99,7 +99,7 @@ func (p *pendingPost) overdue(now protocol.Height) *protocol.Tx {
 
 // probePosting sends an overdue batch again until it is answered, which shows that this replica could lead
 // once more. That is harmless even if the batch has been abandoned: anyone may send bytes that are out in the world.
-func (s *sequencer) probePosting(ctx context.Context) {
+func (s *replica) probePosting(ctx context.Context) {
 	for ctx.Err() == nil {
 		_, tipChanged := s.tip.get()
 		if batch := s.posts.overdue(s.height()); batch != nil {

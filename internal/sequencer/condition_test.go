@@ -3,20 +3,19 @@ package sequencer
 import (
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestAReplicaThatHearsHeadersAndCannotReadTheQueueMakesNoProgress(t *testing.T) {
-	w := newWorld(t)
-	w.run(100)
-	w.round()
-	sound := w.batcher.condition()
-	if sound.Obstacle != "" || sound.Progress != uint64(w.tip().Height) {
-		t.Fatalf("at height %d a sound replica is in the condition %+v", w.tip().Height, sound)
+	w := newRunningWorld(t, someRiders)
+	sound := w.leader.condition()
+	if sound.Obstacle != "" || sound.Progress != uint64(w.height()) {
+		t.Fatalf("at height %d a sound replica is in the condition %+v", w.height(), sound)
 	}
-	w.unreadable = true
-	w.run(20)
-	if now := w.batcher.condition(); now != sound {
+	w.mine(20)
+	w.leader.hear(client.Event{Block: w.chain.Block(w.height())})
+	if now := w.leader.condition(); now != sound {
 		t.Fatalf("its condition went from %+v to %+v", sound, now)
 	}
 }
@@ -40,12 +39,12 @@ func TestOnlyAPostThatTheInboxHasNotJudgedIsOverdue(t *testing.T) {
 	}
 }
 
-func TestAnAnsweredProbeDoesNotHideAPostInWhichTheBatcherHangs(t *testing.T) {
+func TestAnAnsweredProbeDoesNotHideAPostInWhichTheLeaderHangs(t *testing.T) {
 	var posts pendingPost
 	posts.sending(new(protocol.Tx), 0)
 	posts.probed(nil)
 	if posts.overdue(unansweredBlocks) == nil {
-		t.Fatal("the batcher still waits, and nothing is overdue")
+		t.Fatal("the leader still waits, and nothing is overdue")
 	}
 	posts.ended(protocol.OutcomeUnknown)
 	posts.probed(nil)

@@ -18,7 +18,11 @@ type damagedBase struct {
 }
 
 func (b damagedBase) CheckpointWithoutQueue(ctx context.Context, accept func(client.AgreedCheckpoint) error) error {
-	offered := b.fetchCheckpoint()
+	var offered client.AgreedCheckpoint
+	b.must(b.world.CheckpointWithoutQueue(ctx, func(sound client.AgreedCheckpoint) error {
+		offered = sound
+		return nil
+	}))
 	b.damage(&offered)
 	if accept(offered) == nil {
 		b.t.Error("the damaged checkpoint is accepted")
@@ -35,7 +39,7 @@ func (w *world) flipBalance(offered *client.AgreedCheckpoint) {
 		flipped[i] ^= 1
 		var read settlement.Checkpoint
 		err := codec.Decode(flipped, func(r *codec.Reader) { read = settlement.ReadCheckpoint(r, w.genesis) })
-		if err == nil && read.State.Accounts() > idle && read.State.Balance(idle) == startingBalance^1 {
+		if err == nil && read.State.Accounts() > idle && read.State.Balance(idle) == someRiders.balance^1 {
 			offered.Encoded = flipped
 			return
 		}
@@ -51,19 +55,22 @@ func TestARebuildingSequencerRefusesAFalseCheckpoint(t *testing.T) {
 		"no commitment":   func(_ *world, c *client.AgreedCheckpoint) { c.CommitmentHash = protocol.Hash{} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			w.run(2)
-			w.confirm(w.request(pay, alice, bob, 10))
-			w.run(untilFinal)
+			w := newRunningWorld(t, someRiders)
+			w.wantGuaranteed(w.payment(w.riders[0], kiosk, 10), false)
+			w.run(70)
 
 			w.restart(nil)
-			w.batcher.base = damagedBase{world: w, damage: func(c *client.AgreedCheckpoint) { damage(w, c) }}
-			w.run(untilFinal)
-			id := w.confirm(w.request(pay, bob, alice, 1))
-			w.run(untilFinal)
-			w.wantFinal(id)
-			if w.checkpoints != 2 || w.auditErr != nil {
-				t.Fatalf("it fetched %d checkpoints, and the audit says %v", w.checkpoints, w.auditErr)
+			offers := 0
+			w.leader.base = damagedBase{world: w, damage: func(c *client.AgreedCheckpoint) {
+				offers++
+				damage(w, c)
+			}}
+			w.run(70)
+			paid := w.wantGuaranteed(w.payment(w.riders[0], kiosk, 1), false)
+			w.run(70)
+			w.wantPaid(paid)
+			if offers != 1 {
+				t.Fatalf("it was offered %d false checkpoints", offers)
 			}
 		})
 	}

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -28,11 +28,11 @@ type feed struct {
 	mu    sync.Mutex
 	pages [][]protocol.Entry // as they came: one slice of them all would be copied whole every few pages
 	held  int
-	end   ordering.Cursor
+	end   machine.Cursor
 	moves uint64 // how often end has been moved other than by a page
 	ended error  // why the subscription has ended, if no page has come since
-	// ordersFrom is as in ordering.Step. It comes with the pages, and so from a fixed block.
-	ordersFrom protocol.Height
+	// starts comes with the pages, and so from a fixed block. It is nil before the first.
+	starts *machine.Starts
 
 	changes watched[uint64]
 	version uint64
@@ -48,7 +48,7 @@ func (f *feed) start() protocol.QueueIndex { return f.end.Next - protocol.QueueI
 
 // follow lets go of what the machine has. It starts afresh if the machine has got ahead,
 // as a standby's may, or has gone back, as one does that rewinds to a checkpoint.
-func (f *feed) follow(known ordering.Cursor) {
+func (f *feed) follow(known machine.Cursor) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer f.changed()
@@ -75,7 +75,7 @@ func (f *feed) follow(known ordering.Cursor) {
 
 // peek returns at most limit entries after a cursor, none of them above a height,
 // and the height up to which the queue is complete with them.
-func (f *feed) peek(from ordering.Cursor, upTo protocol.Height, limit int) ([]protocol.Entry, protocol.Height) {
+func (f *feed) peek(from machine.Cursor, upTo protocol.Height, limit int) ([]protocol.Entry, protocol.Height) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if from.Next != f.start() {
@@ -95,18 +95,25 @@ func (f *feed) peek(from ordering.Cursor, upTo protocol.Height, limit int) ([]pr
 	return slices.Concat(taken...), max(through, from.Through)
 }
 
-// ordersBegin returns the height from which orders run, or 0 if no page has named one.
-func (f *feed) ordersBegin() protocol.Height {
+// startsBy returns the heights from which new rules run, as far as the blocks up to one have set them.
+func (f *feed) startsBy(through protocol.Height) machine.Starts {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.ordersFrom
+	starts := machine.Starts{Orders: protocol.Never, Version5: protocol.Never}
+	if f.starts != nil && f.starts.Orders <= through+1 {
+		starts.Orders = f.starts.Orders
+	}
+	if f.starts != nil && f.starts.Version5 <= through+1 {
+		starts.Version5 = f.starts.Version5
+	}
+	return starts
 }
 
-// endsBelow reports whether there is no use in waiting for the entries up to a height.
-func (f *feed) endsBelow(height protocol.Height) bool {
+// hasEnded reports whether there is no use in waiting for more entries.
+func (f *feed) hasEnded() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.ended != nil && f.end.Through < height
+	return f.ended != nil
 }
 
 // isPruned reports whether no copy is left of the next entries.
@@ -123,7 +130,7 @@ func (f *feed) reach() (through protocol.Height, full bool) {
 	return f.end.Through, f.held >= feedEntries
 }
 
-func (f *feed) place() (end ordering.Cursor, moves uint64) {
+func (f *feed) place() (end machine.Cursor, moves uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.end, f.moves
@@ -143,10 +150,8 @@ func (f *feed) add(moves uint64, page client.QueuePage) (taken bool, err error) 
 		f.pages = append(f.pages, page.Entries)
 		f.held += len(page.Entries)
 	}
-	f.end = ordering.Cursor{Through: max(f.end.Through, page.Through), Next: f.end.Next + protocol.QueueIndex(len(page.Entries))}
-	if page.OrdersFrom != protocol.Never {
-		f.ordersFrom = page.OrdersFrom
-	}
+	f.end = machine.Cursor{Through: max(f.end.Through, page.Through), Next: f.end.Next + protocol.QueueIndex(len(page.Entries))}
+	f.starts = &machine.Starts{Orders: page.OrdersFrom, Version5: page.Version5From}
 	f.ended = nil
 	f.changed()
 	return true, nil
@@ -160,7 +165,7 @@ func (f *feed) markEnded(cause error) {
 }
 
 // watchQueue keeps the feed full until ctx ends.
-func (s *sequencer) watchQueue(ctx context.Context) {
+func (s *replica) watchQueue(ctx context.Context) {
 	for ctx.Err() == nil {
 		_, tipChanged := s.tip.get()
 		err := s.readQueue(ctx)
@@ -176,12 +181,9 @@ func (s *sequencer) watchQueue(ctx context.Context) {
 
 // readQueue fills the feed from one subscription. While the feed is full it reads
 // nothing, and so the base node sends nothing.
-func (s *sequencer) readQueue(ctx context.Context) error {
+func (s *replica) readQueue(ctx context.Context) error {
 	from, moves := s.feed.place()
 	return s.base.SubscribeQueuePages(ctx, from.Through+1, from.Next, func(page client.QueuePage) error {
-		if from := page.Version5From; from != 0 && from != protocol.Never {
-			return s.awaitHandover(ctx, from)
-		}
 		for ctx.Err() == nil {
 			_, changed := s.feed.changes.get()
 			taken, err := s.feed.add(moves, page)

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -31,13 +31,13 @@ func (endlessQueue) SubscribeQueuePages(_ context.Context, from protocol.Height,
 }
 
 func TestTheFeedReadsOnlySoFarAheadAndFollowsTheMachine(t *testing.T) {
-	s := &sequencer{base: endlessQueue{}}
-	moves := []ordering.Cursor{
+	s := &replica{base: endlessQueue{}}
+	moves := []machine.Cursor{
 		{Through: 1, Next: endlessPage + 5}, // inside a block
 		{Through: 4, Next: 4 * endlessPage},
 		{Through: 2, Next: 2 * endlessPage}, // back, as to a checkpoint
 	}
-	var at ordering.Cursor
+	var at machine.Cursor
 	s.await = func(context.Context, <-chan struct{}) {
 		entries, through := s.feed.peek(at, 1000, 1<<30)
 		if len(entries) < feedEntries || len(entries) >= feedEntries+endlessPage || entries[0].Height != at.Through+1 {
@@ -75,7 +75,7 @@ func TestTheFeedCopiesNoPageAndAnswersAcrossThem(t *testing.T) {
 		{from: 5, to: 5, limit: 9, upTo: 3, through: 3},
 		{from: 8, to: 8, limit: 9, upTo: 9, through: 6},
 	} {
-		at := ordering.Cursor{Next: protocol.QueueIndex(c.from)}
+		at := machine.Cursor{Next: protocol.QueueIndex(c.from)}
 		f.follow(at)
 		if entries, through := f.peek(at, c.upTo, c.limit); !slices.Equal(entries, queue[c.from:c.to]) || through != c.through {
 			t.Errorf("%+v gives %d entries, through block %d", c, len(entries), through)

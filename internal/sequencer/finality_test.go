@@ -4,16 +4,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestEachKindOfLossIsNoticed(t *testing.T) {
-	view := ordering.View{
-		Seen:  ordering.Tip{Fork: 2, Height: 200},
-		Final: protocol.BatchRef{Number: 7},
-		Known: ordering.Cursor{Through: 136, Next: 5},
-	}
+	view := machine.View{Final: protocol.BatchRef{Number: 7}}
+	view.Seen = machine.Tip{Fork: 2, Height: 200}
+	view.Known = machine.Cursor{Through: 136, Next: 5}
 	for name, c := range map[string]struct {
 		change func(*protocol.Header)
 		want   string

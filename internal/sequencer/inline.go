@@ -3,32 +3,49 @@ package sequencer
 import (
 	"context"
 	"log/slog"
+	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Inline is a replica with no goroutines, timers or sockets of its own, for a
-// simulation. It waits only inside calls to its Group and its Base, and it
-// implements raft.Machine.
+// Surroundings are what a simulation gives an [Inline] in place of the real ones.
+type Surroundings struct {
+	Group  Group
+	Base   Base
+	Log    *slog.Logger
+	Keep   blob.Keeper
+	Nap    func()      // lets a little time pass
+	Halt   func(error) // the replica must not go on
+	Salt   func() uint64
+	Within func(context.Context, time.Duration) (context.Context, context.CancelFunc)
+}
+
+// Inline is a replica with no goroutines, timers or sockets of its own. It waits only in
+// its Surroundings, and it implements raft.Machine.
 type Inline struct {
-	*sequencer
-	batcher *batcher
+	*replica
+	leader  *leader
 	service *service
 }
 
-// NewInline returns a replica at genesis. It calls nap to let a little time pass, and halt if the replica must not go on.
-func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(), halt func(error)) *Inline {
-	s := &sequencer{
-		Config: cfg,
-		env:    &node.Env{Log: log},
-		params: &cfg.Genesis.Params,
-		group:  group,
-		base:   base,
-		halt:   halt,
+// NewInline returns a replica at genesis.
+func NewInline(cfg Config, around Surroundings) *Inline {
+	s := &replica{
+		Config:   cfg,
+		env:      &node.Env{Log: around.Log, AddedNodes: func(string) []string { return nil }},
+		params:   &cfg.Genesis.Params,
+		group:    around.Group,
+		base:     around.Base,
+		halt:     around.Halt,
+		salt:     around.Salt,
+		timeout:  around.Within,
+		fetchers: parallel.Serial,
 	}
 	s.await = func(ctx context.Context, changed <-chan struct{}) {
 		for ctx.Err() == nil {
@@ -36,37 +53,30 @@ func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(),
 			case <-changed:
 				return
 			default:
-				nap()
+				around.Nap()
 			}
 		}
 	}
-	s.silence.asked = s.now()
 	s.pauseForKey = func() bool {
-		nap()
+		around.Nap()
 		return true
 	}
+	s.silence.asked = s.now()
 	if err := s.readKeys(); err != nil {
-		halt(err)
+		s.halt(err)
 	}
 	s.metrics = newMetrics(nil, s)
-	s.machine = ordering.New(cfg.Genesis, s.keys.all, parallel.Serial, ordering.Audit{
-		Later: ordering.AtOnce,
-		Run:   parallel.Serial,
-		Report: func(_ protocol.Commitment, err error) {
-			if err != nil {
-				halt(err)
-			}
-		},
+	audit := machine.AuditAtOnce(parallel.Serial, func(_ protocol.Commitment, err error) {
+		if err != nil {
+			s.halt(err)
+		}
 	})
-	s.publishLevel()
-	in := &Inline{
-		sequencer: s,
-		batcher:   &batcher{sequencer: s, commit: s.commit},
-		service:   &service{sequencer: s, order: s.order},
-	}
+	s.machine = machine.New(machine.Config{Genesis: cfg.Genesis, Keyring: s.keys.all, Cores: parallel.Serial, Keep: around.Keep, Audit: audit})
+	s.publish()
+	in := &Inline{replica: s, leader: &leader{replica: s}, service: &service{replica: s, order: s.order}}
 	if cfg.FaultHooks != nil {
 		in.service.order = cfg.FaultHooks.WrapOrder(s.order)
-		s.base = cfg.FaultHooks.WrapBase(base)
+		s.base = cfg.FaultHooks.WrapBase(s.base)
 	}
 	return in
 }
@@ -74,22 +84,17 @@ func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(),
 // WatchBase keeps Tip current until ctx ends.
 func (in *Inline) WatchBase(ctx context.Context) error { return in.watchBase(ctx) }
 
-// AskBase asks for the base chain's tip, if it is time to. It is to be called once in every block time.
-func (in *Inline) AskBase(ctx context.Context) { in.askIfDue(ctx) }
-
 // WatchQueue reads the queue's entries ahead of the machine until ctx ends.
 func (in *Inline) WatchQueue(ctx context.Context) { in.watchQueue(ctx) }
 
-// WatchForced reads the newest entries until ctx ends.
-func (in *Inline) WatchForced(ctx context.Context) { in.watchForced(ctx) }
-
-// WatchMandate finds out whose key must sign, until ctx ends.
-func (in *Inline) WatchMandate(ctx context.Context) {
-	for ctx.Err() == nil {
-		_, tipChanged := in.tip.get()
-		_ = in.readMandate(ctx) // the next tip brings another try
-		in.await(ctx, tipChanged)
+// Gather is one turn of the loop that finds out all else. It takes and returns the tip of the last turn.
+func (in *Inline) Gather(ctx context.Context, gathered *protocol.Header) *protocol.Header {
+	tip := in.Tip()
+	in.lookForKeys()
+	if tip != gathered || in.hasNoWordFor(askEvery) {
+		in.gatherOnce(ctx, tip)
 	}
+	return tip
 }
 
 // Tip returns the base chain's tip as last heard, or nil.
@@ -99,27 +104,30 @@ func (in *Inline) Tip() *protocol.Header {
 }
 
 // Round is what the leader of a term does whenever it has heard from the base chain. Tip must not be nil.
-func (in *Inline) Round(ctx context.Context, term uint64) error { return in.batcher.rounds(ctx, term) }
+func (in *Inline) Round(ctx context.Context, term uint64) error { return in.leader.rounds(ctx, term) }
 
 // Order takes a group of taps as a gateway sends it.
-func (in *Inline) Order(encoded []byte, done func(ordering.Verdicts, error)) {
-	if taps, err := ordering.DecodeTaps(nil, encoded); err != nil {
-		done(ordering.Verdicts{}, err)
-	} else {
-		in.service.order(taps, func(verdicts ordering.Verdicts, err error) {
-			in.withholdForced(verdicts.Each)
-			done(verdicts, err)
-		})
+func (in *Inline) Order(encoded []byte, done func(machine.Verdicts, error)) {
+	taps, err := tapwire.DecodeTaps(nil, encoded)
+	if err != nil {
+		done(machine.Verdicts{}, err)
+		return
 	}
+	in.service.order(taps, done)
 }
-
-// Restored is what `kestrel members restored` has a leader do.
-func (in *Inline) Restored(ctx context.Context) error { return in.recordRestore(ctx, in.commit) }
 
 // Query answers a gateway's question.
 func (in *Inline) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
 	return in.service.Query(ctx, query)
 }
 
+// DrawFloat answers the administrator's call.
+func (in *Inline) DrawFloat(ctx context.Context, asked *kestrelv1.DrawFloatRequest) (*kestrelv1.DrawFloatResponse, error) {
+	return in.service.DrawFloat(ctx, asked)
+}
+
+// Restored is what `kestrel members restored` has a leader do.
+func (in *Inline) Restored(ctx context.Context) error { return in.recordRestore(ctx) }
+
 // Machine returns the replicated state, for looking at between commands.
-func (in *Inline) Machine() *ordering.Machine { return in.machine }
+func (in *Inline) Machine() *machine.Machine { return in.machine }

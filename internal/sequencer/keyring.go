@@ -1,14 +1,12 @@
 package sequencer
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -21,7 +19,7 @@ type keyring struct {
 	held   watched[*[]protocol.Signer]
 }
 
-// all is an ordering.Keyring.
+// all is a machine.Keyring.
 func (k *keyring) all() []protocol.Signer {
 	if held, _ := k.held.get(); held != nil {
 		return *held
@@ -29,7 +27,7 @@ func (k *keyring) all() []protocol.Signer {
 	return nil
 }
 
-func (k *keyring) find(key protocol.Key) *protocol.Signer { return ordering.Keyring(k.all).Find(key) }
+func (k *keyring) find(key protocol.Key) *protocol.Signer { return machine.Keyring(k.all).Find(key) }
 
 func (k *keyring) add(signers ...protocol.Signer) {
 	k.adding.Lock()
@@ -41,7 +39,7 @@ func (k *keyring) add(signers ...protocol.Signer) {
 	}
 }
 
-func (s *sequencer) readKeys() error {
+func (s *replica) readKeys() error {
 	signers, err := s.Signers()
 	if err != nil {
 		return fmt.Errorf("reading the sequencer's keys: %w", err)
@@ -50,14 +48,14 @@ func (s *sequencer) readKeys() error {
 	return nil
 }
 
-func (s *sequencer) lookForKeys() {
+func (s *replica) lookForKeys() {
 	if err := s.readKeys(); err != nil {
 		s.env.Log.Debug("found no new key", "error", err) // the file may be half copied
 	}
 }
 
 // obtain reports whether the replica has a key, after reading its keys again if need be.
-func (s *sequencer) obtain(key protocol.Key) bool {
+func (s *replica) obtain(key protocol.Key) bool {
 	if s.keys.find(key) == nil {
 		s.lookForKeys()
 	}
@@ -65,7 +63,7 @@ func (s *sequencer) obtain(key protocol.Key) bool {
 }
 
 // lackedKey returns a key that this replica would need in order to post, and does not have.
-func (s *sequencer) lackedKey() (key protocol.Key, lacked bool) {
+func (s *replica) lackedKey() (key protocol.Key, lacked bool) {
 	if heard, _ := s.mandate.get(); heard != nil && s.keys.find(heard.Sequencer) == nil {
 		return heard.Sequencer, true
 	}
@@ -74,31 +72,34 @@ func (s *sequencer) lackedKey() (key protocol.Key, lacked bool) {
 }
 
 // keyFault says what an administrator must do about such a key, or is empty.
-func (s *sequencer) keyFault() string {
+func (s *replica) keyFault() string {
 	key, lacked := s.lackedKey()
 	if awaited := s.awaitedKey.Load(); awaited != nil {
 		key = *awaited
 	} else if !lacked {
 		return ""
 	}
-	return ordering.MissingKeyError{Key: key}.Error() + ": give it the sequencer.key that holds it"
+	return machine.MissingKeyError{Key: key}.Error() + ": give it the sequencer.key that holds it"
 }
 
-// watchKeys picks up a key that is copied to this machine, before or after it is appointed.
-func (s *sequencer) watchKeys(ctx context.Context) {
-	var reported string
-	for await.Sleep(ctx, keyPause) {
-		s.lookForKeys()
-		fault := s.keyFault()
-		if fault != "" && fault != reported {
-			s.env.Log.Error("cannot sign", "why", fault)
-		}
-		reported = fault
+// checkKeys picks up a key that is copied to this machine, before or after it is appointed. It takes what it last returned.
+func (s *replica) checkKeys(reported string) (fault string) {
+	s.lookForKeys()
+	fault = s.keyFault()
+	if fault != "" && fault != reported {
+		s.env.Log.Error("cannot sign", "why", fault)
 	}
+	return fault
+}
+
+// postingSigner returns the key by which base nodes know the sequencer, or nil if this replica lacks it.
+func (s *replica) postingSigner() *protocol.Signer {
+	progress, _ := s.progress.get()
+	return s.keys.find(progress.Key)
 }
 
 // awaitKey holds up the log until the replica has a key, and reports false if the replica ends first.
-func (s *sequencer) awaitKey(key protocol.Key) bool {
+func (s *replica) awaitKey(key protocol.Key) bool {
 	s.awaitedKey.Store(&key)
 	defer s.awaitedKey.Store(nil)
 	for !s.obtain(key) {
@@ -107,14 +108,4 @@ func (s *sequencer) awaitKey(key protocol.Key) bool {
 		}
 	}
 	return true
-}
-
-// signerOf returns the key that signed a batch, if this replica has it.
-func (s *sequencer) signerOf(batch *protocol.Tx) (key protocol.Key, found bool) {
-	for _, signer := range slices.Backward(s.keys.all()) {
-		if batch.Batch.Verify(s.Genesis.Chain, signer.Key()) {
-			return signer.Key(), true
-		}
-	}
-	return protocol.Key{}, false
 }

@@ -2,26 +2,28 @@ package sequencer
 
 import (
 	"sync"
+	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 )
 
 // leastPrepared is the bytes of some twenty taps. Fewer take less time to prepare than another core takes to wake.
 const leastPrepared = 2000
 
-var sparePrepared = sync.Pool{New: func() any { return new(ordering.Prepared) }}
+var sparePrepared = sync.Pool{New: func() any { return new(machine.Prepared) }}
 
 // prepare is raft.Config.Prepare.
-func (s *sequencer) prepare(command []byte) (apply func() any) {
-	if len(command) < leastPrepared || !ordering.HoldsTaps(command) {
+func (s *replica) prepare(command []byte) (apply func() any) {
+	if len(command) < leastPrepared || !machine.HoldsTaps(command) {
 		return func() any { return s.Apply(command) }
 	}
-	prepared := sparePrepared.Get().(*ordering.Prepared)
+	prepared := sparePrepared.Get().(*machine.Prepared)
 	var preparing sync.WaitGroup
 	preparing.Go(func() { prepared.Fill(s.Genesis, s.postingSigner(), command) })
 	return func() any {
+		s.applyBegan.Store(new(time.Now()))
 		preparing.Wait()
 		defer sparePrepared.Put(prepared)
-		return s.applyWith(func() any { return s.machine.AnswerPrepared(prepared) })
+		return s.applyWith(func() any { return s.machine.ApplyPrepared(prepared) })
 	}
 }

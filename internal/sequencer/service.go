@@ -7,16 +7,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/level"
-	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
-	maxGroupBytes = 1 << 20
+	protocolVersion = 5
+	maxGroupBytes   = 1 << 20
 	// maxOpenGroups bounds one gateway's groups whose answers it has not been
 	// sent. Beyond it the connection is not read, which pushes back on the gateway.
 	maxOpenGroups = 4096
@@ -30,10 +30,9 @@ const (
 
 // service is what gateways talk to.
 type service struct {
-	*sequencer
+	*replica
 	order    Order
 	gateways atomic.Int64 // connected now
-	runID    uint64
 }
 
 // serveGateway serves a gateway's framed connection until either side ends it.
@@ -62,26 +61,17 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
 	var response kestrelv1.OrderResponse
-	place := &kestrelv1.LogPlace{Run: s.runID}
 	for {
-		leadershipChanged := s.replica.Changed()
-		_, caughtUpChanged := s.caughtUpTerm.get()
+		leadershipChanged := s.raft.Changed()
+		_, readyChanged := s.readyTerm.get()
 		response.Term, response.Accepting = s.accepting()
-		response.Log = nil
-		if status := s.group.Status(); response.Accepting && status.Leading && status.Term == response.Term {
-			place.TermStart = status.TermStart
-			place.Committed = status.Committed
-			response.Log = place
-		}
+		response.Protocol = protocolVersion
 		response.Height = uint64(s.height())
 		progress, _ := s.progress.get()
-		response.Orders = progress.Orders
-		response.DoubtsThrough = uint64(progress.DoubtsThrough)
+		response.Orders = progress.Clock >= progress.Starts.Orders
 		response.UnheardMs = uint64(heard.since().Milliseconds())
 		response.RestUs = uint64(min(time.Duration(s.gateways.Load())*restPerGateway, longestRest).Microseconds())
-		if s.Level() > level.Released {
-			response.ClockMs = time.Since(heard.opened).Milliseconds()
-		}
+		response.ClockMs = time.Since(heard.opened).Milliseconds()
 		if conn.Send(&response) != nil || conn.Flush() != nil {
 			return
 		}
@@ -96,7 +86,7 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 				response.Verdicts = append(response.Verdicts, <-answers)
 			}
 		case <-leadershipChanged:
-		case <-caughtUpChanged:
+		case <-readyChanged:
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
@@ -116,7 +106,7 @@ func (h *lastHeard) since() time.Duration {
 }
 
 func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
-	var taps []ordering.Tap
+	var taps []machine.Tap
 	request := new(kestrelv1.OrderRequest)
 	for {
 		if err := conn.Receive(request); err != nil {
@@ -128,7 +118,7 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 			continue
 		}
 		var err error
-		taps, err = ordering.DecodeTaps(taps[:0], request.GetRequests())
+		taps, err = tapwire.DecodeTaps(taps[:0], request.GetRequests())
 		if err != nil {
 			return fmt.Errorf("decoding group %d: %w", request.GetGroup(), err)
 		}
@@ -141,134 +131,58 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 		clock := time.Since(heard.opened).Milliseconds()
 		deadlines := request.GetDeadlinesMs()
 		late := func(place int) bool { return place < len(deadlines) && deadlines[place] < clock }
-		s.order.Except(late, protocol.Busy, taps, func(verdicts ordering.Verdicts, err error) {
-			s.whenQueueIsRead(verdicts.Each, func() {
-				s.withholdForced(verdicts.Each)
-				answers <- s.describeVerdicts(group, verdicts, err)
-			})
+		s.order.Except(late, protocol.Busy, taps, func(verdicts machine.Verdicts, err error) {
+			answers <- describeVerdicts(group, verdicts, err)
 		})
 	}
 }
 
-func (s *service) describeVerdicts(group uint64, verdicts ordering.Verdicts, err error) *kestrelv1.Verdicts {
+func describeVerdicts(group uint64, verdicts machine.Verdicts, err error) *kestrelv1.Verdicts {
 	described := &kestrelv1.Verdicts{
 		Group:          group,
 		Failure:        string(protocol.CodeOf(err)),
+		Each:           make([]kestrelv1.Verdict, len(verdicts.Each)),
 		Positions:      make([]uint64, len(verdicts.Each)),
 		ForgottenBelow: uint64(verdicts.ForgottenBelow),
 	}
-	for i, verdict := range verdicts.Each {
+	for i := range verdicts.Each {
+		verdict := &verdicts.Each[i]
+		described.Each[i] = describeKind(verdict)
 		described.Positions[i] = uint64(verdict.Position)
 		if verdict.Failure != "" {
-			if described.Failures == nil {
-				described.Failures = map[uint32]string{}
-			}
-			described.Failures[uint32(i)] = string(verdict.FailureWith(s.keys.all))
+			put(&described.Failures, i, string(verdict.Failure))
 		}
-		if s.doubted.wasShownBefore(verdict.Doubt) {
-			described.ShownBefore = append(described.ShownBefore, uint32(i))
+		if len(verdict.Attempts) > 0 {
+			put(&described.ConfirmIfPostedWith, i, uint64(verdict.Attempts[0]))
 		}
-		if verdict.UnlessFinal != "" {
-			if described.UnlessFinal == nil {
-				described.UnlessFinal = map[uint32]string{}
-			}
-			described.UnlessFinal[uint32(i)] = string(verdict.UnlessFinal)
-		}
-		if verdict.ConfirmIfPostedWith != 0 {
-			if described.ConfirmIfPostedWith == nil {
-				described.ConfirmIfPostedWith = map[uint32]uint64{}
-				described.OrPostedWith = map[uint32]*kestrelv1.EncryptedAttempts{}
-			}
-			described.ConfirmIfPostedWith[uint32(i)] = uint64(verdict.ConfirmIfPostedWith)
+		if len(verdict.Attempts) > 1 {
 			others := new(kestrelv1.EncryptedAttempts)
-			for _, attempt := range verdict.OrPostedWith(s.keys.all) {
+			for _, attempt := range verdict.Attempts[1:] {
 				others.Attempts = append(others.Attempts, uint64(attempt))
-				described.OrPostedWith[uint32(i)] = others
 			}
+			put(&described.OrPostedWith, i, others)
 		}
 	}
 	return described
 }
 
-// checkLeading fails unless this replica's machine has all that has been confirmed.
-func (s *service) checkLeading(ctx context.Context) error {
-	// A leader that was paused still believes that it leads; a read index finds out (P8).
-	if err := s.group.ReadIndex(ctx); err != nil {
-		return membership.Err(err)
+func describeKind(verdict *machine.Verdict) kestrelv1.Verdict {
+	switch {
+	case verdict.Guaranteed:
+		return kestrelv1.Verdict_VERDICT_GUARANTEED
+	case verdict.Kind == machine.Confirmed:
+		return kestrelv1.Verdict_VERDICT_CONFIRMED
+	case verdict.Kind == machine.Refused:
+		return kestrelv1.Verdict_VERDICT_REFUSED
+	case verdict.Kind == machine.LookUp:
+		return kestrelv1.Verdict_VERDICT_LOOK_UP
 	}
-	if _, accepting := s.accepting(); !accepting {
-		return protocol.Unavailable.With("this replica does not lead, or is catching up with the base chain")
-	}
-	return nil
+	return kestrelv1.Verdict_VERDICT_RETRY
 }
 
-// Query implements kestrelv1.SequencerServiceHandler.
-func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
-	if asked := query.GetBill(); asked != nil {
-		return s.watchBill(ctx, asked)
+func put[V any](byPlace *map[uint32]V, place int, value V) {
+	if *byPlace == nil {
+		*byPlace = map[uint32]V{}
 	}
-	if err := s.checkLeading(ctx); err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if asked := query.GetBalances(); asked != nil {
-		return s.balances(asked.GetKeys())
-	}
-	if asked := query.GetAccount(); asked != nil {
-		key, err := rpc.ParseKey(asked.GetKey())
-		if err != nil {
-			return nil, err // as it is: it is the answer to the client
-		}
-		if err := s.whyOutOfDate(); err != nil {
-			return nil, err
-		}
-		account, err := s.machine.Account(&key)
-		if err != nil {
-			return nil, err // as it is: it is the answer to the client
-		}
-		var closed *bool
-		if asked.GetOrder() != "" {
-			order, err := protocol.ParseOrder(asked.GetOrder())
-			if err != nil {
-				return nil, err // as it is: it is the answer to the client
-			}
-			closed = new(s.machine.IsClosed(&key, order))
-		}
-		return &kestrelv1.QueryResponse{Account: &kestrelv1.GetConfirmedAccountResponse{
-			OrderClosed: closed,
-			Balance:     uint64(account.Balance),
-			NextNonce:   uint64(account.NextNonce),
-			Tier:        kestrelv1.Tier_TIER_CONFIRMED,
-		}}, nil
-	}
-	id, err := protocol.ParseHash(query.GetConfirmation().GetId())
-	if err != nil {
-		return nil, err
-	}
-	found, err := s.machine.Confirmation(id)
-	if err != nil {
-		return nil, err // as it is: it is the answer to the client
-	}
-	if found.Dropped == "" && s.isKeptOut(found.Position) {
-		found = ordering.Confirmation{Dropped: protocol.WrongParent, Provisional: true}
-	}
-	return &kestrelv1.QueryResponse{Confirmation: &kestrelv1.GetConfirmationResponse{
-		Position:    uint64(found.Position),
-		Dropped:     string(found.Dropped),
-		Provisional: found.Provisional,
-	}}, nil
-}
-
-// isKeptOut reports whether a confirmed request is long overdue on the chain, where another's batches take the place of
-// ours. Nothing says that it will ever be posted, though the leader goes on trying (journal/bugs/C16). The caller holds the lock.
-func (s *sequencer) isKeptOut(position protocol.Position) bool {
-	if !s.hasRival() {
-		return false
-	}
-	if tip, _ := s.tip.get(); tip != nil {
-		s.measureBacklog(tip.Inbox.Batch)
-	}
-	postBy := s.machine.Progress(s.posted).PostBy
-	return postBy != 0 && s.height() >= postBy && position >= s.machine.EndOf(s.posted)
+	(*byPlace)[uint32(place)] = value
 }

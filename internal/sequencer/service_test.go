@@ -10,21 +10,14 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
-// toGateway returns a command's verdicts as they come through the coalescer to a gateway.
-func (w *world) toGateway(all ordering.Verdicts) (described *kestrelv1.Verdicts) {
-	s := &service{sequencer: w.batcher.sequencer}
-	shareOut([]heldGroup{{len(all.Each), func(own ordering.Verdicts, err error) { described = s.describeVerdicts(1, own, err) }}}, all, nil)
-	return described
-}
-
 // The replica reads the group an hour after the connection opened, as if it had been paused.
 func TestATapThatIsOutOfTimeIsNotLogged(t *testing.T) {
-	w := newWorld(t)
-	s := &service{sequencer: w.batcher.sequencer, order: func(taps []ordering.Tap, done func(ordering.Verdicts, error)) { done(echo(taps), nil) }}
+	w := newRunningWorld(t, someRiders)
+	s := &service{replica: w.leader.replica, order: func(taps []machine.Tap, done func(machine.Verdicts, error)) { done(echo(taps), nil) }}
 	answers := make(chan *kestrelv1.Verdicts, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
 		if conn, err := rpc.AcceptFramed(response, r, maxGroupBytes); err == nil {
@@ -38,7 +31,7 @@ func TestATapThatIsOutOfTimeIsNotLogged(t *testing.T) {
 
 	var request kestrelv1.OrderRequest
 	for attempt := range uint64(4) {
-		tap := ordering.Tap{Request: *w.request(pay, alice, bob, 1), Attempt: attempt + 1}
+		tap := machine.Tap{Request: w.payment(w.riders[0], kiosk, 1), Attempt: attempt + 1}
 		request.Requests = tap.Append(request.Requests)
 	}
 	const past, future = 1000, 1 << 40

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/raft"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -19,14 +19,13 @@ func (*stuckGroup) Status() raft.Status { return raft.Status{Leading: true, Term
 func (g *stuckGroup) Propose(_ []byte, done func(any, error)) { g.waiting = append(g.waiting, done) }
 
 func TestALeaderThatIsBehindTakesOnNoMore(t *testing.T) {
-	w := newWorld(t)
-	w.round()
-	s := w.batcher.sequencer
+	w := newRunningWorld(t, someRiders)
+	s := w.leader.replica
 	group := new(stuckGroup)
 	s.group = group
-	taps := make([]ordering.Tap, 1024)
+	taps := make([]machine.Tap, 1024)
 	offer := func() (refusal error) {
-		s.order(taps, func(_ ordering.Verdicts, err error) { refusal = err })
+		s.order(taps, func(_ machine.Verdicts, err error) { refusal = err })
 		return refusal
 	}
 	for range int(s.peak().Unanswered()) / len(taps) {
@@ -37,7 +36,7 @@ func TestALeaderThatIsBehindTakesOnNoMore(t *testing.T) {
 	if err := offer(); err != protocol.Busy {
 		t.Errorf("beyond the limit, a group is answered with %v", err)
 	}
-	group.waiting[0](ordering.Verdicts{}, nil)
+	group.waiting[0](machine.Verdicts{}, nil)
 	if err := offer(); err != nil {
 		t.Errorf("with room again, a group is answered with %v", err)
 	}

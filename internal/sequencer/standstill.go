@@ -6,24 +6,15 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const describeTimeout = 2 * time.Second
 
-// watchStandstill keeps the gates open while most base nodes run and yet cannot name a tip, as when one is
+// askEachBaseNode keeps the gates open while most base nodes run and yet cannot name a tip, as when one is
 // dead and another has restarted. Every block needs a majority, so if most have seen none there has been none.
-func (s *sequencer) watchStandstill(ctx context.Context) {
-	for await.Sleep(ctx, s.params.BlockTime) {
-		if s.hasNoWordFor(3 * askEvery) {
-			s.askEachBaseNode(ctx)
-		}
-	}
-}
-
-func (s *sequencer) askEachBaseNode(ctx context.Context) {
+func (s *replica) askEachBaseNode(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	addresses := slices.Concat(s.Base, s.env.AddedNodes("base"))

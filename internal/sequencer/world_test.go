@@ -5,89 +5,109 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	"github.com/kestrel-transit/kestrel/lab/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	riders          = 6 // the last two have no account until a deposit opens one
-	startingBalance = 1000
+const fare protocol.Amount = 275
+
+func signerOf(number int) protocol.Signer {
+	return protocol.NewSigner([32]byte{byte(number), byte(number >> 8), byte(number >> 16), 7})
+}
+
+var (
+	operator = protocol.NewSigner([32]byte{1})
+	owner    = protocol.NewSigner([32]byte{2})
+	agency   = protocol.NewSigner([32]byte{3}) // which is listed
+	kiosk    = protocol.NewSigner([32]byte{4}) // which is not
+	stranger = protocol.NewSigner([32]byte{5}) // who has no account
 )
 
-// world is a real base chain and a real sequencer with no network between them
-// and no clock: the test makes each move, so every run is repeatable.
+type worldConfig struct {
+	riders, unopened   int
+	balance, float     protocol.Amount
+	deadline           protocol.Height
+	seed               uint64
+	version3, version4 bool
+}
+
+// world is a real base chain and a real leader, with no network between them and no clock: the test makes each move.
+// A twin applies the same log, but is often restored from a snapshot, and must give the same results.
 type world struct {
-	Base // the calls that the batcher never makes are left nil
+	Base // the subscriptions, which the world stands in for
 
-	t        *testing.T
-	genesis  *account.Genesis
-	signer   protocol.Signer
-	keys     []protocol.Signer // in the sequencer's file
-	riders   []protocol.Signer
-	attempts uint64
-	nonce    protocol.Nonce
+	t       testing.TB
+	random  *rand.Rand
+	genesis *account.Genesis
+	keys    []protocol.Signer // in the sequencer's file
+	riders  []protocol.Signer
+	config  Config
+	keep    blob.Keeper
 
-	chain    *basetest.Chain
-	outcomes map[protocol.Hash]protocol.Position // of the requests that took effect in fixed blocks
-
-	everPosted []*protocol.Tx // batches, abandoned ones included
+	chain      *basetest.Chain
 	endedForks []client.EndedFork
+	everSent   map[protocol.BatchRef][]*protocol.Tx // by their parents. Anyone may have kept a batch, though it never arrived
+	receipts   map[protocol.Hash][]rollup.Receipt   // in fixed blocks
 
-	batcher      *batcher
-	standby      *ordering.Machine
-	auditErr     error
-	syncStatuses map[string]int
-
-	limits       Config                     // for each sequencer that is started
-	unreadable   bool                       // no entry can be read from the base chain
-	endRound     context.CancelFunc         // for a round that waits for entries in vain
-	checkpoints  int                        // how many were fetched
-	unseenBelow  protocol.Position          // that of the last of them
-	afterCommand func(command []byte) error // if set, runs after each of the batcher's; an error ends the round
+	leader   *leader
+	twin     *machine.Machine // may be nil
+	endRound context.CancelFunc
+	deaf     bool // the leader hears nothing of the chain
+	mute     bool // nothing that it posts arrives
+	slow     bool // only the inbox's next batch does
+	wentBack bool
+	failIn   int // the command after so many more is committed, and its answer lost. 0 for none
 }
 
-func newWorld(t *testing.T) *world { return newWorldWithDeadline(t, protocol.MinDeadline) }
-
-func newWorldWithDeadline(t *testing.T, deadline protocol.Height) *world {
-	return newWorldOwnedBy(t, protocol.Key{}, deadline)
-}
-
-func newWorldOwnedBy(t *testing.T, owner protocol.Key, deadline protocol.Height) *world {
-	w := &world{t: t, signer: protocol.NewSigner([32]byte{99}), outcomes: map[protocol.Hash]protocol.Position{}, syncStatuses: map[string]int{}}
-	w.limits.StepEntries = 2 // so that a few entries take many steps
-	w.keys = []protocol.Signer{w.signer}
-	g := &protocol.Genesis{Owner: owner, Params: protocol.Params{
-		Sequencer: w.signer.Key(), BlockTime: protocol.DefaultBlockTime, Deadline: deadline,
-		Space: protocol.DefaultSpace, Depths: protocol.StandardDepths,
+func newWorld(t testing.TB, cfg worldConfig) *world {
+	w := &world{t: t, random: rand.New(rand.NewPCG(cfg.seed, 5)), keys: []protocol.Signer{operator}, receipts: map[protocol.Hash][]rollup.Receipt{}}
+	w.keep = blob.InMemory
+	w.everSent = map[protocol.BatchRef][]*protocol.Tx{}
+	g := &protocol.Genesis{Owner: owner.Key(), Params: protocol.Params{
+		Sequencer: operator.Key(), BlockTime: protocol.DefaultBlockTime, Deadline: max(cfg.deadline, protocol.MinDeadline),
+		Space: protocol.DefaultSpace, Depths: protocol.StandardDepths, Fees: protocol.Fees{GapBond: 1_00},
 	}}
-	for i := range riders {
-		w.riders = append(w.riders, protocol.NewSigner([32]byte{byte(i)}))
+	g.Keys = []protocol.Key{agency.Key(), kiosk.Key()}
+	g.Balances = []protocol.Amount{0, 0}
+	for i := range cfg.riders + cfg.unopened {
+		w.riders = append(w.riders, signerOf(i))
 		g.Keys = append(g.Keys, w.riders[i].Key())
-		g.BaseBalances = append(g.BaseBalances, 1_000_000)
-		if i < riders-2 {
-			g.Balances = append(g.Balances, startingBalance)
+		if i < cfg.riders {
+			g.Balances = append(g.Balances, cfg.balance)
 		}
+	}
+	g.BaseBalances = slices.Repeat([]protocol.Amount{1 << 40}, len(g.Keys))
+	if cfg.version3 {
+		g.Owner = protocol.Key{}
+	} else if !cfg.version4 {
+		g.StartOnVersion5(cfg.float)
 	}
 	g.Seal()
 	var err error
 	w.genesis, err = account.IndexGenesis(g)
 	w.must(err)
+	w.config = Config{Genesis: w.genesis, Workers: 1, Terms: machine.Terms{Payees: []protocol.Key{agency.Key()}, PerPayment: 4 * fare, PerPayer: 8 * fare}}
 	w.chain = basetest.NewChain(w.genesis, parallel.Serial)
 	w.chain.Observe = func(_ *protocol.Tx, r rollup.Receipt) {
-		if r.Failure == "" {
-			w.outcomes[r.Request.ID(w.genesis.Chain)] = r.Position
-		}
+		id := r.Request.ID(w.genesis.Chain)
+		w.receipts[id] = append(w.receipts[id], r)
 	}
 	w.restart(nil)
 	return w
@@ -96,22 +116,42 @@ func newWorldOwnedBy(t *testing.T, owner protocol.Key, deadline protocol.Height)
 func (w *world) must(err error) {
 	w.t.Helper()
 	if err != nil {
-		w.t.Fatal(err)
+		w.t.Fatalf("at height %d: %v", w.height(), err)
 	}
 }
 
-// restart replaces the sequencer by one restored from a snapshot, or by an empty one.
+func (w *world) height() protocol.Height {
+	if w.chain == nil {
+		return 0
+	}
+	return w.chain.Tip().Height
+}
+
+func (w *world) machineConfig() machine.Config {
+	return machine.Config{
+		Genesis: w.genesis,
+		Keyring: func() []protocol.Signer { return w.keys },
+		Cores:   parallel.Serial,
+		Keep:    func(data []byte) blob.Blob { return w.keep(data) },
+		Audit:   machine.AuditAtOnce(parallel.Serial, func(_ protocol.Commitment, err error) { w.must(err) }),
+	}
+}
+
+func (w *world) newMachine(snapshot []byte) *machine.Machine {
+	m := machine.New(w.machineConfig())
+	if snapshot != nil {
+		w.must(m.Restore(bytes.NewReader(snapshot)))
+	}
+	return m
+}
+
+// restart replaces the leader by one that is restored from a snapshot, or by an empty one.
 func (w *world) restart(snapshot []byte) {
-	audit := ordering.Audit{Later: ordering.AtOnce, Run: parallel.Serial, Report: func(_ protocol.Commitment, err error) {
-		if err != nil {
-			w.auditErr = err
-		}
-	}}
 	env := node.NewEnv("", slog.New(slog.DiscardHandler))
-	s := &sequencer{Config: w.limits, env: env, params: &w.genesis.Params, base: w, group: promptGroup{world: w}}
-	s.Genesis = w.genesis
-	s.Now = func() time.Time { return time.Time{} }
-	s.halt = func(cause error) { w.t.Fatal(cause) }
+	s := &replica{Config: w.config, env: env, params: &w.genesis.Params, base: w, group: w, salt: w.random.Uint64, fetchers: parallel.Serial}
+	s.Now = func() time.Time { return time.Unix(0, 0).Add(time.Duration(w.height()) * s.params.BlockTime) }
+	s.silence.asked = s.now()
+	s.halt = w.must
 	s.await = func(context.Context, <-chan struct{}) {
 		if !w.fillFeed() {
 			w.endRound()
@@ -119,166 +159,118 @@ func (w *world) restart(snapshot []byte) {
 	}
 	s.Signers = func() ([]protocol.Signer, error) { return w.keys, nil }
 	w.must(s.readKeys())
-	s.pauseForKey = func() bool {
-		w.t.Fatal("the leader has proposed an entry that it lacks the key for")
-		return false
-	}
-	s.machine = ordering.New(w.genesis, s.keys.all, parallel.Workers(3), audit)
-	w.standby = ordering.New(w.genesis, s.keys.all, parallel.Serial, audit)
-	s.publishLevel()
 	s.metrics = newMetrics(env.Metrics, s)
+	s.useMachine(w.machineConfig())
 	if snapshot != nil {
 		w.must(s.Restore(bytes.NewReader(snapshot)))
-		w.must(w.standby.Restore(bytes.NewReader(snapshot)))
 	}
-	w.batcher = &batcher{sequencer: s, commit: func(_ context.Context, command []byte) error {
-		err, _ := w.apply(command).(error)
-		if err == nil && w.afterCommand != nil {
-			return w.afterCommand(command)
-		}
-		return err
-	}}
-}
-
-func (w *world) apply(command []byte) any {
-	w.standby.Apply(command)
-	return w.batcher.Apply(command)
+	w.leader = &leader{replica: s}
+	w.twin = nil
+	if s.earlier == nil {
+		w.twin = w.newMachine(snapshot)
+	}
 }
 
 func (w *world) snapshot() []byte {
-	var leader, standby bytes.Buffer
-	w.must(w.batcher.Snapshot()(&leader))
-	w.must(w.standby.Snapshot()(&standby))
-	if !bytes.Equal(leader.Bytes(), standby.Bytes()) {
-		w.t.Fatal("P6: two replicas differ after the same commands")
+	var own, twins bytes.Buffer
+	w.must(w.leader.Snapshot()(&own))
+	if w.twin != nil {
+		w.must(w.twin.Snapshot()(&twins))
+		if !bytes.Equal(own.Bytes(), twins.Bytes()) {
+			w.t.Fatalf("P6: two replicas differ at height %d, after the same log", w.height())
+		}
 	}
-	return leader.Bytes()
+	return own.Bytes()
 }
 
-func (w *world) tip() protocol.Header { return w.chain.Tip() }
+var errLostAnswer = errors.New("the answer is lost")
 
-func (w *world) request(kind protocol.Kind, from, to int, amount protocol.Amount) *protocol.Request {
-	w.nonce++
-	r := &protocol.Request{Kind: kind, To: w.riders[to].Key(), Amount: amount, Nonce: w.nonce, Expiry: w.tip().Height + protocol.DefaultLifetime}
-	r.Sign(w.genesis.Chain, w.riders[from])
-	return r
+func (w *world) Status() raft.Status {
+	return raft.Status{Leading: true, Term: 1, WentBack: w.wentBack}
 }
+func (w *world) ReadIndex(context.Context) error { return nil }
+func (w *world) LossRecorded()                   { w.wentBack = false }
 
-func (w *world) tap(r *protocol.Request) ordering.Verdict {
-	w.attempts++
-	return w.deliver(ordering.Tap{Request: *r, Attempt: w.attempts, Height: w.tip().Height}).Each[0]
-}
-
-func (w *world) deliver(tap ordering.Tap) ordering.Verdicts {
-	return w.apply(ordering.Order([]ordering.Tap{tap}, w.tip().Height)).(ordering.Verdicts)
-}
-
-func (w *world) confirm(r *protocol.Request) protocol.Hash {
-	w.t.Helper()
-	if verdict := w.tap(r); verdict.Failure != "" {
-		w.t.Fatalf("the tap was refused: %s", verdict.Failure)
+func (w *world) Propose(command []byte, done func(any, error)) {
+	result := w.leader.Apply(command)
+	if w.twin != nil {
+		if twins := w.twin.Apply(command); !reflect.DeepEqual(result, twins) {
+			w.t.Fatalf("P6: at height %d one replica says %+v, and another %+v", w.height(), result, twins)
+		}
 	}
-	return r.ID(w.genesis.Chain)
+	done(result, nil)
 }
 
-func (w *world) submit(r *protocol.Request) { w.Post(w.t.Context(), r.Encode(w.genesis.Chain)) }
+func (w *world) Commit(_ context.Context, command []byte) (result any, err error) {
+	w.Propose(command, func(r any, _ error) { result = r })
+	w.failIn--
+	if w.failIn == 0 {
+		return nil, errLostAnswer
+	}
+	return result, nil
+}
 
-// round lets the sequencer react to the tip.
+// round lets the leader hear of the tip, if it can, and act on what it knows.
 func (w *world) round() {
 	w.t.Helper()
-	w.must(w.tryRound())
-}
-
-func (w *world) tryRound() error {
-	tip := w.tip()
-	before := w.batcher.view()
-	w.batcher.endedForks.Store(new(w.endedForks))
-	w.batcher.tip.set(&tip)
-	w.must(w.batcher.readMandate(w.t.Context()))
-	w.syncStatuses[before.SyncStatus(&w.genesis.Params, &tip).String()]++
+	l := w.leader
 	var ctx context.Context
-	ctx, w.endRound = context.WithCancel(w.t.Context())
+	ctx, w.endRound = context.WithCancel(context.Background())
 	defer w.endRound()
-	for {
+	if !w.deaf {
+		l.hear(client.Event{Block: w.chain.Block(w.height()), EndedForks: w.endedForks})
+		w.must(l.ask(ctx))
+	}
+	w.must(l.convert(ctx))
+	for again := true; again; again = w.fillFeed() {
 		w.fillFeed()
-		err := w.batcher.rounds(ctx, 1)
-		if err != nil || w.tip() != tip || !w.fillFeed() {
-			return err
+		switch err := l.rounds(ctx, 1); {
+		case errors.Is(err, errLostAnswer):
+			w.restart(w.snapshot())
+			return
+		case err != nil && (w.deaf || w.mute || w.slow):
+			return
+		default:
+			w.must(err)
 		}
 	}
 }
 
 // fillFeed does the work of the subscription, and reports whether it brought anything.
 func (w *world) fillFeed() (brought bool) {
-	if w.unreadable {
-		return false
-	}
-	for {
-		end, moves := w.batcher.feed.place()
+	for !w.deaf {
+		end, moves := w.leader.feed.place()
 		if int(end.Through)+1 >= len(w.chain.Fixed) {
-			return brought
+			break
 		}
 		block := w.chain.Fixed[end.Through+1]
 		entries := block.Entries()
-		page := client.QueuePage{Entries: entries[max(0, len(entries)-int(block.Queue.Length-end.Next)):], Through: block.Height, OrdersFrom: protocol.Never}
-		if from := w.chain.Rules.FixedMandate().OrdersFrom; from <= block.Height+1 {
-			page.OrdersFrom = from
-		}
-		taken, err := w.batcher.feed.add(moves, page)
+		taken, err := w.leader.feed.add(moves, client.QueuePage{
+			Entries:      entries[max(0, len(entries)-int(block.Queue.Length-end.Next)):],
+			Through:      block.Height,
+			OrdersFrom:   w.chain.Rules.FixedMandate().OrdersFrom,
+			Version5From: w.chain.Rules.FixedMandate().Version5From,
+		})
 		w.must(err)
 		if !taken {
-			return brought
+			break
 		}
 		brought = true
 	}
+	return brought
 }
 
-// offer taps as a gateway does, so that the leader may turn the tap away.
-func (w *world) offer(r *protocol.Request) (refusal error) {
-	w.attempts++
-	w.batcher.order([]ordering.Tap{{Request: *r, Attempt: w.attempts, Height: w.tip().Height}}, func(verdicts ordering.Verdicts, err error) {
-		refusal = err
-		if err == nil && verdicts.Each[0].Failure != "" {
-			refusal = verdicts.Each[0].Failure
-		}
-	})
-	return refusal
-}
-
-var errCrash = errors.New("the leader has crashed")
-
-// crashAfter lets the sequencer commit so many commands in a round, and then restarts
-// it from a snapshot. It reports whether the round had that many.
-func (w *world) crashAfter(commands int) (crashed bool) {
-	w.afterCommand = func([]byte) error {
-		commands--
-		if commands == 0 {
-			return errCrash
-		}
-		return nil
-	}
-	err := w.tryRound()
-	w.afterCommand = nil
-	if !errors.Is(err, errCrash) {
-		w.must(err)
-		return false
-	}
-	w.restart(w.snapshot())
-	return true
-}
-
-// run mines blocks with the sequencer following.
-func (w *world) run(blocks int) {
+// run mines blocks with the leader following as best it can.
+func (w *world) run(blocks protocol.Height) {
 	w.t.Helper()
 	for range blocks {
-		w.round()
 		w.mine(1)
-		w.must(w.auditErr)
+		w.round()
 	}
 }
 
-// mine mines blocks with the sequencer away.
-func (w *world) mine(blocks int) {
+// mine mines blocks with the leader away.
+func (w *world) mine(blocks protocol.Height) {
 	for range blocks {
 		_, err := w.chain.Mine(0)
 		w.must(err)
@@ -286,83 +278,134 @@ func (w *world) mine(blocks int) {
 }
 
 func (w *world) reorg(r chain.Reorg) {
-	w.endedForks = append(w.endedForks, client.EndedFork{Fork: w.tip().Fork, LastBatch: w.tip().Inbox.Batch})
+	tip := w.chain.Tip()
+	w.endedForks = append(slices.Clip(w.endedForks), client.EndedFork{Fork: tip.Fork, LastBatch: tip.Inbox.Batch})
 	_, err := w.chain.Reorg(r)
 	w.must(err)
 }
 
-func (w *world) block(height protocol.Height) *protocol.Block { return w.chain.Block(height) }
+// fallback returns the one that a block takes, or nil.
+func (w *world) fallback(block protocol.Height) *protocol.Tx {
+	for height := w.genesis.Params.Overdue(block); height > 0; height-- {
+		if w.chain.Block(height).Queue != w.chain.Block(height-1).Queue {
+			return protocol.NewFallback(w.genesis.Chain, height)
+		}
+	}
+	return nil
+}
 
-func (w *world) Chain(context.Context) (protocol.Params, protocol.Header, error) {
-	return w.genesis.Params, w.tip(), nil
+func (w *world) submit(encoded []byte) error {
+	tx, err := protocol.DecodeTx(w.genesis.Chain, encoded)
+	w.must(err)
+	result, _, _ := w.chain.Rules.Submit(tx)
+	return result.Err
+}
+
+// newOrder goes by the height that a gateway gives, while the leader is cut off.
+func (w *world) newOrder() protocol.Order {
+	height := w.height()
+	if w.deaf {
+		height = w.leader.height()
+	}
+	return protocol.NewOrder(height, w.random.Uint32N(protocol.OrderNumbers))
+}
+
+func (w *world) sign(from protocol.Signer, r protocol.Request) protocol.Request {
+	if r.Nonce == 0 {
+		r.Nonce = w.newOrder().Try(0)
+	}
+	if r.Expiry == 0 {
+		r.Expiry = w.height() + protocol.DefaultLifetime
+	}
+	r.Sign(w.genesis.Chain, from)
+	return r
+}
+
+func (w *world) payment(from, to protocol.Signer, amount protocol.Amount) protocol.Request {
+	return w.sign(from, protocol.Request{Kind: protocol.KindPay, To: to.Key(), Amount: amount})
+}
+
+func (w *world) queue(r protocol.Request) { w.must(w.submit(r.Encode(w.genesis.Chain))) }
+
+func (w *world) deposit(to protocol.Signer, amount protocol.Amount) {
+	w.queue(w.sign(to, protocol.Request{Kind: protocol.KindDeposit, To: to.Key(), Amount: amount}))
+}
+
+func (w *world) exit(from protocol.Signer) error {
+	exit := protocol.NewExit(w.genesis.Chain, from, w.height())
+	return w.submit(exit.Encode(w.genesis.Chain))
+}
+
+// deliver passes on taps as a gateway does. A group that is turned away has no verdicts.
+func (w *world) deliver(taps ...machine.Tap) (verdicts machine.Verdicts) {
+	w.leader.order(slices.Clone(taps), func(given machine.Verdicts, err error) {
+		verdicts = given
+		if err != nil {
+			verdicts.Each = slices.Repeat([]machine.Verdict{{Failure: protocol.CodeOf(err)}}, len(taps))
+		}
+	})
+	return verdicts
+}
+
+func (w *world) collect(r protocol.Request) machine.Verdict {
+	return w.deliver(machine.Tap{Request: r}).Each[0]
+}
+
+func (w *world) admit(r protocol.Request, attempt uint64) machine.Verdict {
+	return w.deliver(machine.Tap{Request: r, Purpose: tapwire.Admit, Attempt: attempt}).Each[0]
+}
+
+func (w *world) want(got machine.Verdict, kind machine.Kind, failure protocol.Code) {
+	w.t.Helper()
+	if got.Kind != kind || got.Failure != failure {
+		w.t.Fatalf("at height %d the verdict is %+v, not of kind %d with %q", w.height(), got, kind, failure)
+	}
+}
+
+// payouts returns the runs of a request, in fixed blocks, that paid its payee.
+func (w *world) payouts(r *protocol.Request) []rollup.Receipt {
+	return slices.DeleteFunc(slices.Clone(w.receipts[r.ID(w.genesis.Chain)]), func(r rollup.Receipt) bool { return !r.PayeePaid() })
+}
+
+func (w *world) unreachable() error {
+	if w.deaf {
+		return protocol.Unavailable
+	}
+	return nil
 }
 
 func (w *world) State(context.Context) (client.ChainState, error) {
-	return client.ChainState{Params: w.genesis.Params, Tip: w.tip(), Mandate: w.chain.Rules.Tip().Mandate()}, nil
-}
-
-func (w *world) Queue(_ context.Context, from, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
-	if from > to {
-		return nil, to, nil
-	}
-	return w.block(from).Entries(), from, nil
+	return client.ChainState{Params: w.genesis.Params, Tip: w.chain.Tip(), Mandate: w.chain.Rules.Tip().Mandate()}, w.unreachable()
 }
 
 func (w *world) Header(_ context.Context, height protocol.Height) (protocol.Header, error) {
-	return w.block(height).Header, nil
+	return w.chain.Block(height).Header, w.unreachable()
 }
 
 func (w *world) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
-	return protocol.DecodeBlock(w.genesis.Chain, w.block(height).Encode())
+	return w.chain.Block(height), w.unreachable()
 }
 
 func (w *world) CheckpointWithoutQueue(_ context.Context, accept func(client.AgreedCheckpoint) error) error {
-	return accept(w.fetchCheckpoint())
-}
-
-func (w *world) fetchCheckpoint() client.AgreedCheckpoint {
-	w.checkpoints++
-	w.unseenBelow = w.chain.Engine.State.Position()
+	if w.deaf {
+		return protocol.Unavailable
+	}
 	agreed := w.chain.Engine.Commit()
-	return client.AgreedCheckpoint{Encoded: codec.Encode(w.chain.Engine.WithoutQueue().Write), CommitmentHash: agreed.Hash()}
+	return accept(client.AgreedCheckpoint{Encoded: codec.Encode(w.chain.Engine.WithoutQueue().Write), CommitmentHash: agreed.Hash()})
 }
 
 func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result) {
 	for _, encoded := range txs {
 		tx, err := protocol.DecodeTx(w.genesis.Chain, encoded)
 		w.must(err)
-		if tx.Batch != nil {
-			w.everPosted = append(w.everPosted, tx)
+		if sent := w.everSent[tx.Batch.Parent]; !slices.ContainsFunc(sent, func(old *protocol.Tx) bool { return old.ID == tx.ID }) {
+			w.everSent[tx.Batch.Parent] = append(sent, tx)
 		}
-		result, _, _ := w.chain.Rules.Submit(tx)
-		results = append(results, client.Result{ID: tx.ID, Err: result.Err})
+		result := client.Result{Err: protocol.Unavailable}
+		if !w.deaf && !w.mute && (!w.slow || tx.Batch.Parent == w.chain.Tip().Inbox.Batch) {
+			result.Err = w.submit(encoded)
+		}
+		results = append(results, result)
 	}
 	return results
-}
-
-func (w *world) wantFinal(id protocol.Hash) {
-	w.t.Helper()
-	if _, found := w.outcomes[id]; !found {
-		w.t.Fatalf("P7: confirmed request %v is not final", id)
-	}
-}
-
-func (w *world) wantDropped(id protocol.Hash, failure protocol.Code, provisional bool) {
-	w.t.Helper()
-	got, err := w.batcher.machine.Confirmation(id)
-	if want := (ordering.Confirmation{Dropped: failure, Provisional: provisional}); err != nil || got != want {
-		w.t.Fatalf("the status is %+v (%v), not %+v", got, err, want)
-	}
-}
-
-func load(t *testing.T, sealed ...*ordering.Sealed) (txs []*protocol.Tx) {
-	t.Helper()
-	for _, batch := range sealed {
-		tx, err := batch.Load()
-		if err != nil {
-			t.Fatal(err)
-		}
-		txs = append(txs, tx)
-	}
-	return txs
 }

@@ -132,4 +132,6 @@ The file at first left out that a restore had been noticed. The restored log soo
 
 ## On version 5
 
-It stays open below version 5. From there on, it is P7's one exception, which no sequencer can avoid. `TestLostDisksCostOnePassageForEachConfirmationInNoBlockAndNoTicket` tests its bound.
+On version 5, it is P7's one exception, which no sequencer can avoid. `TestLostDisksCostOnePassageForEachConfirmationInNoBlockAndNoTicket` tests its bound.
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)). Its counterpart is `TestAnUndeclaredRestoreCostsOnePassageAndNoMoney`.

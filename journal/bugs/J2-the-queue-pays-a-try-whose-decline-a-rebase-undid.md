@@ -31,4 +31,6 @@ A rebase no longer undoes a decline by its own choice. It keeps it ahead of any 
 
 ## On version 5
 
-It stays open below version 5. From there on, the refusal is a void, which no top-up undoes (`TestACutOffLeaderConfirmsOnlyWhatTheFloatGuarantees`).
+On version 5, the refusal is a void, which no top-up undoes (`TestACutOffLeaderConfirmsOnlyWhatTheFloatGuarantees`).
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)). Its counterpart is `TestADeclineOutlivesAnOutageThatPutsATopUpFirst`.

@@ -33,4 +33,6 @@ The protocol's vectors had other outcomes from block 67 on, so no chain that exi
 
 ## On version 5
 
-It stays open below version 5. From there on, the tap that would close the fare waits (`TestARiderWaitsRatherThanForgetATicketAtAGateWithNoSignal`). Decision 513 has the two kinds of sender who are excepted.
+On version 5, the tap that would close the fare waits (`TestARiderWaitsRatherThanForgetATicketAtAGateWithNoSignal`). Decision 513 has the two kinds of sender who are excepted.
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)).

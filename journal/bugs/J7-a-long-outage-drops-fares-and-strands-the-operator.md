@@ -27,4 +27,6 @@ But wallets, the released ones too, go by the height, and one then paid twice ([
 
 ## On version 5
 
-It stays open below version 5. From there on, a tap expires by the batch clock, and its batch is posted as it was sealed (`TestALateBatchFindsNoTapExpired`).
+On version 5, a tap expires by the batch clock, and its batch is posted as it was sealed (`TestALateBatchFindsNoTapExpired`).
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)).

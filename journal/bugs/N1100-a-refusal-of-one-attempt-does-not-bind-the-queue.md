@@ -41,4 +41,6 @@ The simulation excuses no charge of a request that was refused while it was queu
 
 ## On version 5
 
-It stays open below version 5. From there on, the queue takes no tap, and every such refusal is a void (`TestOnVersion5AFareOpensOneGateAndARefusalIsNeverCharged`).
+On version 5, the queue takes no tap, and every such refusal is a void (`TestOnVersion5AFareOpensOneGateAndARefusalIsNeverCharged`).
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)). Its counterpart is `TestATapThatWasRefusedForItsPayeeIsNotChargedOnceHeOpens`.

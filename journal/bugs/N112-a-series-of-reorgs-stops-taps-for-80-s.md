@@ -40,4 +40,6 @@ Decision 411 has it.
 
 ## On version 5
 
-It stays open below version 5. From there on, a guaranteed tap never waits, and any other only if its money or order may differ in another order of events (`TestAfterAnOutageOnlyThoseWaitWhoseVerdictAnOrderOfEventsChanges`, decision 514).
+On version 5, a guaranteed tap never waits, and any other only if its money or order may differ in another order of events (`TestAfterAnOutageOnlyThoseWaitWhoseVerdictAnOrderOfEventsChanges`, decision 514).
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)).

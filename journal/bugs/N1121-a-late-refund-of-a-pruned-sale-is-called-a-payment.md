@@ -25,3 +25,5 @@ Another wallet may skip open orders, so the follower also looks for the sale of 
 | `8ffac259` recorded the refund, with no flag | It was built, and an upgraded follower called plain sales `pruned`, since wallets count on from one draw |
 
 **Tests.** Six in `internal/follower/prune_orders_test.go` name this bug, and one of them is marked.
+
+What was recorded below version 5 names no sale, so no follower can tell. That is now a stated limit, and the marked test is gone. Its counterpart is `TestOnlyARefundThatNamesItsSaleIsOne`.

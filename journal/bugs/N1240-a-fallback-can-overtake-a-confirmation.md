@@ -30,4 +30,6 @@ A review of a cluster's record found promises 15, 54, 72 and 80 broken in this w
 
 ## On version 5
 
-It stays open below version 5. From there on, a guaranteed payment is paid by the float (`TestEveryGuaranteedFareIsPaidThoughAllRidersQueueTheirMoney`). For other payees it is a limit that no sequencer can avoid, stated in section 14.3 of the protocol. `TestACutOffLeaderConfirmsOnlyWhatTheFloatGuarantees` tests its bound.
+On version 5, a guaranteed payment is paid by the float (`TestEveryGuaranteedFareIsPaidThoughAllRidersQueueTheirMoney`). For other payees it is a limit that no sequencer can avoid, stated in section 14.3 of the protocol. `TestACutOffLeaderConfirmsOnlyWhatTheFloatGuarantees` tests its bound.
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)).

@@ -18,4 +18,6 @@ Open. It is what [N1360](N1360-a-doubted-ticket-rides-at-risk-after-lost-disks.m
 
 ## On version 5
 
-It stays open below version 5. From there on, there is no doubt, and gates are without verdicts for 41 blocks. What remains is B10's exception.
+On version 5, there is no doubt, and gates are without verdicts for 41 blocks. What remains is B10's exception.
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)). Its counterpart is `TestAnUndeclaredRestoreCostsOnePassageAndNoMoney`.

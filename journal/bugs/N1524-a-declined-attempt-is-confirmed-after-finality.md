@@ -14,4 +14,6 @@ Open.
 
 ## On version 5
 
-It stays open below version 5. From there on, the refusal is a void, so no other attempt can pay the same bytes.
+On version 5, the refusal is a void, so no other attempt can pay the same bytes.
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)). Its counterpart is `TestACopyOfARefusedTapIsRefusedUnderAnyAttempt`.

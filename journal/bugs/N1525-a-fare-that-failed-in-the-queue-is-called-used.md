@@ -16,4 +16,6 @@ Narrowed.
 
 ## On version 5
 
-It stays open below version 5. From there on, a forced request has other bytes than any ticket, and the sequencer keeps no book of drops.
+On version 5, a forced request has other bytes than any ticket, and the sequencer keeps no book of drops.
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)). Its counterpart is `TestATryThatFailedInTheQueueLeavesItsOrderToTheNext`.

@@ -58,4 +58,6 @@ But a fare that the queue had paid, and that was final, was then told `insuffici
 
 ## On version 5
 
-It stays open below version 5. From there on, no refusal is kept in memory, so no flood changes one. A copy hears the reason while that holds, and `declined` otherwise.
+On version 5, no refusal is kept in memory, so no flood changes one. A copy hears the reason while that holds, and `declined` otherwise.
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)). Its counterpart is `TestACopyOfARefusedTapIsRefusedUnderAnyAttempt`.

@@ -40,4 +40,6 @@ But a stand-in on snapshots of the volumes knows of no loss, and does admit olde
 
 ## On version 5
 
-It stays open below version 5. From there on, nothing says `records_lost`, and an unused ticket works (`TestOnVersion5AnUnusedTicketWorksAfterLostDisks`).
+On version 5, nothing says `records_lost`, and an unused ticket works (`TestOnVersion5AnUnusedTicketWorksAfterLostDisks`).
+
+Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)). Its counterpart is `TestAThiefsBatchCostsAFenceAndNoTicket`.

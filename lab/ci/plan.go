@@ -50,7 +50,7 @@ var rules = append(racedRules(), []rule{
 	// These are large cases, whose packages have small ones under the race detector.
 	{pattern: `internal/(office|follower|sequencer|base/machine) Test\w*(AtEveryHeight|AProvisionalCore|WhereverThePowerFails|Millions|AFlood|FullLanes|MemoryDoesNotGrow)\w*`, traits: plain},
 	{pattern: `lab/(planted|scenario) \w+`, traits: plain},
-	{pattern: `internal/sequencer/(machine|replica) Test(AHoldAgainst|EveryVerdictIsTrue|EveryGuaranteedFare|ALargeChain)\w+`, traits: plain | timeless},
+	{pattern: `internal/sequencer(/machine)? Test(AHoldAgainst|OneAccountsUnclaimed|EveryVerdictIsTrue|EveryGuaranteedFare|ALargeChain)\w+`, traits: plain | timeless},
 
 	// These measure time or memory, which the race detector would distort.
 	{pattern: `test TestThreeTimesCapacityIsShed`, traits: plain | quiet},
@@ -67,7 +67,7 @@ var rules = append(racedRules(), []rule{
 	{pattern: `internal/raft/(core|recovery) \w+`, traits: plain | timeless},
 	{pattern: `lab/sim (TestSeeds|TestAMissingSyncIsCaught)`, traits: plain},
 	{pattern: `lab/sim TestSeeds`, parts: []string{"0", "1", "2", "3", "4", "5"}},
-	{pattern: `(lab/(sim|scenario|planted)|internal/rules/\w+|internal/sequencer/ordering) \w+`, traits: timeless},
+	{pattern: `(lab/(sim|scenario|planted)|internal/rules/\w+|internal/sequencer/legacy) \w+`, traits: timeless},
 	{pattern: `internal/office/ledger \w+`, traits: plain | timeless},
 	// The same model with many faults runs under the race detector.
 	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint`, traits: plain},

@@ -370,8 +370,8 @@ var edits = []edit{
 	},
 
 	{
-		promise: 131, bug: "a dropped payment is shown", test: "internal/sequencer/replica TestABillsPaymentThatIsDroppedIsNoLongerShown",
-		file: "internal/sequencer/replica/bills.go", from: ` && found.Dropped == ""`, to: "",
+		promise: 131, bug: "a dropped payment is shown", test: "internal/sequencer TestABillsPaymentThatIsDroppedIsNoLongerShown",
+		file: "internal/sequencer/bills.go", from: ` && found.Dropped == ""`, to: "",
 	},
 
 	{

@@ -11,9 +11,8 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
+	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/replica"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -28,7 +27,7 @@ const (
 // replicaNode is one of the operator's replicas.
 type replicaNode struct {
 	*member
-	inline *replica.Inline
+	inline *sequencer.Inline
 	bornAt protocol.Height
 }
 
@@ -42,13 +41,13 @@ func newReplicaNode(m *member) *replicaNode {
 func (n *replicaNode) begin() raft.Machine {
 	n.bornAt = n.fork.height()
 	// Small limits make a few entries take many steps, between any two of which a fault may come.
-	config := replica.Config{
-		Genesis: n.genesis, Terms: n.terms, FaultHooks: censor.Hooks{Switch: n.censor}, Workers: 1,
+	config := sequencer.Config{
+		Genesis: n.genesis, Terms: n.terms, FaultHooks: n.censor, Workers: 1,
 		Signers:     func() ([]protocol.Signer, error) { return n.administrator.signers, nil },
 		StepEntries: pick(n.world, 2, 8, 0), CheckpointAfter: pick[uint64](n.world, 1, 0),
 		Now: func() time.Time { return time.Time{}.Add(n.now) },
 	}
-	n.inline = replica.NewInline(config, replica.Surroundings{
+	n.inline = sequencer.NewInline(config, sequencer.Surroundings{
 		Group:  n.member,
 		Base:   n.newClient(),
 		Log:    slog.New(storyLog{silent.Handler(), n.member}),

@@ -89,8 +89,10 @@ func (a *Appointer) Run(ctx context.Context) (Appointed, error) {
 	if done.Mandate.Epoch > 0 && !needsSequencerKey && !a.replaces(done.Mandate.Owner) && !a.upgrades(done.Mandate) {
 		return done, nil
 	}
-	if err := a.checkUpgraded(ctx, done.Mandate, a.Upgrade); err != nil {
-		return Appointed{}, err
+	if a.upgrades(done.Mandate) && !a.SignOnly { // so that a refusal leaves nothing stored
+		if err := CheckRelease(ctx, a.File); err != nil {
+			return Appointed{}, err
+		}
 	}
 	appointment, err := a.sign(done.Mandate, needsSequencerKey)
 	if err != nil {
@@ -149,9 +151,9 @@ func (a *Appointer) settledMandate(ctx context.Context) (protocol.Mandate, error
 	}
 }
 
-// upgrades reports whether the run asks for version 5, and a mandate lacks it.
+// upgrades reports whether the next appointment should begin version 5. A chain's first one always does.
 func (a *Appointer) upgrades(last protocol.Mandate) bool {
-	return a.Upgrade && last.Version5From == protocol.Never
+	return (a.Upgrade || last.Epoch == 0) && last.Version5From == protocol.Never
 }
 
 // checkUpgraded guards the first appointment and the first upgrade, at which an old node would stop.
@@ -159,14 +161,7 @@ func (a *Appointer) checkUpgraded(ctx context.Context, last protocol.Mandate, is
 	if last.Epoch > 0 && (!isUpgrade || last.Version5From != protocol.Never) {
 		return nil // any other needs only the base chain, as the operator's nodes may be down or stolen
 	}
-	cluster, err := surveyUpgraded(ctx, a.File)
-	if err != nil {
-		return err
-	}
-	if cluster.Unraised() {
-		return NotUpgraded.With("first run `kestrel upgrade finalize`, to raise the level of the sequencer group")
-	}
-	return nil
+	return CheckRelease(ctx, a.File)
 }
 
 // finish takes the stored appointment as far as this run may.
@@ -185,7 +180,7 @@ func (a *Appointer) finish(ctx context.Context, stored *signedAppointment) (Appo
 			return Appointed{Outcome: Signed, Mandate: planned}, nil
 		}
 	}
-	if appointment.Upgrade { // a node may have gone back to an older program since it was signed
+	if appointment.Upgrade { // it may have been signed before the programs were replaced
 		tip, _, err := a.mandates(ctx)
 		if err == nil {
 			err = a.checkUpgraded(ctx, tip, true)

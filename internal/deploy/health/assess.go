@@ -40,6 +40,7 @@ var checks = slices.Concat([]check{
 	{code: "roots_differ", health: Failing, find: (*Report).disagreements},
 	{code: "survivor_unproved", health: Failing, find: (*Report).survivors},
 	{code: "payee_unopened", health: Failing, find: (*Report).unopenedPayee},
+	{code: "upgrade_unfinished", health: Degraded, find: (*Report).unfinishedUpgrade},
 	{code: "site_lost", health: Degraded, find: (*Report).lostSites},
 	{code: "too_far_apart", health: Degraded, find: (*Report).tooFarApart},
 	{code: "disk_short", health: Degraded, find: (*Report).shortDisks},

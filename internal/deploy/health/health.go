@@ -18,7 +18,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
-	"github.com/kestrel-transit/kestrel/internal/level"
 	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -95,9 +94,8 @@ type Node struct {
 	FinalHeight protocol.Height `json:"final_height,omitempty"`
 	StateRoot   string          `json:"state_root,omitempty"` // its own, at FinalHeight
 
-	Release  string      `json:"release,omitempty"`   // the first release does not say
-	MaxLevel uint32      `json:"max_level,omitempty"` // its node.Generation; 0 unless it has answered
-	Level    level.Level `json:"level,omitempty"`     // of a sequencer replica, if it has one
+	Release  string `json:"release,omitempty"`   // the first release does not say
+	MaxLevel uint32 `json:"max_level,omitempty"` // its node.Generation; 0 unless it has answered
 
 	Taps Taps `json:"taps,omitzero"` // at a gateway
 
@@ -190,9 +188,6 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	n.StateRoot = said.StateRoot
 	n.Release = said.Release
 	n.MaxLevel = max(said.MaxLevel, 1)
-	if said.Role == deploy.Sequencer {
-		n.Level = level.Level(said.Level)
-	}
 	n.notConfirming = said.NotConfirming
 	n.polling = said.GetReplica().GetPolling()
 	n.bootstrapID = said.GetReplica().GetBootstrapId()

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kestrel-transit/kestrel/internal/level"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -31,18 +31,6 @@ func ShowMandate(m protocol.Mandate) Mandate {
 	}
 	return shown
 }
-
-// SequencerLevel returns the level of the sequencer's group, or 0 if no replica has shown one.
-// A level only rises, so a member that shows a lower one is merely behind.
-func (r *Report) SequencerLevel() (highest level.Level) {
-	for _, node := range r.Nodes {
-		highest = max(highest, node.Level)
-	}
-	return highest
-}
-
-// Unraised reports whether the sequencer still works by the rules of an earlier release.
-func (r *Report) Unraised() bool { return r.SequencerLevel() != 0 && r.SequencerLevel() < level.Newest }
 
 // IsOlder reports whether a node has answered, and runs an earlier release than this one.
 func (n Node) IsOlder() bool { return n.MaxLevel != 0 && n.MaxLevel < node.Generation }
@@ -76,26 +64,40 @@ func (r *Report) Obstacles() (obstacles []string) {
 
 // nextStep goes only by what nodes have said, so a node that is down starts no talk of upgrades.
 func (r *Report) nextStep() string {
-	var old []string
-	for _, node := range slices.Backward(r.Nodes) { // followers first, and base nodes last
-		if node.IsOlder() {
-			old = append(old, node.Name)
-		}
-	}
-	leadsBelowTop := func(node Node) bool {
-		return node.State == Leading && node.Level == level.Orders
-	}
-	switch c := r.Chain; {
+	switch c, old := r.Chain, r.older(); {
 	case old != nil:
 		return "replace the program on " + strings.Join(old, ", ") + ", one at a time"
 	case c == nil:
 		return ""
 	case c.Mandate.Epoch > c.FinalMandate.Epoch:
 		return fmt.Sprintf("keep `kestrel appoint` running until block %d, when the appointment is final", c.Mandate.Height+protocol.FinalityDepth)
-	case c.Mandate.Epoch > 0 && !slices.ContainsFunc(r.Nodes, leadsBelowTop):
-		return "" // a group that shows a lower level is replaying its log, or about to raise itself
-	case r.Unraised():
-		return "run `kestrel upgrade finalize`, to raise the level of the sequencer group"
+	case c.Mandate.Version5From == nil:
+		return finishUpgrade
 	}
-	return "once other people's followers have upgraded, run `kestrel appoint` to turn orders on"
+	return ""
+}
+
+const finishUpgrade = "run `kestrel appoint --upgrade`"
+
+// older names the nodes that run an earlier release, in the order in which to replace them. Gateways need a new leader, and that refuses
+// no tap until the chain is upgraded. So they come last, and the leader just before them.
+func (r *Report) older() (names []string) {
+	for _, role := range []string{deploy.Base, deploy.Follower, deploy.Office, deploy.Sequencer, deploy.Gateway} {
+		for _, leads := range []bool{false, true} {
+			for _, node := range r.Nodes {
+				if node.role == role && node.IsOlder() && (node.State == Leading) == leads {
+					names = append(names, node.Name)
+				}
+			}
+		}
+	}
+	return names
+}
+
+func (r *Report) unfinishedUpgrade() []Finding {
+	leader := r.leader(deploy.Sequencer)
+	if r.Chain == nil || r.Chain.Mandate.Version5From != nil || leader == nil || leader.MaxLevel < node.Generation || r.older() != nil {
+		return nil
+	}
+	return problem("the chain is not on protocol 5, so a rider with too little money gets no verdict").so(finishUpgrade)
 }

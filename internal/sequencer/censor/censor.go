@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
-	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -59,20 +59,14 @@ func (s *Switch) Censor(_ context.Context, r *kestrelv1.CensorRequest) (*kestrel
 
 // WrapOrder implements sequencer.FaultHooks. Victims are told to try again, for ever.
 func (s *Switch) WrapOrder(honest sequencer.Order) sequencer.Order {
-	return func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+	return func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 		victims := s.order.Load().victims
 		honest.Except(func(place int) bool { return victims[taps[place].Request.From] }, protocol.Unavailable, taps, done)
 	}
 }
 
-// WrapPauseReason implements sequencer.FaultHooks. An honest sequencer stops confirming once it
-// is far behind the queue. One that is behind on purpose does not.
-func (s *Switch) WrapPauseReason(pauseReason error) error {
-	if s.order.Load().queue {
-		return nil
-	}
-	return pauseReason
-}
+// IgnoresQueue implements sequencer.FaultHooks.
+func (s *Switch) IgnoresQueue() bool { return s.order.Load().queue }
 
 // WrapBase implements sequencer.FaultHooks.
 func (s *Switch) WrapBase(honest sequencer.Base) sequencer.Base { return censoredBase{honest, s} }

@@ -111,6 +111,8 @@ func (m *Machine) checkJudging() error {
 	return m.needSigner()
 }
 
+var errAwaitsUpgrade = protocol.Unavailable.With("the sequencer's batches have gone stale, and wait for the chain's upgrade to protocol 5")
+
 // checkConfirmed fails while the machine has no confirmed state.
 func (m *Machine) checkConfirmed() error {
 	if err := m.start(); err != nil {
@@ -118,6 +120,9 @@ func (m *Machine) checkConfirmed() error {
 	}
 	if m.rejoin != nil {
 		return errRejoining
+	}
+	if m.awaitsUpgrade {
+		return errAwaitsUpgrade
 	}
 	return nil
 }

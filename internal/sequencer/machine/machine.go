@@ -108,6 +108,8 @@ type derived struct {
 	hold    *hold // nil unless some batch is exposed
 	backing backing
 	tally   tally // of the batch that is running
+	// awaitsUpgrade says that a fallback has gone ahead of a batch below version 5. What the batch does then depends on the height of the upgrade.
+	awaitsUpgrade bool
 }
 
 // New returns the machine at genesis.

@@ -23,6 +23,7 @@ func (m *Machine) recompute() error {
 	m.backing = backing{}
 	m.backing.findFloat(final)
 	m.tally = tally{}
+	m.awaitsUpgrade = false
 	if m.rejoin != nil {
 		return nil
 	}
@@ -48,6 +49,9 @@ func (m *Machine) replay(b *batch, read *decoded) {
 	if b.Ref().Number == m.exposure.from {
 		m.state.Fallback(m.exposure.above, m.noteEntry)
 		m.hold = newHold(m.state, m.exposure.through)
+	}
+	if max(b.lead.BatchClock, b.Batch.Shape.LeadingClock) < b.lead.Clock && m.state.Version5From() == protocol.Never {
+		m.awaitsUpgrade = true
 	}
 	b.lead.run(m.state, m.noteEntry)
 	m.backing.findFloat(m.state)

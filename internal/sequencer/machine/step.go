@@ -65,6 +65,11 @@ func (s *Step) apply(m *Machine) error {
 	m.staged = nil // what a deposed leader left unfinished
 	m.learn(s)
 	m.state.Follow(followedPerStep, m.cores)
+	if m.awaitsUpgrade && m.state.Version5From() != protocol.Never {
+		if err := m.recompute(); err != nil {
+			return err
+		}
+	}
 	rejoined := m.rejoin != nil
 	if rejoined && s.Survey == nil {
 		return nil
@@ -217,6 +222,9 @@ func (m *Machine) withEarlierLeads(e exposure, place int) exposure {
 // finalize moves the batches that settlement has recorded into the final state. After a checkpoint that is ahead for a while.
 func (m *Machine) finalize(settled protocol.Commitment) {
 	if settled.Height <= m.finalHeight || !m.holds(settled.Batch) {
+		return
+	}
+	if settled.Height > m.known.Through && m.state.Version5From() == protocol.Never { // an upgrade may lie between
 		return
 	}
 	count := int(settled.Batch.Number - m.final.Number)

@@ -32,10 +32,11 @@ type Progress struct {
 	Processed protocol.QueueMark // the entries up to Clock
 	Starts    Starts
 
-	Rejoining bool
-	Fenced    bool
-	HasRival  bool // it has raised a fence that is not yet final
-	Holding   bool // some taps may have to wait until a late batch is fixed
+	Rejoining     bool
+	AwaitsUpgrade bool // it judges no tap until the chain is on version 5, since a fallback has gone ahead of a batch
+	Fenced        bool
+	HasRival      bool // it has raised a fence that is not yet final
+	Holding       bool // some taps may have to wait until a late batch is fixed
 
 	// These are of the batches that have never been posted, and the open one.
 	Backlog       int
@@ -58,6 +59,7 @@ func (m *Machine) Progress() Progress {
 		Clock:         m.clock,
 		Starts:        Starts{m.genesis.Mandate().OrdersFrom, m.genesis.Mandate().Version5From},
 		Rejoining:     m.rejoin != nil,
+		AwaitsUpgrade: m.awaitsUpgrade,
 		Fenced:        m.isFenced(),
 		HasRival:      m.fence > m.final.Number,
 		Holding:       m.hold != nil,

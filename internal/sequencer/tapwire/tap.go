@@ -34,15 +34,10 @@ const NoAttempt = 0
 // Tap is a request whose signature a gateway has checked.
 type Tap struct {
 	Request protocol.Request
-	// Attempt is a random number that all the retries of one tap share. A paused
-	// gateway may deliver its copy long after the gate was told "no money", and by
-	// then there may be money: the copy must be declined too, or a rider who was
-	// turned away would be charged. Presenting the request afresh takes a new number.
+	// Attempt is a random number that all the retries of one admit share. Only the attempt that paid opens a gate.
 	Attempt uint64
 	Purpose Purpose
-	// Height is one that the base chain had reached while this attempt had no verdict, or 0.
-	// So a collect with a height above that of a loss is no copy of one that was declined before it.
-	Height protocol.Height
+	Height  protocol.Height // only the logs of earlier releases have one
 }
 
 // Check returns an error if the sequencer cannot take t, whatever its state.

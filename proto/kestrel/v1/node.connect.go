@@ -24,8 +24,6 @@ const (
 	NodeServiceName = "kestrel.v1.NodeService"
 	// MembershipServiceName is the fully-qualified name of the MembershipService service.
 	MembershipServiceName = "kestrel.v1.MembershipService"
-	// LevelServiceName is the fully-qualified name of the LevelService service.
-	LevelServiceName = "kestrel.v1.LevelService"
 	// CensorServiceName is the fully-qualified name of the CensorService service.
 	CensorServiceName = "kestrel.v1.CensorService"
 )
@@ -54,8 +52,6 @@ const (
 	MembershipServiceExcuseProcedure = "/kestrel.v1.MembershipService/Excuse"
 	// MembershipServiceVouchProcedure is the fully-qualified name of the MembershipService's Vouch RPC.
 	MembershipServiceVouchProcedure = "/kestrel.v1.MembershipService/Vouch"
-	// LevelServiceRaiseLevelProcedure is the fully-qualified name of the LevelService's RaiseLevel RPC.
-	LevelServiceRaiseLevelProcedure = "/kestrel.v1.LevelService/RaiseLevel"
 	// CensorServiceCensorProcedure is the fully-qualified name of the CensorService's Censor RPC.
 	CensorServiceCensorProcedure = "/kestrel.v1.CensorService/Censor"
 )
@@ -334,86 +330,6 @@ func (UnimplementedMembershipServiceHandler) Excuse(context.Context, *ExcuseRequ
 
 func (UnimplementedMembershipServiceHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.MembershipService.Vouch is not implemented"))
-}
-
-// LevelServiceClient is a client for the kestrel.v1.LevelService service.
-type LevelServiceClient interface {
-	// RaiseLevel takes the node's group to the node's max_level, for good. A member that does not
-	// support that level halts, so ask each first, as `kestrel upgrade finalize` does.
-	RaiseLevel(context.Context, *RaiseLevelRequest) (*RaiseLevelResponse, error)
-}
-
-// NewLevelServiceClient constructs a client for the kestrel.v1.LevelService service. By default, it
-// uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
-// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
-// connect.WithGRPCWeb() options.
-//
-// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
-// http://api.acme.com or https://acme.com/grpc).
-func NewLevelServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) LevelServiceClient {
-	baseURL = strings.TrimRight(baseURL, "/")
-	levelServiceMethods := File_kestrel_v1_node_proto.Services().ByName("LevelService").Methods()
-	return &levelServiceClient{
-		raiseLevel: connect.NewClient[RaiseLevelRequest, RaiseLevelResponse](
-			httpClient,
-			baseURL+LevelServiceRaiseLevelProcedure,
-			connect.WithSchema(levelServiceMethods.ByName("RaiseLevel")),
-			connect.WithIdempotency(connect.IdempotencyIdempotent),
-			connect.WithClientOptions(opts...),
-		),
-	}
-}
-
-// levelServiceClient implements LevelServiceClient.
-type levelServiceClient struct {
-	raiseLevel *connect.Client[RaiseLevelRequest, RaiseLevelResponse]
-}
-
-// RaiseLevel calls kestrel.v1.LevelService.RaiseLevel.
-func (c *levelServiceClient) RaiseLevel(ctx context.Context, req *RaiseLevelRequest) (*RaiseLevelResponse, error) {
-	response, err := c.raiseLevel.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// LevelServiceHandler is an implementation of the kestrel.v1.LevelService service.
-type LevelServiceHandler interface {
-	// RaiseLevel takes the node's group to the node's max_level, for good. A member that does not
-	// support that level halts, so ask each first, as `kestrel upgrade finalize` does.
-	RaiseLevel(context.Context, *RaiseLevelRequest) (*RaiseLevelResponse, error)
-}
-
-// NewLevelServiceHandler builds an HTTP handler from the service implementation. It returns the
-// path on which to mount the handler and the handler itself.
-//
-// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
-// and JSON codecs. They also support gzip compression.
-func NewLevelServiceHandler(svc LevelServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
-	levelServiceMethods := File_kestrel_v1_node_proto.Services().ByName("LevelService").Methods()
-	levelServiceRaiseLevelHandler := connect.NewUnaryHandlerSimple(
-		LevelServiceRaiseLevelProcedure,
-		svc.RaiseLevel,
-		connect.WithSchema(levelServiceMethods.ByName("RaiseLevel")),
-		connect.WithIdempotency(connect.IdempotencyIdempotent),
-		connect.WithHandlerOptions(opts...),
-	)
-	return "/kestrel.v1.LevelService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case LevelServiceRaiseLevelProcedure:
-			levelServiceRaiseLevelHandler.ServeHTTP(w, r)
-		default:
-			http.NotFound(w, r)
-		}
-	})
-}
-
-// UnimplementedLevelServiceHandler returns CodeUnimplemented from all methods.
-type UnimplementedLevelServiceHandler struct{}
-
-func (UnimplementedLevelServiceHandler) RaiseLevel(context.Context, *RaiseLevelRequest) (*RaiseLevelResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.LevelService.RaiseLevel is not implemented"))
 }
 
 // CensorServiceClient is a client for the kestrel.v1.CensorService service.

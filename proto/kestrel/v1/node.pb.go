@@ -72,8 +72,7 @@ type GetNodeResponse struct {
 	// The sequencer's leader's only: why it turns every tap away, though it may be ready; empty if it has no such reason.
 	NotConfirming string   `protobuf:"bytes,9,opt,name=not_confirming,json=notConfirming,proto3" json:"not_confirming,omitempty"`
 	Release       string   `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`                                  // of the program, as `kestrel version` gives it
-	MaxLevel      uint32   `protobuf:"varint,11,opt,name=max_level,json=maxLevel,proto3" json:"max_level,omitempty"`               // the highest level that the program supports; 0 stands for 1
-	Level         uint32   `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`                                     // of a base node's or a replica's group, as far as it has applied the log; 0 stands for 1
+	MaxLevel      uint32   `protobuf:"varint,11,opt,name=max_level,json=maxLevel,proto3" json:"max_level,omitempty"`               // counts the releases: 4 is the first that knows protocol 5, and 0 stands for 1
 	SequencerKeys []string `protobuf:"bytes,13,rep,name=sequencer_keys,json=sequencerKeys,proto3" json:"sequencer_keys,omitempty"` // a replica's only: the addresses of the keys that it can sign with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -182,13 +181,6 @@ func (x *GetNodeResponse) GetRelease() string {
 func (x *GetNodeResponse) GetMaxLevel() uint32 {
 	if x != nil {
 		return x.MaxLevel
-	}
-	return 0
-}
-
-func (x *GetNodeResponse) GetLevel() uint32 {
-	if x != nil {
-		return x.Level
 	}
 	return 0
 }
@@ -752,78 +744,6 @@ func (*VouchResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
-type RaiseLevelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RaiseLevelRequest) Reset() {
-	*x = RaiseLevelRequest{}
-	mi := &file_kestrel_v1_node_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RaiseLevelRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RaiseLevelRequest) ProtoMessage() {}
-
-func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_node_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
-func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_node_proto_rawDescGZIP(), []int{14}
-}
-
-type RaiseLevelResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RaiseLevelResponse) Reset() {
-	*x = RaiseLevelResponse{}
-	mi := &file_kestrel_v1_node_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RaiseLevelResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RaiseLevelResponse) ProtoMessage() {}
-
-func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_node_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
-func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_node_proto_rawDescGZIP(), []int{15}
-}
-
 type CensorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`    // whose requests to ignore: 33 bytes each, one after another
@@ -834,7 +754,7 @@ type CensorRequest struct {
 
 func (x *CensorRequest) Reset() {
 	*x = CensorRequest{}
-	mi := &file_kestrel_v1_node_proto_msgTypes[16]
+	mi := &file_kestrel_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +766,7 @@ func (x *CensorRequest) String() string {
 func (*CensorRequest) ProtoMessage() {}
 
 func (x *CensorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_node_proto_msgTypes[16]
+	mi := &file_kestrel_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +779,7 @@ func (x *CensorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensorRequest.ProtoReflect.Descriptor instead.
 func (*CensorRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CensorRequest) GetKeys() []byte {
@@ -884,7 +804,7 @@ type CensorResponse struct {
 
 func (x *CensorResponse) Reset() {
 	*x = CensorResponse{}
-	mi := &file_kestrel_v1_node_proto_msgTypes[17]
+	mi := &file_kestrel_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +816,7 @@ func (x *CensorResponse) String() string {
 func (*CensorResponse) ProtoMessage() {}
 
 func (x *CensorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_node_proto_msgTypes[17]
+	mi := &file_kestrel_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +829,7 @@ func (x *CensorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensorResponse.ProtoReflect.Descriptor instead.
 func (*CensorResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 var File_kestrel_v1_node_proto protoreflect.FileDescriptor
@@ -918,7 +838,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x15kestrel/v1/node.proto\x12\n" +
 	"kestrel.v1\"\x10\n" +
-	"\x0eGetNodeRequest\"\x9a\x03\n" +
+	"\x0eGetNodeRequest\"\x8a\x03\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x1b\n" +
@@ -933,9 +853,8 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\x0enot_confirming\x18\t \x01(\tR\rnotConfirming\x12\x18\n" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12\x1b\n" +
-	"\tmax_level\x18\v \x01(\rR\bmaxLevel\x12\x14\n" +
-	"\x05level\x18\f \x01(\rR\x05level\x12%\n" +
-	"\x0esequencer_keys\x18\r \x03(\tR\rsequencerKeys\"\x82\x02\n" +
+	"\tmax_level\x18\v \x01(\rR\bmaxLevel\x12%\n" +
+	"\x0esequencer_keys\x18\r \x03(\tR\rsequencerKeysJ\x04\b\f\x10\r\"\x82\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -962,9 +881,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x10\n" +
 	"\x0eExcuseResponse\"\x0e\n" +
 	"\fVouchRequest\"\x0f\n" +
-	"\rVouchResponse\"\x13\n" +
-	"\x11RaiseLevelRequest\"\x14\n" +
-	"\x12RaiseLevelResponse\"9\n" +
+	"\rVouchResponse\"9\n" +
 	"\rCensorRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\"\x10\n" +
@@ -976,10 +893,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\fRemoveMember\x12\x1f.kestrel.v1.RemoveMemberRequest\x1a .kestrel.v1.RemoveMemberResponse\x12c\n" +
 	"\x12TransferLeadership\x12%.kestrel.v1.TransferLeadershipRequest\x1a&.kestrel.v1.TransferLeadershipResponse\x12?\n" +
 	"\x06Excuse\x12\x19.kestrel.v1.ExcuseRequest\x1a\x1a.kestrel.v1.ExcuseResponse\x12<\n" +
-	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse2`\n" +
-	"\fLevelService\x12P\n" +
-	"\n" +
-	"RaiseLevel\x12\x1d.kestrel.v1.RaiseLevelRequest\x1a\x1e.kestrel.v1.RaiseLevelResponse\"\x03\x90\x02\x022P\n" +
+	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse2P\n" +
 	"\rCensorService\x12?\n" +
 	"\x06Censor\x12\x19.kestrel.v1.CensorRequest\x1a\x1a.kestrel.v1.CensorResponseB?Z=github.com/kestrel-transit/kestrel/proto/kestrel/v1;kestrelv1b\x06proto3"
 
@@ -995,7 +909,7 @@ func file_kestrel_v1_node_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_node_proto_rawDescData
 }
 
-var file_kestrel_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_kestrel_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_kestrel_v1_node_proto_goTypes = []any{
 	(*GetNodeRequest)(nil),             // 0: kestrel.v1.GetNodeRequest
 	(*GetNodeResponse)(nil),            // 1: kestrel.v1.GetNodeResponse
@@ -1011,10 +925,8 @@ var file_kestrel_v1_node_proto_goTypes = []any{
 	(*ExcuseResponse)(nil),             // 11: kestrel.v1.ExcuseResponse
 	(*VouchRequest)(nil),               // 12: kestrel.v1.VouchRequest
 	(*VouchResponse)(nil),              // 13: kestrel.v1.VouchResponse
-	(*RaiseLevelRequest)(nil),          // 14: kestrel.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),         // 15: kestrel.v1.RaiseLevelResponse
-	(*CensorRequest)(nil),              // 16: kestrel.v1.CensorRequest
-	(*CensorResponse)(nil),             // 17: kestrel.v1.CensorResponse
+	(*CensorRequest)(nil),              // 14: kestrel.v1.CensorRequest
+	(*CensorResponse)(nil),             // 15: kestrel.v1.CensorResponse
 }
 var file_kestrel_v1_node_proto_depIdxs = []int32{
 	2,  // 0: kestrel.v1.GetNodeResponse.replica:type_name -> kestrel.v1.Replica
@@ -1026,18 +938,16 @@ var file_kestrel_v1_node_proto_depIdxs = []int32{
 	8,  // 6: kestrel.v1.MembershipService.TransferLeadership:input_type -> kestrel.v1.TransferLeadershipRequest
 	10, // 7: kestrel.v1.MembershipService.Excuse:input_type -> kestrel.v1.ExcuseRequest
 	12, // 8: kestrel.v1.MembershipService.Vouch:input_type -> kestrel.v1.VouchRequest
-	14, // 9: kestrel.v1.LevelService.RaiseLevel:input_type -> kestrel.v1.RaiseLevelRequest
-	16, // 10: kestrel.v1.CensorService.Censor:input_type -> kestrel.v1.CensorRequest
-	1,  // 11: kestrel.v1.NodeService.GetNode:output_type -> kestrel.v1.GetNodeResponse
-	5,  // 12: kestrel.v1.MembershipService.AddMember:output_type -> kestrel.v1.AddMemberResponse
-	7,  // 13: kestrel.v1.MembershipService.RemoveMember:output_type -> kestrel.v1.RemoveMemberResponse
-	9,  // 14: kestrel.v1.MembershipService.TransferLeadership:output_type -> kestrel.v1.TransferLeadershipResponse
-	11, // 15: kestrel.v1.MembershipService.Excuse:output_type -> kestrel.v1.ExcuseResponse
-	13, // 16: kestrel.v1.MembershipService.Vouch:output_type -> kestrel.v1.VouchResponse
-	15, // 17: kestrel.v1.LevelService.RaiseLevel:output_type -> kestrel.v1.RaiseLevelResponse
-	17, // 18: kestrel.v1.CensorService.Censor:output_type -> kestrel.v1.CensorResponse
-	11, // [11:19] is the sub-list for method output_type
-	3,  // [3:11] is the sub-list for method input_type
+	14, // 9: kestrel.v1.CensorService.Censor:input_type -> kestrel.v1.CensorRequest
+	1,  // 10: kestrel.v1.NodeService.GetNode:output_type -> kestrel.v1.GetNodeResponse
+	5,  // 11: kestrel.v1.MembershipService.AddMember:output_type -> kestrel.v1.AddMemberResponse
+	7,  // 12: kestrel.v1.MembershipService.RemoveMember:output_type -> kestrel.v1.RemoveMemberResponse
+	9,  // 13: kestrel.v1.MembershipService.TransferLeadership:output_type -> kestrel.v1.TransferLeadershipResponse
+	11, // 14: kestrel.v1.MembershipService.Excuse:output_type -> kestrel.v1.ExcuseResponse
+	13, // 15: kestrel.v1.MembershipService.Vouch:output_type -> kestrel.v1.VouchResponse
+	15, // 16: kestrel.v1.CensorService.Censor:output_type -> kestrel.v1.CensorResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1054,9 +964,9 @@ func file_kestrel_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_node_proto_rawDesc), len(file_kestrel_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   16,
 			NumExtensions: 0,
-			NumServices:   4,
+			NumServices:   3,
 		},
 		GoTypes:           file_kestrel_v1_node_proto_goTypes,
 		DependencyIndexes: file_kestrel_v1_node_proto_depIdxs,

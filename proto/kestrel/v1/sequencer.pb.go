@@ -239,13 +239,9 @@ type OrderResponse struct {
 	// How long the gateway should leave between groups that are not full.
 	RestUs uint64 `protobuf:"varint,6,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
 	Orders bool   `protobuf:"varint,7,opt,name=orders,proto3" json:"orders,omitempty"` // as in GetTermsResponse
-	// How long this connection has been open, by the replica's clock. 0 at the released level.
-	ClockMs int64 `protobuf:"varint,8,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	// The last expiry of the requests that it doubts, since it has lost records. 0 if it never has.
-	DoubtsThrough uint64    `protobuf:"varint,9,opt,name=doubts_through,json=doubtsThrough,proto3" json:"doubts_through,omitempty"`
-	Log           *LogPlace `protobuf:"bytes,10,opt,name=log,proto3" json:"log,omitempty"` // if it is accepting
-	// From a sequencer that gives the four verdicts: 5 once it knows the height from which that protocol runs, and until then 4.
-	Protocol      uint32 `protobuf:"varint,11,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// How long this connection has been open, by the replica's clock.
+	ClockMs       int64  `protobuf:"varint,8,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	Protocol      uint32 `protobuf:"varint,11,opt,name=protocol,proto3" json:"protocol,omitempty"` // 5. An earlier release leaves it out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,84 +332,9 @@ func (x *OrderResponse) GetClockMs() int64 {
 	return 0
 }
 
-func (x *OrderResponse) GetDoubtsThrough() uint64 {
-	if x != nil {
-		return x.DoubtsThrough
-	}
-	return 0
-}
-
-func (x *OrderResponse) GetLog() *LogPlace {
-	if x != nil {
-		return x.Log
-	}
-	return nil
-}
-
 func (x *OrderResponse) GetProtocol() uint32 {
 	if x != nil {
 		return x.Protocol
-	}
-	return 0
-}
-
-// LogPlace is how far a leader has taken the replicated log in its term.
-type LogPlace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TermStart     uint64                 `protobuf:"varint,1,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"` // an entry of its own, so all that earlier leaders committed is below it
-	Committed     uint64                 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"` // drawn at each start of the replica
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogPlace) Reset() {
-	*x = LogPlace{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogPlace) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogPlace) ProtoMessage() {}
-
-func (x *LogPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogPlace.ProtoReflect.Descriptor instead.
-func (*LogPlace) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LogPlace) GetTermStart() uint64 {
-	if x != nil {
-		return x.TermStart
-	}
-	return 0
-}
-
-func (x *LogPlace) GetCommitted() uint64 {
-	if x != nil {
-		return x.Committed
-	}
-	return 0
-}
-
-func (x *LogPlace) GetRun() uint64 {
-	if x != nil {
-		return x.Run
 	}
 	return 0
 }
@@ -424,22 +345,13 @@ type Verdicts struct {
 	Failure   string                 `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`                                                                              // a code for the whole group, in place of the lists
 	Positions []uint64               `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"`                                                                  // one for each request
 	Failures  map[uint32]string      `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // codes, by the request's place in the group
-	// The sequencer no longer knows which requests had the positions below this.
-	// If it says nonce_used, the request may be one of those, sent again.
+	// All below this position is final, and the sequencer no longer knows which requests were there.
 	ForgottenBelow uint64 `protobuf:"varint,5,opt,name=forgotten_below,json=forgottenBelow,proto3" json:"forgotten_below,omitempty"`
-	// By place, for admits that are outcome_unknown since their payment may have become final before a loss of
-	// the disks, or are spent and older than the attempts that the sequencer keeps.
-	// Such an admit is confirmed if a follower has the payment as final, with this encrypted attempt.
+	// By place, for admits that are to be looked up: the attempt, encrypted as a batch would have it.
 	ConfirmIfPostedWith map[uint32]uint64 `protobuf:"bytes,6,rep,name=confirm_if_posted_with,json=confirmIfPostedWith,proto3" json:"confirm_if_posted_with,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// By place, for collects that are unavailable since the sequencer is out of date. Each of those is confirmed
-	// if a follower has it as final. Otherwise it gets this code, or outcome_unknown if it has none.
-	UnlessFinal map[uint32]string `protobuf:"bytes,7,rep,name=unless_final,json=unlessFinal,proto3" json:"unless_final,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By place, what else would do for confirm_if_posted_with: the same attempt under the sequencer's other keys.
 	OrPostedWith map[uint32]*EncryptedAttempts `protobuf:"bytes,8,rep,name=or_posted_with,json=orPostedWith,proto3" json:"or_posted_with,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The places of the admits that are outcome_unknown after a loss of the disks, and are no new
-	// fare all the same: the order is used, or another attempt has asked this replica for it.
-	ShownBefore []uint32 `protobuf:"varint,9,rep,packed,name=shown_before,json=shownBefore,proto3" json:"shown_before,omitempty"`
-	// One for each request, from a sequencer of protocol 5. That one leaves unless_final and shown_before empty.
+	// One for each request.
 	Each          []Verdict `protobuf:"varint,10,rep,packed,name=each,proto3,enum=kestrel.v1.Verdict" json:"each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -447,7 +359,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[5]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +371,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[5]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +384,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Verdicts) GetGroup() uint64 {
@@ -517,23 +429,9 @@ func (x *Verdicts) GetConfirmIfPostedWith() map[uint32]uint64 {
 	return nil
 }
 
-func (x *Verdicts) GetUnlessFinal() map[uint32]string {
-	if x != nil {
-		return x.UnlessFinal
-	}
-	return nil
-}
-
 func (x *Verdicts) GetOrPostedWith() map[uint32]*EncryptedAttempts {
 	if x != nil {
 		return x.OrPostedWith
-	}
-	return nil
-}
-
-func (x *Verdicts) GetShownBefore() []uint32 {
-	if x != nil {
-		return x.ShownBefore
 	}
 	return nil
 }
@@ -554,7 +452,7 @@ type EncryptedAttempts struct {
 
 func (x *EncryptedAttempts) Reset() {
 	*x = EncryptedAttempts{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[6]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +464,7 @@ func (x *EncryptedAttempts) String() string {
 func (*EncryptedAttempts) ProtoMessage() {}
 
 func (x *EncryptedAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[6]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +477,7 @@ func (x *EncryptedAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncryptedAttempts.ProtoReflect.Descriptor instead.
 func (*EncryptedAttempts) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EncryptedAttempts) GetAttempts() []uint64 {
@@ -604,7 +502,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[7]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +514,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[7]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +527,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QueryRequest) GetQuestion() isQueryRequest_Question {
@@ -715,7 +613,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[8]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +625,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_sequencer_proto_msgTypes[8]
+	mi := &file_kestrel_v1_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +638,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QueryResponse) GetAccount() *GetConfirmedAccountResponse {
@@ -783,7 +681,7 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\fOrderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\fR\brequests\x12!\n" +
-	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\xe1\x02\n" +
+	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\x9e\x02\n" +
 	"\rOrderResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.kestrel.v1.VerdictsR\bverdicts\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -793,26 +691,18 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"unheard_ms\x18\x05 \x01(\x04R\tunheardMs\x12\x17\n" +
 	"\arest_us\x18\x06 \x01(\x04R\x06restUs\x12\x16\n" +
 	"\x06orders\x18\a \x01(\bR\x06orders\x12\x19\n" +
-	"\bclock_ms\x18\b \x01(\x03R\aclockMs\x12%\n" +
-	"\x0edoubts_through\x18\t \x01(\x04R\rdoubtsThrough\x12&\n" +
-	"\x03log\x18\n" +
-	" \x01(\v2\x14.kestrel.v1.LogPlaceR\x03log\x12\x1a\n" +
-	"\bprotocol\x18\v \x01(\rR\bprotocol\"Y\n" +
-	"\bLogPlace\x12\x1d\n" +
-	"\n" +
-	"term_start\x18\x01 \x01(\x04R\ttermStart\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03run\"\xae\x06\n" +
+	"\bclock_ms\x18\b \x01(\x03R\aclockMs\x12\x1a\n" +
+	"\bprotocol\x18\v \x01(\rR\bprotocolJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\x8d\x05\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1c\n" +
 	"\tpositions\x18\x03 \x03(\x04R\tpositions\x12>\n" +
 	"\bfailures\x18\x04 \x03(\v2\".kestrel.v1.Verdicts.FailuresEntryR\bfailures\x12'\n" +
 	"\x0fforgotten_below\x18\x05 \x01(\x04R\x0eforgottenBelow\x12b\n" +
-	"\x16confirm_if_posted_with\x18\x06 \x03(\v2-.kestrel.v1.Verdicts.ConfirmIfPostedWithEntryR\x13confirmIfPostedWith\x12H\n" +
-	"\funless_final\x18\a \x03(\v2%.kestrel.v1.Verdicts.UnlessFinalEntryR\vunlessFinal\x12L\n" +
-	"\x0eor_posted_with\x18\b \x03(\v2&.kestrel.v1.Verdicts.OrPostedWithEntryR\forPostedWith\x12!\n" +
-	"\fshown_before\x18\t \x03(\rR\vshownBefore\x12'\n" +
+	"\x16confirm_if_posted_with\x18\x06 \x03(\v2-.kestrel.v1.Verdicts.ConfirmIfPostedWithEntryR\x13confirmIfPostedWith\x12L\n" +
+	"\x0eor_posted_with\x18\b \x03(\v2&.kestrel.v1.Verdicts.OrPostedWithEntryR\forPostedWith\x12'\n" +
 	"\x04each\x18\n" +
 	" \x03(\x0e2\x13.kestrel.v1.VerdictR\x04each\x1a;\n" +
 	"\rFailuresEntry\x12\x10\n" +
@@ -820,13 +710,11 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aF\n" +
 	"\x18ConfirmIfPostedWithEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a>\n" +
-	"\x10UnlessFinalEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a^\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a^\n" +
 	"\x11OrPostedWithEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.kestrel.v1.EncryptedAttemptsR\x05value:\x028\x01\"/\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.kestrel.v1.EncryptedAttemptsR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\"/\n" +
 	"\x11EncryptedAttempts\x12\x1a\n" +
 	"\battempts\x18\x01 \x03(\x06R\battempts\"\xa3\x02\n" +
 	"\fQueryRequest\x12B\n" +
@@ -866,57 +754,53 @@ func file_kestrel_v1_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_kestrel_v1_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_kestrel_v1_sequencer_proto_goTypes = []any{
 	(Verdict)(0),                         // 0: kestrel.v1.Verdict
 	(*RestoredRequest)(nil),              // 1: kestrel.v1.RestoredRequest
 	(*RestoredResponse)(nil),             // 2: kestrel.v1.RestoredResponse
 	(*OrderRequest)(nil),                 // 3: kestrel.v1.OrderRequest
 	(*OrderResponse)(nil),                // 4: kestrel.v1.OrderResponse
-	(*LogPlace)(nil),                     // 5: kestrel.v1.LogPlace
-	(*Verdicts)(nil),                     // 6: kestrel.v1.Verdicts
-	(*EncryptedAttempts)(nil),            // 7: kestrel.v1.EncryptedAttempts
-	(*QueryRequest)(nil),                 // 8: kestrel.v1.QueryRequest
-	(*QueryResponse)(nil),                // 9: kestrel.v1.QueryResponse
-	nil,                                  // 10: kestrel.v1.Verdicts.FailuresEntry
-	nil,                                  // 11: kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
-	nil,                                  // 12: kestrel.v1.Verdicts.UnlessFinalEntry
-	nil,                                  // 13: kestrel.v1.Verdicts.OrPostedWithEntry
-	(*GetConfirmedAccountRequest)(nil),   // 14: kestrel.v1.GetConfirmedAccountRequest
-	(*GetConfirmationRequest)(nil),       // 15: kestrel.v1.GetConfirmationRequest
-	(*GetConfirmedBalancesRequest)(nil),  // 16: kestrel.v1.GetConfirmedBalancesRequest
-	(*WatchBillRequest)(nil),             // 17: kestrel.v1.WatchBillRequest
-	(*GetConfirmedAccountResponse)(nil),  // 18: kestrel.v1.GetConfirmedAccountResponse
-	(*GetConfirmationResponse)(nil),      // 19: kestrel.v1.GetConfirmationResponse
-	(*GetConfirmedBalancesResponse)(nil), // 20: kestrel.v1.GetConfirmedBalancesResponse
-	(*WatchBillResponse)(nil),            // 21: kestrel.v1.WatchBillResponse
+	(*Verdicts)(nil),                     // 5: kestrel.v1.Verdicts
+	(*EncryptedAttempts)(nil),            // 6: kestrel.v1.EncryptedAttempts
+	(*QueryRequest)(nil),                 // 7: kestrel.v1.QueryRequest
+	(*QueryResponse)(nil),                // 8: kestrel.v1.QueryResponse
+	nil,                                  // 9: kestrel.v1.Verdicts.FailuresEntry
+	nil,                                  // 10: kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
+	nil,                                  // 11: kestrel.v1.Verdicts.OrPostedWithEntry
+	(*GetConfirmedAccountRequest)(nil),   // 12: kestrel.v1.GetConfirmedAccountRequest
+	(*GetConfirmationRequest)(nil),       // 13: kestrel.v1.GetConfirmationRequest
+	(*GetConfirmedBalancesRequest)(nil),  // 14: kestrel.v1.GetConfirmedBalancesRequest
+	(*WatchBillRequest)(nil),             // 15: kestrel.v1.WatchBillRequest
+	(*GetConfirmedAccountResponse)(nil),  // 16: kestrel.v1.GetConfirmedAccountResponse
+	(*GetConfirmationResponse)(nil),      // 17: kestrel.v1.GetConfirmationResponse
+	(*GetConfirmedBalancesResponse)(nil), // 18: kestrel.v1.GetConfirmedBalancesResponse
+	(*WatchBillResponse)(nil),            // 19: kestrel.v1.WatchBillResponse
 }
 var file_kestrel_v1_sequencer_proto_depIdxs = []int32{
-	6,  // 0: kestrel.v1.OrderResponse.verdicts:type_name -> kestrel.v1.Verdicts
-	5,  // 1: kestrel.v1.OrderResponse.log:type_name -> kestrel.v1.LogPlace
-	10, // 2: kestrel.v1.Verdicts.failures:type_name -> kestrel.v1.Verdicts.FailuresEntry
-	11, // 3: kestrel.v1.Verdicts.confirm_if_posted_with:type_name -> kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
-	12, // 4: kestrel.v1.Verdicts.unless_final:type_name -> kestrel.v1.Verdicts.UnlessFinalEntry
-	13, // 5: kestrel.v1.Verdicts.or_posted_with:type_name -> kestrel.v1.Verdicts.OrPostedWithEntry
-	0,  // 6: kestrel.v1.Verdicts.each:type_name -> kestrel.v1.Verdict
-	14, // 7: kestrel.v1.QueryRequest.account:type_name -> kestrel.v1.GetConfirmedAccountRequest
-	15, // 8: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
-	16, // 9: kestrel.v1.QueryRequest.balances:type_name -> kestrel.v1.GetConfirmedBalancesRequest
-	17, // 10: kestrel.v1.QueryRequest.bill:type_name -> kestrel.v1.WatchBillRequest
-	18, // 11: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
-	19, // 12: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
-	20, // 13: kestrel.v1.QueryResponse.balances:type_name -> kestrel.v1.GetConfirmedBalancesResponse
-	21, // 14: kestrel.v1.QueryResponse.bill:type_name -> kestrel.v1.WatchBillResponse
-	7,  // 15: kestrel.v1.Verdicts.OrPostedWithEntry.value:type_name -> kestrel.v1.EncryptedAttempts
-	8,  // 16: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
-	1,  // 17: kestrel.v1.RestoreService.Restored:input_type -> kestrel.v1.RestoredRequest
-	9,  // 18: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
-	2,  // 19: kestrel.v1.RestoreService.Restored:output_type -> kestrel.v1.RestoredResponse
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 0: kestrel.v1.OrderResponse.verdicts:type_name -> kestrel.v1.Verdicts
+	9,  // 1: kestrel.v1.Verdicts.failures:type_name -> kestrel.v1.Verdicts.FailuresEntry
+	10, // 2: kestrel.v1.Verdicts.confirm_if_posted_with:type_name -> kestrel.v1.Verdicts.ConfirmIfPostedWithEntry
+	11, // 3: kestrel.v1.Verdicts.or_posted_with:type_name -> kestrel.v1.Verdicts.OrPostedWithEntry
+	0,  // 4: kestrel.v1.Verdicts.each:type_name -> kestrel.v1.Verdict
+	12, // 5: kestrel.v1.QueryRequest.account:type_name -> kestrel.v1.GetConfirmedAccountRequest
+	13, // 6: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
+	14, // 7: kestrel.v1.QueryRequest.balances:type_name -> kestrel.v1.GetConfirmedBalancesRequest
+	15, // 8: kestrel.v1.QueryRequest.bill:type_name -> kestrel.v1.WatchBillRequest
+	16, // 9: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
+	17, // 10: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
+	18, // 11: kestrel.v1.QueryResponse.balances:type_name -> kestrel.v1.GetConfirmedBalancesResponse
+	19, // 12: kestrel.v1.QueryResponse.bill:type_name -> kestrel.v1.WatchBillResponse
+	6,  // 13: kestrel.v1.Verdicts.OrPostedWithEntry.value:type_name -> kestrel.v1.EncryptedAttempts
+	7,  // 14: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
+	1,  // 15: kestrel.v1.RestoreService.Restored:input_type -> kestrel.v1.RestoredRequest
+	8,  // 16: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
+	2,  // 17: kestrel.v1.RestoreService.Restored:output_type -> kestrel.v1.RestoredResponse
+	16, // [16:18] is the sub-list for method output_type
+	14, // [14:16] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_sequencer_proto_init() }
@@ -925,7 +809,7 @@ func file_kestrel_v1_sequencer_proto_init() {
 		return
 	}
 	file_kestrel_v1_gateway_proto_init()
-	file_kestrel_v1_sequencer_proto_msgTypes[7].OneofWrappers = []any{
+	file_kestrel_v1_sequencer_proto_msgTypes[6].OneofWrappers = []any{
 		(*QueryRequest_Account)(nil),
 		(*QueryRequest_Confirmation)(nil),
 		(*QueryRequest_Balances)(nil),
@@ -937,7 +821,7 @@ func file_kestrel_v1_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_sequencer_proto_rawDesc), len(file_kestrel_v1_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

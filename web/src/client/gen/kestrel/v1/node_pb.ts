@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/node.proto.
  */
 export const file_kestrel_v1_node: GenFile = /*@__PURE__*/
-  fileDesc("ChVrZXN0cmVsL3YxL25vZGUucHJvdG8SCmtlc3RyZWwudjEiEAoOR2V0Tm9kZVJlcXVlc3QimAIKD0dldE5vZGVSZXNwb25zZRIMCgRyb2xlGAEgASgJEg0KBWNoYWluGAIgASgJEhEKCW5vdF9yZWFkeRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSJAoHcmVwbGljYRgFIAEoCzITLmtlc3RyZWwudjEuUmVwbGljYRIUCgxmaW5hbF9oZWlnaHQYBiABKAQSEgoKc3RhdGVfcm9vdBgHIAEoCRISCgp0aXBfYWdlX21zGAggASgEEhYKDm5vdF9jb25maXJtaW5nGAkgASgJEg8KB3JlbGVhc2UYCiABKAkSEQoJbWF4X2xldmVsGAsgASgNEg0KBWxldmVsGAwgASgNEhYKDnNlcXVlbmNlcl9rZXlzGA0gAygJIrQBCgdSZXBsaWNhEgoKAmlkGAEgASgEEg4KBmxlYWRlchgCIAEoBBIMCgR0ZXJtGAMgASgEEg8KB2xlYWRpbmcYBCABKAgSEQoJY29tbWl0dGVkGAUgASgEEg8KB2FwcGxpZWQYBiABKAQSIwoHbWVtYmVycxgHIAMoCzISLmtlc3RyZWwudjEuTWVtYmVyEg8KB3BvbGxpbmcYCCABKAgSFAoMYm9vdHN0cmFwX2lkGAkgASgEIiUKBk1lbWJlchIKCgJpZBgBIAEoBBIPCgdhZGRyZXNzGAIgASgJIjYKEEFkZE1lbWJlclJlcXVlc3QSIgoGbWVtYmVyGAEgASgLMhIua2VzdHJlbC52MS5NZW1iZXIiEwoRQWRkTWVtYmVyUmVzcG9uc2UiIQoTUmVtb3ZlTWVtYmVyUmVxdWVzdBIKCgJpZBgBIAEoBCIWChRSZW1vdmVNZW1iZXJSZXNwb25zZSInChlUcmFuc2ZlckxlYWRlcnNoaXBSZXF1ZXN0EgoKAmlkGAEgASgEIhwKGlRyYW5zZmVyTGVhZGVyc2hpcFJlc3BvbnNlIhsKDUV4Y3VzZVJlcXVlc3QSCgoCaWQYASABKAQiEAoORXhjdXNlUmVzcG9uc2UiDgoMVm91Y2hSZXF1ZXN0Ig8KDVZvdWNoUmVzcG9uc2UiEwoRUmFpc2VMZXZlbFJlcXVlc3QiFAoSUmFpc2VMZXZlbFJlc3BvbnNlIiwKDUNlbnNvclJlcXVlc3QSDAoEa2V5cxgBIAEoDBINCgVxdWV1ZRgCIAEoCCIQCg5DZW5zb3JSZXNwb25zZTJWCgtOb2RlU2VydmljZRJHCgdHZXROb2RlEhoua2VzdHJlbC52MS5HZXROb2RlUmVxdWVzdBobLmtlc3RyZWwudjEuR2V0Tm9kZVJlc3BvbnNlIgOQAgEylAMKEU1lbWJlcnNoaXBTZXJ2aWNlEkgKCUFkZE1lbWJlchIcLmtlc3RyZWwudjEuQWRkTWVtYmVyUmVxdWVzdBodLmtlc3RyZWwudjEuQWRkTWVtYmVyUmVzcG9uc2USUQoMUmVtb3ZlTWVtYmVyEh8ua2VzdHJlbC52MS5SZW1vdmVNZW1iZXJSZXF1ZXN0GiAua2VzdHJlbC52MS5SZW1vdmVNZW1iZXJSZXNwb25zZRJjChJUcmFuc2ZlckxlYWRlcnNoaXASJS5rZXN0cmVsLnYxLlRyYW5zZmVyTGVhZGVyc2hpcFJlcXVlc3QaJi5rZXN0cmVsLnYxLlRyYW5zZmVyTGVhZGVyc2hpcFJlc3BvbnNlEj8KBkV4Y3VzZRIZLmtlc3RyZWwudjEuRXhjdXNlUmVxdWVzdBoaLmtlc3RyZWwudjEuRXhjdXNlUmVzcG9uc2USPAoFVm91Y2gSGC5rZXN0cmVsLnYxLlZvdWNoUmVxdWVzdBoZLmtlc3RyZWwudjEuVm91Y2hSZXNwb25zZTJgCgxMZXZlbFNlcnZpY2USUAoKUmFpc2VMZXZlbBIdLmtlc3RyZWwudjEuUmFpc2VMZXZlbFJlcXVlc3QaHi5rZXN0cmVsLnYxLlJhaXNlTGV2ZWxSZXNwb25zZSIDkAICMlAKDUNlbnNvclNlcnZpY2USPwoGQ2Vuc29yEhkua2VzdHJlbC52MS5DZW5zb3JSZXF1ZXN0Ghoua2VzdHJlbC52MS5DZW5zb3JSZXNwb25zZUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM");
+  fileDesc("ChVrZXN0cmVsL3YxL25vZGUucHJvdG8SCmtlc3RyZWwudjEiEAoOR2V0Tm9kZVJlcXVlc3QijwIKD0dldE5vZGVSZXNwb25zZRIMCgRyb2xlGAEgASgJEg0KBWNoYWluGAIgASgJEhEKCW5vdF9yZWFkeRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSJAoHcmVwbGljYRgFIAEoCzITLmtlc3RyZWwudjEuUmVwbGljYRIUCgxmaW5hbF9oZWlnaHQYBiABKAQSEgoKc3RhdGVfcm9vdBgHIAEoCRISCgp0aXBfYWdlX21zGAggASgEEhYKDm5vdF9jb25maXJtaW5nGAkgASgJEg8KB3JlbGVhc2UYCiABKAkSEQoJbWF4X2xldmVsGAsgASgNEhYKDnNlcXVlbmNlcl9rZXlzGA0gAygJSgQIDBANIrQBCgdSZXBsaWNhEgoKAmlkGAEgASgEEg4KBmxlYWRlchgCIAEoBBIMCgR0ZXJtGAMgASgEEg8KB2xlYWRpbmcYBCABKAgSEQoJY29tbWl0dGVkGAUgASgEEg8KB2FwcGxpZWQYBiABKAQSIwoHbWVtYmVycxgHIAMoCzISLmtlc3RyZWwudjEuTWVtYmVyEg8KB3BvbGxpbmcYCCABKAgSFAoMYm9vdHN0cmFwX2lkGAkgASgEIiUKBk1lbWJlchIKCgJpZBgBIAEoBBIPCgdhZGRyZXNzGAIgASgJIjYKEEFkZE1lbWJlclJlcXVlc3QSIgoGbWVtYmVyGAEgASgLMhIua2VzdHJlbC52MS5NZW1iZXIiEwoRQWRkTWVtYmVyUmVzcG9uc2UiIQoTUmVtb3ZlTWVtYmVyUmVxdWVzdBIKCgJpZBgBIAEoBCIWChRSZW1vdmVNZW1iZXJSZXNwb25zZSInChlUcmFuc2ZlckxlYWRlcnNoaXBSZXF1ZXN0EgoKAmlkGAEgASgEIhwKGlRyYW5zZmVyTGVhZGVyc2hpcFJlc3BvbnNlIhsKDUV4Y3VzZVJlcXVlc3QSCgoCaWQYASABKAQiEAoORXhjdXNlUmVzcG9uc2UiDgoMVm91Y2hSZXF1ZXN0Ig8KDVZvdWNoUmVzcG9uc2UiLAoNQ2Vuc29yUmVxdWVzdBIMCgRrZXlzGAEgASgMEg0KBXF1ZXVlGAIgASgIIhAKDkNlbnNvclJlc3BvbnNlMlYKC05vZGVTZXJ2aWNlEkcKB0dldE5vZGUSGi5rZXN0cmVsLnYxLkdldE5vZGVSZXF1ZXN0Ghsua2VzdHJlbC52MS5HZXROb2RlUmVzcG9uc2UiA5ACATKUAwoRTWVtYmVyc2hpcFNlcnZpY2USSAoJQWRkTWVtYmVyEhwua2VzdHJlbC52MS5BZGRNZW1iZXJSZXF1ZXN0Gh0ua2VzdHJlbC52MS5BZGRNZW1iZXJSZXNwb25zZRJRCgxSZW1vdmVNZW1iZXISHy5rZXN0cmVsLnYxLlJlbW92ZU1lbWJlclJlcXVlc3QaIC5rZXN0cmVsLnYxLlJlbW92ZU1lbWJlclJlc3BvbnNlEmMKElRyYW5zZmVyTGVhZGVyc2hpcBIlLmtlc3RyZWwudjEuVHJhbnNmZXJMZWFkZXJzaGlwUmVxdWVzdBomLmtlc3RyZWwudjEuVHJhbnNmZXJMZWFkZXJzaGlwUmVzcG9uc2USPwoGRXhjdXNlEhkua2VzdHJlbC52MS5FeGN1c2VSZXF1ZXN0Ghoua2VzdHJlbC52MS5FeGN1c2VSZXNwb25zZRI8CgVWb3VjaBIYLmtlc3RyZWwudjEuVm91Y2hSZXF1ZXN0Ghkua2VzdHJlbC52MS5Wb3VjaFJlc3BvbnNlMlAKDUNlbnNvclNlcnZpY2USPwoGQ2Vuc29yEhkua2VzdHJlbC52MS5DZW5zb3JSZXF1ZXN0Ghoua2VzdHJlbC52MS5DZW5zb3JSZXNwb25zZUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM");
 
 /**
  * @generated from message kestrel.v1.GetNodeRequest
@@ -96,18 +96,11 @@ export type GetNodeResponse = Message<"kestrel.v1.GetNodeResponse"> & {
   release: string;
 
   /**
-   * the highest level that the program supports; 0 stands for 1
+   * counts the releases: 4 is the first that knows protocol 5, and 0 stands for 1
    *
    * @generated from field: uint32 max_level = 11;
    */
   maxLevel: number;
-
-  /**
-   * of a base node's or a replica's group, as far as it has applied the log; 0 stands for 1
-   *
-   * @generated from field: uint32 level = 12;
-   */
-  level: number;
 
   /**
    * a replica's only: the addresses of the keys that it can sign with
@@ -356,32 +349,6 @@ export const VouchResponseSchema: GenMessage<VouchResponse> = /*@__PURE__*/
   messageDesc(file_kestrel_v1_node, 13);
 
 /**
- * @generated from message kestrel.v1.RaiseLevelRequest
- */
-export type RaiseLevelRequest = Message<"kestrel.v1.RaiseLevelRequest"> & {
-};
-
-/**
- * Describes the message kestrel.v1.RaiseLevelRequest.
- * Use `create(RaiseLevelRequestSchema)` to create a new message.
- */
-export const RaiseLevelRequestSchema: GenMessage<RaiseLevelRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_node, 14);
-
-/**
- * @generated from message kestrel.v1.RaiseLevelResponse
- */
-export type RaiseLevelResponse = Message<"kestrel.v1.RaiseLevelResponse"> & {
-};
-
-/**
- * Describes the message kestrel.v1.RaiseLevelResponse.
- * Use `create(RaiseLevelResponseSchema)` to create a new message.
- */
-export const RaiseLevelResponseSchema: GenMessage<RaiseLevelResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_node, 15);
-
-/**
  * @generated from message kestrel.v1.CensorRequest
  */
 export type CensorRequest = Message<"kestrel.v1.CensorRequest"> & {
@@ -405,7 +372,7 @@ export type CensorRequest = Message<"kestrel.v1.CensorRequest"> & {
  * Use `create(CensorRequestSchema)` to create a new message.
  */
 export const CensorRequestSchema: GenMessage<CensorRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_node, 16);
+  messageDesc(file_kestrel_v1_node, 14);
 
 /**
  * @generated from message kestrel.v1.CensorResponse
@@ -418,7 +385,7 @@ export type CensorResponse = Message<"kestrel.v1.CensorResponse"> & {
  * Use `create(CensorResponseSchema)` to create a new message.
  */
 export const CensorResponseSchema: GenMessage<CensorResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_node, 17);
+  messageDesc(file_kestrel_v1_node, 15);
 
 /**
  * NodeService is served by every node.
@@ -494,26 +461,6 @@ export const MembershipService: GenService<{
   serviceDesc(file_kestrel_v1_node, 1);
 
 /**
- * LevelService is served by base nodes and sequencer replicas, and needs the administrator's token.
- *
- * @generated from service kestrel.v1.LevelService
- */
-export const LevelService: GenService<{
-  /**
-   * RaiseLevel takes the node's group to the node's max_level, for good. A member that does not
-   * support that level halts, so ask each first, as `kestrel upgrade finalize` does.
-   *
-   * @generated from rpc kestrel.v1.LevelService.RaiseLevel
-   */
-  raiseLevel: {
-    methodKind: "unary";
-    input: typeof RaiseLevelRequestSchema;
-    output: typeof RaiseLevelResponseSchema;
-  },
-}> = /*@__PURE__*/
-  serviceDesc(file_kestrel_v1_node, 2);
-
-/**
  * CensorService makes a sequencer misbehave, for drills. It is served only on a
  * development chain, and needs the administrator's token.
  *
@@ -531,5 +478,5 @@ export const CensorService: GenService<{
     output: typeof CensorResponseSchema;
   },
 }> = /*@__PURE__*/
-  serviceDesc(file_kestrel_v1_node, 3);
+  serviceDesc(file_kestrel_v1_node, 2);
 
