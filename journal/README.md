@@ -285,6 +285,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [514](decisions/514-which-taps-wait-after-an-outage.md) | Which taps wait after an outage? |
 | [515](decisions/515-when-does-the-new-sequencer-take-over.md) | When does the new sequencer take over? |
 | [600](decisions/600-how-does-the-old-sequencer-go.md) | How does the old sequencer go? |
+| [601](decisions/601-does-a-collect-wait-for-a-gap.md) | Does a collect wait for a gap? |
 
 ## Incidents
 

@@ -323,7 +323,7 @@ func TestARiderWaitsRatherThanForgetATicketAtAGateWithNoSignal(t *testing.T) {
 	w := newRunningWorld(t, worldConfig{riders: 1, balance: 99}) // too little for any gap but the free ones
 	buy := func() protocol.Request { return w.payment(w.riders[0], agency, 1) }
 	var held []protocol.Request
-	for range 9 {
+	for range 8 {
 		held = append(held, buy())
 	}
 	w.run(1)
@@ -334,13 +334,38 @@ func TestARiderWaitsRatherThanForgetATicketAtAGateWithNoSignal(t *testing.T) {
 		w.want(w.admit(buy(), 1), machine.Retry, protocol.Busy)
 		w.run(40)
 	}
-	for _, ticket := range held[:8] {
+	for _, ticket := range held {
 		w.want(w.collect(ticket), machine.Confirmed, "")
 	}
-	w.want(w.collect(held[8]), machine.Retry, protocol.Busy)
-	w.deposit(w.riders[0], 2_00)
+	next := buy()
+	w.want(w.admit(next, 1), machine.Retry, protocol.Busy)
+	w.deposit(w.riders[0], 10_00)
 	w.run(66)
-	w.want(w.collect(held[8]), machine.Confirmed, "")
+	w.want(w.admit(next, 1), machine.Confirmed, "")
+}
+
+// J4's bound: only a collect makes a rider's window forget, and only once it has more gaps than it keeps.
+func TestNoBillOrRefundWaitsForAGapBetweenDraws(t *testing.T) {
+	w := newRunningWorld(t, worldConfig{riders: 1, balance: 99})
+	held := w.payment(w.riders[0], agency, 1)
+	isClosed := func() bool {
+		account, err := w.leader.machine.Account(&held.From)
+		w.must(err)
+		return account.IsClosed(held.Nonce.Order())
+	}
+	w.run(1)
+	for i := range protocol.FreeOrderGaps + 20 {
+		if isClosed() != (i > protocol.FreeOrderGaps) {
+			t.Fatalf("after %d bills, whether an earlier ticket is closed is %v", i, isClosed())
+		}
+		bill := protocol.Request{Kind: protocol.KindPay, To: kiosk.Key(), Amount: 1, Refund: i%2 == 0}
+		if bill.Refund {
+			bill.Sale = w.newOrder()
+		}
+		bill.Nonce = protocol.NewOrder(w.height(), uint32(1+i)<<20).Try(0)
+		w.wantGuaranteed(w.sign(w.riders[0], bill), false)
+	}
+	w.wantGuaranteed(w.burn(w.riders[0], protocol.Everything, protocol.NewOrder(w.height()+1, 0)), false)
 }
 
 // inTurns yields a run of orders as many gates deliver it: in groups, each up to a few dozen places out of turn.

@@ -51,7 +51,7 @@ func TestEveryVerdictIsTrueInRandomHistories(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				m := playHistory(t, seed)
+				m := playHistory(t, seed, false)
 				mu.Lock()
 				defer mu.Unlock()
 				for what, count := range m.seen {
@@ -70,14 +70,27 @@ func TestEveryVerdictIsTrueInRandomHistories(t *testing.T) {
 	}
 }
 
-func playHistory(t *testing.T, seed uint64) *model {
+// They begin with a chain that its administrator is slow to upgrade.
+func TestEveryVerdictIsTrueAcrossAnUpgrade(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			playHistory(t, seed, true)
+		})
+	}
+}
+
+func playHistory(t *testing.T, seed uint64, upgraded bool) *model {
 	float := []protocol.Amount{6 * fare, 4000 * fare}[seed%2]
-	w := newWorld(t, worldConfig{riders: 10, unopened: 2, balance: 12 * fare, float: float, seed: seed})
+	w := newWorld(t, worldConfig{riders: 10, unopened: 2, balance: 12 * fare, float: float, seed: seed, version4: upgraded})
 	w.config.StepEntries = 3
 	w.config.CheckpointAfter = []uint64{0, 5}[seed/2%2]
 	w.restart(nil)
 	m := &model{world: w, outages: map[protocol.Height]bool{}, seen: map[string]int{}}
 	m.live(70)
+	if upgraded {
+		m.upgradeInAnOutage(float)
+	}
 	for range 7 {
 		m.trouble(seed%3 == 0)
 		m.live(m.blocks(1, 60))
@@ -91,7 +104,7 @@ func playHistory(t *testing.T, seed uint64) *model {
 	m.run(m.genesis.Params.Deadline + 130)
 	for range 2 { // every tap gets a verdict in the end, and that is true too
 		for _, p := range m.purchases {
-			if verdict := m.send(p, 0); verdict.Kind == machine.Retry && !m.mayWait(p, verdict) {
+			if verdict := m.send(p, 0); verdict.Kind == machine.Retry {
 				t.Fatalf("%+v still has no verdict: %+v", p.Request, verdict)
 			}
 		}
@@ -101,10 +114,14 @@ func playHistory(t *testing.T, seed uint64) *model {
 	return m
 }
 
-// mayWait is true of a rider whose window is full.
-func (m *model) mayWait(p *purchase, verdict machine.Verdict) bool {
-	account, err := m.leader.machine.Account(&p.From)
-	return verdict.Failure == protocol.Busy && err == nil && len(account.Nonces.Orders().Gaps) >= protocol.FreeOrderGaps
+func (m *model) upgradeInAnOutage(float protocol.Amount) {
+	m.queue(m.sign(m.riders[0], protocol.Request{Kind: protocol.KindDeposit, To: protocol.FloatKey, Amount: float}))
+	m.mute = true
+	m.live(m.blocks(0, 260))
+	m.upgrade()
+	m.live(m.blocks(1, 40))
+	m.mute = false
+	m.live(70)
 }
 
 func (m *model) chance(oneIn int) bool { return m.random.IntN(oneIn) == 0 }
@@ -322,7 +339,7 @@ func (m *model) ridersQueue() {
 		return
 	}
 	p := m.purchases[len(m.purchases)-1-m.random.IntN(min(8, len(m.purchases)))]
-	forced := protocol.Request{Kind: protocol.KindPay, Forced: true, To: m.rider().Key(), Amount: m.amount()}
+	forced := protocol.Request{Kind: protocol.KindPay, To: m.rider().Key(), Amount: m.amount()}
 	switch m.random.IntN(5) {
 	case 0:
 		_ = m.exit(p.payer) // one may be pending
@@ -333,6 +350,7 @@ func (m *model) ridersQueue() {
 		forced.Kind = protocol.KindBurn
 		forced.Amount *= protocol.Amount(m.random.IntN(2))
 	}
+	forced.Forced = m.chain.Rules.Tip().Mandate().TakesForcedKinds()
 	forced = m.sign(p.payer, forced)
 	_ = m.submit(forced.Encode(m.genesis.Chain)) // she may have no account
 }

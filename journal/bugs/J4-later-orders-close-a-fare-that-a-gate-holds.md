@@ -33,6 +33,7 @@ The protocol's vectors had other outcomes from block 67 on, so no chain that exi
 
 ## On version 5
 
-On version 5, the tap that would close the fare waits (`TestARiderWaitsRatherThanForgetATicketAtAGateWithNoSignal`). Decision 513 has the two kinds of sender who are excepted.
+On version 5, the admit that would close the fare waits (`TestARiderWaitsRatherThanForgetATicketAtAGateWithNoSignal`). Decision 513 has the two kinds of sender who are excepted.
 
 Its marked test went with the sequencer of version 4 ([600](../decisions/600-how-does-the-old-sequencer-go.md)).
+The bound that is left is in [601](../decisions/601-does-a-collect-wait-for-a-gap.md).

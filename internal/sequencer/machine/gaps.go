@@ -8,8 +8,9 @@ import (
 )
 
 // A window that is full forgets its lowest gap to make another, and with it any order there that is signed and not yet judged:
-// a ticket at a gate with no signal, or a payment that others have overtaken. So a tap that would do that waits.
-// But a sender who counts through orders by the thousand would then wait for good. Her own window shows who she is (journal/decisions/513).
+// a ticket at a gate with no signal, or a payment that others have overtaken. So an admit that would do that waits. A collect is owed
+// already, or pays a shop's bill or refund, and waits only for orders that it has just overtaken (journal/decisions/601).
+// A sender who counts through orders by the thousand must not wait for good. Her own window shows who she is (journal/decisions/513).
 const (
 	// collectGaps of a rider's window are left to collects, which are fares that she has already ridden for.
 	collectGaps = 8
@@ -51,7 +52,8 @@ func (m *Machine) checkGaps(op *protocol.Op, admit bool) (mustWait bool, begun s
 	case declines >= dryGaps:
 		return false, stall{}
 	case narrow < busyGaps:
-		return count > width || len(window.Gaps) > before, stall{}
+		mayWait := admit || !m.state.OnVersion5() // whose narrow windows last only minutes
+		return mayWait && (count > width || len(window.Gaps) > before), stall{}
 	}
 	forgotten := live[:max(0, len(live)-width)]
 	last := len(forgotten) - 1
