@@ -132,7 +132,7 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 	}
 	good := w.sign(protocol.KindPay, w.alice, w.metro, 2)
 	w.tap(good)
-	w.waitBlocks(3)
+	w.untilTapsExpire(0)
 	forged := pay(func(*protocol.Request) {})
 	forged[len(forged)-10] ^= 1
 	for code, request := range map[protocol.Code][]byte{

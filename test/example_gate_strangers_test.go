@@ -22,7 +22,7 @@ func TestAPaymentCopiedFromTheQueueOpensNoGate(t *testing.T) {
 	}
 	wantShut := func(what string, copied []byte) {
 		gate.wantVerdict("a stranger with "+what, copied, gateNoProof)
-		gate.wantVerdict("a stranger with a proof made up for "+what, withFalseProof(copied), gateBadProof)
+		gate.wantVerdict("a stranger with a proof made up for "+what, withFalseProof(copied), "shut: wrong_kind")
 	}
 
 	failed := force(s.force(protocol.KindPay, s.bob, s.metro, startRollup+1))

@@ -150,6 +150,7 @@ func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 	gate.wantVerdict("a fare that was paid elsewhere", paid.ticket(), gateUsed)
 	copied := w.copyFromBlock(protocol.Height(w.final(paid)[0].GetBatchHeight()))
 
+	w.untilTapsExpire(1)
 	forged := w.sign(protocol.KindPay, w.bob, w.metro, gateFare)
 	forged.Amount++
 	invalidFares := []struct {

@@ -54,7 +54,7 @@ func TestWithNoOperatorABillIsForcedAndItsLostTapIsNeverCharged(t *testing.T) {
 	s.check(paid.ID == forced.ID && paid.State == "final", paid)
 	s.wantDetail(s.world.shell().fails(1, wallet.AlreadyPaid, "force pay alice metro 2 --order %s", bill), forced.ID)
 	status, _ := s.try("send %s --force %s", base64.StdEncoding.EncodeToString(ticket.Request), base)
-	s.check(status == 1, status)
+	s.check(status == 2, status)
 	s.wantFinal(s.alice, startRollup-2_00)
 }
 

@@ -48,6 +48,7 @@ func TestGateRefusesBadInputAndNoMoneyMoves(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	used := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 1))
 	w.final(used)
+	w.untilTapsExpire(1)
 	before := w.tip().Settled
 	exit := protocol.NewExit(w.chain, w.alice.Signer, w.tip().Height)
 

@@ -11,9 +11,9 @@ import (
 func TestAWalletDoesNotCountOnToANonceThatAnOlderOneHasTaken(t *testing.T) {
 	s := newWorld(t, oneNodeOfEach()).shell()
 	for _, kind := range []string{"pay", "transfer"} {
-		last, err := protocol.ParseOrder(s.run("%s alice metro 1", kind).Order)
+		last, err := protocol.ParseOrderName(s.run("%s alice metro 1", kind).Order)
 		s.must(err)
-		s.world.shell().run("%s alice metro 2 --nonce %d", kind, last.Next().Try(0))
+		s.world.shell().run("%s alice metro 2 --nonce %d", kind, last.Order.Next().Try(0))
 		s.run("%s alice metro 3", kind)
 	}
 	s.wantConfirmed(s.alice, startRollup-6_00)

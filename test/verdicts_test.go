@@ -24,14 +24,14 @@ func TestACommandDoesNotEndAsRefusedForWhatItCannotKnow(t *testing.T) {
 			_, err := s.gate.Tap(s.ctx, fare.bytes)
 			return err == nil
 		})
-		s.until("its expiry", func() bool { return s.tip().Height > fare.Expiry })
+		s.untilTapsExpire(fare.Expiry)
 		for _, way := range []string{"--force", "--gateway " + s.net.File().Gateways[0]} {
 			status, got := s.try("send %s %s %s", base64.StdEncoding.EncodeToString(fare.bytes), base, way)
 			s.check(status != 1, got)
 		}
 		unpaid := s.sign(protocol.KindPay, s.alice, s.metro, 1, func(r *protocol.Request) { r.Expiry = 1 })
 		s.until("bytes that never ran to be refused", func() bool {
-			_, got := s.try("send %s --force %s --gateway %s", base64.StdEncoding.EncodeToString(unpaid.bytes), base, s.net.File().Gateways[0])
+			_, got := s.try("send %s %s --gateway %s", base64.StdEncoding.EncodeToString(unpaid.bytes), base, s.net.File().Gateways[0])
 			return got.Error.Code == protocol.Expired
 		})
 	})

@@ -192,6 +192,12 @@ func (w *world) waitBlocks(blocks protocol.Height) {
 	w.until("more blocks", func() bool { return w.tip().Height >= goal })
 }
 
+// untilTapsExpire waits for the batch clock, which is what a tap expires by, to pass a height.
+func (w *world) untilTapsExpire(expiry protocol.Height) {
+	w.Helper()
+	w.until("the batch clock to pass an expiry", func() bool { return w.tip().Inbox.BatchClock > expiry })
+}
+
 // sign makes a request that is valid, unless a tweak spoils it first.
 func (w *world) sign(kind protocol.Kind, from, to *rider, amount protocol.Amount, tweaks ...func(*protocol.Request)) signed {
 	request := protocol.Request{Kind: kind, To: to.Key(), Amount: amount, Nonce: from.nextOrder().Try(0), Expiry: protocol.DefaultLifetime}

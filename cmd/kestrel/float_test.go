@@ -2,8 +2,11 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,4 +74,35 @@ func TestATopologyFundsTheFloatOnce(t *testing.T) {
 		t.Errorf("an update with another float gives %v", err)
 	}
 	expectFloat(t, a.dir, 5_00)
+}
+
+func TestByDefaultAChainHasAFloatThatGuaranteesTheOfficesPayee(t *testing.T) {
+	t.Chdir(t.TempDir())
+	rider := protocol.NewSigner([32]byte{1}).Key()
+	payee := protocol.NewSigner([32]byte{2}).Key()
+	topology := "[chain]\naccounts = 'accounts.csv'\n"
+	for _, role := range deploy.Roles {
+		for number := range 3 {
+			topology += fmt.Sprintf("[[%s]]\nhost = '%[1]s-%d.example.org'\n", role, number)
+		}
+	}
+	topology += fmt.Sprintf("[[office]]\nhost = 'office.example.org'\nsettings = { name = 'Metro', fare = '2.75', payee = '%v' }\n", payee)
+	accounts := fmt.Sprintf("account,rollup,base\n%v,300.00,100.00\n", rider)
+	if err := errors.Join(os.WriteFile("topology.toml", []byte(topology), 0o644), os.WriteFile("accounts.csv", []byte(accounts), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	a := &app{dir: "chain", Output: cli.Output{Stderr: io.Discard}}
+	for _, update := range []bool{false, true} {
+		if _, err := a.deploy("topology.toml", update); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectFloat(t, a.dir, 4_00)
+	file, err := deploy.Load(filepath.Join(a.dir, "machines", "sequencer-0.example.org"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if payees := newGuarantees().terms(file, &protocol.Params{}).Payees; !slices.Equal(payees, []protocol.Key{file.Agency, payee}) {
+		t.Errorf("the sequencer guarantees %v", payees)
+	}
 }

@@ -61,8 +61,10 @@ func (g *guarantees) terms(file *deploy.File, params *protocol.Params) machine.T
 	if g.payees.text != "" {
 		return terms
 	}
-	if file.Agency != (protocol.Key{}) {
-		terms.Payees = append(terms.Payees, file.Agency)
+	for _, payee := range []protocol.Key{file.Agency, file.Payee} {
+		if payee != (protocol.Key{}) {
+			terms.Payees = append(terms.Payees, payee)
+		}
 	}
 	if params.Development {
 		metro, _ := devkeys.Named("metro")

@@ -286,7 +286,9 @@ func (a *app) sendCommand() *cobra.Command {
 		promptly, cancel := r.promptly(ctx)
 		defer cancel()
 		signed, err := r.Decode(promptly, protocol.WithoutPayerProof(encoded), *force)
-		if err != nil {
+		if *force && errors.Is(err, protocol.WrongKind) { // no refusal: the bytes may have been paid at a gate
+			return cli.Usagef("--force cannot send these bytes: %v", err)
+		} else if err != nil {
 			return fmt.Errorf("reading the signed request: %w", err)
 		}
 		status, err := r.Send(promptly, signed)

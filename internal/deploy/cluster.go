@@ -68,6 +68,8 @@ type Layout struct {
 
 	Sites       map[string]string `json:"sites,omitempty"`         // by node, such as gateway:1
 	RoundTripMs uint16            `json:"round_trip_ms,omitempty"` // the longest between two sites
+	// Payee is where the office has fares paid, unless that is the agency's key. The float guarantees them by default.
+	Payee protocol.Key `json:"payee,omitzero"`
 }
 
 // Paths says where the other files are, relative to the cluster file.

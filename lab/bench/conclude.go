@@ -214,7 +214,7 @@ func (r *run) inquire(ctx context.Context, rows []int, c *audit.Circumstances) b
 			defer cancel()
 			request := signedRequest(r.History, row)
 			status, err := gate.Confirmation(ctx, request.ID(r.History.Genesis.Chain))
-			unknown := errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost)
+			unknown := errors.Is(err, protocol.NotFound)
 			if err != nil && !unknown {
 				return fmt.Errorf("asking about the confirmation of row %d: %w", row, err)
 			}

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -211,6 +212,9 @@ func (t *Topology) layout() (layout deploy.Layout) {
 			layout.Followers = append(layout.Followers, replica.API)
 		case deploy.Office:
 			layout.Offices = append(layout.Offices, replica.API)
+			if payee, named := node.Settings["payee"].(string); named && !node.Retired {
+				layout.Payee, _ = protocol.ParseKey(strings.TrimSpace(payee)) // Read has checked the settings
+			}
 		}
 	}
 	return layout

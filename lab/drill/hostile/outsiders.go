@@ -37,6 +37,7 @@ func (h *attackRun) falseRequests() {
 		h.outsider("opening an account that anyone can sign for", protocol.BadKey).with(h.encode(h.signAs(thief, anyones))),
 		h.outsider("a forced request without an account", protocol.UnknownAccount).with(h.encode(h.force(burn, nobody, thief, 1, 0))),
 		h.outsider("forcing an expired payment", protocol.Expired).with(h.encode(h.signAs(rider, stale))),
+		h.outsider("forcing a tap", protocol.WrongKind).with(h.encode(h.sign(pay, rider, thief, 1, 0))),
 		h.outsider("a last call out of turn", protocol.WrongKind).with(protocol.NewLastCall(chain, 1).Encoded),
 		h.outsider("a claim before any burn is final", protocol.UnknownBurnRoot).with(unfinal.Encode(chain)),
 	)
@@ -110,6 +111,6 @@ func (h *attackRun) falseClaims() {
 	h.books.claimForNewcomer(newcomersBurnAmount)
 	h.try(forBlock,
 		h.outsider("opening an account by a claim, which must pay the fee", "").with(opening.Encode(chain)),
-		h.operator("forcing a payment that is long settled", protocol.WrongKind).with(h.encode(h.oldFare)),
+		h.operator("forcing a payment that is long settled", protocol.NonceUsed).with(h.encode(h.oldFare)),
 	)
 }
