@@ -166,6 +166,13 @@ func TestTablesThatPackAndFollowAgreeWithPlainMaps(t *testing.T) {
 			var unfinal []uint64
 			var readers sync.WaitGroup
 			defer readers.Wait()
+			read := func(snapshot *mapped, packed bool) {
+				readers.Go(func() {
+					snapshot.check(t, "cloned")
+					snapshot.restart(t, packed)
+					snapshot.check(t, "restored")
+				})
+			}
 			for step := 0; step < 60 && !t.Failed(); step++ {
 				unfinal = append(unfinal, random.Uint64())
 				due := unfinal[:random.IntN(len(unfinal)+1)/2]
@@ -176,22 +183,21 @@ func TestTablesThatPackAndFollowAgreeWithPlainMaps(t *testing.T) {
 				both.Go(func() {
 					for _, block := range due {
 						final.block(t, block)
+						if block%8 == 0 {
+							read(final.fork(), step%2 == 0)
+						}
 						final.table.Pack(parallel.Workers(2))
 					}
 					final.check(t, "final")
 				})
 				newest.block(t, next)
+				if next%8 == 0 {
+					read(newest.fork(), step%2 == 0)
+				}
 				newest.table.Follow(most, parallel.Workers(2))
 				newest.check(t, "newest")
 				both.Wait()
 				switch random.IntN(14) {
-				case 0, 1:
-					snapshot := []*mapped{final, newest}[random.IntN(2)].fork()
-					readers.Go(func() {
-						snapshot.check(t, "cloned")
-						snapshot.restart(t, step%2 == 0)
-						snapshot.check(t, "restored")
-					})
 				case 2:
 					stranger := newest.fork()
 					stranger.block(t, random.Uint64())
