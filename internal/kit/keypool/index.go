@@ -4,9 +4,11 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/offheap"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -29,11 +31,15 @@ const (
 type index struct {
 	parts   offheap.Array[part]
 	current atomic.Uint32 // a shape
+
+	// spilled has the numbers of the keys whose part was full. That takes many forks which each have the same key in a page of their own.
+	spilled  atomic.Pointer[[]uint32]
+	spilling sync.Mutex
 }
 
 type part [partSize]uint32
 
-// shape is the number of parts, above a bit that says whether the next is being split off.
+// shape is the number of parts, above a bit that says whether more are being split off.
 type shape uint32
 
 func (x *index) shape() shape { return shape(x.current.Load()) }
@@ -87,29 +93,57 @@ func (p *probe) next() (n uint32, found bool) {
 	return 0, false
 }
 
-// free returns the slot in which the key is to be put.
+// free returns the next slot that is free, or nil.
 func (p *probe) free() *uint32 {
 	for ; p.at < 2*partSize; p.at++ {
-		if slot := &p.part[p.at%partSize]; *slot == 0 {
+		if slot := &p.part[p.at%partSize]; atomic.LoadUint32(slot) == 0 {
 			return slot
 		}
 	}
-	panic("keypool: a part of the index is full") // it would be 17 standard deviations fuller than the others
+	return nil
+}
+
+// put may be called from many goroutines.
+func (x *index) put(p *probe, n uint32) {
+	for slot := p.free(); slot != nil; slot = p.free() {
+		if atomic.CompareAndSwapUint32(slot, 0, p.tag|(n+1)) {
+			return
+		}
+	}
+	x.spilling.Lock()
+	defer x.spilling.Unlock()
+	x.spilled.Store(new(append(x.spills(), n)))
+}
+
+func (x *index) spills() []uint32 {
+	if spilled := x.spilled.Load(); spilled != nil {
+		return *spilled
+	}
+	return nil
 }
 
 // search returns the first place of a key that is wanted.
-func (p *Pool) search(s shape, hash uint64, key *protocol.Key, wanted func(Place) bool) Place {
+func (p *Pool) search(s shape, hash uint64, key *protocol.Key, wanted func(Place) bool) (place Place) {
 	if s.parts() == 0 {
 		return Place{}
 	}
 	numbers := p.pageNumbers()
+	matches := func(n uint32) bool {
+		id := n / PageSize
+		if int(id) >= len(numbers) || *p.key(n) != *key {
+			return false
+		}
+		place = Place{Position: numbers[id]*PageSize + n%PageSize + 1, Page: PageID(id)}
+		return wanted(place)
+	}
 	probe := p.index.probe(s, hash)
 	for n, found := probe.next(); found; n, found = probe.next() {
-		if id := n / PageSize; int(id) < len(numbers) && *p.key(n) == *key {
-			if place := (Place{Position: numbers[id]*PageSize + n%PageSize + 1, Page: PageID(id)}); wanted(place) {
-				return place
-			}
+		if matches(n) {
+			return place
 		}
+	}
+	if slices.ContainsFunc(p.index.spills(), matches) {
+		return place
 	}
 	return Place{}
 }
@@ -142,34 +176,40 @@ func (p *Pool) insert(id PageID) {
 			warm.Value(&probes[i].part[probes[i].at])
 		}
 		for i := range probes {
-			atomic.StoreUint32(probes[i].free(), probes[i].tag|(uint32(id)*PageSize+uint32(first+i)+1))
+			p.index.put(&probes[i], uint32(id)*PageSize+uint32(first+i))
 		}
 	}
 }
 
 // makeRoom splits parts until so many keys fit. A round begins when they are 3/4 full, and has ended before any is 7/8 full.
-func (p *Pool) makeRoom(keys uint64) {
+func (p *Pool) makeRoom(keys uint64, run parallel.Runner) {
 	if p.index.shape().parts() == 0 {
 		p.index.parts.Grow(1)
 		p.index.current.Store(1 << 1)
 	}
+	const perSplit = partSize / 8
 	for {
 		s := p.index.shape()
-		unsplit := uint64(1) << s.level()
-		if keys <= unsplit*(partSize/4*3)+(uint64(s.parts())-unsplit)*(partSize/8) {
+		level := s.level()
+		done := s.parts() - 1<<level
+		room := uint64(1)<<level*(partSize/4*3) + uint64(done)*perSplit
+		if keys <= room {
 			return
 		}
-		if s.level() == maxLevel {
+		if level == maxLevel {
 			panic("keypool: out of room for keys")
 		}
-		p.split(s)
+		count := min(int((keys-room+perSplit-1)/perSplit), 1<<level-done)
+		p.index.parts.Grow(s.parts() + count)
+		p.index.current.Store(uint32(s) + 1)
+		run(count, func(i int) { p.split(done+i, level) })
+		p.index.current.Store(uint32(s) + 2*uint32(count))
 	}
 }
 
-// split shares the keys of the next part between it and a new one.
-func (p *Pool) split(s shape) {
-	level := s.level()
-	old := p.index.parts.At(s.parts() - 1<<level)
+// split shares the keys of the nth part between it and a new one.
+func (p *Pool) split(n, level int) {
+	old := p.index.parts.At(n)
 	mask := probeIn(old, level, 0).mask
 	var halves [2]part
 	var taken [AtOnce]uint32
@@ -187,11 +227,8 @@ func (p *Pool) split(s shape) {
 			*probe.free() = probe.tag | slot
 		}
 	}
-	p.index.parts.Grow(s.parts() + 1)
-	*p.index.parts.At(s.parts()) = halves[1]
-	p.index.current.Store(uint32(s) + 1)
+	*p.index.parts.At(n + 1<<level) = halves[1]
 	for at, slot := range &halves[0] {
 		atomic.StoreUint32(&old[at], slot)
 	}
-	p.index.current.Store(uint32(s) + 2)
 }

@@ -9,13 +9,14 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/offheap"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // PageSize is the number of keys in a page.
 const PageSize = 1 << 12
 
-// Page is a run of keys, no two of which are equal.
+// Page is a run of keys. Many copies of one key make a pool slow, but never wrong.
 type Page = [PageSize]protocol.Key
 
 // PageID names a page of a pool.
@@ -56,25 +57,59 @@ func (p *Pool) Page(id PageID) *Page { return p.pages.At(int(id)) }
 // key returns the nth key that was added.
 func (p *Pool) key(n uint32) *protocol.Key { return &p.pages.At(int(n / PageSize))[n%PageSize] }
 
-// Add returns the page that has these keys and is preceded by so many others, and copies them only if there is none yet.
-func (p *Pool) Add(keys *Page, number int) PageID {
+// Add appends to a list the pages that have some keys, and copies only those that the pool lacks at that place in a list.
+func (p *Pool) Add(list []PageID, pages []Page, run parallel.Runner) []PageID {
 	p.adding.Lock()
 	defer p.adding.Unlock()
-	same := func(place Place) bool {
-		return int(place.Position-1) == number*PageSize && *p.Page(place.Page) == *keys
-	}
-	if place := p.search(p.index.shape(), hashOf(&keys[0]), &keys[0], same); place.Position != 0 {
-		return place.Page
-	}
 	numbers := p.pageNumbers()
-	id := len(numbers)
-	p.pages.Grow(id + 1)
-	*p.pages.At(id) = *keys
-	numbers = append(numbers, uint32(number))
+	had := len(numbers)
+	var fresh []*Page
+	for i := range pages {
+		keys := &pages[i]
+		same := func(place Place) bool {
+			return int(place.Position-1) == len(list)*PageSize && *p.Page(place.Page) == *keys
+		}
+		place := p.search(p.index.shape(), hashOf(&keys[0]), &keys[0], same)
+		if place.Position == 0 {
+			place.Page = PageID(len(numbers))
+			numbers = append(numbers, uint32(len(list)))
+			fresh = append(fresh, keys)
+		}
+		list = append(list, place.Page)
+	}
+	p.pages.Grow(len(numbers))
+	run(len(fresh), func(i int) { *p.pages.At(had + i) = *fresh[i] })
 	p.numbers.Store(&numbers)
-	p.makeRoom(uint64(len(numbers)) * PageSize)
-	p.insert(PageID(id))
-	return PageID(id)
+	p.makeRoom(uint64(len(numbers))*PageSize, run)
+	run(len(fresh), func(i int) { p.insert(PageID(had + i)) })
+	return list
+}
+
+// Repeated returns a key that a list has twice, and at least once in its last so many pages, or else nil.
+func (p *Pool) Repeated(list []PageID, last int, run parallel.Runner) *protocol.Key {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	shape := p.index.shape()
+	var repeated atomic.Pointer[protocol.Key]
+	run(last, func(n int) {
+		number := len(list) - last + n
+		page := p.Page(list[number])
+		var keys [AtOnce]*protocol.Key
+		var hashes [AtOnce]uint64
+		for first := 0; first < PageSize && repeated.Load() == nil; first += AtOnce {
+			for i := range keys {
+				keys[i] = &page[first+i]
+			}
+			p.warm(shape, hashes[:], keys[:])
+			for i, key := range keys {
+				other := func(place Place) bool { return place.In(list) && int(place.Position-1) != number*PageSize+first+i }
+				if p.search(shape, hashes[i], key, other).Position != 0 {
+					repeated.Store(key)
+				}
+			}
+		}
+	})
+	return repeated.Load()
 }
 
 // Find returns the place of a key in a list of pages.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/keypool"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -24,11 +25,15 @@ func pageAt(number int) *keypool.Page {
 	return &page
 }
 
+func add(pool *keypool.Pool, page *keypool.Page, number int) keypool.PageID {
+	return pool.Add(make([]keypool.PageID, number), []keypool.Page{*page}, parallel.Serial)[number]
+}
+
 func TestNoSplitHidesAKeyFromAReader(t *testing.T) {
 	const pages = 110 // the last round of splits is under way
 	var pool keypool.Pool
 	var published atomic.Pointer[[]keypool.PageID]
-	list := []keypool.PageID{pool.Add(pageAt(0), 0)}
+	list := []keypool.PageID{add(&pool, pageAt(0), 0)}
 	published.Store(new(list))
 	check := func(n int, list []keypool.PageID) {
 		want := n + 1
@@ -49,7 +54,11 @@ func TestNoSplitHidesAKeyFromAReader(t *testing.T) {
 		})
 	}
 	for len(list) < pages {
-		list = append(list, pool.Add(pageAt(len(list)), len(list)))
+		some := make([]keypool.Page, min(1+len(list)%7, pages-len(list)))
+		for i := range some {
+			some[i] = *pageAt(len(list) + i)
+		}
+		list = pool.Add(list, some, parallel.Workers(3))
 		published.Store(new(list))
 	}
 	readers.Wait()
@@ -62,10 +71,10 @@ func TestAPageIsSharedOnlyIfItsKeysAndItsNumberAreTheSame(t *testing.T) {
 	var pool keypool.Pool
 	other := pageAt(0)
 	other[keypool.PageSize-1] = keyAt(-1)
-	first := pool.Add(pageAt(0), 0)
-	differs := pool.Add(other, 0)
-	moved := pool.Add(pageAt(0), 1)
-	if first == differs || first == moved || pool.Add(pageAt(0), 0) != first || pool.Add(other, 0) != differs || pool.Add(pageAt(0), 1) != moved {
+	first := add(&pool, pageAt(0), 0)
+	differs := add(&pool, other, 0)
+	moved := add(&pool, pageAt(0), 1)
+	if first == differs || first == moved || add(&pool, pageAt(0), 0) != first || add(&pool, other, 0) != differs || add(&pool, pageAt(0), 1) != moved {
 		t.Errorf("the pages are %d, %d and %d, or have changed", first, differs, moved)
 	}
 	if place := pool.Find(new(keyAt(-1)), []keypool.PageID{first}); place.Position != 0 {

@@ -8,6 +8,27 @@ type Box[T any] struct {
 	mu      sync.Mutex
 	items   []*T  // by number
 	waiting []int // the numbers that have one, oldest first
+	taken   bool  // whether anyone has ever called Take
+	pauses  int
+}
+
+// Pause asks senders to hold back what can wait, until resume is called.
+func (b *Box[T]) Pause() (resume func()) {
+	b.addPauses(1)
+	return func() { b.addPauses(-1) }
+}
+
+func (b *Box[T]) addPauses(count int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.pauses += count
+}
+
+// IsBusy reports whether there is a pause, or a taker who is behind by more than so many items.
+func (b *Box[T]) IsBusy(most int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.pauses > 0 || b.taken && len(b.waiting) > most
 }
 
 // Put replaces any item that has the same number.
@@ -25,6 +46,7 @@ func (b *Box[T]) Put(number int, item *T) {
 func (b *Box[T]) Take(most int) (items []*T) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.taken = true
 	for _, number := range b.waiting[:min(most, len(b.waiting))] {
 		items = append(items, b.items[number])
 		b.items[number] = nil

@@ -5,6 +5,7 @@
 package account
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -141,7 +142,7 @@ func (d *Directory) Add(key *protocol.Key) protocol.AccountIndex {
 	}
 	d.tail.add(key)
 	if len(d.tail.keys) == keypool.PageSize {
-		d.pages = append(d.pages, d.pool.Add((*keypool.Page)(d.tail.keys), len(d.pages)))
+		d.pages = d.pool.Add(d.pages, []keypool.Page{keypool.Page(d.tail.keys)}, inTurn)
 		clear(d.tail.slots)
 		d.tail.keys = make([]protocol.Key, 0, keypool.PageSize)
 	}
@@ -165,10 +166,47 @@ func (d *Directory) Write(w *codec.Writer) {
 }
 
 // Read adds to a new directory the keys that Write wrote.
-func (d *Directory) Read(r *codec.Reader) {
+func (d *Directory) Read(r *codec.Reader) { d.readEach(r, r.Uint()) }
+
+// pagesAtOnce keep many cores busy, and another directory waiting for no more than some milliseconds.
+const pagesAtOnce = 128
+
+// ReadOn is Read on many cores, for a node's own files and its Raft group only: the pool keeps even what it refuses.
+func (d *Directory) ReadOn(r *codec.Reader, run parallel.Runner) {
+	const pageBytes = keypool.PageSize * protocol.KeySize
+	left := r.Uint()
+	pages := make([]keypool.Page, min(left/keypool.PageSize, pagesAtOnce))
+	encoded := make([]byte, len(pages)*pageBytes)
+	for ; left >= keypool.PageSize; left -= uint64(len(pages)) * keypool.PageSize {
+		pages = pages[:min(left/keypool.PageSize, pagesAtOnce)]
+		r.Fixed(encoded[:len(pages)*pageBytes])
+		if !r.OK() {
+			return
+		}
+		twice := make([]*protocol.Key, len(pages))
+		run(len(pages), func(n int) {
+			for i := range &pages[n] {
+				key := &pages[n][i]
+				*key = protocol.Key(encoded[n*pageBytes+i*protocol.KeySize:])
+				if at, found := d.genesis.find(key); found && at < d.fromGenesis {
+					twice[n] = key
+				}
+			}
+		})
+		d.pages = d.pool.Add(d.pages, pages, run)
+		if key := cmp.Or(cmp.Or(twice...), d.pool.Repeated(d.pages, len(pages), run)); key != nil {
+			r.Fail(listedTwice(key))
+		}
+	}
+	d.readEach(r, left)
+}
+
+func listedTwice(key *protocol.Key) error { return fmt.Errorf("key %v is listed twice", *key) }
+
+func (d *Directory) readEach(r *codec.Reader, left uint64) {
 	var keys [WarmAtOnce]protocol.Key
 	var some []*protocol.Key
-	for left := r.Uint(); left > 0 && r.OK(); left -= uint64(len(some)) {
+	for ; left > 0 && r.OK(); left -= uint64(len(some)) {
 		some = some[:0]
 		for i := range min(left, WarmAtOnce) {
 			r.Fixed(keys[i][:])
@@ -177,7 +215,7 @@ func (d *Directory) Read(r *codec.Reader) {
 		Warm(d, nil, some)
 		for _, key := range some {
 			if next := d.Len(); r.OK() && int(d.Add(key)) != next {
-				r.Fail(fmt.Errorf("key %v is listed twice", *key))
+				r.Fail(listedTwice(key))
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/keypool"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -20,6 +21,10 @@ func numberedKey(n int) (key protocol.Key) {
 	key[0] = 1
 	binary.BigEndian.PutUint64(key[1:], uint64(n))
 	return key
+}
+
+func readers(d *account.Directory) [2]func(*codec.Reader) {
+	return [2]func(*codec.Reader){d.Read, func(r *codec.Reader) { d.ReadOn(r, parallel.Workers(3)) }}
 }
 
 // listed is a directory beside a plain record of what it should hold.
@@ -88,10 +93,10 @@ func TestForksShareAPoolAndSeeOnlyTheirOwnKeys(t *testing.T) {
 					final.add(t, numberedKey(next))
 					next++
 				}
-				if random.IntN(4) == 0 {
+				if random.IntN(3) == 0 {
 					encoded := codec.Encode(final.Write)
 					final.Directory = genesis.RollupDirectory()
-					if err := codec.Decode(encoded, final.Read); err != nil {
+					if err := codec.Decode(encoded, readers(&final.Directory)[random.IntN(2)]); err != nil {
 						t.Error(err)
 					}
 				}
@@ -149,9 +154,9 @@ func TestAKeyThatIsListedTwiceIsRefusedWhereverItIs(t *testing.T) {
 				w.Fixed(key[:])
 			}
 		})
-		for range 2 { // the second time, the pool has some of the pages
+		for round := range 4 { // after the first, the pool has some of the pages
 			directory := genesis.RollupDirectory()
-			if err := codec.Decode(encoded, directory.Read); !errors.Is(err, protocol.Malformed) {
+			if err := codec.Decode(encoded, readers(&directory)[round%2]); !errors.Is(err, protocol.Malformed) {
 				t.Errorf("a copy at %d gives %v", twice.at, err)
 			}
 		}

@@ -6,8 +6,12 @@ import "github.com/kestrel-transit/kestrel/internal/kit/parallel"
 var flatPages = 5 << 10
 
 const (
-	// A page is packed again once it has packAfter rows unpacked. Fewer would cost each fare more, and more would cost memory.
-	packAfter = 64
+	// A page may be packed again once it has packAfter rows unpacked. Fewer would cost each fare more, and more would cost memory.
+	packAfter = 48
+	// It then waits for its turn, which comes once in so many calls. So no call copies much, whatever the load has been.
+	packTurns = 32
+	// It waits for nothing once it has packAtOnce, for two tables' unpacked rows then take as much room as another copy would.
+	packAtOnce = 256
 	// pagesPerJob makes a job long enough to be worth handing to another core.
 	pagesPerJob = 32
 )
@@ -22,10 +26,19 @@ type repacking struct {
 
 // Pack changes no account. It packs the pages that have filled, or have many rows unpacked, and offers them to clones that Follow.
 // A table on which neither is ever called is only larger.
+//
+// The old rows stay in memory while a clone has them. So it holds back while one is being written, or is slow to follow.
 func (t *Table) Pack(run parallel.Runner) {
+	if len(t.pages) <= flatPages {
+		return
+	}
+	holdBack := t.repacked != nil && t.repacked.IsBusy(len(t.pages)/packTurns)
+	if !holdBack {
+		t.turn = (t.turn + 1) % packTurns
+	}
 	var due []int
 	for n, flags := range t.flags {
-		if flags&packDue != 0 {
+		if flags&packNow != 0 || flags&packDue != 0 && n%packTurns == t.turn && !holdBack {
 			due = append(due, n)
 		}
 	}
@@ -35,12 +48,20 @@ func (t *Table) Pack(run parallel.Runner) {
 			p := t.own(n)
 			news := &repacking{page: n, parent: p.packed.id, differs: p.unpacked}
 			news.rows = p.pack(&room)
-			t.flags[n] &^= packDue
+			t.flags[n] &^= packDue | packNow
 			if t.repacked != nil {
 				t.repacked.Put(n, news)
 			}
 		}
 	})
+}
+
+// Writing is called before a table is written out, and done afterwards. Like those, it only reads.
+func (t *Table) Writing() (done func()) {
+	if t.repacked == nil {
+		return func() {}
+	}
+	return t.repacked.Pause()
 }
 
 // Follow changes no account. It takes over at most so many pages that a clone has packed, and keeps unpacked only the rows

@@ -140,6 +140,13 @@ func (m *mapped) checkChanged(t *testing.T) {
 	clear(m.changed)
 }
 
+// pack gives so many pages their turn.
+func (m *mapped) pack(turns int) {
+	for range turns {
+		m.table.Pack(parallel.Workers(2))
+	}
+}
+
 // restart goes through one of the two encodings.
 func (m *mapped) restart(t *testing.T, packed bool) {
 	var err error
@@ -186,7 +193,7 @@ func TestTablesThatPackAndFollowAgreeWithPlainMaps(t *testing.T) {
 						if block%8 == 0 {
 							read(final.fork(), step%2 == 0)
 						}
-						final.table.Pack(parallel.Workers(2))
+						final.pack(int(block % 40))
 					}
 					final.check(t, "final")
 				})
@@ -201,7 +208,7 @@ func TestTablesThatPackAndFollowAgreeWithPlainMaps(t *testing.T) {
 				case 2:
 					stranger := newest.fork()
 					stranger.block(t, random.Uint64())
-					stranger.table.Pack(parallel.Serial)
+					stranger.pack(40)
 					stranger.check(t, "stranger's")
 				case 3:
 					newest.block(t, random.Uint64())
@@ -232,17 +239,37 @@ func TestAFollowerKeepsOnlyTheRowsInWhichItIsAhead(t *testing.T) {
 		newest.block(t, block)
 		if block >= lag {
 			final.block(t, block-lag)
-			final.table.Pack(parallel.Serial)
+			final.pack(8)
 		}
 		newest.table.Follow(math.MaxInt, parallel.Serial)
 	}
 	for block := uint64(100 - lag); block < 100; block++ {
 		final.block(t, block)
 	}
-	final.table.Pack(parallel.Serial)
-	newest.table.Follow(math.MaxInt, parallel.Serial)
+	for range 40 {
+		final.pack(1)
+		newest.table.Follow(math.MaxInt, parallel.Serial)
+	}
 	newest.check(t, "newest")
 	if held := newest.table.Unpacked(); !newest.table.SharesPackedRows(&final.table) || held > final.table.Unpacked() || held > account.PageSize+final.table.Len()/16 {
 		t.Errorf("of %d accounts it keeps %d, and the final table %d", final.table.Len(), held, final.table.Unpacked())
+	}
+}
+
+func TestATableLeavesItsRowsSharedWhileACloneIsWritten(t *testing.T) {
+	final := newMapped(2 * account.PageSize)
+	snapshot := final.table.Clone()
+	for i := range protocol.AccountIndex(100) {
+		final.table.Credit(account.PageSize+i, 1)
+	}
+	done := snapshot.Writing()
+	final.pack(40)
+	if !final.table.SharesPackedRows(&snapshot) {
+		t.Error("P10: it has made a second copy")
+	}
+	done()
+	final.pack(40)
+	if rows := final.table.Unpacked(); rows > 0 {
+		t.Errorf("afterwards it leaves %d rows unpacked", rows)
 	}
 }

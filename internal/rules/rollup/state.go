@@ -275,6 +275,7 @@ func (s *State) Write(w *codec.Writer) { s.write(w, s.accounts.Write) }
 func (s *State) WritePacked(w *codec.Writer) { s.write(w, s.accounts.WritePacked) }
 
 func (s *State) write(w *codec.Writer, writeAccounts func(*codec.Writer)) {
+	defer s.accounts.Writing()()
 	s.keys.Write(w)
 	writeAccounts(w)
 	if s.ordersFrom != 0 && s.ordersFrom != protocol.Never {
@@ -296,18 +297,23 @@ func (s *State) write(w *codec.Writer, writeAccounts func(*codec.Writer)) {
 
 // Read reads what Write wrote.
 func Read(r *codec.Reader, genesis *account.Genesis) *State {
-	return read(r, genesis, account.ReadTable)
+	s := withoutAccounts(genesis)
+	s.keys.Read(r)
+	s.accounts = account.ReadTable(r)
+	s.readRest(r, genesis)
+	return s
 }
 
 // ReadPacked reads what WritePacked wrote.
 func ReadPacked(r *codec.Reader, genesis *account.Genesis, run parallel.Runner) *State {
-	return read(r, genesis, func(r *codec.Reader) account.Table { return account.ReadPackedTable(r, run) })
+	s := withoutAccounts(genesis)
+	s.keys.ReadOn(r, run)
+	s.accounts = account.ReadPackedTable(r, run)
+	s.readRest(r, genesis)
+	return s
 }
 
-func read(r *codec.Reader, genesis *account.Genesis, readAccounts func(*codec.Reader) account.Table) *State {
-	s := withoutAccounts(genesis)
-	s.keys.Read(r)
-	s.accounts = readAccounts(r)
+func (s *State) readRest(r *codec.Reader, genesis *account.Genesis) {
 	if s.accounts.Len() > s.keys.Len() || s.accounts.Len() < len(genesis.Balances) {
 		r.Fail(errors.New("the accounts do not match their keys"))
 	}
@@ -329,7 +335,6 @@ func read(r *codec.Reader, genesis *account.Genesis, readAccounts func(*codec.Re
 	if !s.canCreditWaiting() {
 		r.Fail(errors.New("a waiting deposit could not be credited"))
 	}
-	return s
 }
 
 // readVersion5 begins with what stood in the clock's place, and leaves both clocks set.

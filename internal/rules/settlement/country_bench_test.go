@@ -23,7 +23,10 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-var countryAccounts = flag.Int("accounts", 1_000_000, "how many accounts BenchmarkACountry opens")
+var (
+	countryAccounts = flag.Int("accounts", 1_000_000, "how many accounts BenchmarkACountry opens")
+	countryRestarts = flag.Bool("restart", false, "BenchmarkACountry also reads its snapshot back, which takes over twice the memory")
+)
 
 const (
 	countryPayees    = 100_000
@@ -135,6 +138,25 @@ func (c *country) find(ops []protocol.Op, first protocol.AccountIndex) {
 	}
 }
 
+// restart reports wall time, on every core.
+func (c *country) restart(snapshot []byte) {
+	var read settlement.Checkpoint
+	start := time.Now()
+	err := codec.Decode(snapshot, func(r *codec.Reader) {
+		read = settlement.ReadPackedCheckpoint(r, scenario.Genesis(scenario.WithVersion5(1)), parallel.EveryCore())
+	})
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.ReportMetric(time.Since(start).Seconds(), "read-s")
+	start = time.Now()
+	if root := settlement.NewEngine(read, parallel.EveryCore()).Commit().StateRoot; root != c.final.Commit().StateRoot {
+		c.Fatalf("the root is %v after a restart", root)
+	}
+	c.ReportMetric(time.Since(start).Seconds(), "rehash-s")
+	c.ReportMetric(float64(len(snapshot))/float64(*countryAccounts), "B/saved")
+}
+
 func (c *country) reportMemory(name string) {
 	var stats runtime.MemStats
 	runtime.GC()
@@ -145,7 +167,7 @@ func (c *country) reportMemory(name string) {
 // BenchmarkACountry opens accounts by deposit, gives each a past, and runs blocks of fares on two states, 64 blocks apart. Run it
 // with -accounts N -benchtime 200x, alone. Each figure in ns is the mean CPU time of the second half, for one account or fare (journal/decisions/651).
 func BenchmarkACountry(b *testing.B) {
-	defer debug.SetGCPercent(debug.SetGCPercent(25))
+	defer debug.SetGCPercent(debug.SetGCPercent(18))
 	random := rand.New(rand.NewPCG(1, 2))
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -192,6 +214,9 @@ func BenchmarkACountry(b *testing.B) {
 	var snapshot settlement.Checkpoint
 	c.timed("clone", func() { snapshot = c.final.Clone() })
 	c.timed("write", func() { codec.Write(io.Discard, snapshot.WritePacked) })
+	if *countryRestarts {
+		c.restart(codec.Encode(snapshot.WritePacked))
+	}
 	for what, unit := range map[string]int{"opening": depositsPerEntry, "newest": countryEntry, "find": countryBlock, "final": countryBlock, "commit": countryBlock, "write": *countryAccounts} {
 		var total time.Duration
 		latter := c.took[what][len(c.took[what])/2:]
