@@ -16,7 +16,7 @@ const module = "github.com/kestrel-transit/kestrel/"
 // pure lists the packages whose results depend on their input alone (P6).
 var pure = []string{
 	"protocol", "internal/rules/account", "internal/kit/bounded", "internal/rules/bridge", "internal/rules/chain", "internal/kit/codec", "internal/kit/fields", "internal/kit/probe",
-	"internal/rules/merkle", "internal/rules/rollup", "internal/rules/settlement", "internal/sequencer/ordering", "internal/raft/recovery", "internal/level",
+	"internal/rules/merkle", "internal/rules/rollup", "internal/rules/settlement", "internal/raft/recovery",
 	"internal/flow", "internal/kit/indexed", "internal/kit/blob", "internal/sequencer/machine", "internal/sequencer/tapwire",
 }
 
@@ -26,7 +26,6 @@ var harmless = []string{
 	"encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
 	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
-	module + "internal/sequencer/ordering/orderingpb",
 	"github.com/RaduBerinde/btreemap",
 	module + "internal/kit/keypool", // what others add to a pool changes no result
 	module + "internal/kit/mailbox", // it carries only what changes no result

@@ -99,6 +99,9 @@ func TestUpdatesAgreeWithTheModel(t *testing.T) {
 			for _, i := range changed {
 				leaves[i] = leaf(-i - round<<20)
 			}
+			if rapid.IntRange(0, 4).Draw(t, "drop") == 0 {
+				tree.DropLevel()
+			}
 			tree.Update(len(leaves), changed, func(i int) protocol.Hash { return leaves[i] }, run)
 			root := oracle.Root(leaves)
 			i := rapid.IntRange(0, len(leaves)-1).Draw(t, "proved")
