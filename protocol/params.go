@@ -79,6 +79,9 @@ type Space struct {
 	Accounts uint32
 }
 
+// MaxShare is the most transactions of one kind that a block can have room for.
+const MaxShare = 128 << 10
+
 // DefaultSpace takes 360,000 fares a second, and a million exits a minute.
 var DefaultSpace = Space{
 	BatchBytes:       64 << 20,
@@ -154,7 +157,7 @@ func (p *Params) PostingLag(tip *Header) Height {
 
 // Validate refuses parameters under which the promises would not hold.
 func (p *Params) Validate() error {
-	const maxDeadline, maxBatchBytes, maxShare = Height(1 << 32), 256 << 20, 128 << 10
+	const maxDeadline, maxBatchBytes = Height(1 << 32), 256 << 20
 	switch {
 	case p.Depths != StandardDepths:
 		return Malformed.With("the depths must be %+v", StandardDepths)
@@ -173,8 +176,8 @@ func (p *Params) Validate() error {
 		return Malformed.With("there must be room for a backlog and for accounts")
 	}
 	for _, share := range p.Space.shares() {
-		if *share == 0 || *share > maxShare {
-			return Malformed.With("a block must have room for 1 to %d transactions of each kind", maxShare)
+		if *share == 0 || *share > MaxShare {
+			return Malformed.With("a block must have room for 1 to %d transactions of each kind", MaxShare)
 		}
 	}
 	return p.Fees.validate(p.Sequencer)

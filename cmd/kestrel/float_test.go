@@ -48,7 +48,7 @@ func TestUpFundsTheFloatOnce(t *testing.T) {
 
 func TestATopologyFundsTheFloatOnce(t *testing.T) {
 	t.Chdir(t.TempDir())
-	a := &app{dir: "chain", Output: cli.Output{Stderr: io.Discard}}
+	a := &app{dir: "chain", Output: cli.Output{Stdout: io.Discard, Stderr: io.Discard}}
 	deployWith := func(accounts, float string, update bool) error {
 		topology := "[chain]\ndevelopment = true\naccounts = 'accounts.csv'\nfloat = '" + float + "'\n"
 		for _, role := range deploy.Roles {
@@ -58,8 +58,7 @@ func TestATopologyFundsTheFloatOnce(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, err = a.deploy("topology.toml", update)
-		return err
+		return a.initTopology("topology.toml", update)
 	}
 	const accounts = "account,rollup,base\nalice,1.00,2.00\nbob,,3.00\n"
 	for _, refused := range [][2]string{{accounts, "much"}, {accounts + protocol.FloatKey.String() + ",5.00,\n", "5.00"}} {

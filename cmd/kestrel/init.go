@@ -67,6 +67,7 @@ func (a *app) initCommand() *cobra.Command {
 		roundTrip, float       string
 		update                 bool
 		busiest                peak.Rate
+		expected               uint32
 	)
 	command := &cobra.Command{
 		Use:     "init",
@@ -92,13 +93,14 @@ func (a *app) initCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("reading the fees: %w", err)
 			}
-			if params.Space.Exits == 0 || params.Space.Backlog == 0 || params.Space.Accounts == 0 { // further down, zero would mean the default
+			if command.Flags().Changed("exits-per-block") && params.Space.Exits == 0 || params.Space.Backlog == 0 || params.Space.Accounts == 0 { // further down, zero would mean the default
 				return cli.Usagef("none of --exits-per-block, --max-waiting and --max-accounts can be 0")
 			}
 			if err := busiest.Size(&params); err != nil {
 				return fmt.Errorf("reading --peak: %w", err)
 			}
 			genesis.Params = params
+			deploy.Expect(genesis, int(expected))
 			if err := deploy.FundFloat(genesis, float); err != nil {
 				return err // as it is: it names the setting
 			}
@@ -124,7 +126,7 @@ func (a *app) initCommand() *cobra.Command {
 			return a.Print(file, "Wrote chain %v, with %d accounts, to %s.\n%s\n"+
 				"Start each node by its role and number, as in: kestrel base 0 --dir %[3]s\n"+
 				"`kestrel init --help` says which files go to which machine.%[5]s",
-				file.Chain, len(genesis.Keys)-1, a.dir, describeFees(genesis.Params.Fees)+"\n"+describeFloat(genesis)+"\n\n"+describeSizes(&genesis.Params, len(genesis.Keys))+"\n",
+				file.Chain, len(genesis.Keys)-1, a.dir, describeFees(genesis.Params.Fees)+"\n"+describeFloat(genesis)+"\n\n"+describeSizes(genesis, int(expected))+"\n",
 				coldKeyAdvice(file.ColdKeyPath()))
 		},
 	}
@@ -143,7 +145,8 @@ func (a *app) initCommand() *cobra.Command {
 	feeFlags(command, &fees)
 	floatFlag(command, &float)
 	flags.IntVar((*int)(&busiest), "peak", 0, "the `payments` a second of the busiest hour, which size blocks and queues (default: 100000, with blocks of 2s)")
-	flags.Uint32Var(&params.Space.Exits, "exits-per-block", protocol.DefaultSpace.Exits, "how many exits a block has room for")
+	flags.Uint32Var(&params.Space.Exits, "exits-per-block", 0, "how many exits a block has room for (default: 40960, or what queues one of every account in two hours)")
+	flags.Uint32Var(&expected, "expected-accounts", 0, "how many accounts will be opened in the end, which sizes blocks for good (default: the first accounts)")
 	flags.Uint32Var(&params.Space.Backlog, "max-waiting", protocol.DefaultSpace.Backlog, "how many deposits and forced requests may wait in the queue before blocks take only a few more")
 	flags.Uint32Var(&params.Space.Accounts, "max-accounts", protocol.DefaultSpace.Accounts, "the most accounts that the base chain will ever have")
 	flags.StringVar(&topologyPath, "topology", "", "a `file` that describes the chain and its machines, in place of the flags")
@@ -152,7 +155,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags.BoolVar(&update, "update", false, "keep the chain in --dir, and write its machines' folders again")
 	inTopology := []string{
 		"base", "gateways", "followers", "sequencers", "accounts", "development", "block-time", "deadline",
-		"fee", "opening-fee", "gap-bond", "fee-account", "exits-per-block", "max-waiting", "max-accounts", "round-trip", "peak", "float",
+		"fee", "opening-fee", "gap-bond", "fee-account", "expected-accounts", "exits-per-block", "max-waiting", "max-accounts", "round-trip", "peak", "float",
 	}
 	for _, name := range inTopology {
 		command.MarkFlagsMutuallyExclusive("topology", name)
@@ -174,7 +177,15 @@ func loopbackGroup(development bool, ports ...int) (addresses []string) {
 }
 
 func (a *app) initTopology(path string, update bool) error {
-	deployment, err := a.deploy(path, update)
+	plan, err := topology.Read(path, checkSettings)
+	if err != nil {
+		return err // as it is: it names the topology's file and line
+	}
+	carryOut := a.deploy
+	if update {
+		carryOut = a.redeploy
+	}
+	deployment, genesis, err := carryOut(path, plan)
 	if err != nil {
 		return err
 	}
@@ -193,13 +204,9 @@ func (a *app) initTopology(path string, update bool) error {
 		next += "\n\nBrowsers will refuse " + strings.Join(deployment.Uncertified, " ") + ", so no wallet or exit page works through them.\n" +
 			"Give each a public authority's certificate, with the settings tls-cert and tls-key."
 	}
-	genesis, err := node.LoadGenesis(deployment.GenesisPath())
-	if err != nil {
-		return err // as it is: it says that it was reading the genesis
-	}
-	sizes := describeSizes(&genesis.Params, len(genesis.Keys)) + "\nA machine needs the sum for the nodes that it runs."
+	sizes := describeSizes(genesis, plan.Expected) + "\nA machine needs the sum for the nodes that it runs."
 	if !update {
-		sizes = describeFloat(genesis.Genesis) + "\n\n" + sizes
+		sizes = describeFloat(genesis) + "\n\n" + sizes
 	}
 	return a.Print(deployment, "Chain %v\n\n%s\n\n%s\n\n%s", deployment.Chain, rows.withoutEmptyColumn(0), sizes, next)
 }
@@ -213,48 +220,52 @@ func coldKeyAdvice(path string) string {
 		"No node needs it. Only it can replace a lost or stolen sequencer key, with: kestrel appoint"
 }
 
-func (a *app) deploy(path string, update bool) (*topology.Deployment, error) {
-	plan, err := topology.Read(path, checkSettings)
-	if err != nil {
-		return nil, err // as it is: it names the topology's file and line
-	} else if update {
-		if err := a.checkAccountsUnchanged(plan.Accounts); err != nil {
-			return nil, err
-		}
-		if err := checkFirstFloat(a.dir, plan.Float); err != nil {
-			return nil, err
-		}
-		return plan.Update(a.dir)
-	}
+func (a *app) deploy(path string, plan *topology.Topology) (*topology.Deployment, *protocol.Genesis, error) {
 	genesis, err := readAccounts(plan.Accounts, plan.Params.Development)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	genesis.Params = plan.Params
 	if err := deploy.FundFloat(genesis, plan.Float); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return plan.Create(a.dir, genesis)
+	deployment, err := plan.Create(a.dir, genesis)
+	return deployment, genesis, err // as it is: it says which step failed
+}
+
+func (a *app) redeploy(_ string, plan *topology.Topology) (*topology.Deployment, *protocol.Genesis, error) {
+	file, err := deploy.Load(a.dir)
+	if err != nil {
+		return nil, nil, err // as it is: it names the cluster file, and the remedy
+	}
+	has, err := node.LoadGenesis(file.GenesisPath())
+	if err != nil {
+		return nil, nil, err // as it is: it says that it was reading the genesis
+	}
+	if err := checkAccountsUnchanged(plan.Accounts, has.Genesis); err != nil {
+		return nil, nil, err
+	}
+	if err := checkFirstFloat(a.dir, plan.Float); err != nil {
+		return nil, nil, err
+	}
+	deployment, err := plan.Update(a.dir)
+	return deployment, has.Genesis, err // as it is: it says what cannot change
 }
 
 // checkAccountsUnchanged lets an accounts file be gone, since the genesis holds it all.
-func (a *app) checkAccountsUnchanged(path string) error {
+func checkAccountsUnchanged(path string, has *protocol.Genesis) error {
 	listed, err := readAccountsFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	file, err := deploy.Load(a.dir)
-	if err != nil {
-		return err // as it is: it names the cluster file, and the remedy
-	}
-	has, err := node.LoadGenesis(file.GenesisPath())
-	if err != nil {
-		return err // as it is: it says that it was reading the genesis
-	}
-	if has.Version5 {
-		listed.StartOnVersion5(deploy.FloatOf(has.Genesis))
+	if float := len(listed.Balances) - 1; has.Version5 {
+		listed.Balances[float] = deploy.FloatOf(has)
+	} else {
+		listed.Keys = slices.Delete(listed.Keys, float, float+1)
+		listed.BaseBalances = slices.Delete(listed.BaseBalances, float, float+1)
+		listed.Balances = listed.Balances[:float]
 	}
 	if !slices.Equal(has.Keys, listed.Keys) || !slices.Equal(has.Balances, listed.Balances) || !slices.Equal(has.BaseBalances, listed.BaseBalances) {
 		return protocol.WrongGenesis.With("%s has changed, and a chain keeps its first accounts for good: put it back, and open new ones with `kestrel deposit --to`", path)

@@ -11,14 +11,19 @@ import (
 
 // describeSizes says what to provide for each node of a chain. docs/bounds.md has the same for 4.66 million
 // accounts, and journal/decisions/195 says where each term comes from.
-func describeSizes(params *protocol.Params, accounts int) string {
+func describeSizes(genesis *protocol.Genesis, expected int) string {
+	params := &genesis.Params
+	accounts := max(len(genesis.Keys), expected)
 	const (
 		gib = 1 << 30
 		// What an account takes in memory, with the collector's room, and in the snapshots that may coexist.
 		memoryBytes, snapshotBytes = 540, 150
+		// Past some millions the accounts are packed, and all copies of the state share them (journal/decisions/661).
+		unpacked, packedBytes = 5 << 20, 130
 	)
+	held := memoryBytes*min(accounts, unpacked) + packedBytes*max(accounts-unpacked, 0)
 	memory := func(fixedGiB float64) string {
-		return fmt.Sprintf("%.0f GiB", math.Ceil(fixedGiB+memoryBytes*float64(accounts)/gib))
+		return fmt.Sprintf("%.0f GiB", math.Ceil(fixedGiB+float64(held)/gib))
 	}
 	disk := func(fixed uint64) string {
 		return fmt.Sprintf("%.0f GB", math.Ceil((float64(fixed)+snapshotBytes*float64(accounts))/1e9))

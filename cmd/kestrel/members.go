@@ -167,6 +167,8 @@ func (a *app) listMembers(ctx context.Context) error {
 			state = "does not answer"
 		case node.NotReady != "":
 			state = node.NotReady
+		case node.Refilling != "":
+			state = "serves, and is still " + node.Refilling
 		case node.Leads:
 			state = fmt.Sprint("leads, in term ", node.Term)
 		}

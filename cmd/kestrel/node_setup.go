@@ -104,8 +104,10 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			}
 			announceCrypto(n.env)
 			n.turns().Apply()
-			node.ApplyMemoryLimit(n.env.Log, memlimit.FromCgroup)
+			memory := node.FindMemory(memlimit.FromCgroup, memlimit.FromSystem)
+			node.ApplyMemoryLimit(n.env.Log, memory)
 			if n.role == deploy.Base || n.role == deploy.Sequencer || n.role == deploy.Follower {
+				n.env.CallerShare = node.CallerShare(memory)
 				node.ReserveForAccounts(n.genesis)
 				go node.PaceCollector(command.Context())
 			}

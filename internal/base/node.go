@@ -51,6 +51,7 @@ type Config struct {
 	Inspect   func(*Insides)         // nil, but a test may want to look inside. It is called before anything runs
 	shares    *api.Shares            // nil, but a test may want small ones
 	now       func() time.Time       // nil, but a test may want a wrong clock
+	day       protocol.Height        // 0, but a test may want a short one
 	freeBytes func() (uint64, error) // nil, but a test may want another disk than it has
 }
 
@@ -133,6 +134,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer files.Close(env.Log)
 	files.Retention = retention
 	kept := store.New(files, cfg.Genesis, env.Log, env.Metrics)
+	kept.Day = cmp.Or(cfg.day, kept.Day)
 	env.Gauge("kestrel_base_missing_receipts", "Old receipts that this node has yet to check, fetch or make again.",
 		func() float64 { return float64(kept.Receipts.Missing()) })
 	workers := parallel.Workers(cfg.Workers)
@@ -176,7 +178,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		Now:        clock.now,
 		FenceIsDue: fence.due.Load,
 		Followers:  cfg.Followers,
-		Shares:     cmp.Or(cfg.shares, api.NewShares(cfg.Workers)),
+		Shares:     cmp.Or(cfg.shares, api.NewShares(cfg.Workers).Within(env)),
 		Workers:    workers,
 		Log:        env.Log,
 	})

@@ -1,7 +1,10 @@
 package base
 
 import (
+	"bytes"
 	"flag"
+	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/wallet/exit"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -19,13 +24,26 @@ import (
 
 // withoutBlocks returns the address of a stand-in for a node, which gives no block until it is told to.
 func (n *network) withoutBlocks(i int) (address string, release func()) {
+	var lowest atomic.Uint64
+	lowest.Store(math.MaxUint64)
+	return n.withBlocksFrom(i, &lowest), func() { lowest.Store(0) }
+}
+
+// withBlocksFrom returns the address of a stand-in for a node, which gives no block below some height.
+func (n *network) withBlocksFrom(i int, lowest *atomic.Uint64) (address string) {
 	const standIn = "127.0.1.8:1"
-	var released atomic.Bool
+	asksForOlder := func(r *http.Request) bool {
+		body, _ := io.ReadAll(r.Body) // what cannot be read asks for block 0
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		var request kestrelv1.GetBlockRequest
+		_ = proto.Unmarshal(body, &request)
+		return request.Height < lowest.Load()
+	}
 	transport := rpc.NewTransport(n.dialer(outside))
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(rpc.URL(n.apis[i])))(n))
 	proxy.Transport = transport
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "Block") && !released.Load() {
+		if strings.HasSuffix(r.URL.Path, "Block") && asksForOlder(r) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
@@ -39,7 +57,7 @@ func (n *network) withoutBlocks(i int) (address string, release func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.ports[standIn] = server.Listener.Addr().String()
-	return standIn, func() { released.Store(true) }
+	return standIn
 }
 
 // D14. The node gets no old block at all, so nothing here can take longer on an older chain.
@@ -90,6 +108,53 @@ func TestAnEmptiedNodeServesAnExitBeforeItHasAnyOldBlock(t *testing.T) {
 	if at := must(emptied.FindRequest(p.ctx, first.ID))(t); at != first.Inclusion {
 		t.Errorf("it finds the first transfer at %+v", at)
 	}
+}
+
+// D14. No peer gives a block from before the last day until the node is ready, so that cannot take longer on an older chain.
+func TestANodeIsReadyWithADayOfBlocksAndReportsTheRestApart(t *testing.T) {
+	p := startPast(t, 3, smallLog)
+	first := p.tip().Height - protocol.FinalityDepth // of the last day, which the log will no longer hold
+	p.outgrowLog()
+	fixed := p.tip().Height - protocol.MaxReorgDepth
+	var lowest atomic.Uint64
+	lowest.Store(math.MaxUint64)
+	p.wipe(0)
+	p.configs[0].day = fixed + 1 - first
+	p.configs[0].Peers = []string{p.withBlocksFrom(1, &lowest)}
+	p.start(0)
+	says := func(words string) func() bool {
+		return func() bool { return strings.Contains(p.describe(0).GetNotReady(), words) }
+	}
+	p.eventually("it lacks the last day", says("of the last day"))
+	lowest.Store(uint64(first + 1))
+	p.eventually("it lacks one block of the day", says("of the last day, up to 1 to go"))
+	lowest.Store(uint64(first))
+	isReady := func() bool { node := p.describe(0); return node != nil && node.NotReady == "" }
+	p.eventually("it is ready", isReady)
+
+	check := func(when string) {
+		t.Helper()
+		if p.describe(0).Refilling == "" {
+			t.Errorf("%s it says that the next disk can be emptied", when)
+		}
+		if len(must(p.stub(0).GetExit(p.ctx, &kestrelv1.GetExitRequest{Key: bob.Key().String()}))(t).Burns) != 1 {
+			t.Errorf("%s it proves no exit", when)
+		}
+		for height := first; height <= fixed; height++ {
+			must(p.stub(0).GetBlock(p.ctx, &kestrelv1.GetBlockRequest{Height: uint64(height)}))(t)
+		}
+		_, err := p.stub(0).GetBlock(p.ctx, &kestrelv1.GetBlockRequest{Height: uint64(first - 1)})
+		expectCode(t, "an older block", err, protocol.Unavailable)
+	}
+	check("once ready")
+	p.stop(0)
+	p.start(0)
+	p.eventually("it is ready again", isReady)
+	check("after a restart")
+
+	lowest.Store(0)
+	p.eventually("it has all", func() bool { return p.describe(0).Refilling == "" })
+	p.expectHistory(0, p.inside(0).View().Fixed)
 }
 
 // It shows whether the time until an emptied node serves depends on the chain's age. It is off because it is a

@@ -86,7 +86,8 @@ func TestReadAccountsPutsOpenOnesFirst(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if genesis.Keys[0] != key || !slices.Equal(genesis.Balances, []protocol.Amount{275}) || !slices.Equal(genesis.BaseBalances, []protocol.Amount{0, 300}) {
+	if !slices.Equal(genesis.Keys[:2], []protocol.Key{key, protocol.FloatKey}) ||
+		!slices.Equal(genesis.Balances, []protocol.Amount{275, 5}) || !slices.Equal(genesis.BaseBalances, []protocol.Amount{0, 0, 300}) {
 		t.Errorf("read %+v", genesis)
 	}
 	_, err = ReadAccounts(strings.NewReader("account,rollup,base\nalice,1,1\nbob,-1,1\n"))

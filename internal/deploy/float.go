@@ -15,21 +15,28 @@ const (
 	floatShare = 100
 )
 
-// FundFloat opens a new chain's float, given its amount as an administrator wrote it, or "" for the default.
+var errListsFloat = protocol.Malformed.With("the accounts list the float: leave it out there, and give its amount as the setting float")
+
+// FundFloat opens a new chain's float, or sets it again, given its amount as an administrator wrote it, or "" for the default.
 // Call it once the other accounts are complete.
 func FundFloat(genesis *protocol.Genesis, setting string) error {
-	if slices.Contains(genesis.Keys, protocol.FloatKey) {
-		return protocol.Malformed.With("the accounts list the float: leave it out there, and give its amount as the setting float")
+	if !genesis.Version5 {
+		if slices.Contains(genesis.Keys, protocol.FloatKey) {
+			return errListsFloat
+		}
+		genesis.StartOnVersion5(0)
 	}
+	float := &genesis.Balances[slices.Index(genesis.Keys, protocol.FloatKey)]
+	*float = 0
 	if setting == "" {
-		genesis.StartOnVersion5(defaultFloat(genesis))
+		*float = defaultFloat(genesis)
 		return nil
 	}
-	float, err := sheet.Amount(setting)
+	amount, err := sheet.Amount(setting)
 	if err != nil {
 		return fmt.Errorf("reading the float: %w", err)
 	}
-	genesis.StartOnVersion5(float)
+	*float = amount
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,8 +17,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -122,6 +121,7 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 	p.Depths = protocol.StandardDepths
 	p.BlockTime = cmp.Or(p.BlockTime, protocol.DefaultBlockTime)
 	p.Deadline = cmp.Or(p.Deadline, protocol.DefaultDeadline)
+	Expect(genesis, 0)
 	p.Space = CompleteSpace(p.Space)
 	if err := genesis.Validate(); err != nil {
 		return err
@@ -129,27 +129,11 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 	if err := devkeys.Check(genesis); err != nil {
 		return fmt.Errorf("checking the genesis: %w", err)
 	}
-	genesis.Seal()
-	_, err := account.IndexGenesisOn(genesis, parallel.EveryCore()) // finds a key that is listed twice
-	return err
-}
-
-// CompleteSpace gives each share and cap that is 0 its default.
-func CompleteSpace(space protocol.Space) protocol.Space {
-	usual := protocol.DefaultSpace
-	return protocol.Space{
-		BatchBytes:       cmp.Or(space.BatchBytes, usual.BatchBytes),
-		Batches:          cmp.Or(space.Batches, usual.Batches),
-		Fallbacks:        cmp.Or(space.Fallbacks, usual.Fallbacks),
-		Transfers:        cmp.Or(space.Transfers, usual.Transfers),
-		Deposits:         cmp.Or(space.Deposits, usual.Deposits),
-		Forced:           cmp.Or(space.Forced, usual.Forced),
-		Exits:            cmp.Or(space.Exits, usual.Exits),
-		Claims:           cmp.Or(space.Claims, usual.Claims),
-		ForcedPerAccount: cmp.Or(space.ForcedPerAccount, usual.ForcedPerAccount),
-		Backlog:          cmp.Or(space.Backlog, usual.Backlog),
-		Accounts:         cmp.Or(space.Accounts, usual.Accounts),
+	for _, again := range repeats(genesis.Keys) {
+		return protocol.Malformed.With("the genesis lists key %v twice", genesis.Keys[again])
 	}
+	genesis.Seal()
+	return nil
 }
 
 // ownNames is everything that Init puts in a directory.
@@ -173,7 +157,7 @@ func (f *File) write(genesis *protocol.Genesis, keys seeds) error {
 	if err := f.writeSecrets(keys); err != nil {
 		return err
 	}
-	if err := disk.WriteBytes(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {
+	if err := writeGenesis(f.GenesisPath(), genesis); err != nil {
 		return fmt.Errorf("writing the genesis: %w", err)
 	}
 	for number := range f.Base {
@@ -185,6 +169,21 @@ func (f *File) write(genesis *protocol.Genesis, keys seeds) error {
 		return fmt.Errorf("syncing the base nodes' data: %w", err)
 	}
 	return f.save()
+}
+
+func writeGenesis(path string, genesis *protocol.Genesis) error {
+	err := disk.WriteFile(path, func(w io.Writer) error {
+		for piece := range genesis.Pieces {
+			if _, err := w.Write(piece); err != nil {
+				return err // as it is: the caller says what it was writing
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err // as it is: likewise
+	}
+	return os.Chmod(path, 0o644)
 }
 
 func (f *File) save() error {

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -17,15 +19,35 @@ import (
 // rest is for what it does not see: sockets' buffers, pages not yet written and, in a build with cgo, Pebble's cache.
 const heapShare = 0.85
 
-// ApplyMemoryLimit has the collector work harder as the process nears the limit of its
-// container or service, instead of growing until it is killed. GOMEMLIMIT overrides it.
-func ApplyMemoryLimit(log *slog.Logger, hardLimit func() (uint64, error)) {
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return
+// FindMemory returns the least limit that any source knows, such as a container and the machine, or else 0.
+func FindMemory(sources ...func() (uint64, error)) (least uint64) {
+	for _, source := range sources {
+		if limit, err := source(); err == nil && limit > 0 {
+			least = min(cmp.Or(least, limit), limit)
+		}
 	}
-	limit, err := hardLimit()
-	if err != nil || limit == 0 {
-		log.Debug("found no memory limit", "reason", err)
+	return least
+}
+
+const (
+	// fullMemory is what a node with accounts needs against any input, if its callers have all that the limits allow.
+	fullMemory = 64 << 30
+	// leastCallerShare keeps room for thousands of callers.
+	leastCallerShare = 0.25
+)
+
+// CallerShare returns the part of the full limits on callers that a node with accounts has room for (journal/decisions/661).
+func CallerShare(memory uint64) float64 {
+	return min(max(float64(cmp.Or(memory, fullMemory))/fullMemory, leastCallerShare), 1)
+}
+
+// ForCallers returns what a limit on callers comes to on this node.
+func (e *Env) ForCallers(full int) int { return int(math.Ceil(float64(full) * e.CallerShare)) }
+
+// ApplyMemoryLimit has the collector work harder as the process nears the memory that
+// it has, instead of growing until it is killed. GOMEMLIMIT overrides it.
+func ApplyMemoryLimit(log *slog.Logger, limit uint64) {
+	if os.Getenv("GOMEMLIMIT") != "" || limit == 0 {
 		return
 	}
 	soft := int64(heapShare * float64(limit))

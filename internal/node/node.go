@@ -37,6 +37,7 @@ type Env struct {
 	Dial         rpc.Dial
 	Listen       func(address string) (net.Listener, error)
 	APIListener  listener.Config  // guards the API
+	CallerShare  float64          // the part of each limit on callers that the node's memory allows
 	PeerListener *listener.Config // guards the peers' port, once the node has a certificate
 	Log          *slog.Logger
 	Metrics      *prometheus.Registry
@@ -61,6 +62,7 @@ func NewEnv(address string, log *slog.Logger) *Env {
 	}, []string{"reason"})
 	return &Env{
 		Address:          address,
+		CallerShare:      1,
 		Dial:             rpc.DialTCP,
 		Log:              log,
 		Metrics:          metrics,

@@ -157,7 +157,11 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	s.env.Log.Info("serving", "address", socket.Addr().String())
-	if err := server.Serve(listener.New(socket, s.env.APIListener)); !errors.Is(err, http.ErrServerClosed) {
+	guard := s.env.APIListener
+	for _, limit := range []*int{&guard.Limits.Connections, &guard.Limits.Calls, &guard.Limits.Unread} {
+		*limit = s.env.ForCallers(*limit)
+	}
+	if err := server.Serve(listener.New(socket, guard)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serving the API at %s: %w", s.env.Address, err)
 	}
 	return nil

@@ -43,4 +43,4 @@ A refill holds up to 64 MiB of blocks, where it held one block. The first 256 Ki
 ## Tests
 
 `TestOldBlocksShareRoundTripsAndSyncs` requires 128 calls at once and one write for them, the bound on large blocks, and that nothing is stored from a false block down.
-`TestAYearsChainIsRefilledInTwoMinutes` is marked, and is only arithmetic.
+The marked test was only arithmetic. [662](../decisions/662-when-is-a-refilled-base-node-ready.md) closed the bug, and replaced it.

@@ -19,7 +19,7 @@ Each was left behind by a change, or had never been run.
 ## Fix
 
 Each statement is corrected. The false procedures that belong to A4, D2, D4 and D10 were mended with those bugs.
-[The refill of an emptied base node](D14-an-emptied-base-node-refilled-a-block-at-a-time.md) is quicker, but still misses its two minutes on an old chain, so D14 is open.
+[The refill of an emptied base node](D14-an-emptied-base-node-refilled-a-block-at-a-time.md) is quicker, but still misses its two minutes on an old chain, so D14 stayed open until [662](../decisions/662-when-is-a-refilled-base-node-ready.md).
 
 ## Cost
 

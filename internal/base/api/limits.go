@@ -109,6 +109,14 @@ func NewShares(workers int) *Shares {
 	}
 }
 
+// Within narrows the quotas that hold memory to what a node has for callers.
+func (s *Shares) Within(env *node.Env) *Shares {
+	for _, quota := range []*fair.Quota{&s.Uploads, &s.Transactions, &s.Subscriptions, &s.downloads} {
+		quota.Limit = env.ForCallers(quota.Limit)
+	}
+	return s
+}
+
 // newSequencerShares returns the room that calls with a new batch have to themselves. A
 // sequencer has one address and megabytes to post, so an even share with some hundreds of
 // others would not hold one batch, and anyone could stop every gate.

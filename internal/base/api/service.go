@@ -53,12 +53,13 @@ type Service struct {
 	workers parallel.Runner
 	log     *slog.Logger
 
-	machine  machineView
-	index    indexView
-	burns    burnsView
-	receipts receiptsView
-	storeGap func() string
-	thaw     func(context.Context, protocol.Height) error
+	machine   machineView
+	index     indexView
+	burns     burnsView
+	receipts  receiptsView
+	storeGap  func() string // one that keeps the node from being ready
+	refilling func() string // any
+	thaw      func(context.Context, protocol.Height) error
 
 	followers Followers
 
@@ -86,6 +87,7 @@ func New(cfg Config) *Service {
 		burns:           cfg.Store.Burns,
 		receipts:        cfg.Store.Receipts,
 		storeGap:        cfg.Store.WhyNotReady,
+		refilling:       cfg.Store.Refilling,
 		thaw:            cfg.Store.History.Thaw,
 		followers:       cfg.Followers,
 		group:           cfg.Group,
@@ -198,6 +200,7 @@ func (s *Service) describe() *kestrelv1.GetNodeResponse {
 	default:
 		response.NotReady = cmp.Or(s.machine.Agreement().Dispute(), s.storeGap())
 	}
+	response.Refilling = s.refilling()
 	if final, err := s.machine.Commitment(s.genesis.Params.Eligible(tip.Height)); err == nil {
 		response.FinalHeight = uint64(final.Height)
 		response.StateRoot = final.StateRoot.String()

@@ -50,6 +50,7 @@ type pass struct {
 	blocks                *Fork
 	next                  protocol.Height // 0 once it is through
 	missing, filled, left int
+	newestLeft            protocol.Height // of those that could not be had, or 0
 }
 
 // turn goes on with the pass, or begins one if the archive is in doubt.
@@ -117,9 +118,13 @@ func (b *Backfiller) beginPass() (*pass, error) {
 		if p.missing >= MaxBackfillBlocks && height > 0 || b.lacks(height) { // among so many, a read of each is not worth an exact count
 			p.next = max(p.next, height)
 			p.missing++
+			if p.missing == 1 {
+				b.noteLacking(p, height)
+			}
 			b.noteMissing(max(p.missing, int(b.history.missing.Load()))) // at once, since the search may take long
 		}
 	}
+	b.noteLacking(p, p.next)
 	return p, nil
 }
 
@@ -130,16 +135,22 @@ func (b *Backfiller) advance(ctx context.Context, p *pass, mustStop func() bool)
 	}
 	for run := range b.runs(p.next) {
 		b.noteMissing(max(p.missing-p.filled, len(run)))
+		b.noteLacking(p, run[0].Height)
 		lowest := run[len(run)-1].Height
-		stored, err := b.fill(ctx, p.blocks, run)
+		stored, err := b.fill(ctx, p, run)
 		p.filled += stored
 		p.left += len(run) - stored
 		p.next = lowest - 1
+		if stored < len(run) {
+			p.newestLeft = max(p.newestLeft, run[stored].Height)
+		}
+		b.noteLacking(p, p.next)
 		if err != nil || p.next > 0 && (ctx.Err() != nil || mustStop()) {
 			return err
 		}
 	}
 	p.next = 0
+	b.noteLacking(p, 0)
 	return b.history.Archive.Sync()
 }
 
@@ -173,6 +184,11 @@ func (b *Backfiller) noteMissing(blocks int) {
 	b.store.metrics.missingBlocks.Set(float64(blocks))
 }
 
+// noteLacking is told the newest block that the pass has yet to try.
+func (b *Backfiller) noteLacking(p *pass, untried protocol.Height) {
+	b.history.searched.Store(&search{from: p.blocks.Fixed.Height, lacking: max(p.newestLeft, untried)})
+}
+
 // lacks tells a hole from a block that was only on its way to the disk.
 func (b *Backfiller) lacks(height protocol.Height) bool {
 	if b.history.unarchived(height) != nil {
@@ -183,7 +199,8 @@ func (b *Backfiller) lacks(height protocol.Height) bool {
 }
 
 // fill stores a run's blocks, down to the first that cannot be had or checked for now.
-func (b *Backfiller) fill(ctx context.Context, v *Fork, run []OldBlock) (stored int, err error) {
+func (b *Backfiller) fill(ctx context.Context, p *pass, run []OldBlock) (stored int, err error) {
+	v := p.blocks
 	want := v.Fixed.Hash()
 	if run[0].Height < v.Fixed.Height {
 		child, err := v.Header(run[0].Height + 1)
@@ -221,6 +238,7 @@ func (b *Backfiller) fill(ctx context.Context, v *Fork, run []OldBlock) (stored 
 			return stored, fmt.Errorf("storing the blocks from %d down: %w", batch[0].Height, err)
 		}
 		stored += len(linked)
+		b.noteLacking(p, batch[0].Height-protocol.Height(len(linked)))
 		if len(linked) < len(batch) {
 			break
 		}

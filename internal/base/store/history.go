@@ -49,6 +49,9 @@ type History struct {
 	doubted atomic.Bool          // the archive may have a hole that no search has found
 	missing atomic.Int64         // the blocks that the backfiller has found to be lacking, and has yet to fetch
 
+	restoredAt atomic.Uint64          // the fixed block of the last snapshot that was read
+	searched   atomic.Pointer[search] // nil until a pass has found a hole, or that there is none
+
 	results  *OwnResults
 	finality protocol.Height // by so many blocks a header follows the result that it records
 
@@ -183,14 +186,16 @@ func (h *History) unarchived(height protocol.Height) *protocol.Block {
 	return h.unwritten[height]
 }
 
-// WhyNotReady is empty if the node has every block, for all that it knows. A receipt is
+const notLinked = "checking its old blocks against the group's"
+
+// whyNotReady is empty if the node has every block, for all that it knows. A receipt is
 // read from its block, so without that it cannot be shown.
 func (h *History) whyNotReady() string {
 	if missing := h.missing.Load(); missing > 0 {
 		return fmt.Sprintf("fetching old blocks, %d to go", missing)
 	}
 	if !h.isLinked() {
-		return "checking its old blocks against the group's"
+		return notLinked
 	}
 	return ""
 }

@@ -268,12 +268,19 @@ func (x *Indexer) observe() {
 func (x *Indexer) WhyNotReady() string {
 	v := x.store.History.fixedBlocks()
 	indexed := x.disk.Reach().Height
+	if !x.disk.Damaged() && indexed < x.store.genesis.Params.Eligible(v.Tip.Height) {
+		return fmt.Sprintf("indexing old blocks, at %d of %d", indexed, v.Fixed.Height)
+	}
+	return x.whyNoBurns()
+}
+
+// whyNoBurns says why the node cannot list and prove every final burn, or is empty if it can.
+func (x *Indexer) whyNoBurns() string {
+	v := x.store.History.fixedBlocks()
 	provable := x.provable()
 	switch {
 	case x.disk.Damaged():
 		return "its index is damaged"
-	case indexed < x.store.genesis.Params.Eligible(v.Tip.Height):
-		return fmt.Sprintf("indexing old blocks, at %d of %d", indexed, v.Fixed.Height)
 	case provable < v.Tip.Settled.Burns && !x.listsSoon(&v.Tip):
 		return fmt.Sprintf("indexing old burns, at %d of %d", provable, v.Tip.Settled.Burns)
 	}

@@ -125,6 +125,7 @@ func (h *History) SkipTo(own, group *protocol.Header) error {
 	if _, err := h.compare(group.Height, group.Hash()); err != nil {
 		return err
 	}
+	h.restoredAt.Store(uint64(group.Height))
 	archived, err := h.Archive.Newest(group.Height)
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@
 //	indexer.go          indexes old requests, payouts and unpaid burns
 //	scrub.go            reads the archive and the receipts in the background, to find damage
 //	retention.go        moves old blocks to archives elsewhere; thaw.go reads them back
+//	readiness.go        which gaps keep a node from being ready
 //	repair.go           the loop that closes gaps
 //	backfill.go, burnfetcher.go, receiptfetcher.go  how it fetches each part; peers.go has the calls
 //	replay.go           how it makes again what no peer has
@@ -43,6 +44,8 @@ type Store struct {
 	Receipts *ReceiptTables // nil in a simulation
 	Results  *OwnResults
 	Scratch  nullifiers.Config
+	// Day is how many of the newest fixed blocks a ready node has. A test may lower it before anything runs.
+	Day protocol.Height
 
 	genesis *account.Genesis
 	log     *slog.Logger
@@ -69,6 +72,7 @@ func New(files Files, genesis *account.Genesis, log *slog.Logger, registry prome
 	s := &Store{
 		Results: cmp.Or(files.results, &OwnResults{}),
 		Scratch: files.Nullifiers,
+		Day:     dayOf(&genesis.Params),
 		local:   files.local,
 		dir:     files.dir,
 		genesis: genesis,
@@ -173,9 +177,4 @@ func (s *Store) Drain() error {
 		added, err = s.Indexer.addBlock()
 	}
 	return err
-}
-
-// WhyNotReady names a gap, or is empty if the store has none, for all that it knows.
-func (s *Store) WhyNotReady() string {
-	return cmp.Or(s.Indexer.WhyNotReady(), s.History.whyNotReady(), s.Receipts.whyNotReady())
 }

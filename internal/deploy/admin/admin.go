@@ -132,7 +132,7 @@ func checkRemove(nodes []Status, subject int) error {
 		return err // as it is: the refusal is written for the administrator
 	}
 	for number, node := range nodes {
-		if number != subject && slices.Contains(nodes[leader].Members, strconv.Itoa(number)) && node.votes() && node.NotReady == "" {
+		if number != subject && slices.Contains(nodes[leader].Members, strconv.Itoa(number)) && node.votes() && node.NotReady == "" && node.Refilling == "" {
 			return nil
 		}
 	}
@@ -240,14 +240,15 @@ func checkMajority(nodes []Status, subject int, joins bool) error {
 
 // Status is what a node says of itself.
 type Status struct {
-	Name     string   `json:"name"`
-	API      string   `json:"api"`
-	Up       bool     `json:"up"`
-	NotReady string   `json:"not_ready,omitempty"`
-	Leads    bool     `json:"leads"`
-	Height   uint64   `json:"height"`
-	Term     uint64   `json:"term,omitempty"`
-	Members  []string `json:"members,omitempty"` // of its group, as far as it knows
+	Name      string   `json:"name"`
+	API       string   `json:"api"`
+	Up        bool     `json:"up"`
+	NotReady  string   `json:"not_ready,omitempty"`
+	Refilling string   `json:"refilling,omitempty"` // what a base node still lacks of the past
+	Leads     bool     `json:"leads"`
+	Height    uint64   `json:"height"`
+	Term      uint64   `json:"term,omitempty"`
+	Members   []string `json:"members,omitempty"` // of its group, as far as it knows
 
 	polling, leaderless bool
 	stranger            bool // what answers at its address has another role, chain or number
@@ -282,13 +283,14 @@ func Describe(ctx context.Context, file *deploy.File, role string) []Status {
 		asking.Go(func() {
 			said, err := client.Describe(ctx, address, file.Trust(role))
 			node := Status{
-				Name:     fmt.Sprintf("%s:%d", role, number),
-				API:      address,
-				Up:       err == nil,
-				NotReady: said.GetNotReady(),
-				Leads:    said.GetReplica().GetLeading(),
-				Height:   said.GetHeight(),
-				Term:     said.GetReplica().GetTerm(),
+				Name:      fmt.Sprintf("%s:%d", role, number),
+				API:       address,
+				Up:        err == nil,
+				NotReady:  said.GetNotReady(),
+				Refilling: said.GetRefilling(),
+				Leads:     said.GetReplica().GetLeading(),
+				Height:    said.GetHeight(),
+				Term:      said.GetReplica().GetTerm(),
 
 				polling:     said.GetReplica().GetPolling(),
 				leaderless:  said.GetReplica().GetLeader() == 0,

@@ -123,6 +123,16 @@ func TestAGroupIsNotLeftToAMemberThatCannotServe(t *testing.T) {
 	}
 }
 
+func TestTheLastBaseNodeWithTheWholePastIsNotRemoved(t *testing.T) {
+	nodes := []Status{
+		{Name: "base:0", Up: true, Leads: true, Members: []string{"0", "1"}},
+		{Name: "base:1", Up: true, Refilling: "fetching old blocks, 9 to go"},
+	}
+	if removal, lead := Remove.check(nodes, 0), Lead.check(nodes, 1); !errors.Is(removal, protocol.Unavailable) || lead != nil {
+		t.Errorf("remove gives %v, and lead %v", removal, lead)
+	}
+}
+
 // groupOf serves base nodes that have applied so much of the log, or are down if that is negative. The first leads.
 func groupOf(t *testing.T, applied ...int) *deploy.File {
 	file := &deploy.File{}

@@ -103,6 +103,9 @@ func (r *Report) absences() (found []Finding) {
 		}
 		found = slices.Concat(found, absence.so("%s", remedy))
 	}
+	for _, node := range r.of(deploy.Base).where(func(n Node) bool { return n.Serves() && n.Reason != "" }) {
+		found = slices.Concat(found, problem("%s serves, and is still %s", node.Name, node.Reason).so("%s", remedyFor(aboutHistory, "")))
+	}
 	return found
 }
 

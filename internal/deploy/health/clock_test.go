@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,6 +126,23 @@ func TestABaseNodeThatLacksOldReceiptsStillCountsAsAWayOut(t *testing.T) {
 	report := checkBaseNode(t, &fetching{slowClock: slowClock{params: scenario.Genesis().Params, began: time.Now()}})
 	if report.Health != Degraded {
 		t.Errorf("it is %s: %q", report.Health, report.Problems)
+	}
+}
+
+// refilling is a base node that is ready, and lacks old blocks.
+type refilling struct{ fetching }
+
+func (b *refilling) GetNode(ctx context.Context, request *kestrelv1.GetNodeRequest) (*kestrelv1.GetNodeResponse, error) {
+	said, err := b.fetching.GetNode(ctx, request)
+	said.NotReady, said.Refilling = said.Refilling, said.NotReady
+	return said, err
+}
+
+func TestAClusterIsNotHealthyWhileAReadyBaseNodeRefills(t *testing.T) {
+	report := checkBaseNode(t, &refilling{fetching{slowClock: slowClock{params: scenario.Genesis().Params, began: time.Now()}}})
+	warns := func(f Finding) bool { return strings.Contains(f.Remedy, "empty no other disk") }
+	if report.Health != Degraded || !slices.ContainsFunc(report.Findings, warns) {
+		t.Errorf("it is %s: %+v", report.Health, report.Findings)
 	}
 }
 

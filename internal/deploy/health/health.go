@@ -70,12 +70,13 @@ type Chain struct {
 type State string
 
 const (
-	Leading State = "leading"
-	Ready   State = "ready"
-	Waiting State = "waiting" // it answers, and says why it cannot serve
-	Silent  State = "silent"  // no answer in time: frozen, overloaded or cut off
-	Down    State = "down"    // nothing listens there, or not the node that should
-	Retired State = "retired" // its certificate is revoked, so it is not asked
+	Leading   State = "leading"
+	Ready     State = "ready"
+	Refilling State = "refilling" // a base node that serves, and still lacks some of what is over a day old
+	Waiting   State = "waiting"   // it answers, and says why it cannot serve
+	Silent    State = "silent"    // no answer in time: frozen, overloaded or cut off
+	Down      State = "down"      // nothing listens there, or not the node that should
+	Retired   State = "retired"   // its certificate is revoked, so it is not asked
 )
 
 const notAMember = "it is not a member of its group"
@@ -114,7 +115,7 @@ type Node struct {
 func (n *Node) HeightIsUnknown() bool { return n.role == deploy.Base && n.polling }
 
 // Serves reports whether the node does its job.
-func (n Node) Serves() bool { return n.State == Leading || n.State == Ready }
+func (n Node) Serves() bool { return n.State == Leading || n.State == Ready || n.State == Refilling }
 
 func (n Node) answers() bool { return n.Serves() || n.State == Waiting }
 
@@ -203,6 +204,10 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 		n.Reason = notAMember
 	case replica.GetLeading():
 		n.State = Leading
+		n.Reason = said.Refilling
+	case said.Refilling != "":
+		n.State = Refilling
+		n.Reason = said.Refilling
 	default:
 		n.State = Ready
 	}

@@ -50,6 +50,7 @@ func (t *Topology) Create(dir string, genesis *protocol.Genesis) (*Deployment, e
 		return nil, protocol.DirectoryInUse.With("%s already exists, and a chain is never overwritten: --update changes its machines", left[0])
 	}
 	genesis.Params = t.Params
+	deploy.Expect(genesis, t.Expected)
 	file, err := deploy.Init(dir, t.layout(), genesis)
 	if err != nil {
 		return nil, fmt.Errorf("starting the chain: %w", err)
@@ -86,7 +87,10 @@ func (t *Topology) Update(dir string) (*Deployment, error) {
 		return nil, protocol.WrongGenesis.With("the chain in %s has fee %v, opening-fee %v, gap-bond %v and fee-account %v for good",
 			dir, has.Fees.Flat, has.Fees.Opening, has.Fees.GapBond, has.Fees.Account)
 	}
-	if has.Space != t.Params.Space {
+	wantSpace := t.Params.Space
+	wantSpace.Exits = cmp.Or(wantSpace.Exits, has.Space.Exits)
+	wantSpace.Claims = has.Space.Claims
+	if has.Space != wantSpace {
 		return nil, protocol.WrongGenesis.With("the chain in %s has peak %d, exits-per-block %d, max-waiting %d and max-accounts %d for good",
 			dir, peak.Of(&has), has.Space.Exits, has.Space.Backlog, has.Space.Accounts)
 	}

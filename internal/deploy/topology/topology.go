@@ -37,6 +37,7 @@ var defaultPorts = map[string]int{deploy.Base: 7400, deploy.Gateway: 7403, deplo
 // Topology is a topology file, with its defaults filled in.
 type Topology struct {
 	Accounts    string // the path of the genesis's accounts; empty if it names none
+	Expected    int    // how many accounts the chain is sized for, unless its genesis has more
 	Float       string // as deploy.FundFloat takes it
 	Params      protocol.Params
 	RoundTripMs uint16 // the longest between two sites; 0 if it states none
@@ -64,11 +65,12 @@ type document struct {
 		Deadline    protocol.Height `toml:"deadline"`
 		Development bool            `toml:"development"` // off by default: see --development in cmd/kestrel/init.go
 		deploy.FeeSettings
-		Float         string    `toml:"float"`
-		ExitsPerBlock uint32    `toml:"exits-per-block"`
-		MaxWaiting    uint32    `toml:"max-waiting"`
-		MaxAccounts   uint32    `toml:"max-accounts"`
-		Peak          peak.Rate `toml:"peak"`
+		Float            string    `toml:"float"`
+		ExpectedAccounts uint32    `toml:"expected-accounts"`
+		ExitsPerBlock    *uint32   `toml:"exits-per-block"`
+		MaxWaiting       uint32    `toml:"max-waiting"`
+		MaxAccounts      uint32    `toml:"max-accounts"`
+		Peak             peak.Rate `toml:"peak"`
 	} `toml:"chain"`
 	Network struct {
 		RoundTrip string `toml:"round-trip"`
@@ -98,10 +100,13 @@ func Read(path string, checkSettings func(role string, table settings.Table) err
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if chain.ExitsPerBlock == 0 || chain.MaxWaiting == 0 || chain.MaxAccounts == 0 {
+	if chain.ExitsPerBlock != nil && *chain.ExitsPerBlock == 0 || chain.MaxWaiting == 0 || chain.MaxAccounts == 0 {
 		return nil, protocol.Malformed.With("%s: none of exits-per-block, max-waiting and max-accounts can be 0", path)
 	}
-	t.Params.Space = deploy.CompleteSpace(protocol.Space{Exits: chain.ExitsPerBlock, Backlog: chain.MaxWaiting, Accounts: chain.MaxAccounts})
+	t.Expected = int(chain.ExpectedAccounts)
+	t.Params.Space = deploy.CompleteSpace(protocol.Space{Backlog: chain.MaxWaiting, Accounts: chain.MaxAccounts})
+	t.Params.Space.Exits = *cmp.Or(chain.ExitsPerBlock, new(uint32)) // without it, both follow from the accounts
+	t.Params.Space.Claims = 0
 	if err := chain.Peak.Size(&t.Params); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -142,7 +147,6 @@ func decode(path string) (*document, error) {
 	var written document
 	written.Chain.BlockTime = protocol.DefaultBlockTime.String()
 	written.Chain.Deadline = protocol.DefaultDeadline
-	written.Chain.ExitsPerBlock = protocol.DefaultSpace.Exits
 	written.Chain.MaxWaiting = protocol.DefaultSpace.Backlog
 	written.Chain.MaxAccounts = protocol.DefaultSpace.Accounts
 	err = toml.NewDecoder(textfile.Reader(file)).DisallowUnknownFields().Decode(&written)

@@ -139,7 +139,7 @@ func TestWhatIsUnsafeIsRefusedWithItsReason(t *testing.T) {
 		{`gap-bond = "1.00"`, `gap-bond = "0"`, protocol.Malformed, "a gap-bond of 0"},
 		{`fee = "0.01"`, `fee = "0.001"`, protocol.Malformed, "fee: "},
 		{`fee = "0.01"`, `fee-account = "metro"`, protocol.BadKey, "everyone knows"},
-		{"exits-per-block = 40_960", "exits-per-block = 0", protocol.Malformed, "can be 0"},
+		{"# exits-per-block = 40_960", "exits-per-block = 0", protocol.Malformed, "can be 0"},
 		{`"gates.example.org"`, `"gätes.example.org"`, protocol.Malformed, "public-names"},
 		{`"gates.example.org"`, `"base.kestrel.internal"`, protocol.Malformed, "stands for a role"},
 		{"workers = 8", "node = 1", protocol.Malformed, "its place in the list"},
@@ -165,7 +165,7 @@ func TestAnUpdateOnlyAppendsAndRetires(t *testing.T) {
 		{"deadline = 900", "deadline = 901", protocol.WrongGenesis},
 		{`fee = "0.01"`, `fee = "0.02"`, protocol.WrongGenesis},
 		{`fee = "0.01"`, `fee-account = "metro"`, protocol.WrongGenesis},
-		{"exits-per-block = 40_960", "exits-per-block = 1", protocol.WrongGenesis},
+		{"# exits-per-block = 40_960", "exits-per-block = 1", protocol.WrongGenesis},
 		{"sequencer-a", "sequencer-d", protocol.Malformed},
 		{`"base-a.example.org"`, `"base-a.example.org"` + "\npeer-port = 1", protocol.Malformed},
 	} {

@@ -74,6 +74,8 @@ type GetNodeResponse struct {
 	Release       string   `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`                                  // of the program, as `kestrel version` gives it
 	MaxLevel      uint32   `protobuf:"varint,11,opt,name=max_level,json=maxLevel,proto3" json:"max_level,omitempty"`               // counts the releases: 4 is the first that knows protocol 5, and 0 stands for 1
 	SequencerKeys []string `protobuf:"bytes,13,rep,name=sequencer_keys,json=sequencerKeys,proto3" json:"sequencer_keys,omitempty"` // a replica's only: the addresses of the keys that it can sign with
+	// A base node's only: what it has yet to fetch or index of the chain's past, though it may be ready. Empty no other disk meanwhile.
+	Refilling     string `protobuf:"bytes,14,opt,name=refilling,proto3" json:"refilling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *GetNodeResponse) GetSequencerKeys() []string {
 		return x.SequencerKeys
 	}
 	return nil
+}
+
+func (x *GetNodeResponse) GetRefilling() string {
+	if x != nil {
+		return x.Refilling
+	}
+	return ""
 }
 
 type Replica struct {
@@ -838,7 +847,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x15kestrel/v1/node.proto\x12\n" +
 	"kestrel.v1\"\x10\n" +
-	"\x0eGetNodeRequest\"\x8a\x03\n" +
+	"\x0eGetNodeRequest\"\xa8\x03\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x1b\n" +
@@ -854,7 +863,8 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12\x1b\n" +
 	"\tmax_level\x18\v \x01(\rR\bmaxLevel\x12%\n" +
-	"\x0esequencer_keys\x18\r \x03(\tR\rsequencerKeysJ\x04\b\f\x10\r\"\x82\x02\n" +
+	"\x0esequencer_keys\x18\r \x03(\tR\rsequencerKeys\x12\x1c\n" +
+	"\trefilling\x18\x0e \x01(\tR\trefillingJ\x04\b\f\x10\r\"\x82\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
