@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -73,9 +72,7 @@ func (t *traffic) compareBooks() {
 	ctx, cancel := t.patiently()
 	defer cancel()
 	t.compare("the base chain", t.onBase, t.baseBalances(len(t.people)))
-	followers := client.NewFollower(t.net.File().APIs(deploy.Follower))
-	defer followers.Close()
-	for _, follower := range followers.Each() {
+	for _, follower := range t.followers.Each() {
 		var balances []protocol.Amount
 		err := follower.ListAccounts(ctx, func(_ protocol.Key, balance protocol.Amount) { balances = append(balances, balance) })
 		t.check("reading a follower's balances", err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -58,6 +61,9 @@ type traffic struct {
 	vendor *rand.Zipf
 	gates  []*client.Gate
 
+	gateways  []kestrelv1.GatewayServiceClient
+	followers *client.Follower
+
 	limit  atomic.Uint64   // the height up to which it may ask for blocks
 	height protocol.Height // the tip, as last seen
 	mined  protocol.Height
@@ -70,6 +76,7 @@ type traffic struct {
 }
 
 type keepsake struct {
+	height protocol.Height // at which they were signed
 	ticket []byte
 	txs    [][]byte
 }
@@ -80,7 +87,9 @@ func newTraffic(w *world) *traffic {
 	gateways := w.net.File().APIs(deploy.Gateway)
 	for i := range gateways {
 		t.gates = append(t.gates, client.NewGate(slices.Concat(gateways[i:], gateways[:i]), client.WithStandby()))
+		t.gateways = append(t.gateways, kestrelv1.NewGatewayServiceClient(http.DefaultClient, rpc.URL(gateways[i])))
 	}
+	t.followers = client.NewFollower(w.net.File().APIs(deploy.Follower))
 	for person := range w.people {
 		t.rollup = append(t.rollup, Savings)
 		t.onBase = append(t.onBase, firstBaseBalance(person))
@@ -89,6 +98,7 @@ func newTraffic(w *world) *traffic {
 }
 
 func (t *traffic) close() {
+	t.followers.Close()
 	for _, gate := range t.gates {
 		gate.Close()
 	}
@@ -101,7 +111,7 @@ func (t *traffic) run(ctx context.Context) {
 	taps.Wait()
 	var claims [][]byte // the latest
 	for stride := uint(1); ctx.Err() == nil; stride++ {
-		var sent keepsake
+		sent := keepsake{height: t.height}
 		for range strideBlocks * faresPerBlock {
 			sent.ticket = t.ride(&taps)
 		}
@@ -262,11 +272,8 @@ func (t *traffic) repeat(taps *sync.WaitGroup, old keepsake) {
 		return
 	}
 	t.report.Repeats += 1 + len(old.txs)
-	t.tap(taps, t.admit(old.ticket), func(verdict error) {
-		if !isRefusal(verdict) {
-			t.fail("P11: a ticket that had opened a gate was shown again, and the answer was %v", verdict)
-		}
-	})
+	first := t.random.IntN(len(t.gateways))
+	taps.Go(func() { t.showAgain(old, first) })
 	ctx, cancel := t.patiently()
 	defer cancel()
 	for _, result := range t.base.Post(ctx, old.txs...) {
@@ -274,6 +281,28 @@ func (t *traffic) repeat(taps *sync.WaitGroup, old keepsake) {
 			t.check("sending an old transaction again", result.Err)
 		}
 	}
+}
+
+// showAgain requires a refusal, unless no follower still knows which attempt paid. The gate must then be told to stay shut.
+// It makes single calls, since client.Gate would go on asking.
+func (t *traffic) showAgain(old keepsake, gateway int) {
+	admit := &kestrelv1.PayRequest{Request: old.ticket, Attempt: uint64(client.NewAttempt()), Purpose: kestrelv1.Purpose_PURPOSE_ADMIT}
+	t.await("P11: the refusal of a ticket that had opened a gate", func(ctx context.Context) bool {
+		gateway++
+		_, err := t.gateways[gateway%len(t.gateways)].Pay(ctx, admit)
+		if err == nil {
+			t.fail("P11: a ticket that had opened a gate has opened another")
+		}
+		err = rpc.FromWire(err)
+		return isRefusal(err) || protocol.IsPutOff(err) && t.allHavePruned(ctx, old.height)
+	})
+}
+
+func (t *traffic) allHavePruned(ctx context.Context, height protocol.Height) bool {
+	return !slices.ContainsFunc(t.followers.Each(), func(follower *client.Follower) bool {
+		status, err := follower.Status(ctx, protocol.Hash{})
+		return err != nil || protocol.Height(status.PrunedHeight) < height
+	})
 }
 
 func isRefusal(err error) bool { return err != nil && protocol.CodeOf(err).Class() == protocol.Refused }
