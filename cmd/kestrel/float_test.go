@@ -90,9 +90,9 @@ func TestByDefaultAChainHasAFloatThatGuaranteesTheOfficesPayee(t *testing.T) {
 	if err := errors.Join(os.WriteFile("topology.toml", []byte(topology), 0o644), os.WriteFile("accounts.csv", []byte(accounts), 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	a := &app{dir: "chain", Output: cli.Output{Stderr: io.Discard}}
+	a := &app{dir: "chain", Output: cli.Output{Stdout: io.Discard, Stderr: io.Discard}}
 	for _, update := range []bool{false, true} {
-		if _, err := a.deploy("topology.toml", update); err != nil {
+		if err := a.initTopology("topology.toml", update); err != nil {
 			t.Fatal(err)
 		}
 	}
