@@ -31,7 +31,7 @@ var (
 	landings      = check{name: "the search of landings", test: []string{"./lab/scenario", "-run", "TestEveryLanding"}}
 	liars         = check{name: "the search of a liar's landings", test: []string{"./lab/scenario", "-run", "TestEveryLanding/liar"}}
 	version5      = check{name: "the search of version 5", test: []string{"./lab/scenario", "-run", "TestEveryInterleaving/upgrade|TestEveryInterleaving/late"}}
-	simulation    = check{name: "the simulation", test: []string{"./lab/sim", "-run", "TestSeeds$", "-seeds", "100"}}
+	simulation    = check{name: "the simulation", test: []string{"./lab/sim", "-run", "TestSeeds$", "-seeds", "100", "-failures", "3"}}
 
 	hostile = check{name: "the hostile drill", prepare: func(string) ([]string, error) {
 		return []string{"drill", "hostile", "--scale", "0.002", "--block-time", "200ms"}, nil

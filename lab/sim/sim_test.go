@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -18,9 +19,10 @@ import (
 )
 
 var (
-	seed  = flag.Int64("seed", -1, "run only this seed, and tell its story")
-	first = flag.Uint64("first", 0, "the first seed")
-	seeds = flag.Int("seeds", 0, "how many seeds to run; by default 600, in six parts")
+	seed     = flag.Int64("seed", -1, "run only this seed, and tell its story")
+	first    = flag.Uint64("first", 0, "the first seed")
+	seeds    = flag.Int("seeds", 0, "how many seeds to run; by default 600, in six parts")
+	failures = flag.Int64("failures", 100, "stop after so many seeds have failed")
 )
 
 // rare is what the runs must reach between them, or their passing would mean little.
@@ -80,9 +82,14 @@ func runSeeds(t *testing.T, first uint64, count int) {
 	var mutex sync.Mutex
 	times := map[string]int{}
 	runs := map[string]int{}
+	var failed atomic.Int64
 	parallel.EveryCore()(count, func(i int) {
+		if failed.Load() >= *failures {
+			return
+		}
 		report := sim.Run(sim.Config{Seed: first + uint64(i)})
 		if report.Failure != nil {
+			failed.Add(1)
 			t.Errorf("go test ./lab/sim -run Seeds -seed %d\n%v", first+uint64(i), report.Failure)
 		}
 		mutex.Lock()
