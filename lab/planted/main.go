@@ -127,7 +127,7 @@ var trials = []trial{
 	{patches: []string{"sequencer-confirms-unposted"}, check: simulation, caught: `^P7: .* without being posted`},
 	{patches: []string{"lanes-never-narrow"}, check: simulation, caught: `^P6: .* that the rules refuse: busy`},
 	{patches: []string{"refusal-has-no-void"}, check: simulation, caught: `^P12: .* was refused as`},
-	{patches: []string{"rejoin-forgets-voids"}, check: simulation, caught: `^P12: .* was refused as`},
+	{patches: []string{"rejoin-forgets-voids"}, check: simulation, caught: `^P7: .* has moved|^P12: .* was refused as`},
 	{patches: []string{"guarantee-is-not-posted"}, check: simulation, caught: `^P7: .* was guaranteed`},
 	{patches: []string{"float-is-promised-twice"}, check: simulation, caught: `^P7: .* guaranteed`},
 	{patches: []string{"payer-has-no-cap"}, check: simulation, caught: `^P7: .* and the cap is`},

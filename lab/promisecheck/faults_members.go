@@ -67,7 +67,7 @@ func (in *injection) editClusterFile(edit func(*deploy.File)) {
 
 // appendMember lists and certifies a new node, on the host of the one that it is to replace.
 func (in *injection) appendMember(old *machine) *machine {
-	m := &machine{role: old.role, name: old.name, host: old.host, flags: old.flags}
+	m := &machine{role: old.role, name: old.name, host: old.host, flags: old.flags, newFlags: old.newFlags}
 	in.editClusterFile(func(file *deploy.File) {
 		group := &file.Sequencers
 		if m.role == "base" {

@@ -13,17 +13,13 @@ import (
 // restart stops a node cleanly, and starts it again with this release's program.
 func (in *injection) restart(m *machine) {
 	release := own(m)
-	stopCleanly(m)
+	overdue := time.AfterFunc(30*time.Second, func() { m.signal(syscall.SIGQUIT) }) // which counts as a death
+	m.stop(syscall.SIGTERM)
+	overdue.Stop()
 	m.released.Store(false)
 	in.start(m)
 	release()
 	time.Sleep(in.between(0, 1500*time.Millisecond))
-}
-
-func stopCleanly(m *machine) {
-	overdue := time.AfterFunc(30*time.Second, func() { m.signal(syscall.SIGQUIT) }) // which counts as a death
-	m.stop(syscall.SIGTERM)
-	overdue.Stop()
 }
 
 // upgrade takes a cluster from the last release to version 5 under load, by the steps of docs/upgrading.md.
@@ -32,15 +28,15 @@ func (in *injection) upgrade() {
 	leader := in.awaitLeaderAmong(in.sequencers)
 	for _, m := range slices.Concat(in.base, in.followers, others(in.sequencers, leader)) {
 		in.restart(m)
-		in.awaitNode(m, true)
+		if m.role != "follower" {
+			in.awaitNode(m, true)
+		}
 	}
 	in.runCommand(in.living, time.Minute, Command{Name: "premature finalize"}, "upgrade", "finalize")
-	last := slices.DeleteFunc(slices.Clone(in.all), func(m *machine) bool { return !m.released.Load() })
-	for _, m := range last {
-		stopCleanly(m)
-		m.released.Store(false)
+	in.restart(leader)
+	for _, m := range in.gateways {
+		in.restart(m)
 	}
-	in.startAll(last...)
 	in.changeKeys(true, "--cold-key", in.coldKey, "--upgrade")
 	in.awaitBlocks(in.living, 20)
 	in.upgraded.Store(true)

@@ -129,8 +129,7 @@ func (w *world) earlierFare() *fare {
 // noteOpening takes the confirmation of an admit as it leaves a replica, whether or not it arrives.
 func (w *world) noteOpening(f *fare, attempt uint64) {
 	id := f.request.ID(w.genesis.Chain)
-	if !f.request.Nonce.IsTry() && w.fork.troubled > 0 && !slices.ContainsFunc(w.verdicts.fixedRuns[f.request], run.paid) {
-		// Only a chain below version 5 takes a plain nonce at a gate. If it is dropped it uses nothing, and can be shown afresh.
+	if w.mayStartAfresh(f) {
 		f.opened = 0
 		f.tooLate = nil
 	}
@@ -144,11 +143,20 @@ func (w *world) noteOpening(f *fare, attempt uint64) {
 	f.opened = attempt
 }
 
+// mayStartAfresh reports whether a fare has a plain nonce, which only a chain below version 5
+// takes at a gate, and may have been dropped. That uses nothing, so any attempt can run it again.
+func (w *world) mayStartAfresh(f *fare) bool {
+	if f.request.Nonce.IsTry() || w.fork.troubled == 0 {
+		return false
+	}
+	return w.hasFailedForGood(f.request) || !slices.ContainsFunc(w.verdicts.fixedRuns[f.request], run.paid)
+}
+
 // noteTurningAway takes a refusal that says only that the payment opens no gate.
 func (w *world) noteTurningAway(f *fare, attempt uint64, code protocol.Code) {
 	id := f.request.ID(w.genesis.Chain)
 	hasFailed := code == protocol.Spent && (w.hasFailedForGood(f.request) || w.wasPaidFromQueue(f.request))
-	w.require(f.opened != attempt || hasFailed, "P11: %v is %s, says the sequencer to the attempt that it confirmed", id, string(code))
+	w.require(f.opened != attempt || hasFailed || w.mayStartAfresh(f), "P11: %v is %s, says the sequencer to the attempt that it confirmed", id, string(code))
 	w.require(code == protocol.Spent || f.presentations > 1 || f.excused, "P11: %v is already used, says the sequencer to its only attempt", id)
 	if f.opened != 0 {
 		w.reach("second gate stays shut")

@@ -78,3 +78,18 @@ func (w *world) forced(tap *protocol.Request) *protocol.Request {
 	everyone := slices.Concat(w.riders, w.crowd.members)
 	return w.signAs(everyone[slices.IndexFunc(everyone, func(r *rider) bool { return r.key == tap.From })], request)
 }
+
+// checkReserve requires that the float could pay every guarantee that no fixed block holds. After a fallback it may have paid some already.
+func (w *world) checkReserve(m *machine.Machine) {
+	var promised protocol.Amount
+	for _, p := range w.verdicts.open {
+		if w.excepted(p.height) {
+			return
+		}
+		if p.guaranteed {
+			promised += p.request.Amount
+		}
+	}
+	float, _ := m.Account(&protocol.FloatKey) // one that is not open has nothing
+	w.require(promised <= float.Balance, "P7: %v is guaranteed, and the float has %v", promised, float.Balance)
+}

@@ -303,6 +303,7 @@ func (w *world) checkPromises(m *machine.Machine) {
 		w.require(status.Dropped == "" || w.excepted(p.height), "P7: %v was confirmed in block %d, and is dropped for no cause", id, p.height)
 		w.requirePosition(p, status.Position)
 	}
+	w.checkReserve(m)
 }
 
 // wasPaidFromQueue reports whether a fixed block has run a tap's own bytes as an entry, which can be only below version 5.
