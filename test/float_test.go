@@ -12,6 +12,7 @@ func TestTheOperatorTakesFromTheFloatOnceForEachOrder(t *testing.T) {
 	for _, want := range []string{"confirmed", "unchanged"} {
 		s.check(s.run("float take bob 400.00 --order %v", protocol.NewOrder(0, 7)).State == want, "other than "+want)
 	}
+	s.fails(1, protocol.NonceUsed, "float take carol 5 --order %v", protocol.NewOrder(0, 7))
 	s.fails(1, "insufficient_funds", "float take bob 600.01")
 	s.run("float take bob 100.00")
 	s.until("both draws are final", func() bool {

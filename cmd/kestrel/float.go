@@ -85,6 +85,9 @@ func (a *app) floatTakeCommand() *cobra.Command {
 		}
 		switch err := admin.DrawFloat(ctx, file, to, amount, order); {
 		case errors.Is(err, protocol.NonceUsed):
+			if err := admin.CheckDrawn(ctx, file, to, amount, order); err != nil {
+				return fmt.Errorf("taking from the float: %w", err)
+			}
 			return a.Print(map[string]any{"order": order, "state": "unchanged"}, "Order %v has been drawn already. Nothing more is taken.", order)
 		case err != nil && protocol.CodeOf(err).Class() == protocol.Refused:
 			return fmt.Errorf("taking from the float: %w", err)

@@ -18,11 +18,11 @@ func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
 	}
 	all := func(code protocol.Code) *kestrelv1.Verdicts { return &kestrelv1.Verdicts{Failure: string(code)} }
 	for name, c := range map[string]struct {
-		said                          *kestrelv1.Verdicts
-		late, orders, putOff, interim bool
+		said                    *kestrelv1.Verdicts
+		orders, putOff, interim bool
 	}{
 		"a busy sender":                   {said: alone(protocol.Busy), putOff: true},
-		"a tap that waited too long":      {said: alone(protocol.Busy), late: true},
+		"a tap that waited too long":      {said: verdictOf(kestrelv1.Verdict_VERDICT_SHED, protocol.Busy)},
 		"an overload":                     {said: all(protocol.Busy)},
 		"no room for a decline":           {said: alone(protocol.BacklogFull), putOff: true},
 		"a full backlog":                  {said: all(protocol.BacklogFull)},
@@ -42,9 +42,6 @@ func TestAGateIsToldWhenOnlyItsTicketLacksAVerdict(t *testing.T) {
 		sent.sendInterim = func(a answer) { interim = a.interim && protocol.IsPutOff(a.err) && told == nil }
 		sent.Purpose = tapwire.Admit
 		sent.Request.Nonce = protocol.NewOrder(height, 1).Try(0)
-		if c.late {
-			sent.deadline = time.Time{}
-		}
 		u.answer(sent, 0, c.said)
 		for _, t := range u.lookup.suspects.take(nil, 1) {
 			t.conclude(finding{})

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -54,7 +53,7 @@ func (u *uplink) passOn(t *tap, place int, verdicts *kestrelv1.Verdicts) {
 		t.fail(errNoAnswer)
 	case verdict == kestrelv1.Verdict_VERDICT_REFUSED:
 		t.fail(failure)
-	case verdict == kestrelv1.Verdict_VERDICT_RETRY && failure == protocol.Busy && time.Now().After(t.deadline):
+	case verdict == kestrelv1.Verdict_VERDICT_SHED:
 		u.turnDown(t, failure)
 	case verdict == kestrelv1.Verdict_VERDICT_RETRY:
 		t.fail(u.whyRetry(t, failure))

@@ -15,8 +15,8 @@ import (
 // not keep the taps, and done must be quick.
 type Order func(taps []machine.Tap, done func(machine.Verdicts, error))
 
-// Except is o for all but the taps at some places, which are told to try again for a reason. It may write over taps.
-func (o Order) Except(excepted func(place int) bool, reason protocol.Code, taps []machine.Tap, done func(machine.Verdicts, error)) {
+// Except is o for all but the taps at some places, which get a verdict of the caller's. It may write over taps.
+func (o Order) Except(excepted func(place int) bool, instead machine.Verdict, taps []machine.Tap, done func(machine.Verdicts, error)) {
 	var places []int
 	for i := range taps {
 		if excepted(i) {
@@ -27,7 +27,7 @@ func (o Order) Except(excepted func(place int) bool, reason protocol.Code, taps 
 	}
 	finish := func(verdicts machine.Verdicts, err error) {
 		for i := 0; i < len(places) && err == nil; i++ {
-			verdicts.Each = slices.Insert(verdicts.Each, places[i], machine.Verdict{Kind: machine.Retry, Failure: reason})
+			verdicts.Each = slices.Insert(verdicts.Each, places[i], instead)
 		}
 		done(verdicts, err)
 	}

@@ -131,7 +131,7 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 		clock := time.Since(heard.opened).Milliseconds()
 		deadlines := request.GetDeadlinesMs()
 		late := func(place int) bool { return place < len(deadlines) && deadlines[place] < clock }
-		s.order.Except(late, protocol.Busy, taps, func(verdicts machine.Verdicts, err error) {
+		s.order.Except(late, machine.Verdict{Kind: machine.Retry, Shed: true, Failure: protocol.Busy}, taps, func(verdicts machine.Verdicts, err error) {
 			answers <- describeVerdicts(group, verdicts, err)
 		})
 	}
@@ -170,6 +170,8 @@ func describeKind(verdict *machine.Verdict) kestrelv1.Verdict {
 	switch {
 	case verdict.Guaranteed:
 		return kestrelv1.Verdict_VERDICT_GUARANTEED
+	case verdict.Shed:
+		return kestrelv1.Verdict_VERDICT_SHED
 	case verdict.Kind == machine.Confirmed:
 		return kestrelv1.Verdict_VERDICT_CONFIRMED
 	case verdict.Kind == machine.Refused:

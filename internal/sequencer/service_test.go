@@ -46,7 +46,7 @@ func TestATapThatIsOutOfTimeIsNotLogged(t *testing.T) {
 		request.DeadlinesMs = c.deadlines
 		w.must(line.Send(&request))
 		w.must(line.Flush())
-		if got := <-answers; !slices.Equal(got.Positions, c.positions) || !maps.Equal(got.Failures, c.failures) {
+		if got := <-answers; !slices.Equal(got.Positions, c.positions) || !maps.Equal(got.Failures, c.failures) || (got.Each[0] == kestrelv1.Verdict_VERDICT_SHED) != (c.failures != nil) {
 			t.Errorf("with the deadlines %v, the verdicts are %v", c.deadlines, got)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -44,4 +45,25 @@ func DrawFloat(ctx context.Context, file *deploy.File, to protocol.Key, amount p
 			return last // as it is: its class says whether the draw may have been made
 		}
 	}
+}
+
+// CheckDrawn takes an order that the sequencer has called closed, and fails unless it paid that very draw. It waits for a follower to show which did.
+func CheckDrawn(ctx context.Context, file *deploy.File, to protocol.Key, amount protocol.Amount, order protocol.Order) error {
+	followers := client.NewFollower(file.ServingAPIs(deploy.Follower), file.Trust(deploy.Follower))
+	defer followers.Close()
+	question := &kestrelv1.GetOrderRequest{Questions: []*kestrelv1.OrderQuestion{{Payer: protocol.FloatKey.String(), Order: order.String()}}}
+	for asking := true; asking; asking = await.Sleep(ctx, pollInterval) {
+		answer, _ := followers.Orders(ctx, question) // one that is silent shows nothing
+		for _, status := range answer.GetOrders() {
+			switch paid := status.GetPaid(); {
+			case paid.GetTo() == to.String() && paid.GetAmount() == uint64(amount):
+				return nil
+			case paid != nil:
+				return protocol.NonceUsed.With("order %v has paid %v to %s", order, protocol.Amount(paid.GetAmount()), rpc.Plain(paid.GetTo()))
+			case status.GetState() == kestrelv1.OrderState_ORDER_STATE_FORGOTTEN:
+				return protocol.NonceUsed.With("order %v is closed, and has paid nobody", order)
+			}
+		}
+	}
+	return protocol.OutcomeUnknown.With("order %v is closed, and no follower has shown whether by this draw", order)
 }

@@ -61,7 +61,7 @@ func (s *Switch) Censor(_ context.Context, r *kestrelv1.CensorRequest) (*kestrel
 func (s *Switch) WrapOrder(honest sequencer.Order) sequencer.Order {
 	return func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 		victims := s.order.Load().victims
-		honest.Except(func(place int) bool { return victims[taps[place].Request.From] }, protocol.Unavailable, taps, done)
+		honest.Except(func(place int) bool { return victims[taps[place].Request.From] }, machine.Verdict{Kind: machine.Retry, Failure: protocol.Unavailable}, taps, done)
 	}
 }
 

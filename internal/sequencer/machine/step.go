@@ -92,7 +92,8 @@ func (s *Step) apply(m *Machine) error {
 	if s.Survey == nil {
 		return nil
 	}
-	return m.follow(s.Survey, rejoined)
+	// A rejoin may have counted guarantees in another period. Below version 5 there are none, and gates are waiting for the conversion.
+	return m.follow(s.Survey, rejoined && m.state.OnVersion5())
 }
 
 func (s *Step) check(m *Machine) error {

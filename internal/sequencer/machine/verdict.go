@@ -23,6 +23,7 @@ const (
 type Verdict struct {
 	Kind       Kind
 	Guaranteed bool // the float pays if the payer does not
+	Shed       bool // it is a Retry that came too late for the log, so no machine has seen it
 	Position   protocol.Position
 	Failure    protocol.Code
 	Attempts   []protocol.EncryptedAttempt

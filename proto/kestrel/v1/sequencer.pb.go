@@ -33,6 +33,7 @@ const (
 	// Its order is closed. It is confirmed if a follower has it as paid or covered below forgotten_below,
 	// and an admit only with one of the attempts that are listed for it. Otherwise it gets its failure.
 	Verdict_VERDICT_LOOK_UP Verdict = 5
+	Verdict_VERDICT_SHED    Verdict = 6 // a retry that is due to an overload, and not to the request: it was out of time, and was not judged
 )
 
 // Enum value maps for Verdict.
@@ -44,6 +45,7 @@ var (
 		3: "VERDICT_REFUSED",
 		4: "VERDICT_RETRY",
 		5: "VERDICT_LOOK_UP",
+		6: "VERDICT_SHED",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -52,6 +54,7 @@ var (
 		"VERDICT_REFUSED":     3,
 		"VERDICT_RETRY":       4,
 		"VERDICT_LOOK_UP":     5,
+		"VERDICT_SHED":        6,
 	}
 )
 
@@ -728,14 +731,15 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\v2'.kestrel.v1.GetConfirmedAccountResponseR\aaccount\x12G\n" +
 	"\fconfirmation\x18\x02 \x01(\v2#.kestrel.v1.GetConfirmationResponseR\fconfirmation\x12D\n" +
 	"\bbalances\x18\x03 \x01(\v2(.kestrel.v1.GetConfirmedBalancesResponseR\bbalances\x121\n" +
-	"\x04bill\x18\x04 \x01(\v2\x1d.kestrel.v1.WatchBillResponseR\x04bill*\x8e\x01\n" +
+	"\x04bill\x18\x04 \x01(\v2\x1d.kestrel.v1.WatchBillResponseR\x04bill*\xa0\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_CONFIRMED\x10\x01\x12\x16\n" +
 	"\x12VERDICT_GUARANTEED\x10\x02\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x03\x12\x11\n" +
 	"\rVERDICT_RETRY\x10\x04\x12\x13\n" +
-	"\x0fVERDICT_LOOK_UP\x10\x052P\n" +
+	"\x0fVERDICT_LOOK_UP\x10\x05\x12\x10\n" +
+	"\fVERDICT_SHED\x10\x062P\n" +
 	"\x10SequencerService\x12<\n" +
 	"\x05Query\x12\x18.kestrel.v1.QueryRequest\x1a\x19.kestrel.v1.QueryResponse2W\n" +
 	"\x0eRestoreService\x12E\n" +
