@@ -286,6 +286,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [515](decisions/515-when-does-the-new-sequencer-take-over.md) | When does the new sequencer take over? |
 | [600](decisions/600-how-does-the-old-sequencer-go.md) | How does the old sequencer go? |
 | [601](decisions/601-does-a-collect-wait-for-a-gap.md) | Does a collect wait for a gap? |
+| [610](decisions/610-what-float-does-a-new-chain-get.md) | What float does a new chain get? |
+| [611](decisions/611-which-tests-survive-version-5.md) | Which tests survive version 5? |
 | [660](decisions/660-what-does-the-bridge-keep-of-an-account.md) | What does the bridge keep of an account? |
 | [661](decisions/661-how-are-init-and-a-node-sized-for-a-country.md) | How are `init` and a node sized for a country? |
 | [662](decisions/662-when-is-a-refilled-base-node-ready.md) | When is a refilled base node ready? |

@@ -45,7 +45,7 @@ func buildWithBug(t *testing.T, file, sound, buggy string) string {
 
 // Only a bug or a bad machine makes the audit fail. So the replicas run a release that posts forgeries.
 func TestRunbookANodeHasHalted(t *testing.T) {
-	buggy := buildWithBug(t, "internal/sequencer/replica/post.go", "if slices.Contains(forged, true) {", "if len(forged) < 0 {")
+	buggy := buildWithBug(t, "internal/sequencer/post.go", "if slices.Contains(forged, true) {", "if len(forged) < 0 {")
 	s := newSite(t)
 	replicas := s.named(deploy.Sequencer)
 	s.kill(replicas...)

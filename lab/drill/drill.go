@@ -33,6 +33,7 @@ const (
 	fullAccounts = 4_000_000
 	fullGates    = 9_000
 	fullRate     = 30_000 // payments a second
+	fullLeavers  = 1000   // riders who tap and then exit
 
 	// MinScale leaves 400 accounts.
 	MinScale = 0.0001

@@ -36,6 +36,16 @@ func (c Config) faresAt(rate int, from, to time.Duration) iter.Seq[workload.Even
 	}
 }
 
+// tapsAndExits has some riders each pay a guaranteed fare at one time, and exit at another.
+func (c Config) tapsAndExits(leavers []uint64, tapAt, exitAt time.Duration) iter.Seq[workload.Event] {
+	return merged(
+		evenly(len(leavers), tapAt, tapAt, func(i int) workload.Event {
+			return workload.Event{Kind: workload.Admit, Gate: uint32(i % c.scaled(fullGates)), From: leavers[i], To: 0, Amount: 275}
+		}),
+		evenly(len(leavers), exitAt, exitAt, func(i int) workload.Event { return workload.Event{Kind: workload.Exit, From: leavers[i]} }),
+	)
+}
+
 // evenly yields count events, spread from one time to just before another.
 func evenly(count int, from, to time.Duration, event func(i int) workload.Event) iter.Seq[workload.Event] {
 	return func(yield func(workload.Event) bool) {

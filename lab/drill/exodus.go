@@ -247,6 +247,7 @@ func (e *exodus) judge(out *outcome) {
 	riders := len(e.riders)
 	total := out.chain[len(out.chain)-1].Settled.Burned
 	journeys := e.judgePayouts(out)
+	out.judgeConfirmations()
 	out.promise(exactly("Forged claims refused for their proofs", e.scaled(exodusForgeries), e.refusedForgeries))
 	out.happened(exactly("Exits that fallback batches processed", riders, out.count(workload.Exit, func(o *audit.Outcome) bool {
 		return applied(o) && o.Poster != protocol.KindBatch

@@ -64,7 +64,9 @@ func reorgScript(c Config) *script {
 	r := &reorg{Config: c, end: c.blocks(reorgRush)}
 	spec := c.city(protocol.DefaultDeadline)
 	spec.BaseBalance = depositAmount
-	riders := c.riders(c.scaled(reorgDeposits))
+	riders := c.riders(c.scaled(reorgDeposits) + c.scaled(fullLeavers))
+	leavers := riders[c.scaled(reorgDeposits):]
+	riders = riders[:c.scaled(reorgDeposits)]
 	deposits := evenly(len(riders), c.blocks(depositsFrom), c.blocks(depositsTo), func(i int) workload.Event {
 		deposit := workload.Event{Kind: workload.Deposit, From: riders[i], To: riders[i], Amount: depositAmount}
 		if i%newAccountIn == 0 {
@@ -78,7 +80,7 @@ func reorgScript(c Config) *script {
 			"Soon after, three more 40-block reorgs come back to back. One subscriber is disconnected through all four.",
 			commas(c.scaled(fullRate)), commas(len(riders))),
 		spec:   spec,
-		events: merged(c.fares(0, r.end), deposits),
+		events: merged(c.fares(0, r.end), deposits, c.tapsAndExits(leavers, c.blocks(depositsTo), r.end)),
 		direct: r.direct,
 		judge:  r.judge,
 	}
@@ -214,6 +216,7 @@ func (r *reorg) judge(out *outcome) {
 	r.judgeSubscriber(out, r.subscribers[0], "the subscriber that stayed")
 	r.judgeSubscriber(out, r.subscribers[1], "the subscriber that was away")
 	out.judgeConfirmations()
+	out.happened(exactly("Riders who tapped before the reorgs, and exited after them", r.scaled(fullLeavers), out.count(workload.Exit, applied)))
 
 	first := &r.forks[0]
 	second := &r.forks[1]

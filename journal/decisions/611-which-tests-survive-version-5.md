@@ -1,0 +1,27 @@
+# 611: Which tests survive version 5?
+
+Some 300 tests of real clusters and 15 drills had only ever met the earlier sequencer. They were the new one's first independent check, so each failure was traced before its test was touched. None was a wrong verdict.
+
+| The test asked for | What replaced it |
+| --- | --- |
+| Bytes that both a gate and the queue take, and what `status` may say of them | Neither door takes the other's bytes. A forced request that has failed is called so by base nodes alone, and is never charged |
+| Doubt, `records_lost` and the gateway's witness | After a restore a fare opens at most one more gate, none if its gate collects first, and is charged once. An unused ticket works, and a posted refusal stays one |
+| No verdict from a sequencer that is cut off | No confirmation without a guarantee. A refusal is posted, and an order that was forced meanwhile is charged once |
+| A declined row that is judged afresh | It stays refused |
+| A stale batch that the inbox refuses | The block runs the overdue exit first, and the payment in the late batch fails |
+| `spent` for a final fare with no follower, or with pruned ones | The gate stays shut, with no verdict |
+
+The bench's audit used to excuse a changed position if any batch had been late. Only a fallback excuses it now.
+
+## What the move found
+
+- **Tests that would have passed for the wrong reason.** A collect that names no protocol gets `unavailable`. Those that were written by hand did so, and one test expected that very code.
+- **`send --force` of a tap's bytes ended with 1,** which tells a script to pay again, though a gate may have taken them. It now ends with 2.
+
+## A test that raced its own thief
+
+`TestAStolenSequencerKeyDoesNotGoUnnoticed` had failed once, with its message lost. Its thief polled the tip every 5 ms, and had to get a batch in ahead of the sequencer's to begin with.
+The old test was run four times under the race detector, on starved cores. Three clusters that shared one core never started. In the fourth the thief never got in: 205 taps were confirmed, and the test failed for a fare that was only posted, and a key that was never named.
+So the product was right, and the theft had not happened. That this was also the first failure is inferred.
+
+The test now makes each block itself, with the thief's batches already waiting. At every twentieth of 220 blocks `status` must name the key and never say healthy, and no new fare may get a verdict. The fare that was kept out must become final when he stops.
