@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -73,6 +75,39 @@ func (b *Base) Genesis(ctx context.Context) (*protocol.Genesis, error) {
 // Checkpoint downloads the rollup's state at a recent block that no reorg can reach.
 func (b *Base) Checkpoint(ctx context.Context) ([]byte, error) {
 	return downloadChunks(ctx, b.nodes, baseStub.GetCheckpoint, &kestrelv1.GetCheckpointRequest{}, (*kestrelv1.GetCheckpointResponse).GetChunk)
+}
+
+// ReadCheckpoint is Checkpoint for one that is too large to hold: it hands read the bytes as they come.
+// If a node fails midway, read is called again with another's, from the start. An error of read's own ends the call.
+func (b *Base) ReadCheckpoint(ctx context.Context, read func(io.Reader) error) error {
+	var readErr error
+	err := b.nodes.retry(withSilenceLimit(ctx, longSilence), 0, func(ctx context.Context, stub baseStub) error {
+		stream, err := stub.GetCheckpoint(ctx, &kestrelv1.GetCheckpointRequest{})
+		if err != nil {
+			return fmt.Errorf("asking for a checkpoint: %w", err)
+		}
+		defer stream.Close()
+		readErr = read(&checkpointReader{stream: stream})
+		return stream.Err()
+	})
+	return cmp.Or(err, readErr)
+}
+
+type checkpointReader struct {
+	stream *connect.ServerStreamForClient[kestrelv1.GetCheckpointResponse]
+	chunk  []byte
+}
+
+func (r *checkpointReader) Read(into []byte) (int, error) {
+	for len(r.chunk) == 0 {
+		if !r.stream.Receive() {
+			return 0, cmp.Or(r.stream.Err(), io.EOF)
+		}
+		r.chunk = r.stream.Msg().Chunk
+	}
+	n := copy(into, r.chunk)
+	r.chunk = r.chunk[n:]
+	return n, nil
 }
 
 // AgreedCheckpoint is a checkpoint as one node sent it, with what it can be checked against.

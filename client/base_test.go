@@ -19,8 +19,10 @@ type stubBase struct {
 	stuck bool
 }
 
-func (s stubBase) serve(t *testing.T) string {
-	_, handler := kestrelv1.NewBaseServiceHandler(s)
+func (s stubBase) serve(t *testing.T) string { return serveBase(t, s) }
+
+func serveBase(t *testing.T, service kestrelv1.BaseServiceHandler) string {
+	_, handler := kestrelv1.NewBaseServiceHandler(service)
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)

@@ -17,7 +17,6 @@ type Base interface {
 	Chain(context.Context) (protocol.Params, protocol.Header, error)
 	State(context.Context) (client.ChainState, error)
 	Genesis(context.Context) (*protocol.Genesis, error)
-	Checkpoint(context.Context) ([]byte, error)
 	Header(context.Context, protocol.Height) (protocol.Header, error)
 	Block(context.Context, protocol.Height) (*protocol.Block, error)
 	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)

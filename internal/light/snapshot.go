@@ -3,6 +3,7 @@ package light
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -34,15 +35,21 @@ type Snapshot struct {
 // NewSnapshot takes over an engine, which must not settle while the Snapshot is in use.
 func NewSnapshot(engine *settlement.Engine) *Snapshot { return &Snapshot{engine, engine.Commit()} }
 
-// FetchSnapshot downloads a checkpoint and hashes it.
-func FetchSnapshot(ctx context.Context, base Base, genesis *account.Genesis, run parallel.Runner) (*Snapshot, error) {
-	encoded, err := base.Checkpoint(ctx)
-	if err != nil {
-		return nil, err
-	}
+// CheckpointSource is a Base that also gives checkpoints, as [client.Base] does.
+type CheckpointSource interface {
+	Base
+	ReadCheckpoint(ctx context.Context, read func(io.Reader) error) error
+}
+
+// FetchSnapshot decodes a checkpoint as it comes, since its bytes are as large as the state, and hashes it.
+func FetchSnapshot(ctx context.Context, base CheckpointSource, genesis *account.Genesis, run parallel.Runner) (*Snapshot, error) {
 	var checkpoint settlement.Checkpoint
-	if err := codec.Decode(encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, genesis) }); err != nil {
-		return nil, fmt.Errorf("decoding a base node's checkpoint: %w", err)
+	err := base.ReadCheckpoint(ctx, func(in io.Reader) error {
+		checkpoint = settlement.Checkpoint{} // which lets go of an earlier attempt's
+		return codec.Read(in, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, genesis) })
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading a base node's checkpoint: %w", err)
 	}
 	state, err := base.State(ctx)
 	if err != nil {

@@ -1,8 +1,10 @@
 package light
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
@@ -18,8 +20,8 @@ type withCheckpoint struct {
 	checkpoint settlement.Checkpoint
 }
 
-func (b withCheckpoint) Checkpoint(context.Context) ([]byte, error) {
-	return codec.Encode(b.checkpoint.Write), nil
+func (b withCheckpoint) ReadCheckpoint(_ context.Context, read func(io.Reader) error) error {
+	return read(bytes.NewReader(codec.Encode(b.checkpoint.Write)))
 }
 
 // No root covers the height from which orders run.
