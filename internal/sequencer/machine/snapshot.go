@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -49,9 +51,14 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 }
 
 // Restore replaces the machine by a snapshot. After an error it must not be used.
-func (m *Machine) Restore(in io.Reader) error {
+func (m *Machine) Restore(in io.Reader) (err error) {
 	awaitJobs := m.finalized.audit.Later(func() {})
-	defer awaitJobs() // the batches that they read are deleted once this returns
+	defer awaitJobs()   // the batches that they read are deleted once this returns
+	if m.state != nil { // there may be no room for both states
+		m.state = nil
+		m.finalized.replace(settlement.Genesis(m.genesis))
+		defer func() { m.halted = cmp.Or(m.halted, err) }() // or a question that came before the node had stopped would be answered from the genesis
+	}
 	blobs, in, err := blob.Detach(in)
 	if err != nil {
 		return fmt.Errorf("detaching batches: %w", err)
