@@ -48,7 +48,7 @@ func parsePayee(text string) (protocol.Key, error) {
 
 func (a *app) officeCommand() *cobra.Command {
 	terms := gate.Agency{Limits: gate.DefaultLimits}
-	var gates string
+	var gates, postgres string
 	var overlap time.Duration
 	command := a.roleCommand(deploy.Office, "Run the agency's office, which keeps its books", func(ctx context.Context, n *nodeSetup) error {
 		if terms.Name == "" || terms.Fare == 0 {
@@ -65,7 +65,7 @@ func (a *app) officeCommand() *cobra.Command {
 		terms.Payee = cmp.Or(terms.Payee, key.Key())
 		terms.Office = n.file.Offices[n.number]
 		service, err := agency.Open(n.env, agency.Config{
-			File: n.file, Params: n.params, Dir: n.data, Key: key, Terms: terms, Gates: enrolment.Gates, GatesFault: enrolment.Fault,
+			File: n.file, Params: n.params, Dir: n.data, Postgres: postgres, Key: key, Terms: terms, Gates: enrolment.Gates, GatesFault: enrolment.Fault,
 			Overlap: cmp.Or(overlap, -1), // to the office, 0 is the default
 		})
 		if err != nil {
@@ -86,6 +86,7 @@ func (a *app) officeCommand() *cobra.Command {
 	flags.Var(&parsedFlag[protocol.Amount]{value: &terms.Fare, parse: parseFare}, "fare", "the `amount` of one ride")
 	flags.Var(&parsedFlag[protocol.Key]{value: &terms.Payee, parse: parsePayee}, "payee", "the `address` that fares are paid to (default: the agency's key, which is on this machine)")
 	flags.StringVar(&gates, "gates", "", "the `file` with a line name,address for each gate (default: "+office.GatesFileName+" beside the cluster file)")
+	flags.StringVar(&postgres, "postgres", "", "keep the books in the PostgreSQL database of this `connection` string, and not in the data directory")
 	flags.DurationVar(&overlap, "overlap", gate.DefaultOverlap, "how long gates still take a fare or a payee that has been replaced")
 	flags.IntVar(&limits.Key, "key-limit", limits.Key, "the most unsettled `fares` of one key, at all gates")
 	flags.IntVar(&limits.KeyAtGate, "key-limit-at-gate", limits.KeyAtGate, "the most unsettled `fares` of one key at one gate")
@@ -166,7 +167,7 @@ func describeBooks(report *office.Report) string {
 	add("refunded", report.Refunded)
 	text := fmt.Sprintf("By block %d. Gates: %d. Taps: %d. Refused: %d.\n\n%s", report.Height, report.Gates, report.Taps, report.Refused, rows)
 	if report.Foreign > 0 {
-		text += fmt.Sprintf("\n\n%d records are set aside, since their payments are not known to have been this agency's fare.", report.Foreign)
+		text += fmt.Sprintf("\n\n%d records are set aside, since their payments are to a key that is not known to have been this agency's payee.", report.Foreign)
 	}
 	if silent := report.Silent; len(silent) > 0 {
 		text += fmt.Sprintf("\n\nGates that have not reported lately (%d): %s", len(silent), rpc.Plain(strings.Join(silent, ", ")))

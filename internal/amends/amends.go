@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -24,11 +23,6 @@ func IDs(order protocol.Order) (least, greatest protocol.Hash) {
 	return least, greatest
 }
 
-// Search returns the question whether anyone has made amends to a key for a payment of some amount, from a block on.
-func Search(id protocol.Hash, to protocol.Key, amount protocol.Amount, since protocol.Height) fate.Search {
-	isOfAmount := func(p fate.Payment) bool { return p.Amount == amount }
-	return fate.Search{Payee: to, Order: protocol.NewOrder(0, Number(id)), AnyHeight: true, Since: since, Accept: isOfAmount}
-}
 
 // LowestOpen returns the lowest order for a payment's amends, from a height on, that is open in a window. If that
 // window is beyond the reach of a reorg, then all who ask get the same until it is closed for good.
@@ -46,13 +40,3 @@ func LowestOpen(id protocol.Hash, from protocol.Height, window protocol.Orders) 
 	return order
 }
 
-// HasClosed reports whether a window has closed any order for a payment's amends, from a height on.
-func HasClosed(id protocol.Hash, from protocol.Height, window protocol.Orders) bool {
-	order := protocol.NewOrder(from, Number(id))
-	for _, gap := range window.Gaps {
-		if last := order.Try(protocol.Tries - 1); gap.From <= last && last < gap.To {
-			order = LowestOpen(id, from, protocol.Orders{Next: gap.To})
-		}
-	}
-	return order.Try(protocol.Tries-1) < window.Next
-}

@@ -34,6 +34,9 @@ func TurnAt(expiry, clock protocol.Height) Turn {
 	return Turn{End: began + Round}
 }
 
+// OfficesStart returns the first block of an office's turn. Its refund has an order of that height, so it has one in each turn.
+func (t Turn) OfficesStart() protocol.Height { return t.End + 1 - officesTurn }
+
 // IsOpen reports whether a refund that is signed at a tip has time to run.
 func (t Turn) IsOpen(tip protocol.Height) bool { return tip+sendingTime <= t.End }
 

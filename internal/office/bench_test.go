@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	mathrand "math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,16 +15,18 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// allPaid is a follower for which every payment is final.
-type allPaid struct{ *world }
+// allPaid is a follower whose statement has some payments.
+type allPaid struct {
+	*world
+	lines []*kestrelv1.StatementLine
+}
 
-func (f allPaid) Status(_ context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
-	status := &kestrelv1.GetStatusResponse{Height: uint64(f.height)}
-	final := &kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_FINAL}
-	for range ids {
-		status.Receipts = append(status.Receipts, final)
+func (f *allPaid) Statement(_ context.Context, request *kestrelv1.GetStatementRequest) (*kestrelv1.GetStatementResponse, error) {
+	page := &kestrelv1.GetStatementResponse{Period: &kestrelv1.StatementPeriod{ClosingHeight: request.GetToHeight()}, Lines: f.lines[:min(len(f.lines), 4096)]}
+	if f.lines = f.lines[len(page.Lines):]; len(f.lines) > 0 {
+		page.Cursor = "more"
 	}
-	return status, nil
+	return page, nil
 }
 
 // BenchmarkAnOutage takes so many taps at risk through the books, 30 to an upload: -benchtime 3000000x.
@@ -37,7 +42,8 @@ func BenchmarkAnOutage(b *testing.B) {
 		w.gates[gateKey(n).Key()] = "gate"
 	}
 	w.pass(0)
-	w.office.config.Follower = allPaid{w}
+	follower := &allPaid{world: w}
+	w.office.clerk.Follower = follower
 	rounds := 1 + b.N/(gates*perUpload)
 	report := func(name string, took time.Duration) {
 		b.ReportMetric(float64(rounds*gates*perUpload)/took.Seconds(), name)
@@ -55,16 +61,20 @@ func BenchmarkAnOutage(b *testing.B) {
 					records = append(records, w.record(event, payment, ""))
 					if event == gate.OpenedAtRisk {
 						records = append(records, w.record(gate.Passed, payment, ""))
+						follower.lines = append(follower.lines, &kestrelv1.StatementLine{
+							Id: payment.ID(w.terms.Chain).String(), Kind: "payment", Counterparty: payer.String(), Amount: testFare, Change: testFare,
+						})
 					}
 				}
 				uploads[n] = w.sign(n, records...)
 			}
 			began := time.Now()
-			w.check(inParallel(gates, func(n int) error {
-				_, err := w.Upload(b.Context(), uploads[n])
-				return err
-			}))
-			w.check(w.office.enterJournals(b.Context()))
+			var calls sync.WaitGroup
+			for _, upload := range uploads {
+				calls.Go(func() { must(w.Upload(b.Context(), upload)) })
+			}
+			calls.Wait()
+			w.check(w.office.keepBooks(b.Context()))
 			took += time.Since(began)
 		}
 		report(map[gate.Event]string{gate.OpenedAtRisk: "opened/s", gate.Settled: "settled/s"}[event], took)
@@ -75,6 +85,13 @@ func BenchmarkAnOutage(b *testing.B) {
 	if paid := w.office.Report().Paid; paid != fares(int64(rounds*gates*perUpload)) {
 		b.Fatalf("the books have %+v as paid", paid)
 	}
-	w.check(w.office.store.db.Flush())
-	b.ReportMetric(float64(w.office.store.db.Metrics().Total().TablesSize)/float64(b.N), "disk-bytes/tap")
+	w.restart() // which flushes
+	var size int64
+	w.check(filepath.Walk(w.dir, func(_ string, info os.FileInfo, err error) error {
+		if err == nil && filepath.Ext(info.Name()) == ".sst" {
+			size += info.Size()
+		}
+		return nil // a compaction may have taken it
+	}))
+	b.ReportMetric(float64(size)/float64(b.N), "disk-bytes/tap")
 }

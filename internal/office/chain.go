@@ -17,16 +17,6 @@ type sight struct {
 	Height protocol.Height
 	Time   time.Time // at which the chain was there. It never falls within a run, whatever the clock does
 	Orders bool      // they are on
-	// Watched is the first tip after the last long break: a stop, a pause or a partition, or what old or empty books lack.
-	Watched protocol.Height
-}
-
-// watchedAt returns what Watched is once the chain is next seen, at a height.
-func (s sight) watchedAt(height protocol.Height) protocol.Height {
-	if s.Time.IsZero() || height > s.Height+seldom {
-		return height
-	}
-	return s.Watched
 }
 
 func (o *Office) loadSight() error { return o.store.getState("sight", &o.lastSight) }
@@ -35,8 +25,7 @@ func (o *Office) loadSight() error { return o.store.getState("sight", &o.lastSig
 type view struct {
 	sight
 	tip          protocol.Header
-	clock        protocol.Height // in the final block. Whatever expires below it has run there, or never will
-	namesRefunds bool            // that clock has reached version 5, which has a kind of request for them
+	namesRefunds bool            // the final clock has reached version 5, which has a kind of request for them
 	mayForce     bool            // the queue takes a payee's fares, as it does until version 5
 	started      protocol.Height // the first tip of this run
 	exits        protocol.Height // this fork's exits are known up to here
@@ -87,14 +76,12 @@ func (o *Office) followChain(ctx context.Context) error {
 	next := view{tip: state.Tip, started: state.Tip.Height}
 	next.sight = sight{Height: state.Tip.Height, Time: o.config.Now().Round(0), Orders: state.FinalMandate.OrdersFrom != protocol.Never}
 	next.mayForce = !state.Mandate.TakesForcedKinds()
-	next.clock, err = clerk.FinalClock(ctx, o.config.Base, &state)
+	clock, err := clerk.FinalClock(ctx, o.config.Base, &state)
 	if err != nil {
 		return err // as it is: it names the block
 	}
-	next.namesRefunds = next.clock >= state.FinalMandate.Version5From
-	next.Watched = o.lastSight.watchedAt(next.Height)
+	next.namesRefunds = clock >= state.FinalMandate.Version5From
 	if last := o.view.Load(); last != nil {
-		next.Watched = last.watchedAt(next.Height)
 		if next.Time.Before(last.Time) {
 			next.Time = last.Time.Add(time.Millisecond)
 		}
@@ -149,9 +136,6 @@ func (o *Office) sweep(ctx context.Context) error {
 		}
 		oldest = min(oldest, height)
 	}
-	if err := o.placeRiders(); err != nil {
-		return err
-	}
 	header, err := o.readHeader(ctx, oldest)
 	if err != nil {
 		return err
@@ -174,8 +158,8 @@ func (o *Office) readBalances(ctx context.Context, from int) (int, protocol.Heig
 	if height+2*protocol.FinalityDepth < o.Height() {
 		o.config.Follower.Skip() // another may not trail
 	}
-	if last := o.riders.lastSweep().height; height < last { // it would bring back the balances of those who have exited since
+	if last := o.riders.lastSweep().Height; height < last { // it would bring back the balances of those who have exited since
 		return 0, 0, protocol.Unavailable.With("the follower's balances are of block %d, and the office has those of %d", height, last)
 	}
-	return count, height, o.riders.noteBalances(from, keys, balances, o.Agency().Fare)
+	return count, height, o.riders.noteBalances(from, keys, balances)
 }

@@ -60,7 +60,7 @@ func TestFaresAreCollectedWithNoBaseNode(t *testing.T) {
 	w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
 	w.pass(1)
 	w.height += 43_200 - collectBefore
-	w.check(w.office.collectUnreviewed(t.Context()))
+	w.check(w.office.reviewFares(t.Context()))
 	if len(w.runs) != 1 {
 		t.Errorf("%d fares were collected", len(w.runs))
 	}

@@ -2,9 +2,11 @@ package office
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -33,20 +35,25 @@ type stalled struct {
 	at protocol.Height
 }
 
-func (s stalled) Status(_ context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
-	return &kestrelv1.GetStatusResponse{Height: uint64(s.at), Receipts: make([]*kestrelv1.Receipt, len(ids))}, nil
+func (s stalled) Statement(context.Context, *kestrelv1.GetStatementRequest) (*kestrelv1.GetStatementResponse, error) {
+	return &kestrelv1.GetStatementResponse{Period: &kestrelv1.StatementPeriod{ClosingHeight: uint64(s.at - protocol.FinalityDepth)}}, nil
+}
+
+func (stalled) Look(_ context.Context, questions ...client.OrderQuestion) []client.OrderAnswer {
+	return slices.Repeat([]client.OrderAnswer{{State: client.OrderOpen}}, len(questions))
 }
 
 func TestAStalledFollowerMakesNobodyOwe(t *testing.T) {
 	w := newWorld(t)
-	w.office.config.Follower = stalled{w, w.height}
+	w.office.clerk.Follower = stalled{w, w.height}
+	w.office.config.Orders = stalled{w, w.height}
 	ticket := w.ticket(0)
 	w.journal(0, ticket, gate.OpenedAtRisk, gate.Passed)
 	w.pass(1)
 	w.execute(ticket)
 	w.pass(44_000)
 	w.expect(Figures{Unsettled: fares(1)})
-	w.office.config.Follower = w
+	w.office.clerk.Follower = w
 	w.pass(1)
 	w.expect(Figures{Paid: fares(1)})
 }
@@ -86,4 +93,79 @@ func TestAQueuedBurnTakesStandingAway(t *testing.T) {
 	w.queue = append(w.queue, protocol.Entry{Height: w.height + 1, Request: protocol.Request{Kind: protocol.KindBurn, From: rider(0).Key(), Amount: 1}})
 	w.pass(1)
 	w.expectStanding(0, Exiting)
+}
+
+type answers []client.OrderAnswer
+
+func (a answers) Look(_ context.Context, questions ...client.OrderQuestion) []client.OrderAnswer {
+	return slices.Repeat(a, len(questions))
+}
+
+func TestATicketIsADebtBeforeItExpiresOnlyOnTheChainsLastWord(t *testing.T) {
+	to := func(key protocol.Signer) *client.Payment {
+		return &client.Payment{Kind: protocol.KindPay, To: key.Key()}
+	}
+	for _, c := range []struct {
+		answer client.OrderAnswer
+		owed   int64
+	}{
+		{client.OrderAnswer{Err: protocol.OutcomeUnknown, Closed: true}, 0},
+		{client.OrderAnswer{State: client.OrderPruned, Final: true}, 0},
+		{client.OrderAnswer{State: client.OrderOpen, PostedNext: 1}, 0},
+		{client.OrderAnswer{State: client.OrderOpen, Next: 1}, 1},
+		{client.OrderAnswer{State: client.OrderForgotten, Final: true}, 1},
+		{client.OrderAnswer{State: client.OrderPaid, Paid: to(rider(9))}, 0},
+		{client.OrderAnswer{State: client.OrderPaid, Paid: to(rider(9)), Final: true}, 1},
+		{client.OrderAnswer{State: client.OrderPaid, Paid: to(agencyKey), Covered: to(agencyKey), Final: true}, 0},
+		{client.OrderAnswer{State: client.OrderCovered, Covered: to(agencyKey), Final: true}, 1},
+	} {
+		w := newWorld(t)
+		w.office.config.Orders = answers{c.answer}
+		w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
+		w.pass(seldom)
+		if owed := w.office.Report().Owed; owed != fares(c.owed) {
+			t.Errorf("after %+v she owes %+v", c.answer, owed)
+		}
+	}
+}
+
+func TestAPaymentWhoseGateIsSilentClearsNoDebt(t *testing.T) {
+	w := newWorld(t)
+	w.owe()
+	w.silent[1] = true
+	ride := w.ticket(0)
+	w.execute(ride)
+	w.pass(2 * protocol.DefaultLifetime)
+	w.expectStanding(0, Owing)
+	w.journal(1, ride, gate.Sent, gate.Opened, gate.Passed)
+	w.pass(seldom)
+	w.expect(Figures{Paid: fares(1), Owed: fares(1)})
+}
+
+func TestAChargeThatGaveNoRideMakesUpForADebtOrWaitsUntilThatIsRepaid(t *testing.T) {
+	for _, fare := range []protocol.Amount{testFare, 2_00, 3_00} {
+		w := newWorld(t)
+		debt := w.owe()
+		w.terms.Fare = fare
+		w.restart()
+		keptOut := w.ticket(0)
+		w.execute(keptOut)
+		w.journal(0, keptOut, gate.Sent, gate.Shut)
+		w.pass(protocol.DefaultLifetime)
+		w.pass(2 * refundLife)
+		charge := Sum{1, int64(fare)}
+		if fare != testFare {
+			w.expect(Figures{Refused: 1, Owed: fares(1), KeptOut: charge})
+			w.terms.Fare = testFare
+			w.execute(w.pay(0, debt.RepayOrder))
+			w.pass(protocol.DefaultLifetime)
+			w.pass(2 * refundLife)
+			w.pass(2 * refundLife)
+		}
+		w.expect(Figures{Refused: 1, Repaid: fares(1), KeptOut: charge, Refunded: charge})
+		w.expectStanding(0, Good)
+		if balance := w.balances[keptOut.From]; balance != 100_00-testFare {
+			t.Errorf("after one ride, and a charge of %v, she has %v", fare, balance)
+		}
+	}
 }

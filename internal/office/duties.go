@@ -15,21 +15,26 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 )
 
+const (
+	// A duty is stuck once it has failed for so many rounds, and so long.
+	stuckRounds, leastStuck = 4, 2 * time.Second
+	// firstCall is how long the gates have to reach an office that has started.
+	firstCall = 90 * time.Second
+)
+
 // Run does the office's work until ctx ends, its disk fails or the chain loses final blocks. No duty waits for another.
 func (o *Office) Run(ctx context.Context) error {
 	o.config.Operator.InService() // which begins to dial
 	tasks, ctx := errgroup.WithContext(ctx)
 	for name, duty := range map[string]func(context.Context) error{
-		"signing the agency's file":     func(context.Context) error { return o.signTerms() },
-		"following the base chain":      o.followChain,
-		"checking the final blocks":     o.checkFinality,
-		"publishing the standing":       func(context.Context) error { return o.publish() },
-		"reading the balances":          o.sweep,
-		"entering the journals":         o.enterJournals,
-		"looking up the fares":          o.reviewFares,
-		"searching old blocks":          o.searchBlocks,
-		"finding refunds in base money": o.explainClosings,
-		"saving the fares that lapse":   o.collectUnreviewed,
+		"signing the agency's file":  o.signTerms,
+		"following the base chain":   o.followChain,
+		"publishing the standing":    func(context.Context) error { return o.publish() },
+		"reading the balances":       o.sweep,
+		"reading the final payments": o.clerk.ReadChain,
+		"keeping the books":          o.keepBooks,
+		"looking up the fares":       o.reviewFares,
+		"refunding riders":           o.giveRefunds,
 	} {
 		tasks.Go(func() error { return o.repeat(ctx, name, duty) })
 	}
@@ -84,16 +89,21 @@ func (o *Office) noteOutcome(duty string, err error) {
 	}
 }
 
-// stuck returns why, for each duty that has failed for some rounds, and for the fares that nobody can look up.
+func (o *Office) patience() time.Duration { return max(leastStuck, stuckRounds*o.Agency().Round()) }
+
+// stuck returns why, for each duty that has failed for some rounds, and for whatever else only an administrator can mend.
 func (o *Office) stuck() map[string]string {
 	stuck := map[string]string{}
-	if untold := o.books.summary().Untold; untold > 0 {
-		stuck[fmt.Sprintf("looking up %d unsettled fares", untold)] = errPruned.Error() + ", so list one that does"
+	if untold := o.books.totals().Untold; untold > 0 {
+		stuck[fmt.Sprintf("looking up %d unsettled fares", untold)] = "no follower keeps all the blocks, so list one that does"
+	}
+	if some, count := o.unlistedGates(); count > 0 {
+		stuck[fmt.Sprintf("waiting for %d gates that %s lacks", count, GatesFileName)] = "list each again, and take it out while the office runs if it is gone for good: " + strings.Join(some, "; ")
 	}
 	o.troubles.mu.Lock()
 	defer o.troubles.mu.Unlock()
 	for duty, t := range o.troubles.byDuty {
-		if o.config.Now().Sub(t.since) > o.silence() {
+		if o.config.Now().Sub(t.since) > o.patience() {
 			stuck[duty] = t.last.Error()
 		}
 	}
@@ -108,7 +118,10 @@ func (o *Office) NotReady() string {
 	case !view.Orders:
 		return "the chain's orders are not on"
 	}
-	if current := o.publisher.current.Load(); current == nil || !current.hasExits {
+	if !o.books.isCurrent.Load() {
+		return "it is reading its log"
+	}
+	if current := o.publisher.current.Load(); current == nil || !current.isCurrent {
 		return "it has not read the balances from a follower, and the exits from a base node"
 	}
 	return ""
@@ -118,15 +131,6 @@ func (o *Office) NotReady() string {
 func (o *Office) Fault() string {
 	if why := o.NotReady(); why != "" {
 		return why
-	}
-	if o.publisher.current.Load().laps < o.catchUp.wentBack.Load() {
-		return "its books are older than what gates have had, and it is catching up"
-	}
-	if unlisted := o.unlistedGates(); unlisted > 0 && !o.catchUp.isWhole.Load() {
-		return fmt.Sprintf("its books are older than what gates have had, and %s lacks %d of the gates that were enrolled", GatesFileName, unlisted)
-	}
-	if o.catchUp.wentBack.Load() != 0 && !o.catchUp.isWhole.Load() {
-		return "its books are older than what gates have had, and it waits for silent gates: `kestrel books` names them"
 	}
 	var faults []string // either can last, and must not hide the other
 	if stuck := o.stuck(); len(stuck) > 0 {
@@ -143,7 +147,7 @@ func (o *Office) isOutOfReach() bool {
 	enrolled := len(o.config.Gates())
 	called := o.intake.calledAt.Load()
 	if called == nil {
-		return enrolled > 0 && o.config.Now().Sub(o.intake.opened) > max(pieceSilence, o.silence())
+		return enrolled > 0 && o.config.Now().Sub(o.intake.opened) > max(firstCall, o.patience())
 	}
 	view := o.view.Load()
 	return enrolled > 1 && view.Height > max(*called, view.started)+seldom

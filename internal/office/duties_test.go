@@ -63,6 +63,7 @@ func TestAnOfficeThatNoGateReachesIsNotHealthy(t *testing.T) {
 	w.expectFault("")
 
 	clear(w.gates)
+	w.pass(0)
 	w.restart()
 	_ = w.tryToPass(2 * seldom)
 	w.expectFault("")

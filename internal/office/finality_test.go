@@ -18,14 +18,12 @@ func TestTheOfficeHaltsIfTheChainHasLostAFinalBlock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			w.check(w.office.checkFinality(w.Context()))
-			w.height += 100
-			w.check(w.office.checkFinality(w.Context()))
+			w.pass(100)
 			w.height -= protocol.FinalityDepth // none of those was final
-			w.check(w.office.checkFinality(w.Context()))
+			w.check(w.office.clerk.ReadChain(w.Context()))
 			w.restart()
 			lose(w)
-			if err := w.office.checkFinality(w.Context()); !errors.Is(err, ErrFinalityLost) {
+			if err := w.office.clerk.ReadChain(w.Context()); !errors.Is(err, ErrFinalityLost) {
 				t.Fatalf("the check gives %v", err)
 			}
 			if err := w.office.Run(w.Context()); !errors.Is(err, ErrFinalityLost) {

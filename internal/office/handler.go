@@ -44,7 +44,7 @@ func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 		})
 	}
 	handle("GET "+gate.FilePath, false, func(w http.ResponseWriter, _ *http.Request) error {
-		return answer(w, "text/plain; charset=utf-8", o.terms.Load().File, nil)
+		return answer(w, "text/plain; charset=utf-8", o.terms.Load().file, nil)
 	})
 	handle("GET "+gate.StandingPath, false, o.serveStanding)
 	handle("POST "+gate.JournalPath, false, o.serveUpload)
@@ -124,7 +124,7 @@ func (o *Office) serveRider(w http.ResponseWriter, r *http.Request, isAdmin bool
 	if err := o.checkProof(key, query); err != nil && !isAdmin {
 		return err
 	}
-	rider, err = o.Rider(key)
+	rider, err = o.Rider(r.Context(), key)
 	return answerJSON(w, rider, err)
 }
 
@@ -146,7 +146,7 @@ func (o *Office) serveTaps(w http.ResponseWriter, r *http.Request) error {
 			id = tap.ID.String()
 		}
 		return rows.Write([]string{
-			tap.Time.UTC().Format("2006-01-02T15:04:05.000Z"), tap.Gate, rider, amount,
+			tap.Time.UTC().Format("2006-01-02T15:04:05.000Z"), tap.GateName, rider, amount,
 			string(tap.Outcome), strconv.FormatBool(tap.Event == gate.OpenedAtRisk), string(tap.Code), id,
 		})
 	})

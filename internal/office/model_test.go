@@ -1,22 +1,26 @@
 package office
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	"github.com/kestrel-transit/kestrel/lab/bubble"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -108,7 +112,9 @@ type model struct {
 	files        *vfs.MemFS
 	isOpening    atomic.Bool
 	wreck        atomic.Pointer[vfs.MemFS] // the office's disk, once it has lost power
-	acknowledged map[string]uint64         // by row of tableSegments, since the last restore
+	acknowledged map[uint64]uint32         // by segment, since the last restore
+	isBehind     bool                      // the log has been restored, and a gate has yet to report to it
+	lastState    *booksState
 	backups      []backup
 
 	mu       sync.Mutex // of the operator
@@ -117,6 +123,7 @@ type model struct {
 	tickets []*shownTicket
 	byID    map[protocol.Hash]*shownTicket
 	passed  map[string]bool // by gate, payer and order
+	madeUp  [modelRiders]bool
 }
 
 type backup struct {
@@ -146,10 +153,11 @@ func liveADay(t *testing.T, seed uint64, times int, isWider bool, strike func(po
 
 func newModel(t *testing.T, seed uint64, isWider bool, strike func(point int) bool) *model {
 	m := &model{
-		world: newWorldOf(t, time.Millisecond), random: rand.New(rand.NewPCG(seed, 49)), acknowledged: map[string]uint64{},
+		world: newWorldOf(t, time.Millisecond), random: rand.New(rand.NewPCG(seed, 49)), acknowledged: map[uint64]uint32{},
 		attempts: map[protocol.Hash]client.Attempt{}, byID: map[protocol.Hash]*shownTicket{}, passed: map[string]bool{},
 	}
 	m.strike = strike
+	m.afterDuty = m.mayCutAfterDuty
 	m.isWider = isWider
 	m.calm.Store(true)
 	m.terms.Payee = rider(9).Key()
@@ -184,7 +192,7 @@ func (m *model) live(times int) {
 		m.wait(2 * refundLife)
 	}
 	m.audit()
-	m.auditTheFormula()
+	m.auditAnEmptyCache()
 	if m.isWider {
 		m.restoreTooLate()
 	}
@@ -315,8 +323,36 @@ func (m *model) restore() {
 	from := m.backups[m.random.IntN(len(m.backups))]
 	clear(m.acknowledged)
 	m.terms.Fare = from.fare
-	m.bootOffice(from.files)
+	image := from.files
+	if m.isWider && m.random.IntN(2) == 0 { // only the log goes back, as one in PostgreSQL does
+		image = m.withCache(image)
+	}
+	m.isBehind = true
+	m.bootOffice(image)
 	m.round()
+	m.isBehind = false
+	m.round()
+}
+
+// withCache returns a copy of a disk that has the office's present cache.
+func (m *model) withCache(image *vfs.MemFS) *vfs.MemFS {
+	m.check(m.office.store.db.LogData(nil, pebble.Sync))
+	both := image.CrashClone(vfs.CrashCloneCfg{})
+	cache := filepath.Join(m.dir, cacheDir)
+	m.check(errors.Join(both.RemoveAll(cache), both.MkdirAll(m.dir, 0o700)))
+	must(vfs.Clone(m.snapshot(), both, cache, cache))
+	return both.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: m.luck()})
+}
+
+// auditAnEmptyCache holds totals that were kept up through the day to those that the log gives at once.
+func (m *model) auditAnEmptyCache() {
+	kept := m.office.Report().Figures
+	image := m.snapshot()
+	cache := filepath.Join(m.dir, cacheDir)
+	m.check(image.RemoveAll(cache))
+	m.bootOffice(image.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: m.luck()}))
+	m.work()
+	m.expect(kept)
 }
 
 // restoreTooLate goes back to a backup once the gates have deleted their journals. That may lose taps, but must move no money.
@@ -342,9 +378,7 @@ func (m *model) restoreTooLate() {
 
 func (m *model) wait(blocks protocol.Height) {
 	steps := stepsOf(blocks)
-	wasCalm := m.calm.Swap(true) // it only notes the height, so a fault there would show nothing new
-	m.mine(steps[0])
-	m.calm.Store(wasCalm)
+	m.height += steps[0]
 	m.round()
 	for _, step := range steps[1:] {
 		m.height += step
@@ -375,7 +409,7 @@ func (m *model) call(t *turnstile, needsNews bool) bool {
 	for n := range modelRiders {
 		isGood := t.bulletin.InGoodStanding(protocol.AccountIndex(n))
 		told, _ := m.office.describe(rider(n).Key()) // it may be catching up
-		if t.debtors[n] && (isGood || told.Standing == Good) {
+		if t.debtors[n] && !m.isBehind && (isGood || told.Standing == Good) && !m.hasMadeUp(n) {
 			m.Fatalf("rule 4: the debtor %d is %s, and good at gate %d: %t", n, told.Standing, t.number, isGood)
 		}
 		t.debtors[n] = t.debtors[n] || refreshed && told.Standing == Owing
@@ -387,12 +421,19 @@ func (m *model) call(t *turnstile, needsNews bool) bool {
 	return t.Report(m.Context()) == nil && !needsNews
 }
 
+// hasMadeUp reports whether a charge for which a rider was kept out has been set against a debt. audit checks that it was one.
+func (m *model) hasMadeUp(n int) bool {
+	sheet := must(m.office.clerk.Sheets(m.Context(), rider(n).Key()))[0]
+	m.madeUp[n] = m.madeUp[n] || len(sheet.SetOff) > 0
+	return m.madeUp[n]
+}
+
 // audit compares what the barriers did with the chain, and both with the books.
 func (m *model) audit() {
-	rows := map[protocol.Hash]map[Outcome]int{}
+	rows := map[protocol.Hash]map[clerk.Outcome]int{}
 	for _, tap := range m.expectRowsToAddUp() {
 		if rows[tap.ID] == nil {
-			rows[tap.ID] = map[Outcome]int{}
+			rows[tap.ID] = map[clerk.Outcome]int{}
 		}
 		rows[tap.ID][tap.Outcome]++
 	}
@@ -402,6 +443,7 @@ func (m *model) audit() {
 			refunds[r.Nonce.Order().Number()]++
 		}
 	}
+	var setOff, repaid, owed, withheld [modelRiders]int64
 	for id, ticket := range m.byID {
 		at, hasRun := m.ran[id]
 		kept := -refunds[amends.Number(id)]
@@ -409,17 +451,30 @@ func (m *model) audit() {
 			kept++
 		}
 		row := rows[id]
-		if due := kept + row[Owed]; kept < 0 || due < min(1, ticket.passages) || due > min(1, ticket.passages+ticket.unnoted) {
+		if kept == 1 && row[clerk.Refunded]+row[clerk.KeptOut] == 1 { // it is for a debt, as is checked below
+			setOff[ticket.rider] += int64(row[clerk.Refunded]) * int64(ticket.Amount)
+			withheld[ticket.rider] += int64(row[clerk.KeptOut]) * int64(ticket.Amount)
+			kept--
+		}
+		repaid[ticket.rider] += int64(row[clerk.Repaid]) * int64(ticket.Amount)
+		owed[ticket.rider] += int64(row[clerk.Owed]) * int64(ticket.Amount)
+		billed := row[clerk.Owed] + row[clerk.Repaid]
+		if due := kept + billed; kept < 0 || due < min(1, ticket.passages) || due > min(1, ticket.passages+ticket.unnoted) {
 			m.Errorf("rule 1: %v gave %d passages, and is paid %d times, with the rows %v", id, ticket.passages, kept, row)
 		}
-		if rides := row[Paid] + row[Owed] + row[ShownTwice]; rides < ticket.passages || rides > ticket.passages+ticket.unnoted || row[Paid] != kept {
+		if rides := row[clerk.Paid] + billed + row[clerk.ShownTwice]; rides < ticket.passages || rides > ticket.passages+ticket.unnoted || row[clerk.Paid] != kept {
 			m.Errorf("rule 4: %v gave %d passages, and has the rows %v", id, ticket.passages, row)
+		}
+	}
+	for n := range modelRiders {
+		if setOff[n] != repaid[n] || withheld[n] > 0 && owed[n] == 0 {
+			m.Errorf("rule 1: rider %d has %d set against %d of debts, and owes %d while %d is withheld", n, setOff[n], repaid[n], owed[n], withheld[n])
 		}
 	}
 	books := m.office.Report().Figures
 	taken := int64(m.balances[m.terms.Payee]) - 100_00
 	refunded := 100_00 - int64(m.balances[agencyKey.Key()])
-	if books.Paid.Amount+books.KeptOut.Amount != taken || books.Refunded.Amount != refunded || books.Foreign+books.Unsettled.Count != 0 {
+	if books.Paid.Amount+books.KeptOut.Amount != taken || books.Refunded.Amount-books.Repaid.Amount != refunded || books.Foreign+books.Unsettled.Count != 0 {
 		m.Errorf("rule 4: the chain has %d of fares and %d of refunds, and the books %+v", taken, refunded, books)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -57,22 +59,29 @@ func (m *model) bootOffice(image *vfs.MemFS) {
 		m.wreck.Store(nil)
 		m.isOpening.Store(true)
 		config.files = m.cutWhileOpening(files)
-		config.wrap = func(books pebble.Writer) pebble.Writer {
+		config.wrap = func(log booklog.Log) booklog.Log {
 			m.isOpening.Store(false)
-			return mains{books, m}
+			return mains{log, m}
 		}
 		config.Operator = line{m, func() bool { return m.wreck.Load() != nil }, new(bool)}
 		if m.isWider {
 			config.Base = chainLink{m}
 			config.Follower = chainLink{m}
+			config.Orders = chainLink{m}
 		}
 		m.office = must(Open(config))
 	}
 	for segment, want := range m.acknowledged {
-		if have := must(m.office.store.getNumber([]byte(segment))); have < want {
+		if have := m.have(segment); have < want {
 			m.Fatalf("rule 4: the office acknowledged %d bytes of a segment, and has %d", want, have)
 		}
 	}
+}
+
+// have asks the log how much it has of a segment.
+func (m *model) have(segment uint64) uint32 {
+	defer m.calm.Store(m.calm.Swap(true))
+	return must(m.office.clerk.Upload(m.Context(), &gate.Upload{Segment: segment}, 0)).Have
 }
 
 // cutWhileOpening may cut the power at one of Pebble's own first writes. Whichever that is, the disk holds the same rows.
@@ -84,7 +93,7 @@ func (m *model) cutWhileOpening(files *vfs.MemFS) vfs.FS {
 	var left atomic.Int64
 	left.Store(1 + luck.Int64N(12))
 	m.wreck.Store(m.snapshot())
-	return errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return errorfs.Wrap(unlocked{files}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		isWrite := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		if isWrite && m.isOpening.Load() && left.Add(-1) == 0 {
 			m.wreck.Store(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * luck.IntN(2), RNG: luck}))
@@ -93,45 +102,44 @@ func (m *model) cutWhileOpening(files *vfs.MemFS) vfs.FS {
 	}))
 }
 
-// mains may cut the office's power after any change to the books, and before any sync. It counts those, and not
+// mains may cut the office's power before and after any change to the log. It counts those, and not
 // the writes to files, which Pebble makes on a goroutine of its own, in as many pieces as the scheduler likes.
 type mains struct {
-	pebble.Writer
+	booklog.Log
 	m *model
 }
 
-func (p mains) Apply(batch *pebble.Batch, options *pebble.WriteOptions) error {
-	defer p.mayFail(fmt.Sprintf("a change of %d bytes", batch.Len()))
-	return p.Writer.Apply(batch, options)
+func (p mains) Append(ctx context.Context, epoch booklog.Epoch, entries ...booklog.Entry) error {
+	if len(entries) > 0 {
+		p.m.mayLosePower("before an append")
+		defer p.m.mayLosePower(fmt.Sprintf("an append of %d entries", len(entries)))
+	}
+	return p.Log.Append(ctx, epoch, entries...)
 }
 
-func (p mains) LogData(data []byte, options *pebble.WriteOptions) error {
-	p.mayFail("a sync of the books")
-	return p.Writer.LogData(data, options)
+func (m *model) mayLosePower(step string) {
+	if m.wreck.Load() == nil && m.strikes(step) {
+		m.wreck.Store(m.snapshot())
+	}
 }
 
-func (p mains) mayFail(step string) {
-	if p.m.wreck.Load() != nil {
+// mayCutAfterDuty may cut the power if a duty has changed the cache, which is never synced but by the kernel.
+func (m *model) mayCutAfterDuty() {
+	state := m.office.books.state.Load()
+	if state == m.lastState {
 		return
 	}
-	isCut := p.m.strikes(step)
-	if !p.m.calm.Load() && p.m.luck().IntN(4) == 0 { // the kernel writes back unasked
-		p.m.check(p.Writer.LogData(nil, pebble.Sync))
+	m.lastState = state
+	if m.luck().IntN(2) == 0 {
+		m.check(m.office.store.db.LogData(nil, pebble.Sync))
 	}
-	if isCut {
-		p.m.wreck.Store(p.m.snapshot())
-	}
+	m.mayLosePower("a change of the cache")
 }
 
 // work gives each duty a turn.
 func (m *model) work() {
 	for {
-		o := m.office
-		for _, duty := range []func(context.Context) error{o.sweep, o.followChain, o.enterJournals, o.reviewFares, o.collectUnreviewed, o.followChain} {
-			if err := duty(m.Context()); errors.Is(err, errStore) {
-				m.Fatal(err)
-			}
-		}
+		m.check(m.world.work())
 		if m.wreck.Load() == nil {
 			return
 		}
@@ -162,8 +170,7 @@ func (u uplink) Upload(ctx context.Context, signed []byte) ([]byte, error) {
 	answer, err := u.answer(u.office.Upload(ctx, signed))
 	if err == nil {
 		upload := must(gate.RereadUpload(u.terms.Chain, signed))
-		segment := string(tableSegments.key(upload.Gate[:], number(upload.Segment)))
-		u.acknowledged[segment] = uint64(must(gate.ParseReceived(agencyKey.Key(), signed, answer)).Have)
+		u.acknowledged[upload.Segment] = must(gate.ParseReceived(agencyKey.Key(), signed, answer)).Have
 	}
 	return answer, err
 }
@@ -178,11 +185,18 @@ func (c chainLink) loss() error {
 	return nil
 }
 
-func (c chainLink) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
+func (c chainLink) Statement(ctx context.Context, request *kestrelv1.GetStatementRequest) (*kestrelv1.GetStatementResponse, error) {
 	if err := c.loss(); err != nil {
 		return nil, err
 	}
-	return c.world.Status(ctx, ids...)
+	return c.world.Statement(ctx, request)
+}
+
+func (c chainLink) Look(ctx context.Context, questions ...client.OrderQuestion) []client.OrderAnswer {
+	if err := c.loss(); err != nil {
+		return slices.Repeat([]client.OrderAnswer{{Err: err}}, len(questions))
+	}
+	return c.world.Look(ctx, questions...)
 }
 
 func (c chainLink) FindPayments(ctx context.Context, search client.PaymentSearch) (*kestrelv1.FindPaymentsResponse, error) {
@@ -192,11 +206,11 @@ func (c chainLink) FindPayments(ctx context.Context, search client.PaymentSearch
 	return c.world.FindPayments(ctx, search)
 }
 
-func (c chainLink) Nonces(ctx context.Context, key protocol.Key) (protocol.Nonces, error) {
+func (c chainLink) NoncesAndHeight(ctx context.Context, key protocol.Key) (protocol.Nonces, protocol.Height, error) {
 	if err := c.loss(); err != nil {
-		return protocol.Nonces{}, err
+		return protocol.Nonces{}, 0, err
 	}
-	return c.world.Nonces(ctx, key)
+	return c.world.NoncesAndHeight(ctx, key)
 }
 
 // line is a way to the operator.

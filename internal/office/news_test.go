@@ -12,7 +12,7 @@ import (
 func TestATaskWaitsAtMostFiveSecondsForItsTurn(t *testing.T) {
 	w := newWorld(t)
 	w.terms.BlockTimeMs = 2000
-	w.check(w.office.signTerms())
+	w.check(w.office.signTerms(w.Context()))
 	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var turns []time.Time

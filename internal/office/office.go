@@ -1,14 +1,13 @@
 // Package office is an agency's back office. It signs the agency's file, publishes the standing, takes in the
 // journals of gates, and accounts for every tap. It calls only what anyone may, and holds no key but the agency's.
 //
-// A journal is first stored as it came (intake.go), and then entered in the books (bookkeeper.go), which have a
-// row for each fare. Each fare is looked up when it is due (review.go), and fare.go says what follows.
+// The books are a log (package booklog) of the gates' records and the final chain, and one formula (package ledger).
+// Package clerk joins the two. All that an office keeps besides is a cache (store.go), so any number may serve one log.
 //
 // Every path is held to three rules.
 //
-//   - The office acknowledges only what it has kept (intake.go), and drops nothing that it cannot yet place (placing.go).
-//     With an old or empty disk it catches up from the gates and the chain before it publishes a standing, bills
-//     or refunds (catchup.go). Gates always come round to its present terms (terms.go).
+//   - The office acknowledges only what the log has. A log from a backup is only behind, as if its gates had been
+//     out of reach since, and nothing asks whether it is one (journal/decisions/640).
 //   - Each duty goes on with what it has. No follower, no base chain, a slow link, a wrong clock or a run
 //     of uncovered fares stops only the work that needs it, and `status` says what is stuck (duties.go).
 //   - It bounds what callers can make it hold (internal/deploy/agency), and a full disk stops it cleanly (store_failure.go).
@@ -24,99 +23,105 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	// callTimeout bounds one call to a base node or a follower.
-	callTimeout = 30 * time.Second
-	// syncsPerRound has uploads share a sync. Every gate makes one in a round, and no rider waits for its answer.
-	syncsPerRound = 500
-)
+// format is that of an office's directory. Up to 3 it had the books of package oldbooks.
+const format = 4
+
+// callTimeout bounds one call to a base node, a follower or the log.
+const callTimeout = 30 * time.Second
+
+// ErrFinalityLost ends an office whose books may call paid, repaid or refunded what the chain has undone.
+var ErrFinalityLost = clerk.ErrFinalityLost
 
 // Base is what an office needs of a [client.Base].
 type Base interface {
-	State(ctx context.Context) (client.ChainState, error)
-	Header(ctx context.Context, height protocol.Height) (protocol.Header, error)
+	clerk.Base
 	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
-	Nonces(ctx context.Context, key protocol.Key) (protocol.Nonces, error)
+	NoncesAndHeight(ctx context.Context, key protocol.Key) (protocol.Nonces, protocol.Height, error)
 	OrderClosed(ctx context.Context, key protocol.Key, order protocol.Order) (atTip, forGood bool, err error)
-	BurnLog(ctx context.Context, from protocol.BurnIndex, limit int) ([]protocol.Burn, error)
 	Post(ctx context.Context, txs ...[]byte) []client.Result
 }
 
 // Follower is what an office needs of a [client.Follower]. The office believes it, so it should be the agency's own.
 type Follower interface {
+	clerk.Follower
 	AccountsFrom(ctx context.Context, from uint64, visit func(protocol.Key, protocol.Amount)) (int, protocol.Height, error)
-	Skip()
-	fate.Follower
+	FindPayments(context.Context, client.PaymentSearch) (*kestrelv1.FindPaymentsResponse, error)
+}
+
+// Orders is what an office needs of [client.Orders].
+type Orders interface {
+	Look(ctx context.Context, questions ...client.OrderQuestion) []client.OrderAnswer
 }
 
 // Config describes an office. The caller closes the clients.
 type Config struct {
 	Dir string
-	Key protocol.Signer // the agency's. Refunds come from its account
+	// Postgres is the connection string of the database that has the log. If it is empty, the log is in Dir.
+	Postgres string
+	Key      protocol.Signer // the agency's. Refunds come from its account
 	// Terms returns what the agency's file should say now, but for its Key and Serial.
 	Terms func() gate.Agency
 	// Overlap is how long gates go on taking a fare or a payee that has been replaced; 0 for the default, and below 0 for no time.
 	Overlap time.Duration
-	// Gates returns the name of each gate that is enrolled now. It is called for every upload.
+	// Gates returns the name of each gate that may hand in its journal now, or nil if there is no list. It is called for every upload.
 	Gates func() map[protocol.Key]string
+	// IsRevoked reports whether staff have given a gate up. It may be nil.
+	IsRevoked func(protocol.Key) bool
 
 	Base     Base
-	Blocks   Blocks // nil to search none
 	Follower Follower
-	Each     func() []fate.Follower // the followers, one by one; nil if Follower is the only one
+	Orders   Orders
 	Operator gate.Operator
 
 	Now func() time.Time // nil for the system's time
 	Log *slog.Logger     // nil for none
 
-	files vfs.FS                            // of the books; nil for the system's
-	wrap  func(pebble.Writer) pebble.Writer // around their writes; nil for nothing
+	files vfs.FS                        // of the log and the cache; nil for the system's
+	wrap  func(booklog.Log) booklog.Log // nil for nothing
 }
 
 // Office implements [gate.Office]. It is safe for concurrent use.
 type Office struct {
 	config Config
 	chain  protocol.Hash
-	run    uint64
 	lock   *disk.Locked
 	store  *store
+	clerk  *clerk.Clerk
 
-	signing   sync.Mutex      // held by whoever changes terms
-	placed    int             // how many of the prices have no record set aside. It is the bookkeeper's
-	collectAt protocol.Height // when collectUnreviewed next looks
-	catchUp   catchUp
-	troubles  troubles
-	search    blockSearch
-	closings  closings
-	lastSight sight // of the run before this one
+	signing   sync.Mutex // held by whoever changes terms
 	terms     atomic.Pointer[terms]
+	lastSight sight                // of the run before this one
 	view      atomic.Pointer[view] // nil until a base node has answered
+	troubles  troubles
 	intake    intake
-	books     *books
+	books     books
+	roster    roster
 	riders    *riders
 	publisher publisher
 
-	refundsRetriedBy protocol.Height // when every refund that has failed is due again. It is reviewFares's
+	resendAt map[protocol.Order]protocol.Height // of the refunds that need not be sent for now. It is giveRefunds's
 }
 
-// Open reads the books in a directory, or begins them. It needs no network.
+// Open opens the log, or begins it, and carries over any books of an earlier release. It needs no node of the chain.
 func Open(config Config) (_ *Office, err error) {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.files = cmp.Or(config.files, vfs.Default)
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	terms := config.Terms()
-	o := &Office{config: config, chain: terms.Chain, run: uint64(client.NewAttempt())}
+	o := &Office{config: config, chain: config.Terms().Chain, resendAt: map[protocol.Order]protocol.Height{}}
 	o.lock, err = disk.Lock(config.Dir, "office", disk.Formats{Oldest: 1, Newest: format}, o.chain)
 	if err != nil {
 		return nil, fmt.Errorf("opening the office's directory: %w", err)
@@ -124,24 +129,20 @@ func Open(config Config) (_ *Office, err error) {
 	if err := o.lock.Raise(format); err != nil {
 		return nil, errors.Join(err, o.lock.Close())
 	}
-	o.store, err = openStore(config.files, config.Dir, terms.Round()/syncsPerRound, config.Log)
+	o.store, err = openStore(config.files, config.Dir, config.Log)
 	if err != nil {
 		return nil, errors.Join(err, o.lock.Close())
 	}
-	if config.wrap != nil {
-		o.store.writer = config.wrap(o.store.writer)
-	}
+	o.clerk = &clerk.Clerk{Chain: o.chain, Key: config.Key.Key(), Tariff: ledger.Flat{}, Base: config.Base, Follower: config.Follower}
 	o.troubles.byDuty = map[string]trouble{}
-	o.closings.waiting = map[baseOrder]bool{}
-	o.closings.known = map[baseOrder]closing{}
-	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}}
-	o.books = &books{chain: o.chain, store: o.store, riders: o.riders}
+	o.intake.opened = config.Now()
+	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}, unplaced: map[protocol.Key]int32{}}
+	ctx := context.Background()
 	steps := []func() error{
-		o.loadTerms, o.riders.load, o.books.load, o.migrate, o.signTerms, o.loadIntake, o.loadEditions, o.loadSight,
-		o.noteAbsence, o.reviewDebts, o.beginCatchUp,
+		func() error { return o.openLog(ctx) }, o.riders.load, o.loadBooks, func() error { return o.signTerms(ctx) }, o.loadEditions, o.loadSight,
 	}
-	for _, load := range steps {
-		if err := load(); err != nil {
+	for _, step := range steps {
+		if err := step(); err != nil {
 			return nil, errors.Join(err, o.Close())
 		}
 	}
@@ -150,3 +151,13 @@ func Open(config Config) (_ *Office, err error) {
 
 // Close closes the books. Call it once Run has returned.
 func (o *Office) Close() error { return errors.Join(o.store.close(), o.lock.Close()) }
+
+// Commands returns what staff have commanded, as package control wrote it, and how often that has changed.
+func (o *Office) Commands(ctx context.Context) ([]byte, uint64, error) {
+	return o.clerk.Commands(ctx) // as it is: the log says what failed
+}
+
+// ReplaceCommands fails with [protocol.Busy] unless they have had just so many changes.
+func (o *Office) ReplaceCommands(ctx context.Context, changes uint64, commands []byte) error {
+	return o.clerk.ReplaceCommands(ctx, changes, commands) // as it is: the log says what failed
+}

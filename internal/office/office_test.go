@@ -49,7 +49,7 @@ func TestEveryTapIsAccountedFor(t *testing.T) {
 	for _, row := range must(csv.NewReader(answer.Body).ReadAll()) {
 		got = append(got, row[1]+" "+row[4])
 	}
-	want := []string{"gate outcome", "north paid", "south refused", "north paid", "south shown_twice", "north owed", "north kept_out", "south refused"}
+	want := []string{"gate outcome", "north paid", "north paid", "north owed", "north kept_out", "south refused", "south shown_twice", "south refused"}
 	if !slices.Equal(got, want) {
 		t.Fatalf("the log has %q, want %q", got, want)
 	}
@@ -70,6 +70,7 @@ func TestAnExitTakesStandingAwayWithNoOperatorOrFollower(t *testing.T) {
 	w.pass(30)
 	w.expectStanding(150, Exiting)
 	w.fork++
+	w.forkedAt = w.height - protocol.MaxReorgDepth
 	exit(7, w.height-20) // in a block that the office has read on another fork
 	w.pass(1)
 	w.expectStanding(7, Exiting)
@@ -157,10 +158,10 @@ func TestRepayingADebtRestoresStanding(t *testing.T) {
 	w.expectStanding(0, Good)
 	w.expect(Figures{Paid: fares(1), Repaid: fares(1)})
 
-	// Nor does the repayment pay for a ride of which the office hears later.
+	// Nor does one payment count twice, if the office hears later that it bought a ride.
 	w.journal(1, repayment, gate.OpenedAtRisk, gate.Passed)
 	w.pass(1)
-	w.expect(Figures{Paid: fares(1), Repaid: fares(1), Owed: fares(1)})
+	w.expect(Figures{Paid: fares(2), Owed: fares(1)})
 }
 
 func TestARiderWhoWasKeptOutIsRefundedOnce(t *testing.T) {
@@ -255,17 +256,20 @@ func TestARiderIsRefundedIfThePowerFailedBeforeTheBarrierMoved(t *testing.T) {
 	}
 }
 
-func TestADeadGateDelaysRefundsByADayAndAnEmptyPurseUntilItIsFilled(t *testing.T) {
+func TestADeadGateDelaysRefundsUntilItIsStruckOffAndAnEmptyPurseUntilItIsFilled(t *testing.T) {
 	w := newWorld(t)
 	keptOut := w.ticket(0)
 	w.journal(0, keptOut, gate.Sent)
 	w.execute(keptOut)
 	w.silent[1] = true
-	for _, step := range []struct {
+	for i, step := range []struct {
 		blocks protocol.Height
 		purse  protocol.Amount
 		runs   int
-	}{{0, 10_00, 1}, {86_300, 10_00, 1}, {amends.Round, 0, 1}, {amends.Round, 10_00, 2}} {
+	}{{0, 10_00, 1}, {300_000, 10_00, 1}, {amends.Round, 0, 1}, {amends.Round, 10_00, 2}} {
+		if i == 2 {
+			delete(w.gates, gateKey(1).Key())
+		}
 		w.balances[agencyKey.Key()] = step.purse
 		w.pass(step.blocks)
 		if len(w.runs) != step.runs {
@@ -346,7 +350,7 @@ func TestANewFareReachesGatesAndTheOldOneStillCounts(t *testing.T) {
 	old := w.ticket(0)
 	serial := w.office.Agency().Serial
 	w.pass(5)
-	w.check(w.office.signTerms())
+	w.check(w.office.signTerms(w.Context()))
 	if w.office.Agency().Serial != serial {
 		t.Error("a turn with the same terms has made a new file")
 	}

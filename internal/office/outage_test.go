@@ -53,7 +53,7 @@ func TestRidesCountWithNoBaseChain(t *testing.T) {
 		for range gate.DefaultLimits.Key {
 			w.journal(0, w.ticket(n), gate.OpenedAtRisk, gate.Passed)
 		}
-		w.check(errors.Join(w.office.enterJournals(t.Context()), w.office.publish(), w.bulletin.Refresh(t.Context())))
+		w.check(errors.Join(w.office.keepBooks(t.Context()), w.office.publish(), w.bulletin.Refresh(t.Context())))
 		if w.bulletin.InGoodStanding(protocol.AccountIndex(n)) || w.bulletin.InGoodStanding(7) || !w.bulletin.InGoodStanding(8) {
 			t.Fatalf("in run %d, gates have a wrong standing", n)
 		}
@@ -63,8 +63,8 @@ func TestRidesCountWithNoBaseChain(t *testing.T) {
 
 type noWindows struct{ *world }
 
-func (noWindows) Nonces(context.Context, protocol.Key) (protocol.Nonces, error) {
-	return protocol.Nonces{}, protocol.Unavailable
+func (noWindows) NoncesAndHeight(context.Context, protocol.Key) (protocol.Nonces, protocol.Height, error) {
+	return protocol.Nonces{}, 0, protocol.Unavailable
 }
 
 func TestARepaymentIsFoundThoughBaseNodesShowNoOrders(t *testing.T) {
@@ -80,7 +80,7 @@ func TestSlowReadersShareALargeStanding(t *testing.T) {
 	w.office.riders.covers = append(w.office.riders.covers, make([]uint8, 8*smallStanding)...)
 	w.office.riders.exposure = append(w.office.riders.exposure, make([]int32, 8*smallStanding)...)
 	w.terms.BlockTimeMs = 2000
-	w.check(w.office.signTerms())
+	w.check(w.office.signTerms(w.Context()))
 	copies := map[*byte]bool{}
 	for n := range 20 {
 		w.balances[rider(n).Key()] = 0

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 )
 
 func TestNobodyOwesForABarrierThatNeverMoved(t *testing.T) {
@@ -35,27 +36,23 @@ func TestEachOpeningIsBookedByItsOwnPassage(t *testing.T) {
 	w.balances[rider(0).Key()] = 2 * testFare
 	ticket := w.ticket(0)
 	w.execute(ticket)
-	expectRows := func(standing Standing, want ...Outcome) {
+	expectRows := func(standing Standing, want ...clerk.Outcome) {
 		t.Helper()
 		w.restart()
 		w.pass(0)
 		w.pass(untilFinal)
-		var got []Outcome
-		for _, tap := range w.expectRowsToAddUp() {
-			got = append(got, tap.Outcome)
-		}
-		if !slices.Equal(got, want) {
+		if got := w.outcomes(); !slices.Equal(got, want) {
 			t.Fatalf("the rows are %v, want %v", got, want)
 		}
 		w.expectStanding(0, standing)
 	}
 	w.journal(0, ticket, gate.OpenedAtRisk)
 	w.journal(1, ticket, gate.Sent, gate.Opened)
-	expectRows(Good, Paid, Refused)
+	expectRows(Good, clerk.Paid, clerk.Refused)
 	w.journal(1, ticket, gate.Passed, gate.Passed)
-	expectRows(Good, Refused, Paid)
+	expectRows(Good, clerk.Refused, clerk.Paid)
 	w.journal(0, ticket, gate.Passed)
-	expectRows(LowBalance, ShownTwice, Paid)
+	expectRows(LowBalance, clerk.Paid, clerk.ShownTwice)
 }
 
 // N1310.

@@ -2,7 +2,9 @@ package office
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 )
 
 // reopenOn starts the office on other books.
@@ -49,7 +52,7 @@ func TestAFileThatWasServedSurvivesAPowerCut(t *testing.T) {
 	}
 	w.terms.Fare++
 	w.losePower()
-	if w.office.Agency().Serial != served.Serial+1 || !w.office.terms.Load().isFare(&ticket) {
+	if w.office.Agency().Serial != served.Serial+1 || !slices.Contains(w.office.terms.Load().prices, clerk.Price{Payee: ticket.To, Fare: ticket.Amount}) {
 		t.Error("it has forgotten the file, and so the fares that it has named")
 	}
 }
@@ -66,7 +69,7 @@ func TestTheBooksSurviveAPowerCutInAFlushOrACompaction(t *testing.T) {
 	}
 	files := vfs.NewCrashableMem()
 	w := newWorld(t)
-	w.reopenOn(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	w.reopenOn(errorfs.Wrap(unlocked{files}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if answered > 0 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -76,22 +79,26 @@ func TestTheBooksSurviveAPowerCutInAFlushOrACompaction(t *testing.T) {
 		}
 		return nil
 	})))
-	db := w.office.store.db
-	for n := range 2 { // so that the second compaction has files to merge
+	for n := range 2 { // a start flushes the log and the cache, and the second compaction has files to merge
 		w.journal(0, w.ticket(n), gate.OpenedAtRisk, gate.Passed)
-		w.check(w.office.enterJournals(t.Context()))
+		w.check(w.office.keepBooks(t.Context()))
 		cutWith(int64(n + 1))
-		w.check(db.Flush())
-		w.check(db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+		w.reopenOn(w.office.config.files)
+		w.check(w.office.store.db.Compact(t.Context(), []byte{0}, []byte{255}, false))
 		cutWith(0)
 	}
-	if done := db.Metrics(); len(wrecks) == 0 || done.Flush.Count == 0 || done.Compact.DefaultCount == 0 {
-		t.Fatalf("%d cuts, in %d flushes and %d merges", len(wrecks), done.Flush.Count, done.Compact.DefaultCount)
+	if len(wrecks) == 0 {
+		t.Fatal("there was no cut")
 	}
 	t.Logf("%d cuts", len(wrecks))
 	for wreck, count := range wrecks {
 		w.reopenOn(wreck)
-		w.check(w.office.enterJournals(t.Context()))
+		w.check(w.office.keepBooks(t.Context()))
 		w.expect(Figures{Unsettled: fares(count)})
 	}
 }
+
+// unlocked takes no lock on a directory. A MemFS can hang if it is cloned meanwhile, as it is for the other database's writes.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

@@ -2,189 +2,137 @@ package office
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/amends"
-	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// refundLife is the most that any release gives a refund.
-const refundLife protocol.Height = 900
-
-// refunding is a duty whose fares come up apart. So it works again only once each has come up since the last failure.
-const refunding = "refunding riders"
-
-// giveRefunds pays back those who were charged and kept out. A refund is on disk before it
-// is sent, and another is signed only when the final clock has passed its expiry with no trace of it.
-func (o *Office) giveRefunds(ctx context.Context, tasks []task, now moment) (failure error) {
-	tasks = slices.DeleteFunc(tasks, func(t task) bool { return !o.terms.Load().isFare(&t.payment) })
-	if len(tasks) == 0 {
+// giveRefunds pays what the formula says is due. It stores nothing, since a return is paid once however often
+// it is sent. Each turn tries all that is due, so the duty is stuck only while something that is due now fails.
+func (o *Office) giveRefunds(ctx context.Context) (failure error) {
+	view := o.view.Load()
+	if view == nil {
 		return nil
 	}
-	defer func() {
-		if failure != nil {
-			o.noteOutcome(refunding, failure)
-			o.refundsRetriedBy = now.height + untilFinal
-		}
-	}()
-	// In this order the refunds' orders rise, so that none falls in a gap which the account may have forgotten.
-	slices.SortFunc(tasks, func(a, b task) int { return bytes.Compare(a.id[:], b.id[:]) })
-	base := windows{base: o.config.Base}
-	burns := withdrawalsFor(tasks)
-	var refunds []protocol.Request
-	var waiting protocol.Amount // the largest refund that only waits for its turn
-	for i := range tasks {      // all before any is sent, for that closes old orders which could clear the others
-		refund, waits, err := o.prepareRefund(ctx, &tasks[i], &base, burns, now)
+	maps.DeleteFunc(o.resendAt, func(_ protocol.Order, at protocol.Height) bool { return at <= view.Height })
+	o.books.mu.Lock()
+	riders := slices.SortedFunc(maps.Keys(o.books.returning), func(a, b protocol.Key) int { return bytes.Compare(a[:], b[:]) })
+	o.books.mu.Unlock()
+	var due []ledger.Return
+	for some := range slices.Chunk(riders, ridersAtOnce) {
+		sheets, err := o.clerk.Sheets(ctx, some...)
 		if err != nil {
-			failure = fmt.Errorf("refunding the fare %v: %w", tasks[i].id, err)
-			if !isOfOneFare(err) {
-				break
+			return fmt.Errorf("reading riders' accounts: %w", err)
+		}
+		for _, sheet := range sheets {
+			hers, err := o.returnsToSend(ctx, sheet, view.Height)
+			if err != nil && protocol.CodeOf(err).Class() != protocol.Refused { // a refusal is of her alone
+				return err
 			}
-		} else if refund.Kind != 0 {
-			refunds = append(refunds, refund)
-		} else if waits {
-			waiting = max(waiting, tasks[i].amount)
+			failure = cmp.Or(err, failure)
+			due = append(due, hers...)
 		}
 	}
-	for i := range refunds {
-		if err := o.sendRefund(ctx, &refunds[i]); err != nil {
-			return errors.Join(failure, fmt.Errorf("refunding a fare to %v: %w", refunds[i].To, err))
+	// The agency's account keeps only some gaps between its orders, so they should rise.
+	slices.SortFunc(due, func(a, b ledger.Return) int { return cmp.Compare(a.Order, b.Order) })
+	for batch := range slices.Chunk(due, collectBatch) {
+		err := o.sendReturns(ctx, batch, view)
+		if err != nil && !errors.Is(err, protocol.InsufficientFunds) {
+			return err
 		}
-	}
-	if waiting > 0 {
-		return errors.Join(failure, o.checkPurse(ctx, waiting))
+		failure = cmp.Or(err, failure)
 	}
 	return failure
 }
 
-// findRefund returns a fare's refund of any kind, or nil if there is none. It fails if nobody can tell.
-func (o *Office) findRefund(ctx context.Context, t *task, base *windows, burns *withdrawals, now moment) (*fate.Payment, error) {
-	if found, err := o.findRefundPayment(ctx, t, base, now); found != nil || err != nil {
-		return found, err
-	}
-	nonces, isKnown := base.of(ctx, t.payment.To)
-	if base.failure != nil {
-		return nil, base.failure
-	}
-	if !isKnown || amends.HasClosed(t.id, t.firstCharge(), nonces.Orders()) {
-		if found, err := o.findWithdrawal(ctx, t, burns, now); found != nil || err != nil {
-			return found, err
+func (o *Office) returnsToSend(ctx context.Context, sheet *clerk.Sheet, tip protocol.Height) (due []ledger.Return, err error) {
+	for _, r := range sheet.ReturnsDue(o.Agency().Fare) {
+		if _, isSent := o.resendAt[r.Order]; isSent {
+			continue
+		}
+		var wait protocol.Height
+		if r.Sale != nil && tip <= r.Expiry {
+			if wait, err = o.waitForOtherRefund(ctx, sheet, &r); err != nil {
+				return due, fmt.Errorf("refunding the fare %v: %w", r.Sale.ID, err)
+			}
+		}
+		if wait > 0 {
+			o.resendAt[r.Order] = tip + wait
+		} else {
+			due = append(due, r)
 		}
 	}
-	return o.findBaseMoney(ctx, t, nonces.Orders(), now)
+	return due, nil
 }
 
-// firstCharge is the first block in which a fare can have been paid.
-func (t *task) firstCharge() protocol.Height {
-	return max(t.payment.FirstTap(), fate.Earliest(t.payment.Nonce))
-}
-
-// findRefundPayment is findAmends for a refund, the office's or one that the payee has made with `kestrel refund`.
-func (o *Office) findRefundPayment(ctx context.Context, t *task, base *windows, now moment) (*fate.Payment, error) {
-	purse := o.config.Key.Key()
-	counts := func(p fate.Payment) bool { return p.From == purse || p.From == t.payment.To }
-	found, err := o.findAmends(ctx, t, t.payment.From, counts, now)
-	if !errors.Is(err, errPruned) {
-		return found, err
+// waitForOtherRefund returns how long to leave a sale that may have had a refund which the log lacks: one
+// that is not final, or the payee's transfer of base money, which is on no statement and so is left to the agency to judge.
+func (o *Office) waitForOtherRefund(ctx context.Context, sheet *clerk.Sheet, r *ledger.Return) (protocol.Height, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	payee := sheet.Fares[slices.IndexFunc(sheet.Fares, func(f clerk.Fare) bool { return f.ID == r.Sale.ID })].Payment.To
+	posted, _, err := o.findPosted(ctx, sheet.Horizon, r.To, r.Order, protocol.Amount(r.Amount), payee, o.clerk.Key)
+	if err != nil || posted != 0 {
+		return untilFinal, err
 	}
-	hasUsedNoOrder := func(payer protocol.Key, from, through protocol.Height) bool {
-		nonces, isOpen := base.of(ctx, payer)
-		for height := from; height <= through && isOpen; height++ {
-			isOpen = nonces.Unused(protocol.NewOrder(height, amends.Number(t.id)).Try(protocol.Tries - 1))
-		}
-		return isOpen
-	}
-	// The payee's order has the height of the fare's batch.
-	if !hasUsedNoOrder(t.payment.To, t.firstCharge(), t.expiry+protocol.OrderLead) {
-		return nil, err
-	}
-	if !hasUsedNoOrder(purse, t.expiry, now.height) {
-		return nil, err
-	}
-	t.noteSearched(now.height)
-	return o.findAmends(ctx, t, t.payment.From, counts, now)
-}
-
-// prepareRefund returns the refund to send, if any, or else whether one is due that may not be signed yet.
-func (o *Office) prepareRefund(ctx context.Context, t *task, base *windows, burns *withdrawals, now moment) (send protocol.Request, waits bool, err error) {
-	found, err := o.findRefund(ctx, t, base, burns, now)
+	nonces, _, err := o.config.Base.NoncesAndHeight(ctx, payee)
 	if err != nil {
-		return send, false, err
+		return 0, fmt.Errorf("asking which of the payee's orders are open: %w", err)
 	}
-	err = o.books.update([]fareKey{t.fareKey}, func(fares []*fare, _ *totals, _ change) {
-		f := fares[0]
-		f.searched = t.searched
-		if found != nil {
-			f.refunded = found.Final
-			return
+	first := protocol.NewOrder(r.Sale.Height, amends.Number(r.Sale.ID))
+	for _, order := range slices.Compact([]protocol.Order{first, amends.LowestOpen(r.Sale.ID, r.Sale.Height, nonces.Orders())}) {
+		isClosed, _, err := o.config.Base.OrderClosed(ctx, payee, order)
+		if err != nil {
+			return 0, fmt.Errorf("asking whether base money has paid %v: %w", order, err)
 		}
-		if now.clock > f.refund.Expiry {
-			f.refund = protocol.Request{}
+		if isClosed {
+			return seldom, nil
 		}
-		f.outlived = f.refund.Kind == 0 && (f.outlived || o.books.mayLackPassage(f, t.tapped))
-		if f.outlived && !f.mayHaveLostARefund(now) { // it stays kept out, for the agency to judge
-			f.due = 0
-			return
-		}
-		waits = f.isKeptOut() && !f.outlived && f.refund.Kind == 0
-		if !f.isKeptOut() || f.refund.Kind == 0 && f.mayHaveLostARefund(now) {
-			return
-		}
-		if f.refund.Kind == 0 {
-			turn := amends.TurnAt(t.payment.Expiry, now.clock)
-			if !turn.IsOffices || !turn.IsOpen(now.height) {
-				return
-			}
-			f.refund = protocol.Request{
-				Kind:   protocol.KindPay,
-				To:     t.payment.From,
-				Amount: f.amount,
-				Nonce:  protocol.NewOrder(now.height, amends.Number(t.id)).Try(0),
-				Expiry: turn.Expiry(now.height),
-			}
-			if o.view.Load().namesRefunds { // a fare and a height both fit its shorter fields
-				f.refund.Refund = true
-				f.refund.Sale = t.payment.Nonce.Order()
-			}
-			f.refund.Sign(o.chain, o.config.Key)
-		}
-		send = f.refund
-	})
-	return send, waits, err
+	}
+	return 0, nil
 }
 
-func (o *Office) checkPurse(ctx context.Context, amount protocol.Amount) error {
+// sendReturns leaves out what the agency's account does not cover, since a refusal would end that order's try.
+func (o *Office) sendReturns(ctx context.Context, due []ledger.Return, view *view) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, tapTimeout)
 	defer cancel()
-	purse := o.config.Key.Key()
-	balances, err := o.config.Operator.Balances(ctx, purse)
+	balances, err := o.config.Operator.Balances(ctx, o.clerk.Key)
 	if err != nil {
 		return fmt.Errorf("asking for the agency's balance: %w", err)
 	}
-	if balances[0] < amount {
-		return protocol.InsufficientFunds.With("the agency's account has %v: deposit more to %v", balances[0], purse)
+	left := balances[0]
+	var requests []protocol.Request
+	for _, r := range due {
+		request := protocol.Request{Kind: protocol.KindPay, To: r.To, Amount: protocol.Amount(r.Amount), Nonce: r.Order.Try(0), Expiry: r.Expiry}
+		if request.Amount > left {
+			failure = protocol.InsufficientFunds.With("the agency's account has %v: deposit more to %v", balances[0], o.clerk.Key)
+			continue
+		}
+		left -= request.Amount
+		if r.Expiry < view.Height { // it is not its turn, but the money should be there when that comes
+			continue
+		}
+		if r.Sale != nil && view.namesRefunds { // a fare and a height both fit its shorter fields
+			request.Refund = true
+			request.Sale = r.Sale.Order
+		}
+		request.Sign(o.chain, o.config.Key)
+		requests = append(requests, request)
 	}
-	return nil
-}
-
-func (o *Office) sendRefund(ctx context.Context, refund *protocol.Request) error {
-	if err := o.store.sync(); err != nil {
-		return err
+	for i, err := range o.send(len(requests), func(i int) *protocol.Request { return &requests[i] }) {
+		if isVerdict(err) { // one that is refused is due again, with another order, in its next turn
+			o.resendAt[requests[i].Nonce.Order()] = view.Height + untilFinal
+		} else {
+			failure = fmt.Errorf("refunding %v to %v: %w", requests[i].Amount, requests[i].To, err)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, tapTimeout)
-	defer cancel()
-	if err := o.checkPurse(ctx, refund.Amount); err != nil {
-		return err
-	}
-	answered := make(chan error, 1)
-	o.config.Operator.Send(refund.Encode(o.chain), time.Now().Add(tapTimeout), func(_ protocol.Position, err error) { answered <- err })
-	if err := <-answered; protocol.CodeOf(err).Class() != protocol.Refused { // one that is refused waits out its life
-		return err
-	}
-	return nil
+	return failure
 }

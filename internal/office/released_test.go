@@ -2,6 +2,7 @@ package office
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -54,6 +55,7 @@ func openReleased(t *testing.T) *world {
 
 func TestBooksOfFormat2OpenWhole(t *testing.T) {
 	w := openReleased(t)
+	w.check(w.office.keepBooks(t.Context()))
 	w.expect(releasedFigures)
 	runs := len(w.runs)
 	w.pass(1)
@@ -67,4 +69,47 @@ func TestBooksOfFormat2OpenWhole(t *testing.T) {
 	w.execute(w.pay(2, w.expectStanding(2, Owing).Debts[0].RepayOrder))
 	w.pass(100)
 	w.expectStanding(2, Good)
+}
+
+func TestReleasedBooksKeepTheirDebtsAndRefundsThoughFollowersHavePruned(t *testing.T) {
+	w := openReleased(t)
+	w.floor = w.height - protocol.DefaultLifetime // which has the payments, and the repayment
+	runs := len(w.runs)
+	w.pass(1)
+	w.expect(releasedFigures)
+	w.expectStanding(2, Owing)
+	w.expectStanding(3, Good)
+	w.expectFault("")
+	w.pass(protocol.DefaultLifetime)
+	w.pass(2 * refundLife)
+	if sent := w.runs[runs:]; len(sent) != 1 || sent[0].To != rider(5).Key() {
+		t.Errorf("only rider 5 has anything to get back, and the office has sent %+v", sent)
+	}
+}
+
+func TestCarryingOverCanBeginAgainAfterACrash(t *testing.T) {
+	w := openReleased(t)
+	w.pass(1)
+	w.check(os.Rename(filepath.Join(w.dir, oldBooksDir+carriedSuffix), filepath.Join(w.dir, oldBooksDir)))
+	w.restart()
+	w.pass(1)
+	w.expect(releasedFigures)
+}
+
+// Its taps at 3.50 were set aside, since those books never named that fare.
+func TestBooksOfFormat1OpenWhole(t *testing.T) {
+	w := newWorld(t)
+	w.dir = t.TempDir()
+	w.check(os.CopyFS(w.dir, os.DirFS("testdata/8ffac259")))
+	w.height += 1000
+	w.restart()
+	w.check(w.office.keepBooks(t.Context()))
+	w.expect(Figures{Refused: 1, Paid: fares(1), Unsettled: Sum{2, testFare + 3_50}, Owed: fares(1), KeptOut: fares(1)})
+	w.expectRowsToAddUp()
+	lost := w.terms
+	lost.Serial = 1 << 40
+	must(w.Upload(t.Context(), (&gate.Upload{File: must(lost.Sign(agencyKey))}).Sign(w.terms.Chain, gateKey(0))))
+	if w.office.Agency().Serial <= lost.Serial {
+		t.Error("the gate's file keeps out the office's")
+	}
 }

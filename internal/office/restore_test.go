@@ -2,50 +2,13 @@ package office
 
 import (
 	"errors"
-	"os"
+	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
-
-// G1.
-func TestAFareThatTheBooksNeverSawCountsOnceTheyLearnOfIt(t *testing.T) {
-	w := newWorld(t)
-	w.terms.Fare = 3_50
-	w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
-	w.pass(1)
-	w.expect(Figures{Foreign: 1})
-	w.restart()
-	w.pass(1)
-	w.expect(Figures{Unsettled: Sum{1, 3_50}})
-}
-
-// G1.
-func TestRestoredBooksGiveGatesTheirFareButNotTheirStanding(t *testing.T) {
-	w := newWorld(t)
-	backup := w.restart()
-	w.terms.Fare = 3_50
-	w.restart()
-	w.owe()
-	w.dir = backup
-	w.terms.Fare = testFare
-	w.alone = true
-	w.restart()
-	w.check(w.office.followChain(t.Context()))
-	_ = w.bulletin.Refresh(t.Context()) // it is refused
-	if _, err := w.office.Rider(rider(0).Key()); err == nil || w.bulletin.InGoodStanding(0) {
-		t.Error("a debtor has the standing of the backup")
-	}
-	if _, err := w.office.fareNews(rider(0).Key(), nil); err == nil {
-		t.Error("she is told what the backup says of her tickets")
-	}
-	if fare := w.bulletin.Agency().Fare; fare != testFare {
-		t.Errorf("gates charge %v", fare)
-	}
-}
 
 // N1361.
 func TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare(t *testing.T) {
@@ -53,7 +16,6 @@ func TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare(t *testing.T) {
 }
 
 func TestEmptyBooksCountAnOldGatesTapsAtAFareThatWasCut(t *testing.T) {
-	knownbug.Open(t, "N1361")
 	loseBooksAfterFareBecomes(t, 2_50)
 }
 
@@ -67,7 +29,7 @@ func loseBooksAfterFareBecomes(t *testing.T, fare protocol.Amount) {
 	w.dir = t.TempDir()
 	w.restart()
 	w.upload(0) // a gate of 8ffac259 hands in its journal again, but none of the agency's files
-	w.check(w.office.enterJournals(t.Context()))
+	w.check(w.office.keepBooks(t.Context()))
 	w.expect(Figures{Unsettled: fares(1)})
 	w.expectRowsToAddUp()
 }
@@ -92,74 +54,6 @@ func TestAStolenGateGetsNoSmallerPaymentToTheAgencyRefunded(t *testing.T) {
 	}
 }
 
-// N1361. Gates of 8ffac259 show no edition.
-func TestOldGatesGetTheStandingOfEmptyBooksOnceAllHaveReported(t *testing.T) {
-	for _, isListedLate := range []bool{false, true} {
-		hearOldGates(t, 1000, isListedLate)
-		hearOldGates(t, 10_000, isListedLate)
-	}
-}
-
-func hearOldGates(t *testing.T, blocks protocol.Height, isListedLate bool) {
-	w := newWorldOf(t, 10*time.Millisecond)
-	if isListedLate {
-		delete(w.gates, gateKey(1).Key())
-	}
-	w.dir = t.TempDir()
-	w.restart()
-	for _, n := range []int{0, 0, 1} {
-		w.gates[gateKey(n).Key()] = []string{"north", "south"}[n]
-		w.upload(n)
-		w.height += blocks
-		o := w.office
-		w.check(errors.Join(o.sweep(t.Context()), o.followChain(t.Context()), o.enterJournals(t.Context()), o.reviewFares(t.Context()), o.publish()))
-		if err := w.bulletin.Refresh(t.Context()); (err == nil) != (n == 1) {
-			t.Errorf("with %d gates of 2 heard, a gate gets %v", n+1, err)
-		}
-	}
-}
-
-func TestBooksOfFormat1OpenWhole(t *testing.T) {
-	w := newWorld(t)
-	w.dir = t.TempDir()
-	w.check(os.CopyFS(w.dir, os.DirFS("testdata/8ffac259")))
-	w.restart()
-	want := Figures{Refused: 1, Paid: fares(1), Unsettled: fares(1), Owed: fares(1), KeptOut: fares(1), Foreign: 2}
-	w.expect(want)
-	lost := w.terms
-	lost.Fare = 3_50
-	lost.Serial = 1 << 40
-	upload := gate.Upload{File: must(lost.Sign(agencyKey))}
-	must(w.Upload(t.Context(), upload.Sign(w.terms.Chain, gateKey(0))))
-	w.check(w.office.enterJournals(t.Context()))
-	want.Foreign = 0
-	want.Unsettled = Sum{2, testFare + 3_50}
-	w.expect(want)
-	if w.office.Agency().Serial <= lost.Serial {
-		t.Error("the gate's file keeps out the office's")
-	}
-}
-
-// G1.
-func TestEmptyBooksWaitForTheirListOfGatesAndThenForTheGates(t *testing.T) {
-	w := newWorld(t)
-	w.owe()
-	enrolled := w.gates
-	w.gates = nil
-	w.dir = t.TempDir()
-	w.restart()
-	for _, gates := range []map[protocol.Key]string{nil, enrolled} {
-		w.height += 100
-		w.gates = gates
-		w.check(errors.Join(w.office.sweep(t.Context()), w.office.followChain(t.Context()), w.office.reviewFares(t.Context()), w.office.publish()))
-		if err := w.bulletin.Refresh(t.Context()); err == nil || w.bulletin.InGoodStanding(0) {
-			t.Fatalf("with %d gates enrolled and none heard, a debtor has standing", len(gates))
-		}
-	}
-	w.pass(0)
-	w.expectStanding(0, Owing)
-}
-
 // G1.
 func TestRidesCountAgainstAnAccountThatIsReadAfterThem(t *testing.T) {
 	w := newWorld(t)
@@ -171,18 +65,6 @@ func TestRidesCountAgainstAnAccountThatIsReadAfterThem(t *testing.T) {
 	w.balances[rider(200).Key()] = 100_00
 	w.pass(1)
 	w.expectStanding(200, AtLimit)
-}
-
-func TestAStrangerCannotSayThatTheBooksWentBack(t *testing.T) {
-	w := newWorld(t)
-	w.alone = true
-	w.restart()
-	w.pass(1)
-	if _, err := w.Standing(t.Context(), 12345); err == nil {
-		t.Error("an edition that the books lack is replaced, with no follower")
-	}
-	w.pass(1)
-	w.expectStanding(0, Good)
 }
 
 // N1160.
@@ -208,35 +90,6 @@ func TestALostListOfGatesDoesNotMeanThatAllHaveReported(t *testing.T) {
 	w.pass(44_000)
 	w.pass(100)
 	w.expect(Figures{Refused: 1, KeptOut: fares(1)})
-}
-
-// N1162.
-func TestAGateThatReturnsLateKeepsItsStandingAndHearsOfExits(t *testing.T) {
-	w := newWorld(t)
-	backup := w.restart()
-	w.owe()
-	w.dir = backup
-	w.restart()
-	w.height += 100
-	w.check(errors.Join(w.office.sweep(t.Context()), w.office.followChain(t.Context()), w.office.reviewFares(t.Context()), w.office.publish()))
-	w.alone = true
-	w.queue = append(w.queue, protocol.Entry{Height: w.height + 1, Request: protocol.NewExit(w.terms.Chain, rider(7), w.height)})
-	for range 3 {
-		if err := w.bulletin.Refresh(t.Context()); err == nil || w.bulletin.InGoodStanding(0) {
-			t.Fatal("a debtor has the standing of the backup")
-		}
-		shown := gate.Upload{File: must(w.File(t.Context())), Edition: w.edition}
-		must(w.Upload(t.Context(), shown.Sign(w.terms.Chain, gateKey(0))))
-		w.upload(0)
-		w.height += 100
-		w.check(errors.Join(w.office.enterJournals(t.Context()), w.office.followChain(t.Context())))
-	}
-	if _, err := w.office.Rider(rider(0).Key()); err == nil || w.bulletin.InGoodStanding(7) || !w.bulletin.InGoodStanding(8) {
-		t.Error("wallets are answered, or the gate has not heard of just that exit")
-	}
-	w.alone = false
-	w.pass(1)
-	w.expectStanding(0, Owing)
 }
 
 // N1158.
@@ -299,46 +152,6 @@ func TestEmptyBooksThatRestartAtOnceRefundNoRideThatWasMade(t *testing.T) {
 	}
 }
 
-func TestRestoredBooksThatHearNoGateTellNoDebtorThatSheOwesNothing(t *testing.T) {
-	w := newWorld(t)
-	backup := w.restart()
-	w.owe()
-	w.expectStanding(0, Owing)
-	w.dir = backup
-	w.restart()
-	for _, blocks := range []protocol.Height{0, 100} {
-		w.height += blocks
-		w.check(errors.Join(w.office.sweep(t.Context()), w.office.followChain(t.Context()), w.office.reviewFares(t.Context()), w.office.publish()))
-		if got, err := w.office.Rider(rider(0).Key()); err == nil && got.Standing != Owing && (got.Standing != Unknown || got.Debts != nil) {
-			t.Errorf("%d blocks after the restore, a debtor is told that her standing is %v", blocks, got.Standing)
-		}
-	}
-	w.pass(1)
-	w.expectStanding(0, Owing)
-}
-
-// N1370. Only the office had heard the refusal, which left no receipt.
-func TestADebtThatLostBooksFoundByCollectingGivesNoStanding(t *testing.T) {
-	w := newWorld(t)
-	ridden := w.ticket(0)
-	w.journal(0, ridden, gate.OpenedAtRisk, gate.Passed)
-	w.refusal = protocol.Spent
-	w.pass(ridden.Expiry - collectBefore - w.height)
-	w.pass(untilFinal)
-	w.expectStanding(0, Owing)
-	w.dir = t.TempDir()
-	for range 2 {
-		w.restart()
-		w.pass(1)
-		if told := w.expectStanding(0, Unknown); told.Debts != nil {
-			t.Error("she is told that she owes nothing")
-		}
-		w.expectStanding(1, Good)
-	}
-	w.pass(untilFinal)
-	w.expectStanding(0, Owing)
-}
-
 // N1370. When a fare is due depends on the order in which its gates are heard.
 func TestRestoredBooksLookUpARideThatLostOnesFoundToHaveFailed(t *testing.T) {
 	w := newWorld(t)
@@ -368,4 +181,185 @@ func TestARefusedFareThatProvesPaidGivesHerStandingBack(t *testing.T) {
 	w.restart()
 	w.pass(untilFinal)
 	w.expectStanding(0, Good)
+}
+
+// G1.
+func TestFaresToAPayeeThatTheLogNeverSawCountOnceItLearnsOfIt(t *testing.T) {
+	w := newWorld(t)
+	w.office.config.Terms = func(had gate.Agency) func() gate.Agency { return func() gate.Agency { return had } }(w.terms)
+	w.terms.Payee = rider(9).Key()
+	ride := w.ticket(0)
+	w.journal(0, ride, gate.OpenedAtRisk, gate.Passed)
+	w.execute(ride)
+	w.pass(untilFinal)
+	w.expect(Figures{Foreign: 1})
+	must(w.Upload(t.Context(), (&gate.Upload{File: must(w.terms.Sign(agencyKey))}).Sign(w.terms.Chain, gateKey(0))))
+	w.pass(1)
+	w.expect(Figures{Paid: fares(1)})
+}
+
+// G1.
+func TestGatesComeRoundToTheFareOfARestoredOffice(t *testing.T) {
+	w := newWorld(t)
+	backup := w.restart()
+	w.terms.Fare = 3_50
+	w.restart()
+	w.pass(100)
+	w.dir = backup
+	w.terms.Fare = testFare
+	w.alone = true
+	w.restart()
+	w.pass(1)
+	if fare := w.bulletin.Agency().Fare; fare != testFare {
+		t.Errorf("gates charge %v", fare)
+	}
+}
+
+// N1241. It is as if the gate had been out of reach since the backup.
+func TestARestoredLogIsOnlyBehindAndNamesTheGatesThatItHasYetToHear(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		w := newWorld(t)
+		backup := w.restart()
+		w.owe()
+		w.dir = backup
+		if isEmpty {
+			w.dir = t.TempDir()
+		}
+		w.silent[0] = true
+		for n := 1; n < 3; n++ {
+			w.restart()
+			w.balances[rider(n).Key()] = 0
+			w.pass(100)
+			w.expectStanding(n, LowBalance)
+			if silent := w.office.Report().Silent; !slices.Equal(silent, []string{"north"}) {
+				t.Errorf("the office takes %v for silent", silent)
+			}
+		}
+		w.silent[0] = false
+		w.pass(1)
+		w.expectStanding(0, Owing)
+		w.expectStanding(3, Good)
+	}
+}
+
+func TestAnOldCacheGivesAGateNoStandingBeforeItHasReadTheExits(t *testing.T) {
+	w := newWorld(t)
+	backup := w.restart()
+	w.queue = append(w.queue, protocol.Entry{Height: w.height + 1, Request: protocol.NewExit(w.terms.Chain, rider(7), w.height)})
+	w.pass(1)
+	w.dir = backup
+	w.alone = true
+	w.restart()
+	w.check(errors.Join(w.office.keepBooks(t.Context()), w.office.publish()))
+	if err := w.bulletin.Refresh(t.Context()); err == nil || w.bulletin.InGoodStanding(7) {
+		t.Error("one who is exiting has the standing of the backup")
+	}
+	w.pass(1)
+	w.expectStanding(7, Exiting)
+	w.expectStanding(8, Good)
+}
+
+// N1543. She was kept out at one gate, and rode at the other, which an old list lacks.
+func TestAnOldListOfGatesGivesNoneUp(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		w := newWorld(t)
+		backup := w.restart()
+		w.owe()
+		ride := w.ticket(1)
+		w.execute(ride)
+		w.journal(1, ride, gate.Sent, gate.Shut)
+		delete(w.gates, gateKey(0).Key())
+		w.gates[gateKey(2).Key()] = "replaced"
+		if isRestored {
+			w.dir = backup
+		}
+		w.restart()
+		w.pass(1)
+		delete(w.gates, gateKey(2).Key())
+		w.pass(2 * protocol.DefaultLifetime)
+		w.pass(2 * refundLife)
+		w.expectFault("1 gates that gates.csv lacks")
+		if report := w.office.Report(); report.KeptOut != fares(1) || report.Refunded.Count > 0 || !strings.Contains(report.Stuck[0], "north,kes1") {
+			t.Fatalf("the books are %+v", report)
+		}
+		w.gates[gateKey(0).Key()] = "north"
+		w.journal(0, ride, gate.OpenedAtRisk, gate.Passed)
+		w.pass(2 * refundLife)
+		w.expectFault("")
+		w.expectStanding(0, Owing)
+		w.expect(Figures{Refused: 1, Paid: fares(1), Owed: fares(1)})
+	}
+}
+
+// N1693.
+func TestBooksThatArePutBackWaitForNoGateThatNeverExisted(t *testing.T) {
+	w := newWorld(t)
+	for n := range 130 {
+		w.gates[gateKey(2+n).Key()] = "retired"
+	}
+	w.pass(1)
+	for n := range 130 {
+		delete(w.gates, gateKey(2+n).Key())
+	}
+	keptOut := w.ticket(0)
+	w.journal(0, keptOut, gate.Sent, gate.Shut)
+	w.execute(keptOut)
+	w.pass(1)
+	books := w.restart()
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	w.dir = books
+	w.restart()
+	w.pass(1)
+	w.expectFault("")
+	w.expectStanding(1, Good)
+	w.pass(protocol.DefaultLifetime)
+	w.pass(2 * refundLife)
+	w.expect(Figures{Refused: 1, KeptOut: fares(1), Refunded: fares(1)})
+}
+
+// N1158. The backup has her charge, and only the lost books had her passage.
+func TestRestoredBooksRefundNoRideAtAGateThatHasDeletedItOrIsSilent(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		w := newWorld(t)
+		ride := w.ticket(0)
+		w.execute(ride)
+		w.journal(0, ride, gate.Sent, gate.Shut)
+		w.pass(0)
+		backup := w.restart()
+		w.journal(1, ride, gate.OpenedAtRisk, gate.Passed)
+		w.pass(100_000)
+		w.silent[1] = isSilent
+		if !isSilent {
+			w.deleteJournal(1)
+		}
+		w.dir = backup
+		for range 2 {
+			w.restart()
+			for _, blocks := range []protocol.Height{1, 2 * seldom, 2 * seldom, 2 * refundLife} {
+				w.pass(blocks)
+			}
+		}
+		if got := w.balances[ride.From]; got != 100_00-testFare {
+			t.Errorf("with the gate silent: %t, a rider who made one ride has %v of her 100.00", isSilent, got)
+		}
+	}
+}
+
+// N1325.
+func TestWhatAGateDeletedUnderItsOldKeyIsNotLost(t *testing.T) {
+	w := newWorld(t)
+	w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
+	keptOut := w.ticket(1)
+	w.journal(1, keptOut, gate.Sent, gate.Shut)
+	w.execute(keptOut)
+	w.gates[gateKey(2).Key()] = "north"
+	shown := gate.Upload{File: must(w.File(t.Context())), Deleted: gate.Deleted{Segment: 1, Size: w.written[0], Expiry: keptOut.Expiry}}
+	must(w.Upload(t.Context(), shown.Sign(w.terms.Chain, gateKey(2))))
+	delete(w.gates, gateKey(2).Key())
+	w.pass(43_400)
+	if got := w.balances[keptOut.From]; got != 100_00 {
+		t.Errorf("a rider who was kept out has %v", got)
+	}
 }

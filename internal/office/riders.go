@@ -1,7 +1,6 @@
 package office
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
 	"sync"
@@ -26,7 +25,7 @@ const (
 	Exiting        Standing = "exiting"
 	LowBalance     Standing = "low_balance"
 	AtLimit        Standing = "at_limit"
-	Unknown        Standing = "unknown" // she may owe: a fare of hers is in doubt, or the books have not heard every gate
+	Unknown        Standing = "unknown" // the operator has refused a fare of hers, and the chain has yet to say whether she owes it
 )
 
 // riders holds what standing depends on, in five bytes for each account.
@@ -34,27 +33,27 @@ type riders struct {
 	store *store
 
 	mu       sync.Mutex
-	covers   []uint8 // by index: how many fares the final balance does
-	exposure []int32 // by index: rides at risk that are not paid for
+	covers   []uint8                // by index: how many fares the final balance does
+	exposure []int32                // by index: rides at risk that are not paid for
+	unplaced map[protocol.Key]int32 // the same, of keys whose accounts have not been read
 	barred   map[protocol.Key]*bar
 	swept    swept
+	fare     protocol.Amount // that covers counts in
 }
 
 // bar is why a key has no standing, whatever its balance.
 type bar struct {
-	account account // zero until it has been found
-	debts   int
-	doubts  int             // fares in doubt
-	exit    protocol.Height // of its latest queued exit or burn, until covers takes that into account
+	account   account // zero until it has been found
+	owes      bool
+	isInDoubt bool
+	exit      protocol.Height // of its latest queued exit or burn, until covers takes that into account
 }
 
 // swept describes the last reading of all the balances.
 type swept struct {
-	Done  bool
-	Clock protocol.Height // every balance is as of this clock, or a later one
-
-	isOfRun bool            // this run has read them
-	height  protocol.Height // if so, as of this block or a later one
+	Done   bool
+	Clock  protocol.Height // every balance is as of this clock, or a later one
+	Height protocol.Height // and as of this block, or a later one
 }
 
 func (r *riders) load() error {
@@ -63,7 +62,7 @@ func (r *riders) load() error {
 		return true
 	})
 	r.exposure = make([]int32, len(r.covers))
-	return errors.Join(err, r.store.getState("swept", &r.swept))
+	return errors.Join(err, r.store.getState("swept", &r.swept), r.store.getState("fare", &r.fare))
 }
 
 func (r *riders) accountOf(key protocol.Key) (account, error) {
@@ -71,31 +70,39 @@ func (r *riders) accountOf(key protocol.Key) (account, error) {
 	return account(found), err
 }
 
-// accountsOf is accountOf for many keys, and passes over those that are nil.
-func (r *riders) accountsOf(keys []*protocol.Key) ([]account, error) {
-	accounts := make([]account, len(keys))
-	rowOf := func(i int) []byte {
-		if keys[i] == nil {
-			return nil
-		}
-		return tableAccounts.key(keys[i][:])
+// follow takes in a change of a rider's summary.
+func (r *riders) follow(key protocol.Key, before, after *summary) error {
+	if before.owes != after.owes || before.isInDoubt != after.isInDoubt {
+		r.changeBar(key, func(b *bar) {
+			b.owes = after.owes
+			b.isInDoubt = after.isInDoubt
+		})
 	}
-	return accounts, r.store.getEach(len(keys), rowOf, func(i int, found []byte) error {
-		accounts[i] = account(binary.BigEndian.Uint64(found))
+	rides := after.exposure - before.exposure
+	if rides == 0 {
 		return nil
-	})
-}
-
-func (r *riders) expose(a account, rides int32) {
-	if a != 0 && rides != 0 {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.exposure[a.index()] += rides
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a, err := r.accountOf(key)
+	if a != 0 {
+		r.exposure[a.index()] += rides
+	} else if r.unplaced[key] += rides; r.unplaced[key] == 0 {
+		delete(r.unplaced, key)
+	}
+	return err
 }
 
-func (r *riders) addDebts(key protocol.Key, debts int) {
-	r.changeBar(key, func(b *bar) { b.debts += debts })
+// forgetSummaries leaves only what the chain has said.
+func (r *riders) forgetSummaries() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.exposure)
+	clear(r.unplaced)
+	for _, b := range r.barred {
+		b.owes = false
+		b.isInDoubt = false
+	}
 }
 
 func (r *riders) noteExit(key protocol.Key, height protocol.Height) {
@@ -117,15 +124,9 @@ func (r *riders) lastSweep() swept {
 	return r.swept
 }
 
-// hasSweptSince reports whether this run has read all the balances, as of a block or a later one.
-func (r *riders) hasSweptSince(height protocol.Height) bool {
-	last := r.lastSweep()
-	return last.isOfRun && last.height >= height
-}
-
 func (r *riders) judgeBar(b *bar) Standing {
 	switch {
-	case b != nil && b.debts > 0:
+	case b != nil && b.owes:
 		return Owing
 	case b != nil && b.exit > r.swept.Clock:
 		return Exiting
@@ -136,7 +137,7 @@ func (r *riders) judgeBar(b *bar) Standing {
 func (r *riders) isInDoubt(key protocol.Key) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.barred[key] != nil && r.barred[key].doubts > 0
+	return r.barred[key] != nil && r.barred[key].isInDoubt
 }
 
 func judgeFunds(covers uint8, exposure int32, limit int) Standing {
@@ -173,7 +174,7 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 		}
 	}
 	for key, b := range r.barred {
-		if r.judgeBar(b) == Good && b.doubts == 0 {
+		if r.judgeBar(b) == Good && !b.isInDoubt {
 			delete(r.barred, key)
 			continue
 		}
@@ -191,40 +192,22 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 	return standing, nil
 }
 
-// bars has the bits of those who are exiting or at their limit, which books know with no follower, whatever their age.
-// A backup's debts may have been repaid, so those count only once they have been looked up.
-func (r *riders) bars(size, limit int, withDebts bool) gate.Standing {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	bars := make(gate.Standing, size)
-	for i, rides := range r.exposure[:min(len(r.exposure), 8*size)] {
-		if rides > 0 && int(rides) >= limit {
-			bars.Flip(protocol.AccountIndex(i))
-		}
-	}
-	for _, b := range r.barred {
-		isBarred := b.exit > r.swept.Clock || withDebts && b.debts+b.doubts > 0
-		if b.account != 0 && int(b.account) <= 8*size && isBarred && !bars.Has(b.account.index()) {
-			bars.Flip(b.account.index())
-		}
-	}
-	return bars
-}
-
 // balancesPage is how many accounts share a row of tableBalances.
 const balancesPage = 1 << 16
 
 // noteBalances takes in the accounts from an index on. No account before that may be new.
-func (r *riders) noteBalances(from int, keys []protocol.Key, balances []protocol.Amount, fare protocol.Amount) error {
+func (r *riders) noteBalances(from int, keys []protocol.Key, balances []protocol.Amount) error {
 	c := r.store.begin()
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	changed := map[int]bool{}
 	for i, balance := range balances {
 		index := from + i
-		covers := uint8(min(balance/fare, math.MaxUint8))
+		covers := uint8(min(balance/r.fare, math.MaxUint8))
 		if index == len(r.covers) {
 			r.covers = append(r.covers, 0)
-			r.exposure = append(r.exposure, 0)
+			r.exposure = append(r.exposure, r.unplaced[keys[i]])
+			delete(r.unplaced, keys[i])
 			c.set(tableAccounts.key(keys[i][:]), number(account(index+1)))
 		} else if r.covers[index] == covers {
 			continue
@@ -235,7 +218,6 @@ func (r *riders) noteBalances(from int, keys []protocol.Key, balances []protocol
 	for page := range changed {
 		r.writePage(c, page)
 	}
-	r.mu.Unlock()
 	return c.commit()
 }
 
@@ -244,21 +226,29 @@ func (r *riders) writePage(c change, page int) {
 }
 
 // reprice counts the least that each balance can be in a new fare, until it is read again.
-func (r *riders) reprice(c change, old, fare protocol.Amount) {
+func (r *riders) reprice(fare protocol.Amount) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	old := r.fare
+	if fare == old {
+		return nil
+	}
+	r.fare = fare
+	c := r.store.begin()
+	c.setState("fare", fare)
 	for i, covers := range r.covers {
 		r.covers[i] = uint8(min(protocol.Amount(covers)*old/fare, math.MaxUint8))
 	}
 	for page := 0; page*balancesPage < len(r.covers); page++ {
 		r.writePage(c, page)
 	}
+	return c.commit()
 }
 
 func (r *riders) noteSweep(height, clock protocol.Height) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.swept = swept{Done: true, Clock: clock, isOfRun: true, height: height}
+	r.swept = swept{Done: true, Clock: clock, Height: height}
 	c := r.store.begin()
 	c.setState("swept", r.swept)
 	return c.commit()

@@ -30,7 +30,7 @@ func expectNoRefundAfterASlowReport(t *testing.T, blocks protocol.Height, clockA
 	w.pass(ticket.Expiry - 11 - w.height)
 	w.silent[1] = true
 	w.pass(1)
-	slow := gate.Upload{Time: w.now().Add(clockAhead), Segment: 2, Completes: w.office.run, Sealed: w.seal()}
+	slow := gate.Upload{Time: w.now().Add(clockAhead), Segment: 2, Completes: w.run(), Sealed: w.seal()}
 	w.pass(1)
 	ride := []gate.Record{w.record(gate.OpenedAtRisk, ticket, ""), w.record(gate.Passed, ticket, "")}
 	w.pass(blocks)
@@ -50,7 +50,7 @@ func TestAGateWhoseClockIsFarBehindIsHeard(t *testing.T) {
 	w.pass(0)
 	w.silent[1] = true
 	w.pass(keptOut.Expiry + 1_000 - w.height)
-	report := gate.Upload{Time: w.now().Add(-12 * time.Hour), Segment: 2, Completes: w.office.run, Sealed: w.seal()}
+	report := gate.Upload{Time: w.now().Add(-12 * time.Hour), Segment: 2, Completes: w.run(), Sealed: w.seal()}
 	must(w.Upload(t.Context(), report.Sign(w.terms.Chain, gateKey(1))))
 	w.pass(1)
 	if silent := w.office.Report().Silent; len(silent) > 0 {

@@ -9,14 +9,16 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -25,21 +27,12 @@ import (
 type table byte
 
 const (
-	tableState      table = 'a' // by name, whatever there is one of
-	tableBalances   table = 'b' // by page of accounts, how many fares each covers
-	tableDue        table = 'd' // by height and number, lists of the fares to look up
-	tableEditions   table = 'e' // by number, the flips since an edition of the standing
-	tableFares      table = 'f' // by period and ID
-	tableSenders    table = 'g' // by a segment's name, the gate that last began to send it
-	tableHeard      table = 'h' // by gate, the height at which its journal was last complete
-	tableLog        table = 'j' // by time of arrival, the journals as they were signed
-	tableAccounts   table = 'k' // by key, its account's index
-	tableNoAccount  table = 'n' // by payer and fare, the rides at risk whose payer's account has not been read
-	tableDebts      table = 'o' // by key and fare, the fares that are owed
-	tableUnpassed   table = 'p' // by fare, gate and place in the log, the openings that have had no passage
-	tableRepayments table = 'r' // by ID, the payments that have been set against a debt
-	tableSegments   table = 's' // by gate and segment, how much of it is in the log
-	tableUnplaced   table = 'u' // by price, fare and place in the log, the events of records whose price is not known
+	tableState    table = 'a' // by name, whatever there is one of
+	tableBalances table = 'b' // by page of accounts, how many fares each covers
+	tableDue      table = 'd' // by height and key, the riders to look at again
+	tableEditions table = 'e' // by number, the flips since an edition of the standing
+	tableAccounts table = 'k' // by key, its account's index
+	tableRiders   table = 'r' // by key, her summary
 )
 
 func (t table) key(parts ...[]byte) []byte {
@@ -48,10 +41,13 @@ func (t table) key(parts ...[]byte) []byte {
 
 func number[N ~uint64](n N) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
 
-// store is the office's database. journal/decisions/171 says why it is Pebble.
+// store is the office's cache, of the log and the chain. It is never synced, and a crash may lose its last changes, but only whole.
+// It also watches the disk for the embedded log. journal/decisions/171 says why both are Pebble.
 type store struct {
 	db     *pebble.DB
-	writer pebble.Writer   // db, unless a test has wrapped it
+	log    booklog.Log // which it closes
+	files  vfs.FS
+	logger *slog.Logger
 	sound  context.Context // ends, with the cause, when the disk fails
 	fail   context.CancelCauseFunc
 
@@ -59,37 +55,43 @@ type store struct {
 	closed bool
 }
 
-func openStore(files vfs.FS, dir string, betweenSyncs time.Duration, log *slog.Logger) (*store, error) {
-	s := new(store)
+func openStore(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
+	s := &store{files: files, logger: log}
 	s.sound, s.fail = context.WithCancelCause(context.Background())
+	err := s.write(func() (err error) {
+		s.db, err = pebble.Open(filepath.Join(dir, cacheDir), s.options())
+		return err // as it is: write says what failed
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s is only a cache, and may be deleted: %w", filepath.Join(dir, cacheDir), err)
+	}
+	return s, nil
+}
+
+func (s *store) options() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 files,
+		FS:                 s.files,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             pebbleLogger{log, s},
-		EventListener:      s.listener(log),
-		CacheSize:          768 << 20, // of which two memtables take their part
-		MemTableSize:       128 << 20,
-		WALMinSyncInterval: func() time.Duration { return betweenSyncs },
-		MaxOpenFiles:       listener.CacheFiles(), // callers may take the rest
-		// Within a period keys are hashes, so each flush overlaps the last few.
-		L0CompactionThreshold:      8,
+		Logger:             pebbleLogger{s.logger, s},
+		EventListener:      s.listener(s.logger),
+		CacheSize:          384 << 20, // of which two memtables take their part
+		MemTableSize:       64 << 20,
+		MaxOpenFiles:       listener.CacheFiles() / 2, // callers may take the rest
+		// Riders' keys are random, so each flush overlaps the last few.
+		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      40,
 		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1
-	// No file has rows of two tables, or the log would be copied whenever its neighbours were merged.
+	// No file has rows of two tables, or one would be copied whenever its neighbours were merged.
 	options.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, (table(first[0]) + 1).key(), nil
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	return s, s.write(func() (err error) {
-		s.db, err = pebble.Open(filepath.Join(dir, "books"), options)
-		s.writer = s.db
-		return err // as it is: write says what failed
-	})
+	return options
 }
 
 func (s *store) failure() error { return context.Cause(s.sound) }
@@ -113,7 +115,10 @@ func (s *store) close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	return s.write(s.db.Close)
+	if s.log == nil {
+		return s.write(s.db.Close)
+	}
+	return errors.Join(s.write(s.db.Close), s.write(s.log.Close))
 }
 
 // get returns nil if there is no such key.
@@ -176,11 +181,6 @@ func (s *store) scan(t table, from []byte, visit func(key, value []byte) bool) e
 	return storeFailure(rows.Close())
 }
 
-// sync makes every change so far durable. Without it a crash may lose the last few, but only whole.
-func (s *store) sync() error {
-	return s.write(func() error { return s.writer.LogData(nil, pebble.Sync) })
-}
-
 // change is writes that take effect together.
 type change struct {
 	store *store
@@ -193,11 +193,27 @@ func (s *store) begin() change { return change{s, s.db.NewBatch()} }
 func (c change) set(key, value []byte) { _ = c.batch.Set(key, value, nil) }
 func (c change) delete(key []byte)     { _ = c.batch.Delete(key, nil) }
 
+func (c change) empty(t table) { _ = c.batch.DeleteRange(t.key(), (t + 1).key(), nil) }
+
 func (c change) setState(name string, value any) {
 	encoded, _ := json.Marshal(value) // it is given only plain data
 	c.set(tableState.key([]byte(name)), encoded)
 }
 
 func (c change) commit() error {
-	return c.store.write(func() error { return errors.Join(c.store.writer.Apply(c.batch, pebble.NoSync), c.batch.Close()) })
+	return c.store.write(func() error { return errors.Join(c.store.db.Apply(c.batch, pebble.NoSync), c.batch.Close()) })
+}
+
+// maxWorkers leaves a large machine's other cores free to answer gates.
+const maxWorkers = 6
+
+// inRuns gives each core a run of n jobs.
+func inRuns(n int, jobs func(from, to int) error) error {
+	const least = 64
+	var workers errgroup.Group
+	run := max(least, 1+n/min(maxWorkers, runtime.GOMAXPROCS(0)))
+	for first := 0; first < n; first += run {
+		workers.Go(func() error { return jobs(first, min(n, first+run)) })
+	}
+	return workers.Wait()
 }

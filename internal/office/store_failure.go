@@ -28,8 +28,13 @@ func storeFailure(err error) error {
 
 func (s *store) giveUp(cause error) { s.fail(storeFailure(cause)) }
 
-// write runs a call that may wait for the disk.
+// write runs a call that may wait for the disk, and takes any failure for the disk's.
 func (s *store) write(call func() error) error {
+	return s.await(func() error { return storeFailure(call()) })
+}
+
+// await runs a call, but gives it up if the disk fails.
+func (s *store) await(call func() error) error {
 	if err := s.failure(); err != nil {
 		return err
 	}
@@ -48,7 +53,7 @@ func (s *store) write(call func() error) error {
 	}()
 	select {
 	case err := <-done:
-		return storeFailure(err)
+		return err
 	case <-s.sound.Done():
 		return s.failure()
 	}
@@ -60,7 +65,7 @@ var lasting = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO
 func (s *store) listener(log *slog.Logger) *pebble.EventListener {
 	return &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			s.giveUp(fmt.Errorf("%s is damaged, so restore a backup: %w", info.Path, info.Details))
+			s.giveUp(fmt.Errorf("%s is damaged, so restore a backup, or delete its directory if that is %s: %w", info.Path, cacheDir, info.Details))
 		},
 		BackgroundError: func(cause error) {
 			if slices.ContainsFunc(lasting, func(kind error) bool { return errors.Is(cause, kind) }) {

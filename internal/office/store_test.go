@@ -48,7 +48,7 @@ func TestAFullDiskStopsTheOfficeAndLosesNothing(t *testing.T) {
 		}
 		config.files = files.CrashClone(vfs.CrashCloneCfg{})
 		w.office = must(Open(config))
-		w.check(w.office.enterJournals(t.Context()))
+		w.check(w.office.keepBooks(t.Context()))
 		w.expect(Figures{Refused: answered})
 	}
 }

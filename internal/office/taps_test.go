@@ -2,35 +2,36 @@ package office
 
 import (
 	"maps"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // expectRowsToAddUp compares the list of taps with the totals, and returns it.
 func (w *world) expectRowsToAddUp() (taps []Tap) {
 	w.Helper()
-	got := map[Outcome]int64{}
+	got := map[clerk.Outcome]int64{}
 	var refunds int64
 	w.check(w.office.Taps(w.Context(), time.Time{}, w.now().Add(time.Hour), func(tap Tap) error {
 		taps = append(taps, tap)
-		if tap.Outcome == Refunded || tap.Code == refundedToo {
+		if tap.Outcome == clerk.Refunded || tap.Code == clerk.RefundedToo {
 			refunds++
 		}
-		if tap.Outcome == Refunded {
-			tap.Outcome = KeptOut
+		if tap.Outcome == clerk.Refunded {
+			tap.Outcome = clerk.KeptOut
 		}
 		got[tap.Outcome]++
 		return nil
 	}))
 	f := w.office.Report().Figures
-	want := map[Outcome]int64{
-		Paid: f.Paid.Count, Unsettled: f.Unsettled.Count, Owed: f.Owed.Count, Repaid: f.Repaid.Count,
-		ShownTwice: f.ShownTwice.Count, KeptOut: f.KeptOut.Count, Refused: f.Refused - f.KeptOut.Count,
+	want := map[clerk.Outcome]int64{
+		clerk.Paid: f.Paid.Count, clerk.Unsettled: f.Unsettled.Count, clerk.Owed: f.Owed.Count, clerk.Repaid: f.Repaid.Count,
+		clerk.ShownTwice: f.ShownTwice.Count, clerk.KeptOut: f.KeptOut.Count, clerk.Refused: f.Refused - f.KeptOut.Count,
 	}
-	maps.DeleteFunc(want, func(_ Outcome, count int64) bool { return count == 0 })
+	maps.DeleteFunc(want, func(_ clerk.Outcome, count int64) bool { return count == 0 })
 	if !maps.Equal(got, want) || int64(len(taps)) != f.Taps || refunds != f.Refunded.Count {
 		w.Fatalf("the rows are %v, with %d refunds, and the totals %+v", got, refunds, f)
 	}
@@ -74,13 +75,7 @@ func TestAJournalCountsOnceUnderANewKey(t *testing.T) {
 		w.gates[gateKey(n).Key()] = "north"
 		w.sent[n] = w.sent[last]
 		w.written[n] = w.written[last]
-		if n == 2 { // as 2d76c37c wrote that row (N1324)
-			c := w.office.store.begin()
-			c.delete(tableSenders.key(number(uint64(1))))
-			first := gateKey(0).Key()
-			c.set(tableSenders.key(number(uint64(1)), make([]byte, 40)), first[:])
-			w.check(c.commit())
-		} else { // its first record is damaged too (N1319)
+		if n == 4 { // its first record is damaged too (N1319)
 			w.sent[n][0].Records = w.sent[n][2].Records
 		}
 		w.journal(n, w.ticket(n), gate.OpenedAtRisk, gate.Passed)
@@ -89,29 +84,12 @@ func TestAJournalCountsOnceUnderANewKey(t *testing.T) {
 	w.expect(Figures{Unsettled: fares(3)})
 }
 
-// G11.
-func TestTheRowsOfFormat1AddUpAndCountOnce(t *testing.T) {
-	w := newWorld(t)
-	w.dir = t.TempDir()
-	w.check(os.CopyFS(w.dir, os.DirFS("testdata/8ffac259")))
-	w.restart()
-	w.height += 1000
-	before := w.office.Report().Figures
-	for _, entry := range must(w.office.readLog(0, logBatchBytes)) {
-		w.gates[gateKey(2).Key()] = "north"
-		must(w.Upload(t.Context(), must(entry.parse(w.terms.Chain)).Sign(w.terms.Chain, gateKey(2))))
-	}
-	w.check(w.office.enterJournals(t.Context()))
-	w.expect(before)
-	w.expectRowsToAddUp()
-}
-
 func TestATapIsInItsDayWhateverTheOfficesClockSays(t *testing.T) {
 	w := newWorld(t)
 	w.height += 10_000
 	w.office.config.Now = func() time.Time { return w.now().Add(-3 * time.Hour) }
 	w.journal(0, w.ticket(0), gate.Shut)
-	w.check(w.office.enterJournals(t.Context()))
+	w.check(w.office.keepBooks(t.Context()))
 	rows := 0
 	w.check(w.office.Taps(t.Context(), w.now(), w.now().Add(time.Hour), func(Tap) error {
 		rows++
@@ -119,5 +97,22 @@ func TestATapIsInItsDayWhateverTheOfficesClockSays(t *testing.T) {
 	}))
 	if rows != 1 {
 		t.Errorf("its hour has %d rows", rows)
+	}
+}
+
+func TestAScanThatIsNoFareIsARefusalAndOneAtAnExitIsNoTap(t *testing.T) {
+	w := newWorld(t)
+	astray := w.ticket(0)
+	astray.To = rider(9).Key()
+	unreadable := gate.Record{Event: gate.Unreadable, Time: w.now(), Code: protocol.Malformed}
+	w.upload(0, w.record(gate.Rejected, astray, gate.WrongPayee), w.record(gate.Rejected, w.ticket(1), gate.StaleCode), unreadable, unreadable)
+	w.upload(1, gate.Record{Event: gate.Seen, Time: w.now(), Payment: w.ticket(2), Details: gate.Details{Role: gate.Exit}})
+	w.pass(protocol.DefaultLifetime - forceBefore)
+	w.pass(seldom)
+	w.expect(Figures{Refused: 4})
+	w.expectRowsToAddUp()
+	w.expectStanding(2, Good)
+	if len(w.runs) > 0 {
+		t.Errorf("the office has sent %+v", w.runs)
 	}
 }

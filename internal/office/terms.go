@@ -12,128 +12,132 @@ import (
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // FileName is where, in its directory, an office leaves the agency's file for whoever sets up a gate.
 const FileName = "agency.txt"
 
-// terms is the agency's file, and what its earlier ones charged.
+// terms is the newest of the agency's files, and what its earlier ones charged.
 type terms struct {
-	File   []byte
-	Prices []price
-	agency *gate.Agency // nil until this run has signed the file
+	file   []byte
+	agency *gate.Agency
+	prices clerk.Prices
+
+	wanted gate.Agency // what this office was set to say, when it last signed one
+	signed uint64      // the serial of that
 }
 
-type price struct {
-	Payee protocol.Key
-	Fare  protocol.Amount
-}
-
-// isFare keeps a thief of a gate's key from having any other payment refunded.
-func (t *terms) isFare(payment *protocol.Request) bool {
-	return slices.Contains(t.Prices, priceOf(payment))
-}
-
-// mayBeFare also takes a smaller payment to the same payee, since a fare may have risen under books that are lost.
-// That is counted and billed, but not refunded.
-func (t *terms) mayBeFare(payment *protocol.Request) bool {
-	return slices.ContainsFunc(t.Prices, func(p price) bool { return p.Payee == payment.To && payment.Amount <= p.Fare })
-}
-
-func (o *Office) loadTerms() error {
-	stored := new(terms)
-	o.terms.Store(stored)
-	return o.store.getState("terms", stored)
-}
-
-// signTerms makes a new file at each start, and whenever the terms change. Its serial is the time,
-// so that it is above that of any file which was signed after these books were backed up.
-func (o *Office) signTerms() error {
+// signTerms makes a new file at each start, and whenever the settings change. Otherwise it serves the log's newest, which may be another office's.
+// The serial is the time, so that it is above that of any file which was signed after the log was backed up.
+func (o *Office) signTerms(ctx context.Context) error {
 	o.signing.Lock()
 	defer o.signing.Unlock()
+	if err := o.shareTerms(ctx); err != nil {
+		return err
+	}
 	last := o.terms.Load()
-	signed, err := gate.ParseAgency(last.File)
-	if err != nil { // there is none
-		return o.signAbove(0, last.Prices)
+	if last.agency == nil {
+		return o.signAbove(ctx, 0)
 	}
 	agency := o.config.Terms()
-	agency.Serial = signed.Serial
-	agency.Succeed(signed, o.config.Now(), o.overlap())
-	if file, _ := agency.Sign(o.config.Key); last.agency != nil && bytes.Equal(file, last.File) {
+	if !reflect.DeepEqual(agency, last.wanted) {
+		return o.signAbove(ctx, last.agency.Serial)
+	}
+	agency.Serial = last.signed
+	agency.Succeed(last.agency, o.config.Now(), o.overlap())
+	if file, _ := agency.Sign(o.config.Key); last.agency.Serial == last.signed && !bytes.Equal(file, last.file) { // an overlap has ended
+		return o.signAbove(ctx, last.agency.Serial)
+	}
+	return nil
+}
+
+// shareTerms gives the log what it lacks, as after a restore, and takes what it has.
+func (o *Office) shareTerms(ctx context.Context) error {
+	next := *cmp.Or(o.terms.Load(), new(terms))
+	file, prices, err := o.clerk.Terms(ctx)
+	if err != nil {
+		return fmt.Errorf("reading the agency's terms: %w", err)
+	}
+	logged, _ := gate.ParseAgency(file) // there may be none
+	lacking := slices.DeleteFunc(slices.Clone(next.prices), func(p clerk.Price) bool { return slices.Contains(prices, p) })
+	if next.agency != nil && (logged == nil || logged.Serial < next.agency.Serial || len(lacking) > 0) {
+		if err := o.clerk.NoteTerms(ctx, next.file, next.agency.Serial, lacking...); err != nil {
+			return fmt.Errorf("storing the agency's terms: %w", err)
+		}
+	}
+	next.prices = append(prices, lacking...)
+	if logged != nil && (next.agency == nil || logged.Serial >= next.agency.Serial) {
+		next.file = file
+		next.agency = logged
+	}
+	return o.serveTerms(&next)
+}
+
+func (o *Office) serveTerms(next *terms) error {
+	last := o.terms.Swap(next)
+	if next.signed == 0 || last != nil && bytes.Equal(last.file, next.file) { // the first is only what this run will replace
 		return nil
 	}
-	return o.signAbove(signed.Serial, last.Prices)
+	if err := o.riders.reprice(next.agency.Fare); err != nil {
+		return err
+	}
+	return storeFailure(disk.WriteBytes(filepath.Join(o.config.Dir, FileName), next.file, 0o644))
 }
 
 // learnTerms takes in a file that a gate has gone by. If that would keep out the present one, it signs a later.
-func (o *Office) learnTerms(file []byte) error {
+func (o *Office) learnTerms(ctx context.Context, file []byte) error {
 	shown, err := o.Agency().ParseOther(file)
 	if err != nil {
 		return protocol.Malformed.With("the gate has shown a file that is not the agency's: %v", err)
 	}
+	price := clerk.Price{Payee: shown.Payee, Fare: shown.Fare}
+	keepsOut := func() bool { return shown.Serial >= o.Agency().Serial && !reflect.DeepEqual(shown, o.Agency()) }
+	if !keepsOut() && slices.Contains(o.terms.Load().prices, price) {
+		return nil
+	}
 	o.signing.Lock()
 	defer o.signing.Unlock()
-	next := *o.terms.Load()
-	known := len(next.Prices)
-	next.Prices = withPrice(next.Prices, shown)
-	switch {
-	case shown.Serial >= next.agency.Serial && !reflect.DeepEqual(shown, next.agency):
-		return o.signAbove(shown.Serial, next.Prices)
-	case len(next.Prices) > known:
-		return o.keepTerms(&next)
+	if err := o.clerk.NoteTerms(ctx, nil, 0, price); err != nil {
+		return fmt.Errorf("storing a fare that a gate has charged: %w", err)
 	}
-	return nil
+	if err := o.shareTerms(ctx); err != nil || !keepsOut() {
+		return err
+	}
+	return o.signAbove(ctx, shown.Serial)
 }
 
 func (o *Office) overlap() time.Duration { return cmp.Or(o.config.Overlap, gate.DefaultOverlap) }
 
-func withPrice(prices []price, agency *gate.Agency) []price {
-	if named := (price{agency.Payee, agency.Fare}); !slices.Contains(prices, named) {
-		return append(slices.Clip(prices), named)
-	}
-	return prices
-}
-
-func (o *Office) signAbove(serial uint64, prices []price) error {
-	agency := o.config.Terms()
+func (o *Office) signAbove(ctx context.Context, serial uint64) (err error) {
+	next := *o.terms.Load()
+	next.wanted = o.config.Terms()
+	next.signed = max(serial+1, uint64(o.config.Now().Unix()))
+	agency := next.wanted
 	agency.Key = o.config.Key.Key()
-	agency.Serial = max(serial+1, uint64(o.config.Now().Unix()))
-	if last, err := gate.ParseAgency(o.terms.Load().File); err == nil {
-		agency.Succeed(last, o.config.Now(), o.overlap())
+	agency.Serial = next.signed
+	if next.agency != nil {
+		agency.Succeed(next.agency, o.config.Now(), o.overlap())
 	}
 	file, err := agency.Sign(o.config.Key)
+	if err == nil {
+		err = o.clerk.NoteTerms(ctx, file, agency.Serial, clerk.Price{Payee: agency.Payee, Fare: agency.Fare})
+	}
+	if err == nil { // another office may have been first with that serial
+		next.file, next.prices, err = o.clerk.Terms(ctx)
+	}
+	if err == nil {
+		next.agency, err = gate.ParseAgency(next.file)
+	}
 	if err != nil {
 		return fmt.Errorf("the agency's terms: %w", err)
 	}
-	signed, err := gate.ParseAgency(file) // which has the notice too
-	if err != nil {
-		return fmt.Errorf("the agency's terms: %w", err)
-	}
-	if err := o.keepTerms(&terms{File: file, Prices: withPrice(prices, signed), agency: signed}); err != nil {
-		return err
-	}
-	return storeFailure(disk.WriteBytes(filepath.Join(o.config.Dir, FileName), file, 0o644))
-}
-
-func (o *Office) keepTerms(next *terms) error {
-	c := o.store.begin()
-	c.setState("terms", next)
-	if last, err := gate.ParseAgency(o.terms.Load().File); err == nil && last.Fare != next.agency.Fare {
-		o.riders.reprice(c, last.Fare, next.agency.Fare)
-	}
-	if err := c.commit(); err != nil {
-		return err
-	}
-	if err := o.store.sync(); err != nil {
-		return err
-	}
-	o.terms.Store(next)
-	return nil
+	return o.serveTerms(&next)
 }
 
 // Agency returns what the agency's file says, which the caller must not change.
 func (o *Office) Agency() *gate.Agency { return o.terms.Load().agency }
 
 // File implements [gate.Office].
-func (o *Office) File(context.Context) ([]byte, error) { return slices.Clone(o.terms.Load().File), nil }
+func (o *Office) File(context.Context) ([]byte, error) { return slices.Clone(o.terms.Load().file), nil }

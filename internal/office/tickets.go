@@ -1,12 +1,15 @@
 package office
 
 import (
-	"cmp"
+	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -38,80 +41,69 @@ func (o *Office) serveFares(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	news, err := o.fareNews(rider, ids)
+	news, err := o.fareNews(r.Context(), rider, ids)
 	return answerJSON(w, map[string][]FareNews{"fares": news}, err)
 }
 
 // parseTickets reads names of the form ID.EXPIRY.
-func parseTickets(names []string) ([]fareKey, error) {
+func parseTickets(names []string) ([]protocol.Hash, error) {
 	if len(names) > maxTicketsAsked {
 		return nil, protocol.TooLarge.With("a question names at most %d tickets", maxTicketsAsked)
 	}
-	ids := make([]fareKey, len(names))
+	ids := make([]protocol.Hash, len(names))
 	for i, name := range names {
 		idText, expiryText, _ := strings.Cut(name, ".")
 		id, idErr := protocol.ParseHash(idText)
-		expiry, expiryErr := strconv.ParseUint(expiryText, 10, 64)
+		_, expiryErr := strconv.ParseUint(expiryText, 10, 64)
 		if idErr != nil || expiryErr != nil {
 			return nil, protocol.Malformed.With("a ticket is named by its ID, a full stop and its expiry")
 		}
-		ids[i] = keyOf(id, protocol.Height(expiry))
+		ids[i] = id
 	}
 	return ids, nil
 }
 
 // fareNews leaves out the tickets that no gate has reported, and those that are not the rider's.
-func (o *Office) fareNews(rider protocol.Key, ids []fareKey) ([]FareNews, error) {
+func (o *Office) fareNews(ctx context.Context, rider protocol.Key, ids []protocol.Hash) ([]FareNews, error) {
 	if err := o.checkWallets(); err != nil {
 		return nil, err
 	}
-	if err := o.store.enter(); err != nil {
-		return nil, err
-	}
-	defer o.store.leave()
-	fares, err := o.books.read(ids)
+	sheets, err := o.clerk.Sheets(ctx, rider)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading her account: %w", err)
 	}
-	fares = slices.DeleteFunc(fares, func(f fare) bool { return !f.isKnown() })
-	places := make([]tapRef, len(fares))
-	for i := range fares {
-		places[i] = cmp.Or(fares[i].first, fares[i].shown)
-	}
-	records, err := o.store.readRecords(o.chain, places)
-	if err != nil {
-		return nil, err
-	}
+	sheet := sheets[0]
 	news := []FareNews{}
-	for i := range records {
-		f := &fares[i]
-		if state := f.stateForRider(); state != "" && records[i].Payment.From == rider {
-			news = append(news, FareNews{
-				ID:          records[i].ID,
-				State:       state,
-				TimeMs:      records[i].Time.UnixMilli(),
-				CountsTwice: f.furtherRides() > 0 && f.exposure() > 0,
-			})
+	for _, id := range ids {
+		at := slices.IndexFunc(sheet.Fares, func(f clerk.Fare) bool { return f.ID == id })
+		if at < 0 {
+			continue
+		}
+		f := &sheet.Fares[at]
+		if state := stateForRider(f, sheet.Horizon); state != "" {
+			news = append(news, FareNews{ID: id, State: state, TimeMs: f.Tapped.UnixMilli(), CountsTwice: f.Passages > 1 && f.Exposure(sheet.Horizon.Clock) > 0})
 		}
 	}
 	return news, nil
 }
 
 // stateForRider is empty for a ticket that has neither opened a gate nor been paid.
-func (f *fare) stateForRider() string {
+func stateForRider(f *clerk.Fare, horizon *clerk.Horizon) string {
 	switch {
-	case f.refunded:
+	case f.IsRefunded:
 		return "refunded"
-	case f.isKeptOut() && f.outlived: // she may have ridden, and no refund will come
+	case f.Outcome == clerk.KeptOut && horizon.IsInGap(f.Expiry, f.Expiry): // she may have ridden, and no refund will come
 		return "paid"
-	case f.isKeptOut():
+	case f.Outcome == clerk.KeptOut:
 		return "kept_out"
-	case f.openings == 0:
+	case f.Openings == 0:
 		return ""
-	case f.paid || f.isUnsettled() && f.confirmed:
+	case f.Outcome == clerk.Paid:
 		return "paid"
-	case f.isUnsettled():
-		return "waiting"
+	case f.Fate == ledger.Failed, f.IsRefused:
+		return "failed"
+	case f.IsConfirmed:
+		return "paid"
 	}
-	return "failed"
+	return "waiting"
 }

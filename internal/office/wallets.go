@@ -1,8 +1,14 @@
 package office
 
 import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -28,22 +34,18 @@ type Debt struct {
 	Repaying   bool            `json:"repaying"`
 }
 
-// Rider describes a key. If it has debts, the office then watches for their repayment.
-func (o *Office) Rider(key protocol.Key) (Rider, error) {
+// Rider describes a key, with its debts.
+func (o *Office) Rider(ctx context.Context, key protocol.Key) (Rider, error) {
 	rider, err := o.describe(key)
 	if rider.Standing != Owing {
 		return rider, err
 	}
-	if err := o.store.enter(); err != nil {
-		return Rider{}, err
-	}
-	defer o.store.leave()
-	ids, err := o.books.debts(key, maxDebtsShown)
+	sheets, err := o.clerk.Sheets(ctx, key)
 	if err != nil {
-		return Rider{}, err
+		return Rider{}, fmt.Errorf("reading her account: %w", err)
 	}
-	rider.Debts, err = o.bill(ids)
-	return rider, err
+	rider.Debts = o.bill(ctx, sheets[0])
+	return rider, nil
 }
 
 // checkWallets says why no wallet may be answered yet, if so.
@@ -51,10 +53,10 @@ func (o *Office) checkWallets() error {
 	if why := o.NotReady(); why != "" {
 		return protocol.Unavailable.With("the office is not ready: %s", why)
 	}
-	return o.checkCurrent(o.publisher.current.Load())
+	return nil
 }
 
-// describe returns what anyone may know of a key, which changes nothing.
+// describe returns what anyone may know of a key. It reads only the cache.
 func (o *Office) describe(key protocol.Key) (Rider, error) {
 	if err := o.checkWallets(); err != nil {
 		return Rider{}, err
@@ -63,7 +65,7 @@ func (o *Office) describe(key protocol.Key) (Rider, error) {
 		return Rider{}, err
 	}
 	defer o.store.leave()
-	knowsAllDebts := o.knowsAllDebts() && !o.riders.isInDoubt(key) // before her standing, which then has them
+	knowsAllDebts := !o.riders.isInDoubt(key) // before her standing, which then has them
 	account, err := o.riders.accountOf(key)
 	if err != nil {
 		return Rider{}, err
@@ -82,42 +84,67 @@ func (o *Office) describe(key protocol.Key) (Rider, error) {
 	return rider, nil
 }
 
-// bill describes those of some fares that are debts, and has them looked up soon.
-func (o *Office) bill(ids []fareKey) ([]Debt, error) {
-	height := o.Height()
-	var owed []fare
-	var places []tapRef
-	err := o.books.update(ids, func(fares []*fare, _ *totals, _ change) {
-		for _, f := range fares {
-			if f.isDebt() {
-				f.billed = height
-				f.lookBy(height + 2)
-				owed = append(owed, *f)
-				places = append(places, f.shown)
-			}
+// billTimeout bounds the questions about a rider's repayments, without which she is still told her debts.
+const billTimeout = tapTimeout
+
+func (o *Office) bill(ctx context.Context, sheet *clerk.Sheet) []Debt {
+	ctx, cancel := context.WithTimeout(ctx, billTimeout)
+	defer cancel()
+	debts := []Debt{}
+	for i := range sheet.Fares {
+		if f := &sheet.Fares[i]; f.Outcome == clerk.Owed && len(debts) < maxDebtsShown {
+			debts = append(debts, Debt{
+				ID: f.ID, Order: f.Order, Try: f.Try, Expiry: f.Expiry, Payee: f.Payment.To, Amount: f.Payment.Amount, TimeMs: f.Tapped.UnixMilli(),
+				RepayOrder: firstRepayOrder(f),
+			})
 		}
-	})
-	if err != nil {
-		return nil, err
 	}
-	records, err := o.store.readRecords(o.chain, places)
-	debts := make([]Debt, len(records))
-	for i := range records {
-		debts[i] = owed[i].debt(&records[i])
-	}
-	return debts, err
+	o.followRepayments(ctx, sheet, debts)
+	return debts
 }
 
-func (f *fare) debt(shown *gate.Record) Debt {
-	return Debt{
-		ID:         shown.ID,
-		Order:      shown.Payment.Nonce.Order(),
-		Try:        shown.Payment.Nonce.Try(),
-		Expiry:     f.expiry,
-		Payee:      shown.Payment.To,
-		Amount:     f.amount,
-		TimeMs:     shown.Time.UnixMilli(),
-		RepayOrder: f.repayOrder(shown.ID, shown.Payment.Nonce),
-		Repaying:   f.amends != kestrelv1.Stage_STAGE_UNSPECIFIED,
+func firstRepayOrder(f *clerk.Fare) protocol.Order {
+	from := f.Payment.FirstTap()
+	if !f.Order.IsPlain() {
+		from = max(from, f.Order.Height())
 	}
+	return protocol.NewOrder(from, amends.Number(f.ID))
+}
+
+// followRepayments marks the debts whose repayment is posted. It gives another the next order only if its first is closed for good, and whatever
+// closed it is seen to have repaid nothing. So any order that she was given before is this one, or can never be charged (journal/decisions/217).
+func (o *Office) followRepayments(ctx context.Context, sheet *clerk.Sheet, debts []Debt) {
+	rider := sheet.Facts.Rider
+	nonces, closedBy, windowErr := o.config.Base.NoncesAndHeight(ctx, rider)
+	for i := range debts {
+		debt := &debts[i]
+		posted, searched, err := o.findPosted(ctx, sheet.Horizon, debt.Payee, debt.RepayOrder, debt.Amount, rider)
+		switch {
+		case err != nil:
+		case posted != 0:
+			debt.RepayOrder = posted
+			debt.Repaying = true
+		case windowErr == nil && searched >= closedBy:
+			debt.RepayOrder = amends.LowestOpen(debt.ID, debt.RepayOrder.Height(), nonces.Orders())
+		}
+	}
+}
+
+// findPosted looks, in the blocks that the log has yet to read, for a payment to a key by one of some others that has
+// the number of an order. It returns that payment's order, or 0, and the last block that it has searched.
+func (o *Office) findPosted(
+	ctx context.Context, horizon *clerk.Horizon, to protocol.Key, like protocol.Order, amount protocol.Amount, from ...protocol.Key,
+) (protocol.Order, protocol.Height, error) {
+	found, err := o.config.Follower.FindPayments(ctx, client.PaymentSearch{Payee: to, Order: like, AnyHeight: true, FromHeight: horizon.Read + 1})
+	if err != nil {
+		return 0, 0, fmt.Errorf("looking for payments that are not final: %w", err)
+	}
+	for _, receipt := range found.GetReceipts() {
+		payer, _ := protocol.ParseKey(receipt.GetFrom()) // the zero key is none of those
+		order, err := protocol.ParseOrder(receipt.GetOrder())
+		if err == nil && slices.Contains(from, payer) && protocol.Amount(receipt.GetAmount()) == amount {
+			return order, protocol.Height(found.GetHeight()), nil
+		}
+	}
+	return 0, protocol.Height(found.GetHeight()), nil
 }

@@ -3,8 +3,10 @@ package office
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,12 +15,15 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
-	"github.com/kestrel-transit/kestrel/internal/fate"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const testFare = 2_75
+
+// refundLife is long enough for two turns of any refund, when it is doubled.
+const refundLife protocol.Height = 900
 
 var agencyKey, _ = devkeys.Named("metro")
 
@@ -34,21 +39,28 @@ type world struct {
 	testing.TB
 	gate.Operator // what the office does not call
 
-	params    protocol.Params
-	height    protocol.Height
-	blockTime time.Duration
-	fork      uint64
-	down      protocol.Height // since when the operator is, which stops the clock; 0 if it is up
-	alone     bool            // no follower answers
-	refusal   protocol.Code   // if set, the operator gives it to every collect, and no receipt shows that
-	keys      []protocol.Key
-	balances  map[protocol.Key]protocol.Amount
-	runs      []run
-	ran       map[protocol.Hash]int
-	queue     []protocol.Entry
-	baseMoney []fate.Payment // transfers and deposits; one with no Kind is an order that is forgotten
-	orders    uint32
-	windows   map[protocol.Key][]window // each that a key has had, oldest first
+	params     protocol.Params
+	height     protocol.Height
+	blockTime  time.Duration
+	fork       uint64
+	forkedAt   protocol.Height // the last block that the fork has left as it was
+	down       protocol.Height // since when the operator is, which stops the clock; 0 if it is up
+	alone      bool            // no follower answers
+	refusal    protocol.Code   // if set, the operator gives it to every collect, and no receipt shows that
+	keys       []protocol.Key
+	balances   map[protocol.Key]protocol.Amount
+	runs       []run
+	ran        map[protocol.Hash]int
+	queue      []protocol.Entry
+	baseOrders []protocol.Order                         // that the payee has closed in base money
+	spent      map[client.OrderQuestion]protocol.Height // the orders that a gate has found closed, and when
+	floor      protocol.Height                          // the follower has given up the blocks through this one
+	keep       protocol.Height                          // or keeps only so many, if that is not 0
+	orders     uint32
+	windows    map[protocol.Key][]window // each that a key has had, oldest first
+
+	headers sync.Mutex
+	final   map[protocol.Height]protocol.Header // those that have been shown, and so stay as they are
 
 	batchClock protocol.Height // at which that stands still, if the chain is on version 5; else 0
 
@@ -61,8 +73,8 @@ type world struct {
 	silent   map[int]bool
 	office   *Office
 	bulletin *gate.Bulletin
-	edition  gate.Edition // that it last named
-	isAway   bool         // it gets no standing
+
+	afterDuty func()
 }
 
 type run struct {
@@ -87,10 +99,11 @@ func newWorld(t testing.TB) *world { return newWorldOf(t, 0) }
 func newWorldOf(t testing.TB, blockTime time.Duration) *world {
 	w := &world{
 		TB: t, height: 1000, dir: t.TempDir(), balances: map[protocol.Key]protocol.Amount{agencyKey.Key(): 100_00},
-		ran: map[protocol.Hash]int{}, written: map[int]uint32{}, sent: map[int][]gate.Upload{},
-		deleted: map[int]gate.Deleted{}, silent: map[int]bool{}, windows: map[protocol.Key][]window{},
+		ran: map[protocol.Hash]int{}, spent: map[client.OrderQuestion]protocol.Height{}, written: map[int]uint32{}, sent: map[int][]gate.Upload{},
+		final: map[protocol.Height]protocol.Header{}, deleted: map[int]gate.Deleted{}, silent: map[int]bool{}, windows: map[protocol.Key][]window{},
 		gates: map[protocol.Key]string{gateKey(0).Key(): "north", gateKey(1).Key(): "south"},
 	}
+	w.afterDuty = func() {}
 	w.blockTime = cmp.Or(blockTime, 2*time.Second)
 	for n := range 200 {
 		w.keys = append(w.keys, rider(n).Key())
@@ -121,7 +134,7 @@ func (w *world) now() time.Time {
 
 func (w *world) open() {
 	w.office = must(Open(Config{
-		Dir: w.dir, Key: agencyKey, Base: w, Follower: w, Operator: w, Now: w.now,
+		Dir: w.dir, Key: agencyKey, Base: w, Follower: w, Orders: w, Operator: w, Now: w.now,
 		Terms: func() gate.Agency { return w.terms },
 		Gates: func() map[protocol.Key]string { return w.gates },
 	}))
@@ -162,39 +175,42 @@ func stepsOf(blocks protocol.Height) []protocol.Height {
 	return append([]protocol.Height{blocks - steps*step}, slices.Repeat([]protocol.Height{step}, steps)...)
 }
 
-// mine adds blocks under the eyes of an office that runs, and so takes them for no break of its own.
-func (w *world) mine(blocks protocol.Height) {
-	w.Helper()
-	for ; blocks > seldom/2; blocks -= seldom / 2 {
-		w.height += seldom / 2
-		w.check(w.office.followChain(w.Context()))
+// work gives each duty a turn, and returns the failure of the disk, if any. Followers and the operator may be down.
+func (w *world) work() error {
+	o := w.office
+	duties := []struct {
+		name string
+		turn func(context.Context) error
+	}{
+		{"signing", o.signTerms}, {"sweeping", o.sweep}, {"following", o.followChain}, {"reading", o.clerk.ReadChain},
+		{"keeping", o.keepBooks}, {"looking", o.reviewFares}, {"keeping", o.keepBooks}, {"refunding", o.giveRefunds}, {"following", o.followChain},
 	}
-	w.height += blocks
+	for _, duty := range duties {
+		err := duty.turn(w.Context())
+		if errors.Is(err, errStore) || errors.Is(err, ErrFinalityLost) {
+			return err
+		}
+		if duty.name == "refunding" || duty.name == "keeping" {
+			o.noteOutcome(duty.name, err)
+		}
+		w.afterDuty()
+	}
+	return nil
 }
 
 func (w *world) step(blocks protocol.Height) error {
 	w.Helper()
-	w.check(w.office.enterJournals(w.Context()))
-	w.mine(blocks)
-	o := w.office
-	_ = o.sweep(w.Context()) // a follower may be down
-	w.check(o.followChain(w.Context()))
-	w.isAway = true
-	_ = w.bulletin.Refresh(w.Context()) // it only names its edition
-	w.isAway = false
+	w.check(w.office.keepBooks(w.Context()))
+	w.height += blocks
+	w.check(w.office.followChain(w.Context()))
 	for n := range 2 {
-		if !w.silent[n] {
-			shown := gate.Upload{File: must(w.File(w.Context())), Edition: w.edition, Deleted: w.deleted[n]}
+		if !w.silent[n] && w.gates[gateKey(n).Key()] != "" {
+			shown := gate.Upload{File: must(w.File(w.Context())), Deleted: w.deleted[n]}
 			must(w.Upload(w.Context(), shown.Sign(w.terms.Chain, gateKey(n))))
 			w.upload(n)
 		}
 	}
-	w.check(o.enterJournals(w.Context()))
-	_ = o.reviewFares(w.Context()) // and so may the operator
-	w.check(o.searchBlocks(w.Context()))
-	w.check(o.explainClosings(w.Context()))
-	_ = o.collectUnreviewed(w.Context())
-	w.check(o.followChain(w.Context()))
+	w.check(w.work())
 	return w.bulletin.Refresh(w.Context())
 }
 
@@ -210,6 +226,9 @@ func (w *world) ticket(n int) protocol.Request {
 }
 
 func (w *world) record(event gate.Event, payment protocol.Request, code protocol.Code) gate.Record {
+	if event == gate.Settled && code == protocol.Spent {
+		w.spent[client.OrderQuestion{Payer: payment.From, Order: payment.Nonce.Order()}] = w.height
+	}
 	return gate.Record{Event: event, Time: w.now(), ID: payment.ID(w.terms.Chain), Payment: payment, Code: code}
 }
 
@@ -220,11 +239,17 @@ func (w *world) journal(n int, payment protocol.Request, events ...gate.Event) {
 	}
 }
 
+// run returns the log's epoch.
+func (w *world) run() uint64 {
+	received, _ := w.office.clerk.Upload(w.Context(), new(gate.Upload), 0) // the office may be closed
+	return max(1, received.Run)
+}
+
 // seal is what a gate says that has heard of the tip.
 func (w *world) seal() protocol.Height { return w.height - protocol.MaxReorgDepth - 1 }
 
 func (w *world) sign(n int, records ...gate.Record) []byte {
-	upload := gate.Upload{Time: w.now(), Segment: uint64(1 + n%2), From: w.written[n], Completes: w.office.run, Sealed: w.seal(), Records: records}
+	upload := gate.Upload{Time: w.now(), Segment: uint64(1 + n%2), From: w.written[n], Completes: w.run(), Sealed: w.seal(), Records: records}
 	w.written[n] += 100 * uint32(len(records))
 	upload.To = w.written[n]
 	return upload.Sign(w.terms.Chain, gateKey(n))
@@ -270,7 +295,7 @@ func (w *world) expect(want Figures) {
 
 func (w *world) expectStanding(n int, want Standing) Rider {
 	w.Helper()
-	got := must(w.office.Rider(rider(n).Key()))
+	got := must(w.office.Rider(w.Context(), rider(n).Key()))
 	if atGates := w.bulletin.InGoodStanding(protocol.AccountIndex(n)); got.Standing != want || atGates != (want == Good) {
 		w.Fatalf("rider %d has the standing %v, and gates take it for good: %t; want %v", n, got.Standing, atGates, want)
 	}
@@ -280,12 +305,6 @@ func (w *world) expectStanding(n int, want Standing) Rider {
 func (w *world) File(ctx context.Context) ([]byte, error) { return w.office.File(ctx) }
 
 func (w *world) Standing(ctx context.Context, from gate.Edition) ([]byte, error) {
-	if from != gate.OnlyBars && from != 0 {
-		w.edition = from
-	}
-	if w.isAway {
-		return nil, protocol.Unavailable
-	}
 	return w.office.Standing(ctx, from)
 }
 
@@ -332,15 +351,16 @@ func (w *world) windowAt(key protocol.Key, height protocol.Height) protocol.Orde
 	return protocol.OrdersClosedBelow(0)
 }
 
-func (w *world) Nonces(_ context.Context, key protocol.Key) (protocol.Nonces, error) {
-	return protocol.Nonces{Gaps: w.windowAt(key, w.height-protocol.MaxReorgDepth).AppendListed(nil)}, nil
+func (w *world) NoncesAndHeight(_ context.Context, key protocol.Key) (protocol.Nonces, protocol.Height, error) {
+	fixed := w.height - protocol.MaxReorgDepth
+	return protocol.Nonces{Gaps: w.windowAt(key, fixed).AppendListed(nil)}, fixed, nil
 }
 
 func (w *world) clockAt(height protocol.Height) protocol.Height {
 	if w.down != 0 {
 		height = min(height, w.down)
 	}
-	return height - 64
+	return height.Minus(64)
 }
 
 func (w *world) State(ctx context.Context) (client.ChainState, error) {
@@ -351,9 +371,25 @@ func (w *world) State(ctx context.Context) (client.ChainState, error) {
 	return client.ChainState{Params: w.params, Tip: must(w.Header(ctx, w.height)), Mandate: mandate, FinalMandate: mandate}, nil
 }
 
+func (w *world) forkAt(height protocol.Height) uint64 {
+	if height <= w.forkedAt {
+		return 0
+	}
+	return w.fork
+}
+
 func (w *world) Header(_ context.Context, height protocol.Height) (protocol.Header, error) {
-	settled := protocol.Commitment{Clock: w.clockAt(height - 64)}
-	return protocol.Header{Height: height, Fork: w.fork, Inbox: protocol.Inbox{Clock: w.clockAt(height), BatchClock: min(w.batchClock, w.clockAt(height))}, Settled: settled}, nil
+	w.headers.Lock()
+	defer w.headers.Unlock()
+	if header, isKnown := w.final[height]; isKnown && header.Fork == w.forkAt(height) {
+		return header, nil
+	}
+	settled := protocol.Commitment{Clock: w.clockAt(height.Minus(64))}
+	header := protocol.Header{Height: height, Fork: w.forkAt(height), Inbox: protocol.Inbox{Clock: w.clockAt(height), BatchClock: min(w.batchClock, w.clockAt(height))}, Settled: settled}
+	if height+protocol.FinalityDepth <= w.height {
+		w.final[height] = header
+	}
+	return header, nil
 }
 
 func (w *world) Queue(_ context.Context, from, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
@@ -400,38 +436,91 @@ func (w *world) fullReceipt(r run) *kestrelv1.Receipt {
 	return receipt
 }
 
-func (w *world) BurnLog(_ context.Context, from protocol.BurnIndex, _ int) (burns []protocol.Burn, err error) {
-	for _, r := range w.runs {
-		if r.Kind == protocol.KindBurn && r.failure == "" && r.height+protocol.MaxReorgDepth <= w.height {
-			burns = append(burns, protocol.Burn{Recipient: r.To, Amount: r.Amount, Request: r.ID(w.terms.Chain)})
-		}
-	}
-	return burns[from:], nil
-}
-
 func (w *world) OrderClosed(_ context.Context, key protocol.Key, order protocol.Order) (atTip, forGood bool, err error) {
-	for _, p := range w.baseMoney {
-		if p.From == key && *p.Order == order {
-			return true, p.Height+protocol.MaxReorgDepth <= w.height, nil
-		}
-	}
-	return false, false, nil
+	isClosed := key == w.terms.Payee && slices.Contains(w.baseOrders, order)
+	return isClosed, isClosed, nil
 }
 
-func (w *world) Status(_ context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
-	if w.alone {
-		return nil, protocol.Unavailable
+func (w *world) followersFloor() protocol.Height {
+	if w.keep != 0 {
+		return w.height.Minus(w.keep)
 	}
-	status := &kestrelv1.GetStatusResponse{Height: uint64(w.height), Receipts: make([]*kestrelv1.Receipt, len(ids))}
-	for i, id := range ids {
-		if at, found := w.ran[id]; found {
-			status.Receipts[i] = w.fullReceipt(w.runs[at])
+	return w.floor
+}
+
+func (w *world) Statement(_ context.Context, request *kestrelv1.GetStatementRequest) (*kestrelv1.GetStatementResponse, error) {
+	floor := w.followersFloor()
+	from := cmp.Or(protocol.Height(request.FromHeight), floor+1)
+	switch {
+	case w.alone:
+		return nil, protocol.Unavailable
+	case from <= floor:
+		return nil, protocol.Pruned
+	}
+	page := &kestrelv1.GetStatementResponse{Period: &kestrelv1.StatementPeriod{OpeningHeight: uint64(from - 1), ClosingHeight: request.GetToHeight()}}
+	key := must(protocol.ParseKey(request.Key))
+	for _, r := range w.runs {
+		if r.failure != "" && !r.covered || r.height < from || uint64(r.height) > request.GetToHeight() || r.From != key && r.To != key {
+			continue
+		}
+		line := &kestrelv1.StatementLine{
+			Id: r.ID(w.terms.Chain).String(), Height: uint64(r.height), Kind: "payment", Order: r.Nonce.Order().String(),
+			Counterparty: r.From.String(), Amount: uint64(r.Amount), Change: int64(r.Amount),
+		}
+		if r.covered {
+			line.Counterparty = protocol.FloatKey.String()
+		} else if r.From == key {
+			line.Counterparty = r.To.String()
+			line.Change = -line.Change
+		}
+		page.Lines = append(page.Lines, line)
+	}
+	return page, nil
+}
+
+func (w *world) Look(_ context.Context, questions ...client.OrderQuestion) []client.OrderAnswer {
+	answers := make([]client.OrderAnswer, len(questions))
+	for i, q := range questions {
+		answers[i] = w.look(q)
+	}
+	return answers
+}
+
+func (w *world) look(q client.OrderQuestion) client.OrderAnswer {
+	if w.alone {
+		return client.OrderAnswer{Err: protocol.OutcomeUnknown}
+	}
+	answer := client.OrderAnswer{State: client.OrderOpen}
+	for _, r := range w.runs {
+		isFinal := r.height+protocol.FinalityDepth <= w.height
+		switch {
+		case r.From != q.Payer || r.Nonce.Order() != q.Order:
+		case r.height <= w.followersFloor():
+			return client.OrderAnswer{State: client.OrderPruned}
+		case r.failure == "":
+			return client.OrderAnswer{State: client.OrderPaid, Paid: &client.Payment{Kind: r.Kind, To: r.To, Amount: r.Amount}, Final: isFinal}
+		case r.covered:
+			answer = client.OrderAnswer{State: client.OrderCovered, Final: isFinal}
+		case r.failure == protocol.InsufficientFunds:
+			answer.PostedNext = r.Nonce.Try() + 1
+			if r.height+protocol.MaxReorgDepth <= w.height {
+				answer.Next = answer.PostedNext
+			}
 		}
 	}
-	return status, nil
+	if since, isSpent := w.spent[q]; isSpent {
+		return client.OrderAnswer{State: client.OrderForgotten, Final: since+protocol.FinalityDepth <= w.height}
+	}
+	return answer
 }
 
 func (w *world) FindPayments(_ context.Context, search client.PaymentSearch) (*kestrelv1.FindPaymentsResponse, error) {
+	if w.alone {
+		return nil, protocol.Unavailable
+	}
+	if floor := w.followersFloor(); floor > 0 && search.FromHeight <= floor {
+		return nil, protocol.Pruned
+	}
 	history := &kestrelv1.FindPaymentsResponse{Height: uint64(w.height)}
 	for _, r := range w.runs {
 		hasOrder := r.Nonce.IsTry() && (r.Nonce.Order() == search.Order || search.AnyHeight && r.Nonce.Order().Number() == search.Order.Number())
@@ -462,12 +551,24 @@ func (w *world) Send(request []byte, _ time.Time, done func(protocol.Position, e
 	}
 }
 
-func (w *world) History(context.Context, protocol.Key, string, int) (*kestrelv1.GetHistoryResponse, error) {
-	return nil, protocol.Unavailable // a search by order needs none
-}
-
 func (w *world) Skip() {}
 
 func (w *world) Terms(context.Context) (protocol.Params, protocol.Height, error) {
 	return w.params, w.height, nil
+}
+
+func (w *world) expectStandingTold(n int, want Standing) {
+	w.Helper()
+	if got := must(w.office.Rider(w.Context(), rider(n).Key())).Standing; got != want {
+		w.Errorf("rider %d is told %v, want %v", n, got, want)
+	}
+}
+
+// outcomes returns those of the list of taps.
+func (w *world) outcomes() (outcomes []clerk.Outcome) {
+	w.Helper()
+	for _, tap := range w.expectRowsToAddUp() {
+		outcomes = append(outcomes, tap.Outcome)
+	}
+	return outcomes
 }

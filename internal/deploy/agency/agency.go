@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/disk"
-	"github.com/kestrel-transit/kestrel/internal/fate"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/office/control"
@@ -30,6 +29,7 @@ type Config struct {
 	File       *deploy.File
 	Params     protocol.Params
 	Dir        string
+	Postgres   string // as in [office.Config]
 	Key        protocol.Signer
 	Terms      gate.Agency // its Name, Payee, Fare, Limits and Office; the rest follows from the cluster
 	Gates      func() map[protocol.Key]string
@@ -46,7 +46,7 @@ type Service struct {
 	gatesFault func() string
 }
 
-// Open opens the books, and signs the agency's file. It needs no network.
+// Open opens the books, and signs the agency's file. It needs no node of the chain.
 func Open(env *node.Env, config Config) (*Service, error) {
 	file := config.File
 	env.Admin = file.Parties[deploy.Operator].Admin
@@ -67,31 +67,30 @@ func Open(env *node.Env, config Config) (*Service, error) {
 	operator := client.NewGate(gateways(), options(deploy.Gateway)...)
 	s := &Service{env: env, gatesFault: config.GatesFault, hangUps: []func(){base.Close, follower.Close, operator.Close}}
 	var err error
-	s.Control, err = control.Open(control.Config{
-		Dir: disk.Dir(config.Dir), Key: config.Key, Gates: config.Gates, Account: operator.Account, Log: env.Log,
-		Agency: func() *gate.Agency { return s.Agency() }, // the office is opened next
-		Height: func() protocol.Height { return s.Height() },
-	})
-	if err != nil {
-		s.hangUp()
-		return nil, fmt.Errorf("opening the control room: %w", err)
-	}
 	s.Office, err = office.Open(office.Config{
-		Dir:      config.Dir,
-		Key:      config.Key,
-		Terms:    terms,
-		Gates:    s.Control.Trusted,
-		Overlap:  config.Overlap,
-		Base:     base,
-		Blocks:   fate.FinalBlocks{Base: base},
-		Follower: follower,
-		Each:     func() []fate.Follower { return fate.Each(follower) },
-		Operator: operator,
-		Log:      env.Log,
+		Dir:       config.Dir,
+		Postgres:  config.Postgres,
+		Key:       config.Key,
+		Terms:     terms,
+		Gates:     func() map[protocol.Key]string { return s.Control.Trusted() }, // the room is opened next
+		IsRevoked: func(key protocol.Key) bool { return s.Control.IsRevoked(key) },
+		Overlap:   config.Overlap,
+		Base:      base,
+		Follower:  follower,
+		Orders:    client.Orders{Followers: follower, Trusted: true},
+		Operator:  operator,
+		Log:       env.Log,
 	})
 	if err != nil {
 		s.hangUp()
 		return nil, fmt.Errorf("opening the office: %w", err)
+	}
+	s.Control, err = control.Open(control.Config{
+		Dir: disk.Dir(config.Dir), Store: s.Office, Key: config.Key, Agency: s.Agency, Gates: config.Gates, Height: s.Height, Account: operator.Account, Log: env.Log,
+	})
+	if err != nil {
+		s.hangUp()
+		return nil, errors.Join(fmt.Errorf("opening the control room: %w", err), s.Close())
 	}
 	env.Metrics.MustRegister(s.Control)
 	return s, nil

@@ -1,22 +1,27 @@
 package booklog
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-transit/kestrel/client"
 )
 
-// Embedded is a log on one disk, for one process. It syncs one append at a time, so it is for trials and small agencies.
+// Embedded is a log on one disk, for one process. It syncs one append at a time, so see [Grouped].
 type Embedded struct {
 	db    *pebble.DB
 	epoch Epoch
 
-	appending sync.Mutex // held until the sync, so that no view shows what a power cut could take
+	appending sync.RWMutex // held until the sync, so that no view shows what a power cut could take
+	notices   uint64
 }
 
 // OpenEmbedded opens the log in a directory, or begins it.
@@ -25,7 +30,18 @@ func OpenEmbedded(dir string, options *pebble.Options) (*Embedded, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the agency's log: %w", err)
 	}
-	return &Embedded{db: db, epoch: Epoch(rand.Uint64() | 1)}, nil
+	e := &Embedded{db: db, epoch: Epoch(client.NewAttempt() | 1)}
+	rows, err := db.NewIter(&pebble.IterOptions{LowerBound: NoticeName(0), UpperBound: NoticeName(math.MaxUint64)})
+	if err == nil {
+		if rows.Last() {
+			e.notices = binary.BigEndian.Uint64(rows.Key()[len(Notices):])
+		}
+		err = rows.Close()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("reading the agency's log: %w", err), db.Close())
+	}
+	return e, nil
 }
 
 // Close implements [Log]. No call may be in progress.
@@ -41,53 +57,66 @@ func (e *Embedded) Append(_ context.Context, epoch Epoch, entries ...Entry) erro
 	if epoch != e.epoch {
 		return ErrNewEpoch
 	}
+	named, notices := sortOut(entries)
 	e.appending.Lock()
 	defer e.appending.Unlock()
-	batch := e.db.NewIndexedBatch()
+	had, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return fmt.Errorf("reading the agency's log: %w", err)
+	}
+	batch := e.db.NewBatch()
 	defer batch.Close()
-	for _, entry := range entries {
-		_, release, err := batch.Get(entry.Name)
-		if errors.Is(err, pebble.ErrNotFound) {
-			err = batch.Set(entry.Name, entry.Body, nil)
-		} else if err == nil {
-			err = release.Close()
+	for i, entry := range named {
+		isRepeat := i > 0 && bytes.Equal(entry.Name, named[i-1].Name)
+		if !isRepeat && !had.SeekPrefixGE(entry.Name) {
+			_ = batch.Set(entry.Name, entry.Body, nil) // a batch with no index takes every write
 		}
-		if err != nil {
-			return fmt.Errorf("adding to the agency's log: %w", err)
+		if had.Error() != nil { // the next seek would forget it
+			break
 		}
+	}
+	if err := had.Close(); err != nil {
+		return fmt.Errorf("reading the agency's log: %w", err)
+	}
+	for i, body := range notices {
+		_ = batch.Set(NoticeName(e.notices+1+uint64(i)), body, nil) // likewise
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return fmt.Errorf("writing the agency's log: %w", err)
 	}
+	e.notices += uint64(len(notices))
 	return nil
 }
 
 // View implements [Log].
 func (e *Embedded) View(_ context.Context, read func(View) error) error {
-	e.appending.Lock()
-	snapshot := e.db.NewSnapshot()
-	e.appending.Unlock()
-	defer snapshot.Close()
-	return read(embeddedView{snapshot, e.epoch})
+	e.appending.RLock()
+	rows, err := e.db.NewIter(nil) // which sees nothing later
+	notices := e.notices
+	e.appending.RUnlock()
+	if err != nil {
+		return fmt.Errorf("reading the agency's log: %w", err)
+	}
+	defer rows.Close() // Scan has reported any failure
+	return read(embeddedView{rows, e.epoch, notices})
 }
 
 type embeddedView struct {
-	snapshot *pebble.Snapshot
-	epoch    Epoch
+	rows    *pebble.Iterator
+	epoch   Epoch
+	notices uint64
 }
 
 func (v embeddedView) Epoch() Epoch { return v.epoch }
 
+func (v embeddedView) LastNotice() (uint64, error) { return v.notices, nil }
+
 func (v embeddedView) Scan(prefix, after []byte, limit int) (entries []Entry, err error) {
-	from, before := bounds(prefix, after)
-	rows, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: before})
-	if err == nil {
-		for more := rows.First(); more && len(entries) < limit; more = rows.Next() {
-			entries = append(entries, Entry{slices.Clone(rows.Key()), slices.Clone(rows.Value())})
-		}
-		err = rows.Close()
+	v.rows.SetBounds(bounds(prefix, after))
+	for more := v.rows.First(); more && len(entries) < limit; more = v.rows.Next() {
+		entries = append(entries, Entry{slices.Clone(v.rows.Key()), slices.Clone(v.rows.Value())})
 	}
-	if err != nil {
+	if err := v.rows.Error(); err != nil {
 		return nil, fmt.Errorf("reading the agency's log: %w", err)
 	}
 	return entries, nil

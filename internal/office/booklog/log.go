@@ -1,9 +1,11 @@
-// Package booklog is the agency's log: a set of named entries that only grows. The ledger ignores the order of its facts,
-// so the log keeps none, and any number of offices can add to it at once. journal/decisions/551 has the rivals.
+// Package booklog is the agency's log: a set of named entries that only grows, and that any number of offices can add to.
+// The ledger ignores the order of its facts, so only the notices that say what is new have one. journal/decisions/551 has the rivals.
 package booklog
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -11,6 +13,15 @@ import (
 
 // Entry is one fact. Its name says which, so that a repeat changes nothing.
 type Entry struct{ Name, Body []byte }
+
+// Notice returns an entry that the log names itself, with the next number. A view that has a notice has every lower one.
+func Notice(body []byte) Entry { return Entry{Body: body} }
+
+// Notices begins the name of every notice, and of no other entry.
+const Notices = "#"
+
+// NoticeName returns the name of a notice. The first has the number 1.
+func NoticeName(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte(Notices), number) }
 
 // Epoch names a stretch of a log's life in which it has lost nothing. It is never 0.
 //
@@ -35,6 +46,8 @@ type View interface {
 	Epoch() Epoch
 	// Scan returns the first entries, by name, that begin with a prefix and are above a name, which may be nil.
 	Scan(prefix, after []byte, limit int) ([]Entry, error)
+	// LastNotice returns the highest number that one has, or 0.
+	LastNotice() (uint64, error)
 }
 
 // pageSize is how many entries [Each] holds at a time.
@@ -72,4 +85,18 @@ func bounds(prefix, after []byte) (from, before []byte) {
 	}
 	before[len(before)-1]++
 	return slices.MinFunc([][]byte{from, before}, slices.Compare), before
+}
+
+// sortOut returns the entries that have names, by those, and the bodies of the notices.
+func sortOut(entries []Entry) (named []Entry, notices [][]byte) {
+	named = make([]Entry, 0, len(entries))
+	for _, entry := range entries {
+		if entry.Name == nil {
+			notices = append(notices, entry.Body)
+		} else {
+			named = append(named, entry)
+		}
+	}
+	slices.SortStableFunc(named, func(a, b Entry) int { return bytes.Compare(a.Name, b.Name) })
+	return named, notices
 }

@@ -182,3 +182,49 @@ func TestNoAppendIsConfirmedThatTheStandbyLacks(t *testing.T) {
 	standby.Promote()
 	expectNewEpoch(t, log, epoch, "a1=", "a2=")
 }
+
+func TestNoticesAreNumberedWithNoGapWhoeverAppends(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	files := vfs.NewCrashableMem()
+	one := booklog.Grouped(embedded(t, files))
+	for _, logs := range [][]booklog.Log{{one, one}, {booklog.Grouped(postgres(t, server)), postgres(t, server)}} {
+		const writers, each = 8, 25
+		epoch := expect(t, logs[0], "a")
+		var offices sync.WaitGroup
+		for n := range writers {
+			offices.Go(func() {
+				for range each {
+					if err := logs[n%2].Append(t.Context(), epoch, booklog.Notice([]byte("x")), booklog.Notice([]byte("y"))); err != nil {
+						t.Error(err)
+					}
+					expectNotices(t, logs[n%2])
+				}
+			})
+		}
+		offices.Wait()
+		if last := expectNotices(t, logs[0]); last != 2*writers*each {
+			t.Errorf("the last notice is %d", last)
+		}
+	}
+	if last := expectNotices(t, embedded(t, files.CrashClone(vfs.CrashCloneCfg{}))); last != 400 {
+		t.Errorf("after a power cut the last notice is %d", last)
+	}
+}
+
+func expectNotices(t *testing.T, log booklog.Log) (last uint64) {
+	err := log.View(t.Context(), func(view booklog.View) error {
+		all, err := view.Scan([]byte(booklog.Notices), nil, 1_000)
+		if err == nil {
+			last, err = view.LastNotice()
+		}
+		if uint64(len(all)) != last || last%2 != 0 {
+			t.Errorf("a view has %d notices, and the last is %d", len(all), last)
+		}
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
+	return last
+}

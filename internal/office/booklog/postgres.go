@@ -1,9 +1,7 @@
 package booklog
 
 import (
-	"bytes"
 	"context"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -21,11 +19,22 @@ const (
 	// epochNow changes if another server answers, if this one has restarted, and if the table has been made anew or emptied.
 	epochNow = `hashtextextended(extract(epoch from pg_postmaster_start_time())::text || ' ' || pg_relation_filenode('kestrel_log'), 0) | 1`
 
+	// takeTurn lasts until the commit, so notices become visible in the order of their numbers.
+	takeTurn = `select pg_advisory_xact_lock(hashtext('kestrel_log'))`
+
+	lastNotice = `coalesce((
+		select ('x' || encode(substr(name, 2), 'hex'))::bit(64)::bigint from kestrel_log
+		where name >= '#' and name < '$' order by name desc limit 1), 0)`
+
 	// insertEntries always writes to the WAL. Its commit then waits for the standby even if it has only repeats, as it
 	// does after a commit whose own wait was cut short. The rest keeps a role's or a database's setting from skipping the wait.
 	insertEntries = `
 		with added as (
-			insert into kestrel_log select * from unnest($2::bytea[], $3::bytea[]) where ` + epochNow + ` = $1 on conflict do nothing
+			insert into kestrel_log select * from (
+				select * from unnest($2::bytea[], $3::bytea[])
+				union all
+				select '#'::bytea || int8send(` + lastNotice + ` + n), body from unnest($4::bytea[]) with ordinality as notices (body, n)
+			) as entries where ` + epochNow + ` = $1 on conflict do nothing
 		)
 		select ` + epochNow + ` = $1, pg_logical_emit_message(true, 'kestrel', '')::text, set_config('synchronous_commit', 'on', true)`
 
@@ -44,6 +53,7 @@ func OpenPostgres(ctx context.Context, connection string) (*Postgres, error) {
 		return nil, protocol.Malformed.With("that is not a connection string of PostgreSQL's") // the error could show its password
 	}
 	config.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	config.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed" // an append must see the one whose turn came before
 	// A commit whose wait for the standby is cut short succeeds, with only a warning. Append looks for this mark.
 	config.ConnConfig.OnNotice = func(connection *pgconn.PgConn, notice *pgconn.Notice) {
 		if notice.SeverityUnlocalized == "WARNING" && notice.Routine == "SyncRepWaitForLSN" {
@@ -71,8 +81,7 @@ func (p *Postgres) Close() error {
 
 // Append implements [Log].
 func (p *Postgres) Append(ctx context.Context, epoch Epoch, entries ...Entry) error {
-	// Two appends that take their names in one order cannot wait for each other.
-	entries = slices.SortedStableFunc(slices.Values(entries), func(a, b Entry) int { return bytes.Compare(a.Name, b.Name) })
+	entries, notices := sortOut(entries)
 	names := make([][]byte, len(entries))
 	bodies := make([][]byte, len(entries))
 	for i, entry := range entries {
@@ -87,7 +96,10 @@ func (p *Postgres) Append(ctx context.Context, epoch Epoch, entries ...Entry) er
 	marks := connection.Conn().PgConn().CustomData()
 	delete(marks, cutShort)
 	var isSameEpoch bool
-	if err := connection.QueryRow(ctx, insertEntries, int64(epoch), names, bodies).Scan(&isSameEpoch, nil, nil); err != nil {
+	var transaction pgx.Batch // which is sent whole, so an office that hangs holds nobody up
+	transaction.Queue(takeTurn)
+	transaction.Queue(insertEntries, int64(epoch), names, bodies, notices).QueryRow(func(row pgx.Row) error { return row.Scan(&isSameEpoch, nil, nil) })
+	if err := connection.SendBatch(ctx, &transaction).Close(); err != nil {
 		return unavailable(err)
 	}
 	if marks[cutShort] != nil {
@@ -124,6 +136,13 @@ type postgresView struct {
 }
 
 func (v postgresView) Epoch() Epoch { return v.epoch }
+
+func (v postgresView) LastNotice() (number uint64, err error) {
+	if err := v.tx.QueryRow(v.ctx, "select "+lastNotice).Scan(&number); err != nil {
+		return 0, unavailable(err)
+	}
+	return number, nil
+}
 
 func (v postgresView) Scan(prefix, after []byte, limit int) ([]Entry, error) {
 	from, before := bounds(prefix, after)

@@ -1,8 +1,6 @@
 // Package clerk keeps an agency's books by the formula of package ledger. It has nothing of its own: it puts the gates' records
 // and the final chain in the log, and works every answer out from one view of that. So any number of clerks may serve one
 // log, each may be killed at any moment, and a log from a backup is only behind.
-//
-// `kestrel office` does not answer from it yet. Tests hold it to the same accounts as package office (journal/decisions/550).
 package clerk
 
 import (
@@ -25,32 +23,18 @@ type Base interface {
 // Follower is what a clerk needs of a [client.Follower]. It is believed, so it should be the agency's own.
 type Follower interface {
 	Statement(ctx context.Context, request *kestrelv1.GetStatementRequest) (*kestrelv1.GetStatementResponse, error)
+	Skip()
 }
 
-// Orders is what a clerk needs of [client.Orders].
-type Orders interface {
-	Look(ctx context.Context, questions ...client.OrderQuestion) []client.OrderAnswer
-}
-
-// Operator is what a clerk needs of a [client.Gate].
-type Operator interface {
-	Tap(ctx context.Context, request []byte) (protocol.Position, error)
-}
-
-// Clerk is safe for concurrent use. All the clerks of a log must have the same chain, key and payees.
+// Clerk is safe for concurrent use. All the clerks of a log must have the same chain, key and tariff.
 type Clerk struct {
 	Chain  protocol.Hash
-	Key    protocol.Signer // the agency's. Returns come from its account
-	Payees []protocol.Key  // each that the agency has named. Whatever is paid to one is its payer's credit
-
-	Tariff      ledger.Tariff
-	EntryCharge ledger.Cents
+	Key    protocol.Key // the agency's. Returns come from its account
+	Tariff ledger.Tariff
 
 	Log      booklog.Log
 	Base     Base
 	Follower Follower
-	Orders   Orders
-	Operator Operator
 }
 
 // change adds to the log what follows from one view of it.
@@ -72,13 +56,13 @@ func (c *Clerk) read(ctx context.Context, read func(booklog.View) error) error {
 }
 
 func (c *Clerk) append(ctx context.Context, epoch booklog.Epoch, entries ...booklog.Entry) error {
-	if err := c.Log.Append(ctx, epoch, entries...); err != nil {
+	if err := c.Log.Append(ctx, epoch, withNotice(entries)...); err != nil {
 		return fmt.Errorf("adding %d entries: %w", len(entries), err)
 	}
 	return nil
 }
 
-// Note adds facts about riders, all or none: what the agency has decided, or what older books knew. Taps come only by [Clerk.Upload].
+// Note adds facts about riders, all or none: what the agency has decided, or has seen to fail. Taps come only by [Clerk.Upload].
 func (c *Clerk) Note(ctx context.Context, facts ...*ledger.Facts) error {
 	var entries []booklog.Entry
 	for _, hers := range facts {
@@ -86,6 +70,14 @@ func (c *Clerk) Note(ctx context.Context, facts ...*ledger.Facts) error {
 			return protocol.Malformed.With("taps come only from a gate's journal")
 		}
 		entries = append(entries, entriesOf(hers)...)
+	}
+	return c.add(ctx, entries...)
+}
+
+// add is for entries that follow from nothing in the log.
+func (c *Clerk) add(ctx context.Context, entries ...booklog.Entry) error {
+	if len(entries) == 0 {
+		return nil
 	}
 	_, err := c.change(ctx, func(booklog.View) ([]booklog.Entry, error) { return entries, nil })
 	return err

@@ -17,9 +17,9 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
-	"github.com/kestrel-transit/kestrel/internal/office/booklog/pgtest"
 	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -77,21 +77,20 @@ type city struct {
 	backups []*vfs.MemFS
 }
 
-func newCity(t *testing.T, seed uint64, log booklog.Log) *city {
-	c := &city{T: t, Rand: rand.New(rand.NewPCG(seed, 59)), Log: log, height: 2 * day, window: protocol.OrdersClosedBelow(0), isCalm: true}
+func newCity(t *testing.T, seed uint64) *city {
+	c := &city{T: t, Rand: rand.New(rand.NewPCG(seed, 59)), height: 2 * day, window: protocol.OrdersClosedBelow(0), isCalm: true}
 	c.credit = map[protocol.Key]ledger.Cents{}
 	c.clerk = &clerk.Clerk{
-		Chain: new(protocol.Params).Chain(), Key: agency, Payees: []protocol.Key{payee.Key()}, Tariff: ledger.Flat{}, EntryCharge: fare,
-		Log: c, Base: c, Follower: c, Operator: c,
+		Chain: new(protocol.Params).Chain(), Key: agency.Key(), Tariff: ledger.Flat{}, Log: c, Base: c, Follower: c,
 	}
-	if log == nil {
-		c.boot(vfs.NewCrashableMem())
-	}
+	c.boot(vfs.NewCrashableMem())
 	t.Cleanup(func() { c.check(c.Log.Close()) })
 	for n := range c.stiles {
 		c.stiles[n].key = devkeys.Numbered(uint64(200 + n))
-		c.check(c.clerk.Enrol(t.Context(), c.stiles[n].key.Key(), fmt.Sprint("gate ", n)))
+		c.check(c.clerk.Enrol(t.Context(), map[protocol.Key]string{c.stiles[n].key.Key(): fmt.Sprint("gate ", n)}))
 	}
+	c.check(c.clerk.NoteTerms(t.Context(), nil, 0, clerk.Price{Payee: payee.Key(), Fare: fare}))
+	c.check(c.clerk.ReadChain(t.Context()))
 	return c
 }
 
@@ -172,6 +171,32 @@ func (c *city) Statement(_ context.Context, request *kestrelv1.GetStatementReque
 	return page, nil
 }
 
+func (c *city) Skip() {}
+
+// returnCredit sends what one view says is due, as an office does.
+func (c *city) returnCredit(ctx context.Context) error {
+	riders, err := c.clerk.Riders(ctx, nil, 100)
+	if err != nil {
+		return err
+	}
+	sheets, err := c.clerk.Sheets(ctx, riders...)
+	if err != nil {
+		return err
+	}
+	for _, sheet := range sheets {
+		for _, due := range sheet.ReturnsDue(fare) {
+			request := protocol.Request{Kind: protocol.KindPay, To: due.To, Amount: protocol.Amount(due.Amount), Nonce: due.Order.Try(0), Expiry: due.Expiry}
+			request.Sign(c.clerk.Chain, agency)
+			_, _ = c.Tap(ctx, request.Encode(c.clerk.Chain)) // it is due again until the chain shows it
+		}
+	}
+	return nil
+}
+
+func (c *city) sheet(rider protocol.Key) *clerk.Sheet {
+	return must(c.clerk.Sheets(c.Context(), rider))[0]
+}
+
 // Tap runs a return, which must be of true credit.
 func (c *city) Tap(_ context.Context, encoded []byte) (protocol.Position, error) {
 	c.mu.Lock()
@@ -244,21 +269,28 @@ func (c *city) report(n int) {
 			upload.Completes = s.run
 			upload.Sealed = c.height - protocol.MaxReorgDepth
 		}
-		signed := upload.Sign(c.clerk.Chain, s.key)
-		answer, err := c.clerk.Upload(c.Context(), signed)
+		upload.Gate = s.key.Key()
+		received, err := c.clerk.Upload(c.Context(), &upload, c.height)
 		if errors.Is(err, protocol.Unavailable) {
 			continue
 		}
-		received := must(gate.ParseReceived(agency.Key(), signed, must(answer, err)))
-		isComplete = received.Run == upload.Completes
+		c.check(err)
+		isComplete = received.Run == upload.Completes && received.Have == upload.To
 		s.run = received.Run
 		s.have = received.Have
 	}
 }
 
 func (c *city) seal(ctx context.Context) error {
-	_, err := c.clerk.Seal(ctx)
-	return err
+	gates, epoch, err := c.clerk.Gates(ctx)
+	if err != nil {
+		return err
+	}
+	sealed := protocol.Never
+	for _, g := range gates {
+		sealed = min(sealed, g.Sealed)
+	}
+	return c.clerk.Seal(ctx, epoch, sealed)
 }
 
 func (c *city) work(duties ...func(context.Context) error) {
@@ -273,33 +305,34 @@ func (c *city) night() {
 	c.work(c.clerk.ReadChain)
 	c.report(0)
 	c.report(1)
-	c.work(c.seal, c.clerk.ReturnCredit)
+	c.work(c.seal, c.returnCredit)
 }
 
 // expectSettled holds the books to the truth, in which nobody has any credit left.
 func (c *city) expectSettled() {
 	c.isCalm = true
 	c.stiles[0].isSilent = false
-	for range 2 {
-		c.height = (c.height+2*day)/ledger.Turn*ledger.Turn + ledger.Turn/2
+	c.height += 2 * day
+	for range 8 { // so that each sale has had the office's turn
+		c.height += amends.Round / 5
 		c.night()
 	}
-	c.check(c.clerk.Accounts(c.Context(), func(rider protocol.Key, account ledger.Account) {
-		if account.Credit() != 0 || account.Held != 0 || c.credit[rider] != 0 || account.Paid == 0 {
+	for _, rider := range must(c.clerk.Riders(c.Context(), nil, 100)) {
+		if account := c.sheet(rider).Account; account.Credit() != 0 || account.Held != 0 || c.credit[rider] != 0 || account.Paid == 0 {
 			c.Errorf("%v has a credit of %d, and the account %+v", rider, c.credit[rider], account)
 		}
-	}))
+	}
 }
 
 func TestCreditGoesBackOnceWhateverIsLostOrRunTwice(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c := newCity(t, seed, nil)
+			c := newCity(t, seed)
 			c.backUp()
 			c.isCalm = false
 			deeds := []func(){
 				c.ride, c.keepOut, c.keepOutAndLetIn, c.backUp, c.night, c.night,
-				func() { c.work(c.clerk.ReturnCredit) },
+				func() { c.work(c.returnCredit) },
 				func() { c.stiles[0].isSilent = !c.stiles[0].isSilent },
 				func() { c.height += protocol.Height(c.Uint64N(uint64(day))) },
 				func() { c.height += protocol.Height(c.Uint64N(uint64(ledger.Turn))) },
@@ -312,37 +345,8 @@ func TestCreditGoesBackOnceWhateverIsLostOrRunTwice(t *testing.T) {
 	}
 }
 
-func TestClerksShareALogInPostgreSQL(t *testing.T) {
-	server := pgtest.Start(t)
-	connect := func() booklog.Log { return must(booklog.OpenPostgres(t.Context(), pgtest.Connection(server))) }
-	c := newCity(t, 0, connect())
-	for range 10 {
-		c.ride()
-		c.keepOut()
-		c.keepOutAndLetIn()
-	}
-	c.height = (c.height+2*day)/ledger.Turn*ledger.Turn + ledger.Turn/2
-	c.work(c.clerk.ReadChain)
-	c.report(0)
-	c.report(1)
-	sold := len(c.runs)
-	c.height += 100
-	var offices sync.WaitGroup
-	for range 4 {
-		other := *c.clerk
-		other.Log = connect()
-		defer other.Log.Close()
-		offices.Go(func() { c.work(other.ReadChain, c.seal, other.ReturnCredit) })
-	}
-	offices.Wait()
-	if returns := len(c.runs) - sold; returns != riders {
-		t.Errorf("four offices have paid %d returns to %d riders", returns, riders)
-	}
-	c.expectSettled()
-}
-
 func TestOnlyAChargeThatTheLogAccountsForGoesBackUnasked(t *testing.T) {
-	c := newCity(t, 0, nil)
+	c := newCity(t, 0)
 	shown := c.pay() // at a till, and then shown to a gate
 	c.record(shown, gate.Sent, gate.Declined)
 	for _, asks := range []bool{false, true} {
@@ -357,41 +361,20 @@ func TestOnlyAChargeThatTheLogAccountsForGoesBackUnasked(t *testing.T) {
 }
 
 func TestAPassageThatIsLostForGoodGivesNothingBack(t *testing.T) {
-	c := newCity(t, 0, nil)
+	c := newCity(t, 0)
 	ticket := c.pay()
 	c.record(ticket, gate.Sent, gate.Shut)
-	shown := gate.Upload{File: make([]byte, 100), Deleted: gate.Deleted{Segment: 7, Size: 200, Expiry: ticket.Expiry}}
-	must(c.clerk.Upload(t.Context(), shown.Sign(c.clerk.Chain, c.stiles[0].key)))
+	shown := gate.Upload{Gate: c.stiles[0].key.Key(), File: make([]byte, 100), Deleted: gate.Deleted{Segment: 7, Size: 200, Expiry: ticket.Expiry}}
+	must(c.clerk.Upload(t.Context(), &shown, c.height))
 	c.height = (c.height+2*day)/ledger.Turn*ledger.Turn + ledger.Turn/2
 	c.night() // Tap would fail
-	if account, _, err := c.clerk.Account(t.Context(), ticket.From); err != nil || account.Credit() != fare || account.Returnable() != 0 {
-		t.Errorf("her account is %+v: %v", account, err)
-	}
-}
-
-func TestAReturnWaitsForASilentGateUntilItIsRetired(t *testing.T) {
-	c := newCity(t, 0, nil)
-	c.stiles[1].isSilent = true
-	for len(c.stiles[0].records) == 0 {
-		c.keepOut()
-	}
-	sold := len(c.runs)
-	c.height = (c.height+7*day)/ledger.Turn*ledger.Turn + ledger.Turn/2
-	c.night()
-	if slowest := must(c.clerk.Seal(t.Context())); slowest != "gate 1" || len(c.runs) != sold {
-		t.Fatalf("it waits for %q, and has sent %+v", slowest, c.runs[sold:])
-	}
-	silent := c.stiles[1].key
-	c.check(c.clerk.Retire(t.Context(), silent.Key()))
-	c.night()
-	_, err := c.clerk.Upload(t.Context(), new(gate.Upload).Sign(c.clerk.Chain, silent))
-	if len(c.runs) != sold+1 || !errors.Is(err, protocol.Forbidden) || !errors.Is(c.clerk.Enrol(t.Context(), silent.Key(), "again"), protocol.Forbidden) {
-		t.Errorf("it has sent %+v, and the retired gate hears %v", c.runs[sold:], err)
+	if account := c.sheet(ticket.From).Account; account.Credit() != fare || account.Returnable() != 0 {
+		t.Errorf("her account is %+v", account)
 	}
 }
 
 func TestEveryKindOfFactComesBackAsItWasNoted(t *testing.T) {
-	c := newCity(t, 0, nil)
+	c := newCity(t, 0)
 	noted := &ledger.Facts{
 		Rider:        devkeys.Numbered(0).Key(),
 		Entitlements: []ledger.Entitlement{{Product: "senior", From: time.Unix(1, 0).UTC(), Until: time.Unix(2, 0).UTC()}},
@@ -403,13 +386,13 @@ func TestEveryKindOfFactComesBackAsItWasNoted(t *testing.T) {
 		Failed:       []protocol.Hash{{15}},
 	}
 	c.check(c.clerk.Note(t.Context(), noted, noted))
-	if _, read, err := c.clerk.Account(t.Context(), noted.Rider); err != nil || !reflect.DeepEqual(read, noted) {
-		t.Errorf("the log gives %+v: %v", read, err)
+	if read := c.sheet(noted.Rider).Facts; !reflect.DeepEqual(read, noted) {
+		t.Errorf("the log gives %+v", read)
 	}
 }
 
 func TestTheTariffIsToldWhereSheWent(t *testing.T) {
-	c := newCity(t, 0, nil)
+	c := newCity(t, 0)
 	entered := c.pay()
 	left := entered
 	left.Nonce += protocol.Tries
@@ -426,8 +409,8 @@ func TestTheTariffIsToldWhereSheWent(t *testing.T) {
 		c.stiles[0].records = append(c.stiles[0].records, r)
 	}
 	c.night()
-	account, facts, err := c.clerk.Account(t.Context(), entered.From)
-	c.check(err)
+	account := c.sheet(entered.From)
+	facts := account.Facts
 	slices.SortFunc(facts.Taps, func(a, b ledger.Tap) int { return a.Time.Compare(b.Time) })
 	var got []string
 	for _, tap := range facts.Taps {
@@ -435,43 +418,5 @@ func TestTheTariffIsToldWhereSheWent(t *testing.T) {
 	}
 	if want := []string{"0 Harbour true", "2 Line 1 true", "1 Zoo true"}; !slices.Equal(got, want) || account.Price != fare {
 		t.Errorf("her taps are %q, and cost %d", got, account.Price)
-	}
-}
-
-type answers []client.OrderAnswer
-
-func (a answers) Look(_ context.Context, questions ...client.OrderQuestion) []client.OrderAnswer {
-	return slices.Repeat(a, len(questions))
-}
-
-func TestATicketIsADebtBeforeItExpiresOnlyOnTheChainsLastWord(t *testing.T) {
-	to := func(key protocol.Signer) *client.Payment {
-		return &client.Payment{Kind: protocol.KindPay, To: key.Key()}
-	}
-	for _, test := range []struct {
-		answer client.OrderAnswer
-		owed   ledger.Cents
-	}{
-		{client.OrderAnswer{Err: protocol.OutcomeUnknown, Closed: true}, 0},
-		{client.OrderAnswer{State: client.OrderPruned, Final: true}, 0},
-		{client.OrderAnswer{State: client.OrderOpen, PostedNext: 1}, 0},
-		{client.OrderAnswer{State: client.OrderOpen, Next: 1}, fare},
-		{client.OrderAnswer{State: client.OrderForgotten, Final: true}, fare},
-		{client.OrderAnswer{State: client.OrderPaid, Paid: to(devkeys.Numbered(9))}, 0},
-		{client.OrderAnswer{State: client.OrderPaid, Paid: to(devkeys.Numbered(9)), Final: true}, fare},
-		{client.OrderAnswer{State: client.OrderPaid, Paid: to(payee), Covered: to(payee), Final: true}, 0},
-		{client.OrderAnswer{State: client.OrderCovered, Covered: to(payee), Final: true}, fare},
-	} {
-		c := newCity(t, 0, nil)
-		ticket := c.pay()
-		c.runs = nil
-		c.record(ticket, gate.OpenedAtRisk, gate.Passed)
-		c.night()
-		c.clerk.Orders = answers{test.answer}
-		failure := c.clerk.FindFailures(t.Context())
-		account, _, err := c.clerk.Account(t.Context(), ticket.From)
-		if err != nil || !errors.Is(failure, test.answer.Err) || account.Owed() != test.owed {
-			t.Errorf("after %+v she owes %d: %v, %v", test.answer, account.Owed(), failure, err)
-		}
 	}
 }

@@ -17,17 +17,31 @@ import (
 // shelf is the first byte of an entry's name. Where a name ends in a mark, only the highest mark counts.
 type shelf byte
 
+// A place is a segment of a journal, and the number of a record in it. A ticket is its expiry and its ID.
+// The value of a register is the JSON in the body of its highest mark, and the marks count its changes.
 const (
-	shelfChain    shelf = 'c' // mark: the final block up to which the log has the chain. The body is its clock
-	shelfEnrolled shelf = 'e' // gate. The body is its name
-	shelfRetired  shelf = 'f' // gate
+	shelfFiles    shelf = 'a' // mark: the serial of one of the agency's files, which is the body
+	shelfCarried  shelf = 'b' // mark: older books are in the log, and a refund that they signed can run until this height
+	shelfChain    shelf = 'c' // account ‖ mark: the final block up to which the log has its statement. The body is a chainMark
+	shelfTimes    shelf = 'd' // time ‖ place, of a record that may be a row of the list of taps. The body is its rider
+	shelfEnrolled shelf = 'e' // gate ‖ register: its name, or "" once it is retired
 	shelfGaps     shelf = 'g' // the first and the last expiry
 	shelfSealed   shelf = 'h' // mark: the expiry that every gate has sealed
-	shelfPieces   shelf = 'j' // segment ‖ mark: how much of it the log has
+	shelfPieces   shelf = 'j' // segment ‖ mark: how many of its bytes the log has. The body is how many records
+	shelfCommands shelf = 'k' // register: what staff have commanded
+	shelfPrices   shelf = 'p' // payee ‖ fare, that a file has named
 	shelfRiders   shelf = 'r' // rider ‖ kind ‖ what tells it from others of its kind
-	shelfSeals    shelf = 's' // gate ‖ mark: the expiry that it has sealed
-	shelfTickets  shelf = 't' // as a rider's record, but with no rider: it has no payment, and none came in the same upload
+	shelfReports  shelf = 's' // gate ‖ register: its last Report
+	shelfTickets  shelf = 't' // ticket, with its rider as the body; or ticket ‖ place, with a record that came without its payment
+	shelfSkipped  shelf = 'u' // account ‖ the first and the last block that no follower had. The body is the clock before them
+	shelfFilled   shelf = 'v' // the same, once they have been read after all
 )
+
+// shelves has them all, with those last that vouch for others.
+var shelves = []shelf{
+	shelfPrices, shelfFiles, shelfCommands, shelfCarried, shelfGaps, shelfEnrolled, shelfTickets, shelfRiders, shelfTimes,
+	shelfSkipped, shelfFilled, shelfPieces, shelfReports, shelfChain, shelfSealed,
+}
 
 func (s shelf) name(parts ...[]byte) []byte {
 	return slices.Concat(append([][]byte{{byte(s)}}, parts...)...)
@@ -38,11 +52,12 @@ const (
 	kindAdjustment  = 'a'
 	kindEntitlement = 'e'
 	kindFailed      = 'f'
+	kindCarried     = 'k'
 	kindPermit      = 'm'
 	kindPayout      = 'o'
 	kindPayment     = 'p'
 	kindRequest     = 'q'
-	kindRecord      = 't' // ticket ‖ time ‖ event ‖ segment
+	kindRecord      = 't' // ID ‖ place
 )
 
 func number[N ~uint64](n N) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
@@ -52,17 +67,43 @@ func mark[N ~uint64](n N) []byte { return number(^n) }
 
 // highest returns the highest mark after a prefix, or 0, and its entry's body.
 func highest(view booklog.View, prefix []byte) (n uint64, body []byte, err error) {
-	first, err := view.Scan(prefix, nil, 1)
+	entry, found, err := first(view, prefix)
 	switch {
-	case err != nil:
-		return 0, nil, fmt.Errorf("reading the mark of %q: %w", prefix[0], err)
-	case len(first) == 0:
-		return 0, nil, nil
-	case len(first[0].Name) != len(prefix)+8:
-		return 0, nil, damaged(first[0])
+	case !found:
+		return 0, nil, err
+	case len(entry.Name) != len(prefix)+8:
+		return 0, nil, damaged(entry)
 	}
-	return ^binary.BigEndian.Uint64(first[0].Name[len(prefix):]), first[0].Body, nil
+	return ^binary.BigEndian.Uint64(entry.Name[len(prefix):]), entry.Body, nil
 }
+
+// get returns the value of a register, which is zero if it has had none, and how often it has changed.
+func get[T any](view booklog.View, register []byte) (value T, changes uint64, err error) {
+	changes, body, err := highest(view, register)
+	if err == nil && changes > 0 && json.Unmarshal(body, &value) != nil {
+		err = damaged(booklog.Entry{Name: register})
+	}
+	return value, changes, err
+}
+
+// set returns the entry that follows so many changes of a register. Of two such, the first counts.
+func set(register []byte, changes uint64, value any) booklog.Entry {
+	body, _ := json.Marshal(value) // it is given only plain data
+	return booklog.Entry{Name: slices.Concat(register, mark(changes+1)), Body: body}
+}
+
+func first(view booklog.View, prefix []byte) (entry booklog.Entry, found bool, err error) {
+	entries, err := view.Scan(prefix, nil, 1)
+	if err != nil {
+		return entry, false, fmt.Errorf("reading the shelf %q: %w", prefix[0], err)
+	}
+	if len(entries) == 0 {
+		return entry, false, nil
+	}
+	return entries[0], true, nil
+}
+
+func heightAt(b []byte) protocol.Height { return protocol.Height(binary.BigEndian.Uint64(b)) }
 
 func damaged(entry booklog.Entry) error {
 	return protocol.Malformed.With("the entry %x of the agency's log is damaged, or of a later release", entry.Name)

@@ -24,7 +24,7 @@ func BenchmarkAHundredThousandGates(b *testing.B) {
 		beats = append(beats, beat.Sign(agency.Chain, key))
 	}
 	room := must(control.Open(control.Config{
-		Dir: new(disktest.Disk), Key: agencyKey, Agency: func() *gate.Agency { return agency },
+		Dir: new(disktest.Disk), Store: new(store), Key: agencyKey, Agency: func() *gate.Agency { return agency },
 		Gates: func() map[protocol.Key]string { return enrolled }, Height: func() protocol.Height { return 1 },
 	}))
 	b.Run("a heartbeat of each", func(b *testing.B) {

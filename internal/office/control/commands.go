@@ -1,12 +1,11 @@
 package control
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"reflect"
@@ -16,13 +15,12 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
-	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
-	// commandsFileName holds all that staff have commanded, and the digests of their tokens.
-	commandsFileName = "control.json"
+	// commandTimeout bounds the reading or storing of the commands.
+	commandTimeout = 30 * time.Second
 	// TokenPrefix begins every token of staff, so that a page can refuse any other secret before it sends it.
 	TokenPrefix = "staff1-"
 
@@ -67,6 +65,14 @@ type Hold struct {
 	By      string    `json:"by"`
 }
 
+// Store keeps what is commanded, for all the offices of an agency.
+type Store interface {
+	// Commands returns nil if there have been no changes.
+	Commands(ctx context.Context) (commands []byte, changes uint64, err error)
+	// ReplaceCommands fails unless there have been just so many.
+	ReplaceCommands(ctx context.Context, changes uint64, commands []byte) error
+}
+
 // Commanded is all that is in force. Once it is shared it is never changed.
 type Commanded struct {
 	Holds  map[string]Hold          `json:"holds"`  // by a gate's name, or else its place
@@ -74,6 +80,7 @@ type Commanded struct {
 	Phones map[protocol.Key]string  `json:"phones"` // that are revoked, and by whom
 	Staff  map[string]protocol.Hash `json:"staff"`  // the digest of each one's token
 
+	changes     uint64 // that the store has had
 	revocations uint64
 	revoked     []uint64
 }
@@ -111,18 +118,29 @@ func (c *Commanded) directiveFor(beat *gate.Heartbeat, name string, now time.Tim
 	return directive
 }
 
-// loadCommands fails for a damaged file, since going on would restore whatever is revoked.
-func (r *Room) loadCommands() error {
+// loadCommands takes up what other offices have been told, or a restore has undone. The caller holds commanding.
+func (r *Room) loadCommands(ctx context.Context) error {
+	content, changes, err := r.config.Store.Commands(ctx)
 	stored := new(Commanded)
-	content, err := disk.ReadFile(r.config.Dir, commandsFileName)
-	if err == nil {
+	if err == nil && content != nil {
 		err = json.Unmarshal(content, stored)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("reading %s, which lists what is revoked; restore it, or delete it and revoke them again: %w", commandsFileName, err)
+	if err != nil {
+		return fmt.Errorf("reading what staff have commanded: %w", err)
 	}
-	r.share(stored.clone())
+	next := stored.clone()
+	next.changes = changes
+	r.share(next)
 	return nil
+}
+
+// refreshCommands leaves them as they were, if it fails.
+func (r *Room) refreshCommands(ctx context.Context) error {
+	r.commanding.Lock()
+	defer r.commanding.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	return r.loadCommands(ctx)
 }
 
 func (r *Room) share(next *Commanded) {
@@ -130,19 +148,26 @@ func (r *Room) share(next *Commanded) {
 	r.commanded.Store(next)
 }
 
-// Obey returns once a command is on disk. Each gate hears of it at its next heartbeat.
-func (r *Room) Obey(command Command, by string) (Outcome, error) {
+// Obey returns once a command is stored. Each gate hears of it at its next heartbeat.
+func (r *Room) Obey(ctx context.Context, command Command, by string) (Outcome, error) {
 	r.commanding.Lock()
 	defer r.commanding.Unlock()
-	next := r.commanded.Load().clone()
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	if err := r.loadCommands(ctx); err != nil {
+		return Outcome{}, err
+	}
+	last := r.commanded.Load()
+	next := last.clone()
+	next.changes = last.changes + 1
 	now := r.config.Now()
 	maps.DeleteFunc(next.Holds, func(_ string, hold Hold) bool { return hold.UntilMs <= now.UnixMilli() })
 	outcome, err := next.apply(command, by, now, r.survey())
 	if err != nil {
 		return Outcome{}, err
 	}
-	content, _ := json.MarshalIndent(next, "", " ") // it is plain data
-	if err := disk.Replace(r.config.Dir, commandsFileName, disk.Throttle{}, disk.Bytes(content)); err != nil {
+	content, _ := json.Marshal(next) // it is plain data
+	if err := r.config.Store.ReplaceCommands(ctx, last.changes, content); err != nil {
 		return Outcome{}, protocol.Unavailable.With("the command could not be stored, so give it again: %v", err)
 	}
 	r.share(next)
@@ -241,6 +266,9 @@ func (c *Commanded) staffWith(token string) string {
 	}
 	return ""
 }
+
+// IsRevoked reports whether staff have given a gate up.
+func (r *Room) IsRevoked(key protocol.Key) bool { return r.commanded.Load().Gates[key] != "" }
 
 // trustedGates is the last answer of [Room.Trusted], and what it was made from.
 type trustedGates struct {

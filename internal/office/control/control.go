@@ -27,6 +27,7 @@ const payeeTimeout = 5 * time.Second
 // Config describes a control room.
 type Config struct {
 	Dir    disk.FS
+	Store  Store
 	Key    protocol.Signer // the agency's
 	Agency func() *gate.Agency
 	Gates  func() map[protocol.Key]string // the name of each that is enrolled now
@@ -68,7 +69,7 @@ type post struct {
 	offlineAt, unreportedAt, unbriefedAt, behindAt time.Time
 }
 
-// Open needs no network, and calls no function of its config.
+// Open reads the store, and calls no function of its config.
 func Open(config Config) (*Room, error) {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
@@ -76,15 +77,16 @@ func Open(config Config) (*Room, error) {
 	}
 	r := &Room{config: config, posts: map[protocol.Key]*post{}}
 	r.loadStopped()
-	return r, r.loadCommands()
+	return r, r.refreshCommands(context.Background())
 }
 
-// Run watches the payee's account until ctx ends.
+// Run watches the payee's account and the store until ctx ends.
 func (r *Room) Run(ctx context.Context) {
 	defer r.storeStopped()
 	for {
 		r.Summary() // so that a new gate's silence is timed from its enrolment, and the day is plotted
 		r.checkPayee(ctx)
+		_ = r.refreshCommands(ctx) // the office says so if its log is out of reach
 		r.storeStopped()
 		if !await.Sleep(ctx, r.config.Agency().HeartbeatInterval()) {
 			return

@@ -39,7 +39,7 @@ func (w *world) expectFindings(want ...string) {
 
 // command gives the gates a minute to hear of it.
 func (w *world) command(action control.Action, target string) {
-	must(w.room.Load().Obey(control.Command{Action: action, Target: target}, "ann"))
+	must(w.room.Load().Obey(w.Context(), control.Command{Action: action, Target: target}, "ann"))
 	time.Sleep(time.Minute)
 }
 

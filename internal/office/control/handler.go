@@ -48,7 +48,7 @@ func (r *Room) serveCommand(request *http.Request, by string) (any, error) {
 	if (command.Action == AddStaff || command.Action == RemoveStaff) && by != administrator {
 		return nil, protocol.Forbidden.With("only the administrator can add or remove staff")
 	}
-	return r.Obey(command, by)
+	return r.Obey(request.Context(), command, by)
 }
 
 // Mount adds the room's calls to those of an office. admit refuses a request that is not the administrator's.

@@ -41,6 +41,7 @@ type world struct {
 	enrolled map[protocol.Key]string // it is complete before the room opens
 	keys     map[string]protocol.Signer
 	dir      *disktest.Disk
+	store    store
 
 	room        atomic.Pointer[control.Room]
 	closeRoom   func()
@@ -84,7 +85,7 @@ func (w *world) inBackground(tasks ...func(context.Context)) (stop func()) {
 
 func (w *world) openRoom() {
 	room := must(control.Open(control.Config{
-		Dir: w.dir, Key: agencyKey, Agency: func() *gate.Agency { return w.agency }, Gates: func() map[protocol.Key]string { return w.enrolled },
+		Dir: w.dir, Store: &w.store, Key: agencyKey, Agency: func() *gate.Agency { return w.agency }, Gates: func() map[protocol.Key]string { return w.enrolled },
 		Height: w.height, Now: func() time.Time { return time.Now().Add(time.Duration(w.officeAhead.Load())) },
 		Account: func(context.Context, protocol.Key) (protocol.Amount, protocol.Nonce, error) {
 			if w.unopened.Load() {
@@ -229,3 +230,27 @@ func (o operator) Account(context.Context, protocol.Key) (protocol.Amount, proto
 func (o operator) InService() bool { return !o.noOperator.Load() }
 
 func (operator) Close() {}
+
+// store stands for the agency's log.
+type store struct {
+	mu       sync.Mutex
+	commands []byte
+	changes  uint64
+}
+
+func (s *store) Commands(context.Context) ([]byte, uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.commands, s.changes, nil
+}
+
+func (s *store) ReplaceCommands(_ context.Context, changes uint64, commands []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if changes != s.changes {
+		return protocol.Busy
+	}
+	s.commands = commands
+	s.changes++
+	return nil
+}

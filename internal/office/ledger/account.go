@@ -23,6 +23,9 @@ type Account struct {
 
 	Pending  []Ticket // the tickets that she has ridden on, and that may yet be paid
 	Unpaid   []Ticket // those that never will be, oldest first, whether or not she has made up for them
+	Debts    []Ticket // those of them that she has not made up for. A payment that may have bought another ride makes up for none
+	KeptOut  []Sale   // the charges that gave her no ride and never will, and that have had no refund, oldest first
+	SetOff   []Sale   // such charges that have each made up for an unpaid ticket of the same amount instead
 	Advanced Cents    // what the operator's float has paid in her place
 	Copies   int      // passages that cost nothing, since their code had given one already
 
@@ -31,17 +34,26 @@ type Account struct {
 	Prepaid Cents // it was paid at no gate, and she has not asked for it
 }
 
+// Sale is a payment, with the ticket that made it.
+type Sale struct {
+	Ticket
+	Height protocol.Height
+}
+
 // Credit is the formula. It is negative while a ticket is on its way, so see [Account.Owed].
 func (a *Account) Credit() Cents { return a.Paid - a.Returned + a.Adjusted - a.Price }
 
-// Owed is her debt: what she would lack even if every pending ticket were paid.
-func (a *Account) Owed() Cents {
-	lacking := -a.Credit()
+// Spare is the credit that she would have if every pending ticket were paid.
+func (a *Account) Spare() Cents {
+	spare := a.Credit()
 	for _, ticket := range a.Pending {
-		lacking -= ticket.Amount
+		spare += ticket.Amount
 	}
-	return max(0, lacking)
+	return spare
 }
+
+// Owed is what she would lack even then.
+func (a *Account) Owed() Cents { return max(0, -a.Spare()) }
 
 // Returnable is the credit that no missing tap can have a claim on.
 func (a *Account) Returnable() Cents { return max(0, a.Credit()-a.Held-a.Prepaid) }
@@ -52,13 +64,15 @@ func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 	priced := r.countTaps(facts.Taps)
 	r.Price = tariff.Price(priced, facts.Entitlements)
 	payments := distinct(facts.Payments, func(p Payment) protocol.Hash { return p.ID })
-	uncharged := r.countRides(priced, payments, facts.Failed)
+	uncharged := r.countRides(priced, facts.Fates(horizon))
 	for _, adjustment := range distinct(facts.Adjustments, func(a Adjustment) protocol.Hash { return a.ID }) {
 		r.Adjusted += adjustment.Amount
 		uncharged += max(0, -adjustment.Amount)
 	}
 	refunded := r.countPayouts(facts, payments)
 	r.countPayments(payments, refunded, uncharged, facts.lastRequest())
+	slices.SortFunc(r.KeptOut, func(a, b Sale) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), bytes.Compare(a.ID[:], b.ID[:])) })
+	r.findDebts(payments)
 	for _, permit := range distinct(facts.Permits, func(p Permit) Permit { return p }) {
 		if !horizon.hasAll(permit.Expiry, permit.Expiry+protocol.MaxTapLifetime) { // a code that it lets in has a new ticket
 			r.Held += permit.Behind
@@ -72,6 +86,7 @@ type reckoning struct {
 	horizon *Horizon
 	refused map[protocol.Hash]Ticket // the tickets that a gate may have had charged, and then stayed shut
 	ridden  map[protocol.Hash]bool   // those that an entry has been given for
+	doubted Cents                    // the payments that make up for no debt by themselves
 }
 
 // countTaps returns the taps to price. A ticket gives one ride, however often it passes. On a permit
@@ -102,23 +117,13 @@ func (r *reckoning) countTaps(taps []Tap) (priced []Tap) {
 }
 
 // countRides sorts out the entries that her own payment of their ticket has not met. It returns the entry charges of those that none will.
-func (r *reckoning) countRides(priced []Tap, payments []Payment, failed []protocol.Hash) (uncharged Cents) {
-	isPaid := map[protocol.Hash]bool{}
-	hasFailed := map[protocol.Hash]bool{}
-	isClosed := map[protocol.Order]bool{}
-	for _, payment := range payments {
-		isPaid[payment.ID] = !payment.Covered
-		isClosed[payment.Order] = true
-	}
-	for _, id := range failed {
-		hasFailed[id] = true
-	}
+func (r *reckoning) countRides(priced []Tap, fateOf func(Ticket) Fate) (uncharged Cents) {
 	for _, tap := range priced {
 		switch ticket := tap.Ticket; {
-		case tap.Role != Entry, tap.spendsTicket() && isPaid[ticket.ID]:
+		case tap.Role != Entry, tap.spendsTicket() && fateOf(ticket) == Paid:
 		case tap.Permitted:
 			uncharged += ticket.Amount
-		case hasFailed[ticket.ID], isClosed[ticket.Order], ticket.Expiry < r.horizon.Clock:
+		case fateOf(ticket) == Failed:
 			uncharged += ticket.Amount
 			r.Unpaid = append(r.Unpaid, ticket)
 		default:
@@ -144,23 +149,32 @@ func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash
 			from = ticket.Expiry
 			through = ticket.Expiry
 		}
-		switch {
+		switch kept := max(0, payment.Amount-refunded[payment.ID]); {
 		case r.ridden[payment.ID]:
 		case !r.horizon.hasAll(from, through):
 			// Once for the entry that may be missing, and once for the journey before it, which may have been given its exit.
 			r.Held += 2 * payment.Amount
+			if wasRefused || !slices.ContainsFunc(r.Unpaid, payment.Repays) {
+				r.doubted += kept
+			}
 		case !wasRefused:
-			kept := max(0, payment.Amount-refunded[payment.ID])
 			untapped += kept
 			if payment.Height > asked {
 				notAskedFor += kept
 			}
+		case r.horizon.MayLackNews(ticket):
+			r.Held += kept
+			r.doubted += kept
+		case kept == payment.Amount:
+			r.doubted += kept // it is set against a debt whole, or not at all
+			r.KeptOut = append(r.KeptOut, Sale{ticket, payment.Height})
 		}
 	}
 	r.Prepaid = min(notAskedFor, max(0, untapped-uncharged))
 }
 
-// countPayouts passes over whatever else the agency pays her, such as wages. A refund of a ride that she took is a gift, and makes no debt.
+// countPayouts passes over whatever else the agency pays her, such as wages. A refund makes no debt:
+// it is a gift if it is of a ride that she took or of a repayment, and so is whatever exceeds its sale.
 func (r *reckoning) countPayouts(facts *Facts, payments []Payment) (refunded map[protocol.Hash]Cents) {
 	refunded = map[protocol.Hash]Cents{}
 	for _, payout := range distinct(facts.Payouts, func(p Payout) protocol.Hash { return p.ID }) {
@@ -168,10 +182,13 @@ func (r *reckoning) countPayouts(facts *Facts, payments []Payment) (refunded map
 			r.Returned += payout.Amount
 		} else if sale := slices.IndexFunc(payments, payout.Refunds); sale >= 0 {
 			r.Returned += payout.Amount
-			refunded[payments[sale].ID] += payout.Amount
-			if r.ridden[payments[sale].ID] {
-				r.Adjusted += payout.Amount
+			paid := payments[sale]
+			due := max(0, paid.Amount-refunded[paid.ID])
+			if r.ridden[paid.ID] || !r.wasShown(paid.ID) && slices.ContainsFunc(r.Unpaid, paid.Repays) {
+				due = 0
 			}
+			r.Adjusted += max(0, payout.Amount-due)
+			refunded[paid.ID] += payout.Amount
 		}
 	}
 	return refunded
@@ -180,6 +197,46 @@ func (r *reckoning) countPayouts(facts *Facts, payments []Payment) (refunded map
 // Refunds reports whether a payout is the refund of a payment, by the chain's word or by its order's number.
 func (p Payout) Refunds(sale Payment) bool {
 	return p.RefundOf == sale.ID || p.Amount == sale.Amount && p.Order.Number() == amends.Number(sale.ID)
+}
+
+// Repays reports whether a payment of her own names a ticket: it has the same order, or one that is numbered as its repayment.
+func (p Payment) Repays(ticket Ticket) bool {
+	isNamed := p.Order == ticket.Order || p.Order.Number() == amends.Number(ticket.ID)
+	return isNamed && !p.Covered && p.Amount >= ticket.Amount
+}
+
+// wasShown reports whether a payment is the ticket of a gate's, and so no repayment.
+func (r *reckoning) wasShown(id protocol.Hash) bool {
+	_, wasRefused := r.refused[id]
+	return wasRefused || r.ridden[id]
+}
+
+// findDebts sets what she lacks against her newest unpaid tickets, and last of all against those that a payment has named.
+func (r *reckoning) findDebts(payments []Payment) {
+	var named, others []Ticket
+	for _, ticket := range r.Unpaid {
+		if slices.ContainsFunc(payments, func(p Payment) bool { return p.Repays(ticket) && !r.wasShown(p.ID) }) {
+			named = append(named, ticket)
+		} else {
+			others = append(others, ticket)
+		}
+	}
+	lacking := r.doubted - r.Spare()
+	for _, ticket := range slices.Backward(append(named, others...)) {
+		if lacking > 0 {
+			r.Debts = append(r.Debts, ticket)
+			lacking -= ticket.Amount
+		}
+	}
+	slices.Reverse(r.Debts)
+	r.Debts = slices.DeleteFunc(r.Debts, func(debt Ticket) bool {
+		at := slices.IndexFunc(r.KeptOut, func(sale Sale) bool { return sale.Amount == debt.Amount })
+		if at >= 0 {
+			r.SetOff = append(r.SetOff, r.KeptOut[at])
+			r.KeptOut = slices.Delete(r.KeptOut, at, at+1)
+		}
+		return at >= 0
+	})
 }
 
 func (f *Facts) lastRequest() (last protocol.Height) {

@@ -7,6 +7,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -59,6 +60,7 @@ type Ticket struct {
 	Try    int
 	Amount Cents
 	Expiry protocol.Height
+	Since  protocol.Height // the facts have all that the blocks before this one say of it
 }
 
 // Role is what a gate is for.
@@ -131,17 +133,22 @@ type Horizon struct {
 	// Sealed is an expiry up to which no gate will open any more, and the log has all that they have opened for, but for the Gaps.
 	Sealed protocol.Height
 	Gaps   []Gap
+	// Unread is the last block that the facts lack, since no follower had it any more, or 0.
+	Unread protocol.Height
 }
+
+// MayLackNews reports whether a ticket may have been paid, repaid or refunded unseen.
+func (h *Horizon) MayLackNews(ticket Ticket) bool { return h.Unread >= max(1, ticket.Since) }
 
 // Gap is the expiries of tickets whose passages may be lost, because the log went back after a gate had deleted them.
 type Gap struct{ From, Through protocol.Height }
 
 // hasAll reports whether the log has every passage that a ticket which expires between two heights will ever give.
 func (h *Horizon) hasAll(from, through protocol.Height) bool {
-	for _, gap := range h.Gaps {
-		if gap.From <= through && from <= gap.Through {
-			return false
-		}
-	}
-	return through <= h.Sealed
+	return through <= h.Sealed && !h.IsInGap(from, through)
+}
+
+// IsInGap reports whether a passage of a ticket that expires between two heights may be lost for good.
+func (h *Horizon) IsInGap(from, through protocol.Height) bool {
+	return slices.ContainsFunc(h.Gaps, func(gap Gap) bool { return gap.From <= through && from <= gap.Through })
 }

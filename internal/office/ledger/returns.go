@@ -30,13 +30,17 @@ type Return struct {
 	Amount Cents
 	Order  protocol.Order
 	Expiry protocol.Height
+	Sale   *Sale // if it is the refund of one
 }
 
 // ReturnDue returns what to pay her in the horizon's turn, if anything. That is
 // whole entry charges, which show nothing of her journeys, unless she has asked for the rest.
 func ReturnDue(facts *Facts, tariff Tariff, horizon *Horizon, entryCharge Cents) (due Return, isDue bool) {
+	return returnOf(facts, new(Reckon(facts, tariff, horizon)), horizon, entryCharge)
+}
+
+func returnOf(facts *Facts, account *Account, horizon *Horizon, entryCharge Cents) (due Return, isDue bool) {
 	start := turnOf(horizon.Clock)
-	account := Reckon(facts, tariff, horizon)
 	due = Return{To: facts.Rider, Amount: account.Returnable(), Order: returnOrder(facts.Rider, start), Expiry: start + Turn - 1}
 	if !facts.isAsking(horizon.Clock) && entryCharge > 0 {
 		due.Amount -= due.Amount % entryCharge

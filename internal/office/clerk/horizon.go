@@ -1,0 +1,114 @@
+package clerk
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Horizon is what one view of the log says of all riders alike.
+type Horizon struct {
+	ledger.Horizon
+	Epoch  booklog.Epoch
+	End    Cursor // the view's last notice
+	Prices Prices
+	Read   protocol.Height // the final block up to which the log has every account of the agency's
+
+	unbroken       protocol.Height // the clock up to which no block has been skipped
+	carriedRefunds protocol.Height // the last expiry of those that older books signed
+}
+
+// chainMark is the final block up to which the log has one account.
+type chainMark struct {
+	Height protocol.Height `json:"-"`
+	Clock  protocol.Height
+	Hash   protocol.Hash
+}
+
+// blocks is a range of them, with both ends.
+type blocks struct{ from, through protocol.Height }
+
+// hole is blocks that were skipped.
+type hole struct {
+	blocks
+	clock protocol.Height // of the one before
+}
+
+func (c *Clerk) accounts(prices Prices) []protocol.Key {
+	accounts := prices.Payees()
+	if !slices.Contains(accounts, c.Key) {
+		accounts = append(accounts, c.Key)
+	}
+	return accounts
+}
+
+func readChainMark(view booklog.View, account protocol.Key) (m chainMark, err error) {
+	height, body, err := highest(view, shelfChain.name(account[:]))
+	if height > 0 && json.Unmarshal(body, &m) != nil {
+		return m, damaged(booklog.Entry{Name: shelfChain.name(account[:])})
+	}
+	m.Height = protocol.Height(height)
+	return m, err
+}
+
+// readHoles returns the blocks of an account that were skipped, and have not been read since.
+func readHoles(view booklog.View, account protocol.Key) (holes []hole, err error) {
+	err = each(view, shelfSkipped.name(account[:]), func(entry booklog.Entry) error {
+		if len(entry.Name) != 1+protocol.KeySize+16 || len(entry.Body) != 8 {
+			return damaged(entry)
+		}
+		_, isFilled, err := first(view, shelfFilled.name(entry.Name[1:]))
+		if ends := entry.Name[1+protocol.KeySize:]; !isFilled {
+			holes = append(holes, hole{blocks{heightAt(ends), heightAt(ends[8:])}, heightAt(entry.Body)})
+		}
+		return err
+	})
+	return holes, err
+}
+
+func (c *Clerk) readHorizon(view booklog.View) (*Horizon, error) {
+	prices, err := readPrices(view)
+	if err != nil {
+		return nil, err
+	}
+	h := &Horizon{Horizon: ledger.Horizon{Clock: protocol.Never}, Epoch: view.Epoch(), Prices: prices, Read: protocol.Never, unbroken: protocol.Never}
+	if h.End, err = lastCursor(view); err != nil {
+		return nil, err
+	}
+	for _, account := range c.accounts(prices) {
+		read, err := readChainMark(view, account)
+		if err != nil {
+			return nil, err
+		}
+		h.Read = min(h.Read, read.Height)
+		h.Clock = min(h.Clock, read.Clock)
+		holes, err := readHoles(view, account)
+		if err != nil {
+			return nil, err
+		}
+		for _, hole := range holes {
+			h.Unread = max(h.Unread, hole.through)
+			h.unbroken = min(h.unbroken, hole.clock)
+		}
+	}
+	sealed, _, err := highest(view, shelfSealed.name())
+	if err != nil {
+		return nil, err
+	}
+	carried, _, err := highest(view, shelfCarried.name())
+	if err != nil {
+		return nil, err
+	}
+	h.Sealed = protocol.Height(sealed)
+	h.carriedRefunds = protocol.Height(carried)
+	return h, each(view, shelfGaps.name(), func(entry booklog.Entry) error {
+		if len(entry.Name) != 1+8+8 {
+			return damaged(entry)
+		}
+		h.Gaps = append(h.Gaps, ledger.Gap{From: heightAt(entry.Name[1:]), Through: heightAt(entry.Name[9:])})
+		return nil
+	})
+}

@@ -1,0 +1,99 @@
+package clerk
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Price is a fare that one of the agency's files has named.
+type Price struct {
+	Payee protocol.Key
+	Fare  protocol.Amount
+}
+
+// Prices are all that the log knows of, by payee.
+type Prices []Price
+
+// Payees returns each once. Whatever is paid to one is its payer's credit.
+func (p Prices) Payees() (payees []protocol.Key) {
+	for _, price := range p {
+		payees = append(payees, price.Payee)
+	}
+	return slices.Compact(payees)
+}
+
+func (p Prices) hasPayee(key protocol.Key) bool {
+	return slices.ContainsFunc(p, func(price Price) bool { return price.Payee == key })
+}
+
+func readPrices(view booklog.View) (prices Prices, err error) {
+	err = each(view, shelfPrices.name(), func(entry booklog.Entry) error {
+		if len(entry.Name) != 1+protocol.KeySize+8 {
+			return damaged(entry)
+		}
+		prices = append(prices, Price{protocol.Key(entry.Name[1:]), protocol.Amount(binary.BigEndian.Uint64(entry.Name[1+protocol.KeySize:]))})
+		return nil
+	})
+	return prices, err
+}
+
+// Terms returns the agency's file with the highest serial, or nil, and every price.
+func (c *Clerk) Terms(ctx context.Context) (file []byte, prices Prices, err error) {
+	err = c.read(ctx, func(view booklog.View) (err error) {
+		if _, file, err = highest(view, shelfFiles.name()); err == nil {
+			prices, err = readPrices(view)
+		}
+		return err
+	})
+	return file, prices, err
+}
+
+// NoteTerms adds some prices, and one of the agency's files unless that is nil. Of two files with one serial the first counts.
+func (c *Clerk) NoteTerms(ctx context.Context, file []byte, serial uint64, prices ...Price) error {
+	var entries []booklog.Entry
+	if file != nil {
+		entries = append(entries, booklog.Entry{Name: shelfFiles.name(mark(serial)), Body: file})
+	}
+	for _, price := range prices {
+		entries = append(entries, booklog.Entry{Name: shelfPrices.name(price.Payee[:], number(price.Fare))})
+	}
+	return c.add(ctx, entries...)
+}
+
+// Commands returns the JSON of what staff have commanded, or nil, and how often that has changed.
+func (c *Clerk) Commands(ctx context.Context) (commands []byte, changes uint64, err error) {
+	err = c.read(ctx, func(view booklog.View) (err error) {
+		changes, commands, err = highest(view, shelfCommands.name())
+		return err
+	})
+	return commands, changes, err
+}
+
+// ReplaceCommands fails with [protocol.Busy] if they have not had just so many changes.
+func (c *Clerk) ReplaceCommands(ctx context.Context, changes uint64, commands []byte) error {
+	overtaken := protocol.Busy.With("another command was given at the same moment")
+	next := set(shelfCommands.name(), changes, json.RawMessage(commands))
+	epoch, err := c.change(ctx, func(view booklog.View) ([]booklog.Entry, error) {
+		had, _, err := highest(view, shelfCommands.name())
+		if err == nil && had != changes {
+			err = overtaken
+		}
+		return []booklog.Entry{next}, err
+	})
+	if err != nil {
+		return err
+	}
+	return c.read(ctx, func(view booklog.View) error {
+		kept, _, err := first(view, next.Name)
+		if err == nil && (view.Epoch() != epoch || !bytes.Equal(kept.Body, next.Body)) {
+			return overtaken
+		}
+		return err
+	})
+}

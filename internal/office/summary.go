@@ -1,0 +1,132 @@
+package office
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/fields"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// This file says what the cache keeps of a rider, and when she is next looked at. It has no clock and no I/O.
+
+const (
+	// untilFinal is about how long a payment takes from its confirmation.
+	untilFinal = protocol.FinalityDepth + 6
+	// seldom is how often a rider is looked at while no news of her is expected.
+	seldom protocol.Height = 1_800
+	// soonest keeps a final clock that stands still from having her looked at in every block.
+	soonest protocol.Height = 8
+)
+
+// totals are those of one rider, or of all.
+type totals struct {
+	Figures
+	Untold int64 // fares that are unsettled or unrefunded for want of old blocks
+}
+
+func (t *totals) numbers() []*int64 { return append(t.Figures.numbers(), &t.Untold) }
+
+// add takes them out again with a sign of -1.
+func (t *totals) add(other *totals, sign int64) {
+	others := other.numbers()
+	for i, n := range t.numbers() {
+		*n += sign * *others[i]
+	}
+}
+
+// summary is what the totals, the standing and the duties need of a sheet. Unless it is due some time, only its totals are set.
+type summary struct {
+	totals
+	exposure                   int32 // rides that count against her limit
+	owes, isInDoubt, hasReturn bool
+	due                        protocol.Height // 0 for never
+}
+
+func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) summary {
+	s := summary{owes: len(sheet.Debts) > 0 || sheet.Owed() > 0, hasReturn: len(sheet.ReturnsDue(fare)) > 0}
+	s.Foreign = int64(sheet.Foreign)
+	for i := range sheet.Rows {
+		s.count(&sheet.Rows[i])
+	}
+	due := protocol.Never
+	for i := range sheet.Fares {
+		f := &sheet.Fares[i]
+		s.exposure += int32(f.Exposure(sheet.Horizon.Clock))
+		s.isInDoubt = s.isInDoubt || f.IsOpen() && f.IsRefused && f.Passages > 0
+		if f.Fate == ledger.Untold || f.Outcome == clerk.KeptOut && sheet.Horizon.MayLackNews(f.Ticket) {
+			s.Untold++
+		}
+		due = min(due, nextChange(f, sheet.Horizon, tip))
+	}
+	if s.owes || s.hasReturn {
+		due = min(due, tip+seldom)
+	}
+	if due != protocol.Never {
+		s.due = due
+	}
+	return s
+}
+
+// nextChange returns a height after the tip at which a fare may need an errand, or have changed with no news of its rider.
+func nextChange(f *clerk.Fare, horizon *clerk.Horizon, tip protocol.Height) protocol.Height {
+	whenDead := tip + max(soonest, min(f.Expiry.Minus(horizon.Clock), 2*protocol.MaxTapLifetime)+1)
+	switch {
+	case f.IsOpen() && tip > f.Expiry:
+		return min(whenDead, tip+seldom)
+	case f.IsOpen() && (f.IsConfirmed || f.IsRefused || f.IsDeclined || isLapsing(f, tip)):
+		return tip + untilFinal
+	case f.IsOpen():
+		return min(tip+seldom, f.Expiry-collectBefore)
+	case f.Outcome == clerk.KeptOut && tip <= f.Expiry:
+		return min(f.Expiry+1, whenDead)
+	case f.Outcome == clerk.KeptOut && (horizon.Sealed < f.Expiry || !horizon.MayReturn()):
+		return tip + untilFinal
+	case f.Outcome == clerk.KeptOut:
+		return tip + seldom
+	case f.Exposure(horizon.Clock) > 0, f.Outcome == clerk.Paid && f.Passages == 0:
+		return whenDead
+	}
+	return protocol.Never
+}
+
+// isUrgent reports whether a fare needs looking up as soon as it is heard of, as one does that comes late, or again after a restore.
+func isUrgent(f *clerk.Fare, tip protocol.Height, late time.Time) bool {
+	return f.IsOpen() && (f.LastHeard.Before(late) || f.IsDeclined || isLapsing(f, tip))
+}
+
+func (s *summary) flags() []*bool { return []*bool{&s.owes, &s.isInDoubt, &s.hasReturn} }
+
+func (s *summary) encode() []byte {
+	row := make([]byte, 1, 32)
+	for i, flag := range s.flags() {
+		if *flag {
+			row[0] |= 1 << i
+		}
+	}
+	row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(s.exposure)), uint64(s.due))
+	for _, n := range s.numbers() {
+		row = binary.AppendUvarint(row, uint64(*n))
+	}
+	return row
+}
+
+func (s *summary) decode(row []byte) error {
+	d := fields.NewDecoder(row)
+	packed := d.Byte()
+	for i, flag := range s.flags() {
+		*flag = packed&(1<<i) != 0
+	}
+	s.exposure = int32(d.Varint())
+	s.due = protocol.Height(d.Varint())
+	for _, n := range s.numbers() {
+		*n = int64(d.Varint())
+	}
+	if d.Failed() || d.More() {
+		return errors.New("a row of the cache is damaged")
+	}
+	return nil
+}
