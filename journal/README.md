@@ -268,6 +268,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [522](decisions/522-how-does-the-bench-play-version-5.md) | How does the bench play version 5? |
 | [581](decisions/581-where-does-the-race-detector-pay.md) | Where does the race detector pay? |
 | [582](decisions/582-what-does-a-month-of-travel-cost-where-gtfs-is-silent.md) | What does a month of travel cost, where GTFS is silent? |
+| [640](decisions/640-how-does-the-office-answer-from-the-log.md) | How does the office answer from the log? |
+| [641](decisions/641-how-does-credit-go-back-on-a-flat-fare.md) | How does credit go back on a flat fare? |
 | [690](decisions/690-where-does-a-taps-time-go.md) | Where does a tap's time go? |
 | [691](decisions/691-how-does-the-bench-open-accounts-by-deposit.md) | How does the bench open its accounts by deposit? |
 | [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? |

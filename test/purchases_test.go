@@ -381,3 +381,10 @@ func TestAFareIsPaidWhileTheOperatorIsCutOffFromTheBaseChain(t *testing.T) {
 		return string(s.answered("balance alice").Final) == fmt.Sprint(uint64(startRollup-3*2_75))
 	})
 }
+
+func (w *world) mineUpTo(height protocol.Height) {
+	for tip := w.tip().Height; tip < height; tip = w.tip().Height {
+		_, err := w.base.MineRun(w.ctx, tip+1, height)
+		w.must(err)
+	}
+}

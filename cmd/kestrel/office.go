@@ -64,6 +64,9 @@ func (a *app) officeCommand() *cobra.Command {
 		}
 		terms.Payee = cmp.Or(terms.Payee, key.Key())
 		terms.Office = n.file.Offices[n.number]
+		if serving := n.file.ServingAPIs(deploy.Office); postgres != "" && len(serving) > 0 { // all the offices of a log sign the same
+			terms.Office = serving[0]
+		}
 		service, err := agency.Open(n.env, agency.Config{
 			File: n.file, Params: n.params, Dir: n.data, Postgres: postgres, Key: key, Terms: terms, Gates: enrolment.Gates, GatesFault: enrolment.Fault,
 			Overlap: cmp.Or(overlap, -1), // to the office, 0 is the default

@@ -64,7 +64,7 @@ type Layout struct {
 	Sequencers []Replica `json:"sequencers"`
 	Gateways   []string  `json:"gateways"`
 	Followers  []string  `json:"followers"`
-	Offices    []string  `json:"offices,omitempty"` // all but one are retired
+	Offices    []string  `json:"offices,omitempty"` // gates and wallets call the first that is not retired
 
 	Sites       map[string]string `json:"sites,omitempty"`         // by node, such as gateway:1
 	RoundTripMs uint16            `json:"round_trip_ms,omitempty"` // the longest between two sites

@@ -39,7 +39,7 @@ func BenchmarkAnOutage(b *testing.B) {
 		w.keys = append(w.keys, key)
 	}
 	for n := range gates {
-		w.gates[gateKey(n).Key()] = "gate"
+		w.gates[gateKey(10+n).Key()] = "gate"
 	}
 	w.pass(0)
 	follower := &allPaid{world: w}
@@ -66,7 +66,7 @@ func BenchmarkAnOutage(b *testing.B) {
 						})
 					}
 				}
-				uploads[n] = w.sign(n, records...)
+				uploads[n] = w.sign(10+n, records...)
 			}
 			began := time.Now()
 			var calls sync.WaitGroup

@@ -31,7 +31,12 @@ func (o *Office) followGates(ctx context.Context, news *clerk.News) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.Copy(r.gates, news.Gates)
+	for key, g := range news.Gates {
+		if g.Report != r.gates[key].Report { // perhaps at another office
+			o.intake.calledAt.Store(new(o.Height()))
+		}
+		r.gates[key] = g
+	}
 	return nil
 }
 

@@ -245,11 +245,19 @@ func (w *world) run() uint64 {
 	return max(1, received.Run)
 }
 
+// segmentOf names a gate's only segment. The first few even gates are one, under new keys, and so are the odd.
+func segmentOf(n int) uint64 {
+	if n < 10 {
+		return uint64(1 + n%2)
+	}
+	return uint64(n)
+}
+
 // seal is what a gate says that has heard of the tip.
 func (w *world) seal() protocol.Height { return w.height - protocol.MaxReorgDepth - 1 }
 
 func (w *world) sign(n int, records ...gate.Record) []byte {
-	upload := gate.Upload{Time: w.now(), Segment: uint64(1 + n%2), From: w.written[n], Completes: w.run(), Sealed: w.seal(), Records: records}
+	upload := gate.Upload{Time: w.now(), Segment: segmentOf(n), From: w.written[n], Completes: w.run(), Sealed: w.seal(), Records: records}
 	w.written[n] += 100 * uint32(len(records))
 	upload.To = w.written[n]
 	return upload.Sign(w.terms.Chain, gateKey(n))
@@ -257,7 +265,7 @@ func (w *world) sign(n int, records ...gate.Record) []byte {
 
 // upload first sends again whatever the books lack, as a gate does.
 func (w *world) upload(n int, records ...gate.Record) {
-	question := (&gate.Upload{Segment: uint64(1 + n%2)}).Sign(w.terms.Chain, gateKey(n))
+	question := (&gate.Upload{Segment: segmentOf(n)}).Sign(w.terms.Chain, gateKey(n))
 	have := must(gate.ParseReceived(agencyKey.Key(), question, must(w.office.Upload(w.Context(), question)))).Have
 	for _, upload := range w.sent[n] {
 		if upload.From >= have {
@@ -268,13 +276,13 @@ func (w *world) upload(n int, records ...gate.Record) {
 	from := w.written[n]
 	must(w.office.Upload(w.Context(), w.sign(n, records...)))
 	if len(records) > 0 {
-		w.sent[n] = append(w.sent[n], gate.Upload{Segment: uint64(1 + n%2), From: from, To: w.written[n], Records: records})
+		w.sent[n] = append(w.sent[n], gate.Upload{Segment: segmentOf(n), From: from, To: w.written[n], Records: records})
 	}
 }
 
 // deleteJournal has a gate delete all that it has handed in.
 func (w *world) deleteJournal(n int) {
-	deleted := gate.Deleted{Segment: uint64(1 + n%2), Size: w.written[n]}
+	deleted := gate.Deleted{Segment: segmentOf(n), Size: w.written[n]}
 	for _, upload := range w.sent[n] {
 		deleted.Expiry = max(deleted.Expiry, upload.Records[0].Payment.Expiry)
 	}

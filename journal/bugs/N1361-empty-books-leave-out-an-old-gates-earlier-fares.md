@@ -14,12 +14,12 @@ A payment to the agency's payee now counts unless it is above every fare that th
 A gate that shows no edition gets the standing as soon as all the gates that its edition counts have reported, and no sooner.
 A review found that our first version listed no row for those taps, and went by a list that came back in parts.
 
-## Still open
+That left a fare that had been cut, and old gates that kept their standing while another was silent.
 
-If the fare was cut, the earlier taps stay `foreign` until the office is started once with that fare. To count any amount would let a stolen gate have a rider billed for any payment to the agency that she had signed and that failed.
-While some gate is silent, old gates keep the standing that they have, since they cannot ask who has lost it.
+## What replaced it
+
+Any ticket to a payee of the agency's counts, and every gate gets the standing at once ([640](../decisions/640-how-does-the-office-answer-from-the-log.md)). So a stolen gate can have a rider billed for any failed payment to the payee, which should take only fares. It still gets only a known fare refunded.
 
 ## Tests
 
-`TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare`, `TestAStolenGateGetsNoSmallerPaymentToTheAgencyRefunded` and `TestOldGatesGetTheStandingOfEmptyBooksOnceAllHaveReported`.
-`TestEmptyBooksCountAnOldGatesTapsAtAFareThatWasCut` is marked.
+`TestEmptyBooksCountAnOldGatesTapsAtAnEarlierFare`, `TestEmptyBooksCountAnOldGatesTapsAtAFareThatWasCut` and `TestAStolenGateGetsNoSmallerPaymentToTheAgencyRefunded`.

@@ -12,10 +12,9 @@ An edition had only the number of gates, which was the same.
 
 An edition also counts the gates ever enrolled, and books keep their keys. A backup waits until it has been given as many new ones ([440](../decisions/440-how-do-restored-books-know-that-a-gate-was-replaced.md)).
 
-## Still open
+That left empty books, which know no retired gate and went by the number alone.
 
-Empty books know no retired gate, so they go by the number alone. With an old list of the right length they miss the new gate. Decision 440 says why a digest of the list was not added.
+## What replaced it
 
-## Tests
-
-`TestRestoredBooksWaitForGatesThatHaveReplacedOthers` and `TestAnEditionKeepsItsCountsAtAGate`. `TestEmptyBooksWaitForAGateThatHasReplacedAnother` is marked.
+The counts are gone ([640](../decisions/640-how-does-the-office-answer-from-the-log.md)). The log has the list of gates, and an old file gives none up: `TestAnOldListOfGatesGivesNoneUp`.
+A gate that neither the log nor the list knows is still missed until it is listed. That is now a stated limit of a restore, and the marked test went with the promise that it asserted.

@@ -22,6 +22,6 @@ Books that had really gone on to replace 125 gates would publish the same counts
 | Read the tally beside the roster as it was at the start | It mends only the second case, and misses gates if a long list comes back in parts |
 | An edition names its line of books | That would do, but changes the format, and its 64 bits have no room |
 
-## Test
+## Fix
 
-`TestBooksThatArePutBackWaitForNoGateThatNeverExisted` is marked.
+The office no longer reads anything from a gate's edition ([640](../decisions/640-how-does-the-office-answer-from-the-log.md)). `TestBooksThatArePutBackWaitForNoGateThatNeverExisted` passes.

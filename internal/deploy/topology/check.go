@@ -69,8 +69,8 @@ func (t *Topology) checkSafety() error {
 		}
 	}
 	reasons = append(reasons, t.badlySpread()...)
-	if len(t.sitesOf(deploy.Office)) > 1 {
-		reasons = append(reasons, "two offices would each have half of the books: retire one")
+	if t.hasOfficesApart() {
+		reasons = append(reasons, "two offices would each have half of the books: retire one, or give both the same postgres")
 	}
 	if !t.Params.Development {
 		reasons = append(reasons, t.unfitForMoney()...)
@@ -118,4 +118,16 @@ func (t *Topology) unfitForMoney() (reasons []string) {
 			"raise deadline or block-time until that is %.0f s", blocks, slack, leastSlack.Seconds()))
 	}
 	return reasons
+}
+
+// hasOfficesApart reports whether there are several that do not share one log.
+func (t *Topology) hasOfficesApart() bool {
+	var logs []string
+	for _, node := range t.serving() {
+		if node.Name.Role == deploy.Office {
+			log, _ := node.Settings["postgres"].(string)
+			logs = append(logs, log)
+		}
+	}
+	return len(logs) > 1 && (logs[0] == "" || len(distinct(logs)) > 1)
 }

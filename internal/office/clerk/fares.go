@@ -169,12 +169,12 @@ func (s *Sheet) outcomeOf(f *Fare) Outcome {
 		return Refused
 	case slices.Contains(s.Debts, f.Ticket):
 		return Owed
-	case slices.ContainsFunc(s.Facts.Payments, func(p ledger.Payment) bool { return p.Order == f.Order && p.Repays(f.Ticket) && !s.hasRidden(p.ID) }):
-		return Paid // by another try
+	case slices.ContainsFunc(s.Facts.Payments, func(p ledger.Payment) bool { return p.Order == f.Order && p.Repays(f.Ticket) && !s.isFare(p.ID) }):
+		return Paid // by another try, which no gate has sent
 	}
 	return Repaid
 }
 
-func (s *Sheet) hasRidden(id protocol.Hash) bool {
-	return slices.ContainsFunc(s.Fares, func(f Fare) bool { return f.ID == id && f.Passages > 0 })
+func (s *Sheet) isFare(id protocol.Hash) bool {
+	return slices.ContainsFunc(s.Fares, func(f Fare) bool { return f.ID == id })
 }

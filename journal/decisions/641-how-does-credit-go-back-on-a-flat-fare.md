@@ -1,0 +1,28 @@
+# 641: How does credit go back on a flat fare?
+
+[The formula's return](550-can-the-books-be-one-formula.md) has one order for each rider in each turn, and names no sale. The plan was to use it for everything, and to delete the turns that a payee takes with her office.
+
+| Option | Against |
+| --- | --- |
+| That return, and no turns | `kestrel refund` cannot see that it was for this sale, so staff who refund a complaint a week later pay her twice. The formula then makes her a debtor, with no ticket that her wallet could repay |
+| A refund of the sale, and no turns | The wallet finds it afterwards. But both can look, find nothing and pay, which is N771 again |
+| **A refund of the sale, in the office's turn** | `amends.Turn` stays, with its 44 lines |
+
+These were weighed on paper. The refund keeps the formula's way of paying once: its order follows from the sale and the turn, it expires with the turn, and nothing is stored first. So the wait after each restart is gone.
+The formula still decides whether anything goes back. Credit that is no sale's, which only a tariff will make, goes back by the general return.
+
+## What the formula needed for that
+
+- **A payment in doubt makes up for no debt.** As first modelled, a debtor who paid for a ride at a silent gate owed nothing until that gate reported. Now only a payment whose order names the debt counts at once.
+- **A charge is set against a debt whole, or not at all.** Setting 2.75 against 3.00 left a debt that her wallet could only repay in full, and a row that was neither kept out nor refunded.
+- **A refund makes no debt.** One of a repayment, or beyond its sale, is a gift, as that of a ride was already.
+- **Only a fare that the agency has named goes back by itself,** as before, or a thief of a gate's key could have any payment to the payee returned.
+
+## What was given up
+
+The office no longer reads the base chain's blocks for a refund by transfer. It asks whether the payee has closed that order in base money, and if so leaves the sale `kept_out`, even if the order went elsewhere.
+
+## Stuck at refunding
+
+The old duty's fault was cleared only at a moment when no fare at all was due, and 70 blocks after its last failure, so a busy office could show it for long. That is the likely cause of one overloaded `promisecheck` run, which was not repeated.
+Each turn now tries all that is due, and the fault is the last turn's alone.
