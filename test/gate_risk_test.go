@@ -16,10 +16,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// G3.
-func TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo(t *testing.T) {
+// G3, N1360.
+func TestAfterLostDisksAUsedTicketOpensNoGateAndAnUnusedOneOpensOne(t *testing.T) {
 	a := newWorld(t, devnet.Config{}).localAgency()
-	g := a.startGate(t.TempDir())
+	north := a.startGateWith("1m", t.TempDir()) // so that neither opens at risk for a busy machine
+	south := a.startGateWith("1m", t.TempDir())
 	used := a.fare(a.alice)
 	attempt := client.NewAttempt()
 	_, err := a.gate.Admit(a.ctx, used.ticket(), attempt)
@@ -29,41 +30,25 @@ func TestATicketInDoubtRidesAtRiskOnlyWhileNewOnesAreInDoubtToo(t *testing.T) {
 	a.waitBlocks(protocol.FinalityDepth) // so that a checkpoint hides the first one's attempt
 	a.do("wipe", deploy.Sequencer)
 	a.do("start", deploy.Sequencer)
-	a.tap(a.sign(protocol.KindPay, a.bob, a.metro, 1))
-	a.waitBlocks(protocol.MaxTapLifetime - protocol.RideLifetime)
+	_, err = a.gate.Admit(a.ctx, a.fare(a.bob).ticket(), client.NewAttempt()) // it gives verdicts again
+	a.must(err)
 
-	g.want(a.fare(a.bob), false, "")
-	g.want(unused, false, protocol.OutcomeUnknown)
-	g.want(used, false, protocol.OutcomeUnknown)
-	g.want(a.fare(a.bob), false, "")
+	wantShut := func(g *barrier, fare signed) {
+		verdict := g.show(fare)
+		a.check(!verdict.Open, verdict)
+	}
+	north.want(unused, false, "")
+	wantShut(south, unused)
+	wantShut(north, used)
 
 	a.do("pause", deploy.Follower)
 	hasty := a.startGateWith("2s", t.TempDir()) // a gateway waits for longer than that for followers
-	hasty.want(a.fare(a.bob), false, "")
-	hasty.want(used, false, protocol.OutcomeUnknown)
-	hasty.want(a.fare(a.bob), false, "")
+	south.want(a.fare(a.bob), false, "")
+	wantShut(hasty, used)
+	south.want(a.fare(a.bob), false, "")
 	a.do("resume", deploy.Follower)
 	_, err = a.gate.Admit(a.ctx, used.ticket(), attempt)
 	a.must(err)
-}
-
-// N1360.
-func TestATicketOpensOnlyOneGateJustAfterLostDisks(t *testing.T) {
-	a := newWorld(t, devnet.Config{}).localAgency()
-	north := a.startGateWith("1s", t.TempDir()) // a longer wait would use up the 296 blocks
-	south := a.startGateWith("1s", t.TempDir())
-	earlier := a.fare(a.bob)
-	_, err := a.gate.Admit(a.ctx, earlier.ticket(), client.NewAttempt())
-	a.must(err)
-	a.final(earlier)
-	doubted := a.fare(a.alice)
-	a.do("wipe", deploy.Sequencer)
-	a.do("start", deploy.Sequencer)
-	a.tap(a.sign(protocol.KindPay, a.bob, a.metro, 1))
-	first := north.show(doubted)
-	if second := south.show(doubted); first.Open && second.Open {
-		t.Errorf("the operator confirms payments again, and one ticket opens two gates: %+v, %+v", first, second)
-	}
 }
 
 // G7.

@@ -23,7 +23,8 @@ type allPaid struct {
 
 func (f *allPaid) Statement(_ context.Context, request *kestrelv1.GetStatementRequest) (*kestrelv1.GetStatementResponse, error) {
 	page := &kestrelv1.GetStatementResponse{Period: &kestrelv1.StatementPeriod{ClosingHeight: request.GetToHeight()}, Lines: f.lines[:min(len(f.lines), 4096)]}
-	if f.lines = f.lines[len(page.Lines):]; len(f.lines) > 0 {
+	f.lines = f.lines[len(page.Lines):]
+	if len(f.lines) > 0 {
 		page.Cursor = "more"
 	}
 	return page, nil
@@ -87,11 +88,11 @@ func BenchmarkAnOutage(b *testing.B) {
 	}
 	w.restart() // which flushes
 	var size int64
-	w.check(filepath.Walk(w.dir, func(_ string, info os.FileInfo, err error) error {
+	w.check(filepath.Walk(filepath.Join(w.dir, logDir), func(_ string, info os.FileInfo, err error) error {
 		if err == nil && filepath.Ext(info.Name()) == ".sst" {
 			size += info.Size()
 		}
 		return nil // a compaction may have taken it
 	}))
-	b.ReportMetric(float64(size)/float64(b.N), "disk-bytes/tap")
+	b.ReportMetric(float64(size)/float64(rounds*gates*perUpload), "disk-bytes/tap")
 }

@@ -115,7 +115,7 @@ func TestFaresThatNobodyCanLookUpAreNeitherRefusedNorHeldAgainstHer(t *testing.T
 	if stuck := w.office.Report().Stuck; len(stuck) != 1 {
 		t.Errorf("it is stuck at %q", stuck)
 	}
-	w.keep, w.floor = 0, 0
+	w.keep = 0
 	w.pass(seldom)
 	w.pass(untilFinal)
 	w.expect(Figures{Refused: 1, Paid: fares(1), KeptOut: fares(1), Refunded: fares(1)})
@@ -147,7 +147,7 @@ func TestAnOfficeIsNotHealthyWhileNobodyCanLookUpAFare(t *testing.T) {
 	w := newWorld(t)
 	w.keepOutUnseen()
 	w.expectFault("looking up 1 unsettled")
-	w.keep, w.floor = 0, 0
+	w.floor = 0
 	w.pass(seldom)
 	w.pass(untilFinal)
 	w.expectFault("")

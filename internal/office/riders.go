@@ -87,7 +87,10 @@ func (r *riders) follow(key protocol.Key, before, after *summary) error {
 	a, err := r.accountOf(key)
 	if a != 0 {
 		r.exposure[a.index()] += rides
-	} else if r.unplaced[key] += rides; r.unplaced[key] == 0 {
+		return nil
+	}
+	r.unplaced[key] += rides
+	if r.unplaced[key] == 0 {
 		delete(r.unplaced, key)
 	}
 	return err

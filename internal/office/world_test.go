@@ -565,12 +565,6 @@ func (w *world) Terms(context.Context) (protocol.Params, protocol.Height, error)
 	return w.params, w.height, nil
 }
 
-func (w *world) expectStandingTold(n int, want Standing) {
-	w.Helper()
-	if got := must(w.office.Rider(w.Context(), rider(n).Key())).Standing; got != want {
-		w.Errorf("rider %d is told %v, want %v", n, got, want)
-	}
-}
 
 // outcomes returns those of the list of taps.
 func (w *world) outcomes() (outcomes []clerk.Outcome) {

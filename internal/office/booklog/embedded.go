@@ -98,7 +98,7 @@ func (e *Embedded) View(_ context.Context, read func(View) error) error {
 		return fmt.Errorf("reading the agency's log: %w", err)
 	}
 	defer rows.Close() // Scan has reported any failure
-	return read(embeddedView{rows, e.epoch, notices})
+	return read(embeddedView{rows: rows, epoch: e.epoch, notices: notices})
 }
 
 type embeddedView struct {

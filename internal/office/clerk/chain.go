@@ -44,10 +44,12 @@ func (c *Clerk) ReadChain(ctx context.Context) error {
 		return protocol.WrongChain.With("the base nodes are of chain %v", state.Params.Chain())
 	}
 	final := chainMark{Height: state.Tip.Height.Minus(protocol.FinalityDepth)}
-	if final.Clock, err = FinalClock(ctx, c.Base, &state); err != nil {
+	final.Clock, err = FinalClock(ctx, c.Base, &state)
+	if err != nil {
 		return err
 	}
-	if final.Hash, err = c.hashAt(ctx, final.Height); err != nil {
+	final.Hash, err = c.hashAt(ctx, final.Height)
+	if err != nil {
 		return err
 	}
 	for _, r := range readings { // after the new mark, so that a loss between the two is seen too
@@ -75,10 +77,12 @@ func (c *Clerk) readings(ctx context.Context) (readings []*reading, err error) {
 		}
 		for _, account := range c.accounts(prices) {
 			r := &reading{account: account, epoch: view.Epoch(), payees: prices.Payees()}
-			if r.last, err = readChainMark(view, account); err != nil {
+			r.last, err = readChainMark(view, account)
+			if err != nil {
 				return err
 			}
-			if r.holes, err = readHoles(view, account); err != nil {
+			r.holes, err = readHoles(view, account)
+			if err != nil {
 				return err
 			}
 			r.isNew = r.last.Height == 0 && !isCarried

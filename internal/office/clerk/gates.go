@@ -23,7 +23,8 @@ type Report struct {
 }
 
 func readGate(view booklog.View, key protocol.Key) (g Gate, err error) {
-	if g.Name, _, err = get[string](view, shelfEnrolled.name(key[:])); err == nil {
+	g.Name, _, err = get[string](view, shelfEnrolled.name(key[:]))
+	if err == nil {
 		g.Report, _, err = get[Report](view, shelfReports.name(key[:]))
 	}
 	return g, err
@@ -54,7 +55,8 @@ func readGates(view booklog.View, s shelf, gates map[protocol.Key]Gate) error {
 		}
 		key := protocol.Key(next[0].Name[1:])
 		if _, isRead := gates[key]; !isRead {
-			if gates[key], err = readGate(view, key); err != nil {
+			gates[key], err = readGate(view, key)
+			if err != nil {
 				return err
 			}
 		}

@@ -75,7 +75,8 @@ func (c *Clerk) readHorizon(view booklog.View) (*Horizon, error) {
 		return nil, err
 	}
 	h := &Horizon{Horizon: ledger.Horizon{Clock: protocol.Never}, Epoch: view.Epoch(), Prices: prices, Read: protocol.Never, unbroken: protocol.Never}
-	if h.End, err = lastCursor(view); err != nil {
+	h.End, err = lastCursor(view)
+	if err != nil {
 		return nil, err
 	}
 	for _, account := range c.accounts(prices) {

@@ -72,7 +72,8 @@ func (c *Clerk) News(ctx context.Context, since, seen Cursor) (news News, err er
 		}
 		news = News{Epoch: view.Epoch(), Next: since, End: horizon.End, Payees: len(horizon.Prices.Payees()), Unread: horizon.Unread, Gates: map[protocol.Key]Gate{}}
 		had, err := cursorAt(view, seen.Number)
-		if news.WentBack = had != seen; news.WentBack || err != nil {
+		news.WentBack = had != seen
+		if news.WentBack || err != nil {
 			return err
 		}
 		return news.read(view)

@@ -1,0 +1,35 @@
+# 640: How does the office answer from the log?
+
+[The formula](550-can-the-books-be-one-formula.md) gives one rider's account from [the log](551-what-does-the-log-need-to-be.md). An office also needs everybody's standing within seconds, the rides at risk that are about to expire, the totals, and the taps of a day. A set of names does not say what is new.
+
+| Option | Against |
+| --- | --- |
+| Reckon every rider at each turn | It takes as long as the whole history |
+| Keep the standing and the totals in the log | They are states again, which two offices would race to change, and a restore would leave wrong |
+| A stream of notices for each office | Every start or lost answer leaves a stream that all must poll, and nothing says whether a cache is ahead of a restored log |
+| **One numbered notice for each append, and a cache at each office** | Appends take turns, which 551 had wanted to avoid. Each office reckons every rider who has news |
+
+These were weighed on paper, and only the last was built. Appends that come together are committed as one, so a turn is for a group.
+
+A notice names the riders, gates and tickets that its append was about. The cache has a summary of each rider, which is always worked out afresh from her whole sheet, and a height at which to look again.
+It is never synced. A notice has a random tag, so a cache can tell exactly whether the log still has all that it has seen. If not, it reckons every rider once.
+
+## The promise about restores
+
+The old books guessed from the gates' editions whether they had gone back, and then held the standing, the wallets and the refunds until enough gates had been heard. N1361, N1543 and N1693 were wrong guesses.
+
+**A restored log is now only behind,** as it is every day for a bus that is out of reach. That is weaker in one way: until her gate has reported, a debtor may have her old standing, within the usual limits. Money needs no guess:
+
+- A payment goes back only if the log has its refusal, and every gate in the log or on the list has sealed its ticket.
+- The list cannot retire a gate by lacking it at a start, so an old file gives none up. A gate that is in neither is missed, which nothing but the guess could have told.
+- A log that begins after fares were paid vouches for no ticket that had expired by then. That replaces the books' "absences".
+
+## What else changed
+
+- **A record is named by its number in its segment.** Its time and event, as first built, made one of two scans in the same millisecond.
+- **Blocks that no follower has are skipped, noted, and asked for again.** Meanwhile a ticket that they could have paid, repaid or refunded is untold. The old books searched the base nodes' blocks and accounts' windows, so they could keep some such debts in force. That went with `internal/fate`.
+- **A debt begins on the chain's word,** from `GetOrder`. The operator's refusal only takes her standing away until then.
+- **The order that repays a debt is worked out when she asks,** from her window and a follower that is at least as new.
+- **Older books are carried over with no network.** They kept no ID of a repayment or a refund, so a stand-in counts only while the chain has shown none.
+
+The office's model found one wrong row: a charge for which she was kept out counted both as the payment of her ride on another try of that order, and as set against it.
