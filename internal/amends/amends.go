@@ -23,7 +23,6 @@ func IDs(order protocol.Order) (least, greatest protocol.Hash) {
 	return least, greatest
 }
 
-
 // LowestOpen returns the lowest order for a payment's amends, from a height on, that is open in a window. If that
 // window is beyond the reach of a reorg, then all who ask get the same until it is closed for good.
 func LowestOpen(id protocol.Hash, from protocol.Height, window protocol.Orders) (order protocol.Order) {
@@ -39,4 +38,3 @@ func LowestOpen(id protocol.Hash, from protocol.Height, window protocol.Orders) 
 	}
 	return order
 }
-

@@ -565,7 +565,6 @@ func (w *world) Terms(context.Context) (protocol.Params, protocol.Height, error)
 	return w.params, w.height, nil
 }
 
-
 // outcomes returns those of the list of taps.
 func (w *world) outcomes() (outcomes []clerk.Outcome) {
 	w.Helper()
