@@ -174,6 +174,7 @@ func upgradeWithUnpostedTaps(w *world, inRebase bool, away protocol.Height) {
 		confirmed = append(confirmed, w.wantGuaranteed(w.payment(w.riders[0], agency, fare), false))
 		w.want(w.collect(w.payment(w.riders[0], agency, 11*fare)), machine.Retry, protocol.Busy)
 		w.want(w.collect(declined), machine.Retry, protocol.OutcomeUnknown) // which is no void, so a fallback could yet undo it
+		w.want(w.admit(declined, 1), machine.Retry, protocol.OutcomeUnknown)
 	}
 	w.upgrade()
 	if away == 0 {

@@ -127,6 +127,9 @@ func judgeUnused(s *situation) (Verdict, action) {
 }
 
 func judgeRecorded(s *situation) Verdict {
+	if s.record.dropped != "" && s.record.attempt == 0 { // it has opened no gate, and a reorg may yet pay it
+		return retry(protocol.OutcomeUnknown)
+	}
 	switch {
 	case s.admit && !s.ownAttempt && !s.hasEveryKey:
 		return retry(protocol.OutcomeUnknown)
