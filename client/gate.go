@@ -265,14 +265,11 @@ type Confirmation struct {
 	Provisional bool // a reorg could still bring back a batch that holds the dropped request
 }
 
-// ErrRecordsLost is the operator's word that it cannot say whether it confirmed a request: protocol.RecordsLost
-// on the wire. That refuses only the question, so the code of this error, which is about the request, is
-// protocol.OutcomeUnknown. Ask a follower, and if that knows nothing of the request, collect it again.
+// ErrRecordsLost stands for protocol.RecordsLost, which only an operator on an earlier release says. Do as for protocol.NotFound.
 var ErrRecordsLost = protocol.OutcomeUnknown.With("the operator has lately lost records, and may have confirmed it; if it is in no block, send the same bytes again")
 
 // Confirmation says whether a request is confirmed or was dropped. It fails with
-// protocol.NotFound if neither, or if the request has been final for a while, and
-// with [ErrRecordsLost] in place of that for a day after the sequencer has lost its disks.
+// protocol.NotFound if neither, or if the request is final.
 func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (Confirmation, error) {
 	request := &kestrelv1.GetConfirmationRequest{Id: id.String()}
 	response, err := call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetConfirmation, request)

@@ -47,7 +47,6 @@ func (w *world) suffer(every time.Duration) (fares []*fare) {
 		w.jitter = oneOf(w, 0, 10*ms, 200*ms)
 		w.loss = oneOf(w, 0, 0.05, 0.4)
 		w.stalledUntil = w.now + oneOf(w, 0, 200*ms, 4*time.Second)
-		w.lostDisksAt += oneOf[protocol.Height](w, 0, 0, 1)
 		fares = append(fares, w.ride(oneOf(w, 300*ms, 3*time.Second, 20*time.Second), every, oneOf(w, 500*ms, 3*time.Second, 30*time.Second), func(f *fare) {
 			f.Admit = oneOf(w, true, false)
 			f.fundedAt = f.added + oneOf(w, 0, 0, 100*ms, time.Second)

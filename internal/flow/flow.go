@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/indexed"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Time counts from any moment before the machine was made, so it is above 0. It never goes back.
@@ -22,11 +21,10 @@ const Never Time = math.MaxInt64
 
 // Message is a copy of a tap, or a ping, that is to be written to a line.
 type Message struct {
-	Line   *Line
-	Tap    *Tap // nil for a ping
-	Tag    uint64
-	Height protocol.Height
-	List   bool // the ping asks for the list of gateways
+	Line *Line
+	Tap  *Tap // nil for a ping
+	Tag  uint64
+	List bool // the ping asks for the list of gateways
 }
 
 // Output is what the caller is to do, in the order of its fields.

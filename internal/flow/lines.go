@@ -160,7 +160,7 @@ func (m *Machine) write(l *Line, t *Tap, now Time) (tag uint64) {
 	l.owes = true
 	l.usedAt = now
 	m.lastTag = max(m.lastTag+1, uint64(now))
-	m.out.Messages = append(m.out.Messages, Message{Line: l, Tap: t, Tag: m.lastTag, Height: t.height})
+	m.out.Messages = append(m.out.Messages, Message{Line: l, Tap: t, Tag: m.lastTag})
 	return m.lastTag
 }
 

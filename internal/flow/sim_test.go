@@ -46,8 +46,7 @@ type world struct {
 	oneWay, jitter time.Duration
 	toLeader       map[string]time.Duration // what a gateway's way to the sequencer adds to a verdict
 	loss           float64
-	stalledUntil   Time            // the sequencer is failing over
-	lostDisksAt    protocol.Height // it has forgotten the refusals that it gave before this
+	stalledUntil   Time // the sequencer is failing over
 }
 
 type event struct {
@@ -114,14 +113,14 @@ func (w *world) afflict(with ailment, gateways ...int) {
 // fare is a tap, with what the sequencer knows of it.
 type fare struct {
 	Tap
-	putOff     error // what the sequencer tells each of its copies, in place of a verdict
-	fundedAt   Time
-	declinedAt protocol.Height // above lostDisksAt while the refusal is remembered
-	charged    bool
-	added      Time
-	ended      Time
-	copies     int
-	firstTo    string
+	putOff   error // what the sequencer tells each of its copies, in place of a verdict
+	fundedAt Time
+	declined bool
+	charged  bool
+	added    Time
+	ended    Time
+	copies   int
+	firstTo  string
 }
 
 type simGate struct {
@@ -307,11 +306,11 @@ func (c *simConn) send(message Message) {
 		}
 		switch found {
 		case well:
-			c.at(max(c.now, c.stalledUntil)+2*ms+c.toLeader[c.line.URL], func() { reply(c.execute(f, message.Height)) })
+			c.at(max(c.now, c.stalledUntil)+2*ms+c.toLeader[c.line.URL], func() { reply(c.execute(f)) })
 		case cutOff:
 			c.at(c.now+2*time.Second, func() { reply(Answer{Err: protocol.Unavailable}) })
 		case unheard:
-			c.execute(f, message.Height)
+			c.execute(f)
 			c.at(c.now+2*time.Second, func() { reply(Answer{Err: protocol.OutcomeUnknown}) })
 		case full:
 			reply(Answer{Err: protocol.Busy})
@@ -334,20 +333,14 @@ func (c *simConn) echo(list bool) {
 	})
 }
 
-// execute is the sequencer of protocol 14.1, with a loss of the disks that takes its refusals.
-func (w *world) execute(f *fare, height protocol.Height) Answer {
+// execute is the sequencer of protocol 14.1.
+func (w *world) execute(f *fare) Answer {
 	switch {
 	case f.putOff != nil:
 		return Answer{Err: f.putOff}
 	case f.charged:
-	case f.declinedAt > w.lostDisksAt:
-		return Answer{Err: protocol.InsufficientFunds}
-	case f.Admit && f.declinedAt > 0:
-		return Answer{Err: protocol.OutcomeUnknown}
-	case !f.Admit && w.lostDisksAt > 0 && height <= w.lostDisksAt:
-		return Answer{Err: protocol.OutcomeUnknown, Height: w.lostDisksAt + 1}
-	case w.now < f.fundedAt:
-		f.declinedAt = w.lostDisksAt + 1
+	case f.declined, w.now < f.fundedAt:
+		f.declined = true
 		return Answer{Err: protocol.InsufficientFunds}
 	}
 	f.charged = true

@@ -37,8 +37,6 @@ type Tap struct {
 	Err        error
 
 	added    Time
-	height   protocol.Height // as in TapRequest
-	raised   uint64          // the last tag that was drawn before the height was raised
 	copies   copies
 	room     [1]tapCopy // for those, while there is only one
 	firstTag uint64     // of the copy that needed no budget; 0 if the next needs none
@@ -274,7 +272,6 @@ type Answer struct {
 	Err        error
 	LookedUp   bool
 	Interim    bool
-	Height     protocol.Height
 }
 
 // Answered takes in an answer. The sequencer answers all the copies of an attempt alike, so the first verdict will do.
@@ -297,10 +294,8 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 		t.putOff = code
 	}
 	switch {
-	case a.Err != nil && code.Class() != protocol.Refused && !protocol.IsWithheld(a.Err):
+	case a.Err != nil && code.Class() != protocol.Refused:
 		t.Err = protocol.LessCertain(t.Err, a.Err)
-	case a.Err != nil && a.Tag <= t.raised:
-		// It may be from before the sequencer lost its disks, and the copy with the later height be executed.
 	case code == protocol.WrongChain && t.inDoubt():
 		// It may be this gateway that is on the wrong chain, and the other copy be executed.
 	default:
@@ -315,11 +310,6 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 			m.tryOthers(l, t, now)
 		}
 		return
-	}
-	if a.Height > t.height { // sent with that, it shows a sequencer that has lost its disks that it has had no verdict
-		t.height = a.Height
-		t.raised = m.lastTag
-		t.firstTag = 0
 	}
 	if len(t.copies) > 0 && t.firstTag != 0 { // if that copy's line is lost, no budget holds back the next, so only the pause does (journal/bugs/Q2)
 		t.retries++
@@ -354,7 +344,7 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 	case protocol.Unavailable:
 		m.outage = now
 	}
-	if a.Err != nil && protocol.CodeOf(a.Err).Class() != protocol.Refused && !protocol.IsWithheld(a.Err) {
+	if a.Err != nil && protocol.CodeOf(a.Err).Class() != protocol.Refused {
 		l.suspect(now)
 		return
 	}

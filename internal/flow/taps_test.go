@@ -214,29 +214,6 @@ func TestAPromptPingOpensNoWindowToAGatewayThatIsBusy(t *testing.T) {
 	}
 }
 
-// B10. A paused gateway may hold a refusal from before the sequencer lost its disks.
-func TestATapWhoseHeightIsRaisedIgnoresRefusalsOfItsEarlierCopies(t *testing.T) {
-	s := newScript("paused", "second")
-	tap := s.add(time.Hour)
-	s.wait(30 * ms)
-	sent := s.take()
-	s.Answered(sent[1].Line, Answer{Tag: sent[1].Tag, Err: protocol.OutcomeUnknown, Height: 100}, s.now)
-	s.act()
-	s.wait(30 * ms)
-	again := s.take()
-	if len(again) != 1 || again[0].Height != 100 || again[0].Tap != tap {
-		t.Fatalf("it sent %+v", again)
-	}
-	s.answer(protocol.InsufficientFunds, sent[0])
-	if len(s.timers) == 0 {
-		t.Fatal("a tap was called declined while its copy could be executed")
-	}
-	s.answer(nil, again[0])
-	if tap.Err != nil || len(s.timers)+s.window.flying != 0 {
-		t.Fatalf("its confirmation left it with %v", tap.Err)
-	}
-}
-
 // When one gateway of two has died, the other is slow, and would not survive a handshake from every gate.
 func TestAGateWithNowhereElseToGoIsSlowToHangUp(t *testing.T) {
 	for _, s := range []*script{newScript("first", "standby"), newScript("only")} {

@@ -26,7 +26,7 @@ func RoundTrip(line *flow.Line, dial time.Duration) time.Duration {
 
 // Request returns what is written to the line for a tap or a ping.
 func Request(message flow.Message, now flow.Time) *kestrelv1.TapRequest {
-	request := &kestrelv1.TapRequest{Tag: message.Tag, Height: uint64(message.Height), ListGateways: message.List}
+	request := &kestrelv1.TapRequest{Tag: message.Tag, ListGateways: message.List}
 	if t := message.Tap; t != nil {
 		request.Request = t.Request
 		request.Attempt = t.Attempt
@@ -50,7 +50,6 @@ func Answer(response *kestrelv1.TapResponse) flow.Answer {
 		Guaranteed: response.GetGuaranteed(),
 		LookedUp:   response.GetLookedUp(),
 		Interim:    response.GetInterim(),
-		Height:     protocol.Height(response.GetHeight()),
 	}
 }
 

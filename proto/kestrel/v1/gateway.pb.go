@@ -83,10 +83,7 @@ type TapRequest struct {
 	// An admit must have one, other than 0.
 	Attempt uint64  `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Purpose Purpose `protobuf:"varint,4,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
-	// For a collect: a base height that the chain had reached while this attempt had no
-	// verdict, or 0. It shows that this is no copy from before the sequencer lost its
-	// disks. Whoever raises it must ignore any refusal that an earlier copy then gets.
-	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	Height  uint64  `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"` // ignored
 	// For how many more milliseconds the sender waits for a verdict, as of when it sent
 	// this copy. 0 means that it does not say.
 	TimeLeftMs   uint32 `protobuf:"varint,6,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
@@ -198,10 +195,8 @@ type TapResponse struct {
 	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"` // in the rollup's order of execution, if it is confirmed
 	Failure  *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The gateway had to ask a follower, so the wait says nothing of how other taps fare.
-	LookedUp bool `protobuf:"varint,4,opt,name=looked_up,json=lookedUp,proto3" json:"looked_up,omitempty"`
-	// With outcome_unknown: the sequencer has lost records, and executes this
-	// collect only if it is sent again with this height. Otherwise 0.
-	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	LookedUp bool   `protobuf:"varint,4,opt,name=looked_up,json=lookedUp,proto3" json:"looked_up,omitempty"`
+	Height   uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"` // always 0
 	// The cluster's gateways, in the answer to a ping that asked. A gate reads the first 64.
 	Gateways []*GatewayAddress `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// This is not the answer, which follows with the same tag. The sequencer has found this admit's nonce
@@ -356,7 +351,7 @@ type PayRequest struct {
 	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`   // as in TapRequest
 	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // as in TapRequest
 	Purpose       Purpose                `protobuf:"varint,3,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
-	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`                             // as in TapRequest; GetTerms gives one
+	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`                             // ignored
 	TimeLeftMs    uint32                 `protobuf:"varint,5,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"` // as in TapRequest
 	Protocol      uint32                 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`                         // as in TapRequest
 	unknownFields protoimpl.UnknownFields

@@ -47,9 +47,7 @@ export type TapRequest = Message<"kestrel.v1.TapRequest"> & {
   purpose: Purpose;
 
   /**
-   * For a collect: a base height that the chain had reached while this attempt had no
-   * verdict, or 0. It shows that this is no copy from before the sequencer lost its
-   * disks. Whoever raises it must ignore any refusal that an earlier copy then gets.
+   * ignored
    *
    * @generated from field: uint64 height = 5;
    */
@@ -122,8 +120,7 @@ export type TapResponse = Message<"kestrel.v1.TapResponse"> & {
   lookedUp: boolean;
 
   /**
-   * With outcome_unknown: the sequencer has lost records, and executes this
-   * collect only if it is sent again with this height. Otherwise 0.
+   * always 0
    *
    * @generated from field: uint64 height = 5;
    */
@@ -209,7 +206,7 @@ export type PayRequest = Message<"kestrel.v1.PayRequest"> & {
   purpose: Purpose;
 
   /**
-   * as in TapRequest; GetTerms gives one
+   * ignored
    *
    * @generated from field: uint64 height = 4;
    */
