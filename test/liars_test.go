@@ -462,7 +462,7 @@ func TestAGatewayCannotChargeADeclinedPaymentBesideItsReplacement(t *testing.T) 
 	t.Run("a false height", func(t *testing.T) {
 		s := root.within(t)
 		params := s.net.Params()
-		terms := &kestrelv1.GetTermsResponse{Params: params.Append(nil), Height: 1 << 30}
+		terms := &kestrelv1.GetTermsResponse{Params: params.Append(nil), Height: uint64(s.tip().Height + protocol.OrderLead)} // the most that its order can be ahead
 		gateway := s.liar(s.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetTermsProcedure: always(terms)})
 		base := s.liar(s.net.File().Base[0].API, lies{kestrelv1.BaseServiceGetChainProcedure: refuses(protocol.Forbidden)})
 		sent := s.run("transfer alice bob 1 --base %s --gateway %s", base, gateway)
