@@ -57,7 +57,7 @@ func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, t
 		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askFollower(ctx, follower, id, known) })
 	}
 	var isDisowned bool
-	if w.Gate != nil && (known == nil || known.Kind.OnRollup()) { // anyone can take a forced request to a gate
+	if w.Gate != nil && (known == nil || known.Kind.OnRollup()) {
 		questions = append(questions, func(ctx context.Context) (*Status, error) {
 			report, err := w.askOperator(ctx, id, known)
 			isDisowned = isDenial(err)
@@ -158,20 +158,6 @@ func best(reports []*Status) *Status {
 	})
 	if ended := slices.IndexFunc(reports, (*Status).endsTry); ended >= 0 { // so any word of a success is false
 		chosen = reports[ended]
-	}
-	// A confirmation says less than a place in the queue does, but it too is word of a success.
-	confirmed := slices.IndexFunc(reports, func(report *Status) bool { return report.State == StateConfirmed })
-	if chosen.Failure != "" && confirmed >= 0 && !chosen.endsTry() {
-		confirmation := reports[confirmed]
-		if confirmation.Kind == "" && chosen.Source == SourceBase {
-			confirmation.Kind = chosen.Kind
-			confirmation.From = chosen.From
-			confirmation.To = chosen.To
-			confirmation.Amount = cmp.Or(chosen.Amount, chosen.Requested)
-			confirmation.Order = chosen.Order
-			confirmation.Try = chosen.Try
-		}
-		return confirmation
 	}
 	for _, other := range reports {
 		if other.BatchHeight != 0 && other.BatchHeight == chosen.BatchHeight {
