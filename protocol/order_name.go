@@ -2,13 +2,15 @@ package protocol
 
 import "strings"
 
-const baseOrderPrefix = "base"
+const baseOrderPrefix, rowOrderPrefix = "base", "row"
 
 // OrderName is an order as a wallet shows it and takes it. The two layers share no window, so an order that could pay
 // another key on both could pay it twice. That of base money is therefore written base1…, and nothing on the rollup takes it.
 type OrderName struct {
 	Order     Order
 	BaseMoney bool // it is for a transfer or a deposit, to another key than its payer's
+	// Row marks that of a payout's deposit, row1…. No node finds a deposit by its order, so only the payout's own bytes may use it.
+	Row bool
 }
 
 // NameOrder returns the name that an order has in a request of some kind, between two keys.
@@ -20,10 +22,17 @@ func NameOrder(order Order, kind Kind, from, to Key) OrderName {
 func (r *Request) OrderName() OrderName { return NameOrder(r.Nonce.Order(), r.Kind, r.From, r.To) }
 
 func (n OrderName) String() string {
-	if n.BaseMoney {
-		return n.Order.text(baseOrderPrefix)
+	return n.Order.text(n.prefix())
+}
+
+func (n OrderName) prefix() string {
+	switch {
+	case n.Row:
+		return rowOrderPrefix
+	case n.BaseMoney:
+		return baseOrderPrefix
 	}
-	return n.Order.String()
+	return orderPrefix
 }
 
 // MarshalText implements [encoding.TextMarshaler].
@@ -37,11 +46,8 @@ func (n *OrderName) UnmarshalText(text []byte) (err error) {
 
 // ParseOrderName reverses String, in lower or upper case, and fails with [BadOrder].
 func ParseOrderName(text string) (name OrderName, err error) {
-	prefix := orderPrefix
 	name.BaseMoney = strings.HasPrefix(strings.ToLower(text), baseOrderPrefix)
-	if name.BaseMoney {
-		prefix = baseOrderPrefix
-	}
-	name.Order, err = parseOrder(prefix, text)
+	name.Row = strings.HasPrefix(strings.ToLower(text), rowOrderPrefix)
+	name.Order, err = parseOrder(name.prefix(), text)
 	return name, err
 }

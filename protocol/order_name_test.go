@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnOrderOfBaseMoneyIsNeverTakenForOneOfTheRollup(t *testing.T) {
-	for _, name := range []protocol.OrderName{{Order: sampleOrder}, {Order: sampleOrder, BaseMoney: true}} {
+	for _, name := range []protocol.OrderName{{Order: sampleOrder}, {Order: sampleOrder, BaseMoney: true}, {Order: sampleOrder, Row: true}} {
 		if read, err := protocol.ParseOrderName(strings.ToUpper(name.String())); err != nil || read != name {
 			t.Errorf("%v is read as %v: %v", name, read, err)
 		}

@@ -394,11 +394,9 @@ func TestForceFallbackAndClaimCommands(t *testing.T) {
 
 	status = s.run("status %s --wait=final %s", burn.ID, base)
 	s.check(status.State == "final" && status.Amount == startRollup+3_00 && !status.Unjudged, status)
-	s.fails(4, protocol.OutcomeUnknown, "status %s --wait=final %s", overdraft.ID, base) // a gate could have taken it since
-	status = s.run("status %s %s", overdraft.ID, base)
-	s.check(status.State == "final" && status.Failure == "" && status.RunFailure == protocol.InsufficientFunds, status)
+	s.fails(1, protocol.InsufficientFunds, "status %s --wait=final %s", overdraft.ID, base) // no gate takes it, though its nonce is unused
 	s.fails(1, protocol.NotFound, "claim %s %s", overdraft.ID, base)
-	s.fails(1, protocol.InsufficientFunds, "status %s --wait=final %s", failedTry.ID, base) // which no gate can take
+	s.fails(1, protocol.InsufficientFunds, "status %s --wait=final %s", failedTry.ID, base)
 	status = s.run("status %s %s", failedTry.ID, base)
 	s.check(!status.Provisional && status.Amount == 0 && status.Requested == 1000000_00, status)
 	s.says("balance bob "+base, "proved against", "unclaimed", "10003.00")

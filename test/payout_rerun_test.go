@@ -122,7 +122,12 @@ func TestARowThatWasPaidByHandIsNotPaidAgain(t *testing.T) {
 	}
 	s := w.shell()
 	list, order := s.refusedDeposit()
-	w.shell().fails(1, wallet.WrongLayer, "pay alice metro 2 --order %s", order)
+	for _, line := range []string{"pay alice metro 2", "deposit alice 2 --to metro", "transfer alice metro 2"} {
+		w.shell().fails(1, wallet.WrongLayer, "%s --order %s", line, order)
+	}
+	for _, line := range []string{"deposit alice 1 --to metro", "deposit alice 2 --to metro --expiry 40000", "transfer alice metro 2"} {
+		s.fails(1, wallet.WrongLayer, "%s --order %s", line, order)
+	}
 	rerun(s, list, s.run("deposit alice 2 --to metro --order %s", order))
 	list, first := s.signPayout(1)
 	w.shell().fails(1, wallet.WrongLayer, "transfer alice bob 1 --order %v", first)
@@ -171,7 +176,7 @@ func TestAPayoutDoesNotPayARowWhoseOrderAnotherRequestHasPaid(t *testing.T) {
 	s.wantConfirmed(s.alice, 4_00)
 
 	list, deposit := s.refusedDeposit()
-	s.run("deposit alice 2 --to metro --order %s --expiry 40000", deposit)
+	s.run("deposit alice 2 --to metro --order %s", deposit)
 	s.run("payout alice %s --top-up", list)
 	s.wantBase(s.alice, startBase-2_00)
 }
@@ -238,4 +243,16 @@ func TestARerunThatCannotCheckItsAnchorListsItsRowsAsUnknown(t *testing.T) {
 	mute := s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetBlockProcedure: refuses(protocol.Forbidden)})
 	row := s.firstRow(4, "payout alice %s --base %s --dir %s", list, mute, s.net.File().Dir())
 	s.check(row.Failure == string(protocol.OutcomeUnknown), row)
+}
+
+// A release printed a row's order as any other, and no node finds a deposit by its order.
+func TestADepositRowWhoseOrderOtherBytesHaveUsedIsNotTakenForForgotten(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach(), "base").shell()
+	list, order := s.refusedDeposit()
+	name, err := protocol.ParseOrderName(order)
+	s.must(err)
+	s.world.shell().run("deposit alice 2 --to metro --nonce %d", name.Order.Try(0))
+	s.skipTo(s.tip().Height + protocol.FinalityDepth)
+	s.fails(4, protocol.OutcomeUnknown, "payout alice %s --top-up", list)
+	s.wantBase(s.alice, startBase-2_00)
 }

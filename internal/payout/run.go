@@ -49,7 +49,7 @@ type Outcome struct {
 func (p *Payout) Outcomes(yield func(Outcome) bool) {
 	for _, row := range p.rows {
 		outcome := Outcome{
-			Line: row.line, To: row.To, Amount: row.Amount, Kind: row.Kind.String(), Order: protocol.NameOrder(row.Order, row.Kind, p.account.Payer, row.To),
+			Line: row.line, To: row.To, Amount: row.Amount, Kind: row.Kind.String(), Order: protocol.OrderName{Order: row.Order, Row: !row.Kind.OnRollup()},
 			ID: row.id(), Final: row.isFinal(), Covered: row.job.Payment != nil && row.job.Payment.Covered, Failure: protocol.CodeOf(row.failure()),
 		}
 		if !yield(outcome) {

@@ -115,13 +115,18 @@ func (w *Wallet) changeRun(account outbox.Account, change func(*outbox.Run)) {
 	})
 }
 
-// checkLayer refuses a name that could pay its payee on the other layer too. A release gave base money an ord1…, so that
-// still repeats what this wallet has signed.
-func checkLayer(given, wanted protocol.OrderName, kind protocol.Kind, stored *outbox.Record) error {
-	switch {
-	case given.BaseMoney && kind.OnRollup():
+// checkName refuses an order that could pay its payee a second time, unseen: on the other layer, or beside a payout's
+// deposit. A release printed every order as ord1…, so that still repeats what this wallet has signed.
+func (p *Purchase) checkName(stored *outbox.Record) error {
+	given := *p.Order
+	signed := stored.Name()
+	switch wanted := protocol.NameOrder(given.Order, p.Kind, stored.Payer, p.To); {
+	case signed.Row && stored.Terms == p.terms() && p.Expiry == nil: // which sends the payout's own bytes
+	case signed.Row || given.Row:
+		return WrongLayer.With("%v is the order of a payout's deposit, and pays only that, from the wallet that has the payout. Run the payout again", given)
+	case given.BaseMoney && p.Kind.OnRollup():
 		return WrongLayer.With("%v is an order of base money, which only `kestrel transfer` and `kestrel deposit` take", given)
-	case wanted.BaseMoney && !given.BaseMoney && (len(stored.Tries) == 0 || !stored.Name().BaseMoney):
+	case wanted.BaseMoney && !given.BaseMoney && (len(stored.Tries) == 0 || !signed.BaseMoney):
 		return WrongLayer.With("%v is paid only on the rollup: by `kestrel pay`, or with no operator `kestrel force pay`. Base money takes an order from `kestrel order --base-money`", given)
 	}
 	return nil

@@ -189,7 +189,7 @@ func (w *Wallet) prepare(ctx context.Context, signer protocol.Signer, p Purchase
 		return nil, NoEndpoint.With("the order %v has been forced, so this needs the address of a base node (--base)", job.Name())
 	}
 	if p.Order != nil {
-		if err := checkLayer(*p.Order, protocol.NameOrder(*order, p.Kind, account.Payer, p.To), p.Kind, job.Record); err != nil {
+		if err := p.checkName(job.Record); err != nil {
 			return nil, &OrderError{Order: *p.Order, Err: err}
 		}
 	}

@@ -15,4 +15,8 @@ Both uses of one printed order were documented, so any remedy must break one. Th
 A deposit to one's own account pays nobody, so it takes either name, and the usual script for topping up is unchanged. An `ord1…` that a release printed for a transfer still repeats it, in the wallet that signed it.
 
 It deleted `bill1…`, which no release had, and the question to the other layer. A till's links are again those that released wallets read.
-A statement's row for a gift still shows its order as `ord1…`: that is a follower's record of what is final, and nobody repeats from it.
+
+**What it missed.** A tester paid a payout's deposit by hand from a second device, with its `base1…`, and the next run paid it again. No node finds a deposit by its order, and the payout took "closed, and by none of my IDs" for "forgotten".
+Having every device sign the same bytes would have made each named transfer valid for 32 days, and left `--expiry`, another amount and a transfer open. Paying a deposit by hand gains nothing over a rerun, since both need only the base chain.
+So such a row is `row1…`, and only its own bytes are ever signed for it. And a row counts as forgotten only if the account has forgotten a lower order too, which covers the orders that releases printed.
+A statement still shows a final gift's order as `ord1…`: that is the followers' API, and nobody repeats a purchase from it.

@@ -250,6 +250,7 @@ test("the till says that a payment was undone, and then dropped, also after the 
 
   await t.test("so does a new tab (N1246)", () => closed.see(/\$4.00 .* was dropped/));
   await t.test("until its next try has paid it (N1246)", async () => {
+    await cluster.mine(41n); // until then a reorg could undo the drop, so her taps wait
     await device("dave").pay(named("carol").key, 5_00n);
     await payer.tend(await cluster.network.tip());
     assert.equal((await payer.tryAgain(first.id)).state, "confirmed");

@@ -105,7 +105,7 @@ test("a withdrawal that was stuck before an exit does not take her next top-up",
   const signer = new Signer();
   await give(signer, 30_00n);
   const rider = await walletOf(signer);
-  await cluster.console.censor({ keys: [signer.key] });
+  await rider.context.route("**/Pay", (route) => route.abort());
   await withdraw(rider, "10.00");
   await rider.see("Withdrawal · No answer");
   await rider.open("/exit.html");
@@ -113,7 +113,7 @@ test("a withdrawal that was stuck before an exit does not take her next top-up",
   await cluster.mineUntil(() => rider.sees("Your money is out"));
   await rider.open("/");
   await give(signer, 20_00n);
-  await cluster.console.censor({});
+  await rider.context.unrouteAll();
   await rider.polled();
   const { balance } = await cluster.network.services.gateway.getConfirmedAccount({ key: signer.key });
   assert.equal(balance, 20_00n);

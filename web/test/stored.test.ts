@@ -22,17 +22,23 @@ test("the released pages' key, names, payments and transfers open, and each unpa
   const dave = named("dave");
   const rider = await Visitor.at(browser, cluster.report.web, { permissions: ["local-network-access"] });
   const kept: Uint8Array[] = [];
-  async function pay(payee: string, amount: string, status: string, answer?: (route: Route) => Promise<void>) {
-    const page = await rider.open(`/#pay=${addressOf(named(payee).key)}&amount=${amount}&name=${payee}`);
-    await page.route("**/Pay", (route) => {
-      kept.push(Buffer.from(route.request().postDataJSON().request, "base64"));
-      return answer ? answer(route) : route.continue();
-    });
+  // That build retries by itself. So the routes outlast each page, and a page is left before it is closed.
+  const pass = (route: Route) => route.continue();
+  let [onPay, onSubmit] = [pass, pass];
+  await rider.context.route("**/Submit", (route) => onSubmit(route));
+  await rider.context.route("**/Pay", (route) => {
+    kept.push(Buffer.from(route.request().postDataJSON().request, "base64"));
+    return onPay(route);
+  });
+  async function pay(payee: string, amount: string, status: string, answer = pass) {
+    await rider.page.goto("about:blank");
+    onPay = answer;
+    await rider.open(`/#pay=${addressOf(named(payee).key)}&amount=${amount}&name=${payee}`);
     await rider.press(`Pay $${amount}`);
     await rider.see(new RegExp(`To ${payee} · (${status})`));
   }
-  async function sendBase(payee: string, status: string, answer?: (route: Route) => Promise<void>) {
-    await rider.page.route("**/Submit", answer ?? ((route) => route.continue()));
+  async function sendBase(payee: string, status: string, answer: typeof pass) {
+    onSubmit = answer;
     await rider.press("Send base money");
     await rider.page.getByLabel("Their address").fill(`#pay=${addressOf(named(payee).key)}&amount=7`);
     await rider.press("Continue");
@@ -54,9 +60,9 @@ test("the released pages' key, names, payments and transfers open, and each unpa
   await rider.press("Done");
   const declined = await sendBase("bob", "Declined", (route) => failWith(route, "insufficient_funds"));
   await sendBase("carol", "Sending", (route) => route.abort());
-  await rider.open("about:blank");
-  await rider.page.unrouteAll();
+  await rider.page.goto("about:blank");
   cluster = await cluster.upgrade();
+  [onPay, onSubmit] = [pass, pass];
   await cluster.mineDuring(cluster.kestrel("appoint --upgrade"));
 
   await rider.open("/");

@@ -70,7 +70,12 @@ func (r *Record) add(request *protocol.Request, forced bool, state purchase.Stat
 }
 
 // Name returns its order as the rider is to repeat it.
-func (r *Record) Name() protocol.OrderName { return protocol.NameOrder(r.Order, r.Kind, r.Payer, r.To) }
+func (r *Record) Name() protocol.OrderName {
+	if r.Row && !r.Kind.OnRollup() {
+		return protocol.OrderName{Order: r.Order, Row: true}
+	}
+	return protocol.NameOrder(r.Order, r.Kind, r.Payer, r.To)
+}
 
 // ID returns that of a try.
 func (r *Record) ID(sent int) protocol.Hash {

@@ -137,7 +137,7 @@ func (t Tracker) findBaseMoney(ctx context.Context, s *sighting, tip *protocol.H
 	}
 	switch open := (purchase.Event{Type: purchase.SeenOpen, Height: tip.Height}); {
 	case err != nil:
-	case forGood && s.Row && tip.Height <= s.Order.Height()+RowLifetime:
+	case forGood && s.Row && tip.Height <= s.Order.Height()+RowLifetime && t.hasForgottenBelow(ctx, s):
 		s.add(purchase.Event{Type: purchase.SeenForgotten})
 	case isClosed:
 		s.add(open, purchase.Event{Type: purchase.SeenMissing, Sent: s.newest()}, purchase.Event{Type: purchase.Answer, Sent: s.newest(), Code: protocol.NonceUsed})
@@ -145,6 +145,16 @@ func (t Tracker) findBaseMoney(ctx context.Context, s *sighting, tip *protocol.H
 		open.Clock = tip.Height.Minus(protocol.MaxReorgDepth)
 		s.add(open, purchase.Event{Type: purchase.SeenMissing, Sent: s.newest()})
 	}
+}
+
+// hasForgottenBelow is false if some other request must have closed the order: an account forgets its lowest orders first.
+func (t Tracker) hasForgottenBelow(ctx context.Context, s *sighting) bool {
+	lower := protocol.NewOrder(s.Order.Height(), 0)
+	if s.Order.IsPlain() {
+		lower = protocol.NewPlainOrder(s.Order.Height(), 0)
+	}
+	_, forGood, err := t.Base.OrderClosed(ctx, s.Payer, lower)
+	return err == nil && forGood
 }
 
 func paymentOf(request protocol.Request, id protocol.Hash, height protocol.Height) *purchase.Payment {
