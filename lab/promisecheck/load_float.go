@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -93,9 +92,9 @@ func (w *world) hoard(random *rand.Rand) {
 	signedAt := w.tip()
 	held := ticket("held", signedAt)
 	for i := 0; i < rides && w.loading.Err() == nil; i++ {
-		tap := admitOf(ticket("hoarder", signedAt+1))
-		tap.Patience = 300 * time.Millisecond
-		w.tap(pick(random, w.gates), tap)
+		if w.tap(pick(random, w.gates), admitOf(ticket("hoarder", signedAt+1))).Code == protocol.Busy {
+			break
+		}
 	}
 	w.insist(random, collectOf(held))
 }
