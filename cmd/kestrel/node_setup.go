@@ -273,11 +273,15 @@ func (n *nodeSetup) buildEnv(log *slog.Logger) error {
 
 func (n *nodeSetup) loadGenesis() (*account.Genesis, error) {
 	genesis, err := node.LoadGenesis(n.genesis)
-	if err == nil && len(genesis.Keys) >= manyAccounts && os.Getenv("GOGC") == "" {
+	if err != nil {
+		return nil, err // as it is: it says that it was reading the genesis
+	}
+	genesis.Spill = node.SpillTo(n.data, n.env.Log)
+	if len(genesis.Keys) >= manyAccounts && os.Getenv("GOGC") == "" {
 		percent := manyAccountsGCPercent * 8 * manyAccounts / len(genesis.Keys)
 		debug.SetGCPercent(min(max(percent, manyAccountsGCPercent/2), manyAccountsGCPercent))
 	}
-	return genesis, err // as it is: it says that it was reading the genesis
+	return genesis, nil
 }
 
 func (a *app) logger(level slog.Level) *slog.Logger {

@@ -20,10 +20,16 @@ import (
 type Genesis struct {
 	*protocol.Genesis
 	Chain protocol.Hash
+	// Spill may be set before any state is made.
+	Spill Spill
 	index index
 
 	rollupKeys, baseKeys *keypool.Pool
 }
+
+// Spill is offered each run of the queue's entries, with the number that wait ahead of it. If it keeps them outside memory, it
+// returns what gives them back exactly, at any time and to any goroutine. Otherwise it returns nil. So no result depends on it.
+type Spill func(entries []protocol.Entry, ahead int) (recall func() []protocol.Entry)
 
 // IndexGenesis indexes a valid genesis. It fails if a key is listed twice.
 func IndexGenesis(g *protocol.Genesis) (*Genesis, error) { return IndexGenesisOn(g, inTurn) }

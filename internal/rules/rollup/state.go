@@ -67,6 +67,7 @@ func withoutAccounts(genesis *account.Genesis) *State {
 		ordersFrom:   genesis.Mandate().OrdersFrom,
 		version5From: genesis.Mandate().Version5From,
 		keys:         genesis.RollupDirectory(),
+		waiting:      waiting{spill: genesis.Spill},
 	}
 }
 
@@ -329,7 +330,7 @@ func (s *State) readRest(r *codec.Reader, genesis *account.Genesis) {
 	s.readVersion5(r)
 	s.position = protocol.Position(r.Uint())
 	s.processed = r.QueueMark()
-	s.waiting = readWaiting(r)
+	s.waiting.read(r)
 	s.burns = merkle.ReadFrontier(r)
 	s.burned = r.Amount()
 	if !s.canCreditWaiting() {

@@ -2,8 +2,10 @@ package rollup
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -14,62 +16,84 @@ const entriesPerRun = 8 << 10
 // over. There may be millions, so they are never copied: clones share the runs, and
 // each run is freed once the last state has got past it.
 type waiting struct {
-	runs  [][]protocol.Entry // none is empty
+	runs  []run // none is empty
 	count int
+	spill account.Spill // may be nil
 }
 
-func (q *waiting) push(run []protocol.Entry) {
-	if len(run) > 0 {
-		q.runs = append(q.runs, run)
-		q.count += len(run)
+// run has its entries, or else the way to them.
+type run struct {
+	held        []protocol.Entry
+	recall      func() []protocol.Entry
+	first, last protocol.Height
+}
+
+func (r *run) entries() []protocol.Entry {
+	if r.recall != nil {
+		return r.recall()
 	}
+	return r.held
+}
+
+func (q *waiting) push(entries []protocol.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	added := run{first: entries[0].Height, last: entries[len(entries)-1].Height}
+	if q.spill != nil {
+		added.recall = q.spill(entries, q.count)
+	}
+	if added.recall == nil {
+		added.held = entries
+	}
+	q.runs = append(q.runs, added)
+	q.count += len(entries)
 }
 
 // popUpTo takes the oldest entry, or returns nil if there is none up to that height.
 func (q *waiting) popUpTo(height protocol.Height) *protocol.Entry {
-	if q.count == 0 || q.runs[0][0].Height > height {
+	if q.count == 0 || q.runs[0].first > height {
 		return nil
 	}
-	entry := &q.runs[0][0]
-	q.runs[0] = q.runs[0][1:]
-	if len(q.runs[0]) == 0 {
-		q.runs[0] = nil
+	oldest := &q.runs[0]
+	entries := oldest.entries()
+	if len(entries) > 1 {
+		*oldest = run{held: entries[1:], first: entries[1].Height, last: oldest.last}
+	} else {
+		*oldest = run{}
 		q.runs = q.runs[1:]
 	}
 	q.count--
-	return entry
+	return &entries[0]
 }
 
 // newestUpTo returns the height of the last entry that popUpTo would take.
 func (q *waiting) newestUpTo(height protocol.Height) (newest protocol.Height, found bool) {
-	above := func(entry protocol.Entry, height protocol.Height) int {
-		if entry.Height > height {
-			return 1
-		}
-		return -1
-	}
-	runs, _ := slices.BinarySearchFunc(q.runs, height, func(run []protocol.Entry, height protocol.Height) int {
-		return above(run[0], height)
-	})
+	runs := sort.Search(len(q.runs), func(i int) bool { return q.runs[i].first > height })
 	if runs == 0 {
 		return 0, false
 	}
-	run := q.runs[runs-1]
-	entries, _ := slices.BinarySearchFunc(run, height, above)
-	return run[entries-1].Height, true
+	if last := q.runs[runs-1].last; last <= height {
+		return last, true
+	}
+	entries := q.runs[runs-1].entries()
+	return entries[sort.Search(len(entries), func(i int) bool { return entries[i].Height > height })-1].Height, true
 }
 
 func (q *waiting) all(yield func(*protocol.Entry) bool) {
-	for _, run := range q.runs {
-		for i := range run {
-			if !yield(&run[i]) {
+	for n := range q.runs {
+		entries := q.runs[n].entries()
+		for i := range entries {
+			if !yield(&entries[i]) {
 				return
 			}
 		}
 	}
 }
 
-func (q *waiting) clone() waiting { return waiting{runs: slices.Clone(q.runs), count: q.count} }
+func (q *waiting) clone() waiting {
+	return waiting{runs: slices.Clone(q.runs), count: q.count, spill: q.spill}
+}
 
 func (q *waiting) write(w *codec.Writer) {
 	w.Len(q.count)
@@ -79,14 +103,13 @@ func (q *waiting) write(w *codec.Writer) {
 	}
 }
 
-func readWaiting(r *codec.Reader) waiting {
-	var q waiting
+// read adds what write wrote.
+func (q *waiting) read(r *codec.Reader) {
 	for left := r.Uint(); left > 0 && r.OK(); left -= min(left, entriesPerRun) {
 		encoded := make([]byte, int(min(left, entriesPerRun))*protocol.EntrySize)
 		r.Fixed(encoded)
-		run, err := protocol.DecodeEntries(encoded)
+		entries, err := protocol.DecodeEntries(encoded)
 		r.Fail(err)
-		q.push(run)
+		q.push(entries)
 	}
-	return q
 }
