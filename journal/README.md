@@ -293,6 +293,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [660](decisions/660-what-does-the-bridge-keep-of-an-account.md) | What does the bridge keep of an account? |
 | [661](decisions/661-how-are-init-and-a-node-sized-for-a-country.md) | How are `init` and a node sized for a country? |
 | [662](decisions/662-when-is-a-refilled-base-node-ready.md) | When is a refilled base node ready? |
+| [663](decisions/663-how-does-a-whole-country-exit.md) | How does a whole country exit? |
 
 ## Incidents
 

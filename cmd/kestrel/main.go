@@ -83,6 +83,7 @@ func (a *app) root() *cobra.Command {
 		a.configurable(a.sequencerCommand()),
 		a.configurable(a.gatewayCommand()),
 		a.configurable(a.followerCommand()),
+		a.relayCommand(),
 		a.rideCommand(),
 		a.gateCommand(),
 		a.configurable(a.officeCommand()),

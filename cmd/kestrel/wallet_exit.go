@@ -31,6 +31,8 @@ func (a *app) exitCommand() *cobra.Command {
 	// measurement, some 9 GB and 40 minutes of one core for each hour of a chain at full load. Turn it on if base
 	// nodes serve blocks but no proofs, or to check them (journal/decisions/011).
 	command.Flags().BoolVar(&options.Replay, "replay", false, "build the proofs by replaying the whole chain, instead of asking a base node for them")
+	relay := command.Flags().String(relayFlag, "", "hand the exit to the relay at this `address`, in place of any base node, and end at once")
+	command.MarkFlagsMutuallyExclusive(relayFlag, "replay")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if options.Rounds < 1 {
 			return cli.Usagef("--rounds must be at least 1")
@@ -42,6 +44,9 @@ func (a *app) exitCommand() *cobra.Command {
 		signer, err := r.signer(ctx, args[0])
 		if err != nil {
 			return err
+		}
+		if *relay != "" {
+			return r.handOverExit(ctx, *relay, signer)
 		}
 		terms, _ := r.Terms(ctx) // known by now
 		progress := &countdown{app: a, blockTime: terms.Params.BlockTime}

@@ -63,6 +63,10 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 		}
 		origin := func(name string) settings.Origin { return settings.OriginOf(command.Flag(name)) }
 		useDir := origin("dir") >= max(origin("base"), origin("gateway"), origin("follower"))
+		if relay := command.Flag(relayFlag); relay != nil && relay.Value.String() != "" {
+			r.layout = deploy.Layout{Base: []deploy.Replica{{API: relay.Value.String()}}}
+			useDir = false
+		}
 		if err := r.connect(useDir); err != nil {
 			return err
 		}

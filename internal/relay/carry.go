@@ -1,0 +1,45 @@
+package relay
+
+import (
+	"context"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// carry posts a block's worth of the exits that are due. One that is on the chain gets its first answer
+// again, so posting is also how the relay finds that a reorg has taken it. It fails only if the disk does.
+func (r *relay) carry(ctx context.Context, tip *protocol.Header) error {
+	exits, cursor, err := r.bag.due(tip.Height, r.cursor, int(r.params.Space.Exits))
+	if err != nil {
+		return err
+	}
+	r.cursor = cursor
+	txs := make([][]byte, len(exits))
+	for i := range exits {
+		txs[i] = exits[i].request.Encode(r.chain)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for i, result := range r.base.Post(ctx, txs...) {
+		exits[i].due = r.nextDue(&exits[i].request, &result, tip)
+	}
+	return r.bag.update(exits)
+}
+
+// nextDue gives up on an exit only once no later block can take it.
+func (r *relay) nextDue(exit *protocol.Request, result *client.Result, tip *protocol.Header) protocol.Height {
+	switch code := protocol.CodeOf(result.Err); {
+	case result.Err == nil && r.isFixed(result.Height, tip):
+		r.count.WithLabelValues("carried").Inc()
+		return never
+	case result.Err == nil:
+		return r.whenFixed(result.Height, tip)
+	case exit.Expiry < tip.Height, code == protocol.TurnPassed: // which shows only once the exit that passed it is final
+		r.count.WithLabelValues("refused").Inc()
+		return never
+	case code.Class() == protocol.Refused: // as while another exit of the key waits, which a reorg may yet take
+		return r.whenFixed(0, tip)
+	}
+	return tip.Height + 1
+}

@@ -1,0 +1,158 @@
+package relay
+
+import (
+	"context"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// maxExitsPerCall is small, so that the listener's limit on calls bounds the memory too.
+	maxExitsPerCall = 16
+	maxMessageSize  = 8 << 10
+	// exitsPerGroup share one question to the base chain, and one sync.
+	exitsPerGroup = 16 << 10
+)
+
+// service is the two calls of a base node that it takes to sign an exit and hand it over.
+type service struct {
+	kestrelv1.UnimplementedBaseServiceHandler
+	*relay
+}
+
+// GetChain implements kestrelv1.BaseServiceHandler, with what a base node last said.
+func (s service) GetChain(context.Context, *kestrelv1.GetChainRequest) (*kestrelv1.GetChainResponse, error) {
+	state := s.state.Load()
+	return &kestrelv1.GetChainResponse{
+		Chain:        s.chain.String(),
+		Params:       s.params.Append(nil),
+		Tip:          rpc.Header(&state.Tip),
+		Mandate:      rpc.Mandate(state.Mandate),
+		FinalMandate: rpc.Mandate(state.FinalMandate),
+	}, nil
+}
+
+// Submit implements kestrelv1.BaseServiceHandler. An exit with no failure is on the relay's disk.
+func (s service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) (*kestrelv1.SubmitResponse, error) {
+	if !request.NoWait {
+		return nil, protocol.Malformed.With("a relay does not wait for a block: set no_wait")
+	}
+	if len(request.Transactions) > maxExitsPerCall {
+		return nil, protocol.TooLarge.With("a relay takes up to %d exits in a call", maxExitsPerCall)
+	}
+	call := s.newHandOver(request.Transactions)
+	if err := await.Send(ctx, s.calls, call); err != nil {
+		return nil, protocol.Unavailable.With("the relay has not come to the call")
+	}
+	if _, err := await.Receive(ctx, call.done); err != nil {
+		return nil, protocol.OutcomeUnknown.With("the call ended before the relay had stored it")
+	}
+	response := &kestrelv1.SubmitResponse{}
+	for i, tx := range call.txs {
+		result := &kestrelv1.SubmitResult{Failure: rpc.Failure(call.errs[i])}
+		if tx != nil {
+			result.Id = tx.ID.String()
+		}
+		response.Results = append(response.Results, result)
+	}
+	return response, nil
+}
+
+// handOver is one call.
+type handOver struct {
+	txs  []*protocol.Tx // nil for one that cannot be decoded
+	errs []error
+	done chan struct{}
+}
+
+func (r *relay) newHandOver(encoded [][]byte) *handOver {
+	call := &handOver{txs: make([]*protocol.Tx, len(encoded)), errs: make([]error, len(encoded)), done: make(chan struct{})}
+	for i := range encoded {
+		tx, err := protocol.DecodeTx(r.chain, encoded[i])
+		if err == nil {
+			call.txs[i] = tx
+			err = r.checkExit(tx)
+		}
+		call.errs[i] = err
+	}
+	return call
+}
+
+func (r *relay) checkExit(tx *protocol.Tx) error {
+	tip := r.state.Load().Tip.Height
+	switch {
+	case tx.Kind != protocol.KindExit:
+		return protocol.WrongKind.With("a relay carries only exits")
+	case tx.Request.Expiry <= tip:
+		return protocol.Expired
+	case tx.Request.SignedAt() > tip+r.params.Depths.Finality: // or it would take the place of one that can be posted
+		return protocol.NotYetValid
+	case !tx.Request.Verify(r.chain):
+		return protocol.BadSignature
+	}
+	return nil
+}
+
+// takeExits answers the calls that came during the last group together. It fails only if the disk does.
+func (r *relay) takeExits(ctx context.Context) error {
+	for {
+		call, stopped := await.Receive(ctx, r.calls)
+		if stopped != nil {
+			return nil
+		}
+		group := []*handOver{call}
+		for size := len(call.txs); call != nil && size < exitsPerGroup; {
+			select {
+			case call = <-r.calls:
+				group = append(group, call)
+				size += 1 + len(call.txs)
+			default:
+				call = nil
+			}
+		}
+		if err := r.take(ctx, group); err != nil {
+			return err
+		}
+	}
+}
+
+// take stores only the exits of accounts that are open. Anyone can sign for a new key, and would fill the disk.
+func (r *relay) take(ctx context.Context, group []*handOver) error {
+	var keys []protocol.Key
+	var exits []heldExit
+	var answers []*error
+	for _, call := range group {
+		for i, tx := range call.txs {
+			if call.errs[i] == nil {
+				keys = append(keys, tx.Request.From)
+				exits = append(exits, heldExit{request: *tx.Request})
+				answers = append(answers, &call.errs[i])
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	accounts, silence := r.base.Accounts(ctx, keys...)
+	var taken []heldExit
+	for i, answer := range answers {
+		switch {
+		case silence != nil:
+			*answer = protocol.Unavailable.With("the relay cannot ask the base chain: %v", silence)
+		case !accounts[i].Opened:
+			*answer = protocol.UnknownAccount
+		default:
+			taken = append(taken, exits[i])
+		}
+	}
+	if err := r.bag.add(taken); err != nil {
+		return err
+	}
+	r.count.WithLabelValues("taken").Add(float64(len(taken)))
+	for _, call := range group {
+		close(call.done)
+	}
+	return nil
+}
