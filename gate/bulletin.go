@@ -40,7 +40,6 @@ type Bulletin struct {
 	agency atomic.Pointer[Agency]
 	// isAtOdds is set while the office gives no standing that goes with this file, as when it has been restored.
 	isAtOdds atomic.Bool
-	maskedBy atomic.Uint64 // the serial of the last whole standing by which it has meanwhile cut its own
 
 	clock     *clock
 	unbriefed atomic.Bool // the last refresh failed
@@ -54,7 +53,6 @@ type Bulletin struct {
 	terms    map[string][]byte // the files that it has gone by, by their names in Dir
 	standing Standing
 	edition  Edition
-	issuedAt time.Time // by the office, of its last update but for bars
 	height   protocol.Height
 	heightAt time.Time // zero if no height is known
 }
@@ -134,12 +132,6 @@ func (b *Bulletin) heardHeight() protocol.Height {
 	return b.height
 }
 
-func (b *Bulletin) issued() time.Time {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.issuedAt
-}
-
 func (b *Bulletin) heightIsOlder(now time.Time, blocks time.Duration) bool {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
@@ -193,7 +185,6 @@ func (b *Bulletin) Refresh(ctx context.Context) error {
 	if err != nil {
 		b.isAtOdds.Store(true)
 		_ = b.refreshFile(ctx) // an office that has no standing yet may have new terms. If it is down, err says so
-		_ = b.refreshBars(ctx) // likewise
 		return err
 	}
 	update, err := ParseUpdate(b.Agency(), signed)
@@ -221,9 +212,6 @@ func (b *Bulletin) applyAt(update *Update, height protocol.Height, at time.Time)
 	defer b.mu.Unlock()
 	b.standing = update.Apply(b.standing)
 	b.edition = update.To
-	if update.Serial != 0 {
-		b.issuedAt = update.Time
-	}
 	b.height = height
 	b.heightAt = at
 }

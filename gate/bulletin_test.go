@@ -177,40 +177,27 @@ func FuzzNoInputPanics(f *testing.F) {
 
 // N1545.
 func TestARewrittenStandingKeepsWhenItWasIssued(t *testing.T) {
-	for _, isBarred := range []bool{true, false} {
-		o := newScriptedOffice(t)
-		dir := new(disktest.Disk)
-		update := o.whole(Standing{0xff})
-		update.Serial = max(1, o.agency.Serial)
-		update.Time = update.Time.Truncate(time.Second)
-		b := o.open(dir)
-		if err := b.takeIfNewer(&update, update.Time); err != nil {
+	o := newScriptedOffice(t)
+	dir := new(disktest.Disk)
+	update := o.whole(Standing{0xff})
+	update.Serial = max(1, o.agency.Serial)
+	update.Time = update.Time.Truncate(time.Second)
+	if err := o.open(dir).takeIfNewer(&update, update.Time); err != nil {
+		t.Fatal(err)
+	}
+	later := update.Time.Add(time.Hour)
+	for height := protocol.Height(100); height < 103; height++ {
+		if err := dir.Remove(standingFileName); err != nil { // so that this copy is written afresh
 			t.Fatal(err)
 		}
-		want := Standing{0xff}
-		later := update.Time.Add(time.Hour)
-		for height := protocol.Height(100); height < 103; height++ {
-			if !isBarred { // then only the lost copy is written afresh
-				if err := dir.Remove(standingFileName); err != nil {
-					t.Fatal(err)
-				}
-				b = o.open(dir)
-			}
-			b.noteHeight(later, height)
-			if isBarred {
-				want[0] >>= 1
-				if err := b.keepOnly(want); err != nil {
-					t.Fatal(err)
-				}
-			}
-			got := o.open(dir)
-			if !got.issued().Equal(update.Time) {
-				t.Errorf("with a bar: %t, it was issued at %v, want %v", isBarred, got.issued(), update.Time)
-			}
-			if !bytes.Equal(got.standing, want) || got.edition != b.edition || got.Height(later) != height {
-				t.Errorf("edition %d is %x at %d, want %d, %x and %d", got.edition, got.standing, got.Height(later), b.edition, want, height)
-			}
-			b = got
+		b := o.open(dir)
+		b.noteHeight(later, height)
+		got := o.open(dir)
+		if !got.stamp.time.Equal(update.Time) {
+			t.Errorf("it was issued at %v, want %v", got.stamp.time, update.Time)
+		}
+		if !bytes.Equal(got.standing, Standing{0xff}) || got.edition != b.edition || got.Height(later) != height {
+			t.Errorf("edition %d is %x at %d, want %d, ff and %d", got.edition, got.standing, got.Height(later), b.edition, height)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (r *reporter) report(ctx context.Context) error {
 	if height >= r.complete+quietBlocks || height < r.complete.Minus(quietBlocks) || config.Bulletin.isAtOdds.Load() {
 		r.completed = false
 	}
-	if config.Bulletin.isAtOdds.Load() { // the office may be waiting to be shown the edition
+	if config.Bulletin.isAtOdds.Load() { // the office may have lost its files
 		clear(r.shown)
 	}
 	for i := 0; i < len(segments); {
@@ -177,8 +177,7 @@ func (r *reporter) showFiles(ctx context.Context, now time.Time) error {
 		if next < 0 {
 			return nil
 		}
-		shown := &Upload{Time: now, File: files[next], Edition: r.gate.config.Bulletin.presentEdition(), Deleted: r.gate.deleted()}
-		shown.Issued = r.gate.config.Bulletin.issued() // after the edition, so that it is no earlier
+		shown := &Upload{Time: now, File: files[next], Deleted: r.gate.deleted()}
 		received, err := r.send(ctx, shown)
 		if err == nil {
 			r.meet(received.Run)

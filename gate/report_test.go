@@ -2,7 +2,6 @@ package gate
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -201,38 +200,4 @@ func TestAFileWithNoNoteOfDeletionsIsReadWhole(t *testing.T) {
 	if string(got.File) != string(file) || got.Deleted != (Deleted{}) {
 		t.Errorf("it is read as %+v and %q", got.Deleted, got.File)
 	}
-}
-
-// datingOffice keeps the time that a gate shows with its edition.
-type datingOffice struct {
-	*world
-	issued *time.Time
-}
-
-func (d datingOffice) Upload(ctx context.Context, signed []byte) ([]byte, error) {
-	if upload := must(RereadUpload(d.agency.Chain, signed)); upload.File != nil {
-		*d.issued = upload.Issued
-	}
-	return d.world.Upload(ctx, signed)
-}
-
-// N1540.
-func TestAGateShowsWhenItsStandingWasIssued(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.agency.Serial = 1
-		dir := new(disktest.Disk)
-		want := time.Now()
-		w.runOnce(dir, w, nil)
-		time.Sleep(time.Hour)
-		w.run++ // so that it is shown the edition again
-		office := datingOffice{w, new(time.Time)}
-		g := w.open(dir, office)
-		bars := &Update{Serial: w.agency.Serial, Time: time.Now(), Height: w.height()} // which bring no standing
-		if err := errors.Join(g.config.Bulletin.takeHeightOf(bars, time.Now()), g.Report(w.Context())); err != nil {
-			w.Fatal(err)
-		}
-		if !office.issued.Equal(want) {
-			w.Errorf("it shows %v, want %v", office.issued, want)
-		}
-	})
 }

@@ -66,6 +66,9 @@ func eachFlip(flips []byte, size uint32, visit func(protocol.AccountIndex)) bool
 	return !d.Failed()
 }
 
+// Edition is the office's name for the standing at some time. Zero is none. It is random, since an office from a backup would count the same numbers again.
+type Edition uint64
+
 // Update takes a gate from one edition of the standing to the newest, and tells it the height.
 type Update struct {
 	Chain    protocol.Hash

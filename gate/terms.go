@@ -69,9 +69,3 @@ func (b *Bulletin) files() (files [][]byte) {
 	}
 	return files
 }
-
-func (b *Bulletin) presentEdition() Edition {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.edition
-}

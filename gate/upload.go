@@ -28,10 +28,7 @@ type Upload struct {
 	Sealed  protocol.Height
 	Records []Record
 	File    []byte  // instead of records, one of the agency's files that the gate has gone by
-	Edition Edition // with a file, that of the standing which it has
-	Deleted Deleted // with a file too
-	// Issued, with a file, is the office's time of the gate's last update of the standing, if it knows. It is sent in the place of Segment.
-	Issued time.Time
+	Deleted Deleted // with a file
 }
 
 // One of these may be in the place of the first record's event.
@@ -44,18 +41,14 @@ const (
 // Sign returns what a gate sends, in which Gate is the signer's key.
 func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 	key := gate.Key()
-	segment := u.Segment
-	if !u.Issued.IsZero() {
-		segment = uint64(u.Issued.UnixMilli())
-	}
-	b := appendUint64(appendTime(slices.Concat(chain[:], key[:]), u.Time), segment)
+	b := appendUint64(appendTime(slices.Concat(chain[:], key[:]), u.Time), u.Segment)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, u.From), u.To)
 	b = slices.Grow(appendUint64(b, u.Completes), 2*usualRecordSize*len(u.Records))
 	if u.File != nil {
 		if u.Deleted == (Deleted{}) {
-			b = appendUint64(append(b, fileMark), u.Edition)
+			b = appendUint64(append(b, fileMark), uint64(0))
 		} else {
-			b = u.Deleted.append(appendUint64(append(b, deletedMark), u.Edition))
+			b = u.Deleted.append(appendUint64(append(b, deletedMark), uint64(0)))
 		}
 		b = append(b, u.File...)
 	}
@@ -113,13 +106,9 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 	d = fields.NewDecoder(rest)
 	if len(rest) > 1+8+deletedSize && (rest[0] == fileMark || rest[0] == deletedMark) && u.From == u.To {
 		mark := d.Byte()
-		u.Edition = Edition(readUint64(&d))
+		readUint64(&d) // earlier releases name their edition here
 		if mark == deletedMark {
 			u.Deleted = readDeleted(&d)
-		}
-		if u.Segment != 0 {
-			u.Issued = time.UnixMilli(int64(u.Segment))
-			u.Segment = 0
 		}
 		u.File = d.TakeRest()
 		return u, nil
@@ -154,7 +143,7 @@ func DecodeRecord(chain protocol.Hash, encoded []byte) (Record, error) {
 
 // Received is the office's answer to an upload.
 type Received struct {
-	Run  uint64 // drawn whenever the office starts, since its books may then be a backup's
+	Run  uint64 // it changes whenever the office's log may have gone back
 	Have uint32 // how many bytes of the segment it has durably. It takes an upload only if that starts there
 }
 

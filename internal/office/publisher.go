@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -144,7 +145,7 @@ func (p *publisher) advance(c change, standing gate.Standing) error {
 		p.steps = p.steps[1:]
 	}
 	p.standing = standing
-	p.edition = gate.NewEdition(0, 0)
+	p.edition = gate.Edition(client.NewAttempt())
 	c.set(standingKey, append(number(p.edition), standing...))
 	return c.commit()
 }
