@@ -363,3 +363,25 @@ func TestWhatAGateDeletedUnderItsOldKeyIsNotLost(t *testing.T) {
 		t.Errorf("a rider who was kept out has %v", got)
 	}
 }
+
+func TestRidesThatAreLostWithTheBooksHoldUpNoLaterRefund(t *testing.T) {
+	w := newWorld(t)
+	for range 3 {
+		ride := w.ticket(0)
+		w.execute(ride)
+		w.journal(0, ride, gate.Sent, gate.Opened, gate.Passed)
+	}
+	w.pass(2 * protocol.DefaultLifetime)
+	w.deleteJournal(0)
+	w.dir = t.TempDir()
+	w.restart()
+	w.pass(1)
+	keptOut := w.ticket(0)
+	w.execute(keptOut)
+	w.journal(1, keptOut, gate.Sent, gate.Shut)
+	w.pass(protocol.DefaultLifetime)
+	w.pass(2 * refundLife)
+	if got := w.balances[keptOut.From]; got != 100_00-3*testFare {
+		t.Errorf("after three rides she has %v of her 100.00", got)
+	}
+}

@@ -57,7 +57,8 @@ func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) su
 		f := &sheet.Fares[i]
 		s.exposure += int32(f.Exposure(sheet.Horizon.Clock))
 		s.isInDoubt = s.isInDoubt || f.IsOpen() && f.IsRefused && f.Passages > 0
-		if f.Fate == ledger.Untold || f.Outcome == clerk.KeptOut && sheet.Horizon.MayLackNews(f.Ticket) {
+		awaitsRefund := f.Outcome == clerk.KeptOut && !sheet.Horizon.IsInGap(f.Expiry, f.Expiry)
+		if f.Fate == ledger.Untold || awaitsRefund && sheet.Horizon.MayLackNews(f.Ticket) {
 			s.Untold++
 		}
 		due = min(due, nextChange(f, sheet.Horizon, tip))

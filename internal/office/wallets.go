@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
@@ -85,7 +86,7 @@ func (o *Office) describe(key protocol.Key) (Rider, error) {
 }
 
 // billTimeout bounds the questions about a rider's repayments, without which she is still told her debts.
-const billTimeout = tapTimeout
+const billTimeout = 2 * time.Second
 
 func (o *Office) bill(ctx context.Context, sheet *clerk.Sheet) []Debt {
 	ctx, cancel := context.WithTimeout(ctx, billTimeout)

@@ -15,6 +15,7 @@ The formula still decides whether anything goes back. Credit that is no sale's, 
 
 - **A payment in doubt makes up for no debt.** As first modelled, a debtor who paid for a ride at a silent gate owed nothing until that gate reported. Now only a payment whose order names the debt counts at once.
 - **A charge is set against a debt whole, or not at all.** Setting 2.75 against 3.00 left a debt that her wallet could only repay in full, and a row that was neither kept out nor refunded.
+- **What a payment in doubt holds is the tariff's to say.** Twice its amount is needed only where there are exits. On a flat fare it left every regular rider with no refund for ever, once books had been lost.
 - **A refund makes no debt.** One of a repayment, or beyond its sale, is a gift, as that of a ride was already.
 - **Only a fare that the agency has named goes back by itself,** as before, or a thief of a gate's key could have any payment to the payee returned.
 

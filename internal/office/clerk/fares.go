@@ -137,7 +137,8 @@ func (s *Sheet) judgeFares(fateOf func(ledger.Ticket) ledger.Fate) {
 	for i := range s.Fares {
 		f := &s.Fares[i]
 		f.Fate = fateOf(f.Ticket)
-		if f.Fate == ledger.Untold && f.Passages == 0 && f.Expiry < s.Horizon.unbroken { // there was nothing to repay
+		hadFailed := f.Expiry < s.Horizon.unbroken || slices.Contains(s.Facts.Failed, f.ID)
+		if f.Fate == ledger.Untold && f.Passages == 0 && hadFailed { // there was nothing to repay
 			f.Fate = ledger.Failed
 		}
 		sale := ledger.Payment{ID: f.ID, Amount: f.Amount}

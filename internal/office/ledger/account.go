@@ -60,7 +60,7 @@ func (a *Account) Returnable() Cents { return max(0, a.Credit()-a.Held-a.Prepaid
 
 // Reckon works out an account. It leaves the facts as they are.
 func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
-	r := reckoning{horizon: horizon, refused: map[protocol.Hash]Ticket{}, ridden: map[protocol.Hash]bool{}}
+	r := reckoning{tariff: tariff, horizon: horizon, refused: map[protocol.Hash]Ticket{}, ridden: map[protocol.Hash]bool{}}
 	priced := r.countTaps(facts.Taps)
 	r.Price = tariff.Price(priced, facts.Entitlements)
 	payments := distinct(facts.Payments, func(p Payment) protocol.Hash { return p.ID })
@@ -83,6 +83,7 @@ func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 
 type reckoning struct {
 	Account
+	tariff  Tariff
 	horizon *Horizon
 	refused map[protocol.Hash]Ticket // the tickets that a gate may have had charged, and then stayed shut
 	ridden  map[protocol.Hash]bool   // those that an entry has been given for
@@ -152,8 +153,7 @@ func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash
 		switch kept := max(0, payment.Amount-refunded[payment.ID]); {
 		case r.ridden[payment.ID]:
 		case !r.horizon.hasAll(from, through):
-			// Once for the entry that may be missing, and once for the journey before it, which may have been given its exit.
-			r.Held += 2 * payment.Amount
+			r.Held += r.tariff.AtStake(payment.Amount) - (payment.Amount - kept) // what has been refunded would then be a gift
 			if wasRefused || !slices.ContainsFunc(r.Unpaid, payment.Repays) {
 				r.doubted += kept
 			}

@@ -21,6 +21,8 @@ type Cents int64
 // It must be pure, and no journey may cost more than the entry charge, which is the amount of the ticket that began it.
 type Tariff interface {
 	Price(taps []Tap, entitlements []Entitlement) Cents
+	// AtStake returns the most that one entry which the log lacks could add to the price.
+	AtStake(entryCharge Cents) Cents
 }
 
 // Flat is the tariff in which each entry costs its entry charge, and nothing else costs anything.
@@ -35,6 +37,9 @@ func (Flat) Price(taps []Tap, _ []Entitlement) (price Cents) {
 	}
 	return price
 }
+
+// AtStake implements [Tariff].
+func (Flat) AtStake(entryCharge Cents) Cents { return entryCharge }
 
 // Facts is all that is known of one rider.
 type Facts struct {

@@ -53,6 +53,9 @@ func (zones) Price(taps []Tap, _ []Entitlement) (price Cents) {
 	return price
 }
 
+// AtStake is once for the entry, and once for the journey before it, which may have been given its exit.
+func (zones) AtStake(entryCharge Cents) Cents { return 2 * entryCharge }
+
 // rival is a simpler rule, made by misleading the formula from outside. It may change the facts, the horizon and the return.
 type rival struct {
 	facts func(*life, *Facts, *Horizon)
@@ -560,6 +563,9 @@ var rivals = map[string]rival{
 		}
 	}},
 	"a payment in doubt holds only itself": returnMore(func(l *life, f *Facts, h *Horizon, _ *Account) Cents {
+		if l.tariff == (Flat{}) { // it does
+			return 0
+		}
 		withoutPermits := *f
 		withoutPermits.Permits = nil
 		return Reckon(&withoutPermits, l.tariff, h).Held / 2
