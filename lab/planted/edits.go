@@ -46,16 +46,16 @@ var edits = []edit{
 
 	{
 		promise: 105, bug: "a used ticket opens again", test: "gate TestAUsedTicketStaysUsedThoughTheOperatorForgets",
-		file: "gate/tap.go", from: "case opened:", to: "case opened && false:",
+		file: "gate/decide.go", from: "case p.opened && p.unpassed == nil:", to: "case false:",
 	},
 	{
 		promise: 105, bug: "another try of a used order opens", test: "gate TestWhoMayRideAtRisk",
-		file: "gate/decide.go", from: "case r.orderUsed:", to: "case false:",
+		file: "gate/decide.go", from: "case r.orderClosed:", to: "case false:",
 	},
 
 	{
 		promise: 106, bug: "the attempt is sent before it is synced", test: "gate TestAPowerCutNeverLeavesARiderChargedAndRefused",
-		file: "gate/tap.go", from: "if err := g.journal.sync(); err != nil {", to: "if err := error(nil); err != nil {",
+		file: "gate/tap.go", from: "if err := g.journal.syncFirst(); err != nil {", to: "if err := error(nil); err != nil {",
 	},
 	{
 		promise: 106, bug: "the gate opens before that is synced", test: "gate TestAPowerCutNeverLeavesARiderChargedAndRefused",
@@ -81,7 +81,7 @@ var edits = []edit{
 	},
 	{
 		promise: 108, bug: "a short ticket will do", test: "gate TestWhoMayRideAtRisk",
-		file: "gate/decide.go", from: "payment.Expiry-r.height < MinLife", to: "false",
+		file: "gate/decide.go", from: "payment.Expiry-height < MinLife-min(counted, longestOutage)", to: "false",
 	},
 	{
 		promise: 108, bug: "a key rides once more at a gate", test: "gate TestWhoMayRideAtRisk",
@@ -102,15 +102,15 @@ var edits = []edit{
 	},
 	{
 		promise: 109, bug: "a fare that is not covered is sent", test: "gate TestAFareThatIsNotCoveredIsHeldUntilNearItsExpiry",
-		file: "gate/settle.go", from: "payment.Expiry <= height+LastChance", to: "true",
+		file: "gate/settle.go", from: "|| isAtLastChance(fare) {", to: "|| true {",
 	},
 	{
 		promise: 109, bug: "a journal goes while it has a fare to settle", test: "gate TestAFareIsKeptUntilItHasAVerdict",
-		file: "gate/report.go", from: "if needed || r.have", to: "if needed && false || r.have",
+		file: "gate/report.go", from: "if needed || isLive", to: "if needed && false || isLive",
 	},
 	{
-		promise: 109, bug: "the office forces nothing", test: "internal/office TestTheOfficeSavesTheFaresThatNoGateWill",
-		file: "internal/office/fare.go", from: "if left <= forceBefore {", to: "if false {",
+		promise: 109, bug: "the office collects no fare that is about to expire", test: "internal/office TestTheOfficeSavesTheFaresThatNoGateWill",
+		file: "internal/office/collect.go", from: "isLapsing(f, tip) && mayBeUnpaid", to: "false && mayBeUnpaid",
 	},
 
 	{
@@ -119,11 +119,11 @@ var edits = []edit{
 	},
 	{
 		promise: 110, bug: "an old standing is taken", test: "gate TestABadListChangesNothing",
-		file: "gate/bulletin.go", from: "if isOlder || update", to: "if isOlder && false || update",
+		file: "gate/reading.go", from: "if b.hasLater(update) ||", to: "if b.hasLater(update) && false ||",
 	},
 	{
 		promise: 110, bug: "another agency's file is taken", test: "gate TestOnlyTheAgencyReplacesItsFile",
-		file: "gate/bulletin.go", from: "later.Key != present.Key || ", to: "",
+		file: "gate/agency.go", from: "other.Key != a.Key || ", to: "",
 	},
 	{
 		promise: 110, bug: "any gate may report", test: "internal/office TestABadJournalChangesNothing",
@@ -148,7 +148,7 @@ var edits = []edit{
 	},
 	{
 		promise: 111, bug: "a debtor keeps her standing", test: "internal/office TestRepayingADebtRestoresStanding",
-		file: "internal/office/riders.go", from: "b.debts > 0", to: "b.debts > 1",
+		file: "internal/office/riders.go", from: "case b != nil && b.owes:", to: "case false:",
 	},
 
 	{
@@ -161,37 +161,37 @@ var edits = []edit{
 	},
 	{
 		promise: 112, bug: "the office works half as often", test: "internal/office TestATaskWaitsAtMostFiveSecondsForItsTurn",
-		file: "internal/office/office.go", from: "o.Agency().Round()/2", to: "o.Agency().Round()",
+		file: "internal/office/duties.go", from: "o.Agency().Round()/2", to: "o.Agency().Round()",
 	},
 
 	{
-		promise: 113, bug: "a posted fare is paid", test: "internal/office TestOnlyAFinalSuccessIsPaid",
-		file: "internal/office/fare.go", from: "case stage == kestrelv1.Stage_STAGE_OBSERVED, stage == kestrelv1.Stage_STAGE_POSTED:\n", to: "case stage == kestrelv1.Stage_STAGE_OBSERVED, stage == kestrelv1.Stage_STAGE_POSTED:\n\t\tf.paid = true\n",
+		promise: 113, bug: "a covered fare is its payer's payment", test: "internal/office TestACoveredFareIsOwedUnlessSheHasPaidItsOrder",
+		file: "internal/office/ledger/fate.go", from: "isPaid[payment.ID] = !payment.Covered", to: "isPaid[payment.ID] = true",
 	},
 	{
 		promise: 113, bug: "a failed fare is paid", test: "internal/office TestOnlyAFinalSuccessIsPaid",
-		file: "internal/office/fare.go", from: `case stage == kestrelv1.Stage_STAGE_FINAL && receipt.GetFailure() == "":`, to: "case stage == kestrelv1.Stage_STAGE_FINAL:",
+		file: "internal/office/ledger/fate.go", from: "slices.Contains(f.Failed, ticket.ID):\n\t\t\treturn Failed", to: "slices.Contains(f.Failed, ticket.ID):\n\t\t\treturn Paid",
 	},
 	{
 		promise: 113, bug: "a journal that comes again counts again", test: "internal/office TestABadJournalChangesNothing",
-		file: "internal/office/intake.go", from: "uint64(upload.From) != had", to: "uint64(upload.From) > had",
+		file: "internal/office/clerk/journals.go", from: "upload.From != had.bytes", to: "upload.From > had.bytes",
 	},
 	{
 		promise: 113, bug: "a follower that is far behind is believed", test: "internal/office TestAStalledFollowerMakesNobodyOwe",
-		file: "internal/office/review.go", from: "if protocol.Height(height) < now.height", to: "if false && protocol.Height(height) < now.height",
+		file: "internal/office/clerk/chain.go", from: "closing != request.GetToHeight() {", to: "closing > request.GetToHeight() {",
 	},
 	{
 		promise: 113, bug: "a pruned fare is owed", test: "internal/office TestAFareThatAFollowerHasPrunedIsNotBilledAgainAndAnOldDebtCanBeRepaid",
-		file: "internal/office/review.go", from: "pruned > 0 &&", to: "false &&",
+		file: "internal/office/ledger/fate.go", from: "case horizon.MayLackNews(ticket) &&", to: "case false &&",
 	},
 
 	{
 		promise: 114, bug: "the office answers before it has synced", test: "internal/office TestAJournalThatWasAnsweredSurvivesAPowerCut",
-		file: "internal/office/intake.go", from: "o.store.sync()", to: "error(nil)",
+		file: "internal/office/booklog/embedded.go", from: "batch.Commit(pebble.Sync)", to: "batch.Commit(pebble.NoSync)",
 	},
 	{
 		promise: 114, bug: "the office names a fare before it has synced", test: "internal/office TestAFileThatWasServedSurvivesAPowerCut",
-		file: "internal/office/terms.go", from: "o.store.sync()", to: "error(nil)",
+		file: "internal/office/booklog/embedded.go", from: "batch.Commit(pebble.Sync)", to: "batch.Commit(pebble.NoSync)",
 	},
 	{
 		promise: 114, bug: "a journal goes before the office has it", test: "gate TestAJournalIsDeletedOnlyOnceTheOfficeHasIt",
@@ -199,7 +199,7 @@ var edits = []edit{
 	},
 	{
 		promise: 114, bug: "a restored office is not sent what it lacks", test: "gate TestTheOfficeGetsEachRecordOnceEvenFromABackup",
-		file: "gate/report.go", from: "\t\t\tclear(r.have)\n", to: "",
+		file: "gate/report.go", from: "\t\tclear(r.have)\n", to: "",
 	},
 
 	{
@@ -209,32 +209,24 @@ var edits = []edit{
 
 	{
 		promise: 116, bug: "a refund waits for no gate", test: "internal/office TestARiderWhoWasKeptOutIsRefundedOnce",
-		file: "internal/office/fare.go", from: "(now.heard > f.expiry || waitedOut)", to: "(waitedOut || true)",
+		file: "internal/office/ledger/facts.go", from: "return through <= h.Sealed && ", to: "return ",
 	},
 	{
 		promise: 116, bug: "a refund on the chain is not looked for", test: "internal/office TestARiderWhoWasKeptOutIsRefundedOnce",
-		file: "internal/office/amends.go", from: "\t\tif len(found) > 0 {", to: "\t\tif len(found) > 0 && false {",
+		file: "internal/office/ledger/account.go", from: "\t\t\trefunded[paid.ID] += payout.Amount\n", to: "",
 	},
 	{
-		promise: 116, bug: "a refund is signed again while it can run", test: "internal/office TestARefundIsNotSignedAgainWhileItCanRun",
-		file: "internal/office/amends.go", from: "now.clock > f.refund.Expiry", to: "true",
-	},
-	{
-		promise: 116, bug: "the payee's refund does not count", test: "internal/office TestAFareThatThePayeeHasRefundedIsNotRefundedAgain",
-		file: "internal/office/amends.go", from: "o.config.Key.Key(), t.payment.To}", to: "o.config.Key.Key()}",
+		promise: 116, bug: "the payee's refund in base money does not count", test: "internal/office TestAFareThatThePayeeHasRefundedIsNotRefundedAgain",
+		file: "internal/office/refunds.go", from: "\t\tif isClosed {", to: "\t\tif isClosed && false {",
 	},
 	{
 		promise: 116, bug: "an opening counts though no barrier moved", test: "internal/office TestARiderIsRefundedIfThePowerFailedBeforeTheBarrierMoved",
-		file: "internal/office/fare.go", from: "f.paysForRide() && f.dead && !f.passed", to: "false",
-	},
-	{
-		promise: 116, bug: "restored books refund at once", test: "internal/office TestBooksFromABackupRefundNothingWhileALostRefundCanStillRun",
-		file: "internal/office/fare.go", from: "return now.started > f.expiry && ", to: "return false && ",
+		file: "internal/office/clerk/fares.go", from: "if !listed.hasPassed {", to: "if !listed.hasPassed && fare.Openings == 0 {",
 	},
 
 	{
 		promise: 117, bug: "a debt gets a new order at each bill", test: "internal/office TestTwoDevicesRepayADebtOnceHoweverFarApartTheyAsked",
-		file: "internal/office/fare.go", from: "from := max(f.repayFrom, ", to: "from := max(f.billed, ",
+		file: "internal/office/wallets.go", from: "RepayOrder: firstRepayOrder(f),", to: "RepayOrder: protocol.NewOrder(o.Height(), amends.Number(f.ID)),",
 	},
 
 	{
@@ -247,7 +239,7 @@ var edits = []edit{
 	},
 	{
 		promise: 118, bug: "an office refunds while the payee can", test: "internal/office TestTheOfficeRefundsNothingWhileThePayeesRefundCanStillRun",
-		file: "internal/office/fare.go", from: "if f.dead && (now.heard", to: "if now.height > f.expiry && (now.heard",
+		file: "internal/office/ledger/refunds.go", from: "turn.IsOffices && turn.OfficesStart() > sale.Height", to: "true",
 	},
 
 	{
@@ -260,7 +252,7 @@ var edits = []edit{
 	},
 	{
 		promise: 119, bug: "any amount is a refund", test: "internal/follower TestAnOrderIsFoundOnTheCurrentForkAndARefundNamesItsSale",
-		file: "internal/follower/statement.go", from: " && sale.Amount == r.Amount", to: "",
+		file: "internal/follower/refunds_guessed.go", from: " && sale.Amount == r.Amount", to: "",
 	},
 
 	{
@@ -287,7 +279,7 @@ var edits = []edit{
 
 	{
 		promise: 122, bug: "a copy that has just been written is not read back", test: "internal/base/store TestACopyThatHasJustBeenWrittenCountsOnlyOnceItIsReadBack",
-		file: "internal/base/store/retention.go", from: ", each.Check(headerAt))", to: ")",
+		file: "internal/base/store/copies.go", from: ", own.Check(headerAt))", to: ")",
 	},
 	{
 		promise: 122, bug: "one archive is enough", test: "internal/base/store TestRetentionThatCouldLoseBlocksIsRefused",
@@ -295,11 +287,11 @@ var edits = []edit{
 	},
 	{
 		promise: 122, bug: "two folders of one disk are enough", test: "internal/base/store TestRetentionThatCouldLoseBlocksIsRefused",
-		file: "internal/base/store/retention.go", from: "!development && info", to: "false && info",
+		file: "internal/base/store/mounts.go", from: "!development && info", to: "false && info",
 	},
 	{
 		promise: 122, bug: "only the last block of a copy is read back", test: "internal/base TestOldBlocksMoveToTheArchivesAndTheOldestBurnOutlivesThem",
-		file: "internal/base/store/retention.go", from: "err := each.Check(headerAt)", to: "_, err := each.Block(&each.Last)",
+		file: "internal/base/store/copies.go", from: "if err = own.Check(headerAt);", to: "if _, err = own.Block(&own.Last);",
 	},
 	{
 		promise: 122, bug: "blocks go before a snapshot covers them", test: "internal/base TestOldBlocksMoveToTheArchivesAndTheOldestBurnOutlivesThem",
@@ -361,7 +353,7 @@ var edits = []edit{
 
 	{
 		promise: 129, bug: "some fares are paid and missing from the books", test: "lab/drill TestEveryDrillKeepsItsPromises/offline",
-		file: "internal/office/fare.go", from: "\t\tf.paid = true\n", to: "\t\tf.paid = f.payment.From[0] > 8\n",
+		file: "internal/office/ledger/fate.go", from: "isPaid[payment.ID] = !payment.Covered", to: "isPaid[payment.ID] = payment.ID[0] > 8",
 	},
 
 	{
@@ -376,7 +368,7 @@ var edits = []edit{
 
 	{
 		promise: 132, bug: "the office collects a ticket that opened no gate", test: "internal/office TestTheOfficeCollectsNoTicketThatOpenedNoGate",
-		file: "internal/office/fare.go", from: "case f.openings > 0 && !f.paid && f.refusal == \"\":", to: "case !f.paid && f.refusal == \"\":",
+		file: "internal/office/clerk/fares.go", from: "return f.Openings > 0 && f.Fate == ledger.Pending", to: "return f.Fate == ledger.Pending",
 	},
 
 	{
