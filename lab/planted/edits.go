@@ -165,8 +165,8 @@ var edits = []edit{
 	},
 
 	{
-		promise: 113, bug: "a covered fare is its payer's payment", test: "internal/office TestACoveredFareIsOwedUnlessSheHasPaidItsOrder",
-		file: "internal/office/ledger/fate.go", from: "isPaid[payment.ID] = !payment.Covered", to: "isPaid[payment.ID] = true",
+		promise: 113, bug: "a covered fare stays unsettled", test: "internal/office TestACoveredFareIsOwedUnlessSheHasPaidItsOrder",
+		file: "internal/office/collect.go", from: "answer.State == client.OrderCovered || ", to: "",
 	},
 	{
 		promise: 113, bug: "a failed fare is paid", test: "internal/office TestOnlyAFinalSuccessIsPaid",

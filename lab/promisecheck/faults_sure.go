@@ -64,7 +64,7 @@ func (in *injection) fallback() {
 }
 
 // leaveUnseen has riders exit, and pay while the sequencer is cut off, until a fallback has run their exits ahead of those payments.
-// The listed vendors are then asked to refund what the float has paid them.
+// The listed vendors are then asked to refund what the float has paid them, and the office must refund none of it.
 func (in *injection) leaveUnseen() {
 	const leavers = 8
 	var gone []*person
@@ -78,7 +78,12 @@ func (in *injection) leaveUnseen() {
 	end := in.begin("")
 	heal := in.cutOffSequencer()
 	overdue := in.tip() + deadline + 1
-	for _, leaver := range gone {
+	for i, leaver := range gone {
+		if in.agency != nil {
+			ride := in.newRide("leaver", in.random, leaver)
+			ride.HasPass = false
+			in.agency.rides.Go(func() { in.show(in.agency.turnstiles[i%turnstileCount], ride) })
+		}
 		vendor := pick(in.random, in.listedVendors())
 		unlisted := in.vendors[len(in.vendors)-1]
 		in.tap(pick(in.random, in.gates), admitOf(in.pay("leaver", leaver, unlisted, 100)))

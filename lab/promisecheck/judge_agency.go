@@ -208,14 +208,27 @@ func (a *agencyCourt) judgeRows(books *Books) {
 			right = right && finallyCharged
 		case "refunded":
 			p = keptOutIsRefunded
-			right = right && finallyCharged && len(a.refundsOf(row.ID)) > 0
+			right = right && finallyCharged && (len(a.refundsOf(row.ID)) > 0 || a.openings(row.ID) == 0 && a.maySetOff(row.ID))
 		case "owed":
 			right = right && effect == nil && a.openings(row.ID) > 0
 		case "repaid":
-			right = false // nobody here repays
+			right = right && effect == nil && a.maySetOff(row.ID) // nobody here repays in any other way
 		}
 		a.check(p, right, "a tap is wrongly "+row.Outcome, "%v: %v", books.Span, a.tellRide(row.ID))
 	}
+}
+
+// maySetOff reports whether the rider of a ticket has both a ride that she never paid for, and a charge that gave her none.
+func (a *agencyCourt) maySetOff(id protocol.Hash) bool {
+	var owes, wasKeptOut bool
+	for other, scans := range a.scansOf {
+		if scans[0].Request.From == a.scansOf[id][0].Request.From {
+			charged := a.final.effect(other) != nil
+			owes = owes || !charged && a.openings(other) > 0
+			wasKeptOut = wasKeptOut || charged && a.openings(other) == 0
+		}
+	}
+	return owes && wasKeptOut
 }
 
 // judgeClosedBooks checks that in the end the rows are exactly what the barriers did.
@@ -272,7 +285,7 @@ func (a *agencyCourt) judgeClosedBooks(books *Books) {
 		case openings > 0 && charged:
 			check(booksAreTrue, rows["paid"] == 1 || scans[0].Story == "cheat" && rows["unsettled"] == 1, "a ride that was paid is not booked so")
 		case openings > 0:
-			check(booksAreTrue, rows["owed"]+rows["unsettled"] == 1, "a ride that was not paid is not booked so")
+			check(booksAreTrue, rows["owed"]+rows["unsettled"]+rows["repaid"] == 1, "a ride that was not paid is not booked so")
 		case charged:
 			check(keptOutIsRefunded, rows["paid"] == 0, "a rider who was kept out is booked as having ridden")
 		}
