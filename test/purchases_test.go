@@ -376,9 +376,13 @@ func TestAFareIsPaidWhileTheOperatorIsCutOffFromTheBaseChain(t *testing.T) {
 	s.check(w.shell().run("pay alice metro 2.75 --order %s", s.newBill()).State == "confirmed", "a bill")
 	_, err := w.gate.Tap(w.ctx, w.shell().run("pay alice metro 2.75 --sign-only").Request)
 	w.must(err)
+	s.run("deposit alice 1 --to bob")
+	nobody := w.liar(w.api("base:0"), lies{"/kestrel.v1.BaseService/": refuses(protocol.Unavailable), "/kestrel.v1.GatewayService/": refuses(protocol.Unavailable)})
+	offline := s.run("order --dir %s --base %s --gateway %[2]s", w.net.File().Dir(), nobody).Order
+	s.check(w.shell().run("pay alice metro 2.75 --order %s", offline).State == "confirmed", "an order that was drawn with no network")
 	route.set(false)
 	w.until("the fares to be final", func() bool {
-		return string(s.answered("balance alice").Final) == fmt.Sprint(uint64(startRollup-3*2_75))
+		return string(s.answered("balance alice").Final) == fmt.Sprint(uint64(startRollup-4*2_75))
 	})
 }
 

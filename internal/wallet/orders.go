@@ -34,11 +34,9 @@ func (w *Wallet) TakeOrders(ctx context.Context, account outbox.Account, kind pr
 // drawOrders gathers what [purchase.Draw] needs. A ticket or a forced request is blind: it hears no verdict in time to take another order.
 func (w *Wallet) drawOrders(ctx context.Context, account outbox.Account, onBase, isBlind bool, count int) (first *protocol.Order, err error) {
 	terms := w.terms
-	height := terms.Height
+	height := w.tapHeight(ctx)
 	if onBase {
-		w.keepTerms(height)
-	} else {
-		height = w.tapHeight(ctx)
+		height = terms.Height
 	}
 	var before outbox.Run
 	_ = w.Outbox().View(func(tx *outbox.Tx) { before = tx.Run(account, onBase) }) // the update reports a failure

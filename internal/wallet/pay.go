@@ -169,7 +169,7 @@ func (w *Wallet) prepare(ctx context.Context, signer protocol.Signer, p Purchase
 	var order *protocol.Order
 	if p.Order != nil {
 		order = &p.Order.Order
-		w.keepTerms(terms.Height)
+		w.tapHeight(ctx) // only so that a ticket can be signed later, with no network
 	} else {
 		if !p.New && !handOut {
 			err = w.checkEarlier(ctx, account, p.terms())

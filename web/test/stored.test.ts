@@ -90,9 +90,10 @@ test("the released pages' key, names, payments and transfers open, and each unpa
   await pay("kiosk", "8.00", "Confirmed|Posted");
   await rider.check("released-storage");
 
-  await cluster.mineUntil(async () => assert.doesNotMatch(await rows(), /Queued|Processed|Posted|Confirmed|Declined/));
+  await cluster.mineUntil(async () => assert.equal(await rider.amountOrDash("Final"), "$85.00"));
   await cash(cluster, kept);
   await assert.rejects(cluster.network.submit(declined), { code: "nonce_used" });
-  await rider.seeAmount("Final", "$85.00");
+  await cluster.mineUntil(async () => assert.doesNotMatch(await rows(), /Queued|Processed|Posted|Confirmed|Declined/));
+  await rider.seeAmount("Spendable", "$85.00");
   await rider.seeAmount("Base", "$993.00");
 });
