@@ -64,3 +64,8 @@ A gate with one good line should stop asking for a second that costs another gat
 ### A wrong guess
 
 That the gates of the earlier runs had stood at the sites. They crossed no distance, so this run's 62 ms does not compare with their 40.
+
+## A second question
+
+With the keys in one pool and the rows packed, what does a cluster whose accounts were opened by deposit cost in memory and in wait, with all 100,000 gates?
+That takes 21 gateways, so that those of two sites can hold every line, and 18 load generators. The gates cross no distance, as in the earlier runs.

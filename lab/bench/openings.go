@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -15,8 +17,7 @@ import (
 )
 
 const (
-	// openingsPerPost fit in one call, and so keep their order.
-	openingsPerPost = 4096
+	openingsPerPost = 2048
 	// openingLead is how many blocks the audit or the sequencer may fall behind, before the next is left to come in its own time.
 	openingLead = 4
 )
@@ -35,6 +36,12 @@ func (r *run) openAccounts(ctx context.Context) error {
 		return nil
 	}
 	r.enter("opening the accounts")
+	var nodes []*client.Base
+	for n := range r.File.BaseAPIs() {
+		node := client.NewBase(rotate(r.File.BaseAPIs(), n), r.File.Trust(deploy.Base))
+		defer node.Close()
+		nodes = append(nodes, node)
+	}
 	blocks := make(chan [][]byte, 2)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error {
@@ -48,11 +55,22 @@ func (r *run) openAccounts(ctx context.Context) error {
 		}
 		return ctx.Err()
 	})
+	posted := make(chan struct{}) // one block's are posted while the last is made, and the mempool holds two
 	stages.Go(func() error {
+		defer close(posted)
 		for deposits := range blocks {
-			if err := r.postOpenings(ctx, deposits); err != nil {
+			if err := r.postOpenings(ctx, nodes, deposits); err != nil {
 				return err
 			}
+			select {
+			case posted <- struct{}{}:
+			case <-ctx.Done():
+			}
+		}
+		return nil
+	})
+	stages.Go(func() error {
+		for range posted {
 			if err := r.mineOpenings(ctx); err != nil {
 				return err
 			}
@@ -94,17 +112,23 @@ func (r *run) signOpenings(first, count int) [][]byte {
 	return deposits
 }
 
-func (r *run) postOpenings(ctx context.Context, deposits [][]byte) error {
+// postOpenings deals deposits out among the base nodes, since a call's time goes on one node's signatures and commits.
+func (r *run) postOpenings(ctx context.Context, nodes []*client.Base, deposits [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	for ; len(deposits) > 0; deposits = deposits[min(len(deposits), openingsPerPost):] {
-		for _, result := range r.Base.Post(ctx, deposits[:min(len(deposits), openingsPerPost)]...) {
-			if result.Err != nil {
-				return fmt.Errorf("posting a deposit: %w", result.Err)
+	var calls errgroup.Group
+	for n := 0; n*openingsPerPost < len(deposits); n++ {
+		some := deposits[n*openingsPerPost : min((n+1)*openingsPerPost, len(deposits))]
+		calls.Go(func() error {
+			for _, result := range nodes[n%len(nodes)].Post(ctx, some...) {
+				if result.Err != nil {
+					return fmt.Errorf("posting a deposit: %w", result.Err)
+				}
 			}
-		}
+			return nil
+		})
 	}
-	return nil
+	return calls.Wait()
 }
 
 // mineOpenings returns once there is another block.
