@@ -87,3 +87,15 @@ func TestNoRunOfTicketsThatArePutOffLosesALine(t *testing.T) {
 		t.Error("the line is lost, though it has answered every tap")
 	}
 }
+
+func TestOneRidersWaitIsNoOverloadOfHerGate(t *testing.T) {
+	s := newScript("only")
+	s.add(time.Second)
+	for range 40 {
+		s.answer(protocol.Busy.PutOff(), s.take()...)
+		s.wait(10 * ms)
+		if s.window.busyUntil > s.now || s.lines[0].lastFault != 0 {
+			t.Fatalf("her gate takes it for an overload, or her line for faulty: %+v", s.window)
+		}
+	}
+}

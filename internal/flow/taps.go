@@ -41,7 +41,7 @@ type Tap struct {
 	room     [1]tapCopy // for those, while there is only one
 	firstTag uint64     // of the copy that needed no budget; 0 if the next needs none
 	retries  int
-	// putOff is too_early or outcome_unknown, if it has heard that since it was last sent. A copy that is unanswered then takes no room in the window.
+	// putOff is outcome_unknown, or a wait that is its own, if it has heard that since it was last sent. A copy that is unanswered then takes no room in the window.
 	putOff protocol.Code
 	// heldBack is the last answer in which a working sequencer had this tap wait, for a reason of the tap's own.
 	heldBack error
@@ -287,7 +287,7 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	}
 	m.dropCopy(t, l)
 	code := protocol.CodeOf(a.Err)
-	if code == protocol.TooEarly || code == protocol.OutcomeUnknown {
+	if waitsAlone(a.Err) || code == protocol.OutcomeUnknown {
 		if t.flying() {
 			m.window.flying--
 		}
@@ -317,6 +317,9 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	m.postpone(t, now)
 }
 
+// waitsAlone picks the tap's own faults, which the sequencer has judged as promptly as any verdict (journal/bugs/N820).
+func waitsAlone(err error) bool { return protocol.PutOffWith(err).Class() == protocol.TryAgain }
+
 // judge takes in what an answer says of its line, and of the operator.
 func (m *Machine) judge(l *Line, a Answer, now Time) {
 	sentAt := Time(min(a.Tag, uint64(now)))
@@ -324,6 +327,11 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 		m.served(l, now)
 	}
 	if a.Interim {
+		return
+	}
+	if waitsAlone(a.Err) {
+		m.window.answered(l, sentAt, now)
+		m.served(l, now)
 		return
 	}
 	switch protocol.CodeOf(a.Err) {
@@ -337,10 +345,6 @@ func (m *Machine) judge(l *Line, a Answer, now Time) {
 		}
 		m.strain = strain{} // that is why verdicts are slow, and not the link
 		m.workingUntil = now + answerTime
-	case protocol.TooEarly: // the tap's own fault, which the sequencer has judged as promptly as any verdict (journal/bugs/N820)
-		m.window.answered(l, sentAt, now)
-		m.served(l, now)
-		return
 	case protocol.Unavailable:
 		m.outage = now
 	}

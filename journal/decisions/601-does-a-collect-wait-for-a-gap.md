@@ -17,3 +17,17 @@ No rule can avoid both: a window is bounded, so it must refuse the new order or 
 Her 57th ride in 36 hours still waits, if she draws afresh for each and has under 1.00 left. Each 1.00 adds a ride.
 
 `TestNoBillOrRefundWaitsForAGapBetweenDraws` has the bound.
+
+## The sender who runs dry, on real processes
+
+With the default gap bond, she sent 3,000 collects a second for 20 s through 64 gates and two gateways, and was topped up for half of them. Each was run once, on a busy machine.
+
+| Beside 2,000 taps a second of others | Her verdicts | The others' p50 and p99 |
+| --- | --- | --- |
+| Nobody | | 3.2 and 21.4 ms |
+| She runs dry | 30,000 confirmed, 29,993 declined, 4 `nonce_used` | 4.7 and 22.2 ms |
+| She sends 6,000 a second, and holds under 20.00 | 119,997 confirmed, which is all | 3.5 and 11.4 ms |
+
+Those four were overtaken by 64 of her own declines, and forgotten, as decision 513 allows. They are never charged. To save them the rules would have to forget a declined order before an untried one.
+
+A gate took one rider's `busy` for an overload, and shrank its window for all. It now does that only for a `busy` that is not hers alone.
