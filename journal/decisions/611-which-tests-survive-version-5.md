@@ -25,3 +25,15 @@ The old test was run four times under the race detector, on starved cores. Three
 So the product was right, and the theft had not happened. That this was also the first failure is inferred.
 
 The test now makes each block itself, with the thief's batches already waiting. At every twentieth of 220 blocks `status` must name the key and never say healthy, and no new fare may get a verdict. The fare that was kept out must become final when he stops.
+It passed with its whole cluster on one core, twice in 46 s and once in 159 s under the race detector.
+
+## The drills
+
+They ran on three cores, and eight that other work shared, so no speed was judged. In each, riders tapped and then exited, and every tap had a verdict.
+
+| Drill | Share of the full size | |
+| --- | --- | --- |
+| `outage-fallback` | a quarter | Passed. The float paid all 250 fares that exits overtook. An earlier run, beside other tests, was void: its load generator sent 1% of the taps over 5.5 s late |
+| `reorg` | a quarter | Passed, with 600,667 payments unposted and posted again in 2 blocks |
+| `exodus` | a quarter | Passed |
+| `outage`, `outage-no-poster` | a tenth | Passed, side by side |

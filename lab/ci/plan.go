@@ -45,6 +45,7 @@ var rules = append(racedRules(), []rule{
 	// The race detector makes a cluster three times as dear, and every cluster runs the same nodes. So it watches
 	// one small case of each kind of traffic and fault (journal/decisions/581).
 	{pattern: `(test|lab/(bench|drill|stress)) \w+`, traits: plain},
+	{pattern: `test TestAStolenSequencerKeyDoesNotGoUnnoticed`, traits: raced},
 	{pattern: `lab/bench TestCensorshipNeverLifted`, traits: raced},
 	{pattern: `lab/drill TestOverloadUnderTheRaceDetector`, traits: raced},
 	// These are large cases, whose packages have small ones under the race detector.
