@@ -77,9 +77,9 @@ func (d *Directory) Len() int { return d.beforeTail() + len(d.tail.keys) }
 
 func (d *Directory) beforeTail() int { return d.fromGenesis + len(d.pages)*keypool.PageSize }
 
-// Key returns the key at an index below Len. The caller must not change it.
+// Key returns nil for an index that has none. The caller must not change it.
 func (d *Directory) Key(i protocol.AccountIndex) *protocol.Key {
-	if int(i) < d.fromGenesis {
+	if uint(i) < uint(d.fromGenesis) {
 		return &d.genesis.keys[i]
 	}
 	return laterKey(d.pool, d.pages, d.tail.keys, uint(i)-uint(d.fromGenesis))

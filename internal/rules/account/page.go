@@ -76,8 +76,12 @@ func (c *columns) add(r *row) (slot uint) {
 	return slot
 }
 
-func (c *columns) rowIn(slot uint) row {
-	return row{balance: c.balances[slot], next: c.nextIn(slot), orders: c.orders[slot], record: c.shelf.record(slot)}
+// loadSlot, like all that give a row, fills in its caller's: a copy of the result would cost more than making it.
+func (c *columns) loadSlot(r *row, slot uint) {
+	r.balance = c.balances[slot]
+	r.next = c.nextIn(slot)
+	r.orders = c.orders[slot]
+	r.record = c.shelf.record(slot)
 }
 
 func (c *columns) nextIn(slot uint) protocol.Nonce {
@@ -137,35 +141,42 @@ func (p *page) slot(n uint) (slot uint, found bool) {
 	return 0, false
 }
 
-// row returns the nth account's. The next write may change its record.
-func (p *page) row(n uint) row {
+// load gives the nth account's row. The next write may change its record.
+func (p *page) load(r *row, n uint) {
 	if slot, found := p.slot(n); found {
-		return p.rowIn(slot)
+		p.loadSlot(r, slot)
+	} else {
+		p.packed.load(r, n)
 	}
-	return p.packed.row(n)
 }
 
-// The next three are parts of row, and read no other column of a flat page.
+// The next three are parts of load, and read no other column.
 
 func (p *page) balance(n uint) protocol.Amount {
-	if p.isFlat() {
-		return p.balances[n]
+	if slot, found := p.slot(n); found {
+		return p.balances[slot]
 	}
-	return p.row(n).balance
+	var r row
+	p.packed.load(&r, n)
+	return r.balance
 }
 
 func (p *page) next(n uint) protocol.Nonce {
-	if p.isFlat() {
-		return p.nextIn(n)
+	if slot, found := p.slot(n); found {
+		return p.nextIn(slot)
 	}
-	return p.row(n).next
+	var r row
+	p.packed.load(&r, n)
+	return r.next
 }
 
 func (p *page) mark(n uint) orderMark {
-	if p.isFlat() {
-		return p.orders[n]
+	if slot, found := p.slot(n); found {
+		return p.orders[slot]
 	}
-	return p.row(n).orders
+	var r row
+	p.packed.load(&r, n)
+	return r.orders
 }
 
 // unpack returns the slot of the nth account of a packed page, and gives it one if it has none.
@@ -173,7 +184,8 @@ func (p *page) unpack(n uint) (slot uint) {
 	if slot, found := p.slot(n); found {
 		return slot
 	}
-	r := p.packed.row(n)
+	var r row
+	p.packed.load(&r, n)
 	return p.hide(n, r.balance, &r)
 }
 

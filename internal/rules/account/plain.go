@@ -22,7 +22,13 @@ func (g *plainGaps) clone() plainGaps {
 	return plainGaps{narrow: maps.Clone(g.narrow), wide: gapLists{gaps: maps.Clone(g.wide.gaps)}}
 }
 
+// isEmpty is true of nearly every page, and is quicker to ask than a map.
+func (g *plainGaps) isEmpty() bool { return g.narrow == nil && g.wide.gaps == nil }
+
 func (g *plainGaps) count(i protocol.AccountIndex) int {
+	if g.isEmpty() {
+		return 0
+	}
 	if record := g.narrow[i]; record != "" {
 		return int(record[0])
 	}
@@ -32,6 +38,9 @@ func (g *plainGaps) count(i protocol.AccountIndex) int {
 // get unpacks into the memory of scratch, if that has room. Wide gaps are returned
 // as they are: the caller must not change them, and the next write may.
 func (g *plainGaps) get(i protocol.AccountIndex, scratch []protocol.Gap) []protocol.Gap {
+	if g.isEmpty() {
+		return nil
+	}
 	record := g.narrow[i]
 	if record == "" {
 		return g.wide.gaps[i]

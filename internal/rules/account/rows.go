@@ -38,9 +38,11 @@ func (r *row) appendTo(packed []byte) []byte {
 	return append(packed, r.record...)
 }
 
-func decodeRow(d *fields.Decoder) (r row) {
+func (r *row) decode(d *fields.Decoder) {
 	head := d.Varint()
 	r.balance = protocol.Amount(d.Varint())
+	r.next = 0
+	r.orders = 0
 	if head&hasNext != 0 {
 		r.next = protocol.Nonce(d.Varint())
 	}
@@ -49,7 +51,6 @@ func decodeRow(d *fields.Decoder) (r row) {
 	}
 	d.Require(head/recordUnit <= maxRecord)
 	r.record = d.Bytes(head / recordUnit)
-	return r
 }
 
 // packedRows is the rows of a full page, as a snapshot has them. It never changes, so any tables may share it.
@@ -81,9 +82,9 @@ func (p *packedRows) setStart(n uint, start int) {
 	p.starts[n] = uint16(uint32(start) - p.groups[n/rowsPerGroup])
 }
 
-func (p *packedRows) row(n uint) row {
+func (p *packedRows) load(r *row, n uint) {
 	d := fields.NewDecoder(p.data[p.start(n):])
-	return decodeRow(&d)
+	r.decode(&d)
 }
 
 // appendRows packs a page into an empty slice, and sets the starts of into, which may be nil.
@@ -91,7 +92,8 @@ func (p *page) appendRows(packed []byte, into *packedRows) []byte {
 	var next uint
 	appendSlot := func(slot uint) {
 		into.setStart(next, len(packed))
-		r := p.rowIn(slot)
+		var r row
+		p.loadSlot(&r, slot)
 		packed = r.appendTo(packed)
 		next++
 	}
@@ -139,7 +141,8 @@ func (p *page) readRows(data []byte, count int, flat bool) (sum protocol.Amount,
 	d := fields.NewDecoder(data)
 	for n := range uint(count) {
 		rows.setStart(n, len(data)-len(d.Rest()))
-		r := decodeRow(&d)
+		var r row
+		r.decode(&d)
 		total, fits := sum.Plus(r.balance)
 		sum = total
 		d.Require(fits)

@@ -99,8 +99,10 @@ func (p *page) follow(news *repacking) {
 	p.setPacked(news.rows, len(old.slots))
 	p.shelf.records = make([]byte, 0, min(len(old.shelf.records), len(old.slots)*maxRecord))
 	for n := range suspects.all {
-		ours := old.row(n)
-		if theirs := news.rows.row(n); !ours.equal(&theirs) {
+		var ours, theirs row
+		old.load(&ours, n)
+		news.rows.load(&theirs, n)
+		if !ours.equal(&theirs) {
 			p.hide(n, theirs.balance, &ours)
 		}
 	}

@@ -51,7 +51,8 @@ func (t *Table) Leaves(leaves []protocol.AccountLeaf, accounts []int, d *Directo
 		key := *d.Key(i) // so that the compiler sees no overlap, and makes no call to copy it
 		leaves[n].Key = key
 		p := t.pages[i/PageSize]
-		r := p.row(inPage(i))
+		var r row
+		p.load(&r, inPage(i))
 		leaves[n].Balance = r.balance
 		leaves[n].NextNonce = r.next
 		return p.listedGaps(i, &r, scratch[:0])
@@ -61,7 +62,8 @@ func (t *Table) Leaves(leaves []protocol.AccountLeaf, accounts []int, d *Directo
 // listed returns both windows of account i, with their gaps appended to an empty slice.
 func (t *Table) listed(i protocol.AccountIndex, gaps []protocol.Gap) protocol.Nonces {
 	p := t.pages[i/PageSize]
-	r := p.row(inPage(i))
+	var r row
+	p.load(&r, inPage(i))
 	return protocol.Nonces{Next: r.next, Gaps: p.listedGaps(i, &r, gaps)}
 }
 
@@ -250,7 +252,8 @@ func narrowInPlace(gaps []protocol.Gap, width int) []protocol.Gap {
 // then the caller must not change them, and the next write may.
 func (t *Table) orders(i protocol.AccountIndex, scratch *gapScratch) protocol.Orders {
 	p := t.pages[i/PageSize]
-	r := p.row(inPage(i))
+	var r row
+	p.load(&r, inPage(i))
 	return p.ordersOf(i, &r, scratch)
 }
 

@@ -17,9 +17,9 @@ type Keys struct {
 func (s *State) Keys() Keys { return Keys{Chain: s.chain, Keys: s.keys.Keys()} }
 
 // Request returns the signed request that a payment or burn stands for.
-func (s *State) Request(op *protocol.Op) protocol.Request {
-	keys := s.Keys()
-	return keys.Request(op)
+func (s *State) Request(op *protocol.Op) (r protocol.Request) {
+	fill(&r, op, s.keys.Key(op.From), s.keys.Key(op.To))
+	return r
 }
 
 // Request returns the signed request that a payment or burn stands for.
@@ -29,17 +29,19 @@ func (k *Keys) Request(op *protocol.Op) (r protocol.Request) {
 }
 
 // Fill is Request with no copy of the result, which would cost more than making it.
-func (k *Keys) Fill(r *protocol.Request, op *protocol.Op) {
+func (k *Keys) Fill(r *protocol.Request, op *protocol.Op) { fill(r, op, k.Key(op.From), k.Key(op.To)) }
+
+func fill(r *protocol.Request, op *protocol.Op, from, to *protocol.Key) {
 	r.Kind = op.Kind
 	r.Forced = false
 	r.Refund = op.Refund
 	r.Sale = op.Sale
 	r.From = protocol.Key{}
-	if from := k.Key(op.From); from != nil {
+	if from != nil {
 		r.From = *from
 	}
 	r.To = op.Recipient
-	if to := k.Key(op.To); to != nil && !op.NamesKey() {
+	if to != nil && !op.NamesKey() {
 		r.To = *to
 	}
 	r.Amount = op.Amount
@@ -72,7 +74,7 @@ func (k *Keys) Touch(ops []protocol.Op) {
 // Prefetch does for Apply, with the same observer, what [Keys.Prefetch] does for Request.
 func (s *State) Prefetch(ops []protocol.Op, now int, observe Observer) {
 	s.accounts.Prefetch(ops, now)
-	if observe != nil && !s.omitsRequests {
+	if observe != nil && !s.omitsRequests && len(warm.Due(ops, now, 1)) > 0 {
 		keys := s.Keys()
 		keys.Prefetch(ops, now)
 	}
