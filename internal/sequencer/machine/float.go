@@ -41,8 +41,9 @@ type backing struct {
 	float    protocol.AccountIndex
 	hasFloat bool
 	reserved protocol.Amount
-	payees   map[protocol.Key]bool    // those of the terms, once a tap has needed them
-	payers   []*[payersPerPage]uint32 // what has been guaranteed to each in this period
+	payees   map[protocol.Key]bool          // those of the terms, once a tap has needed them
+	backed   map[protocol.AccountIndex]bool // those of them that have been paid. It is a quarter of the size, and so stays in the cache
+	payers   []*[payersPerPage]uint32       // what has been guaranteed to each in this period
 }
 
 func (b *backing) findFloat(state *rollup.State) {
@@ -120,6 +121,7 @@ func (m *Machine) mayGuarantee(op *protocol.Op, payee *protocol.Key) bool {
 	b := &m.backing
 	if b.payees == nil {
 		b.payees = map[protocol.Key]bool{}
+		b.backed = map[protocol.AccountIndex]bool{}
 		for _, key := range m.terms.Payees {
 			b.payees[key] = true
 		}
@@ -128,7 +130,17 @@ func (m *Machine) mayGuarantee(op *protocol.Op, payee *protocol.Key) bool {
 	if given := b.payer(op.From); given != nil {
 		total += protocol.Amount(*given)
 	}
-	return total <= min(m.terms.PerPayer, MaxPerPayer) && b.payees[*payee]
+	return total <= min(m.terms.PerPayer, MaxPerPayer) && b.backs(op.To, payee)
+}
+
+func (b *backing) backs(i protocol.AccountIndex, key *protocol.Key) bool {
+	if b.backed[i] {
+		return true
+	}
+	if b.payees[*key] {
+		b.backed[i] = true
+	}
+	return b.payees[*key]
 }
 
 // Draw is the entry that pays from the float. Its result is its protocol.Position, or an error.
