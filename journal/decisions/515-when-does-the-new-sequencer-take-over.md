@@ -19,3 +19,5 @@ An election comes on top of that. A whole cluster of that size has not been upgr
 The clusters that `8ffac259` and `27ebbd79` stored both go on to version 5, and each stored admit keeps its position.
 
 The earlier sequencer still leads below U, so none of it can be deleted until new chains begin with version 5, and older ones must be upgraded first.
+
+[600](600-how-does-the-old-sequencer-go.md) replaced this decision.

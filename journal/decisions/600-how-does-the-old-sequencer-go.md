@@ -36,7 +36,13 @@ Its snapshots are still written, or a standby's log would grow for as long as th
 
 The change deleted about 16,900 lines and added 2,500, tests and documents included.
 
+## The pause
+
+The released program ran three replicas and two gateways, with a million accounts and 8,000 taps a second, so a million payments were not final. The manual's steps then paused confirmations once, for 2.8 s, and the longest tap took 4.0 s.
+All 2,429,169 taps were confirmed, and became final. The machine was badly overloaded by other work. The conversion took 14 ms, and the rest was an election and executing those payments twice. It now executes them once.
+With three riders the longest tap took 0.2 to 0.3 s, in three runs. The pause grows with what is not final, and has not been measured at the peak rate.
+
 ## Tests
 
 The old packages' tests of mechanisms went with them. Those of the code that the new process shares were moved: the coalescer, the feed, bills, conditions, silence, shedding, limits, false checkpoints and halts.
-Each bug's entry names its counterpart. The rest of the old promises are what `TestEveryVerdictIsTrueInRandomHistories` checks.
+Each bug's entry names its counterpart. `following_test.go` has those about the base chain. The rest of the old promises are what `TestEveryVerdictIsTrueInRandomHistories` checks.
