@@ -290,6 +290,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [601](decisions/601-does-a-collect-wait-for-a-gap.md) | Does a collect wait for a gap? |
 | [610](decisions/610-what-float-does-a-new-chain-get.md) | What float does a new chain get? |
 | [611](decisions/611-which-tests-survive-version-5.md) | Which tests survive version 5? |
+| [650](decisions/650-where-do-deposited-keys-live.md) | Where do the keys that deposits bring live? |
+| [651](decisions/651-how-do-two-states-share-their-accounts.md) | How do two states share their accounts? |
+| [652](decisions/652-should-snapshots-name-files-of-changes.md) | Should snapshots and checkpoints name files of changes? |
 | [660](decisions/660-what-does-the-bridge-keep-of-an-account.md) | What does the bridge keep of an account? |
 | [661](decisions/661-how-are-init-and-a-node-sized-for-a-country.md) | How are `init` and a node sized for a country? |
 | [662](decisions/662-when-is-a-refilled-base-node-ready.md) | When is a refilled base node ready? |

@@ -49,7 +49,7 @@ var rules = append(racedRules(), []rule{
 	{pattern: `lab/bench TestCensorshipNeverLifted`, traits: raced},
 	{pattern: `lab/drill TestOverloadUnderTheRaceDetector`, traits: raced},
 	// These are large cases, whose packages have small ones under the race detector.
-	{pattern: `internal/(office|follower|sequencer|base/machine) Test\w*(AtEveryHeight|AProvisionalCore|WhereverThePowerFails|Millions|AFlood|FullLanes|MemoryDoesNotGrow)\w*`, traits: plain},
+	{pattern: `internal/(office|follower|sequencer|base/machine|rules/settlement) Test\w*(AtEveryHeight|AProvisionalCore|WhereverThePowerFails|Millions|AFlood|FullLanes|MemoryDoesNotGrow)\w*`, traits: plain},
 	{pattern: `lab/(planted|scenario) \w+`, traits: plain},
 	{pattern: `internal/sequencer(/machine)? Test(AHoldAgainst|OneAccountsUnclaimed|EveryVerdictIsTrue|EveryGuaranteedFare|ALargeChain)\w+`, traits: plain | timeless},
 

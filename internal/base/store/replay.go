@@ -79,6 +79,7 @@ func (r *Replayer) execute(block *protocol.Block) (*BlockReceipts, error) {
 	r.state.OnBurn(func(burn protocol.Burn) { burns = append(burns, burn) })
 	made := NewBlockReceipts(block)
 	settlement.ExecuteBlock(r.state, block, settlement.CheckSignatures(parallel.Serial), made.Observe)
+	r.state.Pack(parallel.Serial)
 	made.locateOps()
 	r.height++
 	if from, to := r.store.Burns.gap(); from == to {
