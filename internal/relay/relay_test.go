@@ -2,12 +2,14 @@ package relay
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -326,5 +328,67 @@ func TestAnExitThatCameDuringARoundIsNotForgottenWithTheOneBefore(t *testing.T) 
 	e.must(e.relay.bag.update(posted))
 	if len(e.held()) != 1 {
 		t.Error("the later one is gone")
+	}
+}
+
+// instantBase takes whatever is posted, and has paid nothing.
+type instantBase struct {
+	Base
+	burns []protocol.Burn
+}
+
+func (instantBase) Accounts(_ context.Context, keys ...protocol.Key) ([]client.BaseAccount, error) {
+	return slices.Repeat([]client.BaseAccount{{Opened: true}}, len(keys)), nil
+}
+
+func (instantBase) Post(_ context.Context, txs ...[]byte) []client.Result {
+	return make([]client.Result, len(txs))
+}
+
+func (b instantBase) BurnLog(_ context.Context, from protocol.BurnIndex, limit int) ([]protocol.Burn, error) {
+	return b.burns[from:][:limit], nil
+}
+
+func (instantBase) Payouts(_ context.Context, indexes ...protocol.BurnIndex) ([]protocol.Height, error) {
+	return make([]protocol.Height, len(indexes)), nil
+}
+
+// BenchmarkARelaysOwnWork times each stage for some blocks of a country's exits. It leaves out signatures and the network.
+func BenchmarkARelaysOwnWork(b *testing.B) {
+	const blocks, perBlock = 20, 57_344
+	params := scenario.Genesis().Params
+	params.Space.Exits = perBlock
+	params.Space.Claims = perBlock
+	base := instantBase{burns: slices.Repeat([]protocol.Burn{{Exit: true, Amount: 1}}, blocks*perBlock)}
+	tip := &protocol.Header{Settled: protocol.Commitment{Burns: blocks * perBlock, BurnRoot: treeOfBurns(base.burns).Root(len(base.burns))}}
+	for b.Loop() {
+		held, err := openBag(vfs.Default, b.TempDir())
+		if err != nil {
+			b.Fatal(err)
+		}
+		r := newRelay(base, client.ChainState{Params: params}, held, nil)
+		stage := func(name string, block func() error) {
+			began := time.Now()
+			for range blocks {
+				if err := block(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(blocks*perBlock/time.Since(began).Seconds(), name+"/s")
+		}
+		stage("taken", func() error {
+			call := &handOver{errs: make([]error, perBlock), done: make(chan struct{})}
+			for range perBlock {
+				key := protocol.Key{1}
+				binary.BigEndian.PutUint64(key[1:], rand.Uint64())
+				call.txs = append(call.txs, &protocol.Tx{Request: &protocol.Request{Kind: protocol.KindExit, From: key, To: key, Expiry: protocol.ExitLifetime}})
+			}
+			return r.take(b.Context(), []*handOver{call})
+		})
+		stage("carried", func() error { return r.carry(b.Context(), tip) })
+		stage("claimed", func() error { return r.claim(b.Context(), tip) })
+		if err := held.close(); err != nil {
+			b.Fatal(err)
+		}
 	}
 }
