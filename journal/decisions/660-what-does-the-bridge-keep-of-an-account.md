@@ -35,6 +35,20 @@ This change alone, over the old directory, took 4 million accounts from 362 byte
 **It costs a fifth of the pace of openings.** The tip's map holds 40 blocks of them, so each is a miss in the cache where it was the next row of a page.
 A full lane of the default genesis is 16,384 a second. A reorg still takes time for the transactions of the blocks that it replays.
 
+## What it cost full lanes
+
+The first version was not tried with every lane full until it had landed, and that was a mistake. `BenchmarkFullLanes` at a sixteenth of full size, 140 blocks, one profiled run of each:
+
+| Seconds of the applying goroutine | Submitting | Making blocks | Replaying the fixed one | Packing, longest job |
+| --- | --- | --- | --- | --- |
+| Before, three runs | 3.7 to 3.9 | 2.4 to 2.7 | 0.9 to 1.1 | |
+| Go maps, with packing in four jobs where it was one | 5.1 | 4.4 | 1.6 | 0.5 |
+| And reading 32 transactions' accounts ahead | 4.9 | 4.0 | 1.5 | 0.5 |
+| **And flat tables** (`probe.Map`) | 4.3 | 3.6 | 1.3 | 0.4 |
+
+A Go map of millions misses the cache three times for a key, and cannot be prefetched. Prefetching the keys alone gained nothing.
+**So full lanes still take about 30% longer than before.** At this size the old pages were small enough to be partly cached, and full size was not run. The figures for openings above are from before these three changes.
+
 ## Not built
 
 | Option | Why not |

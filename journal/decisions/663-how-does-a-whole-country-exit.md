@@ -34,4 +34,7 @@ It posts no fallback, since the last call comes only 48 blocks later. It claims 
 
 `TestEveryExitThatARelayHasTakenIsPaid` runs it on the real rules with power cuts, reorgs, lost calls, false burns and riders who also exit alone. `TestARelayFillsTheLanes` counts the blocks.
 
+`BenchmarkARelaysOwnWork` has 1.1 million exits, and no signatures or network. In two runs it stored 43,000 and 60,000 a second, carried 136,000 and 163,000, and built 520,000 and 660,000 claims.
+A country needs 29,000 of each. A round waits up to 20 s for exits that hear `busy`, so base nodes that ration repeated exits near their reserve would slow it tenfold.
+
 **Not done:** the exit page cannot use a relay, and the issue's drill of 20 million riders was not run. So D13 stays open.

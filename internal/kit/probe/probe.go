@@ -1,4 +1,4 @@
-// Package probe is a hash table with linear probing, for millions of small entries. It holds no
+// Package probe has hash tables with linear probing, for millions of small entries. A Table holds no
 // keys and never grows: its owner compares what the slots stand for, and keeps one free. A removal
 // leaves no tombstone, where a Go map under the same churn goes on growing (journal/decisions/074).
 package probe

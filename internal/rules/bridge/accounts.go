@@ -1,9 +1,8 @@
 package bridge
 
 import (
-	"errors"
-	"maps"
-
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/probe"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -19,8 +18,8 @@ type accounts struct {
 	rows   *rows
 
 	// Each account that is opened and that the rows do not cover has a changed activity. It has changed funds too, unless they are zero.
-	changedFunds      map[protocol.Key]changedFunds
-	changedActivities map[protocol.AccountIndex]changedActivity
+	changedFunds      probe.Map[protocol.Key, changedFunds]
+	changedActivities probe.Map[protocol.AccountIndex, changedActivity]
 }
 
 type changedFunds struct {
@@ -35,14 +34,12 @@ type changedActivity struct {
 }
 
 func newAccounts(genesis *account.Genesis) accounts {
-	a := accounts{opened: genesis.RollupDirectory(), count: len(genesis.Keys), rows: newRows(genesis)}
-	a.forgetChanges()
-	return a
+	return accounts{opened: genesis.RollupDirectory(), count: len(genesis.Keys), rows: newRows(genesis)}
 }
 
 func (a *accounts) forgetChanges() {
-	a.changedFunds = map[protocol.Key]changedFunds{}
-	a.changedActivities = map[protocol.AccountIndex]changedActivity{}
+	a.changedFunds.Clear()
+	a.changedActivities.Clear()
 }
 
 // funds returns a base account, whose windows the caller must not change. It is zero if there is none.
@@ -52,8 +49,8 @@ func (a *accounts) funds(key *protocol.Key) (f funds, found bool) {
 }
 
 func (a *accounts) find(key *protocol.Key) (f changedFunds, found bool) {
-	if changed, found := a.changedFunds[*key]; found {
-		return changed, true
+	if changed := a.changedFunds.Find(*key); changed != nil {
+		return *changed, true
 	}
 	if i, found := a.opened.Find(key); found {
 		return changedFunds{funds: a.rows.riderFunds(i, key)}, true
@@ -63,10 +60,10 @@ func (a *accounts) find(key *protocol.Key) (f changedFunds, found bool) {
 }
 
 func (a *accounts) has(key *protocol.Key) bool {
-	if a.opened.Has(key) {
+	if a.opened.Has(key) || a.changedFunds.Has(*key) {
 		return true
 	}
-	_, found := a.find(key)
+	_, found := a.rows.otherFunds(key)
 	return found
 }
 
@@ -83,7 +80,7 @@ func (a *accounts) credit(key *protocol.Key, amount protocol.Amount, block proto
 	}
 	f.balance = balance
 	f.at = block
-	a.changedFunds[*key] = f
+	a.changedFunds.Set(*key, f)
 }
 
 // spend takes money that a base account has, and uses a nonce that is unused and in force.
@@ -96,7 +93,7 @@ func (a *accounts) spend(key *protocol.Key, nonce protocol.Nonce, amount protoco
 	f.balance -= amount
 	f.windows.use(nonce, block, f.balance, widths)
 	f.at = block
-	a.changedFunds[*key] = f
+	a.changedFunds.Set(*key, f)
 }
 
 // open gives a key that has no rollup account one, and a base account too, so that the claim of its exit never needs a new one.
@@ -110,14 +107,14 @@ func (a *accounts) open(key *protocol.Key, block protocol.Height) {
 }
 
 func (a *accounts) activity(i protocol.AccountIndex) Activity {
-	if changed, found := a.changedActivities[i]; found {
+	if changed := a.changedActivities.Find(i); changed != nil {
 		return changed.Activity
 	}
 	return a.rows.activity(i)
 }
 
 func (a *accounts) setActivity(i protocol.AccountIndex, activity Activity, block protocol.Height) {
-	a.changedActivities[i] = changedActivity{Activity: activity, at: block}
+	a.changedActivities.Set(i, changedActivity{Activity: activity, at: block})
 }
 
 // over returns a copy that reads the given rows, which must hold what its own do.
@@ -126,60 +123,106 @@ func (a *accounts) over(rows *rows) accounts {
 		opened:            a.opened.Clone(),
 		count:             a.count,
 		rows:              rows,
-		changedFunds:      maps.Clone(a.changedFunds),
-		changedActivities: maps.Clone(a.changedActivities),
+		changedFunds:      a.changedFunds.Clone(),
+		changedActivities: a.changedActivities.Clone(),
 	}
-	for key, f := range clone.changedFunds {
+	for _, f := range clone.changedFunds.All {
 		if f.private {
 			f.windows = f.windows.clone()
-			clone.changedFunds[key] = f
 		}
 	}
 	return clone
 }
 
-// pack moves the changes into the rows. The maps are gone through in any order, on which no record depends.
+// pack moves the changes into the rows.
 func (a *accounts) pack() {
-	var e edits
-	a.rows.cover(a.opened.Len(), a.activity)
-	for i, changed := range a.changedActivities {
-		a.rows.setActivity(&e, i, changed.Activity)
-	}
-	e.applyTo(&a.rows.activities)
-	for key, changed := range a.changedFunds {
-		a.rows.setFunds(&e, &key, changed.funds, &a.opened)
-	}
-	e.applyTo(&a.rows.funds)
+	a.packActivities()
+	a.packFunds()
 	a.forgetChanges()
 }
 
-var errForkDiffers = errors.New("an account is not as the same block left it at the tip")
+// packActivities and packFunds go through a map in any order, on which no record depends.
+func (a *accounts) packActivities() {
+	var e edits
+	a.rows.cover(a.opened.Len(), a.activity)
+	for i, changed := range a.changedActivities.All {
+		a.rows.setActivity(&e, i, changed.Activity)
+	}
+	e.applyTo(&a.rows.activities)
+}
 
-// release lets go of a fork's changes that are all in the blocks up to a height, which the accounts
-// below it are about to pack. Both made those changes by themselves, so it compares them too.
-func (a *accounts) release(below *accounts, height protocol.Height) error {
-	for i, packed := range below.changedActivities {
-		own, found := a.changedActivities[i]
-		if own.at > height {
+func (a *accounts) packFunds() {
+	var e edits
+	for key, changed := range a.changedFunds.All {
+		a.rows.setFunds(&e, &key, changed.funds, &a.opened)
+	}
+	e.applyTo(&a.rows.funds)
+}
+
+// packBelow is pack for accounts that have a fork, after the block at a height. The fork lets go of what it has not changed
+// since. Both made those changes by themselves, so it also reports whether they agree.
+func (a *accounts) packBelow(fork *accounts, height protocol.Height, run parallel.Runner) (agree bool) {
+	var activitiesAgree, fundsAgree bool
+	jobs := []func(){ // none writes what another reads
+		a.packActivities,
+		a.packFunds,
+		func() { activitiesAgree = fork.releaseActivities(a, height) },
+		func() { fundsAgree = fork.releaseFunds(a, height) },
+	}
+	run(len(jobs), func(job int) { jobs[job]() })
+	a.forgetChanges()
+	return activitiesAgree && fundsAgree
+}
+
+func (a *accounts) releaseActivities(below *accounts, height protocol.Height) (agree bool) {
+	for i, packed := range below.changedActivities.All {
+		own := a.changedActivities.Find(i)
+		if own != nil && own.at > height {
 			continue
 		}
-		if !found || own != packed {
-			return errForkDiffers
+		if own == nil || *own != *packed {
+			return false
 		}
-		delete(a.changedActivities, i)
+		a.changedActivities.Delete(i)
 	}
-	for key, packed := range below.changedFunds {
-		own, found := a.changedFunds[key]
-		if own.at > height {
+	a.changedActivities.Shrink()
+	return true
+}
+
+func (a *accounts) releaseFunds(below *accounts, height protocol.Height) (agree bool) {
+	for key, packed := range below.changedFunds.All {
+		own := a.changedFunds.Find(key)
+		if own != nil && own.at > height {
 			continue
 		}
-		if !found || own.at != packed.at || own.balance != packed.balance {
-			return errForkDiffers
+		if own == nil || own.at != packed.at || own.balance != packed.balance {
+			return false
 		}
-		delete(a.changedFunds, key)
+		a.changedFunds.Delete(key)
 	}
-	if len(a.changedFunds)+len(a.changedActivities) == 0 {
-		a.forgetChanges() // a map never shrinks
+	a.changedFunds.Shrink()
+	return true
+}
+
+// warm reads the funds of some keys, and the activities of others and of some indexes, a step at a time. The result means nothing.
+//
+//go:noinline
+func (a *accounts) warm(payers, riders []*protocol.Key, indexes []protocol.AccountIndex) (read uint64) {
+	for _, key := range payers {
+		a.changedFunds.Prefetch(*key)
 	}
-	return nil
+	account.Warm(&a.opened, nil, payers)
+	account.Warm(&a.opened, nil, riders)
+	for _, key := range riders {
+		if i, found := a.opened.Find(key); found {
+			indexes = append(indexes, i)
+		}
+	}
+	for _, i := range indexes {
+		a.changedActivities.Prefetch(i)
+	}
+	for _, i := range indexes {
+		read += uint64(len(a.rows.activities.get(i)))
+	}
+	return read
 }

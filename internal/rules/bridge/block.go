@@ -211,7 +211,8 @@ func (b *Bridge) checkSolvency() error {
 // the Bridge must not be used.
 func (b *Bridge) Replay(block *protocol.Block) error {
 	draft := b.Open(block.Fork, block.TimeMs, block.Settled)
-	for _, tx := range block.Txs {
+	for n, tx := range block.Txs {
+		b.Warm(n, len(block.Txs), func(i int) *protocol.Tx { return block.Txs[i] })
 		if tx.Kind == protocol.KindLastCall {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -170,6 +171,35 @@ func (b *Bridge) precheck(tx *protocol.Tx, block protocol.Height, sequencer prot
 	return err
 }
 
+// Warm is called before the transaction at now is added, among count that will be. Every so often it brings the
+// accounts of the next few into the processor's cache, where their misses overlap. It changes nothing.
+func (b *Bridge) Warm(now, count int, tx func(int) *protocol.Tx) {
+	const together = account.WarmAtOnce / 2
+	if now%together != 0 || count-now < together/4 {
+		return
+	}
+	payers := make([]*protocol.Key, 0, 2*together)
+	riders := make([]*protocol.Key, 0, 2*together)
+	indexes := make([]protocol.AccountIndex, 0, 2*together)
+	for i := now; i < min(count, now+together); i++ {
+		switch next := tx(i); next.Kind {
+		case protocol.KindTransfer:
+			payers = append(payers, &next.Request.From, &next.Request.To)
+		case protocol.KindDeposit:
+			payers = append(payers, &next.Request.From)
+			riders = append(riders, &next.Request.To)
+		case protocol.KindPay, protocol.KindBurn:
+			riders = append(riders, &next.Request.From, &next.Request.To)
+		case protocol.KindExit:
+			riders = append(riders, &next.Request.From)
+		case protocol.KindClaim:
+			payers = append(payers, &next.Claim.Burn.Recipient)
+			indexes = append(indexes, next.Claim.Burn.Sender)
+		}
+	}
+	b.warm(payers, riders, indexes)
+}
+
 // Expiry returns the last block that may take a transaction, as far as is known now.
 func (b *Bridge) Expiry(tx *protocol.Tx) protocol.Height {
 	switch {
@@ -202,15 +232,14 @@ func (b *Bridge) copyOver(rows *rows, paid Nullifiers) *Bridge {
 	return &clone
 }
 
-// Pack shrinks each account that blocks have changed from some 100 bytes to a few. It changes no answer, and is not for a fork.
+// Pack shrinks each account that blocks have changed from some 150 bytes to a few. It changes no answer, and is not for a fork.
 func (b *Bridge) Pack() { b.pack() }
 
 // PackBelow is Pack for a bridge that has a fork, which nobody may read meanwhile. After an error neither may be used.
-func (b *Bridge) PackBelow(fork *Bridge) error {
-	if err := fork.release(&b.accounts, b.head.Height); err != nil {
-		return fmt.Errorf("%w: after block %d %w", ErrBroken, b.head.Height, err)
+func (b *Bridge) PackBelow(fork *Bridge, run parallel.Runner) error {
+	if !b.packBelow(&fork.accounts, b.head.Height, run) {
+		return fmt.Errorf("%w: an account is not as block %d left it at the tip", ErrBroken, b.head.Height)
 	}
-	b.pack()
 	return nil
 }
 

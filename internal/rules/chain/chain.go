@@ -129,7 +129,7 @@ func (c *Chain) unabridged(blocks []*protocol.Block) ([]*protocol.Block, error) 
 }
 
 // Waiting returns how many transactions are in the mempool.
-func (c *Chain) Waiting() int { return c.mempool.ids.count }
+func (c *Chain) Waiting() int { return c.mempool.ids.Len() }
 
 // NextBlockTxs returns about how many of them the next block would take.
 func (c *Chain) NextBlockTxs() (count int) {
@@ -270,7 +270,7 @@ func (c *Chain) MineAndAnnounce(timeMs uint64, policy Policy, settled Settled, r
 	if err != nil {
 		return update, err
 	}
-	return update, c.fixed.PackBelow(c.tip)
+	return update, c.fixed.PackBelow(c.tip, run)
 }
 
 // nextSettlement returns the commitment that the block after the tip has to record.

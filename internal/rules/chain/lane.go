@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/probe"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -130,7 +131,7 @@ func (l *line) last() priority {
 
 // lane is the waiting transactions of one share of a block.
 type lane struct {
-	lines   steadyMap[owner, *line]
+	lines   probe.Map[owner, *line]
 	worst   worstFirst
 	count   int
 	soonest protocol.Height // no item expires before this
@@ -144,7 +145,7 @@ func (l *lane) push(to *line, it *item) {
 		heap.Fix(&l.worst, to.at)
 		return
 	}
-	l.lines.set(to.owner, to)
+	l.lines.Set(to.owner, to)
 	heap.Push(&l.worst, to)
 }
 
@@ -155,7 +156,7 @@ func (l *lane) popLast(from *line) *item {
 	l.count--
 	if last == 0 {
 		heap.Remove(&l.worst, from.at)
-		l.lines.delete(from.owner)
+		l.lines.Delete(from.owner)
 	}
 	from.items = slices.Delete(from.items, last, last+1)
 	if last > 0 {
@@ -170,7 +171,7 @@ func (l *lane) tidy(tip *bridge.Bridge) {
 	l.worst = slices.DeleteFunc(l.worst, func(line *line) bool {
 		line.items = slices.DeleteFunc(line.items, func(it *item) bool { return it.gone })
 		if len(line.items) == 0 {
-			l.lines.delete(line.owner)
+			l.lines.Delete(line.owner)
 			return true
 		}
 		if cap(line.items) > 4*len(line.items) { // or lines that were once long would add up

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/probe"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -45,8 +46,8 @@ type mempool struct {
 	room  [bridge.Lanes]int
 	lanes [bridge.Lanes]lane
 
-	ids        steadyMap[protocol.Hash, struct{}]
-	burns      steadyMap[protocol.BurnIndex, struct{}] // that have a claim waiting
+	ids        probe.Map[protocol.Hash, struct{}]
+	burns      probe.Map[protocol.BurnIndex, struct{}] // that have a claim waiting
 	batchBytes int
 	arrivals   uint64
 }
@@ -59,7 +60,7 @@ func newMempool(space *protocol.Space) *mempool {
 	return p
 }
 
-func (p *mempool) has(id protocol.Hash) bool { return p.ids.has(id) }
+func (p *mempool) has(id protocol.Hash) bool { return p.ids.Has(id) }
 
 // placement is where a new item would go.
 type placement struct {
@@ -108,12 +109,12 @@ func (p *mempool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) 
 // batchRoom bounds the bytes of all the waiting batches but the last.
 func (p *mempool) batchRoom() int { return mempoolBlocks * int(p.space.BatchBytes) }
 
-func (p *mempool) isClaimed(burn protocol.BurnIndex) bool { return p.burns.has(burn) }
+func (p *mempool) isClaimed(burn protocol.BurnIndex) bool { return p.burns.Has(burn) }
 
 // lineOf returns the line of a transaction's owner, or a new one that is in no lane.
 func (p *mempool) lineOf(tx *protocol.Tx, tip *bridge.Bridge) *line {
 	owner := ownerOf(tx)
-	found := p.lanes[bridge.LaneOf(tx.Kind)].lines.get(owner)
+	found := p.lanes[bridge.LaneOf(tx.Kind)].lines.Get(owner)
 	if found == nil {
 		found = &line{owner: owner}
 		found.locate(tip)
@@ -147,9 +148,9 @@ func (p *mempool) add(to *line, it item) {
 	it.arrival = p.arrivals
 	p.arrivals++
 	p.lanes[bridge.LaneOf(it.tx.Kind)].push(to, &it)
-	p.ids.set(it.tx.ID, struct{}{})
+	p.ids.Set(it.tx.ID, struct{}{})
 	if it.tx.Claim != nil {
-		p.burns.set(it.tx.Claim.Index, struct{}{})
+		p.burns.Set(it.tx.Claim.Index, struct{}{})
 	}
 	if it.tx.Batch != nil {
 		p.batchBytes += len(it.tx.Encoded)
@@ -159,9 +160,9 @@ func (p *mempool) add(to *line, it item) {
 // release stops counting an item.
 func (p *mempool) release(it *item) {
 	it.gone = true
-	p.ids.delete(it.tx.ID)
+	p.ids.Delete(it.tx.ID)
 	if it.tx.Claim != nil {
-		p.burns.delete(it.tx.Claim.Index)
+		p.burns.Delete(it.tx.Claim.Index)
 	}
 	if it.tx.Batch != nil {
 		p.batchBytes -= len(it.tx.Encoded)
@@ -315,7 +316,7 @@ func inArrivalOrder(items iter.Seq[*item], match func(*item) bool) (matched []*i
 
 // items returns a copy of every item, in no particular order.
 func (p *mempool) items() []item {
-	items := make([]item, 0, p.ids.count)
+	items := make([]item, 0, p.ids.Len())
 	for kind := range p.lanes {
 		for it := range p.lanes[kind].all {
 			items = append(items, *it)
@@ -370,7 +371,9 @@ func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Res
 		ownFallback = fallback.ID
 		return draft.Add(tx)
 	}
-	for _, it := range inMiningOrder(items) {
+	items = inMiningOrder(items)
+	for n, it := range items {
+		c.tip.Warm(n, len(items), func(i int) *protocol.Tx { return items[i].tx })
 		result, waits := c.try(it, draft, add)
 		refusedBatch := it.tx.Batch != nil && result.Err != nil
 		if refusedBatch && (errors.Is(result.Err, protocol.Busy) || needRoom[it.tx.Batch.Parent.ID]) {

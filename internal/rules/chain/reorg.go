@@ -117,7 +117,7 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	if err := c.fix(&update); err != nil {
 		return update, err
 	}
-	return update, c.fixed.PackBelow(c.tip)
+	return update, c.fixed.PackBelow(c.tip, inTurn)
 }
 
 // readmit puts in the mempool the orphans that found no place in the new blocks, and
