@@ -40,7 +40,8 @@ Only the last was built.
 | To find a key and touch its account, ns | 944 | 372 | 1,084 | 693 | 1,111 |
 | To read a snapshot, s by the clock | | | 38.2 | 6.3 | |
 
-The longest openings are ten times the usual, and we did not find out why. First touches of fresh memory and help for the collector are the suspects. The clock also counts waits for a core.
+The clock also counts waits for a core. The longest openings were mostly first writes to a huge page, which another goroutine now makes 4 MB ahead. The table came before that.
+By itself, over 20 million keys, it took the p99 of adding a page from 8.3 and 8.4 ms to 3.2 and 3.4, and the longest from 14 and 17 to 4 and 10.
 A block with all 32,768 deposits is processed in one piece, which takes about 17 ms.
 
 `TestForksShareAPoolAndSeeOnlyTheirOwnKeys` checks four goroutines against plain maps, through reorgs and restarts. `TestNoSplitHidesAKeyFromAReader` reads during splits.

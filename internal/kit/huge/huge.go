@@ -37,6 +37,11 @@ func Reserve(bytes int64) (reserved Reserved) {
 // Advise has memory that is yet to be touched lie in huge pages.
 func Advise(memory []byte) { advise(memory) }
 
+// Back is [Reserved.Back] for memory that stays mapped.
+func Back(memory []byte) {
+	back(uintptr(unsafe.Pointer(unsafe.SliceData(memory))), uintptr(len(memory)))
+}
+
 // Reserved is a part of the heap. The runtime never unmaps it.
 type Reserved struct{ pieces []uintptr }
 

@@ -21,6 +21,6 @@ func advise(memory []byte) {
 func back(address, size uintptr) {
 	const step = 2 << 20
 	for at := address; at < address+size; at += step {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, step, unix.MADV_POPULATE_WRITE)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, min(step, address+size-at), unix.MADV_POPULATE_WRITE)
 	}
 }

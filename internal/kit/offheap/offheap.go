@@ -15,6 +15,9 @@ import (
 // perMapping elements are mapped together. They take memory only once they are written.
 const perMapping = 512
 
+// aheadBytes past the end are touched by another goroutine. In a virtual machine the first write to a huge page can take 10 ms.
+const aheadBytes = 4 << 20
+
 var held atomic.Int64
 
 // Held returns the size of all arrays, in bytes.
@@ -25,6 +28,7 @@ func Held() int64 { return held.Load() }
 type Array[T any] struct {
 	mappings atomic.Pointer[[]*[perMapping]T]
 	length   int
+	backed   int // the elements that the kernel has been asked to find memory for
 }
 
 // At returns an element.
@@ -37,7 +41,8 @@ func (a *Array[T]) Grow(length int) {
 		mappings = *current
 	}
 	size := int(unsafe.Sizeof(*new(T)))
-	for len(mappings)*perMapping < length {
+	ahead := min(length/4, aheadBytes/size)
+	for len(mappings)*perMapping < length+2*ahead {
 		memory, err := unix.Mmap(-1, 0, perMapping*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 		if err != nil {
 			panic(fmt.Sprintf("out of memory: mapping %d bytes: %v", perMapping*size, err))
@@ -49,5 +54,11 @@ func (a *Array[T]) Grow(length int) {
 	if length > a.length {
 		held.Add(int64(length-a.length) * int64(size))
 		a.length = length
+	}
+	a.backed = max(a.backed, length)
+	for a.backed < length+ahead {
+		count := min(ahead, perMapping-a.backed%perMapping)
+		go huge.Back(unsafe.Slice((*byte)(unsafe.Pointer(a.At(a.backed))), count*size))
+		a.backed += count
 	}
 }
