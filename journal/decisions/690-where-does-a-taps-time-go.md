@@ -69,3 +69,5 @@ That the gates of the earlier runs had stood at the sites. They crossed no dista
 
 With the keys in one pool and the rows packed, what does a cluster whose accounts were opened by deposit cost in memory and in wait, with all 100,000 gates?
 That takes 21 gateways, so that those of two sites can hold every line, and 18 load generators. The gates cross no distance, as in the earlier runs.
+
+The same run's last minute asks what five members cost riders when the leaders' site is cut off, in a reorg of 40 blocks, and when two replicas are lost.
