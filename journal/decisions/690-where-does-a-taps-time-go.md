@@ -71,3 +71,55 @@ With the keys in one pool and the rows packed, what does a cluster whose account
 That takes 21 gateways, so that those of two sites can hold every line, and 18 load generators. The gates cross no distance, as in the earlier runs.
 
 The same run's last minute asks what five members cost riders when the leaders' site is cut off, in a reorg of 40 blocks, and when two replicas are lost.
+
+## The second table
+
+One run of 82298323, seed 6902, on 53 machines: **30 million accounts that deposits opened, and 100,000 gates,** with the same traffic. The two runs took 165 core-hours.
+It is still not at full size. A deposit leaves about 450 bytes on a base node's disk, and these machines had 24 GB free. The audit needs 18 GB at this size too.
+
+All 24,995,552 taps had a verdict and the audit was `ok`. The lags were not level, since the reorg came just before the end. **The wait was p50 48 ms and p99 3,278.**
+Most of that tail was in the load generators: five of the 18 were starved until they dropped packets, and sent taps up to 8 s late. Before the burst the other 13 had a p99 of **104 to 112 ms** in their median second, and the median second's p50 over all was 44.
+
+Seconds 10 to 155, in ms:
+
+| Step | Limit | p50 | p90 | p99 | Middle machine | At 90% | Last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Waiting for a verifier | 0 | 0.2 | 0.8 | 7 | 4 | 21 | 50 |
+| Verifying its group | 0.3 | 0.2 | 0.6 | 4 | 2 | 9 | 21 |
+| Waiting to be sent | 0 | 1.1 | 2.3 | 4 | 4 | 7 | 11 |
+| At the sequencer, and the way there and back | 16 | **38** | 58 | **96** | 87 | 110 | 129 |
+| of which: gathering a command | 0 | 1.1 | 2.2 | 4 | | | |
+| replicating | 15.4 | **19** | 27 | **50** | | | |
+| (each replica's write and sync) | 0.4 | 0.5 | 1.8 | 7 | 4 | 15 | 15 |
+| executing | 0.3 | 1.1 | 2.8 | 8 | | | |
+| Answering | 0 | 0.0 | 0.3 | 2 | 1 | 4 | 8 |
+| A base node settles a block | 130 | 322 | 1,856 | 2,195 | 1,920 | 2,724 | 2,724 |
+
+| Machines | Computing, % | Kernel and sending | Disk wait | Taken by the host | Idle | Disk busy, % | MB/s written | sent | Peak resident, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 21 gateways | 9 | 25 | 0 | 19 | 47 | 0 | 0 | 2 | |
+| The leader | 21 | 22 | 1 | 18 | 37 | 26 | 38 | 80 | 6.0 |
+| All 5 replicas | 12 | 13 | 1 | 18 | 55 | 25 | 37 | 16 | 5.8-6.3 |
+| 5 base nodes | 10 | 6 | 1 | 19 | 64 | 14 | 27 | 19 | 5.9-6.4 |
+| 3 followers | 11 | 4 | 0 | 3 | 82 | 9 | 43 | 0 | 6.5-6.6 |
+| 18 load generators | 8 | 26 | 0 | 14 | 52 | 0 | 0 | 3 | |
+
+The last gateway in every step was the one whose host took 65% of its cores. So the typical tap is 2.4 times the limit, by one needless round trip, and the slowest 1% six times, by slow machines at which taps stay.
+
+| Fault, once each, at the 13 sound load generators | Longest wait, ms |
+| --- | --- |
+| The leaders' site is cut off | **853 to 1,086.** A new leader was elected 0.42 s after the order to cut, which took 0.6 s to carry out |
+| It comes back | 387 to **550** |
+| A reorg of 40 blocks, which dropped 1,614 transactions | 238 to 423 |
+| Two replicas are cut off | not measured: it came after the load had ended |
+
+### What it shows, in the order of what riders would gain
+
+1. **One round trip** would take 15 ms off two taps in three.
+2. **A tap stays at a starved machine.** One gateway's p99 was 211 ms against the middle one's 119. Gates should leave it sooner, or send a second copy.
+3. **The lead went back and forth in the burst,** four times in six seconds, each time for "its disk or its processor is slower than a peer's". A peer that does not lead always looks quicker, so that rule answers load with an election.
+4. **Deposited accounts cost the leader half as much again.** It sent 80 MB a second, against 54, since its log names them by their keys. Executing took 1.1 ms against 0.6, though the packed rows and other hosts may be part of that.
+5. **Whole snapshots are slow.** A replica's largest took 16 s, and a base node's 20 to 80 s, at a seventh of the full size. A base node's slowest blocks took longer to settle than blocks are apart.
+6. **Opening is slow:** 37,000 accounts a second, with every machine mostly idle. Building a block of deposits took 0.2 to 1 s on the goroutine that applies the log.
+
+Nothing was changed for these yet.

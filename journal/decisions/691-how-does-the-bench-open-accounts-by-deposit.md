@@ -14,3 +14,14 @@ So each finds the block of the last deposit by a binary search of the headers, a
 The audit takes the funder's signatures on trust, as it does another load generator's. Checking them one by one would take longer than the rest.
 
 **The accounts have no past.** Two gaps each would take two more fares for every account, at the chain's own pace. So a real account costs some bytes more than these do.
+
+## How fast it is
+
+On five base nodes, with a machine each:
+
+| | Accounts a second |
+| --- | --- |
+| Calls of 4,096, one after another, to one node | 20,000 |
+| Calls of 2,048, side by side, to all five | 37,000 |
+
+Each was one run. Posting the next block's while the last is made came afterwards, and has not been timed. About 10 µs of each deposit is serial in a base node, so the limit is near 95,000, or 35 minutes for 200 million.
