@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -138,9 +139,8 @@ func (o *Office) takeNews(ctx context.Context) (uint64, error) {
 	if err := o.seal(ctx); err != nil {
 		return 0, err
 	}
-	slices.SortFunc(news.Riders, func(a, b protocol.Key) int { return bytes.Compare(a[:], b[:]) })
-	for riders := range slices.Chunk(news.Riders, ridersAtOnce) {
-		if _, err := o.reckon(ctx, riders, false); err != nil {
+	for riders := range slices.Chunk(sortedKeys(news.Riders), ridersAtOnce) {
+		if _, err := o.reckon(ctx, riders, news.Riders); err != nil {
 			return 0, err
 		}
 	}
@@ -195,7 +195,7 @@ func (o *Office) rebuild(ctx context.Context, news *clerk.News) error {
 		if len(riders) == 0 {
 			break
 		}
-		if _, err := o.reckon(ctx, riders, false); err != nil {
+		if _, err := o.reckon(ctx, riders, map[protocol.Key]protocol.Order{}); err != nil {
 			return err
 		}
 		after = &riders[len(riders)-1]
@@ -212,14 +212,15 @@ func (o *Office) rebuild(ctx context.Context, news *clerk.News) error {
 	})
 }
 
-// reckon stores new summaries of some riders. Only a review puts off one that is due. The caller holds the lock.
-func (o *Office) reckon(ctx context.Context, riders []protocol.Key, isReview bool) ([]*clerk.Sheet, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, context.Cause(ctx)
-	}
-	sheets := make([]*clerk.Sheet, len(riders))
-	err := inRuns(len(riders), func(from, to int) error {
-		some, err := o.clerk.Sheets(ctx, riders[from:to]...)
+func sortedKeys[V any](riders map[protocol.Key]V) []protocol.Key {
+	return slices.SortedFunc(maps.Keys(riders), func(a, b protocol.Key) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// readParts fails unless the log is still in the books' epoch.
+func (o *Office) readParts(ctx context.Context, parts []clerk.Part) ([]*clerk.Sheet, error) {
+	sheets := make([]*clerk.Sheet, len(parts))
+	return sheets, inRuns(len(parts), func(from, to int) error {
+		some, err := o.clerk.Parts(ctx, parts[from:to]...)
 		if err != nil {
 			return fmt.Errorf("reading riders' accounts: %w", err)
 		}
@@ -229,13 +230,35 @@ func (o *Office) reckon(ctx context.Context, riders []protocol.Key, isReview boo
 		copy(sheets[from:], some)
 		return nil
 	})
-	if err != nil {
-		return nil, err
+}
+
+// reckon stores new summaries of some riders, and returns their sheets but for what is closed. It is given the lowest order that
+// each has news of, or nil in a review, which alone puts off a rider who is due. The caller holds the lock.
+func (o *Office) reckon(ctx context.Context, riders []protocol.Key, news map[protocol.Key]protocol.Order) ([]*clerk.Sheet, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, context.Cause(ctx)
 	}
 	summaries, err := o.summaries(riders)
 	if err != nil {
 		return nil, err
 	}
+	parts := make([]clerk.Part, len(riders))
+	closings := make([]closing, len(riders))
+	for i, rider := range riders {
+		if lowest, hasNews := news[rider]; !hasNews || lowest >= summaries[i].closed.below {
+			closings[i] = summaries[i].closed
+		}
+		parts[i] = clerk.Part{Rider: rider, From: closings[i].below}
+	}
+	sheets, err := o.readParts(ctx, parts)
+	if err != nil {
+		return nil, err
+	}
+	further, halves, err := o.closeOld(ctx, sheets, closings)
+	if err != nil {
+		return nil, err
+	}
+	isReview := news == nil
 	var change totals
 	tip := max(o.Height(), o.books.reviewed)
 	late := o.config.Now().Add(-time.Duration(untilFinal) * o.Agency().BlockTime())
@@ -243,6 +266,8 @@ func (o *Office) reckon(ctx context.Context, riders []protocol.Key, isReview boo
 	for i, sheet := range sheets {
 		before := &summaries[i]
 		after := summarize(sheet, o.Agency().Fare, tip)
+		after.add(&closings[i].totals, 1)
+		after.closed = further[i]
 		if !isReview && after.due != 0 && before.due != 0 {
 			after.due = min(after.due, before.due)
 		}
@@ -258,7 +283,7 @@ func (o *Office) reckon(ctx context.Context, riders []protocol.Key, isReview boo
 	}
 	return sheets, o.changeBooks(c, func(state *booksState) {
 		state.Totals.add(&change, 1)
-		for _, sheet := range sheets {
+		for _, sheet := range slices.Concat(sheets, halves) {
 			state.see(sheet.Horizon.End)
 		}
 	})
@@ -292,5 +317,5 @@ func (o *Office) reviewDue(ctx context.Context, height protocol.Height) ([]*cler
 		b.dueFrom = height + 1
 		return nil, nil
 	}
-	return o.reckon(ctx, riders, true)
+	return o.reckon(ctx, riders, nil)
 }

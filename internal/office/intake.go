@@ -30,7 +30,7 @@ func (o *Office) Upload(ctx context.Context, signed []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	received, err := o.clerk.Upload(ctx, upload, max(o.Height(), o.lastSight.Height))
+	received, err := o.clerk.Upload(ctx, upload, o.Height())
 	if err != nil {
 		return nil, fmt.Errorf("storing a journal: %w", err)
 	}

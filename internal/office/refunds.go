@@ -1,7 +1,6 @@
 package office
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,7 +23,7 @@ func (o *Office) giveRefunds(ctx context.Context) (failure error) {
 	}
 	maps.DeleteFunc(o.resendAt, func(_ protocol.Order, at protocol.Height) bool { return at <= view.Height })
 	o.books.mu.Lock()
-	riders := slices.SortedFunc(maps.Keys(o.books.returning), func(a, b protocol.Key) int { return bytes.Compare(a[:], b[:]) })
+	riders := sortedKeys(o.books.returning)
 	o.books.mu.Unlock()
 	var due []ledger.Return
 	for some := range slices.Chunk(riders, ridersAtOnce) {

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -123,9 +124,10 @@ func (o *Office) eachGate(visit func(name string, report clerk.Report)) {
 // silentGates names those whose whole journal has not come lately, or not since the log last started.
 func (o *Office) silentGates() []string {
 	silent := []string{}
-	height := o.Height()
+	now := cmp.Or(o.view.Load(), new(view))
 	o.eachGate(func(name string, report clerk.Report) {
-		if report.Epoch == 0 || report.Epoch != o.roster.epoch || report.Height+seldom < height {
+		heard := cmp.Or(report.Height, now.started) // it may have called before a base node answered
+		if report.Epoch == 0 || report.Epoch != o.roster.epoch || heard+seldom < now.Height {
 			silent = append(silent, name)
 		}
 	})

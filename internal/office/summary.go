@@ -38,12 +38,14 @@ func (t *totals) add(other *totals, sign int64) {
 	}
 }
 
-// summary is what the totals, the standing and the duties need of a sheet. Unless it is due some time, only its totals are set.
+// summary is what the totals, the standing and the duties need of a sheet. Unless it is due some time, it has no exposure or flag.
 type summary struct {
 	totals
 	exposure                   int32 // rides that count against her limit
 	owes, isInDoubt, hasReturn bool
 	due                        protocol.Height // 0 for never
+
+	closed closing
 }
 
 func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) summary {
@@ -102,14 +104,15 @@ func isUrgent(f *clerk.Fare, tip protocol.Height, late time.Time) bool {
 func (s *summary) flags() []*bool { return []*bool{&s.owes, &s.isInDoubt, &s.hasReturn} }
 
 func (s *summary) encode() []byte {
-	row := make([]byte, 1, 32)
+	row := make([]byte, 1, 64)
 	for i, flag := range s.flags() {
 		if *flag {
 			row[0] |= 1 << i
 		}
 	}
 	row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(s.exposure)), uint64(s.due))
-	for _, n := range s.numbers() {
+	row = binary.AppendUvarint(row, uint64(s.closed.below))
+	for _, n := range append(s.numbers(), s.closed.numbers()...) {
 		row = binary.AppendUvarint(row, uint64(*n))
 	}
 	return row
@@ -123,7 +126,8 @@ func (s *summary) decode(row []byte) error {
 	}
 	s.exposure = int32(d.Varint())
 	s.due = protocol.Height(d.Varint())
-	for _, n := range s.numbers() {
+	s.closed.below = protocol.Order(d.Varint())
+	for _, n := range append(s.numbers(), s.closed.numbers()...) {
 		*n = int64(d.Varint())
 	}
 	if d.Failed() || d.More() {

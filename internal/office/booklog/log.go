@@ -55,7 +55,11 @@ const pageSize = 4_096
 
 // Each visits, by name, every entry that begins with a prefix.
 func Each(view View, prefix []byte, visit func(Entry) error) error {
-	var after []byte
+	return EachAfter(view, prefix, nil, visit)
+}
+
+// EachAfter is Each for those above a name.
+func EachAfter(view View, prefix, after []byte, visit func(Entry) error) error {
 	for {
 		page, err := view.Scan(prefix, after, pageSize)
 		if err != nil {

@@ -61,13 +61,13 @@ func (p *piece) extend(upload *gate.Upload) (entries []booklog.Entry) {
 	if upload.To == p.bytes {
 		return nil
 	}
-	riders := map[protocol.Hash]protocol.Key{}
+	owners := map[protocol.Hash]ownedTicket{}
 	hasOpened := map[protocol.Hash]bool{}
 	for i := range upload.Records {
 		r := &upload.Records[i]
-		if _, isKnown := riders[r.ID]; r.Event.IsOfFare() && r.Event.HasPayment() && !isKnown {
-			riders[r.ID] = r.Payment.From
-			entries = append(entries, booklog.Entry{Name: ticketName(r), Body: r.Payment.From[:]})
+		if _, isKnown := owners[r.ID]; r.Event.IsOfFare() && r.Event.HasPayment() && !isKnown {
+			owners[r.ID] = ownerOf(r)
+			entries = append(entries, booklog.Entry{Name: ticketName(r), Body: slices.Concat(r.Payment.From[:], number(r.Payment.Nonce.Order()))})
 		}
 		hasOpened[r.ID] = hasOpened[r.ID] || isOpening(r.Event)
 	}
@@ -75,26 +75,28 @@ func (p *piece) extend(upload *gate.Upload) (entries []booklog.Entry) {
 		r := &upload.Records[i]
 		at := binary.BigEndian.AppendUint32(number(upload.Segment), p.records+uint32(i))
 		body := slices.Concat(upload.Gate[:], r.Encode())
-		rider, isKnown := riders[r.ID]
+		owner, isKnown := owners[r.ID]
 		switch {
 		case r.Event.HasPayment():
-			rider = r.Payment.From
+			owner = ownerOf(r)
 		case r.Event == gate.Unreadable: // it is nobody's, so it stands for a rider by itself
-			rider = protocol.Key{}
-			copy(rider[:], at)
+			owner = ownedTicket{}
+			copy(owner.rider[:], at)
 		case !isKnown:
 			entries = append(entries, booklog.Entry{Name: slices.Concat(ticketName(r), at), Body: body})
 			continue
 		}
-		entries = append(entries, booklog.Entry{Name: shelfRiders.name(rider[:], []byte{kindRecord}, r.ID[:], at), Body: body})
+		entries = append(entries, booklog.Entry{Name: owner.name(r.ID[:], at), Body: body})
 		if hasRow(r.Event) || r.Event == gate.Sent && !hasOpened[r.ID] {
-			entries = append(entries, booklog.Entry{Name: shelfTimes.name(timeName(r.Time), at), Body: rider[:]})
+			entries = append(entries, booklog.Entry{Name: shelfTimes.name(timeName(r.Time), at), Body: owner.rider[:]})
 		}
 	}
 	*p = piece{upload.To, p.records + uint32(len(upload.Records))}
 	end := shelfPieces.name(number(upload.Segment), mark(uint64(p.bytes)))
 	return append(entries, booklog.Entry{Name: end, Body: binary.BigEndian.AppendUint32(nil, p.records)})
 }
+
+func ownerOf(r *gate.Record) ownedTicket { return ownedTicket{r.Payment.From, r.Payment.Nonce.Order()} }
 
 func ticketName(r *gate.Record) []byte { return shelfTickets.name(number(r.Payment.Expiry), r.ID[:]) }
 

@@ -32,7 +32,7 @@ const (
 	shelfPrices   shelf = 'p' // payee ‖ fare, that a file has named
 	shelfRiders   shelf = 'r' // rider ‖ kind ‖ what tells it from others of its kind
 	shelfReports  shelf = 's' // gate ‖ register: its last Report
-	shelfTickets  shelf = 't' // ticket, with its rider as the body; or ticket ‖ place, with a record that came without its payment
+	shelfTickets  shelf = 't' // ticket, with its rider and order as the body; or ticket ‖ place, with a record that came without its payment
 	shelfSkipped  shelf = 'u' // account ‖ the first and the last block that no follower had. The body is the clock before them
 	shelfFilled   shelf = 'v' // the same, once they have been read after all
 )
@@ -49,16 +49,25 @@ func (s shelf) name(parts ...[]byte) []byte {
 
 // The kinds of a rider's entries. The body of a record is the gate's key and then the record. That of any other is JSON.
 const (
+	kindTicket      = 'T' // order ‖ ID, of a payment; or order ‖ ID ‖ place, of a record. These come first, so that a scan can pass over the oldest
 	kindAdjustment  = 'a'
 	kindEntitlement = 'e'
 	kindFailed      = 'f'
 	kindCarried     = 'k'
 	kindPermit      = 'm'
 	kindPayout      = 'o'
-	kindPayment     = 'p'
 	kindRequest     = 'q'
-	kindRecord      = 't' // ID ‖ place
 )
+
+// ownedTicket is where a ticket's entries are among those of the riders.
+type ownedTicket struct {
+	rider protocol.Key
+	order protocol.Order
+}
+
+func (t ownedTicket) name(parts ...[]byte) []byte {
+	return shelfRiders.name(append([][]byte{t.rider[:], {kindTicket}, number(t.order)}, parts...)...)
+}
 
 func number[N ~uint64](n N) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
 
@@ -138,7 +147,8 @@ func entriesOf(facts *ledger.Facts) (entries []booklog.Entry) {
 		add(kindPayout, &payout.ID, payout)
 	}
 	for _, payment := range facts.Payments {
-		add(kindPayment, &payment.ID, payment)
+		body, _ := json.Marshal(payment) // likewise
+		entries = append(entries, booklog.Entry{Name: ownedTicket{facts.Rider, payment.Order}.name(payment.ID[:]), Body: body})
 	}
 	for _, height := range facts.Requests {
 		add(kindRequest, nil, height)
@@ -159,7 +169,7 @@ func addFact(facts *ledger.Facts, kind byte, body []byte) bool {
 		return addDecoded(&facts.Permits, body)
 	case kindPayout:
 		return addDecoded(&facts.Payouts, body)
-	case kindPayment:
+	case kindTicket:
 		return addDecoded(&facts.Payments, body)
 	case kindRequest:
 		return addDecoded(&facts.Requests, body)

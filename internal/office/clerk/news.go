@@ -3,8 +3,8 @@ package clerk
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -13,7 +13,7 @@ import (
 )
 
 // Each append leaves a notice of whom it is about, so that an office can keep an index of the log (journal/decisions/640).
-// A notice is a random tag, and then the first bytes of some names: a shelf, and a rider, a gate or a ticket.
+// A notice is a random tag, and then the first bytes of some names: a shelf, and a rider with an order, a gate or a ticket.
 
 const (
 	tagSize    = 8
@@ -24,7 +24,7 @@ const (
 
 // subjectSizes has the shelves that notices name.
 var subjectSizes = map[shelf]int{
-	shelfRiders: 1 + protocol.KeySize, shelfEnrolled: 1 + protocol.KeySize, shelfReports: 1 + protocol.KeySize, shelfTickets: 1 + ticketSize,
+	shelfRiders: kindAt + 1 + 8, shelfEnrolled: 1 + protocol.KeySize, shelfReports: 1 + protocol.KeySize, shelfTickets: 1 + ticketSize,
 }
 
 func withNotice(entries []booklog.Entry) []booklog.Entry {
@@ -59,7 +59,7 @@ type News struct {
 	// WentBack says that the log lacks a notice that has been seen. Riders and Gates are then empty.
 	WentBack bool
 
-	Riders []protocol.Key
+	Riders map[protocol.Key]protocol.Order // each with the lowest that the news is of, or 0 if it may be of any
 	Gates  map[protocol.Key]Gate
 }
 
@@ -71,6 +71,7 @@ func (c *Clerk) News(ctx context.Context, since, seen Cursor) (news News, err er
 			return err
 		}
 		news = News{Epoch: view.Epoch(), Next: since, End: horizon.End, Payees: len(horizon.Prices.Payees()), Unread: horizon.Unread, Gates: map[protocol.Key]Gate{}}
+		news.Riders = map[protocol.Key]protocol.Order{}
 		had, err := cursorAt(view, seen.Number)
 		news.WentBack = had != seen
 		if news.WentBack || err != nil {
@@ -102,7 +103,6 @@ func cursorAt(view booklog.View, number uint64) (Cursor, error) {
 
 func (n *News) read(view booklog.View) error {
 	const page = 256
-	riders := map[protocol.Key]bool{}
 	for size := 0; size < newsBytes && n.Next != n.End; {
 		notices, err := view.Scan([]byte(booklog.Notices), booklog.NoticeName(n.Next.Number), page)
 		if err != nil {
@@ -112,17 +112,16 @@ func (n *News) read(view booklog.View) error {
 			return damaged(booklog.Entry{Name: booklog.NoticeName(n.Next.Number + 1)})
 		}
 		for i := 0; i < len(notices) && size < newsBytes; i++ {
-			if err := n.take(view, notices[i], riders); err != nil {
+			if err := n.take(view, notices[i]); err != nil {
 				return err
 			}
 			size += len(notices[i].Body)
 		}
 	}
-	n.Riders = slices.Collect(maps.Keys(riders))
 	return nil
 }
 
-func (n *News) take(view booklog.View, notice booklog.Entry, riders map[protocol.Key]bool) (err error) {
+func (n *News) take(view booklog.View, notice booklog.Entry) (err error) {
 	if len(notice.Body) < tagSize {
 		return damaged(notice)
 	}
@@ -134,12 +133,16 @@ func (n *News) take(view booklog.View, notice booklog.Entry, riders map[protocol
 		}
 		switch key := protocol.Key(rest[1:]); shelf(rest[0]) {
 		case shelfRiders:
-			riders[key] = true
+			var order protocol.Order
+			if rest[kindAt] == kindTicket {
+				order = protocol.Order(binary.BigEndian.Uint64(rest[kindAt+1:]))
+			}
+			n.touch(key, order)
 		case shelfTickets:
 			var owner booklog.Entry
 			owner, _, err = first(view, rest[:size])
-			if len(owner.Name) == size && len(owner.Body) == protocol.KeySize { // or else its payment will bring a notice
-				riders[protocol.Key(owner.Body)] = true
+			if len(owner.Name) == size && len(owner.Body) == protocol.KeySize+8 { // or else its payment will bring a notice
+				n.touch(protocol.Key(owner.Body), protocol.Order(binary.BigEndian.Uint64(owner.Body[protocol.KeySize:])))
 			}
 		default:
 			n.Gates[key], err = readGate(view, key)
@@ -147,4 +150,10 @@ func (n *News) take(view booklog.View, notice booklog.Entry, riders map[protocol
 		rest = rest[size:]
 	}
 	return err
+}
+
+func (n *News) touch(rider protocol.Key, order protocol.Order) {
+	if lowest, isTouched := n.Riders[rider]; !isTouched || order < lowest {
+		n.Riders[rider] = order
+	}
 }

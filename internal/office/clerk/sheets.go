@@ -3,6 +3,7 @@ package clerk
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -35,13 +36,32 @@ func (s *Sheet) ReturnsDue(entryCharge protocol.Amount) []ledger.Return {
 // MayReturn is false while a refund that older books signed could run unseen.
 func (h *Horizon) MayReturn() bool { return h.Clock > h.carriedRefunds }
 
+// Part is a rider's tickets from one order on and, unless that is 0, below another.
+type Part struct {
+	Rider       protocol.Key
+	From, Below protocol.Order
+}
+
+func (p Part) has(order protocol.Order) bool {
+	return p.From <= order && (p.Below == 0 || order < p.Below)
+}
+
 // Sheets returns those of some riders. It reads the horizon and the facts in one view, so the horizon is never the newer.
-func (c *Clerk) Sheets(ctx context.Context, riders ...protocol.Key) (sheets []*Sheet, err error) {
-	sheets = make([]*Sheet, len(riders))
+func (c *Clerk) Sheets(ctx context.Context, riders ...protocol.Key) ([]*Sheet, error) {
+	parts := make([]Part, len(riders))
+	for i, rider := range riders {
+		parts[i].Rider = rider
+	}
+	return c.Parts(ctx, parts...)
+}
+
+// Parts is Sheets, as if each rider had no other tickets. No money may move by such a sheet.
+func (c *Clerk) Parts(ctx context.Context, parts ...Part) (sheets []*Sheet, err error) {
+	sheets = make([]*Sheet, len(parts))
 	return sheets, c.read(ctx, func(view booklog.View) error {
 		horizon, err := c.readHorizon(view)
-		for i := 0; i < len(riders) && err == nil; i++ {
-			sheets[i], err = c.readSheet(view, horizon, riders[i])
+		for i := 0; i < len(parts) && err == nil; i++ {
+			sheets[i], err = c.readSheet(view, horizon, parts[i])
 		}
 		return err
 	})
@@ -80,14 +100,18 @@ func (c *Clerk) Riders(ctx context.Context, after *protocol.Key, limit int) (rid
 // kindAt is where the kind is in the name of a rider's entry.
 const kindAt = 1 + protocol.KeySize
 
-func (c *Clerk) readSheet(view booklog.View, horizon *Horizon, rider protocol.Key) (*Sheet, error) {
-	s := &Sheet{Facts: &ledger.Facts{Rider: rider}, Horizon: horizon}
+const paymentNameSize = kindAt + 1 + 8 + len(protocol.Hash{})
+
+func (c *Clerk) readSheet(view booklog.View, horizon *Horizon, part Part) (*Sheet, error) {
+	s := &Sheet{Facts: &ledger.Facts{Rider: part.Rider}, Horizon: horizon}
 	var carried []Carried
 	var tickets []ticketRecords
-	err := each(view, shelfRiders.name(rider[:]), func(entry booklog.Entry) error {
+	err := booklog.EachAfter(view, shelfRiders.name(part.Rider[:]), ownedTicket{part.Rider, part.From}.name(), func(entry booklog.Entry) error {
 		switch {
-		case len(entry.Name) <= kindAt:
-		case entry.Name[kindAt] == kindRecord:
+		case len(entry.Name) <= kindAt+8:
+		case entry.Name[kindAt] == kindTicket && !part.has(protocol.Order(binary.BigEndian.Uint64(entry.Name[kindAt+1:]))):
+			return nil
+		case entry.Name[kindAt] == kindTicket && len(entry.Name) > paymentNameSize:
 			r, err := c.decodeRecord(entry)
 			if len(tickets) == 0 || tickets[len(tickets)-1][0].ID != r.ID { // a ticket's are side by side
 				tickets = append(tickets, nil)
@@ -104,7 +128,9 @@ func (c *Clerk) readSheet(view booklog.View, horizon *Horizon, rider protocol.Ke
 	}
 	searched := map[protocol.Hash]protocol.Height{}
 	for i := range carried {
-		carried[i].addAmends(s.Facts)
+		if part.has(carried[i].Sale.Order) {
+			carried[i].addAmends(s.Facts)
+		}
 		searched[carried[i].Sale.ID] = carried[i].Searched
 	}
 	fateOf := s.Facts.Fates(&horizon.Horizon)
@@ -199,7 +225,7 @@ func (c *Clerk) readRows(view booklog.View, times []booklog.Entry) (rows []Row, 
 			continue
 		}
 		isRead[rider] = true
-		sheet, err := c.readSheet(view, horizon, rider)
+		sheet, err := c.readSheet(view, horizon, Part{Rider: rider})
 		if err != nil {
 			return nil, err
 		}
