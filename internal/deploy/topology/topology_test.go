@@ -196,3 +196,15 @@ func TestAnUpdateOnlyAppendsAndRetires(t *testing.T) {
 		}
 	}
 }
+
+func TestSeveralOfficesMustShareALog(t *testing.T) {
+	office := func(host, postgres string) string {
+		return "[[office]]\nhost = '" + host + "'\nsite = 'middle'\nsettings = { name = 'Metro', fare = '2.75', postgres = '" + postgres + "' }\n"
+	}
+	for logs, want := range map[[2]string]error{{"", ""}: Unsafe, {"host=a", ""}: Unsafe, {"host=a", "host=b"}: Unsafe, {"host=a", "host=a"}: nil} {
+		err := create(t, t.TempDir(), "# [[office]]\n", office("one.example.org", logs[0])+office("two.example.org", logs[1]))
+		if !errors.Is(err, want) {
+			t.Errorf("offices with the logs %q give %v", logs, err)
+		}
+	}
+}
