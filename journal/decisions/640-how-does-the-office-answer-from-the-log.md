@@ -38,7 +38,7 @@ The office's model found one wrong row: a charge for which she was kept out coun
 
 These are from one machine with a load of 75 or more on 32 cores, with the embedded log. PostgreSQL has not been measured.
 
-**The office is slower.** `BenchmarkAnOutage`, with 120,000 taps, took in 21,000 and 17,600 openings a second, 23,300 and 20,200 verdicts, and 20,200 and 22,500 final payments, and the log took 630 to 670 bytes a tap.
+**The office is slower.** `BenchmarkAnOutage`, with 120,000 taps, took in 21,000, 17,600 and 17,000 openings a second, 23,300, 20,200 and 20,200 verdicts, and 20,200, 22,500 and 20,700 final payments, and the log took 630 to 670 bytes a tap.
 [The old books](171-the-offices-store.md) did 70,000, 79,000 and 168,000 on a quieter machine, with 470 bytes. Their benchmark no longer ran, so the two were not timed in turn. Riders' keys are random, so a tap is several scattered writes and one scan, where the old books kept fares of one expiry side by side.
 
 **A tap cost more for each that she had made.** With a year of two rides a day, `BenchmarkACommuter` took 5,400 µs a tap. Her tickets are now named by their orders, and the cache closes the old ones once they leave no credit and nothing to wait for, which gave 260 µs. Each was run once.
