@@ -271,7 +271,8 @@ func (o *Office) reckon(ctx context.Context, riders []protocol.Key, news map[pro
 		if !isReview && after.due != 0 && before.due != 0 {
 			after.due = min(after.due, before.due)
 		}
-		if !isReview && slices.ContainsFunc(sheet.Fares, func(f clerk.Fare) bool { return isUrgent(&f, tip, late) }) {
+		isUrgentNews := func(f clerk.Fare) bool { return f.Order >= news[riders[i]] && isUrgent(&f, tip, late) }
+		if !isReview && slices.ContainsFunc(sheet.Fares, isUrgentNews) {
 			after.due = max(1, tip)
 		}
 		o.writeSummary(c, riders[i], before, &after)

@@ -23,6 +23,8 @@ const (
 	// collectBatch is the most that the office has on its way to the operator, so that live taps hardly notice.
 	collectBatch = 300
 	tapTimeout   = 5 * time.Second
+	// maxUnanswered bounds the riders who are asked about again at once. Any more wait for their turn.
+	maxUnanswered = 1 << 16
 	// collecting names the duty that is stuck while the office has fares for the operator, and no gateway.
 	collecting = "collecting fares"
 )
@@ -37,25 +39,52 @@ func (o *Office) reviewFares(ctx context.Context) (failure error) {
 		o.noteOutcome(collecting, nil)
 	}
 	tip := o.anyHeight(ctx)
+	failure = o.lookAgain(ctx)
 	for isLookingUp := true; tip > 0; {
 		sheets, err := o.reviewDue(ctx, tip)
 		if err != nil || len(sheets) == 0 {
 			return cmp.Or(err, failure)
 		}
-		var open []*clerk.Fare
-		for _, sheet := range sheets {
-			for i := range sheet.Fares {
-				if f := &sheet.Fares[i]; f.IsOpen() {
-					open = append(open, f)
-				}
-			}
-		}
+		open := openFares(sheets)
 		answers := make([]client.OrderAnswer, len(open))
 		if isLookingUp { // followers that are down must not hold up the fares behind these
 			answers, err = o.lookUp(ctx, open, sheets[0].Horizon.Prices.Payees())
-			isLookingUp = err == nil
+			isLookingUp = err == nil || slices.ContainsFunc(answers, func(a client.OrderAnswer) bool { return a.State != client.OrderUnknown })
+		}
+		for i, f := range open {
+			if answers[i].State == client.OrderUnknown && len(o.unanswered) < maxUnanswered {
+				o.unanswered[f.Payment.From] = true
+			}
 		}
 		failure = cmp.Or(o.collect(ctx, uncollected(open, answers, tip), tip), err, failure)
+	}
+	return failure
+}
+
+func openFares(sheets []*clerk.Sheet) (open []*clerk.Fare) {
+	for _, sheet := range sheets {
+		for i := range sheet.Fares {
+			if f := &sheet.Fares[i]; f.IsOpen() {
+				open = append(open, f)
+			}
+		}
+	}
+	return open
+}
+
+// lookAgain asks about the fares that got no answer, since their riders' next turn may be an hour away.
+func (o *Office) lookAgain(ctx context.Context) error {
+	for riders := range slices.Chunk(sortedKeys(o.unanswered), collectBatch) {
+		sheets, err := o.clerk.Sheets(ctx, riders...)
+		if err != nil {
+			return fmt.Errorf("reading riders' accounts: %w", err)
+		}
+		if _, err := o.lookUp(ctx, openFares(sheets), sheets[0].Horizon.Prices.Payees()); err != nil {
+			return err
+		}
+		for _, rider := range riders {
+			delete(o.unanswered, rider)
+		}
 	}
 	return nil
 }

@@ -111,7 +111,8 @@ type Office struct {
 	riders    *riders
 	publisher publisher
 
-	resendAt map[protocol.Order]protocol.Height // of the refunds that need not be sent for now. It is giveRefunds's
+	unanswered map[protocol.Key]bool              // the riders whose fares could not be looked up. It is reviewFares's
+	resendAt   map[protocol.Order]protocol.Height // of the refunds that need not be sent for now. It is giveRefunds's
 }
 
 // Open opens the log, or begins it, and carries over any books of an earlier release. It needs no node of the chain.
@@ -134,6 +135,7 @@ func Open(config Config) (_ *Office, err error) {
 		return nil, errors.Join(err, o.lock.Close())
 	}
 	o.clerk = &clerk.Clerk{Chain: o.chain, Key: config.Key.Key(), Tariff: ledger.Flat{}, Base: config.Base, Follower: config.Follower}
+	o.unanswered = map[protocol.Key]bool{}
 	o.troubles.byDuty = map[string]trouble{}
 	o.intake.opened = config.Now()
 	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}, unplaced: map[protocol.Key]int32{}}

@@ -385,3 +385,21 @@ func TestRidesThatAreLostWithTheBooksHoldUpNoLaterRefund(t *testing.T) {
 		t.Errorf("after three rides she has %v of her 100.00", got)
 	}
 }
+
+// N1370. Her gate had no verdict, and she has just shown the ticket again.
+func TestADebtComesBackAsSoonAsItsGateAndAFollowerHaveBeenHeard(t *testing.T) {
+	w := newWorld(t)
+	ridden := w.ticket(0)
+	w.journal(0, ridden, gate.OpenedAtRisk, gate.Passed)
+	w.execute(protocol.Request{Kind: protocol.KindPay, From: ridden.From, To: rider(8).Key(), Amount: 1, Nonce: ridden.Nonce})
+	w.pass(seldom)
+	w.expectStanding(0, Owing)
+	w.journal(0, ridden, gate.Shut)
+	w.dir = t.TempDir()
+	w.restart()
+	w.office.config.Orders = answers{{Err: protocol.OutcomeUnknown}}
+	w.pass(0)
+	w.office.config.Orders = w
+	w.pass(0)
+	w.expectStanding(0, Owing)
+}

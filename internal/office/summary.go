@@ -98,7 +98,11 @@ func nextChange(f *clerk.Fare, horizon *clerk.Horizon, tip protocol.Height) prot
 
 // isUrgent reports whether a fare needs looking up as soon as it is heard of, as one does that comes late, or again after a restore.
 func isUrgent(f *clerk.Fare, tip protocol.Height, late time.Time) bool {
-	return f.IsOpen() && (f.LastHeard.Before(late) || f.IsDeclined || isLapsing(f, tip))
+	since := f.Tapped
+	if f.IsConfirmed { // which may have been just now, as after an outage
+		since = f.LastHeard
+	}
+	return f.IsOpen() && (since.Before(late) || f.IsDeclined || isLapsing(f, tip))
 }
 
 func (s *summary) flags() []*bool { return []*bool{&s.owes, &s.isInDoubt, &s.hasReturn} }

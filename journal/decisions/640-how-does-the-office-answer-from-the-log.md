@@ -32,7 +32,8 @@ The old books guessed from the gates' editions whether they had gone back, and t
 - **The order that repays a debt is worked out when she asks,** from her window and a follower that is at least as new.
 - **Older books are carried over with no network.** They kept no ID of a repayment or a refund, so a stand-in counts only while the chain has shown none.
 
-The office's model found one wrong row: a charge for which she was kept out counted both as the payment of her ride on another try of that order, and as set against it.
+The office's model found two faults. A charge for which she was kept out counted both as the payment of her ride on another try of that order, and as set against it.
+And after a restore an old ride was not looked up for an hour, if its ticket had just been shown again.
 
 ## What it costs
 
