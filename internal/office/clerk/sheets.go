@@ -124,7 +124,7 @@ func (c *Clerk) readSheet(view booklog.View, horizon *Horizon, part Part) (*Shee
 		return damaged(entry)
 	})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the entries of %v: %w", part.Rider, err)
 	}
 	searched := map[protocol.Hash]protocol.Height{}
 	for i := range carried {
