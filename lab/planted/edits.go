@@ -216,7 +216,7 @@ var edits = []edit{
 		file: "internal/office/ledger/account.go", from: "\t\t\trefunded[paid.ID] += payout.Amount\n", to: "",
 	},
 	{
-		promise: 116, bug: "the payee's refund in base money does not count", test: "internal/office TestAFareThatThePayeeHasRefundedIsNotRefundedAgain",
+		promise: 116, bug: "the payee's refund in base money does not count", test: "internal/office TestTheOfficeRefundsOnlyIfThePayeesOrderWentElsewhere",
 		file: "internal/office/refunds.go", from: "\t\tif isClosed {", to: "\t\tif isClosed && false {",
 	},
 	{
