@@ -49,7 +49,7 @@ var edits = []edit{
 		file: "gate/decide.go", from: "case p.opened && p.unpassed == nil:", to: "case false:",
 	},
 	{
-		promise: 105, bug: "another try of a used order opens", test: "gate TestWhoMayRideAtRisk",
+		promise: 105, bug: "another try of a used order opens", test: "gate TestATicketThatWasRefusedDoesNotRideAtRisk",
 		file: "gate/decide.go", from: "case r.orderClosed:", to: "case false:",
 	},
 
@@ -165,7 +165,7 @@ var edits = []edit{
 	},
 
 	{
-		promise: 113, bug: "a covered fare stays unsettled", test: "internal/office TestACoveredFareIsOwedUnlessSheHasPaidItsOrder",
+		promise: 113, bug: "a covered fare stays unsettled", test: "internal/office TestATicketIsADebtBeforeItExpiresOnlyOnTheChainsLastWord",
 		file: "internal/office/collect.go", from: "answer.State == client.OrderCovered || ", to: "",
 	},
 	{
@@ -173,7 +173,7 @@ var edits = []edit{
 		file: "internal/office/ledger/fate.go", from: "slices.Contains(f.Failed, ticket.ID):\n\t\t\treturn Failed", to: "slices.Contains(f.Failed, ticket.ID):\n\t\t\treturn Paid",
 	},
 	{
-		promise: 113, bug: "a journal that comes again counts again", test: "internal/office TestABadJournalChangesNothing",
+		promise: 113, bug: "a journal is taken from another place than where the log ends", test: "internal/office TestEveryTapIsAccountedFor",
 		file: "internal/office/clerk/journals.go", from: "upload.From != had.bytes", to: "upload.From > had.bytes",
 	},
 	{
@@ -186,7 +186,7 @@ var edits = []edit{
 	},
 
 	{
-		promise: 114, bug: "the office answers before it has synced", test: "internal/office TestAJournalThatWasAnsweredSurvivesAPowerCut",
+		promise: 114, bug: "the office answers before it has synced", test: "internal/office/booklog TestAnAppendSurvivesAPowerCut",
 		file: "internal/office/booklog/embedded.go", from: "batch.Commit(pebble.Sync)", to: "batch.Commit(pebble.NoSync)",
 	},
 	{
@@ -208,11 +208,11 @@ var edits = []edit{
 	},
 
 	{
-		promise: 116, bug: "a refund waits for no gate", test: "internal/office TestARiderWhoWasKeptOutIsRefundedOnce",
+		promise: 116, bug: "a refund waits for no gate", test: "internal/office TestAPaymentWhoseGateIsSilentClearsNoDebt",
 		file: "internal/office/ledger/facts.go", from: "return through <= h.Sealed && ", to: "return ",
 	},
 	{
-		promise: 116, bug: "a refund on the chain is not looked for", test: "internal/office TestARiderWhoWasKeptOutIsRefundedOnce",
+		promise: 116, bug: "a refund on the chain is not looked for", test: "internal/office/clerk TestCreditGoesBackOnceWhateverIsLostOrRunTwice",
 		file: "internal/office/ledger/account.go", from: "\t\t\trefunded[paid.ID] += payout.Amount\n", to: "",
 	},
 	{
