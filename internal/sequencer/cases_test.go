@@ -250,6 +250,43 @@ func TestAReplicaThatLacksAnOldKeyRefusesNoAttempt(t *testing.T) {
 	w.want(w.admit(ticket, 1), machine.LookUp, protocol.OutcomeUnknown)
 }
 
+func TestAnOldKeysBatchThatAReorgMinesMovesNoConfirmation(t *testing.T) {
+	w := newRunningWorld(t, worldConfig{riders: 1, balance: 10 * fare, float: 10 * fare})
+	w.run(2)
+	w.mine(1)
+	parent := w.chain.Tip().Inbox.Batch
+	fork := w.height()
+	tried := w.payment(w.riders[0], kiosk, 11*fare)
+	w.want(w.collect(tried), machine.Refused, protocol.InsufficientFunds)
+	tried.Amount = fare
+	tried.Nonce++
+	tried.Sign(w.genesis.Chain, w.riders[0])
+	w.want(w.collect(tried), machine.Confirmed, "")
+	_, err := w.Commit(t.Context(), (&machine.Draw{To: kiosk.Key(), Amount: fare, Order: w.newOrder()}).Encode())
+	w.must(err)
+	w.mute = true
+	w.run(2)
+	var abandoned []*protocol.Tx
+	for ; len(w.everSent[parent]) > 0; parent = abandoned[len(abandoned)-1].BatchRef() {
+		abandoned = append(abandoned, w.everSent[parent][0])
+	}
+	next := signerOf(1000)
+	w.keys = append(w.keys, next)
+	appointment := protocol.NewAppointment(w.genesis.Chain, owner, 2, next.Key(), owner.Key())
+	w.must(w.submit(appointment.Encoded))
+	w.mine(1)
+	w.mute = false
+	w.run(3)
+	later := w.payment(w.riders[0], kiosk, fare)
+	before := w.collect(later)
+
+	w.reorg(chain.Reorg{Depth: w.height() - fork, Orphans: chain.Drop, Inject: append(abandoned, appointment)})
+	w.run(5)
+	if after := w.collect(later); after.Kind != machine.Confirmed || after.Position != before.Position {
+		t.Errorf("it was confirmed as %+v, and is now %+v", before, after)
+	}
+}
+
 func TestALeaderHaltsIfTheChainHasLostWhatItSawFinal(t *testing.T) {
 	w := newRunningWorld(t, worldConfig{riders: 1, balance: 10 * fare})
 	w.deposit(w.riders[0], 1)

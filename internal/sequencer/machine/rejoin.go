@@ -191,17 +191,36 @@ func (m *Machine) resume(survey *Survey) error {
 			m.seen.Height = min(m.seen.Height, b.date)
 		}
 	}
+	posted, err := m.unrecordedAmongAdopted()
+	if err != nil {
+		return err
+	}
 	return m.readEach(r.orphans, func(place int, read *decoded) {
 		for i := range read.ops {
 			op := &read.ops[i]
 			switch {
 			case op.Kind == protocol.KindAdvance && op.Clock > m.clock:
 				m.advance(op.Clock)
-			case op.Kind != protocol.KindAdvance && !read.forged[i]:
+			case op.Kind != protocol.KindAdvance && !read.forged[i] && !posted[read.ids[i]]:
 				m.includeAgain(op, read.ids[i], r.orphans[place].foreign, r.blind)
 			}
 		}
 	})
+}
+
+// unrecordedAmongAdopted returns the voids and draws of the batches that were abandoned, and that a reorg has mined after all.
+// No record holds those, and to include one again would move every later confirmation.
+func (m *Machine) unrecordedAmongAdopted() (map[protocol.Hash]bool, error) {
+	adopted := slices.DeleteFunc(slices.Clone(m.pending), func(b batch) bool { return !m.abandoned.Get(b.ID) })
+	ids := map[protocol.Hash]bool{}
+	err := m.readEach(adopted, func(_ int, read *decoded) {
+		for i := range read.ops {
+			if mode := read.ops[i].Mode; mode == protocol.Void || mode == protocol.Draw {
+				ids[read.ids[i]] = true
+			}
+		}
+	})
+	return ids, err
 }
 
 // includeAgain takes an orphan's request. One of our own is posted whatever comes of it, unless the chain has it already.
