@@ -208,27 +208,29 @@ func (a *agencyCourt) judgeRows(books *Books) {
 			right = right && finallyCharged
 		case "refunded":
 			p = keptOutIsRefunded
-			right = right && finallyCharged && (len(a.refundsOf(row.ID)) > 0 || a.openings(row.ID) == 0 && a.maySetOff(row.ID))
+			right = right && finallyCharged && (len(a.refundsOf(row.ID)) > 0 || a.openings(row.ID) == 0 && a.isSetOff(books, row.ID))
 		case "owed":
 			right = right && effect == nil && a.openings(row.ID) > 0
 		case "repaid":
-			right = right && effect == nil && a.maySetOff(row.ID) // nobody here repays in any other way
+			right = right && effect == nil && a.openings(row.ID) > 0 && a.isSetOff(books, row.ID) // nobody here repays in any other way
 		}
 		a.check(p, right, "a tap is wrongly "+row.Outcome, "%v: %v", books.Span, a.tellRide(row.ID))
 	}
 }
 
-// maySetOff reports whether the rider of a ticket has both a ride that she never paid for, and a charge that gave her none.
-func (a *agencyCourt) maySetOff(id protocol.Hash) bool {
-	var owes, wasKeptOut bool
-	for other, scans := range a.scansOf {
-		if scans[0].Request.From == a.scansOf[id][0].Request.From {
-			charged := a.final.effect(other) != nil
-			owes = owes || !charged && a.openings(other) > 0
-			wasKeptOut = wasKeptOut || charged && a.openings(other) == 0
+// isSetOff reports whether the rider of a ticket has as many rows that are repaid as are refunded with no payment.
+func (a *agencyCourt) isSetOff(books *Books, id protocol.Hash) bool {
+	var repaid, setOff int
+	for _, row := range books.Rows {
+		switch scans := a.scansOf[row.ID]; {
+		case len(scans) == 0 || scans[0].Request.From != a.scansOf[id][0].Request.From:
+		case row.Outcome == "repaid":
+			repaid++
+		case row.Outcome == "refunded" && len(a.refundsOf(row.ID)) == 0:
+			setOff++
 		}
 	}
-	return owes && wasKeptOut
+	return repaid == setOff
 }
 
 // judgeClosedBooks checks that in the end the rows are exactly what the barriers did.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -72,8 +73,11 @@ func (n *replicaNode) watchTap(request *protocol.Request) (check func(machine.Ve
 	}
 }
 
-// isCopy reports whether a request may have reached the log before the tap that is being judged did.
-func (w *world) isCopy(request *protocol.Request) bool { return w.readiness.proposals[request] > 1 }
+// isCopy reports whether a request may have run before the tap that is being judged: as another tap, or below version 5 from the queue.
+func (w *world) isCopy(request *protocol.Request) bool {
+	isQueued := slices.ContainsFunc(w.fork.tip().model.Queue, func(e protocol.Entry) bool { return e.Request.Signature == request.Signature })
+	return isQueued || w.readiness.proposals[request] > 1
+}
 
 // unmet returns a condition that the replica's machine does not meet, or nil.
 func (n *replicaNode) unmet(conditions []condition) *condition {
