@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -38,6 +39,10 @@ func (n *Net) Upgrade(ctx context.Context, note func(format string, args ...any)
 	}
 	appointer := admin.Appointer{File: n.file, Upgrade: true, Note: note}
 	done, err := appointer.Run(ctx)
+	if errors.Is(err, protocol.BadKey) { // the cold key is offline, and the command that takes it needs these nodes
+		note("No tap is refused until you run `kestrel appoint --upgrade --cold-key FILE`.")
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("sending the upgrade: %w", err)
 	}

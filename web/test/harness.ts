@@ -42,7 +42,7 @@ interface Report {
 
 /** The fields of the command line's answers that tests read. Each command has only some. */
 type Printed = Record<"id" | "request" | "key" | "state" | "final" | "next_step", string> & {
-  chain: { final_mandate: { epoch: number } };
+  chain: { final_mandate: { version5_from: number } };
 };
 
 export class Cluster {
@@ -53,6 +53,8 @@ export class Cluster {
   private constructor(
     private readonly up: ChildProcess,
     private readonly scratch: string,
+    /** That runs the nodes. */
+    readonly program: string,
     readonly report: Report,
     /** Talks to the nodes themselves, not through the pages' relay. */
     readonly network: Network,
@@ -110,7 +112,7 @@ export class Cluster {
       up.kill(); // or the test's process would never end
       throw error;
     });
-    return new Cluster(up, scratch, report, network);
+    return new Cluster(up, scratch, program, report, network);
   }
 
   async stop(): Promise<void> {
@@ -119,9 +121,9 @@ export class Cluster {
   }
 
   /** Runs the command line against this cluster, and returns the last thing that it printed. */
-  async kestrel(command: string, input = ""): Promise<Printed> {
+  async kestrel(command: string, input = "", program = join(this.scratch, "kestrel")): Promise<Printed> {
     const options = { cwd: this.scratch, env: { ...process.env, KESTREL_WALLET: join(this.scratch, "wallet") } };
-    const running = run(join(this.scratch, "kestrel"), [...command.split(" "), "--json"], options);
+    const running = run(program, [...command.split(" "), "--json"], options);
     running.child.stdin!.end(input);
     const { stdout } = await running;
     return JSON.parse(stdout.slice(Math.max(0, stdout.lastIndexOf("\n{"))));

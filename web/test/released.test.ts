@@ -31,8 +31,8 @@ async function upgradeFrom(program: string, t: TestContext): Promise<void> {
     await cluster.mine(70n);
   }
   const backup = await rider.createWithFile();
-  const { key } = await cluster.kestrel("key restore rider", backup);
-  await cluster.kestrel(`deposit frank 20 --to ${key}`);
+  const { key } = await cluster.kestrel("key restore rider", backup, cluster.program);
+  await cluster.kestrel(`deposit frank 20 --to ${key}`, "", cluster.program);
   await cluster.mine(70n);
   await pay("1.00", "$19.00");
   await rider.page.close();
@@ -40,7 +40,8 @@ async function upgradeFrom(program: string, t: TestContext): Promise<void> {
   cluster = await cluster.upgrade();
   assert.equal(cluster.report.web, site);
   const status = await cluster.kestrel("status");
-  assert.deepEqual([status.chain.final_mandate.epoch, status.next_step], [1, undefined]);
+  assert(status.chain.final_mandate.version5_from > 0, "the chain is not on protocol 5");
+  assert.equal(status.next_step, undefined);
   await pay("2.75", "$16.25");
   const { receipts } = await cluster.network.services.follower.getHistory({ key });
   const ordered = receipts.filter(({ order, amount }) => order && amount === 2_75n);
