@@ -129,6 +129,12 @@ func (o *Office) takeNews(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("reading the log: %w", err)
 	}
+	if news.WentBack && news.Epoch == b.epoch { // so gates do not know that they must send again
+		if err := o.clerk.Log.Renew(ctx); err != nil {
+			return 0, fmt.Errorf("beginning a new epoch: %w", err)
+		}
+		return 0, booklog.ErrNewEpoch
+	}
 	if err := o.followGates(ctx, &news); err != nil {
 		return 0, err
 	}

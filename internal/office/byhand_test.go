@@ -8,18 +8,24 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// N1477. No statement has base money, so a sale whose order the payee has closed there stays kept out.
+// N1477, N1691.
 func TestTheOfficeRefundsOnlyIfThePayeesOrderWentElsewhere(t *testing.T) {
 	for name, c := range map[string]struct {
-		to                     int
-		isBaseMoney, isRenewed bool
-		byOffice, isRefunded   bool
+		kind                protocol.Kind // 0 if the order is forgotten
+		to                  int
+		isRenewed, isPruned bool
+		byOffice            bool
 	}{
-		"a transfer":                 {isBaseMoney: true},
-		"a later order's transfer":   {isBaseMoney: true, isRenewed: true},
-		"a withdrawal":               {isRefunded: true},
-		"a later order's withdrawal": {isRenewed: true, isRefunded: true},
-		"a withdrawal to another":    {to: 1, byOffice: true, isRefunded: true},
+		"a transfer":                   {kind: protocol.KindTransfer},
+		"a deposit":                    {kind: protocol.KindDeposit},
+		"a withdrawal":                 {kind: protocol.KindBurn},
+		"a later order's transfer":     {kind: protocol.KindTransfer, isRenewed: true},
+		"a later order's withdrawal":   {kind: protocol.KindBurn, isRenewed: true},
+		"a transfer to another":        {kind: protocol.KindTransfer, to: 1, byOffice: true},
+		"a withdrawal to another":      {kind: protocol.KindBurn, to: 1, byOffice: true},
+		"forgotten":                    {byOffice: true},
+		"a transfer in a pruned block": {kind: protocol.KindTransfer, isPruned: true},
+		"forgotten in a pruned block":  {isPruned: true, byOffice: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -36,23 +42,31 @@ func TestTheOfficeRefundsOnlyIfThePayeesOrderWentElsewhere(t *testing.T) {
 				w.setWindow(keptOut.To, protocol.OrdersClosedBelow(w.height))
 				order = protocol.NewOrder(w.height, order.Number())
 			}
-			if c.isBaseMoney {
-				w.baseOrders = append(w.baseOrders, order)
+			byHand := protocol.Request{Kind: c.kind, From: keptOut.To, To: rider(c.to).Key(), Amount: testFare, Nonce: order.Try(0)}
+			if c.kind == protocol.KindBurn {
+				w.execute(byHand)
 			} else {
-				w.execute(protocol.Request{Kind: protocol.KindBurn, From: keptOut.To, To: rider(c.to).Key(), Amount: testFare, Nonce: order.Try(0)})
+				w.baseMoney = []run{{Request: byHand, height: w.height}}
 			}
 			w.restart()
+			if c.isPruned {
+				w.baseFloor = w.height
+			}
 			for _, blocks := range []protocol.Height{0, 43_000, 2 * refundLife, 2 * refundLife} {
 				w.pass(blocks)
+			}
+			if c.isPruned {
+				w.expectFault("finding")
+				w.expect(Figures{Refused: 1, KeptOut: fares(1)})
+				w.baseFloor = 0
+				w.pass(2 * refundLife)
+				w.pass(2 * refundLife)
 			}
 			if purse := w.balances[agencyKey.Key()]; (purse != 100_00) != c.byOffice {
 				t.Errorf("the office has %v of its 100.00", purse)
 			}
-			want := Figures{Refused: 1, KeptOut: fares(1)}
-			if c.isRefunded {
-				want.Refunded = fares(1)
-			}
-			w.expect(want)
+			w.expect(Figures{Refused: 1, KeptOut: fares(1), Refunded: fares(1)})
+			w.expectFault("")
 		})
 	}
 }

@@ -158,8 +158,6 @@ func TestAChargeThatGaveNoRideMakesUpForADebtOrWaitsUntilThatIsRepaid(t *testing
 			w.expect(Figures{Refused: 1, Owed: fares(1), KeptOut: charge})
 			w.terms.Fare = testFare
 			w.execute(w.pay(0, debt.RepayOrder))
-			w.pass(protocol.DefaultLifetime)
-			w.pass(2 * refundLife)
 			w.pass(2 * refundLife)
 		}
 		w.expect(Figures{Refused: 1, Repaid: fares(1), KeptOut: charge, Refunded: charge})

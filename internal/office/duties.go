@@ -27,14 +27,15 @@ func (o *Office) Run(ctx context.Context) error {
 	o.config.Operator.InService() // which begins to dial
 	tasks, ctx := errgroup.WithContext(ctx)
 	for name, duty := range map[string]func(context.Context) error{
-		"signing the agency's file":  o.signTerms,
-		"following the base chain":   o.followChain,
-		"publishing the standing":    func(context.Context) error { return o.publish() },
-		"reading the balances":       o.sweep,
-		"reading the final payments": o.clerk.ReadChain,
-		"keeping the books":          o.keepBooks,
-		"looking up the fares":       o.reviewFares,
-		"refunding riders":           o.giveRefunds,
+		"signing the agency's file":     o.signTerms,
+		"following the base chain":      o.followChain,
+		"publishing the standing":       func(context.Context) error { return o.publish() },
+		"reading the balances":          o.sweep,
+		"reading the final payments":    o.clerk.ReadChain,
+		"keeping the books":             o.keepBooks,
+		"looking up the fares":          o.reviewFares,
+		"finding refunds in base money": o.explainBaseOrders,
+		"refunding riders":              o.giveRefunds,
 	} {
 		tasks.Go(func() error { return o.repeat(ctx, name, duty) })
 	}

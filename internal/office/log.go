@@ -126,6 +126,8 @@ func (g guardedLog) Append(ctx context.Context, epoch booklog.Epoch, entries ...
 	return g.guard(ctx, func(ctx context.Context) error { return g.Log.Append(ctx, epoch, entries...) })
 }
 
+func (g guardedLog) Renew(ctx context.Context) error { return g.guard(ctx, g.Log.Renew) }
+
 // viewTimeout bounds a view, of which the longest has every gate.
 const viewTimeout = 4 * callTimeout
 

@@ -122,8 +122,8 @@ type model struct {
 
 	tickets []*shownTicket
 	byID    map[protocol.Hash]*shownTicket
-	passed  map[string]bool // by gate, payer and order
-	madeUp  [modelRiders]bool
+	passed  map[string]bool  // by gate, payer and order
+	debts   [modelRiders]int // the most that each has been seen to have
 }
 
 type backup struct {
@@ -412,7 +412,10 @@ func (m *model) call(t *turnstile, needsNews bool) bool {
 		if t.debtors[n] && !m.isBehind && (isGood || told.Standing == Good) && !m.hasMadeUp(n) {
 			m.Fatalf("rule 4: the debtor %d is %s, and good at gate %d: %t", n, told.Standing, t.number, isGood)
 		}
-		t.debtors[n] = t.debtors[n] || refreshed && told.Standing == Owing
+		if refreshed && told.Standing == Owing {
+			t.debtors[n] = true
+			m.debts[n] = max(m.debts[n], len(m.sheet(n).Unpaid))
+		}
 	}
 	if needsNews && refreshed {
 		return true
@@ -421,12 +424,12 @@ func (m *model) call(t *turnstile, needsNews bool) bool {
 	return t.Report(m.Context()) == nil && !needsNews
 }
 
-// hasMadeUp reports whether a charge for which a rider was kept out has been set against a debt. audit checks that it was one.
-func (m *model) hasMadeUp(n int) bool {
-	sheet := must(m.office.clerk.Sheets(m.Context(), rider(n).Key()))[0]
-	m.madeUp[n] = m.madeUp[n] || len(sheet.SetOff) > 0
-	return m.madeUp[n]
+func (m *model) sheet(n int) *clerk.Sheet {
+	return must(m.office.clerk.Sheets(m.Context(), rider(n).Key()))[0]
 }
+
+// hasMadeUp reports whether a charge for which a rider was kept out has been set against each of her debts. audit checks that it was one.
+func (m *model) hasMadeUp(n int) bool { return len(m.sheet(n).SetOff) >= max(1, m.debts[n]) }
 
 // audit compares what the barriers did with the chain, and both with the books.
 func (m *model) audit() {

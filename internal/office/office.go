@@ -50,6 +50,7 @@ type Base interface {
 	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
 	NoncesAndHeight(ctx context.Context, key protocol.Key) (protocol.Nonces, protocol.Height, error)
 	OrderClosed(ctx context.Context, key protocol.Key, order protocol.Order) (atTip, forGood bool, err error)
+	Block(ctx context.Context, height protocol.Height) (*protocol.Block, error)
 	Post(ctx context.Context, txs ...[]byte) []client.Result
 }
 
@@ -110,6 +111,7 @@ type Office struct {
 	roster    roster
 	riders    *riders
 	publisher publisher
+	baseMoney baseMoney
 
 	unanswered map[protocol.Key]bool              // the riders whose fares could not be looked up. It is reviewFares's
 	resendAt   map[protocol.Order]protocol.Height // of the refunds that need not be sent for now. It is giveRefunds's

@@ -99,8 +99,12 @@ func TestAnOfficeThatRunsFollowsItsLogBackAndItsGatesFillItAgain(t *testing.T) {
 	want := Figures{Refused: 1, Owed: one, KeptOut: one, Refunded: one}
 	w.expect(want)
 
-	server.SQL("truncate kestrel_log; insert into kestrel_log select * from dump")
+	run := w.run()
+	server.SQL("delete from kestrel_log; insert into kestrel_log select * from dump") // which PostgreSQL takes for no restore
 	w.check(w.work())
+	if w.run() == run {
+		t.Error("gates are not told to send again")
+	}
 	w.expect(Figures{})
 	w.pass(2 * refundLife)
 	w.expect(want)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -79,16 +81,23 @@ func TestTheBooksSurviveAPowerCutInAFlushOrACompaction(t *testing.T) {
 		}
 		return nil
 	})))
-	for n := range 2 { // a start flushes the log and the cache, and the second compaction has files to merge
+	merges := map[string]int64{}
+	for n := range 2 { // so that the second compaction has files to merge
 		w.journal(0, w.ticket(n), gate.OpenedAtRisk, gate.Passed)
 		w.check(w.office.keepBooks(t.Context()))
 		cutWith(int64(n + 1))
-		w.reopenOn(w.office.config.files)
-		w.check(w.office.store.db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+		w.check(w.office.Close())
+		for _, name := range []string{logDir, cacheDir} {
+			db := must(pebble.Open(filepath.Join(w.dir, name), w.office.store.options())) // which flushes
+			w.check(db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+			merges[name] += db.Metrics().Compact.DefaultCount
+			w.check(db.Close())
+		}
+		w.office = must(Open(w.office.config))
 		cutWith(0)
 	}
-	if len(wrecks) == 0 {
-		t.Fatal("there was no cut")
+	if len(wrecks) == 0 || merges[logDir] == 0 || merges[cacheDir] == 0 {
+		t.Fatalf("%d cuts, in the merges %v", len(wrecks), merges)
 	}
 	t.Logf("%d cuts", len(wrecks))
 	for wreck, count := range wrecks {

@@ -73,7 +73,7 @@ func (o *Office) returnsToSend(ctx context.Context, sheet *clerk.Sheet, tip prot
 }
 
 // waitForOtherRefund returns how long to leave a sale that may have had a refund which the log lacks: one
-// that is not final, or the payee's transfer of base money, which is on no statement and so is left to the agency to judge.
+// that is not final, or the payee's transfer of base money, which is on no statement.
 func (o *Office) waitForOtherRefund(ctx context.Context, sheet *clerk.Sheet, r *ledger.Return) (protocol.Height, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -88,12 +88,12 @@ func (o *Office) waitForOtherRefund(ctx context.Context, sheet *clerk.Sheet, r *
 	}
 	first := protocol.NewOrder(r.Sale.Height, amends.Number(r.Sale.ID))
 	for _, order := range slices.Compact([]protocol.Order{first, amends.LowestOpen(r.Sale.ID, r.Sale.Height, nonces.Orders())}) {
-		isClosed, _, err := o.config.Base.OrderClosed(ctx, payee, order)
+		isClosed, forGood, err := o.config.Base.OrderClosed(ctx, payee, order)
 		if err != nil {
 			return 0, fmt.Errorf("asking whether base money has paid %v: %w", order, err)
 		}
-		if isClosed {
-			return seldom, nil
+		if isClosed && (!forGood || !o.baseMoney.hasRefundedNothing(baseOrder{payee, order}, r)) {
+			return soonest, nil
 		}
 	}
 	return 0, nil

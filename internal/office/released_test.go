@@ -113,3 +113,17 @@ func TestBooksOfFormat1OpenWhole(t *testing.T) {
 		t.Error("the gate's file keeps out the office's")
 	}
 }
+
+// G11.
+func TestCarriedJournalsCountOnceWhenTheyAreSentAgainUnderANewKey(t *testing.T) {
+	w := openReleased(t)
+	for n := range 2 {
+		w.gates[gateKey(2+n).Key()] = "rekeyed"
+		for _, upload := range w.sent[n] {
+			must(w.Upload(t.Context(), upload.Sign(w.terms.Chain, gateKey(2+n))))
+		}
+	}
+	w.pass(1)
+	w.expect(releasedFigures)
+	w.expectRowsToAddUp()
+}

@@ -94,7 +94,12 @@ func (o *Office) enrol(ctx context.Context) error {
 func (o *Office) seal(ctx context.Context) error {
 	r := &o.roster
 	sealed := protocol.Never
-	o.eachGate(func(_ string, report clerk.Report) { sealed = min(sealed, report.Sealed) })
+	o.eachGate(func(_ string, report clerk.Report) {
+		if report.Epoch != r.epoch { // it may have been made after a loss that was not known yet
+			report.Sealed = 0
+		}
+		sealed = min(sealed, report.Sealed)
+	})
 	if sealed == protocol.Never || sealed <= r.sealed {
 		return nil
 	}

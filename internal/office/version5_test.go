@@ -68,3 +68,22 @@ func TestACoveredFareIsOwedUnlessSheHasPaidItsOrder(t *testing.T) {
 	w.expect(Figures{Paid: fares(1), Owed: fares(2)})
 	w.expectStanding(0, Good)
 }
+
+func TestARiderWhoIsKeptOutOnACoveredTicketGetsBackWhatSheForced(t *testing.T) {
+	w := newWorld(t)
+	w.batchClock = protocol.Never
+	ticket := w.ticket(0)
+	w.journal(0, ticket, gate.Sent, gate.Shut)
+	forced := ticket
+	forced.Nonce++
+	w.execute(forced)
+	w.execute(ticket)
+	w.runs[len(w.runs)-1].covered = true
+	w.pass(protocol.DefaultLifetime)
+	w.pass(2 * refundLife)
+	w.pass(2 * refundLife)
+	w.expect(Figures{Refused: 1, KeptOut: fares(1), Refunded: fares(1)})
+	if balance := w.balances[ticket.From]; balance != 100_00 {
+		t.Errorf("she has %v", balance)
+	}
+}

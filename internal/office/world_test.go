@@ -39,25 +39,26 @@ type world struct {
 	testing.TB
 	gate.Operator // what the office does not call
 
-	params     protocol.Params
-	height     protocol.Height
-	blockTime  time.Duration
-	fork       uint64
-	forkedAt   protocol.Height // the last block that the fork has left as it was
-	down       protocol.Height // since when the operator is, which stops the clock; 0 if it is up
-	alone      bool            // no follower answers
-	refusal    protocol.Code   // if set, the operator gives it to every collect, and no receipt shows that
-	keys       []protocol.Key
-	balances   map[protocol.Key]protocol.Amount
-	runs       []run
-	ran        map[protocol.Hash]int
-	queue      []protocol.Entry
-	baseOrders []protocol.Order                         // that the payee has closed in base money
-	spent      map[client.OrderQuestion]protocol.Height // the orders that a gate has found closed, and when
-	floor      protocol.Height                          // the follower has given up the blocks through this one
-	keep       protocol.Height                          // or keeps only so many, if that is not 0
-	orders     uint32
-	windows    map[protocol.Key][]window // each that a key has had, oldest first
+	params    protocol.Params
+	height    protocol.Height
+	blockTime time.Duration
+	fork      uint64
+	forkedAt  protocol.Height // the last block that the fork has left as it was
+	down      protocol.Height // since when the operator is, which stops the clock; 0 if it is up
+	alone     bool            // no follower answers
+	refusal   protocol.Code   // if set, the operator gives it to every collect, and no receipt shows that
+	keys      []protocol.Key
+	balances  map[protocol.Key]protocol.Amount
+	runs      []run
+	ran       map[protocol.Hash]int
+	queue     []protocol.Entry
+	baseMoney []run                                    // transfers and deposits; one with no Kind is an order that is forgotten
+	baseFloor protocol.Height                          // the base nodes have given up the blocks through this one
+	spent     map[client.OrderQuestion]protocol.Height // the orders that a gate has found closed, and when
+	floor     protocol.Height                          // the follower has given up the blocks through this one
+	keep      protocol.Height                          // or keeps only so many, if that is not 0
+	orders    uint32
+	windows   map[protocol.Key][]window // each that a key has had, oldest first
 
 	headers sync.Mutex
 	final   map[protocol.Height]protocol.Header // those that have been shown, and so stay as they are
@@ -183,14 +184,15 @@ func (w *world) work() error {
 		turn func(context.Context) error
 	}{
 		{"signing", o.signTerms}, {"sweeping", o.sweep}, {"following", o.followChain}, {"reading", o.clerk.ReadChain},
-		{"keeping", o.keepBooks}, {"looking", o.reviewFares}, {"keeping", o.keepBooks}, {"refunding", o.giveRefunds}, {"following", o.followChain},
+		{"keeping", o.keepBooks}, {"looking", o.reviewFares}, {"keeping", o.keepBooks}, {"refunding", o.giveRefunds},
+		{"finding", o.explainBaseOrders}, {"following", o.followChain},
 	}
 	for _, duty := range duties {
 		err := duty.turn(w.Context())
 		if errors.Is(err, errStore) || errors.Is(err, ErrFinalityLost) {
 			return err
 		}
-		if duty.name == "refunding" || duty.name == "keeping" {
+		if duty.name == "refunding" || duty.name == "finding" || duty.name == "keeping" {
 			o.noteOutcome(duty.name, err)
 		}
 		w.afterDuty()
@@ -445,8 +447,25 @@ func (w *world) fullReceipt(r run) *kestrelv1.Receipt {
 }
 
 func (w *world) OrderClosed(_ context.Context, key protocol.Key, order protocol.Order) (atTip, forGood bool, err error) {
-	isClosed := key == w.terms.Payee && slices.Contains(w.baseOrders, order)
-	return isClosed, isClosed, nil
+	for _, r := range w.baseMoney {
+		if r.From == key && r.Nonce.Order() == order {
+			return true, r.height+protocol.MaxReorgDepth <= w.height, nil
+		}
+	}
+	return false, false, nil
+}
+
+func (w *world) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
+	if height <= w.baseFloor {
+		return nil, protocol.Pruned
+	}
+	block := new(protocol.Block)
+	for _, r := range w.baseMoney {
+		if r.height == height && r.Kind != 0 {
+			block.Txs = append(block.Txs, &protocol.Tx{ID: r.ID(w.terms.Chain), Request: &r.Request})
+		}
+	}
+	return block, nil
 }
 
 func (w *world) followersFloor() protocol.Height {

@@ -26,6 +26,7 @@ The old books guessed from the gates' editions whether they had gone back, and t
 
 ## What else changed
 
+- **PostgreSQL's epoch also has a random row,** which an office changes when it starts, and when it finds a notice gone. An internal review put a database back with `createdb -T`, which kept the server and the table's file, and so gates sent nothing again.
 - **A record is named by its number in its segment.** Its time and event, as first built, made one of two scans in the same millisecond.
 - **Blocks that no follower has are skipped, noted, and asked for again.** Meanwhile a ticket that they could have paid, repaid or refunded is untold. The old books searched the base nodes' blocks and accounts' windows, so they could keep some such debts in force. That went with `internal/fate`.
 - **A debt begins on the chain's word,** from `GetOrder`. The operator's refusal only takes her standing away until then.

@@ -19,9 +19,11 @@ The formula still decides whether anything goes back. Credit that is no sale's, 
 - **A refund makes no debt.** One of a repayment, or beyond its sale, is a gift, as that of a ride was already.
 - **Only a fare that the agency has named goes back by itself,** as before, or a thief of a gate's key could have any payment to the payee returned.
 
-## What was given up
+## What an internal review found
 
-The office no longer reads the base chain's blocks for a refund by transfer. It asks whether the payee has closed that order in base money, and if so leaves the sale `kept_out`, even if the order went elsewhere.
+- At first the office left a sale `kept_out` whenever the payee's order for its refund was closed in base money. An account also closes orders by forgetting them, so 70 unrelated transfers stopped every refund, silently. It reads the blocks again, in `base_money.go`.
+- A repayment was held like any payment in doubt, which kept her refund back for a day.
+- A forced try that overtook her ticket was a prepayment, so she was not refunded if the gate stayed shut. It now counts as that ticket's payment.
 
 ## Stuck at refunding
 

@@ -52,6 +52,9 @@ func (e *Embedded) Close() error {
 	return nil
 }
 
+// Renew implements [Log]. This one can be restored only while it is closed.
+func (e *Embedded) Renew(context.Context) error { return nil }
+
 // Append implements [Log].
 func (e *Embedded) Append(_ context.Context, epoch Epoch, entries ...Entry) error {
 	if epoch != e.epoch {

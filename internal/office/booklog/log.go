@@ -25,7 +25,7 @@ func NoticeName(number uint64) []byte { return binary.BigEndian.AppendUint64([]b
 
 // Epoch names a stretch of a log's life in which it has lost nothing. It is never 0.
 //
-// A log that is restored from a backup, or served by another server, is in a new one. So is one that has only restarted.
+// A log that is restored from a backup, or served by another server, is in a new one. So is one that has only restarted, or been opened.
 type Epoch uint64
 
 // ErrNewEpoch refuses entries that follow from a view of another epoch. Take a new view, and work them out again.
@@ -38,6 +38,8 @@ type Log interface {
 	// Append adds all of some entries or none, unless the log has left an epoch. Of two with one name, the log keeps the first.
 	// When it succeeds these entries are durable, and so is all that any view had shown before it was called.
 	Append(ctx context.Context, epoch Epoch, entries ...Entry) error
+	// Renew begins a new epoch, for a caller who has seen the log lose something within one.
+	Renew(ctx context.Context) error
 	Close() error
 }
 

@@ -152,6 +152,10 @@ func TestARestoredLogIsInANewEpoch(t *testing.T) {
 	expectNewEpoch(t, postgres(t, backup), epoch, "a1=")
 	server.SQL("truncate kestrel_log; insert into kestrel_log select * from dump")
 	expectNewEpoch(t, log, epoch, "a1=")
+
+	epoch = expect(t, log, "a", "a1=")
+	server.SQL("delete from kestrel_log where name = 'a1'")
+	expectNewEpoch(t, postgres(t, server), epoch)
 }
 
 func TestNoAppendIsConfirmedThatTheStandbyLacks(t *testing.T) {

@@ -16,8 +16,15 @@ const (
 		select pg_advisory_xact_lock(hashtext('kestrel_log'));
 		create table if not exists kestrel_log (name bytea primary key, body bytea not null)`
 
-	// epochNow changes if another server answers, if this one has restarted, and if the table has been made anew or emptied.
-	epochNow = `hashtextextended(extract(epoch from pg_postmaster_start_time())::text || ' ' || pg_relation_filenode('kestrel_log'), 0) | 1`
+	// epochNow changes if another server answers, if this one has restarted, if the database or the table has been made anew, and with renewEpoch.
+	epochNow = `hashtextextended(concat_ws(' ',
+		extract(epoch from pg_postmaster_start_time()), (select oid from pg_database where datname = current_database()),
+		pg_relation_filenode('kestrel_log'), (select encode(body, 'hex') from kestrel_log where name = '!')), 0) | 1`
+
+	// renewEpoch is for rows that are put back in a way that leaves all the rest as it was. It changes the only row that ever does.
+	renewEpoch = `
+		select pg_advisory_xact_lock(hashtext('kestrel_log'));
+		insert into kestrel_log values ('!', uuid_send(gen_random_uuid())) on conflict (name) do update set body = excluded.body`
 
 	// takeTurn lasts until the commit, so notices become visible in the order of their numbers.
 	takeTurn = `select pg_advisory_xact_lock(hashtext('kestrel_log'))`
@@ -64,7 +71,7 @@ func OpenPostgres(ctx context.Context, connection string) (*Postgres, error) {
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	if _, err := pool.Exec(ctx, createTable); err != nil {
+	if _, err := pool.Exec(ctx, createTable+";"+renewEpoch); err != nil {
 		pool.Close()
 		return nil, unavailable(err)
 	}
@@ -76,6 +83,14 @@ func unavailable(err error) error { return protocol.Unavailable.With("calling Po
 // Close implements [Log].
 func (p *Postgres) Close() error {
 	p.pool.Close()
+	return nil
+}
+
+// Renew implements [Log].
+func (p *Postgres) Renew(ctx context.Context) error {
+	if _, err := p.pool.Exec(ctx, renewEpoch); err != nil {
+		return unavailable(err)
+	}
 	return nil
 }
 

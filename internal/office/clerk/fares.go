@@ -170,12 +170,34 @@ func (s *Sheet) outcomeOf(f *Fare) Outcome {
 		return Refused
 	case slices.Contains(s.Debts, f.Ticket):
 		return Owed
-	case slices.ContainsFunc(s.Facts.Payments, func(p ledger.Payment) bool { return p.Order == f.Order && p.Repays(f.Ticket) && !s.isFare(p.ID) }):
-		return Paid // by another try, which no gate has sent
 	}
 	return Repaid
 }
 
-func (s *Sheet) isFare(id protocol.Hash) bool {
-	return slices.ContainsFunc(s.Fares, func(f Fare) bool { return f.ID == id })
+// adoptOtherTries takes her payment of a ticket's order, by a try that no gate has seen, for that ticket's own. She forces one to overtake her tap.
+func (s *Sheet) adoptOtherTries(tickets []ticketRecords) {
+	isShown := make(map[protocol.Hash]bool, len(tickets))
+	for _, records := range tickets {
+		isShown[records[0].ID] = true
+	}
+	for i := range s.Facts.Payments {
+		payment := &s.Facts.Payments[i]
+		if isShown[payment.ID] {
+			continue
+		}
+		isOfOrder := func(r *Record) bool {
+			isAlike := r.Payment.Nonce.Order() == payment.Order && ledger.Cents(r.Payment.Amount) == payment.Amount
+			return isOfFare(r) && isAlike && !payment.Order.IsPlain() && s.Horizon.Prices.hasPayee(r.Payment.To)
+		}
+		at := slices.IndexFunc(tickets, func(t ticketRecords) bool { return t.first(isOfOrder) != nil && t.mayHaveCharged() })
+		if at < 0 {
+			continue
+		}
+		for j, payout := range s.Facts.Payouts {
+			if payout.Refunds(*payment) {
+				s.Facts.Payouts[j].RefundOf = tickets[at][0].ID
+			}
+		}
+		payment.ID = tickets[at][0].ID
+	}
 }

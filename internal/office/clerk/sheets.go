@@ -133,6 +133,7 @@ func (c *Clerk) readSheet(view booklog.View, horizon *Horizon, part Part) (*Shee
 		}
 		searched[carried[i].Sale.ID] = carried[i].Searched
 	}
+	s.adoptOtherTries(tickets)
 	fateOf := s.Facts.Fates(&horizon.Horizon)
 	for _, records := range tickets {
 		if records.mayBeIncomplete(fateOf) {

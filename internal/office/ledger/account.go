@@ -134,7 +134,8 @@ func (r *reckoning) countRides(priced []Tap, fateOf func(Ticket) Fate) (uncharge
 	return uncharged
 }
 
-// countPayments asks of each payment whether the log accounts for it. One that no gate has seen first makes up for what no ticket has paid.
+// countPayments asks of each payment whether the log accounts for it. One that names an unpaid ticket needs no more.
+// One that no gate has seen first makes up for what no ticket has paid.
 func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash]Cents, uncharged Cents, asked protocol.Height) {
 	var untapped, notAskedFor Cents
 	for _, payment := range payments {
@@ -152,11 +153,9 @@ func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash
 		}
 		switch kept := max(0, payment.Amount-refunded[payment.ID]); {
 		case r.ridden[payment.ID]:
-		case !r.horizon.hasAll(from, through):
+		case !r.horizon.hasAll(from, through) && (wasRefused || !slices.ContainsFunc(r.Unpaid, payment.Repays)):
 			r.Held += r.tariff.AtStake(payment.Amount) - (payment.Amount - kept) // what has been refunded would then be a gift
-			if wasRefused || !slices.ContainsFunc(r.Unpaid, payment.Repays) {
-				r.doubted += kept
-			}
+			r.doubted += kept
 		case !wasRefused:
 			untapped += kept
 			if payment.Height > asked {
