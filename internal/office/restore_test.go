@@ -2,6 +2,7 @@ package office
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -402,4 +403,75 @@ func TestADebtComesBackAsSoonAsItsGateAndAFollowerHaveBeenHeard(t *testing.T) {
 	w.office.config.Orders = w
 	w.pass(0)
 	w.expectStanding(0, Owing)
+}
+
+// both plays a scene without its fault, and with it.
+func both(t *testing.T, scene func(w *world, isControl bool)) {
+	for _, isControl := range []bool{true, false} {
+		t.Run(fmt.Sprint("control=", isControl), func(t *testing.T) { scene(newWorld(t), isControl) })
+	}
+}
+
+func TestANewPayeeForgivesNoDebt(t *testing.T) {
+	both(t, func(w *world, isControl bool) {
+		w.keep = leastKept
+		w.owe()
+		for range 5 {
+			w.pass(protocol.DefaultLifetime)
+		}
+		w.expectStanding(0, Owing)
+		if !isControl {
+			w.terms.Payee = rider(9).Key()
+		}
+		w.restart()
+		w.pass(1)
+		w.pass(seldom)
+		w.expectFault("")
+		w.expect(Figures{Owed: fares(1)})
+	})
+}
+
+func TestARepaymentNearALostLogHoldsUpNoLaterRefund(t *testing.T) {
+	both(t, func(w *world, isControl bool) {
+		w.execute(w.pay(0, w.owe().RepayOrder))
+		w.pass(200)
+		if !isControl {
+			w.dir = t.TempDir()
+		}
+		w.restart()
+		w.pass(1)
+		w.pass(30 * protocol.DefaultLifetime)
+		keptOut := w.ticket(0)
+		w.execute(keptOut)
+		w.journal(0, keptOut, gate.Sent, gate.Shut)
+		for range 3 {
+			w.pass(protocol.DefaultLifetime)
+			w.pass(2 * refundLife)
+		}
+		w.expect(Figures{Refused: 1, Repaid: fares(1), KeptOut: fares(1), Refunded: fares(1)})
+	})
+}
+
+// The backup is two days old, and has both taps. Nothing has happened since.
+func TestARestoreRevivesNoDebtThatWasSetOff(t *testing.T) {
+	both(t, func(w *world, isControl bool) {
+		w.owe()
+		keptOut := w.ticket(0)
+		w.execute(keptOut)
+		w.journal(0, keptOut, gate.Sent, gate.Shut)
+		w.pass(200)
+		backup := w.restart()
+		w.journal(0, w.ticket(1), gate.Sent, gate.Opened, gate.Passed)
+		w.pass(2 * protocol.DefaultLifetime)
+		w.pass(seldom)
+		w.expectStanding(0, Good)
+		w.deleteJournal(0)
+		if !isControl {
+			w.dir = backup
+		}
+		w.restart()
+		w.pass(1)
+		w.pass(seldom)
+		w.expectStanding(0, Good)
+	})
 }

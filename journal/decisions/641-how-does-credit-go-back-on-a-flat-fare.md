@@ -23,6 +23,8 @@ The formula still decides whether anything goes back. Credit that is no sale's, 
 
 - At first the office left a sale `kept_out` whenever the payee's order for its refund was closed in base money. An account also closes orders by forgetting them, so 70 unrelated transfers stopped every refund, silently. It reads the blocks again, in `base_money.go`.
 - A repayment was held like any payment in doubt, which kept her refund back for a day.
+- A debt that had been set off came back after a restore put the charge in a gap. Such a charge is still not refunded, but it does cancel an equal debt.
+- A new payee's account was read from block 1, and what a follower had pruned of it suspended every old debt. Unread blocks now count by account.
 - A forced try that overtook her ticket was a prepayment, so she was not refunded if the gate stayed shut. It now counts as that ticket's payment.
 
 ## Stuck at refunding

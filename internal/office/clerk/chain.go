@@ -24,7 +24,7 @@ type reading struct {
 	payees  []protocol.Key
 	last    chainMark
 	holes   []hole
-	isNew   bool // the log has neither the account nor any older books
+	isNew   bool // the log has neither any account nor any older books
 
 	hasFares bool // some payment has been read
 }
@@ -75,6 +75,10 @@ func (c *Clerk) readings(ctx context.Context) (readings []*reading, err error) {
 		if err != nil {
 			return err
 		}
+		_, isBegun, err := first(view, shelfChain.name())
+		if err != nil {
+			return err
+		}
 		for _, account := range c.accounts(prices) {
 			r := &reading{account: account, epoch: view.Epoch(), payees: prices.Payees()}
 			r.last, err = readChainMark(view, account)
@@ -85,7 +89,7 @@ func (c *Clerk) readings(ctx context.Context) (readings []*reading, err error) {
 			if err != nil {
 				return err
 			}
-			r.isNew = r.last.Height == 0 && !isCarried
+			r.isNew = !isCarried && !isBegun
 			readings = append(readings, r)
 		}
 		return nil

@@ -85,6 +85,9 @@ func (s *Sheet) addTicket(records ticketRecords, searched protocol.Height) {
 		ID: shown.ID, Order: payment.Nonce.Order(), Try: payment.Nonce.Try(), Amount: ledger.Cents(payment.Amount), Expiry: payment.Expiry,
 		Since: max(payment.FirstTap(), payment.Nonce.FirstBlock(), searched+1),
 	}
+	if h := s.Horizon; max(h.unreadOf[payment.To], h.unreadOf[h.purse]) < ticket.Since { // what a new payee's account lacks is not of this ticket
+		ticket.Since = protocol.Never
+	}
 	records.markPassages()
 	listed := records.listed()
 	fare := Fare{Ticket: ticket, Payment: *payment, LastHeard: records[len(records)-1].Time}

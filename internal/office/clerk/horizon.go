@@ -17,8 +17,10 @@ type Horizon struct {
 	Prices Prices
 	Read   protocol.Height // the final block up to which the log has every account of the agency's
 
-	unbroken       protocol.Height // the clock up to which no block has been skipped
-	carriedRefunds protocol.Height // the last expiry of those that older books signed
+	purse          protocol.Key                     // the account that returns come from
+	unreadOf       map[protocol.Key]protocol.Height // as Unread, by account
+	unbroken       protocol.Height                  // the clock up to which no block has been skipped
+	carriedRefunds protocol.Height                  // the last expiry of those that older books signed
 }
 
 // chainMark is the final block up to which the log has one account.
@@ -75,6 +77,8 @@ func (c *Clerk) readHorizon(view booklog.View) (*Horizon, error) {
 		return nil, err
 	}
 	h := &Horizon{Horizon: ledger.Horizon{Clock: protocol.Never}, Epoch: view.Epoch(), Prices: prices, Read: protocol.Never, unbroken: protocol.Never}
+	h.unreadOf = map[protocol.Key]protocol.Height{}
+	h.purse = c.Key
 	h.End, err = lastCursor(view)
 	if err != nil {
 		return nil, err
@@ -92,6 +96,7 @@ func (c *Clerk) readHorizon(view booklog.View) (*Horizon, error) {
 		}
 		for _, hole := range holes {
 			h.Unread = max(h.Unread, hole.through)
+			h.unreadOf[account] = max(h.unreadOf[account], hole.through)
 			h.unbroken = min(h.unbroken, hole.clock)
 		}
 	}

@@ -71,7 +71,9 @@ func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 	}
 	refunded := r.countPayouts(facts, payments)
 	r.countPayments(payments, refunded, uncharged, facts.lastRequest())
-	slices.SortFunc(r.KeptOut, func(a, b Sale) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), bytes.Compare(a.ID[:], b.ID[:])) })
+	oldestFirst := func(a, b Sale) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), bytes.Compare(a.ID[:], b.ID[:])) }
+	slices.SortFunc(r.KeptOut, oldestFirst)
+	slices.SortFunc(r.inGaps, oldestFirst)
 	r.findDebts(payments)
 	for _, permit := range distinct(facts.Permits, func(p Permit) Permit { return p }) {
 		if !horizon.hasAll(permit.Expiry, permit.Expiry+protocol.MaxTapLifetime) { // a code that it lets in has a new ticket
@@ -87,6 +89,7 @@ type reckoning struct {
 	horizon *Horizon
 	refused map[protocol.Hash]Ticket // the tickets that a gate may have had charged, and then stayed shut
 	ridden  map[protocol.Hash]bool   // those that an entry has been given for
+	inGaps  []Sale                   // the charges that gave no ride, unless its passage is lost for good
 	doubted Cents                    // the payments that make up for no debt by themselves
 }
 
@@ -156,6 +159,9 @@ func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash
 		case !r.horizon.hasAll(from, through) && (wasRefused || !slices.ContainsFunc(r.Unpaid, payment.Repays)):
 			r.Held += r.tariff.AtStake(payment.Amount) - (payment.Amount - kept) // what has been refunded would then be a gift
 			r.doubted += kept
+			if wasRefused && through <= r.horizon.Sealed && kept == payment.Amount {
+				r.inGaps = append(r.inGaps, Sale{ticket, payment.Height})
+			}
 		case !wasRefused:
 			untapped += kept
 			if payment.Height > asked {
@@ -228,14 +234,18 @@ func (r *reckoning) findDebts(payments []Payment) {
 		}
 	}
 	slices.Reverse(r.Debts)
-	r.Debts = slices.DeleteFunc(r.Debts, func(debt Ticket) bool {
-		at := slices.IndexFunc(r.KeptOut, func(sale Sale) bool { return sale.Amount == debt.Amount })
-		if at >= 0 {
-			r.SetOff = append(r.SetOff, r.KeptOut[at])
-			r.KeptOut = slices.Delete(r.KeptOut, at, at+1)
-		}
-		return at >= 0
-	})
+	// No chain records a set-off, so one must stand though a restore has since put its charge in doubt.
+	r.Debts = slices.DeleteFunc(r.Debts, func(debt Ticket) bool { return r.setOff(debt, &r.KeptOut) || r.setOff(debt, &r.inGaps) })
+}
+
+// setOff takes the first charge that matches a debt from a list, and reports whether there was one.
+func (r *reckoning) setOff(debt Ticket, charges *[]Sale) bool {
+	at := slices.IndexFunc(*charges, func(sale Sale) bool { return sale.Amount == debt.Amount })
+	if at >= 0 {
+		r.SetOff = append(r.SetOff, (*charges)[at])
+		*charges = slices.Delete(*charges, at, at+1)
+	}
+	return at >= 0
 }
 
 func (f *Facts) lastRequest() (last protocol.Height) {

@@ -134,7 +134,11 @@ func (d *District) Play(t Trick, played *Trick) error {
 		p.pass = d.passOf(p.signer.key, t.Account)
 		t.Forbidden = t.Forbidden || !d.bulletin.InGoodStanding(p.pass.Account)
 	}
-	t.Verdict, _, _ = d.posts[t.Gate/d.Districts].show(d.screen(p, d.ticket(p, t.Ticket, t.Try), t.Age))
+	at := d.posts[t.Gate/d.Districts]
+	t.Verdict, _, _ = at.show(d.screen(p, d.ticket(p, t.Ticket, t.Try), t.Age))
+	if t.Verdict.Open {
+		go at.repeatPassage(t.Verdict.Opening)
+	}
 	*played = t
 	return nil
 }

@@ -80,3 +80,15 @@ func (p *post) show(code func() string) (verdict gate.Verdict, at time.Time, int
 		<-l.next
 	}
 }
+
+// repeatPassage is a barrier that answers until it is heard. Otherwise a gate that loses power as the
+// barrier moves cannot know of the passage (N661), and no books could have a cheat's copy or debt.
+func (p *post) repeatPassage(opening gate.OpeningID) {
+	for {
+		l := p.life.Load()
+		if l.gate.Acknowledge(opening) == nil && l.disk.hasPower() {
+			return
+		}
+		<-l.next
+	}
+}
