@@ -159,7 +159,7 @@ func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash
 		case !r.horizon.hasAll(from, through) && (wasRefused || !slices.ContainsFunc(r.Unpaid, payment.Repays)):
 			r.Held += r.tariff.AtStake(payment.Amount) - (payment.Amount - kept) // what has been refunded would then be a gift
 			r.doubted += kept
-			if wasRefused && through <= r.horizon.Sealed && kept == payment.Amount {
+			if wasRefused && r.horizon.IsInGap(from, through) && kept == payment.Amount {
 				r.inGaps = append(r.inGaps, Sale{ticket, payment.Height})
 			}
 		case !wasRefused:
