@@ -45,3 +45,8 @@ These are from one machine with a load of 75 or more on 32 cores, with the embed
 
 **A tap cost more for each that she had made.** With a year of two rides a day, `BenchmarkACommuter` took 5,400 µs a tap. Her tickets are now named by their orders, and the cache closes the old ones once they leave no credit and nothing to wait for, which gave 260 µs. Each was run once.
 News of a closed ticket opens them all again, and no money moves but by her whole sheet. A rider whose old debt is never repaid is not closed past it.
+
+## Tests that changed
+
+About twenty tests of the catch-up went with it, and those of the search of old blocks. The model checks a debtor's standing only once both gates have reported to a restored log, and allows for a set-off. It also restores the log alone, under a cache that is ahead.
+The offline drill once missed a cheat's copy. A gate that loses power as a barrier that only reads moves cannot note that passage (N661), so the cheats' barriers now repeat it until it is heard. With such a cut forced, the drill then passes.

@@ -217,7 +217,7 @@ var edits = []edit{
 	},
 	{
 		promise: 116, bug: "the payee's refund in base money does not count", test: "internal/office TestTheOfficeRefundsOnlyIfThePayeesOrderWentElsewhere",
-		file: "internal/office/refunds.go", from: "\t\tif isClosed {", to: "\t\tif isClosed && false {",
+		file: "internal/office/refunds.go", from: "\t\tif isClosed && ", to: "\t\tif false && isClosed && ",
 	},
 	{
 		promise: 116, bug: "an opening counts though no barrier moved", test: "internal/office TestARiderIsRefundedIfThePowerFailedBeforeTheBarrierMoved",
