@@ -274,6 +274,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [691](decisions/691-how-does-the-bench-open-accounts-by-deposit.md) | How does the bench open its accounts by deposit? |
 | [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? |
 | [631](decisions/631-what-the-wallets-kept-of-version-4.md) | What do the wallets keep of version 4? |
+| [632](decisions/632-why-a-payout-got-slower.md) | Why did a payout get slower, and why is the wallet not a third smaller? |
 | [540](decisions/540-what-the-pages-stopped-guessing.md) | What do the pages do in place of guessing which payments are one purchase? |
 | [541](decisions/541-one-copy-of-the-pages-state.md) | Where do the pages keep their state? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |

@@ -390,15 +390,3 @@ test("a confirmed payment is sent again if the operator has lost records, and no
     await honest.gateway.getConfirmation({ id });
   });
 });
-
-test("a payment that an operator with lost records doubts is sent again with the current height", async () => {
-  const lostAt = (await cluster.network.tip()).height;
-  const pay: Services["gateway"]["pay"] = (call) =>
-    (call.height ?? 0n) > lostAt + 2n ? honest.gateway.pay(call) : refuse("outcome_unknown")();
-  const network = await among({ gateway: { pay } });
-  const wallet = new Wallet(network, named("frank"), memoryStore());
-  const { id } = await wallet.pay(metro, fare);
-  await cluster.mine(3n);
-  await wallet.tend(await network.tip());
-  assert.equal((await wallet.sendAgain(id)).state, "confirmed");
-});

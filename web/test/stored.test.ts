@@ -85,11 +85,9 @@ test("the released pages' key, names, payments and transfers open, and each unpa
     await remedy(row, "Send without the operator");
   }
   await remedy(`$7.00 to ${shortAddress(named("carol").key)}`, "Send again");
-  await cluster.mineUntil(async () => assert.equal(await rider.amountOrDash("Final"), "$93.00"));
-  await rider.seeAmount("Spendable", "$93.00");
-  await rider.polled();
+  await cluster.mineUntil(async () => assert.equal(await rider.amountOrDash("Spendable"), "$93.00"));
   await rider.seeAmount("Base", "$993.00");
-  await pay("kiosk", "8.00", "Confirmed|Posted");
+  await pay("kiosk", "8.00", "Confirmed|Posted"); // she saw the forced one's answer, so it does not stop this
   await rider.check("released-storage");
 
   await cluster.mineUntil(async () => assert.equal(await rider.amountOrDash("Final"), "$85.00"));

@@ -318,9 +318,9 @@ export class Network {
     return found && { height: found.height, index: found.queueIndex };
   }
 
-  /** Gives the operator a payment or a burn. The height shows one that has lost records that this is no late copy. */
+  /** Gives the operator a payment or a burn. */
   pay(request: Uint8Array, attempt?: bigint) {
-    return this.services.gateway.pay({ request, attempt, height: this.height, protocol: 5 }, briefly);
+    return this.services.gateway.pay({ request, attempt, protocol: 5 }, briefly);
   }
 
   /** Returns the height of the block that took a transaction. Sending the same bytes again is always safe. */

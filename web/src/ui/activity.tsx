@@ -65,7 +65,7 @@ export function ActivityList({ account, empty, more }: ListProps) {
       {items.length > 0 ? (
         <ul>
           {items.map((item) => (
-            <Row key={item.id} item={item} account={account} more={more?.(item)} />
+            <Row key={rowKey(item)} item={item} account={account} more={more?.(item)} />
           ))}
         </ul>
       ) : (
@@ -74,6 +74,11 @@ export function ActivityList({ account, empty, more }: ListProps) {
       {account.hasMore.value && <button onClick={() => account.showMore()}>Show older</button>}
     </>
   );
+}
+
+/** A purchase keeps its row from try to try, or the buttons that she pressed would be gone when their answer came. */
+function rowKey(item: Activity): string {
+  return isInOutbox(item) ? `${item.kind} ${item.to} ${item.order}` : item.id;
 }
 
 function Row({ item, account, more }: { item: Activity; account: LiveAccount; more: ComponentChildren }) {
