@@ -69,6 +69,7 @@ type jsonLine struct {
 	Balance      protocol.Amount `json:"balance"`
 	Order        string          `json:"order,omitempty"`
 	RefundOf     string          `json:"refund_of,omitempty"`
+	Sale         string          `json:"sale,omitempty"`
 }
 
 func (j *jsonLines) print(object any) { _ = json.NewEncoder(j.out).Encode(object) }
@@ -90,6 +91,7 @@ func (j *jsonLines) line(line *kestrelv1.StatementLine) {
 		Balance:      protocol.Amount(line.Balance),
 		Order:        line.Order,
 		RefundOf:     line.RefundOf,
+		Sale:         line.Sale,
 	})
 }
 
