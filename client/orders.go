@@ -61,6 +61,8 @@ func (s OrderState) String() string {
 type OrderAnswer struct {
 	State OrderState
 	Err   error // why the state is unknown; its code is [protocol.OutcomeUnknown]
+	// Silence is why a party that is believed gave no answer, if one did not. Asking again may then tell more.
+	Silence error
 	// Proved says that the state is the base chain's word, or a trusted follower's. Only paid and covered can be less than that.
 	Proved bool
 	Final  bool // it is proved, and will never change
@@ -95,7 +97,11 @@ func (o Orders) Look(ctx context.Context, questions ...OrderQuestion) []OrderAns
 		}
 		o.gather(WithHedging(ctx), all)
 		for i := range all {
-			answers = append(answers, all[i].judge())
+			answer := all[i].judge()
+			if silence := all[i].silence; silence != nil && protocol.CodeOf(silence).Class() != protocol.Refused {
+				answer.Silence = silence
+			}
+			answers = append(answers, answer)
 		}
 	}
 	if o.Base != nil {

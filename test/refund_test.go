@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -171,4 +172,16 @@ func TestARefundThatWasPaidByAWithdrawalIsNotPaidAgain(t *testing.T) {
 	shown := w.shell().run("refund %v", sale.id)
 	w.shell().check(shown.ID == burn.ID, shown)
 	w.wantConfirmed(w.bob, startRollup)
+}
+
+func TestARefundAdvisesPayingByHandOnlyIfAskingAgainCannotHelp(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	sale := s.expiredSale(s.bob)
+	nodesThatSay := func(code protocol.Code) string {
+		return fmt.Sprintf("--dir %s --base %s", s.net.File().Dir(), s.liar(s.api("base:0"), lies{kestrelv1.BaseServiceGetOrderProcedure: refuses(code)}))
+	}
+	s.fails(3, protocol.Unavailable, "refund %v %s", sale.id, nodesThatSay(protocol.Unavailable))
+	lasting := s.answered("refund %v %s", sale.id, nodesThatSay(protocol.NotFound))
+	s.check(lasting.Error.Code == wallet.RefundUnknown, lasting)
+	s.wantConfirmed(s.alice, startRollup-3_20)
 }

@@ -87,7 +87,7 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 		return nil, nil, Unanswered("the base chain", err)
 	}
 	turn := amends.TurnAt(sale.Expiry, min(final.Inbox.BatchClock, tip.Settled.Clock))
-	earlier, doubt := r.findEarlier(ctx, sale, order, isLate)
+	earlier, doubt, silence := r.findEarlier(ctx, sale, order, isLate)
 	isOwnOrder, _ := sale.Claims(order)
 	switch {
 	case earlier != nil && earlier.Proved:
@@ -99,6 +99,8 @@ func (r *Refund) Try(ctx context.Context) (*Signed, *Status, error) {
 		return nil, nil, ErrRefundPending
 	case earlier != nil:
 		doubt = fmt.Sprintf("a follower says that %v is its refund, and no base node shows that", earlier.ID)
+	case doubt != "" && silence != nil: // which is no reason to pay by hand
+		return nil, nil, Unanswered("the base chain", silence)
 	case doubt != "":
 	case !isOwnOrder:
 		doubt = "each order that could refund it is closed"
@@ -119,17 +121,19 @@ func (r *Refund) mayWait() bool { return r.tip <= r.began+protocol.MaxReorgDepth
 
 // findEarlier returns the sale's refund, or else why one cannot be ruled out, if it cannot. Her own devices may have
 // used any order below the open one. Once the sale has expired, an office may have used one of its own key's.
-func (r *Refund) findEarlier(ctx context.Context, sale amends.Sale, open protocol.Order, isLate bool) (earlier *client.Payment, doubt string) {
+func (r *Refund) findEarlier(ctx context.Context, sale amends.Sale, open protocol.Order, isLate bool) (earlier *client.Payment, doubt string, silence error) {
 	questions := []client.OrderQuestion{{Payer: r.Sale.To, Order: sale.RefundOrder(), Renewals: open != sale.RefundOrder()}}
 	if isLate {
 		var others []protocol.Key
 		first := protocol.NewOrder(sale.Block, amends.Number(sale.ID))
-		others, doubt = r.findOtherPayers(ctx, first)
+		others, doubt, silence = r.findOtherPayers(ctx, first)
 		for _, key := range others {
 			questions = append(questions, client.OrderQuestion{Payer: key, Order: first, Renewals: true})
 		}
 	}
+	var suspect string
 	for i, answer := range r.orders().Look(ctx, questions...) {
+		silence = cmp.Or(silence, answer.Silence)
 		if !answer.Proved && answer.Paid == nil || answer.State == client.OrderPruned || questions[i].Renewals && !answer.AllRenewals {
 			doubt = cmp.Or(doubt, "the base chain does not show that nobody has refunded this sale")
 		}
@@ -140,13 +144,16 @@ func (r *Refund) findEarlier(ctx context.Context, sale amends.Sale, open protoco
 			switch isOwn, isTwins := sale.Claims(p.Nonce.Order()); {
 			case isTwins && p.From == r.Sale.To:
 			case !isOwn || p.From != r.Sale.To && p.From != r.Office:
-				doubt = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", p.ID, p.From)
+				suspect = fmt.Sprintf("%v, from %v, may be its refund (--agency says which key is your office's)", p.ID, p.From)
 			case earlier == nil || !earlier.Proved:
 				earlier = p
 			}
 		}
 	}
-	return earlier, doubt
+	if suspect != "" { // no answer would rule it out
+		return earlier, suspect, nil
+	}
+	return earlier, doubt, silence
 }
 
 func pointersTo[T any](values []T) (pointers []*T) {
@@ -157,10 +164,13 @@ func pointersTo[T any](values []T) (pointers []*T) {
 }
 
 // findOtherPayers returns the keys that have used an order with the sale's number, since the sale. Any of them may be an office.
-func (r *Refund) findOtherPayers(ctx context.Context, first protocol.Order) (keys []protocol.Key, doubt string) {
+func (r *Refund) findOtherPayers(ctx context.Context, first protocol.Order) (keys []protocol.Key, doubt string, silence error) {
 	found, err := r.Base.Orders(ctx, &kestrelv1.GetOrderRequest{Questions: []*kestrelv1.OrderQuestion{{Order: first.String(), WithRenewals: true}}})
 	if err != nil || found.Incomplete {
 		doubt = "the base chain does not show that no office has refunded this sale"
+	}
+	if err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
+		silence = err
 	}
 	for _, status := range found.GetOrders() {
 		if key, err := rpc.ParseKey(status.Payer); err == nil && key != r.Sale.To && key != r.Sale.From && key != r.Office {
@@ -170,7 +180,7 @@ func (r *Refund) findOtherPayers(ctx context.Context, first protocol.Order) (key
 	if r.Office != (protocol.Key{}) {
 		keys = append(keys, r.Office)
 	}
-	return keys, doubt
+	return keys, doubt, silence
 }
 
 func (r *Refund) pay(ctx context.Context, order protocol.Order, expiry protocol.Height) (*Signed, *Status, error) {
