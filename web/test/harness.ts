@@ -191,7 +191,7 @@ export class Cluster {
 let released: Promise<string> | undefined;
 
 /** The path of an earlier release's program, which is built at the first call unless CI has done that. */
-export async function findReleased(program: string): Promise<string> {
+async function findReleased(program: string): Promise<string> {
   async function build(): Promise<string> {
     const folder = mkdtempSync(join(tmpdir(), "kestrel-released-"));
     process.once("exit", () => rmSync(folder, { recursive: true }));

@@ -12,7 +12,7 @@ import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 import { parseAddress } from "../src/client";
 import { launch, Visitor } from "./browser";
-import { Cluster, findReleased, named } from "./harness";
+import { Cluster, named } from "./harness";
 
 const run = promisify(execFile);
 const hex = (text: string) => Buffer.from(text, "hex");
@@ -37,12 +37,13 @@ async function exitWith(program: string, t: TestContext): Promise<void> {
   t.after(() => browser.close());
   let cluster = await Cluster.startReleased(program);
   t.after(() => cluster.stop());
+  const oldProgram = cluster.program;
 
   const rider = await Visitor.at(browser, cluster.report.web);
   const backup = await rider.createWithFile();
   await rider.context.close();
-  const { key } = await cluster.kestrel("key restore rider", backup);
-  await cluster.kestrel(`deposit frank 20 --to ${key}`);
+  const { key } = await cluster.kestrel("key restore rider", backup, cluster.program);
+  await cluster.kestrel(`deposit frank 20 --to ${key}`, "", cluster.program);
   await cluster.mine(70n);
 
   cluster = await cluster.upgrade();
@@ -62,7 +63,7 @@ async function exitWith(program: string, t: TestContext): Promise<void> {
   const elsewhere = await Visitor.at(browser, cluster.report.web);
   await elsewhere.open(pathToFileURL(path).href);
   await elsewhere.press("Get my money out");
-  const exit = run(await findReleased(program), ["exit", "carol", "--base", cluster.report.base[0]!.api], {
+  const exit = run(oldProgram, ["exit", "carol", "--base", cluster.report.base[0]!.api], {
     cwd: folder,
   });
   t.after(() => exit.child.kill());
