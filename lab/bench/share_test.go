@@ -95,7 +95,9 @@ func genesisFor(t *testing.T, dir string) *protocol.Genesis {
 	}
 	genesis.Params.BlockTime = 20 * time.Millisecond
 	genesis.Params.Deadline = 192
-	genesis.StartOnVersion5(0)
+	if err := deploy.FundFloat(genesis, "0"); err != nil {
+		t.Fatal(err)
+	}
 	return genesis
 }
 
