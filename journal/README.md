@@ -343,3 +343,4 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [445](incidents/445-a-second-reading-of-the-first-changed-tests.md) | A second reading of the first changed tests found three that asked less |
 | [455](incidents/455-a-test-read-a-balance-before-it-had-loaded.md) | A browser test read a balance before it had loaded |
 | [456](incidents/456-promisecheck-did-not-settle.md) | `promisecheck` did not settle, and a poor rider kept getting `busy` |
+| [670](incidents/670-protocol-5-the-wallets-and-five-members-tried-from-outside.md) | Protocol 5, the wallets and five members, tried from outside |
