@@ -32,7 +32,7 @@ func ReadAccounts(r io.Reader) (*protocol.Genesis, error) {
 	unopened := newAccountList()
 	defer unopened.close()
 	columns := []sheet.Column{{Name: "account"}, {Name: "rollup", IsAmount: true}, {Name: "base", IsAmount: true}}
-	err := sheet.Parse(r, columns, parallel.EveryCore(), parseAllocation, func(line int, row allocation) error {
+	faults := sheet.Parse(r, columns, parallel.EveryCore(), parseAllocation, func(line int, row allocation) error {
 		if row.open {
 			opened.add(line, row)
 		} else {
@@ -40,9 +40,6 @@ func ReadAccounts(r io.Reader) (*protocol.Genesis, error) {
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err // as it is: it names the lines
-	}
 	opened.add(0, allocation{key: protocol.FloatKey, open: true})
 	opened.keys.addAll(unopened.keys)
 	opened.base.addAll(unopened.base)
@@ -52,10 +49,10 @@ func ReadAccounts(r io.Reader) (*protocol.Genesis, error) {
 	rollup, rollupErr := opened.rollup.mapped()
 	lines, linesErr := opened.lines.mapped()
 	if err := cmp.Or(keysErr, baseErr, rollupErr, linesErr); err != nil {
-		return nil, err
+		return nil, errors.Join(faults, err)
 	}
-	if err := checkDistinct(keys, lines); err != nil {
-		return nil, err
+	if err := errors.Join(faults, checkDistinct(keys, lines)); err != nil {
+		return nil, err // as it is: it names the lines
 	}
 	genesis := &protocol.Genesis{Version5: true, Keys: keys, BaseBalances: base, Balances: rollup}
 	return genesis, FundFloat(genesis, "")

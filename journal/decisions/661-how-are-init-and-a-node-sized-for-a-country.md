@@ -14,7 +14,7 @@ Repeats are found by sorting 8 bytes a row, and the file is written in pieces. A
 
 By arithmetic, 200 million rows take 3.2 GB of memory and 11 GB of temporary disk. That was not run.
 
-`init --update` still loads the genesis, as a node does. Repeats are now reported once all rows are otherwise sound, and not along with the other faults.
+`init --update` still loads the genesis, as a node does. The first version named repeats only once all rows were otherwise sound, which a test of saved files caught.
 
 ## The shares
 
