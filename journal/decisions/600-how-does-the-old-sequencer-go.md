@@ -40,7 +40,8 @@ The change deleted about 16,900 lines and added 2,500, tests and documents inclu
 
 The released program ran three replicas and two gateways, with a million accounts and 8,000 taps a second, so a million payments were not final. The manual's steps then paused confirmations once, for 2.8 s, and the longest tap took 4.0 s.
 All 2,429,169 taps were confirmed, and became final. The machine was badly overloaded by other work. The conversion took 14 ms, and the rest was an election and executing those payments twice. It now executes them once.
-With three riders the longest tap took 0.2 to 0.3 s, in three runs. The pause grows with what is not final, and has not been measured at the peak rate.
+A second run, after that, sent 25,000 a second, with some 2.8 million not final. The pause was 3.9 s, and all 7,790,854 taps became final. The machine could not keep up with that rate: taps waited up to 9 s before the roll, and up to 31 s in it.
+With three riders the longest tap took 0.2 to 0.3 s, in three runs. The pause grows with what is not final, and at the peak rate it would probably exceed 10 s. That has not been measured.
 
 ## Tests
 
