@@ -344,3 +344,4 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [455](incidents/455-a-test-read-a-balance-before-it-had-loaded.md) | A browser test read a balance before it had loaded |
 | [456](incidents/456-promisecheck-did-not-settle.md) | `promisecheck` did not settle, and a poor rider kept getting `busy` |
 | [670](incidents/670-protocol-5-the-wallets-and-five-members-tried-from-outside.md) | Protocol 5, the wallets and five members, tried from outside |
+| [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |

@@ -1,0 +1,61 @@
+package office
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/amends"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// `kestrel refund` looks for an earlier refund by the number of the payment that it is given.
+func TestARefundOfAnotherTryHasThatPaymentsNumber(t *testing.T) {
+	knownbug.Open(t, "O1")
+	both(t, func(w *world, isControl bool) {
+		ticket := w.ticket(0)
+		sale := ticket
+		if !isControl {
+			sale.Nonce = ticket.Nonce.Order().Try(1)
+			sale.Sign(w.terms.Chain, rider(0))
+		}
+		w.journal(0, ticket, gate.Sent, gate.Shut)
+		w.execute(sale)
+		before := len(w.runs)
+		w.pass(protocol.DefaultLifetime)
+		w.pass(2 * refundLife)
+		if sent := w.runs[before:]; len(sent) != 1 || sent[0].Nonce.Order().Number() != amends.Number(sale.ID(w.terms.Chain)) {
+			w.Errorf("its payee would not find the refund among %+v", sent)
+		}
+	})
+}
+
+func TestASetOffThatARestorePutInDoubtHoldsUpNoLaterRefund(t *testing.T) {
+	knownbug.Open(t, "O2")
+	both(t, func(w *world, isControl bool) {
+		w.owe()
+		keptOut := w.ticket(0)
+		w.execute(keptOut)
+		w.journal(0, keptOut, gate.Sent, gate.Shut)
+		w.pass(2 * protocol.DefaultLifetime)
+		w.pass(seldom)
+		if !isControl {
+			w.dir = t.TempDir()
+		}
+		w.restart()
+		w.pass(1)
+		w.pass(30 * protocol.DefaultLifetime)
+		w.expectStanding(0, Good)
+		before := w.balances[keptOut.From]
+		later := w.ticket(0)
+		w.execute(later)
+		w.journal(1, later, gate.Sent, gate.Shut)
+		for range 3 {
+			w.pass(protocol.DefaultLifetime)
+			w.pass(2 * refundLife)
+		}
+		if got := w.balances[keptOut.From]; got != before {
+			w.Errorf("after she was kept out she has %v of her %v", got, before)
+		}
+	})
+}
