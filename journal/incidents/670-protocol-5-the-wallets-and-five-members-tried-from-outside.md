@@ -16,9 +16,9 @@ The machine was overloaded, blocks took 50 to 500 ms, and D was 192 in all but o
 | `float take` succeeded with an order that had paid another payee | It did not ask what had closed the order | Fixed and checked |
 | `pay` was refused while another device's forced try waited, and that was then charged, once | No node lists a payer's waiting tries | The manual says so |
 | After a deposit in a long cut, a ticket with no signal was `too_early` | The wallet kept the base chain's height | Fixed and checked. A wallet that reaches a base node and no gateway still draws so, and rides at risk |
-| `refund` ended with 1 and `refund_unknown` in 13 of 415 runs around reorgs, and each worked later | A passing "cannot tell" | Unchanged. It sends nothing |
+| `refund` ended with 1 and `refund_unknown` in 13 of 415 runs around reorgs, and each worked later | A passing "cannot tell" | It ends with 3 now. Checked |
 | A rider who had repaid a debt waited a day longer for a refund | The office held her repayment as if it might have bought a ride | Fixed and checked |
-| A rider who was kept out, and had also forced that fare, was not refunded | The ticket was covered, and her own payment had another ID | She is refunded now. Checked |
+| A rider who was kept out, and had also forced that fare, was not refunded | The ticket was covered, and her own payment had another ID | She is refunded now. Checked, but a second review found that the payee could then refund that payment too (entry 680) |
 
 ## What held
 
@@ -34,16 +34,16 @@ The machine was overloaded, blocks took 50 to 500 ms, and D was 192 in all but o
 | A sale is refunded once | 200 sales in a full window, from four devices. Five runs of an office, with debts, repayments, the payee's own refunds, restores and an upgrade |
 | An upgrade from `27ebbd79` keeps each confirmation | Two runs under taps, one with a long cut at the hand-over. The longest pauses were 0.7 and 1.4 s, with a tiny state |
 | The commands charge once, and report no false success | 1,895 purchases and 130 payouts, on two devices, with kills, short timeouts, and wallets that were copied or put back. 211 purchases at one price were 211 charges |
-| So do the pages, and the till's takings are the chain's | 69 sales in Chromium, on two phones, with lost answers, closed tabs, restored stores and a dead operator |
+| So do the pages, and the till's takings are the chain's | 92 sales in Chromium, on two phones, with lost answers, closed tabs, restored stores and a dead operator |
 | Five members lose nothing, and need no person with two away | 50,487 confirmations in seven runs: kills, pauses, cuts, old and empty disks, and 14 replacements, some beside a further restart. Block hashes were compared throughout |
 | They wait if an absent member may hold the only copy | 23 times three members committed alone, and then failed. In seven, one came back empty and the site of the other two was excused. The group waited each time |
 | `members excuse` serves a lost site and a crash | 13 times. It took up to 13 s if the site was silent, and 1.5 s if its ports were closed |
 
-After the fixes, one more run each of the taps, the commands, the office and a lost site held on `e000d7ca`, but for that flagged drop. The pages were not run again.
+After the fixes, one more run each of the taps, the commands, the office and a lost site held on `e000d7ca`, but for that flagged drop. So did one of the pages and one of refunds, on `94a8d2aa`.
 
 ## Not checked
 
-- The wallets had about 35 minutes of runs and some reading, spread over 90. That is less than an hour of trying.
+- The wallets had about 40 minutes of runs, some side by side, and some reading, spread over 95. That is less than an hour of trying.
 - Ride codes and debts on the pages, passkeys, and pruned followers.
 - Partitions that cut only some links, snapshots of most disks that nobody declares, and machines with wrong clocks.
 - The cap on late batches with an honest operator, and whether a hold makes only the right taps wait.
