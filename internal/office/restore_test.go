@@ -473,5 +473,15 @@ func TestARestoreRevivesNoDebtThatWasSetOff(t *testing.T) {
 		w.pass(1)
 		w.pass(seldom)
 		w.expectStanding(0, Good)
+
+		w.written[0] = must(w.office.clerk.Upload(w.Context(), &gate.Upload{Segment: 1}, 0)).Have // it goes on in that segment
+		later := w.ticket(0)
+		w.execute(later)
+		w.journal(1, later, gate.Sent, gate.Shut)
+		w.pass(protocol.DefaultLifetime)
+		w.pass(2 * refundLife)
+		if got := w.balances[later.From]; got != 100_00-testFare {
+			w.Errorf("after one ride she has %v of her 100.00", got)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/amends"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -69,7 +70,7 @@ func TestACoveredFareIsOwedUnlessSheHasPaidItsOrder(t *testing.T) {
 	w.expectStanding(0, Good)
 }
 
-func TestARiderWhoIsKeptOutOnACoveredTicketGetsBackWhatSheForced(t *testing.T) {
+func TestARiderWhoIsKeptOutOnACoveredTicketIsListedForThePayeeToRefundWhatSheForced(t *testing.T) {
 	w := newWorld(t)
 	w.batchClock = protocol.Never
 	ticket := w.ticket(0)
@@ -81,6 +82,9 @@ func TestARiderWhoIsKeptOutOnACoveredTicketGetsBackWhatSheForced(t *testing.T) {
 	w.runs[len(w.runs)-1].covered = true
 	w.pass(protocol.DefaultLifetime)
 	w.pass(2 * refundLife)
+	w.expect(Figures{Refused: 1, KeptOut: fares(1)})
+	order := protocol.NewOrder(w.height, amends.Number(forced.ID(w.terms.Chain)))
+	w.execute(protocol.Request{Kind: protocol.KindPay, From: ticket.To, To: ticket.From, Amount: testFare, Nonce: order.Try(0)})
 	w.pass(2 * refundLife)
 	w.expect(Figures{Refused: 1, KeptOut: fares(1), Refunded: fares(1)})
 	if balance := w.balances[ticket.From]; balance != 100_00 {

@@ -25,7 +25,7 @@ The formula still decides whether anything goes back. Credit that is no sale's, 
 - A repayment was held like any payment in doubt, which kept her refund back for a day.
 - A debt that had been set off came back after a restore put the charge in a gap. Such a charge is still not refunded, but it does cancel an equal debt.
 - A new payee's account was read from block 1, and what a follower had pruned of it suspended every old debt. Unread blocks now count by account.
-- A forced try that overtook her ticket was a prepayment, so she was not refunded if the gate stayed shut. It now counts as that ticket's payment.
+- A forced try that overtook her ticket was a prepayment, so the books did not show that she had been kept out. It now counts as that ticket's payment. The office does not refund it: numbered by the ticket, `kestrel refund` paid it again, and no statement has the try's expiry, which the turns need.
 
 ## Stuck at refunding
 

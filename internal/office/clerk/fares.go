@@ -112,6 +112,9 @@ func (s *Sheet) addTicket(records ticketRecords, searched protocol.Height) {
 	if !listed.hasPassed {
 		refusal := listed.tap(ticket)
 		refusal.Charged = slices.Contains(s.Horizon.Prices, Price{payment.To, payment.Amount}) // or a thief of a gate's key could have any payment returned
+		if slices.Contains(s.adopted, ticket.ID) {                                             // no statement has that sale's expiry, so the office cannot take turns with its payee
+			refusal.Charged = false
+		}
 		s.Facts.Taps = append(s.Facts.Taps, refusal)
 	}
 }
@@ -202,5 +205,6 @@ func (s *Sheet) adoptOtherTries(tickets []ticketRecords) {
 			}
 		}
 		payment.ID = tickets[at][0].ID
+		s.adopted = append(s.adopted, payment.ID)
 	}
 }

@@ -23,6 +23,8 @@ type Sheet struct {
 	Fares   []Fare // her tickets that a gate has sent or opened for
 	Rows    []Row  // one for each scan but those that take no fare
 	Foreign int    // records of her tickets to others than the agency's payees, which count for nothing
+
+	adopted []protocol.Hash // the tickets that another try has paid
 }
 
 // ReturnsDue returns what to pay her now.

@@ -32,6 +32,8 @@ type Account struct {
 	// Of her credit, these do not go back by themselves.
 	Held    Cents // it may have bought rides that the log lacks
 	Prepaid Cents // it was paid at no gate, and she has not asked for it
+
+	forgiven Cents // of what is held, the charges that have been set off all the same
 }
 
 // Sale is a payment, with the ticket that made it.
@@ -235,7 +237,13 @@ func (r *reckoning) findDebts(payments []Payment) {
 	}
 	slices.Reverse(r.Debts)
 	// No chain records a set-off, so one must stand though a restore has since put its charge in doubt.
-	r.Debts = slices.DeleteFunc(r.Debts, func(debt Ticket) bool { return r.setOff(debt, &r.KeptOut) || r.setOff(debt, &r.inGaps) })
+	r.Debts = slices.DeleteFunc(r.Debts, func(debt Ticket) bool {
+		if r.setOff(debt, &r.inGaps) { // which are the older
+			r.forgiven += debt.Amount
+			return true
+		}
+		return r.setOff(debt, &r.KeptOut)
+	})
 }
 
 // setOff takes the first charge that matches a debt from a list, and reports whether there was one.

@@ -18,7 +18,7 @@ func ReturnsDue(facts *Facts, account *Account, horizon *Horizon, entryCharge Ce
 		}
 		return due
 	}
-	left := account.Returnable()
+	left := account.Credit() - account.Held + account.forgiven - account.Prepaid
 	for _, sale := range slices.Backward(account.KeptOut) {
 		if sale.Amount > left { // she owes, or another payment of hers is in doubt
 			continue
