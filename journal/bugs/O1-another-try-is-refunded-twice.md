@@ -1,7 +1,5 @@
 # O1: the payment of another try is refunded twice
 
-Open.
-
 ## How it showed
 
 On real processes, a rider was kept out, her ticket was never charged, and the next try of its order was. The office refunded that. `kestrel refund` on the same payment then paid again, so she had 5.50 back for 2.75.
@@ -11,6 +9,10 @@ If the ticket itself is charged, the command finds the office's refund.
 
 `adoptOtherTries` gives the payment its ticket's ID, so the refund has the ticket's number and turns. The payee looks for the payment's own.
 
+## Fix
+
+The office leaves such a charge `kept_out`, for its payee to refund. No statement has that try's expiry, which the turns need.
+
 ## Tests
 
-`TestARefundOfAnotherTryHasThatPaymentsNumber`.
+`TestTheOfficeGivesNoRefundThatItsPayeeWouldNotFind`.

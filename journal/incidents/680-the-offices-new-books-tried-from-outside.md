@@ -33,8 +33,8 @@ A seventh stopped when a gate opened as its gateways were being frozen, which th
 | 3 | After a restore, a debt that a charge had made up for was billed again | No chain records a set-off, and the charge was now in a gap | Fixed |
 | 4 | A repayment near a lost log kept a refund back a month later (test world) | It was held for ever | Fixed |
 | 5 | With followers that prune, a new `--payee` made old debts unsettled (test world) | The new account's unread blocks counted against every ticket | Fixed |
-| 6 | The office and then `kestrel refund` both refunded one payment | [O1](../bugs/O1-another-try-is-refunded-twice.md) | Open |
-| 7 | What was left of 3 kept a later refund back (test world) | [O2](../bugs/O2-a-set-off-in-a-gap-holds-a-later-refund.md) | Open |
+| 6 | The office and then `kestrel refund` both refunded one payment | [O1](../bugs/O1-another-try-is-refunded-twice.md) | Fixed |
+| 7 | What was left of 3 kept a later refund back (test world) | [O2](../bugs/O2-a-set-off-in-a-gap-holds-a-later-refund.md) | Fixed |
 
 ## The second reading of the changed tests
 

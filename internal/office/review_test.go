@@ -5,13 +5,11 @@ import (
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/amends"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// `kestrel refund` looks for an earlier refund by the number of the payment that it is given.
-func TestARefundOfAnotherTryHasThatPaymentsNumber(t *testing.T) {
-	knownbug.Open(t, "O1")
+// O1. `kestrel refund` looks for an earlier refund by the number of the payment that it is given.
+func TestTheOfficeGivesNoRefundThatItsPayeeWouldNotFind(t *testing.T) {
 	both(t, func(w *world, isControl bool) {
 		ticket := w.ticket(0)
 		sale := ticket
@@ -24,14 +22,21 @@ func TestARefundOfAnotherTryHasThatPaymentsNumber(t *testing.T) {
 		before := len(w.runs)
 		w.pass(protocol.DefaultLifetime)
 		w.pass(2 * refundLife)
-		if sent := w.runs[before:]; len(sent) != 1 || sent[0].Nonce.Order().Number() != amends.Number(sale.ID(w.terms.Chain)) {
+		if !isControl { // it is left to the payee
+			w.expect(Figures{Refused: 1, KeptOut: fares(1)})
+		}
+		sent := w.runs[before:]
+		if !isControl && len(sent) == 0 {
+			return
+		}
+		if len(sent) != 1 || sent[0].Nonce.Order().Number() != amends.Number(sale.ID(w.terms.Chain)) {
 			w.Errorf("its payee would not find the refund among %+v", sent)
 		}
 	})
 }
 
+// O2.
 func TestASetOffThatARestorePutInDoubtHoldsUpNoLaterRefund(t *testing.T) {
-	knownbug.Open(t, "O2")
 	both(t, func(w *world, isControl bool) {
 		w.owe()
 		keptOut := w.ticket(0)
