@@ -48,6 +48,7 @@ The first version was not tried with every lane full until it had landed, and th
 
 A Go map of millions misses the cache three times for a key, and cannot be prefetched. Prefetching the keys alone gained nothing.
 **So full lanes still take about 30% longer than before.** At this size the old pages were small enough to be partly cached, and full size was not run. The figures for openings above are from before these three changes.
+After them, one run of 12 million accounts gave 47 bytes an account with its key, 50 after the top-ups, and 106,000 openings a second. A snapshot took 0.04 ms, and the reorg and opening 0.6. The slowest full block took 0.5 s.
 
 ## Not built
 

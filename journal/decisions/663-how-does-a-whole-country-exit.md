@@ -13,6 +13,8 @@ so base nodes, followers and replicas all have it, and no format changed. A file
 | All in memory | 964 MiB, and 9.6 more a block | 3, 4, 56 ms | 45 to 58 ms |
 | Spilled | 358 MiB at any length | 11 to 16 ms | 47 to 54 ms |
 
+With the threshold set to 0, so that every entry went through the files, six cluster tests of exits, reorgs and crashes passed, and so did an audited run that opened 70,000 accounts.
+
 The study proposed reading them from the archive. But only a base node has one, and after a snapshot it lacks those blocks, so settlement would wait for a peer.
 
 A failed write leaves the run in memory. A failed read ends the process, since a rule cannot return an error. **Not done:** a snapshot still lists every waiting entry,
