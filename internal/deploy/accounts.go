@@ -3,7 +3,6 @@ package deploy
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"io"
 	"iter"
@@ -99,7 +98,7 @@ func checkDistinct(keys []protocol.Key, lines []int) error {
 	slices.SortFunc(pairs, func(a, b [2]int) int { return slices.Compare(a[:], b[:]) })
 	var faults []error
 	for _, pair := range pairs {
-		faults = append(faults, fmt.Errorf("line %d: %w", pair[0], protocol.Malformed.With("this account is on line %d too", pair[1])))
+		faults = append(faults, protocol.Malformed.With("line %d: this account is on line %d too", pair[0], pair[1]))
 	}
 	return errors.Join(faults...)
 }
