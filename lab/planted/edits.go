@@ -238,7 +238,7 @@ var edits = []edit{
 		file: "internal/wallet/refund.go", from: ", Expiry: &expiry}", to: "}",
 	},
 	{
-		promise: 118, bug: "an office refunds while the payee can", test: "internal/office TestTheOfficeRefundsNothingWhileThePayeesRefundCanStillRun",
+		promise: 118, bug: "an office refunds while the payee can", test: "internal/office TestTheOfficeRefundsOnlyInItsTurn",
 		file: "internal/office/ledger/refunds.go", from: "turn.IsOffices && turn.OfficesStart() > sale.Height", to: "true",
 	},
 
