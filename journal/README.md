@@ -291,6 +291,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [601](decisions/601-does-a-collect-wait-for-a-gap.md) | Does a collect wait for a gap? |
 | [610](decisions/610-what-float-does-a-new-chain-get.md) | What float does a new chain get? |
 | [611](decisions/611-which-tests-survive-version-5.md) | Which tests survive version 5? |
+| [620](decisions/620-what-do-the-checkers-excuse-on-version-5.md) | What do the checkers excuse on version 5? |
 | [650](decisions/650-where-do-deposited-keys-live.md) | Where do the keys that deposits bring live? |
 | [651](decisions/651-how-do-two-states-share-their-accounts.md) | How do two states share their accounts? |
 | [652](decisions/652-should-snapshots-name-files-of-changes.md) | Should snapshots and checkpoints name files of changes? |
