@@ -99,7 +99,8 @@ func (o *Outbox) takeInReleased() error {
 	return disk.WriteBytes(o.releasedPath(), fmt.Appendf(nil, `{"version":%d}`, version), 0o600) // as it is: it names the file
 }
 
-// takeIn adds a request to its order's record. They come oldest first, and one that was taken stays the newest.
+// takeIn adds a request to its order's record. They come oldest first, and one that was taken stays the newest, unless
+// the order then went to the other layer: a release let it do that once it had failed on the first.
 func (tx *Tx) takeIn(old *releasedRequest) {
 	var chain protocol.Hash
 	copy(chain[:], old.Encoded)
@@ -111,15 +112,18 @@ func (tx *Tx) takeIn(old *releasedRequest) {
 	forced := request.Kind.OnRollup() && (old.InBlock || old.Unfixed) && old.Position == nil
 	taken := RecordOf(chain, &request, forced, old.state(forced || !request.Kind.OnRollup()))
 	r := tx.Get(taken)
+	hasMoved := r.Kind.OnRollup() != taken.Kind.OnRollup() && taken.State != purchase.Refused
 	switch {
 	case r == taken:
 	case r.Index(request.ID(chain)) >= 0: // a crash has left both files
 		return
-	case r.State.IsAccepted() || r.State.IsSettled():
+	case (r.State.IsAccepted() || r.State.IsSettled()) && !hasMoved:
 		r.Tries = slices.Insert(r.Tries, 0, taken.Tries...)
 		r.Requests = slices.Insert(r.Requests, 0, taken.Requests...)
 		tx.Put(r)
 		return
+	case r.State.IsInDoubt() && !taken.State.IsAccepted(): // what became of this try says nothing of an earlier one
+		r.add(&request, forced, r.State)
 	default:
 		r.add(&request, forced, taken.State)
 	}

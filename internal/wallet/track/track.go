@@ -125,6 +125,9 @@ func (t Tracker) findBaseMoney(ctx context.Context, s *sighting, tip *protocol.H
 	}
 	isClosed, forGood, err := t.Base.OrderClosed(ctx, s.Payer, s.Order)
 	for sent := range s.Tries {
+		if s.Request(sent).Kind.OnRollup() { // a release's, from before the order moved to this layer
+			continue
+		}
 		at, failure := t.Base.FindRequest(ctx, s.ID(sent))
 		if failure == nil {
 			isFinal := at.Height <= tip.Settled.Height && (s.Kind == protocol.KindTransfer || at.Height <= tip.Settled.Clock)
