@@ -107,6 +107,13 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 		s.replaceProgram(newProgram, load, s.named(role)...)
 		logWait("while each " + role + " was replaced")
 	}
+	// A base node goes back on the files that it wrote, and an old one takes a new leader's snapshot.
+	s.replaceProgram(oldProgram, load, "base:0")
+	s.nodes["base:0"].stop()
+	s.empty("base:0")
+	s.bootProgram(oldProgram, "base:0")
+	s.untilHealth(health.Healthy)
+	s.replaceProgram(newProgram, load, "base:0")
 	// A new replica hands the lead back, goes back on the files that it wrote, and takes an old leader's snapshot.
 	s.replaceProgram(newProgram, load, "sequencer:0")
 	_ = s.command("members lead sequencer:0").Run() // it may not keep the lead for long enough to be seen
