@@ -347,3 +347,4 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [670](incidents/670-protocol-5-the-wallets-and-five-members-tried-from-outside.md) | Protocol 5, the wallets and five members, tried from outside |
 | [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |
 | [693](incidents/693-a-second-reading-of-the-wallets-and-drills-tests.md) | A second reading of the wallets' and drills' tests found two wrong answers |
+| [692](incidents/692-a-second-reading-of-the-sequencers-tests.md) | A second reading of the sequencer's tests restored eight, and found one promise with none |
