@@ -61,3 +61,7 @@ The seventh first passed with its fault planted, because its chain had also lost
 
 About 25 of the deleted tests were read, and the rest were matched by name and by what the new tests assert. So this is no proof that each has a counterpart.
 Of the checkers, the judges' changes were read, but not those to their loads, faults, models and self-tests, nor the simulation's `orders.go`, `replica.go` and `float.go`.
+
+## Since then
+
+`cf66ce1e` is undone. `TestAClusterOfTheLastReleaseUpgradesUnderLoad` again has a base node go back, and an old one take a new leader's snapshot.
