@@ -50,6 +50,19 @@ At 200 million that is 17.0 GB live, and the process was at most 19.9 GB residen
 With 4 million in the genesis, old and new took turns on one core, three times. `BenchmarkARushOfDraws` was **2 to 7% slower** to execute, and 4 to 8% slower to hash.
 Applying a tap in `BenchmarkStages` was 7 to 9% slower. Looking up its payee by index and not by key then made that between 3% quicker and 5% slower.
 
+### A whole cluster at 4 million
+
+`27ebbd79` and 9530d3df took turns on a machine of 32 EPYC cores, without IFMA, that ran nothing else:
+`kestrel-lab bench --accounts 4000000 --gates 9000 --rate 100000 --duration 45s --block-time 1s --declined 0.1 --seed 6903`. Every run was `ok`.
+
+| | `27ebbd79` | 9530d3df |
+| --- | --- | --- |
+| Servers' CPU a payment, µs | 208, 190, 209 | 194, 202, 206 |
+| p50, ms | 8.6, 8.0, 20.5 | 8.1, 8.3, 12.4 |
+| p99, ms | 20.8, 16.0, 105.2 | 16.4, 17.1, 56.8 |
+
+No difference shows. In the third pair the host kept the cores waiting, for 413 and 171 s. The newer code also has protocol 5 and the new sequencer, and at this size no page is packed.
+
 ## Checks
 
 `TestTablesThatPackAndFollowAgreeWithPlainMaps` runs a final and a newest table on two goroutines, with forks, foreign pages, both encodings and readers of clones. Of five bugs planted in `Pack` and `Follow` it missed two,
