@@ -37,3 +37,9 @@ They ran on three cores, and eight that other work shared, so no speed was judge
 | `reorg` | a quarter | Passed, with 600,667 payments unposted and posted again in 2 blocks |
 | `exodus` | a quarter | Passed |
 | `outage`, `outage-no-poster` | a tenth | Passed, side by side |
+
+## A drill that forbade a rule
+
+`outage-no-poster` wanted no request to be processed by a fallback, to show that nobody had posted one. It failed once, with 10. On version 5 a base node adds a fallback itself when a late batch lands without the one that closes it, which depends on timing.
+48 blocks of that drill's requests are overdue at the operator's return, which is 10 or 11. The run's chain was not kept, so that is the evidence.
+The drill now wants none in any block that lacks a batch of the sequencer's, and also that no follower has posted one.
