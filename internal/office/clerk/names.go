@@ -1,14 +1,12 @@
 package clerk
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
-	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -46,18 +44,6 @@ var shelves = []shelf{
 func (s shelf) name(parts ...[]byte) []byte {
 	return slices.Concat(append([][]byte{{byte(s)}}, parts...)...)
 }
-
-// The kinds of a rider's entries. The body of a record is the gate's key and then the record. That of any other is JSON.
-const (
-	kindTicket      = 'T' // order ‖ ID, of a payment; or order ‖ ID ‖ place, of a record. These come first, so that a scan can pass over the oldest
-	kindAdjustment  = 'a'
-	kindEntitlement = 'e'
-	kindFailed      = 'f'
-	kindCarried     = 'k'
-	kindPermit      = 'm'
-	kindPayout      = 'o'
-	kindRequest     = 'q'
-)
 
 // ownedTicket is where a ticket's entries are among those of the riders.
 type ownedTicket struct {
@@ -120,66 +106,4 @@ func damaged(entry booklog.Entry) error {
 
 func each(view booklog.View, prefix []byte, visit func(booklog.Entry) error) error {
 	return booklog.Each(view, prefix, visit) // as it is: the log says what failed, and so does visit
-}
-
-// entriesOf leaves out the taps. A fact that has no ID is named by its content.
-func entriesOf(facts *ledger.Facts) (entries []booklog.Entry) {
-	add := func(kind byte, id *protocol.Hash, fact any) {
-		body, _ := json.Marshal(fact) // it is given only plain data
-		if id == nil {
-			id = new(protocol.Hash(sha256.Sum256(body)))
-		}
-		entries = append(entries, booklog.Entry{Name: shelfRiders.name(facts.Rider[:], []byte{kind}, id[:]), Body: body})
-	}
-	for _, adjustment := range facts.Adjustments {
-		add(kindAdjustment, &adjustment.ID, adjustment)
-	}
-	for _, entitlement := range facts.Entitlements {
-		add(kindEntitlement, nil, entitlement)
-	}
-	for _, id := range facts.Failed {
-		add(kindFailed, &id, id)
-	}
-	for _, permit := range facts.Permits {
-		add(kindPermit, nil, permit)
-	}
-	for _, payout := range facts.Payouts {
-		add(kindPayout, &payout.ID, payout)
-	}
-	for _, payment := range facts.Payments {
-		body, _ := json.Marshal(payment) // likewise
-		entries = append(entries, booklog.Entry{Name: ownedTicket{facts.Rider, payment.Order}.name(payment.ID[:]), Body: body})
-	}
-	for _, height := range facts.Requests {
-		add(kindRequest, nil, height)
-	}
-	return entries
-}
-
-// addFact reverses entriesOf for one entry, and reports whether it could.
-func addFact(facts *ledger.Facts, kind byte, body []byte) bool {
-	switch kind {
-	case kindAdjustment:
-		return addDecoded(&facts.Adjustments, body)
-	case kindEntitlement:
-		return addDecoded(&facts.Entitlements, body)
-	case kindFailed:
-		return addDecoded(&facts.Failed, body)
-	case kindPermit:
-		return addDecoded(&facts.Permits, body)
-	case kindPayout:
-		return addDecoded(&facts.Payouts, body)
-	case kindTicket:
-		return addDecoded(&facts.Payments, body)
-	case kindRequest:
-		return addDecoded(&facts.Requests, body)
-	}
-	return false
-}
-
-func addDecoded[T any](facts *[]T, body []byte) bool {
-	var fact T
-	err := json.Unmarshal(body, &fact)
-	*facts = append(*facts, fact)
-	return err == nil
 }
