@@ -6,630 +6,53 @@
 
 // func addAVX2(out *byte, a *byte, b *byte, n int)
 // Requires: AVX, AVX2
-TEXT ·addAVX2(SB), $192-32
+TEXT ·addAVX2(SB), $0-32
 	MOVQ out+0(FP), AX
 	MOVQ a+8(FP), CX
 	MOVQ b+16(FP), DX
 	MOVQ n+24(FP), BX
 
 element:
-	LEAQ 31(SP), SI
-	ANDQ $-32, SI
-	MOVQ $0x00000002, DI
+	MOVQ $0x00000002, SI
 
 turn:
-	VPBROADCASTQ word3ffffff<>+0(SB), Y0
-	VPAND        (CX), Y0, Y1
-	VMOVDQU      (CX), Y2
-	VPSRLQ       $0x1a, Y2, Y2
-	VPAND        64(CX), Y0, Y3
-	VMOVDQU      64(CX), Y4
-	VPSRLQ       $0x1a, Y4, Y4
-	VPAND        128(CX), Y0, Y5
-	VMOVDQU      128(CX), Y6
-	VPSRLQ       $0x1a, Y6, Y6
-	VPAND        192(CX), Y0, Y7
-	VMOVDQU      192(CX), Y8
-	VPSRLQ       $0x1a, Y8, Y8
-	VPAND        256(CX), Y0, Y9
-	VMOVDQU      256(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        (DX), Y0, Y11
-	VMOVDQU      (DX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VPAND        64(DX), Y0, Y13
-	VMOVDQU      64(DX), Y14
-	VPSRLQ       $0x1a, Y14, Y14
-	VPAND        128(DX), Y0, Y15
-	VMOVDQU      Y0, (SI)
-	VMOVDQU      128(DX), Y0
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y10, 32(SI)
-	VMOVDQU      192(DX), Y10
-	VMOVDQU      Y9, 64(SI)
-	VPAND        (SI), Y10, Y9
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      Y8, 96(SI)
-	VMOVDQU      256(DX), Y8
-	VMOVDQU      Y10, 128(SI)
-	VPAND        (SI), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VPADDQ       Y11, Y1, Y1
-	VPADDQ       Y12, Y2, Y2
-	VPADDQ       Y13, Y3, Y3
-	VPADDQ       Y14, Y4, Y4
-	VPADDQ       Y15, Y5, Y5
-	VPADDQ       Y0, Y6, Y0
-	VPADDQ       Y9, Y7, Y6
-	VMOVDQU      96(SI), Y7
-	VPADDQ       128(SI), Y7, Y7
-	VPADDQ       64(SI), Y10, Y9
-	VPADDQ       32(SI), Y8, Y8
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (SI), Y1, Y1
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y0, Y10
-	VPBROADCASTQ word1ffffff<>+0(SB), Y11
-	VPAND        Y11, Y0, Y0
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        Y11, Y2, Y2
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x1a, Y6, Y10
-	VPAND        (SI), Y6, Y6
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (SI), Y3, Y3
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y7, Y10
-	VPAND        Y11, Y7, Y7
-	VPADDQ       Y10, Y9, Y9
-	VPSRLQ       $0x19, Y4, Y10
-	VPAND        Y11, Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y9, Y10
-	VPAND        (SI), Y9, Y9
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x1a, Y5, Y10
-	VPAND        (SI), Y5, Y5
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y8, Y10
-	VPAND        Y11, Y8, Y8
-	VPADDQ       Y10, Y10, Y12
-	VPADDQ       Y10, Y12, Y12
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y0, Y10
-	VPAND        Y11, Y0, Y0
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (SI), Y1, Y1
-	VPADDQ       Y10, Y2, Y2
-	VPSLLQ       $0x1a, Y2, Y2
-	VPADDQ       Y2, Y1, Y1
-	VPSLLQ       $0x1a, Y4, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPSLLQ       $0x1a, Y0, Y0
-	VPADDQ       Y0, Y5, Y0
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y6, Y3
-	VPSLLQ       $0x1a, Y8, Y4
-	VPADDQ       Y4, Y9, Y4
-	VMOVDQU      Y1, (AX)
-	VMOVDQU      Y2, 64(AX)
-	VMOVDQU      Y0, 128(AX)
-	VMOVDQU      Y3, 192(AX)
-	VMOVDQU      Y4, 256(AX)
-	ADDQ         $0x00000020, AX
-	ADDQ         $0x00000020, CX
-	ADDQ         $0x00000020, DX
-	DECQ         DI
-	JNZ          turn
-	ADDQ         $0x00000100, AX
-	ADDQ         $0x00000100, CX
-	ADDQ         $0x00000100, DX
-	DECQ         BX
-	JNZ          element
-	VZEROUPPER
-	RET
-
-DATA word3ffffff<>+0(SB)/8, $0x0000000003ffffff
-GLOBL word3ffffff<>(SB), RODATA|NOPTR, $8
-
-DATA word1ffffff<>+0(SB)/8, $0x0000000001ffffff
-GLOBL word1ffffff<>(SB), RODATA|NOPTR, $8
-
-// func subtractAVX2(out *byte, a *byte, b *byte, n int)
-// Requires: AVX, AVX2
-TEXT ·subtractAVX2(SB), $224-32
-	MOVQ out+0(FP), AX
-	MOVQ a+8(FP), CX
-	MOVQ b+16(FP), DX
-	MOVQ n+24(FP), BX
-
-element:
-	LEAQ 31(SP), SI
-	ANDQ $-32, SI
-	MOVQ $0x00000002, DI
-
-turn:
-	VPBROADCASTQ word3ffffff<>+0(SB), Y0
-	VPAND        (CX), Y0, Y1
-	VMOVDQU      (CX), Y2
-	VPSRLQ       $0x1a, Y2, Y2
-	VPAND        64(CX), Y0, Y3
-	VMOVDQU      64(CX), Y4
-	VPSRLQ       $0x1a, Y4, Y4
-	VPAND        128(CX), Y0, Y5
-	VMOVDQU      128(CX), Y6
-	VPSRLQ       $0x1a, Y6, Y6
-	VPAND        192(CX), Y0, Y7
-	VMOVDQU      192(CX), Y8
-	VPSRLQ       $0x1a, Y8, Y8
-	VPAND        256(CX), Y0, Y9
-	VMOVDQU      256(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        (DX), Y0, Y11
-	VMOVDQU      (DX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VPAND        64(DX), Y0, Y13
-	VMOVDQU      64(DX), Y14
-	VPSRLQ       $0x1a, Y14, Y14
-	VPAND        128(DX), Y0, Y15
-	VMOVDQU      Y0, (SI)
-	VMOVDQU      128(DX), Y0
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y10, 32(SI)
-	VMOVDQU      192(DX), Y10
-	VMOVDQU      Y9, 64(SI)
-	VPAND        (SI), Y10, Y9
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      Y10, 96(SI)
-	VMOVDQU      256(DX), Y10
-	VMOVDQU      Y8, 128(SI)
-	VPAND        (SI), Y10, Y8
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      Y10, 160(SI)
-	VPBROADCASTQ word7ffffda<>+0(SB), Y10
-	VPADDQ       Y10, Y1, Y1
-	VPSUBQ       Y11, Y1, Y1
-	VPBROADCASTQ word3fffffe<>+0(SB), Y10
-	VPADDQ       Y10, Y2, Y2
-	VPSUBQ       Y12, Y2, Y2
-	VPBROADCASTQ word7fffffe<>+0(SB), Y11
-	VPADDQ       Y11, Y3, Y3
-	VPSUBQ       Y13, Y3, Y3
-	VPADDQ       Y10, Y4, Y4
-	VPSUBQ       Y14, Y4, Y4
-	VPADDQ       Y11, Y5, Y5
-	VPSUBQ       Y15, Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSUBQ       Y0, Y6, Y0
-	VPADDQ       Y11, Y7, Y6
-	VPSUBQ       Y9, Y6, Y6
-	VPADDQ       128(SI), Y10, Y7
-	VPSUBQ       96(SI), Y7, Y7
-	VPADDQ       64(SI), Y11, Y9
-	VPSUBQ       Y8, Y9, Y8
-	VPADDQ       32(SI), Y10, Y9
-	VPSUBQ       160(SI), Y9, Y9
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (SI), Y1, Y1
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y0, Y10
-	VPBROADCASTQ word1ffffff<>+0(SB), Y11
-	VPAND        Y11, Y0, Y0
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        Y11, Y2, Y2
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x1a, Y6, Y10
-	VPAND        (SI), Y6, Y6
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (SI), Y3, Y3
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y7, Y10
-	VPAND        Y11, Y7, Y7
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x19, Y4, Y10
-	VPAND        Y11, Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (SI), Y8, Y8
-	VPADDQ       Y10, Y9, Y9
-	VPSRLQ       $0x1a, Y5, Y10
-	VPAND        (SI), Y5, Y5
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y10, Y10, Y12
-	VPADDQ       Y10, Y12, Y12
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y0, Y10
-	VPAND        Y11, Y0, Y0
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (SI), Y1, Y1
-	VPADDQ       Y10, Y2, Y2
-	VPSLLQ       $0x1a, Y2, Y2
-	VPADDQ       Y2, Y1, Y1
-	VPSLLQ       $0x1a, Y4, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPSLLQ       $0x1a, Y0, Y0
-	VPADDQ       Y0, Y5, Y0
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y6, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y1, (AX)
-	VMOVDQU      Y2, 64(AX)
-	VMOVDQU      Y0, 128(AX)
-	VMOVDQU      Y3, 192(AX)
-	VMOVDQU      Y4, 256(AX)
-	ADDQ         $0x00000020, AX
-	ADDQ         $0x00000020, CX
-	ADDQ         $0x00000020, DX
-	DECQ         DI
-	JNZ          turn
-	ADDQ         $0x00000100, AX
-	ADDQ         $0x00000100, CX
-	ADDQ         $0x00000100, DX
-	DECQ         BX
-	JNZ          element
-	VZEROUPPER
-	RET
-
-DATA word7ffffda<>+0(SB)/8, $0x0000000007ffffda
-GLOBL word7ffffda<>(SB), RODATA|NOPTR, $8
-
-DATA word3fffffe<>+0(SB)/8, $0x0000000003fffffe
-GLOBL word3fffffe<>(SB), RODATA|NOPTR, $8
-
-DATA word7fffffe<>+0(SB)/8, $0x0000000007fffffe
-GLOBL word7fffffe<>(SB), RODATA|NOPTR, $8
-
-// func multiplyAVX2(out *byte, a *byte, b *byte, n int)
-// Requires: AVX, AVX2
-TEXT ·multiplyAVX2(SB), $544-32
-	MOVQ out+0(FP), AX
-	MOVQ a+8(FP), CX
-	MOVQ b+16(FP), DX
-	MOVQ n+24(FP), BX
-
-element:
-	LEAQ 31(SP), SI
-	ANDQ $-32, SI
-	MOVQ $0x00000002, DI
-
-turn:
-	VPBROADCASTQ word3ffffff<>+0(SB), Y0
-	VPAND        (CX), Y0, Y1
-	VMOVDQU      (CX), Y2
-	VPSRLQ       $0x1a, Y2, Y2
-	VPAND        64(CX), Y0, Y3
-	VMOVDQU      64(CX), Y4
-	VPSRLQ       $0x1a, Y4, Y4
-	VPAND        128(CX), Y0, Y5
-	VMOVDQU      128(CX), Y6
-	VPSRLQ       $0x1a, Y6, Y6
-	VPAND        192(CX), Y0, Y7
-	VMOVDQU      192(CX), Y8
-	VPSRLQ       $0x1a, Y8, Y8
-	VPAND        256(CX), Y0, Y9
-	VMOVDQU      256(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        (DX), Y0, Y11
-	VMOVDQU      (DX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VPAND        64(DX), Y0, Y13
-	VMOVDQU      64(DX), Y14
-	VPSRLQ       $0x1a, Y14, Y14
-	VPAND        128(DX), Y0, Y15
-	VMOVDQU      Y0, (SI)
-	VMOVDQU      128(DX), Y0
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y10, 32(SI)
-	VMOVDQU      192(DX), Y10
-	VMOVDQU      Y12, 64(SI)
-	VPAND        (SI), Y10, Y12
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      Y11, 96(SI)
-	VMOVDQU      256(DX), Y11
-	VMOVDQU      Y9, 128(SI)
-	VPAND        (SI), Y11, Y9
-	VPSRLQ       $0x1a, Y11, Y11
-	VMOVDQU      Y13, 160(SI)
-	VPMULUDQ     96(SI), Y1, Y13
-	VMOVDQU      Y8, 192(SI)
-	VPMULUDQ     64(SI), Y1, Y8
-	VMOVDQU      Y14, 224(SI)
-	VPMULUDQ     160(SI), Y1, Y14
-	VMOVDQU      Y7, 256(SI)
-	VPMULUDQ     224(SI), Y1, Y7
-	VMOVDQU      Y15, 288(SI)
-	VPMULUDQ     Y15, Y1, Y15
-	VMOVDQU      Y6, 320(SI)
-	VPMULUDQ     Y0, Y1, Y6
-	VMOVDQU      Y0, 352(SI)
-	VPMULUDQ     Y12, Y1, Y0
-	VMOVDQU      Y5, 384(SI)
-	VPMULUDQ     Y10, Y1, Y5
-	VMOVDQU      Y12, 416(SI)
-	VPMULUDQ     Y9, Y1, Y12
-	VPMULUDQ     Y11, Y1, Y1
-	VMOVDQU      Y4, 448(SI)
-	VPMULUDQ     96(SI), Y2, Y4
-	VPADDQ       Y4, Y8, Y4
-	VPADDQ       Y2, Y2, Y8
-	VMOVDQU      Y10, 480(SI)
-	VPMULUDQ     64(SI), Y8, Y10
-	VPADDQ       Y10, Y14, Y10
-	VPMULUDQ     160(SI), Y2, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     224(SI), Y8, Y14
-	VPADDQ       Y14, Y15, Y14
-	VPMULUDQ     288(SI), Y2, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     352(SI), Y8, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     416(SI), Y2, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     480(SI), Y8, Y15
-	VPADDQ       Y15, Y12, Y12
-	VPMULUDQ     Y9, Y2, Y2
-	VPADDQ       Y2, Y1, Y1
-	VPBROADCASTQ word13<>+0(SB), Y2
-	VPMULUDQ     Y2, Y11, Y11
-	VPMULUDQ     Y11, Y8, Y8
-	VPADDQ       Y8, Y13, Y8
-	VPMULUDQ     96(SI), Y3, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     64(SI), Y3, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     160(SI), Y3, Y13
-	VPADDQ       Y13, Y14, Y13
-	VPMULUDQ     224(SI), Y3, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     288(SI), Y3, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     352(SI), Y3, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     416(SI), Y3, Y14
-	VPADDQ       Y14, Y12, Y12
-	VPMULUDQ     480(SI), Y3, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y2, Y9, Y9
-	VPMULUDQ     Y9, Y3, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     Y11, Y3, Y3
-	VPADDQ       Y3, Y4, Y3
-	VMOVDQU      448(SI), Y4
-	VPMULUDQ     96(SI), Y4, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPADDQ       Y4, Y4, Y14
-	VPMULUDQ     64(SI), Y14, Y15
-	VPADDQ       Y15, Y13, Y13
-	VPMULUDQ     160(SI), Y4, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     224(SI), Y14, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     288(SI), Y4, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     352(SI), Y14, Y15
-	VPADDQ       Y15, Y12, Y12
-	VPMULUDQ     416(SI), Y4, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     480(SI), Y2, Y15
-	VMOVDQU      Y11, 480(SI)
-	VPMULUDQ     Y15, Y14, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     Y9, Y4, Y4
+	VMOVDQU      (CX), Y0
+	VPADDQ       (DX), Y0, Y0
+	VMOVDQU      64(CX), Y1
+	VPADDQ       64(DX), Y1, Y1
+	VMOVDQU      128(CX), Y2
+	VPADDQ       128(DX), Y2, Y2
+	VMOVDQU      192(CX), Y3
+	VPADDQ       192(DX), Y3, Y3
+	VMOVDQU      256(CX), Y4
+	VPADDQ       256(DX), Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VPBROADCASTQ word7ffffffffffff<>+0(SB), Y6
+	VPAND        Y6, Y0, Y7
+	VPBROADCASTQ word13<>+0(SB), Y8
+	VPMULUDQ     Y8, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y3, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y4, Y4
 	VPADDQ       Y4, Y3, Y3
-	VPMULUDQ     480(SI), Y14, Y4
-	VPADDQ       Y4, Y10, Y4
-	VMOVDQU      384(SI), Y10
-	VPMULUDQ     96(SI), Y10, Y11
-	VPADDQ       Y11, Y13, Y11
-	VPMULUDQ     64(SI), Y10, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     160(SI), Y10, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     224(SI), Y10, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     288(SI), Y10, Y13
-	VPADDQ       Y13, Y12, Y12
-	VPMULUDQ     352(SI), Y10, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     416(SI), Y2, Y13
-	VPMULUDQ     Y13, Y10, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     Y15, Y10, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y9, Y10, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     480(SI), Y10, Y10
-	VPADDQ       Y10, Y7, Y7
-	VMOVDQU      320(SI), Y10
-	VPMULUDQ     96(SI), Y10, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPADDQ       Y10, Y10, Y14
-	VMOVDQU      Y9, 448(SI)
-	VPMULUDQ     64(SI), Y14, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     160(SI), Y10, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     224(SI), Y14, Y9
-	VPADDQ       Y9, Y12, Y9
-	VPMULUDQ     288(SI), Y10, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     352(SI), Y2, Y12
-	VMOVDQU      Y15, 416(SI)
-	VPMULUDQ     Y12, Y14, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     Y13, Y10, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     416(SI), Y14, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     448(SI), Y10, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     480(SI), Y14, Y10
-	VPADDQ       Y10, Y11, Y10
-	VMOVDQU      256(SI), Y11
-	VPMULUDQ     96(SI), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     64(SI), Y11, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     160(SI), Y11, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     224(SI), Y11, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     288(SI), Y2, Y14
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     416(SI), Y11, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     448(SI), Y11, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     480(SI), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      192(SI), Y11
-	VPMULUDQ     96(SI), Y11, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y13, 384(SI)
-	VPMULUDQ     64(SI), Y15, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     160(SI), Y11, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     224(SI), Y2, Y13
-	VMOVDQU      Y12, 352(SI)
-	VPMULUDQ     Y13, Y15, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     Y14, Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     352(SI), Y15, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     384(SI), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     416(SI), Y15, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     448(SI), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     480(SI), Y15, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      128(SI), Y11
-	VPMULUDQ     96(SI), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     64(SI), Y11, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     160(SI), Y2, Y12
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     352(SI), Y11, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     384(SI), Y11, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     416(SI), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     448(SI), Y11, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     480(SI), Y11, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      32(SI), Y11
-	VPMULUDQ     96(SI), Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPADDQ       Y11, Y11, Y15
-	VPMULUDQ     64(SI), Y2, Y2
-	VPMULUDQ     Y2, Y15, Y2
-	VPADDQ       Y2, Y8, Y2
-	VPMULUDQ     Y12, Y11, Y8
-	VPADDQ       Y8, Y3, Y3
-	VPMULUDQ     Y13, Y15, Y8
-	VPADDQ       Y8, Y4, Y4
-	VPMULUDQ     Y14, Y11, Y8
-	VPADDQ       Y8, Y7, Y7
-	VPMULUDQ     352(SI), Y15, Y8
-	VPADDQ       Y8, Y10, Y8
-	VPMULUDQ     384(SI), Y11, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     416(SI), Y15, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     448(SI), Y11, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     480(SI), Y15, Y10
-	VPADDQ       Y10, Y9, Y9
-	VPSRLQ       $0x1a, Y2, Y10
-	VPAND        (SI), Y2, Y2
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x19, Y6, Y10
-	VPBROADCASTQ word1ffffff<>+0(SB), Y11
-	VPAND        Y11, Y6, Y6
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y3, Y10
-	VPAND        Y11, Y3, Y3
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (SI), Y0, Y0
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (SI), Y4, Y4
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        Y11, Y5, Y5
-	VPADDQ       Y10, Y9, Y9
-	VPSRLQ       $0x19, Y7, Y10
-	VPAND        Y11, Y7, Y7
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x1a, Y9, Y10
-	VPAND        (SI), Y9, Y9
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (SI), Y8, Y8
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y10
-	VPAND        Y11, Y1, Y1
-	VPADDQ       Y10, Y10, Y12
-	VPADDQ       Y10, Y12, Y12
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y6, Y10
-	VPAND        Y11, Y6, Y6
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x1a, Y2, Y10
-	VPAND        (SI), Y2, Y2
-	VPADDQ       Y10, Y3, Y3
-	VPSLLQ       $0x1a, Y3, Y3
-	VPADDQ       Y3, Y2, Y2
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y4, Y3
-	VPSLLQ       $0x1a, Y6, Y4
-	VPADDQ       Y4, Y8, Y4
-	VPSLLQ       $0x1a, Y5, Y5
-	VPADDQ       Y5, Y0, Y0
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y9, Y1
-	VMOVDQU      Y2, (AX)
-	VMOVDQU      Y3, 64(AX)
-	VMOVDQU      Y4, 128(AX)
-	VMOVDQU      Y0, 192(AX)
-	VMOVDQU      Y1, 256(AX)
+	VMOVDQU      Y5, (AX)
+	VMOVDQU      Y0, 64(AX)
+	VMOVDQU      Y1, 128(AX)
+	VMOVDQU      Y2, 192(AX)
+	VMOVDQU      Y3, 256(AX)
 	ADDQ         $0x00000020, AX
 	ADDQ         $0x00000020, CX
 	ADDQ         $0x00000020, DX
-	DECQ         DI
+	DECQ         SI
 	JNZ          turn
 	ADDQ         $0x00000100, AX
 	ADDQ         $0x00000100, CX
@@ -638,231 +61,524 @@ turn:
 	JNZ          element
 	VZEROUPPER
 	RET
+
+DATA word7ffffffffffff<>+0(SB)/8, $0x0007ffffffffffff
+GLOBL word7ffffffffffff<>(SB), RODATA|NOPTR, $8
 
 DATA word13<>+0(SB)/8, $0x0000000000000013
 GLOBL word13<>(SB), RODATA|NOPTR, $8
 
-// func squareAVX2(out *byte, a *byte, n int)
+// func subtractAVX2(out *byte, a *byte, b *byte, n int)
 // Requires: AVX, AVX2
-TEXT ·squareAVX2(SB), $288-24
+TEXT ·subtractAVX2(SB), $0-32
+	MOVQ out+0(FP), AX
+	MOVQ a+8(FP), CX
+	MOVQ b+16(FP), DX
+	MOVQ n+24(FP), BX
+
+element:
+	MOVQ $0x00000002, SI
+
+turn:
+	VPBROADCASTQ wordfffffffffffda<>+0(SB), Y0
+	VPADDQ       (CX), Y0, Y0
+	VPSUBQ       (DX), Y0, Y0
+	VPBROADCASTQ wordffffffffffffe<>+0(SB), Y1
+	VPADDQ       64(CX), Y1, Y2
+	VPSUBQ       64(DX), Y2, Y2
+	VPADDQ       128(CX), Y1, Y3
+	VPSUBQ       128(DX), Y3, Y3
+	VPADDQ       192(CX), Y1, Y4
+	VPSUBQ       192(DX), Y4, Y4
+	VPADDQ       256(CX), Y1, Y1
+	VPSUBQ       256(DX), Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VPBROADCASTQ word7ffffffffffff<>+0(SB), Y6
+	VPAND        Y6, Y0, Y7
+	VPBROADCASTQ word13<>+0(SB), Y8
+	VPMULUDQ     Y8, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y3, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y4, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y5, (AX)
+	VMOVDQU      Y0, 64(AX)
+	VMOVDQU      Y2, 128(AX)
+	VMOVDQU      Y3, 192(AX)
+	VMOVDQU      Y1, 256(AX)
+	ADDQ         $0x00000020, AX
+	ADDQ         $0x00000020, CX
+	ADDQ         $0x00000020, DX
+	DECQ         SI
+	JNZ          turn
+	ADDQ         $0x00000100, AX
+	ADDQ         $0x00000100, CX
+	ADDQ         $0x00000100, DX
+	DECQ         BX
+	JNZ          element
+	VZEROUPPER
+	RET
+
+DATA wordfffffffffffda<>+0(SB)/8, $0x000fffffffffffda
+GLOBL wordfffffffffffda<>(SB), RODATA|NOPTR, $8
+
+DATA wordffffffffffffe<>+0(SB)/8, $0x000ffffffffffffe
+GLOBL wordffffffffffffe<>(SB), RODATA|NOPTR, $8
+
+// func multiplyAVX2(out *byte, a *byte, b *byte, n int)
+// Requires: AVX, AVX2, FMA3
+TEXT ·multiplyAVX2(SB), $96-32
+	MOVQ out+0(FP), AX
+	MOVQ a+8(FP), CX
+	MOVQ b+16(FP), DX
+	MOVQ n+24(FP), BX
+
+element:
+	LEAQ 31(SP), SI
+	ANDQ $-32, SI
+	MOVQ $0x00000002, DI
+
+turn:
+	VPBROADCASTQ word4330000000000000<>+0(SB), Y0
+	VPADDQ       (CX), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPADDQ       (DX), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y2, Y1, Y3
+	VPBROADCASTQ word4660000000000003<>+0(SB), Y4
+	VSUBPD       Y4, Y3, Y5
+	VFMSUB231PD  Y2, Y1, Y5
+	VPADDQ       64(DX), Y0, Y6
+	VSUBPD       Y0, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y6, Y1, Y7
+	VSUBPD       Y4, Y7, Y8
+	VFMSUB231PD  Y6, Y1, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       64(CX), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y2, Y8, Y9
+	VSUBPD       Y4, Y9, Y10
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  Y2, Y8, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       128(DX), Y0, Y9
+	VSUBPD       Y0, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y9, Y1, Y10
+	VSUBPD       Y4, Y10, Y11
+	VFMSUB231PD  Y9, Y1, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y6, Y8, Y11
+	VSUBPD       Y4, Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  Y6, Y8, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       128(CX), Y0, Y11
+	VSUBPD       Y0, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y2, Y11, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y10, Y10
+	VFMSUB231PD  Y2, Y11, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       192(DX), Y0, Y12
+	VSUBPD       Y0, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y1, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y12, Y1, Y14
+	VPADDQ       Y14, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y9, Y8, Y14
+	VSUBPD       Y4, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y9, Y8, Y15
+	VPADDQ       Y15, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y6, Y11, Y14
+	VSUBPD       Y4, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y6, Y11, Y15
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       192(CX), Y0, Y14
+	VSUBPD       Y0, Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y2, Y14, Y15
+	VMOVDQU      Y7, (SI)
+	VSUBPD       Y4, Y15, Y7
+	VPADDQ       Y15, Y13, Y13
+	VFMSUB231PD  Y2, Y14, Y7
+	VPADDQ       Y7, Y10, Y7
+	VPADDQ       256(DX), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y10, Y1, Y15
+	VMOVDQU      Y7, 32(SI)
+	VSUBPD       Y4, Y15, Y7
+	VFMSUB231PD  Y10, Y1, Y7
+	VPADDQ       Y7, Y13, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y12, Y8, Y7
+	VSUBPD       Y4, Y7, Y13
+	VPADDQ       Y7, Y15, Y7
+	VFMSUB231PD  Y12, Y8, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y9, Y11, Y13
+	VSUBPD       Y4, Y13, Y15
+	VPADDQ       Y13, Y7, Y7
+	VFMSUB231PD  Y9, Y11, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y6, Y14, Y13
+	VSUBPD       Y4, Y13, Y15
+	VPADDQ       Y13, Y7, Y7
+	VFMSUB231PD  Y6, Y14, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPADDQ       256(CX), Y0, Y13
+	VSUBPD       Y0, Y13, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y2, Y0, Y13
+	VSUBPD       Y4, Y13, Y15
+	VPADDQ       Y13, Y7, Y7
+	VFMSUB231PD  Y2, Y0, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y10, Y8, Y2
+	VSUBPD       Y4, Y2, Y13
+	VFMSUB231PD  Y10, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y12, Y11, Y8
+	VSUBPD       Y4, Y8, Y13
+	VPADDQ       Y8, Y2, Y2
+	VFMSUB231PD  Y12, Y11, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y9, Y14, Y8
+	VSUBPD       Y4, Y8, Y13
+	VPADDQ       Y8, Y2, Y2
+	VFMSUB231PD  Y9, Y14, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y6, Y0, Y8
+	VSUBPD       Y4, Y8, Y13
+	VPADDQ       Y8, Y2, Y2
+	VFMSUB231PD  Y6, Y0, Y13
+	VPADDQ       Y13, Y7, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y10, Y11, Y7
+	VSUBPD       Y4, Y7, Y8
+	VFMSUB231PD  Y10, Y11, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y12, Y14, Y8
+	VSUBPD       Y4, Y8, Y11
+	VPADDQ       Y8, Y7, Y7
+	VFMSUB231PD  Y12, Y14, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y9, Y0, Y8
+	VSUBPD       Y4, Y8, Y11
+	VPADDQ       Y8, Y7, Y7
+	VFMSUB231PD  Y9, Y0, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y10, Y14, Y8
+	VSUBPD       Y4, Y8, Y9
+	VFMSUB231PD  Y10, Y14, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y12, Y0, Y9
+	VSUBPD       Y4, Y9, Y11
+	VPADDQ       Y9, Y8, Y8
+	VFMSUB231PD  Y12, Y0, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y10, Y0, Y9
+	VSUBPD       Y4, Y9, Y4
+	VFMSUB231PD  Y10, Y0, Y4
+	VPADDQ       Y4, Y8, Y0
+	VPBROADCASTQ wordac87fffffffffb40<>+0(SB), Y4
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y6, Y6, Y5
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPBROADCASTQ word5937ffffffffffc0<>+0(SB), Y5
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       Y2, Y3, Y3
+	VPADDQ       Y2, Y2, Y5
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       Y2, Y3, Y2
+	VPBROADCASTQ word5e7ffffffffffc0<>+0(SB), Y3
+	VPADDQ       (SI), Y3, Y3
+	VPADDQ       Y7, Y3, Y3
+	VPADDQ       Y7, Y7, Y5
+	VPSLLQ       $0x04, Y7, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPBROADCASTQ wordb297ffffffffffc0<>+0(SB), Y5
+	VPADDQ       32(SI), Y5, Y5
+	VPADDQ       Y0, Y5, Y5
+	VPADDQ       Y0, Y0, Y6
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y6, Y0
+	VPADDQ       Y0, Y5, Y0
+	VPBROADCASTQ word5f47ffffffffffc0<>+0(SB), Y5
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y9, Y9, Y5
+	VPSLLQ       $0x04, Y9, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VPBROADCASTQ word7ffffffffffff<>+0(SB), Y6
+	VPAND        Y6, Y4, Y7
+	VPBROADCASTQ word13<>+0(SB), Y8
+	VPMULUDQ     Y8, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y7, Y4, Y4
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y3, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y5, (AX)
+	VMOVDQU      Y4, 64(AX)
+	VMOVDQU      Y2, 128(AX)
+	VMOVDQU      Y3, 192(AX)
+	VMOVDQU      Y0, 256(AX)
+	ADDQ         $0x00000020, AX
+	ADDQ         $0x00000020, CX
+	ADDQ         $0x00000020, DX
+	DECQ         DI
+	JNZ          turn
+	ADDQ         $0x00000100, AX
+	ADDQ         $0x00000100, CX
+	ADDQ         $0x00000100, DX
+	DECQ         BX
+	JNZ          element
+	VZEROUPPER
+	RET
+
+DATA word4330000000000000<>+0(SB)/8, $0x4330000000000000
+GLOBL word4330000000000000<>(SB), RODATA|NOPTR, $8
+
+DATA word4660000000000000<>+0(SB)/8, $0x4660000000000000
+GLOBL word4660000000000000<>(SB), RODATA|NOPTR, $8
+
+DATA word4660000000000003<>+0(SB)/8, $0x4660000000000003
+GLOBL word4660000000000003<>(SB), RODATA|NOPTR, $8
+
+DATA wordac87fffffffffb40<>+0(SB)/8, $0xac87fffffffffb40
+GLOBL wordac87fffffffffb40<>(SB), RODATA|NOPTR, $8
+
+DATA word5937ffffffffffc0<>+0(SB)/8, $0x5937ffffffffffc0
+GLOBL word5937ffffffffffc0<>(SB), RODATA|NOPTR, $8
+
+DATA word5e7ffffffffffc0<>+0(SB)/8, $0x05e7ffffffffffc0
+GLOBL word5e7ffffffffffc0<>(SB), RODATA|NOPTR, $8
+
+DATA wordb297ffffffffffc0<>+0(SB)/8, $0xb297ffffffffffc0
+GLOBL wordb297ffffffffffc0<>(SB), RODATA|NOPTR, $8
+
+DATA word5f47ffffffffffc0<>+0(SB)/8, $0x5f47ffffffffffc0
+GLOBL word5f47ffffffffffc0<>(SB), RODATA|NOPTR, $8
+
+// func squareAVX2(out *byte, a *byte, n int)
+// Requires: AVX, AVX2, FMA3
+TEXT ·squareAVX2(SB), $0-24
 	MOVQ out+0(FP), AX
 	MOVQ a+8(FP), CX
 	MOVQ n+16(FP), DX
 
 element:
-	LEAQ 31(SP), BX
-	ANDQ $-32, BX
-	MOVQ $0x00000002, SI
+	MOVQ $0x00000002, BX
 
 turn:
-	VPBROADCASTQ word3ffffff<>+0(SB), Y0
-	VPAND        (CX), Y0, Y1
-	VMOVDQU      (CX), Y2
-	VPSRLQ       $0x1a, Y2, Y2
-	VPAND        64(CX), Y0, Y3
-	VMOVDQU      64(CX), Y4
-	VPSRLQ       $0x1a, Y4, Y4
-	VPAND        128(CX), Y0, Y5
-	VMOVDQU      128(CX), Y6
-	VPSRLQ       $0x1a, Y6, Y6
-	VPAND        192(CX), Y0, Y7
-	VMOVDQU      192(CX), Y8
-	VPSRLQ       $0x1a, Y8, Y8
-	VPAND        256(CX), Y0, Y9
-	VMOVDQU      256(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPMULUDQ     Y1, Y1, Y11
-	VPADDQ       Y1, Y1, Y1
-	VPMULUDQ     Y2, Y1, Y12
-	VPMULUDQ     Y3, Y1, Y13
-	VPMULUDQ     Y4, Y1, Y14
-	VPMULUDQ     Y5, Y1, Y15
-	VMOVDQU      Y0, (BX)
-	VPMULUDQ     Y6, Y1, Y0
-	VMOVDQU      Y10, 32(BX)
-	VPMULUDQ     Y7, Y1, Y10
-	VMOVDQU      Y9, 64(BX)
-	VPMULUDQ     Y8, Y1, Y9
-	VMOVDQU      Y8, 96(BX)
-	VPMULUDQ     64(BX), Y1, Y8
-	VPMULUDQ     32(BX), Y1, Y1
-	VMOVDQU      Y7, 128(BX)
-	VPADDQ       Y2, Y2, Y7
-	VPMULUDQ     Y2, Y7, Y2
-	VPADDQ       Y2, Y13, Y2
-	VPMULUDQ     Y3, Y7, Y13
-	VPADDQ       Y13, Y14, Y13
-	VPADDQ       Y7, Y7, Y14
-	VMOVDQU      Y6, 160(BX)
-	VPMULUDQ     Y4, Y14, Y6
-	VPADDQ       Y6, Y15, Y6
-	VPMULUDQ     Y5, Y7, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     160(BX), Y14, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     128(BX), Y7, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPMULUDQ     96(BX), Y14, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     64(BX), Y7, Y7
-	VPADDQ       Y7, Y1, Y1
-	VPBROADCASTQ word13<>+0(SB), Y7
-	VPMULUDQ     32(BX), Y7, Y15
-	VPMULUDQ     Y15, Y14, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     Y3, Y3, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPADDQ       Y3, Y3, Y3
-	VPMULUDQ     Y4, Y3, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     Y5, Y3, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     160(BX), Y3, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     128(BX), Y3, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     96(BX), Y3, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     64(BX), Y7, Y14
-	VMOVDQU      Y15, 192(BX)
-	VPMULUDQ     Y14, Y3, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     192(BX), Y3, Y3
-	VPADDQ       Y3, Y12, Y3
-	VPADDQ       Y4, Y4, Y12
-	VPMULUDQ     Y4, Y12, Y4
-	VPADDQ       Y4, Y10, Y4
-	VPMULUDQ     Y5, Y12, Y10
-	VPADDQ       Y10, Y9, Y9
-	VPADDQ       Y12, Y12, Y10
-	VPMULUDQ     160(BX), Y10, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     128(BX), Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     96(BX), Y7, Y15
-	VMOVDQU      Y9, 224(BX)
-	VPMULUDQ     Y15, Y10, Y9
-	VPADDQ       Y9, Y11, Y9
-	VPMULUDQ     Y14, Y12, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     192(BX), Y10, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPMULUDQ     Y5, Y5, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPADDQ       Y5, Y5, Y5
-	VPMULUDQ     160(BX), Y5, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPMULUDQ     128(BX), Y7, Y10
-	VPMULUDQ     Y10, Y5, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     Y15, Y5, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     Y14, Y5, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     192(BX), Y5, Y5
-	VPADDQ       Y5, Y13, Y5
-	VMOVDQU      160(BX), Y11
-	VPADDQ       Y11, Y11, Y12
-	VPMULUDQ     Y7, Y11, Y7
-	VPMULUDQ     Y7, Y12, Y7
-	VPADDQ       Y7, Y9, Y7
-	VPMULUDQ     Y10, Y12, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPADDQ       Y12, Y12, Y9
-	VPMULUDQ     Y15, Y9, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     Y14, Y12, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     192(BX), Y9, Y9
-	VPADDQ       Y9, Y6, Y6
-	VPMULUDQ     128(BX), Y10, Y9
-	VPADDQ       Y9, Y2, Y2
-	VMOVDQU      128(BX), Y9
-	VPADDQ       Y9, Y9, Y9
-	VPMULUDQ     Y15, Y9, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     Y14, Y9, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     192(BX), Y9, Y9
-	VPADDQ       Y9, Y0, Y0
-	VMOVDQU      96(BX), Y9
-	VPADDQ       Y9, Y9, Y9
-	VPMULUDQ     Y15, Y9, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     Y14, Y9, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPADDQ       Y9, Y9, Y9
-	VPMULUDQ     192(BX), Y9, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPMULUDQ     64(BX), Y14, Y9
-	VPADDQ       Y9, Y4, Y4
-	VMOVDQU      64(BX), Y9
-	VPADDQ       Y9, Y9, Y9
-	VPMULUDQ     192(BX), Y9, Y9
-	VPADDQ       224(BX), Y9, Y9
-	VMOVDQU      32(BX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     192(BX), Y10, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x1a, Y7, Y10
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x19, Y0, Y10
-	VPBROADCASTQ word1ffffff<>+0(SB), Y11
-	VPAND        Y11, Y0, Y0
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y3, Y10
-	VPAND        Y11, Y3, Y3
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (BX), Y4, Y4
-	VPADDQ       Y10, Y9, Y9
-	VPSRLQ       $0x1a, Y2, Y10
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        Y11, Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (BX), Y8, Y8
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x1a, Y6, Y10
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y1, Y10
-	VPAND        Y11, Y1, Y1
-	VPADDQ       Y10, Y10, Y12
-	VPADDQ       Y10, Y12, Y12
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
+	VPBROADCASTQ word4330000000000000<>+0(SB), Y0
+	VPADDQ       (CX), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPADDQ       64(CX), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y2, Y1, Y3
+	VPBROADCASTQ word4660000000000003<>+0(SB), Y4
+	VSUBPD       Y4, Y3, Y5
+	VFMSUB231PD  Y2, Y1, Y5
+	VPADDQ       128(CX), Y0, Y6
+	VSUBPD       Y0, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y6, Y1, Y7
+	VSUBPD       Y4, Y7, Y8
+	VFMSUB231PD  Y6, Y1, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       192(CX), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y8, Y1, Y9
+	VSUBPD       Y4, Y9, Y10
+	VFMSUB231PD  Y8, Y1, Y10
 	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x19, Y0, Y10
-	VPAND        Y11, Y0, Y0
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x1a, Y7, Y10
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y10, Y3, Y3
-	VPSLLQ       $0x1a, Y3, Y3
-	VPADDQ       Y3, Y7, Y3
-	VPSLLQ       $0x1a, Y5, Y5
-	VPADDQ       Y5, Y2, Y2
-	VPSLLQ       $0x1a, Y0, Y0
-	VPADDQ       Y0, Y6, Y0
-	VPSLLQ       $0x1a, Y9, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y6, Y2, Y10
+	VSUBPD       Y4, Y10, Y11
+	VPADDQ       Y10, Y9, Y9
+	VFMSUB231PD  Y6, Y2, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       256(CX), Y0, Y10
+	VSUBPD       Y0, Y10, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y0, Y1, Y10
+	VSUBPD       Y4, Y10, Y11
+	VFMSUB231PD  Y0, Y1, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y8, Y2, Y11
+	VSUBPD       Y4, Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  Y8, Y2, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y0, Y2, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFMSUB231PD  Y0, Y2, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y8, Y6, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y11, Y11
+	VFMSUB231PD  Y8, Y6, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y0, Y6, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFMSUB231PD  Y0, Y6, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y8, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y0, Y8, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y13, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y1, Y14
+	VSUBPD       Y4, Y14, Y15
+	VPADDQ       Y14, Y5, Y5
+	VFMSUB231PD  Y1, Y1, Y15
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y1
+	VFMADD231PD  Y2, Y2, Y1
+	VSUBPD       Y4, Y1, Y14
+	VPADDQ       Y1, Y7, Y1
+	VFMSUB231PD  Y2, Y2, Y14
+	VPADDQ       Y14, Y3, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y6, Y6, Y3
+	VSUBPD       Y4, Y3, Y7
+	VPADDQ       Y3, Y10, Y3
+	VFMSUB231PD  Y6, Y6, Y7
+	VPADDQ       Y7, Y9, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y8, Y8, Y7
+	VSUBPD       Y4, Y7, Y9
+	VPADDQ       Y7, Y12, Y7
+	VFMSUB231PD  Y8, Y8, Y9
+	VPADDQ       Y9, Y11, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y0, Y0, Y9
+	VSUBPD       Y4, Y9, Y4
+	VFMSUB231PD  Y0, Y0, Y4
+	VPADDQ       Y4, Y13, Y0
+	VPBROADCASTQ wordac87fffffffffb40<>+0(SB), Y4
+	VPADDQ       Y4, Y15, Y4
+	VPADDQ       Y3, Y4, Y4
+	VPADDQ       Y3, Y3, Y10
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y10, Y3
+	VPADDQ       Y3, Y4, Y3
+	VPBROADCASTQ word5937ffffffffffc0<>+0(SB), Y4
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y8, Y8, Y5
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
 	VPADDQ       Y5, Y4, Y4
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y8, Y1
-	VMOVDQU      Y3, (AX)
-	VMOVDQU      Y2, 64(AX)
-	VMOVDQU      Y0, 128(AX)
-	VMOVDQU      Y4, 192(AX)
-	VMOVDQU      Y1, 256(AX)
+	VPBROADCASTQ word5e7ffffffffffc0<>+0(SB), Y5
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y7, Y7, Y5
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPBROADCASTQ wordb297ffffffffffc0<>+0(SB), Y5
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y0, Y1, Y1
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y0, Y1, Y0
+	VPBROADCASTQ word5f47ffffffffffc0<>+0(SB), Y1
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y9, Y9, Y5
+	VPSLLQ       $0x04, Y9, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VPBROADCASTQ word7ffffffffffff<>+0(SB), Y6
+	VPAND        Y6, Y3, Y7
+	VPBROADCASTQ word13<>+0(SB), Y8
+	VPMULUDQ     Y8, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y4, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y7, Y4, Y4
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y5, (AX)
+	VMOVDQU      Y3, 64(AX)
+	VMOVDQU      Y4, 128(AX)
+	VMOVDQU      Y2, 192(AX)
+	VMOVDQU      Y0, 256(AX)
 	ADDQ         $0x00000020, AX
 	ADDQ         $0x00000020, CX
-	DECQ         SI
+	DECQ         BX
 	JNZ          turn
 	ADDQ         $0x00000100, AX
 	ADDQ         $0x00000100, CX
@@ -872,8 +588,8 @@ turn:
 	RET
 
 // func addPointsAVX2(out *byte, p *byte, q *byte)
-// Requires: AVX, AVX2
-TEXT ·addPointsAVX2(SB), $2304-24
+// Requires: AVX, AVX2, FMA3
+TEXT ·addPointsAVX2(SB), $832-24
 	MOVQ out+0(FP), AX
 	MOVQ p+8(FP), CX
 	MOVQ q+16(FP), DX
@@ -882,3005 +598,2109 @@ TEXT ·addPointsAVX2(SB), $2304-24
 	MOVQ $0x00000002, SI
 
 turn:
-	VPBROADCASTQ word3ffffff<>+0(SB), Y0
-	VPAND        (CX), Y0, Y1
-	VMOVDQU      (CX), Y2
-	VPSRLQ       $0x1a, Y2, Y2
-	VPAND        64(CX), Y0, Y3
-	VMOVDQU      64(CX), Y4
-	VPSRLQ       $0x1a, Y4, Y4
-	VPAND        128(CX), Y0, Y5
-	VMOVDQU      128(CX), Y6
-	VPSRLQ       $0x1a, Y6, Y6
-	VPAND        192(CX), Y0, Y7
-	VMOVDQU      192(CX), Y8
-	VPSRLQ       $0x1a, Y8, Y8
-	VPAND        256(CX), Y0, Y9
-	VMOVDQU      256(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        320(CX), Y0, Y11
-	VMOVDQU      320(CX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VPAND        384(CX), Y0, Y13
-	VMOVDQU      384(CX), Y14
-	VPSRLQ       $0x1a, Y14, Y14
-	VPAND        448(CX), Y0, Y15
-	VMOVDQU      Y0, (BX)
-	VMOVDQU      448(CX), Y0
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y10, 32(BX)
-	VMOVDQU      512(CX), Y10
-	VMOVDQU      Y9, 64(BX)
-	VPAND        (BX), Y10, Y9
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      Y8, 96(BX)
-	VMOVDQU      576(CX), Y8
-	VMOVDQU      Y10, 128(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 160(BX)
-	VMOVDQU      (DX), Y8
-	VMOVDQU      Y10, 192(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 224(BX)
-	VMOVDQU      64(DX), Y8
-	VMOVDQU      Y10, 256(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 288(BX)
-	VMOVDQU      128(DX), Y8
-	VMOVDQU      Y10, 320(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 352(BX)
-	VMOVDQU      192(DX), Y8
-	VMOVDQU      Y10, 384(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 416(BX)
-	VMOVDQU      256(DX), Y8
-	VMOVDQU      Y10, 448(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 480(BX)
-	VMOVDQU      320(DX), Y8
-	VMOVDQU      Y10, 512(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 544(BX)
-	VMOVDQU      384(DX), Y8
-	VMOVDQU      Y10, 576(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 608(BX)
-	VMOVDQU      448(DX), Y8
-	VMOVDQU      Y10, 640(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 672(BX)
-	VMOVDQU      512(DX), Y8
-	VMOVDQU      Y10, 704(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 736(BX)
-	VMOVDQU      576(DX), Y8
-	VMOVDQU      Y10, 768(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 800(BX)
-	VMOVDQU      960(CX), Y8
-	VMOVDQU      Y10, 832(BX)
-	VPAND        (BX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y7, 864(BX)
-	VMOVDQU      1024(CX), Y7
-	VMOVDQU      Y9, 896(BX)
-	VPAND        (BX), Y7, Y9
-	VPSRLQ       $0x1a, Y7, Y7
-	VMOVDQU      Y0, 928(BX)
-	VMOVDQU      1088(CX), Y0
-	VMOVDQU      Y6, 960(BX)
-	VPAND        (BX), Y0, Y6
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y5, 992(BX)
-	VMOVDQU      1152(CX), Y5
-	VMOVDQU      Y15, 1024(BX)
-	VPAND        (BX), Y5, Y15
-	VPSRLQ       $0x1a, Y5, Y5
-	VMOVDQU      Y4, 1056(BX)
-	VMOVDQU      1216(CX), Y4
-	VMOVDQU      Y14, 1088(BX)
-	VPAND        (BX), Y4, Y14
-	VPSRLQ       $0x1a, Y4, Y4
-	VMOVDQU      Y3, 1120(BX)
-	VMOVDQU      960(DX), Y3
-	VMOVDQU      Y13, 1152(BX)
-	VPAND        (BX), Y3, Y13
-	VPSRLQ       $0x1a, Y3, Y3
-	VMOVDQU      Y2, 1184(BX)
-	VMOVDQU      1024(DX), Y2
-	VMOVDQU      Y12, 1216(BX)
-	VPAND        (BX), Y2, Y12
-	VPSRLQ       $0x1a, Y2, Y2
-	VMOVDQU      Y1, 1248(BX)
-	VMOVDQU      1088(DX), Y1
-	VMOVDQU      Y11, 1280(BX)
-	VPAND        (BX), Y1, Y11
-	VPSRLQ       $0x1a, Y1, Y1
-	VMOVDQU      Y4, 1312(BX)
-	VMOVDQU      1152(DX), Y4
-	VMOVDQU      Y3, 1344(BX)
-	VPAND        (BX), Y4, Y3
-	VPSRLQ       $0x1a, Y4, Y4
-	VMOVDQU      Y13, 1376(BX)
-	VMOVDQU      1216(DX), Y13
-	VMOVDQU      Y14, 1408(BX)
-	VPAND        (BX), Y13, Y14
-	VPSRLQ       $0x1a, Y13, Y13
-	VMOVDQU      Y12, 1440(BX)
-	VPMULUDQ     1376(BX), Y10, Y12
-	VMOVDQU      Y5, 1472(BX)
-	VPMULUDQ     1344(BX), Y10, Y5
-	VMOVDQU      Y2, 1504(BX)
-	VPMULUDQ     1440(BX), Y10, Y2
-	VMOVDQU      Y15, 1536(BX)
-	VPMULUDQ     1504(BX), Y10, Y15
-	VMOVDQU      Y11, 1568(BX)
-	VPMULUDQ     Y11, Y10, Y11
-	VMOVDQU      Y0, 1600(BX)
-	VPMULUDQ     Y1, Y10, Y0
-	VMOVDQU      Y1, 1632(BX)
-	VPMULUDQ     Y3, Y10, Y1
-	VMOVDQU      Y6, 1664(BX)
-	VPMULUDQ     Y4, Y10, Y6
-	VMOVDQU      Y3, 1696(BX)
-	VPMULUDQ     Y14, Y10, Y3
-	VPMULUDQ     Y13, Y10, Y10
-	VMOVDQU      Y7, 1728(BX)
-	VPMULUDQ     1376(BX), Y8, Y7
-	VPADDQ       Y7, Y5, Y5
-	VPADDQ       Y8, Y8, Y7
-	VMOVDQU      Y4, 1760(BX)
-	VPMULUDQ     1344(BX), Y7, Y4
-	VPADDQ       Y4, Y2, Y2
-	VPMULUDQ     1440(BX), Y8, Y4
-	VPADDQ       Y4, Y15, Y4
-	VPMULUDQ     1504(BX), Y7, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     1568(BX), Y8, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     1632(BX), Y7, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     1696(BX), Y8, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1760(BX), Y7, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y14, Y8, Y8
-	VPADDQ       Y8, Y10, Y8
-	VPBROADCASTQ word13<>+0(SB), Y10
-	VPMULUDQ     Y10, Y13, Y13
-	VPMULUDQ     Y13, Y7, Y7
-	VPADDQ       Y7, Y12, Y7
-	VPMULUDQ     1376(BX), Y9, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     1344(BX), Y9, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     1440(BX), Y9, Y12
-	VPADDQ       Y12, Y11, Y11
-	VPMULUDQ     1504(BX), Y9, Y12
-	VPADDQ       Y12, Y0, Y0
-	VPMULUDQ     1568(BX), Y9, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     1632(BX), Y9, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     1696(BX), Y9, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     1760(BX), Y9, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     Y10, Y14, Y12
-	VPMULUDQ     Y12, Y9, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     Y13, Y9, Y9
-	VPADDQ       Y9, Y5, Y5
-	VMOVDQU      1728(BX), Y9
-	VPMULUDQ     1376(BX), Y9, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPADDQ       Y9, Y9, Y14
-	VPMULUDQ     1344(BX), Y14, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     1440(BX), Y9, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     1504(BX), Y14, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     1568(BX), Y9, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1632(BX), Y14, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1696(BX), Y9, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1760(BX), Y10, Y15
-	VMOVDQU      Y10, 1760(BX)
-	VPMULUDQ     Y15, Y14, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     Y12, Y9, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     Y13, Y14, Y9
-	VPADDQ       Y9, Y2, Y2
-	VMOVDQU      1664(BX), Y9
-	VPMULUDQ     1376(BX), Y9, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPMULUDQ     1344(BX), Y9, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     1440(BX), Y9, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     1504(BX), Y9, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1568(BX), Y9, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1632(BX), Y9, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      1696(BX), Y11
-	VPMULUDQ     1760(BX), Y11, Y11
-	VPMULUDQ     Y11, Y9, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     Y15, Y9, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     Y12, Y9, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y9, Y9
-	VPADDQ       Y9, Y4, Y4
-	VMOVDQU      1600(BX), Y9
-	VPMULUDQ     1376(BX), Y9, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPADDQ       Y9, Y9, Y14
-	VMOVDQU      Y13, 1728(BX)
-	VPMULUDQ     1344(BX), Y14, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     1440(BX), Y9, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1504(BX), Y14, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1568(BX), Y9, Y13
-	VPADDQ       Y13, Y8, Y8
-	VMOVDQU      1632(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VMOVDQU      Y12, 1696(BX)
-	VPMULUDQ     Y13, Y14, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     Y11, Y9, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     Y15, Y14, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     1696(BX), Y9, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPMULUDQ     1728(BX), Y14, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      1536(BX), Y10
-	VPMULUDQ     1376(BX), Y10, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     1344(BX), Y10, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     1440(BX), Y10, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     1504(BX), Y10, Y12
-	VPADDQ       Y12, Y8, Y8
-	VMOVDQU      1568(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y10, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     Y13, Y10, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     Y11, Y10, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y15, Y10, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1696(BX), Y10, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     1728(BX), Y10, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      1472(BX), Y10
-	VPMULUDQ     1376(BX), Y10, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPADDQ       Y10, Y10, Y14
-	VMOVDQU      Y15, 1664(BX)
-	VPMULUDQ     1344(BX), Y14, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1440(BX), Y10, Y15
-	VPADDQ       Y15, Y8, Y8
-	VMOVDQU      1504(BX), Y15
-	VPMULUDQ     1760(BX), Y15, Y15
-	VMOVDQU      Y11, 1632(BX)
-	VPMULUDQ     Y15, Y14, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     Y12, Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     Y13, Y14, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     1632(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     1664(BX), Y14, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     1696(BX), Y10, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     1728(BX), Y14, Y10
-	VPADDQ       Y10, Y1, Y1
-	VMOVDQU      1408(BX), Y10
-	VPMULUDQ     1376(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1344(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      1440(BX), Y11
-	VPMULUDQ     1760(BX), Y11, Y11
-	VPMULUDQ     Y11, Y10, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     Y15, Y10, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     Y12, Y10, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y10, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1632(BX), Y10, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     1664(BX), Y10, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     1696(BX), Y10, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     1728(BX), Y10, Y10
-	VPADDQ       Y10, Y6, Y6
-	VMOVDQU      1312(BX), Y10
-	VPMULUDQ     1376(BX), Y10, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPADDQ       Y10, Y10, Y14
-	VMOVDQU      Y8, 1600(BX)
-	VMOVDQU      1344(BX), Y8
-	VPMULUDQ     1760(BX), Y8, Y8
-	VPMULUDQ     Y8, Y14, Y8
-	VPADDQ       Y8, Y7, Y7
-	VPMULUDQ     Y11, Y10, Y8
-	VPADDQ       Y8, Y5, Y5
-	VPMULUDQ     Y15, Y14, Y8
-	VPADDQ       Y8, Y2, Y2
-	VPMULUDQ     Y12, Y10, Y8
-	VPADDQ       Y8, Y4, Y4
-	VPMULUDQ     Y13, Y14, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPMULUDQ     1632(BX), Y10, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     1664(BX), Y14, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     1696(BX), Y10, Y9
-	VPADDQ       Y9, Y6, Y6
-	VPMULUDQ     1728(BX), Y14, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x1a, Y7, Y9
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x19, Y0, Y9
-	VPBROADCASTQ word1ffffff<>+0(SB), Y10
-	VPAND        Y10, Y0, Y0
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        Y10, Y5, Y5
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y1, Y9
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x19, Y6, Y9
-	VPAND        Y10, Y6, Y6
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y4, Y9
-	VPAND        Y10, Y4, Y4
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y3, Y9
-	VPAND        (BX), Y3, Y3
-	VPADDQ       1600(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y8, Y11
-	VPAND        (BX), Y8, Y8
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x19, Y9, Y11
-	VPAND        Y10, Y9, Y9
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPSRLQ       $0x19, Y0, Y11
-	VPAND        Y10, Y0, Y0
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x1a, Y7, Y11
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y11, Y5, Y5
-	VPBROADCASTQ word7ffffda<>+0(SB), Y11
-	VPADDQ       1280(BX), Y11, Y12
-	VPSUBQ       1248(BX), Y12, Y12
-	VPBROADCASTQ word3fffffe<>+0(SB), Y13
-	VPADDQ       1216(BX), Y13, Y14
-	VPSUBQ       1184(BX), Y14, Y14
-	VPBROADCASTQ word7fffffe<>+0(SB), Y15
-	VMOVDQU      Y10, 1568(BX)
-	VPADDQ       1152(BX), Y15, Y10
-	VPSUBQ       1120(BX), Y10, Y10
-	VMOVDQU      Y13, 1536(BX)
-	VPADDQ       1088(BX), Y13, Y13
-	VPSUBQ       1056(BX), Y13, Y13
-	VMOVDQU      Y15, 1504(BX)
-	VPADDQ       1024(BX), Y15, Y15
-	VPSUBQ       992(BX), Y15, Y15
-	VMOVDQU      Y11, 1472(BX)
-	VMOVDQU      928(BX), Y11
-	VMOVDQU      Y9, 1440(BX)
-	VPADDQ       1536(BX), Y11, Y9
-	VPSUBQ       960(BX), Y9, Y9
-	VMOVDQU      Y3, 1408(BX)
-	VMOVDQU      896(BX), Y3
-	VMOVDQU      Y6, 1376(BX)
-	VPADDQ       1504(BX), Y3, Y6
-	VPSUBQ       864(BX), Y6, Y6
-	VMOVDQU      Y1, 1344(BX)
-	VMOVDQU      128(BX), Y1
-	VMOVDQU      Y0, 1632(BX)
-	VPADDQ       1536(BX), Y1, Y0
-	VPSUBQ       96(BX), Y0, Y0
-	VMOVDQU      Y8, 1664(BX)
-	VMOVDQU      192(BX), Y8
-	VMOVDQU      Y4, 1312(BX)
-	VPADDQ       1504(BX), Y8, Y4
-	VPSUBQ       64(BX), Y4, Y4
-	VMOVDQU      Y2, 1696(BX)
-	VMOVDQU      160(BX), Y2
-	VMOVDQU      Y5, 1728(BX)
-	VPADDQ       1536(BX), Y2, Y5
-	VPSUBQ       32(BX), Y5, Y5
-	VMOVDQU      Y7, 1600(BX)
-	VMOVDQU      576(BX), Y7
-	VPADDQ       1472(BX), Y7, Y7
-	VPSUBQ       256(BX), Y7, Y7
-	VMOVDQU      544(BX), Y2
-	VPADDQ       1536(BX), Y2, Y2
-	VPSUBQ       224(BX), Y2, Y2
-	VMOVDQU      640(BX), Y8
-	VPADDQ       1504(BX), Y8, Y8
-	VPSUBQ       320(BX), Y8, Y8
-	VMOVDQU      608(BX), Y1
-	VPADDQ       1536(BX), Y1, Y1
-	VPSUBQ       288(BX), Y1, Y1
-	VMOVDQU      704(BX), Y3
-	VPADDQ       1504(BX), Y3, Y3
-	VPSUBQ       384(BX), Y3, Y3
-	VMOVDQU      672(BX), Y11
-	VPADDQ       1536(BX), Y11, Y11
-	VPSUBQ       352(BX), Y11, Y11
-	VMOVDQU      Y5, 1792(BX)
-	VMOVDQU      768(BX), Y5
-	VPADDQ       1504(BX), Y5, Y5
-	VPSUBQ       448(BX), Y5, Y5
-	VMOVDQU      Y2, 1824(BX)
-	VMOVDQU      736(BX), Y2
-	VPADDQ       1536(BX), Y2, Y2
-	VPSUBQ       416(BX), Y2, Y2
-	VMOVDQU      Y7, 1856(BX)
-	VMOVDQU      832(BX), Y7
-	VPADDQ       1504(BX), Y7, Y7
-	VPSUBQ       512(BX), Y7, Y7
-	VMOVDQU      Y4, 1888(BX)
-	VMOVDQU      800(BX), Y4
-	VPADDQ       1536(BX), Y4, Y4
-	VPSUBQ       480(BX), Y4, Y4
-	VMOVDQU      Y8, 1920(BX)
-	VPMULUDQ     1856(BX), Y12, Y8
-	VMOVDQU      Y0, 1952(BX)
-	VPMULUDQ     1824(BX), Y12, Y0
-	VMOVDQU      Y1, 1984(BX)
-	VPMULUDQ     1920(BX), Y12, Y1
-	VMOVDQU      Y6, 2016(BX)
-	VPMULUDQ     1984(BX), Y12, Y6
-	VMOVDQU      Y3, 2048(BX)
-	VPMULUDQ     Y3, Y12, Y3
-	VMOVDQU      Y9, 2080(BX)
-	VPMULUDQ     Y11, Y12, Y9
-	VMOVDQU      Y11, 2112(BX)
-	VPMULUDQ     Y5, Y12, Y11
-	VMOVDQU      Y15, 2144(BX)
-	VPMULUDQ     Y2, Y12, Y15
-	VMOVDQU      Y5, 2176(BX)
-	VPMULUDQ     Y7, Y12, Y5
-	VPMULUDQ     Y4, Y12, Y12
-	VMOVDQU      Y13, 2208(BX)
-	VPMULUDQ     1856(BX), Y14, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPADDQ       Y14, Y14, Y13
-	VMOVDQU      Y2, 2240(BX)
-	VPMULUDQ     1824(BX), Y13, Y2
-	VPADDQ       Y2, Y1, Y1
-	VPMULUDQ     1920(BX), Y14, Y2
-	VPADDQ       Y2, Y6, Y2
-	VPMULUDQ     1984(BX), Y13, Y6
-	VPADDQ       Y6, Y3, Y3
-	VPMULUDQ     2048(BX), Y14, Y6
-	VPADDQ       Y6, Y9, Y6
-	VPMULUDQ     2112(BX), Y13, Y9
-	VPADDQ       Y9, Y11, Y9
-	VPMULUDQ     2176(BX), Y14, Y11
-	VPADDQ       Y11, Y15, Y11
-	VPMULUDQ     2240(BX), Y13, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     Y7, Y14, Y14
-	VPADDQ       Y14, Y12, Y12
-	VPMULUDQ     1760(BX), Y4, Y4
-	VPMULUDQ     Y4, Y13, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1856(BX), Y10, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     1824(BX), Y10, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     1920(BX), Y10, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1984(BX), Y10, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     2048(BX), Y10, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     2112(BX), Y10, Y13
-	VPADDQ       Y13, Y11, Y11
-	VPMULUDQ     2176(BX), Y10, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     2240(BX), Y10, Y13
-	VPADDQ       Y13, Y12, Y12
-	VPMULUDQ     1760(BX), Y7, Y7
-	VPMULUDQ     Y7, Y10, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     Y4, Y10, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      2208(BX), Y10
-	VPMULUDQ     1856(BX), Y10, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPADDQ       Y10, Y10, Y13
-	VPMULUDQ     1824(BX), Y13, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     1920(BX), Y10, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     1984(BX), Y13, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     2048(BX), Y10, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     2112(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     2176(BX), Y10, Y14
-	VPADDQ       Y14, Y12, Y12
-	VMOVDQU      2240(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     Y7, Y10, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     Y4, Y13, Y10
-	VPADDQ       Y10, Y1, Y1
-	VMOVDQU      2144(BX), Y10
-	VPMULUDQ     1856(BX), Y10, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1824(BX), Y10, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1920(BX), Y10, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     1984(BX), Y10, Y13
-	VPADDQ       Y13, Y11, Y11
-	VPMULUDQ     2048(BX), Y10, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     2112(BX), Y10, Y13
-	VPADDQ       Y13, Y12, Y12
-	VMOVDQU      2176(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y10, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     Y14, Y10, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y7, Y10, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y4, Y10, Y10
-	VPADDQ       Y10, Y2, Y2
-	VMOVDQU      2080(BX), Y10
-	VPMULUDQ     1856(BX), Y10, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPADDQ       Y10, Y10, Y15
-	VMOVDQU      Y4, 2240(BX)
-	VPMULUDQ     1824(BX), Y15, Y4
-	VPADDQ       Y4, Y9, Y4
-	VPMULUDQ     1920(BX), Y10, Y9
-	VPADDQ       Y9, Y11, Y9
-	VPMULUDQ     1984(BX), Y15, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     2048(BX), Y10, Y11
-	VPADDQ       Y11, Y12, Y11
-	VMOVDQU      2112(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VMOVDQU      Y7, 2208(BX)
-	VPMULUDQ     Y12, Y15, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     Y13, Y10, Y8
-	VPADDQ       Y8, Y0, Y0
-	VPMULUDQ     Y14, Y15, Y8
-	VPADDQ       Y8, Y1, Y1
-	VPMULUDQ     2208(BX), Y10, Y8
-	VPADDQ       Y8, Y2, Y2
-	VPMULUDQ     2240(BX), Y15, Y8
+	VPBROADCASTQ word4330000000000000<>+0(SB), Y0
+	VPADDQ       960(CX), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPADDQ       960(DX), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y2, Y1, Y3
+	VPBROADCASTQ word4660000000000003<>+0(SB), Y4
+	VSUBPD       Y4, Y3, Y5
+	VFMSUB231PD  Y2, Y1, Y5
+	VPADDQ       1024(DX), Y0, Y6
+	VSUBPD       Y0, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y6, Y1, Y7
+	VSUBPD       Y4, Y7, Y8
+	VFMSUB231PD  Y6, Y1, Y8
 	VPADDQ       Y8, Y3, Y3
-	VMOVDQU      2016(BX), Y8
-	VPMULUDQ     1856(BX), Y8, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     1824(BX), Y8, Y10
-	VPADDQ       Y10, Y9, Y9
-	VPMULUDQ     1920(BX), Y8, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     1984(BX), Y8, Y10
-	VPADDQ       Y10, Y11, Y10
-	VMOVDQU      2048(BX), Y11
-	VPMULUDQ     1760(BX), Y11, Y11
-	VPMULUDQ     Y11, Y8, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     Y12, Y8, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y13, Y8, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y8, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     2208(BX), Y8, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     2240(BX), Y8, Y8
-	VPADDQ       Y8, Y6, Y6
-	VMOVDQU      1952(BX), Y8
-	VPMULUDQ     1856(BX), Y8, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPADDQ       Y8, Y8, Y15
-	VMOVDQU      Y14, 2176(BX)
-	VPMULUDQ     1824(BX), Y15, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     1920(BX), Y8, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      1984(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VMOVDQU      Y13, 2144(BX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     Y11, Y8, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     Y12, Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     2144(BX), Y8, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     2176(BX), Y15, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     2208(BX), Y8, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     2240(BX), Y15, Y8
-	VPADDQ       Y8, Y4, Y4
-	VMOVDQU      1888(BX), Y8
-	VPMULUDQ     1856(BX), Y8, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     1824(BX), Y8, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      1920(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y8, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     Y14, Y8, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y11, Y8, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y12, Y8, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     2144(BX), Y8, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     2176(BX), Y8, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     2208(BX), Y8, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     2240(BX), Y8, Y8
-	VPADDQ       Y8, Y9, Y8
-	VMOVDQU      1792(BX), Y9
-	VPMULUDQ     1856(BX), Y9, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y10, 2112(BX)
-	VMOVDQU      1824(BX), Y10
-	VPMULUDQ     1760(BX), Y10, Y10
-	VPMULUDQ     Y10, Y15, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     Y13, Y9, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     Y14, Y15, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPMULUDQ     Y11, Y9, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPMULUDQ     Y12, Y15, Y10
+	VPADDQ       1024(CX), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y2, Y8, Y9
+	VSUBPD       Y4, Y9, Y10
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  Y2, Y8, Y10
 	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     2144(BX), Y9, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     2176(BX), Y15, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     2208(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     2240(BX), Y15, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x1a, Y7, Y9
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y9, Y0, Y0
-	VPSRLQ       $0x19, Y6, Y9
-	VPAND        1568(BX), Y6, Y6
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x19, Y0, Y9
-	VPAND        1568(BX), Y0, Y0
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x1a, Y4, Y9
-	VPAND        (BX), Y4, Y4
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y1, Y9
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x19, Y8, Y9
-	VPAND        1568(BX), Y8, Y8
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x19, Y2, Y9
-	VPAND        1568(BX), Y2, Y2
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x1a, Y5, Y9
-	VPAND        (BX), Y5, Y5
-	VPADDQ       2112(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        1568(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x19, Y6, Y10
-	VPAND        1568(BX), Y6, Y6
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x1a, Y7, Y10
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      1280(BX), Y10
-	VPADDQ       1248(BX), Y10, Y10
-	VMOVDQU      1216(BX), Y11
-	VPADDQ       1184(BX), Y11, Y11
-	VMOVDQU      1152(BX), Y12
-	VPADDQ       1120(BX), Y12, Y12
-	VMOVDQU      1088(BX), Y13
-	VPADDQ       1056(BX), Y13, Y13
-	VMOVDQU      1024(BX), Y14
-	VPADDQ       992(BX), Y14, Y14
-	VMOVDQU      928(BX), Y15
-	VPADDQ       960(BX), Y15, Y15
-	VMOVDQU      Y9, 2080(BX)
-	VMOVDQU      896(BX), Y9
-	VPADDQ       864(BX), Y9, Y9
-	VMOVDQU      Y5, 2048(BX)
-	VMOVDQU      128(BX), Y5
-	VPADDQ       96(BX), Y5, Y5
-	VMOVDQU      Y8, 2016(BX)
-	VMOVDQU      192(BX), Y8
-	VPADDQ       64(BX), Y8, Y8
-	VMOVDQU      Y4, 1984(BX)
-	VMOVDQU      160(BX), Y4
-	VPADDQ       32(BX), Y4, Y4
-	VMOVDQU      Y6, 1952(BX)
-	VMOVDQU      576(BX), Y6
-	VPADDQ       256(BX), Y6, Y6
-	VMOVDQU      Y3, 1920(BX)
-	VMOVDQU      544(BX), Y3
-	VPADDQ       224(BX), Y3, Y3
-	VMOVDQU      Y2, 1888(BX)
-	VMOVDQU      640(BX), Y2
-	VPADDQ       320(BX), Y2, Y2
-	VMOVDQU      Y1, 1856(BX)
-	VMOVDQU      608(BX), Y1
-	VPADDQ       288(BX), Y1, Y1
-	VMOVDQU      Y0, 1824(BX)
-	VMOVDQU      704(BX), Y0
-	VPADDQ       384(BX), Y0, Y0
-	VMOVDQU      Y7, 2144(BX)
-	VMOVDQU      672(BX), Y7
-	VPADDQ       352(BX), Y7, Y7
-	VMOVDQU      Y4, 2176(BX)
-	VMOVDQU      768(BX), Y4
-	VPADDQ       448(BX), Y4, Y4
-	VMOVDQU      Y3, 1792(BX)
-	VMOVDQU      736(BX), Y3
-	VPADDQ       416(BX), Y3, Y3
-	VMOVDQU      Y6, 2208(BX)
-	VMOVDQU      832(BX), Y6
-	VPADDQ       512(BX), Y6, Y6
-	VMOVDQU      Y8, 2240(BX)
-	VMOVDQU      800(BX), Y8
-	VPADDQ       480(BX), Y8, Y8
-	VMOVDQU      Y2, 2112(BX)
-	VPMULUDQ     2208(BX), Y10, Y2
-	VMOVDQU      Y5, 1280(BX)
-	VPMULUDQ     1792(BX), Y10, Y5
-	VMOVDQU      Y1, 1248(BX)
-	VPMULUDQ     2112(BX), Y10, Y1
-	VMOVDQU      Y9, 1216(BX)
-	VPMULUDQ     1248(BX), Y10, Y9
-	VMOVDQU      Y0, 1184(BX)
-	VPMULUDQ     Y0, Y10, Y0
-	VMOVDQU      Y15, 1152(BX)
-	VPMULUDQ     Y7, Y10, Y15
-	VMOVDQU      Y7, 1120(BX)
-	VPMULUDQ     Y4, Y10, Y7
-	VMOVDQU      Y14, 1088(BX)
-	VPMULUDQ     Y3, Y10, Y14
-	VMOVDQU      Y4, 1056(BX)
-	VPMULUDQ     Y6, Y10, Y4
-	VPMULUDQ     Y8, Y10, Y10
-	VMOVDQU      Y13, 1024(BX)
-	VPMULUDQ     2208(BX), Y11, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPADDQ       Y11, Y11, Y13
-	VMOVDQU      Y3, 992(BX)
-	VPMULUDQ     1792(BX), Y13, Y3
-	VPADDQ       Y3, Y1, Y1
-	VPMULUDQ     2112(BX), Y11, Y3
-	VPADDQ       Y3, Y9, Y3
-	VPMULUDQ     1248(BX), Y13, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     1184(BX), Y11, Y9
-	VPADDQ       Y9, Y15, Y9
-	VPMULUDQ     1120(BX), Y13, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1056(BX), Y11, Y15
-	VPADDQ       Y15, Y14, Y14
-	VPMULUDQ     992(BX), Y13, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     Y6, Y11, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     1760(BX), Y8, Y8
-	VPMULUDQ     Y8, Y13, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     2208(BX), Y12, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     1792(BX), Y12, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     2112(BX), Y12, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     1248(BX), Y12, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     1184(BX), Y12, Y11
+	VPADDQ       1088(DX), Y0, Y9
+	VSUBPD       Y0, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y9, Y1, Y10
+	VSUBPD       Y4, Y10, Y11
+	VFMSUB231PD  Y9, Y1, Y11
 	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1120(BX), Y12, Y11
-	VPADDQ       Y11, Y14, Y11
-	VPMULUDQ     1056(BX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     992(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     1760(BX), Y6, Y6
-	VPMULUDQ     Y6, Y12, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y8, Y12, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      1024(BX), Y12
-	VPMULUDQ     2208(BX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPADDQ       Y12, Y12, Y13
-	VPMULUDQ     1792(BX), Y13, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     2112(BX), Y12, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     1248(BX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     1184(BX), Y12, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     1120(BX), Y13, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1056(BX), Y12, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      992(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y6, Y12, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     Y8, Y13, Y12
-	VPADDQ       Y12, Y1, Y1
-	VMOVDQU      1088(BX), Y12
-	VPMULUDQ     2208(BX), Y12, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     1792(BX), Y12, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     2112(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1248(BX), Y12, Y13
-	VPADDQ       Y13, Y11, Y11
-	VPMULUDQ     1184(BX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1120(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      1056(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y14, Y12, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     Y6, Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y8, Y12, Y12
-	VPADDQ       Y12, Y3, Y3
-	VMOVDQU      1152(BX), Y12
-	VPMULUDQ     2208(BX), Y12, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPADDQ       Y12, Y12, Y15
-	VMOVDQU      Y8, 928(BX)
-	VPMULUDQ     1792(BX), Y15, Y8
-	VPADDQ       Y8, Y7, Y7
-	VPMULUDQ     2112(BX), Y12, Y8
-	VPADDQ       Y8, Y11, Y8
-	VPMULUDQ     1248(BX), Y15, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     1184(BX), Y12, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y6, Y8, Y11
+	VSUBPD       Y4, Y11, Y12
 	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      1120(BX), Y11
-	VPMULUDQ     1760(BX), Y11, Y11
-	VMOVDQU      Y6, 960(BX)
-	VPMULUDQ     Y11, Y15, Y6
-	VPADDQ       Y6, Y2, Y2
-	VPMULUDQ     Y13, Y12, Y6
-	VPADDQ       Y6, Y5, Y5
-	VPMULUDQ     Y14, Y15, Y6
-	VPADDQ       Y6, Y1, Y1
-	VPMULUDQ     960(BX), Y12, Y6
-	VPADDQ       Y6, Y3, Y3
-	VPMULUDQ     928(BX), Y15, Y6
-	VPADDQ       Y6, Y0, Y0
-	VMOVDQU      1216(BX), Y6
-	VPMULUDQ     2208(BX), Y6, Y12
+	VFMSUB231PD  Y6, Y8, Y12
 	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     1792(BX), Y6, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     2112(BX), Y6, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     1248(BX), Y6, Y12
+	VPADDQ       1088(CX), Y0, Y11
+	VSUBPD       Y0, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y2, Y11, Y12
+	VSUBPD       Y4, Y12, Y13
 	VPADDQ       Y12, Y10, Y10
-	VMOVDQU      1184(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y6, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y11, Y6, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     Y13, Y6, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y6, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     960(BX), Y6, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     928(BX), Y6, Y6
-	VPADDQ       Y6, Y9, Y6
-	VMOVDQU      1280(BX), Y9
-	VPMULUDQ     2208(BX), Y9, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y14, 896(BX)
-	VPMULUDQ     1792(BX), Y15, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     2112(BX), Y9, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      1248(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VMOVDQU      Y13, 864(BX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y12, Y9, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     Y11, Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     864(BX), Y9, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     896(BX), Y15, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     960(BX), Y9, Y9
-	VPADDQ       Y9, Y6, Y6
-	VPMULUDQ     928(BX), Y15, Y9
-	VPADDQ       Y9, Y7, Y7
-	VMOVDQU      2240(BX), Y9
-	VPMULUDQ     2208(BX), Y9, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1792(BX), Y9, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      2112(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y9, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y14, Y9, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     Y12, Y9, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y11, Y9, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     864(BX), Y9, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     896(BX), Y9, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     960(BX), Y9, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     928(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VMOVDQU      2176(BX), Y9
-	VPMULUDQ     2208(BX), Y9, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y10, 128(BX)
-	VMOVDQU      1792(BX), Y10
-	VPMULUDQ     1760(BX), Y10, Y10
-	VPMULUDQ     Y10, Y15, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPMULUDQ     Y13, Y9, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     Y14, Y15, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPMULUDQ     Y12, Y9, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     Y11, Y15, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     864(BX), Y9, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     896(BX), Y15, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     960(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     928(BX), Y15, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x19, Y6, Y9
-	VPAND        1568(BX), Y6, Y6
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        1568(BX), Y5, Y5
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x1a, Y7, Y9
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y1, Y9
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y8, Y9
-	VPAND        1568(BX), Y8, Y8
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        1568(BX), Y3, Y3
-	VPADDQ       Y9, Y0, Y0
-	VPSRLQ       $0x1a, Y4, Y9
-	VPAND        (BX), Y4, Y4
-	VPADDQ       128(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        1568(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y6, Y10
-	VPAND        1568(BX), Y6, Y6
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y10
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y10, Y5, Y5
-	VPBROADCASTQ word2b2f159<>+0(SB), Y10
-	VPBROADCASTQ word1a6e509<>+0(SB), Y11
-	VPBROADCASTQ word22add7a<>+0(SB), Y12
-	VPBROADCASTQ wordd4141d<>+0(SB), Y13
-	VPBROADCASTQ word38052<>+0(SB), Y14
-	VPBROADCASTQ wordf3d130<>+0(SB), Y15
-	VMOVDQU      Y9, 96(BX)
-	VPBROADCASTQ word3407977<>+0(SB), Y9
-	VMOVDQU      Y4, 192(BX)
-	VPBROADCASTQ word19ce331<>+0(SB), Y4
-	VMOVDQU      Y8, 64(BX)
-	VPBROADCASTQ word1c56dff<>+0(SB), Y8
-	VMOVDQU      Y7, 160(BX)
-	VPBROADCASTQ word901b67<>+0(SB), Y7
-	VMOVDQU      Y6, 32(BX)
-	VPMULUDQ     1600(BX), Y10, Y6
-	VMOVDQU      Y0, 576(BX)
-	VPMULUDQ     1600(BX), Y11, Y0
-	VMOVDQU      Y3, 256(BX)
-	VPMULUDQ     1600(BX), Y12, Y3
-	VMOVDQU      Y1, 544(BX)
-	VPMULUDQ     1600(BX), Y13, Y1
-	VMOVDQU      Y5, 224(BX)
-	VPMULUDQ     1600(BX), Y14, Y5
-	VMOVDQU      Y2, 640(BX)
-	VPMULUDQ     1600(BX), Y15, Y2
-	VMOVDQU      Y11, 320(BX)
-	VPMULUDQ     1600(BX), Y9, Y11
-	VMOVDQU      Y10, 608(BX)
-	VPMULUDQ     1600(BX), Y4, Y10
-	VMOVDQU      Y12, 288(BX)
-	VPMULUDQ     1600(BX), Y8, Y12
-	VMOVDQU      Y13, 704(BX)
-	VPMULUDQ     1600(BX), Y7, Y13
-	VMOVDQU      Y14, 384(BX)
-	VMOVDQU      1728(BX), Y14
-	VMOVDQU      Y15, 672(BX)
-	VPMULUDQ     608(BX), Y14, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPADDQ       Y14, Y14, Y15
-	VMOVDQU      Y9, 352(BX)
-	VPMULUDQ     320(BX), Y15, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPMULUDQ     288(BX), Y14, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     704(BX), Y15, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     384(BX), Y14, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     672(BX), Y15, Y9
-	VPADDQ       Y9, Y11, Y9
-	VPMULUDQ     352(BX), Y14, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     Y4, Y15, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPMULUDQ     Y8, Y14, Y12
-	VPADDQ       Y12, Y13, Y12
-	VPMULUDQ     1760(BX), Y7, Y7
-	VPMULUDQ     Y7, Y15, Y13
-	VPADDQ       Y13, Y6, Y6
-	VMOVDQU      1696(BX), Y13
-	VPMULUDQ     608(BX), Y13, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     320(BX), Y13, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     288(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     704(BX), Y13, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     384(BX), Y13, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     672(BX), Y13, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     352(BX), Y13, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     Y4, Y13, Y14
-	VPADDQ       Y14, Y12, Y12
-	VPMULUDQ     1760(BX), Y8, Y8
-	VPMULUDQ     Y8, Y13, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     Y7, Y13, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      1312(BX), Y13
-	VPMULUDQ     608(BX), Y13, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPADDQ       Y13, Y13, Y14
-	VPMULUDQ     320(BX), Y14, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     288(BX), Y13, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     704(BX), Y14, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPMULUDQ     384(BX), Y13, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     672(BX), Y14, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     352(BX), Y13, Y15
-	VPADDQ       Y15, Y12, Y12
-	VPMULUDQ     1760(BX), Y4, Y4
-	VPMULUDQ     Y4, Y14, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     Y8, Y13, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     Y7, Y14, Y13
-	VPADDQ       Y13, Y3, Y3
-	VMOVDQU      1664(BX), Y13
-	VPMULUDQ     608(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     320(BX), Y13, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     288(BX), Y13, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     704(BX), Y13, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     384(BX), Y13, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     672(BX), Y13, Y14
-	VPADDQ       Y14, Y12, Y12
-	VMOVDQU      352(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     Y4, Y13, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y8, Y13, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y7, Y13, Y13
-	VPADDQ       Y13, Y1, Y1
-	VMOVDQU      1632(BX), Y13
-	VPMULUDQ     608(BX), Y13, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPADDQ       Y13, Y13, Y15
-	VMOVDQU      Y7, 768(BX)
-	VPMULUDQ     320(BX), Y15, Y7
-	VPADDQ       Y7, Y9, Y7
-	VPMULUDQ     288(BX), Y13, Y9
-	VPADDQ       Y9, Y10, Y9
-	VPMULUDQ     704(BX), Y15, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPMULUDQ     384(BX), Y13, Y11
-	VPADDQ       Y11, Y12, Y11
-	VMOVDQU      672(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VMOVDQU      Y8, 448(BX)
-	VPMULUDQ     Y12, Y15, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     Y14, Y13, Y8
-	VPADDQ       Y8, Y0, Y0
-	VPMULUDQ     Y4, Y15, Y8
-	VPADDQ       Y8, Y3, Y3
-	VPMULUDQ     448(BX), Y13, Y8
-	VPADDQ       Y8, Y1, Y1
-	VPMULUDQ     768(BX), Y15, Y8
-	VPADDQ       Y8, Y5, Y5
-	VMOVDQU      1344(BX), Y8
-	VPMULUDQ     608(BX), Y8, Y13
+	VFMSUB231PD  Y2, Y11, Y13
 	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     320(BX), Y8, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     288(BX), Y8, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     704(BX), Y8, Y13
-	VPADDQ       Y13, Y11, Y11
-	VMOVDQU      384(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y8, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     Y12, Y8, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y14, Y8, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y4, Y8, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     448(BX), Y8, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     768(BX), Y8, Y8
-	VPADDQ       Y8, Y2, Y2
-	VMOVDQU      1376(BX), Y8
-	VPMULUDQ     608(BX), Y8, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPADDQ       Y8, Y8, Y15
-	VMOVDQU      Y4, 736(BX)
-	VPMULUDQ     320(BX), Y15, Y4
-	VPADDQ       Y4, Y10, Y4
-	VPMULUDQ     288(BX), Y8, Y10
-	VPADDQ       Y10, Y11, Y10
-	VMOVDQU      704(BX), Y11
-	VPMULUDQ     1760(BX), Y11, Y11
-	VMOVDQU      Y14, 416(BX)
-	VPMULUDQ     Y11, Y15, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     Y13, Y8, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     Y12, Y15, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     416(BX), Y8, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     736(BX), Y15, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     448(BX), Y8, Y8
-	VPADDQ       Y8, Y2, Y2
-	VPMULUDQ     768(BX), Y15, Y8
-	VPADDQ       Y8, Y7, Y7
-	VMOVDQU      1408(BX), Y8
-	VPMULUDQ     608(BX), Y8, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     320(BX), Y8, Y14
+	VPADDQ       1152(DX), Y0, Y12
+	VSUBPD       Y0, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y1, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y12, Y1, Y14
 	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      288(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VPMULUDQ     Y14, Y8, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     Y11, Y8, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y13, Y8, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y12, Y8, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     416(BX), Y8, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     736(BX), Y8, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     448(BX), Y8, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     768(BX), Y8, Y8
-	VPADDQ       Y8, Y9, Y8
-	VMOVDQU      1440(BX), Y9
-	VPMULUDQ     608(BX), Y9, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y10, 832(BX)
-	VMOVDQU      320(BX), Y10
-	VPMULUDQ     1760(BX), Y10, Y10
-	VPMULUDQ     Y10, Y15, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     Y14, Y9, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     Y11, Y15, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     Y13, Y9, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPMULUDQ     Y12, Y15, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     416(BX), Y9, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPMULUDQ     736(BX), Y15, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     448(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     768(BX), Y15, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y9, Y0, Y0
-	VPSRLQ       $0x19, Y2, Y9
-	VPAND        1568(BX), Y2, Y2
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x19, Y0, Y9
-	VPAND        1568(BX), Y0, Y0
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x1a, Y7, Y9
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y3, Y9
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y8, Y9
-	VPAND        1568(BX), Y8, Y8
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        1568(BX), Y1, Y1
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x1a, Y4, Y9
-	VPAND        (BX), Y4, Y4
-	VPADDQ       832(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y5, Y10
-	VPAND        (BX), Y5, Y5
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        1568(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        1568(BX), Y2, Y2
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x1a, Y6, Y10
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      640(CX), Y10
-	VPAND        (BX), Y10, Y11
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      704(CX), Y12
-	VPAND        (BX), Y12, Y13
-	VPSRLQ       $0x1a, Y12, Y12
-	VMOVDQU      768(CX), Y14
-	VPAND        (BX), Y14, Y15
-	VPSRLQ       $0x1a, Y14, Y14
-	VMOVDQU      Y9, 512(BX)
-	VMOVDQU      832(CX), Y9
-	VMOVDQU      Y4, 800(BX)
-	VPAND        (BX), Y9, Y4
-	VPSRLQ       $0x1a, Y9, Y9
-	VMOVDQU      Y8, 480(BX)
-	VMOVDQU      896(CX), Y8
-	VMOVDQU      Y7, 992(BX)
-	VPAND        (BX), Y8, Y7
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y2, 1024(BX)
-	VMOVDQU      640(DX), Y2
-	VMOVDQU      Y5, 1056(BX)
-	VPAND        (BX), Y2, Y5
-	VPSRLQ       $0x1a, Y2, Y2
-	VMOVDQU      Y1, 1088(BX)
-	VMOVDQU      704(DX), Y1
-	VMOVDQU      Y3, 1120(BX)
-	VPAND        (BX), Y1, Y3
-	VPSRLQ       $0x1a, Y1, Y1
-	VMOVDQU      Y0, 1152(BX)
-	VMOVDQU      768(DX), Y0
-	VMOVDQU      Y6, 1184(BX)
-	VPAND        (BX), Y0, Y6
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y8, 1216(BX)
-	VMOVDQU      832(DX), Y8
-	VMOVDQU      Y2, 1248(BX)
-	VPAND        (BX), Y8, Y2
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y5, 1280(BX)
-	VMOVDQU      896(DX), Y5
-	VMOVDQU      Y7, 2112(BX)
-	VPAND        (BX), Y5, Y7
-	VPSRLQ       $0x1a, Y5, Y5
-	VMOVDQU      Y3, 2240(BX)
-	VPMULUDQ     1280(BX), Y11, Y3
-	VMOVDQU      Y9, 2208(BX)
-	VPMULUDQ     1248(BX), Y11, Y9
-	VMOVDQU      Y1, 1792(BX)
-	VPMULUDQ     2240(BX), Y11, Y1
-	VMOVDQU      Y4, 864(BX)
-	VPMULUDQ     1792(BX), Y11, Y4
-	VMOVDQU      Y6, 896(BX)
-	VPMULUDQ     Y6, Y11, Y6
-	VMOVDQU      Y14, 2176(BX)
-	VPMULUDQ     Y0, Y11, Y14
-	VMOVDQU      Y0, 960(BX)
-	VPMULUDQ     Y2, Y11, Y0
-	VMOVDQU      Y15, 928(BX)
-	VPMULUDQ     Y8, Y11, Y15
-	VMOVDQU      Y2, 128(BX)
-	VPMULUDQ     Y7, Y11, Y2
-	VPMULUDQ     Y5, Y11, Y11
-	VMOVDQU      Y12, 1600(BX)
-	VPMULUDQ     1280(BX), Y10, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPADDQ       Y10, Y10, Y12
-	VMOVDQU      Y8, 1728(BX)
-	VPMULUDQ     1248(BX), Y12, Y8
-	VPADDQ       Y8, Y1, Y1
-	VPMULUDQ     2240(BX), Y10, Y8
-	VPADDQ       Y8, Y4, Y4
-	VPMULUDQ     1792(BX), Y12, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     896(BX), Y10, Y8
-	VPADDQ       Y8, Y14, Y8
-	VPMULUDQ     960(BX), Y12, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     128(BX), Y10, Y14
-	VPADDQ       Y14, Y15, Y14
-	VPMULUDQ     1728(BX), Y12, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y7, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPMULUDQ     1760(BX), Y5, Y5
-	VPMULUDQ     Y5, Y12, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1280(BX), Y13, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     1248(BX), Y13, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     2240(BX), Y13, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1792(BX), Y13, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     896(BX), Y13, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     960(BX), Y13, Y11
-	VPADDQ       Y11, Y14, Y11
-	VPMULUDQ     128(BX), Y13, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     1728(BX), Y13, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     1760(BX), Y7, Y7
-	VPMULUDQ     Y7, Y13, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     Y5, Y13, Y12
-	VPADDQ       Y12, Y9, Y9
-	VMOVDQU      1600(BX), Y12
-	VPMULUDQ     1280(BX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPADDQ       Y12, Y12, Y13
-	VPMULUDQ     1248(BX), Y13, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     2240(BX), Y12, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     1792(BX), Y13, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     896(BX), Y12, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     960(BX), Y13, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     128(BX), Y12, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      1728(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y7, Y12, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     Y5, Y13, Y12
-	VPADDQ       Y12, Y1, Y1
-	VMOVDQU      928(BX), Y12
-	VPMULUDQ     1280(BX), Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1248(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     2240(BX), Y12, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     1792(BX), Y12, Y13
-	VPADDQ       Y13, Y11, Y11
-	VPMULUDQ     896(BX), Y12, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     960(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      128(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y14, Y12, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPMULUDQ     Y7, Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y5, Y12, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      2176(BX), Y12
-	VPMULUDQ     1280(BX), Y12, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y12, Y12, Y15
-	VMOVDQU      Y5, 1696(BX)
-	VPMULUDQ     1248(BX), Y15, Y5
-	VPADDQ       Y5, Y0, Y0
-	VPMULUDQ     2240(BX), Y12, Y5
-	VPADDQ       Y5, Y11, Y5
-	VPMULUDQ     1792(BX), Y15, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     896(BX), Y12, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      960(BX), Y11
-	VPMULUDQ     1760(BX), Y11, Y11
-	VMOVDQU      Y7, 1312(BX)
-	VPMULUDQ     Y11, Y15, Y7
-	VPADDQ       Y7, Y3, Y3
-	VPMULUDQ     Y13, Y12, Y7
-	VPADDQ       Y7, Y9, Y7
-	VPMULUDQ     Y14, Y15, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     1312(BX), Y12, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPMULUDQ     1696(BX), Y15, Y9
-	VPADDQ       Y9, Y6, Y6
-	VMOVDQU      864(BX), Y9
-	VPMULUDQ     1280(BX), Y9, Y12
-	VPADDQ       Y12, Y0, Y0
-	VPMULUDQ     1248(BX), Y9, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     2240(BX), Y9, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     1792(BX), Y9, Y12
-	VPADDQ       Y12, Y10, Y10
-	VMOVDQU      896(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y9, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y11, Y9, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     Y13, Y9, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y9, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     1312(BX), Y9, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1696(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VMOVDQU      2208(BX), Y9
-	VPMULUDQ     1280(BX), Y9, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y14, 352(BX)
-	VPMULUDQ     1248(BX), Y15, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     2240(BX), Y9, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      1792(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VMOVDQU      Y13, 1664(BX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     Y12, Y9, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     Y11, Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     1664(BX), Y9, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     352(BX), Y15, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1312(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     1696(BX), Y15, Y9
-	VPADDQ       Y9, Y0, Y0
-	VMOVDQU      2112(BX), Y9
-	VPMULUDQ     1280(BX), Y9, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     1248(BX), Y9, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      2240(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y9, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y14, Y9, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     Y12, Y9, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y11, Y9, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     1664(BX), Y9, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     352(BX), Y9, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1312(BX), Y9, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     1696(BX), Y9, Y9
-	VPADDQ       Y9, Y5, Y5
-	VMOVDQU      1216(BX), Y9
-	VPMULUDQ     1280(BX), Y9, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y10, 672(BX)
-	VMOVDQU      1248(BX), Y10
-	VPMULUDQ     1760(BX), Y10, Y10
-	VPMULUDQ     Y10, Y15, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     Y13, Y9, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     Y14, Y15, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPMULUDQ     Y12, Y9, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     Y11, Y15, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     1664(BX), Y9, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPMULUDQ     352(BX), Y15, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     1312(BX), Y9, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     1696(BX), Y15, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y3, Y9
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x19, Y8, Y9
-	VPAND        1568(BX), Y8, Y8
-	VPADDQ       Y9, Y0, Y0
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        1568(BX), Y7, Y7
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x1a, Y1, Y9
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        1568(BX), Y5, Y5
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x19, Y4, Y9
-	VPAND        1568(BX), Y4, Y4
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (BX), Y2, Y2
-	VPADDQ       672(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y6, Y10
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        1568(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x19, Y8, Y10
-	VPAND        1568(BX), Y8, Y8
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y10, Y7, Y7
-	VPADDQ       Y3, Y3, Y3
-	VPADDQ       Y7, Y7, Y7
-	VPADDQ       Y1, Y1, Y1
-	VPADDQ       Y4, Y4, Y4
-	VPADDQ       Y6, Y6, Y6
-	VPADDQ       Y8, Y8, Y8
-	VPADDQ       Y0, Y0, Y0
-	VPADDQ       Y5, Y5, Y5
-	VPADDQ       Y2, Y2, Y2
-	VPADDQ       Y9, Y9, Y9
-	VMOVDQU      640(BX), Y10
-	VPADDQ       1472(BX), Y10, Y11
-	VPSUBQ       2144(BX), Y11, Y11
-	VMOVDQU      224(BX), Y12
-	VPADDQ       1536(BX), Y12, Y13
-	VPSUBQ       1824(BX), Y13, Y13
-	VMOVDQU      544(BX), Y14
-	VPADDQ       1504(BX), Y14, Y15
-	VPSUBQ       1856(BX), Y15, Y15
-	VMOVDQU      Y15, 1632(BX)
-	VMOVDQU      256(BX), Y15
-	VMOVDQU      Y13, 384(BX)
-	VPADDQ       1536(BX), Y15, Y13
-	VPSUBQ       1888(BX), Y13, Y13
-	VMOVDQU      Y13, 1344(BX)
-	VMOVDQU      576(BX), Y13
-	VMOVDQU      Y11, 704(BX)
-	VPADDQ       1504(BX), Y13, Y11
-	VPSUBQ       1920(BX), Y11, Y11
-	VMOVDQU      Y11, 1376(BX)
-	VMOVDQU      32(BX), Y11
-	VPADDQ       1536(BX), Y11, Y11
-	VPSUBQ       1952(BX), Y11, Y11
-	VMOVDQU      Y11, 288(BX)
-	VMOVDQU      160(BX), Y11
-	VPADDQ       1504(BX), Y11, Y11
-	VPSUBQ       1984(BX), Y11, Y11
-	VMOVDQU      Y11, 1408(BX)
-	VMOVDQU      64(BX), Y11
-	VPADDQ       1536(BX), Y11, Y11
-	VPSUBQ       2016(BX), Y11, Y11
-	VMOVDQU      Y11, 608(BX)
-	VMOVDQU      192(BX), Y11
-	VPADDQ       1504(BX), Y11, Y11
-	VPSUBQ       2048(BX), Y11, Y11
-	VMOVDQU      Y11, 320(BX)
-	VMOVDQU      96(BX), Y11
-	VPADDQ       1536(BX), Y11, Y11
-	VPSUBQ       2080(BX), Y11, Y11
-	VMOVDQU      Y11, 416(BX)
-	VPADDQ       1472(BX), Y3, Y11
-	VPSUBQ       1184(BX), Y11, Y11
-	VMOVDQU      Y11, 736(BX)
-	VPADDQ       1536(BX), Y7, Y11
-	VPSUBQ       1152(BX), Y11, Y11
-	VMOVDQU      Y11, 1440(BX)
-	VPADDQ       1504(BX), Y1, Y11
-	VPSUBQ       1120(BX), Y11, Y11
-	VMOVDQU      Y11, 448(BX)
-	VPADDQ       1536(BX), Y4, Y11
-	VPSUBQ       1088(BX), Y11, Y11
-	VMOVDQU      Y11, 768(BX)
-	VPADDQ       1504(BX), Y6, Y11
-	VPSUBQ       1056(BX), Y11, Y11
-	VMOVDQU      Y11, 832(BX)
-	VPADDQ       1536(BX), Y8, Y11
-	VPSUBQ       1024(BX), Y11, Y11
-	VMOVDQU      Y11, 1728(BX)
-	VPADDQ       1504(BX), Y0, Y11
-	VPSUBQ       992(BX), Y11, Y11
-	VMOVDQU      Y11, 1600(BX)
-	VPADDQ       1536(BX), Y5, Y11
-	VPSUBQ       480(BX), Y11, Y11
-	VMOVDQU      Y11, 128(BX)
-	VPADDQ       1504(BX), Y2, Y11
-	VPSUBQ       800(BX), Y11, Y11
-	VMOVDQU      Y11, 928(BX)
-	VPADDQ       1536(BX), Y9, Y11
-	VPSUBQ       512(BX), Y11, Y11
-	VPADDQ       1184(BX), Y3, Y3
-	VPADDQ       1152(BX), Y7, Y7
-	VPADDQ       1120(BX), Y1, Y1
-	VPADDQ       1088(BX), Y4, Y4
-	VPADDQ       1056(BX), Y6, Y6
-	VPADDQ       1024(BX), Y8, Y8
-	VPADDQ       992(BX), Y0, Y0
-	VPADDQ       480(BX), Y5, Y5
-	VPADDQ       800(BX), Y2, Y2
-	VPADDQ       512(BX), Y9, Y9
-	VPADDQ       2144(BX), Y10, Y10
-	VPADDQ       1824(BX), Y12, Y12
-	VPADDQ       1856(BX), Y14, Y14
-	VPADDQ       1888(BX), Y15, Y15
-	VPADDQ       1920(BX), Y13, Y13
-	VMOVDQU      Y12, 960(BX)
-	VMOVDQU      32(BX), Y12
-	VPADDQ       1952(BX), Y12, Y12
-	VMOVDQU      Y10, 2176(BX)
-	VMOVDQU      160(BX), Y10
-	VPADDQ       1984(BX), Y10, Y10
-	VMOVDQU      Y14, 896(BX)
-	VMOVDQU      64(BX), Y14
-	VPADDQ       2016(BX), Y14, Y14
-	VMOVDQU      Y15, 864(BX)
-	VMOVDQU      192(BX), Y15
-	VPADDQ       2048(BX), Y15, Y15
-	VMOVDQU      Y13, 1792(BX)
-	VMOVDQU      96(BX), Y13
-	VPADDQ       2080(BX), Y13, Y13
-	VMOVDQU      Y12, 2208(BX)
-	VPMULUDQ     2176(BX), Y3, Y12
-	VMOVDQU      Y10, 2240(BX)
-	VPMULUDQ     960(BX), Y3, Y10
-	VMOVDQU      Y14, 2112(BX)
-	VPMULUDQ     896(BX), Y3, Y14
-	VMOVDQU      Y15, 1280(BX)
-	VPMULUDQ     864(BX), Y3, Y15
-	VMOVDQU      Y13, 1248(BX)
-	VPMULUDQ     1792(BX), Y3, Y13
-	VMOVDQU      Y11, 1664(BX)
-	VPMULUDQ     2208(BX), Y3, Y11
-	VMOVDQU      Y7, 352(BX)
-	VPMULUDQ     2240(BX), Y3, Y7
-	VMOVDQU      Y3, 1216(BX)
-	VPMULUDQ     2112(BX), Y3, Y3
-	VMOVDQU      Y1, 1312(BX)
-	VMOVDQU      1216(BX), Y1
-	VPMULUDQ     1280(BX), Y1, Y1
-	VMOVDQU      Y4, 1696(BX)
-	VMOVDQU      1216(BX), Y4
-	VPMULUDQ     1248(BX), Y4, Y4
-	VMOVDQU      Y6, 672(BX)
-	VMOVDQU      352(BX), Y6
-	VPMULUDQ     2176(BX), Y6, Y6
-	VPADDQ       Y6, Y10, Y6
-	VMOVDQU      352(BX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VMOVDQU      Y8, 1472(BX)
-	VPMULUDQ     960(BX), Y10, Y8
-	VPADDQ       Y8, Y14, Y8
-	VMOVDQU      352(BX), Y14
-	VPMULUDQ     896(BX), Y14, Y14
-	VPADDQ       Y14, Y15, Y14
-	VPMULUDQ     864(BX), Y10, Y15
-	VPADDQ       Y15, Y13, Y13
-	VMOVDQU      352(BX), Y15
-	VPMULUDQ     1792(BX), Y15, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     2208(BX), Y10, Y15
-	VPADDQ       Y15, Y7, Y7
-	VMOVDQU      352(BX), Y15
-	VPMULUDQ     2240(BX), Y15, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     2112(BX), Y10, Y15
-	VPADDQ       Y15, Y1, Y1
-	VMOVDQU      352(BX), Y15
-	VPMULUDQ     1280(BX), Y15, Y15
-	VPADDQ       Y15, Y4, Y4
-	VMOVDQU      1248(BX), Y15
-	VPMULUDQ     1760(BX), Y15, Y15
-	VPMULUDQ     Y15, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VMOVDQU      1312(BX), Y12
-	VPMULUDQ     2176(BX), Y12, Y12
-	VPADDQ       Y12, Y8, Y8
-	VMOVDQU      1312(BX), Y12
-	VPMULUDQ     960(BX), Y12, Y12
-	VPADDQ       Y12, Y14, Y12
-	VMOVDQU      1312(BX), Y14
-	VPMULUDQ     896(BX), Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y9, Y8, Y14
+	VSUBPD       Y4, Y14, Y15
 	VPADDQ       Y14, Y13, Y13
-	VMOVDQU      1312(BX), Y14
-	VPMULUDQ     864(BX), Y14, Y14
-	VPADDQ       Y14, Y11, Y11
-	VMOVDQU      1312(BX), Y14
-	VPMULUDQ     1792(BX), Y14, Y14
-	VPADDQ       Y14, Y7, Y7
-	VMOVDQU      1312(BX), Y14
-	VPMULUDQ     2208(BX), Y14, Y14
-	VPADDQ       Y14, Y3, Y3
-	VMOVDQU      1312(BX), Y14
-	VPMULUDQ     2240(BX), Y14, Y14
-	VPADDQ       Y14, Y1, Y1
-	VMOVDQU      1312(BX), Y14
-	VPMULUDQ     2112(BX), Y14, Y14
-	VPADDQ       Y14, Y4, Y4
-	VMOVDQU      1280(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VMOVDQU      Y0, 1504(BX)
-	VPMULUDQ     1312(BX), Y14, Y0
-	VPADDQ       Y0, Y10, Y0
-	VPMULUDQ     1312(BX), Y15, Y10
-	VPADDQ       Y10, Y6, Y6
-	VMOVDQU      1696(BX), Y10
-	VPMULUDQ     2176(BX), Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VMOVDQU      1696(BX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VMOVDQU      Y5, 1536(BX)
-	VPMULUDQ     960(BX), Y12, Y5
-	VPADDQ       Y5, Y13, Y5
-	VMOVDQU      1696(BX), Y13
-	VPMULUDQ     896(BX), Y13, Y13
-	VPADDQ       Y13, Y11, Y11
-	VPMULUDQ     864(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VMOVDQU      1696(BX), Y13
-	VPMULUDQ     1792(BX), Y13, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     2208(BX), Y12, Y13
-	VPADDQ       Y13, Y1, Y1
-	VMOVDQU      1696(BX), Y13
-	VPMULUDQ     2240(BX), Y13, Y13
-	VPADDQ       Y13, Y4, Y4
-	VMOVDQU      2112(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VMOVDQU      Y2, 1184(BX)
-	VPMULUDQ     Y13, Y12, Y2
-	VPADDQ       Y2, Y0, Y0
-	VPMULUDQ     1696(BX), Y14, Y2
-	VPADDQ       Y2, Y6, Y2
-	VPMULUDQ     Y15, Y12, Y6
-	VPADDQ       Y6, Y8, Y6
-	VMOVDQU      672(BX), Y8
-	VPMULUDQ     2176(BX), Y8, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     960(BX), Y8, Y12
-	VPADDQ       Y12, Y11, Y11
-	VPMULUDQ     896(BX), Y8, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     864(BX), Y8, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     1792(BX), Y8, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     2208(BX), Y8, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      2240(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y8, Y8
-	VPADDQ       Y8, Y0, Y0
-	VPMULUDQ     672(BX), Y13, Y8
-	VPADDQ       Y8, Y2, Y2
-	VPMULUDQ     672(BX), Y14, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     672(BX), Y15, Y8
-	VPADDQ       Y8, Y10, Y8
-	VMOVDQU      1472(BX), Y10
-	VPMULUDQ     2176(BX), Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VMOVDQU      1472(BX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y9, 1152(BX)
-	VPMULUDQ     960(BX), Y11, Y9
-	VPADDQ       Y9, Y7, Y7
-	VMOVDQU      1472(BX), Y9
-	VPMULUDQ     896(BX), Y9, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPMULUDQ     864(BX), Y11, Y9
-	VPADDQ       Y9, Y1, Y1
-	VMOVDQU      1472(BX), Y9
-	VPMULUDQ     1792(BX), Y9, Y9
-	VPADDQ       Y9, Y4, Y4
-	VMOVDQU      2208(BX), Y9
-	VPMULUDQ     1760(BX), Y9, Y9
-	VMOVDQU      Y15, 1120(BX)
-	VPMULUDQ     Y9, Y11, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     1472(BX), Y12, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1472(BX), Y14, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1120(BX), Y11, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1504(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     960(BX), Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     896(BX), Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     864(BX), Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VMOVDQU      1792(BX), Y15
-	VPMULUDQ     1760(BX), Y15, Y15
-	VPMULUDQ     Y15, Y11, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     1504(BX), Y9, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     1504(BX), Y12, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1504(BX), Y13, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     1504(BX), Y14, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1504(BX), Y11
-	VPMULUDQ     1120(BX), Y11, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      1536(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      1536(BX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y14, 1088(BX)
-	VPMULUDQ     960(BX), Y11, Y14
-	VPADDQ       Y14, Y1, Y1
-	VMOVDQU      1536(BX), Y14
-	VPMULUDQ     896(BX), Y14, Y14
-	VPADDQ       Y14, Y4, Y4
-	VMOVDQU      864(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VMOVDQU      Y13, 1056(BX)
-	VPMULUDQ     Y14, Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     1536(BX), Y15, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y9, Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1536(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1056(BX), Y11, Y13
-	VPADDQ       Y13, Y5, Y5
-	VMOVDQU      1536(BX), Y13
-	VPMULUDQ     1088(BX), Y13, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     1120(BX), Y11, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      1184(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     960(BX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VMOVDQU      896(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     1184(BX), Y14, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     1184(BX), Y15, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1184(BX), Y9, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     1184(BX), Y12, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1184(BX), Y11
-	VPMULUDQ     1056(BX), Y11, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      1184(BX), Y11
-	VPMULUDQ     1088(BX), Y11, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      1184(BX), Y11
-	VPMULUDQ     1120(BX), Y11, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      1152(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      1152(BX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y4, 1024(BX)
-	VMOVDQU      960(BX), Y4
-	VPMULUDQ     1760(BX), Y4, Y4
-	VPMULUDQ     Y4, Y11, Y4
-	VPADDQ       Y4, Y0, Y0
-	VPMULUDQ     1152(BX), Y13, Y4
-	VPADDQ       Y4, Y2, Y2
-	VPMULUDQ     Y14, Y11, Y4
-	VPADDQ       Y4, Y6, Y4
-	VPMULUDQ     1152(BX), Y15, Y6
-	VPADDQ       Y6, Y8, Y6
-	VPMULUDQ     Y9, Y11, Y8
-	VPADDQ       Y8, Y5, Y5
-	VPMULUDQ     1152(BX), Y12, Y8
-	VPADDQ       Y8, Y10, Y8
-	VPMULUDQ     1056(BX), Y11, Y9
-	VPADDQ       Y9, Y7, Y7
-	VMOVDQU      1152(BX), Y9
-	VPMULUDQ     1088(BX), Y9, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     1120(BX), Y11, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y8, Y10
-	VPAND        1568(BX), Y8, Y8
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        1568(BX), Y2, Y2
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x1a, Y7, Y10
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (BX), Y4, Y4
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y3, Y10
-	VPAND        1568(BX), Y3, Y3
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y6, Y10
-	VPAND        1568(BX), Y6, Y6
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (BX), Y1, Y1
-	VPADDQ       1024(BX), Y10, Y10
-	VPSRLQ       $0x1a, Y5, Y11
-	VPAND        (BX), Y5, Y5
-	VPADDQ       Y11, Y8, Y8
-	VPSRLQ       $0x19, Y10, Y11
-	VPAND        1568(BX), Y10, Y10
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x19, Y8, Y11
-	VPAND        1568(BX), Y8, Y8
-	VPADDQ       Y11, Y7, Y7
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y11, Y2, Y2
-	VPSLLQ       $0x1a, Y2, Y2
-	VPADDQ       Y2, Y0, Y0
-	VPSLLQ       $0x1a, Y6, Y2
-	VPADDQ       Y2, Y4, Y2
-	VPSLLQ       $0x1a, Y8, Y4
-	VPADDQ       Y4, Y5, Y4
-	VPSLLQ       $0x1a, Y3, Y3
-	VPADDQ       Y3, Y7, Y3
-	VPSLLQ       $0x1a, Y10, Y5
-	VPADDQ       Y5, Y1, Y1
-	VMOVDQU      Y0, 320(AX)
-	VMOVDQU      Y2, 384(AX)
-	VMOVDQU      Y4, 448(AX)
-	VMOVDQU      Y3, 512(AX)
-	VMOVDQU      Y1, 576(AX)
-	VMOVDQU      736(BX), Y0
-	VPMULUDQ     704(BX), Y0, Y1
-	VPMULUDQ     384(BX), Y0, Y2
-	VPMULUDQ     1632(BX), Y0, Y3
-	VPMULUDQ     1344(BX), Y0, Y4
-	VPMULUDQ     1376(BX), Y0, Y5
-	VPMULUDQ     288(BX), Y0, Y6
-	VPMULUDQ     1408(BX), Y0, Y7
-	VPMULUDQ     608(BX), Y0, Y8
-	VPMULUDQ     320(BX), Y0, Y10
-	VPMULUDQ     416(BX), Y0, Y11
-	VMOVDQU      1440(BX), Y12
-	VPMULUDQ     704(BX), Y12, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPADDQ       Y12, Y12, Y13
-	VPMULUDQ     384(BX), Y13, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     1632(BX), Y12, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1344(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     1376(BX), Y12, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     288(BX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     1408(BX), Y12, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     608(BX), Y13, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     320(BX), Y12, Y14
-	VPADDQ       Y14, Y11, Y11
-	VMOVDQU      416(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y15
-	VPMULUDQ     Y15, Y13, Y13
-	VPADDQ       Y13, Y1, Y1
-	VMOVDQU      448(BX), Y13
-	VPMULUDQ     704(BX), Y13, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     384(BX), Y13, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1632(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     1344(BX), Y13, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     1376(BX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     288(BX), Y13, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     1408(BX), Y13, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     608(BX), Y13, Y14
-	VPADDQ       Y14, Y11, Y11
-	VMOVDQU      320(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     448(BX), Y15, Y13
-	VPADDQ       Y13, Y2, Y2
-	VMOVDQU      768(BX), Y13
-	VPMULUDQ     704(BX), Y13, Y13
-	VPADDQ       Y13, Y4, Y4
-	VMOVDQU      768(BX), Y13
-	VPADDQ       Y13, Y13, Y13
-	VPMULUDQ     384(BX), Y13, Y9
-	VPADDQ       Y9, Y5, Y5
-	VMOVDQU      768(BX), Y9
-	VPMULUDQ     1632(BX), Y9, Y9
-	VPADDQ       Y9, Y6, Y6
-	VPMULUDQ     1344(BX), Y13, Y9
-	VPADDQ       Y9, Y7, Y7
-	VMOVDQU      768(BX), Y9
-	VPMULUDQ     1376(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     288(BX), Y13, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      768(BX), Y10
-	VPMULUDQ     1408(BX), Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VMOVDQU      608(BX), Y11
-	VPMULUDQ     1760(BX), Y11, Y11
-	VPMULUDQ     Y11, Y13, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     768(BX), Y14, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y15, Y13, Y12
-	VPADDQ       Y12, Y3, Y3
-	VMOVDQU      832(BX), Y12
-	VPMULUDQ     704(BX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     384(BX), Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1632(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1344(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1376(BX), Y12, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     288(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      1408(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     832(BX), Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     832(BX), Y14, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     832(BX), Y15, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      1728(BX), Y12
-	VPMULUDQ     704(BX), Y12, Y12
-	VPADDQ       Y12, Y6, Y6
-	VMOVDQU      1728(BX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VPMULUDQ     384(BX), Y12, Y0
-	VPADDQ       Y0, Y7, Y0
-	VMOVDQU      1728(BX), Y7
-	VPMULUDQ     1632(BX), Y7, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     1344(BX), Y12, Y8
-	VPADDQ       Y8, Y9, Y8
-	VMOVDQU      1728(BX), Y9
-	VPMULUDQ     1376(BX), Y9, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      288(BX), Y10
-	VPMULUDQ     1760(BX), Y10, Y10
-	VMOVDQU      Y15, 992(BX)
-	VPMULUDQ     Y10, Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     1728(BX), Y13, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y11, Y12, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1728(BX), Y14, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     992(BX), Y12, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      1600(BX), Y12
-	VPMULUDQ     704(BX), Y12, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     384(BX), Y12, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1632(BX), Y12, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1344(BX), Y12, Y15
-	VPADDQ       Y15, Y9, Y9
-	VMOVDQU      1376(BX), Y15
-	VPMULUDQ     1760(BX), Y15, Y15
-	VPMULUDQ     Y15, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     1600(BX), Y10, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     1600(BX), Y13, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     1600(BX), Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     1600(BX), Y14, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      1600(BX), Y12
-	VPMULUDQ     992(BX), Y12, Y12
-	VPADDQ       Y12, Y6, Y6
-	VMOVDQU      128(BX), Y12
-	VPMULUDQ     704(BX), Y12, Y12
-	VPADDQ       Y12, Y7, Y7
-	VMOVDQU      128(BX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VMOVDQU      Y14, 480(BX)
-	VPMULUDQ     384(BX), Y12, Y14
-	VPADDQ       Y14, Y8, Y8
-	VMOVDQU      128(BX), Y14
-	VPMULUDQ     1632(BX), Y14, Y14
-	VPADDQ       Y14, Y9, Y9
-	VMOVDQU      1344(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VMOVDQU      Y11, 800(BX)
-	VPMULUDQ     Y14, Y12, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     128(BX), Y15, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     Y10, Y12, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     128(BX), Y13, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     800(BX), Y12, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      128(BX), Y11
-	VPMULUDQ     480(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     992(BX), Y12, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      928(BX), Y11
-	VPMULUDQ     704(BX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     384(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VMOVDQU      1632(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     928(BX), Y14, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     928(BX), Y15, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     928(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     928(BX), Y13, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      928(BX), Y11
-	VPMULUDQ     800(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      928(BX), Y11
-	VPMULUDQ     480(BX), Y11, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      928(BX), Y11
-	VPMULUDQ     992(BX), Y11, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      1664(BX), Y11
-	VPMULUDQ     704(BX), Y11, Y11
-	VPADDQ       Y11, Y9, Y9
-	VMOVDQU      1664(BX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y9, 512(BX)
-	VMOVDQU      384(BX), Y9
-	VPMULUDQ     1760(BX), Y9, Y9
-	VPMULUDQ     Y9, Y11, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     1664(BX), Y12, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     Y14, Y11, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPMULUDQ     1664(BX), Y15, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPMULUDQ     Y10, Y11, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     1664(BX), Y13, Y9
-	VPADDQ       Y9, Y6, Y6
-	VPMULUDQ     800(BX), Y11, Y9
-	VPADDQ       Y9, Y0, Y0
-	VMOVDQU      1664(BX), Y9
-	VPMULUDQ     480(BX), Y9, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     992(BX), Y11, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y6, Y10
-	VPAND        1568(BX), Y6, Y6
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        1568(BX), Y2, Y2
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y7, Y10
-	VPAND        1568(BX), Y7, Y7
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x19, Y4, Y10
-	VPAND        1568(BX), Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (BX), Y8, Y8
-	VPADDQ       512(BX), Y10, Y10
-	VPSRLQ       $0x1a, Y5, Y11
-	VPAND        (BX), Y5, Y5
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x19, Y10, Y11
-	VPAND        1568(BX), Y10, Y10
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x19, Y6, Y11
-	VPAND        1568(BX), Y6, Y6
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x1a, Y1, Y11
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y11, Y2, Y2
-	VPSLLQ       $0x1a, Y2, Y2
-	VPADDQ       Y2, Y1, Y1
-	VPSLLQ       $0x1a, Y4, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPSLLQ       $0x1a, Y6, Y3
-	VPADDQ       Y3, Y5, Y3
-	VPSLLQ       $0x1a, Y7, Y4
-	VPADDQ       Y4, Y0, Y0
-	VPSLLQ       $0x1a, Y10, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y1, (AX)
-	VMOVDQU      Y2, 64(AX)
-	VMOVDQU      Y3, 128(AX)
-	VMOVDQU      Y0, 192(AX)
-	VMOVDQU      Y4, 256(AX)
-	VMOVDQU      736(BX), Y0
-	VPMULUDQ     1216(BX), Y0, Y1
-	VPMULUDQ     352(BX), Y0, Y2
-	VPMULUDQ     1312(BX), Y0, Y3
-	VPMULUDQ     1696(BX), Y0, Y4
-	VPMULUDQ     672(BX), Y0, Y5
-	VPMULUDQ     1472(BX), Y0, Y6
-	VPMULUDQ     1504(BX), Y0, Y7
-	VPMULUDQ     1536(BX), Y0, Y8
-	VPMULUDQ     1184(BX), Y0, Y10
-	VPMULUDQ     1152(BX), Y0, Y0
-	VMOVDQU      1440(BX), Y11
-	VPMULUDQ     1216(BX), Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPADDQ       Y11, Y11, Y12
-	VPMULUDQ     352(BX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1312(BX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1696(BX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     672(BX), Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1472(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1504(BX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1536(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     1184(BX), Y11, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      1152(BX), Y11
-	VPMULUDQ     1760(BX), Y11, Y11
-	VPMULUDQ     Y11, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VMOVDQU      448(BX), Y12
-	VPMULUDQ     1216(BX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     352(BX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1312(BX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     1696(BX), Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     672(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1472(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1504(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     1536(BX), Y12, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      1184(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y11, Y12, Y12
-	VPADDQ       Y12, Y2, Y2
-	VMOVDQU      768(BX), Y12
-	VPMULUDQ     1216(BX), Y12, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPADDQ       Y12, Y12, Y14
-	VPMULUDQ     352(BX), Y14, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1312(BX), Y12, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1696(BX), Y14, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     672(BX), Y12, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1472(BX), Y14, Y15
+	VFMSUB231PD  Y9, Y8, Y15
 	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     1504(BX), Y12, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      1536(BX), Y15
-	VPMULUDQ     1760(BX), Y15, Y15
-	VMOVDQU      Y11, 640(BX)
-	VPMULUDQ     Y15, Y14, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     Y13, Y12, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     640(BX), Y14, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      832(BX), Y11
-	VPMULUDQ     1216(BX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     352(BX), Y11, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     1312(BX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     1696(BX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     672(BX), Y11, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     1472(BX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      1504(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y15, Y11, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y11, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     640(BX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      1728(BX), Y11
-	VPMULUDQ     1216(BX), Y11, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPADDQ       Y11, Y11, Y14
-	VPMULUDQ     352(BX), Y14, Y9
-	VPADDQ       Y9, Y7, Y7
-	VPMULUDQ     1312(BX), Y11, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     1696(BX), Y14, Y9
-	VPADDQ       Y9, Y10, Y9
-	VPMULUDQ     672(BX), Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      1472(BX), Y10
-	VPMULUDQ     1760(BX), Y10, Y10
-	VMOVDQU      Y13, 2144(BX)
-	VPMULUDQ     Y10, Y14, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y6, Y11, Y14
+	VSUBPD       Y4, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y6, Y11, Y15
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       1152(CX), Y0, Y14
+	VSUBPD       Y0, Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y2, Y14, Y15
+	VMOVDQU      Y7, (BX)
+	VSUBPD       Y4, Y15, Y7
+	VPADDQ       Y15, Y13, Y13
+	VFMSUB231PD  Y2, Y14, Y7
+	VPADDQ       Y7, Y10, Y7
+	VPADDQ       1216(DX), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y10, Y1, Y15
+	VMOVDQU      Y7, 32(BX)
+	VSUBPD       Y4, Y15, Y7
+	VFMSUB231PD  Y10, Y1, Y7
+	VPADDQ       Y7, Y13, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y12, Y8, Y7
+	VSUBPD       Y4, Y7, Y13
+	VPADDQ       Y7, Y15, Y7
+	VFMSUB231PD  Y12, Y8, Y13
 	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y12, Y11, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y15, Y14, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     2144(BX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     640(BX), Y14, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1600(BX), Y11
-	VPMULUDQ     1216(BX), Y11, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y9, Y11, Y13
+	VSUBPD       Y4, Y13, Y15
 	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     352(BX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1312(BX), Y11, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     1696(BX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      672(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y12, Y11, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y15, Y11, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     2144(BX), Y11, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     640(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      128(BX), Y11
-	VPMULUDQ     1216(BX), Y11, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPADDQ       Y11, Y11, Y14
-	VMOVDQU      Y15, 224(BX)
-	VPMULUDQ     352(BX), Y14, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPMULUDQ     1312(BX), Y11, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      1696(BX), Y15
-	VPMULUDQ     1760(BX), Y15, Y15
-	VMOVDQU      Y12, 1824(BX)
-	VPMULUDQ     Y15, Y14, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y10, Y14, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     1824(BX), Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     224(BX), Y14, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     2144(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     640(BX), Y14, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      928(BX), Y11
-	VPMULUDQ     1216(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     352(BX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      1312(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y15, Y11, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y11, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y10, Y11, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1824(BX), Y11, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     224(BX), Y11, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     2144(BX), Y11, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     640(BX), Y11, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      1664(BX), Y11
-	VPMULUDQ     1216(BX), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPADDQ       Y11, Y11, Y14
-	VMOVDQU      Y0, 544(BX)
-	VMOVDQU      352(BX), Y0
-	VPMULUDQ     1760(BX), Y0, Y0
-	VPMULUDQ     Y0, Y14, Y0
-	VPADDQ       Y0, Y1, Y0
-	VPMULUDQ     Y12, Y11, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPMULUDQ     Y15, Y14, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPMULUDQ     Y13, Y11, Y3
-	VPADDQ       Y3, Y4, Y3
-	VPMULUDQ     Y10, Y14, Y4
-	VPADDQ       Y4, Y5, Y4
-	VPMULUDQ     1824(BX), Y11, Y5
-	VPADDQ       Y5, Y6, Y5
-	VPMULUDQ     224(BX), Y14, Y6
-	VPADDQ       Y6, Y7, Y6
-	VPMULUDQ     2144(BX), Y11, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     640(BX), Y14, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        1568(BX), Y5, Y5
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        1568(BX), Y1, Y1
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        1568(BX), Y7, Y7
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        1568(BX), Y3, Y3
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y9
-	VPAND        (BX), Y8, Y8
-	VPADDQ       544(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (BX), Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        1568(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        1568(BX), Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y0, Y0
-	VPSLLQ       $0x1a, Y3, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPSLLQ       $0x1a, Y5, Y2
-	VPADDQ       Y2, Y4, Y2
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y6, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y0, 640(AX)
-	VMOVDQU      Y1, 704(AX)
-	VMOVDQU      Y2, 768(AX)
-	VMOVDQU      Y3, 832(AX)
-	VMOVDQU      Y4, 896(AX)
-	VMOVDQU      704(BX), Y0
-	VPMULUDQ     2176(BX), Y0, Y1
-	VPMULUDQ     960(BX), Y0, Y2
-	VPMULUDQ     896(BX), Y0, Y3
-	VPMULUDQ     864(BX), Y0, Y4
-	VPMULUDQ     1792(BX), Y0, Y5
-	VPMULUDQ     2208(BX), Y0, Y6
-	VPMULUDQ     2240(BX), Y0, Y7
-	VPMULUDQ     2112(BX), Y0, Y8
-	VPMULUDQ     1280(BX), Y0, Y9
-	VPMULUDQ     1248(BX), Y0, Y0
-	VMOVDQU      384(BX), Y10
-	VPMULUDQ     2176(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPADDQ       Y10, Y10, Y11
-	VPMULUDQ     960(BX), Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     896(BX), Y10, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     864(BX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     1792(BX), Y10, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     2208(BX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     2240(BX), Y10, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     2112(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     1280(BX), Y10, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      1248(BX), Y10
-	VPMULUDQ     1760(BX), Y10, Y10
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y1, Y1
-	VMOVDQU      1632(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     960(BX), Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     896(BX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     864(BX), Y11, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     1792(BX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     2208(BX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     2240(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     2112(BX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      1280(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      1344(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPADDQ       Y11, Y11, Y13
-	VPMULUDQ     960(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     896(BX), Y11, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     864(BX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     1792(BX), Y11, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     2208(BX), Y13, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     2240(BX), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
-	VMOVDQU      2112(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
+	VFMSUB231PD  Y9, Y11, Y15
 	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y12, Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     Y10, Y13, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      1376(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     960(BX), Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     896(BX), Y11, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y6, Y14, Y13
+	VSUBPD       Y4, Y13, Y15
 	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     864(BX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1792(BX), Y11, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     2208(BX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      2240(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y15
+	VFMSUB231PD  Y6, Y14, Y15
 	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      288(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y10, 1856(BX)
-	VPMULUDQ     960(BX), Y15, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     896(BX), Y11, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPMULUDQ     864(BX), Y15, Y10
-	VPADDQ       Y10, Y9, Y9
-	VPMULUDQ     1792(BX), Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      2208(BX), Y10
-	VPMULUDQ     1760(BX), Y10, Y10
-	VMOVDQU      Y12, 256(BX)
-	VPMULUDQ     Y10, Y15, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y14, Y15, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     256(BX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     1856(BX), Y15, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1408(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     960(BX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     896(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     864(BX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      1792(BX), Y12
-	VPMULUDQ     1760(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     256(BX), Y11, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1856(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      608(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y14, 1888(BX)
-	VPMULUDQ     960(BX), Y15, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     896(BX), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
-	VMOVDQU      864(BX), Y14
-	VPMULUDQ     1760(BX), Y14, Y14
-	VMOVDQU      Y13, 576(BX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y12, Y11, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y10, Y15, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     576(BX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1888(BX), Y15, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     256(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1856(BX), Y15, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      320(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     960(BX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      896(BX), Y13
-	VPMULUDQ     1760(BX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y10, Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     576(BX), Y11, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1888(BX), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     256(BX), Y11, Y15
+	VPADDQ       1216(CX), Y0, Y13
+	VSUBPD       Y0, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y2, Y13, Y15
+	VMOVDQU      Y0, 64(BX)
+	VSUBPD       Y4, Y15, Y0
 	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1856(BX), Y11, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      416(BX), Y11
-	VPMULUDQ     2176(BX), Y11, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y0, 1920(BX)
-	VMOVDQU      960(BX), Y0
-	VPMULUDQ     1760(BX), Y0, Y0
-	VPMULUDQ     Y0, Y15, Y0
+	VFMSUB231PD  Y2, Y13, Y0
 	VPADDQ       Y0, Y1, Y0
-	VPMULUDQ     Y13, Y11, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPMULUDQ     Y14, Y15, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPMULUDQ     Y12, Y11, Y3
-	VPADDQ       Y3, Y4, Y3
-	VPMULUDQ     Y10, Y15, Y4
-	VPADDQ       Y4, Y5, Y4
-	VPMULUDQ     576(BX), Y11, Y5
-	VPADDQ       Y5, Y6, Y5
-	VPMULUDQ     1888(BX), Y15, Y6
-	VPADDQ       Y6, Y7, Y6
-	VPMULUDQ     256(BX), Y11, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     1856(BX), Y15, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        1568(BX), Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y1
+	VFMADD231PD  Y10, Y8, Y1
+	VSUBPD       Y4, Y1, Y2
+	VFMSUB231PD  Y10, Y8, Y2
+	VPADDQ       Y2, Y7, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y12, Y11, Y7
+	VSUBPD       Y4, Y7, Y8
+	VPADDQ       Y7, Y1, Y1
+	VFMSUB231PD  Y12, Y11, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y9, Y14, Y7
+	VSUBPD       Y4, Y7, Y8
+	VPADDQ       Y7, Y1, Y1
+	VFMSUB231PD  Y9, Y14, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y6, Y13, Y7
+	VSUBPD       Y4, Y7, Y8
+	VPADDQ       Y7, Y1, Y1
+	VFMSUB231PD  Y6, Y13, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y10, Y11, Y6
+	VSUBPD       Y4, Y6, Y7
+	VFMSUB231PD  Y10, Y11, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y12, Y14, Y7
+	VSUBPD       Y4, Y7, Y8
+	VPADDQ       Y7, Y6, Y6
+	VFMSUB231PD  Y12, Y14, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y9, Y13, Y7
+	VSUBPD       Y4, Y7, Y8
+	VPADDQ       Y7, Y6, Y6
+	VFMSUB231PD  Y9, Y13, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y10, Y14, Y7
+	VSUBPD       Y4, Y7, Y8
+	VFMSUB231PD  Y10, Y14, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y12, Y13, Y8
+	VSUBPD       Y4, Y8, Y9
+	VPADDQ       Y8, Y7, Y7
+	VFMSUB231PD  Y12, Y13, Y9
 	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        1568(BX), Y1, Y1
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (BX), Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y10, Y13, Y8
+	VSUBPD       Y4, Y8, Y9
+	VFMSUB231PD  Y10, Y13, Y9
 	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (BX), Y2, Y2
+	VPBROADCASTQ wordac87fffffffffb40<>+0(SB), Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y2, Y5, Y5
+	VPADDQ       Y2, Y2, Y10
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       Y2, Y5, Y2
+	VPBROADCASTQ word5937ffffffffffc0<>+0(SB), Y5
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       Y1, Y3, Y3
+	VPADDQ       Y1, Y1, Y10
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y10, Y1
+	VPADDQ       Y1, Y3, Y1
+	VPBROADCASTQ word5e7ffffffffffc0<>+0(SB), Y3
+	VPADDQ       (BX), Y3, Y10
+	VPADDQ       Y6, Y10, Y10
+	VPADDQ       Y6, Y6, Y11
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y11, Y6
+	VPADDQ       Y6, Y10, Y6
+	VPBROADCASTQ wordb297ffffffffffc0<>+0(SB), Y10
+	VPADDQ       32(BX), Y10, Y11
+	VPADDQ       Y7, Y11, Y11
+	VPADDQ       Y7, Y7, Y12
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y12, Y7
+	VPADDQ       Y7, Y11, Y7
+	VPBROADCASTQ word5f47ffffffffffc0<>+0(SB), Y11
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y8, Y8, Y12
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y12, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPBROADCASTQ wordfffffffffffda<>+0(SB), Y8
+	VPADDQ       320(CX), Y8, Y12
+	VPSUBQ       (CX), Y12, Y12
+	VPBROADCASTQ wordffffffffffffe<>+0(SB), Y13
+	VPADDQ       384(CX), Y13, Y14
+	VPSUBQ       64(CX), Y14, Y14
+	VPADDQ       448(CX), Y13, Y15
+	VPSUBQ       128(CX), Y15, Y15
+	VMOVDQU      Y7, (BX)
+	VPADDQ       512(CX), Y13, Y7
+	VPSUBQ       192(CX), Y7, Y7
+	VMOVDQU      Y6, 32(BX)
+	VPADDQ       576(CX), Y13, Y6
+	VPSUBQ       256(CX), Y6, Y6
+	VPADDQ       320(DX), Y8, Y8
+	VPSUBQ       (DX), Y8, Y8
+	VMOVDQU      Y1, 96(BX)
+	VPADDQ       384(DX), Y13, Y1
+	VPSUBQ       64(DX), Y1, Y1
+	VMOVDQU      Y2, 128(BX)
+	VPADDQ       448(DX), Y13, Y2
+	VPSUBQ       128(DX), Y2, Y2
+	VMOVDQU      Y0, 160(BX)
+	VPADDQ       512(DX), Y13, Y0
+	VPSUBQ       192(DX), Y0, Y0
+	VPADDQ       576(DX), Y13, Y13
+	VPSUBQ       256(DX), Y13, Y13
+	VMOVDQU      Y11, 192(BX)
+	VPSRLQ       $0x33, Y6, Y11
+	VMOVDQU      Y10, 224(BX)
+	VPBROADCASTQ word7ffffffffffff<>+0(SB), Y10
+	VMOVDQU      Y3, 256(BX)
+	VPAND        Y10, Y12, Y3
+	VMOVDQU      Y5, 288(BX)
+	VPBROADCASTQ word13<>+0(SB), Y5
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x33, Y12, Y11
+	VPAND        Y10, Y14, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPSRLQ       $0x33, Y14, Y12
+	VPAND        Y10, Y15, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPSRLQ       $0x33, Y15, Y14
+	VPAND        Y10, Y7, Y15
+	VPADDQ       Y15, Y14, Y14
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y10, Y6, Y6
+	VPADDQ       Y6, Y7, Y6
+	VPSRLQ       $0x33, Y13, Y7
+	VPAND        Y10, Y8, Y15
+	VPMULUDQ     Y5, Y7, Y7
+	VPADDQ       Y7, Y15, Y7
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y10, Y1, Y15
+	VPADDQ       Y15, Y8, Y8
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y10, Y2, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y10, Y0, Y15
+	VPADDQ       Y15, Y2, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y10, Y13, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPADDQ       64(BX), Y7, Y7
+	VSUBPD       64(BX), Y7, Y7
+	VPADDQ       64(BX), Y3, Y3
+	VSUBPD       64(BX), Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y7, Y13
+	VSUBPD       Y4, Y13, Y15
+	VFMSUB231PD  Y3, Y7, Y15
+	VPADDQ       64(BX), Y11, Y11
+	VSUBPD       64(BX), Y11, Y11
+	VMOVDQU      Y5, 320(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y11, Y7, Y5
+	VMOVDQU      Y10, 352(BX)
+	VSUBPD       Y4, Y5, Y10
+	VFMSUB231PD  Y11, Y7, Y10
+	VPADDQ       Y10, Y13, Y10
+	VPADDQ       64(BX), Y8, Y8
+	VSUBPD       64(BX), Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y8, Y13
+	VMOVDQU      Y9, 384(BX)
+	VSUBPD       Y4, Y13, Y9
+	VPADDQ       Y13, Y5, Y5
+	VFMSUB231PD  Y3, Y8, Y9
+	VPADDQ       Y9, Y10, Y9
+	VPADDQ       64(BX), Y12, Y10
+	VSUBPD       64(BX), Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y10, Y7, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFMSUB231PD  Y10, Y7, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y11, Y8, Y13
+	VMOVDQU      Y9, 416(BX)
+	VSUBPD       Y4, Y13, Y9
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y11, Y8, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       64(BX), Y1, Y1
+	VSUBPD       64(BX), Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y3, Y1, Y9
+	VSUBPD       Y4, Y9, Y13
+	VPADDQ       Y9, Y12, Y9
+	VFMSUB231PD  Y3, Y1, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPADDQ       64(BX), Y14, Y12
+	VSUBPD       64(BX), Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y7, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y12, Y7, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y10, Y8, Y14
+	VMOVDQU      Y5, 448(BX)
+	VSUBPD       Y4, Y14, Y5
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y10, Y8, Y5
+	VPADDQ       Y5, Y9, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y11, Y1, Y9
+	VSUBPD       Y4, Y9, Y14
+	VPADDQ       Y9, Y13, Y9
+	VFMSUB231PD  Y11, Y1, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       64(BX), Y2, Y2
+	VSUBPD       64(BX), Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y2, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y9, Y9
+	VFMSUB231PD  Y3, Y2, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       64(BX), Y6, Y6
+	VSUBPD       64(BX), Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y6, Y7, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y6, Y7, Y14
+	VPADDQ       Y14, Y9, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y12, Y8, Y9
+	VSUBPD       Y4, Y9, Y14
+	VPADDQ       Y9, Y13, Y9
+	VFMSUB231PD  Y12, Y8, Y14
+	VPADDQ       Y14, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y10, Y1, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y9, Y9
+	VFMSUB231PD  Y10, Y1, Y14
+	VPADDQ       Y14, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y11, Y2, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y9, Y9
+	VFMSUB231PD  Y11, Y2, Y14
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       64(BX), Y0, Y0
+	VSUBPD       64(BX), Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y0, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y9, Y9
+	VFMSUB231PD  Y3, Y0, Y14
+	VPADDQ       Y14, Y7, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y6, Y8, Y7
+	VSUBPD       Y4, Y7, Y13
+	VFMSUB231PD  Y6, Y8, Y13
+	VPADDQ       Y13, Y9, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y12, Y1, Y9
+	VSUBPD       Y4, Y9, Y13
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  Y12, Y1, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y10, Y2, Y9
+	VSUBPD       Y4, Y9, Y13
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  Y10, Y2, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y11, Y0, Y9
+	VSUBPD       Y4, Y9, Y13
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  Y11, Y0, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y6, Y1, Y9
+	VSUBPD       Y4, Y9, Y11
+	VFMSUB231PD  Y6, Y1, Y11
+	VPADDQ       Y11, Y7, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y12, Y2, Y7
+	VSUBPD       Y4, Y7, Y11
+	VPADDQ       Y7, Y9, Y7
+	VFMSUB231PD  Y12, Y2, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y10, Y0, Y9
+	VSUBPD       Y4, Y9, Y11
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  Y10, Y0, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y6, Y2, Y9
+	VSUBPD       Y4, Y9, Y10
+	VFMSUB231PD  Y6, Y2, Y10
+	VPADDQ       Y10, Y7, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y12, Y0, Y7
+	VSUBPD       Y4, Y7, Y10
+	VPADDQ       Y7, Y9, Y7
+	VFMSUB231PD  Y12, Y0, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y6, Y0, Y9
+	VSUBPD       Y4, Y9, Y10
+	VFMSUB231PD  Y6, Y0, Y10
+	VPADDQ       Y10, Y7, Y0
+	VPADDQ       384(BX), Y15, Y6
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y8, Y8, Y7
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y6, Y6
+	VMOVDQU      416(BX), Y7
+	VPADDQ       288(BX), Y7, Y7
+	VPADDQ       Y1, Y7, Y7
+	VPADDQ       Y1, Y1, Y8
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y8, Y1
+	VPADDQ       Y1, Y7, Y1
+	VMOVDQU      448(BX), Y7
+	VPADDQ       256(BX), Y7, Y7
+	VPADDQ       Y2, Y7, Y7
+	VPADDQ       Y2, Y2, Y8
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y2, Y7, Y2
+	VPADDQ       224(BX), Y5, Y5
+	VPADDQ       Y0, Y5, Y5
+	VPADDQ       Y0, Y0, Y7
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y7, Y0
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       192(BX), Y3, Y3
 	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        1568(BX), Y7, Y7
+	VPADDQ       Y9, Y9, Y5
+	VPSLLQ       $0x04, Y9, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      320(CX), Y5
+	VPADDQ       (CX), Y5, Y5
+	VMOVDQU      384(CX), Y7
+	VPADDQ       64(CX), Y7, Y7
+	VMOVDQU      448(CX), Y8
+	VPADDQ       128(CX), Y8, Y8
+	VMOVDQU      512(CX), Y9
+	VPADDQ       192(CX), Y9, Y9
+	VMOVDQU      576(CX), Y10
+	VPADDQ       256(CX), Y10, Y10
+	VMOVDQU      320(DX), Y11
+	VPADDQ       (DX), Y11, Y11
+	VMOVDQU      384(DX), Y12
+	VPADDQ       64(DX), Y12, Y12
+	VMOVDQU      448(DX), Y13
+	VPADDQ       128(DX), Y13, Y13
+	VMOVDQU      512(DX), Y14
+	VPADDQ       192(DX), Y14, Y14
+	VMOVDQU      576(DX), Y15
+	VPADDQ       256(DX), Y15, Y15
+	VMOVDQU      Y3, 416(BX)
+	VPSRLQ       $0x33, Y10, Y3
+	VMOVDQU      Y0, 448(BX)
+	VPAND        352(BX), Y5, Y0
+	VPMULUDQ     320(BX), Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VPSRLQ       $0x33, Y5, Y3
+	VPAND        352(BX), Y7, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPSRLQ       $0x33, Y7, Y5
+	VPAND        352(BX), Y8, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x33, Y8, Y7
+	VPAND        352(BX), Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x33, Y9, Y8
+	VPAND        352(BX), Y10, Y9
 	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        1568(BX), Y3, Y3
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y9
-	VPAND        (BX), Y8, Y8
-	VPADDQ       1920(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (BX), Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        1568(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        1568(BX), Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y0, Y0
-	VPSLLQ       $0x1a, Y3, Y1
+	VPSRLQ       $0x33, Y15, Y9
+	VPAND        352(BX), Y11, Y10
+	VPMULUDQ     320(BX), Y9, Y9
+	VPADDQ       Y9, Y10, Y9
+	VPSRLQ       $0x33, Y11, Y10
+	VPAND        352(BX), Y12, Y11
+	VPADDQ       Y11, Y10, Y10
+	VPSRLQ       $0x33, Y12, Y11
+	VPAND        352(BX), Y13, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPSRLQ       $0x33, Y13, Y12
+	VPAND        352(BX), Y14, Y13
+	VPADDQ       Y13, Y12, Y12
+	VPSRLQ       $0x33, Y14, Y13
+	VPAND        352(BX), Y15, Y14
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       64(BX), Y9, Y9
+	VSUBPD       64(BX), Y9, Y9
+	VPADDQ       64(BX), Y0, Y0
+	VSUBPD       64(BX), Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y9, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFMSUB231PD  Y0, Y9, Y15
+	VPADDQ       64(BX), Y3, Y3
+	VSUBPD       64(BX), Y3, Y3
+	VMOVDQU      Y2, 480(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y3, Y9, Y2
+	VMOVDQU      Y1, 512(BX)
+	VSUBPD       Y4, Y2, Y1
+	VFMSUB231PD  Y3, Y9, Y1
+	VPADDQ       Y1, Y14, Y1
+	VPADDQ       64(BX), Y10, Y10
+	VSUBPD       64(BX), Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y10, Y14
+	VMOVDQU      Y6, 544(BX)
+	VSUBPD       Y4, Y14, Y6
+	VPADDQ       Y14, Y2, Y2
+	VFMSUB231PD  Y0, Y10, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPADDQ       64(BX), Y5, Y5
+	VSUBPD       64(BX), Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y5, Y9, Y6
+	VSUBPD       Y4, Y6, Y14
+	VFMSUB231PD  Y5, Y9, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y10, Y14
+	VMOVDQU      Y1, 576(BX)
+	VSUBPD       Y4, Y14, Y1
+	VPADDQ       Y14, Y6, Y6
+	VFMSUB231PD  Y3, Y10, Y1
 	VPADDQ       Y1, Y2, Y1
-	VPSLLQ       $0x1a, Y5, Y2
-	VPADDQ       Y2, Y4, Y2
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y6, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y0, 960(AX)
-	VMOVDQU      Y1, 1024(AX)
-	VMOVDQU      Y2, 1088(AX)
+	VPADDQ       64(BX), Y11, Y2
+	VSUBPD       64(BX), Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y0, Y2, Y11
+	VSUBPD       Y4, Y11, Y14
+	VPADDQ       Y11, Y6, Y6
+	VFMSUB231PD  Y0, Y2, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       64(BX), Y7, Y7
+	VSUBPD       64(BX), Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y7, Y9, Y11
+	VSUBPD       Y4, Y11, Y14
+	VFMSUB231PD  Y7, Y9, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y5, Y10, Y14
+	VMOVDQU      Y1, 608(BX)
+	VSUBPD       Y4, Y14, Y1
+	VPADDQ       Y14, Y11, Y11
+	VFMSUB231PD  Y5, Y10, Y1
+	VPADDQ       Y1, Y6, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y3, Y2, Y6
+	VSUBPD       Y4, Y6, Y14
+	VPADDQ       Y6, Y11, Y6
+	VFMSUB231PD  Y3, Y2, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       64(BX), Y12, Y11
+	VSUBPD       64(BX), Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y0, Y11, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y6, Y6
+	VFMSUB231PD  Y0, Y11, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       64(BX), Y8, Y8
+	VSUBPD       64(BX), Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y8, Y9, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFMSUB231PD  Y8, Y9, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y7, Y10, Y9
+	VSUBPD       Y4, Y9, Y14
+	VPADDQ       Y9, Y12, Y9
+	VFMSUB231PD  Y7, Y10, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y5, Y2, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y9, Y9
+	VFMSUB231PD  Y5, Y2, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y3, Y11, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y9, Y9
+	VFMSUB231PD  Y3, Y11, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       64(BX), Y13, Y12
+	VSUBPD       64(BX), Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y12, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y9, Y9
+	VFMSUB231PD  Y0, Y12, Y14
+	VPADDQ       Y14, Y6, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y8, Y10, Y6
+	VSUBPD       Y4, Y6, Y13
+	VFMSUB231PD  Y8, Y10, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y7, Y2, Y10
+	VSUBPD       Y4, Y10, Y13
+	VPADDQ       Y10, Y6, Y6
+	VFMSUB231PD  Y7, Y2, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y5, Y11, Y10
+	VSUBPD       Y4, Y10, Y13
+	VPADDQ       Y10, Y6, Y6
+	VFMSUB231PD  Y5, Y11, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y3, Y12, Y10
+	VSUBPD       Y4, Y10, Y13
+	VPADDQ       Y10, Y6, Y6
+	VFMSUB231PD  Y3, Y12, Y13
+	VPADDQ       Y13, Y9, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y8, Y2, Y9
+	VSUBPD       Y4, Y9, Y10
+	VFMSUB231PD  Y8, Y2, Y10
+	VPADDQ       Y10, Y6, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y7, Y11, Y6
+	VSUBPD       Y4, Y6, Y10
+	VPADDQ       Y6, Y9, Y6
+	VFMSUB231PD  Y7, Y11, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y5, Y12, Y9
+	VSUBPD       Y4, Y9, Y10
+	VPADDQ       Y9, Y6, Y6
+	VFMSUB231PD  Y5, Y12, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y8, Y11, Y5
+	VSUBPD       Y4, Y5, Y9
+	VFMSUB231PD  Y8, Y11, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y7, Y12, Y9
+	VSUBPD       Y4, Y9, Y10
+	VPADDQ       Y9, Y5, Y5
+	VFMSUB231PD  Y7, Y12, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y8, Y12, Y7
+	VSUBPD       Y4, Y7, Y9
+	VFMSUB231PD  Y8, Y12, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       384(BX), Y15, Y8
+	VPADDQ       Y3, Y8, Y8
+	VPADDQ       Y3, Y3, Y9
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y9, Y3
+	VPADDQ       Y3, Y8, Y3
+	VMOVDQU      576(BX), Y8
+	VPADDQ       288(BX), Y8, Y8
+	VPADDQ       Y2, Y8, Y8
+	VPADDQ       Y2, Y2, Y9
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y9, Y2
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      608(BX), Y8
+	VPADDQ       256(BX), Y8, Y8
+	VPADDQ       Y6, Y8, Y8
+	VPADDQ       Y6, Y6, Y9
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y9, Y6
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       224(BX), Y1, Y1
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y5, Y5, Y8
+	VPSLLQ       $0x04, Y5, Y5
+	VPADDQ       Y5, Y8, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       192(BX), Y0, Y0
+	VPADDQ       Y7, Y0, Y0
+	VPADDQ       Y7, Y7, Y5
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPBROADCASTQ word69b9426b2f159<>+0(SB), Y5
+	VPBROADCASTQ word35050762add7a<>+0(SB), Y7
+	VPBROADCASTQ word3cf44c0038052<>+0(SB), Y8
+	VPBROADCASTQ word6738cc7407977<>+0(SB), Y9
+	VPBROADCASTQ word2406d9dc56dff<>+0(SB), Y10
+	VMOVDQU      160(BX), Y11
+	VPSRLQ       $0x33, Y11, Y12
+	VMOVDQU      128(BX), Y13
+	VPAND        352(BX), Y13, Y14
+	VPMULUDQ     320(BX), Y12, Y12
+	VPADDQ       Y12, Y14, Y12
+	VPSRLQ       $0x33, Y13, Y13
+	VMOVDQU      96(BX), Y14
+	VPAND        352(BX), Y14, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPSRLQ       $0x33, Y14, Y14
+	VMOVDQU      32(BX), Y15
+	VMOVDQU      Y0, 576(BX)
+	VPAND        352(BX), Y15, Y0
+	VPADDQ       Y0, Y14, Y0
+	VPSRLQ       $0x33, Y15, Y14
+	VMOVDQU      (BX), Y15
+	VMOVDQU      Y1, 608(BX)
+	VPAND        352(BX), Y15, Y1
+	VPADDQ       Y1, Y14, Y1
+	VPSRLQ       $0x33, Y15, Y14
+	VPAND        352(BX), Y11, Y11
+	VPADDQ       Y11, Y14, Y11
+	VPADDQ       64(BX), Y12, Y12
+	VSUBPD       64(BX), Y12, Y12
+	VPADDQ       64(BX), Y5, Y5
+	VSUBPD       64(BX), Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y5, Y12, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFMSUB231PD  Y5, Y12, Y15
+	VPADDQ       64(BX), Y7, Y7
+	VSUBPD       64(BX), Y7, Y7
+	VMOVDQU      Y6, 128(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y7, Y12, Y6
+	VMOVDQU      Y2, 96(BX)
+	VSUBPD       Y4, Y6, Y2
+	VFMSUB231PD  Y7, Y12, Y2
+	VPADDQ       Y2, Y14, Y2
+	VPADDQ       64(BX), Y13, Y13
+	VSUBPD       64(BX), Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y5, Y13, Y14
+	VMOVDQU      Y3, 32(BX)
+	VSUBPD       Y4, Y14, Y3
+	VPADDQ       Y14, Y6, Y6
+	VFMSUB231PD  Y5, Y13, Y3
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       64(BX), Y8, Y3
+	VSUBPD       64(BX), Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y3, Y12, Y8
+	VSUBPD       Y4, Y8, Y14
+	VFMSUB231PD  Y3, Y12, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y7, Y13, Y14
+	VMOVDQU      Y2, (BX)
+	VSUBPD       Y4, Y14, Y2
+	VPADDQ       Y14, Y8, Y8
+	VFMSUB231PD  Y7, Y13, Y2
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       64(BX), Y0, Y0
+	VSUBPD       64(BX), Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y5, Y0, Y6
+	VSUBPD       Y4, Y6, Y14
+	VPADDQ       Y6, Y8, Y6
+	VFMSUB231PD  Y5, Y0, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       64(BX), Y9, Y8
+	VSUBPD       64(BX), Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y8, Y12, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFMSUB231PD  Y8, Y12, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y13, Y14
+	VMOVDQU      Y2, 160(BX)
+	VSUBPD       Y4, Y14, Y2
+	VPADDQ       Y14, Y9, Y9
+	VFMSUB231PD  Y3, Y13, Y2
+	VPADDQ       Y2, Y6, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y7, Y0, Y6
+	VSUBPD       Y4, Y6, Y14
+	VPADDQ       Y6, Y9, Y6
+	VFMSUB231PD  Y7, Y0, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       64(BX), Y1, Y1
+	VSUBPD       64(BX), Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y5, Y1, Y9
+	VSUBPD       Y4, Y9, Y14
+	VPADDQ       Y9, Y6, Y6
+	VFMSUB231PD  Y5, Y1, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       64(BX), Y10, Y9
+	VSUBPD       64(BX), Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y9, Y12, Y10
+	VSUBPD       Y4, Y10, Y14
+	VFMSUB231PD  Y9, Y12, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y8, Y13, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y10, Y10
+	VFMSUB231PD  Y8, Y13, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y3, Y0, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y10, Y10
+	VFMSUB231PD  Y3, Y0, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y7, Y1, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y10, Y10
+	VFMSUB231PD  Y7, Y1, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       64(BX), Y11, Y11
+	VSUBPD       64(BX), Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y5, Y11, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y10, Y10
+	VFMSUB231PD  Y5, Y11, Y14
+	VPADDQ       Y14, Y6, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y9, Y13, Y6
+	VSUBPD       Y4, Y6, Y12
+	VFMSUB231PD  Y9, Y13, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y8, Y0, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y6, Y6
+	VFMSUB231PD  Y8, Y0, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y3, Y1, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y6, Y6
+	VFMSUB231PD  Y3, Y1, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y7, Y11, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y6, Y6
+	VFMSUB231PD  Y7, Y11, Y13
+	VPADDQ       Y13, Y10, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y9, Y0, Y10
+	VSUBPD       Y4, Y10, Y12
+	VFMSUB231PD  Y9, Y0, Y12
+	VPADDQ       Y12, Y6, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y8, Y1, Y6
+	VSUBPD       Y4, Y6, Y12
+	VPADDQ       Y6, Y10, Y6
+	VFMSUB231PD  Y8, Y1, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y3, Y11, Y10
+	VSUBPD       Y4, Y10, Y12
+	VPADDQ       Y10, Y6, Y6
+	VFMSUB231PD  Y3, Y11, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y9, Y1, Y3
+	VSUBPD       Y4, Y3, Y10
+	VFMSUB231PD  Y9, Y1, Y10
+	VPADDQ       Y10, Y6, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y8, Y11, Y6
+	VSUBPD       Y4, Y6, Y10
+	VPADDQ       Y6, Y3, Y3
+	VFMSUB231PD  Y8, Y11, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y9, Y11, Y6
+	VSUBPD       Y4, Y6, Y8
+	VFMSUB231PD  Y9, Y11, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       384(BX), Y15, Y8
+	VPADDQ       Y7, Y8, Y8
+	VPADDQ       Y7, Y7, Y9
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y7, Y8, Y7
+	VMOVDQU      (BX), Y8
+	VPADDQ       288(BX), Y8, Y8
+	VPADDQ       Y0, Y8, Y8
+	VPADDQ       Y0, Y0, Y9
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y9, Y0
+	VPADDQ       Y0, Y8, Y0
+	VMOVDQU      160(BX), Y8
+	VPADDQ       256(BX), Y8, Y8
+	VPADDQ       Y1, Y8, Y8
+	VPADDQ       Y1, Y1, Y9
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y9, Y1
+	VPADDQ       Y1, Y8, Y1
+	VPADDQ       224(BX), Y2, Y2
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y3, Y3, Y8
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y8, Y3
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       192(BX), Y5, Y3
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y6, Y6, Y5
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      640(CX), Y5
+	VPADDQ       64(BX), Y5, Y5
+	VSUBPD       64(BX), Y5, Y5
+	VMOVDQU      640(DX), Y6
+	VPADDQ       64(BX), Y6, Y6
+	VSUBPD       64(BX), Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y6, Y5, Y8
+	VSUBPD       Y4, Y8, Y9
+	VFMSUB231PD  Y6, Y5, Y9
+	VMOVDQU      704(DX), Y10
+	VPADDQ       64(BX), Y10, Y10
+	VSUBPD       64(BX), Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y10, Y5, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFMSUB231PD  Y10, Y5, Y12
+	VPADDQ       Y12, Y8, Y8
+	VMOVDQU      704(CX), Y12
+	VPADDQ       64(BX), Y12, Y12
+	VSUBPD       64(BX), Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y6, Y12, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y11, Y11
+	VFMSUB231PD  Y6, Y12, Y14
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      768(DX), Y13
+	VPADDQ       64(BX), Y13, Y13
+	VSUBPD       64(BX), Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y13, Y5, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFMSUB231PD  Y13, Y5, Y15
+	VPADDQ       Y15, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y10, Y12, Y15
+	VMOVDQU      Y3, (BX)
+	VSUBPD       Y4, Y15, Y3
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y10, Y12, Y3
+	VPADDQ       Y3, Y11, Y3
+	VMOVDQU      768(CX), Y11
+	VPADDQ       64(BX), Y11, Y11
+	VSUBPD       64(BX), Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y6, Y11, Y15
+	VMOVDQU      Y2, 160(BX)
+	VSUBPD       Y4, Y15, Y2
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y6, Y11, Y2
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      832(DX), Y3
+	VPADDQ       64(BX), Y3, Y3
+	VSUBPD       64(BX), Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y3, Y5, Y15
+	VMOVDQU      Y1, 640(BX)
+	VSUBPD       Y4, Y15, Y1
+	VFMSUB231PD  Y3, Y5, Y1
+	VPADDQ       Y1, Y14, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y13, Y12, Y14
+	VMOVDQU      Y0, 672(BX)
+	VSUBPD       Y4, Y14, Y0
+	VPADDQ       Y14, Y15, Y14
+	VFMSUB231PD  Y13, Y12, Y0
+	VPADDQ       Y0, Y1, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y1
+	VFMADD231PD  Y10, Y11, Y1
+	VSUBPD       Y4, Y1, Y15
+	VPADDQ       Y1, Y14, Y1
+	VFMSUB231PD  Y10, Y11, Y15
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      832(CX), Y14
+	VPADDQ       64(BX), Y14, Y14
+	VSUBPD       64(BX), Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y6, Y14, Y15
+	VMOVDQU      Y7, 704(BX)
+	VSUBPD       Y4, Y15, Y7
+	VPADDQ       Y15, Y1, Y1
+	VFMSUB231PD  Y6, Y14, Y7
+	VPADDQ       Y7, Y0, Y0
+	VMOVDQU      896(DX), Y7
+	VPADDQ       64(BX), Y7, Y7
+	VSUBPD       64(BX), Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y7, Y5, Y15
+	VMOVDQU      Y0, 736(BX)
+	VSUBPD       Y4, Y15, Y0
+	VFMSUB231PD  Y7, Y5, Y0
+	VPADDQ       Y0, Y1, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y1
+	VFMADD231PD  Y3, Y12, Y1
+	VSUBPD       Y4, Y1, Y5
+	VPADDQ       Y1, Y15, Y1
+	VFMSUB231PD  Y3, Y12, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y13, Y11, Y5
+	VSUBPD       Y4, Y5, Y15
+	VPADDQ       Y5, Y1, Y1
+	VFMSUB231PD  Y13, Y11, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y10, Y14, Y5
+	VSUBPD       Y4, Y5, Y15
+	VPADDQ       Y5, Y1, Y1
+	VFMSUB231PD  Y10, Y14, Y15
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      896(CX), Y5
+	VPADDQ       64(BX), Y5, Y5
+	VSUBPD       64(BX), Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y6, Y5, Y15
+	VMOVDQU      Y2, 768(BX)
+	VSUBPD       Y4, Y15, Y2
+	VPADDQ       Y15, Y1, Y1
+	VFMSUB231PD  Y6, Y5, Y2
+	VPADDQ       Y2, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y7, Y12, Y2
+	VSUBPD       Y4, Y2, Y6
+	VFMSUB231PD  Y7, Y12, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y3, Y11, Y6
+	VSUBPD       Y4, Y6, Y12
+	VPADDQ       Y6, Y2, Y2
+	VFMSUB231PD  Y3, Y11, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y13, Y14, Y6
+	VSUBPD       Y4, Y6, Y12
+	VPADDQ       Y6, Y2, Y2
+	VFMSUB231PD  Y13, Y14, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y10, Y5, Y6
+	VSUBPD       Y4, Y6, Y12
+	VPADDQ       Y6, Y2, Y2
+	VFMSUB231PD  Y10, Y5, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y7, Y11, Y6
+	VSUBPD       Y4, Y6, Y10
+	VFMSUB231PD  Y7, Y11, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y3, Y14, Y10
+	VSUBPD       Y4, Y10, Y11
+	VPADDQ       Y10, Y6, Y6
+	VFMSUB231PD  Y3, Y14, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y13, Y5, Y10
+	VSUBPD       Y4, Y10, Y11
+	VPADDQ       Y10, Y6, Y6
+	VFMSUB231PD  Y13, Y5, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y7, Y14, Y10
+	VSUBPD       Y4, Y10, Y11
+	VFMSUB231PD  Y7, Y14, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y3, Y5, Y11
+	VSUBPD       Y4, Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  Y3, Y5, Y12
+	VPADDQ       Y12, Y6, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y7, Y5, Y6
+	VSUBPD       Y4, Y6, Y11
+	VFMSUB231PD  Y7, Y5, Y11
+	VPADDQ       Y11, Y10, Y5
+	VPADDQ       384(BX), Y9, Y7
+	VPADDQ       Y1, Y7, Y7
+	VPADDQ       Y1, Y1, Y9
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y9, Y1
+	VPADDQ       Y1, Y7, Y1
+	VPADDQ       288(BX), Y8, Y7
+	VPADDQ       Y2, Y7, Y7
+	VPADDQ       Y2, Y2, Y8
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y2, Y7, Y2
+	VMOVDQU      768(BX), Y7
+	VPADDQ       256(BX), Y7, Y7
+	VPADDQ       Y3, Y7, Y7
+	VPADDQ       Y3, Y3, Y8
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y8, Y3
+	VPADDQ       Y3, Y7, Y3
+	VMOVDQU      736(BX), Y7
+	VPADDQ       224(BX), Y7, Y7
+	VPADDQ       Y5, Y7, Y7
+	VPADDQ       Y5, Y5, Y8
+	VPSLLQ       $0x04, Y5, Y5
+	VPADDQ       Y5, Y8, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       192(BX), Y0, Y0
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y6, Y6, Y7
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y0, Y0, Y0
+	VPBROADCASTQ word7ffffffffffed00<>+0(SB), Y6
+	VPADDQ       32(BX), Y6, Y7
+	VPSUBQ       544(BX), Y7, Y7
+	VPBROADCASTQ word7ffffffffffff00<>+0(SB), Y8
+	VPADDQ       96(BX), Y8, Y9
+	VPSUBQ       512(BX), Y9, Y9
+	VPADDQ       128(BX), Y8, Y10
+	VPSUBQ       480(BX), Y10, Y10
+	VPADDQ       608(BX), Y8, Y11
+	VPSUBQ       448(BX), Y11, Y11
+	VPADDQ       576(BX), Y8, Y12
+	VPSUBQ       416(BX), Y12, Y12
+	VPADDQ       Y6, Y1, Y6
+	VPSUBQ       704(BX), Y6, Y6
+	VPADDQ       Y8, Y2, Y13
+	VPSUBQ       672(BX), Y13, Y13
+	VPADDQ       Y8, Y3, Y14
+	VPSUBQ       640(BX), Y14, Y14
+	VPADDQ       Y8, Y5, Y15
+	VPSUBQ       160(BX), Y15, Y15
+	VPADDQ       Y8, Y0, Y8
+	VPSUBQ       (BX), Y8, Y8
+	VPADDQ       704(BX), Y1, Y1
+	VPADDQ       672(BX), Y2, Y2
+	VPADDQ       640(BX), Y3, Y3
+	VPADDQ       160(BX), Y5, Y5
+	VPADDQ       (BX), Y0, Y0
+	VMOVDQU      Y11, 768(BX)
+	VMOVDQU      32(BX), Y11
+	VPADDQ       544(BX), Y11, Y11
+	VMOVDQU      Y10, 736(BX)
+	VMOVDQU      96(BX), Y10
+	VPADDQ       512(BX), Y10, Y10
+	VMOVDQU      Y9, 704(BX)
+	VMOVDQU      128(BX), Y9
+	VPADDQ       480(BX), Y9, Y9
+	VMOVDQU      Y7, 672(BX)
+	VMOVDQU      608(BX), Y7
+	VPADDQ       448(BX), Y7, Y7
+	VMOVDQU      Y12, 640(BX)
+	VMOVDQU      576(BX), Y12
+	VPADDQ       416(BX), Y12, Y12
+	VMOVDQU      Y15, 160(BX)
+	VPSRLQ       $0x33, Y0, Y15
+	VMOVDQU      Y14, (BX)
+	VPAND        352(BX), Y1, Y14
+	VPMULUDQ     320(BX), Y15, Y15
+	VPADDQ       Y15, Y14, Y14
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        352(BX), Y2, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        352(BX), Y3, Y15
+	VPADDQ       Y15, Y2, Y2
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        352(BX), Y5, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        352(BX), Y0, Y0
+	VPADDQ       Y0, Y5, Y0
+	VPSRLQ       $0x33, Y12, Y5
+	VPAND        352(BX), Y11, Y15
+	VPMULUDQ     320(BX), Y5, Y5
+	VPADDQ       Y5, Y15, Y5
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        352(BX), Y10, Y15
+	VPADDQ       Y15, Y11, Y11
+	VPSRLQ       $0x33, Y10, Y10
+	VPAND        352(BX), Y9, Y15
+	VPADDQ       Y15, Y10, Y10
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        352(BX), Y7, Y15
+	VPADDQ       Y15, Y9, Y9
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        352(BX), Y12, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       64(BX), Y5, Y5
+	VSUBPD       64(BX), Y5, Y5
+	VPADDQ       64(BX), Y14, Y12
+	VSUBPD       64(BX), Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y12, Y5, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFMSUB231PD  Y12, Y5, Y15
+	VPADDQ       64(BX), Y1, Y1
+	VSUBPD       64(BX), Y1, Y1
+	VMOVDQU      Y13, 32(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VMOVDQU      Y6, 544(BX)
+	VSUBPD       Y4, Y13, Y6
+	VFMSUB231PD  Y1, Y5, Y6
+	VPADDQ       Y6, Y14, Y6
+	VPADDQ       64(BX), Y11, Y11
+	VSUBPD       64(BX), Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y12, Y11, Y14
+	VMOVDQU      Y8, 96(BX)
+	VSUBPD       Y4, Y14, Y8
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y12, Y11, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       64(BX), Y2, Y2
+	VSUBPD       64(BX), Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y2, Y5, Y8
+	VSUBPD       Y4, Y8, Y14
+	VFMSUB231PD  Y2, Y5, Y14
+	VPADDQ       Y14, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y11, Y14
+	VMOVDQU      Y6, 512(BX)
+	VSUBPD       Y4, Y14, Y6
+	VPADDQ       Y14, Y8, Y8
+	VFMSUB231PD  Y1, Y11, Y6
+	VPADDQ       Y6, Y13, Y6
+	VPADDQ       64(BX), Y10, Y10
+	VSUBPD       64(BX), Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y10, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y8, Y8
+	VFMSUB231PD  Y12, Y10, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       64(BX), Y3, Y3
+	VSUBPD       64(BX), Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y3, Y5, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y2, Y11, Y14
+	VMOVDQU      Y6, 128(BX)
+	VSUBPD       Y4, Y14, Y6
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y2, Y11, Y6
+	VPADDQ       Y6, Y8, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y1, Y10, Y8
+	VSUBPD       Y4, Y8, Y14
+	VPADDQ       Y8, Y13, Y8
+	VFMSUB231PD  Y1, Y10, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       64(BX), Y9, Y9
+	VSUBPD       64(BX), Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y9, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y8, Y8
+	VFMSUB231PD  Y12, Y9, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       64(BX), Y0, Y0
+	VSUBPD       64(BX), Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y5, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y0, Y5, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y11, Y14
+	VMOVDQU      Y5, 480(BX)
+	VSUBPD       Y4, Y14, Y5
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y3, Y11, Y5
+	VPADDQ       Y5, Y8, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y2, Y10, Y8
+	VSUBPD       Y4, Y8, Y14
+	VPADDQ       Y8, Y13, Y8
+	VFMSUB231PD  Y2, Y10, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y1, Y9, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y8, Y8
+	VFMSUB231PD  Y1, Y9, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       64(BX), Y7, Y7
+	VSUBPD       64(BX), Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y7, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y8, Y8
+	VFMSUB231PD  Y12, Y7, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y11, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y0, Y11, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y10, Y14
+	VMOVDQU      Y11, 608(BX)
+	VSUBPD       Y4, Y14, Y11
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y3, Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y2, Y9, Y11
+	VSUBPD       Y4, Y11, Y14
+	VPADDQ       Y11, Y13, Y11
+	VFMSUB231PD  Y2, Y9, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y1, Y7, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y11, Y11
+	VFMSUB231PD  Y1, Y7, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y10, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y0, Y10, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y9, Y14
+	VMOVDQU      Y10, 448(BX)
+	VSUBPD       Y4, Y14, Y10
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y3, Y9, Y10
+	VPADDQ       Y10, Y11, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y2, Y7, Y11
+	VSUBPD       Y4, Y11, Y14
+	VPADDQ       Y11, Y13, Y11
+	VFMSUB231PD  Y2, Y7, Y14
+	VPADDQ       Y14, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y9, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y0, Y9, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y7, Y14
+	VMOVDQU      Y9, 576(BX)
+	VSUBPD       Y4, Y14, Y9
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y3, Y7, Y9
+	VPADDQ       Y9, Y11, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y0, Y7, Y11
+	VSUBPD       Y4, Y11, Y14
+	VFMSUB231PD  Y0, Y7, Y14
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       384(BX), Y15, Y14
+	VPADDQ       Y8, Y14, Y14
+	VPADDQ       Y8, Y8, Y15
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y15, Y8
+	VPADDQ       Y8, Y14, Y8
+	VMOVDQU      512(BX), Y14
+	VPADDQ       288(BX), Y14, Y14
+	VPADDQ       Y10, Y14, Y14
+	VPADDQ       Y10, Y10, Y15
+	VPSLLQ       $0x04, Y10, Y10
+	VPADDQ       Y10, Y15, Y10
+	VPADDQ       Y10, Y14, Y10
+	VMOVDQU      128(BX), Y14
+	VPADDQ       256(BX), Y14, Y14
+	VPADDQ       Y9, Y14, Y14
+	VPADDQ       Y9, Y9, Y15
+	VPSLLQ       $0x04, Y9, Y9
+	VPADDQ       Y9, Y15, Y9
+	VPADDQ       Y9, Y14, Y9
+	VPADDQ       224(BX), Y6, Y6
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y13, Y13, Y14
+	VPSLLQ       $0x04, Y13, Y13
+	VPADDQ       Y13, Y14, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       192(BX), Y5, Y5
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y11, Y11, Y13
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y11, Y13, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x33, Y5, Y11
+	VPAND        352(BX), Y8, Y13
+	VPMULUDQ     320(BX), Y11, Y11
+	VPADDQ       Y11, Y13, Y11
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        352(BX), Y10, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VPAND        352(BX), Y9, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        352(BX), Y6, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        352(BX), Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      Y11, 320(AX)
+	VMOVDQU      Y8, 384(AX)
+	VMOVDQU      Y10, 448(AX)
+	VMOVDQU      Y9, 512(AX)
+	VMOVDQU      Y5, 576(AX)
+	VMOVDQU      96(BX), Y5
+	VPSRLQ       $0x33, Y5, Y6
+	VMOVDQU      544(BX), Y8
+	VPAND        352(BX), Y8, Y9
+	VPMULUDQ     320(BX), Y6, Y6
+	VPADDQ       Y6, Y9, Y6
+	VPSRLQ       $0x33, Y8, Y8
+	VMOVDQU      32(BX), Y9
+	VPAND        352(BX), Y9, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPSRLQ       $0x33, Y9, Y9
+	VMOVDQU      (BX), Y10
+	VPAND        352(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x33, Y10, Y10
+	VMOVDQU      160(BX), Y11
+	VPAND        352(BX), Y11, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        352(BX), Y5, Y5
+	VPADDQ       Y5, Y11, Y5
+	VMOVDQU      640(BX), Y11
+	VPSRLQ       $0x33, Y11, Y13
+	VMOVDQU      672(BX), Y14
+	VPAND        352(BX), Y14, Y15
+	VPMULUDQ     320(BX), Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPSRLQ       $0x33, Y14, Y14
+	VMOVDQU      704(BX), Y15
+	VMOVDQU      Y7, 416(BX)
+	VPAND        352(BX), Y15, Y7
+	VPADDQ       Y7, Y14, Y7
+	VPSRLQ       $0x33, Y15, Y14
+	VMOVDQU      736(BX), Y15
+	VMOVDQU      Y0, 512(BX)
+	VPAND        352(BX), Y15, Y0
+	VPADDQ       Y0, Y14, Y0
+	VPSRLQ       $0x33, Y15, Y14
+	VMOVDQU      768(BX), Y15
+	VMOVDQU      Y3, 128(BX)
+	VPAND        352(BX), Y15, Y3
+	VPADDQ       Y3, Y14, Y3
+	VPSRLQ       $0x33, Y15, Y14
+	VPAND        352(BX), Y11, Y11
+	VPADDQ       Y11, Y14, Y11
+	VPADDQ       64(BX), Y13, Y13
+	VSUBPD       64(BX), Y13, Y13
+	VPADDQ       64(BX), Y6, Y6
+	VSUBPD       64(BX), Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y6, Y13, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFMSUB231PD  Y6, Y13, Y15
+	VPADDQ       64(BX), Y8, Y8
+	VSUBPD       64(BX), Y8, Y8
+	VMOVDQU      Y2, 544(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y8, Y13, Y2
+	VMOVDQU      Y1, 32(BX)
+	VSUBPD       Y4, Y2, Y1
+	VFMSUB231PD  Y8, Y13, Y1
+	VPADDQ       Y1, Y14, Y1
+	VPADDQ       64(BX), Y7, Y7
+	VSUBPD       64(BX), Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y6, Y7, Y14
+	VMOVDQU      Y12, (BX)
+	VSUBPD       Y4, Y14, Y12
+	VPADDQ       Y14, Y2, Y2
+	VFMSUB231PD  Y6, Y7, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       64(BX), Y9, Y9
+	VSUBPD       64(BX), Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y9, Y13, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFMSUB231PD  Y9, Y13, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y8, Y7, Y14
+	VMOVDQU      Y1, 160(BX)
+	VSUBPD       Y4, Y14, Y1
+	VPADDQ       Y14, Y12, Y12
+	VFMSUB231PD  Y8, Y7, Y1
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       64(BX), Y0, Y0
+	VSUBPD       64(BX), Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y6, Y0, Y2
+	VSUBPD       Y4, Y2, Y14
+	VPADDQ       Y2, Y12, Y2
+	VFMSUB231PD  Y6, Y0, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       64(BX), Y10, Y10
+	VSUBPD       64(BX), Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y10, Y13, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFMSUB231PD  Y10, Y13, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y9, Y7, Y14
+	VMOVDQU      Y1, 96(BX)
+	VSUBPD       Y4, Y14, Y1
+	VPADDQ       Y14, Y12, Y12
+	VFMSUB231PD  Y9, Y7, Y1
+	VPADDQ       Y1, Y2, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y8, Y0, Y2
+	VSUBPD       Y4, Y2, Y14
+	VPADDQ       Y2, Y12, Y2
+	VFMSUB231PD  Y8, Y0, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       64(BX), Y3, Y3
+	VSUBPD       64(BX), Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y6, Y3, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y2, Y2
+	VFMSUB231PD  Y6, Y3, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       64(BX), Y5, Y5
+	VSUBPD       64(BX), Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y5, Y13, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFMSUB231PD  Y5, Y13, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y10, Y7, Y14
+	VMOVDQU      Y13, 672(BX)
+	VSUBPD       Y4, Y14, Y13
+	VPADDQ       Y14, Y12, Y12
+	VFMSUB231PD  Y10, Y7, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y9, Y0, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y9, Y0, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y8, Y3, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y8, Y3, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       64(BX), Y11, Y11
+	VSUBPD       64(BX), Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y6, Y11, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y6, Y11, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y5, Y7, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y5, Y7, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y10, Y0, Y14
+	VMOVDQU      Y7, 704(BX)
+	VSUBPD       Y4, Y14, Y7
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y10, Y0, Y7
+	VPADDQ       Y7, Y12, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y9, Y3, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y13, Y12
+	VFMSUB231PD  Y9, Y3, Y14
+	VPADDQ       Y14, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y8, Y11, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y8, Y11, Y14
+	VPADDQ       Y14, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y5, Y0, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y5, Y0, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y10, Y3, Y14
+	VMOVDQU      Y0, 736(BX)
+	VSUBPD       Y4, Y14, Y0
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y10, Y3, Y0
+	VPADDQ       Y0, Y12, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y9, Y11, Y12
+	VSUBPD       Y4, Y12, Y14
+	VPADDQ       Y12, Y13, Y12
+	VFMSUB231PD  Y9, Y11, Y14
+	VPADDQ       Y14, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y5, Y3, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y5, Y3, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y10, Y11, Y14
+	VMOVDQU      Y3, 768(BX)
+	VSUBPD       Y4, Y14, Y3
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y10, Y11, Y3
+	VPADDQ       Y3, Y12, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y5, Y11, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFMSUB231PD  Y5, Y11, Y14
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       384(BX), Y15, Y14
+	VPADDQ       Y7, Y14, Y14
+	VPADDQ       Y7, Y7, Y15
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y15, Y7
+	VPADDQ       Y7, Y14, Y7
+	VMOVDQU      160(BX), Y14
+	VPADDQ       288(BX), Y14, Y14
+	VPADDQ       Y0, Y14, Y14
+	VPADDQ       Y0, Y0, Y15
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y15, Y0
+	VPADDQ       Y0, Y14, Y0
+	VMOVDQU      96(BX), Y14
+	VPADDQ       256(BX), Y14, Y14
+	VPADDQ       Y3, Y14, Y14
+	VPADDQ       Y3, Y3, Y15
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y3, Y14, Y3
+	VPADDQ       224(BX), Y1, Y1
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y13, Y13, Y14
+	VPSLLQ       $0x04, Y13, Y13
+	VPADDQ       Y13, Y14, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       192(BX), Y2, Y2
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y12, Y12, Y13
+	VPSLLQ       $0x04, Y12, Y12
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x33, Y2, Y12
+	VPAND        352(BX), Y7, Y13
+	VPMULUDQ     320(BX), Y12, Y12
+	VPADDQ       Y12, Y13, Y12
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        352(BX), Y0, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        352(BX), Y3, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        352(BX), Y1, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        352(BX), Y2, Y2
+	VPADDQ       Y2, Y1, Y1
+	VMOVDQU      Y12, (AX)
+	VMOVDQU      Y7, 64(AX)
+	VMOVDQU      Y0, 128(AX)
+	VMOVDQU      Y3, 192(AX)
+	VMOVDQU      Y1, 256(AX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y0
+	VFMADD231PD  (BX), Y6, Y0
+	VSUBPD       Y4, Y0, Y1
+	VFMSUB231PD  (BX), Y6, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  32(BX), Y6, Y2
+	VSUBPD       Y4, Y2, Y3
+	VFMSUB231PD  32(BX), Y6, Y3
+	VPADDQ       Y3, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  (BX), Y8, Y3
+	VSUBPD       Y4, Y3, Y7
+	VPADDQ       Y3, Y2, Y2
+	VFMSUB231PD  (BX), Y8, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  544(BX), Y6, Y3
+	VSUBPD       Y4, Y3, Y7
+	VFMSUB231PD  544(BX), Y6, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  32(BX), Y8, Y7
+	VSUBPD       Y4, Y7, Y12
+	VPADDQ       Y7, Y3, Y3
+	VFMSUB231PD  32(BX), Y8, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  (BX), Y9, Y7
+	VSUBPD       Y4, Y7, Y12
+	VPADDQ       Y7, Y3, Y3
+	VFMSUB231PD  (BX), Y9, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  128(BX), Y6, Y7
+	VSUBPD       Y4, Y7, Y12
+	VFMSUB231PD  128(BX), Y6, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  544(BX), Y8, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y7, Y7
+	VFMSUB231PD  544(BX), Y8, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  32(BX), Y9, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y7, Y7
+	VFMSUB231PD  32(BX), Y9, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  (BX), Y10, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y7, Y7
+	VFMSUB231PD  (BX), Y10, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  512(BX), Y6, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFMSUB231PD  512(BX), Y6, Y13
+	VPADDQ       Y13, Y7, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  128(BX), Y8, Y7
+	VSUBPD       Y4, Y7, Y13
+	VPADDQ       Y7, Y12, Y7
+	VFMSUB231PD  128(BX), Y8, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  544(BX), Y9, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y7, Y7
+	VFMSUB231PD  544(BX), Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  32(BX), Y10, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y7, Y7
+	VFMSUB231PD  32(BX), Y10, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  (BX), Y5, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y7, Y7
+	VFMSUB231PD  (BX), Y5, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  512(BX), Y8, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFMSUB231PD  512(BX), Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  128(BX), Y9, Y8
+	VSUBPD       Y4, Y8, Y13
+	VPADDQ       Y8, Y12, Y8
+	VFMSUB231PD  128(BX), Y9, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  544(BX), Y10, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y8, Y8
+	VFMSUB231PD  544(BX), Y10, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  32(BX), Y5, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y8, Y8
+	VFMSUB231PD  32(BX), Y5, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  512(BX), Y9, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFMSUB231PD  512(BX), Y9, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  128(BX), Y10, Y9
+	VSUBPD       Y4, Y9, Y13
+	VPADDQ       Y9, Y12, Y9
+	VFMSUB231PD  128(BX), Y10, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  544(BX), Y5, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y9, Y9
+	VFMSUB231PD  544(BX), Y5, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  512(BX), Y10, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFMSUB231PD  512(BX), Y10, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  128(BX), Y5, Y10
+	VSUBPD       Y4, Y10, Y13
+	VPADDQ       Y10, Y12, Y10
+	VFMSUB231PD  128(BX), Y5, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  512(BX), Y5, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFMSUB231PD  512(BX), Y5, Y13
+	VPADDQ       Y13, Y10, Y5
+	VPADDQ       384(BX), Y1, Y1
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y7, Y7, Y10
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y10, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       288(BX), Y0, Y0
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y8, Y8, Y7
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPADDQ       256(BX), Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y9, Y9, Y7
+	VPSLLQ       $0x04, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       224(BX), Y3, Y3
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       Y5, Y5, Y7
+	VPSLLQ       $0x04, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       192(BX), Y6, Y5
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y12, Y12, Y6
+	VPSLLQ       $0x04, Y12, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x33, Y5, Y6
+	VPAND        352(BX), Y1, Y7
+	VPMULUDQ     320(BX), Y6, Y6
+	VPADDQ       Y6, Y7, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        352(BX), Y0, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        352(BX), Y2, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        352(BX), Y3, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        352(BX), Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      Y6, 640(AX)
+	VMOVDQU      Y1, 704(AX)
+	VMOVDQU      Y0, 768(AX)
+	VMOVDQU      Y2, 832(AX)
+	VMOVDQU      Y3, 896(AX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y0
+	VMOVDQU      672(BX), Y1
+	VFMADD231PD  480(BX), Y1, Y0
+	VSUBPD       Y4, Y0, Y2
+	VFMSUB231PD  480(BX), Y1, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  608(BX), Y1, Y3
+	VSUBPD       Y4, Y3, Y5
+	VFMSUB231PD  608(BX), Y1, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VMOVDQU      704(BX), Y6
+	VFMADD231PD  480(BX), Y6, Y5
+	VSUBPD       Y4, Y5, Y7
+	VPADDQ       Y5, Y3, Y3
+	VFMSUB231PD  480(BX), Y6, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  448(BX), Y1, Y5
+	VSUBPD       Y4, Y5, Y7
+	VFMSUB231PD  448(BX), Y1, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  608(BX), Y6, Y7
+	VSUBPD       Y4, Y7, Y8
+	VPADDQ       Y7, Y5, Y5
+	VFMSUB231PD  608(BX), Y6, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VMOVDQU      736(BX), Y8
+	VFMADD231PD  480(BX), Y8, Y7
+	VSUBPD       Y4, Y7, Y9
+	VPADDQ       Y7, Y5, Y5
+	VFMSUB231PD  480(BX), Y8, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  576(BX), Y1, Y7
+	VSUBPD       Y4, Y7, Y9
+	VFMSUB231PD  576(BX), Y1, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  448(BX), Y6, Y9
+	VSUBPD       Y4, Y9, Y10
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  448(BX), Y6, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  608(BX), Y8, Y9
+	VSUBPD       Y4, Y9, Y10
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  608(BX), Y8, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VMOVDQU      768(BX), Y10
+	VFMADD231PD  480(BX), Y10, Y9
+	VSUBPD       Y4, Y9, Y12
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  480(BX), Y10, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  416(BX), Y1, Y9
+	VSUBPD       Y4, Y9, Y12
+	VFMSUB231PD  416(BX), Y1, Y12
+	VPADDQ       Y12, Y7, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  576(BX), Y6, Y7
+	VSUBPD       Y4, Y7, Y12
+	VPADDQ       Y7, Y9, Y7
+	VFMSUB231PD  576(BX), Y6, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  448(BX), Y8, Y9
+	VSUBPD       Y4, Y9, Y12
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  448(BX), Y8, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  608(BX), Y10, Y9
+	VSUBPD       Y4, Y9, Y12
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  608(BX), Y10, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  480(BX), Y11, Y9
+	VSUBPD       Y4, Y9, Y12
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  480(BX), Y11, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  416(BX), Y6, Y9
+	VSUBPD       Y4, Y9, Y12
+	VFMSUB231PD  416(BX), Y6, Y12
+	VPADDQ       Y12, Y7, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  576(BX), Y8, Y7
+	VSUBPD       Y4, Y7, Y12
+	VPADDQ       Y7, Y9, Y7
+	VFMSUB231PD  576(BX), Y8, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  448(BX), Y10, Y9
+	VSUBPD       Y4, Y9, Y12
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  448(BX), Y10, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  608(BX), Y11, Y9
+	VSUBPD       Y4, Y9, Y12
+	VPADDQ       Y9, Y7, Y7
+	VFMSUB231PD  608(BX), Y11, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  416(BX), Y8, Y9
+	VSUBPD       Y4, Y9, Y12
+	VFMSUB231PD  416(BX), Y8, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  576(BX), Y10, Y8
+	VSUBPD       Y4, Y8, Y12
+	VPADDQ       Y8, Y9, Y8
+	VFMSUB231PD  576(BX), Y10, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  448(BX), Y11, Y9
+	VSUBPD       Y4, Y9, Y12
+	VPADDQ       Y9, Y8, Y8
+	VFMSUB231PD  448(BX), Y11, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  416(BX), Y10, Y9
+	VSUBPD       Y4, Y9, Y12
+	VFMSUB231PD  416(BX), Y10, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  576(BX), Y11, Y10
+	VSUBPD       Y4, Y10, Y12
+	VPADDQ       Y10, Y9, Y9
+	VFMSUB231PD  576(BX), Y11, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  416(BX), Y11, Y10
+	VSUBPD       Y4, Y10, Y4
+	VFMSUB231PD  416(BX), Y11, Y4
+	VPADDQ       Y4, Y9, Y4
+	VPADDQ       384(BX), Y2, Y2
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y6, Y6, Y9
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y9, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       288(BX), Y0, Y0
+	VPADDQ       Y7, Y0, Y0
+	VPADDQ       Y7, Y7, Y6
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       256(BX), Y3, Y3
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y8, Y8, Y6
+	VPSLLQ       $0x04, Y8, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       224(BX), Y5, Y5
+	VPADDQ       Y4, Y5, Y5
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y4
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       192(BX), Y1, Y1
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y10, Y10, Y5
+	VPSLLQ       $0x04, Y10, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VPAND        352(BX), Y2, Y6
+	VPMULUDQ     320(BX), Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        352(BX), Y0, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        352(BX), Y3, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        352(BX), Y4, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        352(BX), Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y5, 960(AX)
+	VMOVDQU      Y2, 1024(AX)
+	VMOVDQU      Y0, 1088(AX)
 	VMOVDQU      Y3, 1152(AX)
-	VMOVDQU      Y4, 1216(AX)
+	VMOVDQU      Y1, 1216(AX)
 	ADDQ         $0x00000020, AX
 	ADDQ         $0x00000020, CX
 	ADDQ         $0x00000020, DX
@@ -3889,39 +2709,30 @@ turn:
 	VZEROUPPER
 	RET
 
-DATA word2b2f159<>+0(SB)/8, $0x0000000002b2f159
-GLOBL word2b2f159<>(SB), RODATA|NOPTR, $8
+DATA word69b9426b2f159<>+0(SB)/8, $0x00069b9426b2f159
+GLOBL word69b9426b2f159<>(SB), RODATA|NOPTR, $8
 
-DATA word1a6e509<>+0(SB)/8, $0x0000000001a6e509
-GLOBL word1a6e509<>(SB), RODATA|NOPTR, $8
+DATA word35050762add7a<>+0(SB)/8, $0x00035050762add7a
+GLOBL word35050762add7a<>(SB), RODATA|NOPTR, $8
 
-DATA word22add7a<>+0(SB)/8, $0x00000000022add7a
-GLOBL word22add7a<>(SB), RODATA|NOPTR, $8
+DATA word3cf44c0038052<>+0(SB)/8, $0x0003cf44c0038052
+GLOBL word3cf44c0038052<>(SB), RODATA|NOPTR, $8
 
-DATA wordd4141d<>+0(SB)/8, $0x0000000000d4141d
-GLOBL wordd4141d<>(SB), RODATA|NOPTR, $8
+DATA word6738cc7407977<>+0(SB)/8, $0x0006738cc7407977
+GLOBL word6738cc7407977<>(SB), RODATA|NOPTR, $8
 
-DATA word38052<>+0(SB)/8, $0x0000000000038052
-GLOBL word38052<>(SB), RODATA|NOPTR, $8
+DATA word2406d9dc56dff<>+0(SB)/8, $0x0002406d9dc56dff
+GLOBL word2406d9dc56dff<>(SB), RODATA|NOPTR, $8
 
-DATA wordf3d130<>+0(SB)/8, $0x0000000000f3d130
-GLOBL wordf3d130<>(SB), RODATA|NOPTR, $8
+DATA word7ffffffffffed00<>+0(SB)/8, $0x07ffffffffffed00
+GLOBL word7ffffffffffed00<>(SB), RODATA|NOPTR, $8
 
-DATA word3407977<>+0(SB)/8, $0x0000000003407977
-GLOBL word3407977<>(SB), RODATA|NOPTR, $8
-
-DATA word19ce331<>+0(SB)/8, $0x00000000019ce331
-GLOBL word19ce331<>(SB), RODATA|NOPTR, $8
-
-DATA word1c56dff<>+0(SB)/8, $0x0000000001c56dff
-GLOBL word1c56dff<>(SB), RODATA|NOPTR, $8
-
-DATA word901b67<>+0(SB)/8, $0x0000000000901b67
-GLOBL word901b67<>(SB), RODATA|NOPTR, $8
+DATA word7ffffffffffff00<>+0(SB)/8, $0x07ffffffffffff00
+GLOBL word7ffffffffffff00<>(SB), RODATA|NOPTR, $8
 
 // func addAffineAVX2(out *byte, p *byte, q *byte)
-// Requires: AVX, AVX2
-TEXT ·addAffineAVX2(SB), $1664-24
+// Requires: AVX, AVX2, FMA3
+TEXT ·addAffineAVX2(SB), $800-24
 	MOVQ out+0(FP), AX
 	MOVQ p+8(FP), CX
 	MOVQ q+16(FP), DX
@@ -3930,2341 +2741,1653 @@ TEXT ·addAffineAVX2(SB), $1664-24
 	MOVQ $0x00000002, SI
 
 turn:
-	VPBROADCASTQ word3ffffff<>+0(SB), Y0
-	VPAND        960(CX), Y0, Y1
-	VMOVDQU      960(CX), Y2
-	VPSRLQ       $0x1a, Y2, Y2
-	VPAND        1024(CX), Y0, Y3
-	VMOVDQU      1024(CX), Y4
-	VPSRLQ       $0x1a, Y4, Y4
-	VPAND        1088(CX), Y0, Y5
-	VMOVDQU      1088(CX), Y6
-	VPSRLQ       $0x1a, Y6, Y6
-	VPAND        1152(CX), Y0, Y7
-	VMOVDQU      1152(CX), Y8
-	VPSRLQ       $0x1a, Y8, Y8
-	VPAND        1216(CX), Y0, Y9
-	VMOVDQU      1216(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        640(DX), Y0, Y11
-	VMOVDQU      640(DX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VPAND        704(DX), Y0, Y13
-	VMOVDQU      704(DX), Y14
-	VPSRLQ       $0x1a, Y14, Y14
-	VPAND        768(DX), Y0, Y15
-	VMOVDQU      Y0, (BX)
-	VMOVDQU      768(DX), Y0
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y2, 32(BX)
-	VMOVDQU      832(DX), Y2
-	VMOVDQU      Y1, 64(BX)
-	VPAND        (BX), Y2, Y1
-	VPSRLQ       $0x1a, Y2, Y2
-	VMOVDQU      Y3, 96(BX)
-	VMOVDQU      896(DX), Y3
-	VMOVDQU      Y2, 128(BX)
-	VPAND        (BX), Y3, Y2
-	VPSRLQ       $0x1a, Y3, Y3
-	VMOVDQU      Y3, 160(BX)
-	VPMULUDQ     64(BX), Y11, Y3
-	VMOVDQU      Y2, 192(BX)
-	VPMULUDQ     32(BX), Y11, Y2
-	VMOVDQU      Y4, 224(BX)
-	VPMULUDQ     96(BX), Y11, Y4
-	VMOVDQU      Y1, 256(BX)
-	VPMULUDQ     224(BX), Y11, Y1
-	VMOVDQU      Y5, 288(BX)
-	VPMULUDQ     Y5, Y11, Y5
-	VMOVDQU      Y0, 320(BX)
-	VPMULUDQ     Y6, Y11, Y0
-	VMOVDQU      Y6, 352(BX)
-	VPMULUDQ     Y7, Y11, Y6
-	VMOVDQU      Y15, 384(BX)
-	VPMULUDQ     Y8, Y11, Y15
-	VMOVDQU      Y7, 416(BX)
-	VPMULUDQ     Y9, Y11, Y7
-	VPMULUDQ     Y10, Y11, Y11
-	VMOVDQU      Y14, 448(BX)
-	VPMULUDQ     64(BX), Y12, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPADDQ       Y12, Y12, Y14
-	VMOVDQU      Y8, 480(BX)
-	VPMULUDQ     32(BX), Y14, Y8
-	VPADDQ       Y8, Y4, Y4
-	VPMULUDQ     96(BX), Y12, Y8
-	VPADDQ       Y8, Y1, Y1
-	VPMULUDQ     224(BX), Y14, Y8
-	VPADDQ       Y8, Y5, Y5
-	VPMULUDQ     288(BX), Y12, Y8
-	VPADDQ       Y8, Y0, Y0
-	VPMULUDQ     352(BX), Y14, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     416(BX), Y12, Y8
-	VPADDQ       Y8, Y15, Y8
-	VPMULUDQ     480(BX), Y14, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     Y9, Y12, Y12
-	VPADDQ       Y12, Y11, Y11
-	VPBROADCASTQ word13<>+0(SB), Y12
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y10, Y14, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     64(BX), Y13, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     32(BX), Y13, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     96(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     224(BX), Y13, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     288(BX), Y13, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     352(BX), Y13, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     416(BX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     480(BX), Y13, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     Y12, Y9, Y9
-	VPMULUDQ     Y9, Y13, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y10, Y13, Y13
-	VPADDQ       Y13, Y2, Y2
-	VMOVDQU      448(BX), Y13
-	VPMULUDQ     64(BX), Y13, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPADDQ       Y13, Y13, Y14
-	VPMULUDQ     32(BX), Y14, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     96(BX), Y13, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     224(BX), Y14, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     288(BX), Y13, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     352(BX), Y14, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     416(BX), Y13, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     480(BX), Y12, Y15
-	VMOVDQU      Y12, 480(BX)
-	VPMULUDQ     Y15, Y14, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     Y9, Y13, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y10, Y14, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      384(BX), Y12
-	VPMULUDQ     64(BX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     32(BX), Y12, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     96(BX), Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     224(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     288(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     352(BX), Y12, Y13
-	VPADDQ       Y13, Y11, Y11
-	VMOVDQU      416(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y15, Y12, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y9, Y12, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     Y10, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VMOVDQU      320(BX), Y12
-	VPMULUDQ     64(BX), Y12, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPADDQ       Y12, Y12, Y14
-	VMOVDQU      Y10, 448(BX)
-	VPMULUDQ     32(BX), Y14, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     96(BX), Y12, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPMULUDQ     224(BX), Y14, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     288(BX), Y12, Y10
-	VPADDQ       Y10, Y11, Y10
-	VMOVDQU      352(BX), Y11
-	VPMULUDQ     480(BX), Y11, Y11
-	VMOVDQU      Y9, 416(BX)
-	VPMULUDQ     Y11, Y14, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPMULUDQ     Y13, Y12, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     Y15, Y14, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPMULUDQ     416(BX), Y12, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     448(BX), Y14, Y9
-	VPADDQ       Y9, Y5, Y5
-	VMOVDQU      256(BX), Y9
-	VPMULUDQ     64(BX), Y9, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     32(BX), Y9, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     96(BX), Y9, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     224(BX), Y9, Y12
-	VPADDQ       Y12, Y10, Y10
-	VMOVDQU      288(BX), Y12
-	VPMULUDQ     480(BX), Y12, Y12
-	VPMULUDQ     Y12, Y9, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y11, Y9, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y9, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     Y15, Y9, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     416(BX), Y9, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     448(BX), Y9, Y9
-	VPADDQ       Y9, Y0, Y0
-	VMOVDQU      128(BX), Y9
-	VPMULUDQ     64(BX), Y9, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPADDQ       Y9, Y9, Y14
-	VMOVDQU      Y15, 384(BX)
-	VPMULUDQ     32(BX), Y14, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     96(BX), Y9, Y15
-	VPADDQ       Y15, Y10, Y10
-	VMOVDQU      224(BX), Y15
-	VPMULUDQ     480(BX), Y15, Y15
-	VMOVDQU      Y13, 352(BX)
-	VPMULUDQ     Y15, Y14, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     Y12, Y9, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y11, Y14, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     352(BX), Y9, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     384(BX), Y14, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     416(BX), Y9, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     448(BX), Y14, Y9
-	VPADDQ       Y9, Y6, Y6
-	VMOVDQU      192(BX), Y9
-	VPMULUDQ     64(BX), Y9, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     32(BX), Y9, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      96(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y9, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y15, Y9, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y12, Y9, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     Y11, Y9, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     352(BX), Y9, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     384(BX), Y9, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     416(BX), Y9, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     448(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VMOVDQU      160(BX), Y9
-	VPMULUDQ     64(BX), Y9, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPADDQ       Y9, Y9, Y14
-	VMOVDQU      Y10, 320(BX)
-	VMOVDQU      32(BX), Y10
-	VPMULUDQ     480(BX), Y10, Y10
-	VPMULUDQ     Y10, Y14, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     Y13, Y9, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPMULUDQ     Y15, Y14, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     Y12, Y9, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPMULUDQ     Y11, Y14, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     352(BX), Y9, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     384(BX), Y14, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     416(BX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     448(BX), Y14, Y9
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y3, Y9
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x19, Y0, Y9
-	VPBROADCASTQ word1ffffff<>+0(SB), Y10
-	VPAND        Y10, Y0, Y0
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y2, Y9
-	VPAND        Y10, Y2, Y2
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y4, Y9
-	VPAND        (BX), Y4, Y4
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y8, Y9
-	VPAND        Y10, Y8, Y8
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        Y10, Y1, Y1
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x1a, Y7, Y9
-	VPAND        (BX), Y7, Y7
-	VPADDQ       320(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y5, Y11
-	VPAND        (BX), Y5, Y5
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x19, Y9, Y11
-	VPAND        Y10, Y9, Y9
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPSRLQ       $0x19, Y0, Y11
-	VPAND        Y10, Y0, Y0
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x1a, Y3, Y11
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      (CX), Y11
-	VPAND        (BX), Y11, Y12
-	VPSRLQ       $0x1a, Y11, Y11
-	VMOVDQU      64(CX), Y13
-	VPAND        (BX), Y13, Y14
-	VPSRLQ       $0x1a, Y13, Y13
-	VMOVDQU      128(CX), Y15
-	VMOVDQU      Y10, 288(BX)
-	VPAND        (BX), Y15, Y10
-	VPSRLQ       $0x1a, Y15, Y15
-	VMOVDQU      Y9, 256(BX)
-	VMOVDQU      192(CX), Y9
-	VMOVDQU      Y7, 224(BX)
-	VPAND        (BX), Y9, Y7
-	VPSRLQ       $0x1a, Y9, Y9
-	VMOVDQU      Y8, 128(BX)
-	VMOVDQU      256(CX), Y8
-	VMOVDQU      Y6, 96(BX)
-	VPAND        (BX), Y8, Y6
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y0, 192(BX)
-	VMOVDQU      320(CX), Y0
-	VMOVDQU      Y5, 64(BX)
-	VPAND        (BX), Y0, Y5
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y1, 32(BX)
-	VMOVDQU      384(CX), Y1
-	VMOVDQU      Y4, 352(BX)
-	VPAND        (BX), Y1, Y4
-	VPSRLQ       $0x1a, Y1, Y1
-	VMOVDQU      Y2, 384(BX)
-	VMOVDQU      448(CX), Y2
-	VMOVDQU      Y3, 160(BX)
-	VPAND        (BX), Y2, Y3
-	VPSRLQ       $0x1a, Y2, Y2
-	VMOVDQU      Y8, 416(BX)
-	VMOVDQU      512(CX), Y8
-	VMOVDQU      Y6, 448(BX)
-	VPAND        (BX), Y8, Y6
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 320(BX)
-	VMOVDQU      576(CX), Y8
-	VMOVDQU      Y9, 512(BX)
-	VPAND        (BX), Y8, Y9
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 544(BX)
-	VPBROADCASTQ word7ffffda<>+0(SB), Y8
-	VMOVDQU      Y8, 576(BX)
-	VPADDQ       Y8, Y5, Y8
-	VPSUBQ       Y12, Y8, Y8
-	VMOVDQU      Y9, 608(BX)
-	VPBROADCASTQ word3fffffe<>+0(SB), Y9
-	VMOVDQU      Y9, 640(BX)
-	VPADDQ       Y9, Y0, Y9
-	VPSUBQ       Y11, Y9, Y9
-	VMOVDQU      Y6, 672(BX)
-	VPBROADCASTQ word7fffffe<>+0(SB), Y6
-	VMOVDQU      Y6, 704(BX)
-	VPADDQ       Y6, Y4, Y6
-	VPSUBQ       Y14, Y6, Y6
-	VMOVDQU      Y7, 736(BX)
-	VPADDQ       640(BX), Y1, Y7
-	VPSUBQ       Y13, Y7, Y7
-	VMOVDQU      Y2, 768(BX)
-	VPADDQ       704(BX), Y3, Y2
-	VPSUBQ       Y10, Y2, Y2
-	VMOVDQU      Y15, 800(BX)
-	VMOVDQU      768(BX), Y15
-	VPADDQ       640(BX), Y15, Y15
-	VPSUBQ       800(BX), Y15, Y15
-	VMOVDQU      Y3, 832(BX)
-	VMOVDQU      672(BX), Y3
-	VPADDQ       704(BX), Y3, Y3
-	VPSUBQ       736(BX), Y3, Y3
-	VMOVDQU      Y10, 864(BX)
-	VMOVDQU      320(BX), Y10
-	VPADDQ       640(BX), Y10, Y10
-	VPSUBQ       512(BX), Y10, Y10
-	VMOVDQU      Y1, 896(BX)
-	VMOVDQU      608(BX), Y1
-	VPADDQ       704(BX), Y1, Y1
-	VPSUBQ       448(BX), Y1, Y1
-	VMOVDQU      Y13, 928(BX)
-	VMOVDQU      544(BX), Y13
-	VPADDQ       640(BX), Y13, Y13
-	VPSUBQ       416(BX), Y13, Y13
-	VMOVDQU      Y4, 960(BX)
-	VMOVDQU      320(DX), Y4
-	VMOVDQU      Y14, 992(BX)
-	VPAND        (BX), Y4, Y14
-	VPSRLQ       $0x1a, Y4, Y4
-	VMOVDQU      Y0, 1024(BX)
-	VMOVDQU      384(DX), Y0
-	VMOVDQU      Y11, 1056(BX)
-	VPAND        (BX), Y0, Y11
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y5, 1088(BX)
-	VMOVDQU      448(DX), Y5
-	VMOVDQU      Y12, 1120(BX)
-	VPAND        (BX), Y5, Y12
-	VPSRLQ       $0x1a, Y5, Y5
-	VMOVDQU      Y13, 1152(BX)
-	VMOVDQU      512(DX), Y13
-	VMOVDQU      Y4, 1184(BX)
-	VPAND        (BX), Y13, Y4
-	VPSRLQ       $0x1a, Y13, Y13
-	VMOVDQU      Y14, 1216(BX)
-	VMOVDQU      576(DX), Y14
-	VMOVDQU      Y1, 1248(BX)
-	VPAND        (BX), Y14, Y1
-	VPSRLQ       $0x1a, Y14, Y14
-	VMOVDQU      Y11, 1280(BX)
-	VPMULUDQ     1216(BX), Y8, Y11
-	VMOVDQU      Y10, 1312(BX)
-	VPMULUDQ     1184(BX), Y8, Y10
-	VMOVDQU      Y0, 1344(BX)
-	VPMULUDQ     1280(BX), Y8, Y0
-	VMOVDQU      Y3, 1376(BX)
-	VPMULUDQ     1344(BX), Y8, Y3
-	VMOVDQU      Y12, 1408(BX)
-	VPMULUDQ     Y12, Y8, Y12
-	VMOVDQU      Y15, 1440(BX)
-	VPMULUDQ     Y5, Y8, Y15
-	VMOVDQU      Y5, 1472(BX)
-	VPMULUDQ     Y4, Y8, Y5
-	VMOVDQU      Y2, 1504(BX)
-	VPMULUDQ     Y13, Y8, Y2
-	VMOVDQU      Y4, 1536(BX)
-	VPMULUDQ     Y1, Y8, Y4
-	VPMULUDQ     Y14, Y8, Y8
-	VMOVDQU      Y7, 1568(BX)
-	VPMULUDQ     1216(BX), Y9, Y7
-	VPADDQ       Y7, Y10, Y7
-	VPADDQ       Y9, Y9, Y10
-	VMOVDQU      Y13, 1600(BX)
-	VPMULUDQ     1184(BX), Y10, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     1280(BX), Y9, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1344(BX), Y10, Y13
-	VPADDQ       Y13, Y12, Y12
-	VPMULUDQ     1408(BX), Y9, Y13
-	VPADDQ       Y13, Y15, Y13
-	VPMULUDQ     1472(BX), Y10, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1536(BX), Y9, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     1600(BX), Y10, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     Y1, Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     480(BX), Y14, Y9
-	VPMULUDQ     Y9, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPMULUDQ     1216(BX), Y6, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     1184(BX), Y6, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1280(BX), Y6, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPMULUDQ     1344(BX), Y6, Y12
-	VPADDQ       Y12, Y13, Y12
-	VPMULUDQ     1408(BX), Y6, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     1472(BX), Y6, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     1536(BX), Y6, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1600(BX), Y6, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     480(BX), Y1, Y1
-	VPMULUDQ     Y1, Y6, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     Y9, Y6, Y6
-	VPADDQ       Y6, Y7, Y6
-	VMOVDQU      1568(BX), Y7
-	VPMULUDQ     1216(BX), Y7, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPADDQ       Y7, Y7, Y13
-	VPMULUDQ     1184(BX), Y13, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     1280(BX), Y7, Y14
-	VPADDQ       Y14, Y12, Y12
-	VPMULUDQ     1344(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     1408(BX), Y7, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     1472(BX), Y13, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1536(BX), Y7, Y14
-	VPADDQ       Y14, Y8, Y8
-	VMOVDQU      1600(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     Y1, Y7, Y7
-	VPADDQ       Y7, Y6, Y6
-	VPMULUDQ     Y9, Y13, Y7
-	VPADDQ       Y7, Y0, Y0
-	VMOVDQU      1504(BX), Y7
-	VPMULUDQ     1216(BX), Y7, Y13
-	VPADDQ       Y13, Y11, Y11
-	VPMULUDQ     1184(BX), Y7, Y13
-	VPADDQ       Y13, Y12, Y12
-	VPMULUDQ     1280(BX), Y7, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     1344(BX), Y7, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     1408(BX), Y7, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1472(BX), Y7, Y13
-	VPADDQ       Y13, Y8, Y8
-	VMOVDQU      1536(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y7, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     Y14, Y7, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     Y1, Y7, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y9, Y7, Y7
-	VPADDQ       Y7, Y3, Y3
-	VMOVDQU      1440(BX), Y7
-	VPMULUDQ     1216(BX), Y7, Y15
-	VPADDQ       Y15, Y12, Y12
-	VPADDQ       Y7, Y7, Y15
-	VMOVDQU      Y9, 1600(BX)
-	VPMULUDQ     1184(BX), Y15, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     1280(BX), Y7, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     1344(BX), Y15, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPMULUDQ     1408(BX), Y7, Y9
-	VPADDQ       Y9, Y8, Y8
-	VMOVDQU      1472(BX), Y9
-	VPMULUDQ     480(BX), Y9, Y9
-	VMOVDQU      Y1, 1568(BX)
-	VPMULUDQ     Y9, Y15, Y1
-	VPADDQ       Y1, Y10, Y1
-	VPMULUDQ     Y13, Y7, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     Y14, Y15, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     1568(BX), Y7, Y7
-	VPADDQ       Y7, Y3, Y3
-	VPMULUDQ     1600(BX), Y15, Y7
-	VPADDQ       Y7, Y11, Y7
-	VMOVDQU      1376(BX), Y10
-	VPMULUDQ     1216(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     1184(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     1280(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     1344(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      1408(BX), Y11
-	VPMULUDQ     480(BX), Y11, Y11
-	VPMULUDQ     Y11, Y10, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y9, Y10, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     Y13, Y10, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y14, Y10, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1568(BX), Y10, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1600(BX), Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VMOVDQU      1312(BX), Y12
-	VPMULUDQ     1216(BX), Y12, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPADDQ       Y12, Y12, Y15
-	VMOVDQU      Y14, 1536(BX)
-	VPMULUDQ     1184(BX), Y15, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1280(BX), Y12, Y14
-	VPADDQ       Y14, Y8, Y8
-	VMOVDQU      1344(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VMOVDQU      Y13, 1504(BX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y11, Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     Y9, Y15, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     1504(BX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1536(BX), Y15, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1568(BX), Y12, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     1600(BX), Y15, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      1248(BX), Y12
-	VPMULUDQ     1216(BX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1184(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VMOVDQU      1280(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y12, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     Y11, Y12, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y9, Y12, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1504(BX), Y12, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1536(BX), Y12, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     1568(BX), Y12, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1600(BX), Y12, Y12
-	VPADDQ       Y12, Y2, Y2
-	VMOVDQU      1152(BX), Y12
-	VPMULUDQ     1216(BX), Y12, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y12, Y12, Y15
-	VMOVDQU      Y8, 1472(BX)
-	VMOVDQU      1184(BX), Y8
-	VPMULUDQ     480(BX), Y8, Y8
-	VPMULUDQ     Y8, Y15, Y8
-	VPADDQ       Y8, Y1, Y1
-	VPMULUDQ     Y13, Y12, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     Y14, Y15, Y8
-	VPADDQ       Y8, Y0, Y0
-	VPMULUDQ     Y11, Y12, Y8
-	VPADDQ       Y8, Y3, Y3
-	VPMULUDQ     Y9, Y15, Y8
-	VPADDQ       Y8, Y7, Y7
-	VPMULUDQ     1504(BX), Y12, Y8
-	VPADDQ       Y8, Y10, Y8
-	VPMULUDQ     1536(BX), Y15, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     1568(BX), Y12, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     1600(BX), Y15, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y1, Y9
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y8, Y9
-	VPAND        288(BX), Y8, Y8
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x19, Y6, Y9
-	VPAND        288(BX), Y6, Y6
-	VPADDQ       Y9, Y0, Y0
-	VPSRLQ       $0x1a, Y5, Y9
-	VPAND        (BX), Y5, Y5
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y2, Y9
-	VPAND        288(BX), Y2, Y2
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        288(BX), Y3, Y3
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y4, Y9
-	VPAND        (BX), Y4, Y4
-	VPADDQ       1472(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y7, Y10
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        288(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y8, Y10
-	VPAND        288(BX), Y8, Y8
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y10, Y6, Y6
-	VMOVDQU      1088(BX), Y10
-	VPADDQ       1120(BX), Y10, Y10
-	VMOVDQU      1024(BX), Y11
-	VPADDQ       1056(BX), Y11, Y11
-	VMOVDQU      960(BX), Y12
-	VPADDQ       992(BX), Y12, Y12
-	VMOVDQU      896(BX), Y13
-	VPADDQ       928(BX), Y13, Y13
-	VMOVDQU      832(BX), Y14
-	VPADDQ       864(BX), Y14, Y14
-	VMOVDQU      768(BX), Y15
-	VPADDQ       800(BX), Y15, Y15
-	VMOVDQU      Y9, 1440(BX)
-	VMOVDQU      672(BX), Y9
-	VPADDQ       736(BX), Y9, Y9
-	VMOVDQU      Y4, 1408(BX)
-	VMOVDQU      320(BX), Y4
-	VPADDQ       512(BX), Y4, Y4
-	VMOVDQU      Y2, 1376(BX)
-	VMOVDQU      608(BX), Y2
-	VPADDQ       448(BX), Y2, Y2
-	VMOVDQU      Y5, 1344(BX)
-	VMOVDQU      544(BX), Y5
-	VPADDQ       416(BX), Y5, Y5
-	VMOVDQU      Y8, 1312(BX)
-	VMOVDQU      (DX), Y8
-	VMOVDQU      Y7, 1280(BX)
-	VPAND        (BX), Y8, Y7
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y3, 1248(BX)
-	VMOVDQU      64(DX), Y3
-	VMOVDQU      Y0, 1216(BX)
-	VPAND        (BX), Y3, Y0
-	VPSRLQ       $0x1a, Y3, Y3
-	VMOVDQU      Y6, 1184(BX)
-	VMOVDQU      128(DX), Y6
-	VMOVDQU      Y1, 1504(BX)
-	VPAND        (BX), Y6, Y1
-	VPSRLQ       $0x1a, Y6, Y6
-	VMOVDQU      Y5, 1536(BX)
-	VMOVDQU      192(DX), Y5
-	VMOVDQU      Y8, 1152(BX)
-	VPAND        (BX), Y5, Y8
-	VPSRLQ       $0x1a, Y5, Y5
-	VMOVDQU      Y7, 1568(BX)
-	VMOVDQU      256(DX), Y7
-	VMOVDQU      Y2, 1600(BX)
-	VPAND        (BX), Y7, Y2
-	VPSRLQ       $0x1a, Y7, Y7
-	VMOVDQU      Y0, 1472(BX)
-	VPMULUDQ     1568(BX), Y10, Y0
-	VMOVDQU      Y4, 1088(BX)
-	VPMULUDQ     1152(BX), Y10, Y4
-	VMOVDQU      Y3, 1120(BX)
-	VPMULUDQ     1472(BX), Y10, Y3
-	VMOVDQU      Y9, 1024(BX)
-	VPMULUDQ     1120(BX), Y10, Y9
-	VMOVDQU      Y1, 1056(BX)
-	VPMULUDQ     Y1, Y10, Y1
-	VMOVDQU      Y15, 960(BX)
-	VPMULUDQ     Y6, Y10, Y15
-	VMOVDQU      Y6, 992(BX)
-	VPMULUDQ     Y8, Y10, Y6
-	VMOVDQU      Y14, 896(BX)
-	VPMULUDQ     Y5, Y10, Y14
-	VMOVDQU      Y8, 928(BX)
-	VPMULUDQ     Y2, Y10, Y8
-	VPMULUDQ     Y7, Y10, Y10
-	VMOVDQU      Y13, 832(BX)
-	VPMULUDQ     1568(BX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPADDQ       Y11, Y11, Y13
-	VMOVDQU      Y5, 864(BX)
-	VPMULUDQ     1152(BX), Y13, Y5
+	VMOVDQU      896(DX), Y0
+	VPSRLQ       $0x33, Y0, Y1
+	VPBROADCASTQ word7ffffffffffff<>+0(SB), Y2
+	VPAND        640(DX), Y2, Y3
+	VPBROADCASTQ word13<>+0(SB), Y4
+	VPMULUDQ     Y4, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      640(DX), Y3
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        704(DX), Y2, Y5
 	VPADDQ       Y5, Y3, Y3
-	VPMULUDQ     1472(BX), Y11, Y5
-	VPADDQ       Y5, Y9, Y5
-	VPMULUDQ     1120(BX), Y13, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     1056(BX), Y11, Y9
-	VPADDQ       Y9, Y15, Y9
-	VPMULUDQ     992(BX), Y13, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     928(BX), Y11, Y15
-	VPADDQ       Y15, Y14, Y14
-	VPMULUDQ     864(BX), Y13, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     Y2, Y11, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     480(BX), Y7, Y7
-	VPMULUDQ     Y7, Y13, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     1568(BX), Y12, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1152(BX), Y12, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     1472(BX), Y12, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     1120(BX), Y12, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     1056(BX), Y12, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     992(BX), Y12, Y11
-	VPADDQ       Y11, Y14, Y11
-	VPMULUDQ     928(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     864(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     480(BX), Y2, Y2
-	VPMULUDQ     Y2, Y12, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     Y7, Y12, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      832(BX), Y12
-	VPMULUDQ     1568(BX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPADDQ       Y12, Y12, Y13
-	VPMULUDQ     1152(BX), Y13, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     1472(BX), Y12, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     1120(BX), Y13, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     1056(BX), Y12, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     992(BX), Y13, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     928(BX), Y12, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      864(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y2, Y12, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     Y7, Y13, Y12
-	VPADDQ       Y12, Y3, Y3
-	VMOVDQU      896(BX), Y12
-	VPMULUDQ     1568(BX), Y12, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     1152(BX), Y12, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     1472(BX), Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1120(BX), Y12, Y13
-	VPADDQ       Y13, Y11, Y11
-	VPMULUDQ     1056(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     992(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      928(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y14, Y12, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     Y2, Y12, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y7, Y12, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      960(BX), Y12
-	VPMULUDQ     1568(BX), Y12, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPADDQ       Y12, Y12, Y15
-	VMOVDQU      Y7, 768(BX)
-	VPMULUDQ     1152(BX), Y15, Y7
+	VMOVDQU      704(DX), Y5
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        768(DX), Y2, Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      768(DX), Y6
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        832(DX), Y2, Y7
 	VPADDQ       Y7, Y6, Y6
-	VPMULUDQ     1472(BX), Y12, Y7
-	VPADDQ       Y7, Y11, Y7
-	VPMULUDQ     1120(BX), Y15, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     1056(BX), Y12, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      992(BX), Y11
-	VPMULUDQ     480(BX), Y11, Y11
-	VMOVDQU      Y2, 800(BX)
-	VPMULUDQ     Y11, Y15, Y2
-	VPADDQ       Y2, Y0, Y0
-	VPMULUDQ     Y13, Y12, Y2
-	VPADDQ       Y2, Y4, Y2
-	VPMULUDQ     Y14, Y15, Y4
-	VPADDQ       Y4, Y3, Y3
-	VPMULUDQ     800(BX), Y12, Y4
-	VPADDQ       Y4, Y5, Y4
-	VPMULUDQ     768(BX), Y15, Y5
-	VPADDQ       Y5, Y1, Y1
-	VMOVDQU      1024(BX), Y5
-	VPMULUDQ     1568(BX), Y5, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     1152(BX), Y5, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     1472(BX), Y5, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     1120(BX), Y5, Y12
-	VPADDQ       Y12, Y10, Y10
-	VMOVDQU      1056(BX), Y12
-	VPMULUDQ     480(BX), Y12, Y12
-	VPMULUDQ     Y12, Y5, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y11, Y5, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y13, Y5, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y14, Y5, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     800(BX), Y5, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     768(BX), Y5, Y5
-	VPADDQ       Y5, Y9, Y5
-	VMOVDQU      1088(BX), Y9
-	VPMULUDQ     1568(BX), Y9, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y14, 672(BX)
-	VPMULUDQ     1152(BX), Y15, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     1472(BX), Y9, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      1120(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VMOVDQU      Y13, 736(BX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     Y12, Y9, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y11, Y15, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     736(BX), Y9, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     672(BX), Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     800(BX), Y9, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     768(BX), Y15, Y9
-	VPADDQ       Y9, Y6, Y6
-	VMOVDQU      1600(BX), Y9
-	VPMULUDQ     1568(BX), Y9, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1152(BX), Y9, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      1472(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y9, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y14, Y9, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y12, Y9, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y11, Y9, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     736(BX), Y9, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     672(BX), Y9, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     800(BX), Y9, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     768(BX), Y9, Y9
-	VPADDQ       Y9, Y7, Y7
-	VMOVDQU      1536(BX), Y9
-	VPMULUDQ     1568(BX), Y9, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y10, 320(BX)
-	VMOVDQU      1152(BX), Y10
-	VPMULUDQ     480(BX), Y10, Y10
-	VPMULUDQ     Y10, Y15, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     Y13, Y9, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPMULUDQ     Y14, Y15, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     Y12, Y9, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     Y11, Y15, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPMULUDQ     736(BX), Y9, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     672(BX), Y15, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     800(BX), Y9, Y9
-	VPADDQ       Y9, Y7, Y7
-	VPMULUDQ     768(BX), Y15, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        288(BX), Y5, Y5
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y2, Y9
-	VPAND        288(BX), Y2, Y2
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y3, Y9
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        288(BX), Y7, Y7
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x19, Y4, Y9
-	VPAND        288(BX), Y4, Y4
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x1a, Y8, Y9
-	VPAND        (BX), Y8, Y8
-	VPADDQ       320(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        288(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        288(BX), Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y2, Y2
-	VMOVDQU      640(CX), Y10
-	VPAND        (BX), Y10, Y11
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      704(CX), Y12
-	VPAND        (BX), Y12, Y13
-	VPSRLQ       $0x1a, Y12, Y12
-	VMOVDQU      768(CX), Y14
-	VPAND        (BX), Y14, Y15
-	VPSRLQ       $0x1a, Y14, Y14
-	VMOVDQU      Y9, 512(BX)
-	VMOVDQU      832(CX), Y9
-	VMOVDQU      Y8, 608(BX)
-	VPAND        (BX), Y9, Y8
-	VPSRLQ       $0x1a, Y9, Y9
-	VMOVDQU      Y7, 448(BX)
-	VMOVDQU      896(CX), Y7
-	VMOVDQU      Y6, 544(BX)
-	VPAND        (BX), Y7, Y6
-	VPSRLQ       $0x1a, Y7, Y7
-	VPADDQ       Y11, Y11, Y11
-	VPADDQ       Y10, Y10, Y10
-	VPADDQ       Y13, Y13, Y13
-	VPADDQ       Y12, Y12, Y12
-	VPADDQ       Y15, Y15, Y15
-	VPADDQ       Y14, Y14, Y14
-	VPADDQ       Y8, Y8, Y8
-	VPADDQ       Y9, Y9, Y9
-	VPADDQ       Y6, Y6, Y6
-	VPADDQ       Y7, Y7, Y7
-	VMOVDQU      Y5, 416(BX)
-	VPADDQ       576(BX), Y0, Y5
-	VPSUBQ       1504(BX), Y5, Y5
-	VMOVDQU      Y5, 864(BX)
-	VPADDQ       640(BX), Y2, Y5
-	VPSUBQ       1184(BX), Y5, Y5
-	VMOVDQU      Y5, 832(BX)
-	VPADDQ       704(BX), Y3, Y5
-	VPSUBQ       1216(BX), Y5, Y5
-	VMOVDQU      Y5, 928(BX)
-	VPADDQ       640(BX), Y4, Y5
-	VPSUBQ       1248(BX), Y5, Y5
-	VMOVDQU      Y5, 896(BX)
-	VPADDQ       704(BX), Y1, Y5
-	VPSUBQ       1280(BX), Y5, Y5
-	VMOVDQU      Y5, 992(BX)
-	VMOVDQU      416(BX), Y5
-	VPADDQ       640(BX), Y5, Y5
-	VPSUBQ       1312(BX), Y5, Y5
-	VMOVDQU      Y5, 960(BX)
-	VMOVDQU      544(BX), Y5
-	VPADDQ       704(BX), Y5, Y5
-	VPSUBQ       1344(BX), Y5, Y5
-	VMOVDQU      Y5, 1056(BX)
-	VMOVDQU      448(BX), Y5
-	VPADDQ       640(BX), Y5, Y5
-	VPSUBQ       1376(BX), Y5, Y5
-	VMOVDQU      Y5, 1024(BX)
-	VMOVDQU      608(BX), Y5
-	VPADDQ       704(BX), Y5, Y5
-	VPSUBQ       1408(BX), Y5, Y5
-	VMOVDQU      Y5, 1120(BX)
-	VMOVDQU      512(BX), Y5
-	VPADDQ       640(BX), Y5, Y5
-	VPSUBQ       1440(BX), Y5, Y5
-	VMOVDQU      Y5, 1088(BX)
-	VPADDQ       576(BX), Y11, Y5
-	VPSUBQ       160(BX), Y5, Y5
-	VMOVDQU      Y5, 1472(BX)
-	VPADDQ       640(BX), Y10, Y5
-	VPSUBQ       384(BX), Y5, Y5
-	VMOVDQU      Y5, 1600(BX)
-	VPADDQ       704(BX), Y13, Y5
-	VPSUBQ       352(BX), Y5, Y5
-	VMOVDQU      Y5, 1568(BX)
-	VPADDQ       640(BX), Y12, Y5
-	VPSUBQ       32(BX), Y5, Y5
-	VMOVDQU      Y5, 1152(BX)
-	VPADDQ       704(BX), Y15, Y5
-	VPSUBQ       64(BX), Y5, Y5
-	VMOVDQU      Y5, 736(BX)
-	VPADDQ       640(BX), Y14, Y5
-	VPSUBQ       192(BX), Y5, Y5
-	VMOVDQU      Y5, 672(BX)
-	VPADDQ       704(BX), Y8, Y5
-	VPSUBQ       96(BX), Y5, Y5
-	VMOVDQU      Y5, 1536(BX)
-	VPADDQ       640(BX), Y9, Y5
-	VPSUBQ       128(BX), Y5, Y5
-	VMOVDQU      Y5, 800(BX)
-	VPADDQ       704(BX), Y6, Y5
-	VPSUBQ       224(BX), Y5, Y5
-	VMOVDQU      Y5, 768(BX)
-	VPADDQ       640(BX), Y7, Y5
-	VPSUBQ       256(BX), Y5, Y5
-	VPADDQ       160(BX), Y11, Y11
-	VPADDQ       384(BX), Y10, Y10
-	VPADDQ       352(BX), Y13, Y13
-	VPADDQ       32(BX), Y12, Y12
-	VPADDQ       64(BX), Y15, Y15
-	VPADDQ       192(BX), Y14, Y14
-	VPADDQ       96(BX), Y8, Y8
-	VPADDQ       128(BX), Y9, Y9
-	VPADDQ       224(BX), Y6, Y6
-	VPADDQ       256(BX), Y7, Y7
-	VPADDQ       1504(BX), Y0, Y0
-	VPADDQ       1184(BX), Y2, Y2
-	VPADDQ       1216(BX), Y3, Y3
-	VPADDQ       1248(BX), Y4, Y4
-	VPADDQ       1280(BX), Y1, Y1
-	VMOVDQU      Y2, 320(BX)
-	VMOVDQU      416(BX), Y2
-	VPADDQ       1312(BX), Y2, Y2
-	VMOVDQU      Y0, 576(BX)
-	VMOVDQU      544(BX), Y0
-	VPADDQ       1344(BX), Y0, Y0
-	VMOVDQU      Y3, 704(BX)
-	VMOVDQU      448(BX), Y3
-	VPADDQ       1376(BX), Y3, Y3
-	VMOVDQU      Y4, 640(BX)
-	VMOVDQU      608(BX), Y4
-	VPADDQ       1408(BX), Y4, Y4
-	VMOVDQU      Y1, 160(BX)
-	VMOVDQU      512(BX), Y1
-	VPADDQ       1440(BX), Y1, Y1
-	VMOVDQU      Y2, 384(BX)
-	VPMULUDQ     576(BX), Y11, Y2
-	VMOVDQU      Y0, 352(BX)
-	VPMULUDQ     320(BX), Y11, Y0
-	VMOVDQU      Y3, 32(BX)
-	VPMULUDQ     704(BX), Y11, Y3
-	VMOVDQU      Y4, 64(BX)
-	VPMULUDQ     640(BX), Y11, Y4
-	VMOVDQU      Y1, 192(BX)
-	VPMULUDQ     160(BX), Y11, Y1
-	VMOVDQU      Y5, 96(BX)
-	VPMULUDQ     384(BX), Y11, Y5
-	VMOVDQU      Y10, 128(BX)
-	VPMULUDQ     352(BX), Y11, Y10
-	VMOVDQU      Y11, 224(BX)
-	VPMULUDQ     32(BX), Y11, Y11
-	VMOVDQU      Y13, 256(BX)
-	VMOVDQU      224(BX), Y13
-	VPMULUDQ     64(BX), Y13, Y13
-	VMOVDQU      Y12, 1504(BX)
-	VMOVDQU      224(BX), Y12
-	VPMULUDQ     192(BX), Y12, Y12
-	VMOVDQU      Y15, 1184(BX)
-	VMOVDQU      128(BX), Y15
-	VPMULUDQ     576(BX), Y15, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      128(BX), Y15
-	VPADDQ       Y15, Y15, Y15
-	VMOVDQU      Y14, 1216(BX)
-	VPMULUDQ     320(BX), Y15, Y14
-	VPADDQ       Y14, Y3, Y3
-	VMOVDQU      128(BX), Y14
-	VPMULUDQ     704(BX), Y14, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     640(BX), Y15, Y14
-	VPADDQ       Y14, Y1, Y1
-	VMOVDQU      128(BX), Y14
-	VPMULUDQ     160(BX), Y14, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     384(BX), Y15, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      128(BX), Y14
-	VPMULUDQ     352(BX), Y14, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     32(BX), Y15, Y14
-	VPADDQ       Y14, Y13, Y13
-	VMOVDQU      128(BX), Y14
-	VPMULUDQ     64(BX), Y14, Y14
-	VPADDQ       Y14, Y12, Y12
-	VMOVDQU      192(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VPMULUDQ     Y14, Y15, Y15
-	VPADDQ       Y15, Y2, Y2
-	VMOVDQU      256(BX), Y15
-	VPMULUDQ     576(BX), Y15, Y15
-	VPADDQ       Y15, Y3, Y3
-	VMOVDQU      256(BX), Y15
-	VPMULUDQ     320(BX), Y15, Y15
-	VPADDQ       Y15, Y4, Y4
-	VMOVDQU      256(BX), Y15
-	VPMULUDQ     704(BX), Y15, Y15
-	VPADDQ       Y15, Y1, Y1
-	VMOVDQU      256(BX), Y15
-	VPMULUDQ     640(BX), Y15, Y15
-	VPADDQ       Y15, Y5, Y5
-	VMOVDQU      256(BX), Y15
-	VPMULUDQ     160(BX), Y15, Y15
-	VPADDQ       Y15, Y10, Y10
-	VMOVDQU      256(BX), Y15
-	VPMULUDQ     384(BX), Y15, Y15
-	VPADDQ       Y15, Y11, Y11
-	VMOVDQU      256(BX), Y15
-	VPMULUDQ     352(BX), Y15, Y15
-	VPADDQ       Y15, Y13, Y13
-	VMOVDQU      256(BX), Y15
-	VPMULUDQ     32(BX), Y15, Y15
-	VPADDQ       Y15, Y12, Y12
-	VMOVDQU      64(BX), Y15
-	VPMULUDQ     480(BX), Y15, Y15
-	VMOVDQU      Y8, 1248(BX)
-	VPMULUDQ     256(BX), Y15, Y8
-	VPADDQ       Y8, Y2, Y2
-	VPMULUDQ     256(BX), Y14, Y8
-	VPADDQ       Y8, Y0, Y0
-	VMOVDQU      1504(BX), Y8
-	VPMULUDQ     576(BX), Y8, Y8
-	VPADDQ       Y8, Y4, Y4
-	VMOVDQU      1504(BX), Y8
-	VPADDQ       Y8, Y8, Y8
-	VMOVDQU      Y9, 1280(BX)
-	VPMULUDQ     320(BX), Y8, Y9
-	VPADDQ       Y9, Y1, Y1
-	VMOVDQU      1504(BX), Y9
-	VPMULUDQ     704(BX), Y9, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     640(BX), Y8, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      1504(BX), Y10
-	VPMULUDQ     160(BX), Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPMULUDQ     384(BX), Y8, Y11
-	VPADDQ       Y11, Y13, Y11
-	VMOVDQU      1504(BX), Y13
-	VPMULUDQ     352(BX), Y13, Y13
-	VPADDQ       Y13, Y12, Y12
-	VMOVDQU      32(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VMOVDQU      Y6, 416(BX)
-	VPMULUDQ     Y13, Y8, Y6
-	VPADDQ       Y6, Y2, Y2
-	VPMULUDQ     1504(BX), Y15, Y6
-	VPADDQ       Y6, Y0, Y0
-	VPMULUDQ     Y14, Y8, Y6
-	VPADDQ       Y6, Y3, Y3
-	VMOVDQU      1184(BX), Y6
-	VPMULUDQ     576(BX), Y6, Y8
-	VPADDQ       Y8, Y1, Y1
-	VPMULUDQ     320(BX), Y6, Y8
-	VPADDQ       Y8, Y5, Y5
-	VPMULUDQ     704(BX), Y6, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPMULUDQ     640(BX), Y6, Y9
-	VPADDQ       Y9, Y10, Y9
-	VPMULUDQ     160(BX), Y6, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPMULUDQ     384(BX), Y6, Y11
-	VPADDQ       Y11, Y12, Y11
-	VMOVDQU      352(BX), Y12
-	VPMULUDQ     480(BX), Y12, Y12
-	VPMULUDQ     Y12, Y6, Y6
-	VPADDQ       Y6, Y2, Y2
-	VPMULUDQ     1184(BX), Y13, Y6
-	VPADDQ       Y6, Y0, Y0
-	VPMULUDQ     1184(BX), Y15, Y6
-	VPADDQ       Y6, Y3, Y3
-	VPMULUDQ     1184(BX), Y14, Y6
-	VPADDQ       Y6, Y4, Y4
-	VMOVDQU      1216(BX), Y6
-	VPMULUDQ     576(BX), Y6, Y6
-	VPADDQ       Y6, Y5, Y5
-	VMOVDQU      1216(BX), Y6
-	VPADDQ       Y6, Y6, Y6
-	VMOVDQU      Y7, 1312(BX)
-	VPMULUDQ     320(BX), Y6, Y7
-	VPADDQ       Y7, Y8, Y7
-	VMOVDQU      1216(BX), Y8
-	VPMULUDQ     704(BX), Y8, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPMULUDQ     640(BX), Y6, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      1216(BX), Y10
-	VPMULUDQ     160(BX), Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VMOVDQU      384(BX), Y11
-	VPMULUDQ     480(BX), Y11, Y11
-	VMOVDQU      Y14, 544(BX)
-	VPMULUDQ     Y11, Y6, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     1216(BX), Y12, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     Y13, Y6, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     1216(BX), Y15, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     544(BX), Y6, Y6
-	VPADDQ       Y6, Y1, Y1
-	VMOVDQU      1248(BX), Y6
-	VPMULUDQ     576(BX), Y6, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     320(BX), Y6, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     704(BX), Y6, Y14
+	VMOVDQU      832(DX), Y7
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y2, Y0, Y0
+	VPADDQ       Y0, Y7, Y0
+	VPBROADCASTQ word4330000000000000<>+0(SB), Y7
+	VPADDQ       Y7, Y1, Y1
+	VSUBPD       Y7, Y1, Y1
+	VPADDQ       960(CX), Y7, Y8
+	VSUBPD       Y7, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y8, Y1, Y9
+	VPBROADCASTQ word4660000000000003<>+0(SB), Y10
+	VSUBPD       Y10, Y9, Y11
+	VFMSUB231PD  Y8, Y1, Y11
+	VPADDQ       1024(CX), Y7, Y12
+	VSUBPD       Y7, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y1, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFMSUB231PD  Y12, Y1, Y14
 	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     640(BX), Y6, Y14
-	VPADDQ       Y14, Y10, Y10
-	VMOVDQU      160(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VPMULUDQ     Y14, Y6, Y6
-	VPADDQ       Y6, Y2, Y2
-	VPMULUDQ     1248(BX), Y11, Y6
-	VPADDQ       Y6, Y0, Y0
-	VPMULUDQ     1248(BX), Y12, Y6
-	VPADDQ       Y6, Y3, Y3
-	VPMULUDQ     1248(BX), Y13, Y6
-	VPADDQ       Y6, Y4, Y4
-	VPMULUDQ     1248(BX), Y15, Y6
-	VPADDQ       Y6, Y1, Y1
-	VMOVDQU      1248(BX), Y6
-	VPMULUDQ     544(BX), Y6, Y6
-	VPADDQ       Y6, Y5, Y5
-	VMOVDQU      1280(BX), Y6
-	VPMULUDQ     576(BX), Y6, Y6
-	VPADDQ       Y6, Y8, Y6
-	VMOVDQU      1280(BX), Y8
-	VPADDQ       Y8, Y8, Y8
-	VMOVDQU      Y15, 1344(BX)
-	VPMULUDQ     320(BX), Y8, Y15
+	VPADDQ       Y7, Y3, Y3
+	VSUBPD       Y7, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y8, Y3, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y8, Y3, Y15
 	VPADDQ       Y15, Y9, Y9
-	VMOVDQU      1280(BX), Y15
-	VPMULUDQ     704(BX), Y15, Y15
-	VPADDQ       Y15, Y10, Y10
-	VMOVDQU      640(BX), Y15
-	VPMULUDQ     480(BX), Y15, Y15
-	VMOVDQU      Y13, 448(BX)
-	VPMULUDQ     Y15, Y8, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     1280(BX), Y14, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     Y11, Y8, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1280(BX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     448(BX), Y8, Y13
+	VPADDQ       1088(CX), Y7, Y14
+	VSUBPD       Y7, Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y14, Y1, Y15
+	VMOVDQU      Y4, (BX)
+	VSUBPD       Y10, Y15, Y4
+	VFMSUB231PD  Y14, Y1, Y4
+	VPADDQ       Y4, Y13, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y3, Y13
+	VMOVDQU      Y2, 32(BX)
+	VSUBPD       Y10, Y13, Y2
+	VPADDQ       Y13, Y15, Y13
+	VFMSUB231PD  Y12, Y3, Y2
+	VPADDQ       Y2, Y4, Y2
+	VPADDQ       Y7, Y5, Y4
+	VSUBPD       Y7, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y8, Y4, Y5
+	VSUBPD       Y10, Y5, Y15
+	VPADDQ       Y5, Y13, Y5
+	VFMSUB231PD  Y8, Y4, Y15
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       1152(CX), Y7, Y13
+	VSUBPD       Y7, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y13, Y1, Y15
+	VMOVDQU      Y2, 64(BX)
+	VSUBPD       Y10, Y15, Y2
+	VFMSUB231PD  Y13, Y1, Y2
+	VPADDQ       Y2, Y5, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y14, Y3, Y5
+	VMOVDQU      Y9, 96(BX)
+	VSUBPD       Y10, Y5, Y9
+	VPADDQ       Y5, Y15, Y5
+	VFMSUB231PD  Y14, Y3, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y12, Y4, Y9
+	VSUBPD       Y10, Y9, Y15
+	VPADDQ       Y9, Y5, Y5
+	VFMSUB231PD  Y12, Y4, Y15
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y7, Y6, Y6
+	VSUBPD       Y7, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y8, Y6, Y9
+	VSUBPD       Y10, Y9, Y15
+	VPADDQ       Y9, Y5, Y5
+	VFMSUB231PD  Y8, Y6, Y15
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       1216(CX), Y7, Y9
+	VSUBPD       Y7, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y9, Y1, Y15
+	VMOVDQU      Y2, 128(BX)
+	VSUBPD       Y10, Y15, Y2
+	VFMSUB231PD  Y9, Y1, Y2
+	VPADDQ       Y2, Y5, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y13, Y3, Y2
+	VSUBPD       Y10, Y2, Y5
+	VPADDQ       Y2, Y15, Y2
+	VFMSUB231PD  Y13, Y3, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y14, Y4, Y5
+	VSUBPD       Y10, Y5, Y15
+	VPADDQ       Y5, Y2, Y2
+	VFMSUB231PD  Y14, Y4, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y12, Y6, Y5
+	VSUBPD       Y10, Y5, Y15
+	VPADDQ       Y5, Y2, Y2
+	VFMSUB231PD  Y12, Y6, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPADDQ       Y7, Y0, Y0
+	VSUBPD       Y7, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y8, Y0, Y5
+	VSUBPD       Y10, Y5, Y15
+	VPADDQ       Y5, Y2, Y2
+	VFMSUB231PD  Y8, Y0, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y9, Y3, Y5
+	VSUBPD       Y10, Y5, Y8
+	VFMSUB231PD  Y9, Y3, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y13, Y4, Y3
+	VSUBPD       Y10, Y3, Y8
+	VPADDQ       Y3, Y5, Y3
+	VFMSUB231PD  Y13, Y4, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y14, Y6, Y5
+	VSUBPD       Y10, Y5, Y8
+	VPADDQ       Y5, Y3, Y3
+	VFMSUB231PD  Y14, Y6, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y12, Y0, Y5
+	VSUBPD       Y10, Y5, Y8
+	VPADDQ       Y5, Y3, Y3
+	VFMSUB231PD  Y12, Y0, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y9, Y4, Y5
+	VSUBPD       Y10, Y5, Y8
+	VFMSUB231PD  Y9, Y4, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y4
+	VFMADD231PD  Y13, Y6, Y4
+	VSUBPD       Y10, Y4, Y8
+	VPADDQ       Y4, Y5, Y4
+	VFMSUB231PD  Y13, Y6, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y14, Y0, Y5
+	VSUBPD       Y10, Y5, Y8
+	VPADDQ       Y5, Y4, Y4
+	VFMSUB231PD  Y14, Y0, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y9, Y6, Y5
+	VSUBPD       Y10, Y5, Y8
+	VFMSUB231PD  Y9, Y6, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y13, Y0, Y6
+	VSUBPD       Y10, Y6, Y8
+	VPADDQ       Y6, Y5, Y5
+	VFMSUB231PD  Y13, Y0, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y9, Y0, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFMSUB231PD  Y9, Y0, Y8
+	VPADDQ       Y8, Y5, Y0
+	VPBROADCASTQ wordac87fffffffffb40<>+0(SB), Y5
+	VPADDQ       Y5, Y11, Y8
+	VPADDQ       Y2, Y8, Y8
+	VPADDQ       Y2, Y2, Y9
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y9, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPBROADCASTQ word5937ffffffffffc0<>+0(SB), Y8
+	VPADDQ       96(BX), Y8, Y9
+	VPADDQ       Y3, Y9, Y9
+	VPADDQ       Y3, Y3, Y11
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       Y3, Y9, Y3
+	VPBROADCASTQ word5e7ffffffffffc0<>+0(SB), Y9
+	VPADDQ       64(BX), Y9, Y11
+	VPADDQ       Y4, Y11, Y11
+	VPADDQ       Y4, Y4, Y12
+	VPSLLQ       $0x04, Y4, Y4
+	VPADDQ       Y4, Y12, Y4
+	VPADDQ       Y4, Y11, Y4
+	VPBROADCASTQ wordb297ffffffffffc0<>+0(SB), Y11
+	VPADDQ       128(BX), Y11, Y12
+	VPADDQ       Y0, Y12, Y12
+	VPADDQ       Y0, Y0, Y13
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y13, Y0
+	VPADDQ       Y0, Y12, Y0
+	VPBROADCASTQ word5f47ffffffffffc0<>+0(SB), Y12
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y6, Y1, Y1
+	VPADDQ       Y6, Y6, Y13
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y13, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPBROADCASTQ wordfffffffffffda<>+0(SB), Y6
+	VPADDQ       320(CX), Y6, Y6
+	VPSUBQ       (CX), Y6, Y6
+	VPBROADCASTQ wordffffffffffffe<>+0(SB), Y13
+	VPADDQ       384(CX), Y13, Y14
+	VPSUBQ       64(CX), Y14, Y14
+	VPADDQ       448(CX), Y13, Y15
+	VPSUBQ       128(CX), Y15, Y15
+	VMOVDQU      Y1, 96(BX)
+	VPADDQ       512(CX), Y13, Y1
+	VPSUBQ       192(CX), Y1, Y1
+	VPADDQ       576(CX), Y13, Y13
+	VPSUBQ       256(CX), Y13, Y13
+	VMOVDQU      Y0, 64(BX)
+	VPSRLQ       $0x33, Y13, Y0
+	VMOVDQU      Y4, 128(BX)
+	VPAND        32(BX), Y6, Y4
+	VPMULUDQ     (BX), Y0, Y0
+	VPADDQ       Y0, Y4, Y0
+	VPSRLQ       $0x33, Y6, Y4
+	VPAND        32(BX), Y14, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPSRLQ       $0x33, Y14, Y6
+	VPAND        32(BX), Y15, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPSRLQ       $0x33, Y15, Y14
+	VPAND        32(BX), Y1, Y15
+	VPADDQ       Y15, Y14, Y14
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        32(BX), Y13, Y13
 	VPADDQ       Y13, Y1, Y1
-	VMOVDQU      1280(BX), Y13
-	VPMULUDQ     1344(BX), Y13, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     544(BX), Y8, Y8
-	VPADDQ       Y8, Y7, Y7
-	VMOVDQU      416(BX), Y8
-	VPMULUDQ     576(BX), Y8, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     320(BX), Y8, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      704(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y8, Y8
-	VPADDQ       Y8, Y2, Y2
-	VPMULUDQ     416(BX), Y15, Y8
+	VPADDQ       Y7, Y0, Y0
+	VSUBPD       Y7, Y0, Y0
+	VPADDQ       320(DX), Y7, Y13
+	VSUBPD       Y7, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y13, Y0, Y15
+	VMOVDQU      Y3, 160(BX)
+	VSUBPD       Y10, Y15, Y3
+	VFMSUB231PD  Y13, Y0, Y3
+	VMOVDQU      Y2, 192(BX)
+	VPADDQ       384(DX), Y7, Y2
+	VSUBPD       Y7, Y2, Y2
+	VMOVDQU      Y12, 224(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y2, Y0, Y12
+	VMOVDQU      Y11, 256(BX)
+	VSUBPD       Y10, Y12, Y11
+	VFMSUB231PD  Y2, Y0, Y11
+	VPADDQ       Y11, Y15, Y11
+	VPADDQ       Y7, Y4, Y4
+	VSUBPD       Y7, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y13, Y4, Y15
+	VMOVDQU      Y9, 288(BX)
+	VSUBPD       Y10, Y15, Y9
+	VPADDQ       Y15, Y12, Y12
+	VFMSUB231PD  Y13, Y4, Y9
+	VPADDQ       Y9, Y11, Y9
+	VPADDQ       448(DX), Y7, Y11
+	VSUBPD       Y7, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y11, Y0, Y15
+	VMOVDQU      Y8, 320(BX)
+	VSUBPD       Y10, Y15, Y8
+	VFMSUB231PD  Y11, Y0, Y8
+	VPADDQ       Y8, Y12, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y2, Y4, Y12
+	VMOVDQU      Y9, 352(BX)
+	VSUBPD       Y10, Y12, Y9
+	VPADDQ       Y12, Y15, Y12
+	VFMSUB231PD  Y2, Y4, Y9
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y7, Y6, Y6
+	VSUBPD       Y7, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y13, Y6, Y9
+	VSUBPD       Y10, Y9, Y15
+	VPADDQ       Y9, Y12, Y9
+	VFMSUB231PD  Y13, Y6, Y15
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       512(DX), Y7, Y12
+	VSUBPD       Y7, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y12, Y0, Y15
+	VMOVDQU      Y8, 384(BX)
+	VSUBPD       Y10, Y15, Y8
+	VFMSUB231PD  Y12, Y0, Y8
+	VPADDQ       Y8, Y9, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y11, Y4, Y9
+	VMOVDQU      Y3, 416(BX)
+	VSUBPD       Y10, Y9, Y3
+	VPADDQ       Y9, Y15, Y9
+	VFMSUB231PD  Y11, Y4, Y3
+	VPADDQ       Y3, Y8, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y2, Y6, Y8
+	VSUBPD       Y10, Y8, Y15
+	VPADDQ       Y8, Y9, Y8
+	VFMSUB231PD  Y2, Y6, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y7, Y14, Y9
+	VSUBPD       Y7, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y13, Y9, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y8, Y8
+	VFMSUB231PD  Y13, Y9, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       576(DX), Y7, Y14
+	VSUBPD       Y7, Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y14, Y0, Y15
+	VMOVDQU      Y3, 448(BX)
+	VSUBPD       Y10, Y15, Y3
+	VFMSUB231PD  Y14, Y0, Y3
+	VPADDQ       Y3, Y8, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y12, Y4, Y3
+	VSUBPD       Y10, Y3, Y8
+	VPADDQ       Y3, Y15, Y3
+	VFMSUB231PD  Y12, Y4, Y8
 	VPADDQ       Y8, Y0, Y0
-	VPMULUDQ     416(BX), Y14, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y11, Y6, Y8
+	VSUBPD       Y10, Y8, Y15
 	VPADDQ       Y8, Y3, Y3
-	VPMULUDQ     416(BX), Y11, Y8
+	VFMSUB231PD  Y11, Y6, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y2, Y9, Y8
+	VSUBPD       Y10, Y8, Y15
+	VPADDQ       Y8, Y3, Y3
+	VFMSUB231PD  Y2, Y9, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y7, Y1, Y1
+	VSUBPD       Y7, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y13, Y1, Y8
+	VSUBPD       Y10, Y8, Y15
+	VPADDQ       Y8, Y3, Y3
+	VFMSUB231PD  Y13, Y1, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y14, Y4, Y8
+	VSUBPD       Y10, Y8, Y13
+	VFMSUB231PD  Y14, Y4, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y4
+	VFMADD231PD  Y12, Y6, Y4
+	VSUBPD       Y10, Y4, Y13
+	VPADDQ       Y4, Y8, Y4
+	VFMSUB231PD  Y12, Y6, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y11, Y9, Y8
+	VSUBPD       Y10, Y8, Y13
 	VPADDQ       Y8, Y4, Y4
-	VPMULUDQ     416(BX), Y12, Y8
-	VPADDQ       Y8, Y1, Y1
-	VMOVDQU      416(BX), Y8
-	VPMULUDQ     448(BX), Y8, Y8
-	VPADDQ       Y8, Y5, Y5
-	VMOVDQU      416(BX), Y8
-	VPMULUDQ     1344(BX), Y8, Y8
-	VPADDQ       Y8, Y7, Y7
-	VMOVDQU      416(BX), Y8
-	VPMULUDQ     544(BX), Y8, Y8
+	VFMSUB231PD  Y11, Y9, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y2, Y1, Y8
+	VSUBPD       Y10, Y8, Y13
+	VPADDQ       Y8, Y4, Y4
+	VFMSUB231PD  Y2, Y1, Y13
+	VPADDQ       Y13, Y3, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y14, Y6, Y3
+	VSUBPD       Y10, Y3, Y8
+	VFMSUB231PD  Y14, Y6, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y12, Y9, Y6
+	VSUBPD       Y10, Y6, Y8
+	VPADDQ       Y6, Y3, Y3
+	VFMSUB231PD  Y12, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y11, Y1, Y6
+	VSUBPD       Y10, Y6, Y8
+	VPADDQ       Y6, Y3, Y3
+	VFMSUB231PD  Y11, Y1, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y14, Y9, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFMSUB231PD  Y14, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y12, Y1, Y8
+	VSUBPD       Y10, Y8, Y9
 	VPADDQ       Y8, Y6, Y6
-	VMOVDQU      1312(BX), Y8
-	VPMULUDQ     576(BX), Y8, Y8
-	VPADDQ       Y8, Y10, Y8
-	VMOVDQU      1312(BX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VMOVDQU      Y8, 1376(BX)
-	VMOVDQU      320(BX), Y8
-	VPMULUDQ     480(BX), Y8, Y8
-	VPMULUDQ     Y8, Y10, Y8
-	VPADDQ       Y8, Y2, Y2
-	VPMULUDQ     1312(BX), Y13, Y8
-	VPADDQ       Y8, Y0, Y0
-	VPMULUDQ     Y15, Y10, Y8
-	VPADDQ       Y8, Y3, Y3
-	VPMULUDQ     1312(BX), Y14, Y8
-	VPADDQ       Y8, Y4, Y4
-	VPMULUDQ     Y11, Y10, Y8
-	VPADDQ       Y8, Y1, Y1
-	VPMULUDQ     1312(BX), Y12, Y8
-	VPADDQ       Y8, Y5, Y5
-	VPMULUDQ     448(BX), Y10, Y8
-	VPADDQ       Y8, Y7, Y7
-	VMOVDQU      1312(BX), Y8
-	VPMULUDQ     1344(BX), Y8, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     544(BX), Y10, Y10
-	VPADDQ       Y10, Y9, Y9
-	VPSRLQ       $0x1a, Y2, Y10
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        288(BX), Y5, Y5
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x19, Y0, Y10
-	VPAND        288(BX), Y0, Y0
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x1a, Y7, Y10
-	VPAND        (BX), Y7, Y7
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y6, Y10
-	VPAND        288(BX), Y6, Y6
-	VPADDQ       Y10, Y9, Y9
-	VPSRLQ       $0x19, Y4, Y10
-	VPAND        288(BX), Y4, Y4
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x1a, Y9, Y10
-	VPAND        (BX), Y9, Y9
-	VPADDQ       1376(BX), Y10, Y10
-	VPSRLQ       $0x1a, Y1, Y11
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y11, Y5, Y5
-	VPSRLQ       $0x19, Y10, Y11
-	VPAND        288(BX), Y10, Y10
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPSRLQ       $0x19, Y5, Y11
-	VPAND        288(BX), Y5, Y5
-	VPADDQ       Y11, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y11
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y11, Y0, Y0
-	VPSLLQ       $0x1a, Y0, Y0
-	VPADDQ       Y0, Y2, Y0
-	VPSLLQ       $0x1a, Y4, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPSLLQ       $0x1a, Y5, Y3
-	VPADDQ       Y3, Y1, Y1
-	VPSLLQ       $0x1a, Y6, Y3
-	VPADDQ       Y3, Y7, Y3
-	VPSLLQ       $0x1a, Y10, Y4
+	VFMSUB231PD  Y12, Y1, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y14, Y1, Y8
+	VSUBPD       Y10, Y8, Y9
+	VFMSUB231PD  Y14, Y1, Y9
+	VPADDQ       Y9, Y6, Y1
+	VPADDQ       416(BX), Y5, Y6
+	VPADDQ       Y2, Y6, Y6
+	VPADDQ       Y2, Y2, Y9
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y9, Y2
+	VPADDQ       Y2, Y6, Y2
+	VMOVDQU      352(BX), Y6
+	VPADDQ       320(BX), Y6, Y6
+	VPADDQ       Y4, Y6, Y6
+	VPADDQ       Y4, Y4, Y9
+	VPSLLQ       $0x04, Y4, Y4
 	VPADDQ       Y4, Y9, Y4
-	VMOVDQU      Y0, 320(AX)
-	VMOVDQU      Y2, 384(AX)
-	VMOVDQU      Y1, 448(AX)
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      384(BX), Y6
+	VPADDQ       288(BX), Y6, Y6
+	VPADDQ       Y3, Y6, Y6
+	VPADDQ       Y3, Y3, Y9
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y9, Y3
+	VPADDQ       Y3, Y6, Y3
+	VMOVDQU      448(BX), Y6
+	VPADDQ       256(BX), Y6, Y6
+	VPADDQ       Y1, Y6, Y6
+	VPADDQ       Y1, Y1, Y9
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y9, Y1
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       224(BX), Y0, Y0
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y8, Y8, Y6
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VMOVDQU      320(CX), Y6
+	VPADDQ       (CX), Y6, Y6
+	VMOVDQU      384(CX), Y8
+	VPADDQ       64(CX), Y8, Y8
+	VMOVDQU      448(CX), Y9
+	VPADDQ       128(CX), Y9, Y9
+	VMOVDQU      512(CX), Y11
+	VPADDQ       192(CX), Y11, Y11
+	VMOVDQU      576(CX), Y12
+	VPADDQ       256(CX), Y12, Y12
+	VPSRLQ       $0x33, Y12, Y13
+	VPAND        32(BX), Y6, Y14
+	VPMULUDQ     (BX), Y13, Y13
+	VPADDQ       Y13, Y14, Y13
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        32(BX), Y8, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        32(BX), Y9, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        32(BX), Y11, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        32(BX), Y12, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y7, Y13, Y12
+	VSUBPD       Y7, Y12, Y12
+	VPADDQ       (DX), Y7, Y13
+	VSUBPD       Y7, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y13, Y12, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y13, Y12, Y15
+	VMOVDQU      Y0, 416(BX)
+	VPADDQ       64(DX), Y7, Y0
+	VSUBPD       Y7, Y0, Y0
+	VMOVDQU      Y1, 352(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y1
+	VFMADD231PD  Y0, Y12, Y1
+	VMOVDQU      Y3, 384(BX)
+	VSUBPD       Y10, Y1, Y3
+	VFMSUB231PD  Y0, Y12, Y3
+	VPADDQ       Y3, Y14, Y3
+	VPADDQ       Y7, Y6, Y6
+	VSUBPD       Y7, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y13, Y6, Y14
+	VMOVDQU      Y4, 448(BX)
+	VSUBPD       Y10, Y14, Y4
+	VPADDQ       Y14, Y1, Y1
+	VFMSUB231PD  Y13, Y6, Y4
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       128(DX), Y7, Y4
+	VSUBPD       Y7, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y4, Y12, Y14
+	VMOVDQU      Y2, 480(BX)
+	VSUBPD       Y10, Y14, Y2
+	VFMSUB231PD  Y4, Y12, Y2
+	VPADDQ       Y2, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y0, Y6, Y2
+	VMOVDQU      Y3, 512(BX)
+	VSUBPD       Y10, Y2, Y3
+	VPADDQ       Y2, Y14, Y2
+	VFMSUB231PD  Y0, Y6, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y7, Y8, Y3
+	VSUBPD       Y7, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y13, Y3, Y8
+	VSUBPD       Y10, Y8, Y14
+	VPADDQ       Y8, Y2, Y2
+	VFMSUB231PD  Y13, Y3, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       192(DX), Y7, Y8
+	VSUBPD       Y7, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y8, Y12, Y14
+	VMOVDQU      Y1, 544(BX)
+	VSUBPD       Y10, Y14, Y1
+	VFMSUB231PD  Y8, Y12, Y1
+	VPADDQ       Y1, Y2, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y4, Y6, Y2
+	VMOVDQU      Y5, 576(BX)
+	VSUBPD       Y10, Y2, Y5
+	VPADDQ       Y2, Y14, Y2
+	VFMSUB231PD  Y4, Y6, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y0, Y3, Y5
+	VSUBPD       Y10, Y5, Y14
+	VPADDQ       Y5, Y2, Y2
+	VFMSUB231PD  Y0, Y3, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y7, Y9, Y5
+	VSUBPD       Y7, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y13, Y5, Y9
+	VSUBPD       Y10, Y9, Y14
+	VPADDQ       Y9, Y2, Y2
+	VFMSUB231PD  Y13, Y5, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       256(DX), Y7, Y9
+	VSUBPD       Y7, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y9, Y12, Y14
+	VMOVDQU      Y1, 608(BX)
+	VSUBPD       Y10, Y14, Y1
+	VFMSUB231PD  Y9, Y12, Y1
+	VPADDQ       Y1, Y2, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y8, Y6, Y2
+	VSUBPD       Y10, Y2, Y12
+	VPADDQ       Y2, Y14, Y2
+	VFMSUB231PD  Y8, Y6, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y4, Y3, Y12
+	VSUBPD       Y10, Y12, Y14
+	VPADDQ       Y12, Y2, Y2
+	VFMSUB231PD  Y4, Y3, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y0, Y5, Y12
+	VSUBPD       Y10, Y12, Y14
+	VPADDQ       Y12, Y2, Y2
+	VFMSUB231PD  Y0, Y5, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y7, Y11, Y11
+	VSUBPD       Y7, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y13, Y11, Y12
+	VSUBPD       Y10, Y12, Y14
+	VPADDQ       Y12, Y2, Y2
+	VFMSUB231PD  Y13, Y11, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y9, Y6, Y12
+	VSUBPD       Y10, Y12, Y13
+	VFMSUB231PD  Y9, Y6, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y8, Y3, Y6
+	VSUBPD       Y10, Y6, Y13
+	VPADDQ       Y6, Y12, Y6
+	VFMSUB231PD  Y8, Y3, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y4, Y5, Y12
+	VSUBPD       Y10, Y12, Y13
+	VPADDQ       Y12, Y6, Y6
+	VFMSUB231PD  Y4, Y5, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y0, Y11, Y12
+	VSUBPD       Y10, Y12, Y13
+	VPADDQ       Y12, Y6, Y6
+	VFMSUB231PD  Y0, Y11, Y13
+	VPADDQ       Y13, Y2, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y9, Y3, Y2
+	VSUBPD       Y10, Y2, Y12
+	VFMSUB231PD  Y9, Y3, Y12
+	VPADDQ       Y12, Y6, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y8, Y5, Y6
+	VSUBPD       Y10, Y6, Y12
+	VPADDQ       Y6, Y2, Y2
+	VFMSUB231PD  Y8, Y5, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y4, Y11, Y6
+	VSUBPD       Y10, Y6, Y12
+	VPADDQ       Y6, Y2, Y2
+	VFMSUB231PD  Y4, Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y4
+	VFMADD231PD  Y9, Y5, Y4
+	VSUBPD       Y10, Y4, Y6
+	VFMSUB231PD  Y9, Y5, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y8, Y11, Y5
+	VSUBPD       Y10, Y5, Y6
+	VPADDQ       Y5, Y4, Y4
+	VFMSUB231PD  Y8, Y11, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y9, Y11, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFMSUB231PD  Y9, Y11, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       576(BX), Y15, Y6
+	VPADDQ       Y0, Y6, Y6
+	VPADDQ       Y0, Y0, Y8
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y8, Y0
+	VPADDQ       Y0, Y6, Y0
+	VMOVDQU      512(BX), Y6
+	VPADDQ       320(BX), Y6, Y6
+	VPADDQ       Y3, Y6, Y6
+	VPADDQ       Y3, Y3, Y8
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y8, Y3
+	VPADDQ       Y3, Y6, Y3
+	VMOVDQU      544(BX), Y6
+	VPADDQ       288(BX), Y6, Y6
+	VPADDQ       Y2, Y6, Y6
+	VPADDQ       Y2, Y2, Y8
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y2, Y6, Y2
+	VMOVDQU      608(BX), Y6
+	VPADDQ       256(BX), Y6, Y6
+	VPADDQ       Y4, Y6, Y6
+	VPADDQ       Y4, Y4, Y8
+	VPSLLQ       $0x04, Y4, Y4
+	VPADDQ       Y4, Y8, Y4
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       224(BX), Y1, Y1
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y5, Y5, Y6
+	VPSLLQ       $0x04, Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      640(CX), Y5
+	VPADDQ       Y5, Y5, Y5
+	VMOVDQU      704(CX), Y6
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      768(CX), Y8
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      832(CX), Y9
+	VPADDQ       Y9, Y9, Y9
+	VMOVDQU      896(CX), Y11
+	VPADDQ       Y11, Y11, Y11
+	VPBROADCASTQ word7ffffffffffed00<>+0(SB), Y12
+	VPADDQ       Y12, Y0, Y13
+	VPSUBQ       480(BX), Y13, Y13
+	VPBROADCASTQ word7ffffffffffff00<>+0(SB), Y14
+	VPADDQ       Y14, Y3, Y15
+	VPSUBQ       448(BX), Y15, Y15
+	VMOVDQU      Y15, 512(BX)
+	VPADDQ       Y14, Y2, Y15
+	VPSUBQ       384(BX), Y15, Y15
+	VMOVDQU      Y15, 544(BX)
+	VPADDQ       Y14, Y4, Y15
+	VPSUBQ       352(BX), Y15, Y15
+	VMOVDQU      Y15, 608(BX)
+	VPADDQ       Y14, Y1, Y15
+	VPSUBQ       416(BX), Y15, Y15
+	VPADDQ       Y12, Y5, Y12
+	VPSUBQ       192(BX), Y12, Y12
+	VMOVDQU      Y12, 640(BX)
+	VPADDQ       Y14, Y6, Y12
+	VPSUBQ       160(BX), Y12, Y12
+	VMOVDQU      Y12, 672(BX)
+	VPADDQ       Y14, Y8, Y12
+	VPSUBQ       128(BX), Y12, Y12
+	VMOVDQU      Y12, 704(BX)
+	VPADDQ       Y14, Y9, Y12
+	VPSUBQ       64(BX), Y12, Y12
+	VPADDQ       Y14, Y11, Y14
+	VPSUBQ       96(BX), Y14, Y14
+	VPADDQ       192(BX), Y5, Y5
+	VPADDQ       160(BX), Y6, Y6
+	VPADDQ       128(BX), Y8, Y8
+	VPADDQ       64(BX), Y9, Y9
+	VPADDQ       96(BX), Y11, Y11
+	VPADDQ       480(BX), Y0, Y0
+	VPADDQ       448(BX), Y3, Y3
+	VPADDQ       384(BX), Y2, Y2
+	VPADDQ       352(BX), Y4, Y4
+	VPADDQ       416(BX), Y1, Y1
+	VMOVDQU      Y12, 192(BX)
+	VPSRLQ       $0x33, Y1, Y12
+	VMOVDQU      Y14, 160(BX)
+	VPAND        32(BX), Y0, Y14
+	VPMULUDQ     (BX), Y12, Y12
+	VPADDQ       Y12, Y14, Y12
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        32(BX), Y3, Y14
+	VPADDQ       Y14, Y0, Y0
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        32(BX), Y2, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        32(BX), Y4, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        32(BX), Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VPSRLQ       $0x33, Y11, Y4
+	VPAND        32(BX), Y5, Y14
+	VPMULUDQ     (BX), Y4, Y4
+	VPADDQ       Y4, Y14, Y4
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        32(BX), Y6, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        32(BX), Y8, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        32(BX), Y9, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        32(BX), Y11, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y7, Y4, Y4
+	VSUBPD       Y7, Y4, Y4
+	VPADDQ       Y7, Y12, Y11
+	VSUBPD       Y7, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y11, Y4, Y12
+	VSUBPD       Y10, Y12, Y14
+	VFMSUB231PD  Y11, Y4, Y14
+	VPADDQ       Y7, Y0, Y0
+	VSUBPD       Y7, Y0, Y0
+	VMOVDQU      Y13, 128(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y4, Y13
+	VMOVDQU      Y15, 64(BX)
+	VSUBPD       Y10, Y13, Y15
+	VFMSUB231PD  Y0, Y4, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPADDQ       Y7, Y5, Y5
+	VSUBPD       Y7, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y11, Y5, Y15
+	VMOVDQU      Y14, 96(BX)
+	VSUBPD       Y10, Y15, Y14
+	VPADDQ       Y15, Y13, Y13
+	VFMSUB231PD  Y11, Y5, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y7, Y3, Y3
+	VSUBPD       Y7, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y4, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y3, Y4, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y0, Y5, Y15
+	VMOVDQU      Y12, 480(BX)
+	VSUBPD       Y10, Y15, Y12
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y0, Y5, Y12
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y7, Y6, Y6
+	VSUBPD       Y7, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y11, Y6, Y13
+	VSUBPD       Y10, Y13, Y15
+	VPADDQ       Y13, Y14, Y13
+	VFMSUB231PD  Y11, Y6, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPADDQ       Y7, Y2, Y2
+	VSUBPD       Y7, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y2, Y4, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y2, Y4, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y3, Y5, Y15
+	VMOVDQU      Y12, 448(BX)
+	VSUBPD       Y10, Y15, Y12
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y3, Y5, Y12
+	VPADDQ       Y12, Y13, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y6, Y13
+	VSUBPD       Y10, Y13, Y15
+	VPADDQ       Y13, Y14, Y13
+	VFMSUB231PD  Y0, Y6, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPADDQ       Y7, Y8, Y8
+	VSUBPD       Y7, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y11, Y8, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y11, Y8, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPADDQ       Y7, Y1, Y1
+	VSUBPD       Y7, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y4, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y1, Y4, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y2, Y5, Y15
+	VMOVDQU      Y4, 384(BX)
+	VSUBPD       Y10, Y15, Y4
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y2, Y5, Y4
+	VPADDQ       Y4, Y13, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y6, Y13
+	VSUBPD       Y10, Y13, Y15
+	VPADDQ       Y13, Y14, Y13
+	VFMSUB231PD  Y3, Y6, Y15
+	VPADDQ       Y15, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y8, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y0, Y8, Y15
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y7, Y9, Y9
+	VSUBPD       Y7, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y11, Y9, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y11, Y9, Y15
+	VPADDQ       Y15, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y5, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y1, Y5, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y2, Y6, Y15
+	VMOVDQU      Y11, 352(BX)
+	VSUBPD       Y10, Y15, Y11
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y2, Y6, Y11
+	VPADDQ       Y11, Y13, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y8, Y13
+	VSUBPD       Y10, Y13, Y15
+	VPADDQ       Y13, Y14, Y13
+	VFMSUB231PD  Y3, Y8, Y15
+	VPADDQ       Y15, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y9, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y0, Y9, Y15
+	VPADDQ       Y15, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y6, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y1, Y6, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y2, Y8, Y15
+	VMOVDQU      Y0, 416(BX)
+	VSUBPD       Y10, Y15, Y0
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y2, Y8, Y0
+	VPADDQ       Y0, Y13, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y9, Y13
+	VSUBPD       Y10, Y13, Y15
+	VPADDQ       Y13, Y14, Y13
+	VFMSUB231PD  Y3, Y9, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y8, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y1, Y8, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y2, Y9, Y15
+	VMOVDQU      Y3, 736(BX)
+	VSUBPD       Y10, Y15, Y3
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y2, Y9, Y3
+	VPADDQ       Y3, Y13, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y1, Y9, Y13
+	VSUBPD       Y10, Y13, Y15
+	VFMSUB231PD  Y1, Y9, Y15
+	VPADDQ       Y15, Y14, Y14
+	VMOVDQU      96(BX), Y15
+	VPADDQ       576(BX), Y15, Y15
+	VPADDQ       Y11, Y15, Y15
+	VMOVDQU      Y1, 96(BX)
+	VPADDQ       Y11, Y11, Y1
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y1, Y15, Y1
+	VMOVDQU      480(BX), Y11
+	VPADDQ       320(BX), Y11, Y11
+	VPADDQ       Y0, Y11, Y11
+	VPADDQ       Y0, Y0, Y15
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y15, Y0
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      448(BX), Y11
+	VPADDQ       288(BX), Y11, Y11
+	VPADDQ       Y3, Y11, Y11
+	VPADDQ       Y3, Y3, Y15
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       256(BX), Y12, Y11
+	VPADDQ       Y14, Y11, Y11
+	VPADDQ       Y14, Y14, Y12
+	VPSLLQ       $0x04, Y14, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       224(BX), Y4, Y4
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y13, Y13, Y12
+	VPSLLQ       $0x04, Y13, Y13
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPSRLQ       $0x33, Y4, Y12
+	VPAND        32(BX), Y1, Y13
+	VPMULUDQ     (BX), Y12, Y12
+	VPADDQ       Y12, Y13, Y12
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        32(BX), Y0, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        32(BX), Y3, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        32(BX), Y11, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        32(BX), Y4, Y4
+	VPADDQ       Y4, Y11, Y4
+	VMOVDQU      Y12, 320(AX)
+	VMOVDQU      Y1, 384(AX)
+	VMOVDQU      Y0, 448(AX)
 	VMOVDQU      Y3, 512(AX)
 	VMOVDQU      Y4, 576(AX)
-	VMOVDQU      1472(BX), Y0
-	VPMULUDQ     864(BX), Y0, Y1
-	VPMULUDQ     832(BX), Y0, Y2
-	VPMULUDQ     928(BX), Y0, Y3
-	VPMULUDQ     896(BX), Y0, Y4
-	VPMULUDQ     992(BX), Y0, Y5
-	VPMULUDQ     960(BX), Y0, Y6
-	VPMULUDQ     1056(BX), Y0, Y7
-	VPMULUDQ     1024(BX), Y0, Y9
-	VPMULUDQ     1120(BX), Y0, Y10
-	VPMULUDQ     1088(BX), Y0, Y11
-	VMOVDQU      1600(BX), Y12
-	VPMULUDQ     864(BX), Y12, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPADDQ       Y12, Y12, Y13
-	VPMULUDQ     832(BX), Y13, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     928(BX), Y12, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     896(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     992(BX), Y12, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     960(BX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     1056(BX), Y12, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     1024(BX), Y13, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     1120(BX), Y12, Y14
-	VPADDQ       Y14, Y11, Y11
-	VMOVDQU      1088(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y15
-	VPMULUDQ     Y15, Y13, Y13
-	VPADDQ       Y13, Y1, Y1
-	VMOVDQU      1568(BX), Y13
-	VPMULUDQ     864(BX), Y13, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     832(BX), Y13, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     928(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     896(BX), Y13, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     992(BX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     960(BX), Y13, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     1056(BX), Y13, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     1024(BX), Y13, Y14
-	VPADDQ       Y14, Y11, Y11
-	VMOVDQU      1120(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     1568(BX), Y15, Y13
-	VPADDQ       Y13, Y2, Y2
-	VMOVDQU      1152(BX), Y13
-	VPMULUDQ     864(BX), Y13, Y13
-	VPADDQ       Y13, Y4, Y4
-	VMOVDQU      1152(BX), Y13
-	VPADDQ       Y13, Y13, Y13
-	VPMULUDQ     832(BX), Y13, Y8
-	VPADDQ       Y8, Y5, Y5
-	VMOVDQU      1152(BX), Y8
-	VPMULUDQ     928(BX), Y8, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     896(BX), Y13, Y8
-	VPADDQ       Y8, Y7, Y7
-	VMOVDQU      1152(BX), Y8
-	VPMULUDQ     992(BX), Y8, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPMULUDQ     960(BX), Y13, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      1152(BX), Y10
-	VPMULUDQ     1056(BX), Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VMOVDQU      1024(BX), Y11
-	VPMULUDQ     480(BX), Y11, Y11
-	VPMULUDQ     Y11, Y13, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     1152(BX), Y14, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y15, Y13, Y12
-	VPADDQ       Y12, Y3, Y3
-	VMOVDQU      736(BX), Y12
-	VPMULUDQ     864(BX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     832(BX), Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     928(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     896(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     992(BX), Y12, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     960(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VMOVDQU      1056(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     736(BX), Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     736(BX), Y14, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     736(BX), Y15, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      672(BX), Y12
-	VPMULUDQ     864(BX), Y12, Y12
-	VPADDQ       Y12, Y6, Y6
-	VMOVDQU      672(BX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VPMULUDQ     832(BX), Y12, Y0
-	VPADDQ       Y0, Y7, Y0
-	VMOVDQU      672(BX), Y7
-	VPMULUDQ     928(BX), Y7, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     896(BX), Y12, Y8
-	VPADDQ       Y8, Y9, Y8
-	VMOVDQU      672(BX), Y9
-	VPMULUDQ     992(BX), Y9, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      960(BX), Y10
-	VPMULUDQ     480(BX), Y10, Y10
-	VMOVDQU      Y15, 608(BX)
-	VPMULUDQ     Y10, Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     672(BX), Y13, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y11, Y12, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     672(BX), Y14, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     608(BX), Y12, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      1536(BX), Y12
-	VPMULUDQ     864(BX), Y12, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     832(BX), Y12, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     928(BX), Y12, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     896(BX), Y12, Y15
-	VPADDQ       Y15, Y9, Y9
-	VMOVDQU      992(BX), Y15
-	VPMULUDQ     480(BX), Y15, Y15
-	VPMULUDQ     Y15, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     1536(BX), Y10, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     1536(BX), Y13, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     1536(BX), Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     1536(BX), Y14, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      1536(BX), Y12
-	VPMULUDQ     608(BX), Y12, Y12
-	VPADDQ       Y12, Y6, Y6
-	VMOVDQU      800(BX), Y12
-	VPMULUDQ     864(BX), Y12, Y12
-	VPADDQ       Y12, Y7, Y7
-	VMOVDQU      800(BX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VMOVDQU      Y14, 1408(BX)
-	VPMULUDQ     832(BX), Y12, Y14
-	VPADDQ       Y14, Y8, Y8
-	VMOVDQU      800(BX), Y14
-	VPMULUDQ     928(BX), Y14, Y14
-	VPADDQ       Y14, Y9, Y9
-	VMOVDQU      896(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VMOVDQU      Y11, 512(BX)
-	VPMULUDQ     Y14, Y12, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     800(BX), Y15, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     Y10, Y12, Y11
+	VMOVDQU      64(BX), Y0
+	VPSRLQ       $0x33, Y0, Y1
+	VMOVDQU      128(BX), Y3
+	VPAND        32(BX), Y3, Y4
+	VPMULUDQ     (BX), Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VPSRLQ       $0x33, Y3, Y3
+	VMOVDQU      512(BX), Y4
+	VPAND        32(BX), Y4, Y11
 	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     800(BX), Y13, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     512(BX), Y12, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      800(BX), Y11
-	VPMULUDQ     1408(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     608(BX), Y12, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      768(BX), Y11
-	VPMULUDQ     864(BX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     832(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VMOVDQU      928(BX), Y12
-	VPMULUDQ     480(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     768(BX), Y14, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     768(BX), Y15, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     768(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     768(BX), Y13, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      768(BX), Y11
-	VPMULUDQ     512(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      768(BX), Y11
-	VPMULUDQ     1408(BX), Y11, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      768(BX), Y11
-	VPMULUDQ     608(BX), Y11, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      96(BX), Y11
-	VPMULUDQ     864(BX), Y11, Y11
-	VPADDQ       Y11, Y9, Y9
-	VMOVDQU      96(BX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y9, 1440(BX)
-	VMOVDQU      832(BX), Y9
-	VPMULUDQ     480(BX), Y9, Y9
-	VPMULUDQ     Y9, Y11, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     96(BX), Y12, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     Y14, Y11, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPMULUDQ     96(BX), Y15, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPMULUDQ     Y10, Y11, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     96(BX), Y13, Y9
-	VPADDQ       Y9, Y6, Y6
-	VPMULUDQ     512(BX), Y11, Y9
-	VPADDQ       Y9, Y0, Y0
-	VMOVDQU      96(BX), Y9
-	VPMULUDQ     1408(BX), Y9, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     608(BX), Y11, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y6, Y10
-	VPAND        288(BX), Y6, Y6
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        288(BX), Y2, Y2
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (BX), Y3, Y3
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y7, Y10
-	VPAND        288(BX), Y7, Y7
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x19, Y4, Y10
-	VPAND        288(BX), Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (BX), Y8, Y8
-	VPADDQ       1440(BX), Y10, Y10
-	VPSRLQ       $0x1a, Y5, Y11
-	VPAND        (BX), Y5, Y5
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x19, Y10, Y11
-	VPAND        288(BX), Y10, Y10
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x19, Y6, Y11
-	VPAND        288(BX), Y6, Y6
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x1a, Y1, Y11
-	VPAND        (BX), Y1, Y1
-	VPADDQ       Y11, Y2, Y2
-	VPSLLQ       $0x1a, Y2, Y2
-	VPADDQ       Y2, Y1, Y1
-	VPSLLQ       $0x1a, Y4, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPSLLQ       $0x1a, Y6, Y3
-	VPADDQ       Y3, Y5, Y3
-	VPSLLQ       $0x1a, Y7, Y4
-	VPADDQ       Y4, Y0, Y0
-	VPSLLQ       $0x1a, Y10, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y1, (AX)
-	VMOVDQU      Y2, 64(AX)
-	VMOVDQU      Y3, 128(AX)
-	VMOVDQU      Y0, 192(AX)
-	VMOVDQU      Y4, 256(AX)
-	VMOVDQU      1472(BX), Y0
-	VPMULUDQ     224(BX), Y0, Y1
-	VPMULUDQ     128(BX), Y0, Y2
-	VPMULUDQ     256(BX), Y0, Y3
-	VPMULUDQ     1504(BX), Y0, Y4
-	VPMULUDQ     1184(BX), Y0, Y5
-	VPMULUDQ     1216(BX), Y0, Y6
-	VPMULUDQ     1248(BX), Y0, Y7
-	VPMULUDQ     1280(BX), Y0, Y8
-	VPMULUDQ     416(BX), Y0, Y10
-	VPMULUDQ     1312(BX), Y0, Y0
-	VMOVDQU      1600(BX), Y11
-	VPMULUDQ     224(BX), Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPADDQ       Y11, Y11, Y12
-	VPMULUDQ     128(BX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     256(BX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1504(BX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     1184(BX), Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1216(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1248(BX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1280(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     416(BX), Y11, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      1312(BX), Y11
-	VPMULUDQ     480(BX), Y11, Y11
-	VPMULUDQ     Y11, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VMOVDQU      1568(BX), Y12
-	VPMULUDQ     224(BX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     128(BX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     256(BX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     1504(BX), Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1184(BX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1216(BX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1248(BX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     1280(BX), Y12, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      416(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y11, Y12, Y12
-	VPADDQ       Y12, Y2, Y2
-	VMOVDQU      1152(BX), Y12
-	VPMULUDQ     224(BX), Y12, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPADDQ       Y12, Y12, Y14
-	VPMULUDQ     128(BX), Y14, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     256(BX), Y12, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1504(BX), Y14, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1184(BX), Y12, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1216(BX), Y14, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     1248(BX), Y12, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      1280(BX), Y15
-	VPMULUDQ     480(BX), Y15, Y15
-	VMOVDQU      Y11, 448(BX)
-	VPMULUDQ     Y15, Y14, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     Y13, Y12, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     448(BX), Y14, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      736(BX), Y11
-	VPMULUDQ     224(BX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     128(BX), Y11, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     256(BX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     1504(BX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     1184(BX), Y11, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     1216(BX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      1248(BX), Y12
-	VPMULUDQ     480(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y15, Y11, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y11, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     448(BX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      672(BX), Y11
-	VPMULUDQ     224(BX), Y11, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPADDQ       Y11, Y11, Y14
-	VPMULUDQ     128(BX), Y14, Y9
-	VPADDQ       Y9, Y7, Y7
-	VPMULUDQ     256(BX), Y11, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPMULUDQ     1504(BX), Y14, Y9
-	VPADDQ       Y9, Y10, Y9
-	VPMULUDQ     1184(BX), Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      1216(BX), Y10
-	VPMULUDQ     480(BX), Y10, Y10
-	VMOVDQU      Y13, 1344(BX)
-	VPMULUDQ     Y10, Y14, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y12, Y11, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y15, Y14, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1344(BX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     448(BX), Y14, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1536(BX), Y11
-	VPMULUDQ     224(BX), Y11, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     128(BX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     256(BX), Y11, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     1504(BX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      1184(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y12, Y11, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y15, Y11, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1344(BX), Y11, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     448(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      800(BX), Y11
-	VPMULUDQ     224(BX), Y11, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPADDQ       Y11, Y11, Y14
-	VMOVDQU      Y15, 544(BX)
-	VPMULUDQ     128(BX), Y14, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPMULUDQ     256(BX), Y11, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      1504(BX), Y15
-	VPMULUDQ     480(BX), Y15, Y15
-	VMOVDQU      Y12, 1376(BX)
-	VPMULUDQ     Y15, Y14, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y10, Y14, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     1376(BX), Y11, Y12
+	VPSRLQ       $0x33, Y4, Y4
+	VMOVDQU      544(BX), Y11
+	VPAND        32(BX), Y11, Y12
 	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     544(BX), Y14, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     1344(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     448(BX), Y14, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      768(BX), Y11
-	VPMULUDQ     224(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     128(BX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      256(BX), Y12
-	VPMULUDQ     480(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y15, Y11, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y11, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y10, Y11, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1376(BX), Y11, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     544(BX), Y11, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     1344(BX), Y11, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     448(BX), Y11, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      96(BX), Y11
-	VPMULUDQ     224(BX), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPADDQ       Y11, Y11, Y14
-	VMOVDQU      Y0, 512(BX)
-	VMOVDQU      128(BX), Y0
-	VPMULUDQ     480(BX), Y0, Y0
-	VPMULUDQ     Y0, Y14, Y0
-	VPADDQ       Y0, Y1, Y0
-	VPMULUDQ     Y12, Y11, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPMULUDQ     Y15, Y14, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPMULUDQ     Y13, Y11, Y3
-	VPADDQ       Y3, Y4, Y3
-	VPMULUDQ     Y10, Y14, Y4
-	VPADDQ       Y4, Y5, Y4
-	VPMULUDQ     1376(BX), Y11, Y5
-	VPADDQ       Y5, Y6, Y5
-	VPMULUDQ     544(BX), Y14, Y6
-	VPADDQ       Y6, Y7, Y6
-	VPMULUDQ     1344(BX), Y11, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     448(BX), Y14, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        288(BX), Y5, Y5
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        288(BX), Y1, Y1
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        288(BX), Y7, Y7
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        288(BX), Y3, Y3
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y9
-	VPAND        (BX), Y8, Y8
-	VPADDQ       512(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (BX), Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        288(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        288(BX), Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y0, Y0
-	VPSLLQ       $0x1a, Y3, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPSLLQ       $0x1a, Y5, Y2
-	VPADDQ       Y2, Y4, Y2
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y6, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y0, 640(AX)
-	VMOVDQU      Y1, 704(AX)
-	VMOVDQU      Y2, 768(AX)
-	VMOVDQU      Y3, 832(AX)
-	VMOVDQU      Y4, 896(AX)
-	VMOVDQU      864(BX), Y0
-	VPMULUDQ     576(BX), Y0, Y1
-	VPMULUDQ     320(BX), Y0, Y2
-	VPMULUDQ     704(BX), Y0, Y3
-	VPMULUDQ     640(BX), Y0, Y4
-	VPMULUDQ     160(BX), Y0, Y5
-	VPMULUDQ     384(BX), Y0, Y6
-	VPMULUDQ     352(BX), Y0, Y7
-	VPMULUDQ     32(BX), Y0, Y8
-	VPMULUDQ     64(BX), Y0, Y9
-	VPMULUDQ     192(BX), Y0, Y0
-	VMOVDQU      832(BX), Y10
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPADDQ       Y10, Y10, Y11
-	VPMULUDQ     320(BX), Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     704(BX), Y10, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     640(BX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     160(BX), Y10, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     384(BX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     352(BX), Y10, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     32(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     64(BX), Y10, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      192(BX), Y10
-	VPMULUDQ     480(BX), Y10, Y10
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y1, Y1
-	VMOVDQU      928(BX), Y11
-	VPMULUDQ     576(BX), Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     320(BX), Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     704(BX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     640(BX), Y11, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     160(BX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     384(BX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     352(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     32(BX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      64(BX), Y12
-	VPMULUDQ     480(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      896(BX), Y11
-	VPMULUDQ     576(BX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPADDQ       Y11, Y11, Y13
-	VPMULUDQ     320(BX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     704(BX), Y11, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     640(BX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     160(BX), Y11, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     384(BX), Y13, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     352(BX), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
-	VMOVDQU      32(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y12, Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     Y10, Y13, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      992(BX), Y11
-	VPMULUDQ     576(BX), Y11, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     320(BX), Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     704(BX), Y11, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     640(BX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     160(BX), Y11, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     384(BX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      352(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      960(BX), Y11
-	VPMULUDQ     576(BX), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y10, 1408(BX)
-	VPMULUDQ     320(BX), Y15, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     704(BX), Y11, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPMULUDQ     640(BX), Y15, Y10
-	VPADDQ       Y10, Y9, Y9
-	VPMULUDQ     160(BX), Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      384(BX), Y10
-	VPMULUDQ     480(BX), Y10, Y10
-	VMOVDQU      Y12, 608(BX)
-	VPMULUDQ     Y10, Y15, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y14, Y15, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     608(BX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     1408(BX), Y15, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1056(BX), Y11
-	VPMULUDQ     576(BX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     320(BX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     704(BX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     640(BX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
+	VPSRLQ       $0x33, Y11, Y11
+	VMOVDQU      608(BX), Y12
+	VPAND        32(BX), Y12, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        32(BX), Y0, Y0
+	VPADDQ       Y0, Y12, Y0
 	VMOVDQU      160(BX), Y12
-	VPMULUDQ     480(BX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     608(BX), Y11, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1408(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      1024(BX), Y11
-	VPMULUDQ     576(BX), Y11, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y14, 1440(BX)
-	VPMULUDQ     320(BX), Y15, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     704(BX), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
+	VPSRLQ       $0x33, Y12, Y13
 	VMOVDQU      640(BX), Y14
-	VPMULUDQ     480(BX), Y14, Y14
-	VMOVDQU      Y13, 1472(BX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y12, Y11, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y10, Y15, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1472(BX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1440(BX), Y15, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     608(BX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1408(BX), Y15, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      1120(BX), Y11
-	VPMULUDQ     576(BX), Y11, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     320(BX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      704(BX), Y13
-	VPMULUDQ     480(BX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y10, Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     1472(BX), Y11, Y15
+	VPAND        32(BX), Y14, Y15
+	VPMULUDQ     (BX), Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPSRLQ       $0x33, Y14, Y14
+	VMOVDQU      672(BX), Y15
+	VMOVDQU      Y2, 480(BX)
+	VPAND        32(BX), Y15, Y2
+	VPADDQ       Y2, Y14, Y2
+	VPSRLQ       $0x33, Y15, Y14
+	VMOVDQU      704(BX), Y15
+	VMOVDQU      Y9, 448(BX)
+	VPAND        32(BX), Y15, Y9
+	VPADDQ       Y9, Y14, Y9
+	VPSRLQ       $0x33, Y15, Y14
+	VMOVDQU      192(BX), Y15
+	VMOVDQU      Y8, 128(BX)
+	VPAND        32(BX), Y15, Y8
+	VPADDQ       Y8, Y14, Y8
+	VPSRLQ       $0x33, Y15, Y14
+	VPAND        32(BX), Y12, Y12
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y7, Y13, Y13
+	VSUBPD       Y7, Y13, Y13
+	VPADDQ       Y7, Y1, Y1
+	VSUBPD       Y7, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y13, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y1, Y13, Y15
+	VPADDQ       Y7, Y3, Y3
+	VSUBPD       Y7, Y3, Y3
+	VMOVDQU      Y6, 512(BX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y3, Y13, Y6
+	VMOVDQU      Y5, 544(BX)
+	VSUBPD       Y10, Y6, Y5
+	VFMSUB231PD  Y3, Y13, Y5
+	VPADDQ       Y5, Y14, Y5
+	VPADDQ       Y7, Y2, Y2
+	VSUBPD       Y7, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y2, Y14
+	VMOVDQU      Y15, 608(BX)
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y6, Y6
+	VFMSUB231PD  Y1, Y2, Y15
 	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1440(BX), Y11, Y15
+	VPADDQ       Y7, Y4, Y4
+	VSUBPD       Y7, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y4, Y13, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y4, Y13, Y15
 	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     608(BX), Y11, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1408(BX), Y11, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      1088(BX), Y11
-	VPMULUDQ     576(BX), Y11, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y0, 1600(BX)
-	VMOVDQU      320(BX), Y0
-	VPMULUDQ     480(BX), Y0, Y0
-	VPMULUDQ     Y0, Y15, Y0
-	VPADDQ       Y0, Y1, Y0
-	VPMULUDQ     Y13, Y11, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPMULUDQ     Y14, Y15, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPMULUDQ     Y12, Y11, Y3
-	VPADDQ       Y3, Y4, Y3
-	VPMULUDQ     Y10, Y15, Y4
-	VPADDQ       Y4, Y5, Y4
-	VPMULUDQ     1472(BX), Y11, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y3, Y2, Y15
+	VMOVDQU      Y5, 64(BX)
+	VSUBPD       Y10, Y15, Y5
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y3, Y2, Y5
 	VPADDQ       Y5, Y6, Y5
-	VPMULUDQ     1440(BX), Y15, Y6
-	VPADDQ       Y6, Y7, Y6
-	VPMULUDQ     608(BX), Y11, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     1408(BX), Y15, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        288(BX), Y5, Y5
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        288(BX), Y1, Y1
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (BX), Y6, Y6
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (BX), Y2, Y2
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        288(BX), Y7, Y7
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        288(BX), Y3, Y3
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y9
-	VPAND        (BX), Y8, Y8
-	VPADDQ       1600(BX), Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (BX), Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        288(BX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        288(BX), Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (BX), Y0, Y0
-	VPADDQ       Y10, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y0, Y0
-	VPSLLQ       $0x1a, Y3, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPSLLQ       $0x1a, Y5, Y2
+	VPADDQ       Y7, Y9, Y6
+	VSUBPD       Y7, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y1, Y6, Y9
+	VSUBPD       Y10, Y9, Y15
+	VPADDQ       Y9, Y14, Y9
+	VFMSUB231PD  Y1, Y6, Y15
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y7, Y11, Y11
+	VSUBPD       Y7, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y11, Y13, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y11, Y13, Y15
+	VPADDQ       Y15, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y4, Y2, Y15
+	VMOVDQU      Y5, 640(BX)
+	VSUBPD       Y10, Y15, Y5
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y4, Y2, Y5
+	VPADDQ       Y5, Y9, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y3, Y6, Y9
+	VSUBPD       Y10, Y9, Y15
+	VPADDQ       Y9, Y14, Y9
+	VFMSUB231PD  Y3, Y6, Y15
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y7, Y8, Y8
+	VSUBPD       Y7, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y1, Y8, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y9, Y9
+	VFMSUB231PD  Y1, Y8, Y15
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y7, Y0, Y0
+	VSUBPD       Y7, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y13, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y0, Y13, Y15
+	VPADDQ       Y15, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y11, Y2, Y15
+	VMOVDQU      Y13, 672(BX)
+	VSUBPD       Y10, Y15, Y13
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y11, Y2, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y4, Y6, Y13
+	VSUBPD       Y10, Y13, Y15
+	VPADDQ       Y13, Y14, Y13
+	VFMSUB231PD  Y4, Y6, Y15
+	VPADDQ       Y15, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y8, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y3, Y8, Y15
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y7, Y12, Y12
+	VSUBPD       Y7, Y12, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y1, Y7, Y12
+	VSUBPD       Y10, Y12, Y14
+	VPADDQ       Y12, Y13, Y12
+	VFMSUB231PD  Y1, Y7, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y2, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFMSUB231PD  Y0, Y2, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y11, Y6, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y11, Y6, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y4, Y8, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y4, Y8, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y7, Y14
+	VSUBPD       Y10, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y3, Y7, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y6, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y0, Y6, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y11, Y8, Y15
+	VMOVDQU      Y3, 704(BX)
+	VSUBPD       Y10, Y15, Y3
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y11, Y8, Y3
+	VPADDQ       Y3, Y13, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y4, Y7, Y13
+	VSUBPD       Y10, Y13, Y15
+	VPADDQ       Y13, Y14, Y13
+	VFMSUB231PD  Y4, Y7, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y8, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFMSUB231PD  Y0, Y8, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y11, Y7, Y15
+	VMOVDQU      Y4, 192(BX)
+	VSUBPD       Y10, Y15, Y4
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y11, Y7, Y4
+	VPADDQ       Y4, Y13, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y7, Y13
+	VSUBPD       Y10, Y13, Y15
+	VFMSUB231PD  Y0, Y7, Y15
+	VPADDQ       Y15, Y14, Y14
+	VMOVDQU      608(BX), Y15
+	VPADDQ       576(BX), Y15, Y15
+	VPADDQ       Y12, Y15, Y15
+	VMOVDQU      Y0, 160(BX)
+	VPADDQ       Y12, Y12, Y0
+	VPSLLQ       $0x04, Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPADDQ       Y0, Y15, Y0
+	VMOVDQU      64(BX), Y12
+	VPADDQ       320(BX), Y12, Y12
+	VPADDQ       Y3, Y12, Y12
+	VPADDQ       Y3, Y3, Y15
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y3, Y12, Y3
+	VMOVDQU      640(BX), Y12
+	VPADDQ       288(BX), Y12, Y12
+	VPADDQ       Y4, Y12, Y12
+	VPADDQ       Y4, Y4, Y15
+	VPSLLQ       $0x04, Y4, Y4
+	VPADDQ       Y4, Y15, Y4
+	VPADDQ       Y4, Y12, Y4
+	VPADDQ       256(BX), Y5, Y5
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y14, Y14, Y12
+	VPSLLQ       $0x04, Y14, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       224(BX), Y9, Y9
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y13, Y13, Y12
+	VPSLLQ       $0x04, Y13, Y13
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x33, Y9, Y12
+	VPAND        32(BX), Y0, Y13
+	VPMULUDQ     (BX), Y12, Y12
+	VPADDQ       Y12, Y13, Y12
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        32(BX), Y3, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        32(BX), Y4, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        32(BX), Y5, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        32(BX), Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      Y12, (AX)
+	VMOVDQU      Y0, 64(AX)
+	VMOVDQU      Y3, 128(AX)
+	VMOVDQU      Y4, 192(AX)
+	VMOVDQU      Y5, 256(AX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y0
+	VMOVDQU      672(BX), Y3
+	VFMADD231PD  384(BX), Y3, Y0
+	VSUBPD       Y10, Y0, Y4
+	VFMSUB231PD  384(BX), Y3, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  544(BX), Y3, Y5
+	VSUBPD       Y10, Y5, Y9
+	VFMSUB231PD  544(BX), Y3, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  384(BX), Y2, Y9
+	VSUBPD       Y10, Y9, Y12
+	VPADDQ       Y9, Y5, Y5
+	VFMSUB231PD  384(BX), Y2, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  512(BX), Y3, Y9
+	VSUBPD       Y10, Y9, Y12
+	VFMSUB231PD  512(BX), Y3, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  544(BX), Y2, Y12
+	VSUBPD       Y10, Y12, Y13
+	VPADDQ       Y12, Y9, Y9
+	VFMSUB231PD  544(BX), Y2, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  384(BX), Y6, Y12
+	VSUBPD       Y10, Y12, Y13
+	VPADDQ       Y12, Y9, Y9
+	VFMSUB231PD  384(BX), Y6, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  128(BX), Y3, Y12
+	VSUBPD       Y10, Y12, Y13
+	VFMSUB231PD  128(BX), Y3, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  512(BX), Y2, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  512(BX), Y2, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  544(BX), Y6, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  544(BX), Y6, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  384(BX), Y8, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  384(BX), Y8, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  448(BX), Y3, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFMSUB231PD  448(BX), Y3, Y14
+	VPADDQ       Y14, Y12, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  128(BX), Y2, Y12
+	VSUBPD       Y10, Y12, Y14
+	VPADDQ       Y12, Y13, Y12
+	VFMSUB231PD  128(BX), Y2, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  512(BX), Y6, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  512(BX), Y6, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  544(BX), Y8, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  544(BX), Y8, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  384(BX), Y7, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  384(BX), Y7, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  448(BX), Y2, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFMSUB231PD  448(BX), Y2, Y14
+	VPADDQ       Y14, Y12, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  128(BX), Y6, Y12
+	VSUBPD       Y10, Y12, Y14
+	VPADDQ       Y12, Y13, Y12
+	VFMSUB231PD  128(BX), Y6, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  512(BX), Y8, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  512(BX), Y8, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  544(BX), Y7, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  544(BX), Y7, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  448(BX), Y6, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFMSUB231PD  448(BX), Y6, Y14
+	VPADDQ       Y14, Y12, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  128(BX), Y8, Y12
+	VSUBPD       Y10, Y12, Y14
+	VPADDQ       Y12, Y13, Y12
+	VFMSUB231PD  128(BX), Y8, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  512(BX), Y7, Y13
+	VSUBPD       Y10, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  512(BX), Y7, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  448(BX), Y8, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFMSUB231PD  448(BX), Y8, Y14
+	VPADDQ       Y14, Y12, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  128(BX), Y7, Y12
+	VSUBPD       Y10, Y12, Y14
+	VPADDQ       Y12, Y13, Y12
+	VFMSUB231PD  128(BX), Y7, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  448(BX), Y7, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFMSUB231PD  448(BX), Y7, Y14
+	VPADDQ       Y14, Y12, Y7
+	VPADDQ       576(BX), Y4, Y4
+	VPADDQ       Y2, Y4, Y4
+	VPADDQ       Y2, Y2, Y12
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y12, Y2
 	VPADDQ       Y2, Y4, Y2
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y6, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y0, 960(AX)
-	VMOVDQU      Y1, 1024(AX)
-	VMOVDQU      Y2, 1088(AX)
+	VPADDQ       320(BX), Y0, Y0
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y6, Y6, Y4
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       288(BX), Y5, Y4
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y8, Y8, Y5
+	VPSLLQ       $0x04, Y8, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       256(BX), Y9, Y5
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y7, Y7, Y6
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       224(BX), Y3, Y3
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y13, Y13, Y6
+	VPSLLQ       $0x04, Y13, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPSRLQ       $0x33, Y3, Y6
+	VPAND        32(BX), Y2, Y7
+	VPMULUDQ     (BX), Y6, Y6
+	VPADDQ       Y6, Y7, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        32(BX), Y0, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        32(BX), Y4, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        32(BX), Y5, Y7
+	VPADDQ       Y7, Y4, Y4
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        32(BX), Y3, Y3
+	VPADDQ       Y3, Y5, Y3
+	VMOVDQU      Y6, 640(AX)
+	VMOVDQU      Y2, 704(AX)
+	VMOVDQU      Y0, 768(AX)
+	VMOVDQU      Y4, 832(AX)
+	VMOVDQU      Y3, 896(AX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y0
+	VFMADD231PD  352(BX), Y1, Y0
+	VSUBPD       Y10, Y0, Y2
+	VFMSUB231PD  352(BX), Y1, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  416(BX), Y1, Y3
+	VSUBPD       Y10, Y3, Y4
+	VFMSUB231PD  416(BX), Y1, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y4
+	VMOVDQU      704(BX), Y5
+	VFMADD231PD  352(BX), Y5, Y4
+	VSUBPD       Y10, Y4, Y6
+	VPADDQ       Y4, Y3, Y3
+	VFMSUB231PD  352(BX), Y5, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y4
+	VFMADD231PD  736(BX), Y1, Y4
+	VSUBPD       Y10, Y4, Y6
+	VFMSUB231PD  736(BX), Y1, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  416(BX), Y5, Y6
+	VSUBPD       Y10, Y6, Y7
+	VPADDQ       Y6, Y4, Y4
+	VFMSUB231PD  416(BX), Y5, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VMOVDQU      192(BX), Y7
+	VFMADD231PD  352(BX), Y7, Y6
+	VSUBPD       Y10, Y6, Y8
+	VPADDQ       Y6, Y4, Y4
+	VFMSUB231PD  352(BX), Y7, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  480(BX), Y1, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFMSUB231PD  480(BX), Y1, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  736(BX), Y5, Y8
+	VSUBPD       Y10, Y8, Y9
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  736(BX), Y5, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  416(BX), Y7, Y8
+	VSUBPD       Y10, Y8, Y9
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  416(BX), Y7, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  352(BX), Y11, Y8
+	VSUBPD       Y10, Y8, Y9
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  352(BX), Y11, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  96(BX), Y1, Y8
+	VSUBPD       Y10, Y8, Y9
+	VFMSUB231PD  96(BX), Y1, Y9
+	VPADDQ       Y9, Y6, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  480(BX), Y5, Y6
+	VSUBPD       Y10, Y6, Y9
+	VPADDQ       Y6, Y8, Y6
+	VFMSUB231PD  480(BX), Y5, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  736(BX), Y7, Y8
+	VSUBPD       Y10, Y8, Y9
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  736(BX), Y7, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  416(BX), Y11, Y8
+	VSUBPD       Y10, Y8, Y9
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  416(BX), Y11, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VMOVDQU      160(BX), Y9
+	VFMADD231PD  352(BX), Y9, Y8
+	VSUBPD       Y10, Y8, Y12
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  352(BX), Y9, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  96(BX), Y5, Y8
+	VSUBPD       Y10, Y8, Y12
+	VFMSUB231PD  96(BX), Y5, Y12
+	VPADDQ       Y12, Y6, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  480(BX), Y7, Y6
+	VSUBPD       Y10, Y6, Y12
+	VPADDQ       Y6, Y8, Y6
+	VFMSUB231PD  480(BX), Y7, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  736(BX), Y11, Y8
+	VSUBPD       Y10, Y8, Y12
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  736(BX), Y11, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  416(BX), Y9, Y8
+	VSUBPD       Y10, Y8, Y12
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  416(BX), Y9, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  96(BX), Y7, Y8
+	VSUBPD       Y10, Y8, Y12
+	VFMSUB231PD  96(BX), Y7, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  480(BX), Y11, Y7
+	VSUBPD       Y10, Y7, Y12
+	VPADDQ       Y7, Y8, Y7
+	VFMSUB231PD  480(BX), Y11, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  736(BX), Y9, Y8
+	VSUBPD       Y10, Y8, Y12
+	VPADDQ       Y8, Y7, Y7
+	VFMSUB231PD  736(BX), Y9, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  96(BX), Y11, Y8
+	VSUBPD       Y10, Y8, Y12
+	VFMSUB231PD  96(BX), Y11, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  480(BX), Y9, Y11
+	VSUBPD       Y10, Y11, Y12
+	VPADDQ       Y11, Y8, Y8
+	VFMSUB231PD  480(BX), Y9, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  96(BX), Y9, Y11
+	VSUBPD       Y10, Y11, Y10
+	VFMSUB231PD  96(BX), Y9, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       576(BX), Y2, Y2
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y5, Y5, Y9
+	VPSLLQ       $0x04, Y5, Y5
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       320(BX), Y0, Y0
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y6, Y6, Y5
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       288(BX), Y3, Y3
+	VPADDQ       Y7, Y3, Y3
+	VPADDQ       Y7, Y7, Y5
+	VPSLLQ       $0x04, Y7, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       256(BX), Y4, Y4
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y8, Y8, Y5
+	VPSLLQ       $0x04, Y8, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       224(BX), Y1, Y1
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y11, Y11, Y5
+	VPSLLQ       $0x04, Y11, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VPAND        32(BX), Y2, Y6
+	VPMULUDQ     (BX), Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        32(BX), Y0, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        32(BX), Y3, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        32(BX), Y4, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        32(BX), Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y5, 960(AX)
+	VMOVDQU      Y2, 1024(AX)
+	VMOVDQU      Y0, 1088(AX)
 	VMOVDQU      Y3, 1152(AX)
-	VMOVDQU      Y4, 1216(AX)
+	VMOVDQU      Y1, 1216(AX)
 	ADDQ         $0x00000020, AX
 	ADDQ         $0x00000020, CX
 	ADDQ         $0x00000020, DX
@@ -6274,8 +4397,8 @@ turn:
 	RET
 
 // func doubleAVX2(out *byte, p *byte)
-// Requires: AVX, AVX2
-TEXT ·doubleAVX2(SB), $1632-16
+// Requires: AVX, AVX2, FMA3
+TEXT ·doubleAVX2(SB), $800-16
 	MOVQ out+0(FP), AX
 	MOVQ p+8(FP), CX
 	LEAQ 31(SP), DX
@@ -6283,2193 +4406,1546 @@ TEXT ·doubleAVX2(SB), $1632-16
 	MOVQ $0x00000002, BX
 
 turn:
-	VPBROADCASTQ word3ffffff<>+0(SB), Y0
-	VPAND        (CX), Y0, Y1
-	VMOVDQU      (CX), Y2
-	VPSRLQ       $0x1a, Y2, Y2
-	VPAND        64(CX), Y0, Y3
-	VMOVDQU      64(CX), Y4
-	VPSRLQ       $0x1a, Y4, Y4
-	VPAND        128(CX), Y0, Y5
-	VMOVDQU      128(CX), Y6
-	VPSRLQ       $0x1a, Y6, Y6
-	VPAND        192(CX), Y0, Y7
-	VMOVDQU      192(CX), Y8
-	VPSRLQ       $0x1a, Y8, Y8
-	VPAND        256(CX), Y0, Y9
-	VMOVDQU      256(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        320(CX), Y0, Y11
-	VMOVDQU      320(CX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VPAND        384(CX), Y0, Y13
-	VMOVDQU      384(CX), Y14
-	VPSRLQ       $0x1a, Y14, Y14
-	VPAND        448(CX), Y0, Y15
-	VMOVDQU      Y0, (DX)
-	VMOVDQU      448(CX), Y0
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y10, 32(DX)
-	VMOVDQU      512(CX), Y10
-	VMOVDQU      Y9, 64(DX)
-	VPAND        (DX), Y10, Y9
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      Y8, 96(DX)
-	VMOVDQU      576(CX), Y8
-	VMOVDQU      Y10, 128(DX)
-	VPAND        (DX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 160(DX)
-	VPMULUDQ     Y1, Y1, Y8
-	VMOVDQU      Y10, 192(DX)
-	VPADDQ       Y1, Y1, Y10
-	VMOVDQU      Y7, 224(DX)
-	VPMULUDQ     Y2, Y10, Y7
-	VMOVDQU      Y9, 256(DX)
-	VPMULUDQ     Y3, Y10, Y9
-	VMOVDQU      Y0, 288(DX)
-	VPMULUDQ     Y4, Y10, Y0
-	VMOVDQU      Y6, 320(DX)
-	VPMULUDQ     Y5, Y10, Y6
-	VMOVDQU      Y5, 352(DX)
-	VPMULUDQ     320(DX), Y10, Y5
-	VMOVDQU      Y15, 384(DX)
-	VPMULUDQ     224(DX), Y10, Y15
-	VMOVDQU      Y4, 416(DX)
-	VPMULUDQ     96(DX), Y10, Y4
-	VMOVDQU      Y14, 448(DX)
-	VPMULUDQ     64(DX), Y10, Y14
-	VPMULUDQ     32(DX), Y10, Y10
-	VMOVDQU      Y3, 480(DX)
-	VPADDQ       Y2, Y2, Y3
-	VMOVDQU      Y13, 512(DX)
-	VPMULUDQ     Y2, Y3, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     480(DX), Y3, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPADDQ       Y3, Y3, Y13
-	VMOVDQU      Y2, 544(DX)
-	VPMULUDQ     416(DX), Y13, Y2
-	VPADDQ       Y2, Y6, Y2
-	VPMULUDQ     352(DX), Y3, Y6
-	VPADDQ       Y6, Y5, Y5
-	VPMULUDQ     320(DX), Y13, Y6
-	VPADDQ       Y6, Y15, Y6
-	VPMULUDQ     224(DX), Y3, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     96(DX), Y13, Y15
-	VPADDQ       Y15, Y14, Y14
-	VPMULUDQ     64(DX), Y3, Y3
-	VPADDQ       Y3, Y10, Y3
-	VPBROADCASTQ word13<>+0(SB), Y10
-	VPMULUDQ     32(DX), Y10, Y15
-	VPMULUDQ     Y15, Y13, Y13
-	VPADDQ       Y13, Y8, Y8
-	VMOVDQU      480(DX), Y13
-	VMOVDQU      Y10, 576(DX)
-	VPMULUDQ     Y13, Y13, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPADDQ       Y13, Y13, Y10
-	VPMULUDQ     416(DX), Y10, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     352(DX), Y10, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     320(DX), Y10, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     224(DX), Y10, Y13
-	VPADDQ       Y13, Y14, Y13
-	VPMULUDQ     96(DX), Y10, Y14
-	VPADDQ       Y14, Y3, Y3
-	VMOVDQU      64(DX), Y14
-	VPMULUDQ     576(DX), Y14, Y14
-	VMOVDQU      Y12, 608(DX)
-	VPMULUDQ     Y14, Y10, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     Y15, Y10, Y10
+	VPBROADCASTQ word4330000000000000<>+0(SB), Y0
+	VPADDQ       (CX), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPADDQ       64(CX), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y2, Y1, Y3
+	VPBROADCASTQ word4660000000000003<>+0(SB), Y4
+	VSUBPD       Y4, Y3, Y5
+	VFMSUB231PD  Y2, Y1, Y5
+	VPADDQ       128(CX), Y0, Y6
+	VSUBPD       Y0, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y6, Y1, Y7
+	VSUBPD       Y4, Y7, Y8
+	VFMSUB231PD  Y6, Y1, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       192(CX), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y8, Y1, Y9
+	VSUBPD       Y4, Y9, Y10
+	VFMSUB231PD  Y8, Y1, Y10
 	VPADDQ       Y10, Y7, Y7
-	VMOVDQU      416(DX), Y10
-	VPADDQ       Y10, Y10, Y12
-	VPMULUDQ     Y10, Y12, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPMULUDQ     352(DX), Y12, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPADDQ       Y12, Y12, Y10
-	VMOVDQU      Y1, 640(DX)
-	VPMULUDQ     320(DX), Y10, Y1
-	VPADDQ       Y1, Y13, Y1
-	VPMULUDQ     224(DX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VMOVDQU      96(DX), Y13
-	VPMULUDQ     576(DX), Y13, Y13
-	VMOVDQU      Y11, 672(DX)
-	VPMULUDQ     Y13, Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     Y14, Y12, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     Y15, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y6, Y2, Y10
+	VSUBPD       Y4, Y10, Y11
 	VPADDQ       Y10, Y9, Y9
-	VMOVDQU      352(DX), Y10
-	VPMULUDQ     Y10, Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPADDQ       Y10, Y10, Y11
-	VPMULUDQ     320(DX), Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VMOVDQU      224(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPMULUDQ     Y13, Y11, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     Y14, Y11, Y10
-	VPADDQ       Y10, Y9, Y9
-	VPMULUDQ     Y15, Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      320(DX), Y10
-	VPADDQ       Y10, Y10, Y11
-	VPMULUDQ     576(DX), Y10, Y10
-	VPMULUDQ     Y10, Y11, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPMULUDQ     Y12, Y11, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPADDQ       Y11, Y11, Y10
-	VMOVDQU      Y3, 704(DX)
-	VPMULUDQ     Y13, Y10, Y3
-	VPADDQ       Y3, Y9, Y3
-	VPMULUDQ     Y14, Y11, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     Y15, Y10, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     224(DX), Y12, Y9
-	VPADDQ       Y9, Y3, Y3
-	VMOVDQU      224(DX), Y9
-	VPADDQ       Y9, Y9, Y10
-	VPMULUDQ     Y13, Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     Y14, Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     Y15, Y10, Y10
-	VPADDQ       Y10, Y5, Y5
-	VMOVDQU      96(DX), Y10
-	VPADDQ       Y10, Y10, Y11
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y14, Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPADDQ       Y11, Y11, Y11
-	VPMULUDQ     Y15, Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     64(DX), Y14, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      64(DX), Y11
-	VPADDQ       Y11, Y11, Y12
-	VPMULUDQ     Y15, Y12, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      32(DX), Y12
-	VPADDQ       Y12, Y12, Y13
-	VPMULUDQ     Y15, Y13, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPSRLQ       $0x1a, Y8, Y13
-	VPAND        (DX), Y8, Y8
-	VPADDQ       Y13, Y7, Y7
-	VPSRLQ       $0x19, Y5, Y13
-	VPBROADCASTQ word1ffffff<>+0(SB), Y14
-	VPAND        Y14, Y5, Y5
-	VPADDQ       Y13, Y6, Y6
-	VPSRLQ       $0x19, Y7, Y13
-	VPAND        Y14, Y7, Y7
-	VPADDQ       Y13, Y3, Y3
-	VPSRLQ       $0x1a, Y6, Y13
-	VPAND        (DX), Y6, Y6
-	VPADDQ       Y13, Y4, Y4
-	VPSRLQ       $0x1a, Y3, Y13
-	VPAND        (DX), Y3, Y3
-	VPADDQ       Y13, Y0, Y0
-	VPSRLQ       $0x19, Y4, Y13
-	VPAND        Y14, Y4, Y4
-	VPADDQ       Y13, Y1, Y1
-	VPSRLQ       $0x19, Y0, Y13
-	VPAND        Y14, Y0, Y0
-	VPADDQ       Y13, Y2, Y2
-	VPSRLQ       $0x1a, Y1, Y13
-	VPAND        (DX), Y1, Y1
-	VPADDQ       704(DX), Y13, Y13
-	VPSRLQ       $0x1a, Y2, Y15
-	VPAND        (DX), Y2, Y2
-	VPADDQ       Y15, Y5, Y5
-	VPSRLQ       $0x19, Y13, Y15
-	VPAND        Y14, Y13, Y13
-	VMOVDQU      Y14, 704(DX)
-	VPADDQ       Y15, Y15, Y14
-	VPADDQ       Y15, Y14, Y14
-	VPSLLQ       $0x04, Y15, Y15
-	VPADDQ       Y15, Y14, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPSRLQ       $0x19, Y5, Y14
-	VPAND        704(DX), Y5, Y5
-	VPADDQ       Y14, Y6, Y6
-	VPSRLQ       $0x1a, Y8, Y14
-	VPAND        (DX), Y8, Y8
-	VPADDQ       Y14, Y7, Y7
-	VMOVDQU      672(DX), Y14
-	VPMULUDQ     Y14, Y14, Y15
-	VMOVDQU      Y13, 736(DX)
-	VPADDQ       Y14, Y14, Y13
-	VMOVDQU      Y1, 768(DX)
-	VPMULUDQ     608(DX), Y13, Y1
-	VMOVDQU      Y4, 800(DX)
-	VPMULUDQ     512(DX), Y13, Y4
-	VMOVDQU      Y6, 832(DX)
-	VPMULUDQ     448(DX), Y13, Y6
-	VMOVDQU      Y5, 864(DX)
-	VPMULUDQ     384(DX), Y13, Y5
-	VMOVDQU      Y2, 896(DX)
-	VPMULUDQ     288(DX), Y13, Y2
-	VMOVDQU      Y0, 928(DX)
-	VPMULUDQ     256(DX), Y13, Y0
-	VMOVDQU      Y3, 960(DX)
-	VPMULUDQ     128(DX), Y13, Y3
-	VMOVDQU      Y7, 992(DX)
-	VPMULUDQ     192(DX), Y13, Y7
-	VPMULUDQ     160(DX), Y13, Y13
-	VMOVDQU      Y8, 1024(DX)
-	VMOVDQU      608(DX), Y8
-	VPADDQ       Y8, Y8, Y12
-	VPMULUDQ     Y8, Y12, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     512(DX), Y12, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPADDQ       Y12, Y12, Y11
-	VPMULUDQ     448(DX), Y11, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     384(DX), Y12, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPMULUDQ     288(DX), Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     256(DX), Y12, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     128(DX), Y11, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     192(DX), Y12, Y10
-	VPADDQ       Y10, Y13, Y10
-	VMOVDQU      160(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y13
-	VPMULUDQ     Y13, Y11, Y11
-	VPADDQ       Y11, Y15, Y11
-	VMOVDQU      512(DX), Y15
-	VPMULUDQ     Y15, Y15, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPADDQ       Y15, Y15, Y12
-	VPMULUDQ     448(DX), Y12, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     384(DX), Y12, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     288(DX), Y12, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPMULUDQ     256(DX), Y12, Y9
-	VPADDQ       Y9, Y7, Y7
-	VPMULUDQ     128(DX), Y12, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      192(DX), Y10
-	VPMULUDQ     576(DX), Y10, Y10
-	VPMULUDQ     Y10, Y12, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     Y13, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VMOVDQU      448(DX), Y12
-	VPADDQ       Y12, Y12, Y15
-	VPMULUDQ     Y12, Y15, Y12
-	VPADDQ       Y12, Y0, Y0
-	VPMULUDQ     384(DX), Y15, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPADDQ       Y15, Y15, Y12
-	VPMULUDQ     288(DX), Y12, Y8
-	VPADDQ       Y8, Y7, Y7
-	VPMULUDQ     256(DX), Y15, Y8
-	VPADDQ       Y8, Y9, Y8
-	VMOVDQU      128(DX), Y9
-	VPMULUDQ     576(DX), Y9, Y9
-	VPMULUDQ     Y9, Y12, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     Y10, Y15, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y13, Y12, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      384(DX), Y12
-	VPMULUDQ     Y12, Y12, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPADDQ       Y12, Y12, Y14
-	VPMULUDQ     288(DX), Y14, Y15
-	VPADDQ       Y15, Y8, Y8
-	VMOVDQU      256(DX), Y15
-	VPMULUDQ     576(DX), Y15, Y15
-	VPMULUDQ     Y15, Y14, Y12
-	VPADDQ       Y12, Y11, Y11
-	VPMULUDQ     Y9, Y14, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y10, Y14, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     Y13, Y14, Y12
-	VPADDQ       Y12, Y6, Y6
-	VMOVDQU      288(DX), Y12
-	VPADDQ       Y12, Y12, Y14
-	VPMULUDQ     576(DX), Y12, Y12
-	VPMULUDQ     Y12, Y14, Y12
-	VPADDQ       Y12, Y11, Y11
-	VPMULUDQ     Y15, Y14, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPADDQ       Y14, Y14, Y12
-	VMOVDQU      Y8, 1056(DX)
-	VPMULUDQ     Y9, Y12, Y8
-	VPADDQ       Y8, Y4, Y4
-	VPMULUDQ     Y10, Y14, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     Y13, Y12, Y8
-	VPADDQ       Y8, Y5, Y5
-	VPMULUDQ     256(DX), Y15, Y8
-	VPADDQ       Y8, Y4, Y4
-	VMOVDQU      256(DX), Y8
-	VPADDQ       Y8, Y8, Y12
-	VPMULUDQ     Y9, Y12, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     Y10, Y12, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     Y13, Y12, Y12
-	VPADDQ       Y12, Y2, Y2
-	VMOVDQU      128(DX), Y12
-	VPADDQ       Y12, Y12, Y14
-	VPMULUDQ     Y9, Y14, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     Y10, Y14, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPADDQ       Y14, Y14, Y9
-	VPMULUDQ     Y13, Y9, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     192(DX), Y10, Y9
-	VPADDQ       Y9, Y0, Y0
-	VMOVDQU      192(DX), Y9
-	VPADDQ       Y9, Y9, Y10
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y3, Y3
-	VMOVDQU      160(DX), Y10
-	VPADDQ       Y10, Y10, Y14
-	VPMULUDQ     Y13, Y14, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPSRLQ       $0x1a, Y11, Y13
-	VPAND        (DX), Y11, Y11
-	VPADDQ       Y13, Y1, Y1
-	VPSRLQ       $0x19, Y2, Y13
-	VPAND        704(DX), Y2, Y2
-	VPADDQ       Y13, Y0, Y0
-	VPSRLQ       $0x19, Y1, Y13
-	VPAND        704(DX), Y1, Y1
-	VPADDQ       Y13, Y4, Y4
-	VPSRLQ       $0x1a, Y0, Y13
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y13, Y3, Y3
-	VPSRLQ       $0x1a, Y4, Y13
-	VPAND        (DX), Y4, Y4
-	VPADDQ       Y13, Y6, Y6
-	VPSRLQ       $0x19, Y3, Y13
-	VPAND        704(DX), Y3, Y3
-	VPADDQ       Y13, Y7, Y7
-	VPSRLQ       $0x19, Y6, Y13
-	VPAND        704(DX), Y6, Y6
-	VPADDQ       Y13, Y5, Y5
-	VPSRLQ       $0x1a, Y7, Y13
-	VPAND        (DX), Y7, Y7
-	VPADDQ       1056(DX), Y13, Y13
-	VPSRLQ       $0x1a, Y5, Y14
-	VPAND        (DX), Y5, Y5
-	VPADDQ       Y14, Y2, Y2
-	VPSRLQ       $0x19, Y13, Y14
-	VPAND        704(DX), Y13, Y13
-	VPADDQ       Y14, Y14, Y15
-	VPADDQ       Y14, Y15, Y15
-	VPSLLQ       $0x04, Y14, Y14
-	VPADDQ       Y14, Y15, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPSRLQ       $0x19, Y2, Y14
-	VPAND        704(DX), Y2, Y2
-	VPADDQ       Y14, Y0, Y0
-	VPSRLQ       $0x1a, Y11, Y14
-	VPAND        (DX), Y11, Y11
-	VPADDQ       Y14, Y1, Y1
-	VMOVDQU      640(CX), Y14
-	VPAND        (DX), Y14, Y15
-	VPSRLQ       $0x1a, Y14, Y14
-	VMOVDQU      Y13, 1056(DX)
-	VMOVDQU      704(CX), Y13
-	VMOVDQU      Y7, 1088(DX)
-	VPAND        (DX), Y13, Y7
-	VPSRLQ       $0x1a, Y13, Y13
-	VMOVDQU      Y3, 1120(DX)
-	VMOVDQU      768(CX), Y3
-	VMOVDQU      Y0, 1152(DX)
-	VPAND        (DX), Y3, Y0
-	VPSRLQ       $0x1a, Y3, Y3
-	VMOVDQU      Y2, 1184(DX)
-	VMOVDQU      832(CX), Y2
-	VMOVDQU      Y5, 1216(DX)
-	VPAND        (DX), Y2, Y5
-	VPSRLQ       $0x1a, Y2, Y2
-	VMOVDQU      Y6, 1248(DX)
-	VMOVDQU      896(CX), Y6
-	VMOVDQU      Y4, 1280(DX)
-	VPAND        (DX), Y6, Y4
-	VPSRLQ       $0x1a, Y6, Y6
-	VMOVDQU      Y1, 1312(DX)
-	VPMULUDQ     Y15, Y15, Y1
-	VPADDQ       Y15, Y15, Y15
-	VMOVDQU      Y11, 1344(DX)
-	VPMULUDQ     Y14, Y15, Y11
-	VPMULUDQ     Y7, Y15, Y10
-	VPMULUDQ     Y13, Y15, Y9
-	VPMULUDQ     Y0, Y15, Y12
-	VPMULUDQ     Y3, Y15, Y8
-	VMOVDQU      Y6, 1376(DX)
-	VPMULUDQ     Y5, Y15, Y6
-	VMOVDQU      Y4, 1408(DX)
-	VPMULUDQ     Y2, Y15, Y4
-	VMOVDQU      Y2, 1440(DX)
-	VPMULUDQ     1408(DX), Y15, Y2
-	VPMULUDQ     1376(DX), Y15, Y15
-	VMOVDQU      Y5, 1472(DX)
-	VPADDQ       Y14, Y14, Y5
-	VPMULUDQ     Y14, Y5, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     Y7, Y5, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPADDQ       Y5, Y5, Y14
-	VMOVDQU      Y3, 1504(DX)
-	VPMULUDQ     Y13, Y14, Y3
-	VPADDQ       Y3, Y12, Y3
-	VPMULUDQ     Y0, Y5, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     1504(DX), Y14, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     1472(DX), Y5, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     1440(DX), Y14, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     1408(DX), Y5, Y5
-	VPADDQ       Y5, Y15, Y5
-	VMOVDQU      1376(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y15
-	VPMULUDQ     Y15, Y14, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y7, Y7, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPADDQ       Y7, Y7, Y7
-	VPMULUDQ     Y13, Y7, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     Y0, Y7, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     1504(DX), Y7, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1472(DX), Y7, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     1440(DX), Y7, Y14
-	VPADDQ       Y14, Y5, Y5
-	VMOVDQU      1408(DX), Y14
-	VMOVDQU      Y15, 1536(DX)
-	VPMULUDQ     576(DX), Y14, Y15
-	VPMULUDQ     Y15, Y7, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     1536(DX), Y7, Y7
-	VPADDQ       Y7, Y11, Y7
-	VPADDQ       Y13, Y13, Y11
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     Y0, Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPADDQ       Y11, Y11, Y12
-	VPMULUDQ     1504(DX), Y12, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     1472(DX), Y11, Y13
-	VPADDQ       Y13, Y5, Y5
-	VMOVDQU      1440(DX), Y13
-	VMOVDQU      Y4, 1568(DX)
-	VPMULUDQ     576(DX), Y13, Y4
-	VPMULUDQ     Y4, Y12, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y15, Y11, Y11
+	VFMSUB231PD  Y6, Y2, Y11
 	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1536(DX), Y12, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     Y0, Y0, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPADDQ       Y0, Y0, Y0
-	VPMULUDQ     1504(DX), Y0, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1472(DX), Y11
-	VPMULUDQ     576(DX), Y11, Y12
-	VPMULUDQ     Y12, Y0, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y4, Y0, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     Y15, Y0, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     1536(DX), Y0, Y0
-	VPADDQ       Y0, Y9, Y0
-	VMOVDQU      1504(DX), Y9
-	VPADDQ       Y9, Y9, Y14
-	VPMULUDQ     576(DX), Y9, Y9
-	VPMULUDQ     Y9, Y14, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     Y12, Y14, Y9
-	VPADDQ       Y9, Y7, Y7
-	VPADDQ       Y14, Y14, Y9
-	VMOVDQU      Y5, 1504(DX)
-	VPMULUDQ     Y4, Y9, Y5
-	VPADDQ       Y5, Y10, Y5
-	VPMULUDQ     Y15, Y14, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     1536(DX), Y9, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPMULUDQ     Y12, Y11, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPADDQ       Y11, Y11, Y9
-	VPMULUDQ     Y4, Y9, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     Y15, Y9, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     1536(DX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VPADDQ       Y13, Y13, Y9
-	VPMULUDQ     Y4, Y9, Y4
-	VPADDQ       Y4, Y3, Y3
-	VPMULUDQ     Y15, Y9, Y4
-	VPADDQ       Y4, Y8, Y4
-	VPADDQ       Y9, Y9, Y8
-	VPMULUDQ     1536(DX), Y8, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     1408(DX), Y15, Y8
-	VPADDQ       Y8, Y6, Y6
-	VMOVDQU      1408(DX), Y8
-	VPADDQ       Y8, Y8, Y8
-	VPMULUDQ     1536(DX), Y8, Y8
-	VPADDQ       1568(DX), Y8, Y8
-	VMOVDQU      1376(DX), Y9
-	VPADDQ       Y9, Y9, Y9
-	VPMULUDQ     1536(DX), Y9, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y1, Y9
-	VPAND        (DX), Y1, Y1
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x19, Y4, Y9
-	VPAND        704(DX), Y4, Y4
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        704(DX), Y7, Y7
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (DX), Y6, Y6
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y5, Y9
-	VPAND        (DX), Y5, Y5
-	VPADDQ       Y9, Y0, Y0
-	VPSRLQ       $0x19, Y8, Y9
-	VPAND        704(DX), Y8, Y8
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x19, Y0, Y9
-	VPAND        704(DX), Y0, Y0
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (DX), Y2, Y2
-	VPADDQ       1504(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (DX), Y3, Y3
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        704(DX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y4, Y10
-	VPAND        704(DX), Y4, Y4
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (DX), Y1, Y1
-	VPADDQ       Y10, Y7, Y7
-	VMOVDQU      640(DX), Y10
-	VPADDQ       672(DX), Y10, Y10
-	VMOVDQU      544(DX), Y11
-	VPADDQ       608(DX), Y11, Y11
-	VMOVDQU      480(DX), Y12
-	VPADDQ       512(DX), Y12, Y12
-	VMOVDQU      416(DX), Y13
-	VPADDQ       448(DX), Y13, Y13
-	VMOVDQU      352(DX), Y14
-	VPADDQ       384(DX), Y14, Y14
-	VMOVDQU      320(DX), Y15
-	VPADDQ       288(DX), Y15, Y15
-	VMOVDQU      Y9, 1472(DX)
-	VMOVDQU      224(DX), Y9
-	VPADDQ       256(DX), Y9, Y9
-	VMOVDQU      Y2, 1440(DX)
-	VMOVDQU      96(DX), Y2
-	VPADDQ       128(DX), Y2, Y2
-	VMOVDQU      Y8, 1408(DX)
-	VMOVDQU      64(DX), Y8
-	VPADDQ       192(DX), Y8, Y8
-	VMOVDQU      Y6, 1568(DX)
-	VMOVDQU      32(DX), Y6
-	VPADDQ       160(DX), Y6, Y6
-	VMOVDQU      Y4, 1376(DX)
-	VPMULUDQ     Y10, Y10, Y4
-	VPADDQ       Y10, Y10, Y10
-	VMOVDQU      Y3, 1536(DX)
-	VPMULUDQ     Y11, Y10, Y3
-	VMOVDQU      Y0, 1504(DX)
-	VPMULUDQ     Y12, Y10, Y0
-	VMOVDQU      Y5, 640(DX)
-	VPMULUDQ     Y13, Y10, Y5
-	VMOVDQU      Y7, 672(DX)
-	VPMULUDQ     Y14, Y10, Y7
-	VMOVDQU      Y1, 544(DX)
-	VPMULUDQ     Y15, Y10, Y1
-	VMOVDQU      Y6, 608(DX)
-	VPMULUDQ     Y9, Y10, Y6
-	VMOVDQU      Y8, 480(DX)
-	VPMULUDQ     Y2, Y10, Y8
-	VMOVDQU      Y2, 512(DX)
-	VPMULUDQ     480(DX), Y10, Y2
-	VPMULUDQ     608(DX), Y10, Y10
-	VMOVDQU      Y9, 416(DX)
-	VPADDQ       Y11, Y11, Y9
-	VPMULUDQ     Y11, Y9, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     Y12, Y9, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPADDQ       Y9, Y9, Y11
-	VMOVDQU      Y15, 448(DX)
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     Y14, Y9, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     448(DX), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     416(DX), Y9, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     512(DX), Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     480(DX), Y9, Y9
-	VPADDQ       Y9, Y10, Y9
-	VMOVDQU      608(DX), Y10
-	VPMULUDQ     576(DX), Y10, Y15
-	VPMULUDQ     Y15, Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     Y12, Y12, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPADDQ       Y12, Y12, Y11
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y14, Y11, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     448(DX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     416(DX), Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     512(DX), Y11, Y12
+	VPADDQ       256(CX), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y10, Y1, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFMSUB231PD  Y10, Y1, Y12
 	VPADDQ       Y12, Y9, Y9
-	VMOVDQU      480(DX), Y12
-	VMOVDQU      Y15, 352(DX)
-	VPMULUDQ     576(DX), Y12, Y15
-	VPMULUDQ     Y15, Y11, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     352(DX), Y11, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPADDQ       Y13, Y13, Y10
-	VPMULUDQ     Y13, Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     Y14, Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPADDQ       Y10, Y10, Y11
-	VPMULUDQ     448(DX), Y11, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     416(DX), Y10, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y8, Y2, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y11, Y11
+	VFMSUB231PD  Y8, Y2, Y13
 	VPADDQ       Y13, Y9, Y9
-	VMOVDQU      512(DX), Y13
-	VMOVDQU      Y8, 384(DX)
-	VPMULUDQ     576(DX), Y13, Y8
-	VPMULUDQ     Y8, Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     Y15, Y10, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     352(DX), Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     Y14, Y14, Y10
-	VPADDQ       Y10, Y2, Y2
-	VPADDQ       Y14, Y14, Y10
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VMOVDQU      416(DX), Y11
-	VPMULUDQ     576(DX), Y11, Y12
-	VPMULUDQ     Y12, Y10, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     Y8, Y10, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y15, Y10, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     352(DX), Y10, Y10
-	VPADDQ       Y10, Y5, Y5
-	VMOVDQU      448(DX), Y10
-	VPADDQ       Y10, Y10, Y14
-	VPMULUDQ     576(DX), Y10, Y10
-	VPMULUDQ     Y10, Y14, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     Y12, Y14, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPADDQ       Y14, Y14, Y10
-	VMOVDQU      Y9, 320(DX)
-	VPMULUDQ     Y8, Y10, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     Y15, Y14, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     352(DX), Y10, Y9
-	VPADDQ       Y9, Y7, Y7
-	VPMULUDQ     Y12, Y11, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPADDQ       Y11, Y11, Y9
-	VPMULUDQ     Y8, Y9, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     Y15, Y9, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     352(DX), Y9, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPADDQ       Y13, Y13, Y9
-	VPMULUDQ     Y8, Y9, Y8
-	VPADDQ       Y8, Y7, Y7
-	VPMULUDQ     Y15, Y9, Y8
-	VPADDQ       Y8, Y1, Y1
-	VPADDQ       Y9, Y9, Y8
-	VPMULUDQ     352(DX), Y8, Y8
-	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     480(DX), Y15, Y8
-	VPADDQ       Y8, Y6, Y6
-	VMOVDQU      480(DX), Y8
-	VPADDQ       Y8, Y8, Y8
-	VPMULUDQ     352(DX), Y8, Y8
-	VPADDQ       384(DX), Y8, Y8
-	VMOVDQU      608(DX), Y9
-	VPADDQ       Y9, Y9, Y9
-	VPMULUDQ     352(DX), Y9, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y4, Y9
-	VPAND        (DX), Y4, Y4
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        704(DX), Y1, Y1
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        704(DX), Y3, Y3
-	VPADDQ       Y9, Y0, Y0
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (DX), Y6, Y6
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y9, Y5, Y5
-	VPSRLQ       $0x19, Y8, Y9
-	VPAND        704(DX), Y8, Y8
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        704(DX), Y5, Y5
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (DX), Y2, Y2
-	VPADDQ       320(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y7, Y10
-	VPAND        (DX), Y7, Y7
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        704(DX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y1, Y10
-	VPAND        704(DX), Y1, Y1
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (DX), Y4, Y4
-	VPADDQ       Y10, Y3, Y3
-	VMOVDQU      1024(DX), Y10
-	VPADDQ       1344(DX), Y10, Y11
-	VMOVDQU      992(DX), Y12
-	VPADDQ       1312(DX), Y12, Y13
-	VMOVDQU      960(DX), Y14
-	VPADDQ       1280(DX), Y14, Y15
-	VMOVDQU      Y13, 288(DX)
-	VMOVDQU      928(DX), Y13
-	VMOVDQU      Y11, 224(DX)
-	VPADDQ       1248(DX), Y13, Y11
-	VMOVDQU      Y15, 256(DX)
-	VMOVDQU      896(DX), Y15
-	VMOVDQU      Y11, 96(DX)
-	VPADDQ       1216(DX), Y15, Y11
-	VMOVDQU      Y11, 128(DX)
-	VMOVDQU      864(DX), Y11
-	VMOVDQU      Y9, 64(DX)
-	VPADDQ       1184(DX), Y11, Y9
-	VMOVDQU      Y9, 192(DX)
-	VMOVDQU      832(DX), Y9
-	VMOVDQU      Y2, 32(DX)
-	VPADDQ       1152(DX), Y9, Y2
-	VMOVDQU      Y2, 160(DX)
-	VMOVDQU      800(DX), Y2
-	VMOVDQU      Y8, 448(DX)
-	VPADDQ       1120(DX), Y2, Y8
-	VMOVDQU      Y8, 416(DX)
-	VMOVDQU      768(DX), Y8
-	VMOVDQU      Y6, 512(DX)
-	VPADDQ       1088(DX), Y8, Y6
-	VMOVDQU      Y6, 480(DX)
-	VMOVDQU      736(DX), Y6
-	VMOVDQU      Y1, 384(DX)
-	VPADDQ       1056(DX), Y6, Y1
-	VMOVDQU      Y1, 608(DX)
-	VPBROADCASTQ word7ffffda<>+0(SB), Y1
-	VPADDQ       Y1, Y10, Y10
-	VPSUBQ       1344(DX), Y10, Y10
-	VMOVDQU      Y10, 352(DX)
-	VPBROADCASTQ word3fffffe<>+0(SB), Y10
-	VPADDQ       Y10, Y12, Y12
-	VPSUBQ       1312(DX), Y12, Y12
-	VMOVDQU      Y12, 320(DX)
-	VPBROADCASTQ word7fffffe<>+0(SB), Y12
-	VPADDQ       Y12, Y14, Y14
-	VPSUBQ       1280(DX), Y14, Y14
-	VPADDQ       Y10, Y13, Y13
-	VPSUBQ       1248(DX), Y13, Y13
-	VPADDQ       Y12, Y15, Y15
-	VPSUBQ       1216(DX), Y15, Y15
-	VPADDQ       Y10, Y11, Y11
-	VPSUBQ       1184(DX), Y11, Y11
-	VPADDQ       Y12, Y9, Y9
-	VPSUBQ       1152(DX), Y9, Y9
-	VPADDQ       Y10, Y2, Y2
-	VPSUBQ       1120(DX), Y2, Y2
-	VPADDQ       Y12, Y8, Y8
-	VPSUBQ       1088(DX), Y8, Y8
-	VPADDQ       Y10, Y6, Y6
-	VPSUBQ       1056(DX), Y6, Y6
-	VPADDQ       224(DX), Y1, Y1
-	VPSUBQ       Y4, Y1, Y1
-	VPADDQ       288(DX), Y10, Y4
-	VPSUBQ       Y3, Y4, Y3
-	VPADDQ       256(DX), Y12, Y4
-	VPSUBQ       Y0, Y4, Y0
-	VPADDQ       96(DX), Y10, Y4
-	VPSUBQ       Y5, Y4, Y4
-	VPADDQ       128(DX), Y12, Y5
-	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       192(DX), Y10, Y7
-	VPSUBQ       384(DX), Y7, Y7
-	VMOVDQU      Y7, 1024(DX)
-	VPADDQ       160(DX), Y12, Y7
-	VPSUBQ       512(DX), Y7, Y7
-	VMOVDQU      Y7, 1344(DX)
-	VPADDQ       416(DX), Y10, Y7
-	VPSUBQ       448(DX), Y7, Y7
-	VPADDQ       480(DX), Y12, Y12
-	VPSUBQ       32(DX), Y12, Y12
-	VPADDQ       608(DX), Y10, Y10
-	VPSUBQ       64(DX), Y10, Y10
-	VMOVDQU      Y10, 992(DX)
-	VMOVDQU      544(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VMOVDQU      Y12, 1312(DX)
-	VMOVDQU      672(DX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VMOVDQU      Y7, 960(DX)
-	VMOVDQU      640(DX), Y7
-	VPADDQ       Y7, Y7, Y7
-	VMOVDQU      Y5, 1280(DX)
-	VMOVDQU      1504(DX), Y5
-	VPADDQ       Y5, Y5, Y5
-	VMOVDQU      Y4, 928(DX)
-	VMOVDQU      1536(DX), Y4
-	VPADDQ       Y4, Y4, Y4
-	VMOVDQU      Y0, 1248(DX)
-	VMOVDQU      1376(DX), Y0
-	VPADDQ       Y0, Y0, Y0
-	VMOVDQU      Y3, 896(DX)
-	VMOVDQU      1568(DX), Y3
-	VPADDQ       Y3, Y3, Y3
-	VMOVDQU      Y1, 1216(DX)
-	VMOVDQU      1408(DX), Y1
-	VPADDQ       Y1, Y1, Y1
-	VMOVDQU      Y6, 864(DX)
-	VMOVDQU      1440(DX), Y6
-	VPADDQ       Y6, Y6, Y6
-	VMOVDQU      Y8, 1184(DX)
-	VMOVDQU      1472(DX), Y8
-	VPADDQ       Y8, Y8, Y8
-	VPADDQ       352(DX), Y10, Y10
-	VPADDQ       320(DX), Y12, Y12
-	VPADDQ       Y14, Y7, Y7
-	VPADDQ       Y13, Y5, Y5
-	VPADDQ       Y15, Y4, Y4
-	VPADDQ       Y11, Y0, Y0
-	VPADDQ       Y9, Y3, Y3
-	VPADDQ       Y2, Y1, Y1
-	VPADDQ       1184(DX), Y6, Y6
-	VPADDQ       864(DX), Y8, Y8
-	VMOVDQU      Y2, 832(DX)
-	VMOVDQU      352(DX), Y2
-	VMOVDQU      Y9, 1152(DX)
-	VPMULUDQ     224(DX), Y2, Y9
-	VMOVDQU      Y11, 800(DX)
-	VPMULUDQ     288(DX), Y2, Y11
-	VMOVDQU      Y15, 1120(DX)
-	VPMULUDQ     256(DX), Y2, Y15
-	VMOVDQU      Y13, 768(DX)
-	VPMULUDQ     96(DX), Y2, Y13
-	VMOVDQU      Y14, 1088(DX)
-	VPMULUDQ     128(DX), Y2, Y14
-	VPMULUDQ     192(DX), Y2, Y2
-	VMOVDQU      Y8, 736(DX)
-	VMOVDQU      352(DX), Y8
-	VPMULUDQ     160(DX), Y8, Y8
-	VMOVDQU      Y4, 1056(DX)
-	VMOVDQU      352(DX), Y4
-	VPMULUDQ     416(DX), Y4, Y4
-	VMOVDQU      Y6, 384(DX)
-	VMOVDQU      352(DX), Y6
-	VPMULUDQ     480(DX), Y6, Y6
-	VMOVDQU      Y5, 512(DX)
-	VMOVDQU      352(DX), Y5
-	VPMULUDQ     608(DX), Y5, Y5
-	VMOVDQU      Y1, 448(DX)
-	VMOVDQU      320(DX), Y1
-	VPMULUDQ     224(DX), Y1, Y1
-	VPADDQ       Y1, Y11, Y1
-	VMOVDQU      320(DX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y7, 32(DX)
-	VPMULUDQ     288(DX), Y11, Y7
-	VPADDQ       Y7, Y15, Y7
-	VMOVDQU      320(DX), Y15
-	VPMULUDQ     256(DX), Y15, Y15
-	VPADDQ       Y15, Y13, Y13
-	VPMULUDQ     96(DX), Y11, Y15
-	VPADDQ       Y15, Y14, Y14
-	VMOVDQU      320(DX), Y15
-	VPMULUDQ     128(DX), Y15, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     192(DX), Y11, Y15
-	VPADDQ       Y15, Y8, Y8
-	VMOVDQU      320(DX), Y15
-	VPMULUDQ     160(DX), Y15, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     416(DX), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VMOVDQU      320(DX), Y15
-	VPMULUDQ     480(DX), Y15, Y15
-	VPADDQ       Y15, Y5, Y5
-	VMOVDQU      608(DX), Y15
-	VPMULUDQ     576(DX), Y15, Y15
-	VPMULUDQ     Y15, Y11, Y11
-	VPADDQ       Y11, Y9, Y9
-	VMOVDQU      1088(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      1088(DX), Y11
-	VPMULUDQ     288(DX), Y11, Y11
-	VPADDQ       Y11, Y13, Y11
-	VMOVDQU      1088(DX), Y13
-	VPMULUDQ     256(DX), Y13, Y13
-	VPADDQ       Y13, Y14, Y13
-	VMOVDQU      1088(DX), Y14
-	VPMULUDQ     96(DX), Y14, Y14
-	VPADDQ       Y14, Y2, Y2
-	VMOVDQU      1088(DX), Y14
-	VPMULUDQ     128(DX), Y14, Y14
-	VPADDQ       Y14, Y8, Y8
-	VMOVDQU      1088(DX), Y14
-	VPMULUDQ     192(DX), Y14, Y14
-	VPADDQ       Y14, Y4, Y4
-	VMOVDQU      1088(DX), Y14
-	VPMULUDQ     160(DX), Y14, Y14
-	VPADDQ       Y14, Y6, Y6
-	VMOVDQU      1088(DX), Y14
-	VPMULUDQ     416(DX), Y14, Y14
-	VPADDQ       Y14, Y5, Y5
-	VMOVDQU      480(DX), Y14
-	VPMULUDQ     576(DX), Y14, Y14
-	VMOVDQU      Y3, 64(DX)
-	VPMULUDQ     1088(DX), Y14, Y3
-	VPADDQ       Y3, Y9, Y3
-	VPMULUDQ     1088(DX), Y15, Y9
-	VPADDQ       Y9, Y1, Y1
-	VMOVDQU      768(DX), Y9
-	VPMULUDQ     224(DX), Y9, Y9
-	VPADDQ       Y9, Y11, Y9
-	VMOVDQU      768(DX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y0, 544(DX)
-	VPMULUDQ     288(DX), Y11, Y0
-	VPADDQ       Y0, Y13, Y0
-	VMOVDQU      768(DX), Y13
-	VPMULUDQ     256(DX), Y13, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     96(DX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VMOVDQU      768(DX), Y13
-	VPMULUDQ     128(DX), Y13, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     192(DX), Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VMOVDQU      768(DX), Y13
-	VPMULUDQ     160(DX), Y13, Y13
-	VPADDQ       Y13, Y5, Y5
-	VMOVDQU      416(DX), Y13
-	VPMULUDQ     576(DX), Y13, Y13
-	VMOVDQU      Y12, 672(DX)
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     768(DX), Y14, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y15, Y11, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      1120(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VPMULUDQ     288(DX), Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     256(DX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     96(DX), Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     128(DX), Y11, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     192(DX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      160(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1120(DX), Y13, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     1120(DX), Y14, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1120(DX), Y15, Y11
-	VPADDQ       Y11, Y9, Y9
-	VMOVDQU      800(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      800(DX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y10, 640(DX)
-	VPMULUDQ     288(DX), Y11, Y10
-	VPADDQ       Y10, Y8, Y8
-	VMOVDQU      800(DX), Y10
-	VPMULUDQ     256(DX), Y10, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     96(DX), Y11, Y10
-	VPADDQ       Y10, Y6, Y6
-	VMOVDQU      800(DX), Y10
-	VPMULUDQ     128(DX), Y10, Y10
-	VPADDQ       Y10, Y5, Y5
-	VMOVDQU      192(DX), Y10
-	VPMULUDQ     576(DX), Y10, Y10
-	VMOVDQU      Y15, 1504(DX)
-	VPMULUDQ     Y10, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     800(DX), Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     800(DX), Y14, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPMULUDQ     1504(DX), Y11, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      1152(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     288(DX), Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     256(DX), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     96(DX), Y11, Y15
-	VPADDQ       Y15, Y5, Y5
-	VMOVDQU      128(DX), Y15
-	VPMULUDQ     576(DX), Y15, Y15
-	VPMULUDQ     Y15, Y11, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1152(DX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     1152(DX), Y12, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1152(DX), Y13, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     1152(DX), Y14, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      1152(DX), Y11
-	VPMULUDQ     1504(DX), Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      832(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      832(DX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y14, 1536(DX)
-	VPMULUDQ     288(DX), Y11, Y14
-	VPADDQ       Y14, Y6, Y6
-	VMOVDQU      832(DX), Y14
-	VPMULUDQ     256(DX), Y14, Y14
-	VPADDQ       Y14, Y5, Y5
-	VMOVDQU      96(DX), Y14
-	VPMULUDQ     576(DX), Y14, Y14
-	VMOVDQU      Y13, 1376(DX)
-	VPMULUDQ     Y14, Y11, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     832(DX), Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     832(DX), Y12, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     1376(DX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      832(DX), Y13
-	VPMULUDQ     1536(DX), Y13, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     1504(DX), Y11, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      1184(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     288(DX), Y11, Y13
-	VPADDQ       Y13, Y5, Y5
-	VMOVDQU      256(DX), Y13
-	VPMULUDQ     576(DX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1184(DX), Y14, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     1184(DX), Y15, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1184(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     1184(DX), Y12, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      1184(DX), Y11
-	VPMULUDQ     1376(DX), Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      1184(DX), Y11
-	VPMULUDQ     1536(DX), Y11, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      1184(DX), Y11
-	VPMULUDQ     1504(DX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      864(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      864(DX), Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y5, 1568(DX)
-	VMOVDQU      288(DX), Y5
-	VPMULUDQ     576(DX), Y5, Y5
-	VPMULUDQ     Y5, Y11, Y5
-	VPADDQ       Y5, Y3, Y3
-	VPMULUDQ     864(DX), Y13, Y5
-	VPADDQ       Y5, Y1, Y1
-	VPMULUDQ     Y14, Y11, Y5
-	VPADDQ       Y5, Y7, Y5
-	VPMULUDQ     864(DX), Y15, Y7
-	VPADDQ       Y7, Y9, Y7
-	VPMULUDQ     Y10, Y11, Y9
-	VPADDQ       Y9, Y0, Y0
-	VPMULUDQ     864(DX), Y12, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     1376(DX), Y11, Y9
-	VPADDQ       Y9, Y8, Y8
-	VMOVDQU      864(DX), Y9
-	VPMULUDQ     1536(DX), Y9, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPMULUDQ     1504(DX), Y11, Y10
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (DX), Y3, Y3
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        704(DX), Y2, Y2
-	VPADDQ       Y10, Y8, Y8
-	VPSRLQ       $0x19, Y1, Y10
-	VPAND        704(DX), Y1, Y1
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (DX), Y8, Y8
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x1a, Y5, Y10
-	VPAND        (DX), Y5, Y5
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x19, Y4, Y10
-	VPAND        704(DX), Y4, Y4
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y7, Y10
-	VPAND        704(DX), Y7, Y7
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x1a, Y6, Y10
-	VPAND        (DX), Y6, Y6
-	VPADDQ       1568(DX), Y10, Y10
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y11, Y2, Y2
-	VPSRLQ       $0x19, Y10, Y11
-	VPAND        704(DX), Y10, Y10
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPSRLQ       $0x19, Y2, Y11
-	VPAND        704(DX), Y2, Y2
-	VPADDQ       Y11, Y8, Y8
-	VPSRLQ       $0x1a, Y3, Y11
-	VPAND        (DX), Y3, Y3
-	VPADDQ       Y11, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y3, Y1
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y5, Y3
-	VPSLLQ       $0x1a, Y2, Y2
-	VPADDQ       Y2, Y0, Y0
-	VPSLLQ       $0x1a, Y4, Y2
-	VPADDQ       Y2, Y8, Y2
-	VPSLLQ       $0x1a, Y10, Y4
-	VPADDQ       Y4, Y6, Y4
-	VMOVDQU      Y1, 320(AX)
-	VMOVDQU      Y3, 384(AX)
-	VMOVDQU      Y0, 448(AX)
-	VMOVDQU      Y2, 512(AX)
-	VMOVDQU      Y4, 576(AX)
-	VMOVDQU      640(DX), Y0
-	VPSRLQ       $0x1a, Y0, Y1
-	VPAND        (DX), Y0, Y0
-	VPADDQ       672(DX), Y1, Y1
-	VMOVDQU      544(DX), Y2
-	VPSRLQ       $0x19, Y2, Y3
-	VPAND        704(DX), Y2, Y2
-	VPADDQ       64(DX), Y3, Y3
-	VPSRLQ       $0x19, Y1, Y4
-	VPAND        704(DX), Y1, Y1
-	VPADDQ       32(DX), Y4, Y4
-	VPSRLQ       $0x1a, Y3, Y5
-	VPAND        (DX), Y3, Y3
-	VPADDQ       448(DX), Y5, Y5
-	VPSRLQ       $0x1a, Y4, Y6
-	VPAND        (DX), Y4, Y4
-	VPADDQ       512(DX), Y6, Y6
-	VPSRLQ       $0x19, Y5, Y7
-	VPAND        704(DX), Y5, Y5
-	VPADDQ       384(DX), Y7, Y7
-	VPSRLQ       $0x19, Y6, Y8
-	VPAND        704(DX), Y6, Y6
-	VPADDQ       1056(DX), Y8, Y8
-	VPSRLQ       $0x1a, Y7, Y10
-	VPAND        (DX), Y7, Y7
-	VPADDQ       736(DX), Y10, Y10
-	VPSRLQ       $0x1a, Y8, Y11
-	VPAND        (DX), Y8, Y8
-	VPADDQ       Y11, Y2, Y2
-	VPSRLQ       $0x19, Y10, Y11
-	VPAND        704(DX), Y10, Y10
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x19, Y2, Y11
-	VPAND        704(DX), Y2, Y2
-	VPADDQ       Y11, Y3, Y3
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     1216(DX), Y0, Y11
-	VPMULUDQ     1216(DX), Y1, Y12
-	VPMULUDQ     1216(DX), Y4, Y13
-	VPMULUDQ     1216(DX), Y6, Y14
-	VPMULUDQ     1216(DX), Y8, Y15
-	VPMULUDQ     1216(DX), Y2, Y9
-	VMOVDQU      Y1, 1408(DX)
-	VPMULUDQ     1216(DX), Y3, Y1
-	VMOVDQU      Y0, 1440(DX)
-	VPMULUDQ     1216(DX), Y5, Y0
-	VMOVDQU      Y4, 1472(DX)
-	VPMULUDQ     1216(DX), Y7, Y4
-	VMOVDQU      Y6, 1376(DX)
-	VPMULUDQ     1216(DX), Y10, Y6
-	VMOVDQU      Y8, 1536(DX)
-	VMOVDQU      896(DX), Y8
-	VPMULUDQ     1440(DX), Y8, Y8
-	VPADDQ       Y8, Y12, Y8
-	VMOVDQU      896(DX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VMOVDQU      Y2, 1504(DX)
-	VPMULUDQ     1408(DX), Y12, Y2
-	VPADDQ       Y2, Y13, Y2
-	VMOVDQU      896(DX), Y13
-	VPMULUDQ     1472(DX), Y13, Y13
-	VPADDQ       Y13, Y14, Y13
-	VPMULUDQ     1376(DX), Y12, Y14
-	VPADDQ       Y14, Y15, Y14
-	VMOVDQU      896(DX), Y15
-	VPMULUDQ     1536(DX), Y15, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPMULUDQ     1504(DX), Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     896(DX), Y3, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     Y5, Y12, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     896(DX), Y7, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     576(DX), Y10, Y15
-	VPMULUDQ     Y15, Y12, Y12
-	VPADDQ       Y12, Y11, Y11
-	VMOVDQU      1248(DX), Y12
-	VPMULUDQ     1440(DX), Y12, Y12
-	VPADDQ       Y12, Y2, Y2
-	VMOVDQU      1248(DX), Y12
-	VPMULUDQ     1408(DX), Y12, Y12
-	VPADDQ       Y12, Y13, Y12
-	VMOVDQU      1248(DX), Y13
-	VPMULUDQ     1472(DX), Y13, Y13
-	VPADDQ       Y13, Y14, Y13
-	VMOVDQU      1248(DX), Y14
-	VPMULUDQ     1376(DX), Y14, Y14
-	VPADDQ       Y14, Y9, Y9
-	VMOVDQU      1248(DX), Y14
-	VPMULUDQ     1536(DX), Y14, Y14
-	VPADDQ       Y14, Y1, Y1
-	VMOVDQU      1248(DX), Y14
-	VPMULUDQ     1504(DX), Y14, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     1248(DX), Y3, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1248(DX), Y5, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     576(DX), Y7, Y14
-	VMOVDQU      Y3, 1568(DX)
-	VPMULUDQ     1248(DX), Y14, Y3
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     1248(DX), Y15, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      928(DX), Y11
-	VPMULUDQ     1440(DX), Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VMOVDQU      928(DX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VMOVDQU      Y5, 640(DX)
-	VPMULUDQ     1408(DX), Y12, Y5
-	VPADDQ       Y5, Y13, Y5
-	VMOVDQU      928(DX), Y13
-	VPMULUDQ     1472(DX), Y13, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     1376(DX), Y12, Y13
-	VPADDQ       Y13, Y1, Y1
-	VMOVDQU      928(DX), Y13
-	VPMULUDQ     1536(DX), Y13, Y13
-	VPADDQ       Y13, Y0, Y0
-	VPMULUDQ     1504(DX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VMOVDQU      928(DX), Y13
-	VPMULUDQ     1568(DX), Y13, Y13
-	VPADDQ       Y13, Y6, Y6
-	VMOVDQU      640(DX), Y13
-	VPMULUDQ     576(DX), Y13, Y13
-	VMOVDQU      Y7, 672(DX)
-	VPMULUDQ     Y13, Y12, Y7
-	VPADDQ       Y7, Y3, Y3
-	VPMULUDQ     928(DX), Y14, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     Y15, Y12, Y8
-	VPADDQ       Y8, Y2, Y2
-	VMOVDQU      1280(DX), Y8
-	VPMULUDQ     1440(DX), Y8, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     1408(DX), Y8, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     1472(DX), Y8, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     1376(DX), Y8, Y12
-	VPADDQ       Y12, Y0, Y0
-	VPMULUDQ     1536(DX), Y8, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     1504(DX), Y8, Y12
-	VPADDQ       Y12, Y6, Y6
-	VMOVDQU      1568(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y8
-	VPMULUDQ     1280(DX), Y8, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     1280(DX), Y13, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     1280(DX), Y14, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     1280(DX), Y15, Y12
-	VPADDQ       Y12, Y11, Y11
-	VMOVDQU      1024(DX), Y12
-	VPMULUDQ     1440(DX), Y12, Y12
-	VPADDQ       Y12, Y9, Y9
-	VMOVDQU      1024(DX), Y12
-	VPADDQ       Y12, Y12, Y12
-	VMOVDQU      Y10, 544(DX)
-	VPMULUDQ     1408(DX), Y12, Y10
-	VPADDQ       Y10, Y1, Y1
-	VMOVDQU      1024(DX), Y10
-	VPMULUDQ     1472(DX), Y10, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     1376(DX), Y12, Y10
-	VPADDQ       Y10, Y4, Y4
-	VMOVDQU      1024(DX), Y10
-	VPMULUDQ     1536(DX), Y10, Y10
-	VPADDQ       Y10, Y6, Y6
-	VMOVDQU      1504(DX), Y10
-	VPMULUDQ     576(DX), Y10, Y10
-	VMOVDQU      Y15, 64(DX)
-	VPMULUDQ     Y10, Y12, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1024(DX), Y8, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     Y13, Y12, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     1024(DX), Y14, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     64(DX), Y12, Y12
-	VPADDQ       Y12, Y5, Y5
-	VMOVDQU      1344(DX), Y12
-	VPMULUDQ     1440(DX), Y12, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     1408(DX), Y12, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     1472(DX), Y12, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     1376(DX), Y12, Y15
-	VPADDQ       Y15, Y6, Y6
-	VMOVDQU      1536(DX), Y15
-	VPMULUDQ     576(DX), Y15, Y12
-	VPMULUDQ     1344(DX), Y12, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1344(DX), Y10, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1344(DX), Y8, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     1344(DX), Y13, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     1344(DX), Y14, Y15
-	VPADDQ       Y15, Y5, Y5
-	VMOVDQU      1344(DX), Y15
-	VPMULUDQ     64(DX), Y15, Y15
-	VPADDQ       Y15, Y9, Y9
-	VMOVDQU      960(DX), Y15
-	VPMULUDQ     1440(DX), Y15, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      960(DX), Y15
-	VPADDQ       Y15, Y15, Y15
-	VMOVDQU      Y14, 32(DX)
-	VPMULUDQ     1408(DX), Y15, Y14
-	VPADDQ       Y14, Y4, Y4
-	VMOVDQU      960(DX), Y14
-	VPMULUDQ     1472(DX), Y14, Y14
-	VPADDQ       Y14, Y6, Y6
-	VMOVDQU      1376(DX), Y14
-	VPMULUDQ     576(DX), Y14, Y14
-	VMOVDQU      Y13, 448(DX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     960(DX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     Y10, Y15, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     960(DX), Y8, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y10, Y2, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFMSUB231PD  Y10, Y2, Y13
 	VPADDQ       Y13, Y11, Y11
-	VPMULUDQ     448(DX), Y15, Y13
-	VPADDQ       Y13, Y5, Y5
-	VMOVDQU      960(DX), Y13
-	VPMULUDQ     32(DX), Y13, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     64(DX), Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VMOVDQU      1312(DX), Y13
-	VPMULUDQ     1440(DX), Y13, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     1408(DX), Y13, Y15
-	VPADDQ       Y15, Y6, Y6
-	VMOVDQU      1472(DX), Y15
-	VPMULUDQ     576(DX), Y15, Y13
-	VPMULUDQ     1312(DX), Y13, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1312(DX), Y14, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1312(DX), Y12, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     1312(DX), Y10, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     1312(DX), Y8, Y15
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y8, Y6, Y13
+	VSUBPD       Y4, Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y8, Y6, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y10, Y6, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y10, Y6, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y10, Y8, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFMSUB231PD  Y10, Y8, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y14, Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y1, Y1, Y15
+	VMOVDQU      Y0, (DX)
+	VSUBPD       Y4, Y15, Y0
 	VPADDQ       Y15, Y5, Y5
-	VMOVDQU      1312(DX), Y15
-	VPMULUDQ     448(DX), Y15, Y15
-	VPADDQ       Y15, Y9, Y9
-	VMOVDQU      1312(DX), Y15
-	VPMULUDQ     32(DX), Y15, Y15
-	VPADDQ       Y15, Y1, Y1
-	VMOVDQU      1312(DX), Y15
-	VPMULUDQ     64(DX), Y15, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      992(DX), Y15
-	VPMULUDQ     1440(DX), Y15, Y15
-	VPADDQ       Y15, Y6, Y6
-	VMOVDQU      992(DX), Y15
-	VPADDQ       Y15, Y15, Y15
-	VMOVDQU      Y6, 512(DX)
-	VMOVDQU      1408(DX), Y6
-	VPMULUDQ     576(DX), Y6, Y6
-	VPMULUDQ     Y6, Y15, Y6
-	VPADDQ       Y6, Y3, Y3
-	VPMULUDQ     992(DX), Y13, Y6
-	VPADDQ       Y6, Y7, Y6
-	VPMULUDQ     Y14, Y15, Y7
+	VFMSUB231PD  Y1, Y1, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y1
+	VFMADD231PD  Y2, Y2, Y1
+	VSUBPD       Y4, Y1, Y15
+	VPADDQ       Y1, Y7, Y1
+	VFMSUB231PD  Y2, Y2, Y15
+	VPADDQ       Y15, Y3, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y6, Y6, Y3
+	VSUBPD       Y4, Y3, Y7
+	VPADDQ       Y3, Y11, Y3
+	VFMSUB231PD  Y6, Y6, Y7
+	VPADDQ       Y7, Y9, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y8, Y8, Y7
+	VSUBPD       Y4, Y7, Y9
+	VPADDQ       Y7, Y13, Y7
+	VFMSUB231PD  Y8, Y8, Y9
+	VPADDQ       Y9, Y12, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y10, Y10, Y9
+	VSUBPD       Y4, Y9, Y11
+	VFMSUB231PD  Y10, Y10, Y11
+	VPADDQ       Y11, Y14, Y10
+	VPBROADCASTQ wordac87fffffffffb40<>+0(SB), Y11
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y3, Y3, Y12
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y12, Y3
+	VPADDQ       Y3, Y0, Y0
+	VPBROADCASTQ word5937ffffffffffc0<>+0(SB), Y3
+	VPADDQ       Y3, Y5, Y5
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y8, Y8, Y12
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y12, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPBROADCASTQ word5e7ffffffffffc0<>+0(SB), Y8
+	VPADDQ       Y8, Y2, Y2
 	VPADDQ       Y7, Y2, Y2
-	VPMULUDQ     992(DX), Y12, Y7
-	VPADDQ       Y7, Y11, Y7
-	VPMULUDQ     Y10, Y15, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     992(DX), Y8, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPMULUDQ     448(DX), Y15, Y9
-	VPADDQ       Y9, Y1, Y1
-	VMOVDQU      992(DX), Y9
-	VPMULUDQ     32(DX), Y9, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPMULUDQ     64(DX), Y15, Y10
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x1a, Y3, Y10
-	VPAND        (DX), Y3, Y3
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x19, Y8, Y10
-	VPAND        704(DX), Y8, Y8
+	VPADDQ       Y7, Y7, Y12
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y12, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPBROADCASTQ wordb297ffffffffffc0<>+0(SB), Y7
+	VPADDQ       Y7, Y1, Y1
 	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y6, Y10
-	VPAND        704(DX), Y6, Y6
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (DX), Y1, Y1
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x1a, Y2, Y10
-	VPAND        (DX), Y2, Y2
-	VPADDQ       Y10, Y7, Y7
-	VPSRLQ       $0x19, Y0, Y10
-	VPAND        704(DX), Y0, Y0
-	VPADDQ       Y10, Y4, Y4
-	VPSRLQ       $0x19, Y7, Y10
-	VPAND        704(DX), Y7, Y7
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (DX), Y4, Y4
-	VPADDQ       512(DX), Y10, Y10
-	VPSRLQ       $0x1a, Y5, Y11
-	VPAND        (DX), Y5, Y5
-	VPADDQ       Y11, Y8, Y8
-	VPSRLQ       $0x19, Y10, Y11
-	VPAND        704(DX), Y10, Y10
-	VPADDQ       Y11, Y11, Y12
-	VPADDQ       Y11, Y12, Y12
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPSRLQ       $0x19, Y8, Y11
-	VPAND        704(DX), Y8, Y8
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x1a, Y3, Y11
-	VPAND        (DX), Y3, Y3
-	VPADDQ       Y11, Y6, Y6
-	VPSLLQ       $0x1a, Y6, Y6
-	VPADDQ       Y6, Y3, Y3
-	VPSLLQ       $0x1a, Y7, Y6
-	VPADDQ       Y6, Y2, Y2
-	VPSLLQ       $0x1a, Y8, Y6
-	VPADDQ       Y6, Y5, Y5
-	VPSLLQ       $0x1a, Y0, Y0
-	VPADDQ       Y0, Y1, Y0
-	VPSLLQ       $0x1a, Y10, Y1
-	VPADDQ       Y1, Y4, Y1
-	VMOVDQU      Y3, (AX)
-	VMOVDQU      Y2, 64(AX)
-	VMOVDQU      Y5, 128(AX)
-	VMOVDQU      Y0, 192(AX)
-	VMOVDQU      Y1, 256(AX)
-	VMOVDQU      352(DX), Y0
-	VPMULUDQ     1440(DX), Y0, Y1
-	VPMULUDQ     1408(DX), Y0, Y2
-	VPMULUDQ     1472(DX), Y0, Y3
-	VPMULUDQ     1376(DX), Y0, Y4
-	VPMULUDQ     1536(DX), Y0, Y5
-	VPMULUDQ     1504(DX), Y0, Y6
-	VPMULUDQ     1568(DX), Y0, Y7
-	VPMULUDQ     640(DX), Y0, Y8
-	VPMULUDQ     672(DX), Y0, Y10
-	VPMULUDQ     544(DX), Y0, Y0
-	VMOVDQU      320(DX), Y11
-	VPMULUDQ     1440(DX), Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPADDQ       Y11, Y11, Y12
-	VPMULUDQ     1408(DX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1472(DX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1376(DX), Y12, Y13
+	VPADDQ       Y10, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y10
+	VPADDQ       Y10, Y12, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPBROADCASTQ word5f47ffffffffffc0<>+0(SB), Y10
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y9, Y9, Y12
+	VPSLLQ       $0x04, Y9, Y9
+	VPADDQ       Y9, Y12, Y9
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      320(CX), Y9
+	VPADDQ       (DX), Y9, Y12
+	VSUBPD       (DX), Y12, Y12
+	VMOVDQU      384(CX), Y13
+	VPADDQ       (DX), Y13, Y14
+	VSUBPD       (DX), Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y14, Y12, Y15
+	VMOVDQU      Y6, 32(DX)
+	VSUBPD       Y4, Y15, Y6
+	VFMSUB231PD  Y14, Y12, Y6
+	VMOVDQU      Y1, 64(DX)
+	VMOVDQU      448(CX), Y1
+	VMOVDQU      Y2, 96(DX)
+	VPADDQ       (DX), Y1, Y2
+	VSUBPD       (DX), Y2, Y2
+	VMOVDQU      Y5, 128(DX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y2, Y12, Y5
+	VMOVDQU      Y0, 160(DX)
+	VSUBPD       Y4, Y5, Y0
+	VFMSUB231PD  Y2, Y12, Y0
+	VPADDQ       Y0, Y15, Y0
+	VMOVDQU      512(CX), Y15
+	VPADDQ       (DX), Y15, Y1
+	VSUBPD       (DX), Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y1, Y12, Y15
+	VSUBPD       Y4, Y15, Y13
+	VFMSUB231PD  Y1, Y12, Y13
 	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     1536(DX), Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1504(DX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1568(DX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     640(DX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     672(DX), Y11, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      544(DX), Y11
-	VPMULUDQ     576(DX), Y11, Y11
-	VPMULUDQ     Y11, Y12, Y12
-	VPADDQ       Y12, Y1, Y1
-	VMOVDQU      1088(DX), Y12
-	VPMULUDQ     1440(DX), Y12, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1408(DX), Y12, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     1472(DX), Y12, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     1376(DX), Y12, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     1536(DX), Y12, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1504(DX), Y12, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1568(DX), Y12, Y13
-	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     640(DX), Y12, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      672(DX), Y13
-	VPMULUDQ     576(DX), Y13, Y13
-	VPMULUDQ     Y13, Y12, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y11, Y12, Y12
-	VPADDQ       Y12, Y2, Y2
-	VMOVDQU      768(DX), Y12
-	VPMULUDQ     1440(DX), Y12, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPADDQ       Y12, Y12, Y14
-	VPMULUDQ     1408(DX), Y14, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1472(DX), Y12, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1376(DX), Y14, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     1536(DX), Y12, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1504(DX), Y14, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     1568(DX), Y12, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      640(DX), Y15
-	VPMULUDQ     576(DX), Y15, Y15
-	VPMULUDQ     Y15, Y14, Y9
-	VPADDQ       Y9, Y1, Y1
-	VPMULUDQ     Y13, Y12, Y9
-	VPADDQ       Y9, Y2, Y2
-	VPMULUDQ     Y11, Y14, Y9
-	VPADDQ       Y9, Y3, Y3
-	VMOVDQU      1120(DX), Y9
-	VPMULUDQ     1440(DX), Y9, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     1408(DX), Y9, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     1472(DX), Y9, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     1376(DX), Y9, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     1536(DX), Y9, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     1504(DX), Y9, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      1568(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y12
-	VPMULUDQ     Y12, Y9, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y15, Y9, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y9, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y11, Y9, Y9
-	VPADDQ       Y9, Y4, Y4
-	VMOVDQU      800(DX), Y9
-	VPMULUDQ     1440(DX), Y9, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPADDQ       Y9, Y9, Y14
-	VMOVDQU      Y11, 384(DX)
-	VPMULUDQ     1408(DX), Y14, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1472(DX), Y9, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     1376(DX), Y14, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     1536(DX), Y9, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      1504(DX), Y11
-	VPMULUDQ     576(DX), Y11, Y11
-	VMOVDQU      Y13, 1056(DX)
-	VPMULUDQ     Y11, Y14, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y12, Y9, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y15, Y14, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     1056(DX), Y9, Y9
-	VPADDQ       Y9, Y4, Y4
-	VPMULUDQ     384(DX), Y14, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y2, Y14, Y13
+	VSUBPD       Y4, Y13, Y9
+	VPADDQ       Y13, Y15, Y13
+	VFMSUB231PD  Y2, Y14, Y9
 	VPADDQ       Y9, Y5, Y5
-	VMOVDQU      1152(DX), Y9
-	VPMULUDQ     1440(DX), Y9, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     1408(DX), Y9, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     1472(DX), Y9, Y13
+	VMOVDQU      576(CX), Y9
+	VPADDQ       (DX), Y9, Y15
+	VSUBPD       (DX), Y15, Y15
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y15, Y12, Y9
+	VMOVDQU      Y10, 192(DX)
+	VSUBPD       Y4, Y9, Y10
+	VFMSUB231PD  Y15, Y12, Y10
+	VPADDQ       Y10, Y13, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y1, Y14, Y13
+	VMOVDQU      Y7, 224(DX)
+	VSUBPD       Y4, Y13, Y7
+	VPADDQ       Y13, Y9, Y9
+	VFMSUB231PD  Y1, Y14, Y7
+	VPADDQ       Y7, Y10, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y15, Y14, Y10
+	VSUBPD       Y4, Y10, Y13
+	VFMSUB231PD  Y15, Y14, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y1, Y2, Y13
+	VMOVDQU      Y8, 256(DX)
+	VSUBPD       Y4, Y13, Y8
 	VPADDQ       Y13, Y10, Y10
-	VPMULUDQ     1376(DX), Y9, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      1536(DX), Y13
-	VPMULUDQ     576(DX), Y13, Y13
-	VPMULUDQ     Y13, Y9, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y11, Y9, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y12, Y9, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y15, Y9, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     1056(DX), Y9, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     384(DX), Y9, Y9
-	VPADDQ       Y9, Y6, Y6
-	VMOVDQU      832(DX), Y9
-	VPMULUDQ     1440(DX), Y9, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPADDQ       Y9, Y9, Y14
-	VMOVDQU      Y15, 736(DX)
-	VPMULUDQ     1408(DX), Y14, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     1472(DX), Y9, Y15
-	VPADDQ       Y15, Y0, Y0
-	VMOVDQU      1376(DX), Y15
-	VPMULUDQ     576(DX), Y15, Y15
-	VMOVDQU      Y12, 448(DX)
-	VPMULUDQ     Y15, Y14, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y13, Y9, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y11, Y14, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     448(DX), Y9, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     736(DX), Y14, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     1056(DX), Y9, Y9
-	VPADDQ       Y9, Y6, Y6
-	VPMULUDQ     384(DX), Y14, Y9
-	VPADDQ       Y9, Y7, Y7
-	VMOVDQU      1184(DX), Y9
-	VPMULUDQ     1440(DX), Y9, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     1408(DX), Y9, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      1472(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y12
-	VPMULUDQ     Y12, Y9, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y15, Y9, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     Y13, Y9, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     Y11, Y9, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     448(DX), Y9, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     736(DX), Y9, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     1056(DX), Y9, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     384(DX), Y9, Y9
-	VPADDQ       Y9, Y8, Y8
-	VMOVDQU      864(DX), Y9
-	VPMULUDQ     1440(DX), Y9, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPADDQ       Y9, Y9, Y14
-	VMOVDQU      Y0, 32(DX)
-	VMOVDQU      1408(DX), Y0
-	VPMULUDQ     576(DX), Y0, Y0
-	VPMULUDQ     Y0, Y14, Y0
-	VPADDQ       Y0, Y1, Y0
-	VPMULUDQ     Y12, Y9, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPMULUDQ     Y15, Y14, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPMULUDQ     Y13, Y9, Y3
-	VPADDQ       Y3, Y4, Y3
-	VPMULUDQ     Y11, Y14, Y4
-	VPADDQ       Y4, Y5, Y4
-	VPMULUDQ     448(DX), Y9, Y5
-	VPADDQ       Y5, Y6, Y5
-	VPMULUDQ     736(DX), Y14, Y6
-	VPADDQ       Y6, Y7, Y6
-	VPMULUDQ     1056(DX), Y9, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     384(DX), Y14, Y8
-	VPADDQ       Y8, Y10, Y8
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        704(DX), Y5, Y5
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        704(DX), Y1, Y1
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (DX), Y6, Y6
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (DX), Y2, Y2
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        704(DX), Y7, Y7
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        704(DX), Y3, Y3
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y9
-	VPAND        (DX), Y8, Y8
-	VPADDQ       32(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (DX), Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        704(DX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        704(DX), Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y10, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y0, Y0
-	VPSLLQ       $0x1a, Y3, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPSLLQ       $0x1a, Y5, Y2
-	VPADDQ       Y2, Y4, Y2
-	VPSLLQ       $0x1a, Y7, Y3
-	VPADDQ       Y3, Y6, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y0, 640(AX)
-	VMOVDQU      Y1, 704(AX)
-	VMOVDQU      Y2, 768(AX)
-	VMOVDQU      Y3, 832(AX)
-	VMOVDQU      Y4, 896(AX)
-	VMOVDQU      1216(DX), Y0
-	VPMULUDQ     224(DX), Y0, Y1
-	VPMULUDQ     288(DX), Y0, Y2
-	VPMULUDQ     256(DX), Y0, Y3
-	VPMULUDQ     96(DX), Y0, Y4
-	VPMULUDQ     128(DX), Y0, Y5
-	VPMULUDQ     192(DX), Y0, Y6
-	VPMULUDQ     160(DX), Y0, Y7
-	VPMULUDQ     416(DX), Y0, Y8
-	VPMULUDQ     480(DX), Y0, Y9
-	VPMULUDQ     608(DX), Y0, Y0
-	VMOVDQU      896(DX), Y10
-	VPMULUDQ     224(DX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPADDQ       Y10, Y10, Y11
-	VPMULUDQ     288(DX), Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     256(DX), Y10, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     96(DX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     128(DX), Y10, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     192(DX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     160(DX), Y10, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     416(DX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     480(DX), Y10, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      608(DX), Y10
-	VPMULUDQ     576(DX), Y10, Y10
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y1, Y1
-	VMOVDQU      1248(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     288(DX), Y11, Y12
-	VPADDQ       Y12, Y4, Y4
-	VPMULUDQ     256(DX), Y11, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     96(DX), Y11, Y12
-	VPADDQ       Y12, Y6, Y6
-	VPMULUDQ     128(DX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     192(DX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     160(DX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     416(DX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      480(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      928(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPADDQ       Y11, Y11, Y13
-	VPMULUDQ     288(DX), Y13, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     256(DX), Y11, Y14
-	VPADDQ       Y14, Y6, Y6
-	VPMULUDQ     96(DX), Y13, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     128(DX), Y11, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     192(DX), Y13, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     160(DX), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
-	VMOVDQU      416(DX), Y14
-	VPMULUDQ     576(DX), Y14, Y14
-	VPMULUDQ     Y14, Y13, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y12, Y11, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     Y10, Y13, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      1280(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     288(DX), Y11, Y13
-	VPADDQ       Y13, Y6, Y6
-	VPMULUDQ     256(DX), Y11, Y13
-	VPADDQ       Y13, Y7, Y7
-	VPMULUDQ     96(DX), Y11, Y13
-	VPADDQ       Y13, Y8, Y8
-	VPMULUDQ     128(DX), Y11, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     192(DX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      160(DX), Y13
-	VPMULUDQ     576(DX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      1024(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y10, 64(DX)
-	VPMULUDQ     288(DX), Y15, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     256(DX), Y11, Y10
-	VPADDQ       Y10, Y8, Y8
-	VPMULUDQ     96(DX), Y15, Y10
-	VPADDQ       Y10, Y9, Y9
-	VPMULUDQ     128(DX), Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VMOVDQU      192(DX), Y10
-	VPMULUDQ     576(DX), Y10, Y10
-	VMOVDQU      Y12, 512(DX)
-	VPMULUDQ     Y10, Y15, Y12
-	VPADDQ       Y12, Y1, Y1
-	VPMULUDQ     Y13, Y11, Y12
-	VPADDQ       Y12, Y2, Y2
-	VPMULUDQ     Y14, Y15, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     512(DX), Y11, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     64(DX), Y15, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1344(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     288(DX), Y11, Y12
-	VPADDQ       Y12, Y8, Y8
-	VPMULUDQ     256(DX), Y11, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     96(DX), Y11, Y12
-	VPADDQ       Y12, Y0, Y0
-	VMOVDQU      128(DX), Y12
-	VPMULUDQ     576(DX), Y12, Y12
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y10, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     512(DX), Y11, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     64(DX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      960(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y14, 352(DX)
-	VPMULUDQ     288(DX), Y15, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     256(DX), Y11, Y14
-	VPADDQ       Y14, Y0, Y0
-	VMOVDQU      96(DX), Y14
-	VPMULUDQ     576(DX), Y14, Y14
-	VMOVDQU      Y13, 320(DX)
-	VPMULUDQ     Y14, Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y12, Y11, Y13
-	VPADDQ       Y13, Y2, Y2
-	VPMULUDQ     Y10, Y15, Y13
-	VPADDQ       Y13, Y3, Y3
-	VPMULUDQ     320(DX), Y11, Y13
-	VPADDQ       Y13, Y4, Y4
-	VPMULUDQ     352(DX), Y15, Y13
-	VPADDQ       Y13, Y5, Y5
-	VPMULUDQ     512(DX), Y11, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     64(DX), Y15, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      1312(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y13
-	VPADDQ       Y13, Y9, Y9
-	VPMULUDQ     288(DX), Y11, Y13
-	VPADDQ       Y13, Y0, Y0
-	VMOVDQU      256(DX), Y13
-	VPMULUDQ     576(DX), Y13, Y13
-	VPMULUDQ     Y13, Y11, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y14, Y11, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     Y12, Y11, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     Y10, Y11, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     320(DX), Y11, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     352(DX), Y11, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     512(DX), Y11, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     64(DX), Y11, Y11
-	VPADDQ       Y11, Y8, Y8
-	VMOVDQU      992(DX), Y11
-	VPMULUDQ     224(DX), Y11, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPADDQ       Y11, Y11, Y15
-	VMOVDQU      Y0, 544(DX)
-	VMOVDQU      288(DX), Y0
-	VPMULUDQ     576(DX), Y0, Y0
-	VPMULUDQ     Y0, Y15, Y0
-	VPADDQ       Y0, Y1, Y0
-	VPMULUDQ     Y13, Y11, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPMULUDQ     Y14, Y15, Y2
-	VPADDQ       Y2, Y3, Y2
-	VPMULUDQ     Y12, Y11, Y3
-	VPADDQ       Y3, Y4, Y3
-	VPMULUDQ     Y10, Y15, Y4
-	VPADDQ       Y4, Y5, Y4
-	VPMULUDQ     320(DX), Y11, Y5
-	VPADDQ       Y5, Y6, Y5
-	VPMULUDQ     352(DX), Y15, Y6
-	VPADDQ       Y6, Y7, Y6
-	VPMULUDQ     512(DX), Y11, Y7
-	VPADDQ       Y7, Y8, Y7
-	VPMULUDQ     64(DX), Y15, Y8
+	VFMSUB231PD  Y1, Y2, Y8
 	VPADDQ       Y8, Y9, Y8
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y9, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y9
-	VPAND        704(DX), Y5, Y5
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y9
-	VPAND        704(DX), Y1, Y1
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y9
-	VPAND        (DX), Y6, Y6
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (DX), Y2, Y2
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        704(DX), Y7, Y7
-	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y9
-	VPAND        704(DX), Y3, Y3
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y9
-	VPAND        (DX), Y8, Y8
-	VPADDQ       544(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y10
-	VPAND        (DX), Y4, Y4
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        704(DX), Y9, Y9
-	VPADDQ       Y10, Y10, Y11
-	VPADDQ       Y10, Y11, Y11
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        704(DX), Y5, Y5
-	VPADDQ       Y10, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y10, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y0, Y0
-	VPSLLQ       $0x1a, Y3, Y1
-	VPADDQ       Y1, Y2, Y1
-	VPSLLQ       $0x1a, Y5, Y2
-	VPADDQ       Y2, Y4, Y2
-	VPSLLQ       $0x1a, Y7, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y15, Y2, Y9
+	VSUBPD       Y4, Y9, Y13
+	VFMSUB231PD  Y15, Y2, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y15, Y1, Y13
+	VMOVDQU      Y3, 288(DX)
+	VSUBPD       Y4, Y13, Y3
+	VFMSUB231PD  Y15, Y1, Y3
+	VPADDQ       Y3, Y9, Y3
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y8, Y8, Y8
+	VPADDQ       Y10, Y10, Y9
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y13, Y13, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y12, Y13
+	VMOVDQU      Y11, 320(DX)
+	VSUBPD       Y4, Y13, Y11
+	VPADDQ       Y13, Y6, Y6
+	VFMSUB231PD  Y12, Y12, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y14, Y14, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y5, Y5
+	VFMSUB231PD  Y14, Y14, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y2, Y2, Y12
+	VSUBPD       Y4, Y12, Y13
+	VPADDQ       Y12, Y8, Y8
+	VFMSUB231PD  Y2, Y2, Y13
+	VPADDQ       Y13, Y7, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y1, Y1, Y7
+	VSUBPD       Y4, Y7, Y12
+	VPADDQ       Y7, Y3, Y3
+	VFMSUB231PD  Y1, Y1, Y12
+	VPADDQ       Y12, Y9, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y15, Y15, Y7
+	VSUBPD       Y4, Y7, Y9
+	VFMSUB231PD  Y15, Y15, Y9
+	VPADDQ       Y9, Y10, Y9
+	VPADDQ       320(DX), Y11, Y10
+	VPADDQ       Y8, Y10, Y10
+	VPADDQ       Y8, Y8, Y11
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y11, Y8
+	VPADDQ       Y8, Y10, Y8
+	VPADDQ       288(DX), Y6, Y6
+	VPADDQ       Y1, Y6, Y6
+	VPADDQ       Y1, Y1, Y10
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y10, Y1
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       256(DX), Y0, Y0
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y3, Y3, Y6
+	VPSLLQ       $0x04, Y3, Y3
 	VPADDQ       Y3, Y6, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y8, Y4
-	VMOVDQU      Y0, 960(AX)
-	VMOVDQU      Y1, 1024(AX)
-	VMOVDQU      Y2, 1088(AX)
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       224(DX), Y5, Y3
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y9, Y9, Y5
+	VPSLLQ       $0x04, Y9, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       192(DX), Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y7, Y7, Y5
+	VPSLLQ       $0x04, Y7, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      640(CX), Y5
+	VPADDQ       (DX), Y5, Y5
+	VSUBPD       (DX), Y5, Y5
+	VMOVDQU      704(CX), Y6
+	VPADDQ       (DX), Y6, Y6
+	VSUBPD       (DX), Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y6, Y5, Y7
+	VSUBPD       Y4, Y7, Y9
+	VFMSUB231PD  Y6, Y5, Y9
+	VMOVDQU      768(CX), Y10
+	VPADDQ       (DX), Y10, Y10
+	VSUBPD       (DX), Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y10, Y5, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFMSUB231PD  Y10, Y5, Y12
+	VPADDQ       Y12, Y7, Y7
+	VMOVDQU      832(CX), Y12
+	VPADDQ       (DX), Y12, Y12
+	VSUBPD       (DX), Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y5, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFMSUB231PD  Y12, Y5, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y10, Y6, Y14
+	VSUBPD       Y4, Y14, Y15
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y10, Y6, Y15
+	VPADDQ       Y15, Y11, Y11
+	VMOVDQU      896(CX), Y14
+	VPADDQ       (DX), Y14, Y14
+	VSUBPD       (DX), Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y14, Y5, Y15
+	VMOVDQU      Y2, 352(DX)
+	VSUBPD       Y4, Y15, Y2
+	VFMSUB231PD  Y14, Y5, Y2
+	VPADDQ       Y2, Y13, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y6, Y13
+	VMOVDQU      Y3, 384(DX)
+	VSUBPD       Y4, Y13, Y3
+	VPADDQ       Y13, Y15, Y13
+	VFMSUB231PD  Y12, Y6, Y3
+	VPADDQ       Y3, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  Y14, Y6, Y3
+	VSUBPD       Y4, Y3, Y15
+	VFMSUB231PD  Y14, Y6, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y12, Y10, Y15
+	VMOVDQU      Y0, 416(DX)
+	VSUBPD       Y4, Y15, Y0
+	VPADDQ       Y15, Y3, Y3
+	VFMSUB231PD  Y12, Y10, Y0
+	VPADDQ       Y0, Y13, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y14, Y10, Y13
+	VSUBPD       Y4, Y13, Y15
+	VFMSUB231PD  Y14, Y10, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y14, Y12, Y15
+	VMOVDQU      Y1, 448(DX)
+	VSUBPD       Y4, Y15, Y1
+	VFMSUB231PD  Y14, Y12, Y1
+	VPADDQ       Y1, Y13, Y1
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y15, Y15, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y5, Y5, Y15
+	VMOVDQU      Y8, 480(DX)
+	VSUBPD       Y4, Y15, Y8
+	VPADDQ       Y15, Y9, Y9
+	VFMSUB231PD  Y5, Y5, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y6, Y6, Y5
+	VSUBPD       Y4, Y5, Y15
+	VPADDQ       Y5, Y11, Y5
+	VFMSUB231PD  Y6, Y6, Y15
+	VPADDQ       Y15, Y7, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y10, Y10, Y7
+	VSUBPD       Y4, Y7, Y11
+	VPADDQ       Y7, Y0, Y0
+	VFMSUB231PD  Y10, Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y12, Y12, Y7
+	VSUBPD       Y4, Y7, Y10
+	VPADDQ       Y7, Y1, Y1
+	VFMSUB231PD  Y12, Y12, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y14, Y14, Y7
+	VSUBPD       Y4, Y7, Y10
+	VFMSUB231PD  Y14, Y14, Y10
+	VPADDQ       Y10, Y13, Y10
+	VPADDQ       320(DX), Y8, Y8
+	VPADDQ       Y0, Y8, Y8
+	VPADDQ       Y0, Y0, Y11
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y0, Y8, Y0
+	VPADDQ       288(DX), Y9, Y8
+	VPADDQ       Y3, Y8, Y8
+	VPADDQ       Y3, Y3, Y9
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y9, Y3
+	VPADDQ       Y3, Y8, Y3
+	VPADDQ       256(DX), Y6, Y6
+	VPADDQ       Y1, Y6, Y6
+	VPADDQ       Y1, Y1, Y8
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y8, Y1
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       224(DX), Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y10, Y10, Y6
+	VPSLLQ       $0x04, Y10, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       192(DX), Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y7, Y7, Y6
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      (CX), Y6
+	VPADDQ       320(CX), Y6, Y6
+	VMOVDQU      64(CX), Y7
+	VPADDQ       384(CX), Y7, Y7
+	VMOVDQU      128(CX), Y8
+	VPADDQ       448(CX), Y8, Y8
+	VMOVDQU      192(CX), Y9
+	VPADDQ       512(CX), Y9, Y9
+	VMOVDQU      256(CX), Y10
+	VPADDQ       576(CX), Y10, Y10
+	VPSRLQ       $0x33, Y10, Y11
+	VPBROADCASTQ word7ffffffffffff<>+0(SB), Y12
+	VPAND        Y12, Y6, Y13
+	VPBROADCASTQ word13<>+0(SB), Y14
+	VPMULUDQ     Y14, Y11, Y11
+	VPADDQ       Y11, Y13, Y11
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y12, Y7, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y12, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y12, Y9, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y12, Y10, Y10
+	VPADDQ       Y10, Y9, Y9
+	VPADDQ       (DX), Y11, Y10
+	VSUBPD       (DX), Y10, Y10
+	VPADDQ       (DX), Y6, Y6
+	VSUBPD       (DX), Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y6, Y10, Y11
+	VSUBPD       Y4, Y11, Y13
+	VFMSUB231PD  Y6, Y10, Y13
+	VPADDQ       (DX), Y7, Y7
+	VSUBPD       (DX), Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y7, Y10, Y15
+	VMOVDQU      Y14, 512(DX)
+	VSUBPD       Y4, Y15, Y14
+	VFMSUB231PD  Y7, Y10, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPADDQ       (DX), Y8, Y8
+	VSUBPD       (DX), Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y8, Y10, Y14
+	VMOVDQU      Y12, 544(DX)
+	VSUBPD       Y4, Y14, Y12
+	VFMSUB231PD  Y8, Y10, Y12
+	VPADDQ       Y12, Y15, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y7, Y6, Y15
+	VMOVDQU      Y2, 576(DX)
+	VSUBPD       Y4, Y15, Y2
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y7, Y6, Y2
+	VPADDQ       Y2, Y12, Y2
+	VPADDQ       (DX), Y9, Y9
+	VSUBPD       (DX), Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y9, Y10, Y12
+	VSUBPD       Y4, Y12, Y15
+	VFMSUB231PD  Y9, Y10, Y15
+	VPADDQ       Y15, Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y8, Y6, Y15
+	VMOVDQU      Y5, 608(DX)
+	VSUBPD       Y4, Y15, Y5
+	VPADDQ       Y15, Y12, Y12
+	VFMSUB231PD  Y8, Y6, Y5
+	VPADDQ       Y5, Y14, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y9, Y6, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFMSUB231PD  Y9, Y6, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y8, Y7, Y15
+	VMOVDQU      Y1, 640(DX)
+	VSUBPD       Y4, Y15, Y1
+	VPADDQ       Y15, Y14, Y14
+	VFMSUB231PD  Y8, Y7, Y1
+	VPADDQ       Y1, Y12, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y9, Y7, Y12
+	VSUBPD       Y4, Y12, Y15
+	VFMSUB231PD  Y9, Y7, Y15
+	VPADDQ       Y15, Y14, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y9, Y8, Y15
+	VMOVDQU      Y3, 672(DX)
+	VSUBPD       Y4, Y15, Y3
+	VFMSUB231PD  Y9, Y8, Y3
+	VPADDQ       Y3, Y12, Y3
+	VPADDQ       Y13, Y13, Y12
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y14, Y14, Y13
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y15, Y15, Y14
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y15
+	VFMADD231PD  Y10, Y10, Y15
+	VMOVDQU      Y0, 704(DX)
+	VSUBPD       Y4, Y15, Y0
+	VPADDQ       Y15, Y12, Y12
+	VFMSUB231PD  Y10, Y10, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y6, Y6, Y10
+	VSUBPD       Y4, Y10, Y15
+	VPADDQ       Y10, Y2, Y2
+	VFMSUB231PD  Y6, Y6, Y15
+	VPADDQ       Y15, Y11, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y7, Y7, Y10
+	VSUBPD       Y4, Y10, Y11
+	VPADDQ       Y10, Y1, Y1
+	VFMSUB231PD  Y7, Y7, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y8, Y8, Y7
+	VSUBPD       Y4, Y7, Y10
+	VPADDQ       Y7, Y3, Y3
+	VFMSUB231PD  Y8, Y8, Y10
+	VPADDQ       Y10, Y13, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y9, Y9, Y8
+	VSUBPD       Y4, Y8, Y10
+	VFMSUB231PD  Y9, Y9, Y10
+	VPADDQ       Y10, Y14, Y9
+	VPADDQ       320(DX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VPADDQ       Y1, Y1, Y10
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y10, Y1
+	VPADDQ       Y1, Y0, Y0
+	VPADDQ       288(DX), Y12, Y1
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y7, Y7, Y10
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y10, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       256(DX), Y6, Y6
+	VPADDQ       Y3, Y6, Y6
+	VPADDQ       Y3, Y3, Y7
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y7, Y3
+	VPADDQ       Y3, Y6, Y3
+	VPADDQ       224(DX), Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y9, Y9, Y6
+	VPSLLQ       $0x04, Y9, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       192(DX), Y5, Y5
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y8, Y8, Y6
+	VPSLLQ       $0x04, Y8, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      160(DX), Y6
+	VPADDQ       480(DX), Y6, Y7
+	VMOVDQU      128(DX), Y8
+	VPADDQ       448(DX), Y8, Y9
+	VMOVDQU      96(DX), Y10
+	VPADDQ       416(DX), Y10, Y11
+	VMOVDQU      64(DX), Y12
+	VPADDQ       384(DX), Y12, Y13
+	VMOVDQU      32(DX), Y14
+	VPADDQ       352(DX), Y14, Y15
+	VMOVDQU      Y4, 736(DX)
+	VPBROADCASTQ word7ffffffffffed00<>+0(SB), Y4
+	VPADDQ       Y4, Y6, Y6
+	VPSUBQ       480(DX), Y6, Y6
+	VMOVDQU      Y6, 160(DX)
+	VPBROADCASTQ word7ffffffffffff00<>+0(SB), Y6
+	VPADDQ       Y6, Y8, Y8
+	VPSUBQ       448(DX), Y8, Y8
+	VPADDQ       Y6, Y10, Y10
+	VPSUBQ       416(DX), Y10, Y10
+	VPADDQ       Y6, Y12, Y12
+	VPSUBQ       384(DX), Y12, Y12
+	VPADDQ       Y6, Y14, Y14
+	VPSUBQ       352(DX), Y14, Y14
+	VPADDQ       Y4, Y7, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y6, Y9, Y4
+	VPSUBQ       Y1, Y4, Y1
+	VPADDQ       Y6, Y11, Y4
+	VPSUBQ       Y3, Y4, Y3
+	VPADDQ       Y6, Y13, Y4
+	VPSUBQ       Y2, Y4, Y2
+	VPADDQ       Y6, Y15, Y4
+	VPSUBQ       Y5, Y4, Y4
+	VMOVDQU      704(DX), Y5
+	VPADDQ       Y5, Y5, Y5
+	VMOVDQU      672(DX), Y6
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      Y2, 480(DX)
+	VMOVDQU      640(DX), Y2
+	VPADDQ       Y2, Y2, Y2
+	VMOVDQU      Y3, 128(DX)
+	VMOVDQU      608(DX), Y3
+	VPADDQ       Y3, Y3, Y3
+	VMOVDQU      Y1, 448(DX)
+	VMOVDQU      576(DX), Y1
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       160(DX), Y5, Y5
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y0, 96(DX)
+	VPSRLQ       $0x33, Y14, Y0
+	VMOVDQU      Y4, 416(DX)
+	VMOVDQU      160(DX), Y4
+	VMOVDQU      Y3, 64(DX)
+	VPAND        544(DX), Y4, Y3
+	VPMULUDQ     512(DX), Y0, Y0
+	VPADDQ       Y0, Y3, Y0
+	VPSRLQ       $0x33, Y4, Y3
+	VPAND        544(DX), Y8, Y4
+	VPADDQ       Y4, Y3, Y3
+	VPSRLQ       $0x33, Y8, Y4
+	VPAND        544(DX), Y10, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x33, Y10, Y8
+	VPAND        544(DX), Y12, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPSRLQ       $0x33, Y12, Y10
+	VPAND        544(DX), Y14, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPSRLQ       $0x33, Y15, Y12
+	VPAND        544(DX), Y7, Y14
+	VPMULUDQ     512(DX), Y12, Y12
+	VPADDQ       Y12, Y14, Y12
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        544(DX), Y9, Y14
+	VPADDQ       Y14, Y7, Y7
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        544(DX), Y11, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        544(DX), Y13, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPSRLQ       $0x33, Y13, Y13
+	VPAND        544(DX), Y15, Y14
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       (DX), Y12, Y12
+	VSUBPD       (DX), Y12, Y12
+	VPADDQ       (DX), Y0, Y0
+	VSUBPD       (DX), Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y12, Y14
+	VSUBPD       736(DX), Y14, Y15
+	VFMSUB231PD  Y0, Y12, Y15
+	VPADDQ       (DX), Y3, Y3
+	VSUBPD       (DX), Y3, Y3
+	VMOVDQU      Y2, 384(DX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y3, Y12, Y2
+	VMOVDQU      Y6, 32(DX)
+	VSUBPD       736(DX), Y2, Y6
+	VFMSUB231PD  Y3, Y12, Y6
+	VPADDQ       Y6, Y14, Y6
+	VPADDQ       (DX), Y7, Y7
+	VSUBPD       (DX), Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y0, Y7, Y14
+	VMOVDQU      Y5, 352(DX)
+	VSUBPD       736(DX), Y14, Y5
+	VPADDQ       Y14, Y2, Y2
+	VFMSUB231PD  Y0, Y7, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       (DX), Y4, Y4
+	VSUBPD       (DX), Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y4, Y12, Y6
+	VSUBPD       736(DX), Y6, Y14
+	VFMSUB231PD  Y4, Y12, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y3, Y7, Y14
+	VMOVDQU      Y1, 704(DX)
+	VSUBPD       736(DX), Y14, Y1
+	VPADDQ       Y14, Y6, Y6
+	VFMSUB231PD  Y3, Y7, Y1
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       (DX), Y9, Y2
+	VSUBPD       (DX), Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y0, Y2, Y9
+	VSUBPD       736(DX), Y9, Y14
+	VPADDQ       Y9, Y6, Y6
+	VFMSUB231PD  Y0, Y2, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       (DX), Y8, Y8
+	VSUBPD       (DX), Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y9
+	VFMADD231PD  Y8, Y12, Y9
+	VSUBPD       736(DX), Y9, Y14
+	VFMSUB231PD  Y8, Y12, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y4, Y7, Y14
+	VMOVDQU      Y1, 672(DX)
+	VSUBPD       736(DX), Y14, Y1
+	VPADDQ       Y14, Y9, Y9
+	VFMSUB231PD  Y4, Y7, Y1
+	VPADDQ       Y1, Y6, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y3, Y2, Y6
+	VSUBPD       736(DX), Y6, Y14
+	VPADDQ       Y6, Y9, Y6
+	VFMSUB231PD  Y3, Y2, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       (DX), Y11, Y9
+	VSUBPD       (DX), Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y0, Y9, Y11
+	VSUBPD       736(DX), Y11, Y14
+	VPADDQ       Y11, Y6, Y6
+	VFMSUB231PD  Y0, Y9, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       (DX), Y10, Y10
+	VSUBPD       (DX), Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y10, Y12, Y11
+	VSUBPD       736(DX), Y11, Y14
+	VFMSUB231PD  Y10, Y12, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y8, Y7, Y14
+	VMOVDQU      Y12, 640(DX)
+	VSUBPD       736(DX), Y14, Y12
+	VPADDQ       Y14, Y11, Y11
+	VFMSUB231PD  Y8, Y7, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y4, Y2, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VPADDQ       Y12, Y11, Y11
+	VFMSUB231PD  Y4, Y2, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y3, Y9, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VPADDQ       Y12, Y11, Y11
+	VFMSUB231PD  Y3, Y9, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       (DX), Y13, Y12
+	VSUBPD       (DX), Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y0, Y12, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VPADDQ       Y13, Y11, Y11
+	VFMSUB231PD  Y0, Y12, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y10, Y7, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VFMSUB231PD  Y10, Y7, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y8, Y2, Y14
+	VMOVDQU      Y7, 608(DX)
+	VSUBPD       736(DX), Y14, Y7
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y8, Y2, Y7
+	VPADDQ       Y7, Y11, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y4, Y9, Y11
+	VSUBPD       736(DX), Y11, Y14
+	VPADDQ       Y11, Y13, Y11
+	VFMSUB231PD  Y4, Y9, Y14
+	VPADDQ       Y14, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y3, Y12, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VPADDQ       Y13, Y11, Y11
+	VFMSUB231PD  Y3, Y12, Y14
+	VPADDQ       Y14, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y10, Y2, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VFMSUB231PD  Y10, Y2, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y8, Y9, Y14
+	VMOVDQU      Y2, 576(DX)
+	VSUBPD       736(DX), Y14, Y2
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y8, Y9, Y2
+	VPADDQ       Y2, Y11, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y4, Y12, Y11
+	VSUBPD       736(DX), Y11, Y14
+	VPADDQ       Y11, Y13, Y11
+	VFMSUB231PD  Y4, Y12, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y10, Y9, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VFMSUB231PD  Y10, Y9, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y8, Y12, Y14
+	VMOVDQU      Y9, 160(DX)
+	VSUBPD       736(DX), Y14, Y9
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y8, Y12, Y9
+	VPADDQ       Y9, Y11, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y10, Y12, Y11
+	VSUBPD       736(DX), Y11, Y14
+	VFMSUB231PD  Y10, Y12, Y14
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       320(DX), Y15, Y14
+	VPADDQ       Y7, Y14, Y14
+	VPADDQ       Y7, Y7, Y15
+	VPSLLQ       $0x04, Y7, Y7
+	VPADDQ       Y7, Y15, Y7
+	VPADDQ       Y7, Y14, Y7
+	VPADDQ       288(DX), Y5, Y5
+	VPADDQ       Y2, Y5, Y5
+	VPADDQ       Y2, Y2, Y14
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y14, Y2
+	VPADDQ       Y2, Y5, Y2
+	VMOVDQU      672(DX), Y5
+	VPADDQ       256(DX), Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y9, Y9, Y14
+	VPSLLQ       $0x04, Y9, Y9
+	VPADDQ       Y9, Y14, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       224(DX), Y1, Y1
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y13, Y13, Y9
+	VPSLLQ       $0x04, Y13, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       192(DX), Y6, Y6
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y11, Y11, Y9
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPSRLQ       $0x33, Y6, Y9
+	VPAND        544(DX), Y7, Y11
+	VPMULUDQ     512(DX), Y9, Y9
+	VPADDQ       Y9, Y11, Y9
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        544(DX), Y2, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        544(DX), Y5, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        544(DX), Y1, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        544(DX), Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      Y9, 320(AX)
+	VMOVDQU      Y7, 384(AX)
+	VMOVDQU      Y2, 448(AX)
+	VMOVDQU      Y5, 512(AX)
+	VMOVDQU      Y1, 576(AX)
+	VMOVDQU      704(DX), Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VMOVDQU      352(DX), Y5
+	VPAND        544(DX), Y5, Y6
+	VPMULUDQ     512(DX), Y2, Y2
+	VPADDQ       Y2, Y6, Y2
+	VPSRLQ       $0x33, Y5, Y5
+	VMOVDQU      32(DX), Y6
+	VPAND        544(DX), Y6, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x33, Y6, Y6
+	VMOVDQU      384(DX), Y7
+	VPAND        544(DX), Y7, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPSRLQ       $0x33, Y7, Y7
+	VMOVDQU      64(DX), Y9
+	VPAND        544(DX), Y9, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        544(DX), Y1, Y1
+	VPADDQ       Y1, Y9, Y1
+	VMOVDQU      416(DX), Y9
+	VPSRLQ       $0x33, Y9, Y11
+	VMOVDQU      96(DX), Y13
+	VPAND        544(DX), Y13, Y14
+	VPMULUDQ     512(DX), Y11, Y11
+	VPADDQ       Y11, Y14, Y11
+	VPSRLQ       $0x33, Y13, Y13
+	VMOVDQU      448(DX), Y14
+	VPAND        544(DX), Y14, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPSRLQ       $0x33, Y14, Y14
+	VMOVDQU      128(DX), Y15
+	VMOVDQU      Y12, 672(DX)
+	VPAND        544(DX), Y15, Y12
+	VPADDQ       Y12, Y14, Y12
+	VPSRLQ       $0x33, Y15, Y14
+	VMOVDQU      480(DX), Y15
+	VMOVDQU      Y10, 352(DX)
+	VPAND        544(DX), Y15, Y10
+	VPADDQ       Y10, Y14, Y10
+	VPSRLQ       $0x33, Y15, Y14
+	VPAND        544(DX), Y9, Y9
+	VPADDQ       Y9, Y14, Y9
+	VPADDQ       (DX), Y11, Y11
+	VSUBPD       (DX), Y11, Y11
+	VPADDQ       (DX), Y2, Y2
+	VSUBPD       (DX), Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y2, Y11, Y14
+	VSUBPD       736(DX), Y14, Y15
+	VFMSUB231PD  Y2, Y11, Y15
+	VPADDQ       (DX), Y5, Y5
+	VSUBPD       (DX), Y5, Y5
+	VMOVDQU      Y8, 32(DX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y5, Y11, Y8
+	VMOVDQU      Y4, 384(DX)
+	VSUBPD       736(DX), Y8, Y4
+	VFMSUB231PD  Y5, Y11, Y4
+	VPADDQ       Y4, Y14, Y4
+	VPADDQ       (DX), Y13, Y13
+	VSUBPD       (DX), Y13, Y13
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y2, Y13, Y14
+	VMOVDQU      Y3, 64(DX)
+	VSUBPD       736(DX), Y14, Y3
+	VPADDQ       Y14, Y8, Y8
+	VFMSUB231PD  Y2, Y13, Y3
+	VPADDQ       Y3, Y4, Y3
+	VPADDQ       (DX), Y6, Y4
+	VSUBPD       (DX), Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y4, Y11, Y6
+	VSUBPD       736(DX), Y6, Y14
+	VFMSUB231PD  Y4, Y11, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y5, Y13, Y14
+	VMOVDQU      Y0, 704(DX)
+	VSUBPD       736(DX), Y14, Y0
+	VPADDQ       Y14, Y6, Y6
+	VFMSUB231PD  Y5, Y13, Y0
+	VPADDQ       Y0, Y8, Y0
+	VPADDQ       (DX), Y12, Y8
+	VSUBPD       (DX), Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y2, Y8, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VPADDQ       Y12, Y6, Y6
+	VFMSUB231PD  Y2, Y8, Y14
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       (DX), Y7, Y7
+	VSUBPD       (DX), Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y7, Y11, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VFMSUB231PD  Y7, Y11, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y4, Y13, Y14
+	VMOVDQU      Y0, 96(DX)
+	VSUBPD       736(DX), Y14, Y0
+	VPADDQ       Y14, Y12, Y12
+	VFMSUB231PD  Y4, Y13, Y0
+	VPADDQ       Y0, Y6, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y5, Y8, Y6
+	VSUBPD       736(DX), Y6, Y14
+	VPADDQ       Y6, Y12, Y6
+	VFMSUB231PD  Y5, Y8, Y14
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       (DX), Y10, Y10
+	VSUBPD       (DX), Y10, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y2, Y10, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VPADDQ       Y12, Y6, Y6
+	VFMSUB231PD  Y2, Y10, Y14
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       (DX), Y1, Y1
+	VSUBPD       (DX), Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y1, Y11, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VFMSUB231PD  Y1, Y11, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y7, Y13, Y14
+	VMOVDQU      Y11, 448(DX)
+	VSUBPD       736(DX), Y14, Y11
+	VPADDQ       Y14, Y12, Y12
+	VFMSUB231PD  Y7, Y13, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  Y4, Y8, Y11
+	VSUBPD       736(DX), Y11, Y14
+	VPADDQ       Y11, Y12, Y11
+	VFMSUB231PD  Y4, Y8, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y5, Y10, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VPADDQ       Y12, Y11, Y11
+	VFMSUB231PD  Y5, Y10, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       (DX), Y9, Y9
+	VSUBPD       (DX), Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y2, Y9, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VPADDQ       Y12, Y11, Y11
+	VFMSUB231PD  Y2, Y9, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y1, Y13, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VFMSUB231PD  Y1, Y13, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y7, Y8, Y14
+	VMOVDQU      Y13, 128(DX)
+	VSUBPD       736(DX), Y14, Y13
+	VPADDQ       Y14, Y12, Y12
+	VFMSUB231PD  Y7, Y8, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y4, Y10, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y4, Y10, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y5, Y9, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y5, Y9, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y1, Y8, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VFMSUB231PD  Y1, Y8, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y7, Y10, Y14
+	VMOVDQU      Y8, 480(DX)
+	VSUBPD       736(DX), Y14, Y8
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y7, Y10, Y8
+	VPADDQ       Y8, Y12, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y4, Y9, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VPADDQ       Y12, Y13, Y12
+	VFMSUB231PD  Y4, Y9, Y14
+	VPADDQ       Y14, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y1, Y10, Y13
+	VSUBPD       736(DX), Y13, Y14
+	VFMSUB231PD  Y1, Y10, Y14
+	VPADDQ       Y14, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y14
+	VFMADD231PD  Y7, Y9, Y14
+	VMOVDQU      Y10, 416(DX)
+	VSUBPD       736(DX), Y14, Y10
+	VPADDQ       Y14, Y13, Y13
+	VFMSUB231PD  Y7, Y9, Y10
+	VPADDQ       Y10, Y12, Y10
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y1, Y9, Y12
+	VSUBPD       736(DX), Y12, Y14
+	VFMSUB231PD  Y1, Y9, Y14
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       320(DX), Y15, Y14
+	VPADDQ       Y11, Y14, Y14
+	VPADDQ       Y11, Y11, Y15
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y11, Y15, Y11
+	VPADDQ       Y11, Y14, Y11
+	VPADDQ       288(DX), Y3, Y3
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y8, Y8, Y14
+	VPSLLQ       $0x04, Y8, Y8
+	VPADDQ       Y8, Y14, Y8
+	VPADDQ       Y8, Y3, Y3
+	VMOVDQU      96(DX), Y8
+	VPADDQ       256(DX), Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y10, Y10, Y14
+	VPSLLQ       $0x04, Y10, Y10
+	VPADDQ       Y10, Y14, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       224(DX), Y0, Y0
+	VPADDQ       Y13, Y0, Y0
+	VPADDQ       Y13, Y13, Y10
+	VPSLLQ       $0x04, Y13, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       192(DX), Y6, Y6
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y12, Y12, Y10
+	VPSLLQ       $0x04, Y12, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPSRLQ       $0x33, Y6, Y10
+	VPAND        544(DX), Y11, Y12
+	VPMULUDQ     512(DX), Y10, Y10
+	VPADDQ       Y10, Y12, Y10
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        544(DX), Y3, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        544(DX), Y8, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        544(DX), Y0, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        544(DX), Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VMOVDQU      Y10, (AX)
+	VMOVDQU      Y11, 64(AX)
+	VMOVDQU      Y3, 128(AX)
+	VMOVDQU      Y8, 192(AX)
+	VMOVDQU      Y0, 256(AX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y0
+	VFMADD231PD  704(DX), Y2, Y0
+	VSUBPD       736(DX), Y0, Y3
+	VFMSUB231PD  704(DX), Y2, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  64(DX), Y2, Y6
+	VSUBPD       736(DX), Y6, Y8
+	VFMSUB231PD  64(DX), Y2, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  704(DX), Y5, Y8
+	VSUBPD       736(DX), Y8, Y10
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  704(DX), Y5, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  384(DX), Y2, Y8
+	VSUBPD       736(DX), Y8, Y10
+	VFMSUB231PD  384(DX), Y2, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  64(DX), Y5, Y10
+	VSUBPD       736(DX), Y10, Y11
+	VPADDQ       Y10, Y8, Y8
+	VFMSUB231PD  64(DX), Y5, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  704(DX), Y4, Y10
+	VSUBPD       736(DX), Y10, Y11
+	VPADDQ       Y10, Y8, Y8
+	VFMSUB231PD  704(DX), Y4, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  32(DX), Y2, Y10
+	VSUBPD       736(DX), Y10, Y11
+	VFMSUB231PD  32(DX), Y2, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  384(DX), Y5, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  384(DX), Y5, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  64(DX), Y4, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  64(DX), Y4, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  704(DX), Y7, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  704(DX), Y7, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  352(DX), Y2, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VFMSUB231PD  352(DX), Y2, Y12
+	VPADDQ       Y12, Y10, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  32(DX), Y5, Y10
+	VSUBPD       736(DX), Y10, Y12
+	VPADDQ       Y10, Y11, Y10
+	VFMSUB231PD  32(DX), Y5, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  384(DX), Y4, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  384(DX), Y4, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  64(DX), Y7, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  64(DX), Y7, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  704(DX), Y1, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  704(DX), Y1, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  352(DX), Y5, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VFMSUB231PD  352(DX), Y5, Y12
+	VPADDQ       Y12, Y10, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  32(DX), Y4, Y10
+	VSUBPD       736(DX), Y10, Y12
+	VPADDQ       Y10, Y11, Y10
+	VFMSUB231PD  32(DX), Y4, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  384(DX), Y7, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  384(DX), Y7, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  64(DX), Y1, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  64(DX), Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  352(DX), Y4, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VFMSUB231PD  352(DX), Y4, Y12
+	VPADDQ       Y12, Y10, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  32(DX), Y7, Y10
+	VSUBPD       736(DX), Y10, Y12
+	VPADDQ       Y10, Y11, Y10
+	VFMSUB231PD  32(DX), Y7, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  384(DX), Y1, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VPADDQ       Y11, Y10, Y10
+	VFMSUB231PD  384(DX), Y1, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  352(DX), Y7, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VFMSUB231PD  352(DX), Y7, Y12
+	VPADDQ       Y12, Y10, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  32(DX), Y1, Y10
+	VSUBPD       736(DX), Y10, Y12
+	VPADDQ       Y10, Y11, Y10
+	VFMSUB231PD  32(DX), Y1, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y11
+	VFMADD231PD  352(DX), Y1, Y11
+	VSUBPD       736(DX), Y11, Y12
+	VFMSUB231PD  352(DX), Y1, Y12
+	VPADDQ       Y12, Y10, Y1
+	VPADDQ       320(DX), Y3, Y3
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       Y5, Y5, Y10
+	VPSLLQ       $0x04, Y5, Y5
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       288(DX), Y0, Y0
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y4
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       256(DX), Y6, Y4
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y7, Y7, Y5
+	VPSLLQ       $0x04, Y7, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       224(DX), Y8, Y5
+	VPADDQ       Y1, Y5, Y5
+	VPADDQ       Y1, Y1, Y6
+	VPSLLQ       $0x04, Y1, Y1
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       Y1, Y5, Y1
+	VPADDQ       192(DX), Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y11, Y11, Y5
+	VPSLLQ       $0x04, Y11, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPSRLQ       $0x33, Y2, Y5
+	VPAND        544(DX), Y3, Y6
+	VPMULUDQ     512(DX), Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        544(DX), Y0, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        544(DX), Y4, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        544(DX), Y1, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        544(DX), Y2, Y2
+	VPADDQ       Y2, Y1, Y1
+	VMOVDQU      Y5, 640(AX)
+	VMOVDQU      Y3, 704(AX)
+	VMOVDQU      Y0, 768(AX)
+	VMOVDQU      Y4, 832(AX)
+	VMOVDQU      Y1, 896(AX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y0
+	VMOVDQU      448(DX), Y1
+	VFMADD231PD  640(DX), Y1, Y0
+	VSUBPD       736(DX), Y0, Y2
+	VFMSUB231PD  640(DX), Y1, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y3
+	VFMADD231PD  608(DX), Y1, Y3
+	VSUBPD       736(DX), Y3, Y4
+	VFMSUB231PD  608(DX), Y1, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y4
+	VMOVDQU      128(DX), Y5
+	VFMADD231PD  640(DX), Y5, Y4
+	VSUBPD       736(DX), Y4, Y6
+	VPADDQ       Y4, Y3, Y3
+	VFMSUB231PD  640(DX), Y5, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y4
+	VFMADD231PD  576(DX), Y1, Y4
+	VSUBPD       736(DX), Y4, Y6
+	VFMSUB231PD  576(DX), Y1, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  608(DX), Y5, Y6
+	VSUBPD       736(DX), Y6, Y7
+	VPADDQ       Y6, Y4, Y4
+	VFMSUB231PD  608(DX), Y5, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VMOVDQU      480(DX), Y7
+	VFMADD231PD  640(DX), Y7, Y6
+	VSUBPD       736(DX), Y6, Y8
+	VPADDQ       Y6, Y4, Y4
+	VFMSUB231PD  640(DX), Y7, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  160(DX), Y1, Y6
+	VSUBPD       736(DX), Y6, Y8
+	VFMSUB231PD  160(DX), Y1, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  576(DX), Y5, Y8
+	VSUBPD       736(DX), Y8, Y10
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  576(DX), Y5, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  608(DX), Y7, Y8
+	VSUBPD       736(DX), Y8, Y10
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  608(DX), Y7, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VMOVDQU      416(DX), Y10
+	VFMADD231PD  640(DX), Y10, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  640(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  672(DX), Y1, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VFMSUB231PD  672(DX), Y1, Y11
+	VPADDQ       Y11, Y6, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  160(DX), Y5, Y6
+	VSUBPD       736(DX), Y6, Y11
+	VPADDQ       Y6, Y8, Y6
+	VFMSUB231PD  160(DX), Y5, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  576(DX), Y7, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  576(DX), Y7, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  608(DX), Y10, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  608(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  640(DX), Y9, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  640(DX), Y9, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  672(DX), Y5, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VFMSUB231PD  672(DX), Y5, Y11
+	VPADDQ       Y11, Y6, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  160(DX), Y7, Y6
+	VSUBPD       736(DX), Y6, Y11
+	VPADDQ       Y6, Y8, Y6
+	VFMSUB231PD  160(DX), Y7, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  576(DX), Y10, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  576(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  608(DX), Y9, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VPADDQ       Y8, Y6, Y6
+	VFMSUB231PD  608(DX), Y9, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  672(DX), Y7, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VFMSUB231PD  672(DX), Y7, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  160(DX), Y10, Y7
+	VSUBPD       736(DX), Y7, Y11
+	VPADDQ       Y7, Y8, Y7
+	VFMSUB231PD  160(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  576(DX), Y9, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VPADDQ       Y8, Y7, Y7
+	VFMSUB231PD  576(DX), Y9, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  672(DX), Y10, Y8
+	VSUBPD       736(DX), Y8, Y11
+	VFMSUB231PD  672(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  160(DX), Y9, Y10
+	VSUBPD       736(DX), Y10, Y11
+	VPADDQ       Y10, Y8, Y8
+	VFMSUB231PD  160(DX), Y9, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  672(DX), Y9, Y10
+	VSUBPD       736(DX), Y10, Y11
+	VFMSUB231PD  672(DX), Y9, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       320(DX), Y2, Y2
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y5, Y5, Y9
+	VPSLLQ       $0x04, Y5, Y5
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       288(DX), Y0, Y0
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y6, Y6, Y5
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       256(DX), Y3, Y3
+	VPADDQ       Y7, Y3, Y3
+	VPADDQ       Y7, Y7, Y5
+	VPSLLQ       $0x04, Y7, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       224(DX), Y4, Y4
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y8, Y8, Y5
+	VPSLLQ       $0x04, Y8, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       192(DX), Y1, Y1
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y10, Y10, Y5
+	VPSLLQ       $0x04, Y10, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VPAND        544(DX), Y2, Y6
+	VPMULUDQ     512(DX), Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        544(DX), Y0, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        544(DX), Y3, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        544(DX), Y4, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        544(DX), Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y5, 960(AX)
+	VMOVDQU      Y2, 1024(AX)
+	VMOVDQU      Y0, 1088(AX)
 	VMOVDQU      Y3, 1152(AX)
-	VMOVDQU      Y4, 1216(AX)
+	VMOVDQU      Y1, 1216(AX)
 	ADDQ         $0x00000020, AX
 	ADDQ         $0x00000020, CX
 	DECQ         BX
@@ -8478,8 +5954,8 @@ turn:
 	RET
 
 // func extendAVX2(out *byte, q *byte)
-// Requires: AVX, AVX2
-TEXT ·extendAVX2(SB), $1184-16
+// Requires: AVX, AVX2, FMA3
+TEXT ·extendAVX2(SB), $512-16
 	MOVQ out+0(FP), AX
 	MOVQ q+8(FP), CX
 	LEAQ 31(SP), DX
@@ -8487,544 +5963,347 @@ TEXT ·extendAVX2(SB), $1184-16
 	MOVQ $0x00000002, BX
 
 turn:
-	VPBROADCASTQ word3ffffff<>+0(SB), Y0
-	VPAND        (CX), Y0, Y1
-	VMOVDQU      (CX), Y2
-	VPSRLQ       $0x1a, Y2, Y2
-	VPAND        64(CX), Y0, Y3
-	VMOVDQU      64(CX), Y4
-	VPSRLQ       $0x1a, Y4, Y4
-	VPAND        128(CX), Y0, Y5
-	VMOVDQU      128(CX), Y6
-	VPSRLQ       $0x1a, Y6, Y6
-	VPAND        192(CX), Y0, Y7
+	VPBROADCASTQ wordfffffffffffda<>+0(SB), Y0
+	VPADDQ       (CX), Y0, Y0
+	VPSUBQ       320(CX), Y0, Y0
+	VPBROADCASTQ wordffffffffffffe<>+0(SB), Y1
+	VPADDQ       64(CX), Y1, Y2
+	VPSUBQ       384(CX), Y2, Y2
+	VPADDQ       128(CX), Y1, Y3
+	VPSUBQ       448(CX), Y3, Y3
+	VPADDQ       192(CX), Y1, Y4
+	VPSUBQ       512(CX), Y4, Y4
+	VPADDQ       256(CX), Y1, Y1
+	VPSUBQ       576(CX), Y1, Y1
+	VMOVDQU      (CX), Y5
+	VPADDQ       320(CX), Y5, Y5
+	VMOVDQU      64(CX), Y6
+	VPADDQ       384(CX), Y6, Y6
+	VMOVDQU      128(CX), Y7
+	VPADDQ       448(CX), Y7, Y7
 	VMOVDQU      192(CX), Y8
-	VPSRLQ       $0x1a, Y8, Y8
-	VPAND        256(CX), Y0, Y9
-	VMOVDQU      256(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        320(CX), Y0, Y11
-	VMOVDQU      320(CX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VPAND        384(CX), Y0, Y13
-	VMOVDQU      384(CX), Y14
-	VPSRLQ       $0x1a, Y14, Y14
-	VPAND        448(CX), Y0, Y15
-	VMOVDQU      Y0, (DX)
-	VMOVDQU      448(CX), Y0
-	VPSRLQ       $0x1a, Y0, Y0
-	VMOVDQU      Y10, 32(DX)
-	VMOVDQU      512(CX), Y10
-	VMOVDQU      Y9, 64(DX)
-	VPAND        (DX), Y10, Y9
-	VPSRLQ       $0x1a, Y10, Y10
-	VMOVDQU      Y8, 96(DX)
-	VMOVDQU      576(CX), Y8
-	VMOVDQU      Y10, 128(DX)
-	VPAND        (DX), Y8, Y10
-	VPSRLQ       $0x1a, Y8, Y8
-	VMOVDQU      Y8, 160(DX)
-	VPBROADCASTQ word7ffffda<>+0(SB), Y8
-	VPADDQ       Y8, Y1, Y8
-	VPSUBQ       Y11, Y8, Y8
-	VMOVDQU      Y8, 192(DX)
-	VPBROADCASTQ word3fffffe<>+0(SB), Y8
-	VMOVDQU      Y10, 224(DX)
-	VPADDQ       Y8, Y2, Y10
-	VPSUBQ       Y12, Y10, Y10
-	VMOVDQU      Y10, 256(DX)
-	VPBROADCASTQ word7fffffe<>+0(SB), Y10
-	VMOVDQU      Y7, 288(DX)
-	VPADDQ       Y10, Y3, Y7
-	VPSUBQ       Y13, Y7, Y7
-	VMOVDQU      Y7, 320(DX)
-	VPADDQ       Y8, Y4, Y7
-	VPSUBQ       Y14, Y7, Y7
-	VMOVDQU      Y7, 352(DX)
-	VPADDQ       Y10, Y5, Y7
-	VPSUBQ       Y15, Y7, Y7
-	VMOVDQU      Y7, 384(DX)
-	VPADDQ       Y8, Y6, Y7
-	VPSUBQ       Y0, Y7, Y7
-	VMOVDQU      Y7, 416(DX)
-	VPADDQ       288(DX), Y10, Y7
-	VPSUBQ       Y9, Y7, Y7
-	VMOVDQU      Y7, 448(DX)
-	VPADDQ       96(DX), Y8, Y7
-	VPSUBQ       128(DX), Y7, Y7
-	VPADDQ       64(DX), Y10, Y10
-	VPSUBQ       224(DX), Y10, Y10
-	VPADDQ       32(DX), Y8, Y8
-	VPSUBQ       160(DX), Y8, Y8
-	VPADDQ       Y11, Y1, Y1
-	VPADDQ       Y12, Y2, Y2
-	VPADDQ       Y13, Y3, Y3
-	VPADDQ       Y14, Y4, Y4
-	VPADDQ       Y15, Y5, Y5
-	VPADDQ       Y0, Y6, Y0
-	VPADDQ       288(DX), Y9, Y6
-	VMOVDQU      96(DX), Y9
-	VPADDQ       128(DX), Y9, Y9
-	VMOVDQU      64(DX), Y11
-	VPADDQ       224(DX), Y11, Y11
-	VMOVDQU      32(DX), Y12
-	VPADDQ       160(DX), Y12, Y12
-	VMOVDQU      640(CX), Y13
-	VPAND        (DX), Y13, Y14
-	VPSRLQ       $0x1a, Y13, Y13
-	VMOVDQU      704(CX), Y15
-	VMOVDQU      Y12, 288(DX)
-	VPAND        (DX), Y15, Y12
-	VPSRLQ       $0x1a, Y15, Y15
+	VPADDQ       512(CX), Y8, Y8
+	VMOVDQU      256(CX), Y9
+	VPADDQ       576(CX), Y9, Y9
+	VPBROADCASTQ wordf276cdc9f843<>+0(SB), Y10
+	VPBROADCASTQ word3084f2a85c4bc<>+0(SB), Y11
+	VPBROADCASTQ word6e73d982d775a<>+0(SB), Y12
+	VPBROADCASTQ word721958b108a66<>+0(SB), Y13
+	VPBROADCASTQ word40907ed214d5c<>+0(SB), Y14
+	VMOVDQU      896(CX), Y15
+	VMOVDQU      Y8, (DX)
+	VPSRLQ       $0x33, Y15, Y8
+	VMOVDQU      Y7, 32(DX)
+	VPBROADCASTQ word7ffffffffffff<>+0(SB), Y7
+	VMOVDQU      Y6, 64(DX)
+	VPAND        640(CX), Y7, Y6
 	VMOVDQU      Y5, 96(DX)
-	VMOVDQU      768(CX), Y5
-	VMOVDQU      Y11, 128(DX)
-	VPAND        (DX), Y5, Y11
-	VPSRLQ       $0x1a, Y5, Y5
-	VMOVDQU      Y4, 64(DX)
-	VMOVDQU      832(CX), Y4
-	VMOVDQU      Y9, 224(DX)
-	VPAND        (DX), Y4, Y9
-	VPSRLQ       $0x1a, Y4, Y4
-	VMOVDQU      Y3, 32(DX)
-	VMOVDQU      896(CX), Y3
-	VMOVDQU      Y6, 160(DX)
-	VPAND        (DX), Y3, Y6
-	VPSRLQ       $0x1a, Y3, Y3
-	VMOVDQU      Y0, 480(DX)
-	VPBROADCASTQ word1c9f843<>+0(SB), Y0
-	VMOVDQU      Y2, 512(DX)
-	VPBROADCASTQ word3c9db3<>+0(SB), Y2
-	VMOVDQU      Y1, 544(DX)
-	VPBROADCASTQ word285c4bc<>+0(SB), Y1
-	VMOVDQU      Y8, 576(DX)
-	VPBROADCASTQ wordc213ca<>+0(SB), Y8
-	VMOVDQU      Y10, 608(DX)
-	VPBROADCASTQ word2d775a<>+0(SB), Y10
-	VMOVDQU      Y7, 640(DX)
-	VPBROADCASTQ word1b9cf66<>+0(SB), Y7
-	VMOVDQU      Y3, 672(DX)
-	VPBROADCASTQ word3108a66<>+0(SB), Y3
-	VMOVDQU      Y2, 704(DX)
-	VPBROADCASTQ word1c86562<>+0(SB), Y2
-	VMOVDQU      Y0, 736(DX)
-	VPBROADCASTQ word1214d5c<>+0(SB), Y0
-	VMOVDQU      Y6, 768(DX)
-	VPBROADCASTQ word10241fb<>+0(SB), Y6
-	VMOVDQU      Y1, 800(DX)
-	VPMULUDQ     736(DX), Y14, Y1
-	VMOVDQU      Y4, 832(DX)
-	VPMULUDQ     704(DX), Y14, Y4
-	VMOVDQU      Y8, 864(DX)
-	VPMULUDQ     800(DX), Y14, Y8
-	VMOVDQU      Y9, 896(DX)
-	VPMULUDQ     864(DX), Y14, Y9
-	VMOVDQU      Y10, 928(DX)
-	VPMULUDQ     Y10, Y14, Y10
-	VMOVDQU      Y5, 960(DX)
-	VPMULUDQ     Y7, Y14, Y5
-	VMOVDQU      Y7, 992(DX)
-	VPMULUDQ     Y3, Y14, Y7
-	VMOVDQU      Y11, 1024(DX)
-	VPMULUDQ     Y2, Y14, Y11
-	VMOVDQU      Y3, 1056(DX)
-	VPMULUDQ     Y0, Y14, Y3
-	VPMULUDQ     Y6, Y14, Y14
-	VMOVDQU      Y15, 1088(DX)
-	VPMULUDQ     736(DX), Y13, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPADDQ       Y13, Y13, Y15
-	VMOVDQU      Y2, 1120(DX)
-	VPMULUDQ     704(DX), Y15, Y2
-	VPADDQ       Y2, Y8, Y2
-	VPMULUDQ     800(DX), Y13, Y8
-	VPADDQ       Y8, Y9, Y8
-	VPMULUDQ     864(DX), Y15, Y9
-	VPADDQ       Y9, Y10, Y9
-	VPMULUDQ     928(DX), Y13, Y10
-	VPADDQ       Y10, Y5, Y5
-	VPMULUDQ     992(DX), Y15, Y10
-	VPADDQ       Y10, Y7, Y7
-	VPMULUDQ     1056(DX), Y13, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPMULUDQ     1120(DX), Y15, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     Y0, Y13, Y11
-	VPADDQ       Y11, Y14, Y11
-	VPBROADCASTQ word13<>+0(SB), Y13
-	VPMULUDQ     Y13, Y6, Y6
-	VPMULUDQ     Y6, Y15, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     736(DX), Y12, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     704(DX), Y12, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPMULUDQ     800(DX), Y12, Y14
-	VPADDQ       Y14, Y9, Y9
-	VPMULUDQ     864(DX), Y12, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPMULUDQ     928(DX), Y12, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     992(DX), Y12, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     1056(DX), Y12, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     1120(DX), Y12, Y14
-	VPADDQ       Y14, Y11, Y11
-	VPMULUDQ     Y13, Y0, Y0
-	VPMULUDQ     Y0, Y12, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y6, Y12, Y12
-	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      1088(DX), Y12
-	VPMULUDQ     736(DX), Y12, Y14
-	VPADDQ       Y14, Y8, Y8
-	VPADDQ       Y12, Y12, Y14
-	VPMULUDQ     704(DX), Y14, Y15
-	VPADDQ       Y15, Y9, Y9
-	VPMULUDQ     800(DX), Y12, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     864(DX), Y14, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPMULUDQ     928(DX), Y12, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPMULUDQ     992(DX), Y14, Y15
-	VPADDQ       Y15, Y3, Y3
-	VPMULUDQ     1056(DX), Y12, Y15
-	VPADDQ       Y15, Y11, Y11
-	VPMULUDQ     1120(DX), Y13, Y15
-	VMOVDQU      Y6, 1120(DX)
-	VPMULUDQ     Y15, Y14, Y6
-	VPADDQ       Y6, Y1, Y1
-	VPMULUDQ     Y0, Y12, Y6
-	VPADDQ       Y6, Y4, Y4
-	VPMULUDQ     1120(DX), Y14, Y6
-	VPADDQ       Y6, Y2, Y2
-	VMOVDQU      1024(DX), Y6
-	VPMULUDQ     736(DX), Y6, Y12
-	VPADDQ       Y12, Y9, Y9
-	VPMULUDQ     704(DX), Y6, Y12
-	VPADDQ       Y12, Y5, Y5
-	VPMULUDQ     800(DX), Y6, Y12
-	VPADDQ       Y12, Y7, Y7
-	VPMULUDQ     864(DX), Y6, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     928(DX), Y6, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     992(DX), Y6, Y12
-	VPADDQ       Y12, Y11, Y11
-	VPMULUDQ     1056(DX), Y13, Y12
-	VPMULUDQ     Y12, Y6, Y14
-	VPADDQ       Y14, Y1, Y1
-	VPMULUDQ     Y15, Y6, Y14
-	VPADDQ       Y14, Y4, Y4
-	VPMULUDQ     Y0, Y6, Y14
-	VPADDQ       Y14, Y2, Y2
-	VPMULUDQ     1120(DX), Y6, Y6
-	VPADDQ       Y6, Y8, Y6
-	VMOVDQU      960(DX), Y8
-	VPMULUDQ     736(DX), Y8, Y14
-	VPADDQ       Y14, Y5, Y5
-	VPADDQ       Y8, Y8, Y14
-	VMOVDQU      Y0, 1088(DX)
-	VPMULUDQ     704(DX), Y14, Y0
-	VPADDQ       Y0, Y7, Y0
-	VPMULUDQ     800(DX), Y8, Y7
-	VPADDQ       Y7, Y10, Y7
-	VPMULUDQ     864(DX), Y14, Y10
-	VPADDQ       Y10, Y3, Y3
-	VPMULUDQ     928(DX), Y8, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPMULUDQ     992(DX), Y13, Y11
-	VMOVDQU      Y15, 1056(DX)
-	VPMULUDQ     Y11, Y14, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y12, Y8, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     1056(DX), Y14, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     1088(DX), Y8, Y8
+	VPBROADCASTQ word13<>+0(SB), Y5
+	VPMULUDQ     Y5, Y8, Y8
 	VPADDQ       Y8, Y6, Y6
-	VPMULUDQ     1120(DX), Y14, Y8
-	VPADDQ       Y8, Y9, Y8
-	VMOVDQU      896(DX), Y9
-	VPMULUDQ     736(DX), Y9, Y14
-	VPADDQ       Y14, Y0, Y0
-	VPMULUDQ     704(DX), Y9, Y14
-	VPADDQ       Y14, Y7, Y7
-	VPMULUDQ     800(DX), Y9, Y14
-	VPADDQ       Y14, Y3, Y3
-	VPMULUDQ     864(DX), Y9, Y14
-	VPADDQ       Y14, Y10, Y10
-	VPMULUDQ     928(DX), Y13, Y14
-	VPMULUDQ     Y14, Y9, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y11, Y9, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     Y12, Y9, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     1056(DX), Y9, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1088(DX), Y9, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1120(DX), Y9, Y9
-	VPADDQ       Y9, Y5, Y5
-	VMOVDQU      832(DX), Y9
-	VPMULUDQ     736(DX), Y9, Y15
-	VPADDQ       Y15, Y7, Y7
-	VPADDQ       Y9, Y9, Y15
-	VMOVDQU      Y12, 1024(DX)
-	VPMULUDQ     704(DX), Y15, Y12
-	VPADDQ       Y12, Y3, Y3
-	VPMULUDQ     800(DX), Y9, Y12
-	VPADDQ       Y12, Y10, Y10
-	VPMULUDQ     864(DX), Y13, Y12
-	VMOVDQU      Y11, 992(DX)
-	VPMULUDQ     Y12, Y15, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     Y14, Y9, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     992(DX), Y15, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     1024(DX), Y9, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1056(DX), Y15, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     1088(DX), Y9, Y9
-	VPADDQ       Y9, Y5, Y5
-	VPMULUDQ     1120(DX), Y15, Y9
-	VPADDQ       Y9, Y0, Y0
-	VMOVDQU      768(DX), Y9
-	VPMULUDQ     736(DX), Y9, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     704(DX), Y9, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     800(DX), Y13, Y11
-	VPMULUDQ     Y11, Y9, Y15
-	VPADDQ       Y15, Y1, Y1
-	VPMULUDQ     Y12, Y9, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPMULUDQ     Y14, Y9, Y15
-	VPADDQ       Y15, Y2, Y2
-	VPMULUDQ     992(DX), Y9, Y15
-	VPADDQ       Y15, Y6, Y6
-	VPMULUDQ     1024(DX), Y9, Y15
-	VPADDQ       Y15, Y8, Y8
-	VPMULUDQ     1056(DX), Y9, Y15
-	VPADDQ       Y15, Y5, Y5
-	VPMULUDQ     1088(DX), Y9, Y15
-	VPADDQ       Y15, Y0, Y0
-	VPMULUDQ     1120(DX), Y9, Y9
-	VPADDQ       Y9, Y7, Y7
-	VMOVDQU      672(DX), Y9
-	VPMULUDQ     736(DX), Y9, Y15
-	VPADDQ       Y15, Y10, Y10
-	VPADDQ       Y9, Y9, Y15
-	VPMULUDQ     704(DX), Y13, Y13
-	VPMULUDQ     Y13, Y15, Y13
-	VPADDQ       Y13, Y1, Y1
-	VPMULUDQ     Y11, Y9, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     Y12, Y15, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     Y14, Y9, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     992(DX), Y15, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     1024(DX), Y9, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     1056(DX), Y15, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     1088(DX), Y9, Y9
-	VPADDQ       Y9, Y7, Y7
-	VPMULUDQ     1120(DX), Y15, Y9
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x1a, Y1, Y9
-	VPAND        (DX), Y1, Y1
-	VPADDQ       Y9, Y4, Y4
-	VPSRLQ       $0x19, Y5, Y9
-	VPBROADCASTQ word1ffffff<>+0(SB), Y11
-	VPAND        Y11, Y5, Y5
-	VPADDQ       Y9, Y0, Y0
-	VPSRLQ       $0x19, Y4, Y9
-	VPAND        Y11, Y4, Y4
-	VPADDQ       Y9, Y2, Y2
-	VPSRLQ       $0x1a, Y0, Y9
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y9
-	VPAND        (DX), Y2, Y2
-	VPADDQ       Y9, Y6, Y6
-	VPSRLQ       $0x19, Y7, Y9
-	VPAND        Y11, Y7, Y7
-	VPADDQ       Y9, Y3, Y3
-	VPSRLQ       $0x19, Y6, Y9
-	VPAND        Y11, Y6, Y6
+	VMOVDQU      640(CX), Y8
+	VPSRLQ       $0x33, Y8, Y8
+	VMOVDQU      Y9, 128(DX)
+	VPAND        704(CX), Y7, Y9
 	VPADDQ       Y9, Y8, Y8
-	VPSRLQ       $0x1a, Y3, Y9
-	VPAND        (DX), Y3, Y3
-	VPADDQ       Y9, Y10, Y9
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (DX), Y8, Y8
-	VPADDQ       Y10, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y10, Y10, Y12
-	VPADDQ       Y10, Y12, Y12
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPADDQ       Y10, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y10
-	VPAND        Y11, Y5, Y5
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x1a, Y1, Y10
-	VPAND        (DX), Y1, Y1
-	VPADDQ       Y10, Y4, Y4
-	VPSLLQ       $0x1a, Y4, Y4
-	VPADDQ       Y4, Y1, Y1
-	VPSLLQ       $0x1a, Y6, Y4
+	VMOVDQU      704(CX), Y9
+	VPSRLQ       $0x33, Y9, Y9
+	VMOVDQU      Y4, 160(DX)
+	VPAND        768(CX), Y7, Y4
+	VPADDQ       Y4, Y9, Y4
+	VMOVDQU      768(CX), Y9
+	VPSRLQ       $0x33, Y9, Y9
+	VMOVDQU      Y3, 192(DX)
+	VPAND        832(CX), Y7, Y3
+	VPADDQ       Y3, Y9, Y3
+	VMOVDQU      832(CX), Y9
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y7, Y15, Y15
+	VPADDQ       Y15, Y9, Y9
+	VPBROADCASTQ word4330000000000000<>+0(SB), Y15
+	VPADDQ       Y15, Y6, Y6
+	VSUBPD       Y15, Y6, Y6
+	VPADDQ       Y15, Y10, Y10
+	VSUBPD       Y15, Y10, Y10
+	VMOVDQU      Y2, 224(DX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y2
+	VFMADD231PD  Y10, Y6, Y2
+	VMOVDQU      Y0, 256(DX)
+	VPBROADCASTQ word4660000000000003<>+0(SB), Y0
+	VMOVDQU      Y1, 288(DX)
+	VSUBPD       Y0, Y2, Y1
+	VFMSUB231PD  Y10, Y6, Y1
+	VPADDQ       Y15, Y11, Y11
+	VSUBPD       Y15, Y11, Y11
+	VMOVDQU      Y5, 320(DX)
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y11, Y6, Y5
+	VMOVDQU      Y7, 352(DX)
+	VSUBPD       Y0, Y5, Y7
+	VFMSUB231PD  Y11, Y6, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y15, Y8, Y7
+	VSUBPD       Y15, Y7, Y7
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y10, Y7, Y8
+	VMOVDQU      Y1, 384(DX)
+	VSUBPD       Y0, Y8, Y1
+	VPADDQ       Y8, Y5, Y5
+	VFMSUB231PD  Y10, Y7, Y1
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       Y15, Y12, Y2
+	VSUBPD       Y15, Y2, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y8
+	VFMADD231PD  Y2, Y6, Y8
+	VSUBPD       Y0, Y8, Y12
+	VFMSUB231PD  Y2, Y6, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y11, Y7, Y12
+	VMOVDQU      Y1, 416(DX)
+	VSUBPD       Y0, Y12, Y1
+	VPADDQ       Y12, Y8, Y8
+	VFMSUB231PD  Y11, Y7, Y1
+	VPADDQ       Y1, Y5, Y1
+	VPADDQ       Y15, Y4, Y4
+	VSUBPD       Y15, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y10, Y4, Y5
+	VSUBPD       Y0, Y5, Y12
+	VPADDQ       Y5, Y8, Y5
+	VFMSUB231PD  Y10, Y4, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y15, Y13, Y8
+	VSUBPD       Y15, Y8, Y8
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y8, Y6, Y12
+	VSUBPD       Y0, Y12, Y13
+	VFMSUB231PD  Y8, Y6, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y2, Y7, Y13
+	VMOVDQU      Y1, 448(DX)
+	VSUBPD       Y0, Y13, Y1
+	VPADDQ       Y13, Y12, Y12
+	VFMSUB231PD  Y2, Y7, Y1
+	VPADDQ       Y1, Y5, Y1
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y5
+	VFMADD231PD  Y11, Y4, Y5
+	VSUBPD       Y0, Y5, Y13
+	VPADDQ       Y5, Y12, Y5
+	VFMSUB231PD  Y11, Y4, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y15, Y3, Y3
+	VSUBPD       Y15, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y12
+	VFMADD231PD  Y10, Y3, Y12
+	VSUBPD       Y0, Y12, Y13
+	VPADDQ       Y12, Y5, Y5
+	VFMSUB231PD  Y10, Y3, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y15, Y14, Y12
+	VSUBPD       Y15, Y12, Y12
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y12, Y6, Y13
+	VSUBPD       Y0, Y13, Y14
+	VFMSUB231PD  Y12, Y6, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y6
+	VFMADD231PD  Y8, Y7, Y6
+	VSUBPD       Y0, Y6, Y14
+	VPADDQ       Y6, Y13, Y6
+	VFMSUB231PD  Y8, Y7, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y2, Y4, Y13
+	VSUBPD       Y0, Y13, Y14
+	VPADDQ       Y13, Y6, Y6
+	VFMSUB231PD  Y2, Y4, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y11, Y3, Y13
+	VSUBPD       Y0, Y13, Y14
+	VPADDQ       Y13, Y6, Y6
+	VFMSUB231PD  Y11, Y3, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y15, Y9, Y9
+	VSUBPD       Y15, Y9, Y9
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y13
+	VFMADD231PD  Y10, Y9, Y13
+	VSUBPD       Y0, Y13, Y14
+	VPADDQ       Y13, Y6, Y6
+	VFMSUB231PD  Y10, Y9, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y12, Y7, Y10
+	VSUBPD       Y0, Y10, Y13
+	VFMSUB231PD  Y12, Y7, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y8, Y4, Y7
+	VSUBPD       Y0, Y7, Y13
+	VPADDQ       Y7, Y10, Y7
+	VFMSUB231PD  Y8, Y4, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y2, Y3, Y10
+	VSUBPD       Y0, Y10, Y13
+	VPADDQ       Y10, Y7, Y7
+	VFMSUB231PD  Y2, Y3, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y11, Y9, Y10
+	VSUBPD       Y0, Y10, Y13
+	VPADDQ       Y10, Y7, Y7
+	VFMSUB231PD  Y11, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y12, Y4, Y10
+	VSUBPD       Y0, Y10, Y11
+	VFMSUB231PD  Y12, Y4, Y11
+	VPADDQ       Y11, Y7, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y8, Y3, Y7
+	VSUBPD       Y0, Y7, Y11
+	VPADDQ       Y7, Y10, Y7
+	VFMSUB231PD  Y8, Y3, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y10
+	VFMADD231PD  Y2, Y9, Y10
+	VSUBPD       Y0, Y10, Y11
+	VPADDQ       Y10, Y7, Y7
+	VFMSUB231PD  Y2, Y9, Y11
+	VPADDQ       Y11, Y4, Y2
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y4
+	VFMADD231PD  Y12, Y3, Y4
+	VSUBPD       Y0, Y4, Y10
+	VFMSUB231PD  Y12, Y3, Y10
+	VPADDQ       Y10, Y7, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y8, Y9, Y7
+	VSUBPD       Y0, Y7, Y10
+	VPADDQ       Y7, Y4, Y4
+	VFMSUB231PD  Y8, Y9, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPBROADCASTQ word4660000000000000<>+0(SB), Y7
+	VFMADD231PD  Y12, Y9, Y7
+	VSUBPD       Y0, Y7, Y0
+	VFMSUB231PD  Y12, Y9, Y0
+	VPADDQ       Y0, Y4, Y0
+	VPBROADCASTQ wordac87fffffffffb40<>+0(SB), Y4
+	VPADDQ       384(DX), Y4, Y4
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y6, Y6, Y8
+	VPSLLQ       $0x04, Y6, Y6
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPBROADCASTQ word5937ffffffffffc0<>+0(SB), Y6
+	VPADDQ       416(DX), Y6, Y6
+	VPADDQ       Y2, Y6, Y6
+	VPADDQ       Y2, Y2, Y8
+	VPSLLQ       $0x04, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y2, Y6, Y2
+	VPBROADCASTQ word5e7ffffffffffc0<>+0(SB), Y6
+	VPADDQ       448(DX), Y6, Y6
+	VPADDQ       Y3, Y6, Y6
+	VPADDQ       Y3, Y3, Y8
+	VPSLLQ       $0x04, Y3, Y3
+	VPADDQ       Y3, Y8, Y3
+	VPADDQ       Y3, Y6, Y3
+	VPBROADCASTQ wordb297ffffffffffc0<>+0(SB), Y6
+	VPADDQ       Y6, Y1, Y1
+	VPADDQ       Y0, Y1, Y1
+	VPADDQ       Y0, Y0, Y6
+	VPSLLQ       $0x04, Y0, Y0
+	VPADDQ       Y0, Y6, Y0
+	VPADDQ       Y0, Y1, Y0
+	VPBROADCASTQ word5f47ffffffffffc0<>+0(SB), Y1
+	VPADDQ       Y1, Y5, Y1
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y7, Y7, Y5
+	VPSLLQ       $0x04, Y7, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VPAND        352(DX), Y4, Y6
+	VPMULUDQ     320(DX), Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        352(DX), Y2, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        352(DX), Y3, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        352(DX), Y0, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        352(DX), Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y5, 960(AX)
+	VMOVDQU      Y4, 1024(AX)
+	VMOVDQU      Y2, 1088(AX)
+	VMOVDQU      Y3, 1152(AX)
+	VMOVDQU      Y0, 1216(AX)
+	VMOVDQU      288(DX), Y0
+	VPSRLQ       $0x33, Y0, Y1
+	VMOVDQU      256(DX), Y2
+	VPAND        352(DX), Y2, Y3
+	VPMULUDQ     320(DX), Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VMOVDQU      224(DX), Y3
+	VPAND        352(DX), Y3, Y4
 	VPADDQ       Y4, Y2, Y2
-	VPSLLQ       $0x1a, Y5, Y4
-	VPADDQ       Y4, Y8, Y4
-	VPSLLQ       $0x1a, Y7, Y5
-	VPADDQ       Y5, Y0, Y0
-	VPSLLQ       $0x1a, Y9, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VMOVDQU      192(DX), Y4
+	VPAND        352(DX), Y4, Y5
 	VPADDQ       Y5, Y3, Y3
-	VMOVDQU      Y1, 960(AX)
-	VMOVDQU      Y2, 1024(AX)
-	VMOVDQU      Y4, 1088(AX)
-	VMOVDQU      Y0, 1152(AX)
-	VMOVDQU      Y3, 1216(AX)
-	VMOVDQU      192(DX), Y0
-	VPSRLQ       $0x1a, Y0, Y1
-	VPAND        (DX), Y0, Y0
-	VPADDQ       256(DX), Y1, Y1
-	VMOVDQU      416(DX), Y2
-	VPSRLQ       $0x19, Y2, Y3
-	VPAND        Y11, Y2, Y2
-	VPADDQ       448(DX), Y3, Y3
-	VPSRLQ       $0x19, Y1, Y4
-	VPAND        Y11, Y1, Y1
-	VPADDQ       320(DX), Y4, Y4
-	VPSRLQ       $0x1a, Y3, Y5
-	VPAND        (DX), Y3, Y3
-	VPADDQ       640(DX), Y5, Y5
-	VPSRLQ       $0x1a, Y4, Y6
-	VPAND        (DX), Y4, Y4
-	VPADDQ       352(DX), Y6, Y6
-	VPSRLQ       $0x19, Y5, Y7
-	VPAND        Y11, Y5, Y5
-	VPADDQ       608(DX), Y7, Y7
-	VPSRLQ       $0x19, Y6, Y8
-	VPAND        Y11, Y6, Y6
-	VPADDQ       384(DX), Y8, Y8
-	VPSRLQ       $0x1a, Y7, Y9
-	VPAND        (DX), Y7, Y7
-	VPADDQ       576(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (DX), Y8, Y8
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y10, Y10, Y12
-	VPADDQ       Y10, Y12, Y12
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        Y11, Y2, Y2
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y10, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y0, Y0
-	VPSLLQ       $0x1a, Y6, Y1
-	VPADDQ       Y1, Y4, Y1
-	VPSLLQ       $0x1a, Y2, Y2
-	VPADDQ       Y2, Y8, Y2
-	VPSLLQ       $0x1a, Y5, Y4
-	VPADDQ       Y4, Y3, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y7, Y4
-	VMOVDQU      Y0, (AX)
-	VMOVDQU      Y1, 64(AX)
-	VMOVDQU      Y2, 128(AX)
-	VMOVDQU      Y3, 192(AX)
-	VMOVDQU      Y4, 256(AX)
-	VMOVDQU      544(DX), Y0
-	VPSRLQ       $0x1a, Y0, Y1
-	VPAND        (DX), Y0, Y0
-	VPADDQ       512(DX), Y1, Y1
-	VMOVDQU      480(DX), Y2
-	VPSRLQ       $0x19, Y2, Y3
-	VPAND        Y11, Y2, Y2
-	VPADDQ       160(DX), Y3, Y3
-	VPSRLQ       $0x19, Y1, Y4
-	VPAND        Y11, Y1, Y1
-	VPADDQ       32(DX), Y4, Y4
-	VPSRLQ       $0x1a, Y3, Y5
-	VPAND        (DX), Y3, Y3
-	VPADDQ       224(DX), Y5, Y5
-	VPSRLQ       $0x1a, Y4, Y6
-	VPAND        (DX), Y4, Y4
-	VPADDQ       64(DX), Y6, Y6
-	VPSRLQ       $0x19, Y5, Y7
-	VPAND        Y11, Y5, Y5
-	VPADDQ       128(DX), Y7, Y7
-	VPSRLQ       $0x19, Y6, Y8
-	VPAND        Y11, Y6, Y6
-	VPADDQ       96(DX), Y8, Y8
-	VPSRLQ       $0x1a, Y7, Y9
-	VPAND        (DX), Y7, Y7
-	VPADDQ       288(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y8, Y10
-	VPAND        (DX), Y8, Y8
-	VPADDQ       Y10, Y2, Y2
-	VPSRLQ       $0x19, Y9, Y10
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y10, Y10, Y12
-	VPADDQ       Y10, Y12, Y12
-	VPSLLQ       $0x04, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPADDQ       Y10, Y0, Y0
-	VPSRLQ       $0x19, Y2, Y10
-	VPAND        Y11, Y2, Y2
-	VPADDQ       Y10, Y3, Y3
-	VPSRLQ       $0x1a, Y0, Y10
-	VPAND        (DX), Y0, Y0
-	VPADDQ       Y10, Y1, Y1
-	VPSLLQ       $0x1a, Y1, Y1
-	VPADDQ       Y1, Y0, Y0
-	VPSLLQ       $0x1a, Y6, Y1
-	VPADDQ       Y1, Y4, Y1
-	VPSLLQ       $0x1a, Y2, Y2
-	VPADDQ       Y2, Y8, Y2
-	VPSLLQ       $0x1a, Y5, Y4
-	VPADDQ       Y4, Y3, Y3
-	VPSLLQ       $0x1a, Y9, Y4
-	VPADDQ       Y4, Y7, Y4
-	VMOVDQU      Y0, 320(AX)
-	VMOVDQU      Y1, 384(AX)
-	VMOVDQU      Y2, 448(AX)
-	VMOVDQU      Y3, 512(AX)
-	VMOVDQU      Y4, 576(AX)
+	VPSRLQ       $0x33, Y4, Y4
+	VMOVDQU      160(DX), Y5
+	VPAND        352(DX), Y5, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        352(DX), Y0, Y0
+	VPADDQ       Y0, Y5, Y0
+	VMOVDQU      Y1, (AX)
+	VMOVDQU      Y2, 64(AX)
+	VMOVDQU      Y3, 128(AX)
+	VMOVDQU      Y4, 192(AX)
+	VMOVDQU      Y0, 256(AX)
+	VMOVDQU      128(DX), Y0
+	VPSRLQ       $0x33, Y0, Y1
+	VMOVDQU      96(DX), Y2
+	VPAND        352(DX), Y2, Y3
+	VPMULUDQ     320(DX), Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VMOVDQU      64(DX), Y3
+	VPAND        352(DX), Y3, Y4
+	VPADDQ       Y4, Y2, Y2
+	VPSRLQ       $0x33, Y3, Y3
+	VMOVDQU      32(DX), Y4
+	VPAND        352(DX), Y4, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VMOVDQU      (DX), Y5
+	VPAND        352(DX), Y5, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        352(DX), Y0, Y0
+	VPADDQ       Y0, Y5, Y0
+	VMOVDQU      Y1, 320(AX)
+	VMOVDQU      Y2, 384(AX)
+	VMOVDQU      Y3, 448(AX)
+	VMOVDQU      Y4, 512(AX)
+	VMOVDQU      Y0, 576(AX)
 	VPBROADCASTQ word2<>+0(SB), Y0
 	VPBROADCASTQ word0<>+0(SB), Y1
-	VPSLLQ       $0x1a, Y1, Y2
-	VPADDQ       Y2, Y0, Y0
-	VPSLLQ       $0x1a, Y1, Y2
-	VPADDQ       Y2, Y1, Y2
-	VPSLLQ       $0x1a, Y1, Y3
-	VPADDQ       Y3, Y1, Y3
-	VPSLLQ       $0x1a, Y1, Y4
-	VPADDQ       Y4, Y1, Y4
-	VPSLLQ       $0x1a, Y1, Y5
-	VPADDQ       Y5, Y1, Y1
 	VMOVDQU      Y0, 640(AX)
-	VMOVDQU      Y2, 704(AX)
-	VMOVDQU      Y3, 768(AX)
-	VMOVDQU      Y4, 832(AX)
+	VMOVDQU      Y1, 704(AX)
+	VMOVDQU      Y1, 768(AX)
+	VMOVDQU      Y1, 832(AX)
 	VMOVDQU      Y1, 896(AX)
 	ADDQ         $0x00000020, AX
 	ADDQ         $0x00000020, CX
@@ -9033,35 +6312,20 @@ turn:
 	VZEROUPPER
 	RET
 
-DATA word1c9f843<>+0(SB)/8, $0x0000000001c9f843
-GLOBL word1c9f843<>(SB), RODATA|NOPTR, $8
+DATA wordf276cdc9f843<>+0(SB)/8, $0x0000f276cdc9f843
+GLOBL wordf276cdc9f843<>(SB), RODATA|NOPTR, $8
 
-DATA word3c9db3<>+0(SB)/8, $0x00000000003c9db3
-GLOBL word3c9db3<>(SB), RODATA|NOPTR, $8
+DATA word3084f2a85c4bc<>+0(SB)/8, $0x0003084f2a85c4bc
+GLOBL word3084f2a85c4bc<>(SB), RODATA|NOPTR, $8
 
-DATA word285c4bc<>+0(SB)/8, $0x000000000285c4bc
-GLOBL word285c4bc<>(SB), RODATA|NOPTR, $8
+DATA word6e73d982d775a<>+0(SB)/8, $0x0006e73d982d775a
+GLOBL word6e73d982d775a<>(SB), RODATA|NOPTR, $8
 
-DATA wordc213ca<>+0(SB)/8, $0x0000000000c213ca
-GLOBL wordc213ca<>(SB), RODATA|NOPTR, $8
+DATA word721958b108a66<>+0(SB)/8, $0x000721958b108a66
+GLOBL word721958b108a66<>(SB), RODATA|NOPTR, $8
 
-DATA word2d775a<>+0(SB)/8, $0x00000000002d775a
-GLOBL word2d775a<>(SB), RODATA|NOPTR, $8
-
-DATA word1b9cf66<>+0(SB)/8, $0x0000000001b9cf66
-GLOBL word1b9cf66<>(SB), RODATA|NOPTR, $8
-
-DATA word3108a66<>+0(SB)/8, $0x0000000003108a66
-GLOBL word3108a66<>(SB), RODATA|NOPTR, $8
-
-DATA word1c86562<>+0(SB)/8, $0x0000000001c86562
-GLOBL word1c86562<>(SB), RODATA|NOPTR, $8
-
-DATA word1214d5c<>+0(SB)/8, $0x0000000001214d5c
-GLOBL word1214d5c<>(SB), RODATA|NOPTR, $8
-
-DATA word10241fb<>+0(SB)/8, $0x00000000010241fb
-GLOBL word10241fb<>(SB), RODATA|NOPTR, $8
+DATA word40907ed214d5c<>+0(SB)/8, $0x00040907ed214d5c
+GLOBL word40907ed214d5c<>(SB), RODATA|NOPTR, $8
 
 DATA word2<>+0(SB)/8, $0x0000000000000002
 GLOBL word2<>(SB), RODATA|NOPTR, $8

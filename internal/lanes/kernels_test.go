@@ -30,11 +30,11 @@ func (e *element) number(lane int) *big.Int {
 
 // extremes returns four elements whose limbs are mostly at some limit, as those of real signatures never are.
 func (f *forge) extremes() *[4]element {
-	limits := []uint64{0, 1, 1<<26 - 1, 1 << 26, limbMask - 18, limbMask, limbMask + 1, maxLimb - 1, maxLimb - 1, maxLimb}
+	limits := []uint64{0, 1, 1<<25 - 1, 1 << 25, 1 << 50, limbMask - 18, limbMask, limbMask + 1, maxLimb - 1, maxLimb - 1, maxLimb}
 	var all [4]element
 	for n := range all {
 		for i := range 5 {
-			all[n][i][0] = maxLimb - 1 // both of AVX2's halves are then large
+			all[n][i][0] = maxLimb
 			all[n][i][1] = f.Uint64N(maxLimb)
 			for lane := 2; lane < width; lane++ {
 				all[n][i][lane] = limits[f.IntN(len(limits))]

@@ -9,8 +9,8 @@ func vectorMethods() (found []*method) {
 	if avx512 && cpu.X86.HasAVX512IFMA {
 		found = append(found, &method{name: "ifma", kernels: &ifma, hashes: avx512, eachFrom: 2, sumFrom: 9, leastPart: 64})
 	}
-	if cpu.X86.HasAVX2 {
-		found = append(found, &method{name: "avx2", kernels: &avx2, hashes: avx512, eachFrom: 32, sumFrom: 32, leastPart: 8})
+	if cpu.X86.HasAVX2 && cpu.X86.HasFMA {
+		found = append(found, &method{name: "avx2", kernels: &avx2, hashes: avx512, eachFrom: 11, sumFrom: 11, leastPart: 8})
 	}
 	return found
 }

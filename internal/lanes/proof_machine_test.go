@@ -15,20 +15,23 @@ var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19
 
 // word stands for whatever one lane of a register may hold, whatever the inputs.
 //
-// While nothing overflows, each word is exactly a polynomial, with integer coefficients, in the inputs
-// and in the quotients that shifts produce. The bounds show that nothing overflows. The shadow is that
+// Modulo 2^64, each word is exactly a polynomial in the inputs and in the quotients that shifts and roundings produce.
+// Wherever more than that matters, the bounds show what it is exactly. The shadow is that
 // polynomial modulo p, with every unknown drawn at random. Polynomials of degree under 10 that differ
 // have the same shadow with a chance below 2^-250, so equal shadows prove an identity.
-type word struct{ least, most, shadow *big.Int }
+type word struct {
+	least, most, shadow *big.Int
+	double              *double // in place of those, if a floating-point instruction wrote it
+}
 
 func exactly(n uint64) word {
 	value := new(big.Int).SetUint64(n)
-	return word{value, value, value}
+	return word{least: value, most: value, shadow: value}
 }
 
 func unknown(most uint64) word {
 	shadow, _ := rand.Int(rand.Reader, prime)
-	return word{new(big.Int), new(big.Int).SetUint64(most), shadow}
+	return word{least: new(big.Int), most: new(big.Int).SetUint64(most), shadow: shadow}
 }
 
 func plus(a, b *big.Int) *big.Int  { return new(big.Int).Add(a, b) }
@@ -37,15 +40,16 @@ func times(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
 func residue(a *big.Int) *big.Int  { return new(big.Int).Mod(a, prime) }
 
 func (a word) plus(b word) word {
-	return word{plus(a.least, b.least), plus(a.most, b.most), residue(plus(a.shadow, b.shadow))}
+	return word{least: plus(a.least, b.least), most: plus(a.most, b.most), shadow: residue(plus(a.shadow, b.shadow))}
 }
 
 func (a word) minus(b word) word {
-	return word{minus(a.least, b.most), minus(a.most, b.least), residue(minus(a.shadow, b.shadow))}
+	return word{least: minus(a.least, b.most), most: minus(a.most, b.least), shadow: residue(minus(a.shadow, b.shadow))}
 }
 
 func (a word) times(b word) word {
-	return word{times(a.least, b.least), times(a.most, b.most), residue(times(a.shadow, b.shadow))}
+	insist(a.least.Sign() >= 0 && b.least.Sign() >= 0, "a factor that may be negative does not fit")
+	return word{least: times(a.least, b.least), most: times(a.most, b.most), shadow: residue(times(a.shadow, b.shadow))}
 }
 
 // flaw is what the machine panics with, when it cannot vouch for a step.
@@ -57,8 +61,12 @@ func insist(holds bool, format string, arguments ...any) {
 	}
 }
 
+// within returns what the register holds exactly. All that it may be must have wrapped round equally often.
 func (a word) within(size int) word {
-	insist(a.least.Sign() >= 0 && a.most.BitLen() <= size, "%#x to %#x does not fit in %d bits", a.least, a.most, size)
+	wraps := new(big.Int).Rsh(a.least, 64)
+	wraps.Lsh(wraps, 64)
+	a = a.minus(word{least: wraps, most: wraps, shadow: residue(wraps)})
+	insist(a.most.BitLen() <= size, "%#x to %#x does not fit in %d bits", a.least, a.most, size)
 	return a
 }
 
@@ -72,6 +80,7 @@ type machine struct {
 	writable  map[int]bool
 	constants map[string]word
 	quotients map[string]*big.Int
+	roundings map[string]word // what each product lost when it was last rounded
 }
 
 var dataLine = regexp.MustCompile(`^DATA (\S+)/8, \$(\w+)`)
@@ -79,11 +88,11 @@ var dataLine = regexp.MustCompile(`^DATA (\S+)/8, \$(\w+)`)
 func newMachine(source string) *machine {
 	m := &machine{
 		source: source, scalars: map[string]int{}, vectors: map[string][]word{}, memory: map[int]word{},
-		writable: map[int]bool{}, constants: map[string]word{}, quotients: map[string]*big.Int{},
+		writable: map[int]bool{}, constants: map[string]word{}, quotients: map[string]*big.Int{}, roundings: map[string]word{},
 	}
 	for line := range strings.Lines(source) {
 		if match := dataLine.FindStringSubmatch(line); match != nil {
-			m.constants[match[1]] = exactly(uint64(number(match[2])))
+			m.constants[match[1]] = exactly(must(strconv.ParseUint(match[2], 0, 64)))
 		}
 	}
 	return m
@@ -104,8 +113,8 @@ func (m *machine) divide(a word, size int) (quotient, remainder word) {
 	if m.quotients[name] == nil {
 		m.quotients[name] = unknown(0).shadow
 	}
-	quotient = word{new(big.Int), new(big.Int).Rsh(a.most, uint(size)), m.quotients[name]}
-	return quotient, word{new(big.Int), exactly(1<<size - 1).most, a.minus(quotient.times(exactly(1 << size))).shadow}
+	quotient = word{least: new(big.Int), most: new(big.Int).Rsh(a.most, uint(size)), shadow: m.quotients[name]}
+	return quotient, word{least: new(big.Int), most: exactly(1<<size - 1).most, shadow: a.minus(quotient.times(exactly(1 << size))).shadow}
 }
 
 func (m *machine) allowWrites(address, size int) {
@@ -194,7 +203,7 @@ func (m *machine) vectorStep(instruction string, operands []string) {
 	results := make([]word, max(lanesOf(operands[0]), lanesOf(out)))
 	insist(len(results) > 0, "no vector register is named")
 	for lane := range results {
-		results[lane] = m.compute(instruction, operands, lane).within(64)
+		results[lane] = m.compute(instruction, operands, lane)
 	}
 	if lanesOf(out) > 0 {
 		m.vectors[out[1:]] = results
@@ -208,10 +217,17 @@ func (m *machine) vectorStep(instruction string, operands []string) {
 
 // compute is what each instruction does in one lane.
 func (m *machine) compute(instruction string, operands []string, lane int) word {
-	in := func(n int) word { return m.read(operands[n], lane) }
+	in := func(n int) word { return m.read(operands[n], lane).asInteger() }
+	asDouble := func(n int) double { return m.read(operands[n], lane).asDouble() }
 	switch instruction + "/" + strconv.Itoa(len(operands)) {
 	case "VMOVDQU/2", "VMOVDQU64/2":
-		return in(0)
+		return m.read(operands[0], lane)
+	case "VSUBPD/3":
+		return exactSum(asDouble(1), asDouble(0).negated())
+	case "VFMADD231PD/3":
+		return m.fuse(asDouble(1), asDouble(0), asDouble(2))
+	case "VFMSUB231PD/3":
+		return m.fuse(asDouble(1), asDouble(0), asDouble(2).negated())
 	case "VPBROADCASTQ/2":
 		constant, found := m.constants[operands[0]]
 		insist(found, "%s is no constant", operands[0])
@@ -236,12 +252,12 @@ func (m *machine) compute(instruction string, operands []string, lane int) word 
 	case "VPSLLQ/3":
 		return in(1).times(exactly(1 << number(operands[0])))
 	case "VPSRLQ/3":
-		high, _ := m.divide(in(1), int(number(operands[0])))
+		high, _ := m.divide(in(1).within(64), int(number(operands[0])))
 		return high
 	case "VPAND/3", "VPANDQ/3":
 		for n := range 2 {
-			if mask := in(n).most.Uint64(); in(n).least.Uint64() == mask && mask&(mask+1) == 0 {
-				_, low := m.divide(in(1-n), bits.Len64(mask))
+			if mask := in(n).most.Uint64(); in(n).most.IsUint64() && in(n).least.Cmp(in(n).most) == 0 && mask&(mask+1) == 0 {
+				_, low := m.divide(in(1-n).within(64), bits.Len64(mask))
 				return low
 			}
 		}

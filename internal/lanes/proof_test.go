@@ -131,7 +131,9 @@ func (m *machine) numbersAt(address, count, lane int, bound uint64) (all numbers
 		sum := new(big.Int)
 		for i := range 5 {
 			limb, set := m.memory[address+n*elementSize+8*(i*width+lane)]
-			insist(set && limb.most.Uint64() <= boundOf(count, n, bound), "limb %d of element %d is unset, or may be as much as %#x", i, n, limb.most)
+			insist(set, "limb %d of element %d is unset", i, n)
+			limb = limb.asInteger().within(64)
+			insist(limb.most.Uint64() <= boundOf(count, n, bound), "limb %d of element %d may be as much as %#x", i, n, limb.most)
 			sum.Add(sum, new(big.Int).Lsh(limb.shadow, uint(51*i)))
 		}
 		all = append(all, sum)

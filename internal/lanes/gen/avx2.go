@@ -1,92 +1,93 @@
 package main
 
 import (
-	"slices"
+	"math"
 
 	asm "github.com/mmcloughlin/avo/build"
 )
 
-// avx2 has ten limbs, of 26 and 25 bits in turn. Its instruction multiplies 32 bits by 32.
+// avx2 multiplies limbs of 51 bits as doubles, since its integer multiplier takes only 32 (journal/decisions/770).
+//
+// A product is below 2^103. Adding 2^103 rounds it to a multiple of 2^51, which is its high half. A second
+// fused multiplication takes that away again, and so gives the low half exactly, with either sign.
+// Each half lies between two fixed powers of two, so its bits are the half itself plus a constant, and add as integers.
 type avx2 struct{}
 
-func (avx2) widths() []int { return slices.Repeat([]int{26, 25}, 5) }
+const (
+	highOffset = 0x1p103
+	lowOffset  = 0x3p51
+)
 
-func (avx2) split(p *program, stored []*value) (limbs []*value) {
-	for _, limb := range stored {
-		limbs = append(limbs, p.lowBits(limb, 26), p.shiftRight(limb, 26))
-	}
-	return limbs
+func (avx2) fits(larger float64) bool { return larger <= carried }
+
+func (avx2) plus19Times(p *program, sum, small *value) *value {
+	return p.add(sum, p.commutative(asm.VPMULUDQ, small, p.constant(19)))
 }
 
-func (avx2) join(p *program, limbs []*value) (stored []*value) {
-	for pair := range slices.Chunk(limbs, 2) {
-		stored = append(stored, p.add(pair[0], p.shiftLeft(pair[1], 26)))
-	}
-	return stored
-}
-
-// fits wants 19 times a limb of the smaller within 32 bits, and each column within 64.
-func (avx2) fits(larger, smaller float64) bool { return smaller < 3.3 && larger*smaller < 30 }
-
-// carry runs two chains side by side. The top carry comes round as 19, and is too wide to multiply.
-func (r avx2) carry(p *program, limbs []*value) []*value {
-	limbs = slices.Clone(limbs)
-	for _, i := range []int{0, 5, 1, 6, 2, 7, 3, 8, 4, 9, 5, 0} {
-		carry := p.shiftRight(limbs[i], r.widths()[i])
-		limbs[i] = p.lowBits(limbs[i], r.widths()[i])
-		if i == 9 {
-			carry = p.add(p.add(p.add(carry, carry), carry), p.shiftLeft(carry, 4))
-		}
-		limbs[(i+1)%10] = p.add(limbs[(i+1)%10], carry)
-	}
-	return limbs
-}
-
-func (r avx2) multiply(p *program, a, b []*value) *element {
-	return r.sumProducts(p, a, b, func(i, j int) int { return 1 })
+func (avx2) multiply(p *program, a, b []*value) *element {
+	c := halves{program: p}
+	c.addProducts(a, b, func(i, j int) bool { return true })
+	return c.fold()
 }
 
 // square takes each product of two different limbs once, and doubles it.
-func (r avx2) square(p *program, a []*value) *element {
-	return r.sumProducts(p, a, a, func(i, j int) int {
-		switch {
-		case i < j:
-			return 2
-		case i == j:
-			return 1
-		}
-		return 0
-	})
+func (avx2) square(p *program, a []*value) *element {
+	c := halves{program: p}
+	c.addProducts(a, a, func(i, j int) bool { return i < j })
+	for k, sum := range c.sums {
+		c.sums[k] = p.add(sum, sum)
+		c.offsets[k] *= 2
+	}
+	c.addProducts(a, a, func(i, j int) bool { return i == j })
+	return c.fold()
 }
 
-// sumProducts adds up a[i]·b[j], each as many times as count says.
-func (r avx2) sumProducts(p *program, a, b []*value, count func(i, j int) int) *element {
-	var sums, times19 [10]*value
-	for i := range a {
-		multiples := map[int]*value{1: a[i]}
-		for j := range b {
-			times := count(i, j)
-			if times == 0 {
+// halves is the columns of a long multiplication. Each sum is too large by its offset, modulo 2^64.
+type halves struct {
+	program *program
+	sums    [10]*value
+	offsets [10]uint64
+}
+
+func (c *halves) addProducts(a, b []*value, which func(i, j int) bool) {
+	p := c.program
+	for k := range 9 {
+		for i := max(0, k-4); i <= min(k, 4); i++ {
+			if !which(i, k-i) {
 				continue
 			}
-			if i%2 == 1 && j%2 == 1 {
-				times *= 2 // each stands half a bit higher than 25.5 times its index
-			}
-			for m := 2; m <= times; m *= 2 {
-				if multiples[m] == nil {
-					multiples[m] = p.add(multiples[m/2], multiples[m/2])
-				}
-			}
-			factor := b[j]
-			if i+j >= 10 {
-				if times19[j] == nil {
-					times19[j] = p.commutative(asm.VPMULUDQ, b[j], p.constant(19))
-				}
-				factor = times19[j]
-			}
-			k := (i + j) % 10
-			sums[k] = p.add(sums[k], p.commutative(asm.VPMULUDQ, multiples[times], factor))
+			x := p.asDouble(a[i])
+			y := p.asDouble(b[k-i])
+			high := p.accumulate(asm.VFMADD231PD, p.broadcast(math.Float64bits(highOffset)), x, y)
+			rounded := p.ordered(asm.VSUBPD, high, p.constant(math.Float64bits(highOffset+lowOffset)))
+			c.add(k+1, high, highOffset)
+			c.add(k, p.accumulate(asm.VFMSUB231PD, rounded, x, y), lowOffset)
 		}
 	}
-	return &element{limbs: r.carry(p, sums[:]), excess: carried}
+}
+
+func (c *halves) add(k int, half *value, offset float64) {
+	c.sums[k] = c.program.add(c.sums[k], half)
+	c.offsets[k] += math.Float64bits(offset)
+}
+
+// fold brings the upper five columns round, and adds enough of the prime to outweigh the low halves that are negative.
+func (c *halves) fold() *element {
+	p := c.program
+	product := &element{excess: 255}
+	for k, limb := range limbsOf(prime) {
+		upper := c.sums[k+5]
+		sum := p.add(c.sums[k], p.constant(64*limb-c.offsets[k]-19*c.offsets[k+5]))
+		product.limbs = append(product.limbs, p.add(p.add(sum, upper), p.add(p.add(upper, upper), p.shiftLeft(upper, 4))))
+	}
+	return product
+}
+
+// asDouble converts a number below 2^52, and only once.
+func (p *program) asDouble(n *value) *value {
+	if n.double == nil {
+		offset := p.constant(math.Float64bits(0x1p52))
+		n.double = p.ordered(asm.VSUBPD, p.add(n, offset), offset)
+	}
+	return n.double
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"math/big"
 
+	asm "github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/reg"
 )
 
@@ -17,7 +18,7 @@ func twiceD() *big.Int {
 // element is a number modulo the prime, while a kernel works on it.
 type element struct {
 	limbs []*value
-	// excess bounds each limb, as a multiple of 2^width. It decides where carries go.
+	// excess bounds each limb, as a multiple of 2^limbBits. It decides where carries go.
 	excess float64
 }
 
@@ -27,51 +28,55 @@ const carried = 1.01
 // negated stands for an excess just below 2.
 const negated = 1.999
 
-// radix is a way to cut elements into limbs, and to multiply them.
-type radix interface {
-	widths() []int
-	// split and join convert from and to the five limbs of 51 bits that memory holds.
-	split(p *program, stored []*value) []*value
-	join(p *program, limbs []*value) []*value
-	carry(p *program, limbs []*value) []*value
-	// fits reports whether elements of these excesses may be multiplied as they are.
-	fits(larger, smaller float64) bool
+// multiplier is an instruction set's way to multiply five limbs of 51 bits.
+type multiplier interface {
+	// fits reports whether an element of some excess may be multiplied as it is.
+	fits(excess float64) bool
 	multiply(p *program, larger, smaller []*value) *element
 	square(p *program, limbs []*value) *element
+	plus19Times(p *program, sum, small *value) *value
 }
 
 // field adds arithmetic modulo 2^255-19 to a program.
 type field struct {
-	program *program
-	radix   radix
+	program    *program
+	multiplier multiplier
 }
 
 // load reads the nth element at a pointer.
 func (f *field) load(base reg.Register, n int) *element {
-	var stored []*value
+	e := &element{excess: carried}
 	for i := range rows {
-		stored = append(stored, &value{home: at(base, n*elementSize+i*rowSize)})
+		e.limbs = append(e.limbs, &value{home: at(base, n*elementSize+i*rowSize)})
 	}
-	return &element{limbs: f.radix.split(f.program, stored), excess: carried}
+	return e
 }
 
 func (f *field) store(base reg.Register, n int, e *element) {
 	f.carry(e)
-	for i, limb := range f.radix.join(f.program, e.limbs) {
+	for i, limb := range e.limbs {
 		f.program.store(limb, at(base, n*elementSize+i*rowSize))
 	}
 }
 
+// carry moves all five carries at once. The top one comes round as 19, since 2^255 = 19.
 func (f *field) carry(e *element) {
-	if e.excess > carried {
-		*e = element{limbs: f.radix.carry(f.program, e.limbs), excess: carried}
+	if e.excess <= carried {
+		return
 	}
+	p := f.program
+	top := p.shiftRight(e.limbs[4], limbBits)
+	out := []*value{f.multiplier.plus19Times(p, p.lowBits(e.limbs[0], limbBits), top)}
+	for i := 1; i < rows; i++ {
+		out = append(out, p.add(p.shiftRight(e.limbs[i-1], limbBits), p.lowBits(e.limbs[i], limbBits)))
+	}
+	*e = element{limbs: out, excess: carried}
 }
 
-func (f *field) limbsOf(n *big.Int) (limbs []uint64) {
+func limbsOf(n *big.Int) (limbs []uint64) {
 	rest := new(big.Int).Set(n)
-	for _, width := range f.radix.widths() {
-		_, limb := rest.DivMod(rest, big.NewInt(1<<width), new(big.Int))
+	for range rows {
+		_, limb := rest.DivMod(rest, big.NewInt(1<<limbBits), new(big.Int))
 		limbs = append(limbs, limb.Uint64())
 	}
 	return limbs
@@ -79,7 +84,7 @@ func (f *field) limbsOf(n *big.Int) (limbs []uint64) {
 
 func (f *field) constant(n *big.Int) *element {
 	e := &element{excess: carried}
-	for _, limb := range f.limbsOf(n) {
+	for _, limb := range limbsOf(n) {
 		e.limbs = append(e.limbs, f.program.constant(limb))
 	}
 	return e
@@ -98,8 +103,8 @@ func (f *field) subtract(a, b *element) *element {
 	p := f.program
 	multiple := uint64(b.excess) + 1
 	difference := &element{excess: a.excess + float64(multiple)}
-	for i, limb := range f.limbsOf(prime) {
-		difference.limbs = append(difference.limbs, p.subtract(p.add(a.limbs[i], p.constant(multiple*limb)), b.limbs[i]))
+	for i, limb := range limbsOf(prime) {
+		difference.limbs = append(difference.limbs, p.ordered(asm.VPSUBQ, p.add(a.limbs[i], p.constant(multiple*limb)), b.limbs[i]))
 	}
 	return difference
 }
@@ -109,8 +114,8 @@ func (f *field) multiply(a, b *element) *element {
 		if a.excess < b.excess {
 			a, b = b, a
 		}
-		if f.radix.fits(a.excess, b.excess) {
-			product := f.radix.multiply(f.program, a.limbs, b.limbs)
+		if f.multiplier.fits(a.excess) {
+			product := f.multiplier.multiply(f.program, a.limbs, b.limbs)
 			if a.excess > carried && product.excess > carried {
 				product.excess *= a.excess
 			}
@@ -121,8 +126,8 @@ func (f *field) multiply(a, b *element) *element {
 }
 
 func (f *field) square(a *element) *element {
-	if !f.radix.fits(a.excess, a.excess) {
+	if !f.multiplier.fits(a.excess) {
 		f.carry(a)
 	}
-	return f.radix.square(f.program, a.limbs)
+	return f.multiplier.square(f.program, a.limbs)
 }

@@ -115,25 +115,25 @@ func storeProducts(in *field, out reg.Register, e, f, g, h *element) {
 	in.store(out, t, in.multiply(e, h))
 }
 
-func (f formula) emit(suffix string, v vectors, r radix) {
+func (f formula) emit(suffix string, v vectors, m multiplier) {
 	names := slices.Concat([]string{"out"}, f.inputs)
 	if !f.repeats {
-		f.emitOnce(v, r, begin(f.name+suffix, names))
+		f.emitOnce(v, m, begin(f.name+suffix, names))
 		end()
 		return
 	}
 	parameters := begin(f.name+suffix, names, "n")
 	pointers := parameters[:len(names)]
 	asm.Label("element")
-	advanced := f.emitOnce(v, r, pointers)
+	advanced := f.emitOnce(v, m, pointers)
 	loop("element", parameters[len(names)], pointers, elementSize-advanced)
 	end()
 }
 
 // emitOnce covers all eight lanes, in turns if a register holds fewer. It returns how far that moves the pointers.
-func (f formula) emitOnce(v vectors, r radix, pointers []reg.Register) (advanced int) {
+func (f formula) emitOnce(v vectors, m multiplier, pointers []reg.Register) (advanced int) {
 	p := newProgram(v)
-	f.body(&field{program: p, radix: r}, pointers[0], pointers[1:])
+	f.body(&field{program: p, multiplier: m}, pointers[0], pointers[1:])
 	p.allocate()
 	if v.size == rowSize {
 		p.emit()

@@ -2,23 +2,14 @@ package main
 
 import asm "github.com/mmcloughlin/avo/build"
 
-// ifma has five limbs of 51 bits. Its instructions multiply 52 bits by 52, and add the low or
+// ifma's instructions multiply 52 bits by 52, and add the low or
 // the high 52 bits of the product to a sum. So a high half counts twice in the next column.
 type ifma struct{}
 
-func (ifma) widths() []int                              { return []int{51, 51, 51, 51, 51} }
-func (ifma) split(_ *program, stored []*value) []*value { return stored }
-func (ifma) join(_ *program, limbs []*value) []*value   { return limbs }
-func (ifma) fits(larger, _ float64) bool                { return larger < 2 }
+func (ifma) fits(larger float64) bool { return larger < 2 }
 
-// carry moves all five carries at once. The top one comes round as 19, since 2^255 = 19.
-func (ifma) carry(p *program, limbs []*value) []*value {
-	top := p.shiftRight(limbs[4], 51)
-	out := []*value{p.accumulate(asm.VPMADD52LUQ, p.lowBits(limbs[0], 51), top, p.constant(19))}
-	for i := 1; i < 5; i++ {
-		out = append(out, p.add(p.shiftRight(limbs[i-1], 51), p.lowBits(limbs[i], 51)))
-	}
-	return out
+func (ifma) plus19Times(p *program, sum, small *value) *value {
+	return p.accumulate(asm.VPMADD52LUQ, sum, small, p.constant(19))
 }
 
 func (ifma) multiply(p *program, a, b []*value) *element {

@@ -19,6 +19,7 @@ const (
 	lanes       = 8
 	rowSize     = 8 * lanes // one limb of every lane
 	rows        = 5
+	limbBits    = 51
 	elementSize = rows * rowSize
 )
 
@@ -38,9 +39,9 @@ func main() {
 	asm.Generate()
 }
 
-func curveKernels(suffix string, v vectors, r radix) {
+func curveKernels(suffix string, v vectors, m multiplier) {
 	for _, f := range formulas {
-		f.emit(suffix, v, r)
+		f.emit(suffix, v, m)
 	}
 	gatherKernel(suffix, v)
 	scatterKernel(suffix, v)

@@ -16,6 +16,7 @@ type program struct {
 	steps     []step
 	constants map[uint64]*value
 
+	now       int      // the step that is being given registers
 	holders   []*value // by register
 	stack     reg.Register
 	slots     int
@@ -27,7 +28,13 @@ type program struct {
 type value struct {
 	home    operand.Op // where memory holds it, if it does
 	spilled bool       // home is a slot on the stack
-	lastUse int
+	uses    []int      // the steps that read it
+	double  *value     // the same number, as a double
+}
+
+func (v *value) nextUse(now int) int {
+	next, _ := slices.BinarySearch(v.uses, now)
+	return v.uses[next]
 }
 
 type step struct {
@@ -56,7 +63,7 @@ func newProgram(v vectors) *program {
 
 func (p *program) append(s step) *value {
 	for _, v := range s.in {
-		v.lastUse = len(p.steps)
+		v.uses = append(v.uses, len(p.steps))
 	}
 	s.out = new(value)
 	p.steps = append(p.steps, s)
@@ -65,9 +72,14 @@ func (p *program) append(s step) *value {
 
 func (p *program) constant(n uint64) *value {
 	if p.constants[n] == nil {
-		p.constants[n] = p.append(step{instruction: asm.VPBROADCASTQ, form: unary, fixed: table(fmt.Sprintf("word%x", n), n)})
+		p.constants[n] = p.broadcast(n)
 	}
 	return p.constants[n]
+}
+
+// broadcast loads a constant afresh, for an instruction that will overwrite it.
+func (p *program) broadcast(n uint64) *value {
+	return p.append(step{instruction: asm.VPBROADCASTQ, form: unary, fixed: table(fmt.Sprintf("word%x", n), n)})
 }
 
 func (p *program) commutative(i instruction, a, b *value) *value {
@@ -90,8 +102,8 @@ func (p *program) accumulate(half instruction, sum, a, b *value) *value {
 	return p.append(step{instruction: half, form: accumulating, in: []*value{a, b, sum}})
 }
 
-func (p *program) subtract(a, b *value) *value {
-	return p.append(step{instruction: asm.VPSUBQ, form: ordered, in: []*value{a, b}})
+func (p *program) ordered(i instruction, a, b *value) *value {
+	return p.append(step{instruction: i, form: ordered, in: []*value{a, b}})
 }
 
 func (p *program) lowBits(a *value, bits int) *value {
@@ -113,6 +125,7 @@ func (p *program) store(a *value, to operand.Mem) {
 // allocate turns the steps into code, and sets up an aligned stack for what that spills.
 func (p *program) allocate() {
 	for now, s := range p.steps {
+		p.now = now
 		p.plan(s.instruction, p.operands(now, s)...)
 	}
 	if size := p.vectors.size; p.slots > 0 {
@@ -138,7 +151,7 @@ func (p *program) operands(now int, s step) (operands []operand.Op) {
 	}
 	for i, v := range s.in {
 		// With few registers, a load would only push out something else that is needed.
-		if i == 1 && !p.held(v) && (v.lastUse == now || p.vectors.count <= 16) {
+		if i == 1 && !p.held(v) && (v.uses[len(v.uses)-1] == now || p.vectors.count <= 16) {
 			operands = append(operands, v.home)
 			continue
 		}
@@ -151,7 +164,7 @@ func (p *program) operands(now int, s step) (operands []operand.Op) {
 		p.holders[slices.Index(p.holders, s.in[2])] = s.out
 	}
 	for _, v := range s.in {
-		if v.lastUse == now && p.held(v) {
+		if v.uses[len(v.uses)-1] == now && p.held(v) {
 			p.holders[slices.Index(p.holders, v)] = nil
 		}
 	}
@@ -177,12 +190,12 @@ func (p *program) register(v *value) operand.Op {
 	return reg.Vector.Lookup(reg.Index(slices.Index(p.holders, v)), p.vectors.spec)
 }
 
-// assign gives v a register. If none is free, it spills the value that lives longest, other than those to keep.
+// assign gives v a register. If none is free, it spills the value that is needed last, other than those to keep.
 func (p *program) assign(v *value, keep []*value) operand.Op {
 	var victim *value
 	if !p.held(nil) {
 		for _, holder := range p.holders {
-			if !slices.Contains(keep, holder) && (victim == nil || holder.lastUse > victim.lastUse) {
+			if !slices.Contains(keep, holder) && (victim == nil || holder.nextUse(p.now) > victim.nextUse(p.now)) {
 				victim = holder
 			}
 		}
@@ -208,7 +221,7 @@ func (p *program) spill(v *value) {
 
 func (p *program) releaseSlots(now int, values []*value) {
 	for _, v := range values {
-		if v.lastUse == now && v.spilled {
+		if v.uses[len(v.uses)-1] == now && v.spilled {
 			p.freeSlots = append(p.freeSlots, v.home)
 			v.spilled = false
 		}
