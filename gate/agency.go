@@ -42,6 +42,16 @@ type Agency struct {
 
 	Earlier []EarlierFare `json:"earlier,omitempty"` // see [Agency.Succeed]
 	Notice  Notice        `json:"notice,omitempty"`  // for ride codes to carry. Sign makes one while there are earlier fares
+
+	// Tariffs price the taps, each from its time until that of the next. The Fare is then the entry charge. No gate reads them.
+	Tariffs []DatedTariff `json:"tariffs,omitempty"`
+}
+
+// DatedTariff names the feed that prices the entries from a time on.
+type DatedTariff struct {
+	FromMs int64         `json:"fromMs"`
+	Digest protocol.Hash `json:"digest,omitzero"` // none for a flat fare
+	Rules  int           `json:"rules,omitempty"` // the version of the rules by which the feed is priced
 }
 
 // Limits bound the fares that gates have let through at the agency's risk, and that are not yet settled.

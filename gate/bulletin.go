@@ -49,12 +49,13 @@ type Bulletin struct {
 	stamp    stamp     // of the office's last update
 	asked    time.Time // when that was asked for, if since the start
 
-	mu       sync.RWMutex
-	terms    map[string][]byte // the files that it has gone by, by their names in Dir
-	standing Standing
-	edition  Edition
-	height   protocol.Height
-	heightAt time.Time // zero if no height is known
+	mu         sync.RWMutex
+	terms      map[string][]byte // the files that it has gone by, by their names in Dir
+	standing   Standing
+	standingAt time.Time // when the office made it
+	edition    Edition
+	height     protocol.Height
+	heightAt   time.Time // zero if no height is known
 }
 
 // OpenBulletin reads what is on disk. It needs no network.
@@ -212,6 +213,9 @@ func (b *Bulletin) applyAt(update *Update, height protocol.Height, at time.Time)
 	defer b.mu.Unlock()
 	b.standing = update.Apply(b.standing)
 	b.edition = update.To
+	if update.Serial != 0 {
+		b.standingAt = update.Time
+	}
 	b.height = height
 	b.heightAt = at
 }

@@ -14,14 +14,27 @@ import (
 const (
 	// MaxCodeAge is how far a ride code's time may be from the agency's, either way.
 	MaxCodeAge = 30 * time.Second
-	// MaxCodeLength is the length of the text of a ride code that has a pass and a notice.
-	MaxCodeLength = len(codePrefix) + ((codeSize+passSize+noticeSize)*8+4)/5
+	// MaxCodeLength is the length of the text of a ride code that has all its parts.
+	MaxCodeLength = len(codePrefix) + ((codeSize+2+passSize+noticeSize+longestPermit)*8+4)/5
+	// MaxCompanions is how many others one code can pay for.
+	MaxCompanions = 7
 
 	codePrefix    = "KR1:"
+	partsPrefix   = "KR2:" // of a code that says which parts it has
 	signatureSize = len(protocol.Signature{})
 	codeSize      = protocol.TicketSize + 8 + signatureSize
 	passSize      = 4 + signatureSize
 )
+
+// The parts of a code.
+const (
+	withPass = 1 << iota
+	withNotice
+	withPermit
+)
+
+// plainParts has those of a code that does not say, by their size.
+var plainParts = map[int]byte{0: 0, passSize: withPass, noticeSize: withNotice, passSize + noticeSize: withPass | withNotice}
 
 // codeAlphabet fits a QR code's alphanumeric mode, and has no space or sign for a scanner to mistype.
 var codeAlphabet = base32.StdEncoding.WithPadding(base32.NoPadding)
@@ -33,6 +46,9 @@ type RideCode struct {
 	Signature protocol.Signature
 	Pass      *Pass  // without one, only the operator's confirmation opens a gate
 	Notice    Notice // from the agency's file, if that has one
+
+	Companions uint8        // whom the ticket pays for too, at one entry charge each
+	Permit     SignedPermit // if the office has given her one
 }
 
 // NewRideCode signs a ticket and the time. The pass may be nil.
@@ -49,41 +65,68 @@ func (c *RideCode) statement(chain protocol.Hash) []byte {
 // Text returns what the QR code holds.
 func (c *RideCode) Text(chain protocol.Hash) string {
 	encoded := append(c.statement(chain), c.Signature[:]...)
+	prefix := codePrefix
+	if c.Companions > 0 || len(c.Permit) > 0 {
+		prefix = partsPrefix
+		encoded = append(encoded, c.Companions, partIf(c.Pass != nil, withPass)|partIf(len(c.Notice) > 0, withNotice)|partIf(len(c.Permit) > 0, withPermit))
+	}
 	if c.Pass != nil {
 		encoded = append(encoded, c.Pass.Encode()...)
 	}
-	encoded = append(encoded, c.Notice...)
-	return string(codeAlphabet.AppendEncode(append(make([]byte, 0, MaxCodeLength), codePrefix...), encoded))
+	encoded = append(append(encoded, c.Notice...), c.Permit...)
+	return string(codeAlphabet.AppendEncode(append(make([]byte, 0, MaxCodeLength), prefix...), encoded))
 }
+
+func partIf(isThere bool, part byte) byte {
+	if isThere {
+		return part
+	}
+	return 0
+}
+
+var errDamagedCode = protocol.Malformed.With("the ride code is damaged")
 
 // ParseRideCode reverses Text. It checks no signature.
 func ParseRideCode(chain protocol.Hash, text string) (RideCode, error) {
 	if len(text) > MaxCodeLength {
 		return RideCode{}, protocol.TooLarge.With("a ride code has at most %d characters", MaxCodeLength)
 	}
-	letters, found := strings.CutPrefix(text, codePrefix)
-	if !found {
-		return RideCode{}, protocol.Malformed.With("a ride code starts with %s", codePrefix)
+	namesParts := strings.HasPrefix(text, partsPrefix)
+	if !namesParts && !strings.HasPrefix(text, codePrefix) {
+		return RideCode{}, protocol.Malformed.With("a ride code starts with %s or %s", codePrefix, partsPrefix)
 	}
+	letters := text[len(codePrefix):]
 	encoded, err := codeAlphabet.DecodeString(letters)
-	extra := len(encoded) - codeSize
-	whole := extra == 0 || extra == passSize || extra == noticeSize || extra == passSize+noticeSize
-	if err != nil || !whole || string(codeAlphabet.AppendEncode(make([]byte, 0, MaxCodeLength), encoded)) != letters {
-		return RideCode{}, protocol.Malformed.With("the ride code is damaged")
+	if err != nil || string(codeAlphabet.AppendEncode(make([]byte, 0, MaxCodeLength), encoded)) != letters {
+		return RideCode{}, errDamagedCode
 	}
 	d := fields.NewDecoder(encoded)
-	ticket, err := protocol.DecodeTicket(chain, d.Bytes(uint64(protocol.TicketSize)))
+	ticket := d.Bytes(uint64(protocol.TicketSize))
+	code := RideCode{Time: readTime(&d), Signature: protocol.Signature(d.Fixed(signatureSize))}
+	parts := plainParts[len(encoded)-codeSize]
+	if namesParts {
+		code.Companions = d.Byte()
+		parts = d.Byte()
+		d.Require(code.Companions <= MaxCompanions && parts < 2*withPermit)
+	}
+	if parts&withPass != 0 {
+		code.Pass, _ = DecodePass(d.Bytes(uint64(passSize))) // it fails only if the decoder has
+	}
+	if parts&withNotice != 0 {
+		code.Notice = d.Bytes(uint64(noticeSize))
+	}
+	if parts&withPermit != 0 {
+		code.Permit = d.TakeRest()
+		d.Require(code.Permit.isWhole())
+	}
+	if d.Failed() || d.More() {
+		return RideCode{}, errDamagedCode
+	}
+	code.Ticket, err = protocol.DecodeTicket(chain, ticket)
 	if err != nil {
 		return RideCode{}, err
 	}
-	code := RideCode{Ticket: ticket, Time: readTime(&d), Signature: protocol.Signature(d.Fixed(signatureSize))}
-	if extra == passSize || extra == passSize+noticeSize {
-		code.Pass, err = DecodePass(d.Fixed(passSize))
-	}
-	if d.More() {
-		code.Notice = d.TakeRest()
-	}
-	return code, err
+	return code, nil
 }
 
 // Pass is an agency's word that a key's account has an index. That never changes, so a pass

@@ -17,7 +17,7 @@ const (
 )
 
 // check reads a code, and returns why it is not one that its payer has signed, if it is not.
-// It drops a pass that is not the payer's. Among the others that signature costs little, and a rider who has waited is spared it.
+// It drops a pass or a permit that is not the payer's. Among the others those signatures cost little, and a rider who has waited is spared them.
 func check(agency *Agency, text string) (RideCode, protocol.Code) {
 	code, err := ParseRideCode(agency.Chain, text)
 	payment := &code.Ticket.Request
@@ -29,14 +29,20 @@ func check(agency *Agency, text string) (RideCode, protocol.Code) {
 	case !isRecordable(payment):
 		return code, WrongFare
 	}
-	verifier := protocol.NewVerifier(4)
+	verifier := protocol.NewVerifier(5)
 	verifier.AddRequest(agency.Chain, payment)
 	verifier.AddPayerProof(agency.Chain, payment, &code.Ticket.PayerProof)
 	verifier.AddStatement(payment.From, protocol.TopicRide, code.statement(agency.Chain), code.Signature)
 	if code.Pass != nil {
 		verifier.AddStatement(agency.Key, protocol.TopicPass, passStatement(agency.Chain, payment.From, code.Pass.Account), code.Pass.Signature)
 	}
+	if code.Permit != nil {
+		code.Permit.addTo(verifier, agency, payment.From)
+	}
 	valid := verifier.Verify()
+	if code.Permit != nil && !valid[len(valid)-1] {
+		code.Permit = nil
+	}
 	if code.Pass != nil && !valid[3] {
 		code.Pass = nil
 	}
@@ -104,7 +110,7 @@ type risk struct {
 	standing    bool            // of that pass's account
 	orderClosed bool            // the operator has told this gate that the order is used
 	declined    bool            // it has refused this ticket here
-	ofKey       int             // the payer's fares that this gate has yet to settle
+	ofKey       int             // the payer's fares that this gate has yet to settle, and those of her companions now
 	ofGate      int             // everyone's
 }
 

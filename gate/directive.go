@@ -18,7 +18,7 @@ const (
 	directiveFileName = "directive"
 	directiveSeed     = 3
 
-	// MaxRevoked bounds the phones that are revoked at one time.
+	// MaxRevoked bounds the phones and permits that are revoked at one time.
 	MaxRevoked = 10_000
 	// maxReplySize has room for them all.
 	maxReplySize = 256 << 10
@@ -42,13 +42,16 @@ type Directive struct {
 	Revoked     []uint64 `json:"revoked,omitempty"`
 }
 
-// RevocationsOf returns the last two fields of a directive that revokes some riders' keys.
-func RevocationsOf(keys []protocol.Key) (revocations uint64, revoked []uint64) {
-	if len(keys) == 0 {
-		return 0, nil
-	}
+// RevocationsOf returns the last two fields of a directive that revokes some riders' keys, and only the permits of others.
+func RevocationsOf(keys, permitsOf []protocol.Key) (revocations uint64, revoked []uint64) {
 	for _, key := range keys {
 		revoked = append(revoked, uint64(fingerprintOf(key[:])))
+	}
+	for _, key := range permitsOf {
+		revoked = append(revoked, uint64(fingerprintOf(permitsName(key))))
+	}
+	if len(revoked) == 0 {
+		return 0, nil
 	}
 	slices.Sort(revoked)
 	digest := sha256.New()
@@ -65,11 +68,17 @@ func (d *Directive) modeAt(now time.Time) Mode {
 	return d.Mode
 }
 
-func (d *Directive) revokes(rider protocol.Key) bool {
+func permitsName(rider protocol.Key) []byte { return append([]byte("permit "), rider[:]...) }
+
+func (d *Directive) revokes(rider protocol.Key) bool { return d.lists(rider[:]) }
+
+func (d *Directive) revokesPermit(rider protocol.Key) bool { return d.lists(permitsName(rider)) }
+
+func (d *Directive) lists(name []byte) bool {
 	if len(d.Revoked) == 0 {
 		return false
 	}
-	_, found := slices.BinarySearch(d.Revoked, uint64(fingerprintOf(rider[:])))
+	_, found := slices.BinarySearch(d.Revoked, uint64(fingerprintOf(name)))
 	return found
 }
 

@@ -26,7 +26,9 @@ type Config struct {
 	Bulletin *Bulletin
 
 	Role  Role
-	Place string // where it stands, as the agency's tariff names its stops
+	Place string // where it stands, as the agency's tariff names it: see [SplitPlace]
+	// Companions is how many its barrier can let through with one rider. It must then heed [Verdict.Companions].
+	Companions uint8
 
 	Patience time.Duration          // how long a rider waits for the operator's verdict; 0 for DefaultPatience
 	Now      func() time.Time       // the time of day; nil for the system's, and the same as the bulletin's. Waits are always in real time
@@ -148,7 +150,9 @@ func (g *Gate) recordAt(now time.Time, e entry, event Event, code protocol.Code)
 	e.Event = event
 	e.Code = code
 	e.Time = now
-	if !event.EndsTap() && event != Passed {
+	if event == Sent {
+		e.Details = Details{Companions: e.Companions}
+	} else if !event.EndsTap() && event != Passed {
 		e.Details = Details{}
 	}
 	at, err := g.journal.append(&e)

@@ -19,14 +19,17 @@ func Handler(gates map[string]*Gate) http.Handler {
 		Name   string          `json:"name"`
 		Agency string          `json:"agency"`
 		Fare   protocol.Amount `json:"fare"`
+		Role   Role            `json:"role"`
+		Place  string          `json:"place,omitempty"`
 		Status
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /gates", func(w http.ResponseWriter, _ *http.Request) {
 		all := []description{}
 		for _, name := range slices.Sorted(maps.Keys(gates)) {
-			agency := gates[name].config.Bulletin.Agency()
-			all = append(all, description{Name: name, Agency: agency.Name, Fare: agency.Fare, Status: gates[name].Status()})
+			config := &gates[name].config
+			agency := config.Bulletin.Agency()
+			all = append(all, description{Name: name, Agency: agency.Name, Fare: agency.Fare, Role: config.Role, Place: config.Place, Status: gates[name].Status()})
 		}
 		writeJSON(w, http.StatusOK, all)
 	})

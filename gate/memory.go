@@ -23,7 +23,9 @@ type memory struct {
 	used      map[fingerprint]lifetime      // the orders that have opened the gate, or the payments if no more is known
 	refused   map[fingerprint]lifetime      // the payments that the operator has refused, and the orders that it has called used
 	unsettled map[protocol.Hash]unsettledFare
-	ofKey     map[fingerprint]int // counts unsettled by payer
+	permitted map[protocol.Hash]permittedRide
+	ofKey     map[fingerprint]int // counts the travellers of those two by payer
+	ofGate    int                 // and all of them
 }
 
 // lifetime says until when a record matters.
@@ -44,14 +46,17 @@ type opening struct {
 	name  OpeningID
 	order fingerprint
 	lifetime
-	void bool // the operator has since refused its fare, as when another gate has had the passage
+	companions  uint8
+	isPermitted bool
+	void        bool // the operator has since refused its fare, as when another gate has had the passage
 }
 
 type unsettledFare struct {
-	at     place
-	payer  fingerprint
-	expiry protocol.Height
-	heldIn uint32 // one more than the last segment in which it was held, so that turns go round from run to run
+	at         place
+	payer      fingerprint
+	expiry     protocol.Height
+	heldIn     uint32 // one more than the last segment in which it was held, so that turns go round from run to run
+	companions uint8
 
 	// These are not replayed: after a restart the gate just looks again.
 	uncovered bool
@@ -77,6 +82,7 @@ func newMemory() *memory {
 		refused:   map[fingerprint]lifetime{},
 		used:      map[fingerprint]lifetime{},
 		unsettled: map[protocol.Hash]unsettledFare{},
+		permitted: map[protocol.Hash]permittedRide{},
 		ofKey:     map[fingerprint]int{},
 	}
 }
@@ -92,14 +98,20 @@ func (m *memory) apply(e *entry, at place) {
 		if e.Code == protocol.AlreadyUsed || e.Code == protocol.Spent {
 			m.refused[orderOf(&e.Payment)] = life
 		}
-	case Opened, OpenedAtRisk:
+	case Opened, OpenedAtRisk, Permitted:
 		delete(m.attempts, e.ID)
-		m.unpassed[e.ID] = opening{id: e.ID, name: cmp.Or(e.Opening, OpeningID(fingerprintOf(e.ID[:]))), order: orderOf(&e.Payment), lifetime: life}
+		m.unpassed[e.ID] = opening{
+			id: e.ID, name: cmp.Or(e.Opening, OpeningID(fingerprintOf(e.ID[:]))), order: orderOf(&e.Payment), lifetime: life,
+			companions: e.Companions, isPermitted: e.Event == Permitted,
+		}
 		m.used[orderOf(&e.Payment)] = life
 		if e.Event == OpenedAtRisk {
 			payer := fingerprintOf(e.Payment.From[:])
-			m.unsettled[e.ID] = unsettledFare{at: at, payer: payer, expiry: e.Payment.Expiry}
-			m.ofKey[payer]++
+			m.release(e.ID)
+			m.unsettled[e.ID] = unsettledFare{at: at, payer: payer, expiry: e.Payment.Expiry, companions: e.Companions}
+			m.count(payer, 1+int(e.Companions))
+		} else if e.Event == Permitted {
+			m.notePermitted(e)
 		}
 	case Passed:
 		m.notePassage(e.ID, life)
@@ -135,9 +147,14 @@ func (m *memory) release(id protocol.Hash) {
 		return
 	}
 	delete(m.unsettled, id)
-	m.ofKey[fare.payer]--
-	if m.ofKey[fare.payer] == 0 {
-		delete(m.ofKey, fare.payer)
+	m.count(fare.payer, -1-int(fare.companions))
+}
+
+func (m *memory) count(payer fingerprint, travellers int) {
+	m.ofGate += travellers
+	m.ofKey[payer] += travellers
+	if m.ofKey[payer] == 0 {
+		delete(m.ofKey, payer)
 	}
 }
 

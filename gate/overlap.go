@@ -51,26 +51,30 @@ func noticeStatement(chain protocol.Hash, serial uint64, payee protocol.Key, far
 	return appendUint64(append(appendUint64(chain[:], serial), payee[:]...), fare)
 }
 
-// announces reports whether a file that is later than the known one asks for a payment.
-func (n Notice) announces(known *Agency, payment *protocol.Request) bool {
+// announces reports whether a file that is later than the known one names a payee and a fare.
+func (n Notice) announces(known *Agency, payee protocol.Key, fare protocol.Amount) bool {
 	if len(n) != noticeSize {
 		return false
 	}
 	serial := binary.BigEndian.Uint64(n)
-	statement := noticeStatement(known.Chain, serial, payment.To, payment.Amount)
+	statement := noticeStatement(known.Chain, serial, payee, fare)
 	return serial > known.Serial && known.Key.Stated(protocol.TopicNotice, statement, protocol.Signature(n[8:]))
 }
 
-// checkFare returns why a code's payment is not the agency's fare at the time that the code bears, if it is not.
+// checkFare returns why a code's payment is not the agency's fare, for each traveller, at the time that the code bears, if it is not.
 func (a *Agency) checkFare(code *RideCode) protocol.Code {
 	payment := &code.Ticket.Request
+	travellers := 1 + protocol.Amount(code.Companions)
+	fare := payment.Amount / travellers
 	isEarlier := func(e EarlierFare) bool {
-		return e.Payee == payment.To && e.Fare == payment.Amount && code.Time.UnixMilli() < e.UntilMs
+		return e.Payee == payment.To && e.Fare == fare && code.Time.UnixMilli() < e.UntilMs
 	}
 	switch {
-	case payment.To == a.Payee && payment.Amount == a.Fare, slices.ContainsFunc(a.Earlier, isEarlier), code.Notice.announces(a, payment):
+	case fare*travellers != payment.Amount:
+	case payment.To == a.Payee && fare == a.Fare, slices.ContainsFunc(a.Earlier, isEarlier), code.Notice.announces(a, payment.To, fare):
 		return ""
-	case payment.To != a.Payee:
+	}
+	if payment.To != a.Payee {
 		return WrongPayee
 	}
 	return WrongFare

@@ -14,7 +14,7 @@ import (
 // Event is what a journal's record says has happened.
 type Event uint8
 
-// A tap for a fare ends in one of the first four, and any other scan in one of the last three.
+// A tap for a fare ends in one of the first four or in the last, and any other scan in one of the three before that.
 const (
 	Opened       Event = iota + 1 // the operator confirmed the fare
 	OpenedAtRisk                  // it gave no verdict
@@ -27,16 +27,20 @@ const (
 	Rejected                      // a code that its payer did sign failed the gate's checks. Its payment must never be sent
 	Unreadable                    // nothing shows whose the scan was, so the record has only a reason
 	Seen                          // the gate took a code and no fare, as an exit does. Its payment must never be sent
+	Permitted                     // the gate opened on a permit. Its payment must never be sent
 )
 
 // HasPayment reports whether a record of this event holds the payment, and not just its ID and expiry.
-func (e Event) HasPayment() bool { return e < Passed || e == Rejected || e == Seen }
+func (e Event) HasPayment() bool { return e < Passed || e == Rejected || e >= Seen }
 
 // IsOfFare reports whether the event is a step in charging a fare.
-func (e Event) IsOfFare() bool { return e <= Held }
+func (e Event) IsOfFare() bool { return e <= Held || e == Permitted }
 
 // EndsTap reports whether the event is the verdict on a scan.
-func (e Event) EndsTap() bool { return e <= Shut || !e.IsOfFare() }
+func (e Event) EndsTap() bool { return e <= Shut || e > Held }
+
+// IsOpening reports whether the event is a decision to open, which a passage may follow.
+func (e Event) IsOpening() bool { return e == Opened || e == OpenedAtRisk || e == Permitted }
 
 const (
 	// MaxPlaceLength bounds the name of a gate's place.
@@ -59,7 +63,7 @@ type Record struct {
 	Details
 }
 
-// Details are the circumstances of a scan, in the record that ends it. A Passed has only the Opening. Older journals have none.
+// Details are the circumstances of a scan, in the record that ends it. A Passed has only the Opening, and a Sent only the Companions. Older journals have none.
 type Details struct {
 	Opening    OpeningID
 	Role       Role
@@ -67,7 +71,7 @@ type Details struct {
 	Shown      time.Time // that the rider signed
 	Serial     uint64    // of the agency's file that the gate went by
 	Companions uint8     // who travel on the same code
-	Permit     string    // the bytes of one that the code carried
+	Permit     string    // of a Permitted: the permit, without its signature
 }
 
 // OpeningID names one decision to open. It stays the same however often the barrier is told, and is never 0.
@@ -115,7 +119,7 @@ func (r *Record) append(b []byte) []byte {
 func readRecord(d *fields.Decoder, chain protocol.Hash) Record {
 	event := d.Byte()
 	r := Record{Event: Event(event &^ withDetails), Time: readTime(d)}
-	d.Require(r.Event >= Opened && r.Event <= Seen)
+	d.Require(r.Event >= Opened && r.Event <= Permitted)
 	if r.Event.HasPayment() {
 		var err error
 		r.Payment, err = protocol.DecodeRequestBody(d.Bytes(uint64(protocol.RequestBodySize)))
@@ -141,7 +145,7 @@ func readDetails(d *fields.Decoder) Details {
 	details.Serial = readUint64(d)
 	details.Companions = d.Byte()
 	details.Permit = readText(d)
-	d.Require(details != Details{} && checkPost(details.Role, details.Place) == nil && len(details.Permit) <= MaxPermitSize)
+	d.Require(details != Details{} && checkPost(details.Role, details.Place) == nil && len(details.Permit) <= MaxPermitSize && details.Companions <= MaxCompanions)
 	return details
 }
 

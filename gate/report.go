@@ -38,6 +38,9 @@ type reporter struct {
 func (g *Gate) newReporter() *reporter {
 	r := &reporter{gate: g, have: map[uint64]uint32{}, shown: map[fingerprint]bool{}, piece: firstPiece, timeout: uploadTimeout}
 	r.resume()
+	if last := len(r.handedIn) - 1; last >= 0 {
+		g.noteHandedIn(r.handedIn[last].Time)
+	}
 	return r
 }
 
@@ -212,6 +215,7 @@ func (g *Gate) isLongAgo(h handover) bool {
 }
 
 func (r *reporter) noteHandedIn(now time.Time) {
+	r.gate.noteHandedIn(now)
 	horizon := r.gate.horizon()
 	times := slices.DeleteFunc(r.handedIn, func(h handover) bool { return now.Before(h.Time) }) // the clock has been set back
 	for len(times) > 1 && r.gate.isLongAgo(times[1]) {

@@ -26,8 +26,8 @@ func ReadScans(scanner io.Reader, take func(text string)) error {
 				line = slices.Delete(line, MaxCodeLength+1, MaxCodeLength+2)
 			}
 			line = append(line, next)
-			if bytes.HasSuffix(line, []byte(codePrefix)) {
-				line = append(line[:0], codePrefix...)
+			if bytes.HasSuffix(line, []byte(codePrefix)) || bytes.HasSuffix(line, []byte(partsPrefix)) {
+				line = slices.Delete(line, 0, len(line)-len(codePrefix))
 			}
 			continue
 		}

@@ -111,11 +111,16 @@ func (g *Gate) read(text string) (*tap, protocol.Code) {
 	t.proof = code.Ticket.PayerProof
 	t.ID = t.Payment.ID(t.agency.Chain)
 	t.Shown = code.Time
+	t.Companions = code.Companions
+	t.permit = code.Permit
 	if t.Role != Exit && g.directives.present.Load().revokes(t.Payment.From) { // whoever is inside must get out
 		return t, Revoked
 	}
 	if refusal := t.agency.checkFare(&code); refusal == WrongPayee || refusal != "" && t.Role == Entry {
 		return t, refusal
+	}
+	if t.Role == Entry && t.Companions > g.config.Companions {
+		return t, NoCompanions
 	}
 	now, isFresh := g.checkTime(&code)
 	if !isFresh {
@@ -143,7 +148,7 @@ func (t *tap) waive(refusal protocol.Code) Verdict {
 	if refusal == "" {
 		_ = t.note(Seen, "") // a failure lasts, and Run returns it
 	}
-	return opens(protocol.Hash{}, 0, false)
+	return opening{}.verdict(false)
 }
 
 // notePassage records that the barrier or the page has acknowledged an opening. A repeat changes nothing.
@@ -167,8 +172,9 @@ type tap struct {
 	entry
 	gate   *Gate
 	agency *Agency
-	pass   *Pass     // nil unless the agency gave it to the payer
-	now    time.Time // by the clock by which the code is fresh
+	pass   *Pass        // nil unless the agency gave it to the payer
+	permit SignedPermit // likewise
+	now    time.Time    // by the clock by which the code is fresh
 }
 
 // count returns the height by the gate's clock, and how much of it has only been counted. That clock may have been
@@ -188,7 +194,7 @@ func (t *tap) count() (height, counted protocol.Height) {
 func (t *tap) judge() (Verdict, error) {
 	g := t.gate
 	if t.Role != Entry {
-		return opens(t.ID, 0, false), t.note(Seen, "")
+		return t.opens(false), t.note(Seen, "")
 	}
 	height, counted := t.count()
 	g.mu.Lock()
@@ -207,8 +213,13 @@ func (t *tap) judge() (Verdict, error) {
 	case earlier.atRisk && !outage:
 		return t.judgeAgain(operator, earlier.unpassed)
 	case earlier.unpassed != nil:
-		return opens(earlier.unpassed.id, earlier.unpassed.name, earlier.atRisk), nil
-	case outage:
+		return earlier.unpassed.verdict(earlier.atRisk), nil
+	case !earlier.sent && t.hasPermit():
+		if verdict, err := t.openOnPermit(); verdict.Open {
+			return verdict, err
+		}
+	}
+	if outage {
 		return t.judgeAtRisk()
 	}
 
@@ -225,7 +236,7 @@ func (t *tap) judge() (Verdict, error) {
 	case answer == "":
 		g.noteWait(time.Since(sent))
 		t.Opening = OpeningID(client.NewAttempt())
-		return opens(t.ID, t.Opening, false), t.note(Opened, "")
+		return t.opens(false), t.note(Opened, "")
 	case isVerdict(answer):
 		return staysShut(t.ID, answer), t.note(Declined, answer)
 	}
@@ -263,14 +274,14 @@ func (t *tap) judgeAgain(operator Operator, lost *opening) (Verdict, error) {
 	}
 	fares, err := g.readTickets([]dueFare{{id, unsettled}})
 	if err != nil || len(fares) == 0 {
-		return opens(id, lost.name, true), err
+		return lost.verdict(true), err
 	}
 	outcome := t.admit(operator, fares[0])
 	switch answer := codeOf(outcome); {
 	case protocol.IsPutOff(outcome):
 		return staysShut(t.ID, answer), t.note(Shut, answer)
 	case !isVerdict(answer):
-		return opens(id, lost.name, true), nil
+		return lost.verdict(true), nil
 	}
 	if err := g.recordSettled(fares, map[protocol.Hash]protocol.Code{id: codeOf(outcome)}, 0); err != nil {
 		return Verdict{}, err
@@ -290,13 +301,13 @@ func (t *tap) judgeAtRisk() (Verdict, error) {
 	defer g.mu.Unlock()
 	_, known.orderClosed = g.memory.refused[orderOf(&t.Payment)]
 	_, known.declined = g.memory.refused[fingerprintOf(t.ID[:])]
-	known.ofKey = g.memory.ofKey[fingerprintOf(t.Payment.From[:])]
-	known.ofGate = len(g.memory.unsettled)
+	known.ofKey = g.memory.ofKey[fingerprintOf(t.Payment.From[:])] + int(t.Companions)
+	known.ofGate = g.memory.ofGate + int(t.Companions)
 	if refusal := known.refusal(t.agency.Limits, &t.Payment); refusal != "" {
 		return staysShut(t.ID, refusal), g.recordAt(t.now, t.entry, Shut, refusal)
 	}
 	t.Opening = OpeningID(client.NewAttempt())
-	return opens(t.ID, t.Opening, true), g.recordAt(t.now, t.entry, OpenedAtRisk, "")
+	return t.opens(true), g.recordAt(t.now, t.entry, OpenedAtRisk, "")
 }
 
 func (t *tap) note(event Event, code protocol.Code) error {

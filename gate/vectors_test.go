@@ -66,7 +66,13 @@ func TestVectors(t *testing.T) {
 	noticed := full
 	noticed.Notice = must(ParseAgency(changedFile)).Notice
 
-	for _, code := range []RideCode{bare, full, noticed} {
+	permit := Permit{Until: now.Add(time.Hour), Expiry: 2_800, Account: &pass.Account, HeededFrom: now.Add(time.Minute), Networks: []string{"local"}}
+	permitted := noticed
+	permitted.Permit = permit.Sign(chain, named("agency"), alice.Key())
+	accompanied := full
+	accompanied.Companions = 4 // at 0.55 each
+
+	for _, code := range []RideCode{bare, full, noticed, permitted, accompanied} {
 		if got := must(ParseRideCode(chain, code.Text(chain))); !reflect.DeepEqual(got, code) {
 			t.Errorf("read %+v, want %+v", got, code)
 		}
@@ -86,7 +92,10 @@ func TestVectors(t *testing.T) {
 		{text[:len(text)-8], protocol.Malformed},
 		{text[:len(text)-1] + "7", protocol.Malformed},
 		{full.Text(chain) + "A", protocol.Malformed},
-		{noticed.Text(chain) + "A", protocol.TooLarge},
+		{noticed.Text(chain) + "A", protocol.Malformed},
+		{partsPrefix + text[len(codePrefix):], protocol.Malformed},
+		{codePrefix + permitted.Text(chain)[len(codePrefix):], protocol.Malformed},
+		{text + strings.Repeat("A", MaxCodeLength+1-len(text)), protocol.TooLarge},
 		{bare.Text(protocol.Hash{1}), protocol.WrongChain},
 	}
 	for _, c := range codes {
@@ -114,6 +123,9 @@ func TestVectors(t *testing.T) {
 		"code":                 text,
 		"code_with_pass":       full.Text(chain),
 		"code_with_notice":     noticed.Text(chain),
+		"permit":               hex.EncodeToString(permitted.Permit),
+		"code_with_permit":     permitted.Text(chain),
+		"code_with_companions": accompanied.Text(chain),
 		"changed_agency_file":  string(changedFile),
 		"invalid_codes":        codes,
 		"agency_file":          string(file),

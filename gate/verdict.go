@@ -4,17 +4,18 @@ import "github.com/kestrel-transit/kestrel/protocol"
 
 // The reasons for staying shut that are a gate's own. It also gives those of package protocol.
 const (
-	WrongPayee  protocol.Code = "wrong_payee"
-	WrongFare   protocol.Code = "wrong_fare"
-	StaleCode   protocol.Code = "stale_code"
-	OutOfOrder  protocol.Code = "out_of_order" // the journal cannot be written, the barrier is stuck, or the gate is stopping
-	Closed      protocol.Code = "closed"       // by the control room
-	Revoked     protocol.Code = "revoked"      // likewise
-	NoPass      protocol.Code = "no_pass"      // this and the rest are given only when there is no verdict
-	NoStanding  protocol.Code = "no_standing"
-	ShortTicket protocol.Code = "short_ticket"
-	KeyLimit    protocol.Code = "key_limit"
-	GateLimit   protocol.Code = "gate_limit"
+	WrongPayee   protocol.Code = "wrong_payee"
+	WrongFare    protocol.Code = "wrong_fare"
+	StaleCode    protocol.Code = "stale_code"
+	OutOfOrder   protocol.Code = "out_of_order"  // the journal cannot be written, the barrier is stuck, or the gate is stopping
+	Closed       protocol.Code = "closed"        // by the control room
+	Revoked      protocol.Code = "revoked"       // likewise
+	NoCompanions protocol.Code = "no_companions" // its barrier cannot let so many through
+	NoPass       protocol.Code = "no_pass"       // this and the rest are given only when there is no verdict
+	NoStanding   protocol.Code = "no_standing"
+	ShortTicket  protocol.Code = "short_ticket"
+	KeyLimit     protocol.Code = "key_limit"
+	GateLimit    protocol.Code = "gate_limit"
 )
 
 // Verdict is what a gate does about one code.
@@ -25,11 +26,18 @@ type Verdict struct {
 	Message string        `json:"message"`        // for the rider
 	ID      protocol.Hash `json:"id,omitzero"`    // of the payment, if the code passed the gate's own checks
 	// Opening is what the barrier acknowledges. It is 0 if the gate stays shut, or has charged nothing.
-	Opening OpeningID `json:"opening,omitzero"`
+	Opening    OpeningID `json:"opening,omitzero"`
+	Companions uint8     `json:"companions,omitempty"` // who go through with her
+	Permitted  bool      `json:"permitted,omitempty"`  // it opens on her permit, and has charged nothing
 }
 
-func opens(id protocol.Hash, opening OpeningID, atRisk bool) Verdict {
-	return Verdict{Open: true, AtRisk: atRisk, Message: "Go through.", ID: id, Opening: opening}
+// opens is the verdict of the tap's own opening, if it has one.
+func (t *tap) opens(atRisk bool) Verdict {
+	return opening{id: t.ID, name: t.Opening, companions: t.Companions, isPermitted: t.Permit != ""}.verdict(atRisk)
+}
+
+func (o opening) verdict(atRisk bool) Verdict {
+	return Verdict{Open: true, AtRisk: atRisk, Message: "Go through.", ID: o.id, Opening: o.name, Companions: o.companions, Permitted: o.isPermitted}
 }
 
 func staysShut(id protocol.Hash, code protocol.Code) Verdict {
@@ -66,6 +74,8 @@ func advice(code protocol.Code) string {
 		return "The network is down, and this account cannot pay later. The wallet says why."
 	case KeyLimit:
 		return "The network is down, and this account has had all the rides that can be paid later."
+	case NoCompanions:
+		return "This gate cannot let so many through on one code. Use a wide gate, or show a code for each."
 	case Closed:
 		return "This gate is closed."
 	case Revoked:

@@ -19,6 +19,11 @@ const (
 	TopicNotice    Topic = "kestrel notice "    // an agency has changed its fare
 	TopicHeartbeat Topic = "kestrel heartbeat " // how a gate is doing
 	TopicReply     Topic = "kestrel reply "     // the agency's time, in answer to that
+
+	TopicPermit    Topic = "kestrel permit "    // a rider may enter without paying
+	TopicAccount   Topic = "kestrel account "   // she asks for her statement, or a permit
+	TopicStatement Topic = "kestrel statement " // her journeys, and what they have cost
+	TopicReturn    Topic = "kestrel return "    // she asks for all her credit
 )
 
 func (t Topic) message(content []byte) []byte {

@@ -85,7 +85,8 @@ the operator's admin.token in --dir. A gate hears of a command at its next heart
 		a.controlAction(control.Resume, "PLACE|GATE", "Have gates work as usual again"),
 		a.controlAction(control.RevokeGate, "GATE", "Shut a stolen gate, and take no journal from it"),
 		a.controlAction(control.RevokePhone, "ADDRESS", "Have gates refuse the codes of a stolen phone"),
-		a.controlAction(control.Restore, "GATE|ADDRESS", "Undo either of those"),
+		a.controlAction(control.RevokePermit, "ADDRESS", "Have a rider pay at each entry, whatever permit she has"),
+		a.controlAction(control.Restore, "GATE|ADDRESS", "Undo any of those"),
 		a.controlAction(control.AddStaff, "NAME", "Print a new token for one of the staff, in place of any earlier"),
 		a.controlAction(control.RemoveStaff, "NAME", "Take that token away"),
 	)

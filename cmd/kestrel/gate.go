@@ -81,13 +81,14 @@ risk while the operator is down. It ends with its input, unless it has --listen.
 	listen := flags.String("listen", "", "a loopback `address` at which to serve the gate page, which reads codes with a camera")
 	patience := flags.Duration("patience", gate.DefaultPatience, "how long a rider waits for the operator's verdict")
 	acks := flags.String("acks", "", "the named pipe or serial `port` on which the barrier acknowledges each opening")
-	place := flags.String("place", "", "the `stop` at which it stands")
+	place := flags.String("place", "", "the `stop` at which it stands, as the tariff names it: STOP, or with a route or network, STOP|LINE or |LINE")
+	companions := flags.Uint8("companions", 0, "how many `others` its barrier can let through on one code")
 	var role gate.Role
 	flags.TextVar(&role, "role", gate.Entry, "its `role`: entry, or exit or inspection, which charge nothing")
 	// It gives what the office must be told. It is off because the gate then does not run. Turn it on to enrol a gate.
 	// Nothing was measured, and there is no journal entry.
 	address := flags.Bool("address", false, "print the address to enrol in the office's "+office.GatesFileName+", and end")
-	settings.Offer(flags, "data", "listen", "patience", "acks", "place", "role")
+	settings.Offer(flags, "data", "listen", "patience", "acks", "place", "role", "companions")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *patience <= 0 || *listen != "" && !rpc.IsLoopback(*listen) {
 			return cli.Usagef("--patience must be above 0, and --listen an address such as 127.0.0.1:7310")
@@ -115,7 +116,7 @@ risk while the operator is down. It ends with its input, unless it has --listen.
 		if err != nil {
 			return fmt.Errorf("starting the gate: %w", err)
 		}
-		g, err := gate.Open(gate.Config{Dir: home.Dir, Key: home.Key, Bulletin: bulletin, Role: role, Place: *place, Patience: *patience, Log: log})
+		g, err := gate.Open(gate.Config{Dir: home.Dir, Key: home.Key, Bulletin: bulletin, Role: role, Place: *place, Companions: *companions, Patience: *patience, Log: log})
 		if err != nil {
 			return fmt.Errorf("starting the gate: %w", err)
 		}

@@ -49,7 +49,12 @@ func (a *app) openDevices(acks string, log *slog.Logger) (devices gateDevices, e
 }
 
 func describeVerdict(verdict gate.Verdict, open string) string {
+	if verdict.Companions > 0 {
+		open += fmt.Sprint(" for ", 1+verdict.Companions)
+	}
 	switch {
+	case verdict.Permitted:
+		return open + ": on a permit"
 	case verdict.AtRisk:
 		return open + ": at the agency's risk"
 	case verdict.Open:

@@ -35,14 +35,15 @@ var staffName = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN ._@'-]{0,63}$`)
 type Action string
 
 const (
-	HoldOpen    Action = "open"   // the gates at a place, or the gate of a name
-	HoldShut    Action = "shut"   // likewise
-	Resume      Action = "resume" // likewise
-	RevokeGate  Action = "revoke-gate"
-	RevokePhone Action = "revoke-phone" // by its address
-	Restore     Action = "restore"      // either of those
-	AddStaff    Action = "add-staff"    // only the administrator may do these two
-	RemoveStaff Action = "remove-staff"
+	HoldOpen     Action = "open"   // the gates at a place, or the gate of a name
+	HoldShut     Action = "shut"   // likewise
+	Resume       Action = "resume" // likewise
+	RevokeGate   Action = "revoke-gate"
+	RevokePhone  Action = "revoke-phone"  // by its address
+	RevokePermit Action = "revoke-permit" // likewise. She can still pay
+	Restore      Action = "restore"       // any of those
+	AddStaff     Action = "add-staff"     // only the administrator may do these two
+	RemoveStaff  Action = "remove-staff"
 )
 
 // Command is one act of staff. Giving it twice does no more than giving it once, except that a hold begins again and a token is replaced.
@@ -75,10 +76,11 @@ type Store interface {
 
 // Commanded is all that is in force. Once it is shared it is never changed.
 type Commanded struct {
-	Holds  map[string]Hold          `json:"holds"`  // by a gate's name, or else its place
-	Gates  map[protocol.Key]string  `json:"gates"`  // that are revoked, with their names
-	Phones map[protocol.Key]string  `json:"phones"` // that are revoked, and by whom
-	Staff  map[string]protocol.Hash `json:"staff"`  // the digest of each one's token
+	Holds   map[string]Hold          `json:"holds"`             // by a gate's name, or else its place
+	Gates   map[protocol.Key]string  `json:"gates"`             // that are revoked, with their names
+	Phones  map[protocol.Key]string  `json:"phones"`            // that are revoked, and by whom
+	Permits map[protocol.Key]string  `json:"permits,omitempty"` // likewise, by their riders
+	Staff   map[string]protocol.Hash `json:"staff"`             // the digest of each one's token
 
 	changes     uint64 // that the store has had
 	revocations uint64
@@ -87,6 +89,8 @@ type Commanded struct {
 
 func (c *Commanded) clone() *Commanded {
 	next := &Commanded{Holds: map[string]Hold{}, Gates: map[protocol.Key]string{}, Phones: map[protocol.Key]string{}, Staff: map[string]protocol.Hash{}}
+	next.Permits = map[protocol.Key]string{}
+	maps.Copy(next.Permits, c.Permits)
 	maps.Copy(next.Holds, c.Holds)
 	maps.Copy(next.Gates, c.Gates)
 	maps.Copy(next.Phones, c.Phones)
@@ -144,7 +148,7 @@ func (r *Room) refreshCommands(ctx context.Context) error {
 }
 
 func (r *Room) share(next *Commanded) {
-	next.revocations, next.revoked = gate.RevocationsOf(slices.Collect(maps.Keys(next.Phones)))
+	next.revocations, next.revoked = gate.RevocationsOf(slices.Collect(maps.Keys(next.Phones)), slices.Collect(maps.Keys(next.Permits)))
 	r.commanded.Store(next)
 }
 
@@ -190,22 +194,27 @@ func (c *Commanded) apply(command Command, by string, now time.Time, rows []Row)
 		}
 		c.Gates[named[0].Address] = named[0].Name
 		return Outcome{Gates: 1}, nil
-	case RevokePhone:
+	case RevokePhone, RevokePermit:
 		key, err := protocol.ParseKey(target)
 		if err != nil {
 			return Outcome{}, err // as it is: it has a code, for the caller
 		}
-		c.Phones[key] = by
-		if len(c.Phones) > gate.MaxRevoked {
-			return Outcome{}, protocol.TooLarge.With("at most %d phones can be revoked: restore some whose money has been moved", gate.MaxRevoked)
+		if command.Action == RevokePhone {
+			c.Phones[key] = by
+		} else {
+			c.Permits[key] = by
+		}
+		if len(c.Phones)+len(c.Permits) > gate.MaxRevoked {
+			return Outcome{}, protocol.TooLarge.With("at most %d phones and permits can be revoked: restore some whose money has been moved", gate.MaxRevoked)
 		}
 	case Restore:
-		before := len(c.Gates) + len(c.Phones)
+		before := len(c.Gates) + len(c.Phones) + len(c.Permits)
 		key, _ := protocol.ParseKey(target) // it may be a name
 		maps.DeleteFunc(c.Gates, func(revoked protocol.Key, name string) bool { return revoked == key || name == target })
 		delete(c.Phones, key)
-		if len(c.Gates)+len(c.Phones) == before {
-			return Outcome{}, protocol.NotFound.With("no gate or phone called %.80q is revoked", target)
+		delete(c.Permits, key)
+		if len(c.Gates)+len(c.Phones)+len(c.Permits) == before {
+			return Outcome{}, protocol.NotFound.With("no gate, phone or permit called %.80q is revoked", target)
 		}
 	case AddStaff:
 		token := TokenPrefix + rand.Text()
@@ -269,6 +278,12 @@ func (c *Commanded) staffWith(token string) string {
 
 // IsRevoked reports whether staff have given a gate up.
 func (r *Room) IsRevoked(key protocol.Key) bool { return r.commanded.Load().Gates[key] != "" }
+
+// BarsPermits reports whether staff have revoked a rider's phone, or her permits.
+func (r *Room) BarsPermits(key protocol.Key) bool {
+	commanded := r.commanded.Load()
+	return commanded.Phones[key] != "" || commanded.Permits[key] != ""
+}
 
 // trustedGates is the last answer of [Room.Trusted], and what it was made from.
 type trustedGates struct {
