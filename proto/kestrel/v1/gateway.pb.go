@@ -91,7 +91,13 @@ type TapRequest struct {
 	WantsInterim bool   `protobuf:"varint,8,opt,name=wants_interim,json=wantsInterim,proto3" json:"wants_interim,omitempty"` // in an admit: the sender understands TapResponse.interim
 	// The newest protocol that the sender knows: 5. A chain that runs 5 answers `unavailable` to a collect that names a lower one,
 	// since its sender would take a tap for dead by the chain's height, while a late batch can still pay it.
-	Protocol      uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Protocol    uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	WantsTiming bool   `protobuf:"varint,10,opt,name=wants_timing,json=wantsTiming,proto3" json:"wants_timing,omitempty"` // in a ping: asks for TapResponse.clock_ms and lag_ms, from now on
+	// The latest TapResponse.clock_ms at which an answer can leave and still be in time. With it, a
+	// copy that the network has held up is not charged. 0 means that the sender does not say.
+	AnswerByMs    uint64 `protobuf:"varint,11,opt,name=answer_by_ms,json=answerByMs,proto3" json:"answer_by_ms,omitempty"`
+	CanWait       bool   `protobuf:"varint,12,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"` // in an admit: no rider stands at the gate, so it goes after those who do, as collects do
+	Spare         bool   `protobuf:"varint,13,opt,name=spare,proto3" json:"spare,omitempty"`                    // the sender has another line, so a gateway that is short of room may close this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +195,34 @@ func (x *TapRequest) GetProtocol() uint32 {
 	return 0
 }
 
+func (x *TapRequest) GetWantsTiming() bool {
+	if x != nil {
+		return x.WantsTiming
+	}
+	return false
+}
+
+func (x *TapRequest) GetAnswerByMs() uint64 {
+	if x != nil {
+		return x.AnswerByMs
+	}
+	return 0
+}
+
+func (x *TapRequest) GetCanWait() bool {
+	if x != nil {
+		return x.CanWait
+	}
+	return false
+}
+
+func (x *TapRequest) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
+}
+
 type TapResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Tag      uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -203,7 +237,12 @@ type TapResponse struct {
 	// used, and the gateway is asking who used it. So however long that takes, it is no outage.
 	Interim bool `protobuf:"varint,7,opt,name=interim,proto3" json:"interim,omitempty"`
 	// With a confirmation: its payee is paid whatever its payer does, by the operator's float if need be, or it is final already.
-	Guaranteed    bool `protobuf:"varint,8,opt,name=guaranteed,proto3" json:"guaranteed,omitempty"`
+	Guaranteed bool   `protobuf:"varint,8,opt,name=guaranteed,proto3" json:"guaranteed,omitempty"`
+	ClockMs    uint64 `protobuf:"varint,9,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the gateway's own, which counts from any moment and is above 0
+	LagMs      uint32 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`      // what this gateway has lately added to a tap's wait, for want of cores or room
+	// With `busy`: send this gateway nothing that can wait for so long, and with riders_too nothing at all.
+	PauseMs       uint32 `protobuf:"varint,11,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	RidersToo     bool   `protobuf:"varint,12,opt,name=riders_too,json=ridersToo,proto3" json:"riders_too,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +329,34 @@ func (x *TapResponse) GetInterim() bool {
 func (x *TapResponse) GetGuaranteed() bool {
 	if x != nil {
 		return x.Guaranteed
+	}
+	return false
+}
+
+func (x *TapResponse) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *TapResponse) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *TapResponse) GetPauseMs() uint32 {
+	if x != nil {
+		return x.PauseMs
+	}
+	return 0
+}
+
+func (x *TapResponse) GetRidersToo() bool {
+	if x != nil {
+		return x.RidersToo
 	}
 	return false
 }
@@ -1096,7 +1163,7 @@ var File_kestrel_v1_gateway_proto protoreflect.FileDescriptor
 const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/gateway.proto\x12\n" +
-	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\xa1\x02\n" +
+	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\x97\x03\n" +
 	"\n" +
 	"TapRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
@@ -1108,7 +1175,13 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"timeLeftMs\x12#\n" +
 	"\rlist_gateways\x18\a \x01(\bR\flistGateways\x12#\n" +
 	"\rwants_interim\x18\b \x01(\bR\fwantsInterim\x12\x1a\n" +
-	"\bprotocol\x18\t \x01(\rR\bprotocol\"\x91\x02\n" +
+	"\bprotocol\x18\t \x01(\rR\bprotocol\x12!\n" +
+	"\fwants_timing\x18\n" +
+	" \x01(\bR\vwantsTiming\x12 \n" +
+	"\fanswer_by_ms\x18\v \x01(\x04R\n" +
+	"answerByMs\x12\x19\n" +
+	"\bcan_wait\x18\f \x01(\bR\acanWait\x12\x14\n" +
+	"\x05spare\x18\r \x01(\bR\x05spare\"\xfd\x02\n" +
 	"\vTapResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
@@ -1119,7 +1192,13 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\ainterim\x18\a \x01(\bR\ainterim\x12\x1e\n" +
 	"\n" +
 	"guaranteed\x18\b \x01(\bR\n" +
-	"guaranteed\">\n" +
+	"guaranteed\x12\x19\n" +
+	"\bclock_ms\x18\t \x01(\x04R\aclockMs\x12\x15\n" +
+	"\x06lag_ms\x18\n" +
+	" \x01(\rR\x05lagMs\x12\x19\n" +
+	"\bpause_ms\x18\v \x01(\rR\apauseMs\x12\x1d\n" +
+	"\n" +
+	"riders_too\x18\f \x01(\bR\tridersToo\">\n" +
 	"\x0eGatewayAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\"\xc5\x01\n" +
