@@ -16,6 +16,11 @@ The office is to work out what a rider owes from all her taps, with one pure fun
 
 **Checks.** Four fare tables from outside (BART, C-TRAN, Transcollines and the example of gtfs.org) came with 34 model-labelled journeys, and all 34 agree. They are not in the repository, since their licences are unclear.
 A search of every way to pay agrees on 3,000 random tariffs and journeys, and so do the same legs shuffled and doubled. That search has the pricer's author, and covers only transfers.
-**No independent calculator has checked it yet,** and no whole published feed has been read.
+No whole published feed has been read.
+
+**A second calculator,** `lab/checker/fares.py`, was written from the reference, the manual and the table above, by somebody who had not read `internal/tariff`. It tries every way to pay.
+It agreed at its first run, and then on 140,000 journeys over 1,400 random tariffs (seeds 1000 to 2399), of which 105,034 have a fare. Their legs were shuffled, and half had one doubled.
+Ten faults planted in it each showed, in 6 to 271 journeys of 10,000: the two hours, type 2 after an earlier transfer, the least count, a run's first leg, a stop's time zone, the week, joins, a platform's own area, holidays, and routes in version 1.
+It does not cover the draft columns, version 1's concessions, negative amounts, or caps beside transfers of type 2. Where cheapest ways tie and meet the caps differently, it takes any of them.
 
 **Cost.** `BenchmarkPrice` took 3.5 to 5.7 µs a leg from 2 to 5,000 legs, in one run on a machine that was overloaded. Nothing was tuned.

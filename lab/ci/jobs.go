@@ -53,7 +53,13 @@ func listJobs(suites []*suite, programs string) ([]*job, error) {
 		judge:   func(string) verdict { return passed },
 		cores:   4,
 	}
-	return slices.Concat(jobs, pageJobs(marks), []*job{checker}), err
+	prices := &job{
+		name:    "lab/checker prices",
+		command: []string{"python3", "-B", "lab/checker/prices.py", filepath.Join(programs, "kestrel"), "0", "100"},
+		traits:  timeless,
+		judge:   checker.judge,
+	}
+	return slices.Concat(jobs, pageJobs(marks), []*job{checker, prices}), err
 }
 
 func goJobs(suites []*suite, marks []knownbug.Mark) ([]*job, error) {
