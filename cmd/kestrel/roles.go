@@ -130,6 +130,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 	return a.roleCommand(deploy.Gateway, "Run a gateway, where gates connect", func(ctx context.Context, n *nodeSetup) error {
 		return gateway.Run(ctx, n.env, gateway.Config{
 			Params:     n.params,
+			Site:       n.file.SiteOf(deploy.Gateway, n.number),
 			Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()),
 			Followers:  n.file.Tunnelled(n.file.ServingAPIs(deploy.Follower)),
 			Workers:    n.workers,

@@ -88,6 +88,7 @@ func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int, guarantees 
 		ID:                 deploy.MemberID(n.number),
 		Members:            n.file.ServingMembers(deploy.Sequencer),
 		MemberAPIs:         map[raft.ID]string{},
+		Sites:              n.file.FollowingSites(deploy.Sequencer),
 		PeerListen:         n.peerListen,
 		SnapshotAfterBytes: n.snapshotAfterBytes,
 		MaxBacklog:         maxBacklog,

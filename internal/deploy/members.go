@@ -33,6 +33,18 @@ func (f *File) ServingMembers(role string) []raft.Member {
 	})
 }
 
+// FollowingSites returns a function that gives the site of each member in the [File.Current] file.
+func (f *File) FollowingSites(role string) func() map[raft.ID]string {
+	current := f.Current()
+	return func() map[raft.ID]string {
+		sites := map[raft.ID]string{}
+		for _, node := range current().ServingNodes(role) {
+			sites[MemberID(node.Name.Number)] = node.Site
+		}
+		return sites
+	}
+}
+
 // ServingAPIs is APIs without the retired. Their machines may be silent, or a thief's. A public certificate
 // does not name its node, so only the address can tell.
 func (f *File) ServingAPIs(role string) []string {

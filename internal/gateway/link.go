@@ -123,6 +123,9 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 }
 
 func (l *link) sendGroups(ctx context.Context, line *rpc.FramedConn) {
+	if line.Send(&kestrelv1.OrderRequest{Gateway: l.uplink.id, Site: l.uplink.site}) != nil || line.Flush() != nil {
+		return
+	}
 	var request kestrelv1.OrderRequest
 	for pulses := time.Tick(pulseInterval); ; {
 		for l.uplink.nextGroup(l, &request) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/raft/core"
 )
 
 // maxMeasuredTrip is beyond any distance on Earth. More than that is a queue, and no reason to wait longer for a leader.
@@ -27,6 +28,15 @@ func (n *Node) roundTrips() []time.Duration {
 
 func (n *Node) roundTripSeconds() float64 {
 	return slices.Max(append(n.roundTrips(), 0)).Seconds()
+}
+
+// watchSites keeps the core told of them, for members come and go.
+func (n *Node) watchSites() error {
+	for running := n.config.Sites != nil; running; running = await.Sleep(n.ctx, time.Second) {
+		sites := n.config.Sites()
+		n.step(func(c *core.Core) { c.SetSites(sites) })
+	}
+	return nil
 }
 
 // watchDistance slows this member's timers while the nearest majority is much farther than

@@ -137,6 +137,9 @@ type Config struct {
 	Copied bool
 	// Forward makes a member that does not lead pass proposals to the one that does.
 	Forward bool
+	// Sites, unless it is nil, says where the members stand. Those far from the leader then learn of a commit from
+	// the members' acknowledgements, as soon as the leader does. It must be nil on all members, or on none.
+	Sites func() map[ID]string
 	// Heartbeat and ElectionTimeout default to 50 ms and ten heartbeats.
 	Heartbeat, ElectionTimeout time.Duration
 	// RoundTrip is the longest between two members, if it is known. A long one stretches both in proportion.

@@ -62,6 +62,7 @@ type Config struct {
 	Members    []raft.Member
 	MemberAPIs map[raft.ID]string // to ask which release each runs, before an earlier one's log is converted
 	PeerListen string
+	Sites      func() map[raft.ID]string // where the members stand, if the cluster says. It may be nil
 
 	// Signers reads the private keys. It is called again whenever one is lacking, so a new one needs no restart.
 	Signers func() ([]protocol.Signer, error)
@@ -81,6 +82,13 @@ type Config struct {
 }
 
 func (c *Config) stepEntries() int { return cmp.Or(c.StepEntries, defaultStepEntries) }
+
+func (c *Config) sites() map[raft.ID]string {
+	if c.Sites == nil {
+		return nil
+	}
+	return c.Sites()
+}
 
 func (c *Config) peak() peak.Rate { return peak.Of(&c.Genesis.Params) }
 
@@ -164,6 +172,7 @@ type replica struct {
 	gatewayHeard lastGateway
 	applyBegan   atomic.Pointer[time.Time] // of the latest command
 	bills        bills
+	neighbours   neighbours
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -317,6 +326,7 @@ func (s *replica) openReplica() (*raft.Node, error) {
 		Copied:                copied,
 		Heartbeat:             heartbeat,
 		ElectionTimeout:       electionTimeout,
+		Sites:                 s.sites,
 		RoundTrip:             s.env.RoundTrip,
 		SnapshotAfterBytes:    s.SnapshotAfterBytes,
 		SnapshotAfterWork:     snapshotAfterWork,
@@ -372,6 +382,7 @@ func (s *replica) applyWith(apply func() any) any {
 		result := s.applyNow(apply)
 		missing, lacksKey := result.(machine.MissingKeyError)
 		if !lacksKey {
+			s.neighbours.answer(result)
 			return result
 		}
 		if !s.awaitKey(missing.Key) {

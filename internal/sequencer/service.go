@@ -49,10 +49,11 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	open := make(chan struct{}, maxOpenGroups)
 	answers := make(chan *kestrelv1.Verdicts, maxOpenGroups) // so that the apply goroutine never waits here
+	early := make(chan *kestrelv1.Verdicts, maxOpenGroups)   // to groups that it sent to the leader
 	heard := &lastHeard{opened: time.Now()}
 	go func() {
 		defer stop()
-		err := s.receiveGroups(ctx, conn, heard, open, answers)
+		err := s.receiveGroups(ctx, conn, heard, open, answers, early)
 		if protocol.CodeOf(err).Class() == protocol.Refused {
 			s.env.Log.Warn("hanging up on a gateway", "error", err)
 		}
@@ -61,6 +62,7 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
 	var response kestrelv1.OrderResponse
+	var answered int // of the groups that are open
 	for {
 		leadershipChanged := s.raft.Changed()
 		_, readyChanged := s.readyTerm.get()
@@ -75,16 +77,16 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 		if conn.Send(&response) != nil || conn.Flush() != nil {
 			return
 		}
-		for range response.Verdicts {
+		for ; answered > 0; answered-- {
 			<-open
 		}
 		response.Verdicts = response.Verdicts[:0]
 		select {
 		case answer := <-answers:
-			response.Verdicts = append(response.Verdicts, answer)
-			for range len(answers) {
-				response.Verdicts = append(response.Verdicts, <-answers)
-			}
+			response.Verdicts = withWaiting(append(response.Verdicts, answer), answers)
+			answered = len(response.Verdicts)
+		case answer := <-early:
+			response.Verdicts = withWaiting(append(response.Verdicts, answer), early)
 		case <-leadershipChanged:
 		case <-readyChanged:
 		case <-ticker.C:
@@ -92,6 +94,13 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+}
+
+func withWaiting(answers []*kestrelv1.Verdicts, waiting <-chan *kestrelv1.Verdicts) []*kestrelv1.Verdicts {
+	for range len(waiting) {
+		answers = append(answers, <-waiting)
+	}
+	return answers
 }
 
 // lastHeard is when a connection last brought anything. Any goroutine may use it.
@@ -105,15 +114,28 @@ func (h *lastHeard) since() time.Duration {
 	return time.Since(h.opened.Add(time.Duration(h.after.Load())))
 }
 
-func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers, early chan<- *kestrelv1.Verdicts) error {
 	var taps []machine.Tap
+	var farGateway uint64 // its ID, if it is at another site
 	request := new(kestrelv1.OrderRequest)
-	for {
+	for first := true; ; first = false {
 		if err := conn.Receive(request); err != nil {
 			return fmt.Errorf("receiving a group of taps: %w", err)
 		}
 		heard.mark()
 		s.gatewayHeard.mark()
+		switch {
+		case !first || request.GetSite() == "" || request.GetGateway() == 0:
+		case request.GetSite() != s.sites()[s.ID]:
+			farGateway = request.GetGateway()
+		default:
+			defer s.neighbours.add(request.GetGateway(), func(group uint64, verdicts machine.Verdicts) {
+				select {
+				case early <- describeVerdicts(group, verdicts, nil):
+				default:
+				}
+			})()
+		}
 		if len(request.GetRequests()) == 0 {
 			continue
 		}
@@ -128,6 +150,9 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 			return ctx.Err()
 		}
 		group := request.GetGroup()
+		if farGateway != 0 {
+			tapwire.SetOrigin(taps, farGateway, group)
+		}
 		clock := time.Since(heard.opened).Milliseconds()
 		deadlines := request.GetDeadlinesMs()
 		late := func(place int) bool { return place < len(deadlines) && deadlines[place] < clock }

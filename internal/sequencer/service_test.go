@@ -22,7 +22,7 @@ func TestATapThatIsOutOfTimeIsNotLogged(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
 		if conn, err := rpc.AcceptFramed(response, r, maxGroupBytes); err == nil {
 			defer conn.Close()
-			_ = s.receiveGroups(context.Background(), conn, &lastHeard{opened: time.Now().Add(-time.Hour)}, make(chan struct{}, maxOpenGroups), answers)
+			_ = s.receiveGroups(context.Background(), conn, &lastHeard{opened: time.Now().Add(-time.Hour)}, make(chan struct{}, maxOpenGroups), answers, nil)
 		}
 	}))
 	defer server.Close()

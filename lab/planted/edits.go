@@ -26,6 +26,38 @@ var edits = []edit{
 		promise: 103, bug: "any entry passes for a fresh one", test: "internal/raft/core TestADeposedLeaderLetsNoBackupIn",
 		file: "internal/raft/core/restart.go", from: "Index: c.log.last().Index + 1}", to: "Index: c.log.last().Index}",
 	},
+	{
+		promise: 103, bug: "a far member counts a disk that is gone", test: "internal/raft/core TestAFarMemberForgetsTheAcknowledgementOfADiskThatIsGone",
+		file: "internal/raft/core/peers.go", from: "nonceToEcho: m.SessionNonce}", to: "nonceToEcho: m.SessionNonce, acknowledged: sender.acknowledged}",
+	},
+	{
+		promise: 103, bug: "a far member counts another term", test: "internal/raft/core TestAFarMemberCountsNoAcknowledgementOfAnotherTerm",
+		file: "internal/raft/core/early.go", from: "return acknowledged.Term == c.hard.Term && ", to: "return ",
+	},
+	{
+		promise: 103, bug: "a far member makes a term's first commit", test: "internal/raft/core TestAFarMemberWaitsForTheFirstCommitOfATerm",
+		file: "internal/raft/core/early.go", from: "|| term != c.hard.Term {", to: "|| term == 0 {",
+	},
+	{
+		promise: 103, bug: "a far member commits a change of membership", test: "internal/raft/core TestAFarMemberLeavesAChangeOfMembershipToTheLeader",
+		file: "internal/raft/core/early.go", from: "c.log.membershipAt(index).Index == c.membership.Index && ", to: "",
+	},
+	{
+		promise: 103, bug: "a read misses what a far member has committed", test: "internal/raft/core TestAReadWaitsForWhatAFarMemberHasCommitted",
+		file: "internal/raft/core/early.go", from: "return c.log.last().Index", to: "return 0",
+	},
+	{
+		promise: 103, bug: "a far member commits with no majority", test: "internal/raft/core TestRandomHistoriesAtSites",
+		file: "internal/raft/core/early.go", from: "c.most(holds)", to: "holds(member.ID)",
+	},
+	{
+		promise: 103, bug: "an early commit renews the leader's lease", test: "internal/raft/core TestALateAcknowledgementPutsOffNoElection",
+		file: "internal/raft/core/early.go", from: "c.raft.TickQuiesced()", to: "",
+	},
+	{
+		promise: 103, bug: "a standby answers a part of a group", test: "internal/sequencer TestANeighbourGetsTheVerdictsThatTheLeaderGives",
+		file: "internal/sequencer/machine/shares.go", from: "origin != nil && origin.Taps == end-first", to: "origin != nil",
+	},
 
 	{
 		promise: 104, bug: "any payee will do", test: "gate TestAGateChecksACodeBeforeItCharges",

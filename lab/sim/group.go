@@ -16,6 +16,7 @@ type group struct {
 	name    string
 	config  core.Config
 	members []*member
+	sites   map[wire.ID]string // nil if none are named
 
 	log       []application     // by index from 1, as first applied anywhere
 	leaders   map[uint64]uint64 // the incarnation that led each term
@@ -42,6 +43,14 @@ func (w *world) newGroup(name string, size int) *group {
 	return g
 }
 
+// spreadOverSites deals the members out to three sites, so five are 2, 2 and 1.
+func (g *group) spreadOverSites() {
+	g.sites = map[wire.ID]string{}
+	for i, m := range g.members {
+		g.sites[m.id] = string(rune('a' + i%3))
+	}
+}
+
 func (g *group) furthest() uint64 { return uint64(len(g.log)) }
 
 // apply runs an entry, and requires that everyone gets the same entry at that index and makes the same of it.
@@ -51,6 +60,9 @@ func (g *group) apply(m *member, entry *wire.Entry) (result any) {
 	if first {
 		g.require(entry.Index == g.furthest()+1, "P8: %s has skipped to entry %d", m.name, entry.Index)
 		g.log = append(g.log, application{})
+		if leader := g.leader(); leader != nil && leader.Status().Term == entry.Term && leader.Status().Committed < entry.Index {
+			g.reach("entry applied before its leader has committed it")
+		}
 	}
 	theirs := &g.log[entry.Index-1]
 	unseen := *theirs == application{}

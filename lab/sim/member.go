@@ -100,6 +100,7 @@ func (m *member) boot() {
 	config.Incarnation = m.identity
 	config.StartedMs = uint64(m.now.Milliseconds())
 	m.core = core.New(config, recovered)
+	m.core.SetSites(m.group.sites)
 	m.machine = m.role.begin()
 	m.after(m.upTo(tick), m.tick)
 	m.dispatch()

@@ -33,18 +33,18 @@ type condition struct {
 	since   string
 }
 
-// watchTap is called as a tap reaches a replica. It returns the check to make of its verdict.
-func (n *replicaNode) watchTap(request *protocol.Request) (check func(machine.Verdict)) {
+// watchTap is called as a tap reaches a replica. It returns the check to make of its verdict, as any replica executes it.
+func (n *replicaNode) watchTap(request *protocol.Request) (check func(*replicaNode, machine.Verdict)) {
 	r := &n.readiness
 	tip := n.inline.Tip()
 	if n.Status().Leading {
 		r.proposals[request]++
 	}
 	if r.censoring {
-		return func(machine.Verdict) {}
+		return func(*replicaNode, machine.Verdict) {}
 	}
 	if tip == nil {
-		return func(machine.Verdict) {
+		return func(*replicaNode, machine.Verdict) {
 			n.require(false, "P7: %s judges a tap before it has heard from the base chain", n.name)
 		}
 	}
@@ -62,12 +62,12 @@ func (n *replicaNode) watchTap(request *protocol.Request) (check func(machine.Ve
 			n.reach("tap while a batch is long unposted")
 		}
 	}
-	return func(verdict machine.Verdict) {
+	return func(executor *replicaNode, verdict machine.Verdict) {
 		if verdict.Kind != machine.Confirmed || verdict.Guaranteed || n.isCopy(request) {
 			return
 		}
 		n.require(!unposted, "P7: %s confirms a tap while a batch has gone %d blocks without being posted", n.name, finality)
-		if c := n.unmet(conditions); c != nil {
+		if c := executor.unmet(conditions); c != nil {
 			n.require(false, "P7: %s confirms a tap ahead of an entry that has been eligible %s", n.name, c.since)
 		}
 	}

@@ -35,6 +35,7 @@ func newReplicaNode(m *member) *replicaNode {
 	n := &replicaNode{member: m}
 	m.role = n
 	m.group.config.BootstrapWhenAllEmpty = true
+	m.group.config.CommitEarly = true
 	return n
 }
 
@@ -162,19 +163,7 @@ func (w *world) send(purpose tapwire.Purpose, request *protocol.Request, attempt
 	for until, turn := w.now+gateTimeout, w.random.IntN(3); w.now < until && !answered; turn++ {
 		n := w.replicas[turn%len(w.replicas)]
 		_, err := call(n.host, func() (any, error) {
-			return await(w, proposalTimeout, func(done func(any, error)) {
-				checkReadiness := n.watchTap(request)
-				n.inline.Order(tap.Append(nil), func(verdicts machine.Verdicts, err error) {
-					if err == nil {
-						checkReadiness(verdicts.Each[0])
-						err = w.noteVerdict(tap, request, verdicts.Each[0], verdicts.ForgottenBelow)
-					}
-					if err == nil {
-						n.reaches(confirming)
-					}
-					done(nil, err)
-				})
-			})
+			return await(w, proposalTimeout, func(done func(any, error)) { n.order(tap, request, done) })
 		})
 		answered = err == nil || protocol.CodeOf(err).Class() == protocol.Refused
 		if !answered && turn%len(w.replicas) == 0 {
@@ -182,6 +171,48 @@ func (w *world) send(purpose tapwire.Purpose, request *protocol.Request, attempt
 		}
 	}
 	return answered
+}
+
+// order has a replica judge a tap from a gateway at any site. The gateway takes the first verdict, be it this replica's or a neighbour's.
+func (n *replicaNode) order(tap *tapwire.Tap, request *protocol.Request, done func(any, error)) {
+	checkReadiness := n.watchTap(request)
+	judged := false
+	hear := func(from *replicaNode, verdicts machine.Verdicts) {
+		if judged {
+			return
+		}
+		judged = true
+		checkReadiness(from, verdicts.Each[0])
+		err := n.noteVerdict(tap, request, verdicts.Each[0], verdicts.ForgottenBelow)
+		if err == nil {
+			from.reaches(confirming)
+		}
+		done(nil, err)
+	}
+	var gateway uint64
+	sites := n.group.sites
+	if site := sites[n.replicas[n.random.IntN(len(n.replicas))].id]; site != sites[n.id] && n.Status().Leading {
+		n.groups++
+		gateway = n.groups
+		until := n.now + callTimeout
+		for _, near := range n.replicas {
+			if near.up && sites[near.id] == site {
+				near.inline.AddNeighbour(gateway, func(_ uint64, verdicts machine.Verdicts) {
+					if !judged && n.now < until {
+						n.reach("verdict from a standby")
+						hear(near, verdicts)
+					}
+				})
+			}
+		}
+	}
+	n.inline.OrderFromAfar(gateway, 1, tap.Append(nil), func(verdicts machine.Verdicts, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		hear(n, verdicts)
+	})
 }
 
 // askAfterConfirmation asks a replica about the newest confirmation. One that is

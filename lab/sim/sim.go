@@ -105,6 +105,7 @@ type world struct {
 	waits     []*wait
 	verdicts  verdicts
 	terms     machine.Terms
+	groups    uint64 // of taps, that have been sent from afar
 }
 
 // broken is a broken promise, on its way up to Run as a panic.
@@ -182,6 +183,9 @@ func (w *world) build() {
 		w.base = w.newGroup("base", pick(w, 3, 3, 5))
 		w.operator = w.newGroup("sequencer", 3)
 	}
+	if w.atSites() {
+		w.operator.spreadOverSites()
+	}
 	for _, m := range w.base.members {
 		w.bases = append(w.bases, newBaseNode(m))
 	}
@@ -195,6 +199,8 @@ func (w *world) build() {
 		h.start()
 	}
 }
+
+func (w *world) atSites() bool { return w.Seed%3 > 0 }
 
 func (w *world) atFive() bool { return w.Seed%fiveEvery < 2 }
 

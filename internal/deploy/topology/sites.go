@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// maxRoundTrip is half of a tap's 500 ms. It makes two round trips: to the leader, and on to a majority.
+// maxRoundTrip is half of a tap's 500 ms. It may make two round trips: to the leader, and on to a majority.
 const maxRoundTrip = 250 * time.Millisecond
 
 // ParseRoundTrip reads the longest round trip between sites, which may be left empty.
@@ -22,7 +22,7 @@ func ParseRoundTrip(text string) (milliseconds uint16, err error) {
 		return 0, protocol.Malformed.With(`round-trip must be a time such as "20ms"`)
 	}
 	if roundTrip > maxRoundTrip {
-		return 0, Unsafe.With("round-trip can be %v at most: a tap makes two, and has 500 ms", maxRoundTrip)
+		return 0, Unsafe.With("round-trip can be %v at most: a tap may make two, and has 500 ms", maxRoundTrip)
 	}
 	return uint16(roundTrip.Milliseconds()), nil
 }

@@ -21,9 +21,9 @@ type bareMajorities struct {
 	resumed int              // polls that only a fresh entry can have ended
 }
 
-func (b *bareMajorities) play(seed uint64) (failure any) {
+func (b *bareMajorities) play(seed uint64, options ...func(*world)) (failure any) {
 	defer func() { failure = recover() }()
-	b.world = newWorld(seed, b.size)
+	b.world = newWorld(seed, b.size, options...)
 	b.frozen = map[*node]*core.Core{}
 	b.run(50, everything)
 	for range 40 {

@@ -72,13 +72,18 @@ func (c *Core) afterWrite(responses []*raftpb.Message) {
 
 // deliver leaves draining to its caller.
 func (c *Core) deliver(responses []*raftpb.Message) {
+	var acknowledged wire.Position
 	for _, response := range responses {
+		if response.GetType() == raftpb.MsgAppResp && !response.GetReject() {
+			acknowledged = wire.Position{Term: response.GetTerm(), Index: response.GetIndex()}
+		}
 		if wire.ID(response.GetTo()) != c.config.ID {
 			c.sendRaft(response)
 		} else if c.countsTowardsQuorum(response) {
 			c.raft.Step(response) // fails only if we have been removed meanwhile
 		}
 	}
+	c.shareAcknowledgement(acknowledged)
 }
 
 func (c *Core) startWrite() {

@@ -50,6 +50,9 @@ func (c *Core) startRaft() {
 func (c *Core) stopRaft() {
 	c.raft = nil
 	c.leader = 0
+	for _, known := range c.peers.known { // the next group may use the same terms
+		known.acknowledged = wire.Position{}
+	}
 	c.abandonProposals(func(*proposal) bool { return true })
 	for _, pending := range []*write{c.disk.current, c.disk.next} {
 		if pending != nil {
@@ -196,7 +199,7 @@ func (c *Core) plausible(m *wire.Message) bool {
 // sendRaft turns the library's message into ours, with real entries for the stubs.
 func (c *Core) sendRaft(m *raftpb.Message) {
 	to := wire.ID(m.GetTo())
-	if to == placeholderVoter || c.onlyAnnouncesCommit(m) {
+	if to == placeholderVoter || string(m.Context) == earlyContext || c.onlyAnnouncesCommit(m) {
 		return
 	}
 	converted := &wire.Message{Number: c.machine.applied.Index, Ability: c.reportAbility(), Raft: wire.Raft{
@@ -233,6 +236,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		}
 	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 		converted.Raft.Context = string(m.Entries[0].Data)
+		converted.Raft.Index = max(converted.Raft.Index, c.readFloor())
 	case raftpb.MsgHeartbeat:
 		if len(m.Context) == 8 {
 			c.reads.heartbeat = binary.LittleEndian.Uint64(m.Context)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
 // readRounds runs one round of Raft's ReadIndex at a time. Whoever asks during a
@@ -13,13 +15,15 @@ type readRounds struct {
 	wanted, started, confirmed, done uint64
 	retryAt                          uint64
 	applying                         []confirmedRound
+	floor                            uint64 // readFloor, when the round under way was last asked for
 
 	// heartbeat is the last number that the library has put in this term's heartbeats.
 	heartbeat uint64
 }
 
 // confirmedRound waits for an index to be applied. A leader's commit index is of its own term, so an entry of
-// an earlier term there is of a history that the group has lost (journal/bugs/N313).
+// an earlier term there is of a history that the group has lost (journal/bugs/N313). One of a later term
+// follows all that was committed, though the index may have been dropped with its leader.
 type confirmedRound struct{ round, index, term uint64 }
 
 // ReadIndex returns a number that ReadIndexDone reaches once the state machine has
@@ -57,6 +61,7 @@ func (c *Core) askLeader() {
 		return // the next tick tries again
 	}
 	c.reads.retryAt = c.now + 2*TicksPerHeartbeat
+	c.reads.floor = c.readFloor()
 	c.raft.ReadIndex(c.readContext())
 }
 
@@ -79,6 +84,7 @@ func (c *Core) confirmRead(state raft.ReadState) {
 		return
 	}
 	r.confirmed = r.started
+	state.Index = max(state.Index, r.floor)
 	if last := len(r.applying) - 1; last >= 0 && r.applying[last].index == state.Index && r.applying[last].term == c.hard.Term {
 		r.applying[last].round = r.confirmed
 	} else {
@@ -90,7 +96,7 @@ func (c *Core) confirmRead(state raft.ReadState) {
 
 func (c *Core) finishReads() {
 	r := &c.reads
-	for len(r.applying) > 0 && r.applying[0].index <= c.machine.applied.Index && r.applying[0].term <= c.machine.applied.Term {
+	for len(r.applying) > 0 && !c.machine.applied.Before(wire.Position{Term: r.applying[0].term, Index: r.applying[0].index}) {
 		r.done = r.applying[0].round
 		r.applying = r.applying[1:]
 	}

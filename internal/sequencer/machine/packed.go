@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// An entry of taps has the leader's stance in a byte, and then the taps. Each has its flags, its attempt and nonce in 8 bytes each, its amount,
+// An entry of taps has the leader's stance in a byte, any shares, and then the taps. Each has its flags, its attempt and nonce in 8 bytes each, its amount,
 // its expiry and a refund's sale as varints, its sender and payee, and its signature. An account of the genesis
 // is named by its account.Hint, and any other by a 0 and its key (journal/decisions/188).
 const (
@@ -21,6 +21,7 @@ const (
 
 	stanceUnsure  = 1
 	stanceCrowded = 2
+	hasShares     = 4
 
 	tapAdmits  = 1
 	tapBurns   = 2
@@ -38,8 +39,10 @@ func flagIf(set bool, flag byte) byte {
 
 // Pack returns the log entry that judges some taps, each of which has passed its Check.
 func Pack(genesis *account.Genesis, taps []Tap, stance Stance) []byte {
-	entry := make([]byte, 0, prefixSize+1+len(taps)*usualPackedSize)
-	entry = append(entry, FormatVersion, kindTaps, flagIf(stance.Unsure, stanceUnsure)|flagIf(stance.Crowded, stanceCrowded))
+	shares := sharesOf(taps)
+	entry := make([]byte, 0, prefixSize+1+len(shares)*usualShareSize+len(taps)*usualPackedSize)
+	entry = append(entry, FormatVersion, kindTaps, flagIf(stance.Unsure, stanceUnsure)|flagIf(stance.Crowded, stanceCrowded)|flagIf(len(shares) > 0, hasShares))
+	entry = appendShares(entry, shares)
 	var keys [account.WarmAtOnce]*protocol.Key
 	for first := 0; first < len(taps); first += tapsPerWarming {
 		some := taps[first:min(first+tapsPerWarming, len(taps))]
@@ -82,6 +85,7 @@ func appendParty(entry []byte, hint account.Hint, key *protocol.Key) []byte {
 // of the work, and any core can do it while the entry is synced (journal/decisions/188). It may be filled again and again.
 type Prepared struct {
 	stance Stance
+	shares []Share
 	key    protocol.Key // under which the attempts are encrypted
 	taps   []preparedTap
 	err    error
@@ -162,13 +166,16 @@ func (p *Prepared) confirm(state *rollup.State) {
 func (p *Prepared) unpack(genesis *account.Genesis, packed []byte) error {
 	d := fields.NewDecoder(packed)
 	stance := d.Byte()
-	d.Require(stance <= stanceUnsure|stanceCrowded)
+	d.Require(stance <= stanceUnsure|stanceCrowded|hasShares)
 	p.stance = Stance{Unsure: stance&stanceUnsure != 0, Crowded: stance&stanceCrowded != 0}
+	if stance&hasShares != 0 {
+		p.shares = readShares(&d)
+	}
 	for d.More() {
 		p.taps = append(p.taps, preparedTap{})
 		p.taps[len(p.taps)-1].unpack(genesis, &d)
 	}
-	if d.Failed() {
+	if d.Failed() || slices.ContainsFunc(p.shares, func(s Share) bool { return s.First+s.Taps > len(p.taps) }) {
 		return errBadPacking
 	}
 	for i := range p.taps { // in a loop of its own, so that the cache misses overlap

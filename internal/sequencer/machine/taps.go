@@ -41,7 +41,7 @@ func (m *Machine) answer(p *Prepared) Verdicts {
 		verdicts[i] = m.answerOne(p, &p.taps[i])
 	}
 	m.state.Follow(1+len(p.taps)/tapsPerFollowed, m.cores)
-	return Verdicts{Each: verdicts, ForgottenBelow: m.records.forgotten}
+	return Verdicts{Each: verdicts, ForgottenBelow: m.records.forgotten, Shares: p.shares}
 }
 
 func (m *Machine) answerOne(p *Prepared, tap *preparedTap) Verdict {

@@ -33,6 +33,7 @@ type Verdict struct {
 type Verdicts struct {
 	Each           []Verdict
 	ForgottenBelow protocol.Position
+	Shares         []Share // of the gateways that are far from the leader
 }
 
 // standing is what the confirmed state makes of a request.

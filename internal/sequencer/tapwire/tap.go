@@ -38,6 +38,23 @@ type Tap struct {
 	Attempt uint64
 	Purpose Purpose
 	Height  protocol.Height // only the logs of earlier releases have one
+	// Origin, which is not encoded, is shared by the taps of a group that a standby may answer. It is nil for all others.
+	Origin *Origin
+}
+
+// Origin names a gateway's group of taps.
+type Origin struct {
+	Gateway uint64 // a secret that the gateway draws at each start, and tells only to replicas
+	Group   uint64
+	Taps    int // how many it has
+}
+
+// SetOrigin says that some taps are the whole of one group.
+func SetOrigin(taps []Tap, gateway, group uint64) {
+	origin := &Origin{Gateway: gateway, Group: group, Taps: len(taps)}
+	for i := range taps {
+		taps[i].Origin = origin
+	}
 }
 
 // Check returns an error if the sequencer cannot take t, whatever its state.

@@ -172,7 +172,10 @@ type OrderRequest struct {
 	Group    uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`      // the gateway's own number, repeated in the answer
 	Requests []byte                 `protobuf:"bytes,2,opt,name=requests,proto3" json:"requests,omitempty"` // checked requests, each after its attempt and purpose, and without the chain's identity
 	// For each request, the clock_ms after which it is to be answered busy, and not logged. Empty if the replica gives no clock.
-	DeadlinesMs   []int64 `protobuf:"varint,3,rep,packed,name=deadlines_ms,json=deadlinesMs,proto3" json:"deadlines_ms,omitempty"`
+	DeadlinesMs []int64 `protobuf:"varint,3,rep,packed,name=deadlines_ms,json=deadlinesMs,proto3" json:"deadlines_ms,omitempty"`
+	// These two are in a connection's first request. A replica at the same site also answers the groups that go to a leader elsewhere.
+	Gateway       uint64 `protobuf:"fixed64,4,opt,name=gateway,proto3" json:"gateway,omitempty"` // a secret, drawn at each start. No two of its groups have one number
+	Site          string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`         // empty if the cluster names none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,20 @@ func (x *OrderRequest) GetDeadlinesMs() []int64 {
 		return x.DeadlinesMs
 	}
 	return nil
+}
+
+func (x *OrderRequest) GetGateway() uint64 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *OrderRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type OrderResponse struct {
@@ -680,11 +697,13 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"kestrel.v1\x1a\x18kestrel/v1/gateway.proto\"\x11\n" +
 	"\x0fRestoredRequest\".\n" +
 	"\x10RestoredResponse\x12\x1a\n" +
-	"\brecorded\x18\x01 \x01(\bR\brecorded\"c\n" +
+	"\brecorded\x18\x01 \x01(\bR\brecorded\"\x91\x01\n" +
 	"\fOrderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\fR\brequests\x12!\n" +
-	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\"\x9e\x02\n" +
+	"\fdeadlines_ms\x18\x03 \x03(\x03R\vdeadlinesMs\x12\x18\n" +
+	"\agateway\x18\x04 \x01(\x06R\agateway\x12\x12\n" +
+	"\x04site\x18\x05 \x01(\tR\x04site\"\x9e\x02\n" +
 	"\rOrderResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.kestrel.v1.VerdictsR\bverdicts\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +

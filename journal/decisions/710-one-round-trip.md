@@ -1,0 +1,50 @@
+# 710: How does a tap make one round trip between sites, and not two?
+
+## The problem
+
+At three sites 15 ms apart, [690](690-where-does-a-taps-time-go.md) found 38 ms between a gateway and its verdict, against a floor of 18. Two gateways in three cross to the leader, the leader
+crosses to a second site and back, and the answer crosses again. A second site must hold the tap, so one round trip is the floor.
+
+## The options
+
+| | Crossings | What it needs |
+| --- | --- | --- |
+| The leader answers | 4 | |
+| A gateway sends to its own site's replica, which forwards, commits early and answers | 2 | The leader must take over deadlines, shedding, its stance and bills from forwarded groups, and join them. A gateway must notice a slow or cut-off replica and move. A failover goes through two parties |
+| **A gateway sends to the leader, and its own site's replicas answer** | 2 | The entry names the group, in about 14 bytes |
+
+The second was the plan, and a timing patch for three members had shown its gain, with two thirds more CPU in the replicas. It was not built for five. Reading what it would have to move showed the third:
+a gateway already keeps a connection to every replica, and takes a verdict from any. So the way in stays as it was, with one hop fewer than forwarding has. The leader still answers, a round trip later,
+so a dead or slow neighbour costs what every tap cost before, and nothing has to notice it. With two replicas at a site, the quicker one wins.
+
+A gateway names itself by a secret of 64 bits that it draws at each start. Otherwise a stolen gateway could have its own verdicts delivered as another's.
+A group from which the leader has shed or censored a tap is not named, since its verdicts are not all in the entry.
+
+## How a follower knows of the majority
+
+Members copy their acknowledgements to the followers that are far from the leader: the leader's site tells every far member, and far members at one site tell each other.
+With 2, 2 and 1 that is eight small messages a round, where telling everybody would be sixteen. The lone member counts the leader, the leader's neighbour and itself.
+If that neighbour is dead, the lone site waits for the leader's answer. No site holds a majority, so a confirmation is still on disks at two.
+
+A follower commits only what its leader would with the same acknowledgements:
+
+- They are of its present term, and it has committed an entry of that term already. So the entry is of that term too, which is Raft's rule.
+- No change of membership lies between its commit and the entry. So its members are the leader's, and a removal, for which the leaving member does not count, is left to the leader. There are no learners.
+- It forgets an acknowledgement when its sender's incarnation changes, as a leader does. Nothing is relayed, so the restart rule's one demand holds of every counter: who has answered a poll counts nothing from the poller's earlier lives.
+  A member that joins on a fresh entry may not have reached this follower. It is then like a leader that has not heard, which [570](570-joining-on-a-fresh-entry.md) covers: that entry follows whatever a majority ever acknowledged in one term.
+
+The copy travels in a ping's unused fields, so a group may mix releases. Sites decide only who is told. Wrong ones cost time.
+
+## Two things that it would have broken
+
+**Reads.** A leader answered a question once it had applied its own commit index. A rider can now hold a confirmation that the leader has not yet committed, and would have heard `not_found`.
+So a sequencer's read waits for the end of the leader's log as it was when the question came. That is committed within the round trip that the read makes anyway. If those entries are dropped, an entry of a later term ends the wait.
+
+**Elections.** The library takes a commit only in a message from the leader, and every such message renews its refusal to vote. A late acknowledgement would have put off an election, so the ticks are given back.
+
+## How we know
+
+The seeded histories of `internal/raft/core` run at sites too: lost, repeated and delayed messages, power cuts, old and empty disks, changes of membership, an administrator, and bare majorities.
+Each clause above has a scripted history, and a planted bug that it catches (`go run ./lab/planted 'far member|early commit|standby answers'`).
+Two seeds in three of `lab/sim` stand at sites, and their gateways take whichever verdict comes first.
+The exhaustive model of `lab/recoverymodel` was not extended: it has no second counter.
