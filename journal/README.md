@@ -272,6 +272,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [641](decisions/641-how-does-credit-go-back-on-a-flat-fare.md) | How does credit go back on a flat fare? |
 | [690](decisions/690-where-does-a-taps-time-go.md) | Where does a tap's time go? |
 | [691](decisions/691-how-does-the-bench-open-accounts-by-deposit.md) | How does the bench open its accounts by deposit? |
+| [710](decisions/710-one-round-trip.md) | How does a tap make one round trip between sites, and not two? |
 | [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? |
 | [631](decisions/631-what-the-wallets-kept-of-version-4.md) | What do the wallets keep of version 4? |
 | [632](decisions/632-why-a-payout-got-slower.md) | Why did a payout get slower, and why is the wallet not a third smaller? |

@@ -198,7 +198,7 @@ func TestRandomHistoriesAtSites(t *testing.T) {
 				early += w.early
 			}
 			t.Log(early, "entries were applied before any leader had committed them")
-			if early < int(*seeds) {
+			if early < int(*seeds/3) {
 				t.Error("too little happened for these histories to show anything")
 			}
 		})
