@@ -28,7 +28,8 @@ func TestANeighbourGetsTheVerdictsThatTheLeaderGives(t *testing.T) {
 		early chan *kestrelv1.Verdicts
 	}
 	connect := func(gateway uint64, site string) connection {
-		answers, early := make(chan *kestrelv1.Verdicts, 1), make(chan *kestrelv1.Verdicts, 8)
+		answers := make(chan *kestrelv1.Verdicts, 1)
+		early := make(chan *kestrelv1.Verdicts, 8)
 		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
 			if conn, err := rpc.AcceptFramed(response, r, maxGroupBytes); err == nil {
 				defer conn.Close()
@@ -51,7 +52,9 @@ func TestANeighbourGetsTheVerdictsThatTheLeaderGives(t *testing.T) {
 			return <-answers
 		}}
 	}
-	near, other, far := connect(7, "here"), connect(8, "here"), connect(7, "there")
+	near := connect(7, "here")
+	other := connect(8, "here")
+	far := connect(7, "there")
 	near.send()
 	other.send()
 	far.send(0) // its first tap is out of time

@@ -30,7 +30,8 @@ func (c *Core) shareAcknowledgement(acknowledged wire.Position) {
 	}
 	self.acknowledged = acknowledged
 	// By way of a third site it would come no sooner than the leader's own word.
-	ours, leaders := c.sites[c.config.ID], c.sites[c.leader]
+	ours := c.sites[c.config.ID]
+	leaders := c.sites[c.leader]
 	for _, member := range c.membership.Members {
 		if theirs := c.sites[member.ID]; member.ID != c.config.ID && theirs != leaders && (ours == leaders || ours == theirs) {
 			c.send(member.ID, &wire.Message{Kind: wire.KindPing, Raft: wire.Raft{Term: acknowledged.Term, Index: acknowledged.Index}})
