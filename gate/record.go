@@ -93,19 +93,26 @@ func (id *OpeningID) UnmarshalText(text []byte) error {
 }
 
 func (r *Record) append(b []byte) []byte {
-	hasDetails := r.Details != Details{}
-	event := byte(r.Event)
-	if hasDetails {
-		event |= withDetails
+	return r.appendRest(r.appendTicket(appendTime(append(b, r.eventByte()), r.Time)))
+}
+
+func (r *Record) eventByte() byte {
+	if r.Details != (Details{}) {
+		return byte(r.Event) | withDetails
 	}
-	b = appendTime(append(b, event), r.Time)
+	return byte(r.Event)
+}
+
+func (r *Record) appendTicket(b []byte) []byte {
 	if r.Event.HasPayment() {
-		b = r.Payment.AppendBody(b)
-	} else {
-		b = appendUint64(append(b, r.ID[:]...), r.Payment.Expiry)
+		return r.Payment.AppendBody(b)
 	}
+	return appendUint64(append(b, r.ID[:]...), r.Payment.Expiry)
+}
+
+func (r *Record) appendRest(b []byte) []byte {
 	b = appendText(b, string(r.Code))
-	if !hasDetails {
+	if r.Details == (Details{}) {
 		return b
 	}
 	var shown uint64
@@ -119,8 +126,13 @@ func (r *Record) append(b []byte) []byte {
 func readRecord(d *fields.Decoder, chain protocol.Hash) Record {
 	event := d.Byte()
 	r := Record{Event: Event(event &^ withDetails), Time: readTime(d)}
-	d.Require(r.Event >= Opened && r.Event <= Permitted)
-	if r.Event.HasPayment() {
+	r.readTicket(d, chain, r.Event.HasPayment())
+	r.readRest(d, event)
+	return r
+}
+
+func (r *Record) readTicket(d *fields.Decoder, chain protocol.Hash, hasPayment bool) {
+	if hasPayment {
 		var err error
 		r.Payment, err = protocol.DecodeRequestBody(d.Bytes(uint64(protocol.RequestBodySize)))
 		d.Require(err == nil && isRecordable(&r.Payment))
@@ -129,12 +141,15 @@ func readRecord(d *fields.Decoder, chain protocol.Hash) Record {
 		r.ID = protocol.Hash(d.Fixed(len(r.ID)))
 		r.Payment.Expiry = protocol.Height(readUint64(d))
 	}
+}
+
+func (r *Record) readRest(d *fields.Decoder, event byte) {
+	d.Require(r.Event >= Opened && r.Event <= Permitted)
 	r.Code = protocol.Code(readText(d))
 	d.Require(isPlainCode(r.Code))
 	if event&withDetails != 0 {
 		r.Details = readDetails(d)
 	}
-	return r
 }
 
 func readDetails(d *fields.Decoder) Details {

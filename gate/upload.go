@@ -128,19 +128,6 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 	return u, nil
 }
 
-// Encode returns a record as an upload has it.
-func (r *Record) Encode() []byte { return r.append(nil) }
-
-// DecodeRecord reverses [Record.Encode].
-func DecodeRecord(chain protocol.Hash, encoded []byte) (Record, error) {
-	d := fields.NewDecoder(encoded)
-	record := readRecord(&d, chain)
-	if d.Failed() || d.More() {
-		return Record{}, protocol.Malformed.With("a gate's record is damaged")
-	}
-	return record, nil
-}
-
 // Received is the office's answer to an upload.
 type Received struct {
 	Run  uint64 // it changes whenever the office's log may have gone back

@@ -1,13 +1,10 @@
 package office
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,27 +15,32 @@ import (
 )
 
 // The cache has a summary of each rider, which is worked out afresh from the log whenever that has news of her, or she is due.
-// So nothing in it is older than the last notice that it has read, and none of it need be kept.
+// So nothing in it is older than the last page that it has read, and none of it need be kept. Plain rides are the exception: see plain.go.
 
 // ridersAtOnce is how many are reckoned at a time.
 const ridersAtOnce = 4_096
 
 type books struct {
 	state     atomic.Pointer[booksState]
-	isCurrent atomic.Bool // this run has read the notices to their end, and the cache has not been emptied since
+	isCurrent atomic.Bool // this run has read the pages to their end, and the cache has not been emptied since
 
 	mu        sync.Mutex            // held from reading a sheet until its summary is stored
 	epoch     booklog.Epoch         // in which the log is known to have all that the cache has seen
 	dueFrom   protocol.Height       // nobody is due before this, so a scan need not step over those who were
 	reviewed  protocol.Height       // the height of the last review, which may be the operator's word
 	returning map[protocol.Key]bool // the riders to whom something is due
+	watched   map[protocol.Key]bool // those who are due at some height
+	awaited   *awaited              // nil until this run has read the pages again that may have such rides
+	repriceAt protocol.Height
 }
 
 // booksState is stored with every change of a summary.
 type booksState struct {
 	Totals  totals
-	Read    clerk.Cursor // the summaries have all the news up to here
-	Seen    clerk.Cursor // and none from beyond here
+	Read    booklog.Cursor // the totals have all the news up to here
+	Seen    booklog.Cursor // and no summary has any from beyond here
+	Matched uint64         // no ride is awaited up to this page
+	Priced  uint64         // the summaries have even the plain news up to this page
 	Payees  int
 	Unread  protocol.Height
 	IsBuilt bool
@@ -50,6 +52,7 @@ func (o *Office) loadBooks() error {
 	state := new(booksState)
 	o.books.state.Store(state)
 	o.books.returning = map[protocol.Key]bool{}
+	o.books.watched = map[protocol.Key]bool{}
 	if err := o.store.getState("books", state); err != nil {
 		return err
 	}
@@ -98,21 +101,31 @@ func (o *Office) follow(rider protocol.Key, before, after *summary) error {
 	} else {
 		delete(o.books.returning, rider)
 	}
+	if after.due != 0 {
+		o.books.watched[rider] = true
+	} else {
+		delete(o.books.watched, rider)
+	}
 	return o.riders.follow(rider, before, after)
+}
+
+// turn is one of keepBooks.
+type turn struct {
+	late    time.Time      // a ride before this should have been paid by then
+	horizon *clerk.Horizon // when it began. It ends at that page, however busy the gates are
 }
 
 // keepBooks brings the cache up to the log.
 func (o *Office) keepBooks(ctx context.Context) error {
-	var end uint64 // where the log ended when this turn began, so that the turn ends however busy the gates are
 	pieces := o.intake.pieces.Load()
-	for isFirst := true; isFirst || o.books.state.Load().Read.Number < end; isFirst = false {
-		last, err := o.takeNews(ctx)
-		if err != nil {
+	t := turn{late: o.lateBefore()}
+	for t.horizon == nil || o.books.state.Load().Read.Number < t.horizon.End.Number {
+		if err := o.takeNews(ctx, &t); err != nil {
 			return err
 		}
-		if isFirst || last < end {
-			end = last
-		}
+	}
+	if err := o.reckonOverdue(ctx, t.horizon.Read); err != nil {
+		return err
 	}
 	o.intake.entered.Store(pieces)
 	o.books.isCurrent.Store(true)
@@ -122,48 +135,67 @@ func (o *Office) keepBooks(ctx context.Context) error {
 	return o.seal(ctx)
 }
 
-// takeNews returns the number of the log's last notice.
-func (o *Office) takeNews(ctx context.Context) (uint64, error) {
+func (o *Office) lateBefore() time.Time {
+	return o.config.Now().Add(-time.Duration(untilFinal) * o.Agency().BlockTime())
+}
+
+// tip is for whoever holds the books' lock.
+func (o *Office) tip() protocol.Height { return max(o.Height(), o.books.reviewed) }
+
+func (o *Office) takeNews(ctx context.Context, t *turn) error {
 	b := &o.books
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	state := *b.state.Load()
 	news, err := o.clerk.News(ctx, state.Read, state.Seen)
 	if err != nil {
-		return 0, fmt.Errorf("reading the log: %w", err)
+		return fmt.Errorf("reading the log: %w", err)
 	}
 	if news.WentBack && news.Epoch == b.epoch { // so gates do not know that they must send again
 		if err := o.clerk.Log.Renew(ctx); err != nil {
-			return 0, fmt.Errorf("beginning a new epoch: %w", err)
+			return fmt.Errorf("beginning a new epoch: %w", err)
 		}
-		return 0, booklog.ErrNewEpoch
+		return booklog.ErrNewEpoch
 	}
-	if err := o.followGates(ctx, &news); err != nil {
-		return 0, err
+	if err := o.followGates(ctx, news); err != nil {
+		return err
 	}
-	if news.WentBack || !state.IsBuilt || news.Unread != state.Unread || news.Payees != state.Payees && state.Totals.Foreign > 0 {
-		return news.End.Number, o.rebuild(ctx, &news)
+	isFirst := t.horizon == nil
+	if isFirst || news.End.Number < t.horizon.End.Number {
+		t.horizon = news.Horizon
+	}
+	payees := len(news.Prices.Payees())
+	if news.WentBack || !state.IsBuilt || news.Unread != state.Unread || payees != state.Payees && state.Totals.Foreign > 0 {
+		return o.rebuild(ctx, news)
 	}
 	b.epoch = news.Epoch
-	if err := o.seal(ctx); err != nil {
-		return 0, err
-	}
-	for riders := range slices.Chunk(sortedKeys(news.Riders), ridersAtOnce) {
-		if _, err := o.reckon(ctx, riders, news.Riders); err != nil {
-			return 0, err
+	if isFirst { // it looks at every gate
+		if err := o.seal(ctx); err != nil {
+			return err
 		}
 	}
-	if news.Next == state.Read && news.Payees == state.Payees {
-		return news.End.Number, nil
+	if err := o.awaitAgain(ctx, t, news.Unread); err != nil {
+		return err
 	}
-	return news.End.Number, o.changeBooks(o.store.begin(), func(state *booksState) {
+	if news.Next == state.Read && payees == state.Payees {
+		return nil
+	}
+	tally, riders := o.sortOut(news.Steps, t, news.Unread)
+	reckoned, err := o.reckonAll(ctx, riders, news.Next.Number)
+	if err != nil {
+		b.awaited = nil // it is ahead of the totals
+		return err
+	}
+	return o.enter(reckoned, func(state *booksState) {
+		state.Totals.addTally(&tally, 1)
 		state.Read = news.Next
-		state.Payees = news.Payees
-		state.see(news.Next)
+		state.Matched = b.awaited.matchedThrough(news.Next.Number)
+		state.Payees = payees
+		state.see(news.End)
 	})
 }
 
-func (s *booksState) see(cursor clerk.Cursor) {
+func (s *booksState) see(cursor booklog.Cursor) {
 	if cursor.Number > s.Seen.Number {
 		s.Seen = cursor
 	}
@@ -177,12 +209,14 @@ func (o *Office) changeBooks(c change, edit func(*booksState)) error {
 	return c.commit()
 }
 
-// rebuild reckons every rider, for a cache that is new or is ahead of a restored log, and after a change that no notice names a rider for.
+// rebuild reckons every rider, for a cache that is new or is ahead of a restored log, and after a change that no page names a rider for.
 func (o *Office) rebuild(ctx context.Context, news *clerk.News) error {
 	b := &o.books
 	b.isCurrent.Store(false)
 	b.epoch = news.Epoch
+	b.awaited = newAwaited()
 	clear(b.returning)
+	clear(b.watched)
 	o.riders.forgetSummaries()
 	c := o.store.begin()
 	c.empty(tableRiders)
@@ -204,7 +238,17 @@ func (o *Office) rebuild(ctx context.Context, news *clerk.News) error {
 		if len(riders) == 0 {
 			break
 		}
-		if _, err := o.reckon(ctx, riders, map[protocol.Key]protocol.Order{}); err != nil {
+		reckoned := new(reckoning)
+		sheets, err := o.reckon(ctx, reckoned, riders, newsOf{}, news.End.Number)
+		if err != nil {
+			return err
+		}
+		err = o.enter(reckoned, func(state *booksState) {
+			for _, sheet := range sheets {
+				state.Totals.addTally(&sheet.Tally, 1)
+			}
+		})
+		if err != nil {
 			return err
 		}
 		after = &riders[len(riders)-1]
@@ -216,101 +260,11 @@ func (o *Office) rebuild(ctx context.Context, news *clerk.News) error {
 		state.IsBuilt = true
 		state.Unread = news.Unread
 		state.Read = news.End
-		state.Payees = news.Payees
+		state.Matched = news.End.Number
+		state.Priced = news.End.Number
+		state.Payees = len(news.Prices.Payees())
 		state.see(news.End)
 	})
-}
-
-func sortedKeys[V any](riders map[protocol.Key]V) []protocol.Key {
-	return slices.SortedFunc(maps.Keys(riders), func(a, b protocol.Key) int { return bytes.Compare(a[:], b[:]) })
-}
-
-// readParts fails unless the log is still in the books' epoch.
-func (o *Office) readParts(ctx context.Context, parts []clerk.Part) ([]*clerk.Sheet, error) {
-	sheets := make([]*clerk.Sheet, len(parts))
-	return sheets, inRuns(len(parts), func(from, to int) error {
-		some, err := o.clerk.Parts(ctx, parts[from:to]...)
-		if err != nil {
-			return fmt.Errorf("reading riders' accounts: %w", err)
-		}
-		if some[0].Horizon.Epoch != o.books.epoch {
-			return booklog.ErrNewEpoch
-		}
-		copy(sheets[from:], some)
-		return nil
-	})
-}
-
-// reckon stores new summaries of some riders, and returns their sheets but for what is closed. It is given the lowest order that
-// each has news of, or nil in a review, which alone puts off a rider who is due. The caller holds the lock.
-func (o *Office) reckon(ctx context.Context, riders []protocol.Key, news map[protocol.Key]protocol.Order) ([]*clerk.Sheet, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, context.Cause(ctx)
-	}
-	summaries, err := o.summaries(riders)
-	if err != nil {
-		return nil, err
-	}
-	parts := make([]clerk.Part, len(riders))
-	closings := make([]closing, len(riders))
-	for i, rider := range riders {
-		if lowest, hasNews := news[rider]; !hasNews || lowest >= summaries[i].closed.below {
-			closings[i] = summaries[i].closed
-		}
-		parts[i] = clerk.Part{Rider: rider, From: closings[i].below}
-	}
-	sheets, err := o.readParts(ctx, parts)
-	if err != nil {
-		return nil, err
-	}
-	further, halves, err := o.closeOld(ctx, sheets, closings)
-	if err != nil {
-		return nil, err
-	}
-	isReview := news == nil
-	var change totals
-	tip := max(o.Height(), o.books.reviewed)
-	late := o.config.Now().Add(-time.Duration(untilFinal) * o.Agency().BlockTime())
-	c := o.store.begin()
-	for i, sheet := range sheets {
-		before := &summaries[i]
-		after := summarize(sheet, o.Agency().Fare, tip)
-		after.add(&closings[i].totals, 1)
-		after.closed = further[i]
-		if !isReview && after.due != 0 && before.due != 0 {
-			after.due = min(after.due, before.due)
-		}
-		isUrgentNews := func(f clerk.Fare) bool { return f.Order >= news[riders[i]] && isUrgent(&f, tip, late) }
-		if !isReview && slices.ContainsFunc(sheet.Fares, isUrgentNews) {
-			after.due = max(1, tip)
-		}
-		o.writeSummary(c, riders[i], before, &after)
-		change.add(&before.totals, -1)
-		change.add(&after.totals, 1)
-		if err := o.follow(riders[i], before, &after); err != nil {
-			return nil, err
-		}
-	}
-	return sheets, o.changeBooks(c, func(state *booksState) {
-		state.Totals.add(&change, 1)
-		for _, sheet := range slices.Concat(sheets, halves) {
-			state.see(sheet.Horizon.End)
-		}
-	})
-}
-
-func (o *Office) writeSummary(c change, rider protocol.Key, before, after *summary) {
-	if *before == *after {
-		return
-	}
-	c.set(tableRiders.key(rider[:]), after.encode())
-	if before.due != after.due && before.due != 0 {
-		c.delete(tableDue.key(number(before.due), rider[:]))
-	}
-	if before.due != after.due && after.due != 0 {
-		c.set(tableDue.key(number(after.due), rider[:]), nil)
-		o.books.dueFrom = min(o.books.dueFrom, after.due)
-	}
 }
 
 // reviewDue reckons the first riders that are due by a height, and returns their sheets.
@@ -327,5 +281,10 @@ func (o *Office) reviewDue(ctx context.Context, height protocol.Height) ([]*cler
 		b.dueFrom = height + 1
 		return nil, nil
 	}
-	return o.reckon(ctx, riders, nil)
+	reckoned := new(reckoning)
+	sheets, err := o.reckon(ctx, reckoned, riders, nil, b.state.Load().Read.Number)
+	if err != nil {
+		return nil, err
+	}
+	return sheets, o.enter(reckoned, func(*booksState) {})
 }

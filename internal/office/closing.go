@@ -21,7 +21,7 @@ type closing struct {
 }
 
 // closeOld returns how far the closings can now reach, given the sheets of all that is above them, and the other sheets that it has read for that.
-func (o *Office) closeOld(ctx context.Context, sheets []*clerk.Sheet, closings []closing) (further []closing, halves []*clerk.Sheet, err error) {
+func (o *Office) closeOld(ctx context.Context, sheets []*clerk.Sheet, closings []closing, counted uint64) (further []closing, halves []*clerk.Sheet, err error) {
 	further = slices.Clone(closings)
 	var tried []int
 	var parts []clerk.Part
@@ -35,22 +35,22 @@ func (o *Office) closeOld(ctx context.Context, sheets []*clerk.Sheet, closings [
 		}
 		if old >= closeAfter {
 			tried = append(tried, i)
-			parts = append(parts, clerk.Part{Rider: sheet.Facts.Rider, From: closings[i].below, Below: cut}, clerk.Part{Rider: sheet.Facts.Rider, From: cut})
+			rider := sheet.Facts.Rider
+			parts = append(parts, clerk.Part{Rider: rider, From: closings[i].below, Below: cut, Counted: counted}, clerk.Part{Rider: rider, From: cut, Counted: counted})
 		}
 	}
 	halves, err = o.readParts(ctx, parts)
 	if err != nil {
 		return nil, nil, err
 	}
-	fare := o.Agency().Fare
 	for n, i := range tried {
 		old := halves[2*n]
 		rest := halves[2*n+1]
-		its := summarize(old, fare, o.Height())
-		both := summarize(rest, fare, o.Height()).totals
+		its := o.sumUp(old)
+		both := o.sumUp(rest).totals
 		both.add(&its.totals, 1)
 		isAtRest := its.due == 0 && its.Untold == 0 && old.Credit() == 0 && old.Held == 0
-		if isAtRest && rest.Credit() == sheets[i].Credit() && both == summarize(sheets[i], fare, o.Height()).totals {
+		if isAtRest && rest.Credit() == sheets[i].Credit() && both == o.sumUp(sheets[i]).totals {
 			further[i].add(&its.totals, 1)
 			further[i].below = parts[2*n].Below
 		}

@@ -34,7 +34,7 @@ func (o *Office) openLog(ctx context.Context) error {
 		return err
 	}
 	o.store.log = log
-	o.clerk.Log = booklog.Grouped(guardedLog{log, o.store})
+	o.clerk.Log = guardedLog{log, o.store}
 	if o.config.wrap != nil {
 		o.clerk.Log = o.config.wrap(o.clerk.Log)
 	}
@@ -126,17 +126,17 @@ func (g guardedLog) Append(ctx context.Context, epoch booklog.Epoch, entries ...
 	return g.guard(ctx, func(ctx context.Context) error { return g.Log.Append(ctx, epoch, entries...) })
 }
 
+func (g guardedLog) Drop(ctx context.Context, epoch booklog.Epoch, below uint64) error {
+	return g.guard(ctx, func(ctx context.Context) error { return g.Log.Drop(ctx, epoch, below) })
+}
+
 func (g guardedLog) Renew(ctx context.Context) error { return g.guard(ctx, g.Log.Renew) }
 
 // viewTimeout bounds a view, of which the longest has every gate.
 const viewTimeout = 4 * callTimeout
 
 func (g guardedLog) guard(ctx context.Context, call func(context.Context) error) error {
-	if err := g.store.enter(); err != nil {
-		return err
-	}
-	defer g.store.leave()
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
-	return g.store.await(func() error { return call(ctx) })
+	return g.store.guard(func() error { return call(ctx) })
 }

@@ -136,7 +136,7 @@ func Open(config Config) (_ *Office, err error) {
 	if err != nil {
 		return nil, errors.Join(err, o.lock.Close())
 	}
-	o.clerk = &clerk.Clerk{Chain: o.chain, Key: config.Key.Key(), Tariff: ledger.Flat{}, Base: config.Base, Follower: config.Follower}
+	o.clerk = &clerk.Clerk{Chain: o.chain, Key: config.Key.Key(), Tariff: ledger.Flat{}, Base: config.Base, Follower: config.Follower, Cache: o.store}
 	o.unanswered = map[protocol.Key]bool{}
 	o.troubles.byDuty = map[string]trouble{}
 	o.intake.opened = config.Now()

@@ -72,6 +72,7 @@ type Report struct {
 	Figures
 	Height   protocol.Height `json:"height"`
 	Entering bool            `json:"entering"`        // journals have arrived that are not in the figures yet
+	Pricing  bool            `json:"pricing"`         // rides have been paid whose riders' accounts have yet to be worked out again
 	Gates    int             `json:"gates"`           // enrolled
 	Silent   []string        `json:"silent"`          // those whose whole journal has not come for 1,800 blocks, or since the start
 	Stuck    []string        `json:"stuck,omitempty"` // the duties that keep failing, each with why
@@ -81,6 +82,7 @@ type Report struct {
 func (o *Office) Report() Report {
 	isEntering := o.intake.entered.Load() < o.intake.pieces.Load() || !o.books.isCurrent.Load()
 	report := Report{Figures: o.books.totals().Figures, Height: o.Height(), Entering: isEntering, Gates: len(o.config.Gates()), Silent: o.silentGates()}
+	report.Pricing = o.books.isPricing()
 	for duty, why := range o.stuck() {
 		report.Stuck = append(report.Stuck, duty+": "+why)
 	}

@@ -23,7 +23,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// table is the first byte of a key.
+// table is the first byte of a key. Capital letters are the clerk's.
 type table byte
 
 const (
@@ -51,8 +51,9 @@ type store struct {
 	sound  context.Context // ends, with the cause, when the disk fails
 	fail   context.CancelCauseFunc
 
-	mu     sync.RWMutex // read-locked by each call from outside, which may outlast Run
+	mu     sync.Mutex
 	closed bool
+	calls  sync.WaitGroup // from outside, which may outlast Run
 }
 
 func openStore(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
@@ -98,23 +99,39 @@ func (s *store) failure() error { return context.Cause(s.sound) }
 
 // enter keeps the store open until leave is called.
 func (s *store) enter() error {
-	s.mu.RLock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.closed {
-		s.mu.RUnlock()
 		return protocol.Unavailable.With("the office has closed")
 	}
+	s.calls.Add(1)
 	return nil
 }
 
-func (s *store) leave() { s.mu.RUnlock() }
+func (s *store) leave() { s.calls.Done() }
+
+// guard fails once the office has closed, or its disk has failed.
+func (s *store) guard(call func() error) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.await(call)
+}
+
+// Use implements [clerk.Cache].
+func (s *store) Use(use func(*pebble.DB) error) error {
+	return s.guard(func() error { return use(s.db) })
+}
 
 func (s *store) close() error {
 	if err := s.failure(); err != nil {
 		return err
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.closed = true
+	s.mu.Unlock()
+	s.calls.Wait()
 	if s.log == nil {
 		return s.write(s.db.Close)
 	}

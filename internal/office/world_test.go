@@ -184,7 +184,7 @@ func (w *world) work() error {
 		turn func(context.Context) error
 	}{
 		{"signing", o.signTerms}, {"sweeping", o.sweep}, {"following", o.followChain}, {"reading", o.clerk.ReadChain},
-		{"keeping", o.keepBooks}, {"looking", o.reviewFares}, {"keeping", o.keepBooks}, {"refunding", o.giveRefunds},
+		{"keeping", o.keepBooks}, {"pricing", w.reprice}, {"looking", o.reviewFares}, {"keeping", o.keepBooks}, {"refunding", o.giveRefunds},
 		{"finding", o.explainBaseOrders}, {"following", o.followChain},
 	}
 	for _, duty := range duties {
@@ -198,6 +198,24 @@ func (w *world) work() error {
 		w.afterDuty()
 	}
 	return nil
+}
+
+// reprice holds the totals that plain rides have left to those of their riders' sheets. Only a rider who is due may change with no news.
+func (w *world) reprice(ctx context.Context) error {
+	watched := sortedKeys(w.office.books.watched)
+	ofOthers := func() totals {
+		all := w.office.books.totals()
+		for _, hers := range must(w.office.summaries(watched)) {
+			all.add(&hers.totals, -1)
+		}
+		return all
+	}
+	before := ofOthers()
+	err := w.office.reprice(ctx)
+	if after := ofOthers(); after != before {
+		w.Fatalf("the totals were\n%+v, and the sheets give\n%+v", before, after)
+	}
+	return err
 }
 
 func (w *world) step(blocks protocol.Height) error {

@@ -206,7 +206,7 @@ var edits = []edit{
 	},
 	{
 		promise: 113, bug: "a journal is taken from another place than where the log ends", test: "internal/office TestEveryTapIsAccountedFor",
-		file: "internal/office/clerk/journals.go", from: "upload.From != had.bytes", to: "upload.From > had.bytes",
+		file: "internal/office/clerk/journals.go", from: "upload.From != bytes", to: "upload.From > bytes",
 	},
 	{
 		promise: 113, bug: "a follower that is far behind is believed", test: "internal/office TestAStalledFollowerMakesNobodyOwe",

@@ -11,17 +11,15 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/kestrel-transit/kestrel/client"
 )
 
-// Embedded is a log on one disk, for one process. It syncs one append at a time, so see [Grouped].
+// Embedded is a log on one disk, for one process. It syncs one append at a time.
 type Embedded struct {
 	db    *pebble.DB
 	epoch Epoch
 
 	appending sync.RWMutex // held until the sync, so that no view shows what a power cut could take
-	notices   uint64
+	last      Cursor
 }
 
 // OpenEmbedded opens the log in a directory, or begins it.
@@ -30,11 +28,11 @@ func OpenEmbedded(dir string, options *pebble.Options) (*Embedded, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the agency's log: %w", err)
 	}
-	e := &Embedded{db: db, epoch: Epoch(client.NewAttempt() | 1)}
-	rows, err := db.NewIter(&pebble.IterOptions{LowerBound: NoticeName(0), UpperBound: NoticeName(math.MaxUint64)})
+	e := &Embedded{db: db, epoch: Epoch(newTag())}
+	rows, err := db.NewIter(&pebble.IterOptions{LowerBound: pageName(0), UpperBound: pageName(math.MaxUint64)})
 	if err == nil {
 		if rows.Last() {
-			e.notices = binary.BigEndian.Uint64(rows.Key()[len(Notices):])
+			e.last = Cursor{pageNumber(rows.Key()), versionAt(rows)}
 		}
 		err = rows.Close()
 	}
@@ -55,72 +53,148 @@ func (e *Embedded) Close() error {
 // Renew implements [Log]. This one can be restored only while it is closed.
 func (e *Embedded) Renew(context.Context) error { return nil }
 
+// A row is an entry's version, and then its body.
+const versionSize = 8
+
+func versionAt(rows *pebble.Iterator) uint64 { return binary.BigEndian.Uint64(rows.Value()) }
+
+func entryAt(rows *pebble.Iterator) Entry {
+	return Entry{Name: slices.Clone(rows.Key()), Body: slices.Clone(rows.Value()[versionSize:]), Version: versionAt(rows)}
+}
+
+func setRow(batch *pebble.Batch, name []byte, version uint64, body []byte) {
+	row := batch.SetDeferred(len(name), versionSize+len(body))
+	copy(row.Key, name)
+	binary.BigEndian.PutUint64(row.Value, version)
+	copy(row.Value[versionSize:], body)
+	_ = row.Finish() // a batch with no index takes every write
+}
+
 // Append implements [Log].
 func (e *Embedded) Append(_ context.Context, epoch Epoch, entries ...Entry) error {
 	if epoch != e.epoch {
 		return ErrNewEpoch
 	}
-	named, notices := sortOut(entries)
+	named, bodies := sortOut(entries)
 	e.appending.Lock()
 	defer e.appending.Unlock()
+	batch := e.db.NewBatch()
+	defer batch.Close()
+	if err := e.setNamed(batch, named); err != nil {
+		return err
+	}
+	last := e.last
+	for _, body := range bodies {
+		last = Cursor{last.Number + 1, newTag()}
+		setRow(batch, pageName(last.Number), last.Tag, body)
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return fmt.Errorf("writing the agency's log: %w", err)
+	}
+	e.last = last
+	return nil
+}
+
+func (e *Embedded) setNamed(batch *pebble.Batch, named []Entry) (refusal error) {
 	had, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return fmt.Errorf("reading the agency's log: %w", err)
 	}
-	batch := e.db.NewBatch()
-	defer batch.Close()
-	for i, entry := range named {
-		isRepeat := i > 0 && bytes.Equal(entry.Name, named[i-1].Name)
-		if !isRepeat && !had.SeekPrefixGE(entry.Name) {
-			_ = batch.Set(entry.Name, entry.Body, nil) // a batch with no index takes every write
+	for i := 0; i < len(named) && had.Error() == nil; i++ { // the next seek would forget it
+		entry := &named[i]
+		isThere := had.SeekPrefixGE(entry.Name)
+		var version uint64
+		if isThere {
+			version = versionAt(had)
 		}
-		if had.Error() != nil { // the next seek would forget it
-			break
+		isRepeat := isThere || i > 0 && bytes.Equal(entry.Name, named[i-1].Name)
+		if entry.Version != 0 && entry.Replaces != version {
+			refusal = ErrOvertaken
+		} else if entry.Version != 0 || !isRepeat {
+			setRow(batch, entry.Name, entry.Version, entry.Body)
 		}
 	}
 	if err := had.Close(); err != nil {
 		return fmt.Errorf("reading the agency's log: %w", err)
 	}
-	for i, body := range notices {
-		_ = batch.Set(NoticeName(e.notices+1+uint64(i)), body, nil) // likewise
+	return refusal
+}
+
+// Drop implements [Log].
+func (e *Embedded) Drop(_ context.Context, epoch Epoch, below uint64) error {
+	if epoch != e.epoch {
+		return ErrNewEpoch
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
-		return fmt.Errorf("writing the agency's log: %w", err)
+	if err := e.db.DeleteRange(pageName(0), pageName(below), pebble.Sync); err != nil {
+		return fmt.Errorf("deleting from the agency's log: %w", err)
 	}
-	e.notices += uint64(len(notices))
 	return nil
 }
 
 // View implements [Log].
 func (e *Embedded) View(_ context.Context, read func(View) error) error {
 	e.appending.RLock()
-	rows, err := e.db.NewIter(nil) // which sees nothing later
-	notices := e.notices
+	rows, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true}) // which sees nothing later
+	last := e.last
 	e.appending.RUnlock()
 	if err != nil {
 		return fmt.Errorf("reading the agency's log: %w", err)
 	}
-	defer rows.Close() // Scan has reported any failure
-	return read(embeddedView{rows: rows, epoch: e.epoch, notices: notices})
+	defer rows.Close() // the view has reported any failure
+	return read(embeddedView{rows: rows, epoch: e.epoch, last: last})
 }
 
 type embeddedView struct {
-	rows    *pebble.Iterator
-	epoch   Epoch
-	notices uint64
+	rows  *pebble.Iterator
+	epoch Epoch
+	last  Cursor
+}
+
+func (v embeddedView) failure() error {
+	if err := v.rows.Error(); err != nil {
+		return fmt.Errorf("reading the agency's log: %w", err)
+	}
+	return nil
 }
 
 func (v embeddedView) Epoch() Epoch { return v.epoch }
 
-func (v embeddedView) LastNotice() (uint64, error) { return v.notices, nil }
+func (v embeddedView) Last() (Cursor, error) { return v.last, nil }
+
+func (v embeddedView) Has(cursor Cursor) (bool, error) {
+	if cursor == v.last || cursor == (Cursor{}) {
+		return true, nil
+	}
+	v.rows.SetBounds(nil, nil)
+	has := v.rows.SeekPrefixGE(pageName(cursor.Number)) && versionAt(v.rows) == cursor.Tag
+	return has, v.failure()
+}
+
+func (v embeddedView) Get(names ...[]byte) ([]Entry, error) {
+	entries := make([]Entry, len(names))
+	v.rows.SetBounds(nil, nil)
+	for i := 0; i < len(names) && v.rows.Error() == nil; i++ {
+		if v.rows.SeekPrefixGE(names[i]) {
+			entries[i] = entryAt(v.rows)
+		}
+	}
+	return entries, v.failure()
+}
 
 func (v embeddedView) Scan(prefix, after []byte, limit int) (entries []Entry, err error) {
 	v.rows.SetBounds(bounds(prefix, after))
 	for more := v.rows.First(); more && len(entries) < limit; more = v.rows.Next() {
-		entries = append(entries, Entry{slices.Clone(v.rows.Key()), slices.Clone(v.rows.Value())})
+		entries = append(entries, entryAt(v.rows))
 	}
-	if err := v.rows.Error(); err != nil {
-		return nil, fmt.Errorf("reading the agency's log: %w", err)
+	return entries, v.failure()
+}
+
+func (v embeddedView) Pages(after uint64, size int) (some []Page, err error) {
+	v.rows.SetBounds(bounds([]byte(pages), pageName(after)))
+	for more := v.rows.First(); more; more = size > 0 && v.rows.Next() {
+		entry := entryAt(v.rows)
+		some = append(some, Page{Cursor{pageNumber(entry.Name), entry.Version}, entry.Body})
+		size -= len(entry.Body)
 	}
-	return entries, nil
+	return some, v.failure()
 }

@@ -94,7 +94,7 @@ func TestBothStoresKeepTheContract(t *testing.T) {
 				later, err := list(view, "c")
 				beyond, _ := view.Scan([]byte("a"), []byte("z"), 1)
 				if len(later)+len(beyond) > 0 {
-					t.Errorf("a view shows %q and %q", later, beyond)
+					t.Errorf("a view shows %q and %+v", later, beyond)
 				}
 				return err
 			}))
@@ -187,48 +187,93 @@ func TestNoAppendIsConfirmedThatTheStandbyLacks(t *testing.T) {
 	expectNewEpoch(t, log, epoch, "a1=", "a2=")
 }
 
-func TestNoticesAreNumberedWithNoGapWhoeverAppends(t *testing.T) {
+func TestPagesAreNumberedWithNoGapWhoeverAppends(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	files := vfs.NewCrashableMem()
-	one := booklog.Grouped(embedded(t, files))
-	for _, logs := range [][]booklog.Log{{one, one}, {booklog.Grouped(postgres(t, server)), postgres(t, server)}} {
+	one := embedded(t, files)
+	for _, logs := range [][]booklog.Log{{one, one}, {postgres(t, server), postgres(t, server)}} {
 		const writers, each = 8, 25
 		epoch := expect(t, logs[0], "a")
 		var offices sync.WaitGroup
 		for n := range writers {
 			offices.Go(func() {
 				for range each {
-					if err := logs[n%2].Append(t.Context(), epoch, booklog.Notice([]byte("x")), booklog.Notice([]byte("y"))); err != nil {
+					if err := logs[n%2].Append(t.Context(), epoch, booklog.NewPage([]byte("x")), booklog.NewPage([]byte("y"))); err != nil {
 						t.Error(err)
 					}
-					expectNotices(t, logs[n%2])
+					expectPages(t, logs[n%2])
 				}
 			})
 		}
 		offices.Wait()
-		if last := expectNotices(t, logs[0]); last != 2*writers*each {
-			t.Errorf("the last notice is %d", last)
+		if last := expectPages(t, logs[0]); last != 2*writers*each {
+			t.Errorf("the last page is %d", last)
 		}
 	}
-	if last := expectNotices(t, embedded(t, files.CrashClone(vfs.CrashCloneCfg{}))); last != 400 {
-		t.Errorf("after a power cut the last notice is %d", last)
+	if last := expectPages(t, embedded(t, files.CrashClone(vfs.CrashCloneCfg{}))); last != 400 {
+		t.Errorf("after a power cut the last page is %d", last)
 	}
 }
 
-func expectNotices(t *testing.T, log booklog.Log) (last uint64) {
+func expectPages(t *testing.T, log booklog.Log) uint64 {
+	var last booklog.Cursor
 	err := log.View(t.Context(), func(view booklog.View) error {
-		all, err := view.Scan([]byte(booklog.Notices), nil, 1_000)
+		all, err := view.Pages(0, 1<<20)
 		if err == nil {
-			last, err = view.LastNotice()
+			last, err = view.Last()
 		}
-		if uint64(len(all)) != last || last%2 != 0 {
-			t.Errorf("a view has %d notices, and the last is %d", len(all), last)
+		if uint64(len(all)) != last.Number || last.Number%2 != 0 || all[len(all)-1].Cursor != last {
+			t.Errorf("a view has %d pages, and the last is %+v", len(all), last)
 		}
 		return err
 	})
 	if err != nil {
 		t.Error(err)
 	}
-	return last
+	return last.Number
+}
+
+func TestAnAppendThatIsOvertakenAddsNothing(t *testing.T) {
+	t.Parallel()
+	for name, log := range map[string]booklog.Log{"embedded": embedded(t, vfs.NewMem()), "postgres": postgres(t, pgtest.Start(t))} {
+		t.Run(name, func(t *testing.T) {
+			epoch := expect(t, log, "a")
+			for _, try := range []struct {
+				replaces, version uint64
+				want              error
+			}{{1, 2, booklog.ErrOvertaken}, {0, 5, nil}, {0, 6, booklog.ErrOvertaken}, {5, 7, nil}, {5, 8, booklog.ErrOvertaken}} {
+				text := fmt.Sprint(try.version)
+				register := booklog.Entry{Name: []byte("a"), Body: []byte(text), Version: try.version, Replaces: try.replaces}
+				if err := log.Append(t.Context(), epoch, entry("a"+text, ""), register, booklog.NewPage([]byte(text))); !errors.Is(err, try.want) {
+					t.Errorf("%+v gives %v", try, err)
+				}
+			}
+			expect(t, log, "a", "a=7", "a5=", "a7=")
+			var before []booklog.Page
+			check(t, log.View(t.Context(), func(view booklog.View) error {
+				got, err := view.Get([]byte("b"), []byte("a"))
+				check(t, err)
+				one, err := view.Pages(0, 1)
+				check(t, err)
+				before, err = view.Pages(0, 1<<20)
+				if got[0].Name != nil || got[1].Version != 7 || len(one) != 1 || len(before) != 2 || string(before[1].Body) != "7" {
+					t.Fatalf("the log has %+v, and the pages %+v and %+v", got, one, before)
+				}
+				return err
+			}))
+			if err := log.Drop(t.Context(), epoch+2, 2); !errors.Is(err, booklog.ErrNewEpoch) {
+				t.Errorf("a drop of another epoch gives %v", err)
+			}
+			check(t, log.Drop(t.Context(), epoch, 2))
+			check(t, log.View(t.Context(), func(view booklog.View) error {
+				for cursor, want := range map[booklog.Cursor]bool{{}: true, before[0].Cursor: false, before[1].Cursor: true, {Number: 2, Tag: 2}: false} {
+					if has, err := view.Has(cursor); has != want {
+						t.Errorf("it has %+v: %t, %v", cursor, has, err)
+					}
+				}
+				return nil
+			}))
+		})
+	}
 }

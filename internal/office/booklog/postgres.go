@@ -1,7 +1,9 @@
 package booklog
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -11,41 +13,70 @@ import (
 )
 
 const (
-	// createTable takes a lock, since two servers of one log may begin it at once.
+	// createTable takes a lock, since two servers of one log may begin it at once. Pages come compressed.
 	createTable = `
 		select pg_advisory_xact_lock(hashtext('kestrel_log'));
-		create table if not exists kestrel_log (name bytea primary key, body bytea not null)`
+		create table if not exists kestrel_log (name bytea primary key, body bytea not null, version bigint not null default 0);
+		do $$ begin
+			if (select attstorage from pg_attribute where attrelid = 'kestrel_log'::regclass and attname = 'body') <> 'e' then
+				alter table kestrel_log alter body set storage external;
+			end if;
+		end $$`
 
 	// epochNow changes if another server answers, if this one has restarted, if the database or the table has been made anew, and with renewEpoch.
 	epochNow = `hashtextextended(concat_ws(' ',
 		extract(epoch from pg_postmaster_start_time()), (select oid from pg_database where datname = current_database()),
 		pg_relation_filenode('kestrel_log'), (select encode(body, 'hex') from kestrel_log where name = '!')), 0) | 1`
 
-	// renewEpoch is for rows that are put back in a way that leaves all the rest as it was. It changes the only row that ever does.
+	// renewEpoch is for rows that are put back in a way that leaves all the rest as it was.
 	renewEpoch = `
 		select pg_advisory_xact_lock(hashtext('kestrel_log'));
 		insert into kestrel_log values ('!', uuid_send(gen_random_uuid())) on conflict (name) do update set body = excluded.body`
 
-	// takeTurn lasts until the commit, so notices become visible in the order of their numbers.
+	// takeTurn lasts until the commit, so pages become visible in the order of their numbers.
 	takeTurn = `select pg_advisory_xact_lock(hashtext('kestrel_log'))`
 
-	lastNotice = `coalesce((
-		select ('x' || encode(substr(name, 2), 'hex'))::bit(64)::bigint from kestrel_log
-		where name >= '#' and name < '$' order by name desc limit 1), 0)`
+	lastPage = `from kestrel_log where name >= '#' and name < '$' order by name desc limit 1`
 
 	// insertEntries always writes to the WAL. Its commit then waits for the standby even if it has only repeats, as it
 	// does after a commit whose own wait was cut short. The rest keeps a role's or a database's setting from skipping the wait.
 	insertEntries = `
-		with added as (
+		with named as (
+			select * from unnest($2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[]) as named (name, body, version, replaces)
+		), checks as (
+			select ` + epochNow + ` = $1 as is_same_epoch, not exists (
+				select from named where version <> 0 and replaces <> coalesce((select version from kestrel_log where name = named.name), 0)
+			) as follows
+		), added as (
 			insert into kestrel_log select * from (
-				select * from unnest($2::bytea[], $3::bytea[])
+				select name, body, version from named
 				union all
-				select '#'::bytea || int8send(` + lastNotice + ` + n), body from unnest($4::bytea[]) with ordinality as notices (body, n)
-			) as entries where ` + epochNow + ` = $1 on conflict do nothing
+				select '#'::bytea || int8send(coalesce((select ('x' || encode(substr(name, 2), 'hex'))::bit(64)::bigint ` + lastPage + `), 0) + n), body, tag
+				from unnest($6::bytea[], $7::bigint[]) with ordinality as pages (body, tag, n)
+			) as entries where (select is_same_epoch and follows from checks)
+			on conflict (name) do update set body = excluded.body, version = excluded.version where excluded.version <> 0
 		)
-		select ` + epochNow + ` = $1, pg_logical_emit_message(true, 'kestrel', '')::text, set_config('synchronous_commit', 'on', true)`
+		select is_same_epoch, follows, pg_logical_emit_message(true, 'kestrel', '')::text, set_config('synchronous_commit', 'on', true) from checks`
 
-	selectEntries = `select name, body from kestrel_log where name >= $1 and name < $2 order by name limit $3`
+	// dropPages takes only some at a time, so that no transaction is long.
+	dropPages = `
+		delete from kestrel_log where ` + epochNow + ` = $1
+		and name = any (array(select name from kestrel_log where name >= '#' and name < $2 order by name limit 1000))`
+
+	selectEntries = `select name, body, version from kestrel_log where name >= $1 and name < $2 order by name limit $3`
+
+	selectNamed = `
+		select name, body, coalesce(version, 0) from unnest($1::bytea[]) with ordinality as wanted (its_name, n)
+		left join lateral (select * from kestrel_log where name = its_name limit 1) as found on true order by n`
+
+	selectPages = `
+		select name, body, version from (
+			select *, sum(length(body)) over (order by name rows unbounded preceding) - length(body) as before
+			from (select * from kestrel_log where name > $1 and name < '$' order by name limit $3) as first
+		) as counted where before < $2 order by name`
+
+	// leastPage is about the size of the smallest. It bounds how many are looked at for so many bytes.
+	leastPage = 256
 
 	cutShort = "cut short"
 )
@@ -96,12 +127,18 @@ func (p *Postgres) Renew(ctx context.Context) error {
 
 // Append implements [Log].
 func (p *Postgres) Append(ctx context.Context, epoch Epoch, entries ...Entry) error {
-	entries, notices := sortOut(entries)
-	names := make([][]byte, len(entries))
-	bodies := make([][]byte, len(entries))
-	for i, entry := range entries {
-		names[i] = entry.Name
-		bodies[i] = append([]byte{}, entry.Body...) // nil would be NULL
+	entries, newPages := sortOut(entries)
+	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Name, b.Name) })
+	var names, bodies [][]byte
+	var versions, replaced, tags []int64
+	for _, entry := range entries {
+		names = append(names, entry.Name)
+		bodies = append(bodies, append([]byte{}, entry.Body...)) // nil would be NULL
+		versions = append(versions, int64(entry.Version))
+		replaced = append(replaced, int64(entry.Replaces))
+	}
+	for range newPages {
+		tags = append(tags, int64(newTag()))
 	}
 	connection, err := p.pool.Acquire(ctx)
 	if err != nil {
@@ -110,10 +147,12 @@ func (p *Postgres) Append(ctx context.Context, epoch Epoch, entries ...Entry) er
 	defer connection.Release()
 	marks := connection.Conn().PgConn().CustomData()
 	delete(marks, cutShort)
-	var isSameEpoch bool
+	var isSameEpoch, follows bool
 	var transaction pgx.Batch // which is sent whole, so an office that hangs holds nobody up
 	transaction.Queue(takeTurn)
-	transaction.Queue(insertEntries, int64(epoch), names, bodies, notices).QueryRow(func(row pgx.Row) error { return row.Scan(&isSameEpoch, nil, nil) })
+	transaction.Queue(insertEntries, int64(epoch), names, bodies, versions, replaced, newPages, tags).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&isSameEpoch, &follows, nil, nil)
+	})
 	if err := connection.SendBatch(ctx, &transaction).Close(); err != nil {
 		return unavailable(err)
 	}
@@ -123,7 +162,23 @@ func (p *Postgres) Append(ctx context.Context, epoch Epoch, entries ...Entry) er
 	if !isSameEpoch {
 		return ErrNewEpoch
 	}
+	if !follows {
+		return ErrOvertaken
+	}
 	return nil
+}
+
+// Drop implements [Log].
+func (p *Postgres) Drop(ctx context.Context, epoch Epoch, below uint64) error {
+	for {
+		result, err := p.pool.Exec(ctx, dropPages, int64(epoch), pageName(below))
+		if err != nil {
+			return unavailable(err)
+		}
+		if result.RowsAffected() == 0 {
+			return p.Append(ctx, epoch) // which says whether that was for want of rows
+		}
+	}
 }
 
 // View implements [Log].
@@ -152,19 +207,47 @@ type postgresView struct {
 
 func (v postgresView) Epoch() Epoch { return v.epoch }
 
-func (v postgresView) LastNotice() (number uint64, err error) {
-	if err := v.tx.QueryRow(v.ctx, "select "+lastNotice).Scan(&number); err != nil {
-		return 0, unavailable(err)
-	}
-	return number, nil
-}
-
-func (v postgresView) Scan(prefix, after []byte, limit int) ([]Entry, error) {
-	from, before := bounds(prefix, after)
-	rows, _ := v.tx.Query(v.ctx, selectEntries, from, before, limit) // the rows have its error
-	entries, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Entry])
+func (v postgresView) query(statement string, arguments ...any) ([]Entry, error) {
+	rows, _ := v.tx.Query(v.ctx, statement, arguments...) // the rows have its error
+	entries, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (entry Entry, err error) {
+		var version int64
+		err = row.Scan(&entry.Name, &entry.Body, &version)
+		entry.Version = uint64(version)
+		return entry, err // as it is: it is wrapped below
+	})
 	if err != nil {
 		return nil, unavailable(err)
 	}
 	return entries, nil
+}
+
+func (v postgresView) Last() (Cursor, error) {
+	last, err := v.query("select name, ''::bytea, version " + lastPage)
+	if len(last) == 0 {
+		return Cursor{}, err
+	}
+	return Cursor{pageNumber(last[0].Name), last[0].Version}, nil
+}
+
+func (v postgresView) Has(cursor Cursor) (bool, error) {
+	if cursor == (Cursor{}) {
+		return true, nil
+	}
+	found, err := v.query("select name, ''::bytea, version from kestrel_log where name = $1", pageName(cursor.Number))
+	return len(found) > 0 && found[0].Version == cursor.Tag, err
+}
+
+func (v postgresView) Get(names ...[]byte) ([]Entry, error) { return v.query(selectNamed, names) }
+
+func (v postgresView) Scan(prefix, after []byte, limit int) ([]Entry, error) {
+	from, before := bounds(prefix, after)
+	return v.query(selectEntries, from, before, limit)
+}
+
+func (v postgresView) Pages(after uint64, size int) (some []Page, err error) {
+	entries, err := v.query(selectPages, pageName(after), size, min(1+size/leastPage, scanSize))
+	for _, entry := range entries {
+		some = append(some, Page{Cursor{pageNumber(entry.Name), entry.Version}, entry.Body})
+	}
+	return some, err
 }

@@ -28,18 +28,13 @@ type Carried struct {
 // Carry adds pieces of journals that older books had accepted, in the order in which they did, and what they knew of some tickets. It may be repeated.
 func (c *Clerk) Carry(ctx context.Context, uploads []*gate.Upload, tickets []Carried) error {
 	_, err := c.change(ctx, func(view booklog.View) (entries []booklog.Entry, err error) {
-		pieces := map[uint64]piece{}
-		for _, upload := range uploads {
-			had, isRead := pieces[upload.Segment]
-			if !isRead {
-				if had, err = readPiece(view, upload.Segment); err != nil {
-					return nil, err
-				}
-			}
-			if upload.To > had.bytes {
-				entries = append(entries, had.extend(upload)...)
-			}
-			pieces[upload.Segment] = had
+		arrivals := make([]*arrival, len(uploads))
+		for i, upload := range uploads {
+			arrivals[i] = &arrival{Upload: upload, records: recordsOf(upload)}
+		}
+		entries, err = takeUploads(view, slices.DeleteFunc(arrivals, func(a *arrival) bool { return a.File != nil }), true)
+		if err != nil {
+			return nil, err
 		}
 		var inFlight protocol.Height
 		for i := range tickets {
@@ -84,32 +79,4 @@ func (t *Carried) addAmends(facts *ledger.Facts) {
 	if t.IsRefunded && !slices.ContainsFunc(facts.Payouts, func(p ledger.Payout) bool { return p.Refunds(sale) }) {
 		facts.Payouts = append(facts.Payouts, ledger.Payout{ID: standIn, Amount: sale.Amount, RefundOf: sale.ID})
 	}
-}
-
-// CopyLog adds all of another log. The marks go last, so that none says that more is here than is.
-func (c *Clerk) CopyLog(ctx context.Context, from booklog.Log) error {
-	const batch = 4_096
-	var epoch booklog.Epoch
-	if err := c.read(ctx, func(view booklog.View) error {
-		epoch = view.Epoch()
-		return nil
-	}); err != nil {
-		return err
-	}
-	return from.View(ctx, func(view booklog.View) error { // as it is: the log says what failed
-		var entries []booklog.Entry
-		for _, s := range shelves {
-			err := each(view, s.name(), func(entry booklog.Entry) (err error) {
-				if entries = append(entries, entry); len(entries) == batch {
-					err = c.append(ctx, epoch, entries...)
-					entries = nil
-				}
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return c.append(ctx, epoch, entries...)
-	})
 }

@@ -22,11 +22,9 @@ type reading struct {
 	account protocol.Key
 	epoch   booklog.Epoch
 	payees  []protocol.Key
-	last    chainMark
+	last    chainProgress
 	holes   []hole
 	isNew   bool // the log has neither any account nor any older books
-
-	hasFares bool // some payment has been read
 }
 
 // ReadChain copies what has finally moved the agency's money into the log, where it outlasts the followers' history.
@@ -53,12 +51,18 @@ func (c *Clerk) ReadChain(ctx context.Context) error {
 		return err
 	}
 	for _, r := range readings { // after the new mark, so that a loss between the two is seen too
-		if err := c.checkFinality(ctx, r.last, state.Tip.Height); err != nil {
+		if err := c.checkFinality(ctx, r.last.chainMark, state.Tip.Height); err != nil {
+			return err
+		}
+		if r.last.Cursor == "" {
+			continue
+		}
+		if err := c.checkFinality(ctx, r.last.Next, state.Tip.Height); err != nil {
 			return err
 		}
 	}
 	for _, r := range readings {
-		if err := c.readAccount(ctx, r, final); err != nil {
+		if err := c.readAccount(ctx, r, final); err != nil && !errors.Is(err, booklog.ErrOvertaken) { // another office is reading it
 			return fmt.Errorf("reading the statement of %v from block %d: %w", r.account, r.last.Height+1, err)
 		}
 	}
@@ -75,13 +79,10 @@ func (c *Clerk) readings(ctx context.Context) (readings []*reading, err error) {
 		if err != nil {
 			return err
 		}
-		_, isBegun, err := first(view, shelfChain.name())
-		if err != nil {
-			return err
-		}
+		isBegun := false
 		for _, account := range c.accounts(prices) {
 			r := &reading{account: account, epoch: view.Epoch(), payees: prices.Payees()}
-			r.last, err = readChainMark(view, account)
+			r.last, err = readProgress(view, account)
 			if err != nil {
 				return err
 			}
@@ -89,8 +90,11 @@ func (c *Clerk) readings(ctx context.Context) (readings []*reading, err error) {
 			if err != nil {
 				return err
 			}
-			r.isNew = !isCarried && !isBegun
+			isBegun = isBegun || r.last.Height > 0
 			readings = append(readings, r)
+		}
+		for _, r := range readings {
+			r.isNew = !isCarried && !isBegun
 		}
 		return nil
 	})
@@ -118,42 +122,63 @@ func (c *Clerk) checkFinality(ctx context.Context, last chainMark, tip protocol.
 }
 
 func (c *Clerk) readAccount(ctx context.Context, r *reading, final chainMark) error {
+	if r.last.Cursor != "" {
+		err := c.copyStatement(ctx, r, &kestrelv1.GetStatementRequest{Cursor: r.last.Cursor}, r.advanceTo(r.last.Next))
+		if err != nil && !errors.Is(err, protocol.Pruned) {
+			return err
+		}
+	}
 	if final.Height <= r.last.Height {
 		return nil
 	}
-	from := r.last.Height + 1
-	var entries []booklog.Entry
-	_, err := c.copyStatement(ctx, r, blocks{from, final.Height})
+	err := c.copyStatement(ctx, r, blocks{r.last.Height + 1, final.Height}.statement(), r.advanceTo(final))
 	if errors.Is(err, protocol.Pruned) {
-		var floor protocol.Height
-		floor, err = c.copyStatement(ctx, r, blocks{0, final.Height})
-		if floor >= from {
-			entries = append(entries, booklog.Entry{Name: shelfSkipped.name(r.account[:], number(from), number(floor)), Body: number(r.last.Clock)})
-		}
+		err = c.copyStatement(ctx, r, blocks{0, final.Height}.statement(), r.advanceTo(final))
 	}
 	if err != nil {
-		return err
-	}
-	if r.isNew && (r.hasFares || len(entries) > 0) { // so books may have been lost, and the gates of these tickets may have been retired or emptied since
-		entries = append(entries, gapEntry(ledger.Gap{Through: final.Height}))
-	}
-	body, _ := json.Marshal(final) // it is plain data
-	if err := c.append(ctx, r.epoch, append(entries, booklog.Entry{Name: shelfChain.name(r.account[:], mark(final.Height)), Body: body})...); err != nil {
 		return err
 	}
 	return c.fillHoles(ctx, r)
 }
 
+// statement begins with the follower's oldest block, if the first is 0.
+func (b blocks) statement() *kestrelv1.GetStatementRequest {
+	return &kestrelv1.GetStatementRequest{FromHeight: uint64(b.from), ToHeight: new(uint64(b.through))}
+}
+
+// A marker returns the entries that say what the log has with one more page of a statement, and a function to call once it does.
+type marker func(page *kestrelv1.GetStatementResponse, hasFares bool) (entries []booklog.Entry, stored func())
+
+// advanceTo has each page replace the account's progress, so that of two offices which read it only one goes on.
+func (r *reading) advanceTo(end chainMark) marker {
+	return func(page *kestrelv1.GetStatementResponse, hasFares bool) (entries []booklog.Entry, stored func()) {
+		if floor := protocol.Height(page.GetPeriod().GetOpeningHeight()); floor > r.last.Height {
+			entries = append(entries, booklog.Entry{Name: shelfSkipped.name(r.account[:], number(r.last.Height+1), number(floor)), Body: number(r.last.Clock)})
+		}
+		if r.isNew && (hasFares || len(entries) > 0) { // so books may have been lost, and the gates of these tickets may have been retired or emptied since
+			entries = append(entries, gapEntry(ledger.Gap{Through: end.Height}))
+		}
+		next := chainProgress{chainMark: end, version: r.last.version + 1}
+		if page.GetCursor() != "" {
+			next = chainProgress{chainMark: r.last.chainMark, Next: end, Cursor: page.GetCursor(), version: next.version}
+		}
+		body, _ := json.Marshal(next) // it is plain data
+		progress := booklog.Entry{Name: shelfChain.name(r.account[:]), Body: body, Version: next.version, Replaces: r.last.version}
+		return append(entries, progress), func() { r.last = next }
+	}
+}
+
 func (c *Clerk) fillHoles(ctx context.Context, r *reading) error {
 	for _, hole := range r.holes {
-		_, err := c.copyStatement(ctx, r, hole.blocks)
+		err := c.copyStatement(ctx, r, hole.statement(), func(page *kestrelv1.GetStatementResponse, _ bool) (entries []booklog.Entry, stored func()) {
+			if page.GetCursor() == "" {
+				entries = append(entries, booklog.Entry{Name: shelfFilled.name(r.account[:], number(hole.from), number(hole.through))})
+			}
+			return entries, func() {}
+		})
 		if errors.Is(err, protocol.Pruned) {
 			c.Follower.Skip() // another may keep more
-			continue
 		} else if err != nil {
-			return err
-		}
-		if err := c.append(ctx, r.epoch, booklog.Entry{Name: shelfFilled.name(r.account[:], number(hole.from), number(hole.through))}); err != nil {
 			return err
 		}
 	}
@@ -173,41 +198,52 @@ func FinalClock(ctx context.Context, base Base, state *client.ChainState) (proto
 	return min(header.Inbox.BatchClock, state.Tip.Settled.Clock), nil
 }
 
-// copyStatement begins with the follower's oldest block, if it is given 0. It returns the one before its first.
-func (c *Clerk) copyStatement(ctx context.Context, r *reading, span blocks) (before protocol.Height, err error) {
-	request := &kestrelv1.GetStatementRequest{Key: r.account.String(), FromHeight: uint64(span.from), ToHeight: new(uint64(span.through))}
-	for request != nil {
+func (c *Clerk) copyStatement(ctx context.Context, r *reading, request *kestrelv1.GetStatementRequest, mark marker) error {
+	for {
+		request.Key = r.account.String()
 		page, err := c.Follower.Statement(ctx, request)
 		if err != nil {
-			return 0, err // as it is: the caller says which statement
+			return err // as it is: the caller says which statement
 		}
 		if request.Cursor == "" {
-			before = protocol.Height(page.GetPeriod().GetOpeningHeight())
 			if closing := page.GetPeriod().GetClosingHeight(); closing != request.GetToHeight() {
 				c.Follower.Skip()
-				return 0, protocol.Unavailable.With("the follower's final block is only %d", closing)
+				return protocol.Unavailable.With("the follower's final block is only %d", closing)
 			}
 		}
-		var entries []booklog.Entry
-		for _, line := range page.GetLines() {
-			facts, err := c.factsOf(r, line)
-			if err != nil {
-				return 0, err
-			}
-			r.hasFares = r.hasFares || len(facts.Payments) > 0
+		entries, hasFares, err := c.readLines(r, page.GetLines())
+		if err != nil {
+			return err
+		}
+		marks, stored := mark(page, hasFares)
+		if err := c.append(ctx, r.epoch, append(entries, marks...)...); err != nil {
+			return err
+		}
+		stored()
+		if page.GetCursor() == "" {
+			return nil
+		}
+		request = &kestrelv1.GetStatementRequest{Cursor: page.GetCursor()}
+	}
+}
+
+func (c *Clerk) readLines(r *reading, lines []*kestrelv1.StatementLine) (entries []booklog.Entry, hasFares bool, err error) {
+	payments := make(items, 0, 88*len(lines))
+	for _, line := range lines {
+		facts, err := c.factsOf(r, line)
+		if err != nil {
+			return nil, false, err
+		}
+		if len(facts.Payments) > 0 {
+			payments.addPayment(&facts.Rider, &facts.Payments[0])
+		} else {
 			entries = append(entries, entriesOf(facts)...)
 		}
-		if len(entries) > 0 {
-			if err := c.append(ctx, r.epoch, entries...); err != nil {
-				return 0, err
-			}
-		}
-		request = nil
-		if page.GetCursor() != "" {
-			request = &kestrelv1.GetStatementRequest{Key: r.account.String(), Cursor: page.GetCursor()}
-		}
 	}
-	return before, nil
+	if len(payments) > 0 {
+		entries = append(entries, payments.entry())
+	}
+	return entries, len(payments) > 0, nil
 }
 
 // factsOf reads a line of the statement of one of the agency's accounts. What the float has covered is left out: it is the operator's advance, and no rider's credit.

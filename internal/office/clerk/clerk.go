@@ -1,13 +1,17 @@
-// Package clerk keeps an agency's books by the formula of package ledger. It has nothing of its own: it puts the gates' records
+// Package clerk keeps an agency's books by the formula of package ledger. It has nothing of its own but an index: it puts the gates' records
 // and the final chain in the log, and works every answer out from one view of that. So any number of clerks may serve one
 // log, each may be killed at any moment, and a log from a backup is only behind.
 package clerk
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -35,28 +39,58 @@ type Clerk struct {
 	Log      booklog.Log
 	Base     Base
 	Follower Follower
+	Cache    Cache
+
+	intake   intake
+	indexing sync.Mutex // held by whoever changes the index
 }
 
-// change adds to the log what follows from one view of it.
+// change adds to the log what follows from one view of it. If another office is first, it decides again.
 func (c *Clerk) change(ctx context.Context, decide func(booklog.View) ([]booklog.Entry, error)) (epoch booklog.Epoch, err error) {
-	var entries []booklog.Entry
-	err = c.read(ctx, func(view booklog.View) (err error) {
-		epoch = view.Epoch()
-		entries, err = decide(view)
-		return err
-	})
-	if err != nil {
-		return 0, err
+	for err = booklog.ErrOvertaken; errors.Is(err, booklog.ErrOvertaken); {
+		var entries []booklog.Entry
+		err = c.read(ctx, func(view booklog.View) (err error) {
+			epoch = view.Epoch()
+			entries, err = decide(view)
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+		err = c.append(ctx, epoch, entries...)
 	}
-	return epoch, c.append(ctx, epoch, entries...)
+	return epoch, err
+}
+
+// readIn is read, unless the log has left an epoch.
+func (c *Clerk) readIn(ctx context.Context, epoch booklog.Epoch, read func(booklog.View) error) error {
+	return c.read(ctx, func(view booklog.View) error {
+		if view.Epoch() != epoch {
+			return booklog.ErrNewEpoch
+		}
+		return read(view)
+	})
 }
 
 func (c *Clerk) read(ctx context.Context, read func(booklog.View) error) error {
 	return c.Log.View(ctx, read) // as it is: the log says what failed, and so does read
 }
 
+// append makes a page of those entries that are facts about riders.
 func (c *Clerk) append(ctx context.Context, epoch booklog.Epoch, entries ...booklog.Entry) error {
-	if err := c.Log.Append(ctx, epoch, withNotice(entries)...); err != nil {
+	var page items
+	others := make([]booklog.Entry, 0, len(entries)+1)
+	for _, entry := range entries {
+		if entry.Name != nil && shelf(entry.Name[0]) == shelfRiders {
+			page.addFact(entry)
+		} else {
+			others = append(others, entry)
+		}
+	}
+	if len(page) > 0 {
+		others = append(others, page.entry())
+	}
+	if err := c.Log.Append(ctx, epoch, others...); err != nil {
 		return fmt.Errorf("adding %d entries: %w", len(entries), err)
 	}
 	return nil
@@ -81,4 +115,12 @@ func (c *Clerk) add(ctx context.Context, entries ...booklog.Entry) error {
 	}
 	_, err := c.change(ctx, func(booklog.View) ([]booklog.Entry, error) { return entries, nil })
 	return err
+}
+
+// inParallel returns the failure of the first job that has one.
+func inParallel(n int, job func(i int) error) error {
+	const workers = 4
+	failures := make([]error, n)
+	parallel.Workers(workers)(n, func(i int) { failures[i] = job(i) })
+	return cmp.Or(failures...)
 }

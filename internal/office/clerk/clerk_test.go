@@ -75,16 +75,18 @@ type city struct {
 	isCalm  bool
 	files   *vfs.MemFS
 	backups []*vfs.MemFS
+	cache   *pebble.DB // which no restore takes back
 }
 
 func newCity(t *testing.T, seed uint64) *city {
 	c := &city{T: t, Rand: rand.New(rand.NewPCG(seed, 59)), height: 2 * day, window: protocol.OrdersClosedBelow(0), isCalm: true}
 	c.credit = map[protocol.Key]ledger.Cents{}
 	c.clerk = &clerk.Clerk{
-		Chain: new(protocol.Params).Chain(), Key: agency.Key(), Tariff: ledger.Flat{}, Log: c, Base: c, Follower: c,
+		Chain: new(protocol.Params).Chain(), Key: agency.Key(), Tariff: ledger.Flat{}, Log: c, Base: c, Follower: c, Cache: c,
 	}
 	c.boot(vfs.NewCrashableMem())
-	t.Cleanup(func() { c.check(c.Log.Close()) })
+	c.cache = must(pebble.Open("cache", &pebble.Options{FS: vfs.NewMem(), Logger: quiet{pebble.DefaultLogger}}))
+	t.Cleanup(func() { c.check(errors.Join(c.Log.Close(), c.cache.Close())) })
 	for n := range c.stiles {
 		c.stiles[n].key = devkeys.Numbered(uint64(200 + n))
 		c.check(c.clerk.Enrol(t.Context(), map[protocol.Key]string{c.stiles[n].key.Key(): fmt.Sprint("gate ", n)}))
@@ -109,6 +111,8 @@ func (c *city) boot(files *vfs.MemFS) {
 	c.files = files
 	c.Log = must(booklog.OpenEmbedded("log", &pebble.Options{FS: files, Logger: quiet{pebble.DefaultLogger}}))
 }
+
+func (c *city) Use(use func(*pebble.DB) error) error { return use(c.cache) }
 
 func (c *city) backUp() { c.backups = append(c.backups, c.files.CrashClone(vfs.CrashCloneCfg{})) }
 

@@ -2,8 +2,9 @@ package clerk
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -22,62 +23,83 @@ type Report struct {
 	Sealed protocol.Height // the expiry up to which the log has every passage that it will ever give
 }
 
-func readGate(view booklog.View, key protocol.Key) (g Gate, err error) {
-	g.Name, _, err = get[string](view, shelfEnrolled.name(key[:]))
-	if err == nil {
-		g.Report, _, err = get[Report](view, shelfReports.name(key[:]))
+func (r Report) encode() []byte {
+	return slices.Concat(number(r.Epoch), number(r.Height), number(r.Sealed))
+}
+
+func decodeReport(entry booklog.Entry) (Report, error) {
+	if entry.Version == 0 {
+		return Report{}, nil
 	}
-	return g, err
+	if len(entry.Body) != 3*8 {
+		return Report{}, damaged(entry)
+	}
+	return Report{Epoch: booklog.Epoch(binary.BigEndian.Uint64(entry.Body)), Height: heightAt(entry.Body[8:]), Sealed: heightAt(entry.Body[16:])}, nil
+}
+
+func readGates(view booklog.View, keys []protocol.Key, gates map[protocol.Key]Gate) error {
+	names := make([][]byte, 0, 2*len(keys))
+	for _, s := range []shelf{shelfEnrolled, shelfReports} {
+		for _, key := range keys {
+			names = append(names, s.name(key[:]))
+		}
+	}
+	entries, err := view.Get(names...)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		g := Gate{Name: string(entries[i].Body)}
+		g.Report, err = decodeReport(entries[len(keys)+i])
+		gates[keys[i]] = g
+	}
+	return err // as it is: the log says what failed
 }
 
 // Gates returns all that have ever been enrolled, or have reported.
 func (c *Clerk) Gates(ctx context.Context) (gates map[protocol.Key]Gate, epoch booklog.Epoch, err error) {
 	gates = map[protocol.Key]Gate{}
+	take := func(entry booklog.Entry) (err error) {
+		if len(entry.Name) != 1+protocol.KeySize {
+			return damaged(entry)
+		}
+		key := protocol.Key(entry.Name[1:])
+		g := gates[key]
+		if shelf(entry.Name[0]) == shelfEnrolled {
+			g.Name = string(entry.Body)
+		} else {
+			g.Report, err = decodeReport(entry)
+		}
+		gates[key] = g
+		return err
+	}
 	err = c.read(ctx, func(view booklog.View) error {
 		epoch = view.Epoch()
-		return errors.Join(readGates(view, shelfEnrolled, gates), readGates(view, shelfReports, gates))
+		if err := each(view, shelfEnrolled.name(), take); err != nil {
+			return err
+		}
+		return each(view, shelfReports.name(), take)
 	})
 	return gates, epoch, err
 }
 
-// readGates adds those that have a register on a shelf.
-func readGates(view booklog.View, s shelf, gates map[protocol.Key]Gate) error {
-	for after := []byte(nil); ; {
-		next, err := view.Scan(s.name(), after, 1)
-		if err != nil {
-			return fmt.Errorf("listing the gates: %w", err)
-		}
-		if len(next) == 0 {
-			return nil
-		}
-		if len(next[0].Name) != 1+protocol.KeySize+8 {
-			return damaged(next[0])
-		}
-		key := protocol.Key(next[0].Name[1:])
-		if _, isRead := gates[key]; !isRead {
-			gates[key], err = readGate(view, key)
-			if err != nil {
-				return err
-			}
-		}
-		after = s.name(key[:], mark(uint64(0)))
-	}
-}
-
 // Enrol has returns wait for some gates. One whose name is empty is retired instead, with whatever it has not handed in.
 func (c *Clerk) Enrol(ctx context.Context, names map[protocol.Key]string) error {
+	keys := slices.Collect(maps.Keys(names))
+	registers := make([][]byte, len(keys))
+	for i, key := range keys {
+		registers[i] = shelfEnrolled.name(key[:])
+	}
 	_, err := c.change(ctx, func(view booklog.View) (entries []booklog.Entry, err error) {
-		for key, name := range names {
-			register := shelfEnrolled.name(key[:])
-			had, changes, err := get[string](view, register)
-			if err != nil {
-				return nil, err
-			}
-			if had != name {
-				entries = append(entries, set(register, changes, name))
+		had, err := view.Get(registers...)
+		var page items
+		for i := range had {
+			if name := names[keys[i]]; string(had[i].Body) != name {
+				entries = append(entries, booklog.Entry{Name: registers[i], Body: []byte(name), Version: had[i].Version + 1, Replaces: had[i].Version})
+				page.add(itemGate, keys[i][:])
 			}
 		}
-		return entries, nil
+		if len(page) > 0 {
+			entries = append(entries, page.entry())
+		}
+		return entries, err // as it is: the log says what failed
 	})
 	return err
 }

@@ -13,7 +13,7 @@ import (
 type Horizon struct {
 	ledger.Horizon
 	Epoch  booklog.Epoch
-	End    Cursor // the view's last notice
+	End    booklog.Cursor // the last page that the facts are of
 	Prices Prices
 	Read   protocol.Height // the final block up to which the log has every account of the agency's
 
@@ -25,9 +25,18 @@ type Horizon struct {
 
 // chainMark is the final block up to which the log has one account.
 type chainMark struct {
-	Height protocol.Height `json:"-"`
+	Height protocol.Height
 	Clock  protocol.Height
 	Hash   protocol.Hash
+}
+
+// chainProgress is how far the log has one account.
+type chainProgress struct {
+	chainMark
+	Next   chainMark `json:",omitzero"` // the end of a statement that the log has the first pages of
+	Cursor string    `json:",omitzero"` // of the rest of that
+
+	version uint64 // of its entry
 }
 
 // blocks is a range of them, with both ends.
@@ -47,13 +56,13 @@ func (c *Clerk) accounts(prices Prices) []protocol.Key {
 	return accounts
 }
 
-func readChainMark(view booklog.View, account protocol.Key) (m chainMark, err error) {
-	height, body, err := highest(view, shelfChain.name(account[:]))
-	if height > 0 && json.Unmarshal(body, &m) != nil {
-		return m, damaged(booklog.Entry{Name: shelfChain.name(account[:])})
+func readProgress(view booklog.View, account protocol.Key) (p chainProgress, err error) {
+	entry, found, err := first(view, shelfChain.name(account[:]))
+	if found && json.Unmarshal(entry.Body, &p) != nil {
+		return p, damaged(entry)
 	}
-	m.Height = protocol.Height(height)
-	return m, err
+	p.version = entry.Version
+	return p, err
 }
 
 // readHoles returns the blocks of an account that were skipped, and have not been read since.
@@ -79,12 +88,12 @@ func (c *Clerk) readHorizon(view booklog.View) (*Horizon, error) {
 	h := &Horizon{Horizon: ledger.Horizon{Clock: protocol.Never}, Epoch: view.Epoch(), Prices: prices, Read: protocol.Never, unbroken: protocol.Never}
 	h.unreadOf = map[protocol.Key]protocol.Height{}
 	h.purse = c.Key
-	h.End, err = lastCursor(view)
+	h.End, err = view.Last()
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: the log says what failed
 	}
 	for _, account := range c.accounts(prices) {
-		read, err := readChainMark(view, account)
+		read, err := readProgress(view, account)
 		if err != nil {
 			return nil, err
 		}

@@ -3,8 +3,7 @@ package clerk
 import (
 	"context"
 	"encoding/binary"
-	"slices"
-	"time"
+	"sync"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
@@ -12,107 +11,173 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// place is a segment, and the number of a record in it. A piece is taken only where the log's part of its
-// segment ends, so two offices that take the same records at once give them the same places.
+// place is a segment, and the number of a record in it. A piece is taken only where the log's part of its segment ends.
 type place [8 + 4]byte
 
-// piece is how much the log has of a segment.
-type piece struct{ bytes, records uint32 }
+func (p place) plus(records uint32) place {
+	binary.BigEndian.PutUint32(p[8:], binary.BigEndian.Uint32(p[8:])+records)
+	return p
+}
 
-func readPiece(view booklog.View, segment uint64) (piece, error) {
-	bytes, body, err := highest(view, shelfPieces.name(number(segment)))
-	if err != nil || bytes == 0 {
-		return piece{}, err
-	}
-	if len(body) != 4 {
-		return piece{}, damaged(booklog.Entry{Name: shelfPieces.name(number(segment))})
-	}
-	return piece{uint32(bytes), binary.BigEndian.Uint32(body)}, nil
+// maxGroup is how many bytes of records a group takes before the next begins.
+const maxGroup = 2 << 20
+
+// intake makes one view and one append serve all the uploads that come while another is under way, since a log commits one at a time.
+type intake struct {
+	mu      sync.Mutex
+	last    *group // which the next must wait for
+	isGoing bool   // it has its turn, so that no more may join it
+}
+
+type group struct {
+	uploads []*arrival
+	size    int
+	done    chan struct{}
+	epoch   booklog.Epoch
+	err     error
+}
+
+type arrival struct {
+	*gate.Upload
+	tip     protocol.Height
+	records items
+	have    uint32 // the answer
 }
 
 // Upload takes what an enrolled gate has sent, at a tip. The run that it answers with is the log's epoch, so after a restore every gate asks what the log lacks.
 func (c *Clerk) Upload(ctx context.Context, upload *gate.Upload, tip protocol.Height) (gate.Received, error) {
-	var had piece
-	epoch, err := c.change(ctx, func(view booklog.View) (entries []booklog.Entry, err error) {
-		if upload.File != nil {
-			return findGap(view, upload)
-		}
-		had, err = readPiece(view, upload.Segment)
-		if err != nil || upload.From != had.bytes {
+	a := &arrival{Upload: upload, tip: tip, records: recordsOf(upload)}
+	own, before := c.intake.join(a)
+	if before != own {
+		c.intake.awaitTurn(own, before)
+		own.epoch, own.err = c.change(context.WithoutCancel(ctx), func(view booklog.View) ([]booklog.Entry, error) { // no one caller may cut it short
+			return takeUploads(view, own.uploads, false)
+		})
+		close(own.done)
+	}
+	<-own.done
+	return gate.Received{Run: uint64(own.epoch), Have: a.have}, own.err
+}
+
+// join returns an upload's group, and the last group before it joined. If the two differ, the caller must commit its own.
+func (in *intake) join(a *arrival) (own, before *group) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	before = in.last
+	if before == nil || in.isGoing || before.size >= maxGroup {
+		in.last = &group{done: make(chan struct{})}
+		in.isGoing = false
+	}
+	in.last.uploads = append(in.last.uploads, a)
+	in.last.size += len(a.records) + sourceSize
+	return in.last, before
+}
+
+func (in *intake) awaitTurn(own, before *group) {
+	if before != nil {
+		<-before.done
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.isGoing = in.isGoing || in.last == own
+}
+
+// journals is what the log has of the segments and the gates that some uploads are about, as those change it.
+type journals struct {
+	epoch   booklog.Epoch
+	entries map[string]*booklog.Entry // by name. One has changed if its Version is not the one that it Replaces
+	page    items
+	gaps    []booklog.Entry
+}
+
+func (a *arrival) pieceName() []byte {
+	if a.File != nil {
+		return shelfPieces.name(number(a.Deleted.Segment))
+	}
+	return shelfPieces.name(number(a.Segment))
+}
+
+// takeUploads returns the entries that follow from some, and sets their answers. Those that are carried over may leave holes in their segments.
+func takeUploads(view booklog.View, uploads []*arrival, areCarried bool) ([]booklog.Entry, error) {
+	names := make([][]byte, 0, 2*len(uploads))
+	size := 0
+	for _, a := range uploads {
+		names = append(names, a.pieceName(), shelfReports.name(a.Gate[:]))
+		size += len(a.records) + 2*(2+sourceSize)
+	}
+	had, err := view.Get(names...)
+	if err != nil {
+		return nil, err // as it is: the log says what failed
+	}
+	j := journals{epoch: view.Epoch(), entries: make(map[string]*booklog.Entry, len(names)), page: make(items, 0, size)}
+	for i := range had {
+		had[i].Name = names[i]
+		had[i].Replaces = had[i].Version
+		j.entries[string(names[i])] = &had[i]
+	}
+	for i, a := range uploads {
+		if err := j.take(a, j.entries[string(names[2*i])], j.entries[string(names[2*i+1])], areCarried); err != nil {
 			return nil, err
 		}
-		entries = had.extend(upload)
-		if upload.Completes != uint64(view.Epoch()) {
-			return entries, nil
+	}
+	entries := j.gaps
+	for i := range had {
+		if had[i].Version != had[i].Replaces {
+			entries = append(entries, had[i])
 		}
-		register := shelfReports.name(upload.Gate[:])
-		last, changes, err := get[Report](view, register)
-		sealed := min(upload.Sealed, tip) // a gate that was told a false height must not seal what is yet to come
-		if upload.Sealed == 0 {           // it is of an earlier release, whose report cannot have taken a day
-			sealed = tip.Minus(protocol.DefaultLifetime)
-		}
-		return append(entries, set(register, changes, Report{Epoch: view.Epoch(), Height: tip, Sealed: max(last.Sealed, sealed)})), err
-	})
-	return gate.Received{Run: uint64(epoch), Have: had.bytes}, err
+	}
+	if len(j.page) > 0 {
+		entries = append(entries, j.page.entry())
+	}
+	return entries, nil
 }
 
-// extend returns the entries of the upload that follows a piece. It puts each record with its rider, if the upload says who that is.
-func (p *piece) extend(upload *gate.Upload) (entries []booklog.Entry) {
-	if upload.To == p.bytes {
+func (j *journals) take(upload *arrival, piece, reported *booklog.Entry, isCarried bool) error {
+	last, err := decodeReport(*reported)
+	if err != nil {
+		return err
+	}
+	bytes := uint32(piece.Version)
+	if upload.File != nil { // it says what it has deleted, in each epoch before it seals anything
+		if bytes < upload.Deleted.Size && last.Sealed < upload.Deleted.Expiry {
+			j.gaps = append(j.gaps, gapEntry(ledger.Gap{From: last.Sealed + 1, Through: upload.Deleted.Expiry}))
+		}
 		return nil
 	}
-	owners := map[protocol.Hash]ownedTicket{}
-	hasOpened := map[protocol.Hash]bool{}
-	for i := range upload.Records {
-		r := &upload.Records[i]
-		if _, isKnown := owners[r.ID]; r.Event.IsOfFare() && r.Event.HasPayment() && !isKnown {
-			owners[r.ID] = ownerOf(r)
-			entries = append(entries, booklog.Entry{Name: ticketName(r), Body: slices.Concat(r.Payment.From[:], number(r.Payment.Nonce.Order()))})
-		}
-		hasOpened[r.ID] = hasOpened[r.ID] || isOpening(r.Event)
+	upload.have = bytes
+	if upload.From != bytes && !isCarried {
+		return nil
 	}
-	for i := range upload.Records {
-		r := &upload.Records[i]
-		at := binary.BigEndian.AppendUint32(number(upload.Segment), p.records+uint32(i))
-		body := slices.Concat(upload.Gate[:], r.Encode())
-		owner, isKnown := owners[r.ID]
-		switch {
-		case r.Event.HasPayment():
-			owner = ownerOf(r)
-		case r.Event == gate.Unreadable: // it is nobody's, so it stands for a rider by itself
-			owner = ownedTicket{}
-			copy(owner.rider[:], at)
-		case !isKnown:
-			entries = append(entries, booklog.Entry{Name: slices.Concat(ticketName(r), at), Body: body})
-			continue
-		}
-		entries = append(entries, booklog.Entry{Name: owner.name(r.ID[:], at), Body: body})
-		if hasRow(r.Event) || r.Event == gate.Sent && !hasOpened[r.ID] {
-			entries = append(entries, booklog.Entry{Name: shelfTimes.name(timeName(r.Time), at), Body: owner.rider[:]})
+	if upload.To > bytes {
+		if err := j.extend(upload, piece); err != nil {
+			return err
 		}
 	}
-	*p = piece{upload.To, p.records + uint32(len(upload.Records))}
-	end := shelfPieces.name(number(upload.Segment), mark(uint64(p.bytes)))
-	return append(entries, booklog.Entry{Name: end, Body: binary.BigEndian.AppendUint32(nil, p.records)})
+	if upload.Completes != uint64(j.epoch) || isCarried {
+		return nil
+	}
+	sealed := min(upload.Sealed, upload.tip) // a gate that was told a false height must not seal what is yet to come
+	if upload.Sealed == 0 {                  // it is of an earlier release, whose report cannot have taken a day
+		sealed = upload.tip.Minus(protocol.DefaultLifetime)
+	}
+	reported.Body = Report{Epoch: j.epoch, Height: upload.tip, Sealed: max(last.Sealed, sealed)}.encode()
+	reported.Version++
+	j.page.add(itemGate, upload.Gate[:])
+	return nil
 }
 
-func ownerOf(r *gate.Record) ownedTicket { return ownedTicket{r.Payment.From, r.Payment.Nonce.Order()} }
-
-func ticketName(r *gate.Record) []byte { return shelfTickets.name(number(r.Payment.Expiry), r.ID[:]) }
-
-func timeName(t time.Time) []byte { return number(uint64(max(0, t.UnixMilli()))) }
-
-// findGap takes in what a gate has deleted, which it says in each epoch before it seals anything.
-func findGap(view booklog.View, upload *gate.Upload) ([]booklog.Entry, error) {
-	had, err := readPiece(view, upload.Deleted.Segment)
-	if err != nil || had.bytes >= upload.Deleted.Size {
-		return nil, err
+func (j *journals) extend(upload *arrival, piece *booklog.Entry) error {
+	if piece.Version == 0 {
+		piece.Body = make([]byte, 4)
+	} else if len(piece.Body) != 4 {
+		return damaged(*piece)
 	}
-	last, _, err := get[Report](view, shelfReports.name(upload.Gate[:]))
-	if err != nil || last.Sealed >= upload.Deleted.Expiry {
-		return nil, err
-	}
-	return []booklog.Entry{gapEntry(ledger.Gap{From: last.Sealed + 1, Through: upload.Deleted.Expiry})}, nil
+	j.page.add(itemSource, upload.Gate[:], piece.Name[1:], piece.Body)
+	j.page = append(j.page, upload.records...)
+	piece.Body = binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(piece.Body)+uint32(len(upload.Records)))
+	piece.Version = uint64(upload.To)
+	upload.have = upload.To
+	return nil
 }
 
 func gapEntry(gap ledger.Gap) booklog.Entry {

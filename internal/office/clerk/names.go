@@ -10,36 +10,31 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// This file is the log's format.
+// This file is the format of the log's named entries. pages.go has the rest.
 
 // shelf is the first byte of an entry's name. Where a name ends in a mark, only the highest mark counts.
 type shelf byte
 
-// A place is a segment of a journal, and the number of a record in it. A ticket is its expiry and its ID.
 // The value of a register is the JSON in the body of its highest mark, and the marks count its changes.
 const (
 	shelfFiles    shelf = 'a' // mark: the serial of one of the agency's files, which is the body
 	shelfCarried  shelf = 'b' // mark: older books are in the log, and a refund that they signed can run until this height
-	shelfChain    shelf = 'c' // account ‖ mark: the final block up to which the log has its statement. The body is a chainMark
-	shelfTimes    shelf = 'd' // time ‖ place, of a record that may be a row of the list of taps. The body is its rider
-	shelfEnrolled shelf = 'e' // gate ‖ register: its name, or "" once it is retired
+	shelfChain    shelf = 'c' // account. The body is its chainProgress, and the version counts the changes
+	shelfEnrolled shelf = 'e' // gate. The body is its name, or empty once it is retired, and the version counts the changes
 	shelfGaps     shelf = 'g' // the first and the last expiry
 	shelfSealed   shelf = 'h' // mark: the expiry that every gate has sealed
-	shelfPieces   shelf = 'j' // segment ‖ mark: how many of its bytes the log has. The body is how many records
+	shelfCopied   shelf = 'i' // the tag of the first page of a log that has been copied into this one. The version is the last page copied
+	shelfPieces   shelf = 'j' // segment. The version is how many of its bytes the log has, and the body how many records
 	shelfCommands shelf = 'k' // register: what staff have commanded
 	shelfPrices   shelf = 'p' // payee ‖ fare, that a file has named
-	shelfRiders   shelf = 'r' // rider ‖ kind ‖ what tells it from others of its kind
-	shelfReports  shelf = 's' // gate ‖ register: its last Report
-	shelfTickets  shelf = 't' // ticket, with its rider and order as the body; or ticket ‖ place, with a record that came without its payment
+	shelfRiders   shelf = 'r' // rider ‖ kind ‖ what tells it from others of its kind. These are kept in pages
+	shelfReports  shelf = 's' // gate. The body is its last Report, and the version counts them
 	shelfSkipped  shelf = 'u' // account ‖ the first and the last block that no follower had. The body is the clock before them
 	shelfFilled   shelf = 'v' // the same, once they have been read after all
 )
 
-// shelves has them all, with those last that vouch for others.
-var shelves = []shelf{
-	shelfPrices, shelfFiles, shelfCommands, shelfCarried, shelfGaps, shelfEnrolled, shelfTickets, shelfRiders, shelfTimes,
-	shelfSkipped, shelfFilled, shelfPieces, shelfReports, shelfChain, shelfSealed,
-}
+// vouching has the shelves that say what the log has of the others and of the pages.
+var vouching = []shelf{shelfFilled, shelfPieces, shelfReports, shelfChain, shelfSealed}
 
 func (s shelf) name(parts ...[]byte) []byte {
 	return slices.Concat(append([][]byte{{byte(s)}}, parts...)...)
@@ -70,15 +65,6 @@ func highest(view booklog.View, prefix []byte) (n uint64, body []byte, err error
 		return 0, nil, damaged(entry)
 	}
 	return ^binary.BigEndian.Uint64(entry.Name[len(prefix):]), entry.Body, nil
-}
-
-// get returns the value of a register, which is zero if it has had none, and how often it has changed.
-func get[T any](view booklog.View, register []byte) (value T, changes uint64, err error) {
-	changes, body, err := highest(view, register)
-	if err == nil && changes > 0 && json.Unmarshal(body, &value) != nil {
-		err = damaged(booklog.Entry{Name: register})
-	}
-	return value, changes, err
 }
 
 // set returns the entry that follows so many changes of a register. Of two such, the first counts.

@@ -1,159 +1,219 @@
 package clerk
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Each append leaves a notice of whom it is about, so that an office can keep an index of the log (journal/decisions/640).
-// A notice is a random tag, and then the first bytes of some names: a shelf, and a rider with an order, a gate or a ticket.
+// Sum is some tickets, and their cents.
+type Sum struct{ Count, Amount int64 }
+
+func (s *Sum) add(amount ledger.Cents) {
+	s.Count++
+	s.Amount += int64(amount)
+}
+
+// Tally counts the steps of some pages that are plain rides, and those that are payments, whatever else is known of their tickets.
+type Tally struct {
+	Rides, Payments Sum
+	IsBehind        bool // the sheet has facts of later pages
+}
+
+// Add counts one more.
+func (t *Tally) Add(step *Step) {
+	switch step.Kind {
+	case PlainRide:
+		t.Rides.add(step.Amount)
+	case Payment:
+		t.Payments.add(step.Amount)
+	}
+}
+
+// StepKind says how much a step can matter.
+type StepKind uint8
 
 const (
-	tagSize    = 8
-	ticketSize = 8 + len(protocol.Hash{})
-	// newsBytes is about how much is read of the notices at a time.
-	newsBytes = 1 << 20
+	Other        StepKind = iota
+	PlainRide             // the operator confirmed the ticket, and the barrier opened
+	Payment               // as the chain's statement had it
+	NotedPayment          // from anywhere else
+	Sighting              // a gate took her code and no fare
 )
 
-// subjectSizes has the shelves that notices name.
-var subjectSizes = map[shelf]int{
-	shelfRiders: kindAt + 1 + 8, shelfEnrolled: 1 + protocol.KeySize, shelfReports: 1 + protocol.KeySize, shelfTickets: 1 + ticketSize,
-}
+// Step is what one item of a page says of one rider.
+type Step struct {
+	Kind  StepKind
+	Rider protocol.Key
+	Order protocol.Order // 0 if it may bear on any of her tickets
+	Page  uint64
 
-func withNotice(entries []booklog.Entry) []booklog.Entry {
-	var subjects [][]byte
-	for _, entry := range entries {
-		size := subjectSizes[shelf(entry.Name[0])]
-		if size > 0 && len(entry.Name) > size { // a ticket's bare name comes with an entry of its rider's
-			subjects = append(subjects, entry.Name[:size])
-		}
-	}
-	if len(subjects) == 0 {
-		return entries
-	}
-	slices.SortFunc(subjects, bytes.Compare)
-	subjects = slices.Insert(slices.CompactFunc(subjects, bytes.Equal), 0, number(uint64(client.NewAttempt())))
-	return append(slices.Clip(entries), booklog.Notice(slices.Concat(subjects...)))
-}
+	ID     protocol.Hash // of a plain ride or a payment
+	Amount ledger.Cents  // likewise
 
-// Cursor names a notice. A log that has it has all that came before it too. The zero value is before the first.
-type Cursor struct {
-	Number uint64
-	Tag    [tagSize]byte
+	// These are of a plain ride.
+	TimeMs       int64
+	Expiry       protocol.Height
+	Since        protocol.Height // the first block that could have paid it
+	IsOfAnyPayee bool            // of the agency's
 }
 
 // News is what has changed since a cursor.
 type News struct {
-	Epoch  booklog.Epoch
-	Next   Cursor
-	End    Cursor          // the last notice. If that is not Next, there is more
-	Payees int             // how many the agency has named
-	Unread protocol.Height // as in the horizon
-	// WentBack says that the log lacks a notice that has been seen. Riders and Gates are then empty.
+	*Horizon // whose End is the last page. If that is not Next, there is more
+	Next     booklog.Cursor
+	// WentBack says that the log lacks a page that has been seen. Steps and Gates are then empty.
 	WentBack bool
 
-	Riders map[protocol.Key]protocol.Order // each with the lowest that the news is of, or 0 if it may be of any
-	Gates  map[protocol.Key]Gate
+	Steps []Step
+	Gates map[protocol.Key]Gate
 }
 
 // News returns the first of what has changed since a cursor. The caller has seen the log up to another, which is no lower.
-func (c *Clerk) News(ctx context.Context, since, seen Cursor) (news News, err error) {
-	err = c.read(ctx, func(view booklog.View) error {
-		horizon, err := c.readHorizon(view)
+func (c *Clerk) News(ctx context.Context, since, seen booklog.Cursor) (*News, error) {
+	news := &News{Next: since, Gates: map[protocol.Key]Gate{}}
+	return news, c.readIndex(ctx, func(x index) error {
+		news.Horizon = x.horizon
+		var pages []booklog.Page
+		err := c.readIn(ctx, news.Epoch, func(view booklog.View) error {
+			has, err := view.Has(seen)
+			news.WentBack = !has
+			if has && since.Number < news.End.Number {
+				pages, err = view.Pages(since.Number, pagesAtOnce)
+			}
+			return err // as it is: the log says what failed
+		})
+		pages = slices.DeleteFunc(pages, func(page booklog.Page) bool { return page.Number > news.End.Number })
+		if err != nil || len(pages) == 0 {
+			return err
+		}
+		news.Next = pages[len(pages)-1].Cursor
+		read, err := c.readSteps(pages, news.Prices)
 		if err != nil {
 			return err
 		}
-		news = News{Epoch: view.Epoch(), Next: since, End: horizon.End, Payees: len(horizon.Prices.Payees()), Unread: horizon.Unread, Gates: map[protocol.Key]Gate{}}
-		news.Riders = map[protocol.Key]protocol.Order{}
-		had, err := cursorAt(view, seen.Number)
-		news.WentBack = had != seen
-		if news.WentBack || err != nil {
-			return err
-		}
-		return news.read(view)
-	})
-	return news, err
-}
-
-func lastCursor(view booklog.View) (Cursor, error) {
-	last, err := view.LastNotice()
-	if err != nil {
-		return Cursor{}, fmt.Errorf("asking for the last notice: %w", err)
-	}
-	return cursorAt(view, last)
-}
-
-func cursorAt(view booklog.View, number uint64) (Cursor, error) {
-	notice, found, err := first(view, booklog.NoticeName(number))
-	if !found {
-		return Cursor{}, err
-	}
-	if len(notice.Body) < tagSize {
-		return Cursor{}, damaged(notice)
-	}
-	return Cursor{number, [tagSize]byte(notice.Body)}, nil
-}
-
-func (n *News) read(view booklog.View) error {
-	const page = 256
-	for size := 0; size < newsBytes && n.Next != n.End; {
-		notices, err := view.Scan([]byte(booklog.Notices), booklog.NoticeName(n.Next.Number), page)
-		if err != nil {
-			return fmt.Errorf("reading the notices: %w", err)
-		}
-		if len(notices) == 0 {
-			return damaged(booklog.Entry{Name: booklog.NoticeName(n.Next.Number + 1)})
-		}
-		for i := 0; i < len(notices) && size < newsBytes; i++ {
-			if err := n.take(view, notices[i]); err != nil {
+		news.Steps = read.steps
+		for _, ticket := range read.orphans {
+			owner, isKnown, err := x.ownerOf(ticket)
+			if err != nil {
 				return err
 			}
-			size += len(notices[i].Body)
+			if isKnown { // or else its payment will bring news
+				news.Steps = append(news.Steps, Step{Rider: owner.rider, Order: owner.order})
+			}
+		}
+		return c.readIn(ctx, news.Epoch, func(view booklog.View) error { return readGates(view, read.gates, news.Gates) })
+	})
+}
+
+type pagesRead struct {
+	steps   []Step
+	orphans [][]byte // the keys of their tickets
+	gates   []protocol.Key
+}
+
+func (c *Clerk) readSteps(pages []booklog.Page, prices Prices) (all pagesRead, err error) {
+	byPage := make([]pagesRead, len(pages))
+	err = inParallel(len(pages), func(i int) error {
+		byPage[i].steps = make([]Step, 0, len(pages[i].Body)/72)
+		return eachItem(c.Chain, &pages[i], func(it *item) { byPage[i].take(it, pages[i].Number, prices) })
+	})
+	count := 0
+	for i := range byPage {
+		count += len(byPage[i].steps)
+	}
+	all.steps = make([]Step, 0, count)
+	for _, read := range byPage {
+		all.steps = append(all.steps, read.steps...)
+		all.orphans = append(all.orphans, read.orphans...)
+		all.gates = append(all.gates, read.gates...)
+	}
+	return all, err
+}
+
+func (p *pagesRead) take(it *item, page uint64, prices Prices) {
+	step := Step{Rider: it.owner.rider, Order: it.owner.order, Page: page}
+	switch {
+	case it.kind == itemGate:
+		p.gates = append(p.gates, protocol.Key(it.body))
+		return
+	case it.isOrphan:
+		p.orphans = append(p.orphans, ticketKey(&it.records[0]))
+		return
+	case it.kind == itemPayment:
+		step.Kind = Payment
+		step.ID = it.payment.ID
+		step.Amount = it.payment.Amount
+	case it.kind == itemFact && it.fact.Name[kindAt] == kindTicket:
+		step.Kind = NotedPayment
+		step.ID = protocol.Hash(it.fact.Name[kindAt+1+8:])
+	case it.kind == itemRecords && it.records.isPlainRide():
+		payment := &it.records[0].Payment
+		step.Kind = PlainRide
+		step.ID = it.records[0].ID
+		step.Amount = ledger.Cents(payment.Amount)
+		step.TimeMs = it.records[len(it.records)-1].Time.UnixMilli()
+		step.Expiry = payment.Expiry
+		step.Since = max(payment.FirstTap(), payment.Nonce.FirstBlock())
+		step.IsOfAnyPayee = prices.hasPayee(payment.To)
+	case it.kind == itemRecords && it.records.count(gate.Seen) == len(it.records):
+		step.Kind = Sighting
+	}
+	p.steps = append(p.steps, step)
+}
+
+// Steps reads those of the first pages that are above a number, up to another. It returns the last page that it has read, or else the other.
+func (c *Clerk) Steps(ctx context.Context, epoch booklog.Epoch, after, through uint64) (steps []Step, last uint64, err error) {
+	var pages []booklog.Page
+	var prices Prices
+	err = c.readIn(ctx, epoch, func(view booklog.View) (err error) {
+		if prices, err = readPrices(view); err == nil {
+			pages, err = view.Pages(after, pagesAtOnce)
+		}
+		return err // as it is: the log says what failed
+	})
+	pages = slices.DeleteFunc(pages, func(page booklog.Page) bool { return page.Number > through })
+	if err != nil || len(pages) == 0 {
+		return nil, through, err
+	}
+	read, err := c.readSteps(pages, prices)
+	return read.steps, pages[len(pages)-1].Number, err
+}
+
+// EachStepOf visits those of some pages. It leaves IsOfAnyPayee false.
+func (c *Clerk) EachStepOf(ctx context.Context, epoch booklog.Epoch, pages []uint64, visit func(*Step)) error {
+	return c.eachPageOf(ctx, epoch, pages, func(page *booklog.Page) error {
+		read, err := c.readSteps([]booklog.Page{*page}, nil)
+		for i := range read.steps {
+			visit(&read.steps[i])
+		}
+		return err
+	})
+}
+
+// eachPageOf passes over those that have been dropped.
+func (c *Clerk) eachPageOf(ctx context.Context, epoch booklog.Epoch, numbers []uint64, visit func(*booklog.Page) error) error {
+	for some := range slices.Chunk(numbers, 64) {
+		err := c.readIn(ctx, epoch, func(view booklog.View) error {
+			for _, number := range some {
+				found, err := view.Pages(number-1, 1)
+				if len(found) > 0 && found[0].Number == number {
+					err = visit(&found[0])
+				}
+				if err != nil {
+					return fmt.Errorf("page %d: %w", number, err)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-func (n *News) take(view booklog.View, notice booklog.Entry) (err error) {
-	if len(notice.Body) < tagSize {
-		return damaged(notice)
-	}
-	n.Next = Cursor{n.Next.Number + 1, [tagSize]byte(notice.Body)}
-	for rest := notice.Body[tagSize:]; len(rest) > 0 && err == nil; {
-		size := subjectSizes[shelf(rest[0])]
-		if size == 0 || size > len(rest) {
-			return damaged(notice)
-		}
-		switch key := protocol.Key(rest[1:]); shelf(rest[0]) {
-		case shelfRiders:
-			var order protocol.Order
-			if rest[kindAt] == kindTicket {
-				order = protocol.Order(binary.BigEndian.Uint64(rest[kindAt+1:]))
-			}
-			n.touch(key, order)
-		case shelfTickets:
-			var owner booklog.Entry
-			owner, _, err = first(view, rest[:size])
-			if len(owner.Name) == size && len(owner.Body) == protocol.KeySize+8 { // or else its payment will bring a notice
-				n.touch(protocol.Key(owner.Body), protocol.Order(binary.BigEndian.Uint64(owner.Body[protocol.KeySize:])))
-			}
-		default:
-			n.Gates[key], err = readGate(view, key)
-		}
-		rest = rest[size:]
-	}
-	return err
-}
-
-func (n *News) touch(rider protocol.Key, order protocol.Order) {
-	if lowest, isTouched := n.Riders[rider]; !isTouched || order < lowest {
-		n.Riders[rider] = order
-	}
 }

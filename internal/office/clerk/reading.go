@@ -2,14 +2,12 @@ package clerk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/kestrel-transit/kestrel/gate"
-	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -18,13 +16,14 @@ import (
 type Part struct {
 	Rider       protocol.Key
 	From, Below protocol.Order
+	Counted     uint64 // the last page that the sheet's Tally is of
 }
 
 func (p Part) has(order protocol.Order) bool {
 	return p.From <= order && (p.Below == 0 || order < p.Below)
 }
 
-// Sheets returns those of some riders. It reads the horizon and the facts in one view, so the horizon is never the newer.
+// Sheets returns those of some riders. They have every fact that the log had when it was called, and a horizon that is no newer than that.
 func (c *Clerk) Sheets(ctx context.Context, riders ...protocol.Key) ([]*Sheet, error) {
 	parts := make([]Part, len(riders))
 	for i, rider := range riders {
@@ -34,176 +33,159 @@ func (c *Clerk) Sheets(ctx context.Context, riders ...protocol.Key) ([]*Sheet, e
 }
 
 // Parts is Sheets, as if each rider had no other tickets. No money may move by such a sheet.
-func (c *Clerk) Parts(ctx context.Context, parts ...Part) (sheets []*Sheet, err error) {
-	sheets = make([]*Sheet, len(parts))
-	return sheets, c.read(ctx, func(view booklog.View) error {
-		horizon, err := c.readHorizon(view)
+func (c *Clerk) Parts(ctx context.Context, parts ...Part) ([]*Sheet, error) {
+	sheets := make([]*Sheet, len(parts))
+	return sheets, c.readIndex(ctx, func(x index) (err error) {
 		for i := 0; i < len(parts) && err == nil; i++ {
-			sheets[i], err = c.readSheet(view, horizon, parts[i])
+			sheets[i], err = c.readSheet(x, parts[i])
 		}
 		return err
 	})
 }
 
 // Riders returns, in order, so many of those that the log knows. They begin after one, unless that is nil.
-func (c *Clerk) Riders(ctx context.Context, after *protocol.Key, limit int) (riders []protocol.Key, err error) {
-	err = c.read(ctx, func(view booklog.View) error {
-		for len(riders) < limit {
-			var last []byte
-			if after != nil {
-				last = shelfRiders.name(after[:], []byte{255})
+func (c *Clerk) Riders(ctx context.Context, after *protocol.Key, limit int) ([]protocol.Key, error) {
+	from := []byte{indexRiders}
+	if after != nil {
+		from = slices.Concat(from, after[:], []byte{255})
+	}
+	var riders []protocol.Key
+	err := c.readIndex(ctx, func(x index) error {
+		return x.each(from[:1], from, func(key, _ []byte) bool {
+			if rider := protocol.Key(key[1:]); len(riders) == 0 || rider != riders[len(riders)-1] {
+				riders = append(riders, rider)
 			}
-			page, err := view.Scan(shelfRiders.name(), last, 256)
-			if err != nil {
-				return fmt.Errorf("listing the riders: %w", err)
-			}
-			if len(page) == 0 {
-				return nil
-			}
-			for _, entry := range page {
-				if len(entry.Name) <= kindAt {
-					return damaged(entry)
-				}
-				if rider := protocol.Key(entry.Name[1:]); after == nil || rider != *after {
-					riders = append(riders, rider)
-					after = &rider
-				}
-			}
-		}
-		return nil
+			return len(riders) < limit
+		})
 	})
 	return riders, err
 }
 
-// kindAt is where the kind is in the name of a rider's entry.
+// kindAt is where the kind is in the name of a rider's fact, and in its key in the index.
 const kindAt = 1 + protocol.KeySize
 
 const paymentNameSize = kindAt + 1 + 8 + len(protocol.Hash{})
 
-func (c *Clerk) readSheet(view booklog.View, horizon *Horizon, part Part) (*Sheet, error) {
-	facts := &ledger.Facts{Rider: part.Rider}
-	var carried []Carried
-	var tickets []ticketRecords
-	err := booklog.EachAfter(view, shelfRiders.name(part.Rider[:]), ownedTicket{part.Rider, part.From}.name(), func(entry booklog.Entry) error {
-		switch {
-		case len(entry.Name) <= kindAt+8:
-		case entry.Name[kindAt] == kindTicket && !part.has(protocol.Order(binary.BigEndian.Uint64(entry.Name[kindAt+1:]))):
-			return nil
-		case entry.Name[kindAt] == kindTicket && len(entry.Name) > paymentNameSize:
-			r, err := c.decodeRecord(entry)
-			if len(tickets) == 0 || tickets[len(tickets)-1][0].ID != r.ID { // a ticket's are side by side
-				tickets = append(tickets, nil)
-			}
-			tickets[len(tickets)-1] = append(tickets[len(tickets)-1], r)
-			return err
-		case entry.Name[kindAt] == kindCarried && addDecoded(&carried, entry.Body), addFact(facts, entry.Name[kindAt], entry.Body):
-			return nil
-		}
-		return damaged(entry)
+// gathering is a rider's rows, as they are read.
+type gathering struct {
+	chain    protocol.Hash
+	part     Part
+	facts    ledger.Facts
+	records  ticketRecords
+	carried  []Carried
+	tally    Tally
+	lastName []byte // of a fact. Of two with one name the first counts
+}
+
+func (c *Clerk) readSheet(x index, part Part) (*Sheet, error) {
+	g := &gathering{chain: c.Chain, part: part, facts: ledger.Facts{Rider: part.Rider}}
+	from := slices.Concat([]byte{indexRiders}, part.Rider[:], []byte{kindTicket}, number(part.From))
+	isWhole := true
+	err := x.each(from[:kindAt], from, func(key, value []byte) bool {
+		isWhole = g.take(key, value)
+		return isWhole
 	})
-	if err != nil {
-		return nil, fmt.Errorf("the entries of %v: %w", part.Rider, err)
+	if !isWhole {
+		err = errDamagedIndex
 	}
-	fateOf := facts.Fates(&horizon.Horizon)
-	for i, records := range tickets {
-		if records.mayBeIncomplete(fateOf) {
-			tickets[i], err = c.complete(view, records)
-			if err != nil {
-				return nil, err
-			}
+	g.facts.Payments = oncePerID(g.facts.Payments)
+	tickets := g.records.byTicket()
+	fateOf := g.facts.Fates(&x.horizon.Horizon)
+	for i := 0; i < len(tickets) && err == nil; i++ {
+		if !tickets[i].isPlainRide() && tickets[i].mayBeIncomplete(fateOf) {
+			tickets[i], err = c.complete(x, tickets[i])
 		}
 	}
-	carried = slices.DeleteFunc(carried, func(t Carried) bool { return !part.has(t.Sale.Order) })
-	return c.newSheet(horizon, facts, tickets, carried), nil
+	if err != nil {
+		return nil, fmt.Errorf("the facts of %v: %w", part.Rider, err)
+	}
+	sheet := c.newSheet(x.horizon, &g.facts, tickets, slices.DeleteFunc(g.carried, func(t Carried) bool { return !part.has(t.Sale.Order) }))
+	sheet.Tally = g.tally
+	return sheet, nil
+}
+
+func (g *gathering) take(key, value []byte) (isWhole bool) {
+	if len(key) < kindAt+1+8+spotSize || len(value) == 0 {
+		return false
+	}
+	kind := key[kindAt]
+	if kind == kindTicket && !g.part.has(protocol.Order(binary.BigEndian.Uint64(key[kindAt+1:]))) {
+		return true
+	}
+	isCounted := pageOf(key) <= g.part.Counted
+	g.tally.IsBehind = g.tally.IsBehind || !isCounted
+	switch name := key[:len(key)-spotSize]; {
+	case value[0] == itemRecords && len(value) > 1+sourceSize:
+		before := len(g.records)
+		g.records, isWhole = readRecords(g.chain, g.records, value[1:1+sourceSize], value[1+sourceSize:])
+		if its := g.records[before:]; isCounted && its.isPlainRide() {
+			g.tally.Rides.add(ledger.Cents(its[0].Payment.Amount))
+		}
+	case value[0] == itemPayment:
+		var payment ledger.Payment
+		payment, isWhole = readPayment(value[1:])
+		g.facts.Payments = append(g.facts.Payments, payment)
+		if isCounted {
+			g.tally.Payments.add(payment.Amount)
+		}
+	case value[0] == itemFact:
+		isWhole = bytes.Equal(name, g.lastName) || kind == kindCarried && addDecoded(&g.carried, value[1:]) || addFact(&g.facts, kind, value[1:])
+		g.lastName = append(g.lastName[:0], name...)
+	}
+	return isWhole
+}
+
+func oncePerID(payments []ledger.Payment) []ledger.Payment {
+	slices.SortStableFunc(payments, func(a, b ledger.Payment) int {
+		return cmp.Or(cmp.Compare(a.Order, b.Order), bytes.Compare(a.ID[:], b.ID[:]))
+	})
+	return slices.CompactFunc(payments, func(a, b ledger.Payment) bool { return a.ID == b.ID })
+}
+
+// byTicket splits a rider's records, in which the pieces of one order are side by side, and has each record once.
+func (t ticketRecords) byTicket() (tickets []ticketRecords) {
+	at := make(map[protocol.Hash]int)
+	for from, to := 0, 0; from < len(t); from = to {
+		for to < len(t) && t[to].ID == t[from].ID {
+			to++
+		}
+		if i, isKnown := at[t[from].ID]; isKnown {
+			tickets[i] = append(tickets[i], t[from:to]...)
+		} else {
+			at[t[from].ID] = len(tickets)
+			tickets = append(tickets, t[from:to:to])
+		}
+	}
+	for i := range tickets {
+		tickets[i] = tickets[i].once()
+	}
+	return tickets
+}
+
+// once leaves out the repeats that a log has once another has been copied into it.
+func (t ticketRecords) once() ticketRecords {
+	for i := 1; i < len(t); i++ {
+		if bytes.Compare(t[i-1].place[:], t[i].place[:]) >= 0 {
+			slices.SortStableFunc(t, func(a, b Record) int { return bytes.Compare(a.place[:], b.place[:]) })
+			return slices.CompactFunc(t, func(a, b Record) bool { return a.place == b.place })
+		}
+	}
+	return t
 }
 
 // complete adds the records of a ticket that came without its payment.
-func (c *Clerk) complete(view booklog.View, records ticketRecords) (ticketRecords, error) {
-	name := ticketName(&records[0].Record)
-	err := each(view, name, func(entry booklog.Entry) error {
-		if len(entry.Name) == len(name) {
-			return nil
+func (c *Clerk) complete(x index, records ticketRecords) (ticketRecords, error) {
+	ticket := ticketKey(&records[0])
+	records = slices.Clip(records)
+	isWhole := true
+	err := x.each(ticket, append(ticket, 0), func(_, value []byte) bool {
+		if isWhole = len(value) > 1+sourceSize; isWhole {
+			records, isWhole = readRecords(c.Chain, records, value[1:1+sourceSize], value[1+sourceSize:])
 		}
-		r, err := c.decodeRecord(entry)
-		records = append(records, r)
-		return err
+		return isWhole
 	})
-	return records, err
-}
-
-func (c *Clerk) decodeRecord(entry booklog.Entry) (Record, error) {
-	decoded, err := gate.DecodeRecord(c.Chain, entry.Body[min(protocol.KeySize, len(entry.Body)):])
-	if err != nil {
-		return Record{}, damaged(entry)
+	if !isWhole {
+		return nil, errDamagedIndex
 	}
-	return Record{Record: decoded, Gate: protocol.Key(entry.Body), place: place(entry.Name[len(entry.Name)-len(place{}):])}, nil
-}
-
-// rowsAtOnce is how many rows are read from one view.
-const rowsAtOnce = 4_096
-
-// Rows visits the taps from one time and before another, in the order of their times. It holds no view while it does.
-func (c *Clerk) Rows(ctx context.Context, from, before time.Time, visit func(Row) error) error {
-	end := shelfTimes.name(timeName(before))
-	var epoch booklog.Epoch
-	for after := shelfTimes.name(timeName(from)); after != nil; {
-		var rows []Row
-		err := c.read(ctx, func(view booklog.View) error {
-			if epoch != 0 && epoch != view.Epoch() {
-				return booklog.ErrNewEpoch
-			}
-			epoch = view.Epoch()
-			page, err := view.Scan(shelfTimes.name(), after, rowsAtOnce)
-			if err != nil {
-				return fmt.Errorf("listing the taps: %w", err)
-			}
-			page = slices.DeleteFunc(page, func(entry booklog.Entry) bool { return bytes.Compare(entry.Name, end) >= 0 })
-			after = nil
-			if len(page) == rowsAtOnce {
-				after = page[len(page)-1].Name
-			}
-			rows, err = c.readRows(view, page)
-			return err
-		})
-		for i := 0; i < len(rows) && err == nil; i++ {
-			err = visit(rows[i])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Clerk) readRows(view booklog.View, times []booklog.Entry) (rows []Row, err error) {
-	horizon, err := c.readHorizon(view)
-	if err != nil {
-		return nil, err
-	}
-	wanted := map[place]int{}
-	for i, entry := range times {
-		if len(entry.Name) != 1+8+len(place{}) || len(entry.Body) != protocol.KeySize {
-			return nil, damaged(entry)
-		}
-		wanted[place(entry.Name[1+8:])] = i
-	}
-	rows = make([]Row, len(times))
-	isRead := map[protocol.Key]bool{}
-	for _, entry := range times {
-		rider := protocol.Key(entry.Body)
-		if isRead[rider] {
-			continue
-		}
-		isRead[rider] = true
-		sheet, err := c.readSheet(view, horizon, Part{Rider: rider})
-		if err != nil {
-			return nil, err
-		}
-		for _, row := range sheet.Rows {
-			if i, isWanted := wanted[row.place]; isWanted {
-				rows[i] = row
-			}
-		}
-	}
-	return slices.DeleteFunc(rows, func(row Row) bool { return row.Outcome == "" }), nil
+	return records.once(), err
 }

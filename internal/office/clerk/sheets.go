@@ -10,6 +10,7 @@ type Sheet struct {
 	ledger.Account
 	Facts   *ledger.Facts
 	Horizon *Horizon
+	Tally   Tally
 
 	Fares   []Fare // her tickets that a gate has sent or opened for
 	Rows    []Row  // one for each scan but those that take no fare

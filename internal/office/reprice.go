@@ -1,0 +1,84 @@
+package office
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// maxRepriced bounds the riders who are gathered, so that each is reckoned once for all her news.
+	maxRepriced = 1 << 22
+	// After a repricing the next waits a block for so many riders, and a day at most. The longer it waits, the fewer it has for each tap.
+	repricedPerBlock = 1_000
+)
+
+func (b *books) isPricing() bool {
+	state := b.state.Load()
+	return state.Priced < state.Read.Number
+}
+
+// reprice reckons the riders whose plain news has waited, since a tariff may leave them change.
+func (o *Office) reprice(ctx context.Context) error {
+	b := &o.books
+	b.mu.Lock()
+	state := *b.state.Load()
+	epoch := b.epoch
+	b.mu.Unlock()
+	if !b.isCurrent.Load() || o.Height() < b.repriceAt {
+		return nil
+	}
+	count := 0
+	for page := state.Priced; page < state.Read.Number; {
+		news := newsOf{}
+		for page < state.Read.Number && len(news) < maxRepriced {
+			steps, last, err := o.clerk.Steps(ctx, epoch, page, state.Read.Number)
+			if err != nil {
+				return fmt.Errorf("reading the log: %w", err)
+			}
+			for i := range steps {
+				if step := &steps[i]; step.Kind == clerk.Payment || step.Kind == clerk.Sighting {
+					news.add(step)
+				}
+			}
+			page = last
+		}
+		if err := o.repriceRiders(ctx, epoch, news, page); err != nil {
+			return err
+		}
+		count += len(news)
+	}
+	b.repriceAt = o.Height() + min(protocol.Height(count/repricedPerBlock), protocol.DefaultLifetime)
+	return nil
+}
+
+// repriceRiders lets the other duties have the books between each few riders and the next.
+func (o *Office) repriceRiders(ctx context.Context, epoch booklog.Epoch, news newsOf, through uint64) error {
+	b := &o.books
+	some := func(riders []protocol.Key, isLast bool) error {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.epoch != epoch || !b.state.Load().IsBuilt {
+			return booklog.ErrNewEpoch
+		}
+		reckoned := new(reckoning)
+		if _, err := o.reckon(ctx, reckoned, riders, news, b.state.Load().Read.Number); err != nil {
+			return err
+		}
+		return o.enter(reckoned, func(state *booksState) {
+			if isLast {
+				state.Priced = max(state.Priced, through)
+			}
+		})
+	}
+	riders := sortedKeys(news)
+	for ; len(riders) > ridersAtOnce; riders = riders[ridersAtOnce:] {
+		if err := some(riders[:ridersAtOnce], false); err != nil {
+			return err
+		}
+	}
+	return some(riders, true)
+}

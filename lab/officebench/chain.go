@@ -1,0 +1,198 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/office"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	fare      = 2_75
+	blockTime = 2 * time.Second
+)
+
+var (
+	params    protocol.Params
+	agencyKey = devkeys.Numbered(1 << 50)
+	payee     = devkeys.Numbered(1<<50 + 1).Key()
+)
+
+// riderKey need not be a real one, since an office checks no rider's signature.
+func riderKey(index uint32) protocol.Key {
+	key := payee
+	digest := sha256.Sum256(binary.BigEndian.AppendUint32(nil, index))
+	copy(key[1:], digest[:])
+	return key
+}
+
+// chain has the payee's statement, and serves it as a follower would.
+type chain struct {
+	began time.Time
+
+	mu       sync.Mutex
+	skipped  protocol.Height
+	payments []payment // by height
+}
+
+type payment struct {
+	id     protocol.Hash
+	order  protocol.Order
+	height protocol.Height
+	rider  uint32
+}
+
+func newChain() *chain { return &chain{began: time.Now(), skipped: 100_000} }
+
+func (c *chain) height() protocol.Height {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.tip()
+}
+
+func (c *chain) tip() protocol.Height {
+	return c.skipped + protocol.Height(time.Since(c.began)/blockTime)
+}
+
+func (c *chain) skip(blocks protocol.Height) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.skipped += blocks
+}
+
+func (c *chain) run(payments []payment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tip := c.tip()
+	for _, p := range payments {
+		p.height = tip + protocol.Height(*finalAfter) - protocol.FinalityDepth
+		c.payments = append(c.payments, p)
+	}
+}
+
+// ServeHTTP answers with the height, or with a page of the statement.
+func (c *chain) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/height" {
+		fmt.Fprint(w, uint64(c.height()))
+		return
+	}
+	body, _ := io.ReadAll(r.Body) // a part does not decode
+	request := new(kestrelv1.GetStatementRequest)
+	if proto.Unmarshal(body, request) == nil {
+		body, _ = proto.Marshal(c.statement(request)) // it is well formed
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		_, _ = w.Write(body) // the office may have gone
+	}
+}
+
+func (c *chain) statement(request *kestrelv1.GetStatementRequest) *kestrelv1.GetStatementResponse {
+	c.mu.Lock()
+	all := c.payments
+	c.mu.Unlock()
+	page := new(kestrelv1.GetStatementResponse)
+	var from, below int
+	if _, err := fmt.Sscanf(request.Cursor, "%d-%d", &from, &below); err != nil {
+		firstAt := func(height uint64) int {
+			at, _ := slices.BinarySearchFunc(all, height, func(p payment, height uint64) int { return int(p.height) - int(height) })
+			return at
+		}
+		from = firstAt(request.FromHeight)
+		below = firstAt(request.GetToHeight() + 1)
+		page.Period = &kestrelv1.StatementPeriod{OpeningHeight: request.FromHeight - 1, ClosingHeight: request.GetToHeight()}
+	}
+	if request.Key != payee.String() {
+		return page
+	}
+	page.Lines = make([]*kestrelv1.StatementLine, min(4_096, below-from))
+	parallel.Workers(4).Chunks(len(page.Lines), 256, func(first, end int) {
+		for i := first; i < end; i++ {
+			p := &all[from+i]
+			page.Lines[i] = &kestrelv1.StatementLine{
+				Id: p.id.String(), TimeMs: uint64(c.began.UnixMilli()), Height: uint64(p.height), Position: uint64(from + i), Kind: "payment",
+				Counterparty: riderKey(p.rider).String(), Amount: fare, Change: fare, Balance: uint64(from+i) * fare, Order: p.order.String(),
+			}
+		}
+	})
+	if next := from + len(page.Lines); next < below {
+		page.Cursor = fmt.Sprintf("%d-%d", next, below)
+	}
+	return page
+}
+
+// nodes is the chain as the office's process sees it. The office has no need of the methods that are left out.
+type nodes struct {
+	office.Base
+	office.Follower
+	gate.Operator
+	url string
+}
+
+func (n nodes) height(ctx context.Context) (protocol.Height, error) {
+	body, err := call(ctx, http.DefaultClient, n.url+"/height", nil)
+	height, _ := strconv.ParseUint(string(body), 10, 64) // it is 0 after a failure
+	return protocol.Height(height), err
+}
+
+func (n nodes) State(ctx context.Context) (client.ChainState, error) {
+	height, err := n.height(ctx)
+	return client.ChainState{Params: params, Tip: headerAt(height)}, err
+}
+
+func headerAt(height protocol.Height) protocol.Header {
+	clock := height.Minus(protocol.FinalityDepth)
+	return protocol.Header{Height: height, Inbox: protocol.Inbox{Clock: clock, BatchClock: clock}, Settled: protocol.Commitment{Clock: clock.Minus(protocol.FinalityDepth)}}
+}
+
+func (nodes) Header(_ context.Context, height protocol.Height) (protocol.Header, error) {
+	return headerAt(height), nil
+}
+
+func (nodes) Queue(_ context.Context, _, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
+	return nil, to, nil
+}
+
+func (n nodes) Statement(ctx context.Context, request *kestrelv1.GetStatementRequest) (*kestrelv1.GetStatementResponse, error) {
+	body, _ := proto.Marshal(request) // it is well formed
+	body, err := call(ctx, http.DefaultClient, n.url+"/statement", body)
+	page := new(kestrelv1.GetStatementResponse)
+	if err == nil {
+		err = proto.Unmarshal(body, page)
+	}
+	return page, err // as it is: the office says which statement
+}
+
+func (n nodes) AccountsFrom(ctx context.Context, from uint64, visit func(protocol.Key, protocol.Amount)) (int, protocol.Height, error) {
+	height, err := n.height(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	count := min(1<<16, *riders-int(from))
+	for i := range count {
+		visit(riderKey(uint32(int(from)+i)), 100_00)
+	}
+	return count, height - protocol.FinalityDepth, nil
+}
+
+// Look says that every order is paid, as all are that a gate has opened for here.
+func (nodes) Look(_ context.Context, questions ...client.OrderQuestion) []client.OrderAnswer {
+	return slices.Repeat([]client.OrderAnswer{{State: client.OrderPaid, Paid: &client.Payment{Kind: protocol.KindPay, To: payee, Amount: fare}}}, len(questions))
+}
+
+func (nodes) Skip()           {}
+func (nodes) InService() bool { return false }
