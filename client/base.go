@@ -110,9 +110,9 @@ func (r *checkpointReader) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-// AgreedCheckpoint is a checkpoint as one node sent it, with what it can be checked against.
+// AgreedCheckpoint is a checkpoint as one node sends it, with what it can be checked against.
 type AgreedCheckpoint struct {
-	Encoded        []byte
+	Body           io.Reader     // its bytes, as they come
 	CommitmentHash protocol.Hash // of the commitment that most base nodes have for its block, by that node's word
 	Node           string        // the address that it came from
 }
@@ -122,41 +122,27 @@ type AgreedCheckpoint struct {
 // It asks one node after another, until accept returns nil or ctx ends.
 func (b *Base) CheckpointWithoutQueue(ctx context.Context, accept func(AgreedCheckpoint) error) error {
 	return b.nodes.retry(withSilenceLimit(ctx, longSilence), 0, func(ctx context.Context, stub baseStub) error {
-		checkpoint, err := downloadAgreedCheckpoint(ctx, stub)
+		stream, err := stub.GetCheckpoint(ctx, &kestrelv1.GetCheckpointRequest{WithoutQueue: true})
 		if err != nil {
-			return err
+			return fmt.Errorf("asking for a checkpoint: %w", err)
 		}
-		if err := accept(checkpoint); err != nil {
-			return protocol.Unavailable.With("the checkpoint from %s is refused: %v", checkpoint.Node, err)
+		defer stream.Close()
+		if !stream.Receive() {
+			return fmt.Errorf("reading a checkpoint: %w", cmp.Or[error](stream.Err(), protocol.Unavailable.With("it is empty")))
+		}
+		checkpoint := AgreedCheckpoint{Body: &checkpointReader{stream: stream, chunk: stream.Msg().Chunk}}
+		if conn, err := stream.Conn(); err == nil {
+			checkpoint.Node = conn.Peer().Addr
+		}
+		checkpoint.CommitmentHash, err = protocol.ParseHash(stream.Msg().CommitmentHash)
+		if err == nil {
+			err = accept(checkpoint)
+		}
+		if err != nil {
+			return cmp.Or[error](stream.Err(), protocol.Unavailable.With("the checkpoint from %s is refused: %v", checkpoint.Node, err))
 		}
 		return nil
 	})
-}
-
-func downloadAgreedCheckpoint(ctx context.Context, stub baseStub) (AgreedCheckpoint, error) {
-	stream, err := stub.GetCheckpoint(ctx, &kestrelv1.GetCheckpointRequest{WithoutQueue: true})
-	if err != nil {
-		return AgreedCheckpoint{}, fmt.Errorf("asking for a checkpoint: %w", err)
-	}
-	defer stream.Close()
-	var chunks [][]byte
-	var hash string
-	for stream.Receive() {
-		chunks = append(chunks, stream.Msg().Chunk)
-		hash = stream.Msg().CommitmentHash
-	}
-	if err := stream.Err(); err != nil {
-		return AgreedCheckpoint{}, fmt.Errorf("reading a checkpoint: %w", err)
-	}
-	checkpoint := AgreedCheckpoint{Encoded: slices.Concat(chunks...)}
-	if conn, err := stream.Conn(); err == nil {
-		checkpoint.Node = conn.Peer().Addr
-	}
-	checkpoint.CommitmentHash, err = protocol.ParseHash(hash)
-	if err != nil {
-		return AgreedCheckpoint{}, protocol.Unavailable.With("the checkpoint from %s has no commitment: %v", checkpoint.Node, err)
-	}
-	return checkpoint, nil
 }
 
 // downloadChunks joins the chunks of a stream, all from one node.

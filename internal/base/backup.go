@@ -43,7 +43,7 @@ func Backup(ctx context.Context, dir, to string, chain protocol.Hash, id raft.ID
 	defer os.RemoveAll(partial)
 	defer lock.Close()
 	c := &copier{ctx: ctx, from: dir, to: partial, copied: map[string]fileState{}}
-	if err := c.copySets(storeFiles...); err != nil { // most of the bytes, so that a try is short
+	if err := c.copySets(append([]fileSet{{pattern: blobsPrefix + "*"}}, storeFiles...)...); err != nil { // most of the bytes, so that a try is short
 		return err
 	}
 	for range maxBackupTries {
@@ -70,6 +70,7 @@ func Backup(ctx context.Context, dir, to string, chain protocol.Hash, id raft.ID
 const (
 	logPrefix      = "raft-log-"
 	snapshotPrefix = "raft-snapshot-"
+	blobsPrefix    = "raft-blobs-"
 	receiptTables  = "*receipts-1"
 )
 
@@ -110,7 +111,10 @@ var storeFiles = []fileSet{
 
 func (c *copier) try(group string, id raft.ID) error {
 	last := []fileSet{{pattern: "raft-refilling"}, {pattern: fenceFile}, {pattern: logPrefix + "*"}, {pattern: "*identity"}, {pattern: divergedFile}}
-	if err := c.copySets(slices.Concat([]fileSet{{pattern: snapshotPrefix + "*"}}, storeFiles, last)...); err != nil {
+	if err := c.copySnapshot(); err != nil {
+		return err
+	}
+	if err := c.copySets(slices.Concat(storeFiles, last)...); err != nil {
 		return err
 	}
 	// The check below writes to the copy's log. A segment that has gone may have been used again while it was read.
@@ -126,6 +130,27 @@ func (c *copier) try(group string, id raft.ID) error {
 		return fmt.Errorf("copying the log: %w", gone)
 	}
 	return raft.Check(c.to, group, id)
+}
+
+// copySnapshot leaves out a file of blobs that has gone, since that may have shrunk while it was read. The check finds any that is needed.
+func (c *copier) copySnapshot() error {
+	if err := c.copySets(fileSet{pattern: snapshotPrefix + "*"}, fileSet{pattern: blobsPrefix + "*"}); err != nil {
+		return err
+	}
+	for name := range c.copied {
+		if !strings.HasPrefix(name, blobsPrefix) {
+			continue
+		}
+		_, err := os.Stat(filepath.Join(c.from, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			delete(c.copied, name)
+			err = os.RemoveAll(filepath.Join(c.to, name))
+		}
+		if err != nil {
+			return fmt.Errorf("copying the snapshot's blobs: %w", err)
+		}
+	}
+	return nil
 }
 
 func (c *copier) completeReceipts() error {

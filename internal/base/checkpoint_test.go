@@ -23,7 +23,7 @@ func TestACheckpointComesWithItsCommitmentAndOneThatIsRefusedIsAskedOfAnotherNod
 	var refused string
 	n.check(n.client(n.apis).CheckpointWithoutQueue(ctx, func(offered client.AgreedCheckpoint) error {
 		var checkpoint settlement.Checkpoint
-		n.check(codec.Decode(offered.Encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, n.genesis) }))
+		n.check(codec.Read(offered.Body, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, n.genesis) }))
 		if found := settlement.NewEngine(checkpoint, parallel.Serial).Commit(); found.Hash() != offered.CommitmentHash {
 			t.Errorf("the checkpoint has %+v, and comes with the hash %v", found, offered.CommitmentHash)
 		}

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/followerpb"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
+	"github.com/kestrel-transit/kestrel/internal/image"
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
@@ -22,7 +25,9 @@ import (
 const (
 	// checkpointVersion changes with the layout of anything in the file (see followerpb.CheckpointHead).
 	checkpointVersion = 2
-	readBufferSize    = 256 << 10
+	// imageVersion names the blobs of an image where that has the whole state. Only a large chain on version 5 is saved so.
+	imageVersion   = 3
+	readBufferSize = 256 << 10
 )
 
 // ErrVersion means that a sound checkpoint was written in a format that this release
@@ -35,6 +40,9 @@ type Checkpoint struct {
 	History *history.Snapshot
 
 	final       settlement.Checkpoint
+	stored      *image.Stored  // what that was read from, or nil
+	capture     *image.Capture // in its place, if it is to be saved as an image
+	named       []blob.Blob    // once that has been attached
 	finalHeader protocol.Header
 	tip         protocol.Header // as in Progress
 	position    protocol.Position
@@ -42,19 +50,58 @@ type Checkpoint struct {
 	syncedFrom *origin
 }
 
-// Checkpoint takes a checkpoint, which later blocks do not change.
-func (c *Core) Checkpoint() *Checkpoint {
+// Checkpoint takes a checkpoint, which later blocks do not change, and which holds the whole state.
+func (c *Core) Checkpoint() *Checkpoint { return c.checkpoint((*image.Image).Whole) }
+
+// nextCheckpoint is Checkpoint for a store, which may save only what has changed. Until version 5 an earlier release may have to read it.
+func (c *Core) nextCheckpoint() *Checkpoint {
+	if c.final.State.Version5From() == protocol.Never {
+		return c.Checkpoint()
+	}
+	return c.checkpoint((*image.Image).Capture)
+}
+
+func (c *Core) checkpoint(capture func(*image.Image) *image.Capture) *Checkpoint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	progress := c.Progress()
-	return &Checkpoint{
+	taken := &Checkpoint{
 		History:     c.history.Snapshot(),
-		final:       c.final.Clone(),
 		finalHeader: c.finalHeader,
 		tip:         progress.Tip,
 		position:    progress.Position,
 		syncedFrom:  c.syncedFrom,
 	}
+	if captured := capture(c.image); captured.IsWhole() {
+		taken.final = captured.Checkpoint
+	} else {
+		taken.capture = captured
+	}
+	return taken
+}
+
+// saveIn replaces the checkpoint in a directory.
+func (c *Checkpoint) saveIn(dir disk.FS, throttle disk.Throttle) error {
+	if c.capture == nil {
+		return disk.Replace(dir, checkpointFile, throttle, c.Write)
+	}
+	files, err := openBlobFiles(dir)
+	if err != nil {
+		return err
+	}
+	blobs, err := files.newWriter(throttle)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(c.capture.Attach(blobs, nil), blobs.Separate())
+	c.named = blobs.named
+	if err == nil {
+		err = disk.Replace(dir, checkpointFile, throttle, c.Write)
+	}
+	if err != nil {
+		return err // as it is: it names the block or the checkpoint
+	}
+	return files.keepOnly(c.named)
 }
 
 // Write writes the checkpoint, followed by its checksum.
@@ -63,7 +110,12 @@ func (c *Checkpoint) Write(out io.Writer) error {
 	err := codec.Write(io.MultiWriter(out, sum), func(w *codec.Writer) {
 		w.Bytes(versioned.Marshal(c.head()))
 		c.History.Write(w)
-		c.final.WritePacked(w)
+		if c.capture == nil {
+			c.final.WritePacked(w)
+			return
+		}
+		writeBlobNames(w, c.named)
+		c.capture.Write(w)
 	})
 	if err != nil {
 		return fmt.Errorf("writing the checkpoint of block %d: %w", c.finalHeader.Height, err)
@@ -81,47 +133,61 @@ func (c *Checkpoint) head() *followerpb.CheckpointHead {
 		TipHeader:   c.tip.Append(nil),
 		Position:    uint64(c.position),
 	}
+	if c.capture != nil {
+		head.Version = imageVersion
+	}
 	if from := c.syncedFrom; from != nil {
 		head.SyncedFrom = &followerpb.Origin{Height: uint64(from.Height), Position: uint64(from.Position), Accounts: from.Accounts}
 	}
 	return head
 }
 
-// decodeHead reverses head.
-func (c *Checkpoint) decodeHead(encoded []byte, version uint32) error {
+// decodeHead reverses head, which may be of any of some versions.
+func (c *Checkpoint) decodeHead(encoded []byte, versions []uint32) (version uint32, err error) {
 	var head followerpb.CheckpointHead
-	err := versioned.Unmarshal(encoded, &head, version)
+	for _, version = range versions {
+		err = versioned.Unmarshal(encoded, &head, version)
+		if head.Version == version {
+			break
+		}
+	}
 	if err != nil && head.Version != 0 { // the checksum held, so another release wrote this
-		return fmt.Errorf("%w: %v", ErrVersion, err)
+		return 0, fmt.Errorf("%w: %v", ErrVersion, err)
 	}
 	if err != nil {
-		return fmt.Errorf("decoding its head: %w", err)
+		return 0, fmt.Errorf("decoding its head: %w", err)
 	}
 	c.finalHeader, err = protocol.DecodeHeader(head.FinalHeader)
 	if err != nil {
-		return fmt.Errorf("decoding its final header: %w", err)
+		return 0, fmt.Errorf("decoding its final header: %w", err)
 	}
 	c.tip, err = protocol.DecodeHeader(head.TipHeader)
 	if err != nil {
-		return fmt.Errorf("decoding its tip's header: %w", err)
+		return 0, fmt.Errorf("decoding its tip's header: %w", err)
 	}
 	c.position = protocol.Position(head.Position)
 	if from := head.SyncedFrom; from != nil {
 		c.syncedFrom = &origin{Height: protocol.Height(from.Height), Position: protocol.Position(from.Position), Accounts: from.Accounts}
 	}
-	return nil
+	return version, nil
 }
 
-// DecodeCheckpoint is ReadCheckpoint for one that is in memory.
+// DecodeCheckpoint reverses the Write of what Core.Checkpoint took.
 func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, error) {
-	return ReadCheckpoint(bytes.NewReader(encoded), int64(len(encoded)), genesis)
+	return readCheckpointIn(nil, bytes.NewReader(encoded), int64(len(encoded)), genesis)
 }
 
-// ReadCheckpoint reverses Write. It fails with history.ErrDamaged or ErrVersion, or because the file cannot be read.
-func ReadCheckpoint(file io.ReaderAt, size int64, genesis *account.Genesis) (*Checkpoint, error) {
-	return readCheckpoint(file, size, checkpointVersion, func(c *Checkpoint, r *codec.Reader) {
+// readCheckpointIn reverses saveIn. It fails with history.ErrDamaged or ErrVersion, or because a file cannot be read.
+func readCheckpointIn(dir disk.FS, file io.ReaderAt, size int64, genesis *account.Genesis) (*Checkpoint, error) {
+	var unread error
+	c, err := readCheckpoint(file, size, []uint32{checkpointVersion, imageVersion}, func(c *Checkpoint, version uint32, r *codec.Reader) {
 		c.History = history.ReadSnapshot(r)
-		c.final = settlement.ReadPackedCheckpoint(r, genesis, parallel.EveryCore())
+		if version == imageVersion && dir != nil {
+			unread = c.readImage(r, dir, genesis)
+			r.Fail(unread)
+		} else {
+			c.final = settlement.ReadPackedCheckpoint(r, genesis, parallel.EveryCore())
+		}
 		var first protocol.Height // of the history
 		if c.syncedFrom != nil {
 			first = c.syncedFrom.Height
@@ -131,10 +197,25 @@ func ReadCheckpoint(file io.ReaderAt, size int64, genesis *account.Genesis) (*Ch
 			r.Fail(errors.New("its parts are of different heights"))
 		}
 	})
+	if unread != nil {
+		return nil, fmt.Errorf("reading the checkpoint: %w", unread)
+	}
+	return c, err
+}
+
+// readImage returns only such a failure as says nothing of what the files hold.
+func (c *Checkpoint) readImage(r *codec.Reader, dir disk.FS, genesis *account.Genesis) error {
+	files, err := openBlobFiles(dir)
+	if err != nil {
+		return err
+	}
+	blobs := files.readNames(r)
+	c.final, c.stored = image.Read(r, &blobs, genesis, parallel.EveryCore())
+	return files.failure()
 }
 
 // readCheckpoint reads the file twice, so as neither to hold all its bytes nor to decode any unchecked.
-func readCheckpoint(from io.ReaderAt, size int64, version uint32, afterHead func(*Checkpoint, *codec.Reader)) (*Checkpoint, error) {
+func readCheckpoint(from io.ReaderAt, size int64, versions []uint32, afterHead func(c *Checkpoint, version uint32, r *codec.Reader)) (*Checkpoint, error) {
 	file := &watchedFile{ReaderAt: from}
 	bodySize := max(0, size-sha256.Size)
 	sum := sha256.New()
@@ -148,15 +229,16 @@ func readCheckpoint(from io.ReaderAt, size int64, version uint32, afterHead func
 	if err == nil {
 		body := bufio.NewReaderSize(io.NewSectionReader(file, 0, bodySize), readBufferSize)
 		err = codec.Read(body, func(r *codec.Reader) {
-			r.Fail(c.decodeHead(r.Bytes(), version))
+			version, err := c.decodeHead(r.Bytes(), versions)
+			r.Fail(err)
 			if r.OK() {
-				afterHead(&c, r)
+				afterHead(&c, version, r)
 			}
 		})
 	}
 	switch {
-	case file.failure != nil:
-		return nil, fmt.Errorf("reading the checkpoint: %w", file.failure)
+	case file.failure() != nil:
+		return nil, fmt.Errorf("reading the checkpoint: %w", file.failure())
 	case errors.Is(err, ErrVersion):
 		return nil, err // as it is: it says what was read
 	case err != nil:
@@ -165,16 +247,29 @@ func readCheckpoint(from io.ReaderAt, size int64, version uint32, afterHead func
 	return &c, nil
 }
 
-// watchedFile remembers a read that failed, which says nothing of what the file holds.
+// readFailure remembers a read that failed, which says nothing of what the file holds. Any goroutine may use it.
+type readFailure struct{ last atomic.Pointer[error] }
+
+func (f *readFailure) note(err error) {
+	if err != nil && !disk.IsDamage(err) {
+		f.last.Store(&err)
+	}
+}
+
+func (f *readFailure) failure() error {
+	if last := f.last.Load(); last != nil {
+		return *last
+	}
+	return nil
+}
+
 type watchedFile struct {
 	io.ReaderAt
-	failure error
+	readFailure
 }
 
 func (f *watchedFile) ReadAt(into []byte, offset int64) (int, error) {
 	n, err := f.ReaderAt.ReadAt(into, offset)
-	if err != nil && !disk.IsDamage(err) {
-		f.failure = err
-	}
+	f.note(err)
 	return n, err // as it is: it may be io.EOF
 }

@@ -14,7 +14,7 @@ import (
 
 // Damage would make the follower delete a newer release's files.
 func TestACheckpointOfAnUnknownVersionIsRefusedAndIsNotDamage(t *testing.T) {
-	head := must(proto.Marshal(&followerpb.CheckpointHead{Version: checkpointVersion + 1}))
+	head := must(proto.Marshal(&followerpb.CheckpointHead{Version: imageVersion + 1}))
 	body := codec.Encode(func(w *codec.Writer) { w.Bytes(head) })
 	sum := sha256.Sum256(body)
 	_, err := DecodeCheckpoint(append(body, sum[:]...), nil)

@@ -159,7 +159,7 @@ func newProvisionalCore(ctx context.Context, genesis *account.Genesis, from sync
 		return nil, err
 	}
 	c := emptyCore(genesis, past, run)
-	c.final = from.snapshot.Engine
+	c.useFinal(from.snapshot.Engine, nil)
 	c.settled = settled
 	c.finalHeader = from.header
 	c.syncedFrom = &origin{Height: settled.Height, Position: settled.Position, Accounts: settled.Accounts}

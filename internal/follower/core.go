@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
+	"github.com/kestrel-transit/kestrel/internal/image"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
@@ -46,6 +47,7 @@ type Core struct {
 	mu       sync.RWMutex
 	history  *history.History // nil once the Core is closed or has failed
 	final    *settlement.Engine
+	image    *image.Image        // of final
 	settled  protocol.Commitment // of final
 	posted   *rollup.State       // after tip
 	tip      protocol.Header
@@ -96,7 +98,7 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 		return nil, fmt.Errorf("reading the end of the history: %w", err)
 	}
 	if from != nil {
-		c.final = settlement.NewEngine(from.final, run)
+		c.useFinal(settlement.NewEngine(from.final, run), from.stored)
 		c.settled = c.final.Commit()
 		c.finalHeader = from.finalHeader
 		if from.tip.Settled != c.settled {
@@ -111,7 +113,7 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 		}
 		return c, c.start(from.tip, from.position)
 	}
-	c.final = settlement.NewEngine(settlement.Genesis(genesis), run)
+	c.useFinal(settlement.NewEngine(settlement.Genesis(genesis), run), nil)
 	c.settled = c.final.Commit()
 	c.finalHeader = bridge.New(genesis, c.settled, &bridge.Bits{}).Head()
 	draft, err := past.Begin(&c.finalHeader)
@@ -126,6 +128,11 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 
 func emptyCore(genesis *account.Genesis, past *history.History, run parallel.Runner) *Core {
 	return &Core{genesis: genesis, run: run, checking: run, reading: run, history: past, incoming: incoming{}}
+}
+
+func (c *Core) useFinal(engine *settlement.Engine, from *image.Stored) {
+	c.final = engine
+	c.image = image.New(engine, from, image.Usual)
 }
 
 // start puts the Core at its final block, replaying until it is as high as tip.

@@ -127,8 +127,8 @@ func convert(ctx context.Context, dir disk.FS, genesis *account.Genesis, header 
 	return disk.Replace(dir, checkpointFile, disk.Throttle{}, checkpoint.Write)
 }
 
-func readLevel1Checkpoint(file io.ReaderAt, size int64, genesis *account.Genesis) (*Checkpoint, error) {
-	return readCheckpoint(file, size, level1CheckpointVersion, func(c *Checkpoint, r *codec.Reader) {
+func readLevel1Checkpoint(_ disk.FS, file io.ReaderAt, size int64, genesis *account.Genesis) (*Checkpoint, error) {
+	return readCheckpoint(file, size, []uint32{level1CheckpointVersion}, func(c *Checkpoint, _ uint32, r *codec.Reader) {
 		history.SkipLevel1Snapshot(r)
 		c.final = settlement.ReadCheckpoint(r, genesis)
 	})

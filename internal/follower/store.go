@@ -48,11 +48,11 @@ func newStore(dir string, log *slog.Logger) *store {
 func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.Runner, log *slog.Logger) (*store, error) {
 	s := newStore(dir, log)
 	if rebuild {
-		if err := errors.Join(s.dir.RemoveAll(checkpointFile), s.dir.Sync()); err != nil {
+		if err := errors.Join(s.dir.RemoveAll(checkpointFile), s.dir.Sync(), s.dir.RemoveAll(imageDir)); err != nil {
 			return nil, fmt.Errorf("removing the checkpoint, to rebuild: %w", err)
 		}
 	}
-	from, err := loadCheckpoint(s.dir, checkpointFile, genesis, ReadCheckpoint)
+	from, err := loadCheckpoint(s.dir, checkpointFile, genesis, readCheckpointIn)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 }
 
 // loadCheckpoint returns nil if there is no such file.
-func loadCheckpoint(dir disk.FS, name string, genesis *account.Genesis, read func(io.ReaderAt, int64, *account.Genesis) (*Checkpoint, error)) (*Checkpoint, error) {
+func loadCheckpoint(dir disk.FS, name string, genesis *account.Genesis, read func(disk.FS, io.ReaderAt, int64, *account.Genesis) (*Checkpoint, error)) (*Checkpoint, error) {
 	file, err := dir.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -85,7 +85,7 @@ func loadCheckpoint(dir disk.FS, name string, genesis *account.Genesis, read fun
 	if err != nil {
 		return nil, fmt.Errorf("opening the checkpoint: %w", err)
 	}
-	return read(file, size, genesis)
+	return read(dir, file, size, genesis)
 }
 
 // saveIfDue starts a save in the background, and reports the failure of an earlier one.
@@ -117,7 +117,7 @@ func (s *store) holdsMuchPruned() bool {
 
 func (s *store) startSaving() {
 	s.savedPruned, _ = s.history.LogBytes()
-	checkpoint := s.core.Checkpoint()
+	checkpoint := s.core.nextCheckpoint()
 	unthrottle := make(chan struct{})
 	done := make(chan error, 1)
 	s.saving = done
@@ -145,8 +145,8 @@ func (s *store) save(checkpoint *Checkpoint, unthrottle <-chan struct{}) error {
 	}
 	s.log.Debug("saving a checkpoint", "height", checkpoint.finalHeader.Height)
 	throttle := disk.Throttle{Speed: disk.QuarterSpeed, Unthrottle: unthrottle}
-	if err := disk.Replace(s.dir, checkpointFile, throttle, checkpoint.Write); err != nil {
-		return err // as it is: it names the checkpoint
+	if err := checkpoint.saveIn(s.dir, throttle); err != nil {
+		return err
 	}
 	return s.history.Drop(checkpoint.History)
 }

@@ -208,7 +208,7 @@ func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error)
 	}
 	n.replay.lastSave.Store(int64(time.Since(start)))
 	n.metrics.snapshotSeconds.Observe(time.Since(start).Seconds())
-	n.config.Log.Info("saved a snapshot", "index", snapshot.Index, "bytes", out.bytes, "took", time.Since(start))
+	n.config.Log.Info("saved a snapshot", "index", snapshot.Index, "bytes", out.bytes+out.bulk, "took", time.Since(start))
 	size := out.bytes
 	if n.config.Namer != nil {
 		size += n.config.Namer.NamedBytes()
@@ -228,6 +228,7 @@ type snapshotWriter struct {
 	node  *Node
 	to    io.Writer
 	bytes int64
+	bulk  int64 // in blobs, which the next snapshot will not write again
 }
 
 func (w *snapshotWriter) Write(data []byte) (int, error) {
@@ -242,7 +243,7 @@ func (w *snapshotWriter) WriteBlob(data []byte) (blob.Blob, error) {
 	if w.node.ctx.Err() != nil {
 		return nil, ErrStopped
 	}
-	w.bytes += int64(len(data))
+	w.bulk += int64(len(data))
 	return w.Namer.WriteBlob(data)
 }
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -98,6 +99,7 @@ func TestNoTapIsConfirmedOnAQueueThatWasLost(t *testing.T) {
 type pinnedBase struct {
 	*world
 	checkpoint client.AgreedCheckpoint
+	body       []byte
 	served     int
 }
 
@@ -106,6 +108,7 @@ func (b *pinnedBase) CheckpointWithoutQueue(_ context.Context, accept func(clien
 	if b.served > 5 {
 		b.t.Fatal("it asks for the same checkpoint again and again")
 	}
+	b.checkpoint.Body = bytes.NewReader(b.body)
 	return accept(b.checkpoint)
 }
 
@@ -121,6 +124,7 @@ func TestAnOldCheckpointDoesNotKeepTheSequencerFromComingBack(t *testing.T) {
 			base := &pinnedBase{world: w}
 			w.must(w.CheckpointWithoutQueue(t.Context(), func(offered client.AgreedCheckpoint) error {
 				base.checkpoint = offered
+				base.body = w.bodyOf(&offered)
 				return nil
 			}))
 			w.run(protocol.Height(100).Minus(w.height()))

@@ -1,7 +1,9 @@
 package sequencer
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"slices"
 	"testing"
 
@@ -34,24 +36,36 @@ func (b damagedBase) CheckpointWithoutQueue(ctx context.Context, accept func(cli
 // flipBalance changes one bit of a checkpoint, so that it still decodes and an idle account has another balance.
 func (w *world) flipBalance(offered *client.AgreedCheckpoint) {
 	const idle = 3
-	for i := range offered.Encoded {
-		flipped := slices.Clone(offered.Encoded)
+	encoded := w.bodyOf(offered)
+	for i := range encoded {
+		flipped := slices.Clone(encoded)
 		flipped[i] ^= 1
 		var read settlement.Checkpoint
 		err := codec.Decode(flipped, func(r *codec.Reader) { read = settlement.ReadCheckpoint(r, w.genesis) })
 		if err == nil && read.State.Accounts() > idle && read.State.Balance(idle) == someRiders.balance^1 {
-			offered.Encoded = flipped
+			offered.Body = bytes.NewReader(flipped)
 			return
 		}
 	}
 	w.t.Fatal("no bit changes the balance")
 }
 
+func (w *world) cutShort(offered *client.AgreedCheckpoint) {
+	encoded := w.bodyOf(offered)
+	offered.Body = bytes.NewReader(encoded[:len(encoded)-1])
+}
+
+func (w *world) bodyOf(offered *client.AgreedCheckpoint) []byte {
+	encoded, err := io.ReadAll(offered.Body)
+	w.must(err)
+	return encoded
+}
+
 // N329.
 func TestARebuildingSequencerRefusesAFalseCheckpoint(t *testing.T) {
 	for name, damage := range map[string]func(*world, *client.AgreedCheckpoint){
 		"a false balance": (*world).flipBalance,
-		"cut short":       func(_ *world, c *client.AgreedCheckpoint) { c.Encoded = c.Encoded[:len(c.Encoded)-1] },
+		"cut short":       (*world).cutShort,
 		"no commitment":   func(_ *world, c *client.AgreedCheckpoint) { c.CommitmentHash = protocol.Hash{} },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -32,6 +32,8 @@ type leader struct {
 	lateBlocks   map[protocol.Hash][]machine.Landing // those that the last survey had to read
 	forksChecked uint64                              // the forks below this have been searched for lost batches
 	checkpointAt protocol.Height                     // before which it asks for no checkpoint that it can do without
+	staged       *stagedCheckpoint                   // the last one, or nil
+	leading      context.Context                     // ends with the term, and not with a round. A simulation has none
 }
 
 func (l *leader) run(ctx context.Context) error {
@@ -67,15 +69,18 @@ func (l *leader) run(ctx context.Context) error {
 }
 
 func (l *leader) whileLeading(ctx context.Context, leadershipChanged <-chan struct{}, term uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, roundTime)
-	defer cancel()
+	leading, resign := context.WithCancel(ctx)
+	defer resign()
 	go func() {
 		select {
 		case <-leadershipChanged:
-			cancel()
-		case <-ctx.Done():
+			resign()
+		case <-leading.Done():
 		}
 	}()
+	l.leading = leading
+	ctx, cancel := context.WithTimeout(leading, roundTime)
+	defer cancel()
 	if err := l.convert(ctx); err != nil {
 		return fmt.Errorf("converting an earlier release's log: %w", err)
 	}

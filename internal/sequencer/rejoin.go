@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
@@ -58,7 +56,7 @@ func (l *leader) rejoin(ctx context.Context, chain *fork, view *machine.View, ke
 		}
 		if checkpoint != nil {
 			rewind.ToCheckpoint = true
-			keep = checkpoint.Batch
+			keep = checkpoint.batch
 		}
 	}
 	adopt, err := postedAfter(ctx, chain, keep)
@@ -86,62 +84,11 @@ func (l *leader) skipToCheckpoint(ctx context.Context, chain *fork, view *machin
 		return err
 	}
 	l.checkpointAt = chain.tip.Height + l.params.Depths.Finality
-	if checkpoint == nil || !view.Holds(checkpoint.Batch) || checkpoint.Height > chain.tip.Height {
+	if checkpoint == nil || !view.Holds(checkpoint.batch) || checkpoint.height > chain.tip.Height {
 		return nil
 	}
-	l.env.Log.Info("skipping to a checkpoint", "height", checkpoint.Height)
+	l.env.Log.Info("skipping to a checkpoint", "height", checkpoint.height)
 	return l.replicate(ctx, view, &machine.Rewind{Keep: view.Head, ToCheckpoint: true, Key: key})
-}
-
-// stageCheckpoint returns nil if the base nodes have none that is newer than the final state, and has the batches up to a number.
-func (l *leader) stageCheckpoint(ctx context.Context, view *machine.View, leastBatch uint64) (*settlement.Checkpoint, error) {
-	var encoded []byte
-	var checkpoint settlement.Checkpoint
-	err := l.base.CheckpointWithoutQueue(ctx, func(offered client.AgreedCheckpoint) (err error) {
-		encoded = offered.Encoded
-		checkpoint, err = l.checkCheckpoint(ctx, offered)
-		if err != nil {
-			l.env.Log.Error("refusing a base node's checkpoint, and asking another", "base_node", offered.Node, "error", err)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("fetching a checkpoint: %w", err)
-	}
-	if checkpoint.Height <= view.FinalHeight || checkpoint.Batch.Number < leastBatch {
-		return nil, nil
-	}
-	first := true
-	for piece := range slices.Chunk(encoded, l.stepEntries()*protocol.EntrySize) {
-		if err := l.replicate(ctx, view, &machine.Stage{First: first, Piece: piece}); err != nil {
-			return nil, fmt.Errorf("staging a checkpoint: %w", err)
-		}
-		first = false
-	}
-	return &checkpoint, nil
-}
-
-// checkCheckpoint hashes every account. A base node hashes only those that change, so it may not
-// know that its memory is damaged, and a false state would halt every replica at its next audit.
-func (l *leader) checkCheckpoint(ctx context.Context, offered client.AgreedCheckpoint) (checkpoint settlement.Checkpoint, err error) {
-	err = codec.Decode(offered.Encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, l.Genesis) })
-	if err != nil {
-		return checkpoint, fmt.Errorf("decoding it: %w", err)
-	}
-	found := settlement.NewEngine(checkpoint, parallel.Workers(l.Workers)).Commit()
-	if found.Hash() != offered.CommitmentHash {
-		return checkpoint, fmt.Errorf("its state after block %d is not the one that most base nodes have", checkpoint.Height)
-	}
-	state, stateErr := l.base.State(ctx)
-	own, headerErr := l.base.Header(ctx, checkpoint.Height)
-	err = errors.Join(stateErr, headerErr)
-	if err == nil {
-		err = errors.Join(checkpoint.CheckMandate(state.Mandate), checkpoint.CheckBatchClock(&own))
-	}
-	if err != nil {
-		return checkpoint, fmt.Errorf("checking what no root shows: %w", err)
-	}
-	return checkpoint, nil
 }
 
 // lastShared returns the newest batch of the machine's that is posted.

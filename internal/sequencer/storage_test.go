@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// From 65,536 accounts a snapshot only names an older final state, and the changes since. The audit would find any that was wrong.
+// From 65,536 accounts a snapshot only names the final state's image. The audit would find any that was wrong.
 func TestALargeChainComesBackFromItsFilesAfterEachPowerCut(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, worldConfig{riders: 1 << 16, balance: 10 * fare, float: 200 * fare})

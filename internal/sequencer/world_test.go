@@ -391,7 +391,7 @@ func (w *world) CheckpointWithoutQueue(_ context.Context, accept func(client.Agr
 		return protocol.Unavailable
 	}
 	agreed := w.chain.Engine.Commit()
-	return accept(client.AgreedCheckpoint{Encoded: codec.Encode(w.chain.Engine.WithoutQueue().Write), CommitmentHash: agreed.Hash()})
+	return accept(client.AgreedCheckpoint{Body: bytes.NewReader(codec.Encode(w.chain.Engine.WithoutQueue().Write)), CommitmentHash: agreed.Hash()})
 }
 
 func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -149,7 +150,7 @@ func (c *baseClient) CheckpointWithoutQueue(ctx context.Context, accept func(cli
 	c.reach("checkpoint fetched")
 	offered, err := read(ctx, c, current, func(n *baseNode) (client.AgreedCheckpoint, error) {
 		encoded, hash := n.inline.Checkpoint()
-		return client.AgreedCheckpoint{Encoded: encoded, CommitmentHash: hash}, nil
+		return client.AgreedCheckpoint{Body: bytes.NewReader(encoded), CommitmentHash: hash}, nil
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/base/store"
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -116,6 +117,13 @@ func (m *Machine) readBlocks(r *codec.Reader) []*protocol.Block {
 
 // Export implements raft.Namer.
 func (m *Machine) Export(stored io.Reader, to io.Writer) error {
+	blobs, stored, err := blob.Detach(stored)
+	if err == nil {
+		err = blob.Attach(to, blobs)
+	}
+	if err != nil {
+		return fmt.Errorf("copying a snapshot's blobs: %w", err)
+	}
 	var reading error
 	writing := codec.Write(to, func(w *codec.Writer) {
 		reading = codec.Read(stored, func(r *codec.Reader) {

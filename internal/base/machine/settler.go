@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/base/store"
+	"github.com/kestrel-transit/kestrel/internal/image"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
@@ -31,7 +32,8 @@ const (
 // By then the verifier has usually been through its signatures.
 type settler struct {
 	engine   *settlement.Engine // only run changes it, and holds changing meanwhile
-	verified verifiedRange      // only run touches it
+	image    *image.Image       // only run touches it
+	verified verifiedRange      // likewise
 	turn     parallel.Turn      // likewise
 	store    *store.Store
 	metrics  *metrics
@@ -83,16 +85,17 @@ func newSettler(genesis *account.Genesis, kept *store.Store, workers parallel.Ru
 	s.paced = workers.Paced(func() int { return len(s.jobs) })
 	// The block whose signatures are being checked may itself be among the jobs.
 	s.spread = workers.Spread(genesis.Params.BlockTime, func() int { return len(s.jobs) - 1 })
-	origin := s.startFrom(settlement.Genesis(genesis))
+	origin := s.startFrom(settlement.Genesis(genesis), nil)
 	s.publish([]protocol.Commitment{origin})
 	return s, origin
 }
 
 // startFrom hashes a whole state, and makes it the one that is carried forward.
-func (s *settler) startFrom(checkpoint settlement.Checkpoint) protocol.Commitment {
+func (s *settler) startFrom(checkpoint settlement.Checkpoint, stored *image.Stored) protocol.Commitment {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	s.engine = settlement.NewEngine(checkpoint, s.unpaced)
+	s.image = image.New(s.engine, stored, image.Usual)
 	s.engine.State.OmitRequests() // a stored receipt points into its block
 	commitment := s.engine.Commit()
 	s.committed = commitment
@@ -110,7 +113,7 @@ func (s *settler) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case reply := <-s.clones:
-			reply <- settled{s.clone(), s.progress.Load().commitments}
+			reply <- settled{checkpoint: s.clone(), commitments: s.progress.Load().commitments}
 		case job := <-s.jobs:
 			if err := job(); err != nil {
 				return err
@@ -290,17 +293,26 @@ func (s *settler) checkpoint(ctx context.Context) (settled, error) {
 	return <-reply, nil
 }
 
-// settled is the settler's part of a snapshot.
+// settled is the settler's state, as it is lent or restored.
 type settled struct {
 	checkpoint  settlement.Checkpoint
+	stored      *image.Stored         // what that was read from, or nil
 	commitments []protocol.Commitment // up to the checkpoint's
 }
 
+// marked is the settler's part of a snapshot.
+type marked struct {
+	*image.Capture
+	commitments []protocol.Commitment
+}
+
 // mark captures the state after exactly the blocks that have been added.
-func (s *settler) mark(ctx context.Context) (<-chan settled, error) {
-	reached := make(chan settled, 1)
+func (s *settler) mark(ctx context.Context, capture func(*image.Image) *image.Capture) (<-chan marked, error) {
+	reached := make(chan marked, 1)
 	return reached, s.later(ctx, func() error {
-		reached <- settled{s.clone(), s.progress.Load().commitments}
+		s.changing.Lock()
+		defer s.changing.Unlock()
+		reached <- marked{capture(s.image), s.progress.Load().commitments}
 		return nil
 	})
 }
@@ -309,7 +321,7 @@ func (s *settler) mark(ctx context.Context) (<-chan settled, error) {
 func (s *settler) restore(ctx context.Context, from settled) error {
 	done := make(chan struct{})
 	err := s.later(ctx, func() error {
-		if s.startFrom(from.checkpoint) != from.commitments[len(from.commitments)-1] {
+		if s.startFrom(from.checkpoint, from.stored) != from.commitments[len(from.commitments)-1] {
 			return fmt.Errorf("the snapshot's state does not have the roots that it claims for block %d", from.checkpoint.Height)
 		}
 		if err := s.store.Results.Compare(from.find); err != nil {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/base/basepb"
 	"github.com/kestrel-transit/kestrel/internal/base/nullifiers"
+	"github.com/kestrel-transit/kestrel/internal/image"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -25,16 +28,17 @@ import (
 
 // A snapshot is these, in order. The long streams are flat, and each message has its length before it.
 //
+//	the blobs of settlement's image, if it is large enough to have any
 //	basepb.SnapshotHead
 //	the recent blocks, as named.go has them
 //	the nullifiers
-//	settlement's checkpoint
+//	the rest of that image
 //	basepb.Commitments
-//	the chain: the bridge's rows, which go by the checkpoint's keys, and the mempool
+//	the chain: the bridge's rows, which go by the image's keys, and the mempool
 //	the latest attempt of each retried call
 //
 // That is rowsLevel. Below version 5 a peer may run an earlier program, so the snapshot is of formatLevel:
-// the chain comes before the checkpoint, and lists every key twice more.
+// settlement's checkpoint is whole, and the chain comes before it, and lists every key twice more.
 //
 // The first release wrote no level in its head. That has the recent blocks inside the
 // chain too, and no account packed. It is still read, and the next snapshot replaces it.
@@ -62,7 +66,9 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	recent := slices.Clone(m.chain.Recent())
 	shelf := m.shelf
 	c.writeBlocks = func(w *codec.Writer) error { return m.writeBlocks(w, recent, shelf) }
+	captureState := (*image.Image).Capture
 	if m.chain.FixedMandate().Version5From == protocol.Never {
+		captureState = (*image.Image).Whole
 		c.level = formatLevel
 		c.writeChain = m.chain.SnapshotPacked()
 	} else {
@@ -71,16 +77,14 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	}
 	m.store.Covered(m.snapshotted) // Raft asks for a snapshot only once the last is durable
 	m.noteSnapshot()
-	settledSoFar, settlerErr := m.settler.mark(m.running)
+	settledSoFar, settlerErr := m.settler.mark(m.running, captureState)
 	archived, historyErr := m.store.History.Mark(m.running)
 	return func(out io.Writer) error {
 		defer c.paid.Close()
 		if err := cmp.Or(settlerErr, historyErr); err != nil {
 			return err
 		}
-		var failure error
-		err := codec.Write(out, func(w *codec.Writer) { failure = c.write(m.running, w, settledSoFar) })
-		if err := cmp.Or(failure, err); err != nil {
+		if err := c.write(m.running, out, settledSoFar); err != nil {
 			return err
 		}
 		// The log that this snapshot replaces is the only other copy of the fixed blocks, and of their burns.
@@ -111,7 +115,38 @@ type capture struct {
 }
 
 // write waits for nothing until the blocks are written, since until then it keeps 40 of them in memory.
-func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-chan settled) error {
+// Blobs have to come first, so if there may be any, what names the blocks waits for them in a buffer.
+func (c *capture) write(ctx context.Context, out io.Writer, settledSoFar <-chan marked) error {
+	var held bytes.Buffer
+	front := out
+	if c.level == rowsLevel && c.opened >= image.Usual.LeastAccounts {
+		front = &held
+	}
+	if err := writeFields(front, c.writeFront); err != nil {
+		return err
+	}
+	s, err := await.Receive(ctx, settledSoFar)
+	if err != nil {
+		return fmt.Errorf("waiting for settlement: %w", err)
+	}
+	if s.Keys.Len() != c.opened {
+		return fmt.Errorf("after block %d the bridge has %d rollup accounts, and settlement %d", s.Height, c.opened, s.Keys.Len())
+	}
+	if err := s.Attach(out, nil); err != nil {
+		return err // as it is: it says what it was storing
+	}
+	return writeFields(out, func(w *codec.Writer) error {
+		w.Fixed(held.Bytes())
+		return c.writeBack(w, s)
+	})
+}
+
+func writeFields(out io.Writer, fields func(*codec.Writer) error) (failure error) {
+	err := codec.Write(out, func(w *codec.Writer) { failure = fields(w) })
+	return cmp.Or(failure, err)
+}
+
+func (c *capture) writeFront(w *codec.Writer) error {
 	head := &basepb.SnapshotHead{
 		Version:        snapshotVersion,
 		GrowthRepaidAt: c.repaidAt,
@@ -124,24 +159,25 @@ func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-cha
 		head.Reorgs = append(head.Reorgs, encodeReorgAnswer(&c.reorgs[i]))
 	}
 	w.Bytes(versioned.Marshal(head))
-	if err := c.writeBlocks(w); err != nil {
-		return err
-	}
+	return c.writeBlocks(w)
+}
+
+func (c *capture) writeBack(w *codec.Writer, s marked) error {
 	if err := c.paid.Write(w); err != nil {
 		return fmt.Errorf("copying the nullifiers: %w", err)
 	}
 	if c.level == formatLevel {
 		c.writeChain(w)
 		c.writeChain = nil
+		s.WritePacked(w)
+	} else {
+		s.Write(w)
 	}
-	s, err := await.Receive(ctx, settledSoFar)
-	if err != nil {
-		return fmt.Errorf("waiting for settlement: %w", err)
+	commitments := &basepb.Commitments{}
+	for i := range s.commitments {
+		commitments.Commitments = append(commitments.Commitments, encodeCommitment(&s.commitments[i]))
 	}
-	if keys := s.checkpoint.State.Directory(); keys.Len() != c.opened {
-		return fmt.Errorf("after block %d the bridge has %d rollup accounts, and settlement %d", s.checkpoint.Height, c.opened, keys.Len())
-	}
-	s.write(w)
+	w.Bytes(versioned.Marshal(commitments))
 	if c.level == rowsLevel {
 		c.writeChain(w)
 	}
@@ -202,8 +238,12 @@ type snapshot struct {
 }
 
 func (m *Machine) readSnapshot(in io.Reader) (snapshot, error) {
+	blobs, in, err := blob.Detach(in)
+	if err != nil {
+		return snapshot{}, fmt.Errorf("detaching the blobs of the base chain's snapshot: %w", err)
+	}
 	var s snapshot
-	err := codec.Read(in, func(r *codec.Reader) {
+	err = codec.Read(in, func(r *codec.Reader) {
 		r.Fail(s.decodeHead(r.Bytes()))
 		var recent []*protocol.Block
 		if s.level > 0 {
@@ -215,14 +255,14 @@ func (m *Machine) readSnapshot(in io.Reader) (snapshot, error) {
 		s.paid = nullifiers.Read(r, m.store.Scratch)
 		switch s.level {
 		case rowsLevel:
-			s.settled = readSettled(r, m.genesis, s.level)
+			s.settled = readSettled(r, blobs, m.genesis, s.level)
 			s.chain = chain.ReadRows(r, m.genesis, s.paid, recent, s.settled.checkpoint.State.Directory())
 		case formatLevel:
 			s.chain = chain.ReadPacked(r, m.genesis, s.paid, recent, m.workers)
-			s.settled = readSettled(r, m.genesis, s.level)
+			s.settled = readSettled(r, blobs, m.genesis, s.level)
 		default:
 			s.chain = chain.Read(r, m.genesis, s.paid)
-			s.settled = readSettled(r, m.genesis, s.level)
+			s.settled = readSettled(r, blobs, m.genesis, s.level)
 		}
 		s.retries = bounded.NewMap[uint64, uint64](rememberedRetries)
 		for range r.Each {
@@ -330,21 +370,15 @@ func decodeReorgAnswer(message *basepb.ReorgAnswer) (ReorgAnswer, error) {
 	return answer, cmp.Or(idErr, oldTipErr, newTipErr)
 }
 
-func (s *settled) write(w *codec.Writer) {
-	s.checkpoint.WritePacked(w)
-	message := &basepb.Commitments{}
-	for i := range s.commitments {
-		message.Commitments = append(message.Commitments, encodeCommitment(&s.commitments[i]))
-	}
-	w.Bytes(versioned.Marshal(message))
-}
-
-func readSettled(r *codec.Reader, genesis *account.Genesis, level uint32) settled {
+func readSettled(r *codec.Reader, blobs []blob.Blob, genesis *account.Genesis, level uint32) settled {
 	var s settled
-	if level == 0 {
-		s.checkpoint = settlement.ReadCheckpoint(r, genesis)
-	} else {
+	switch level {
+	case rowsLevel:
+		s.checkpoint, s.stored = image.Read(r, &blobs, genesis, parallel.EveryCore())
+	case formatLevel:
 		s.checkpoint = settlement.ReadPackedCheckpoint(r, genesis, parallel.EveryCore())
+	default:
+		s.checkpoint = settlement.ReadCheckpoint(r, genesis)
 	}
 	var message basepb.Commitments
 	r.Fail(versioned.Unmarshal(r.Bytes(), &message, snapshotVersion))

@@ -51,6 +51,8 @@ func (m inMemory) Read(from, to int) ([]byte, error) { return m[from:to:to], nil
 type Namer interface {
 	// WriteBlob is a Keeper for bulk, which waits for the disk and leaves data to the caller. NameBlobs must follow.
 	WriteBlob(data []byte) (Blob, error)
+	// Separate keeps the blobs that are written next out of the files of those before, since they will not go together.
+	Separate() error
 	NameBlobs([]Blob) error
 }
 

@@ -85,6 +85,13 @@ func (p *Pool) Add(list []PageID, pages []Page, run parallel.Runner) []PageID {
 	return list
 }
 
+// Reserve makes the index large enough for so many keys in all. That costs least while it is empty.
+func (p *Pool) Reserve(keys int, run parallel.Runner) {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	p.makeRoom(uint64(keys), run)
+}
+
 // Repeated returns a key that a list has twice, and at least once in its last so many pages, or else nil.
 func (p *Pool) Repeated(list []PageID, last int, run parallel.Runner) *protocol.Key {
 	p.adding.Lock()

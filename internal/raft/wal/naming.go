@@ -32,6 +32,8 @@ func (w namingWriter) WriteBlob(data []byte) (blob.Blob, error) {
 	return written, w.store.failBlobs(w.bulk.add(written))
 }
 
+func (w namingWriter) Separate() error { return w.store.failBlobs(w.bulk.finish()) }
+
 func (w namingWriter) NameBlobs(blobs []blob.Blob) error {
 	blobs = slices.Clone(blobs)
 	for i, b := range blobs {

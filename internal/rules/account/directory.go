@@ -163,11 +163,19 @@ func (d *Directory) Clone() Directory {
 	return clone
 }
 
+// Later returns how many keys were added after genesis.
+func (d *Directory) Later() int { return d.Len() - d.fromGenesis }
+
 // Write writes the keys that were added after genesis.
 func (d *Directory) Write(w *codec.Writer) {
-	w.Len(d.Len() - d.fromGenesis)
-	for i := d.fromGenesis; i < d.Len(); i++ {
-		w.Fixed(d.Key(protocol.AccountIndex(i))[:])
+	w.Len(d.Later())
+	d.WriteKeys(w, 0, d.Later())
+}
+
+// WriteKeys writes some of the keys that were added after genesis, and not their count.
+func (d *Directory) WriteKeys(w *codec.Writer, from, to int) {
+	for i := from; i < to; i++ {
+		w.Fixed(d.Key(protocol.AccountIndex(d.fromGenesis + i))[:])
 	}
 }
 
@@ -178,9 +186,21 @@ func (d *Directory) Read(r *codec.Reader) { d.readEach(r, r.Uint()) }
 const pagesAtOnce = 128
 
 // ReadOn is Read on many cores, for a node's own files and its Raft group only: the pool keeps even what it refuses.
-func (d *Directory) ReadOn(r *codec.Reader, run parallel.Runner) {
+func (d *Directory) ReadOn(r *codec.Reader, run parallel.Runner) { d.ReadKeys(r, r.Uint(), run) }
+
+// Reserve spares the pool's index from growing step by step, if so many keys are about to be added.
+func (d *Directory) Reserve(keys int, run parallel.Runner) {
+	if keys >= keypool.PageSize {
+		d.pool.Reserve(d.Later()+keys, run)
+	}
+}
+
+// ReadKeys is ReadOn for so many that WriteKeys wrote. The directory need not be new.
+func (d *Directory) ReadKeys(r *codec.Reader, left uint64, run parallel.Runner) {
 	const pageBytes = keypool.PageSize * protocol.KeySize
-	left := r.Uint()
+	forTail := min(left, uint64(keypool.PageSize-len(d.tail.keys))%keypool.PageSize)
+	d.readEach(r, forTail)
+	left -= forTail
 	pages := make([]keypool.Page, min(left/keypool.PageSize, pagesAtOnce))
 	encoded := make([]byte, len(pages)*pageBytes)
 	for ; left >= keypool.PageSize; left -= uint64(len(pages)) * keypool.PageSize {

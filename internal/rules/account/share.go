@@ -1,6 +1,9 @@
 package account
 
-import "github.com/kestrel-transit/kestrel/internal/kit/parallel"
+import (
+	"github.com/kestrel-transit/kestrel/internal/kit/mailbox"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+)
 
 // flatPages are never packed: a flat page is quicker, and a few million accounts take little room even twice. Only tests change it.
 var flatPages = 5 << 10
@@ -62,6 +65,18 @@ func (t *Table) Writing() (done func()) {
 		return func() {}
 	}
 	return t.repacked.Pause()
+}
+
+// Writer is Writing for a goroutine that has only some frozen pages.
+func (t *Table) Writer() (writing func() (done func())) {
+	return (&Table{repacked: t.sharedBox()}).Writing
+}
+
+func (t *Table) sharedBox() *mailbox.Box[repacking] {
+	if t.repacked == nil {
+		t.repacked = new(mailbox.Box[repacking])
+	}
+	return t.repacked
 }
 
 // Follow changes no account. It takes over at most so many pages that a clone has packed, and keeps unpacked only the rows

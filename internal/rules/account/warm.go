@@ -136,6 +136,19 @@ func (t *Table) prefetchLeaves(accounts []int, now int, d *Directory) {
 	}
 }
 
+// warmRows asks for the rows of a few accounts, a step at a time.
+func (t *Table) warmRows(accounts []int) {
+	for _, i := range accounts {
+		warm.Object(t.pages[i/PageSize])
+	}
+	for _, i := range accounts {
+		t.pages[i/PageSize].prefetchWay(uint(i%PageSize), false)
+	}
+	for _, i := range accounts {
+		t.pages[i/PageSize].prefetchRow(uint(i % PageSize))
+	}
+}
+
 func (t *Table) prefetchChanged(pages []int, now int) {
 	for _, n := range warm.Due(pages, now, 1) {
 		warm.Front(t.pages[n], flatFields)

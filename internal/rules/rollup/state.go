@@ -279,6 +279,34 @@ func (s *State) write(w *codec.Writer, writeAccounts func(*codec.Writer)) {
 	defer s.accounts.Writing()()
 	s.keys.Write(w)
 	writeAccounts(w)
+	s.WriteRest(w)
+}
+
+// Parts returns the state's own keys and accounts, for whoever stores them piece by piece.
+func (s *State) Parts() (*account.Directory, *account.Table) { return &s.keys, &s.accounts }
+
+// Rest returns a copy of all but the Parts, which is good only for WriteRest.
+func (s *State) Rest() *State {
+	rest := *s
+	rest.keys = account.Directory{}
+	rest.accounts = account.Table{}
+	rest.waiting = s.waiting.clone()
+	return &rest
+}
+
+// FromParts takes over some keys and accounts, and reads what WriteRest wrote.
+func FromParts(r *codec.Reader, genesis *account.Genesis, keys account.Directory, accounts account.Table) *State {
+	s := withoutAccounts(genesis)
+	s.keys = keys
+	s.accounts = accounts
+	if r.OK() {
+		s.readRest(r, genesis)
+	}
+	return s
+}
+
+// WriteRest writes all but the Parts.
+func (s *State) WriteRest(w *codec.Writer) {
 	if s.ordersFrom != 0 && s.ordersFrom != protocol.Never {
 		w.Uint(uint64(ordersMarker))
 		w.Uint(uint64(s.ordersFrom))

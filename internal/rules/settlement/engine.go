@@ -105,6 +105,8 @@ type Engine struct {
 	// NewBurns is what the latest Settle added to the burn log, of which the state
 	// keeps only the root. The caller may keep the slice.
 	NewBurns []protocol.Burn
+	// OnCommit, unless it is nil, is told which accounts each Commit finds changed, in ascending order.
+	OnCommit func(changed []int)
 
 	accounts merkle.Tree
 	supplies []protocol.Amount // the money in each page of accounts
@@ -114,6 +116,12 @@ type Engine struct {
 // NewEngine takes over a checkpoint. The first Commit hashes all of it.
 func NewEngine(from Checkpoint, run parallel.Runner) *Engine {
 	return &Engine{Checkpoint: from, Run: run, accounts: merkle.Tree{Unstored: leastUnstored}}
+}
+
+// Commitment hashes a checkpoint as a new engine would, and keeps next to nothing of the tree. It counts as a change to c.State.
+func (c Checkpoint) Commitment(run parallel.Runner) protocol.Commitment {
+	const unstored = 7
+	return (&Engine{Checkpoint: c, Run: run, accounts: merkle.Tree{Unstored: unstored}}).Commit()
 }
 
 // Settle executes the next block and commits to the result.
@@ -146,6 +154,9 @@ func (e *Engine) Execute(block *protocol.Block, verify SignatureVerifier, observ
 func (e *Engine) Commit() protocol.Commitment {
 	state := e.State
 	changed := state.TakeChanged()
+	if e.OnCommit != nil {
+		e.OnCommit(changed)
+	}
 	supply := e.recount(changed)
 	for e.accounts.Unstored < mostUnstored && state.Accounts()>>e.accounts.Unstored > mostLowestNodes {
 		e.accounts.DropLevel()

@@ -63,7 +63,7 @@ func (m *Machine) Inherit(e *Estate) error {
 		m.abandoned.Push(id, true)
 	}
 	m.openBatch(0)
-	m.finalized.replace(e.Final)
+	m.finalized.replace(e.Final, nil)
 	err := m.recompute()
 	m.finalized.hash()
 	return err

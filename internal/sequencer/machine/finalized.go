@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 
+	"github.com/kestrel-transit/kestrel/internal/image"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
@@ -42,18 +43,16 @@ type finalizedState struct {
 	engine *settlement.Engine
 	// failure is why a batch could not be read. The engine is then of no use, and the storage stops the node.
 	failure error
-
-	saved *savedState // nil if the next snapshot has to write the whole state
-	// These are leastSavedAccounts and leastChangeCost, except in tests.
-	leastAccounts, leastCost int
+	image   *image.Image
 }
 
-func (f *finalizedState) replace(checkpoint settlement.Checkpoint) {
+// replace also takes what the checkpoint was read from, or nil.
+func (f *finalizedState) replace(checkpoint settlement.Checkpoint, from *image.Stored) {
 	f.audit.Later(func() {
 		checkpoint.State.OmitRequests()
 		f.engine = settlement.NewEngine(checkpoint, f.audit.Run)
+		f.image = image.New(f.engine, from, image.Usual)
 		f.failure = nil
-		f.saved = nil
 	})
 }
 
@@ -64,17 +63,11 @@ func (f *finalizedState) hash() {
 }
 
 func (f *finalizedState) enqueue(entries []protocol.Entry) {
-	f.audit.Later(func() {
-		f.engine.State.Enqueue(entries)
-		f.noteChange(func() []byte { return encodeQueueChange(entries) })
-	})
+	f.audit.Later(func() { f.engine.State.Enqueue(entries) })
 }
 
 func (f *finalizedState) startRules(starts Starts) {
-	f.audit.Later(func() {
-		starts.applyTo(f.engine.State)
-		f.saved = nil
-	})
+	f.audit.Later(func() { starts.applyTo(f.engine.State) })
 }
 
 // finalize takes the state to a block that has become final, given the batches up to that, and compares the result with settlement's.
@@ -104,34 +97,38 @@ func (f *finalizedState) finalize(batches []batch, settled protocol.Commitment) 
 func (f *finalizedState) lead(l Lead) {
 	if state := f.engine.State; l.Clock > state.Clock() || l.BatchClock > state.BatchClock() {
 		l.run(state, nil)
-		f.noteChange(func() []byte { return encodeLeadChange(l) })
 	}
 }
 
 func (f *finalizedState) execute(b *batch) error {
 	ops, err := b.readOps()
-	if err != nil || b.forged != nil {
-		f.saved = nil
+	if err == nil {
+		f.lead(b.lead)
+		settlement.ExecuteOps(f.engine.State, ops, b.forged, nil)
 	}
-	if err != nil {
-		return err
-	}
-	f.lead(b.lead)
-	charged := make([]bool, 0, b.Batch.Shape.Requests)
-	settlement.ExecuteOps(f.engine.State, ops, b.forged, func(r rollup.Receipt) {
-		if !r.Queued {
-			charged = append(charged, r.Failure == "")
-		}
-	})
-	f.noteChange(func() []byte { return encodeBatchChange(ops, charged) })
-	return nil
+	return err
 }
 
-// clone waits for a copy of the state as it is now.
-func (f *finalizedState) clone() (state *rollup.State, failure error) {
-	f.audit.Later(func() {
-		state = f.engine.State.Clone()
+// later returns a function that waits for what take makes of the state as it is now. Any goroutine may call that.
+func later[T any](f *finalizedState, take func() T) func() (T, error) {
+	var taken T
+	var failure error
+	wait := f.audit.Later(func() {
+		taken = take()
 		failure = f.failure
-	})()
-	return state, failure
+	})
+	return func() (T, error) {
+		wait()
+		return taken, failure
+	}
+}
+
+// Final returns a function that waits for a copy of the final state as it is now. Any goroutine may call that.
+func (m *Machine) Final() func() (*rollup.State, error) {
+	f := m.finalized
+	return later(f, func() *rollup.State { return f.engine.State.Clone() })
+}
+
+func (f *finalizedState) capture() func() (*image.Capture, error) {
+	return later(f, func() *image.Capture { return f.image.Capture() })
 }

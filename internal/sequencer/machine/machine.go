@@ -97,7 +97,7 @@ type stored struct {
 	stalls     bounded.Map[protocol.AccountIndex, stall]
 
 	abandoned bounded.Map[protocol.Hash, bool] // the IDs of our own batches that have been sealed again
-	staged    [][]byte                         // the pieces of a checkpoint, until a Rewind takes it
+	staged    []blob.Blob                      // the pieces of a patch to the final state, until a Rewind takes it
 	rejoin    *rejoin                          // nil unless one is under way
 }
 
@@ -115,8 +115,8 @@ type derived struct {
 // New returns the machine at genesis.
 func New(cfg Config) *Machine {
 	m := &Machine{genesis: cfg.Genesis, params: &cfg.Genesis.Params, keyring: cfg.Keyring, cores: cfg.Cores, keep: cfg.Keep}
-	m.finalized = &finalizedState{audit: cfg.Audit, leastAccounts: leastSavedAccounts, leastCost: leastChangeCost}
-	m.finalized.replace(settlement.Genesis(cfg.Genesis))
+	m.finalized = &finalizedState{audit: cfg.Audit}
+	m.finalized.replace(settlement.Genesis(cfg.Genesis), nil)
 	m.stored = newStored(cfg.Genesis.Params.Sequencer)
 	m.openBatch(0)
 	return m

@@ -13,7 +13,7 @@ const batchesPerRound = 16
 
 // recompute builds all that is derived, from the final state. It halts the machine if it fails.
 func (m *Machine) recompute() error {
-	final, err := m.finalized.clone()
+	final, err := m.Final()()
 	if err != nil {
 		return m.failToRead(err)
 	}

@@ -1,12 +1,12 @@
 package machine
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/image"
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -18,7 +18,7 @@ const maxAbandoned = 1 << 16
 // rejoin is how the machine gets back to a chain that will not take its batches, because another key is
 // appointed or a foreign batch is posted. It also skips to a checkpoint after a long outage.
 //
-//	Stage …   a checkpoint of the base chain, piece by piece, if one is needed
+//	Stage …   a patch from the final state to a checkpoint of the base chain, piece by piece, if one is needed
 //	Rewind    to the newest batch of ours that is posted, or to that checkpoint
 //	Adopt …   each posted batch that follows
 //	Step …    through the queue. The first with a Survey seals the orphans' operations again
@@ -36,7 +36,7 @@ var (
 	errOutOfTurn = errors.New("the command does not fit this stage of a rejoin")
 )
 
-// Stage is the command that carries a piece of a checkpoint, for a Rewind to come.
+// Stage is the command that carries a piece of what [image.WritePatch] wrote, for a Rewind to come.
 type Stage struct {
 	First bool
 	Piece []byte
@@ -46,14 +46,14 @@ func (s *Stage) apply(m *Machine) error {
 	if s.First {
 		m.staged = nil
 	}
-	m.staged = append(m.staged, s.Piece)
+	m.staged = append(m.staged, m.keep(s.Piece))
 	return nil
 }
 
 // Rewind is the command that begins a rejoin.
 type Rewind struct {
 	Keep protocol.BatchRef // the batches after it are orphans
-	// ToCheckpoint replaces the final state by the checkpoint that has been staged, which has no waiting entries.
+	// ToCheckpoint replaces the final state by the checkpoint to which the staged patch leads. That has no waiting entries.
 	ToCheckpoint bool
 	Key          protocol.Key // that signs from now on
 }
@@ -106,14 +106,17 @@ func (m *Machine) orphanAfter(keep uint64) {
 }
 
 func (m *Machine) readStaged() (checkpoint settlement.Checkpoint, err error) {
-	pieces := make([]io.Reader, len(m.staged))
-	for i, piece := range m.staged {
-		pieces[i] = bytes.NewReader(piece)
+	final, err := m.Final()()
+	if err != nil {
+		return checkpoint, m.failToRead(err)
 	}
-	err = codec.Read(io.MultiReader(pieces...), func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, m.genesis) })
+	pieces := blob.NewReader(m.staged).On(m.cores)
+	err = codec.Read(pieces, func(r *codec.Reader) { checkpoint = image.ReadPatch(r, final, m.genesis, m.cores) })
 	switch {
+	case pieces.Failure != nil:
+		return checkpoint, m.failToRead(pieces.Failure)
 	case err != nil:
-		return checkpoint, fmt.Errorf("decoding its %d pieces: %w", len(pieces), err)
+		return checkpoint, fmt.Errorf("decoding its %d pieces: %w", len(m.staged), err)
 	case checkpoint.State.WaitingCount() > 0:
 		return checkpoint, errors.New("it holds waiting entries")
 	case checkpoint.Height < m.finalHeight:
@@ -137,7 +140,7 @@ func (m *Machine) skipTo(checkpoint settlement.Checkpoint) {
 	m.final = checkpoint.Batch
 	m.finalHeight = checkpoint.Height
 	m.known = Cursor{Through: state.Clock(), Next: state.Processed().Length}
-	m.finalized.replace(checkpoint)
+	m.finalized.replace(checkpoint, nil)
 	m.finalized.hash()
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/image"
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
@@ -15,7 +16,7 @@ import (
 )
 
 // A snapshot is its blobs, snapshotMark, the final state, and all that is stored. It only names the batches and the
-// final state's pieces, so its own size does not depend on how much is not final, nor on the number of accounts: see savedState.
+// final state's image, so its own size does not depend on how much is not final, and hardly on the number of accounts.
 const snapshotMark = "kestrel sequencer 7\n"
 
 // IsSnapshot reports whether what follows a snapshot's blobs is this machine's, and reads nothing.
@@ -38,12 +39,12 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		if err != nil {
 			return err
 		}
-		if err := final.attach(out, blobs); err != nil {
-			return err
+		if err := final.Attach(out, blobs); err != nil {
+			return err // as it is: it says what it was storing
 		}
 		return codec.Write(out, func(w *codec.Writer) {
 			w.Fixed([]byte(snapshotMark))
-			final.write(w)
+			final.Write(w)
 			writeStored(w)
 			w.Bytes(open)
 		})
@@ -56,7 +57,7 @@ func (m *Machine) Restore(in io.Reader) (err error) {
 	defer awaitJobs()   // the batches that they read are deleted once this returns
 	if m.state != nil { // there may be no room for both states
 		m.state = nil
-		m.finalized.replace(settlement.Genesis(m.genesis))
+		m.finalized.replace(settlement.Genesis(m.genesis), nil)
 		defer func() { m.halted = cmp.Or(m.halted, err) }() // or a question that came before the node had stopped would be answered from the genesis
 	}
 	blobs, in, err := blob.Detach(in)
@@ -80,7 +81,11 @@ func (m *Machine) restore(r *namedReader) {
 		r.Fail(fmt.Errorf("it is not of version %d", FormatVersion))
 		return
 	}
-	m.restoreFinalized(r)
+	final, from := image.Read(r.Reader, &r.blobs, m.genesis, m.cores)
+	if !r.OK() {
+		return
+	}
+	m.finalized.replace(final, from)
 	m.stored = readStored(r)
 	open := protocol.Ops(r.Bytes())
 	_, err := open.Shape()
@@ -103,6 +108,7 @@ func (s stored) capture() (blobs []blob.Blob, write func(*codec.Writer)) {
 	for _, b := range slices.Concat(pending, underWay.orphans) {
 		blobs = append(blobs, b.ops)
 	}
+	blobs = append(blobs, s.staged...)
 	writeAllowances := s.allowances.capture()
 	stalls := s.stalls.History()
 	abandoned := s.abandoned.History()
@@ -129,9 +135,6 @@ func (s stored) capture() (blobs []blob.Blob, write func(*codec.Writer)) {
 			w.Fixed(each.Key[:])
 		}
 		w.Len(len(s.staged))
-		for _, piece := range s.staged {
-			w.Bytes(piece)
-		}
 	}
 }
 
@@ -155,9 +158,7 @@ func readStored(r *namedReader) stored {
 	for range r.Each {
 		s.abandoned.Push(r.Hash(), true)
 	}
-	for range r.Each {
-		s.staged = append(s.staged, r.Bytes())
-	}
+	s.staged = r.list()
 	return s
 }
 

@@ -1,0 +1,107 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/image"
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Only the leader fetches and checks a base node's checkpoint. The log carries how that differs from the final state (journal/decisions/731).
+
+// stagedCheckpoint is one that a Rewind can go to, while the machine is at a revision.
+type stagedCheckpoint struct {
+	revision uint64
+	height   protocol.Height
+	batch    protocol.BatchRef
+}
+
+// stageCheckpoint returns nil if the base nodes have none that is newer than the final state, and has the batches up to a number.
+// A country's takes longer than a round may last. The round then fails, and the next finds the checkpoint staged.
+func (l *leader) stageCheckpoint(ctx context.Context, view *machine.View, leastBatch uint64) (*stagedCheckpoint, error) {
+	if staged := l.staged; staged != nil && staged.revision == view.Revision && staged.batch.Number >= leastBatch {
+		return staged, nil
+	}
+	leading := cmp.Or(l.leading, ctx)
+	l.mu.Lock()
+	awaitFinal := l.machine.Final()
+	l.mu.Unlock()
+	final, err := awaitFinal()
+	if err != nil {
+		return nil, fmt.Errorf("copying the final state: %w", err)
+	}
+	var checkpoint settlement.Checkpoint
+	isOfUse := func() bool { return checkpoint.Height > view.FinalHeight && checkpoint.Batch.Number >= leastBatch }
+	err = l.base.CheckpointWithoutQueue(leading, func(offered client.AgreedCheckpoint) (err error) {
+		checkpoint = settlement.Checkpoint{} // which lets go of one that was refused
+		checkpoint, err = l.checkCheckpoint(leading, offered)
+		if err == nil && isOfUse() {
+			err = image.CheckPatch(final, checkpoint)
+		}
+		if err != nil {
+			l.env.Log.Error("refusing a base node's checkpoint, and asking another", "base_node", offered.Node, "error", err)
+		}
+		return err // as it is: the client says that it is refused, and whose it is
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetching a checkpoint: %w", err)
+	}
+	if !isOfUse() {
+		return nil, nil
+	}
+	if err := l.stagePatch(leading, view, final, checkpoint); err != nil {
+		return nil, fmt.Errorf("staging a checkpoint: %w", err)
+	}
+	l.staged = &stagedCheckpoint{revision: view.Revision, height: checkpoint.Height, batch: checkpoint.Batch}
+	return l.staged, ctx.Err()
+}
+
+// stagePatch fails at its first command unless the final state is still that of the view.
+func (l *leader) stagePatch(ctx context.Context, view *machine.View, final *rollup.State, to settlement.Checkpoint) error {
+	size := 0
+	stage := func(piece []byte) error {
+		first := size == 0
+		size += len(piece)
+		return l.replicate(ctx, view, &machine.Stage{First: first, Piece: piece})
+	}
+	err := blob.Cut(l.stepEntries()*protocol.EntrySize, stage, func(out io.Writer) error {
+		return codec.Write(out, func(w *codec.Writer) { image.WritePatch(w, final, to, parallel.Workers(l.Workers)) })
+	})
+	if err == nil {
+		l.env.Log.Info("staged a checkpoint", "height", to.Height, "bytes", size)
+	}
+	return err // as it is: the caller says what it was doing
+}
+
+// checkCheckpoint hashes every account. A base node hashes only those that change, so it may not
+// know that its memory is damaged, and a false state would halt every replica at its next audit.
+func (l *leader) checkCheckpoint(ctx context.Context, offered client.AgreedCheckpoint) (checkpoint settlement.Checkpoint, err error) {
+	err = codec.Read(offered.Body, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, l.Genesis) })
+	if err != nil {
+		return checkpoint, fmt.Errorf("decoding it: %w", err)
+	}
+	if found := checkpoint.Commitment(parallel.Workers(l.Workers)); found.Hash() != offered.CommitmentHash {
+		return checkpoint, fmt.Errorf("its state after block %d is not the one that most base nodes have", checkpoint.Height)
+	}
+	state, stateErr := l.base.State(ctx)
+	own, headerErr := l.base.Header(ctx, checkpoint.Height)
+	err = errors.Join(stateErr, headerErr)
+	if err == nil {
+		err = errors.Join(checkpoint.CheckMandate(state.Mandate), checkpoint.CheckBatchClock(&own))
+	}
+	if err != nil {
+		return checkpoint, fmt.Errorf("checking what no root shows: %w", err)
+	}
+	return checkpoint, nil
+}
