@@ -1,9 +1,7 @@
 package main
 
 import (
-	"archive/zip"
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -31,11 +29,11 @@ func (a *app) priceCommand() *cobra.Command {
 			"A leg is route|from stop|to stop|departure|arrival, with times such as 2027-01-10T08:00:00-08:00, and ; between legs.",
 		Example: "  kestrel price gtfs.zip journeys.csv",
 		RunE: func(_ *cobra.Command, args []string) error {
-			fares, err := readTariff(args[0])
+			fares, err := tariff.Open(args[0])
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			priced, err := priceJourneys(fares, args[1])
+			priced, err := priceJourneys(fares.Tariff, args[1])
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[1], err)
 			}
@@ -45,25 +43,6 @@ func (a *app) priceCommand() *cobra.Command {
 			return writePrices(a.Stdout, priced)
 		},
 	}
-}
-
-func readTariff(path string) (*tariff.Tariff, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, fmt.Errorf("opening the feed: %w", err)
-	}
-	if info.IsDir() {
-		return tariff.Read(os.DirFS(path))
-	}
-	archive, err := zip.OpenReader(path)
-	if errors.Is(err, zip.ErrFormat) {
-		return nil, protocol.Malformed.With("a feed is a directory or a zip file")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("opening the feed: %w", err)
-	}
-	defer archive.Close()
-	return tariff.Read(archive)
 }
 
 func priceJourneys(fares *tariff.Tariff, path string) ([]pricedJourney, error) {

@@ -2,20 +2,26 @@ package tariff
 
 import (
 	"io/fs"
+	"slices"
 	"time"
 )
 
 // spendingCap is the most that a category of rider pays on a network in a period. An empty name stands for all.
 type spendingCap struct {
 	category, network string
-	period            func(local time.Time) date // which names the period that a time is in
+	period            int // among the periods
 	amount            cents
 }
 
-var periods = map[string]func(time.Time) date{
-	"day":   dateOf,
-	"week":  func(t time.Time) date { return dateOf(t.AddDate(0, 0, -(int(t.Weekday())+6)%7)) },
-	"month": func(t time.Time) date { return dateOf(t) / 100 },
+type period struct {
+	name string
+	of   func(local time.Time) date // names the one that a time is in
+}
+
+var periods = [...]period{
+	{"day", dateOf},
+	{"week", func(t time.Time) date { return dateOf(t.AddDate(0, 0, -(int(t.Weekday())+6)%7)) }},
+	{"month", func(t time.Time) date { return dateOf(t) / 100 }},
 }
 
 func (t *Tariff) readCaps(feed fs.FS) error {
@@ -25,8 +31,8 @@ func (t *Tariff) readCaps(feed fs.FS) error {
 	}
 	return table{file: "caps.csv", required: "period amount currency", optional: "rider_category_id network_id"}.read(feed, func(r *row) {
 		t.takeCurrency(r, "currency")
-		period := periods[r.text("period")]
-		if period == nil {
+		period := slices.IndexFunc(periods[:], func(p period) bool { return p.name == r.text("period") })
+		if period < 0 {
 			r.refuse("period is %q, and must be day, week or month", r.text("period"))
 		}
 		t.caps = append(t.caps, spendingCap{
@@ -38,45 +44,53 @@ func (t *Tariff) readCaps(feed fs.FS) error {
 	})
 }
 
-// meters counts what one rider has paid towards each of her caps. It is given her legs in order.
-type meters struct {
-	zone *time.Location
-	each []meter
+// Spending counts what one rider has paid towards caps. It is given her legs in order, and outlasts a change of her category or of the tariff.
+type Spending [len(periods)]struct {
+	current   date
+	all       cents
+	byNetwork map[string]cents
 }
 
-type meter struct {
-	*spendingCap
-	current date
-	paid    cents // in the current period: 0 <= paid <= amount
-}
-
-func (t *Tariff) metersFor(who *rider) *meters {
-	m := &meters{zone: t.network.zone}
+// room returns how much more every cap lets her pay on a network.
+func (s *Spending) room(t *Tariff, who *rider, network string, at time.Time) cents {
+	room := cents(maxPrice)
 	for i := range t.caps {
-		if who.isIn(t.caps[i].category) {
-			m.each = append(m.each, meter{spendingCap: &t.caps[i]})
+		c := &t.caps[i]
+		if !who.isIn(c.category) || c.network != "" && c.network != network {
+			continue
 		}
+		var paid cents
+		switch meter := &s[c.period]; {
+		case meter.current != periods[c.period].of(at.In(t.network.zone)):
+		case c.network == "":
+			paid = meter.all
+		default:
+			paid = meter.byNetwork[network]
+		}
+		room = min(room, max(0, c.amount-paid))
 	}
-	return m
+	return room
 }
 
 // charge returns as much of a leg's fare as every cap leaves room for, and counts it.
-func (m *meters) charge(l *leg, fare cents) cents {
-	var running []*meter
-	for i := range m.each {
-		meter := &m.each[i]
-		if meter.network != "" && meter.network != l.route.network {
-			continue
-		}
-		if period := meter.period(l.departure.In(m.zone)); period != meter.current {
-			meter.current = period
-			meter.paid = 0
-		}
-		fare = min(fare, meter.amount-meter.paid)
-		running = append(running, meter)
+func (s *Spending) charge(t *Tariff, who *rider, l *leg, fare cents) cents {
+	if len(t.caps) == 0 {
+		return fare
 	}
-	for _, meter := range running {
-		meter.paid += fare
+	fare = min(fare, s.room(t, who, l.route.network, l.departure))
+	local := l.departure.In(t.network.zone)
+	for i := range s {
+		meter := &s[i]
+		if meter.byNetwork == nil {
+			meter.byNetwork = map[string]cents{}
+		}
+		if period := periods[i].of(local); period != meter.current {
+			meter.current = period
+			meter.all = 0
+			clear(meter.byNetwork)
+		}
+		meter.all += fare
+		meter.byNetwork[l.route.network] += fare
 	}
 	return fare
 }

@@ -15,20 +15,23 @@ type network struct {
 	zone   *time.Location // the agency's
 	stops  map[string]*stop
 	routes map[string]*route
+
+	operator     string // of a route that names none
+	networkNames map[string]string
 }
 
 type stop struct {
-	id       string
+	id, name string
 	station  string // its own ID, if it has no parent
 	fareZone string
 	areas    []string
 	zone     *time.Location
 }
 
-type route struct{ id, agency, network string }
+type route struct{ id, name, agency, network string }
 
 func readNetwork(feed fs.FS) (*network, error) {
-	n := &network{stops: map[string]*stop{}, routes: map[string]*route{}}
+	n := &network{stops: map[string]*stop{}, routes: map[string]*route{}, networkNames: map[string]string{}}
 	zones := map[string]*time.Location{}
 	zoneIn := func(r *row, column string) *time.Location {
 		name := r.text(column)
@@ -44,10 +47,11 @@ func readNetwork(feed fs.FS) (*network, error) {
 	err := readTables(feed,
 		reading{table{file: "agency.txt", required: "agency_timezone", optional: anyColumn}, func(r *row) {
 			n.zone = cmp.Or(n.zone, zoneIn(r, "agency_timezone"))
+			n.operator = cmp.Or(n.operator, r.text("agency_id"), r.text("agency_name"))
 		}},
 		reading{table{file: "stops.txt", required: "stop_id", optional: anyColumn}, func(r *row) {
 			id := r.id("stop_id")
-			n.stops[id] = &stop{id: id, station: cmp.Or(r.text("parent_station"), id), fareZone: r.text("zone_id"), zone: zoneIn(r, "stop_timezone")}
+			n.stops[id] = &stop{id: id, name: r.text("stop_name"), station: cmp.Or(r.text("parent_station"), id), fareZone: r.text("zone_id"), zone: zoneIn(r, "stop_timezone")}
 		}},
 		reading{table{file: "stop_areas.txt", required: "area_id stop_id", optional: anyColumn}, func(r *row) {
 			if s := n.stops[r.id("stop_id")]; s != nil {
@@ -55,7 +59,11 @@ func readNetwork(feed fs.FS) (*network, error) {
 			}
 		}},
 		reading{table{file: "routes.txt", required: "route_id", optional: anyColumn}, func(r *row) {
-			n.routes[r.id("route_id")] = &route{id: r.id("route_id"), agency: r.text("agency_id"), network: r.text("network_id")}
+			name := cmp.Or(r.text("route_short_name"), r.text("route_long_name"))
+			n.routes[r.id("route_id")] = &route{id: r.id("route_id"), name: name, agency: r.text("agency_id"), network: r.text("network_id")}
+		}},
+		reading{table{file: "networks.txt", required: "network_id", optional: anyColumn}, func(r *row) {
+			n.networkNames[r.text("network_id")] = r.text("network_name")
 		}},
 		reading{table{file: "route_networks.txt", required: "network_id route_id", optional: anyColumn}, func(r *row) {
 			if listed := n.routes[r.id("route_id")]; listed != nil {

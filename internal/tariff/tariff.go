@@ -31,12 +31,20 @@ type Tariff struct {
 	usual      []string // those of a rider who has none
 	media      set
 	caps       []spendingCap
+
+	categoryNames map[string]string
+	kinds         kinds
 }
 
 // fares is one version's rules.
 type fares interface {
 	// cheapest returns what each leg adds to the lowest total, and false if some leg has no fare.
 	cheapest(legs []leg, who *rider) ([]cents, bool)
+	// dearest is at least what any leg costs by itself.
+	dearest(usual *rider) cents
+	// tellsApart reports whether some fare names a route.
+	tellsApart(route string) bool
+	timeframes() []timeframes
 }
 
 // Rider is who travels.
@@ -89,7 +97,7 @@ func Read(feed fs.FS) (*Tariff, error) {
 		}
 		feed = inner
 	}
-	t := &Tariff{categories: set{}, media: set{}}
+	t := &Tariff{categories: set{}, media: set{}, categoryNames: map[string]string{}}
 	var err error
 	t.network, err = readNetwork(feed)
 	if err != nil {
@@ -98,6 +106,7 @@ func Read(feed fs.FS) (*Tariff, error) {
 	readings := []reading{
 		{table{file: "rider_categories.txt", required: "rider_category_id", optional: anyColumn}, func(r *row) {
 			t.categories[r.id("rider_category_id")] = true
+			t.categoryNames[r.id("rider_category_id")] = cmp.Or(r.text("rider_category_name"), r.text("rider_category_description"))
 			if r.flag("is_default_fare_category") {
 				t.usual = append(t.usual, r.id("rider_category_id"))
 			}
@@ -121,6 +130,7 @@ func Read(feed fs.FS) (*Tariff, error) {
 			return nil, err
 		}
 		if t.fares != nil {
+			t.findKinds()
 			return t, t.readCaps(feed)
 		}
 	}
@@ -169,9 +179,9 @@ func (t *Tariff) Price(who Rider, travel []Leg) (Price, error) {
 	}
 	settleDiscounts(added)
 	price := Price{Known: true, Charges: make([]Charge, len(legs))}
-	meters := t.metersFor(r)
+	var spent Spending
 	for i := range legs {
-		amount := meters.charge(&legs[i], added[i])
+		amount := spent.charge(t, r, &legs[i], added[i])
 		price.Charges[i] = Charge{Leg: travel[i], Amount: protocol.Amount(amount), Capped: amount < added[i]}
 		price.Total += protocol.Amount(amount)
 	}

@@ -11,6 +11,8 @@ import (
 type version1 struct {
 	byEnds  map[ends][]*class // an empty zone stands for any
 	longest time.Duration     // of the fares' durations
+
+	namedRoutes set
 }
 
 // ends are the fare zones where a run of legs starts and ends.
@@ -33,10 +35,11 @@ type classRule struct {
 
 // readVersion1 returns nil if the feed has no such fares.
 func (t *Tariff) readVersion1(feed fs.FS) (fares, error) {
-	v := &version1{byEnds: map[ends][]*class{}}
+	v := &version1{byEnds: map[ends][]*class{}, namedRoutes: set{}}
 	classes := map[string]*class{}
 	allow := func(c *class, rule classRule) {
 		c.rules[rule] = true
+		v.namedRoutes[rule.route] = true
 		if !slices.Contains(v.byEnds[rule.ends], c) {
 			v.byEnds[rule.ends] = append(v.byEnds[rule.ends], c)
 		}
@@ -90,6 +93,19 @@ func (t *Tariff) readVersion1(feed fs.FS) (fares, error) {
 	}
 	return v, nil
 }
+
+func (v *version1) dearest(*rider) (most cents) {
+	for _, classes := range v.byEnds {
+		for _, c := range classes {
+			most = max(most, c.price)
+		}
+	}
+	return most
+}
+
+func (v *version1) tellsApart(route string) bool { return v.namedRoutes[route] }
+
+func (v *version1) timeframes() []timeframes { return nil }
 
 // run is some consecutive legs that one fare might pay for.
 type run struct {

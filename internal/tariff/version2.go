@@ -2,7 +2,9 @@ package tariff
 
 import (
 	"io/fs"
+	"maps"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,6 +14,8 @@ type version2 struct {
 	// With priorities, an empty field of a leg's rule matches anything. Without, it matches what no rule names there.
 	prioritized                         bool
 	namedNetworks, namedFrom, namedInto set
+
+	frames []timeframes
 
 	joins                    map[join]bool
 	transfers                map[groups][]*transferRule
@@ -88,6 +92,7 @@ func (t *Tariff) readVersion2(feed fs.FS) (fares, error) {
 		legRules: map[scope][]*legRule{}, namedNetworks: set{}, namedFrom: set{}, namedInto: set{},
 		joins: map[join]bool{}, transfers: map[groups][]*transferRule{}, namedBefore: set{}, namedBeyond: set{},
 	}
+	v.frames = slices.Collect(maps.Values(frames))
 	defined := set{}
 	return v, readTables(feed,
 		reading{rules, func(r *row) {

@@ -72,6 +72,31 @@ func (v *version2) cheapest(legs []leg, who *rider) ([]cents, bool) {
 	return added, true
 }
 
+// dearest takes for each rule the least that a rider with no concession can pay, or the most that anyone does if she cannot buy it.
+func (v *version2) dearest(usual *rider) (most cents) {
+	for _, rules := range v.legRules {
+		for _, rule := range rules {
+			var hers, all []cents
+			for _, o := range rule.product.offers {
+				all = append(all, o.amount)
+				if usual.isIn(o.category) {
+					hers = append(hers, o.amount)
+				}
+			}
+			if len(hers) > 0 {
+				most = max(most, slices.Min(hers))
+			} else if len(all) > 0 {
+				most = max(most, slices.Max(all))
+			}
+		}
+	}
+	return most
+}
+
+func (v *version2) tellsApart(string) bool { return false }
+
+func (v *version2) timeframes() []timeframes { return v.frames }
+
 // compare orders two ways over the same legs by their totals, and then by what they had cost before each leg, from the last back.
 func (w *way) compare(other *way) int {
 	for w != other && w.total == other.total {
@@ -103,7 +128,7 @@ func (v *version2) isJoin(before, after *leg) bool {
 	}
 	left := before.to
 	boarded := after.from
-	return continues(before, after) && (left.station == boarded.station && between("", "") ||
+	return continues(before, after) && left.id != "" && boarded.id != "" && (left.station == boarded.station && between("", "") ||
 		between(left.id, boarded.id) || between(left.id, boarded.station) ||
 		between(left.station, boarded.id) || between(left.station, boarded.station))
 }
