@@ -49,9 +49,10 @@ type Agency struct {
 
 // DatedTariff names the feed that prices the entries from a time on.
 type DatedTariff struct {
-	FromMs int64         `json:"fromMs"`
-	Digest protocol.Hash `json:"digest,omitzero"` // none for a flat fare
-	Rules  int           `json:"rules,omitempty"` // the version of the rules by which the feed is priced
+	FromMs int64           `json:"fromMs"`
+	Fare   protocol.Amount `json:"fare"`            // its entry charge
+	Digest protocol.Hash   `json:"digest,omitzero"` // none if that is a flat fare
+	Rules  int             `json:"rules,omitempty"` // the version of the rules by which the feed is priced
 }
 
 // Limits bound the fares that gates have let through at the agency's risk, and that are not yet settled.

@@ -192,7 +192,7 @@ func TestAnAgencyFromATopologyRidesOutAnOutage(t *testing.T) {
 
 // localAgency is the one that `kestrel up` runs.
 func (w *world) localAgency() agency {
-	running, err := console.StartAgency(w.ctx, w.net, 2_75)
+	running, err := console.StartAgency(w.ctx, w.net, 2_75, nil)
 	w.must(err)
 	w.Cleanup(func() { w.must(running.Close()) })
 	path := filepath.Join(w.net.File().DataDir(deploy.Office, 0), office.FileName)

@@ -44,6 +44,17 @@ func parseMoment(flag, text string, zone *time.Location) (begins, ends time.Time
 	return begins, ends, cli.Usagef("%s takes a date such as 2027-01-08, or a time such as 2027-01-08T17:30, and not %q", flag, text)
 }
 
+// parsePeriod returns when a day or a month begins and ends.
+func parsePeriod(flag, text string, zone *time.Location) (begins, ends time.Time, err error) {
+	if month, err := time.Parse("2006-01", text); err == nil && month.Year() > 1970 {
+		return startOfDay(month, zone), startOfDay(month.AddDate(0, 1, 0), zone), nil
+	}
+	if day, err := time.Parse(time.DateOnly, text); err == nil && day.Year() > 1970 {
+		return parseMoment(flag, text, zone)
+	}
+	return begins, ends, cli.Usagef("%s takes a day such as 2027-01-08, or a month such as 2027-01, and not %q", flag, text)
+}
+
 // startOfDay allows for zones whose clocks change at midnight, where a day has none or two, and [time.Date] may choose either side.
 func startOfDay(date time.Time, zone *time.Location) time.Time {
 	start := time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, zone).Add(-3 * time.Hour)

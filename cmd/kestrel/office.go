@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy/agency"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -46,13 +47,32 @@ func parsePayee(text string) (protocol.Key, error) {
 	return protocol.ParseKey(strings.TrimSpace(text))
 }
 
+// openTariff returns nothing if there is no path. The day is by the feed's clock.
+func openTariff(path, day string) (feed *tariff.Feed, from time.Time, err error) {
+	if path == "" {
+		return nil, from, nil
+	}
+	feed, err = tariff.Open(path)
+	if err != nil {
+		return nil, from, fmt.Errorf("%s: %w", path, err)
+	}
+	if day != "" {
+		from, _, err = parseMoment("--tariff-from", day, feed.Zone())
+	}
+	return feed, from, err
+}
+
 func (a *app) officeCommand() *cobra.Command {
 	terms := gate.Agency{Limits: gate.DefaultLimits}
-	var gates, postgres string
+	var gates, postgres, feedPath, feedDay string
 	var overlap time.Duration
 	command := a.roleCommand(deploy.Office, "Run the agency's office, which keeps its books", func(ctx context.Context, n *nodeSetup) error {
-		if terms.Name == "" || terms.Fare == 0 {
-			return cli.Usagef("give the agency's --name and --fare")
+		if terms.Name == "" || terms.Fare == 0 && feedPath == "" {
+			return cli.Usagef("give the agency's --name, and its --fare or --tariff")
+		}
+		feed, feedFrom, err := openTariff(feedPath, feedDay)
+		if err != nil {
+			return err
 		}
 		key, err := deploy.NewestKey(n.file.AgencyKeyPath())
 		if err != nil {
@@ -69,6 +89,7 @@ func (a *app) officeCommand() *cobra.Command {
 		}
 		service, err := agency.Open(n.env, agency.Config{
 			File: n.file, Params: n.params, Dir: n.data, Postgres: postgres, Key: key, Terms: terms, Gates: enrolment.Gates, GatesFault: enrolment.Fault,
+			Feed: feed, FeedFrom: feedFrom,
 			Overlap: cmp.Or(overlap, -1), // to the office, 0 is the default
 		})
 		if err != nil {
@@ -81,12 +102,17 @@ func (a *app) officeCommand() *cobra.Command {
 		if command.Flags().Changed("name") && terms.Name == "" {
 			return errors.New("the agency's name is empty")
 		}
+		if _, err := time.Parse(time.DateOnly, feedDay); feedDay != "" && (err != nil || feedPath == "") {
+			return errors.New("--tariff-from takes a day such as 2027-02-01, and needs a --tariff")
+		}
 		return terms.CheckSettings()
 	}
 	flags := command.Flags()
 	limits := &terms.Limits
 	flags.StringVar(&terms.Name, "name", "", "what riders call the agency")
-	flags.Var(&parsedFlag[protocol.Amount]{value: &terms.Fare, parse: parseFare}, "fare", "the `amount` of one ride")
+	flags.Var(&parsedFlag[protocol.Amount]{value: &terms.Fare, parse: parseFare}, "fare", "the `amount` of one ride, while no tariff is in force")
+	flags.StringVar(&feedPath, "tariff", "", "the GTFS `feed`, as a directory or a zip file, by which taps are priced")
+	flags.StringVar(&feedDay, "tariff-from", "", "the `day` on which it begins (default: the feed's first). One that is past means now")
 	flags.Var(&parsedFlag[protocol.Key]{value: &terms.Payee, parse: parsePayee}, "payee", "the `address` that fares are paid to (default: the agency's key, which is on this machine)")
 	flags.StringVar(&gates, "gates", "", "the `file` with a line name,address for each gate (default: "+office.GatesFileName+" beside the cluster file)")
 	flags.StringVar(&postgres, "postgres", "", "keep the books in the PostgreSQL database of this `connection` string, and not in the data directory")
@@ -169,6 +195,9 @@ func describeBooks(report *office.Report) string {
 	add("charged and kept out", report.KeptOut)
 	add("refunded", report.Refunded)
 	text := fmt.Sprintf("By block %d. Gates: %d. Taps: %d. Refused: %d.\n\n%s", report.Height, report.Gates, report.Taps, report.Refused, rows)
+	if report.Permitted > 0 {
+		text += fmt.Sprintf("\n\nEntries on a permit: %d.", report.Permitted)
+	}
 	if report.Foreign > 0 {
 		text += fmt.Sprintf("\n\n%d records are set aside, since their payments are to a key that is not known to have been this agency's payee.", report.Foreign)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet/console"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -51,6 +52,7 @@ type upFlags struct {
 	float         string
 	port, webPort int
 	demo          bool
+	feed          *tariff.Feed
 	noFallbacks   bool
 	listen        string
 	phones        *console.Phones // what listens there
@@ -66,7 +68,7 @@ func (a *app) upCommand() *cobra.Command {
 		Long: `Up runs 3 base nodes, 3 sequencer replicas, 2 gateways and 2 followers, each as a
 process of its own, until Ctrl-C. The chain is kept in --dir, and the next up
 carries on with it. If the last release made it, up upgrades it for good. Its
-accounts have keys that everyone knows. It also runs an office and two gates for metro.
+accounts have keys that everyone knows. It also runs an office and gates for metro.
 
 It prints a link to the wallet and the explorer, whose buttons reorg the chain,
 censor a rider and kill the operator.`,
@@ -113,6 +115,7 @@ censor a rider and kill the operator.`,
 	// a chain for good, and the simulated riders mix their payments with yours. Turn it on to look around. Nothing
 	// was measured, and there is no journal entry.
 	flags.BoolVar(&u.demo, "demo", false, "a fast chain (--block-time 200ms --deadline 192) with simulated riders on it")
+	flags.Var(&parsedFlag[*tariff.Feed]{value: &u.feed, parse: tariff.Open}, "tariff", "a GTFS `feed` of your own, by which the office prices taps")
 	// It lets real phones join. It is off because whoever is on that network can then use the chain, whose keys are
 	// well known. Turn it on, on a network that you trust, to try a real camera (journal/decisions/178).
 	flags.StringVar(&u.listen, "listen", "", "also serve the pages to phones, over HTTPS, at this `address` of this machine: HOST or HOST:PORT")

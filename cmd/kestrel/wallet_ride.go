@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/office/control"
@@ -29,7 +30,11 @@ func (a *app) rideCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
 	}
 	readAgency := a.agencyFlag(command)
+	companions := command.Flags().Uint8("companions", 0, "how many `others` it pays for")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
+		if *companions > gate.MaxCompanions {
+			return cli.Usagef("a code pays for at most %d companions", gate.MaxCompanions)
+		}
 		_, agency, err := readAgency()
 		if err != nil {
 			return err
@@ -49,7 +54,13 @@ func (a *app) rideCommand() *cobra.Command {
 		if err != nil {
 			r.Note("This code has no pass, and so needs the operator: %v", err)
 		}
-		if ahead := aheadOfOffice(asking, agency); ahead.Abs() > gate.ClockTolerance {
+		ahead := aheadOfOffice(asking, agency)
+		var permit office.Permit
+		if *companions == 0 {
+			proof := office.ProveAccount(agency, signer, time.Now().Add(-ahead))
+			_ = office.Client{Agency: agency}.GetJSON(asking, office.PermitsPath+signer.Key().String()+"?"+proof.Encode(), &permit) // with none she pays, and is credited
+		}
+		if ahead.Abs() > gate.ClockTolerance {
 			r.Note("This machine's clock is %s by the office's, and a gate takes a code only within %v.", control.DescribeSkew(ahead), gate.MaxCodeAge)
 		}
 		ctx, cancel := r.promptly(ctx)
@@ -59,7 +70,8 @@ func (a *app) rideCommand() *cobra.Command {
 			return err // as it is: it says who was silent
 		}
 		expiry := rideHeight(terms) + protocol.RideLifetime
-		signed, err := r.SignOnly(ctx, signer, wallet.Purchase{Kind: protocol.KindPay, To: agency.Payee, Amount: agency.Fare, Expiry: &expiry})
+		amount := agency.Fare * (1 + protocol.Amount(*companions))
+		signed, err := r.SignOnly(ctx, signer, wallet.Purchase{Kind: protocol.KindPay, To: agency.Payee, Amount: amount, Expiry: &expiry})
 		if err != nil {
 			return err // as it is: it says what to do
 		}
@@ -68,6 +80,8 @@ func (a *app) rideCommand() *cobra.Command {
 		}
 		code := gate.NewRideCode(agency.Chain, signer, protocol.NewTicket(agency.Chain, signer, &signed.Request), time.Now(), pass)
 		code.Notice = agency.Notice
+		code.Companions = *companions
+		code.Permit = permit.Permit
 		text := code.Text(agency.Chain)
 		return r.Print(map[string]any{"code": text, "id": signed.ID}, "%s", text)
 	})

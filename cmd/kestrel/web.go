@@ -80,14 +80,14 @@ func (p *webProxyFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Han
 // ends, and returns their URL. A chain that is not for development has no
 // buttons, so its pages come straight from a follower.
 func (a *app) openConsole(ctx context.Context, local *devnet.Net, u *upFlags) (url string, err error) {
-	if followers := local.File().Followers; !local.Params().Development && !u.demo && u.phones == nil && len(followers) > 0 {
+	if followers := local.File().Followers; !local.Params().Development && !u.demo && u.feed == nil && u.phones == nil && len(followers) > 0 {
 		return "http://" + followers[0], nil
 	}
 	front, err := console.New(local)
 	if err != nil {
 		return "", fmt.Errorf("opening the console: %w", err)
 	}
-	u.agency, err = console.StartAgency(ctx, local, firstFare)
+	u.agency, err = console.StartAgency(ctx, local, firstFare, u.feed)
 	if err != nil {
 		return "", fmt.Errorf("starting the agency: %w", err)
 	}

@@ -260,7 +260,7 @@ groups:
           runbook: docs/runbook.md#kestrelgatessilent
 
       - alert: KestrelGatesNeedAttention
-        expr: sum by (kind) (kestrel_gates_faulty{kind=~"gate_silent|gate_offline|journal_unreported|standing_stale|gate_clock_wrong"}) > 0
+        expr: sum by (kind) (kestrel_gates_faulty{kind=~"gate_silent|gate_offline|journal_unreported|standing_stale|gate_clock_wrong|gate_place_unknown"}) > 0
         for: 15m
         labels: { severity: ticket }
         annotations:

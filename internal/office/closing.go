@@ -33,7 +33,7 @@ func (o *Office) closeOld(ctx context.Context, sheets []*clerk.Sheet, closings [
 				old++
 			}
 		}
-		if old >= closeAfter {
+		if old >= closeAfter && sheet.Horizon.Tariff.IsFlat() {
 			tried = append(tried, i)
 			rider := sheet.Facts.Rider
 			parts = append(parts, clerk.Part{Rider: rider, From: closings[i].below, Below: cut, Counted: counted}, clerk.Part{Rider: rider, From: cut, Counted: counted})

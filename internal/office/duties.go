@@ -99,6 +99,9 @@ func (o *Office) stuck() map[string]string {
 	if untold := o.books.totals().Untold; untold > 0 {
 		stuck[fmt.Sprintf("looking up %d unsettled fares", untold)] = "no follower keeps all the blocks, so list one that does"
 	}
+	if remedy := o.lackingTariff(); remedy != "" {
+		stuck["pricing by a tariff that the log has lost"] = remedy
+	}
 	if some, count := o.unlistedGates(); count > 0 {
 		stuck[fmt.Sprintf("waiting for %d gates that %s lacks", count, GatesFileName)] = "list each again, and take it out while the office runs if it is gone for good: " + strings.Join(some, "; ")
 	}

@@ -52,6 +52,10 @@ func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 		return o.serveRider(w, r, admit(r) == nil)
 	})
 	handle("GET "+FaresPath+"{address}", false, o.serveFares)
+	handle("GET "+StatementsPath+"{address}", false, o.serveStatement)
+	handle("GET "+PermitsPath+"{address}", false, o.servePermit)
+	handle("POST "+ReturnsPath+"{address}", false, o.serveReturn)
+	handle("GET "+TariffsPath+"{digest}", false, o.serveFeed)
 	handle("GET "+ReportPath, true, func(w http.ResponseWriter, _ *http.Request) error { return answerJSON(w, o.Report(), nil) })
 	handle("GET "+TapsPath, true, o.serveTaps)
 	return mux
@@ -121,7 +125,7 @@ func (o *Office) serveRider(w http.ResponseWriter, r *http.Request, isAdmin bool
 	if rider.Standing != Owing || !isAdmin && !query.Has("signature") {
 		return answerJSON(w, rider, err)
 	}
-	if err := o.checkProof(key, query); err != nil && !isAdmin {
+	if err := o.checkProof(protocol.TopicDebts, key, query); err != nil && !isAdmin {
 		return err
 	}
 	rider, err = o.Rider(r.Context(), key)

@@ -30,7 +30,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	"github.com/kestrel-transit/kestrel/internal/office/clerk"
-	"github.com/kestrel-transit/kestrel/internal/office/ledger"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -74,12 +74,17 @@ type Config struct {
 	Key      protocol.Signer // the agency's. Refunds come from its account
 	// Terms returns what the agency's file should say now, but for its Key and Serial.
 	Terms func() gate.Agency
+	// Feed prices the entries from FeedFrom on, or else from its own first day, but never any that is past. If it is nil, the Fare of the terms does.
+	Feed     *tariff.Feed
+	FeedFrom time.Time
 	// Overlap is how long gates go on taking a fare or a payee that has been replaced; 0 for the default, and below 0 for no time.
 	Overlap time.Duration
 	// Gates returns the name of each gate that may hand in its journal now, or nil if there is no list. It is called for every upload.
 	Gates func() map[protocol.Key]string
 	// IsRevoked reports whether staff have given a gate up. It may be nil.
 	IsRevoked func(protocol.Key) bool
+	// BarsPermits reports whether they have revoked a rider's permits. It may be nil.
+	BarsPermits func(protocol.Key) bool
 
 	Base     Base
 	Follower Follower
@@ -136,7 +141,10 @@ func Open(config Config) (_ *Office, err error) {
 	if err != nil {
 		return nil, errors.Join(err, o.lock.Close())
 	}
-	o.clerk = &clerk.Clerk{Chain: o.chain, Key: config.Key.Key(), Tariff: ledger.Flat{}, Base: config.Base, Follower: config.Follower, Cache: o.store}
+	o.clerk = &clerk.Clerk{Chain: o.chain, Key: config.Key.Key(), Now: config.Now, Base: config.Base, Follower: config.Follower, Cache: o.store}
+	if config.Feed != nil {
+		o.clerk.UseFeed(config.Feed)
+	}
 	o.unanswered = map[protocol.Key]bool{}
 	o.troubles.byDuty = map[string]trouble{}
 	o.intake.opened = config.Now()

@@ -26,7 +26,7 @@ func TestOnlySheAndTheAgencySeeHerDebts(t *testing.T) {
 		"a stranger":             {nil, protocol.Forbidden, `"standing":"owing"}`},
 		"another rider":          {ProveRider(w.office.Agency(), rider(1), w.now()), protocol.Forbidden, "bad_signature"},
 		"another agency":         {ProveRider(&other, rider(0), w.now()), protocol.Forbidden, "bad_signature"},
-		"a reader of an old log": {ProveRider(w.office.Agency(), rider(0), w.now().Add(-2*proofLife)), protocol.Forbidden, "expired"},
+		"a reader of an old log": {ProveRider(w.office.Agency(), rider(0), w.now().Add(-2*proofLives[protocol.TopicDebts])), protocol.Forbidden, "expired"},
 		"a broken wallet":        {url.Values{"time": {"1"}, "signature": {"00"}}, protocol.Forbidden, "malformed"},
 	} {
 		answer := httptest.NewRecorder()

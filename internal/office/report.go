@@ -15,11 +15,12 @@ type Sum struct {
 	Amount int64 `json:"amount"`
 }
 
-// Figures account for every tap: Taps is Refused plus the counts of Paid, Unsettled, Owed, Repaid and ShownTwice.
+// Figures account for every tap: Taps is Refused and Permitted, plus the counts of Paid, Unsettled, Owed, Repaid and ShownTwice.
 // What the agency has finally had for them is Paid, Repaid and KeptOut, less Refunded.
 type Figures struct {
 	Taps       int64 `json:"taps"`
 	Refused    int64 `json:"refused"`
+	Permitted  int64 `json:"permitted"`
 	Paid       Sum   `json:"paid"`
 	Unsettled  Sum   `json:"unsettled"` // not final yet
 	Owed       Sum   `json:"owed"`
@@ -32,7 +33,7 @@ type Figures struct {
 
 // numbers lists them in the order in which they are stored.
 func (f *Figures) numbers() []*int64 {
-	all := []*int64{&f.Taps, &f.Refused, &f.Foreign}
+	all := []*int64{&f.Taps, &f.Refused, &f.Foreign, &f.Permitted}
 	for _, sum := range []*Sum{&f.Paid, &f.Unsettled, &f.Owed, &f.Repaid, &f.ShownTwice, &f.KeptOut, &f.Refunded} {
 		all = append(all, &sum.Count, &sum.Amount)
 	}
@@ -59,6 +60,8 @@ func (f *Figures) count(row *clerk.Row) {
 	case clerk.KeptOut, clerk.Refunded:
 		add(&f.KeptOut)
 		f.Refused++
+	case clerk.Permitted:
+		f.Permitted++
 	case clerk.Refused:
 		f.Refused++
 	}

@@ -46,6 +46,7 @@ type bar struct {
 	account   account // zero until it has been found
 	owes      bool
 	isInDoubt bool
+	hasPermit bool            // which stands in for a balance
 	exit      protocol.Height // of its latest queued exit or burn, until covers takes that into account
 }
 
@@ -72,10 +73,11 @@ func (r *riders) accountOf(key protocol.Key) (account, error) {
 
 // follow takes in a change of a rider's summary.
 func (r *riders) follow(key protocol.Key, before, after *summary) error {
-	if before.owes != after.owes || before.isInDoubt != after.isInDoubt {
+	if before.owes != after.owes || before.isInDoubt != after.isInDoubt || before.hasPermit != after.hasPermit {
 		r.changeBar(key, func(b *bar) {
 			b.owes = after.owes
 			b.isInDoubt = after.isInDoubt
+			b.hasPermit = after.hasPermit
 		})
 	}
 	rides := after.exposure - before.exposure
@@ -105,6 +107,7 @@ func (r *riders) forgetSummaries() {
 	for _, b := range r.barred {
 		b.owes = false
 		b.isInDoubt = false
+		b.hasPermit = false
 	}
 }
 
@@ -162,7 +165,14 @@ func (r *riders) standingOf(key protocol.Key, a account, limit int) Standing {
 	if a == 0 {
 		return UnknownAccount
 	}
-	return judgeFunds(r.covers[a.index()], r.exposure[a.index()], limit)
+	return r.judgeAccount(r.barred[key], a.index(), limit)
+}
+
+func (r *riders) judgeAccount(b *bar, index protocol.AccountIndex, limit int) Standing {
+	if b != nil && b.hasPermit {
+		return judgeFunds(math.MaxUint8, r.exposure[index], limit)
+	}
+	return judgeFunds(r.covers[index], r.exposure[index], limit)
 }
 
 // standing returns everyone's.
@@ -177,7 +187,7 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 		}
 	}
 	for key, b := range r.barred {
-		if r.judgeBar(b) == Good && !b.isInDoubt {
+		if r.judgeBar(b) == Good && !b.isInDoubt && !b.hasPermit {
 			delete(r.barred, key)
 			continue
 		}
@@ -188,7 +198,11 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 				return nil, err
 			}
 		}
-		if b.account != 0 && standing.Has(b.account.index()) {
+		if b.account == 0 || int(b.account.index()) >= accounts {
+			continue
+		}
+		isGood := r.judgeBar(b) == Good && !b.isInDoubt && r.judgeAccount(b, b.account.index(), limit) == Good
+		if isGood != standing.Has(b.account.index()) {
 			standing.Flip(b.account.index())
 		}
 	}

@@ -3,6 +3,7 @@ package office
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/fields"
@@ -20,6 +21,8 @@ const (
 	seldom protocol.Height = 1_800
 	// soonest keeps a final clock that stands still from having her looked at in every block.
 	soonest protocol.Height = 8
+	// permitCounts is how long an entry on a permit counts against her limit.
+	permitCounts = time.Hour
 )
 
 // totals are those of one rider, or of all.
@@ -43,6 +46,7 @@ type summary struct {
 	totals
 	exposure                   int32 // rides that count against her limit
 	owes, isInDoubt, hasReturn bool
+	hasPermit                  bool
 	due                        protocol.Height // 0 for never
 
 	closed closing
@@ -65,13 +69,38 @@ func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) su
 		}
 		due = min(due, nextChange(f, sheet.Horizon, tip))
 	}
-	if s.owes || s.hasReturn {
+	s.hasPermit = holdsPermit(sheet, fare)
+	permitted := recentlyPermitted(sheet)
+	s.exposure += permitted
+	if s.owes || s.hasReturn || s.hasPermit || permitted > 0 || awaitsReturn(sheet, fare) {
 		due = min(due, tip+seldom)
 	}
 	if due != protocol.Never {
 		s.due = due
 	}
 	return s
+}
+
+// recentlyPermitted counts her entries on a permit that count against her limit.
+func recentlyPermitted(sheet *clerk.Sheet) (entries int32) {
+	for _, journey := range slices.Backward(sheet.Journeys) {
+		if sheet.Horizon.Now.Sub(journey.Entry.Time) >= permitCounts {
+			break
+		}
+		if journey.Entry.Permitted {
+			entries++
+		}
+	}
+	return entries
+}
+
+// awaitsReturn reports whether she has credit that will go back with no news of her: at night, or once the gates have sealed what holds it.
+func awaitsReturn(sheet *clerk.Sheet, fare protocol.Amount) bool {
+	least := ledger.Cents(fare)
+	if sheet.Facts.IsAsking(sheet.Horizon.Clock) {
+		least = 1
+	}
+	return sheet.Credit()-sheet.Prepaid-sheet.HeldForGood >= least
 }
 
 // nextChange returns a height after the tip at which a fare may need an errand, or have changed with no news of its rider.
@@ -105,7 +134,7 @@ func isUrgent(f *clerk.Fare, tip protocol.Height, late time.Time) bool {
 	return f.IsOpen() && (since.Before(late) || f.IsDeclined || isLapsing(f, tip))
 }
 
-func (s *summary) flags() []*bool { return []*bool{&s.owes, &s.isInDoubt, &s.hasReturn} }
+func (s *summary) flags() []*bool { return []*bool{&s.owes, &s.isInDoubt, &s.hasReturn, &s.hasPermit} }
 
 func (s *summary) encode() []byte {
 	row := make([]byte, 1, 64)

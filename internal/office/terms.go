@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/internal/office/pricing"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -21,9 +22,10 @@ const FileName = "agency.txt"
 
 // terms is the newest of the agency's files, and what its earlier ones charged.
 type terms struct {
-	file   []byte
-	agency *gate.Agency
-	prices clerk.Prices
+	file     []byte
+	agency   *gate.Agency
+	prices   clerk.Prices
+	schedule pricing.Schedule
 
 	wanted gate.Agency // what this office was set to say, when it last signed one
 	signed uint64      // the serial of that
@@ -46,8 +48,9 @@ func (o *Office) signTerms(ctx context.Context) error {
 		return o.signAbove(ctx, last.agency.Serial)
 	}
 	agency.Serial = last.signed
+	o.listTariffs(&agency, last.agency, nil)
 	agency.Succeed(last.agency, o.config.Now(), o.overlap())
-	if file, _ := agency.Sign(o.config.Key); last.agency.Serial == last.signed && !bytes.Equal(file, last.file) { // an overlap has ended
+	if file, _ := agency.Sign(o.config.Key); last.agency.Serial == last.signed && !bytes.Equal(file, last.file) { // an overlap has ended, or a tariff has begun
 		return o.signAbove(ctx, last.agency.Serial)
 	}
 	return nil
@@ -72,10 +75,14 @@ func (o *Office) shareTerms(ctx context.Context) error {
 		next.file = file
 		next.agency = logged
 	}
-	return o.serveTerms(&next)
+	return o.serveTerms(ctx, &next)
 }
 
-func (o *Office) serveTerms(next *terms) error {
+func (o *Office) serveTerms(ctx context.Context, next *terms) (err error) {
+	next.schedule, err = o.clerk.Schedule(ctx)
+	if err != nil {
+		return fmt.Errorf("reading the agency's tariffs: %w", err)
+	}
 	last := o.terms.Swap(next)
 	if next.signed == 0 || last != nil && bytes.Equal(last.file, next.file) { // the first is only what this run will replace
 		return nil
@@ -94,7 +101,7 @@ func (o *Office) learnTerms(ctx context.Context, file []byte) error {
 	}
 	price := clerk.Price{Payee: shown.Payee, Fare: shown.Fare}
 	keepsOut := func() bool { return shown.Serial >= o.Agency().Serial && !reflect.DeepEqual(shown, o.Agency()) }
-	if !keepsOut() && slices.Contains(o.terms.Load().prices, price) {
+	if !keepsOut() && slices.Contains(o.terms.Load().prices, price) && o.listsTariffsOf(shown) {
 		return nil
 	}
 	o.signing.Lock()
@@ -102,21 +109,26 @@ func (o *Office) learnTerms(ctx context.Context, file []byte) error {
 	if err := o.clerk.NoteTerms(ctx, nil, 0, price); err != nil {
 		return fmt.Errorf("storing a fare that a gate has charged: %w", err)
 	}
-	if err := o.shareTerms(ctx); err != nil || !keepsOut() {
+	if err := o.shareTerms(ctx); err != nil {
 		return err
 	}
-	return o.signAbove(ctx, shown.Serial)
+	lost, err := o.lostTariffs(ctx, shown)
+	if err != nil || !keepsOut() && lost == nil {
+		return err
+	}
+	return o.signAbove(ctx, max(shown.Serial, o.Agency().Serial), lost...)
 }
 
 func (o *Office) overlap() time.Duration { return cmp.Or(o.config.Overlap, gate.DefaultOverlap) }
 
-func (o *Office) signAbove(ctx context.Context, serial uint64) (err error) {
+func (o *Office) signAbove(ctx context.Context, serial uint64, recovered ...gate.DatedTariff) (err error) {
 	next := *o.terms.Load()
 	next.wanted = o.config.Terms()
 	next.signed = max(serial+1, uint64(o.config.Now().Unix()))
 	agency := next.wanted
 	agency.Key = o.config.Key.Key()
 	agency.Serial = next.signed
+	o.listTariffs(&agency, next.agency, recovered)
 	if next.agency != nil {
 		agency.Succeed(next.agency, o.config.Now(), o.overlap())
 	}
@@ -133,7 +145,7 @@ func (o *Office) signAbove(ctx context.Context, serial uint64) (err error) {
 	if err != nil {
 		return fmt.Errorf("the agency's terms: %w", err)
 	}
-	return o.serveTerms(&next)
+	return o.serveTerms(ctx, &next)
 }
 
 // Agency returns what the agency's file says, which the caller must not change.

@@ -2,7 +2,6 @@ package office
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -29,15 +28,11 @@ type FareNews struct {
 }
 
 func (o *Office) serveFares(w http.ResponseWriter, r *http.Request) error {
-	rider, err := protocol.ParseKey(r.PathValue("address"))
+	rider, err := o.provenRider(protocol.TopicDebts, r)
 	if err != nil {
 		return err
 	}
-	query := r.URL.Query()
-	if err := o.checkProof(rider, query); err != nil {
-		return err
-	}
-	ids, err := parseTickets(query["ticket"])
+	ids, err := parseTickets(r.URL.Query()["ticket"])
 	if err != nil {
 		return err
 	}
@@ -68,20 +63,20 @@ func (o *Office) fareNews(ctx context.Context, rider protocol.Key, ids []protoco
 	if err := o.checkWallets(); err != nil {
 		return nil, err
 	}
-	sheets, err := o.clerk.Sheets(ctx, rider)
+	sheet, err := o.sheetOf(ctx, rider)
 	if err != nil {
-		return nil, fmt.Errorf("reading her account: %w", err)
+		return nil, err
 	}
-	sheet := sheets[0]
 	news := []FareNews{}
 	for _, id := range ids {
 		at := slices.IndexFunc(sheet.Fares, func(f clerk.Fare) bool { return f.ID == id })
-		if at < 0 {
-			continue
-		}
-		f := &sheet.Fares[at]
-		if state := stateForRider(f, sheet.Horizon); state != "" {
+		permitted := slices.IndexFunc(sheet.Rows, func(r clerk.Row) bool { return r.ID == id && r.Outcome == clerk.Permitted })
+		if at >= 0 && stateForRider(&sheet.Fares[at], sheet.Horizon) != "" {
+			f := &sheet.Fares[at]
+			state := stateForRider(f, sheet.Horizon)
 			news = append(news, FareNews{ID: id, State: state, TimeMs: f.Tapped.UnixMilli(), CountsTwice: f.Passages > 1 && f.Exposure(sheet.Horizon.Clock) > 0})
+		} else if permitted >= 0 {
+			news = append(news, FareNews{ID: id, State: string(clerk.Permitted), TimeMs: sheet.Rows[permitted].Time.UnixMilli()})
 		}
 	}
 	return news, nil

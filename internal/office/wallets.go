@@ -41,11 +41,11 @@ func (o *Office) Rider(ctx context.Context, key protocol.Key) (Rider, error) {
 	if rider.Standing != Owing {
 		return rider, err
 	}
-	sheets, err := o.clerk.Sheets(ctx, key)
+	sheet, err := o.sheetOf(ctx, key)
 	if err != nil {
-		return Rider{}, fmt.Errorf("reading her account: %w", err)
+		return Rider{}, err
 	}
-	rider.Debts = o.bill(ctx, sheets[0])
+	rider.Debts = o.bill(ctx, sheet)
 	return rider, nil
 }
 
@@ -55,6 +55,14 @@ func (o *Office) checkWallets() error {
 		return protocol.Unavailable.With("the office is not ready: %s", why)
 	}
 	return nil
+}
+
+func (o *Office) accountOf(key protocol.Key) (account, error) {
+	if err := o.store.enter(); err != nil {
+		return 0, err
+	}
+	defer o.store.leave()
+	return o.riders.accountOf(key)
 }
 
 // describe returns what anyone may know of a key. It reads only the cache.

@@ -96,7 +96,7 @@ func (r recorder) Open(name string) (fs.File, error) {
 		return file, nil
 	}
 	content := new(bytes.Buffer)
-	return recordedFile{file, io.TeeReader(file, content), func() { r.contents[path.Base(name)] = content }}, nil
+	return recordedFile{File: file, tee: io.TeeReader(file, content), keep: func() { r.contents[path.Base(name)] = content }}, nil
 }
 
 type recordedFile struct {

@@ -23,7 +23,8 @@ const (
 
 // Tariff is a feed's fares. It does not change, so any number of goroutines may use it.
 type Tariff struct {
-	Currency string // ISO 4217
+	Currency string    // ISO 4217
+	Start    time.Time // of its first day, if the feed names one
 
 	network    *network
 	fares      fares
@@ -109,6 +110,12 @@ func Read(feed fs.FS) (*Tariff, error) {
 			t.categoryNames[r.id("rider_category_id")] = cmp.Or(r.text("rider_category_name"), r.text("rider_category_description"))
 			if r.flag("is_default_fare_category") {
 				t.usual = append(t.usual, r.id("rider_category_id"))
+			}
+		}},
+		{table{file: "feed_info.txt", optional: anyColumn}, func(r *row) {
+			if r.text("feed_start_date") != "" {
+				day := int(r.date("feed_start_date"))
+				t.Start = time.Date(day/1_00_00, time.Month(day/1_00%100), day%100, 0, 0, 0, 0, t.network.zone)
 			}
 		}},
 		{table{file: "fare_media.txt", required: "fare_media_id", optional: anyColumn}, func(r *row) { t.media[r.id("fare_media_id")] = true }},

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	Terms      gate.Agency // its Name, Payee, Fare, Limits and Office; the rest follows from the cluster
 	Gates      func() map[protocol.Key]string
 	Overlap    time.Duration // as in [office.Config]
+	Feed       *tariff.Feed  // likewise
+	FeedFrom   time.Time
 	GatesFault func() string // why Gates is out of date, if it is; may be nil
 }
 
@@ -68,18 +71,21 @@ func Open(env *node.Env, config Config) (*Service, error) {
 	s := &Service{env: env, gatesFault: config.GatesFault, hangUps: []func(){base.Close, follower.Close, operator.Close}}
 	var err error
 	s.Office, err = office.Open(office.Config{
-		Dir:       config.Dir,
-		Postgres:  config.Postgres,
-		Key:       config.Key,
-		Terms:     terms,
-		Gates:     func() map[protocol.Key]string { return s.Control.Trusted() }, // the room is opened next
-		IsRevoked: func(key protocol.Key) bool { return s.Control.IsRevoked(key) },
-		Overlap:   config.Overlap,
-		Base:      base,
-		Follower:  follower,
-		Orders:    client.Orders{Followers: follower, Trusted: true},
-		Operator:  operator,
-		Log:       env.Log,
+		Dir:         config.Dir,
+		Postgres:    config.Postgres,
+		Key:         config.Key,
+		Terms:       terms,
+		Gates:       func() map[protocol.Key]string { return s.Control.Trusted() }, // the room is opened next
+		IsRevoked:   func(key protocol.Key) bool { return s.Control.IsRevoked(key) },
+		BarsPermits: func(key protocol.Key) bool { return s.Control.BarsPermits(key) },
+		Feed:        config.Feed,
+		FeedFrom:    config.FeedFrom,
+		Overlap:     config.Overlap,
+		Base:        base,
+		Follower:    follower,
+		Orders:      client.Orders{Followers: follower, Trusted: true},
+		Operator:    operator,
+		Log:         env.Log,
 	})
 	if err != nil {
 		s.hangUp()
@@ -87,6 +93,7 @@ func Open(env *node.Env, config Config) (*Service, error) {
 	}
 	s.Control, err = control.Open(control.Config{
 		Dir: disk.Dir(config.Dir), Store: s.Office, Key: config.Key, Agency: s.Agency, Gates: config.Gates, Height: s.Height, Account: operator.Account, Log: env.Log,
+		KnowsPlace: s.KnowsPlace,
 	})
 	if err != nil {
 		s.hangUp()

@@ -22,15 +22,14 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/office"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // localPatience is long, since ten nodes share the machine. Nobody waits for an operator that has been killed.
 const localPatience = 2 * time.Second
 
-var localGates = []string{"north", "south"}
-
-// Agency is the office and two gates of a local cluster, whose payee is metro.
+// Agency is the office and the gates of a local cluster, whose payee is metro.
 // They run in this process, and so outlive whatever the console kills.
 type Agency struct {
 	office *agency.Service
@@ -43,40 +42,41 @@ type Agency struct {
 	closers []func() error
 }
 
-// StartAgency returns once the gates know who is in good standing.
-func StartAgency(ctx context.Context, local *devnet.Net, fare protocol.Amount) (*Agency, error) {
+// StartAgency returns once the gates know who is in good standing. The fare is flat unless there is a feed.
+func StartAgency(ctx context.Context, local *devnet.Net, fare protocol.Amount, feed *tariff.Feed) (*Agency, error) {
 	log, err := os.OpenFile(filepath.Join(local.LogDir(), "agency.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, fmt.Errorf("opening the agency's log: %w", err)
 	}
 	a := &Agency{gates: map[string]*gate.Gate{}, log: slog.New(slog.NewTextHandler(log, nil)), closers: []func() error{log.Close}}
 	a.life, a.stop = context.WithCancelCause(context.Background())
-	if err := a.start(ctx, local, fare); err != nil {
+	if err := a.start(ctx, local, fare, feed); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
 	return a, nil
 }
 
-func (a *Agency) start(ctx context.Context, local *devnet.Net, fare protocol.Amount) error {
+func (a *Agency) start(ctx context.Context, local *devnet.Net, fare protocol.Amount, feed *tariff.Feed) error {
+	localGates := gatesFor(feed)
 	own := map[protocol.Key]string{}
 	var homes []*gate.Home
-	for number, name := range localGates {
+	for number, g := range localGates {
 		home, err := gate.OpenHome(local.File().DataDir("gate", number), local.File().Chain)
 		if err != nil {
-			return fmt.Errorf("preparing the gate %s: %w", name, err)
+			return fmt.Errorf("preparing the gate %s: %w", g.name, err)
 		}
 		a.closers = append(a.closers, home.Close)
 		homes = append(homes, home)
-		own[home.Key.Key()] = name
+		own[home.Key.Key()] = g.name
 	}
-	if err := a.startOffice(ctx, local, fare, own); err != nil {
+	if err := a.startOffice(ctx, local, fare, feed, own); err != nil {
 		return err
 	}
 	var bulletins []*gate.Bulletin
-	for number, name := range localGates {
-		bulletin, err := a.startGate(ctx, name, homes[number])
+	for number, g := range localGates {
+		bulletin, err := a.startGate(ctx, g, homes[number])
 		if err != nil {
-			return fmt.Errorf("starting the gate %s: %w", name, err)
+			return fmt.Errorf("starting the gate %s: %w", g.name, err)
 		}
 		bulletins = append(bulletins, bulletin)
 	}
@@ -87,7 +87,7 @@ func (a *Agency) start(ctx context.Context, local *devnet.Net, fare protocol.Amo
 	return nil
 }
 
-func (a *Agency) startOffice(ctx context.Context, local *devnet.Net, fare protocol.Amount, own map[protocol.Key]string) error {
+func (a *Agency) startOffice(ctx context.Context, local *devnet.Net, fare protocol.Amount, feed *tariff.Feed, own map[protocol.Key]string) error {
 	file := local.File()
 	addresses, addressErr := local.SpareAddresses(1)
 	others, othersErr := office.OpenEnrolment(filepath.Join(file.Dir(), office.GatesFileName), a.log)
@@ -97,12 +97,14 @@ func (a *Agency) startOffice(ctx context.Context, local *devnet.Net, fare protoc
 	}
 	metro, _ := devkeys.Named("metro")
 	a.office, err = agency.Open(node.NewEnv(addresses[0], a.log), agency.Config{
-		File:   file,
-		Params: local.Params(),
-		Dir:    file.DataDir(deploy.Office, 0),
-		Key:    metro,
-		Terms:  gate.Agency{Name: "Metro", Payee: metro.Key(), Fare: fare, Limits: gate.DefaultLimits, Office: addresses[0]},
-		Gates:  withOwn(own, others.Gates),
+		File:     file,
+		Params:   local.Params(),
+		Dir:      file.DataDir(deploy.Office, 0),
+		Key:      metro,
+		Feed:     feed,
+		FeedFrom: time.Unix(0, 0), // at once, whatever the feed says
+		Terms:    gate.Agency{Name: "Metro", Payee: metro.Key(), Fare: fare, Limits: gate.DefaultLimits, Office: addresses[0]},
+		Gates:    withOwn(own, others.Gates),
 	})
 	if err != nil {
 		return err // as it is: it says that it was opening the office
@@ -133,18 +135,20 @@ func withOwn(own map[protocol.Key]string, listed func() map[protocol.Key]string)
 	}
 }
 
-func (a *Agency) startGate(ctx context.Context, name string, home *gate.Home) (*gate.Bulletin, error) {
-	log := a.log.With("gate", name)
+func (a *Agency) startGate(ctx context.Context, local localGate, home *gate.Home) (*gate.Bulletin, error) {
+	log := a.log.With("gate", local.name)
 	file, _ := a.office.File(ctx) // it is in memory
 	bulletin, err := gate.OpenBulletin(gate.BulletinConfig{Dir: home.Dir, File: file, Office: a.office, Log: log})
 	if err != nil {
 		return nil, fmt.Errorf("opening its bulletin: %w", err)
 	}
-	g, err := gate.Open(gate.Config{Dir: home.Dir, Key: home.Key, Bulletin: bulletin, Patience: localPatience, Log: log})
+	g, err := gate.Open(gate.Config{
+		Dir: home.Dir, Key: home.Key, Bulletin: bulletin, Role: local.role, Place: local.place, Companions: gate.MaxCompanions, Patience: localPatience, Log: log,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("opening its journal: %w", err)
 	}
-	a.gates[name] = g
+	a.gates[local.name] = g
 	a.closers = append(a.closers, g.Close)
 	if err := g.Report(ctx); err != nil {
 		return nil, fmt.Errorf("handing in its journal: %w", err)

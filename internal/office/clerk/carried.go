@@ -77,6 +77,6 @@ func (t *Carried) addAmends(facts *ledger.Facts) {
 		facts.Payments = append(facts.Payments, ledger.Payment{ID: standIn, Order: protocol.NewOrder(sale.Height, number), Amount: sale.Amount, Height: sale.Height})
 	}
 	if t.IsRefunded && !slices.ContainsFunc(facts.Payouts, func(p ledger.Payout) bool { return p.Refunds(sale) }) {
-		facts.Payouts = append(facts.Payouts, ledger.Payout{ID: standIn, Amount: sale.Amount, RefundOf: sale.ID})
+		facts.Payouts = append(facts.Payouts, ledger.Payout{ID: standIn, Amount: sale.Amount, Height: sale.Height, RefundOf: sale.ID})
 	}
 }

@@ -273,7 +273,7 @@ func (c *Clerk) factsOf(r *reading, line *kestrelv1.StatementLine) (*ledger.Fact
 	case isIn:
 		facts.Payments = []ledger.Payment{{ID: id, Order: order, Amount: amount, Height: protocol.Height(line.GetHeight())}}
 	default:
-		facts.Payouts = []ledger.Payout{{ID: id, Order: order, Amount: amount, RefundOf: sale}}
+		facts.Payouts = []ledger.Payout{{ID: id, Order: order, Amount: amount, Height: protocol.Height(line.GetHeight()), RefundOf: sale}}
 	}
 	return facts, nil
 }

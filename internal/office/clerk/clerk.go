@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -30,11 +31,11 @@ type Follower interface {
 	Skip()
 }
 
-// Clerk is safe for concurrent use. All the clerks of a log must have the same chain, key and tariff.
+// Clerk is safe for concurrent use. All the clerks of a log must have the same chain and key.
 type Clerk struct {
-	Chain  protocol.Hash
-	Key    protocol.Key // the agency's. Returns come from its account
-	Tariff ledger.Tariff
+	Chain protocol.Hash
+	Key   protocol.Key // the agency's. Returns come from its account
+	Now   func() time.Time
 
 	Log      booklog.Log
 	Base     Base
@@ -43,6 +44,7 @@ type Clerk struct {
 
 	intake   intake
 	indexing sync.Mutex // held by whoever changes the index
+	tariffs  tariffs
 }
 
 // change adds to the log what follows from one view of it. If another office is first, it decides again.

@@ -82,7 +82,7 @@ func newCity(t *testing.T, seed uint64) *city {
 	c := &city{T: t, Rand: rand.New(rand.NewPCG(seed, 59)), height: 2 * day, window: protocol.OrdersClosedBelow(0), isCalm: true}
 	c.credit = map[protocol.Key]ledger.Cents{}
 	c.clerk = &clerk.Clerk{
-		Chain: new(protocol.Params).Chain(), Key: agency.Key(), Tariff: ledger.Flat{}, Log: c, Base: c, Follower: c, Cache: c,
+		Chain: new(protocol.Params).Chain(), Key: agency.Key(), Now: time.Now, Log: c, Base: c, Follower: c, Cache: c,
 	}
 	c.boot(vfs.NewCrashableMem())
 	c.cache = must(pebble.Open("cache", &pebble.Options{FS: vfs.NewMem(), Logger: quiet{pebble.DefaultLogger}}))
@@ -381,7 +381,7 @@ func TestEveryKindOfFactComesBackAsItWasNoted(t *testing.T) {
 	c := newCity(t, 0)
 	noted := &ledger.Facts{
 		Rider:        devkeys.Numbered(0).Key(),
-		Entitlements: []ledger.Entitlement{{Product: "senior", From: time.Unix(1, 0).UTC(), Until: time.Unix(2, 0).UTC()}},
+		Entitlements: []ledger.Entitlement{{Category: "senior", From: time.Unix(1, 0).UTC(), Until: time.Unix(2, 0).UTC()}},
 		Permits:      []ledger.Permit{{Behind: 3, Expiry: 4}},
 		Adjustments:  []ledger.Adjustment{{ID: protocol.Hash{5}, Amount: -6, Reason: "a penalty"}},
 		Requests:     []protocol.Height{7},

@@ -15,6 +15,7 @@ import (
 const (
 	kindTicket      = 'T' // order ‖ ID, of a payment; or order ‖ ID ‖ place, of a record. These come first, so that a scan can pass over the oldest
 	kindAdjustment  = 'a'
+	kindOpening     = 'b'
 	kindEntitlement = 'e'
 	kindFailed      = 'f'
 	kindCarried     = 'k'
@@ -37,6 +38,9 @@ func entriesOf(facts *ledger.Facts) (entries []booklog.Entry) {
 	}
 	for _, entitlement := range facts.Entitlements {
 		add(kindEntitlement, nil, entitlement)
+	}
+	for _, opening := range facts.Openings {
+		add(kindOpening, &opening.ID, opening)
 	}
 	for _, id := range facts.Failed {
 		add(kindFailed, &id, id)
@@ -64,6 +68,8 @@ func addFact(facts *ledger.Facts, kind byte, body []byte) bool {
 		return addDecoded(&facts.Adjustments, body)
 	case kindEntitlement:
 		return addDecoded(&facts.Entitlements, body)
+	case kindOpening:
+		return addDecoded(&facts.Openings, body)
 	case kindFailed:
 		return addDecoded(&facts.Failed, body)
 	case kindPermit:

@@ -23,6 +23,7 @@ const (
 	Refused    Outcome = "refused"
 	KeptOut    Outcome = "kept_out"
 	Refunded   Outcome = "refunded" // or set against a debt
+	Permitted  Outcome = "permitted"
 )
 
 // RefundedToo is the reason in the row of a ride whose fare has been refunded.
@@ -43,11 +44,12 @@ type Fare struct {
 
 	Tapped, LastHeard time.Time // of its row, and of its last record
 
-	Openings, AtRisk, Passages int
-	IsConfirmed                bool // the operator has told a gate that it is paid
-	IsRefused                  bool // or that it never will be
-	IsDeclined                 bool // or has refused an admit, which may be for either reason
-	IsRefunded                 bool
+	Openings, Passages int  // but for those on a permit
+	AtRisk             int  // travellers
+	IsConfirmed        bool // the operator has told a gate that it is paid
+	IsRefused          bool // or that it never will be
+	IsDeclined         bool // or has refused an admit, which may be for either reason
+	IsRefunded         bool
 
 	listed Record
 }
@@ -63,7 +65,7 @@ func (f *Fare) Exposure(clock protocol.Height) int {
 	case f.Fate == ledger.Pending:
 		return f.AtRisk
 	}
-	return min(f.AtRisk, max(0, f.Passages-1))
+	return min(f.AtRisk, max(0, f.Passages-1)*(1+int(f.listed.Companions)))
 }
 
 // addTicket gives the formula a ticket's taps, and lists those that are not the one with its outcome.
@@ -93,11 +95,15 @@ func (s *Sheet) addTicket(records ticketRecords, searched protocol.Height) {
 	fare := Fare{Ticket: ticket, Payment: *payment, LastHeard: records[len(records)-1].Time}
 	for i := range records {
 		r := &records[i]
-		fare.take(r)
+		if r.Event != gate.Permitted {
+			fare.take(r)
+		}
 		if r.hasPassed || r.Event == gate.Seen {
 			s.Facts.Taps = append(s.Facts.Taps, r.tap(ticket))
 		}
-		if r != listed && r.hasPassed {
+		if r.Event == gate.Permitted && r.hasPassed {
+			s.Rows = append(s.Rows, Row{*r, Permitted})
+		} else if r != listed && r.hasPassed {
 			s.Rows = append(s.Rows, Row{*r, ShownTwice})
 		} else if r != listed && hasRow(r.Event) {
 			s.Rows = append(s.Rows, Row{*r, Refused})
@@ -111,8 +117,9 @@ func (s *Sheet) addTicket(records ticketRecords, searched protocol.Height) {
 	s.Fares = append(s.Fares, fare)
 	if !listed.hasPassed {
 		refusal := listed.tap(ticket)
-		refusal.Charged = slices.Contains(s.Horizon.Prices, Price{payment.To, payment.Amount}) // or a thief of a gate's key could have any payment returned
-		if slices.Contains(s.adopted, ticket.ID) {                                             // no statement has that sale's expiry, so the office cannot take turns with its payee
+		asked := Price{payment.To, protocol.Amount(refusal.Charge())}
+		refusal.Charged = slices.Contains(s.Horizon.Prices, asked) // or a thief of a gate's key could have any payment returned
+		if slices.Contains(s.adopted, ticket.ID) {                 // no statement has that sale's expiry, so the office cannot take turns with its payee
 			refusal.Charged = false
 		}
 		s.Facts.Taps = append(s.Facts.Taps, refusal)
@@ -130,7 +137,7 @@ func (f *Fare) take(r *Record) {
 	case r.Event == gate.Declined:
 		f.IsDeclined = true
 	case r.Event == gate.OpenedAtRisk:
-		f.AtRisk++
+		f.AtRisk += 1 + int(r.Companions)
 	case r.Event == gate.Opened, r.Event == gate.Settled && (r.Code == "" || r.Code == protocol.AlreadyUsed):
 		f.IsConfirmed = true
 	case r.Event == gate.Settled && r.Code != protocol.TooOld && r.Code != protocol.UnknownPayee && r.Code != protocol.Expired: // after those, the queue may still pay it
@@ -193,7 +200,7 @@ func (s *Sheet) adoptOtherTries(tickets []ticketRecords) {
 		}
 		isOfOrder := func(r *Record) bool {
 			isAlike := r.Payment.Nonce.Order() == payment.Order && ledger.Cents(r.Payment.Amount) == payment.Amount
-			return isOfFare(r) && isAlike && !payment.Order.IsPlain() && s.Horizon.Prices.hasPayee(r.Payment.To)
+			return isOfFare(r) && r.Event != gate.Permitted && isAlike && !payment.Order.IsPlain() && s.Horizon.Prices.hasPayee(r.Payment.To)
 		}
 		at := slices.IndexFunc(tickets, func(t ticketRecords) bool { return t.first(isOfOrder) != nil && t.mayHaveCharged() })
 		if at < 0 {

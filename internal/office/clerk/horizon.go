@@ -3,9 +3,11 @@ package clerk
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
+	"github.com/kestrel-transit/kestrel/internal/office/pricing"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -15,6 +17,8 @@ type Horizon struct {
 	Epoch  booklog.Epoch
 	End    booklog.Cursor // the last page that the facts are of
 	Prices Prices
+	Tariff pricing.Schedule
+	Now    time.Time
 	Read   protocol.Height // the final block up to which the log has every account of the agency's
 
 	purse          protocol.Key                     // the account that returns come from
@@ -88,6 +92,12 @@ func (c *Clerk) readHorizon(view booklog.View) (*Horizon, error) {
 	h := &Horizon{Horizon: ledger.Horizon{Clock: protocol.Never}, Epoch: view.Epoch(), Prices: prices, Read: protocol.Never, unbroken: protocol.Never}
 	h.unreadOf = map[protocol.Key]protocol.Height{}
 	h.purse = c.Key
+	h.Tariff, err = c.readSchedule(view)
+	if err != nil {
+		return nil, err
+	}
+	h.Now = c.Now()
+	h.Night = h.Tariff.Night(h.Now)
 	h.End, err = view.Last()
 	if err != nil {
 		return nil, err // as it is: the log says what failed

@@ -21,6 +21,7 @@ const (
 	shelfCarried  shelf = 'b' // mark: older books are in the log, and a refund that they signed can run until this height
 	shelfChain    shelf = 'c' // account. The body is its chainProgress, and the version counts the changes
 	shelfEnrolled shelf = 'e' // gate. The body is its name, or empty once it is retired, and the version counts the changes
+	shelfFeeds    shelf = 'f' // the digest of a feed, whose zip file is the body
 	shelfGaps     shelf = 'g' // the first and the last expiry
 	shelfSealed   shelf = 'h' // mark: the expiry that every gate has sealed
 	shelfCopied   shelf = 'i' // the tag of the first page of a log that has been copied into this one. The version is the last page copied

@@ -21,7 +21,10 @@ type Record struct {
 	hasPassed bool // it is an opening that its barrier took, or stands for one that a disk has damaged
 }
 
-func isOpening(event gate.Event) bool { return event == gate.Opened || event == gate.OpenedAtRisk }
+func isOpening(event gate.Event) bool { return event.IsOpening() }
+
+// isPaidOpening is false on a permit, whose ticket is never sent.
+func isPaidOpening(r *Record) bool { return r.Event == gate.Opened || r.Event == gate.OpenedAtRisk }
 
 // hasRow reports whether an event is the verdict on a scan for a fare.
 func hasRow(event gate.Event) bool { return event.EndsTap() && event != gate.Seen }
@@ -50,7 +53,7 @@ func (t ticketRecords) first(isWanted func(*Record) bool) *Record {
 
 // mayBeIncomplete is false for nearly every ride, whose opening and passage came in one upload.
 func (t ticketRecords) mayBeIncomplete(fateOf func(ledger.Ticket) ledger.Fate) bool {
-	lacksPassage := t.count(gate.Passed) < max(1, t.count(gate.Opened, gate.OpenedAtRisk))
+	lacksPassage := t.count(gate.Passed) < max(1, t.count(gate.Opened, gate.OpenedAtRisk, gate.Permitted))
 	mayLackVerdict := t.count(gate.OpenedAtRisk) > 0 && fateOf(ledger.Ticket{ID: t[0].ID}) != ledger.Paid
 	return mayLackVerdict || lacksPassage && t.count(gate.Seen, gate.Rejected, gate.Unreadable) < len(t)
 }
@@ -97,7 +100,7 @@ func (t ticketRecords) mayHaveCharged() bool {
 
 // listed returns the record whose row has the ticket's outcome: the ride that it pays for, or else the tap that may have charged it.
 func (t ticketRecords) listed() *Record {
-	ride := cmp.Or(t.first(func(r *Record) bool { return r.hasPassed }), t.first(func(r *Record) bool { return isOpening(r.Event) }))
+	ride := cmp.Or(t.first(func(r *Record) bool { return r.hasPassed && r.Event != gate.Permitted }), t.first(isPaidOpening))
 	if ride != nil || !t.mayHaveCharged() {
 		return ride
 	}
@@ -108,8 +111,12 @@ func (t ticketRecords) listed() *Record {
 var roles = map[gate.Role]ledger.Role{gate.Entry: ledger.Entry, gate.Exit: ledger.Exit, gate.Inspection: ledger.Inspection}
 
 func (r *Record) tap(ticket ledger.Ticket) ledger.Tap {
-	return ledger.Tap{
-		Ticket: ticket, Gate: r.Gate, Time: r.Time, Role: roles[r.Role], Place: r.Place,
-		Passed: r.hasPassed || r.Event == gate.Seen, AtRisk: r.Event == gate.OpenedAtRisk,
+	tap := ledger.Tap{
+		Ticket: ticket, Gate: r.Gate, Time: r.Time, Role: roles[r.Role], Place: r.Place, Companions: r.Companions,
+		Passed: r.hasPassed || r.Event == gate.Seen, AtRisk: r.Event == gate.OpenedAtRisk, Permitted: r.Event == gate.Permitted,
 	}
+	if r.Event == gate.Seen && r.Role == gate.Entry {
+		tap.Role = ledger.OpenEntry
+	}
+	return tap
 }

@@ -43,7 +43,7 @@ func (c *Clerk) newSheet(horizon *Horizon, facts *ledger.Facts, tickets []ticket
 	for _, records := range tickets {
 		s.addTicket(records, searched[records[0].ID])
 	}
-	s.Account = ledger.Reckon(s.Facts, c.Tariff, &horizon.Horizon)
+	s.Account = ledger.Reckon(s.Facts, horizon.Tariff, &horizon.Horizon)
 	s.judgeFares(fateOf)
 	return s
 }

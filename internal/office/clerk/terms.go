@@ -54,16 +54,20 @@ func (c *Clerk) Terms(ctx context.Context) (file []byte, prices Prices, err erro
 	return file, prices, err
 }
 
-// NoteTerms adds some prices, and one of the agency's files unless that is nil. Of two files with one serial the first counts.
+// NoteTerms adds some prices, and one of the agency's files with its feeds unless that is nil. Of two files with one serial the first counts.
 func (c *Clerk) NoteTerms(ctx context.Context, file []byte, serial uint64, prices ...Price) error {
 	var entries []booklog.Entry
-	if file != nil {
-		entries = append(entries, booklog.Entry{Name: shelfFiles.name(mark(serial)), Body: file})
-	}
 	for _, price := range prices {
 		entries = append(entries, booklog.Entry{Name: shelfPrices.name(price.Payee[:], number(price.Fare))})
 	}
-	return c.add(ctx, entries...)
+	if file == nil {
+		return c.add(ctx, entries...)
+	}
+	_, err := c.change(ctx, func(view booklog.View) ([]booklog.Entry, error) {
+		feeds, err := c.lackingFeeds(view, file)
+		return slices.Concat(entries, feeds, []booklog.Entry{{Name: shelfFiles.name(mark(serial)), Body: file}}), err
+	})
+	return err
 }
 
 // Commands returns the JSON of what staff have commanded, or nil, and how often that has changed.

@@ -26,10 +26,11 @@ const (
 	Unreported    Kind = "journal_unreported"
 	Unbriefed     Kind = "standing_stale"
 	ClockWrong    Kind = "gate_clock_wrong"
+	PlaceUnknown  Kind = "gate_place_unknown"
 )
 
 // Kinds lists them all, the gravest first.
-var Kinds = []Kind{BarrierStuck, Refusing, FaresExpiring, Silent, NearLimit, Offline, Unreported, Unbriefed, ClockWrong}
+var Kinds = []Kind{BarrierStuck, Refusing, FaresExpiring, Silent, NearLimit, Offline, Unreported, Unbriefed, ClockWrong, PlaceUnknown}
 
 const (
 	// longestSilence is how long a gate has to call for the first time. Afterwards it has over four intervals, and at least shortestSilence.
@@ -47,7 +48,7 @@ const (
 // ridersOwn are the refusals that a sound gate gives every day.
 var ridersOwn = []protocol.Code{
 	protocol.Malformed, protocol.TooLarge, protocol.BadSignature, protocol.BadPayerProof, protocol.WrongKind, protocol.AlreadyUsed, protocol.Spent,
-	protocol.InsufficientFunds, protocol.UnknownAccount, protocol.Declined, protocol.Busy, gate.Revoked,
+	protocol.InsufficientFunds, protocol.UnknownAccount, protocol.Declined, protocol.Busy, gate.Revoked, gate.NoCompanions,
 }
 
 // Fault is one thing that is wrong at one gate.
@@ -69,9 +70,10 @@ const (
 
 // moment is what every gate is judged against.
 type moment struct {
-	now    time.Time // real
-	agency *gate.Agency
-	height protocol.Height
+	now        time.Time // real
+	agency     *gate.Agency
+	height     protocol.Height
+	knowsPlace func(string) bool // may be nil
 }
 
 func (m moment) silence() time.Duration {
@@ -131,6 +133,9 @@ func (m moment) faultsOf(p *post) (faults []Fault) {
 	}
 	if isCurrent && p.skew.Abs() > gate.ClockTolerance {
 		add(ClockWrong, "%s", DescribeSkew(p.skew))
+	}
+	if (isCurrent || state == Off) && m.knowsPlace != nil && last.Role != gate.Inspection && !m.knowsPlace(last.Place) {
+		add(PlaceUnknown, "%s", last.Place)
 	}
 	return faults
 }

@@ -86,7 +86,7 @@ func (r *Room) Rows() []Row {
 // survey judges every enrolled gate, and forgets the others. It holds up one heartbeat at a time, and not all of them.
 func (r *Room) survey() []Row {
 	enrolled := r.config.Gates()
-	at := moment{now: time.Now(), agency: r.config.Agency(), height: r.config.Height()}
+	at := moment{now: time.Now(), agency: r.config.Agency(), height: r.config.Height(), knowsPlace: r.config.KnowsPlace}
 	revoked := r.commanded.Load().Gates
 	rows := make([]Row, 0, len(enrolled))
 	for key, name := range enrolled {

@@ -20,6 +20,12 @@ type Account struct {
 	Returned Cents
 	Adjusted Cents
 	Price    Cents
+	Brought  Cents // forward, from facts that are gone
+
+	Taps         []Tap // those that count, in order
+	Journeys     []Journey
+	Entitlements []Entitlement // each once, as it stands
+	Returns      []Returned
 
 	Pending  []Ticket // the tickets that she has ridden on, and that may yet be paid
 	Unpaid   []Ticket // those that never will be, oldest first, whether or not she has made up for them
@@ -32,8 +38,19 @@ type Account struct {
 	// Of her credit, these do not go back by themselves.
 	Held    Cents // it may have bought rides that the log lacks
 	Prepaid Cents // it was paid at no gate, and she has not asked for it
+	Fresh   Cents // it is the change from today's entries, and a return now would show when she had earned it
 
-	forgiven Cents // of what is held, the charges that have been set off all the same
+	HeldForGood Cents // of what is held, the part whose rides may be lost
+	Backing     Cents // of what she has chosen to prepay, so much is left for a permit
+
+	forgiven  Cents // of what is held, the charges that have been set off all the same
+	uncharged Cents // the rides and penalties that no ticket has paid for
+}
+
+// Returned is a payout that counts.
+type Returned struct {
+	Payout
+	Gift Cents // the part of it that is an adjustment
 }
 
 // Sale is a payment, with the ticket that made it.
@@ -43,7 +60,7 @@ type Sale struct {
 }
 
 // Credit is the formula. It is negative while a ticket is on its way, so see [Account.Owed].
-func (a *Account) Credit() Cents { return a.Paid - a.Returned + a.Adjusted - a.Price }
+func (a *Account) Credit() Cents { return a.Brought + a.Paid - a.Returned + a.Adjusted - a.Price }
 
 // Spare is the credit that she would have if every pending ticket were paid.
 func (a *Account) Spare() Cents {
@@ -54,8 +71,8 @@ func (a *Account) Spare() Cents {
 	return spare
 }
 
-// Owed is what she would lack even then.
-func (a *Account) Owed() Cents { return max(0, -a.Spare()) }
+// Owed is what she would lack even then. A return makes no debt, though the log may since have lost the exit or the concession that it was for.
+func (a *Account) Owed() Cents { return min(max(0, -a.Spare()), a.uncharged) }
 
 // Returnable is the credit that no missing tap can have a claim on.
 func (a *Account) Returnable() Cents { return max(0, a.Credit()-a.Held-a.Prepaid) }
@@ -63,16 +80,17 @@ func (a *Account) Returnable() Cents { return max(0, a.Credit()-a.Held-a.Prepaid
 // Reckon works out an account. It leaves the facts as they are.
 func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 	r := reckoning{tariff: tariff, horizon: horizon, refused: map[protocol.Hash]Ticket{}, ridden: map[protocol.Hash]bool{}}
-	priced := r.countTaps(facts.Taps)
-	r.Price = tariff.Price(priced, facts.Entitlements)
+	r.Taps = r.countTaps(facts.Taps)
+	r.Entitlements = standingOf(facts.Entitlements)
+	r.Journeys = tariff.Price(r.Taps, r.Entitlements)
 	payments := distinct(facts.Payments, func(p Payment) protocol.Hash { return p.ID })
-	uncharged := r.countRides(priced, facts.Fates(horizon))
-	for _, adjustment := range distinct(facts.Adjustments, func(a Adjustment) protocol.Hash { return a.ID }) {
-		r.Adjusted += adjustment.Amount
-		uncharged += max(0, -adjustment.Amount)
-	}
+	r.asked = facts.lastRequest()
+	r.countRides(facts.Fates(horizon))
+	r.countAdjustments(facts)
 	refunded := r.countPayouts(facts, payments)
-	r.countPayments(payments, refunded, uncharged, facts.lastRequest())
+	r.countPayments(facts.Rider, payments, refunded)
+	r.Prepaid = r.untapped.left(r.uncharged)
+	r.Backing = max(0, min(r.chosen.left(r.uncharged), r.Spare()-r.doubted))
 	oldestFirst := func(a, b Sale) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), bytes.Compare(a.ID[:], b.ID[:])) }
 	slices.SortFunc(r.KeptOut, oldestFirst)
 	slices.SortFunc(r.inGaps, oldestFirst)
@@ -93,6 +111,45 @@ type reckoning struct {
 	ridden  map[protocol.Hash]bool   // those that an entry has been given for
 	inGaps  []Sale                   // the charges that gave no ride, unless its passage is lost for good
 	doubted Cents                    // the payments that make up for no debt by themselves
+
+	asked protocol.Height // when she last asked for all her credit
+	// Credit that came by no gate first makes up for what no ticket has paid. The first is of what the log accounts for, and the second of what she meant for travel.
+	untapped, chosen prepayments
+}
+
+type prepayments struct{ all, sinceAsked Cents }
+
+func (p *prepayments) add(amount Cents, isSinceAsked bool) {
+	p.all += amount
+	if isSinceAsked {
+		p.sinceAsked += amount
+	}
+}
+
+func (p *prepayments) left(uncharged Cents) Cents { return min(p.sinceAsked, max(0, p.all-uncharged)) }
+
+// standingOf sorts them by their IDs.
+func standingOf(entitlements []Entitlement) []Entitlement {
+	sorted := slices.SortedFunc(slices.Values(entitlements), func(a, b Entitlement) int {
+		return cmp.Or(bytes.Compare(a.ID[:], b.ID[:]), a.Until.Compare(b.Until), a.From.Compare(b.From), cmp.Compare(a.By, b.By))
+	})
+	return slices.CompactFunc(sorted, func(a, b Entitlement) bool { return a.ID == b.ID })
+}
+
+func (r *reckoning) countAdjustments(facts *Facts) {
+	for _, adjustment := range distinct(facts.Adjustments, func(a Adjustment) protocol.Hash { return a.ID }) {
+		r.Adjusted += adjustment.Amount
+		r.uncharged += max(0, -adjustment.Amount)
+		if adjustment.Prepaid && adjustment.Amount > 0 {
+			r.untapped.add(adjustment.Amount, r.asked == 0 || adjustment.Height > r.asked)
+			r.chosen.add(adjustment.Amount, r.asked == 0 || adjustment.Height > r.asked)
+		}
+	}
+	for _, opening := range distinct(facts.Openings, func(o Opening) protocol.Hash { return o.ID }) {
+		r.Brought += opening.Credit
+		r.untapped.add(opening.Prepaid, r.asked == 0)
+		r.chosen.add(opening.Prepaid, r.asked == 0)
+	}
 }
 
 // countTaps returns the taps to price. A ticket gives one ride, however often it passes. On a permit
@@ -122,27 +179,30 @@ func (r *reckoning) countTaps(taps []Tap) (priced []Tap) {
 	return priced
 }
 
-// countRides sorts out the entries that her own payment of their ticket has not met. It returns the entry charges of those that none will.
-func (r *reckoning) countRides(priced []Tap, fateOf func(Ticket) Fate) (uncharged Cents) {
-	for _, tap := range priced {
-		switch ticket := tap.Ticket; {
-		case tap.Role != Entry, tap.spendsTicket() && fateOf(ticket) == Paid:
-		case tap.Permitted:
-			uncharged += ticket.Amount
+// countRides sorts out the entries that her own payment of their ticket has not met.
+func (r *reckoning) countRides(fateOf func(Ticket) Fate) {
+	for i := range r.Journeys {
+		journey := &r.Journeys[i]
+		r.Price += journey.Price
+		switch ticket := journey.Entry.Ticket; {
+		case journey.Entry.Permitted:
+			r.uncharged += journey.Price
+		case fateOf(ticket) == Paid:
+			if night := r.horizon.Night; !night.IsZero() && !journey.Entry.Time.Before(night) {
+				r.Fresh += ticket.Amount - journey.Price
+			}
 		case fateOf(ticket) == Failed:
-			uncharged += ticket.Amount
+			r.uncharged += ticket.Amount
 			r.Unpaid = append(r.Unpaid, ticket)
 		default:
 			r.Pending = append(r.Pending, ticket)
 		}
 	}
-	return uncharged
 }
 
 // countPayments asks of each payment whether the log accounts for it. One that names an unpaid ticket needs no more.
-// One that no gate has seen first makes up for what no ticket has paid.
-func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash]Cents, uncharged Cents, asked protocol.Height) {
-	var untapped, notAskedFor Cents
+// One that she has numbered as being for her account is held like any other, and yet counts at once against a debt, and for a permit.
+func (r *reckoning) countPayments(rider protocol.Key, payments []Payment, refunded map[protocol.Hash]Cents) {
 	for _, payment := range payments {
 		if payment.Covered {
 			r.Advanced += payment.Amount
@@ -156,19 +216,28 @@ func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash
 			from = ticket.Expiry
 			through = ticket.Expiry
 		}
-		switch kept := max(0, payment.Amount-refunded[payment.ID]); {
-		case r.ridden[payment.ID]:
+		if r.ridden[payment.ID] {
+			continue
+		}
+		kept := max(0, payment.Amount-refunded[payment.ID])
+		isForAccount := !wasRefused && payment.Order.Number() == AccountNumber(rider)
+		if isForAccount {
+			r.chosen.add(kept, payment.Height > r.asked)
+		}
+		switch {
 		case !r.horizon.hasAll(from, through) && (wasRefused || !slices.ContainsFunc(r.Unpaid, payment.Repays)):
 			r.Held += r.tariff.AtStake(payment.Amount) - (payment.Amount - kept) // what has been refunded would then be a gift
-			r.doubted += kept
+			if r.horizon.IsInGap(from, through) {
+				r.HeldForGood += r.tariff.AtStake(payment.Amount) - (payment.Amount - kept)
+			}
+			if !isForAccount {
+				r.doubted += kept
+			}
 			if wasRefused && r.horizon.IsInGap(from, through) && kept == payment.Amount {
 				r.inGaps = append(r.inGaps, Sale{ticket, payment.Height})
 			}
 		case !wasRefused:
-			untapped += kept
-			if payment.Height > asked {
-				notAskedFor += kept
-			}
+			r.untapped.add(kept, payment.Height > r.asked)
 		case r.horizon.MayLackNews(ticket):
 			r.Held += kept
 			r.doubted += kept
@@ -177,7 +246,6 @@ func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash
 			r.KeptOut = append(r.KeptOut, Sale{ticket, payment.Height})
 		}
 	}
-	r.Prepaid = min(notAskedFor, max(0, untapped-uncharged))
 }
 
 // countPayouts passes over whatever else the agency pays her, such as wages. A refund makes no debt:
@@ -187,6 +255,7 @@ func (r *reckoning) countPayouts(facts *Facts, payments []Payment) (refunded map
 	for _, payout := range distinct(facts.Payouts, func(p Payout) protocol.Hash { return p.ID }) {
 		if isReturn(facts.Rider, payout.Order) {
 			r.Returned += payout.Amount
+			r.Returns = append(r.Returns, Returned{Payout: payout})
 		} else if sale := slices.IndexFunc(payments, payout.Refunds); sale >= 0 {
 			r.Returned += payout.Amount
 			paid := payments[sale]
@@ -195,9 +264,13 @@ func (r *reckoning) countPayouts(facts *Facts, payments []Payment) (refunded map
 				due = 0
 			}
 			r.Adjusted += max(0, payout.Amount-due)
+			r.Returns = append(r.Returns, Returned{payout, max(0, payout.Amount-due)})
 			refunded[paid.ID] += payout.Amount
 		}
 	}
+	slices.SortFunc(r.Returns, func(a, b Returned) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), bytes.Compare(a.ID[:], b.ID[:]))
+	})
 	return refunded
 }
 
@@ -267,7 +340,7 @@ func (f *Facts) lastRequest() (last protocol.Height) {
 func compareTaps(a, b Tap) int {
 	return cmp.Or(
 		a.Time.Compare(b.Time), bytes.Compare(a.Gate[:], b.Gate[:]), bytes.Compare(a.Ticket.ID[:], b.Ticket.ID[:]),
-		cmp.Compare(a.Role, b.Role), cmp.Compare(a.Place, b.Place),
+		cmp.Compare(a.Role, b.Role), cmp.Compare(a.Place, b.Place), cmp.Compare(a.Companions, b.Companions),
 		compareFlags(a.Passed, b.Passed), compareFlags(a.AtRisk, b.AtRisk), compareFlags(a.Permitted, b.Permitted), compareFlags(a.Charged, b.Charged),
 	)
 }

@@ -16,30 +16,49 @@ import (
 // Cents is a sum that may be negative.
 type Cents int64
 
+// Text returns it as people write it, such as -2.75.
+func (c Cents) Text() string {
+	if c < 0 {
+		return "-" + protocol.Amount(-c).String()
+	}
+	return protocol.Amount(c).String()
+}
+
 // Tariff prices all of one rider's taps. It is given those that passed, each once, in the order of their times.
 //
 // It must be pure, and no journey may cost more than the entry charge, which is the amount of the ticket that began it.
 type Tariff interface {
-	Price(taps []Tap, entitlements []Entitlement) Cents
+	// Price returns a journey for each entry, in order.
+	Price(taps []Tap, entitlements []Entitlement) []Journey
 	// AtStake returns the most that one entry which the log lacks could add to the price.
 	AtStake(entryCharge Cents) Cents
 }
 
-// Flat is the tariff in which each entry costs its entry charge, and nothing else costs anything.
-type Flat struct{}
+// Reach is how far back the taps go that a new one's price can depend on: a month's cap, and a little more.
+const Reach = 40 * 24 * time.Hour
 
-// Price implements [Tariff].
-func (Flat) Price(taps []Tap, _ []Entitlement) (price Cents) {
-	for i := range taps {
-		if taps[i].Role == Entry {
-			price += taps[i].Ticket.Amount
-		}
-	}
-	return price
+// Journey is an entry, and what it costs.
+type Journey struct {
+	Entry, Exit *Tap  // the second may be nil
+	Price       Cents // with her companions
+	Rule        Rule  // of her own part of that
+	LacksExit   bool  // so it costs the most that it could have
+
+	Category, Pass, Operator string
 }
 
-// AtStake implements [Tariff].
-func (Flat) AtStake(entryCharge Cents) Cents { return entryCharge }
+// Rule is what has decided a price.
+type Rule string
+
+// An unpriced journey has no fare in its tariff, and costs its entry charge.
+const (
+	ByFlatFare Rule = "flat"
+	ByFare     Rule = "fare"
+	ByTransfer Rule = "transfer"
+	ByCap      Rule = "cap"
+	ByPass     Rule = "pass"
+	Unpriced   Rule = "unpriced"
+)
 
 // Facts is all that is known of one rider.
 type Facts struct {
@@ -51,6 +70,7 @@ type Facts struct {
 	Permits      []Permit
 	Adjustments  []Adjustment
 	Requests     []protocol.Height // at which she asked for all of her credit
+	Openings     []Opening
 
 	// The final chain is the truth for these.
 	Payments []Payment
@@ -76,15 +96,20 @@ const (
 	Entry Role = iota
 	Exit
 	Inspection
+	OpenEntry // one that staff hold open, where nothing is charged or priced
 )
+
+// Enters reports whether a tap in this role ends the journey before it.
+func (r Role) Enters() bool { return r == Entry || r == OpenEntry }
 
 // Tap is what one gate did about one code that she signed.
 type Tap struct {
-	Ticket Ticket
-	Gate   protocol.Key
-	Time   time.Time
-	Role   Role
-	Place  string
+	Ticket     Ticket
+	Gate       protocol.Key
+	Time       time.Time
+	Role       Role
+	Place      string
+	Companions uint8
 
 	Passed    bool // the barrier was told to open. Anything less is a refusal
 	AtRisk    bool // with no verdict of the operator's
@@ -92,26 +117,44 @@ type Tap struct {
 	Charged   bool // of a refusal: the gate may have had her charged. Any other says nothing about her payment
 }
 
-// spendsTicket reports whether the tap is a ride that its ticket is meant to pay for.
-func (t *Tap) spendsTicket() bool { return t.Passed && t.Role == Entry && !t.Permitted }
+// Charge returns the entry charge of each traveller.
+func (t *Tap) Charge() Cents { return t.Ticket.Amount / (1 + Cents(t.Companions)) }
 
-// Entitlement is a pass or a concession, whose product only the tariff understands.
+// Entitlement is a concession or a pass. Of those with one ID, the one that ends first counts.
 type Entitlement struct {
-	Product     string
+	ID          protocol.Hash
+	Category    string   `json:",omitempty"` // the tariff's, for a concession
+	Pass        string   `json:",omitempty"` // its name
+	Networks    []string `json:",omitempty"` // that a pass is for; none for all
 	From, Until time.Time
+	By          string
+}
+
+// HoldsAt reports whether it is in force.
+func (e *Entitlement) HoldsAt(t time.Time) bool { return !t.Before(e.From) && t.Before(e.Until) }
+
+// Opening stands for old facts that are gone.
+type Opening struct {
+	ID              protocol.Hash
+	Credit, Prepaid Cents
 }
 
 // Permit is the office's word that she may enter without paying.
 type Permit struct {
-	Behind Cents // the credit that it was given against
-	Expiry protocol.Height
+	Behind  Cents // the credit that it was given against
+	Expiry  protocol.Height
+	UntilMs int64
 }
 
 // Adjustment is credit that the agency gives, or with a negative amount takes.
 type Adjustment struct {
-	ID     protocol.Hash
-	Amount Cents
-	Reason string
+	ID      protocol.Hash
+	Amount  Cents
+	Reason  string
+	By      string
+	Prepaid bool // it is for travel, and so goes back only if she asks
+	Time    time.Time
+	Height  protocol.Height
 }
 
 // Payment is a final payment to the agency that she signed. A deposit is none.
@@ -128,6 +171,7 @@ type Payout struct {
 	ID       protocol.Hash
 	Order    protocol.Order
 	Amount   Cents
+	Height   protocol.Height
 	RefundOf protocol.Hash // if the chain says so
 }
 
@@ -140,6 +184,8 @@ type Horizon struct {
 	Gaps   []Gap
 	// Unread is the last block that the facts lack, since no follower had it any more, or 0.
 	Unread protocol.Height
+	// Night is when the last night's returns fell due. The change from later entries waits for the next, unless this is zero.
+	Night time.Time
 }
 
 // MayLackNews reports whether a ticket may have been paid, repaid or refunded unseen.

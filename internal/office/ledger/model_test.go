@@ -31,10 +31,24 @@ const (
 	day          = protocol.DefaultLifetime
 )
 
+// Flat is the tariff in which each entry costs its entry charge.
+type Flat struct{}
+
+func (Flat) Price(taps []Tap, _ []Entitlement) (journeys []Journey) {
+	for i := range taps {
+		if taps[i].Role == Entry {
+			journeys = append(journeys, Journey{Entry: &taps[i], Price: taps[i].Ticket.Amount})
+		}
+	}
+	return journeys
+}
+
+func (Flat) AtStake(entryCharge Cents) Cents { return entryCharge }
+
 // zones is a tariff with distances, a missing exit and a daily cap.
 type zones struct{}
 
-func (zones) Price(taps []Tap, _ []Entitlement) (price Cents) {
+func (zones) Price(taps []Tap, _ []Entitlement) (journeys []Journey) {
 	byDay := map[int64]Cents{}
 	for i, tap := range taps {
 		if tap.Role != Entry {
@@ -45,12 +59,11 @@ func (zones) Price(taps []Tap, _ []Entitlement) (price Cents) {
 			distance := Cents(tap.Place[0]) - Cents(taps[i+1].Place[0])
 			fare = 1_30 + 2_90*max(distance, -distance)
 		}
+		fare = min(fare, dayCap-byDay[tap.Time.Unix()/86_400])
 		byDay[tap.Time.Unix()/86_400] += fare
+		journeys = append(journeys, Journey{Entry: &taps[i], Price: fare})
 	}
-	for _, spent := range byDay {
-		price += min(spent, dayCap)
-	}
-	return price
+	return journeys
 }
 
 // AtStake is once for the entry, and once for the journey before it, which may have been given its exit.
@@ -385,7 +398,13 @@ func (l *life) runOffice() {
 	l.flying = append(l.flying, sent)
 }
 
-func (l *life) trueCredit() Cents { return l.cash - l.tariff.Price(l.passed, nil) }
+func (l *life) trueCredit() Cents {
+	credit := l.cash
+	for _, journey := range l.tariff.Price(l.passed, nil) {
+		credit -= journey.Price
+	}
+	return credit
+}
 
 // deliver runs some of the returns that were ever sent.
 func (l *life) deliver() {
@@ -479,8 +498,10 @@ func (l *life) close() {
 		return
 	}
 	prepaid := l.prepaid
-	for _, r := range l.rides {
-		if !l.paid[r.ticket.ID] { // so that much was a repayment
+	for _, journey := range l.tariff.Price(l.passed, nil) {
+		if journey.Entry.Permitted {
+			prepaid = max(0, prepaid-journey.Price)
+		} else if !l.paid[journey.Entry.Ticket.ID] { // so that much was a repayment
 			prepaid = max(0, prepaid-charge)
 		}
 	}

@@ -21,7 +21,8 @@ const (
 	// turnHeights is how many heights a turn's orders are spread over. Of two riders with one order, one waits for the next turn.
 	turnHeights = 64
 	// requestLife is how long a request waits for credit to return. A later return would show her total when she did not expect it.
-	requestLife = protocol.DefaultLifetime
+	// It outlasts what holds a new prepayment, which is until every gate has sealed a day after it.
+	requestLife = 2 * protocol.DefaultLifetime
 )
 
 // Return is a payment of credit that is due to a rider.
@@ -42,15 +43,16 @@ func ReturnDue(facts *Facts, tariff Tariff, horizon *Horizon, entryCharge Cents)
 func returnOf(facts *Facts, account *Account, horizon *Horizon, entryCharge Cents) (due Return, isDue bool) {
 	start := turnOf(horizon.Clock)
 	due = Return{To: facts.Rider, Amount: account.Returnable(), Order: returnOrder(facts.Rider, start), Expiry: start + Turn - 1}
-	if !facts.isAsking(horizon.Clock) && entryCharge > 0 {
+	if !facts.IsAsking(horizon.Clock) && entryCharge > 0 {
+		due.Amount = max(0, due.Amount-account.Fresh)
 		due.Amount -= due.Amount % entryCharge
 	}
 	isPaid := slices.ContainsFunc(facts.Payouts, func(p Payout) bool { return p.Order == due.Order })
 	return due, due.Amount > 0 && !isPaid
 }
 
-// isAsking reports whether her last request is recent, and no turn that began after it has paid her.
-func (f *Facts) isAsking(clock protocol.Height) bool {
+// IsAsking reports whether her last request is recent, and no turn that began after it has paid her.
+func (f *Facts) IsAsking(clock protocol.Height) bool {
 	asked := f.lastRequest()
 	answers := func(p Payout) bool { return isReturn(f.Rider, p.Order) && turnOf(p.Order.Height()) >= asked }
 	return asked != 0 && clock <= asked+requestLife && !slices.ContainsFunc(f.Payouts, answers)
@@ -61,6 +63,12 @@ func turnOf(clock protocol.Height) (start protocol.Height) { return clock - cloc
 func returnOrder(rider protocol.Key, turn protocol.Height) protocol.Order {
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64(append([]byte("kestrel return "), rider[:]...), uint64(turn)))
 	return protocol.NewOrder(turn+protocol.Height(digest[4]%turnHeights), binary.BigEndian.Uint32(digest[:]))
+}
+
+// AccountNumber is that of the orders by which a rider pays into her account with the agency, and at no gate.
+func AccountNumber(rider protocol.Key) uint32 {
+	digest := sha256.Sum256(append([]byte("kestrel account "), rider[:]...))
+	return protocol.NewOrder(0, binary.BigEndian.Uint32(digest[:])).Number()
 }
 
 func isReturn(rider protocol.Key, order protocol.Order) bool {

@@ -1,0 +1,212 @@
+package office
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// This file has what staff, and a rider herself, can add to her account. Each call may be repeated.
+
+// ReturnsPath is followed by a rider's address (docs/fares.md).
+const ReturnsPath = "/agency/returns/"
+
+const (
+	maxTextLength = 200
+	// requestSlack is how far from the tip the height of a request may be.
+	requestSlack = 2 * ledger.Turn
+)
+
+func (o *Office) sheetOf(ctx context.Context, rider protocol.Key) (*clerk.Sheet, error) {
+	sheets, err := o.clerk.Sheets(ctx, rider)
+	if err != nil {
+		return nil, fmt.Errorf("reading her account: %w", err)
+	}
+	return sheets[0], nil
+}
+
+func (o *Office) note(ctx context.Context, facts *ledger.Facts) error {
+	if !facts.Rider.Usable() {
+		return protocol.BadKey.With("that is no rider's address")
+	}
+	if err := o.clerk.Note(ctx, facts); err != nil {
+		return fmt.Errorf("adding to her account: %w", err)
+	}
+	return nil
+}
+
+func checkText(what, text string) error {
+	if strings.TrimSpace(text) == "" || len(text) > maxTextLength || !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return protocol.Malformed.With("%s must be given, in at most %d bytes of text on one line", what, maxTextLength)
+	}
+	return nil
+}
+
+var errNoID = protocol.Malformed.With("it needs an ID, so that a repeat counts once")
+
+// Adjust gives a rider credit, or takes it. It sets the time and the height. Another adjustment of hers with the same ID is an error.
+func (o *Office) Adjust(ctx context.Context, rider protocol.Key, adjustment ledger.Adjustment) error {
+	switch err := cmp.Or(checkText("the reason", adjustment.Reason), checkText("who made it", adjustment.By)); {
+	case err != nil:
+		return err
+	case adjustment.ID == protocol.Hash{}:
+		return errNoID
+	case adjustment.Amount == 0 || adjustment.Amount > ledger.Cents(protocol.MaxFee) || adjustment.Amount < -ledger.Cents(protocol.MaxFee):
+		return protocol.Malformed.With("an adjustment is of 0.01 to %v, either way", protocol.MaxFee)
+	}
+	adjustment.Time = o.config.Now().UTC().Truncate(time.Millisecond)
+	adjustment.Height = o.Height()
+	if err := o.note(ctx, &ledger.Facts{Rider: rider, Adjustments: []ledger.Adjustment{adjustment}}); err != nil {
+		return err
+	}
+	sheet, err := o.sheetOf(ctx, rider) // of two with one ID the log has kept the first
+	if err != nil {
+		return err
+	}
+	isOther := func(a ledger.Adjustment) bool { return a.ID == adjustment.ID && a.Amount != adjustment.Amount }
+	if slices.ContainsFunc(sheet.Facts.Adjustments, isOther) {
+		return protocol.Malformed.With("she has had an adjustment of another amount with that ID")
+	}
+	return nil
+}
+
+// Grant gives a rider a concession or a pass, which may have begun already. With no From it begins now.
+func (o *Office) Grant(ctx context.Context, rider protocol.Key, grant ledger.Entitlement) error {
+	grant.From = cmp.Or(grant.From, o.config.Now()).UTC().Truncate(time.Millisecond)
+	grant.Until = grant.Until.UTC().Truncate(time.Millisecond)
+	if err := o.checkGrant(&grant); err != nil {
+		return err
+	}
+	sheet, err := o.sheetOf(ctx, rider)
+	if err != nil {
+		return err
+	}
+	for _, had := range sheet.Entitlements {
+		if had.ID == grant.ID && (had.Category != grant.Category || had.Pass != grant.Pass || !slices.Equal(had.Networks, grant.Networks)) {
+			return protocol.Malformed.With("she has had another entitlement with that ID")
+		} else if had.ID == grant.ID {
+			return nil
+		}
+	}
+	return o.note(ctx, &ledger.Facts{Rider: rider, Entitlements: []ledger.Entitlement{grant}})
+}
+
+func (o *Office) checkGrant(grant *ledger.Entitlement) error {
+	products := o.Products()
+	has := func(all []tariff.Named, id string) bool {
+		return slices.ContainsFunc(all, func(n tariff.Named) bool { return n.ID == id })
+	}
+	for _, network := range grant.Networks {
+		if !has(products.Networks, network) {
+			return protocol.NotFound.With("the tariff has no network %.80q", network)
+		}
+	}
+	switch {
+	case grant.ID == protocol.Hash{}:
+		return errNoID
+	case !grant.Until.After(grant.From) || grant.From.Year() < 1970 || grant.Until.Year() > 9999:
+		return protocol.Malformed.With("an entitlement must end after it begins, between the years 1970 and 9999")
+	case (grant.Category == "") == (grant.Pass == ""), grant.Category != "" && len(grant.Networks) > 0, len(grant.Networks) > gate.MaxPermitNetworks:
+		return protocol.Malformed.With("an entitlement is either a category, or a pass for all networks or up to %d", gate.MaxPermitNetworks)
+	case grant.Category != "" && !has(products.Categories, grant.Category):
+		return protocol.NotFound.With("the tariff has no rider category %.80q", grant.Category)
+	}
+	return cmp.Or(checkText("its name", grant.Category+grant.Pass), checkText("who granted it", grant.By))
+}
+
+// EndGrant ends an entitlement now, unless it has ended. A permit that she has for it lasts until the standing withdraws it.
+func (o *Office) EndGrant(ctx context.Context, rider protocol.Key, id protocol.Hash, by string) error {
+	if err := checkText("who ended it", by); err != nil {
+		return err
+	}
+	sheet, err := o.sheetOf(ctx, rider)
+	if err != nil {
+		return err
+	}
+	at := slices.IndexFunc(sheet.Entitlements, func(e ledger.Entitlement) bool { return e.ID == id })
+	if at < 0 {
+		return protocol.NotFound.With("she has no such entitlement")
+	}
+	ended := sheet.Entitlements[at]
+	now := o.config.Now().UTC().Truncate(time.Millisecond)
+	if !ended.Until.After(now) {
+		return nil
+	}
+	ended.Until = now
+	ended.By = by
+	return o.note(ctx, &ledger.Facts{Rider: rider, Entitlements: []ledger.Entitlement{ended}})
+}
+
+// Named is an ID of the tariff's, and what people call it.
+type Named = tariff.Named
+
+// Products is what an entitlement can name.
+type Products struct {
+	Categories []Named `json:"categories"`
+	Networks   []Named `json:"networks"`
+}
+
+// Products returns those of the tariff that is in force, and of any that is to come.
+func (o *Office) Products() Products {
+	products := Products{Categories: []Named{}, Networks: []Named{}}
+	add := func(all *[]Named, more []Named) {
+		for _, named := range more {
+			if named.ID != "" && !slices.ContainsFunc(*all, func(n Named) bool { return n.ID == named.ID }) {
+				*all = append(*all, named)
+			}
+		}
+	}
+	schedule := o.schedule()
+	since := schedule.At(o.config.Now()).FromMs
+	for _, period := range schedule {
+		if period.Feed != nil && period.FromMs >= since {
+			add(&products.Categories, period.Feed.Categories())
+			add(&products.Networks, period.Feed.Networks())
+		}
+	}
+	return products
+}
+
+// AskReturn has all of a rider's credit go back that no missing tap can have a claim on. The height is a recent one, and names the request.
+func (o *Office) AskReturn(ctx context.Context, rider protocol.Key, height protocol.Height) error {
+	if err := o.checkWallets(); err != nil {
+		return err
+	}
+	if tip := o.Height(); height == 0 || height < tip.Minus(requestSlack) || height > tip+protocol.MaxReorgDepth {
+		return protocol.Expired.With("the request's height is %d, and the chain's is %d", height, tip)
+	}
+	sheet, err := o.sheetOf(ctx, rider)
+	if err != nil || sheet.Spare() <= 0 || sheet.Facts.IsAsking(sheet.Horizon.Clock) && sheet.Prepaid == 0 && sheet.Backing == 0 {
+		return err // there is nothing to note, so nobody can fill the log by asking
+	}
+	return o.note(ctx, &ledger.Facts{Rider: rider, Requests: []protocol.Height{height}})
+}
+
+func (o *Office) serveReturn(w http.ResponseWriter, r *http.Request) error {
+	rider, err := protocol.ParseKey(r.PathValue("address"))
+	if err != nil {
+		return err
+	}
+	query := r.URL.Query()
+	height, err := strconv.ParseUint(query.Get("height"), 10, 64)
+	if err != nil {
+		return protocol.Malformed.With("height must be that of a recent block")
+	}
+	if err := o.checkSignature(protocol.TopicReturn, rider, height, query); err != nil {
+		return err
+	}
+	return answerJSON(w, struct{}{}, o.AskReturn(r.Context(), rider, protocol.Height(height)))
+}

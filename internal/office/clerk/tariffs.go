@@ -1,0 +1,131 @@
+package clerk
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/internal/office/pricing"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// The tariffs are those that the log's newest file lists. They are read in the same view as the taps, so two offices never price one view differently.
+
+// tariffs spares a clerk reading each feed more than once.
+type tariffs struct {
+	mu       sync.Mutex
+	feeds    map[protocol.Hash]*tariff.Feed
+	file     []byte
+	schedule pricing.Schedule // of that file, if it lacks no feed
+}
+
+// UseFeed has a feed go into the log with any file that names it.
+func (c *Clerk) UseFeed(feed *tariff.Feed) {
+	c.tariffs.mu.Lock()
+	defer c.tariffs.mu.Unlock()
+	c.tariffs.add(feed)
+}
+
+func (t *tariffs) add(feed *tariff.Feed) {
+	if t.feeds == nil {
+		t.feeds = map[protocol.Hash]*tariff.Feed{}
+	}
+	t.feeds[feed.Digest] = feed
+}
+
+// Schedule returns the agency's tariffs.
+func (c *Clerk) Schedule(ctx context.Context) (schedule pricing.Schedule, err error) {
+	err = c.read(ctx, func(view booklog.View) (err error) {
+		schedule, err = c.readSchedule(view)
+		return err
+	})
+	return schedule, err
+}
+
+func (c *Clerk) readSchedule(view booklog.View) (schedule pricing.Schedule, err error) {
+	serial, file, err := highest(view, shelfFiles.name())
+	if err != nil {
+		return nil, err
+	}
+	t := &c.tariffs
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if bytes.Equal(file, t.file) {
+		return t.schedule, nil
+	}
+	agency, err := gate.ParseAgency(file)
+	if err != nil {
+		return nil, damaged(booklog.Entry{Name: shelfFiles.name(mark(serial))})
+	}
+	isWhole := true
+	for _, dated := range agency.Tariffs {
+		period := pricing.Period{DatedTariff: dated}
+		if dated.Rules == tariff.Rules {
+			period.Feed, err = t.read(view, dated.Digest)
+			if err != nil {
+				return nil, err
+			}
+		}
+		isWhole = isWhole && !period.IsLacking()
+		schedule = append(schedule, period)
+	}
+	if isWhole {
+		t.file = bytes.Clone(file)
+		t.schedule = schedule
+	}
+	return schedule, nil
+}
+
+// read returns nil if the log lacks the feed.
+func (t *tariffs) read(view booklog.View, digest protocol.Hash) (*tariff.Feed, error) {
+	if feed := t.feeds[digest]; feed != nil {
+		return feed, nil
+	}
+	entry, isThere, err := first(view, shelfFeeds.name(digest[:]))
+	if !isThere {
+		return nil, err
+	}
+	feed, err := tariff.Unpack(entry.Body)
+	if err != nil || feed.Digest != digest {
+		return nil, damaged(entry)
+	}
+	t.add(feed)
+	return feed, nil
+}
+
+// lackingFeeds returns the entries of those that a file names, and that this clerk has and the log has not.
+func (c *Clerk) lackingFeeds(view booklog.View, file []byte) (entries []booklog.Entry, err error) {
+	agency, err := gate.ParseAgency(file)
+	if err != nil {
+		return nil, err // as it is: it says what is wrong with the file
+	}
+	c.tariffs.mu.Lock()
+	defer c.tariffs.mu.Unlock()
+	for _, dated := range agency.Tariffs {
+		feed := c.tariffs.feeds[dated.Digest]
+		if feed == nil {
+			continue
+		}
+		name := shelfFeeds.name(feed.Digest[:])
+		_, isThere, err := first(view, name)
+		if err != nil {
+			return nil, err
+		}
+		if !isThere {
+			entries = append(entries, booklog.Entry{Name: name, Body: feed.Zip})
+		}
+	}
+	return entries, nil
+}
+
+// HasFile reports whether the log has one of the agency's files.
+func (c *Clerk) HasFile(ctx context.Context, serial uint64) (isThere bool, err error) {
+	err = c.read(ctx, func(view booklog.View) (err error) {
+		_, isThere, err = first(view, shelfFiles.name(mark(serial)))
+		return err
+	})
+	return isThere, err
+}

@@ -1,0 +1,139 @@
+package pricing
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
+)
+
+const (
+	// freeStep is how finely the end of free travel is found.
+	freeStep = 5 * time.Minute
+	// transferLegs is how many of her last rides are tried for an open transfer.
+	transferLegs = 8
+)
+
+// Free says where and until when any journey that she could begin would cost her nothing. A permit for that can make her no debt.
+type Free struct {
+	Why      Reason // empty if there is nowhere
+	Until    time.Time
+	Networks []string // none for all
+}
+
+// Reason is why a rider needs not pay at an entry.
+type Reason string
+
+// After a transfer, or with prepaid credit, only so many entries are covered.
+const (
+	HasPass     Reason = "pass"
+	RidesFree   Reason = "free"
+	IsCapped    Reason = "cap"
+	MayTransfer Reason = "transfer"
+	HasPrepaid  Reason = "prepaid"
+)
+
+// Free looks no further ahead than a limit. It is given the same as [Schedule.Price].
+func (s Schedule) Free(taps []ledger.Tap, entitlements []ledger.Entitlement, now, limit time.Time) Free {
+	p := s.price(taps, entitlements)
+	return among(s.networksAt(now), limit, func(network string) (Reason, time.Time) { return p.lasting(s, network, now, limit) },
+		func(network string) (Reason, time.Time) { return p.transfer(s, network, now, limit) })
+}
+
+// IsFree reports whether there is such a place at this moment.
+func (s Schedule) IsFree(taps []ledger.Tap, entitlements []ledger.Entitlement, now time.Time) bool {
+	p := s.price(taps, entitlements)
+	return slices.ContainsFunc(s.networksAt(now), func(network tariff.Named) bool {
+		return p.whyFree(s, network.ID, now) != "" || p.mayTransfer(s, network.ID, now)
+	})
+}
+
+func (s Schedule) networksAt(at time.Time) []tariff.Named {
+	if feed := s.At(at).Feed; feed != nil {
+		return feed.Networks()
+	}
+	return []tariff.Named{{}}
+}
+
+// among returns what the first of some tests finds, in any network.
+func among(networks []tariff.Named, limit time.Time, tests ...func(network string) (Reason, time.Time)) Free {
+	for _, test := range tests {
+		free := Free{Until: limit}
+		for _, network := range networks {
+			if why, until := test(network.ID); why != "" {
+				free.Why = cmp.Or(free.Why, why)
+				free.Networks = append(free.Networks, network.ID)
+				if until.Before(free.Until) {
+					free.Until = until
+				}
+			}
+		}
+		if free.Why != "" && len(free.Networks) == len(networks) {
+			free.Networks = nil
+			return free
+		}
+		free.Networks = slices.DeleteFunc(free.Networks, func(id string) bool { return id == "" }) // no gate can name that one
+		if len(free.Networks) > 0 {
+			free.Networks = free.Networks[:min(len(free.Networks), gate.MaxPermitNetworks)]
+			return free
+		}
+	}
+	return Free{}
+}
+
+func (p *pricer) lasting(s Schedule, network string, now, limit time.Time) (why Reason, until time.Time) {
+	why = p.whyFree(s, network, now)
+	until = now
+	for why != "" && until.Before(limit) {
+		next := until.Truncate(freeStep).Add(freeStep)
+		if p.whyFree(s, network, until) == "" || p.whyFree(s, network, next.Add(-time.Millisecond)) == "" || s.At(next.Add(-time.Millisecond)) != s.At(now) {
+			break
+		}
+		until = next
+	}
+	if !until.After(now) {
+		return "", now
+	}
+	return why, until
+}
+
+func (p *pricer) whyFree(s Schedule, network string, at time.Time) Reason {
+	if passAt(p.entitlements, at, network) != "" {
+		return HasPass
+	}
+	feed := s.At(at).Feed
+	if feed == nil {
+		return ""
+	}
+	category := categoryAt(p.entitlements, at)
+	switch ride, hasFare := feed.Ride(category, tariff.Sighting{Line: network, Departure: at}); {
+	case hasFare && ride.Alone == 0:
+		return RidesFree
+	case hasFare && feed.IsCapped(&p.spent, category, network, at):
+		return IsCapped
+	}
+	return ""
+}
+
+func (p *pricer) mayTransfer(s Schedule, network string, at time.Time) bool {
+	rides := p.parties[0].rides
+	rides = rides[max(0, len(rides)-transferLegs):]
+	isSameRun := s.At(at).Feed == p.feed && categoryAt(p.entitlements, at) == p.category
+	return len(rides) > 0 && isSameRun && p.feed.IsFreeTransfer(p.category, rides, network, at)
+}
+
+func (p *pricer) transfer(s Schedule, network string, now, limit time.Time) (Reason, time.Time) {
+	if !p.mayTransfer(s, network, now) {
+		return "", now
+	}
+	stepEnd := func(n int) time.Time { return now.Truncate(freeStep).Add(time.Duration(n) * freeStep) }
+	steps := sort.Search(int(limit.Sub(now)/freeStep), func(n int) bool { return !p.mayTransfer(s, network, stepEnd(n+1)) })
+	if steps == 0 {
+		return "", now
+	}
+	return MayTransfer, stepEnd(steps)
+}

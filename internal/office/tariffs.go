@@ -1,0 +1,116 @@
+package office
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/gate"
+	"github.com/kestrel-transit/kestrel/internal/office/pricing"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// TariffsPath is followed by the digest of a feed that the agency's file names.
+const TariffsPath = "/agency/tariffs/"
+
+// listTariffs sets the tariffs and the entry charge in a file that is about to be signed, whose Fare is the flat one of the settings, or 0.
+// Those of the last file that have begun stay, so no setting can reprice a past ride. One that has yet to begin is withdrawn.
+func (o *Office) listTariffs(next, last *gate.Agency, recovered []gate.DatedTariff) {
+	now := o.config.Now().UnixMilli()
+	last = cmp.Or(last, new(gate.Agency))
+	begunBy := max(now, int64(last.Serial)*1000) // a clock that is set back withdraws none
+	listed := begun(slices.Concat(last.Tariffs, recovered), begunBy)
+	wanted := gate.DatedTariff{FromMs: now, Fare: next.Fare}
+	if feed := o.config.Feed; feed != nil {
+		from := cmp.Or(o.config.FeedFrom, feed.Start).UnixMilli()
+		wanted = gate.DatedTariff{FromMs: max(now, from), Fare: feed.EntryCharge(), Digest: feed.Digest, Rules: tariff.Rules}
+		flat := cmp.Or(next.Fare, last.Fare)
+		if len(listed) == 0 && flat == 0 { // nothing else could be in force
+			wanted.FromMs = now
+		} else if len(listed) == 0 && wanted.FromMs > now {
+			listed = []gate.DatedTariff{{FromMs: now, Fare: flat}}
+		}
+	} else if len(listed) == 0 {
+		return
+	}
+	inForce := wanted
+	if len(listed) > 0 {
+		inForce = listed[len(listed)-1]
+		wanted.FromMs = max(wanted.FromMs, inForce.FromMs+1)
+	}
+	next.Tariffs = slices.CompactFunc(append(listed, wanted), isSameTariff)
+	next.Fare = wanted.Fare
+	if wanted.FromMs > now {
+		next.Fare = max(wanted.Fare, inForce.Fare) // a rise comes ahead, so that every phone has it in time
+	}
+}
+
+func isSameTariff(a, b gate.DatedTariff) bool {
+	a.FromMs = b.FromMs
+	return a == b
+}
+
+// begun returns, in order, those that have by a time.
+func begun(tariffs []gate.DatedTariff, timeMs int64) []gate.DatedTariff {
+	tariffs = slices.DeleteFunc(slices.Clone(tariffs), func(t gate.DatedTariff) bool { return t.FromMs > timeMs })
+	slices.SortStableFunc(tariffs, func(a, b gate.DatedTariff) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	return slices.CompactFunc(tariffs, isSameTariff)
+}
+
+// listsTariffsOf reports whether the present file has all that have begun of another's.
+func (o *Office) listsTariffsOf(other *gate.Agency) bool {
+	now := o.config.Now().UnixMilli()
+	known := o.Agency().Tariffs
+	return slices.Equal(begun(slices.Concat(known, other.Tariffs), now), begun(known, now))
+}
+
+// lostTariffs returns those of a gate's file, if a restore has lost that file and the present one does not tell of them.
+// A gate shows its files before its records, so none of its taps is priced by the tariff before.
+func (o *Office) lostTariffs(ctx context.Context, shown *gate.Agency) ([]gate.DatedTariff, error) {
+	if o.listsTariffsOf(shown) {
+		return nil, nil
+	}
+	switch isLogged, err := o.clerk.HasFile(ctx, shown.Serial); {
+	case err != nil:
+		return nil, fmt.Errorf("looking for a file that a gate has shown: %w", err)
+	case isLogged: // so they were withdrawn
+		return nil, nil
+	}
+	return shown.Tariffs, nil
+}
+
+func (o *Office) schedule() pricing.Schedule { return o.terms.Load().schedule }
+
+// Feed returns the one that is in force, or nil if the fare is flat.
+func (o *Office) Feed() *tariff.Feed { return o.schedule().At(o.config.Now()).Feed }
+
+// KnowsPlace reports whether the tariff that is in force has all that a gate's place names.
+func (o *Office) KnowsPlace(place string) bool {
+	feed := o.Feed()
+	stop, line := gate.SplitPlace(place)
+	return feed == nil || (stop == "" || feed.StopName(stop) != "") && (line == "" || feed.LineName(line) != "")
+}
+
+// lackingTariff says which feed the log lacks, if any.
+func (o *Office) lackingTariff() string {
+	for _, period := range o.schedule() {
+		if period.IsLacking() {
+			from := time.UnixMilli(period.FromMs).UTC().Format(time.RFC3339)
+			return fmt.Sprintf("its entries cost their whole entry charges until you start the office once with the --tariff that began at %s, whose digest is %v", from, period.Digest)
+		}
+	}
+	return ""
+}
+
+func (o *Office) serveFeed(w http.ResponseWriter, r *http.Request) error {
+	for _, period := range o.schedule() {
+		if period.Feed != nil && period.Digest.String() == r.PathValue("digest") {
+			return answer(w, "application/zip", period.Feed.Zip, nil)
+		}
+	}
+	return protocol.NotFound.With("the agency's file names no such tariff")
+}
