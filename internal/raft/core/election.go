@@ -6,11 +6,17 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
+// campaignTicks is time for a round trip and a half, from a request for pre-votes to the one for votes.
+const campaignTicks = 2 * TicksPerHeartbeat
+
 // election is the timer that starts campaigns. We keep it ourselves because the
 // library's cannot be seeded or held back, and may wait for twice the timeout.
 type election struct {
 	due   uint64
 	since uint64 // when the leader last spoke to us, or the lead last changed hands
+	// notBefore leaves time to the campaign that is under way, be it ours or that of a rival to whom we have yielded.
+	notBefore uint64
+	yielded   bool // since we last asked for pre-votes, which then count for nothing
 }
 
 // resetElection waits a whole timeout from now. The extra half heartbeat lets the
@@ -23,28 +29,44 @@ func (c *Core) resetElection() {
 	}
 }
 
+// meetRival takes a peer's request for pre-votes. Two that both get them split the vote, which costs another timeout, and
+// with two of five dead any two do. So the pre-votes choose one: the longer log, and then the lower ID (journal/decisions/711).
+func (c *Core) meetRival(id wire.ID, theirs wire.Position) {
+	e := &c.election
+	rival := c.peer(id)
+	switch ours := c.log.last(); {
+	case theirs.Before(ours):
+		c.takeTurn()
+	case theirs == ours && id > c.config.ID && c.role == raft.StatePreCandidate && !e.yielded:
+	case c.now >= rival.yieldFrom: // once in a timeout, for it may be unable to win
+		rival.yieldFrom = c.now + uint64(c.config.ElectionTicks)
+		e.yielded = true
+		e.notBefore = c.now + campaignTicks
+	}
+}
+
 // takeTurn is for when a candidate's log is shorter than ours. It cannot have our vote, so we do not wait for it to fail.
-// Several may do that at once, so whoever has just stood in vain waits for its own turn.
+// Whoever has just stood in vain waits for its own turn.
 func (c *Core) takeTurn() {
-	if c.hard.Vote == c.config.ID && c.leader == 0 {
+	if c.hard.Vote == c.config.ID && c.leader == 0 && c.role != raft.StatePreCandidate {
 		return
 	}
-	if first := c.election.since + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2; c.role == raft.StateFollower && c.fitToLead() {
+	if first := c.election.since + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2; c.role != raft.StateCandidate && c.fitToLead() {
 		c.election.due = min(c.election.due, first)
 	}
 }
 
 func (c *Core) fitToLead() bool { return c.owner.fault == "" && !c.givingWay() }
 
-// stagger spaces out the members who may succeed the leader, so that they do not split the vote.
-// Those that could not do the job come last.
+// stagger has the members who may succeed the leader stand a tick apart, so that a dead one's turn costs little.
+// Those that could not do the job leave time for all the others.
 func (c *Core) stagger() (ticks uint64) {
 	if !c.fitToLead() {
-		ticks = 2 * TicksPerHeartbeat * uint64(len(c.membership.Members))
+		ticks = campaignTicks * uint64(len(c.membership.Members))
 	}
 	for _, member := range c.membership.Members {
 		if member.ID < c.config.ID && member.ID != c.leader {
-			ticks += 2 * TicksPerHeartbeat
+			ticks++
 		}
 	}
 	return ticks
@@ -57,7 +79,7 @@ func (c *Core) tickElection() {
 		return
 	}
 	c.raft.TickQuiesced() // counts time, and never campaigns
-	if c.now < c.election.due {
+	if c.now < max(c.election.due, c.election.notBefore) {
 		c.pingLeader()
 		return
 	}
@@ -67,6 +89,8 @@ func (c *Core) tickElection() {
 		c.tickRepoll()
 		return
 	}
+	c.election.yielded = false
+	c.election.notBefore = c.now + campaignTicks
 	c.raft.Campaign()
 	c.drain()
 	// Asking for pre-votes disturbs nobody, so it can be repeated soon. A real

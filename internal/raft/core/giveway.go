@@ -42,7 +42,7 @@ type judge struct {
 }
 
 // mark is how far this member's log had got at one heartbeat, and the furthest machine among the peers that it heard.
-type mark struct{ last, durable, commit, peersApplied uint64 }
+type mark struct{ last, durable, commit, applied, peersApplied uint64 }
 
 // ago returns the mark of so many heartbeats ago.
 func (j *judge) ago(heartbeats int) mark {
@@ -71,7 +71,7 @@ func (c *Core) commitOverdue() bool {
 }
 
 func (c *Core) addMark() {
-	now := mark{last: c.log.last().Index, durable: c.disk.durable.Index, commit: c.hard.Commit}
+	now := mark{last: c.log.last().Index, durable: c.disk.durable.Index, commit: c.hard.Commit, applied: c.machine.applied.Index}
 	for _, member := range c.membership.Members {
 		if other := c.peer(member.ID); c.now-other.heard <= uint64(c.config.ElectionTicks) {
 			now.peersApplied = max(now.peersApplied, other.applied)
@@ -142,6 +142,7 @@ func (c *Core) whyOutdoneBy(other *peer, match uint64) (why string, timeouts int
 	applied := c.machine.applied.Index
 	longCommitted := j.ago(c.timeoutHeartbeats()).commit
 	appliesLate := applied < min(j.ago(allowance(j.recentGiveWays)).commit, other.applied)
+	peerWouldHave := j.ago(other.marginTicks / TicksPerHeartbeat).commit
 	switch {
 	case c.now-other.heard > uint64(c.config.ElectionTicks), min(match, other.applied) < longCommitted:
 		return "", 0 // the peer is late itself
@@ -149,8 +150,12 @@ func (c *Core) whyOutdoneBy(other *peer, match uint64) (why string, timeouts int
 		return "", 0 // it would only give the lead back
 	case appliesLate && !c.leading() && applied < longCommitted:
 		return "it is still replaying its log", 0 // it has served nobody yet, so there is nothing to lose
-	case appliesLate && applied < j.ago(other.marginTicks/TicksPerHeartbeat).commit:
-		return "its disk or its processor is slower than a peer's", 1
+	// Only like is compared with like. Every member syncs the same entries, but a leader's machine shares its cores with
+	// the callers, so under load it trails a standby's whoever leads. No load makes it stand still (journal/decisions/712).
+	case appliesLate && c.disk.durable.Index < peerWouldHave:
+		return "its disk is slower than a peer's", 1
+	case appliesLate && applied < peerWouldHave && applied == j.ago(1).applied:
+		return "its machine stands still, and a peer's does not", 1
 	case c.couldLead(other) && (c.owner.Obstacle != "" || other.ability.Reached && !c.owner.Reached):
 		return cmp.Or(c.owner.Obstacle, "clients reach a peer, and not this member"), ownerTimeouts
 	case c.couldLead(other) && c.owner.fault != "" && c.isAhead(other):

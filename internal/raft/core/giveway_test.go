@@ -30,8 +30,10 @@ var partNames = [parts]string{"process", "disk", "machine", "uplink", "downlink"
 type haltingWorld struct {
 	*world
 	// halt is asked each time that a part has had a tick, and returns for how many it then stops.
-	halt     func(*node, part) int
-	lags     func(packet) bool // nil if no packet is ever on its way for a tick
+	halt func(*node, part) int
+	lags func(packet) bool // nil if no packet is ever on its way for a tick
+	// pace, unless it is nil, is the most tasks that a machine runs in a tick.
+	pace     func(*node) int
 	now      int
 	until    map[*node]*[parts]int
 	longest  int // the most ticks for which a command has waited
@@ -86,6 +88,7 @@ func (w *haltingWorld) tick() {
 		}
 	}
 	var held []packet
+	ran := map[*node]int{}
 	for busy := true; busy; busy = len(w.network) > 0 {
 		packets := w.network
 		w.network = nil
@@ -100,7 +103,7 @@ func (w *haltingWorld) tick() {
 			if w.runs(n, disk) {
 				w.finishWrite(n)
 			}
-			for len(n.tasks) > 0 && w.runs(n, machine) {
+			for ; len(n.tasks) > 0 && w.runs(n, machine) && (w.pace == nil || ran[n] < w.pace(n)); ran[n]++ {
 				w.runTask(n)
 			}
 			w.runBackground(n)
@@ -207,6 +210,27 @@ func TestTheLeadComesToRestIfWhoeverLeadsIsSlow(t *testing.T) {
 		if elections := w.run(550*electionTicks, 4); elections > most {
 			t.Errorf("with the leader's %s slow there were %d elections", partNames[slow], elections)
 		}
+	}
+}
+
+// Whoever leads has the gateways to serve as well, and falls behind in a burst that its peers keep up with.
+func TestALeaderThatIsOnlyBusyKeepsTheLead(t *testing.T) {
+	w := halting(5, func(*node, part) int { return 0 })
+	w.pace = func(n *node) int {
+		if n.Status().Leader == n.id {
+			return 1
+		}
+		return 4
+	}
+	elections := 0
+	for range 40 * electionTicks {
+		if leader := w.leader(); leader != nil && len(leader.tasks) < electionTicks { // gateways hold back the rest
+			w.propose(leader)
+		}
+		elections += w.run(1, 1)
+	}
+	if elections > 0 || w.longest < 4*core.TicksPerHeartbeat {
+		t.Errorf("there were %d elections, and a command waited %d ticks at most", elections, w.longest)
 	}
 }
 

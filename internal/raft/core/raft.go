@@ -114,12 +114,12 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		converted.Entries = []*raftpb.Entry{{Data: converted.Context}}
 		converted.Context = nil
 	}
-	if !c.countsTowardsQuorum(converted) {
+	if !c.countsTowardsQuorum(converted) || kind == raftpb.MsgPreVoteResp && !fields.Reject && c.election.yielded {
 		return
 	}
 	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored
-	if kind == raftpb.MsgPreVote && (wire.Position{Term: fields.LogTerm, Index: fields.Index}).Before(c.log.last()) {
-		c.takeTurn()
+	if kind == raftpb.MsgPreVote {
+		c.meetRival(m.From, wire.Position{Term: fields.LogTerm, Index: fields.Index})
 	}
 	if m.From == c.leader && fields.Term == c.hard.Term {
 		c.resetElection()
