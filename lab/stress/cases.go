@@ -39,6 +39,8 @@ var cases = []stressCase{
 	{name: "site-2gw-drift", about: "the same, with two that are not, after the one between them was restarted", duration: 45 * second, gateways: "abac", run: siteLostAfterRestart},
 	{name: "site-d3", about: "site-1gw, and then a restart of a replica elsewhere, and `members excuse`", duration: 45 * second, run: restartAfterSiteLost(deploy.Sequencer)},
 	{name: "site-d3-base", about: "site-1gw, and then a restart of a base node elsewhere, and `members excuse`", duration: 45 * second, run: restartAfterSiteLost(deploy.Base)},
+	{name: "site-cuts", about: "every 8 s the site with both leaders is cut off for 3 s", duration: 42 * second, run: cutsInTurn(wholeSite)},
+	{name: "two-cuts", about: "or the sequencer's leader and another replica", duration: 42 * second, run: cutsInTurn(twoReplicas)},
 	{name: "gateway-kill", about: "each gateway in turn is dead for 3 s", duration: 52 * second, run: inTurn(deploy.Gateway, kill)},
 	{name: "gateway-pause", about: "or paused", duration: 52 * second, run: inTurn(deploy.Gateway, pause)},
 	{name: "gateway-cut", about: "or cut off", duration: 52 * second, run: inTurn(deploy.Gateway, cutOff)},
