@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
@@ -47,7 +48,7 @@ func TestAFailedReadStopsTheMachineBeforeItAnswersWrongly(t *testing.T) {
 		}
 		view := w.leader.view()
 		recompute := machine.Encode(view.Revision, &machine.MarkForged{Batch: view.Head, Forged: []bool{false}})
-		secondGate := machine.Pack(w.genesis, []machine.Tap{{Request: ticket, Purpose: tapwire.Admit, Attempt: 2}}, machine.Stance{})
+		secondGate := machine.Pack(w.genesis, new(account.Keys), []machine.Tap{{Request: ticket, Purpose: tapwire.Admit, Attempt: 2}}, machine.Stance{})
 
 		reads = failAfter
 		m := w.twin

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -15,7 +16,7 @@ func TestAReplicaHaltsAtAnEntryThatItCannotRead(t *testing.T) {
 	w := newRunningWorld(t, someRiders)
 	payment := w.wantGuaranteed(w.payment(w.riders[0], kiosk, fare), false)
 	snapshot := w.snapshot()
-	taps := machine.Pack(w.genesis, []machine.Tap{{Request: payment}}, machine.Stance{})
+	taps := machine.Pack(w.genesis, new(account.Keys), []machine.Tap{{Request: payment}}, machine.Stance{})
 	step := machine.Encode(w.leader.view().Revision, &machine.Step{})
 	for name, entry := range map[string][]byte{
 		"empty":                   nil,
@@ -47,8 +48,8 @@ func TestAReplicaHaltsAtAnEntryThatItCannotRead(t *testing.T) {
 
 func FuzzPackedTaps(f *testing.F) {
 	w := newWorld(f, someRiders)
-	start := slices.Clip(machine.Pack(w.genesis, nil, machine.Stance{}))
-	body := machine.Pack(w.genesis, []machine.Tap{{Request: w.payment(w.riders[0], stranger, 1)}}, machine.Stance{})[len(start):]
+	start := slices.Clip(machine.Pack(w.genesis, new(account.Keys), nil, machine.Stance{}))
+	body := machine.Pack(w.genesis, new(account.Keys), []machine.Tap{{Request: w.payment(w.riders[0], stranger, 1)}}, machine.Stance{})[len(start):]
 	for i := range body {
 		f.Add(body[:i])
 		f.Add(append(append(body[:i:i], 0x7f), body[i+1:]...))

@@ -51,7 +51,7 @@ func (s *replica) order(taps []machine.Tap, done func(machine.Verdicts, error)) 
 	count := int64(len(taps))
 	s.unanswered.Add(count)
 	billed := s.bills.match(s.Genesis.Chain, taps)
-	s.group.Propose(machine.Pack(s.Genesis, taps, decided.stance), func(result any, err error) {
+	s.group.Propose(machine.Pack(s.Genesis, s.accountKeys.Load(), taps, decided.stance), func(result any, err error) {
 		s.unanswered.Add(-count)
 		s.metrics.commit.Observe(time.Since(proposed).Seconds())
 		if began := s.applyBegan.Load(); err == nil && began != nil {

@@ -19,7 +19,7 @@ func (s *replica) prepare(command []byte) (apply func() any) {
 	}
 	prepared := sparePrepared.Get().(*machine.Prepared)
 	var preparing sync.WaitGroup
-	preparing.Go(func() { prepared.Fill(s.Genesis, s.postingSigner(), command) })
+	preparing.Go(func() { prepared.Fill(s.Genesis, s.accountKeys.Load(), s.postingSigner(), command) })
 	return func() any {
 		s.applyBegan.Store(new(time.Now()))
 		preparing.Wait()

@@ -148,9 +148,10 @@ type replica struct {
 	earlier *legacy.Machine // nil unless the log is still that one's
 
 	// What is known of the machine without its lock,
-	progress watched[machine.Progress]
-	sealed   watched[protocol.BatchRef] // the newest batch
-	audited  atomic.Pointer[protocol.Commitment]
+	progress    watched[machine.Progress]
+	sealed      watched[protocol.BatchRef] // the newest batch
+	audited     atomic.Pointer[protocol.Commitment]
+	accountKeys atomic.Pointer[account.Keys]
 
 	// of the base chain,
 	tip        watched[*protocol.Header]          // nil until it has been heard from
@@ -419,6 +420,9 @@ func (s *replica) publish() {
 	}
 	if now.Overtakings > before.Overtakings {
 		s.metrics.rebases.WithLabelValues(overtakenLabel).Inc()
+	}
+	if last, keys := s.accountKeys.Load(), s.machine.Keys(); last == nil || last.Len() != keys.Len() {
+		s.accountKeys.Store(new(keys))
 	}
 	s.progress.set(now)
 	s.sealed.set(now.Head)

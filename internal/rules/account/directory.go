@@ -109,6 +109,9 @@ func (d *Directory) Keys() Keys {
 	return Keys{genesis: d.genesis.keys[:d.fromGenesis], tail: d.tail.keys, pool: d.pool, pages: d.pages}
 }
 
+// Len returns the number of keys.
+func (k *Keys) Len() int { return len(k.genesis) + len(k.pages)*keypool.PageSize + len(k.tail) }
+
 // Key returns nil for an index that has none. The caller must not change it.
 func (k *Keys) Key(i protocol.AccountIndex) *protocol.Key {
 	if uint(i) < uint(len(k.genesis)) {

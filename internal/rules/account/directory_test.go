@@ -65,7 +65,9 @@ func (l *listed) check(t *testing.T, genesis *account.Genesis, key protocol.Key)
 	if i, found := l.Find(&key); found != has || found && (int(i) != want || *l.Key(i) != key) {
 		t.Errorf("a key is at %d (%v), not at %d (%v)", i, found, want, has)
 	}
-	i, right := l.Confirm(genesis.Guesses([]*protocol.Key{&key})[0])
+	hint := genesis.HintsAmong(new(l.Keys()), []*protocol.Key{&key})[0]
+	i := hint.Index()
+	right := hint != 0
 	if right && (!has || int(i) != want) {
 		t.Errorf("a guess of %d is confirmed for a key at %d (%v)", i, want, has)
 	}

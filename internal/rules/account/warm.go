@@ -20,7 +20,7 @@ const WarmAtOnce = keypool.AtOnce
 func Warm(d *Directory, t *Table, keys []*protocol.Key) (read uint64) {
 	keys = keys[:min(len(keys), WarmAtOnce)]
 	if len(d.pages) > 0 {
-		var guesses [WarmAtOnce]Guess
+		var guesses [WarmAtOnce]keypool.Place
 		d.pool.Guess(guesses[:], keys)
 		for _, guess := range guesses[:len(keys)] {
 			if i := d.indexAt(guess); t != nil && guess.In(d.pages) && t.Has(i) {
@@ -242,16 +242,19 @@ func (g *Genesis) Hints(keys []*protocol.Key) (hints [WarmAtOnce]Hint) {
 	return hints
 }
 
-// Guess is where some state of this process has a key that came after genesis. It takes a Directory to make a Hint of it.
-type Guess = keypool.Place
-
-// Guesses returns the guesses for at most WarmAtOnce keys. Any goroutine may call it at any time.
-func (g *Genesis) Guesses(keys []*protocol.Key) (guesses [WarmAtOnce]Guess) {
-	g.rollupKeys.Guess(guesses[:], keys)
-	return guesses
-}
-
-// Confirm returns the index of the key that a guess was made for, if that is right for this rollup directory of the same Genesis.
-func (d *Directory) Confirm(guess Guess) (protocol.AccountIndex, bool) {
-	return d.indexAt(guess), guess.In(d.pages)
+// HintsAmong is Hints for a rollup directory's keys, but for the newest few. Deposits number them in the queue's
+// order, so each hint names its key in every state that has got so far. Its account may not be open yet.
+func (g *Genesis) HintsAmong(known *Keys, keys []*protocol.Key) (hints [WarmAtOnce]Hint) {
+	hints = g.Hints(keys)
+	if len(known.pages) == 0 {
+		return hints
+	}
+	var places [WarmAtOnce]keypool.Place
+	known.pool.Guess(places[:], keys)
+	for n, place := range places[:len(keys)] {
+		if place.In(known.pages) {
+			hints[n] = Hint(len(known.genesis)) + Hint(place.Position)
+		}
+	}
+	return hints
 }

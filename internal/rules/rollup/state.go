@@ -160,14 +160,6 @@ func (s *State) FindWith(hint account.Hint, key *protocol.Key) (protocol.Account
 	return hint.Index(), true
 }
 
-// Confirm returns the hint for the key that a guess was made for, or 0 if it has to be looked for.
-func (s *State) Confirm(guess account.Guess) account.Hint {
-	if i, right := s.keys.Confirm(guess); right && s.accounts.Has(i) {
-		return account.Hint(i + 1)
-	}
-	return 0
-}
-
 // Balance returns the money in an open account.
 func (s *State) Balance(i protocol.AccountIndex) protocol.Amount { return s.accounts.Balance(i) }
 

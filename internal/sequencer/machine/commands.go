@@ -70,7 +70,7 @@ func (d *Draw) Encode() []byte {
 // Apply executes a log entry. The result of taps is their Verdicts, and that of a Command is nil. Any is an error instead if the entry had no effect.
 func (m *Machine) Apply(entry []byte) any {
 	if HoldsTaps(entry) {
-		m.prepared.Fill(m.genesis, m.signer, entry)
+		m.prepared.Fill(m.genesis, new(m.Keys()), m.signer, entry)
 		return m.ApplyPrepared(&m.prepared)
 	}
 	if err := m.start(); err != nil {

@@ -3,6 +3,7 @@ package machine
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/fields"
@@ -13,8 +14,8 @@ import (
 )
 
 // An entry of taps has the leader's stance in a byte, any shares, and then the taps. Each has its flags, its attempt and nonce in 8 bytes each, its amount,
-// its expiry and a refund's sale as varints, its sender and payee, and its signature. An account of the genesis
-// is named by its account.Hint, and any other by a 0 and its key (journal/decisions/188).
+// its expiry and a refund's sale as varints, its sender and payee, and its signature. An account
+// is named by its account.Hint, or else by a 0 and its key (journal/decisions/188 and 713).
 const (
 	usualPackedSize = 100
 	tapsPerWarming  = account.WarmAtOnce / 2
@@ -37,8 +38,8 @@ func flagIf(set bool, flag byte) byte {
 	return 0
 }
 
-// Pack returns the log entry that judges some taps, each of which has passed its Check.
-func Pack(genesis *account.Genesis, taps []Tap, stance Stance) []byte {
+// Pack returns the log entry that judges some taps, each of which has passed its Check. The keys are from [Machine.Keys], at any earlier entry.
+func Pack(genesis *account.Genesis, known *account.Keys, taps []Tap, stance Stance) []byte {
 	shares := sharesOf(taps)
 	entry := make([]byte, 0, prefixSize+1+len(shares)*usualShareSize+len(taps)*usualPackedSize)
 	entry = append(entry, FormatVersion, kindTaps, flagIf(stance.Unsure, stanceUnsure)|flagIf(stance.Crowded, stanceCrowded)|flagIf(len(shares) > 0, hasShares))
@@ -50,7 +51,7 @@ func Pack(genesis *account.Genesis, taps []Tap, stance Stance) []byte {
 			keys[2*i] = &some[i].Request.From
 			keys[2*i+1] = &some[i].Request.To
 		}
-		hints := genesis.Hints(keys[:2*len(some)])
+		hints := genesis.HintsAmong(known, keys[:2*len(some)])
 		for i := range some {
 			entry = appendTap(entry, &some[i], rollup.Parties{From: hints[2*i], To: hints[2*i+1]})
 		}
@@ -89,14 +90,19 @@ type Prepared struct {
 	key    protocol.Key // under which the attempts are encrypted
 	taps   []preparedTap
 	err    error
+
+	entry []byte
+	// named is the highest hint, and known how many keys there were to fill in from.
+	named, known int
 }
 
 type preparedTap struct {
 	Tap
 	id        protocol.Hash
 	parties   rollup.Parties
-	guesses   [2]account.Guess // for the sender and the payee, where the entry has no hint
 	encrypted protocol.EncryptedAttempt
+	// isNameless says that the machine lacks a key that the entry names, for it has gone back to a checkpoint since the leader packed that.
+	isNameless bool
 }
 
 // HoldsTaps reports whether a log entry is one for [Prepared.Fill].
@@ -104,16 +110,23 @@ func HoldsTaps(entry []byte) bool {
 	return len(entry) > prefixSize && entry[0] == FormatVersion && entry[1] == kindTaps
 }
 
-// Fill takes an entry, and the key that will probably sign by the time that it is applied, or nil.
-func (p *Prepared) Fill(genesis *account.Genesis, signer *protocol.Signer, entry []byte) {
-	*p = Prepared{taps: p.taps[:0]}
-	p.err = p.unpack(genesis, entry[prefixSize:])
+// Keys returns the accounts' keys so far. Any goroutine may read them while the machine goes on.
+func (m *Machine) Keys() account.Keys {
+	if m.state == nil {
+		return new(m.genesis.RollupDirectory()).Keys()
+	}
+	return m.state.Keys().Keys
+}
+
+// Fill takes an entry, the machine's Keys at any other, and the key that will probably sign by the time that it is applied, or nil.
+func (p *Prepared) Fill(genesis *account.Genesis, known *account.Keys, signer *protocol.Signer, entry []byte) {
+	*p = Prepared{taps: p.taps[:0], entry: entry, known: known.Len()}
+	p.err = p.unpack(known, entry[prefixSize:])
 	if p.err != nil {
 		return
 	}
 	request := func(i int) *protocol.Request { return &p.taps[i].Request }
 	protocol.RequestIDs(genesis.Chain, len(p.taps), request, func(i int, id protocol.Hash) { p.taps[i].id = id })
-	p.guess(genesis)
 	if signer == nil {
 		return
 	}
@@ -125,45 +138,26 @@ func (p *Prepared) Fill(genesis *account.Genesis, signer *protocol.Signer, entry
 	}
 }
 
-// guess looks for the accounts that deposits have opened, so that the goroutine that executes need not.
-func (p *Prepared) guess(genesis *account.Genesis) {
-	keys := make([]*protocol.Key, 0, account.WarmAtOnce)
-	into := make([]*account.Guess, 0, account.WarmAtOnce)
-	for some := range slices.Chunk(p.taps, tapsPerWarming) {
-		keys = keys[:0]
-		into = into[:0]
-		for i := range some {
-			tap := &some[i]
-			if tap.parties.From == 0 {
-				keys = append(keys, &tap.Request.From)
-				into = append(into, &tap.guesses[0])
-			}
-			if tap.parties.To == 0 {
-				keys = append(keys, &tap.Request.To)
-				into = append(into, &tap.guesses[1])
-			}
-		}
-		guesses := genesis.Guesses(keys)
-		for i := range into {
-			*into[i] = guesses[i]
-		}
+// fit makes p what it would be if it had been filled just now, and leaves hints only to accounts that are open.
+func (m *Machine) fit(p *Prepared) {
+	open := m.state.Accounts()
+	if p.named <= min(p.known, open) {
+		return
 	}
-}
-
-// confirm gives each tap the hints that its guesses come to in a state.
-func (p *Prepared) confirm(state *rollup.State) {
+	keys := m.Keys()
+	p.Fill(m.genesis, &keys, m.signer, p.entry)
 	for i := range p.taps {
 		tap := &p.taps[i]
-		if guess := tap.guesses[0]; guess != (account.Guess{}) {
-			tap.parties.From = state.Confirm(guess)
-		}
-		if guess := tap.guesses[1]; guess != (account.Guess{}) {
-			tap.parties.To = state.Confirm(guess)
+		for _, hint := range []*account.Hint{&tap.parties.From, &tap.parties.To} {
+			tap.isNameless = tap.isNameless || int(*hint) > p.known
+			if int(*hint) > open {
+				*hint = 0
+			}
 		}
 	}
 }
 
-func (p *Prepared) unpack(genesis *account.Genesis, packed []byte) error {
+func (p *Prepared) unpack(known *account.Keys, packed []byte) error {
 	d := fields.NewDecoder(packed)
 	stance := d.Byte()
 	d.Require(stance <= stanceUnsure|stanceCrowded|hasShares)
@@ -173,27 +167,28 @@ func (p *Prepared) unpack(genesis *account.Genesis, packed []byte) error {
 	}
 	for d.More() {
 		p.taps = append(p.taps, preparedTap{})
-		p.taps[len(p.taps)-1].unpack(genesis, &d)
+		p.taps[len(p.taps)-1].unpack(&d)
 	}
 	if d.Failed() || slices.ContainsFunc(p.shares, func(s Share) bool { return s.First+s.Taps > len(p.taps) }) {
 		return errBadPacking
 	}
 	for i := range p.taps { // in a loop of its own, so that the cache misses overlap
 		tap := &p.taps[i]
-		if from := tap.parties.From; from != 0 {
-			tap.Request.From = genesis.Keys[from.Index()]
+		p.named = max(p.named, int(tap.parties.From), int(tap.parties.To))
+		if from := tap.parties.From; from != 0 && int(from) <= p.known {
+			tap.Request.From = *known.Key(from.Index())
 		}
-		if to := tap.parties.To; to != 0 {
-			tap.Request.To = genesis.Keys[to.Index()]
+		if to := tap.parties.To; to != 0 && int(to) <= p.known {
+			tap.Request.To = *known.Key(to.Index())
 		}
 	}
 	return nil
 }
 
-func (t *preparedTap) unpack(genesis *account.Genesis, d *fields.Decoder) {
+func (t *preparedTap) unpack(d *fields.Decoder) {
 	party := func(key *protocol.Key) account.Hint {
 		hint := d.Varint()
-		d.Require(hint <= uint64(len(genesis.Balances)))
+		d.Require(hint <= math.MaxUint32)
 		if hint == 0 {
 			copy(key[:], d.Fixed(len(key)))
 		}

@@ -46,8 +46,8 @@ func BenchmarkStages(b *testing.B) {
 				Amount: 1, Nonce: protocol.NewOrder(0, uint32(from)+orders[from]).Try(0), Expiry: protocol.DefaultLifetime,
 			}}
 		}
-		timed("pack", func() { entry = machine.Pack(genesis, taps, machine.Stance{}) })
-		timed("prepare", func() { prepared.Fill(genesis, &scenario.Operator, entry) })
+		timed("pack", func() { entry = machine.Pack(genesis, new(m.Keys()), taps, machine.Stance{}) })
+		timed("prepare", func() { prepared.Fill(genesis, new(m.Keys()), &scenario.Operator, entry) })
 		timed("apply", func() {
 			if verdict := m.ApplyPrepared(&prepared).(machine.Verdicts).Each[0]; !verdict.Guaranteed {
 				b.Fatalf("%+v", verdict)

@@ -29,7 +29,7 @@ type Stance struct {
 // meanwhile: waiting for memory would be most of what executing costs, and one goroutine executes everything.
 func (m *Machine) answer(p *Prepared) Verdicts {
 	verdicts := make([]Verdict, len(p.taps))
-	p.confirm(m.state)
+	m.fit(p)
 	for i := range p.taps {
 		if i%tapsPerWarming == 0 {
 			m.warm(p.taps[i:min(i+tapsPerWarming, len(p.taps))])
@@ -45,6 +45,9 @@ func (m *Machine) answer(p *Prepared) Verdicts {
 }
 
 func (m *Machine) answerOne(p *Prepared, tap *preparedTap) Verdict {
+	if tap.isNameless {
+		return Verdict{Kind: Retry, Failure: protocol.Unavailable}
+	}
 	var g gathered
 	m.gather(&g, tap, p.stance)
 	verdict, action := judge(&g.situation)
