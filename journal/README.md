@@ -275,6 +275,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [731](decisions/731-how-does-a-sequencer-skip-to-a-checkpoint.md) | How does a sequencer skip to a checkpoint that is as large as its memory? |
 | [691](decisions/691-how-does-the-bench-open-accounts-by-deposit.md) | How does the bench open its accounts by deposit? |
 | [710](decisions/710-one-round-trip.md) | How does a tap make one round trip between sites, and not two? |
+| [711](decisions/711-one-candidate-of-five.md) | Why does a lost site cost five members a second, when it cost three 400 ms? |
+| [712](decisions/712-busy-is-not-slow.md) | How is a leader that is busy told from one that is slow? |
+| [713](decisions/713-deposited-accounts-in-the-log.md) | Can the log name an account that a deposit opened by its index? |
 | [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? |
 | [631](decisions/631-what-the-wallets-kept-of-version-4.md) | What do the wallets keep of version 4? |
 | [632](decisions/632-why-a-payout-got-slower.md) | Why did a payout get slower, and why is the wallet not a third smaller? |

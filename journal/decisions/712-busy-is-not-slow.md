@@ -1,0 +1,23 @@
+# 712: How is a leader that is busy told from one that is slow?
+
+## The problem
+
+In a burst of 200,000 taps a second the lead moved four times in six seconds, each time for "its disk or its processor is slower than a peer's" ([690](690-where-does-a-taps-time-go.md)).
+The rule compared how far the leader's machine had got with a standby's. But the leader also serves every gateway and feeds every peer, so under load it trails whoever it is.
+Each member had a backoff of its own, so five members made five tries. [710](710-one-round-trip.md) would have made it worse, since far standbys now apply sooner.
+
+`TestALeaderThatIsOnlyBusyKeepsTheLead` gives whoever leads a quarter of a standby's pace, and a queue of one election timeout. The old rule held 10 elections in 40 timeouts.
+
+## The options
+
+- **One backoff for the group.** Every burst would still cost an election, to learn what the last one showed.
+- **A higher threshold.** Gateways' windows bound the queue at about 130 ms whatever its cause, so any threshold is met by both a burst and a fault, or by neither.
+- **Compare only what the role does not change.** Chosen. Every member syncs the same entries, so the leader's disk is compared with the commit index, and no longer through its machine.
+  And load makes a machine's queue longer, but never stops it. So a machine counts as late only in heartbeats in which it applies nothing.
+
+That test now has no election. Those of a slow or hung disk, a machine that stalls and a starved process pass as they were. A starved process is found by its late heartbeats, as before ([155](155-when-a-leader-gives-way.md)).
+
+## What is given up
+
+A leader whose processor is evenly slower than its peers', and which still sends its heartbeats on time, keeps the lead. Only an election could tell it from a busy one. `kestrel members lead` moves it.
+The burst of 690 was not traced, so a leader that stood still there for over 200 ms would still have given way.
