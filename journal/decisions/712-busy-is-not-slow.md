@@ -19,5 +19,5 @@ That test now has no election. Those of a slow or hung disk, a machine that stal
 
 ## What is given up
 
-A leader whose processor is evenly slower than its peers', and which still sends its heartbeats on time, keeps the lead. Only an election could tell it from a busy one. `kestrel members lead` moves it.
+A leader whose processor is evenly slower than its peers', and which still sends its heartbeats on time, keeps the lead until it is six election timeouts behind one. Short of that, only an election could tell it from a busy one. `kestrel members lead` moves it.
 The burst of 690 was not traced, so a leader that stood still there for over 200 ms would still have given way.

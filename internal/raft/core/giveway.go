@@ -156,6 +156,8 @@ func (c *Core) whyOutdoneBy(other *peer, match uint64) (why string, timeouts int
 		return "its disk is slower than a peer's", 1
 	case appliesLate && applied < peerWouldHave && applied == j.ago(1).applied:
 		return "its machine stands still, and a peer's does not", 1
+	case appliesLate && c.owner.fault == Trails: // which is further than callers let a queue grow
+		return Trails, 1
 	case c.couldLead(other) && (c.owner.Obstacle != "" || other.ability.Reached && !c.owner.Reached):
 		return cmp.Or(c.owner.Obstacle, "clients reach a peer, and not this member"), ownerTimeouts
 	case c.couldLead(other) && c.owner.fault != "" && c.isAhead(other):

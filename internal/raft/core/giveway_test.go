@@ -234,6 +234,21 @@ func TestALeaderThatIsOnlyBusyKeepsTheLead(t *testing.T) {
 	}
 }
 
+func TestALeaderThatFallsEverFurtherBehindIsReplaced(t *testing.T) {
+	w := halting(5, func(*node, part) int { return 0 })
+	w.pace = func(n *node) int { return []int{1, 4, 4, 4, 4}[n.id-1] }
+	elections := 0
+	for range 20 * electionTicks {
+		if leader := w.leader(); leader != nil {
+			w.propose(leader)
+		}
+		elections += w.run(1, 1)
+	}
+	if elections != 1 {
+		t.Errorf("there were %d elections:%s", elections, w.statuses())
+	}
+}
+
 func TestAnObstacleThatAllShareDoesNotShieldALeaderWhoseEntriesAreLost(t *testing.T) {
 	w := ledByFirst(3)
 	for _, n := range w.nodes {
