@@ -141,7 +141,8 @@ func TestAnyTwoMembersAreLostAtTheCostOfOneElection(t *testing.T) {
 			slices.Sort(all)
 			figures := fmt.Sprintf("%s, %s: of %d losses, the middle took %v, the 90th percentile %v and the longest %v",
 				layout, kind, len(all), all[len(all)/2], all[len(all)*9/10], all[len(all)-1])
-			if t.Log(figures); all[len(all)-1] > limit {
+			t.Log(figures)
+			if all[len(all)-1] > limit {
 				t.Errorf("%s, %s: that is over %v", layout, kind, limit)
 			}
 		}
