@@ -99,7 +99,7 @@ func WithDiscovery(discover func() []string) Option {
 }
 
 // WithStandby makes a [Gate] keep a second, idle stream to another gateway, so that
-// a failover waits for no handshake. Every real gate should: when a gateway dies,
+// a failover waits for no handshake, and prefer the nearest site. Every real gate should: when a gateway dies,
 // all of its gates would otherwise dial the next at the same instant. It is off by default
 // because a wallet has no use for a second stream. Its gain was not measured by itself (journal/incidents/036).
 func WithStandby() Option {

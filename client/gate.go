@@ -41,7 +41,7 @@ func withJitter(random func() float64) Option {
 	return func(o *options) { o.jitter = random }
 }
 
-// NewGate returns a gate that tries the gateways in the order given.
+// NewGate returns a gate that tries the gateways in the order given, or [WithStandby] those of the nearest site first.
 func NewGate(addresses []string, opts ...Option) *Gate {
 	// A confirmation is believed on the gateway's word, so a follower's or sequencer's key must not do.
 	opts = append([]Option{withRole("gateway"), withJitter(rand.Float64)}, opts...)
@@ -94,7 +94,7 @@ func (g *Gate) InService() (serving bool) {
 	g.step(nil, func(now flow.Time) {
 		serving = g.machine.InService(now)
 		if !serving {
-			g.machine.AskAfter(now)
+			g.machine.AskAfter()
 		}
 	})
 	return serving

@@ -95,7 +95,7 @@ func TestPatientTapsDoNotTakeAGateBackToAGatewayThatIsTooFar(t *testing.T) {
 	}
 }
 
-func TestAGateGoesBackToAGatewayThatIsNearEnough(t *testing.T) {
+func TestAGateGoesBackToItsFirstGatewayUnlessThatIsFurther(t *testing.T) {
 	for _, way := range []struct{ toFirst, toSecond time.Duration }{
 		{1, 1}, {200, 1}, {1, 450}, {350, 250}, {450, 450}, {480, 480},
 	} {
@@ -107,8 +107,8 @@ func TestAGateGoesBackToAGatewayThatIsNearEnough(t *testing.T) {
 				} else {
 					h.wantAllAdmitted(15 * time.Second)
 				}
-				if !h.isOnFirst() {
-					h.Errorf("with its gateways %d and %d ms away, and idle %v, it has not gone back", way.toFirst, way.toSecond, idle)
+				if h.isOnFirst() != (way.toFirst <= way.toSecond) {
+					h.Errorf("with its gateways %d and %d ms away, and idle %v, it is on the wrong one", way.toFirst, way.toSecond, idle)
 				}
 				h.wantAllAdmitted(5 * time.Second)
 			})

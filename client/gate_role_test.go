@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/flow/wire"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -48,7 +47,7 @@ func TestAGateBelievesOnlyAGatewaysCertificate(t *testing.T) {
 
 		gate := NewGate([]string{server.URL}, WithRoots(roots))
 		defer gate.Close()
-		_, _ = rpc.DialFramed(t.Context(), gate.transport, server.URL+rpc.FramedTapPath, wire.MaxAnswerSize) // the stub has no line to give
+		_, _ = rpc.DialFramed(t.Context(), gate.transport, server.URL+rpc.FramedTapPath, 1<<10) // the stub has no line to give
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		err = gate.gateways.retry(ctx, 0, func(ctx context.Context, stub kestrelv1.GatewayServiceClient) error {

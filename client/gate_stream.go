@@ -47,7 +47,7 @@ func (g *Gate) step(from *stream, event func(now flow.Time)) {
 	for _, line := range out.Dials {
 		ctx, hangUp := context.WithCancel(g.life)
 		g.streams[line] = &stream{line: line, hangUp: hangUp, wake: make(chan struct{}, 1)}
-		go g.run(ctx, g.streams[line])
+		go g.run(ctx, g.streams[line], line.Gateway)
 	}
 	for _, message := range out.Messages {
 		g.streams[message.Line].post(message, nil)
@@ -79,11 +79,10 @@ func (s *stream) post(message flow.Message, echoed func(error)) {
 }
 
 // run dials, and serves the stream until it fails or is hung up.
-func (g *Gate) run(ctx context.Context, s *stream) {
-	began := g.now()
-	conn, err := rpc.DialFramed(ctx, g.transport, s.line.URL+rpc.FramedTapPath, wire.MaxAnswerSize)
+func (g *Gate) run(ctx context.Context, s *stream, to flow.Gateway) {
+	conn, distance, err := wire.Dial(ctx, g.transport, to, func() { g.step(s, func(flow.Time) { g.machine.Reached(s.line) }) })
 	if err == nil {
-		g.step(s, func(now flow.Time) { g.machine.Opened(s.line, wire.RoundTrip(s.line, now-began), now) })
+		g.step(s, func(now flow.Time) { g.machine.Opened(s.line, distance, now) })
 		go g.send(ctx, conn, s)
 		g.receive(conn, s)
 	}

@@ -278,6 +278,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [711](decisions/711-one-candidate-of-five.md) | Why does a lost site cost five members a second, when it cost three 400 ms? |
 | [712](decisions/712-busy-is-not-slow.md) | How is a leader that is busy told from one that is slow? |
 | [713](decisions/713-deposited-accounts-in-the-log.md) | Can the log name an account that a deposit opened by its index? |
+| [720](decisions/720-how-do-riders-pass-in-an-overload.md) | How do riders pass in an overload, and which gateway does a gate use? |
+| [721](decisions/721-whose-clock-tells-that-a-tap-is-too-old.md) | Whose clock tells that a tap is too old? |
 | [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? |
 | [631](decisions/631-what-the-wallets-kept-of-version-4.md) | What do the wallets keep of version 4? |
 | [632](decisions/632-why-a-payout-got-slower.md) | Why did a payout get slower, and why is the wallet not a third smaller? |

@@ -94,6 +94,7 @@ lab/bench/README.md describes the input and the results.`,
 	flags.StringVar(&f.coordinator, "coordinator", "", "with --share: only send taps, as a worker of the coordinator at this `address`")
 	command.MarkFlagsMutuallyExclusive("coordinator", "workers")
 	command.MarkFlagsMutuallyExclusive("coordinator", "start-at")
+	flags.DurationVar(&f.TapTimeout, "tap-timeout", 0, "how long a gate tries a tap; 400ms plays riders who stand at it (default: --timeout)")
 	flags.DurationVar(&f.Timeout, "timeout", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
 	flags.BoolVar(&f.tls, "tls", true, "the gates connect over TLS; nodes always do")
 	// It starts base nodes and followers with --spare-cores, so that taps wait less. At 120,000 payments a second its

@@ -31,6 +31,9 @@ type nodeAccess struct {
 func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 	flags := command.Flags()
 	limits := listener.DefaultLimits()
+	if role == deploy.Gateway {
+		limits.PerAddress = 0 // a carrier may have all of a city's buses behind one. A full gateway takes from the address that has most
+	}
 	a.given = flags.Changed
 	flags.StringVar(&a.certificate, "tls-cert", "", "a `file` with the certificate to show the public, read again every minute (default: the node's own)")
 	flags.StringVar(&a.key, "tls-key", "", "the `file` with its private key")
@@ -42,7 +45,7 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 	// These two keep one address from taking all of a node's connections and calls. On a development chain they are
 	// off, because its load comes from a few addresses. Set them there to rehearse an attack. Their gain was not
 	// measured by itself (journal/decisions/092).
-	flags.IntVar(&a.perAddress, "address-connections", limits.PerAddress, "the most connections from one remote address; 0, the default on a development chain, for any number")
+	flags.IntVar(&a.perAddress, "address-connections", limits.PerAddress, "the most connections from one remote address; 0, the default for a gateway and on a development chain, for any number")
 	flags.IntVar(&a.callRate, "address-rate", limits.CallRate, "the most calls a second from one remote address; 0 likewise")
 	if role == deploy.Follower {
 		flags.StringVar(&a.authority, "ca", "", "a `file` with the authority of the base nodes in --base (default: the cluster file's, or the system's)")

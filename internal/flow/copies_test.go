@@ -20,22 +20,3 @@ func TestACopyIsRemovedFromAnyPlace(t *testing.T) {
 		}
 	}
 }
-
-func TestATapLeavesAQueueFromAnyPlace(t *testing.T) {
-	taps := []*Tap{{}, {}, {}}
-	var q queue
-	for gone := range taps {
-		for _, tap := range taps {
-			q.push(tap)
-		}
-		taps[gone].unqueue()
-		taps[gone].unqueue()
-		var got []*Tap
-		for q.len() > 0 {
-			got = append(got, q.pop(0))
-		}
-		if !slices.Equal(got, slices.Concat(taps[:gone], taps[gone+1:])) {
-			t.Errorf("without number %d, %v are %v", gone, taps, got)
-		}
-	}
-}

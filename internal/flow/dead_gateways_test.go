@@ -7,15 +7,23 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func TestAnOldBusyDoesNotStandForGatewaysThatAreDead(t *testing.T) {
-	s := newScript("only")
-	s.answer(protocol.Busy, s.offer(1)...)
-	shed := &Tap{Err: protocol.Busy}
-	if err := s.whyUnsettled(shed, s.now); protocol.CodeOf(err) != protocol.Busy {
-		t.Errorf("in the overload it ends with %v", err)
-	}
-	s.Closed(s.lines[0], s.now)
-	if err := s.whyUnsettled(shed, s.now+13*time.Second); protocol.CodeOf(err) != protocol.Unavailable {
-		t.Errorf("long after the last gateway has died it ends with %v", err)
+// "Try again" promises that nothing was charged. A gate opens at risk after either code, but its staff are told which.
+func TestATapThatWasShedEndsAsBusyUnlessNoGatewayIsInService(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(*script)
+		want protocol.Code
+	}{
+		"only an overload": {func(*script) {}, protocol.Busy},
+		"a dead gateway":   {func(s *script) { s.Closed(s.lines[0], s.now) }, protocol.Unavailable},
+		"an outage":        {func(s *script) { s.Echoed(s.lines[0], Answer{Err: protocol.Unavailable}, s.now) }, protocol.Unavailable},
+	} {
+		s := newScript("only")
+		shed := s.add(time.Hour)
+		s.answer(protocol.Busy, s.take()...)
+		c.then(s)
+		s.Stop(s.now)
+		if protocol.CodeOf(shed.Err) != c.want {
+			t.Errorf("after %s, the tap ended with %v, and not %v", name, shed.Err, c.want)
+		}
 	}
 }

@@ -3,117 +3,183 @@ package flow
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 )
 
 const (
 	// helloTime bounds a dial. It doubles with each that fails, so that a slow name or link costs only time.
 	helloTime = 3 * time.Second
-	// A line is hung up once a ping has gone unanswered for deadTime, or twice that if the gate has a standby. It is long,
-	// since a gateway that is only slow would not survive a handshake from every gate. Idle redials are spread over as long.
-	deadTime = 4 * time.Second
-	// searchPause is how long one hasty dial has before the next begins. It doubles with each that is under way.
+	// searchPause is how long one dial of a search has before the next begins. It doubles with each that is under way.
 	searchPause = 200 * time.Millisecond
+	// hastyDials is how many failures of a search are followed at once by its next dial.
+	hastyDials = 3
 	// A gate has at most spareLines beyond those that it keeps, and closes one that it has not used for spareTime.
 	spareLines = 2
 	spareTime  = 30 * time.Second
-
-	maxListed     = 64 // gateways that a gate learns of
+	// checkInterval is how often a gate in use asks for the list of gateways.
 	checkInterval = 5 * time.Minute
 )
 
-// Gateway is somewhere to send taps. Its site is empty if that is not known.
-type Gateway struct{ URL, Site string }
+// dialler paces a gate's dials. It searches while no line is any use, and otherwise calmly opens the lines that it would keep.
+type dialler struct {
+	keep   int  // how many lines stay open while all is well
+	opened Time // when a line last opened, or 0
 
-// Secure reports whether a connection proves that it is a gateway. Only then may it name the others.
-func (g Gateway) Secure() bool { return strings.HasPrefix(g.URL, "https:") }
+	searchAt Time // no search dials before this
+	failed   int  // the dials of this search that have come to nothing
+	calmAt   Time // no other dial begins before this
+	dropped  int  // the lines that gateways have closed since a new one was answered
+}
 
-// deadAt is when a line is hung up, unless it is heard from first.
+// isStranded reports whether the gate has had a line, and has none now. The same may be true of every gate.
+func (m *Machine) isStranded() bool {
+	return m.opened > 0 && !slices.ContainsFunc(m.live, (*Line).isOpen)
+}
+
+// deadAt is when a line is hung up, unless it is heard from first. That is late, since a
+// gateway that is only slow would not survive a second handshake from every gate.
 func (m *Machine) deadAt(l *Line) Time {
 	switch {
+	case l.state == dialling && l.reached && m.isStranded():
+		return l.quietSince + 2*deadTime
 	case l.state == dialling:
-		return l.quietSince + doubled(helloTime, l.closings, 2*deadTime)
-	case l.pinged > 0:
+		return l.quietSince + doubled(helloTime, l.failures, 2*deadTime)
+	case l.isPinged:
 		return l.quietSince + deadTime*Time(min(m.keep, len(m.lines)))
 	}
 	return Never
 }
 
-// tendLines keeps lines to the gate's first gateways, and to one more for each of them that is down. Any others are spares.
-func (m *Machine) tendLines(now Time) {
-	var stalest *Line
-	var kept, opened int
-	keptIsWell := false
-	for _, l := range m.lines {
-		keep := kept < m.keep
-		if keep && !l.down {
-			kept++
-			keptIsWell = keptIsWell || l.well(now)
-		}
-		needless := l.state == open && !keep && len(l.copies) == 0 && keptIsWell
-		if m.due(m.deadAt(l), now) || needless && m.due(l.usedAt+spareTime, now) {
+// adds reports whether a line would be one to keep, after those that are.
+func (m *Machine) adds(l *Line, kept []*Line) bool {
+	isElsewhere := func(other *Line) bool { return other.Site != "" && other.Site != l.Site }
+	return len(kept) < m.keep && !(slices.ContainsFunc(kept, l.sharesSite) && slices.ContainsFunc(m.lines, isElsewhere))
+}
+
+// hangUpSome closes the lines that are dead, and those that are neither kept nor of use.
+func (m *Machine) hangUpSome(now Time) {
+	for i := len(m.live) - 1; i >= 0; i-- {
+		if l := m.live[i]; m.due(m.deadAt(l), now) {
 			m.hangUp(l, now)
 		}
-		if l.state == closed && keep && m.due(l.redialAt, now) {
-			m.dial(l, now)
-		}
-		if l.state == open {
-			opened++
-			if !keep && (stalest == nil || l.servedAt < stalest.servedAt) {
-				stalest = l
-			}
+	}
+	if len(m.live) <= m.keep {
+		return
+	}
+	var kept, spares []*Line
+	for _, l := range m.live {
+		if l.isOpen() && m.adds(l, kept) {
+			kept = append(kept, l)
+		} else if l.isOpen() {
+			spares = append(spares, l)
 		}
 	}
-	if opened > m.keep+spareLines {
-		m.hangUp(stalest, now)
+	slices.SortFunc(spares, func(a, b *Line) int { return cmp.Compare(max(b.servedAt, b.openedAt), max(a.servedAt, a.openedAt)) })
+	isServed := slices.ContainsFunc(kept, func(l *Line) bool { return l.health(now) == well })
+	for i, l := range spares {
+		if len(kept)+i >= m.keep+spareLines || isServed && len(kept) == m.keep && len(l.copies) == 0 && (l.usedAt == 0 || m.due(l.usedAt+spareTime, now)) {
+			m.hangUp(l, now)
+		}
 	}
 }
 
-// search dials one more gateway, in haste, if somebody waits and no line is any use. One that is slow or busy, with
-// no other to compare it to, may be starved. If two are, the trouble is likely to be everywhere, and a dial would add to it.
-func (m *Machine) search(now Time) {
-	var next *Line
-	var opened, dials int
-	var at, newest Time
-	slowSeen := false
-	for _, l := range m.lines {
-		if !slowSeen && now < l.lostAt() && (l.roundTrip.slack() > slowBy || now < m.window.busyUntil) {
-			slowSeen = true
-		} else {
-			at = max(at, l.lostAt())
-		}
-		// Two sites seldom fall silent together. It is more likely that packets are late, and handshakes would add to that.
-		elsewhere := func(other *Line) bool {
-			return other.silent(now) && other.pinged >= l.pinged && other.Site != "" && other.Site != l.Site
-		}
-		if l.silent(now) && l.Site != "" && slices.ContainsFunc(m.lines, elsewhere) {
-			at = max(at, l.pinged+answerTime)
-		}
-		switch {
-		case l.state == open:
+// dialOne begins a dial, if one is due. A gate has one handshake under way at a time, unless that seems to lead nowhere.
+func (m *Machine) dialOne(now Time) {
+	var opened, dials, useful int
+	var newest *Line
+	isQuick := false
+	for _, l := range m.live {
+		if l.isOpen() {
 			opened++
-		case l.state == dialling:
-			dials++
-			newest = max(newest, l.quietSince)
-		case next == nil || l.retryAt < next.retryAt:
-			next = l
+			// A late verdict does not make a line useless, for the sequencer may be failing over, which no other gateway would mend.
+			if (l.health(now) <= faulty || l.isOverloaded(now)) && l.lastFault-l.firstFault < deadTime {
+				useful++
+				isQuick = l.lastFault == 0 && l.cost(now) < l.distance+slowBy/2
+			}
+			continue
 		}
+		dials++
+		if newest == nil || l.quietSince > newest.quietSince {
+			newest = l
+		}
+	}
+	// One that is slow, with no other to compare it to, may be starved. If two are, the trouble is likely to be everywhere.
+	isServed := useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
+	if isServed {
+		m.failed = 0
+	}
+	if isServed || opened > 0 && len(m.timers) == 0 {
+		if l := m.missing(now); l != nil && dials == 0 && m.due(m.calmAt, now) {
+			m.dial(l, now)
+		}
+		return
+	}
+	at := m.searchAt
+	if len(m.timers) == 0 && (m.opened > 0 || m.failed >= len(m.lines)) {
+		at = m.calmAt
 	}
 	if opened >= m.keep+spareLines { // it will take the place of a spare
 		at = max(at, m.opened+2*deadTime)
+		if dials > 0 {
+			return
+		}
 	}
-	if dials > 0 {
-		at = max(at, newest+doubled(searchPause, dials-1, deadTime))
+	if newest != nil && newest.reached && (m.isStranded() || len(m.timers) == 0) {
+		at = max(at, newest.quietSince+doubled(helloTime, dials-1, 2*deadTime))
+	} else if newest != nil {
+		at = max(at, newest.quietSince+doubled(searchPause, dials-1, deadTime))
 	}
-	if next != nil && (len(m.timers) > 0 || m.opened == 0 && dials == 0) && m.due(max(at, next.retryAt), now) {
-		m.dial(next, now)
+	if l := m.longestClosed(); l != nil && m.due(max(at, m.patienceWithSites(now)), now) {
+		m.dial(l, now)
 	}
+}
+
+// patienceWithSites returns when a gate whose lines are silent may search. Two sites seldom fall
+// silent together. It is more likely that packets are late, and handshakes would add to that.
+func (m *Machine) patienceWithSites(now Time) (until Time) {
+	for _, l := range m.live {
+		isLater := func(other *Line) bool {
+			return other.isPinged && other.pingedAt >= l.pingedAt && other.Site != "" && other.Site != l.Site && other.health(now) == silent
+		}
+		if l.isPinged && l.Site != "" && l.health(now) == silent && slices.ContainsFunc(m.live, isLater) {
+			until = max(until, l.pingedAt+answerTime)
+		}
+	}
+	return until
+}
+
+// longestClosed returns the line that a search tries next: the first of those that have been left alone longest, at a site that has no line if it can.
+func (m *Machine) longestClosed() (next *Line) {
+	isNew := func(l *Line) bool { return !slices.ContainsFunc(m.live, l.sharesSite) }
+	for _, l := range m.lines {
+		if l.state == closed && (next == nil || l.closedAt < next.closedAt || l.closedAt == next.closedAt && isNew(l) && !isNew(next)) {
+			next = l
+		}
+	}
+	return next
+}
+
+// missing returns a line that would be kept if it were open, and has rested, or nil.
+func (m *Machine) missing(now Time) (wanted *Line) {
+	kept := make([]*Line, 0, 2)
+	for _, l := range m.lines {
+		switch {
+		case len(kept) == m.keep:
+			return wanted
+		case !m.adds(l, kept):
+		case l.state != closed:
+			kept = append(kept, l)
+		case m.due(l.restUntil, now) && (wanted == nil || l.closedAt < wanted.closedAt && wanted.failures > 0):
+			wanted = l
+		}
+	}
+	return wanted
 }
 
 func (m *Machine) dial(l *Line, now Time) {
 	l.state = dialling
 	l.quietSince = now
+	m.findLive()
 	m.due(now+searchPause, now)
 	m.out.Dials = append(m.out.Dials, l)
 }
@@ -121,107 +187,77 @@ func (m *Machine) dial(l *Line, now Time) {
 func (m *Machine) hangUp(l *Line, now Time) {
 	m.out.HangUps = append(m.out.HangUps, l)
 	m.out.Messages = slices.DeleteFunc(m.out.Messages, func(message Message) bool { return message.Line == l })
-	m.Closed(l, now)
+	m.close(l, now)
 }
 
-// Opened says that a dial has succeeded, with a guess at the round trip from how long it took.
-func (m *Machine) Opened(l *Line, guess time.Duration, now Time) {
+// Reached says that a dial has a connection, on which the handshake begins.
+func (m *Machine) Reached(l *Line) { l.reached = true }
+
+// Opened says that a dial has succeeded, and how long the way there and back is.
+func (m *Machine) Opened(l *Line, distance time.Duration, now Time) {
+	if m.isStranded() { // other gates need their first line before this one needs a second
+		m.calmAt = now + m.jitter(spareTime)
+	}
 	m.opened = now
-	l.down = false
-	l.connection = connection{state: open, roundTrip: roundTrip{smoothed: guess, least: guess}, usedAt: now}
-	if !l.Secure() && guess <= leastSlack { // any other is pinged now: it may have been only the handshake that was slow
+	l.distance = max(distance, 1)
+	guess := max(distance, (now-l.quietSince)/3) // a gateway that was slow to shake hands is not lost if it is as slow to answer
+	l.connection = connection{state: open, roundTrip: roundTrip{smoothed: guess}, window: MaxPending, openedAt: now}
+	if len(m.timers) > 0 { // it may be wanted for those, though it is not one to keep
+		l.usedAt = now
+	}
+	if !l.Secure() && guess <= leastSlack { // any other is pinged now, for the list, or since it may have been only the handshake that was slow
 		l.checkAt = now + checkInterval
 	}
-	m.served(l, now)
+	m.sort()
 }
 
-// Closed says that a dial has failed, or a connection has ended. A tap that it leaves with no copy is sent afresh.
+// Closed says that a dial has failed, or that the gateway or the network has ended a connection.
 func (m *Machine) Closed(l *Line, now Time) {
+	wasOpen := l.isOpen()
+	m.close(l, now)
+	if wasOpen && m.isStranded() {
+		m.calmAt = now + m.jitter(deadTime)
+	} else if wasOpen { // it may have had no room for a spare
+		m.calmAt = max(m.calmAt, now+m.jitter(doubled(deadTime, m.dropped, checkInterval)))
+		m.dropped++
+	}
+}
+
+// close sends afresh any tap that it leaves with no copy.
+func (m *Machine) close(l *Line, now Time) {
 	for len(l.copies) > 0 {
 		t := l.copies[0].tap
 		m.dropCopy(t, l)
 		t.Err = errNoAnswer
 		if len(t.copies) == 0 {
-			t.firstTag = 0
+			m.enqueue(t, false)
 		}
-		m.overdue(t, now)
 	}
-	l.down = l.state == dialling
+	for _, other := range m.live {
+		other.seconded = seconded{}
+	}
+	if l.heardAt == 0 {
+		if m.failed >= hastyDials {
+			m.searchAt = now + m.jitter(doubled(searchPause/2, m.failed-hastyDials, answerTime))
+		}
+		m.calmAt = max(m.calmAt, now+m.jitter(doubled(mostSlack, m.failed, deadTime)))
+		m.failed++
+	}
 	l.connection = connection{}
-	// However many gateways are down, a gate in haste dials about five a second. One that is down
-	// alone may be back at once. Several are an outage, in which every gate dials, and which ends for all together.
-	others := m.downWith(l)
-	l.retryAt = now + m.jitter(doubled(leastSlack, l.closings+2*others, mostSlack*Time(max(len(m.lines), 2))))
-	l.redialAt = now + answerTime + time.Duration(m.random()*float64(deadTime*Time(1+min(others, 2))))
-	l.closings++
-}
-
-// downWith returns how many other lines have ended or failed to open, if l is and none is open.
-func (m *Machine) downWith(l *Line) (others int) {
-	if !l.down || slices.ContainsFunc(m.lines, (*Line).isOpen) {
-		return 0
-	}
-	for _, other := range m.lines {
-		if other.closings > 0 && other != l {
-			others++
-		}
-	}
-	return others
+	l.closedAt = now
+	l.restUntil = now + m.jitter(doubled(deadTime, l.failures, 2*deadTime))
+	l.failures++
+	m.findLive()
 }
 
 // Connected reports whether a line is open, and none is being dialled for the first time.
 func (m *Machine) Connected() bool {
-	return slices.ContainsFunc(m.lines, (*Line).isOpen) && !slices.ContainsFunc(m.lines, (*Line).isUntried)
+	return slices.ContainsFunc(m.live, (*Line).isOpen) && !slices.ContainsFunc(m.live, (*Line).isUntried)
 }
 
-// Starting reports whether no line is open, and one is being dialled for the first time.
+// Starting reports whether the gate has had no line yet, and has not tried every gateway.
 func (m *Machine) Starting() bool {
-	return !slices.ContainsFunc(m.lines, (*Line).isOpen) && slices.ContainsFunc(m.lines, (*Line).isUntried)
+	return m.opened == 0 && slices.ContainsFunc(m.lines, func(l *Line) bool { return l.closedAt == 0 })
 }
 
-func (l *Line) isUntried() bool { return l.state == dialling && l.retryAt == 0 }
-
-// InService reports whether some line is open, and has neither failed a ping nor left one long unanswered.
-func (m *Machine) InService(now Time) bool {
-	return slices.ContainsFunc(m.lines, func(l *Line) bool {
-		return l.state == open && !l.cutOff && (l.pinged == 0 || now < l.quietSince+l.roundTrip.smoothed+mostSlack)
-	})
-}
-
-// Given adds the gateways that it does not know, after all others. No gateway's list takes them away.
-func (m *Machine) Given(urls []string) {
-	for _, url := range urls {
-		if !slices.ContainsFunc(m.lines, func(l *Line) bool { return l.URL == url }) {
-			m.lines = append(m.lines, &Line{Gateway: Gateway{URL: url}, place: 3 + m.random()})
-		}
-	}
-}
-
-// Listed takes in a gateway's list of the gateways. It replaces the last list, but for lines that are in use.
-// Sites take turns, so that a gate's standby does not fail together with its first gateway. Within
-// a turn the order is the gate's own, or one gateway would inherit all the gates of a lost site.
-func (m *Machine) Listed(listed []Gateway) {
-	listed = listed[:min(len(listed), maxListed)]
-	m.lines = slices.DeleteFunc(m.lines, func(l *Line) bool {
-		return l.learned && l.state == closed && !slices.ContainsFunc(listed, func(g Gateway) bool { return g.URL == l.URL })
-	})
-	for _, gateway := range listed {
-		i := slices.IndexFunc(m.lines, func(l *Line) bool { return l.URL == gateway.URL })
-		if i < 0 {
-			m.lines = append(m.lines, &Line{Gateway: gateway, learned: true, place: 2 + m.random()})
-		} else if l := m.lines[i]; l.Site != gateway.Site {
-			l.Site = gateway.Site
-			l.place = float64(min(i, 1)) * (1 + m.random()) // the first stays first
-		}
-	}
-	slices.SortFunc(m.lines, func(a, b *Line) int { return cmp.Compare(a.place, b.place) })
-	turns := map[*Line]int{}
-	seen := map[string]int{}
-	for _, l := range m.lines {
-		if l.Site != "" { // one whose site is not known may be anywhere
-			turns[l] = seen[l.Site]
-			seen[l.Site]++
-		}
-	}
-	slices.SortStableFunc(m.lines, func(a, b *Line) int { return cmp.Compare(turns[a], turns[b]) })
-}
+func (l *Line) isUntried() bool { return l.state == dialling && l.closedAt == 0 }

@@ -25,8 +25,8 @@ func longestWaitBeside(early int, earlyAt, period time.Duration) (longest time.D
 		s.wait(ms)
 		answers := func(l *Line) bool { return l != s.lines[0] || at < lostAt }
 		for _, l := range s.lines {
-			if l.pinged > 0 && answers(l) {
-				s.Echoed(l, nil, s.now)
+			if l.isPinged && answers(l) {
+				s.Echoed(l, Answer{}, s.now)
 				s.act()
 			}
 		}
@@ -58,18 +58,5 @@ func TestATapThatIsTooEarlyKeepsNoFareFromTheStandby(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestTapsThatWereTooEarlyFollowTheFirstThatSucceeds(t *testing.T) {
-	s := newScript("only")
-	s.answer(protocol.TooEarly, s.offer(100)...)
-	s.wait(100 * ms)
-	for _, want := range []int{1, 2, 4, 8} {
-		sent := s.take()
-		if len(sent) < want || want == 1 && len(sent) > 1 {
-			t.Fatalf("it sent %d again, and not %d", len(sent), want)
-		}
-		s.answer(nil, sent...)
 	}
 }

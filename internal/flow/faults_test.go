@@ -12,15 +12,21 @@ import (
 func oneOf[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
 
 // P8. No outcome is wrong, what a gate adds is bounded, and once the faults have healed each is as it began.
-func TestRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) { playRandomHistories(t, true) }
+
+func TestRandomHistoriesWithGatewaysOfAnEarlierRelease(t *testing.T) { playRandomHistories(t, false) }
+
+func playRandomHistories(t *testing.T, isTimed bool) {
 	onceFailed := []uint64{1262, 1923} // Q2
 	for seed := range max(*seeds, slices.Max(onceFailed)+1) {
 		if seed >= *seeds && !slices.Contains(onceFailed, seed) {
 			continue
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			sites := [][]string{{""}, {"", ""}, {"", "", "", ""}, {"a", "a", "b", "b", "c", "c"}, make([]string, 9)}[seed%5]
 			w := newWorld(t, seed, sites...)
+			w.isTimed = isTimed
 			keep := oneOf(w, 1, 2)
 			w.addGates(3, 1+w.random.IntN(len(sites)), keep)
 			every := oneOf(w, 30*ms, 300*ms, 3*time.Second)
@@ -41,7 +47,7 @@ func TestRandomHistories(t *testing.T) {
 func (w *world) suffer(every time.Duration) (fares []*fare) {
 	for range 1 + w.random.IntN(8) {
 		for i := range w.gateways {
-			w.afflict(oneOf(w, well, ailment(w.random.IntN(int(ailments))), ailment(w.random.IntN(int(ailments)))), i)
+			w.afflict(oneOf(w, sound, ailment(w.random.IntN(int(ailments))), ailment(w.random.IntN(int(ailments)))), i)
 		}
 		w.oneWay = oneOf(w, ms/2, 20*ms, 300*ms)
 		w.jitter = oneOf(w, 0, 10*ms, 200*ms)
@@ -68,13 +74,16 @@ func (w *world) wantRecovery(every time.Duration, lines int) {
 		w.Error("long after the faults, a rider is kept out")
 	}
 	for _, g := range w.gates {
+		if g.machine.lines[0].toSite > 0 { // it has measured the sites, each at another time of its history
+			g.home = g.machine.lines[0].URL
+		}
 		for _, f := range later {
 			if g.fares[&f.Tap] != nil && (f.copies != 1 || f.firstTo != g.home) {
 				w.Fatalf("a gate whose first gateway is %s still sends %d copies, beginning with %s", g.home, f.copies, f.firstTo)
 			}
 		}
 		m := g.machine
-		if len(g.conns) != lines || g.out.Wake != Never || len(m.timers)+m.fresh.len()+m.again.len()+m.overtaken.len()+m.early.len()+m.window.flying != 0 {
+		if len(g.conns) != lines || g.out.Wake != Never || len(m.timers)+len(m.ready) != 0 {
 			w.Errorf("an idle gate has %d lines and %d taps, and wakes at %v", len(g.conns), len(m.timers), g.out.Wake)
 		}
 	}
@@ -104,10 +113,10 @@ func TestWhatAFailoverCosts(t *testing.T) {
 		{"killed", unnamed, killed, []int{0}, 100 * ms},
 		{"paused", unnamed, paused, []int{0}, 100 * ms},
 		{"dark", unnamed, dark, []int{0}, 100 * ms},
-		{"cut off", unnamed, cutOff, []int{0}, 100 * ms},
+		{"cut off", unnamed, isolated, []int{0}, 100 * ms},
 		{"full", unnamed, full, []int{0}, 100 * ms},
 		{"both lines are dark", unnamed, dark, []int{0, 1}, 350 * ms},
-		{"both lines are cut off", unnamed, cutOff, []int{0, 1}, 350 * ms},
+		{"both lines are cut off", unnamed, isolated, []int{0, 1}, 350 * ms},
 		{"where a standby may have drifted to", unnamed, dark, []int{0, 2}, 100 * ms},
 		{"a site that is named", named, dark, []int{0, 1}, 100 * ms},
 	} {
@@ -118,7 +127,7 @@ func TestWhatAFailoverCosts(t *testing.T) {
 				w.addGates(4, 4, 2)
 				w.afflict(killed, 1)
 				w.ride(5*time.Second, every, 500*ms, nil)
-				w.afflict(well, 1)
+				w.afflict(sound, 1)
 				w.ride(8*time.Second, every, 500*ms, nil)
 				w.afflict(c.ailment, c.gateways...)
 				fares := w.ride(20*time.Second, every, 500*ms, nil)
@@ -152,9 +161,9 @@ func TestGatesAddLittleToTroubleThatAllGatewaysShare(t *testing.T) {
 		stall             time.Duration
 		dials, handshakes int // for each gate
 	}{
-		"a stalled sequencer": {well, seconds * time.Second, 2, 2},
+		"a stalled sequencer": {sound, seconds * time.Second, 2, 2},
 		"an overload":         {full, 0, 2, 2},
-		"an outage":           {cutOff, 0, 2, 2},
+		"an outage":           {isolated, 0, 2, 2},
 		"no gateway":          {killed, 0, 6 * seconds, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -168,7 +177,7 @@ func TestGatesAddLittleToTroubleThatAllGatewaysShare(t *testing.T) {
 			if sent.copies > taps+gates*(seconds+30) || sent.pings > 4*gates*seconds || sent.dials > gates*c.dials || sent.handshakes > gates*c.handshakes {
 				t.Errorf("for %d taps the gates sent %+v", taps, sent)
 			}
-			w.afflict(well, 0, 1, 2, 3)
+			w.afflict(sound, 0, 1, 2, 3)
 			w.ride(2*time.Second, 100*ms, 3*time.Second, nil)
 			fares := w.ride(5*time.Second, 100*ms, 3*time.Second, nil)
 			w.run(time.Second)
@@ -193,7 +202,7 @@ func TestAFailoverOfTheSequencerCausesNoHandshake(t *testing.T) {
 
 // A standby that is idle has no answers to clear its name with.
 func TestOldTroubleDoesNotSpoilAFailover(t *testing.T) {
-	for _, trouble := range []ailment{well, full, cutOff, paused} {
+	for _, trouble := range []ailment{sound, full, isolated, paused} {
 		w := newWorld(t, 1, "", "")
 		w.addGates(8, 2, 2)
 		for range 2 {
@@ -201,7 +210,7 @@ func TestOldTroubleDoesNotSpoilAFailover(t *testing.T) {
 			w.stalledUntil = w.now + 400*ms
 			w.ride(6*time.Second, 300*ms, 500*ms, nil)
 		}
-		w.afflict(well, 0, 1)
+		w.afflict(sound, 0, 1)
 		w.ride(20*time.Second, 300*ms, 500*ms, nil)
 		w.afflict(paused, 0)
 		fares := w.ride(5*time.Second, 300*ms, 500*ms, nil)
@@ -220,7 +229,7 @@ func TestAGateWithNoStandbyLosesNoRiderToAGatewayThatKeepsStalling(t *testing.T)
 	for round := range 40 {
 		w.afflict(paused, 0)
 		fares := w.ride(1500*ms, 300*ms, 500*ms, nil)
-		w.afflict(well, 0)
+		w.afflict(sound, 0)
 		fares = append(fares, w.ride(4500*ms, 300*ms, 500*ms, nil)...)
 		w.run(500 * ms)
 		if sent := w.takeTraffic(); round > 0 && (slices.Contains(waits(fares), Never) || sent.dials > 0) {
@@ -243,7 +252,7 @@ func TestAGateInUseLearnsOfAGatewayThatIsAddedLater(t *testing.T) {
 }
 
 func TestOneTapShowsAnOutageAndNoneIsNeededToShowItsEnd(t *testing.T) {
-	for _, outage := range []ailment{paused, cutOff, killed, dark} {
+	for _, outage := range []ailment{paused, isolated, killed, dark} {
 		w := newWorld(t, 1, "", "", "")
 		w.addGates(1, 3, 2)
 		g := w.gates[0]
@@ -255,7 +264,7 @@ func TestOneTapShowsAnOutageAndNoneIsNeededToShowItsEnd(t *testing.T) {
 		w.run(500 * ms)
 		during := g.machine.InService(w.now)
 		w.run(time.Minute)
-		w.afflict(well, 0, 1, 2)
+		w.afflict(sound, 0, 1, 2)
 		w.run(15 * time.Second)
 		if after := g.machine.InService(w.now); !before || during || !after {
 			t.Errorf("with ailment %d it is in service: %v, %v and %v", outage, before, during, after)
@@ -308,7 +317,7 @@ func TestGatesDoNotDialWhileTheSitesThatAreLeftAreOnlyLate(t *testing.T) {
 	w.afflict(dark, 0, 3)
 	w.afflict(paused, 1, 2, 4, 5)
 	w.ride(500*ms, 100*ms, 30*time.Second, nil)
-	w.afflict(well, 1, 2, 4, 5)
+	w.afflict(sound, 1, 2, 4, 5)
 	w.ride(2*time.Second, 100*ms, 30*time.Second, nil)
 	if sent := w.takeTraffic(); sent.dials > 0 {
 		t.Errorf("the gates sent %+v", sent)

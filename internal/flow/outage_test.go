@@ -40,14 +40,14 @@ func TestALineThatIsCutOffIsPingedSoonAndThenSeldom(t *testing.T) {
 		for end := s.now + span; s.now < end; s.now += ms {
 			s.Tick(s.now)
 			for range s.Output(s.now).Messages {
-				s.Echoed(s.lines[0], protocol.Unavailable, s.now)
+				s.Echoed(s.lines[0], Answer{Err: protocol.Unavailable}, s.now)
 				pings++
 			}
 		}
 		return pings
 	}
-	s.lines[0].pinged = s.now
-	s.Echoed(s.lines[0], protocol.Unavailable, s.now)
+	s.lines[0].pingedAt = s.now
+	s.Echoed(s.lines[0], Answer{Err: protocol.Unavailable}, s.now)
 	if soon, later := refuseFor(time.Second), refuseFor(time.Minute); soon < 2 || later > 17 {
 		t.Errorf("it is pinged %d times in the first second, and %d in the next minute", soon, later)
 	}
@@ -56,13 +56,13 @@ func TestALineThatIsCutOffIsPingedSoonAndThenSeldom(t *testing.T) {
 // N1375.
 func TestALineThatIsCutOffIsPingedEachSecondWhileSomebodyAsksAfterIt(t *testing.T) {
 	s := newScript("only")
-	s.lines[0].pinged = s.now
-	s.Echoed(s.lines[0], protocol.Unavailable, s.now)
+	s.lines[0].pingedAt = s.now
+	s.Echoed(s.lines[0], Answer{Err: protocol.Unavailable}, s.now)
 	pings := 0
 	for end := s.now + time.Minute; s.now < end; s.now += 10 * ms {
-		s.AskAfter(s.now)
+		s.AskAfter()
 		for range s.Output(s.now).Messages {
-			s.Echoed(s.lines[0], protocol.Unavailable, s.now)
+			s.Echoed(s.lines[0], Answer{Err: protocol.Unavailable}, s.now)
 			pings++
 		}
 	}

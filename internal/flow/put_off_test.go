@@ -24,7 +24,7 @@ func TestRidersWhoArePutOffKeepNoFareAtALostSite(t *testing.T) {
 			w.afflict(paused, round%2)
 			w.stalledUntil = w.now + election
 			fares := w.ride(4*time.Second, every, patience, putOffSome)
-			w.afflict(well, round%2)
+			w.afflict(sound, round%2)
 			w.run(100 * ms)
 			fares = slices.DeleteFunc(fares, func(f *fare) bool { return f.putOff != nil })
 			if longest := slices.Max(waits(fares)); longest > 500*ms {
@@ -83,7 +83,7 @@ func TestNoRunOfTicketsThatArePutOffLosesALine(t *testing.T) {
 			s.wait(10 * ms)
 		}
 	}
-	if s.lines[0].lostAt() <= s.now {
+	if s.lines[0].health(s.now) != well {
 		t.Error("the line is lost, though it has answered every tap")
 	}
 }
@@ -94,8 +94,8 @@ func TestOneRidersWaitIsNoOverloadOfHerGate(t *testing.T) {
 	for range 40 {
 		s.answer(protocol.Busy.PutOff(), s.take()...)
 		s.wait(10 * ms)
-		if s.window.busyUntil > s.now || s.lines[0].lastFault != 0 {
-			t.Fatalf("her gate takes it for an overload, or her line for faulty: %+v", s.window)
+		if s.lines[0].busyAt != 0 || s.lines[0].lastFault != 0 {
+			t.Fatalf("her gate takes it for an overload, or her line for faulty: %+v", s.lines[0])
 		}
 	}
 }

@@ -14,19 +14,22 @@ import (
 
 var seeds = flag.Uint64("seeds", 300, "how many random histories to simulate")
 
-const ms = time.Millisecond
+const (
+	ms       = time.Millisecond
+	siteTrip = 15 * ms
+)
 
 type ailment int
 
 const (
-	well    ailment = iota
-	paused          // it reads what it was sent once it is resumed
-	cutOff          // from the sequencer: it fails pings at once, and taps after 2 s
-	unheard         // as cutOff, but the sequencer executes the taps
-	full            // it passes pings, and every tap is busy
-	astray          // it is on another chain
-	killed          // it resets connections
-	dark            // no packet leaves it, and it forgets its connections
+	sound    ailment = iota
+	paused           // it reads what it was sent once it is resumed
+	isolated         // from the sequencer: it fails pings at once, and taps after 2 s
+	unheard          // as isolated, but the sequencer executes the taps
+	full             // it passes pings, and every tap is busy
+	astray           // it is on another chain
+	killed           // it resets connections
+	dark             // no packet leaves it, and it forgets its connections
 	ailments
 )
 
@@ -47,6 +50,13 @@ type world struct {
 	toLeader       map[string]time.Duration // what a gateway's way to the sequencer adds to a verdict
 	loss           float64
 	stalledUntil   Time // the sequencer is failing over
+	gapUntil       Time // no packet arrives before this
+
+	// With isTimed the gateways tell their clocks, drop what is too old, and name pauses. Without, they are those of an earlier release.
+	isTimed      bool
+	standAtSites bool
+	room         int // for lines at each gateway, or 0 for any number
+	spares       map[string][]*simConn
 }
 
 type event struct {
@@ -74,6 +84,7 @@ func (e *events) Pop() any {
 // newWorld has a gateway at each of the sites that are named.
 func newWorld(t *testing.T, seed uint64, sites ...string) *world {
 	w := &world{T: t, random: rand.New(rand.NewPCG(seed, 1)), now: 1, ailments: map[string]ailment{}, oneWay: ms / 2}
+	w.spares = map[string][]*simConn{}
 	w.toLeader = map[string]time.Duration{}
 	for i, site := range sites {
 		w.gateways = append(w.gateways, Gateway{URL: fmt.Sprint("https://", i), Site: site})
@@ -128,6 +139,7 @@ type simGate struct {
 	machine *Machine
 	out     Output
 	home    string
+	site    string // it is siteTrip from the gateways of any other; empty if it is at none
 	conns   map[string]*simConn
 	fares   map[*Tap]*fare
 
@@ -142,6 +154,9 @@ func (w *world) addGates(count, given, keep int) {
 			gateways = append(gateways, w.gateways[(i+j)%len(w.gateways)].URL)
 		}
 		g := &simGate{world: w, machine: New(gateways, keep, w.random.Float64), home: gateways[0], conns: map[string]*simConn{}, fares: map[*Tap]*fare{}}
+		if w.standAtSites {
+			g.site = w.gateways[w.random.IntN(len(w.gateways))].Site
+		}
 		w.gates = append(w.gates, g)
 		g.act()
 	}
@@ -206,10 +221,57 @@ type simConn struct {
 	up, down  Time // when the last message each way arrives
 	unread    []func()
 	forgotten bool
+	hasSpoken bool
+}
+
+func (c *simConn) way() time.Duration {
+	if at := slices.IndexFunc(c.gateways, func(g Gateway) bool { return g.URL == c.line.URL }); c.site != "" && c.gateways[at].Site != c.site {
+		return c.oneWay + siteTrip/2
+	}
+	return c.oneWay
+}
+
+// clock is each gateway's, which is far from the gates' and runs a little fast.
+func (w *world) clock() time.Duration {
+	if !w.isTimed {
+		return 0
+	}
+	return time.Hour + w.now + w.now/10_000
+}
+
+// keepsItsRoom is a gateway that is short of room, as in gateway.spares.
+func (c *simConn) keepsItsRoom(isSpare bool) bool {
+	url := c.line.URL
+	if c.room == 0 || c.conns[url] != c {
+		return true
+	}
+	isNew := !c.hasSpoken || isSpare && !slices.Contains(c.spares[url], c)
+	c.hasSpoken = true
+	if !isSpare || isNew {
+		c.spares[url] = slices.DeleteFunc(c.spares[url], func(other *simConn) bool { return other == c || other.conns[url] != other })
+	}
+	if isSpare && isNew {
+		c.spares[url] = append(c.spares[url], c)
+	}
+	lines := 0
+	for _, g := range c.gates {
+		if other := g.conns[url]; other != nil && other.hasSpoken {
+			lines++
+		}
+	}
+	last := len(c.spares[url]) - 1
+	if !isNew || lines <= c.room || last < 0 {
+		return true
+	}
+	newest := c.spares[url][last]
+	c.spares[url] = c.spares[url][:last]
+	newest.hasSpoken = false
+	newest.toGate(func() { newest.machine.Closed(newest.line, c.now); delete(newest.conns, url) })
+	return newest != c
 }
 
 func (c *simConn) carry(last *Time, arrive func()) {
-	at := c.now + c.oneWay + time.Duration(c.random.Int64N(int64(c.jitter)+1))
+	at := max(c.now, c.gapUntil) + c.way() + time.Duration(c.random.Int64N(int64(c.jitter)+1))
 	for again := 200 * ms; c.random.Float64() < c.loss; again = min(2*again, time.Second) {
 		at += again
 	}
@@ -257,13 +319,20 @@ func (g *simGate) dial(l *Line) {
 	c := &simConn{simGate: g, line: l, forgotten: g.ailments[l.URL] == dark}
 	g.conns[l.URL] = c
 	g.dials++
-	began := g.now
 	fail := func() {
 		if g.conns[l.URL] == c && l.state == dialling {
 			delete(g.conns, l.URL)
 			g.machine.Closed(l, g.now)
 		}
 	}
+	if found := g.ailments[l.URL]; found != dark && found != killed {
+		g.at(g.now+2*g.oneWay, func() {
+			if g.conns[l.URL] == c {
+				g.tell(func() { g.machine.Reached(l) })
+			}
+		})
+	}
+	distance := 2 * c.way()
 	c.up = g.now + 5*g.oneWay // TCP and TLS
 	c.toGateway(func() {
 		if g.ailments[l.URL] == killed {
@@ -271,7 +340,7 @@ func (g *simGate) dial(l *Line) {
 			return
 		}
 		g.handshakes++
-		c.toGate(func() { g.machine.Opened(l, (g.now-began)/3, g.now) })
+		c.toGate(func() { g.machine.Opened(l, distance, g.now) })
 	})
 }
 
@@ -283,7 +352,11 @@ func (c *simConn) send(message Message) {
 	}
 	if message.Tap == nil {
 		c.pings++
-		c.toGateway(func() { c.echo(message.List) })
+		c.toGateway(func() {
+			if c.keepsItsRoom(message.Spare) {
+				c.echo(message.List)
+			}
+		})
 		return
 	}
 	f := c.fares[message.Tap]
@@ -296,24 +369,40 @@ func (c *simConn) send(message Message) {
 	c.copies++
 	f.copies++
 	c.toGateway(func() {
+		if !c.keepsItsRoom(message.Spare) {
+			return
+		}
 		reply := func(a Answer) {
 			a.Tag = message.Tag
+			a.Clock = c.clock()
+			if h := c.starved[c.line.URL]; h != nil {
+				a.Lag = h.lag
+			}
 			c.toGate(func() { c.machine.Answered(c.line, a, c.now) })
 		}
 		found := c.ailments[c.line.URL]
 		if h := c.starved[c.line.URL]; h != nil && c.now-Time(message.Tag) > h.shedsAfter {
 			found = full
 		}
+		if message.AnswerBy > 0 && c.clock() > message.AnswerBy-(f.Deadline-Time(message.Tag))/4 {
+			reply(Answer{Err: protocol.Busy})
+			return
+		}
 		switch found {
-		case well:
+		case sound:
 			c.at(max(c.now, c.stalledUntil)+2*ms+c.toLeader[c.line.URL], func() { reply(c.execute(f)) })
-		case cutOff:
+		case isolated:
 			c.at(c.now+2*time.Second, func() { reply(Answer{Err: protocol.Unavailable}) })
 		case unheard:
 			c.execute(f)
 			c.at(c.now+2*time.Second, func() { reply(Answer{Err: protocol.OutcomeUnknown}) })
 		case full:
-			reply(Answer{Err: protocol.Busy})
+			refusal := Answer{Err: protocol.Busy}
+			if c.isTimed {
+				refusal.Pause = time.Second/2 + time.Duration(c.random.Int64N(int64(time.Second/2)))
+				refusal.RidersToo = !f.canWait
+			}
+			reply(refusal)
 		case astray:
 			reply(Answer{Err: protocol.WrongChain})
 		}
@@ -322,11 +411,12 @@ func (c *simConn) send(message Message) {
 
 func (c *simConn) echo(list bool) {
 	var err error
-	if found := c.ailments[c.line.URL]; found == cutOff || found == unheard {
+	if found := c.ailments[c.line.URL]; found == isolated || found == unheard {
 		err = protocol.Unavailable
 	}
+	pong := Answer{Err: err, Clock: c.clock()}
 	c.toGate(func() {
-		c.machine.Echoed(c.line, err, c.now)
+		c.machine.Echoed(c.line, pong, c.now)
 		if list {
 			c.machine.Listed(c.gateways)
 		}

@@ -45,7 +45,7 @@ func TestALostSiteAddsLittleAtTheSitesThatAreLeft(t *testing.T) {
 // N861.
 func TestATapThatWasShedFollowsThePromptVerdictOnAnother(t *testing.T) {
 	s := newScript("only")
-	s.budget.fullAt = s.now + 2*burst*tokenTime
+	s.budgetFullAt = s.now + 2*burst*answerTime
 	shed := s.offer(1)
 	s.answer(protocol.Busy, shed...)
 	s.wait(100 * ms)
@@ -59,7 +59,7 @@ func TestATapThatWasShedFollowsThePromptVerdictOnAnother(t *testing.T) {
 func TestATapLeavesALostLineWithoutAToken(t *testing.T) {
 	s := newScript("dead", "ill")
 	s.lines[1].suspect(s.now)
-	s.budget.fullAt = s.now + (burst+1)*tokenTime
+	s.budgetFullAt = s.now + (burst+1)*answerTime
 	s.offer(1)
 	s.wait(120 * ms)
 	if again := s.take(); len(again) != 1 {
@@ -70,15 +70,16 @@ func TestATapLeavesALostLineWithoutAToken(t *testing.T) {
 // N861. The gateway's last verdict was on its way when it died.
 func TestATapLeavesASilentLineThatHasGivenAVerdictSince(t *testing.T) {
 	s := newScript("dead", "standby")
-	s.budget.fullAt = s.now + 2*burst*tokenTime
+	s.budgetFullAt = s.now + 2*burst*answerTime
 	sent := s.offer(2)
 	s.wait(ms)
 	s.answer(nil, sent[0])
 	s.offer(1)
 	s.wait(30 * ms)
 	s.lines[0].suspect(s.now)
-	s.answer(nil, s.offer(1)...)
-	if again := s.take(); !slices.ContainsFunc(again, func(m Message) bool { return m.Tap == sent[1].Tap }) {
+	again := s.offer(1)
+	s.answer(nil, again...)
+	if again = append(again, s.take()...); !slices.ContainsFunc(again, func(m Message) bool { return m.Tap == sent[1].Tap }) {
 		t.Errorf("it sent %+v", again)
 	}
 }
@@ -86,16 +87,16 @@ func TestATapLeavesASilentLineThatHasGivenAVerdictSince(t *testing.T) {
 // N940. One tap is slow wherever it is sent, as when a follower must be asked, and its gateway dies just after a ping.
 func TestTrustInAGatewayEndsWithinARidersWait(t *testing.T) {
 	wantTrustToEnd(t, 0)
-	wantTrustToEnd(t, (burst+1)*tokenTime)
+	wantTrustToEnd(t, (burst+1)*answerTime)
 }
 
 func wantTrustToEnd(t *testing.T, debt time.Duration) {
 	s := newScript("dead", "standby")
 	s.offer(1)
 	echo := func(l *Line) (pinged bool) {
-		pinged = l.pinged > 0
+		pinged = l.isPinged
 		if pinged {
-			s.Echoed(l, nil, s.now)
+			s.Echoed(l, Answer{}, s.now)
 			s.act()
 		}
 		return pinged
@@ -106,7 +107,7 @@ func wantTrustToEnd(t *testing.T, debt time.Duration) {
 			pings++
 		}
 	}
-	s.budget.fullAt += debt
+	s.budgetFullAt += debt
 	fare := s.add(time.Hour)
 	for range 300 {
 		s.wait(ms)
@@ -146,22 +147,13 @@ func TestAGateDoesNotTurnToAStandbyThatOwesItAnAnswer(t *testing.T) {
 	}
 }
 
-func TestAnElectionAndItsBacklogAreNoStrain(t *testing.T) {
-	s := newScript("only")
-	s.fly(3*slowBy, false, true)
-	s.fly(2*slowBy, false, false)
-	if s.strain.until > 0 {
-		t.Error("taps are held back, though a ping showed that the first wait was not the link's")
-	}
-}
-
 // N1001. An election has used up the budget, so the dead gateway has not been pinged. The other then has no verdict for one tap.
 func TestAGateDoesNotReturnToAGatewayThatHasNotAnsweredSinceItFailed(t *testing.T) {
 	s := newScript("dead", "standby")
 	s.offer(1)
 	s.wait(30 * ms)
 	s.answer(nil, s.take()...)
-	s.budget.fullAt = s.now + 2*burst*tokenTime
+	s.budgetFullAt = s.now + 2*burst*answerTime
 	s.wait(300 * ms)
 	s.answer(protocol.OutcomeUnknown, s.offer(1)...)
 	if sent := s.offer(1); len(sent) != 1 || sent[0].Line != s.lines[1] {
@@ -175,8 +167,14 @@ func TestATapWithNoVerdictDoesNotHoldTheWindowFromADeadGateway(t *testing.T) {
 	s.offer(1)
 	s.wait(30 * ms)
 	s.answer(protocol.OutcomeUnknown, s.take()...)
-	s.budget.fullAt = s.now + 2*burst*tokenTime
-	s.wait(stallTime + 100*ms)
+	s.budgetFullAt = s.now + 2*burst*answerTime
+	for range 700 {
+		s.wait(ms)
+		if s.lines[1].isPinged {
+			s.Echoed(s.lines[1], Answer{}, s.now)
+		}
+	}
+	s.take()
 	if sent := s.offer(1); len(sent) != 1 || sent[0].Line != s.lines[1] {
 		t.Errorf("it sent %+v", sent)
 	}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // host runs a gateway for a third of the time, in random slices.
@@ -15,6 +13,9 @@ type host struct {
 	shedsAfter time.Duration // Never if taps grow old where the gateway cannot see it
 
 	resumesAt, stopsAt, freeAt Time
+
+	lag, longest time.Duration // as a gateway measures them
+	measuredAt   Time
 }
 
 // compute does a gateway's work in its turn, which is at once unless it is starved.
@@ -29,6 +30,12 @@ func (w *world) compute(url string, work func()) {
 		h.stopsAt = h.resumesAt + time.Duration(w.random.ExpFloat64()*float64(h.slice))
 	}
 	h.freeAt = max(h.freeAt, w.now, h.resumesAt) + h.cost
+	h.longest = min(max(h.longest, h.freeAt-w.now), 200*ms)
+	if w.now > h.measuredAt+50*ms {
+		h.lag += (h.longest - h.lag) / 20
+		h.longest = 0
+		h.measuredAt = w.now
+	}
 	w.at(h.freeAt, work)
 }
 
@@ -79,21 +86,5 @@ func TestGatesLeaveAStarvedGateway(t *testing.T) {
 		if longest := slices.Max(waits(withLoss)); longest > 1500*ms || sent.copies > (len(alone)+len(withLoss))*11/10 {
 			t.Errorf("with %v and a lost site, the longest wait is %v, and the gates sent %+v", c, longest, sent)
 		}
-	}
-}
-
-func TestAnOverloadChargesNoTapThatGetsNoVerdict(t *testing.T) {
-	knownbug.Open(t, "J3")
-	const gates, every, patience = 100, 50 * ms, 400 * ms
-	w := newWorld(t, 1, "a", "b", "c", "a")
-	w.addGates(gates, len(w.gateways), 1)
-	w.starved = map[string]*host{}
-	for _, gateway := range w.gateways {
-		w.starved[gateway.URL] = &host{slice: 2 * ms, cost: ms / 2, shedsAfter: 200 * ms}
-	}
-	fares := w.ride(10*time.Second, every, patience, nil)
-	w.run(time.Minute)
-	if untold := slices.DeleteFunc(slices.Clone(fares), func(f *fare) bool { return !f.charged || f.Err == nil }); len(untold) > 0 {
-		t.Errorf("%d taps of %d were charged, and their gates did not hear so in time", len(untold), len(fares))
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"net/http"
@@ -44,7 +45,9 @@ type line struct {
 	// unexplained is the bytes read beyond what the messages so far account for. They may be
 	// the start of a burst, or TLS key updates, which are costly and yield nothing. The
 	// sweep leaves either to a goroutine.
-	unexplained int
+	unexplained        int
+	hasSpoken, isSpare bool
+	amongSpares        *list.Element // the lock of the gateway's spares guards it
 
 	sending  sync.Mutex
 	response kestrelv1.TapResponse
@@ -66,6 +69,7 @@ func (g *gateway) tapLine(life context.Context, from listener.Caller, w http.Res
 	context.AfterFunc(ctx, func() {
 		_ = wire.Close()
 		g.streams.Dec()
+		g.spares.mark(l, false)
 	})
 	l.socket, err = g.poller.Watch(wire.NetConn(), l)
 	if err != nil {
@@ -98,6 +102,20 @@ func (l *line) Readable() {
 	}
 	l.socket.Mute(true)
 	go l.readAside()
+}
+
+// keepsItsRoom takes in whether a message calls its line a spare. A line that is new, or newly a spare, costs a crowded gateway one spare, which may be itself.
+func (l *line) keepsItsRoom(isSpare bool) bool {
+	if l.hasSpoken && l.isSpare == isSpare {
+		return true
+	}
+	l.gateway.spares.mark(l, isSpare)
+	if (isSpare || !l.hasSpoken) && l.from.IsCrowded() && l.gateway.spares.closeNewest() {
+		l.gateway.refused(listener.Spare)
+	}
+	l.hasSpoken = true
+	l.isSpare = isSpare
+	return l.ctx.Err() == nil
 }
 
 // survey finds out where the line's memory lies.
@@ -188,7 +206,7 @@ func (l *line) send(a answer) {
 func (l *line) write(a answer) {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	if l.wire.Send(a.describe(&l.response)) != nil || !l.corked && l.wire.Flush() != nil {
+	if l.wire.Send(l.describe(a, &l.response)) != nil || !l.corked && l.wire.Flush() != nil {
 		l.hangUp()
 	}
 }

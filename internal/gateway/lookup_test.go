@@ -131,7 +131,7 @@ func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 	g.accept(caller{ctx: t.Context(), tokens: newTokenBucket()}, message, func(a answer) { answered <- a })
 
 	lookUpClosed(startLookup(t, []string{serveFollower(t, well)}, nil), g.unchecked.take(nil, 1)[0])
-	if told := (<-answered).describe(new(kestrelv1.TapResponse)); !told.LookedUp || told.Position != finalAt {
+	if told := new(stream).describe(<-answered, new(kestrelv1.TapResponse)); !told.LookedUp || told.Position != finalAt {
 		t.Fatalf("the gate was told %v", told)
 	}
 }

@@ -256,7 +256,8 @@ func TestOnlyAPingThatAsksIsToldTheGateways(t *testing.T) {
 	g.gateways.Store(new(slices.Repeat([]*kestrelv1.GatewayAddress{{Address: "a:1", Site: "north"}}, 100)))
 	for asks, want := range map[bool]int{false: 0, true: maxListed} {
 		var told kestrelv1.TapResponse
-		s := g.newStream(t.Context(), stranger(1), nil, func(a answer) { a.describe(&told) })
+		var s stream
+		s = g.newStream(t.Context(), stranger(1), nil, func(a answer) { s.describe(a, &told) })
 		s.take(&kestrelv1.TapRequest{ListGateways: asks})
 		if len(told.Gateways) != want {
 			t.Errorf("asked: %v; told of %d gateways", asks, len(told.Gateways))

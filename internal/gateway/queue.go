@@ -20,56 +20,101 @@ const (
 	// in the queue for patience. These are times because no length suits every machine (journal/decisions/150).
 	lateAfter = 100 * time.Millisecond
 	patience  = 2 * lateAfter
+	// While riders wait, the taps that can wait have one turn in so many. They never have the last quarter of the room.
+	turnsPerOther = 8
+	roomForOthers = maxQueued / 4 * 3
 )
 
-// lane is the taps of one address that have one purpose.
+// class says whether a rider stands at a gate for a tap.
+type class int
+
+const (
+	riders class = iota
+	others       // collects, and admits that can wait
+)
+
+// lane is the taps of one address that have one purpose and class.
 type lane struct {
 	source  fair.Source
 	purpose tapwire.Purpose
+	class   class
 }
 
-// tapQueue holds up to maxQueued taps. Lanes take turns, a tap each. The zero value is empty.
+// turn is a lane's place in its class's round.
+type turn struct {
+	lane
+	since time.Time
+}
+
+// tapQueue holds up to maxQueued taps. The lanes of a class take turns, a tap each. The zero value is empty.
 type tapQueue struct {
 	size atomic.Int32 // it may be read without the lock
 
-	mu      sync.Mutex
-	waiting map[lane][]*tap // oldest first; none is empty
-	turns   []lane          // each key of waiting once, the next first
+	mu       sync.Mutex
+	waiting  map[lane][]*tap // oldest first; none is empty
+	turns    [2][]turn       // by class: each key of waiting once, the next first
+	pressure [2]pressure     // by class
+	taken    uint
 }
 
 func (q *tapQueue) len() int { return int(q.size.Load()) }
 
+func (t *tap) lane() lane { return lane{source: t.from.Source(), purpose: t.Purpose, class: t.class} }
+
+// isBackedUp reports whether t would wait too long: for one round of the lanes, or behind those of its own. So a
+// flood keeps out only its own address. A queue of half a group has only been stalled.
+func (q *tapQueue) isBackedUp(t *tap) bool {
+	if q.len() <= protocol.VerifyGroupSize/2 {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	tooOld := t.arrived.Add(-q.pressure[t.class].tolerance())
+	own := q.waiting[t.lane()]
+	turns := q.turns[t.class]
+	return len(own) > 0 && own[0].arrived.Before(tooOld) || len(turns) > 0 && turns[0].since.Before(tooOld)
+}
+
 // put adds t, unless its lane has its share already.
 func (q *tapQueue) put(t *tap) bool {
-	its := lane{t.from.Source(), t.Purpose}
+	its := t.lane()
+	room := [...]int{riders: maxQueued, others: roomForOthers}[t.class]
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	own := q.waiting[its]
-	if len(own) >= shareFactor*(maxQueued-q.len()) {
+	if len(own) >= shareFactor*(room-q.len()) {
 		return false
 	}
 	if q.waiting == nil {
 		q.waiting = map[lane][]*tap{}
 	}
 	if len(own) == 0 {
-		q.turns = append(q.turns, its)
+		q.turns[t.class] = append(q.turns[t.class], turn{its, t.arrived})
 	}
 	q.waiting[its] = append(own, t)
 	q.size.Add(1)
 	return true
 }
 
-// take appends the next taps to group, at most count of them. Once admits are late the newest goes
-// first, so that those which are served have not waited. Collects always keep their order.
+// take appends the next taps to group, at most count of them. Once admits are late in a crowd the newest
+// goes first, so that those which are served have not waited. Collects always keep their order.
 func (q *tapQueue) take(group []*tap, count int) []*tap {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	for ; count > 0 && len(q.turns) > 0; count-- {
-		q.giveTurn(func(own []*tap) []*tap {
+	crowded := q.len() > protocol.VerifyGroupSize
+	for ; count > 0 && q.len() > 0; count-- {
+		q.taken++
+		whose := riders
+		if len(q.turns[riders]) == 0 || len(q.turns[others]) > 0 && q.taken%turnsPerOther == 0 {
+			whose = others
+		}
+		q.pressure[whose].served++
+		q.turns[whose][0].since = now
+		q.giveTurn(whose, func(own []*tap) []*tap {
 			next := 0
 			rest := own[1:]
-			if own[0].Purpose == tapwire.Admit && now.Sub(own[0].arrived) > lateAfter {
+			if own[0].Purpose == tapwire.Admit && crowded && now.Sub(own[0].arrived) > lateAfter {
 				next = len(own) - 1
 				rest = own[:next]
 			}
@@ -82,35 +127,47 @@ func (q *tapQueue) take(group []*tap, count int) []*tap {
 }
 
 // shed removes and returns the taps that are hopeless, and under a settled leader those that have run
-// out of patience behind others. A queue that one group would empty has only been stalled.
+// out of patience behind others. It is called once in each expiryInterval.
 func (q *tapQueue) shed(now time.Time, settled bool) (shed []*tap) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	crowded := settled && q.len() > protocol.VerifyGroupSize
 	hopeless := hopelessAt(now)
-	for range len(q.turns) {
-		q.giveTurn(func(own []*tap) []*tap {
-			kept, gone := sortOut(own, func(t *tap) bool { return hopeless(t) || crowded && now.Sub(t.arrived) > patience })
-			shed = append(shed, gone...)
-			return kept
-		})
+	for _, whose := range [...]class{riders, others} {
+		q.pressure[whose].fade()
+		for range len(q.turns[whose]) {
+			q.giveTurn(whose, func(own []*tap) []*tap {
+				kept, gone := sortOut(own, func(t *tap) bool { return hopeless(t) || crowded && now.Sub(t.arrived) > patience })
+				shed = append(shed, gone...)
+				return kept
+			})
+		}
 	}
 	return shed
 }
 
-// giveTurn leaves the next lane with the taps that reduce returns. The caller holds the lock.
-func (q *tapQueue) giveTurn(reduce func([]*tap) []*tap) {
-	next := q.turns[0]
-	q.turns = q.turns[1:]
-	own := q.waiting[next]
+// namePauses says for each of some taps that are to be refused how long its stream should pause.
+func (q *tapQueue) namePauses(taps []*tap, now time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, t := range taps {
+		t.pause = q.pressure[t.class].pause(&t.tokens.pausedUntil[t.class], now)
+	}
+}
+
+// giveTurn leaves a class's next lane with the taps that reduce returns. The caller holds the lock.
+func (q *tapQueue) giveTurn(whose class, reduce func([]*tap) []*tap) {
+	next := q.turns[whose][0]
+	q.turns[whose] = q.turns[whose][1:]
+	own := q.waiting[next.lane]
 	rest := reduce(own)
 	q.size.Add(int32(len(rest) - len(own)))
 	if len(rest) == 0 {
-		delete(q.waiting, next)
+		delete(q.waiting, next.lane)
 		return
 	}
-	q.waiting[next] = rest
-	q.turns = append(q.turns, next)
+	q.waiting[next.lane] = rest
+	q.turns[whose] = append(q.turns[whose], next)
 }
 
 // sortOut takes the taps that must go out of a slice.

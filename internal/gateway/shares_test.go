@@ -31,7 +31,7 @@ type sharedGateway struct {
 }
 
 func newSharedGateway() sharedGateway {
-	g := sharedGateway{gateway: &gateway{uplink: newUplink(nil, nil, nil, nil)}}
+	g := sharedGateway{gateway: &gateway{uplink: newUplink(nil, nil, nil, nil), started: time.Now()}}
 	g.registerMetrics(prometheus.NewRegistry())
 	g.uplink.links = []*link{{}}
 	g.uplink.heard(g.uplink.links[0], &kestrelv1.OrderResponse{Term: 1, Accepting: true})

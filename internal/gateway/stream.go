@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -29,7 +31,8 @@ type stream struct {
 	gateway *gateway
 	open    chan struct{} // one element for each unanswered request
 	// deliver never blocks. It takes an element from open once the answer is on its way.
-	deliver func(answer)
+	deliver     func(answer)
+	wantsTiming atomic.Bool
 }
 
 type answer struct {
@@ -39,11 +42,13 @@ type answer struct {
 	err        error
 	lookedUp   bool
 	interim    bool // the request stays unanswered
+	ridersToo  bool
+	pause      time.Duration
 
 	gateways []*kestrelv1.GatewayAddress
 }
 
-func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
+func (s *stream) describe(a answer, into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 	into.Tag = a.tag
 	into.Position = uint64(a.position)
 	into.Guaranteed = a.guaranteed
@@ -51,6 +56,12 @@ func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 	into.LookedUp = a.lookedUp
 	into.Interim = a.interim
 	into.Gateways = a.gateways
+	into.PauseMs = uint32(a.pause.Milliseconds())
+	into.RidersToo = a.ridersToo
+	if s.wantsTiming.Load() {
+		into.ClockMs = uint64(s.gateway.clock(time.Now()).Milliseconds())
+		into.LagMs = uint32(s.gateway.lag.read().Milliseconds())
+	}
 	return into
 }
 
@@ -75,8 +86,11 @@ func (s *stream) unhindered() bool { return !s.tokens.mustPause() && len(s.open)
 
 // take acts on one message. Unless the stream is unhindered, that may take a while.
 func (s *stream) take(message *kestrelv1.TapRequest) {
-	if !s.awaitRoom() {
+	if s.line != nil && !s.line.keepsItsRoom(message.GetSpare()) || !s.awaitRoom() {
 		return
+	}
+	if message.GetWantsTiming() {
+		s.wantsTiming.Store(true)
 	}
 	tag := message.GetTag()
 	if tag == 0 && len(message.GetRequest()) == 0 {
@@ -222,7 +236,7 @@ func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 	var spare []answer
 	var response kestrelv1.TapResponse
 	send := func(a answer) error {
-		err := wire.Send(a.describe(&response))
+		err := wire.Send(s.describe(a, &response))
 		s.sent(a)
 		return err // as it is: it is Connect's own, and goes back to Connect
 	}

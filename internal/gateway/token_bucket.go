@@ -40,6 +40,8 @@ type tokenBucket struct {
 	invalid atomic.Int32 // messages that the stream has not been paused for yet
 	// fruitless is the messages that its address has not been charged for yet.
 	fruitless atomic.Int32
+	// pausedUntil is when, by the gateway's clock, the pause ends that it was last told for each class.
+	pausedUntil [2]atomic.Int64
 	// multiplexed is set, before the first message, for a stream that shares its connection.
 	multiplexed bool
 }

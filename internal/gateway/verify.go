@@ -30,7 +30,11 @@ func (g *gateway) verify(ctx context.Context) error {
 		if g.waiting() > 0 && g.uplink.groupSize() > 0 {
 			await.Wake(g.due) // for another verifier
 		}
-		g.uplink.send(g.dropForgeries(&verifier, group))
+		checked := g.dropForgeries(&verifier, group)
+		if len(checked) > 0 {
+			g.lag.note(time.Since(checked[0].arrived))
+		}
+		g.uplink.send(checked)
 		g.uplink.checking(-len(group))
 	}
 }

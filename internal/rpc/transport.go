@@ -46,7 +46,15 @@ func NewTransport(dial Dial) *http.Transport {
 }
 
 // framedHandshakeTimeout bounds a handshake, for which later attempts wait.
-const framedHandshakeTimeout = 5 * time.Second
+const framedHandshakeTimeout = 10 * time.Second
+
+type onConnect struct{}
+
+// OnConnect has a framed transport call connected when a dial under ctx has its connection, before any handshake.
+// It is httptrace's ConnectDone, but for any [Dial].
+func OnConnect(ctx context.Context, connected func()) context.Context {
+	return context.WithValue(ctx, onConnect{}, connected)
+}
 
 // NewFramedTransport returns the HTTP/1.1 transport that DialFramed needs. dial may be nil.
 func NewFramedTransport(dial Dial) *http.Transport {
@@ -58,6 +66,9 @@ func NewFramedTransport(dial Dial) *http.Transport {
 	transport := NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := dial(ctx, address)
 		BoundBackoff(conn)
+		if connected, asked := ctx.Value(onConnect{}).(func()); asked && err == nil {
+			connected()
+		}
 		return conn, err
 	})
 	transport.Protocols = new(http.Protocols)

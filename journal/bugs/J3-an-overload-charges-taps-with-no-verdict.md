@@ -1,6 +1,6 @@
 # J3, J20, J23 and J24: what an overload does to taps
 
-[293](../decisions/293-who-should-shed-an-overload.md) and [147](../decisions/147-gates-on-a-full-link.md) admitted these. J3 and J20 are open.
+[293](../decisions/293-who-should-shed-an-overload.md) and [147](../decisions/147-gates-on-a-full-link.md) admitted these. J3 is closed by [721](../decisions/721-whose-clock-tells-that-a-tap-is-too-old.md), and what is left of it is a stated limit. J20 is open.
 
 ## How it showed
 
@@ -39,4 +39,4 @@ One run had a further spell of 5 s waits with no fault, which was falling when t
 
 ## Tests
 
-`TestAnOverloadChargesNoTapThatGetsNoVerdict`, marked.
+`TestAGapChargesOnlyTheTapsThatWereOnTheirWay` and `TestAnOverloadChargesFewTapsThatGetNoVerdict` in `internal/flow`. They replace a marked test that asked for no late charge at all.

@@ -76,6 +76,8 @@ type Options struct {
 	Timeout time.Duration
 	// TapTimeout is how long a gate goes on trying a tap: by default, Timeout.
 	TapTimeout time.Duration
+	// CollectTimeout takes its place, if it is set, for the rows that open no gate.
+	CollectTimeout time.Duration
 	// ProofTimeout is how long a follower gets for a page of proofs, before the
 	// load generator makes them itself: by default 5 s.
 	ProofTimeout time.Duration

@@ -36,7 +36,7 @@ func (r *run) checkOptions() error {
 		return protocol.Malformed.With("there is no share %d of %d: they count from 0", r.Share.Index, r.Share.Of)
 	case len(r.Cues) > 0 && r.Hook == nil:
 		return protocol.Malformed.With("cues need a hook to give them")
-	case r.Workers > 0 && (shared || r.Cluster == "" || !r.StartAt.IsZero() || r.Hook != nil):
+	case r.Workers > 0 && (shared || r.Cluster == "" || !r.StartAt.IsZero() || len(r.Cues) > 0):
 		return protocol.Malformed.With("a coordinator needs a running cluster, has no share, and chooses the time to start")
 	case r.Share.part == onlyTaps && r.Cluster == "":
 		return protocol.Malformed.With("a worker needs a running cluster")

@@ -42,6 +42,7 @@ type uploadedAnswer struct {
 	Sent       bool
 	AtUs       int64
 	LateUs     uint32
+	BusyUs     uint32
 	Position   protocol.Position
 	Guaranteed bool
 	Failure    protocol.Code // empty if it was confirmed
@@ -153,6 +154,7 @@ func (r *run) takeAnswer(row int, answer *uploadedAnswer) {
 		err = answer.Failure
 	}
 	r.History.Answers[row].LateUs = answer.LateUs
+	r.History.Answers[row].BusyUs = answer.BusyUs
 	r.History.Answers[row].Guaranteed = answer.Guaranteed
 	r.History.Record(row, answer.AtUs, answer.Position, err)
 	r.sent.Add(1)

@@ -189,7 +189,11 @@ func (r *run) dispatchShard(ctx context.Context, signed *signatures, awaitTime f
 		if next.encoded == nil && r.History.DrawsLate(next.row) {
 			next.encoded = signNow(r.History, next.row, r.tipHeight(ctx))
 		}
-		r.send(next.row, next.encoded, r.wallTime(deadlines.of(at)))
+		deadline := deadlines.of(at)
+		if r.CollectTimeout > 0 && !w.Rows[next.row].Kind.Admits() {
+			deadline += r.CollectTimeout - deadlines.timeout
+		}
+		r.send(next.row, next.encoded, r.wallTime(deadline))
 	}
 	for chunk := range signed.ready {
 		for rows := range slices.Chunk(chunk, rowsPerFetch) {
@@ -250,6 +254,10 @@ func (r *run) tap(i int, encoded []byte, deadline time.Time) {
 	sent := &flow.Tap{Request: encoded, Attempt: uint64(client.NewAttempt()), Admit: row.Kind.Admits()}
 	sent.Done = func(position protocol.Position, err error) {
 		r.History.Answers[i].Guaranteed = err == nil && sent.Guaranteed
+		if sent.BusyAt > 0 {
+			heard := r.nowUs() - gate.Since(sent.BusyAt).Microseconds()
+			r.History.Answers[i].BusyUs = uint32(min(max(heard-row.AtUs, 1), math.MaxUint32))
+		}
 		r.answer(i, position, err)
 		r.tapping.Add(-1)
 	}

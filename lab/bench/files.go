@@ -25,7 +25,7 @@ const (
 // write leaves report.json for last, so that whoever finds it finds the rest.
 func (r *Result) write(dir string, share Share) error {
 	report, err := json.MarshalIndent(&r.Report, "", "  ")
-	columns := "row,answered_us,answer,outcome,amount,height,batch_height,position,queue_index,poster,confirmed_position,dropped,nonce,guaranteed"
+	columns := "row,answered_us,answer,outcome,amount,height,batch_height,position,queue_index,poster,confirmed_position,dropped,nonce,guaranteed,busy_us"
 	err = errors.Join(err,
 		writeCSV(dir, "history.csv", columns, func(out *bufio.Writer) { r.writeHistory(out, share) }),
 		writeCSV(dir, "balances.csv", "account,rollup,base", r.writeBalances),
@@ -120,6 +120,7 @@ func (r *Result) writeHistory(out *bufio.Writer, share Share) {
 		dropped, asked := r.Dropped[i]
 		l = l.number(answer.Reply == audit.Confirmed, uint64(answer.Position)).number(asked && outcome.Effect != audit.Applied, bit(dropped))
 		l = l.number(row.Kind.TakesNonce(), uint64(h.Nonce(i))).number(answer.Reply == audit.Confirmed, bit(answer.Guaranteed))
+		l = l.number(answer.BusyUs > 0, uint64(row.AtUs)+uint64(answer.BusyUs))
 		return append(l, '\n')
 	})
 }

@@ -111,6 +111,7 @@ func (r *run) uploadAnswers(coordinator *peer) error {
 			Sent:       answer.Reply != audit.Unsent,
 			AtUs:       answer.AtUs,
 			LateUs:     answer.LateUs,
+			BusyUs:     answer.BusyUs,
 			Position:   answer.Position,
 			Guaranteed: answer.Guaranteed,
 			Failure:    r.History.Code(answer.Reason),

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,7 +12,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/lab/hosts"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -28,6 +26,7 @@ type stressCase struct {
 	steps       func(*options) []step // in place of one rate for the duration
 	gateways    string                // a letter for each one's site, if the first site has several
 	leastCores  int
+	isCrowded   bool // the nodes have fewCores, unless -node-cores says otherwise
 	patience    time.Duration
 	run         func(*script)
 }
@@ -53,8 +52,11 @@ var cases = []stressCase{
 	{name: "gate-loss-1", about: "for 30 s the gates lose 1% of their packets, each way", duration: 43 * second, run: lossyGates(1)},
 	{name: "gate-loss-5", about: "or 5%", duration: 43 * second, run: lossyGates(5)},
 	{name: "all-restart", about: "every node is killed 40 s before the end, and started 4 s later", duration: 70 * second, run: allRestart},
-	{name: "capacity", about: "the nodes share four cores, and the rate rises every 6 s", steps: ramp, leastCores: 2 * fewCores, run: crowded},
-	{name: "overload", about: "the same cores get half of -capacity, three times it for 15 s, and half again", steps: surge, patience: gate.DefaultPatience, leastCores: 2 * fewCores, run: overload},
+	{name: "gate-gap", about: "for 3 s the gates lose all of their packets", duration: 16 * second, patience: gate.DefaultPatience, run: gap},
+	{name: "storm", about: "every gateway is killed, and started 1 s later", duration: 50 * second, patience: gate.DefaultPatience, run: storm},
+	{name: "capacity", about: "the nodes share -node-cores, and every 6 s the rate rises by a part of -capacity", steps: ramp, patience: gate.DefaultPatience, isCrowded: true, run: crowded},
+	{name: "overload", about: "the same cores get half of -capacity, -times it for 15 s, and half again", steps: surge, patience: gate.DefaultPatience, isCrowded: true, run: overload},
+	{name: "backlog", about: "they get half of -capacity, and within one second the collects of -times seconds", steps: flood, patience: gate.DefaultPatience, isCrowded: true, run: backlog},
 }
 
 func quiet(s *script) {
@@ -243,22 +245,6 @@ func lossyLeader(s *script) {
 	lasting(s, func() func() { return s.cut(sometimes(packetsOf(s.leader(deploy.Sequencer)), 2)...) })
 }
 
-func lossyGates(percent int) func(*script) {
-	return func(s *script) {
-		var gateways []string
-		for _, n := range s.group(deploy.Gateway) {
-			gateways = append(gateways, n.Address)
-		}
-		gates := []string{hosts.Own}
-		rules := []string{hosts.From(gates, gateways), hosts.From(gateways, gates)}
-		lasting(s, func() func() { return s.cut(sometimes(rules, percent)...) })
-		s.addFigure("over500%", func() float64 {
-			f := s.figures(s.from, s.to)
-			return 100 * float64(f.tooLong) / float64(f.taps)
-		})
-	}
-}
-
 func sometimes(rules []string, percent int) (narrowed []string) {
 	for _, rule := range rules {
 		narrowed = append(narrowed, hosts.Sometimes(rule, percent))
@@ -282,48 +268,4 @@ func allRestart(s *script) {
 	s.check(s.start(s.nodes...))
 	s.noteReady(s.group(deploy.Base)...)
 	s.noteReady(s.group(deploy.Gateway)...)
-}
-
-func ramp(*options) (steps []step) {
-	for _, rate := range []float64{5000, 10_000, 15_000, 20_000, 25_000, 30_000, 40_000} {
-		steps = append(steps, step{6 * second, rate})
-	}
-	return append(steps, step{10 * second, 1000})
-}
-
-func surge(o *options) []step {
-	const before, during = 5 * second, 15 * second
-	after := max(cmp.Or(o.traffic.Duration, 75*second)-before-during, second)
-	return []step{{before, o.capacity / 2}, {during, 3 * o.capacity}, {after, o.capacity / 2}}
-}
-
-// crowded gives each step of the load figures of its own, and asks for the status amid the second.
-func crowded(s *script) {
-	s.confine(s.cores[:fewCores], s.cores[fewCores:])
-	var at time.Duration
-	for i, step := range s.steps {
-		s.at(at)
-		s.event("%.0f a second", step.rate)
-		if i == 1 {
-			s.at(at + step.duration/2)
-			s.noteStatus()
-		}
-		at += step.duration
-	}
-}
-
-func overload(s *script) {
-	from := s.steps[0].duration
-	to := from + s.steps[1].duration
-	s.addFigure("served%", func() float64 {
-		f := s.figures(from, to)
-		return 100 * float64(f.taps-f.tooLong) / (s.capacity * (to - from).Seconds())
-	})
-	s.addFigure("busy%", func() float64 {
-		f := s.figures(from, to)
-		untold := f.tooLong - f.failures[string(protocol.Busy)]
-		return 100 - 100*float64(untold)/float64(max(f.tooLong, 1))
-	})
-	s.addFigure("slow_for", func() float64 { return s.slowFor(to, s.end).Seconds() })
-	crowded(s)
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"iter"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -24,21 +25,28 @@ import (
 	"github.com/kestrel-transit/kestrel/lab/hosts"
 )
 
+// ample is a patience with which every wait shows.
+const ample = 35 * second
+
 type options struct {
-	traffic  workload.Traffic
-	capacity float64
-	members  int
-	siteTrip time.Duration
-	gateTrip time.Duration
-	patience time.Duration
-	kestrel  string
-	keep     string
+	traffic                workload.Traffic
+	capacity, times        float64
+	nodeCoreCount, workers int
+	members                int
+	siteTrip               time.Duration
+	gateTrip               time.Duration
+	patience               time.Duration
+	kestrel                string
+	keep                   string
 }
 
 func main() {
 	log.SetFlags(0)
 	if len(os.Args) > 1 && os.Args[1] == "table" {
 		exit(runTable(interruptible(), os.Args[2:]))
+	}
+	if job := os.Getenv(workerVariable); job != "" {
+		exit(true, work(job))
 	}
 	hosts.Enter()
 	var o options
@@ -47,11 +55,14 @@ func main() {
 	gates := flag.Uint("gates", 3000, "how many gates")
 	flag.Float64Var(&o.traffic.Rate, "rate", 10_000, "payments a second")
 	flag.DurationVar(&o.traffic.Duration, "duration", 0, "of the load (default: the case's own)")
-	flag.Float64Var(&o.capacity, "capacity", 20_000, "for overload: the payments a second that four cores carry, which the case capacity finds")
+	flag.Float64Var(&o.capacity, "capacity", 20_000, "for overload: the payments a second that the nodes' cores carry, which the case capacity finds")
+	flag.Float64Var(&o.times, "times", 3, "for overload and backlog: a multiple of -capacity")
+	flag.IntVar(&o.nodeCoreCount, "node-cores", 0, "keep the nodes to so many cores, and the gates to the rest (default: all, or 4 where the gates must outrun them)")
+	flag.IntVar(&o.workers, "workers", 0, "play the gates in so many processes, each with its own limit on open files")
 	flag.IntVar(&o.members, "members", 5, "in each group: 3 or 5")
 	flag.DurationVar(&o.siteTrip, "site-trip", 0, "the round trip between sites")
 	flag.DurationVar(&o.gateTrip, "gate-trip", 0, "the round trip between gates and gateways")
-	flag.DurationVar(&o.patience, "patience", 0, "how long a gate tries a tap (default: 35s, so that every wait shows, and in overload as long as kestrel gate)")
+	flag.DurationVar(&o.patience, "patience", 0, "how long a gate tries a tap (default: 35s, so that every wait shows, or in the last five cases as long as kestrel gate)")
 	flag.StringVar(&o.kestrel, "kestrel", "bin/kestrel", "the program to run")
 	// It lets a run be studied. It is off because the results are large. Turn it on to find the cause
 	// of a figure. Nothing was measured, and there is no journal entry.
@@ -107,7 +118,7 @@ func run(ctx context.Context, o *options, c *stressCase) (*report, error) {
 	defer os.RemoveAll(dir)
 	dir = cmp.Or(o.keep, dir)
 
-	steps := []step{{cmp.Or(o.traffic.Duration, c.duration), o.traffic.Rate}}
+	steps := []step{{duration: cmp.Or(o.traffic.Duration, c.duration), rate: o.traffic.Rate}}
 	if c.steps != nil {
 		steps = c.steps(o)
 	}
@@ -120,10 +131,17 @@ func run(ctx context.Context, o *options, c *stressCase) (*report, error) {
 		return nil, fmt.Errorf("setting up: %w", err)
 	}
 	s := &script{world: w, report: report{name: c.name}}
-	result, err := bench.Run(ctx, bench.Options{
-		Workload: dir, Out: dir, Cluster: filepath.Join(w.chain(), "cluster.json"), TapTimeout: cmp.Or(o.patience, c.patience, 35*second), MineToFinality: true,
+	playing := bench.Options{
+		Workload: dir, Out: dir, Cluster: filepath.Join(w.chain(), "cluster.json"), TapTimeout: cmp.Or(o.patience, c.patience, ample),
+		CollectTimeout: ample, MineToFinality: true,
 		Hook: func(ctx context.Context, stage *bench.Stage) error { return s.play(ctx, stage, c) },
-	})
+	}
+	stopWorkers, err := w.startWorkers(&playing)
+	defer stopWorkers()
+	if err != nil {
+		return nil, err
+	}
+	result, err := bench.Run(ctx, playing)
 	if err != nil {
 		return nil, fmt.Errorf("playing the workload: %w", err)
 	}
@@ -138,6 +156,7 @@ func run(ctx context.Context, o *options, c *stressCase) (*report, error) {
 type step struct {
 	duration time.Duration
 	rate     float64
+	collects float64 // the share of its fares that no rider waits for
 }
 
 // paced yields traffic whose rate follows the steps.
@@ -149,7 +168,11 @@ func paced(traffic workload.Traffic, steps []step) iter.Seq[workload.Event] {
 			part.Seed += uint64(i)
 			part.Rate = s.rate
 			part.Duration = s.duration
+			lots := rand.New(rand.NewPCG(part.Seed, 0))
 			for fare := range part.Payments() {
+				if lots.Float64() < s.collects {
+					fare.Kind = workload.Pay
+				}
 				fare.AtUs += start.Microseconds()
 				if !yield(fare) {
 					return

@@ -25,16 +25,19 @@ const (
 
 // tap is what became of one fare. Its wait counts from when it was due.
 type tap struct {
-	due, wait time.Duration
-	failure   string // what the gate heard, if it was not a confirmation
+	due, wait            time.Duration
+	took                 time.Duration // until it ended, however that was
+	isCollect, isCharged bool
+	failure              string // what the gate heard, if it was not a confirmation
 }
 
 func tapsOf(h *audit.History) []tap {
 	taps := make([]tap, len(h.Rows))
 	for i := range h.Rows {
 		answer := &h.Answers[i]
-		t := tap{due: h.Rows[i].At()}
+		t := tap{due: h.Rows[i].At(), isCollect: !h.Rows[i].Kind.Admits(), isCharged: h.Outcomes[i].Effect == audit.Applied}
 		t.wait = time.Duration(answer.AtUs)*time.Microsecond - t.due
+		t.took = t.wait
 		if answer.Reply != audit.Confirmed {
 			t.failure = "unknown"
 			if answer.Reply == audit.Refused {
@@ -43,7 +46,7 @@ func tapsOf(h *audit.History) []tap {
 			if answer.Reply == audit.Refused && t.wait > tooLong {
 				t.failure += ",late"
 			}
-			if h.Outcomes[i].Effect == audit.Applied {
+			if t.isCharged {
 				t.failure += ",charged"
 			}
 			t.wait = forever
@@ -93,13 +96,17 @@ type figures struct {
 	failures      map[string]int
 }
 
-func (r *report) figures(from, to time.Duration) figures {
+func (r *report) between(from, to time.Duration) []tap {
 	index := func(at time.Duration) int {
 		return sort.Search(len(r.taps), func(i int) bool { return r.taps[i].due >= at })
 	}
+	return r.taps[index(from):index(to)]
+}
+
+func (r *report) figures(from, to time.Duration) figures {
 	f := figures{failures: map[string]int{}}
 	var waits []time.Duration
-	for _, t := range r.taps[index(from):index(to)] {
+	for _, t := range r.between(from, to) {
 		waits = append(waits, t.wait)
 		if t.wait > tooLong {
 			f.tooLong++
@@ -124,6 +131,16 @@ func (r *report) slowFor(from, to time.Duration) (slow time.Duration) {
 	for at := from; at < to; at += quarter {
 		if r.figures(at, min(at+quarter, to)).p99 > quick {
 			slow = at + quarter - from
+		}
+	}
+	return slow
+}
+
+// unservedFor returns how long after from the last tap was due that waited too long.
+func (r *report) unservedFor(from, to time.Duration) (slow time.Duration) {
+	for _, t := range r.between(from, to) {
+		if t.wait > tooLong {
+			slow = t.due - from
 		}
 	}
 	return slow

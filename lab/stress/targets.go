@@ -29,6 +29,8 @@ func least(figure string, limit float64) target {
 // longest needs a second target, since that figure leaves out the taps that were never confirmed.
 func longest(limit float64) []target { return []target{most("longest", limit), most("over500", 0)} }
 
+var underOverload = []target{least("served%", 90), least("busy%", 95), most("charged%", 0.1), most("slow_for", 2)}
+
 const busySites = "-rate 30000 -site-trip 15ms "
 
 var rows = []row{
@@ -52,7 +54,15 @@ var rows = []row{
 	{"gate-loss-1", []target{most("p99", 40)}},
 	{"gate-loss-5", []target{most("p99", 120)}},
 	{"-gate-trip 40ms gate-loss-5", []target{most("over500%", 0.02)}},
-	{"overload", []target{least("served%", 80), least("busy%", 100), most("slow_for", 2)}},
+	{"-gate-trip 80ms -patience 400ms gate-loss-1", []target{most("p99", 200)}},
+	{"-gate-trip 80ms -patience 400ms gate-loss-5", []target{most("over500%", 0.1)}},
+	{"-gate-trip 80ms gate-gap", []target{most("charged%", 1)}},
+	{"-times 2 overload", underOverload},
+	{"-times 3 overload", underOverload},
+	{"-times 5 overload", underOverload},
+	{"-times 10 overload", underOverload},
+	{"-times 10 backlog", []target{least("riders%", 99), least("collected%", 100)}},
+	{"-gates 20000 -workers 3 storm", []target{most("slow_for", 30)}},
 	{"all-restart", []target{most("slow_for", 5)}},
 }
 

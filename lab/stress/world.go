@@ -143,10 +143,18 @@ func (w *world) findCores(c *stressCase) (err error) {
 	if err != nil {
 		return err
 	}
-	if len(w.cores) < c.leastCores {
-		return fmt.Errorf("%s needs %d cores", c.name, c.leastCores)
+	count := w.nodeCoreCount
+	if c.isCrowded {
+		count = cmp.Or(count, fewCores)
+	}
+	if least := max(c.leastCores, count+1); len(w.cores) < least {
+		return fmt.Errorf("%s needs %d cores", c.name, least)
 	}
 	w.nodeCores = w.cores
+	if count > 0 {
+		w.nodeCores = w.cores[:count]
+		pin(os.Getpid(), w.cores[count:]) // and so the relays that delay packets
+	}
 	return nil
 }
 

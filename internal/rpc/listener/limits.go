@@ -26,6 +26,8 @@ const (
 	// shelterDivisor says what part of the connections no newcomer displaces while their addresses have no
 	// other. They go to whoever comes first, and so to the sequencer, followers and gates, who stay for days.
 	shelterDivisor = 4
+	// reserveDivisor says what part of the connections is not for those that their callers can spare.
+	reserveDivisor = 16
 	// checksPerStall is how many of the reaper's checks in a row must find a write stuck.
 	checksPerStall = 4
 )

@@ -47,6 +47,7 @@ const (
 	AddressFull     Reason = "address_full"
 	SlowReader      Reason = "slow_reader"
 	Evicted         Reason = "evicted" // by an address with fewer connections, when all were taken
+	Spare           Reason = "spare"   // a gate's second line, when few were left
 	// TooManyStreams is for the address that has most of them open, when there is no room for more.
 	TooManyStreams Reason = "too_many_streams"
 	// WastefulTLS is for too many records that deliver nothing, or a handshake that is too long.

@@ -48,6 +48,15 @@ func (c Caller) Source() fair.Source { return fair.SourceOf(c.Address) }
 // Private reports whether what the caller sends is safe from those on the network.
 func (c Caller) Private() bool { return c.Encrypted || c.Address.IsLoopback() }
 
+// IsCrowded reports whether the listener is down to the room that it should keep for newcomers, such as monitoring.
+func (c Caller) IsCrowded() bool {
+	if c.socket == nil {
+		return false
+	}
+	connections := &c.socket.listener.connections
+	return connections.Used() > connections.Limit-connections.Limit/reserveDivisor
+}
+
 // AllowCall counts one call against the caller's address, and reports whether it is within the rate.
 func (c Caller) AllowCall() bool {
 	return !c.isRateLimited() || c.source.calls.Allow()

@@ -79,6 +79,7 @@ type Answer struct {
 	AtUs       int64
 	Position   protocol.Position // if Confirmed
 	LateUs     uint32            // how long after its time the load generator sent the row
+	BusyUs     uint32            // how long after its time its gate first heard "busy", or 0
 	Reply      Reply
 	Reason     Reason // if Refused
 	Guaranteed bool   // if Confirmed

@@ -89,11 +89,11 @@ func (f *Fleet) Close() {
 func (f *Fleet) now() flow.Time { return time.Since(f.epoch) }
 
 // dial opens a connection that lasts until ctx ends, and returns the socket under it too.
-func (f *Fleet) dial(ctx context.Context, url string) (*rpc.FramedConn, *poll.Socket, error) {
+func (f *Fleet) dial(ctx context.Context, to flow.Gateway, reached func()) (*rpc.FramedConn, *poll.Socket, time.Duration, error) {
 	lines := f.lines.Add(1)
 	context.AfterFunc(ctx, func() { f.lines.Add(-1) })
 	if int(lines) > f.config.MaxLines {
-		return nil, nil, fmt.Errorf("there is room for only %d lines", f.config.MaxLines)
+		return nil, nil, 0, fmt.Errorf("there is room for only %d lines", f.config.MaxLines)
 	}
 	var socket atomic.Pointer[poll.Socket]
 	transport := rpc.WithRoots(f.config.Roots, rpc.NewFramedTransport(nil))
@@ -107,6 +107,6 @@ func (f *Fleet) dial(ctx context.Context, url string) (*rpc.FramedConn, *poll.So
 		socket.Store(&poll.Socket{Conn: conn, Dialled: true})
 		return socket.Load(), nil
 	}
-	conn, err := rpc.DialFramed(ctx, transport, url+rpc.FramedTapPath, wire.MaxAnswerSize)
-	return conn, socket.Load(), err // as it is: it names the gateway
+	conn, distance, err := wire.Dial(ctx, transport, to, reached)
+	return conn, socket.Load(), distance, err // as it is: it names the gateway
 }

@@ -85,6 +85,9 @@ func (g *Gate) Send(t *flow.Tap, deadline time.Time) {
 	}
 }
 
+// Since returns how long ago a time of its machine's was.
+func (g *Gate) Since(then flow.Time) time.Duration { return g.fleet.now() - then }
+
 // Sending returns the memory that Send is likely to touch, or nil.
 func (g *Gate) Sending() *warm.Footprint { return g.sending.Load() }
 
@@ -126,7 +129,7 @@ func (g *Gate) step(from *line, event func(now flow.Time)) {
 		ctx, hangUp := context.WithCancel(g.fleet.life)
 		l := &line{Line: wanted, gate: g, hangUp: hangUp}
 		g.lines = append(g.lines, l)
-		go l.open(ctx)
+		go l.open(ctx, wanted.Gateway)
 	}
 	for i, message := range out.Messages {
 		l := g.find(message.Line)
@@ -156,7 +159,7 @@ func (g *Gate) find(wanted *flow.Line) *line {
 }
 
 // open dials. Whatever ends the line does so by ending ctx, and the machine then hears of it.
-func (l *line) open(ctx context.Context) {
+func (l *line) open(ctx context.Context, to flow.Gateway) {
 	g := l.gate
 	context.AfterFunc(ctx, func() {
 		g.step(l, func(now flow.Time) {
@@ -164,8 +167,7 @@ func (l *line) open(ctx context.Context) {
 			g.machine.Closed(l.Line, now)
 		})
 	})
-	began := g.fleet.now()
-	conn, socket, err := g.fleet.dial(ctx, l.URL)
+	conn, socket, distance, err := g.fleet.dial(ctx, to, func() { g.step(l, func(flow.Time) { g.machine.Reached(l.Line) }) })
 	if err == nil {
 		_, err = g.loop.poller.Watch(socket, l)
 	}
@@ -176,7 +178,7 @@ func (l *line) open(ctx context.Context) {
 	g.step(l, func(now flow.Time) {
 		l.conn = conn
 		l.socket = socket
-		g.machine.Opened(l.Line, wire.RoundTrip(l.Line, now-began), now)
+		g.machine.Opened(l.Line, distance, now)
 	})
 	socket.Mute(false)
 }

@@ -92,7 +92,7 @@ type TapRequest struct {
 	// The newest protocol that the sender knows: 5. A chain that runs 5 answers `unavailable` to a collect that names a lower one,
 	// since its sender would take a tap for dead by the chain's height, while a late batch can still pay it.
 	Protocol    uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	WantsTiming bool   `protobuf:"varint,10,opt,name=wants_timing,json=wantsTiming,proto3" json:"wants_timing,omitempty"` // in a ping: asks for TapResponse.clock_ms and lag_ms, from now on
+	WantsTiming bool   `protobuf:"varint,10,opt,name=wants_timing,json=wantsTiming,proto3" json:"wants_timing,omitempty"` // asks for TapResponse.clock_ms and lag_ms, from now on
 	// The latest TapResponse.clock_ms at which an answer can leave and still be in time. With it, a
 	// copy that the network has held up is not charged. 0 means that the sender does not say.
 	AnswerByMs    uint64 `protobuf:"varint,11,opt,name=answer_by_ms,json=answerByMs,proto3" json:"answer_by_ms,omitempty"`

@@ -84,7 +84,7 @@ export type TapRequest = Message<"kestrel.v1.TapRequest"> & {
   protocol: number;
 
   /**
-   * in a ping: asks for TapResponse.clock_ms and lag_ms, from now on
+   * asks for TapResponse.clock_ms and lag_ms, from now on
    *
    * @generated from field: bool wants_timing = 10;
    */

@@ -1,0 +1,99 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+var threeSites = []string{"a", "b", "c", "a", "b", "c", "a", "b", "c"}
+
+func TestAGateFindsItsOwnSiteAndKeepsAStandbyAtAnother(t *testing.T) {
+	const gates = 900
+	w := newWorld(t, 1, threeSites...)
+	w.isTimed = true
+	w.standAtSites = true
+	w.addGates(gates, len(threeSites), 2)
+	if sent := w.takeTraffic(); sent.handshakes > 4*gates {
+		t.Errorf("to find them the gates sent %+v", sent)
+	}
+	fares := w.ride(3*time.Second, time.Second, ridersPatience, nil)
+	w.run(time.Second)
+	shares := map[string]int{}
+	for _, g := range w.gates {
+		live := g.machine.live
+		if len(live) != 2 || live[0].Site != g.site || live[1].Site == g.site {
+			t.Fatalf("a gate at %s has %d lines, the first to %s", g.site, len(live), live[0].Site)
+		}
+		shares[live[0].URL]++
+		shares[live[1].URL]++
+	}
+	for url, lines := range shares {
+		if even := 2 * gates / len(threeSites); lines > even*5/4 {
+			t.Errorf("%s has %d lines, and its share is %d", url, lines, even)
+		}
+	}
+	if longest := slices.Max(waits(fares)); longest >= siteTrip {
+		t.Errorf("a rider waited %v", longest)
+	}
+
+	w.afflict(killed, 0)
+	w.ride(10*time.Second, time.Second, ridersPatience, nil)
+	fares = w.ride(3*time.Second, time.Second, ridersPatience, nil)
+	w.run(time.Second)
+	if longest := slices.Max(waits(fares)); longest >= siteTrip {
+		t.Errorf("ten seconds after one gateway died, a rider waited %v", longest)
+	}
+
+	w.afflict(dark, 0, 3, 6)
+	w.stalledUntil = w.now + 250*ms
+	fares = w.ride(30*time.Second, time.Second, 30*time.Second, nil)
+	w.run(time.Second)
+	if longest := slices.Max(waits(fares)); longest > 350*ms {
+		t.Errorf("with a site and the leader lost, a rider waited %v", longest)
+	}
+}
+
+// Journal 690: with room for a tenth too few lines, the gates never settled.
+func TestGatesSettleWithTooLittleRoomForTheirStandbys(t *testing.T) {
+	const gates = 450
+	for _, room := range []int{90, 60} {
+		w := newWorld(t, 1, threeSites...)
+		w.isTimed = true
+		w.standAtSites = true
+		w.room = room
+		w.addGates(gates, len(threeSites), 2)
+		fares := w.ride(4*time.Minute, 3*time.Second, ridersPatience, nil)
+		w.takeTraffic()
+		fares = append(fares, w.ride(time.Minute, 3*time.Second, ridersPatience, nil)...)
+		w.run(time.Second)
+		lacking := 2*gates - room*len(threeSites)
+		if sent := w.takeTraffic(); sent.handshakes > gates/3 || slices.Contains(waits(fares), Never) {
+			t.Errorf("with room for %d too few, the longest wait is %v, and in their fifth minute the gates sent %+v", lacking, slices.Max(waits(fares)), sent)
+		}
+	}
+}
+
+// These gateways have the cores for 330 handshakes a second each.
+func TestAfterEveryGatewayRestartsMostGatesNeedOneHandshake(t *testing.T) {
+	const gates = 1500
+	w := newWorld(t, 1, "a", "b", "c")
+	w.isTimed = true
+	w.addGates(gates, 3, 2)
+	w.afflict(killed, 0, 1, 2)
+	w.ride(time.Second, time.Second, ridersPatience, nil)
+	w.afflict(sound, 0, 1, 2)
+	w.starved = map[string]*host{}
+	for _, gateway := range w.gateways {
+		w.starved[gateway.URL] = &host{slice: ms, cost: ms / 2, shedsAfter: Never}
+	}
+	w.takeTraffic()
+	w.ride(10*time.Second, 10*time.Second, ridersPatience, nil)
+	if sent := w.takeTraffic(); sent.handshakes > gates*5/4 || slices.ContainsFunc(w.gates, func(g *simGate) bool { return !g.machine.InService(w.now) }) {
+		t.Errorf("after 10 s some gate may have no line, and they sent %+v", sent)
+	}
+	w.run(2 * spareTime)
+	if slices.ContainsFunc(w.gates, func(g *simGate) bool { return g.countOpen() != 2 }) {
+		t.Error("a gate has no standby again")
+	}
+}
