@@ -60,14 +60,14 @@ reported apart, and judged only at full size, which needs a large machine: try
 	flags.Uint64Var((*uint64)(&config.IdleBlocks), "idle-blocks", 0, "for offline: mine so many blocks in the middle of the outage; 21600 are 12 hours")
 	flags.IntVar(&config.Local.Base, "base-nodes", 0, "for offline: how many there are, each with every payment on this machine's disk (default: 3)")
 	production := &config.Production
-	flags.IntVar(&production.Replicas, "replicas", 3, "for lockout, the soaks and outage-backlog: base nodes, and sequencers, 1 or 3")
+	flags.IntVar(&production.Replicas, "replicas", 3, "for lockout, the soaks, outage-backlog and exodus-relay: base nodes, and sequencers, 1 or 3")
 	flags.Uint64Var((*uint64)(&production.Deadline), "deadline", uint64(protocol.MinDeadline), "for the same: D, in blocks")
 	flags.IntVar(&production.Addresses, "addresses", 0, "for the same: how many addresses the attackers call from (default: 256 at full size)")
 	flags.DurationVar(&production.Duration, "duration", 0, "for soak-lanes: how long the lanes stay full (default: 20m); for offline: the outage (default: 300 blocks)")
-	flags.IntVar(&production.Count, "count", 0, "for soak-honest and outage-backlog: how many requests (default: 50 and 10 million at full size)")
-	flags.UintVar(&production.BaseMemoryGiB, "base-memory", 0, "for those four: a base node's hard limit, in `GiB` (default: the advised memory)")
-	flags.Float64Var(&production.Shares, "shares", 1, "for those four: multiplies the share of each lane and the backlog, but no number of accounts")
-	flags.IntVar(&production.Cores, "cores", 0, "for those four: confine all the nodes together to so many cores (default: a quarter of the machine each)")
+	flags.IntVar(&production.Count, "count", 0, "for soak-honest, outage-backlog and exodus-relay: how many requests (default: 50, 10 and 20 million at full size)")
+	flags.UintVar(&production.BaseMemoryGiB, "base-memory", 0, "for those five: a base node's hard limit, in `GiB` (default: the advised memory)")
+	flags.Float64Var(&production.Shares, "shares", 1, "for those five: multiplies the share of each lane and the backlog, but no number of accounts")
+	flags.IntVar(&production.Cores, "cores", 0, "for those five: confine all the nodes together to so many cores (default: a quarter of the machine each)")
 	return command
 }
 

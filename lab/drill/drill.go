@@ -48,6 +48,7 @@ var All = []Drill{
 	{Name: "reorg", Summary: "a 40-block reorg unwinds 50,000 deposits in the rush hour; then three more", script: reorgScript},
 	{Name: "exodus", Summary: "the operator is destroyed, and a million riders leave through a reorg and a dead leader", script: exodusFaulty},
 	{Name: "exodus-calm", Summary: "the same, with a base chain that behaves", script: exodusCalm},
+	{Name: "exodus-relay", Summary: "20 million riders leave a production chain through one relay, which is killed on the way", script: countryScript},
 	{Name: "hostile", Summary: "the operator turns thief and outsiders flood the base chain, with nobody watching", script: hostileScript},
 	{Name: "chaos", Summary: "random faults of every kind, on top of each other, under every kind of row", script: chaosScript},
 	{Name: "siege", Summary: "10,000 forgeries a second, slow readers and half-open connections in the rush hour", script: siegeScript},

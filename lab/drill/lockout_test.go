@@ -9,7 +9,7 @@ import (
 )
 
 // onProduction lists the drills that run on a production genesis.
-var onProduction = []string{"lockout", "soak-lanes", "soak-honest", "outage-backlog"}
+var onProduction = []string{"lockout", "soak-lanes", "soak-honest", "outage-backlog", "exodus-relay"}
 
 // tiny gives each lane some 8 places in a block.
 func tiny(t *testing.T) Config {

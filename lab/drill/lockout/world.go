@@ -1,9 +1,10 @@
 // Package lockout tries to shut the way out, and to exhaust the nodes, on real
 // processes with a production genesis and a hard limit on their memory.
 //
-// It has three drills. [Lockout] plays every known attack at once against riders
+// It has four drills. [Lockout] plays every known attack at once against riders
 // who are leaving (P9). [Soak] watches the nodes' memory under a load that never
 // ends (P10). [Backlog] brings the sequencer back to millions of forced requests (P7).
+// [Country] has everyone leave through a relay.
 //
 // Each returns what it saw on the chain, and the caller judges that. A production
 // chain cannot be fast-forwarded, so a short run needs short blocks.
@@ -58,6 +59,8 @@ type Config struct {
 	Cores  int // as in devnet.Config
 
 	Progress func(line string)
+
+	usual protocol.Space // before scaling, if it is not the default
 }
 
 // scaled returns what becomes of a count at this scale.
@@ -66,7 +69,7 @@ func (c *Config) scaled(full, least int) int {
 }
 
 func (c *Config) space() protocol.Space {
-	space := protocol.DefaultSpace
+	space := cmp.Or(c.usual, protocol.DefaultSpace)
 	for _, share := range []*uint32{&space.Transfers, &space.Deposits, &space.Forced, &space.Exits, &space.Claims} {
 		*share = uint32(c.scaled(int(float64(*share)*cmp.Or(c.Shares, 1)), leastShare))
 	}
