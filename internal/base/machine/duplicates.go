@@ -46,6 +46,7 @@ func (m *Machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 		checked = m.chain.Fixed().Height
 		posted = *m.posted.Load()
 		for i, tx := range txs {
+			m.chain.Warm(txs, i)
 			if at, found := m.chain.Find(tx); found {
 				if at.Height <= checked {
 					answers[i] = &chain.Result{ID: tx.ID, Inclusion: at}

@@ -193,7 +193,8 @@ func (m *Machine) submit(calls SubmitCommand) (outcomes []waiters.Outcome) {
 		if !overtaken && call.Series != 0 {
 			m.retries.Set(call.Series, call.Number)
 		}
-		for _, tx := range call.Txs {
+		for n, tx := range call.Txs {
+			m.chain.Warm(call.Txs, n)
 			var o waiters.Outcome
 			if overtaken {
 				o.Result = chain.Result{ID: tx.ID, Err: protocol.OutcomeUnknown}

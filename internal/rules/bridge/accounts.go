@@ -1,6 +1,9 @@
 package bridge
 
 import (
+	"slices"
+	"sort"
+
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/probe"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
@@ -17,9 +20,17 @@ type accounts struct {
 	count  int               // of base accounts
 	rows   *rows
 
-	// Each account that is opened and that the rows do not cover has a changed activity. It has changed funds too, unless they are zero.
+	// openings has the accounts that the rows do not cover, by block. Until they change, they have no funds and no activity but that.
+	openings []openings
+
 	changedFunds      probe.Map[protocol.Key, changedFunds]
 	changedActivities probe.Map[protocol.AccountIndex, changedActivity]
+}
+
+// openings is the accounts that one block has opened. They follow those of the one before.
+type openings struct {
+	block protocol.Height
+	end   int
 }
 
 type changedFunds struct {
@@ -38,6 +49,7 @@ func newAccounts(genesis *account.Genesis) accounts {
 }
 
 func (a *accounts) forgetChanges() {
+	a.openings = nil
 	a.changedFunds.Clear()
 	a.changedActivities.Clear()
 }
@@ -60,7 +72,12 @@ func (a *accounts) find(key *protocol.Key) (f changedFunds, found bool) {
 }
 
 func (a *accounts) has(key *protocol.Key) bool {
-	if a.opened.Has(key) || a.changedFunds.Has(*key) {
+	return a.opened.Has(key) || a.hasOther(key)
+}
+
+// hasOther is has for a key with no rollup account.
+func (a *accounts) hasOther(key *protocol.Key) bool {
+	if a.changedFunds.Has(*key) {
 		return true
 	}
 	_, found := a.rows.otherFunds(key)
@@ -98,19 +115,27 @@ func (a *accounts) spend(key *protocol.Key, nonce protocol.Nonce, amount protoco
 
 // open gives a key that has no rollup account one, and a base account too, so that the claim of its exit never needs a new one.
 func (a *accounts) open(key *protocol.Key, block protocol.Height) {
-	if _, found := a.find(key); found {
+	if a.hasOther(key) {
 		a.credit(key, 0, block) // so that its funds move to the new index
 	} else {
 		a.count++
 	}
-	a.setActivity(a.opened.Add(key), openedAt(block), block)
+	a.opened.Add(key)
+	if len(a.openings) == 0 || a.openings[len(a.openings)-1].block != block {
+		a.openings = append(a.openings, openings{block: block})
+	}
+	a.openings[len(a.openings)-1].end = a.opened.Len()
 }
 
 func (a *accounts) activity(i protocol.AccountIndex) Activity {
 	if changed := a.changedActivities.Find(i); changed != nil {
 		return changed.Activity
 	}
-	return a.rows.activity(i)
+	if uint64(i) < uint64(a.rows.riders) || uint64(i) >= uint64(a.opened.Len()) {
+		return a.rows.activity(i)
+	}
+	n := sort.Search(len(a.openings), func(n int) bool { return a.openings[n].end > int(i) })
+	return openedAt(a.openings[n].block)
 }
 
 func (a *accounts) setActivity(i protocol.AccountIndex, activity Activity, block protocol.Height) {
@@ -123,6 +148,7 @@ func (a *accounts) over(rows *rows) accounts {
 		opened:            a.opened.Clone(),
 		count:             a.count,
 		rows:              rows,
+		openings:          slices.Clone(a.openings),
 		changedFunds:      a.changedFunds.Clone(),
 		changedActivities: a.changedActivities.Clone(),
 	}
@@ -144,7 +170,15 @@ func (a *accounts) pack() {
 // packActivities and packFunds go through a map in any order, on which no record depends.
 func (a *accounts) packActivities() {
 	var e edits
+	next := protocol.AccountIndex(a.rows.riders)
 	a.rows.cover(a.opened.Len(), a.activity)
+	for _, opened := range a.openings {
+		for ; int(next) < opened.end; next++ {
+			if a.rows.origin(next) != opened.block && !a.changedActivities.Has(next) { // or else it needs no record, or gets one below
+				a.rows.setActivity(&e, next, openedAt(opened.block))
+			}
+		}
+	}
 	for i, changed := range a.changedActivities.All {
 		a.rows.setActivity(&e, i, changed.Activity)
 	}
@@ -175,6 +209,11 @@ func (a *accounts) packBelow(fork *accounts, height protocol.Height, run paralle
 }
 
 func (a *accounts) releaseActivities(below *accounts, height protocol.Height) (agree bool) {
+	shared := len(below.openings)
+	if shared > len(a.openings) || !slices.Equal(a.openings[:shared], below.openings) {
+		return false
+	}
+	a.openings = slices.Delete(a.openings, 0, shared)
 	for i, packed := range below.changedActivities.All {
 		own := a.changedActivities.Find(i)
 		if own != nil && own.at > height {

@@ -119,7 +119,7 @@ func (e *edits) applyTo(t *records) {
 	e.packed = e.packed[:0]
 }
 
-// cover extends the rows to so many rollup accounts. The caller then sets the activity of each new one.
+// cover extends the rows to so many rollup accounts. The caller then sets the activity of each new one that was not opened at its origin.
 func (t *rows) cover(riders int, activity func(protocol.AccountIndex) Activity) {
 	var origins edits
 	for n := bucketsFor(t.riders); n < bucketsFor(riders); n++ {

@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -175,6 +176,16 @@ func (c *Chain) Find(tx *protocol.Tx) (Inclusion, bool) {
 	return Inclusion{Height: payout.Height}, true
 }
 
+// Warm is called before txs[now] is submitted or prechecked. Every so often it asks for the memory that the next few will need.
+func (c *Chain) Warm(txs []*protocol.Tx, now int) {
+	for _, tx := range warm.Due(txs, now, 1) {
+		c.index.prefetch(tx)
+		c.mempool.prefetch(tx)
+		c.mempool.lanes[bridge.LaneOf(tx.Kind)].lines.Prefetch(ownerOf(tx))
+	}
+	c.tip.Warm(now, len(txs), func(i int) *protocol.Tx { return txs[i] })
+}
+
 // Precheck returns what Submit would, and whether that would add the transaction to the
 // mempool. It changes nothing.
 func (c *Chain) Precheck(tx *protocol.Tx) (result Result, waiting, admissible bool) {
@@ -260,11 +271,15 @@ func (c *Chain) MineAndAnnounce(timeMs uint64, policy Policy, settled Settled, r
 	update.Results = append(update.Results, c.mempool.expireAll(c.tip.Head().Height)...)
 	update.Results = append(update.Results, c.mempool.dismiss(sequencer, c.tip)...)
 	// A lane reads only itself and the tip's accounts, and until it is packed the fixed bridge changes neither.
-	run(1+len(c.mempool.lanes), func(job int) {
-		if job == 0 {
+	run(2+len(c.mempool.lanes), func(job int) {
+		switch job {
+		case 0:
 			err = c.fix(&update)
-		} else {
-			c.mempool.lanes[job-1].tidy(c.tip)
+		case 1:
+			c.index.remember(DigestOf(update.Added[0]))
+			c.index.forgetThrough(c.Forgotten())
+		default:
+			c.mempool.lanes[job-2].tidy(c.tip)
 		}
 	})
 	if err != nil {
@@ -286,7 +301,6 @@ func (c *Chain) nextSettlement(settled Settled) (protocol.Commitment, error) {
 func (c *Chain) extend(draft *bridge.Draft, update *Update) error {
 	block, err := draft.Close()
 	c.recent = append(c.recent, block)
-	c.index.remember(DigestOf(block))
 	update.Added = append(update.Added, block)
 	return err
 }
@@ -303,13 +317,12 @@ func (c *Chain) fix(update *Update) (err error) {
 		return err
 	}
 	for _, block := range update.Fixed {
-		// The fixed nullifiers have these now, so the overlay need not.
-		digest := &c.index.blocks[c.index.below(block.Height)-1]
-		for _, claim := range digest.Claims {
-			delete(c.paid.recent, claim.Burn)
+		for _, tx := range block.Txs {
+			if tx.Claim != nil {
+				c.paid.drop(tx.Claim.Index)
+			}
 		}
 	}
-	c.index.forgetThrough(c.Forgotten())
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/bits"
 	"runtime"
 	"slices"
 	"testing"
@@ -283,8 +284,12 @@ func TestOnlyBlocksThatAreNotFinalAreRemembered(t *testing.T) {
 		c.mine(t)
 	}
 	const window = int(protocol.FinalityDepth)
-	if c.index.requests.count() != window || c.index.payouts.count() != window || len(c.Chain.paid.recent) != int(protocol.MaxReorgDepth) {
-		t.Errorf("it holds %d requests, %d payouts and %d nullifiers", c.index.requests.count(), c.index.payouts.count(), len(c.Chain.paid.recent))
+	nullifiers := 0
+	for _, word := range c.Chain.paid.recent {
+		nullifiers += max(1, bits.OnesCount64(word)) // an empty word would be a leak too
+	}
+	if c.index.requests.count() != window || c.index.payouts.count() != window || nullifiers != int(protocol.MaxReorgDepth) {
+		t.Errorf("it holds %d requests, %d payouts and %d nullifiers", c.index.requests.count(), c.index.payouts.count(), nullifiers)
 	}
 	oldest, found := c.FindRequest(c.send(protocol.KindTransfer, 0, protocol.Nonce(500-window), far).ID)
 	if !found || oldest.Height != c.Forgotten()+1 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/probe"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -61,6 +62,14 @@ func newMempool(space *protocol.Space) *mempool {
 }
 
 func (p *mempool) has(id protocol.Hash) bool { return p.ids.Has(id) }
+
+// prefetch asks for the memory that says whether a transaction waits.
+func (p *mempool) prefetch(tx *protocol.Tx) {
+	p.ids.Prefetch(tx.ID)
+	if tx.Claim != nil {
+		p.burns.Prefetch(tx.Claim.Index)
+	}
+}
 
 // placement is where a new item would go.
 type placement struct {
@@ -172,7 +181,9 @@ func (p *mempool) release(it *item) {
 // drain fills a draft, and returns the results of all that leaves the mempool. Each lane needs tidying afterwards.
 func (p *mempool) drain(c *Chain, draft *bridge.Draft, run parallel.Runner) (results []Result) {
 	answer := p.answerInto(&results)
-	c.offer(p.choose(c, draft, run, answer), draft, answer)
+	chosen := p.choose(c, draft, run, answer)
+	results = slices.Grow(results, len(chosen))
+	c.offer(chosen, draft, answer)
 	return results
 }
 
@@ -211,7 +222,7 @@ func (p *mempool) answerInto(results *[]Result) func(*item, Result) {
 // would refuse is answered at once, so that it takes nobody's place.
 func (p *mempool) choose(c *Chain, draft *bridge.Draft, run parallel.Runner, answer func(*item, Result)) (chosen []*item) {
 	var choices [bridge.Lanes]choice
-	run(len(choices), func(kind int) { choices[kind] = p.chooseFrom(bridge.Lane(kind), c, draft) })
+	run(len(choices), func(kind int) { choices[kind] = p.chooseFrom(bridge.Lane(kind), c, draft, run) })
 	for _, choice := range choices {
 		chosen = append(chosen, choice.chosen...)
 		for _, refused := range choice.refused {
@@ -234,7 +245,7 @@ type refusal struct {
 }
 
 // chooseFrom changes nothing, so the lanes may be gone through at the same time.
-func (p *mempool) chooseFrom(kind bridge.Lane, c *Chain, draft *bridge.Draft) (from choice) {
+func (p *mempool) chooseFrom(kind bridge.Lane, c *Chain, draft *bridge.Draft, run parallel.Runner) (from choice) {
 	if kind == bridge.LaneBatches { // which of them fit depends on their parents
 		return choice{chosen: slices.Collect(p.lanes[kind].all)}
 	}
@@ -242,20 +253,60 @@ func (p *mempool) chooseFrom(kind bridge.Lane, c *Chain, draft *bridge.Draft) (f
 	if kind == bridge.LaneForced {
 		perLine = int(p.space.ForcedPerAccount)
 	}
+	var next []*item // no more than there is room for, so that all may be checked at once
 	for it := range p.lanes[kind].byPriority(perLine) {
 		if len(from.chosen) == draft.Room(kind) {
 			break
 		}
-		result, waits := c.try(it, draft, draft.Precheck)
+		next = append(next, it)
+		if len(from.chosen)+len(next) == draft.Room(kind) {
+			from.check(next, c, draft, run)
+			next = next[:0]
+		}
+	}
+	from.check(next, c, draft, run)
+	return from
+}
+
+// checksPerJob takes some hundreds of microseconds.
+const checksPerJob = 1024
+
+// check adds items to those that are chosen or refused, unless they are to wait.
+func (from *choice) check(items []*item, c *Chain, draft *bridge.Draft, run parallel.Runner) {
+	errs := make([]error, len(items))
+	waits := make([]bool, len(items))
+	run.Chunks(len(items), checksPerJob, func(first, end int) {
+		for n, it := range items[first:end] {
+			c.warmItems(items[first:end], n)
+			result, wait := c.try(it, draft, draft.Precheck)
+			errs[first+n] = result.Err
+			waits[first+n] = wait
+		}
+	})
+	for i, it := range items {
 		switch {
-		case waits:
-		case result.Err != nil:
-			from.refused = append(from.refused, refusal{item: it, result: result})
+		case waits[i]:
+		case errs[i] != nil:
+			from.refused = append(from.refused, refusal{item: it, result: Result{ID: it.tx.ID, Err: errs[i]}})
 		default:
 			from.chosen = append(from.chosen, it)
 		}
 	}
-	return from
+}
+
+// warmItems is called before items[now] is put to the bridge. Each is three objects, found one through another.
+func (c *Chain) warmItems(items []*item, now int) {
+	for _, it := range warm.Due(items, now, 5) {
+		warm.Object(it)
+	}
+	for _, it := range warm.Due(items, now, 4) {
+		warm.Object(it.tx)
+	}
+	for _, it := range warm.Due(items, now, 3) {
+		warm.Object(it.tx.Request)
+		warm.Object(it.tx.Claim)
+	}
+	c.tip.Warm(now, len(items), func(i int) *protocol.Tx { return items[i].tx })
 }
 
 // expire answers what no block after this one can take. Otherwise a lane could be
@@ -373,7 +424,10 @@ func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Res
 	}
 	items = inMiningOrder(items)
 	for n, it := range items {
-		c.tip.Warm(n, len(items), func(i int) *protocol.Tx { return items[i].tx })
+		c.warmItems(items, n)
+		for _, soon := range warm.Due(items, n, 1) {
+			c.mempool.prefetch(soon.tx)
+		}
 		result, waits := c.try(it, draft, add)
 		refusedBatch := it.tx.Batch != nil && result.Err != nil
 		if refusedBatch && (errors.Is(result.Err, protocol.Busy) || needRoom[it.tx.Batch.Parent.ID]) {

@@ -47,6 +47,12 @@ func (t *pointerTable) candidates(hash uint32) iter.Seq[pointer] {
 	}
 }
 
+func (t *pointerTable) prefetch(hash uint32) {
+	if s := &t[shardOf(hash)]; s.count > 0 {
+		s.slots.Prefetch(slot{hash: hash}.hashInShard())
+	}
+}
+
 func (t *pointerTable) add(hash uint32, to pointer) {
 	number := shardOf(hash)
 	s := &t[number]

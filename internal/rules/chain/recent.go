@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/warm"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -165,12 +166,7 @@ func (x *recentIndex) payout(burn protocol.BurnIndex) (Payout, bool) {
 
 // remember adds the next block.
 func (x *recentIndex) remember(d Digest) {
-	for i := range d.Requests {
-		x.requests.add(hashOf(d.Requests[i].ID), pointer{serial: x.serial, element: uint32(i)})
-	}
-	for i, claim := range d.Claims {
-		x.payouts.add(hashOf(claim.Burn), pointer{serial: x.serial, element: uint32(i)})
-	}
+	x.eachPointer(remembered{Digest: d, serial: x.serial}, (*pointerTable).add)
 	x.blocks = append(x.blocks, remembered{Digest: d, serial: x.serial})
 	x.serial++
 }
@@ -205,12 +201,36 @@ func (x *recentIndex) forgetThrough(height protocol.Height) {
 }
 
 // sweep removes the pointers into a block.
-func (x *recentIndex) sweep(block remembered) {
-	for i := range block.Requests {
-		x.requests.remove(hashOf(block.Requests[i].ID), pointer{serial: block.serial, element: uint32(i)})
+func (x *recentIndex) sweep(block remembered) { x.eachPointer(block, (*pointerTable).remove) }
+
+// eachPointer visits the pointers into a block, with the table and the hash of each.
+func (x *recentIndex) eachPointer(block remembered, visit func(*pointerTable, uint32, pointer)) {
+	hashes := make([]uint32, 0, max(len(block.Requests), len(block.Claims)))
+	visitAll := func(table *pointerTable) {
+		for i, hash := range hashes {
+			for _, soon := range warm.Due(hashes, i, 1) {
+				table.prefetch(soon)
+			}
+			visit(table, hash, pointer{serial: block.serial, element: uint32(i)})
+		}
+		hashes = hashes[:0]
 	}
-	for i, claim := range block.Claims {
-		x.payouts.remove(hashOf(claim.Burn), pointer{serial: block.serial, element: uint32(i)})
+	for i := range block.Requests {
+		hashes = append(hashes, hashOf(block.Requests[i].ID))
+	}
+	visitAll(&x.requests)
+	for _, claim := range block.Claims {
+		hashes = append(hashes, hashOf(claim.Burn))
+	}
+	visitAll(&x.payouts)
+}
+
+// prefetch asks for the memory in which a request or claim would be found.
+func (x *recentIndex) prefetch(tx *protocol.Tx) {
+	if tx.Claim != nil {
+		x.payouts.prefetch(hashOf(tx.Claim.Index))
+	} else {
+		x.requests.prefetch(hashOf(tx.ID))
 	}
 }
 
@@ -227,18 +247,25 @@ func (x *recentIndex) digestsThrough(height protocol.Height) []Digest {
 // disk, and above them those that a reorg can still take back.
 type overlay struct {
 	fixed  bridge.Nullifiers
-	recent map[protocol.BurnIndex]struct{}
+	recent map[protocol.BurnIndex]uint64 // a bit for each of 64 neighbours, which are mostly claimed together
 }
 
 func newOverlay(fixed bridge.Nullifiers) *overlay {
-	return &overlay{fixed: fixed, recent: map[protocol.BurnIndex]struct{}{}}
+	return &overlay{fixed: fixed, recent: map[protocol.BurnIndex]uint64{}}
 }
 
 func (o *overlay) Has(index protocol.BurnIndex) bool {
-	_, recent := o.recent[index]
-	return recent || o.fixed.Has(index)
+	return o.recent[index/64]>>(index%64)&1 == 1 || o.fixed.Has(index)
 }
 
-func (o *overlay) Add(index protocol.BurnIndex) { o.recent[index] = struct{}{} }
+func (o *overlay) Add(index protocol.BurnIndex) { o.recent[index/64] |= 1 << (index % 64) }
+
+// drop forgets a burn that the fixed nullifiers now have.
+func (o *overlay) drop(index protocol.BurnIndex) {
+	o.recent[index/64] &^= 1 << (index % 64)
+	if o.recent[index/64] == 0 {
+		delete(o.recent, index/64)
+	}
+}
 
 func (o *overlay) Err() error { return o.fixed.Err() }

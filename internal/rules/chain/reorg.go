@@ -106,6 +106,7 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 		if err := c.extend(draft, &update); err != nil {
 			return update, err
 		}
+		c.index.remember(DigestOf(update.Added[i]))
 	}
 	update.Results = append(update.Results, c.mempool.dismiss(sequencer, c.tip)...)
 	update.Results = append(update.Results, c.mempool.relocate(c)...)
@@ -117,6 +118,7 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	if err := c.fix(&update); err != nil {
 		return update, err
 	}
+	c.index.forgetThrough(c.Forgotten())
 	return update, c.fixed.PackBelow(c.tip, inTurn)
 }
 
