@@ -31,7 +31,7 @@ func (a *app) relayCommand() *cobra.Command {
 	var plaintext bool
 	flags := command.Flags()
 	flags.StringVar(&listen, "listen", "127.0.0.1:7430", "the `address` to serve on")
-	flags.StringVar(&data, "data", "relay-data", "the `directory` for the exits that it holds, at some 200 bytes each")
+	flags.StringVar(&data, "data", "relay-data", "the `directory` for the exits that it holds, at some 150 bytes each")
 	flags.StringVar(&certificate, "tls-cert", "", "a `file` with the certificate to show riders, read again every minute")
 	flags.StringVar(&key, "tls-key", "", "the `file` with its private key")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")

@@ -5,10 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
@@ -16,37 +15,80 @@ import (
 )
 
 const (
-	cacheBytes = 512 << 20
+	// The exits are read in order, so the cache need hold little but the memtables.
+	cacheBytes, memTableBytes = 256 << 20, 64 << 20
 	// mostScanned bounds the time of one search for exits that are due.
 	mostScanned = 1 << 20
 )
 
-// bag holds one exit for each key, so the accounts bound its size.
-type bag struct {
-	db *pebble.DB
-	// changing is held from reading an exit until replacing it.
-	changing sync.Mutex
-}
+// bag holds one exit for each key, so the accounts bound its size. Nothing is read in order to write: keys come at
+// random, and a country's exits do not fit in memory. Of all that was written for a key, the furthest counts.
+type bag struct{ db *pebble.DB }
 
 // heldExit is stored under its signer's key.
 type heldExit struct {
 	request protocol.Request
-	due     protocol.Height // the first tip at which to post it, or to post it again; never once it is done with
+	due     protocol.Height // the first tip at which to post it, or to post it again; never once it is done with. It only rises
 }
 
 const never = protocol.Never
 
-func (h *heldExit) encode() []byte {
-	return h.request.AppendBody(binary.BigEndian.AppendUint64(nil, uint64(h.due)))
+// A stored exit is its expiry, when it is due, and its signature. So a later exit sorts after an earlier one,
+// which takes out no more money, and what became of an exit sorts after how it was before.
+const (
+	dueAt       = 8
+	signatureAt = 16
+	storedSize  = signatureAt + len(protocol.Signature{})
+)
+
+var errStoredSize = errors.New("a stored exit has the wrong size")
+
+func (h *heldExit) append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, uint64(h.request.Expiry))
+	b = binary.BigEndian.AppendUint64(b, uint64(h.due))
+	return append(b, h.request.Signature[:]...)
 }
 
-func decodeHeldExit(value []byte) (heldExit, error) {
-	const dueSize = 8
-	if len(value) < dueSize {
-		return heldExit{}, errors.New("a stored exit is cut short")
+func decodeHeldExit(key, value []byte) (heldExit, error) {
+	if len(key) != protocol.KeySize || len(value) != storedSize {
+		return heldExit{}, errStoredSize
 	}
-	request, err := protocol.DecodeRequestBody(value[dueSize:])
-	return heldExit{request: request, due: protocol.Height(binary.BigEndian.Uint64(value))}, err // as it is: callers say that it was stored
+	request := protocol.Request{
+		Kind: protocol.KindExit, From: protocol.Key(key), To: protocol.Key(key), Amount: protocol.Everything,
+		Expiry: protocol.Height(binary.BigEndian.Uint64(value)), Signature: protocol.Signature(value[signatureAt:]),
+	}
+	return heldExit{request: request, due: dueOf(value)}, nil
+}
+
+func dueOf(value []byte) protocol.Height {
+	return protocol.Height(binary.BigEndian.Uint64(value[dueAt:]))
+}
+
+// furthest is a pebble.DeletableValueMerger, which keeps the greatest of a key's values.
+type furthest [storedSize]byte
+
+var keepFurthest = &pebble.Merger{Name: "kestrel.furthest", Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+	f := new(furthest)
+	return f, f.MergeNewer(value)
+}}
+
+func (f *furthest) MergeNewer(value []byte) error {
+	if len(value) != storedSize {
+		return errStoredSize
+	}
+	if bytes.Compare(value, f[:]) > 0 {
+		*f = furthest(value)
+	}
+	return nil
+}
+
+func (f *furthest) MergeOlder(value []byte) error { return f.MergeNewer(value) }
+
+func (f *furthest) Finish(bool) ([]byte, io.Closer, error) { return f[:], nil, nil }
+
+// DeletableFinish drops an exit that is done with, once no older value could come back in its place.
+func (f *furthest) DeletableFinish(includesBase bool) (value []byte, drop bool, _ io.Closer, _ error) {
+	return f[:], includesBase && dueOf(f[:]) == never, nil, nil
 }
 
 // quiet leaves out Pebble's notes on its own files.
@@ -55,8 +97,8 @@ type quiet struct{ pebble.Logger }
 func (quiet) Infof(string, ...any) {}
 
 func openBag(fs vfs.FS, dir string) (*bag, error) {
-	options := &pebble.Options{FS: fs, CacheSize: cacheBytes, MemTableSize: cacheBytes / 8, MaxOpenFiles: listener.CacheFiles(), Logger: quiet{pebble.DefaultLogger}}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the lower levels inherit it
+	options := &pebble.Options{FS: fs, CacheSize: cacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: listener.CacheFiles(), Logger: quiet{pebble.DefaultLogger}}
+	options.Merger = keepFurthest
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("opening the exits: %w", err)
@@ -66,54 +108,26 @@ func openBag(fs vfs.FS, dir string) (*bag, error) {
 
 func (b *bag) close() error { return b.db.Close() }
 
-// change calls decide with each exit and the one that is stored for its key, if any, and stores those for which it says so.
-func (b *bag) change(exits []heldExit, durability *pebble.WriteOptions, decide func(exit, stored *heldExit) bool) error {
-	b.changing.Lock()
-	defer b.changing.Unlock()
-	batch := b.db.NewIndexedBatch()
+// add returns once the disk has each exit, or a later one of its key, which takes the same money out.
+func (b *bag) add(exits []heldExit) error { return b.write(exits, pebble.Sync) }
+
+// update stores when some exits are next due, unless they have been replaced. If a crash undoes that, they are only posted again.
+func (b *bag) update(exits []heldExit) error { return b.write(exits, pebble.NoSync) }
+
+func (b *bag) write(exits []heldExit, durability *pebble.WriteOptions) (err error) {
+	batch := b.db.NewBatch()
 	defer batch.Close()
-	for i := range exits {
-		exit := &exits[i]
-		stored, err := find(batch, exit.request.From)
-		switch {
-		case err != nil || !decide(exit, stored):
-		case exit.due == never:
-			err = batch.Delete(exit.request.From[:], nil)
-		default:
-			err = batch.Set(exit.request.From[:], exit.encode(), nil)
-		}
-		if err != nil {
-			return fmt.Errorf("changing the exit of %v: %w", exit.request.From, err)
-		}
+	value := make([]byte, 0, storedSize)
+	for i := 0; i < len(exits) && err == nil; i++ {
+		err = batch.Merge(exits[i].request.From[:], exits[i].append(value), nil)
 	}
-	if err := batch.Commit(durability); err != nil {
+	if err == nil {
+		err = batch.Commit(durability)
+	}
+	if err != nil {
 		return fmt.Errorf("storing exits: %w", err)
 	}
 	return nil
-}
-
-func find(in pebble.Reader, key protocol.Key) (*heldExit, error) {
-	value, closer, err := in.Get(key[:])
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err // as it is: the caller names the key
-	}
-	defer closer.Close()
-	stored, err := decodeHeldExit(value)
-	return &stored, err
-}
-
-// add returns once the disk has each exit, or a later one of its key, which takes the same money out.
-func (b *bag) add(exits []heldExit) error {
-	return b.change(exits, pebble.Sync, func(exit, stored *heldExit) bool {
-		return stored == nil || stored.request.SignedAt() < exit.request.SignedAt()
-	})
-}
-
-// update stores when some exits are next due, unless they have been replaced. If a crash undoes that, they are only posted again.
-func (b *bag) update(exits []heldExit) error {
-	return b.change(exits, pebble.NoSync, func(exit, stored *heldExit) bool { return stored != nil && stored.request == exit.request })
 }
 
 // due returns up to limit exits that are due, going round the keys at most once from a cursor, and the cursor to go on from.
@@ -127,7 +141,7 @@ func (b *bag) due(tip protocol.Height, cursor []byte, limit int) (exits []heldEx
 		}
 		for stored.First(); stored.Valid() && err == nil && len(exits) < limit && scanned < mostScanned; stored.Next() {
 			var exit heldExit
-			exit, err = decodeHeldExit(stored.Value())
+			exit, err = decodeHeldExit(stored.Key(), stored.Value())
 			if exit.due <= tip {
 				exits = append(exits, exit)
 			}

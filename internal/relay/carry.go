@@ -7,24 +7,37 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// postsPerRound bounds the calls of a round. Most exits are posted twice, so each call fills about half of the room that is left.
+const postsPerRound = 6
+
 // carry posts a block's worth of the exits that are due. One that is on the chain gets its first answer
 // again, so posting is also how the relay finds that a reorg has taken it. It fails only if the disk does.
 func (r *relay) carry(ctx context.Context, tip *protocol.Header) error {
-	exits, cursor, err := r.bag.due(tip.Height, r.cursor, int(r.params.Space.Exits))
-	if err != nil {
-		return err
-	}
-	r.cursor = cursor
-	txs := make([][]byte, len(exits))
-	for i := range exits {
-		txs[i] = exits[i].request.Encode(r.chain)
-	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for i, result := range r.base.Post(ctx, txs...) {
-		exits[i].due = r.nextDue(&exits[i].request, &result, tip)
+	room := int(r.params.Space.Exits)
+	for posts := 0; posts < postsPerRound && room > 0; posts++ {
+		exits, cursor, err := r.bag.due(tip.Height, r.cursor, room)
+		if err != nil {
+			return err
+		}
+		r.cursor = cursor
+		txs := make([][]byte, len(exits))
+		for i := range exits {
+			txs[i] = exits[i].request.Encode(r.chain)
+		}
+		room = 0
+		for i, result := range r.base.Post(ctx, txs...) {
+			exits[i].due = r.nextDue(&exits[i].request, &result, tip)
+			if result.Height > 0 || result.Err != nil && protocol.CodeOf(result.Err).Class() == protocol.Refused { // so it takes no place in the next block
+				room++
+			}
+		}
+		if err := r.bag.update(exits); err != nil {
+			return err
+		}
 	}
-	return r.bag.update(exits)
+	return nil
 }
 
 // nextDue gives up on an exit only once no later block can take it.

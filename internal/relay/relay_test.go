@@ -32,7 +32,7 @@ type shakyBase struct {
 	random *rand.Rand
 	oneIn  int
 	paid   map[protocol.BurnIndex]protocol.Height // in fixed blocks
-	posted [2]int                                 // exits and claims, since the last block
+	posted [2]int                                 // exits that asked for a place, and claims, since the last block
 }
 
 func (b *shakyBase) fails() bool { return b.oneIn > 0 && b.random.IntN(b.oneIn) == 0 }
@@ -73,12 +73,12 @@ func (b *shakyBase) Post(_ context.Context, txs ...[]byte) (results []client.Res
 }
 
 func (b *shakyBase) submit(tx *protocol.Tx) client.Result {
+	result, waiting, _ := b.Rules.Submit(tx)
 	if tx.Claim != nil {
 		b.posted[1]++
-	} else {
+	} else if waiting || errors.Is(result.Err, protocol.Busy) {
 		b.posted[0]++
 	}
-	result, _, _ := b.Rules.Submit(tx)
 	return client.Result{ID: result.ID, Inclusion: client.Inclusion(result.Inclusion), Err: result.Err}
 }
 
@@ -267,6 +267,39 @@ func TestARelayFillsTheLanes(t *testing.T) {
 	}
 }
 
+// Exits that are posted again, to see that they are fixed, once took half of the lane.
+func TestARelayKeepsUpWithRidersWhoComeAsFastAsTheLaneTakesThem(t *testing.T) {
+	e := newExodus(t, 0, 4000)
+	for riders := range slices.Chunk(e.riders, int(e.base.params.Space.Exits)) {
+		for _, rider := range riders {
+			e.must(e.handOver(e.exit(rider, e.base.Tip().Height))[0])
+		}
+		e.block()
+	}
+	if queued := int(e.base.Tip().Queue.Length); queued < len(e.riders)*9/10 {
+		t.Errorf("only %d are queued", queued)
+	}
+}
+
+func TestAnExitThatIsDoneWithStaysGoneAndLeavesTheDisk(t *testing.T) {
+	e := newExodus(t, 0, 1)
+	db := e.relay.bag.db
+	compact := func() { e.must(db.Compact(e.Context(), []byte{0}, []byte{0xff}, false)) }
+	e.must(e.handOver(e.exit(e.riders[0], 0))[0])
+	compact()
+	posted := e.held()
+	posted[0].due = never
+	e.must(e.relay.bag.update(posted))
+	e.must(db.Flush())
+	if held := e.held(); len(held) != 0 {
+		t.Errorf("it holds %+v", held)
+	}
+	compact()
+	if tables := db.Metrics().Total().TablesCount; tables != 0 {
+		t.Errorf("%d tables are left", tables)
+	}
+}
+
 func TestARelayLeavesWithdrawalsToTheirOwners(t *testing.T) {
 	e := newExodus(t, 0, 2)
 	burn := protocol.Request{Kind: protocol.KindBurn, Forced: true, To: e.riders[0].Key(), Amount: 7, Expiry: scenario.Never}
@@ -337,10 +370,6 @@ type instantBase struct {
 	burns []protocol.Burn
 }
 
-func (instantBase) Accounts(_ context.Context, keys ...protocol.Key) ([]client.BaseAccount, error) {
-	return slices.Repeat([]client.BaseAccount{{Opened: true}}, len(keys)), nil
-}
-
 func (instantBase) Post(_ context.Context, txs ...[]byte) []client.Result {
 	return make([]client.Result, len(txs))
 }
@@ -376,14 +405,13 @@ func BenchmarkARelaysOwnWork(b *testing.B) {
 			}
 			b.ReportMetric(blocks*perBlock/time.Since(began).Seconds(), name+"/s")
 		}
-		stage("taken", func() error {
-			call := &handOver{errs: make([]error, perBlock), done: make(chan struct{})}
-			for range perBlock {
-				key := protocol.Key{1}
-				binary.BigEndian.PutUint64(key[1:], rand.Uint64())
-				call.txs = append(call.txs, &protocol.Tx{Request: &protocol.Request{Kind: protocol.KindExit, From: key, To: key, Expiry: protocol.ExitLifetime}})
+		stage("stored", func() error {
+			exits := make([]heldExit, perBlock)
+			for i := range exits {
+				binary.BigEndian.PutUint64(exits[i].request.From[1:], rand.Uint64())
+				exits[i].request.Expiry = protocol.ExitLifetime
 			}
-			return r.take(b.Context(), []*handOver{call})
+			return held.add(exits)
 		})
 		stage("carried", func() error { return r.carry(b.Context(), tip) })
 		stage("claimed", func() error { return r.claim(b.Context(), tip) })

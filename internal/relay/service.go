@@ -2,8 +2,10 @@ package relay
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -90,8 +92,6 @@ func (r *relay) checkExit(tx *protocol.Tx) error {
 		return protocol.Expired
 	case tx.Request.SignedAt() > tip+r.params.Depths.Finality: // or it would take the place of one that can be posted
 		return protocol.NotYetValid
-	case !tx.Request.Verify(r.chain):
-		return protocol.BadSignature
 	}
 	return nil
 }
@@ -119,32 +119,54 @@ func (r *relay) takeExits(ctx context.Context) error {
 	}
 }
 
-// take stores only the exits of accounts that are open. Anyone can sign for a new key, and would fill the disk.
-func (r *relay) take(ctx context.Context, group []*handOver) error {
-	var keys []protocol.Key
-	var exits []heldExit
-	var answers []*error
+// offered is an exit that nothing has refused yet, and the place for its answer.
+type offered struct {
+	exit   *protocol.Request
+	answer *error
+}
+
+// authentic refuses the forgeries, and returns the others. It verifies many calls' exits together, since most calls have only one.
+func (r *relay) authentic(group []*handOver) (offers []offered) {
 	for _, call := range group {
 		for i, tx := range call.txs {
 			if call.errs[i] == nil {
-				keys = append(keys, tx.Request.From)
-				exits = append(exits, heldExit{request: *tx.Request})
-				answers = append(answers, &call.errs[i])
+				offers = append(offers, offered{exit: tx.Request, answer: &call.errs[i]})
 			}
 		}
+	}
+	parallel.EveryCore().Chunks(len(offers), protocol.VerifyGroupSize, func(from, to int) {
+		var verifier protocol.Verifier
+		for _, offer := range offers[from:to] {
+			verifier.AddRequest(r.chain, offer.exit)
+		}
+		for i, valid := range verifier.Verify() {
+			if !valid {
+				*offers[from+i].answer = protocol.BadSignature
+			}
+		}
+	})
+	return slices.DeleteFunc(offers, func(offer offered) bool { return *offer.answer != nil })
+}
+
+// take stores only the exits of accounts that are open. Anyone can sign for a new key, and would fill the disk.
+func (r *relay) take(ctx context.Context, group []*handOver) error {
+	offers := r.authentic(group)
+	keys := make([]protocol.Key, len(offers))
+	for i, offer := range offers {
+		keys[i] = offer.exit.From
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	accounts, silence := r.base.Accounts(ctx, keys...)
 	var taken []heldExit
-	for i, answer := range answers {
+	for i, offer := range offers {
 		switch {
 		case silence != nil:
-			*answer = protocol.Unavailable.With("the relay cannot ask the base chain: %v", silence)
+			*offer.answer = protocol.Unavailable.With("the relay cannot ask the base chain: %v", silence)
 		case !accounts[i].Opened:
-			*answer = protocol.UnknownAccount
+			*offer.answer = protocol.UnknownAccount
 		default:
-			taken = append(taken, exits[i])
+			taken = append(taken, heldExit{request: *offer.exit})
 		}
 	}
 	if err := r.bag.add(taken); err != nil {
