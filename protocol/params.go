@@ -157,7 +157,7 @@ func (p *Params) PostingLag(tip *Header) Height {
 
 // Validate refuses parameters under which the promises would not hold.
 func (p *Params) Validate() error {
-	const maxDeadline, maxBatchBytes = Height(1 << 32), 256 << 20
+	const maxDeadline, maxBatchBytes = Height(1 << 32), 512 << 20
 	switch {
 	case p.Depths != StandardDepths:
 		return Malformed.With("the depths must be %+v", StandardDepths)

@@ -18,7 +18,7 @@ const (
 	Default Rate = 100_000
 	// Least gives a block room for one batch of the largest size, and Most is the largest block that the rules allow.
 	Least Rate = 12_500
-	Most  Rate = 400_000
+	Most  Rate = 800_000
 
 	// paymentBytes is what a fare with an order takes in a batch, on average.
 	paymentBytes = 93
