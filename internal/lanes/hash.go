@@ -18,9 +18,9 @@ func appendPadding(b []byte, length, blockSize int) []byte {
 
 // hash sets the digest of every signature.
 func (w *work) hash(m *method) {
-	if m.hashes {
+	if m.kernels != nil {
 		for some := range slices.Chunk(w.signatures, width) {
-			sum512(w.text, some)
+			m.sum512(w.text, some)
 		}
 		return
 	}
@@ -34,7 +34,7 @@ func (w *work) hash(m *method) {
 var idleBlock [sha512.BlockSize]byte
 
 // sum512 hashes the text of up to eight signatures. Each digest is taken after its own last block.
-func sum512(text []byte, signatures []signature) {
+func (m *method) sum512(text []byte, signatures []signature) {
 	var state [8][width]uint64
 	startSHA512(&state)
 	for offset, left := 0, len(signatures); left > 0; offset += sha512.BlockSize {
@@ -45,7 +45,11 @@ func sum512(text []byte, signatures []signature) {
 				blocks[lane] = (*[sha512.BlockSize]byte)(text[signatures[lane].start+offset:])
 			}
 		}
-		blockSHA512(&state, &blocks)
+		if m.avx512 {
+			blockSHA512(&state, &blocks)
+		} else {
+			blockSHA512AVX2(&state, &blocks)
+		}
 		for lane := range signatures {
 			if signatures[lane].start+offset+sha512.BlockSize == signatures[lane].padded {
 				for i := range state {
@@ -94,7 +98,7 @@ func Sum256[Digest ~[sha256.Size]byte](digests []Digest, messages []byte) {
 	}
 	length := len(messages) / len(digests)
 	done := 0
-	if chosen().hashes && 0 < length && length <= longestInLanes {
+	if chosen().avx512 && 0 < length && length <= longestInLanes {
 		var f frame
 		for blocks := f.surround(0, length); len(digests)-done >= fewestHashes; done += Hashes {
 			sumSHA256(&digests[done][0], &messages[done*length], &f, blocks, 0, length, min(Hashes, len(digests)-done))
@@ -110,7 +114,7 @@ func SumPairs[Digest ~[sha256.Size]byte](tag byte, digests []Digest) (sums []Dig
 	const length = 2 * sha256.Size
 	sums = digests[:len(digests)/2]
 	done := 0
-	if chosen().hashes {
+	if chosen().avx512 {
 		var f frame
 		f[0].fixed[0] = tag
 		for blocks := f.surround(1, 1+length); len(sums)-done >= fewestHashes; done += Hashes {

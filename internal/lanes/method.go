@@ -5,8 +5,8 @@ import "sync/atomic"
 // method is one way to reach the verdicts.
 type method struct {
 	name    string
-	kernels *kernels // nil leaves the curve to the library
-	hashes  bool     // whether hashing is in lanes too
+	kernels *kernels // nil leaves the curve and the hashing to the libraries
+	avx512  bool     // whether hashing may use it; SHA-256 is in lanes only then
 	// Lanes have a fixed cost. The library's curve is used for fewer signatures than eachFrom, and
 	// from there to sumFrom it is cheaper to verify each than to try them together (journal/decisions/181).
 	eachFrom, sumFrom int

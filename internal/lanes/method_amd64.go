@@ -7,10 +7,11 @@ import "golang.org/x/sys/cpu"
 func vectorMethods() (found []*method) {
 	avx512 := cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
 	if avx512 && cpu.X86.HasAVX512IFMA {
-		found = append(found, &method{name: "ifma", kernels: &ifma, hashes: avx512, eachFrom: 2, sumFrom: 9, leastPart: 64})
+		found = append(found, &method{name: "ifma", kernels: &ifma, avx512: true, eachFrom: 2, sumFrom: 9, leastPart: 64})
 	}
 	if cpu.X86.HasAVX2 && cpu.X86.HasFMA {
-		found = append(found, &method{name: "avx2", kernels: &avx2, hashes: avx512, eachFrom: 11, sumFrom: 11, leastPart: 8})
+		// Behind IFMA only the tests use it, and they are to try both ways to hash.
+		found = append(found, &method{name: "avx2", kernels: &avx2, avx512: avx512 && len(found) == 0, eachFrom: 11, sumFrom: 11, leastPart: 8})
 	}
 	return found
 }
@@ -60,6 +61,9 @@ func startSHA512(state *[8][width]uint64)
 
 //go:noescape
 func blockSHA512(state *[8][width]uint64, blocks *[width]*[128]byte)
+
+//go:noescape
+func blockSHA512AVX2(state *[8][width]uint64, blocks *[width]*[128]byte)
 
 // sumSHA256 hashes 1 to 16 messages that lie end to end, each in the first blocks of a frame, after so many leading bytes of that.
 // It reads them all before it writes any digest.

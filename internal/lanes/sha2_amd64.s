@@ -5,25 +5,33 @@
 #include "textflag.h"
 
 // func startSHA512(state *byte)
-// Requires: AVX, AVX512F
+// Requires: AVX, AVX2
 TEXT ·startSHA512(SB), $0-8
 	MOVQ         state+0(FP), AX
-	VPBROADCASTQ initialValues<>+0(SB), Z0
-	VMOVDQU64    Z0, (AX)
-	VPBROADCASTQ initialValues<>+8(SB), Z0
-	VMOVDQU64    Z0, 64(AX)
-	VPBROADCASTQ initialValues<>+16(SB), Z0
-	VMOVDQU64    Z0, 128(AX)
-	VPBROADCASTQ initialValues<>+24(SB), Z0
-	VMOVDQU64    Z0, 192(AX)
-	VPBROADCASTQ initialValues<>+32(SB), Z0
-	VMOVDQU64    Z0, 256(AX)
-	VPBROADCASTQ initialValues<>+40(SB), Z0
-	VMOVDQU64    Z0, 320(AX)
-	VPBROADCASTQ initialValues<>+48(SB), Z0
-	VMOVDQU64    Z0, 384(AX)
-	VPBROADCASTQ initialValues<>+56(SB), Z0
-	VMOVDQU64    Z0, 448(AX)
+	VPBROADCASTQ initialValues<>+0(SB), Y0
+	VMOVDQU      Y0, (AX)
+	VMOVDQU      Y0, 32(AX)
+	VPBROADCASTQ initialValues<>+8(SB), Y0
+	VMOVDQU      Y0, 64(AX)
+	VMOVDQU      Y0, 96(AX)
+	VPBROADCASTQ initialValues<>+16(SB), Y0
+	VMOVDQU      Y0, 128(AX)
+	VMOVDQU      Y0, 160(AX)
+	VPBROADCASTQ initialValues<>+24(SB), Y0
+	VMOVDQU      Y0, 192(AX)
+	VMOVDQU      Y0, 224(AX)
+	VPBROADCASTQ initialValues<>+32(SB), Y0
+	VMOVDQU      Y0, 256(AX)
+	VMOVDQU      Y0, 288(AX)
+	VPBROADCASTQ initialValues<>+40(SB), Y0
+	VMOVDQU      Y0, 320(AX)
+	VMOVDQU      Y0, 352(AX)
+	VPBROADCASTQ initialValues<>+48(SB), Y0
+	VMOVDQU      Y0, 384(AX)
+	VMOVDQU      Y0, 416(AX)
+	VPBROADCASTQ initialValues<>+56(SB), Y0
+	VMOVDQU      Y0, 448(AX)
+	VMOVDQU      Y0, 480(AX)
 	VZEROUPPER
 	RET
 
@@ -2568,6 +2576,465 @@ DATA roundConstants<>+616(SB)/8, $0x597f299cfc657e2a
 DATA roundConstants<>+624(SB)/8, $0x5fcb6fab3ad6faec
 DATA roundConstants<>+632(SB)/8, $0x6c44198c4a475817
 GLOBL roundConstants<>(SB), RODATA|NOPTR, $640
+
+// func blockSHA512AVX2(state *byte, blocks *byte)
+// Requires: AVX, AVX2
+TEXT ·blockSHA512AVX2(SB), $2560-16
+	MOVQ state+0(FP), AX
+	MOVQ blocks+8(FP), CX
+	MOVQ $0x00000002, BX
+
+turn:
+	LEAQ           (SP), DX
+	MOVQ           (CX), SI
+	MOVQ           8(CX), DI
+	MOVQ           16(CX), R8
+	MOVQ           24(CX), R9
+	VBROADCASTI128 (SI), Y0
+	VINSERTI128    $0x01, (R8), Y0, Y0
+	VBROADCASTI128 (DI), Y1
+	VINSERTI128    $0x01, (R9), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VPSHUFB        swap64<>+0(SB), Y2, Y1
+	VMOVDQU        Y1, (DX)
+	VPSHUFB        swap64<>+0(SB), Y0, Y0
+	VMOVDQU        Y0, 32(DX)
+	VBROADCASTI128 16(SI), Y0
+	VINSERTI128    $0x01, 16(R8), Y0, Y0
+	VBROADCASTI128 16(DI), Y1
+	VINSERTI128    $0x01, 16(R9), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VPSHUFB        swap64<>+0(SB), Y2, Y1
+	VMOVDQU        Y1, 64(DX)
+	VPSHUFB        swap64<>+0(SB), Y0, Y0
+	VMOVDQU        Y0, 96(DX)
+	VBROADCASTI128 32(SI), Y0
+	VINSERTI128    $0x01, 32(R8), Y0, Y0
+	VBROADCASTI128 32(DI), Y1
+	VINSERTI128    $0x01, 32(R9), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VPSHUFB        swap64<>+0(SB), Y2, Y1
+	VMOVDQU        Y1, 128(DX)
+	VPSHUFB        swap64<>+0(SB), Y0, Y0
+	VMOVDQU        Y0, 160(DX)
+	VBROADCASTI128 48(SI), Y0
+	VINSERTI128    $0x01, 48(R8), Y0, Y0
+	VBROADCASTI128 48(DI), Y1
+	VINSERTI128    $0x01, 48(R9), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VPSHUFB        swap64<>+0(SB), Y2, Y1
+	VMOVDQU        Y1, 192(DX)
+	VPSHUFB        swap64<>+0(SB), Y0, Y0
+	VMOVDQU        Y0, 224(DX)
+	VBROADCASTI128 64(SI), Y0
+	VINSERTI128    $0x01, 64(R8), Y0, Y0
+	VBROADCASTI128 64(DI), Y1
+	VINSERTI128    $0x01, 64(R9), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VPSHUFB        swap64<>+0(SB), Y2, Y1
+	VMOVDQU        Y1, 256(DX)
+	VPSHUFB        swap64<>+0(SB), Y0, Y0
+	VMOVDQU        Y0, 288(DX)
+	VBROADCASTI128 80(SI), Y0
+	VINSERTI128    $0x01, 80(R8), Y0, Y0
+	VBROADCASTI128 80(DI), Y1
+	VINSERTI128    $0x01, 80(R9), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VPSHUFB        swap64<>+0(SB), Y2, Y1
+	VMOVDQU        Y1, 320(DX)
+	VPSHUFB        swap64<>+0(SB), Y0, Y0
+	VMOVDQU        Y0, 352(DX)
+	VBROADCASTI128 96(SI), Y0
+	VINSERTI128    $0x01, 96(R8), Y0, Y0
+	VBROADCASTI128 96(DI), Y1
+	VINSERTI128    $0x01, 96(R9), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VPSHUFB        swap64<>+0(SB), Y2, Y1
+	VMOVDQU        Y1, 384(DX)
+	VPSHUFB        swap64<>+0(SB), Y0, Y0
+	VMOVDQU        Y0, 416(DX)
+	VBROADCASTI128 112(SI), Y0
+	VINSERTI128    $0x01, 112(R8), Y0, Y0
+	VBROADCASTI128 112(DI), Y1
+	VINSERTI128    $0x01, 112(R9), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VPSHUFB        swap64<>+0(SB), Y2, Y1
+	VMOVDQU        Y1, 448(DX)
+	VPSHUFB        swap64<>+0(SB), Y0, Y0
+	VMOVDQU        Y0, 480(DX)
+	MOVQ           $0x00000040, SI
+
+schedule:
+	VMOVDQU 32(DX), Y0
+	VPSRLQ  $0x01, Y0, Y1
+	VPSLLQ  $0x3f, Y0, Y2
+	VPXOR   Y2, Y1, Y1
+	VPSRLQ  $0x08, Y0, Y2
+	VPSLLQ  $0x38, Y0, Y3
+	VPXOR   Y3, Y2, Y2
+	VPXOR   Y1, Y2, Y2
+	VPSRLQ  $0x07, Y0, Y0
+	VPXOR   Y2, Y0, Y0
+	VMOVDQU 448(DX), Y1
+	VPSRLQ  $0x13, Y1, Y2
+	VPSLLQ  $0x2d, Y1, Y3
+	VPXOR   Y3, Y2, Y2
+	VPSRLQ  $0x3d, Y1, Y3
+	VPSLLQ  $0x03, Y1, Y4
+	VPXOR   Y4, Y3, Y3
+	VPXOR   Y2, Y3, Y3
+	VPSRLQ  $0x06, Y1, Y1
+	VPXOR   Y3, Y1, Y1
+	VPADDQ  (DX), Y0, Y0
+	VPADDQ  288(DX), Y0, Y0
+	VPADDQ  Y1, Y0, Y0
+	VMOVDQU Y0, 512(DX)
+	ADDQ    $0x00000020, DX
+	DECQ    SI
+	JNZ     schedule
+	VMOVDQU (AX), Y0
+	VMOVDQU 64(AX), Y1
+	VMOVDQU 128(AX), Y2
+	VMOVDQU 192(AX), Y3
+	VMOVDQU 256(AX), Y4
+	VMOVDQU 320(AX), Y5
+	VMOVDQU 384(AX), Y6
+	VMOVDQU 448(AX), Y7
+	LEAQ    roundConstants<>+0(SB), SI
+	LEAQ    (SP), DX
+	MOVQ    $0x0000000a, DI
+
+rounds:
+	VPXOR        Y5, Y6, Y8
+	VPAND        Y4, Y8, Y8
+	VPXOR        Y6, Y8, Y8
+	VPBROADCASTQ (SI), Y9
+	VPADDQ       (DX), Y9, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y8
+	VPSLLQ       $0x32, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y4, Y9
+	VPSLLQ       $0x2e, Y4, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x29, Y4, Y8
+	VPSLLQ       $0x17, Y4, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPOR         Y0, Y1, Y8
+	VPAND        Y2, Y8, Y8
+	VPAND        Y0, Y1, Y9
+	VPOR         Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y8
+	VPSLLQ       $0x24, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y0, Y9
+	VPSLLQ       $0x1e, Y0, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x27, Y0, Y8
+	VPSLLQ       $0x19, Y0, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPXOR        Y4, Y5, Y8
+	VPAND        Y3, Y8, Y8
+	VPXOR        Y5, Y8, Y8
+	VPBROADCASTQ 8(SI), Y9
+	VPADDQ       32(DX), Y9, Y9
+	VPADDQ       Y6, Y9, Y6
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y8
+	VPSLLQ       $0x32, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y3, Y9
+	VPSLLQ       $0x2e, Y3, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x29, Y3, Y8
+	VPSLLQ       $0x17, Y3, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPOR         Y7, Y0, Y8
+	VPAND        Y1, Y8, Y8
+	VPAND        Y7, Y0, Y9
+	VPOR         Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSLLQ       $0x24, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y7, Y9
+	VPSLLQ       $0x1e, Y7, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x27, Y7, Y8
+	VPSLLQ       $0x19, Y7, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPXOR        Y3, Y4, Y8
+	VPAND        Y2, Y8, Y8
+	VPXOR        Y4, Y8, Y8
+	VPBROADCASTQ 16(SI), Y9
+	VPADDQ       64(DX), Y9, Y9
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSLLQ       $0x32, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y2, Y9
+	VPSLLQ       $0x2e, Y2, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x29, Y2, Y8
+	VPSLLQ       $0x17, Y2, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPOR         Y6, Y7, Y8
+	VPAND        Y0, Y8, Y8
+	VPAND        Y6, Y7, Y9
+	VPOR         Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y8
+	VPSLLQ       $0x24, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y6, Y9
+	VPSLLQ       $0x1e, Y6, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x27, Y6, Y8
+	VPSLLQ       $0x19, Y6, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y5, Y8, Y5
+	VPXOR        Y2, Y3, Y8
+	VPAND        Y1, Y8, Y8
+	VPXOR        Y3, Y8, Y8
+	VPBROADCASTQ 24(SI), Y9
+	VPADDQ       96(DX), Y9, Y9
+	VPADDQ       Y4, Y9, Y4
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSLLQ       $0x32, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y1, Y9
+	VPSLLQ       $0x2e, Y1, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x29, Y1, Y8
+	VPSLLQ       $0x17, Y1, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPOR         Y5, Y6, Y8
+	VPAND        Y7, Y8, Y8
+	VPAND        Y5, Y6, Y9
+	VPOR         Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSLLQ       $0x24, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y5, Y9
+	VPSLLQ       $0x1e, Y5, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x27, Y5, Y8
+	VPSLLQ       $0x19, Y5, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y4, Y8, Y4
+	VPXOR        Y1, Y2, Y8
+	VPAND        Y0, Y8, Y8
+	VPXOR        Y2, Y8, Y8
+	VPBROADCASTQ 32(SI), Y9
+	VPADDQ       128(DX), Y9, Y9
+	VPADDQ       Y3, Y9, Y3
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSLLQ       $0x32, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y0, Y9
+	VPSLLQ       $0x2e, Y0, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x29, Y0, Y8
+	VPSLLQ       $0x17, Y0, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPOR         Y4, Y5, Y8
+	VPAND        Y6, Y8, Y8
+	VPAND        Y4, Y5, Y9
+	VPOR         Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y8
+	VPSLLQ       $0x24, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y4, Y9
+	VPSLLQ       $0x1e, Y4, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x27, Y4, Y8
+	VPSLLQ       $0x19, Y4, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y3, Y8, Y3
+	VPXOR        Y0, Y1, Y8
+	VPAND        Y7, Y8, Y8
+	VPXOR        Y1, Y8, Y8
+	VPBROADCASTQ 40(SI), Y9
+	VPADDQ       160(DX), Y9, Y9
+	VPADDQ       Y2, Y9, Y2
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y8
+	VPSLLQ       $0x32, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y7, Y9
+	VPSLLQ       $0x2e, Y7, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x29, Y7, Y8
+	VPSLLQ       $0x17, Y7, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPOR         Y3, Y4, Y8
+	VPAND        Y5, Y8, Y8
+	VPAND        Y3, Y4, Y9
+	VPOR         Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y8
+	VPSLLQ       $0x24, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y3, Y9
+	VPSLLQ       $0x1e, Y3, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x27, Y3, Y8
+	VPSLLQ       $0x19, Y3, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y2, Y8, Y2
+	VPXOR        Y7, Y0, Y8
+	VPAND        Y6, Y8, Y8
+	VPXOR        Y0, Y8, Y8
+	VPBROADCASTQ 48(SI), Y9
+	VPADDQ       192(DX), Y9, Y9
+	VPADDQ       Y1, Y9, Y1
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSLLQ       $0x32, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y6, Y9
+	VPSLLQ       $0x2e, Y6, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x29, Y6, Y8
+	VPSLLQ       $0x17, Y6, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPOR         Y2, Y3, Y8
+	VPAND        Y4, Y8, Y8
+	VPAND        Y2, Y3, Y9
+	VPOR         Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y8
+	VPSLLQ       $0x24, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y2, Y9
+	VPSLLQ       $0x1e, Y2, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x27, Y2, Y8
+	VPSLLQ       $0x19, Y2, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y1, Y8, Y1
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y5, Y8, Y8
+	VPXOR        Y7, Y8, Y8
+	VPBROADCASTQ 56(SI), Y9
+	VPADDQ       224(DX), Y9, Y9
+	VPADDQ       Y0, Y9, Y0
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y8
+	VPSLLQ       $0x32, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y5, Y9
+	VPSLLQ       $0x2e, Y5, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x29, Y5, Y8
+	VPSLLQ       $0x17, Y5, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPOR         Y1, Y2, Y8
+	VPAND        Y3, Y8, Y8
+	VPAND        Y1, Y2, Y9
+	VPOR         Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y8
+	VPSLLQ       $0x24, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y1, Y9
+	VPSLLQ       $0x1e, Y1, Y10
+	VPXOR        Y10, Y9, Y9
+	VPXOR        Y8, Y9, Y9
+	VPSRLQ       $0x27, Y1, Y8
+	VPSLLQ       $0x19, Y1, Y10
+	VPXOR        Y10, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y0, Y8, Y0
+	ADDQ         $0x00000040, SI
+	ADDQ         $0x00000100, DX
+	DECQ         DI
+	JNZ          rounds
+	VPADDQ       (AX), Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VPADDQ       64(AX), Y1, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPADDQ       128(AX), Y2, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPADDQ       192(AX), Y3, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPADDQ       256(AX), Y4, Y0
+	VMOVDQU      Y0, 256(AX)
+	VPADDQ       320(AX), Y5, Y0
+	VMOVDQU      Y0, 320(AX)
+	VPADDQ       384(AX), Y6, Y0
+	VMOVDQU      Y0, 384(AX)
+	VPADDQ       448(AX), Y7, Y0
+	VMOVDQU      Y0, 448(AX)
+	ADDQ         $0x00000020, AX
+	ADDQ         $0x00000020, CX
+	DECQ         BX
+	JNZ          turn
+	VZEROUPPER
+	RET
 
 // func sumSHA256(digests *byte, messages *byte, frame *byte, blocks int, lead int, length int, count int)
 // Requires: AVX, AVX512BW, AVX512F, CMOV

@@ -139,12 +139,18 @@ func (f formula) emitOnce(v vectors, m multiplier, pointers []reg.Register) (adv
 		p.emit()
 		return 0
 	}
-	turns := asm.GP64()
-	asm.MOVQ(operand.U32(rowSize/v.size), turns)
-	asm.Label("turn")
+	turns := countTo("turn", rowSize/v.size)
 	p.emit()
 	loop("turn", turns, pointers, v.size)
 	return rowSize
+}
+
+// countTo begins a loop of so many turns, and returns its counter.
+func countTo(label string, turns int) reg.Register {
+	count := asm.GP64()
+	asm.MOVQ(operand.U32(turns), count)
+	asm.Label(label)
+	return count
 }
 
 // loop ends a loop that counts down and advances some pointers.

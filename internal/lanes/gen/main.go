@@ -32,6 +32,7 @@ func main() {
 		curveKernels("AVX2", ymm, avx2{})
 	case "sha2":
 		sha512Kernel()
+		sha512KernelAVX2()
 		sha256Kernel()
 	default:
 		log.Fatal("usage: gen -out FILE ifma|avx2|sha2")

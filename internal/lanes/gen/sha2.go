@@ -37,19 +37,24 @@ const (
 func sha512Kernel() {
 	out := begin("startSHA512", []string{"state"})[0]
 	for i := range 8 {
-		zmm.move(sha512.constant(initialValues(), i), at(out, i*zmm.size))
+		value := apply(ymm, asm.VPBROADCASTQ, initialValues().Offset(8*i)) // AVX2 begins here too
+		ymm.move(value, at(out, i*rowSize))
+		ymm.move(value, at(out, i*rowSize+ymm.size))
 	}
 	end()
 
 	parameters := begin("blockSHA512", []string{"state", "blocks"})
 	blocks := loadPointers(parameters[1], 0, 8)
-	swap := table("swap64", slices.Repeat([]uint64{0x0001020304050607, 0x08090a0b0c0d0e0f}, 4)...)
 	var words []reg.VecVirtual
 	for offset := 0; len(words) < 16; offset += pieceSize {
 		words = append(words, loadPiece(zmm, func(lane int) operand.Mem { return at(blocks[lane], offset) })...)
 	}
-	sha512.compress(at(parameters[0], 0), swap, words)
+	sha512.compress(at(parameters[0], 0), swap64(), words)
 	end()
+}
+
+func swap64() operand.Mem {
+	return table("swap64", slices.Repeat([]uint64{0x0001020304050607, 0x08090a0b0c0d0e0f}, 4)...)
 }
 
 // The layout of a lanes.frame.
