@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/lab/bench/gates"
@@ -313,6 +314,9 @@ func (r *run) auditCores(n int, job func(int)) {
 
 // prepare does everything that can be done before the clock starts.
 func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
+	preparing, prepared := context.WithCancel(ctx)
+	defer prepared()
+	background.Go(func() { node.PaceCollector(preparing) }) // as accounts are opened; boundGarbage then takes over
 	if err := r.findChain(ctx); err != nil {
 		return err
 	}
@@ -327,8 +331,8 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 		return err
 	}
 	r.headerLog = newHeaderLog(len(r.File.BaseAPIs()))
-	for node := range r.File.BaseAPIs() {
-		background.Go(func() { r.watchNode(ctx, node) })
+	for n := range r.File.BaseAPIs() {
+		background.Go(func() { r.watchNode(ctx, n) })
 	}
 	background.Go(func() { r.follow(ctx) })
 	if r.workload.ByDeposit {
@@ -349,6 +353,7 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 	if err := r.awaitHeight(ctx, r.startHeight()); err != nil {
 		return err
 	}
+	prepared()
 	r.boundGarbage()
 	if err := r.awaitWorkers(ctx); err != nil {
 		return err
