@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,9 +23,14 @@ const (
 	mostScanned = 1 << 20
 )
 
-// bag holds one exit for each key, so the accounts bound its size. Nothing is read in order to write: keys come at
+// bag holds one exit for each key, so the accounts bound its size. Nothing is read in order to add one: keys come at
 // random, and a country's exits do not fit in memory. Of all that was written for a key, the furthest counts.
-type bag struct{ db *pebble.DB }
+type bag struct {
+	db *pebble.DB
+	// adding is held to add exits, and from seeing that one has not been replaced until deleting it. Having the
+	// merger drop it would need no lock, but makes Pebble panic (journal/decisions/772).
+	adding sync.Mutex
+}
 
 // heldExit is stored under its signer's key.
 type heldExit struct {
@@ -57,14 +64,10 @@ func decodeHeldExit(key, value []byte) (heldExit, error) {
 		Kind: protocol.KindExit, From: protocol.Key(key), To: protocol.Key(key), Amount: protocol.Everything,
 		Expiry: protocol.Height(binary.BigEndian.Uint64(value)), Signature: protocol.Signature(value[signatureAt:]),
 	}
-	return heldExit{request: request, due: dueOf(value)}, nil
+	return heldExit{request: request, due: protocol.Height(binary.BigEndian.Uint64(value[dueAt:]))}, nil
 }
 
-func dueOf(value []byte) protocol.Height {
-	return protocol.Height(binary.BigEndian.Uint64(value[dueAt:]))
-}
-
-// furthest is a pebble.DeletableValueMerger, which keeps the greatest of a key's values.
+// furthest is a pebble.ValueMerger, which keeps the greatest of a key's values.
 type furthest [storedSize]byte
 
 var keepFurthest = &pebble.Merger{Name: "kestrel.furthest", Merge: func(_, value []byte) (pebble.ValueMerger, error) {
@@ -86,11 +89,6 @@ func (f *furthest) MergeOlder(value []byte) error { return f.MergeNewer(value) }
 
 func (f *furthest) Finish(bool) ([]byte, io.Closer, error) { return f[:], nil, nil }
 
-// DeletableFinish drops an exit that is done with, once no older value could come back in its place.
-func (f *furthest) DeletableFinish(includesBase bool) (value []byte, drop bool, _ io.Closer, _ error) {
-	return f[:], includesBase && dueOf(f[:]) == never, nil, nil
-}
-
 // quiet leaves out Pebble's notes on its own files.
 type quiet struct{ pebble.Logger }
 
@@ -109,17 +107,60 @@ func openBag(fs vfs.FS, dir string) (*bag, error) {
 func (b *bag) close() error { return b.db.Close() }
 
 // add returns once the disk has each exit, or a later one of its key, which takes the same money out.
-func (b *bag) add(exits []heldExit) error { return b.write(exits, pebble.Sync) }
+func (b *bag) add(exits []heldExit) error {
+	b.adding.Lock()
+	defer b.adding.Unlock()
+	return b.write(exits, pebble.Sync)
+}
 
 // update stores when some exits are next due, unless they have been replaced. If a crash undoes that, they are only posted again.
-func (b *bag) update(exits []heldExit) error { return b.write(exits, pebble.NoSync) }
+func (b *bag) update(exits []heldExit) error {
+	var waiting, done []heldExit
+	for _, exit := range exits {
+		if exit.due == never {
+			done = append(done, exit)
+		} else {
+			waiting = append(waiting, exit)
+		}
+	}
+	err := b.write(waiting, pebble.NoSync)
+	for some := range slices.Chunk(done, exitsPerGroup) {
+		err = errors.Join(err, b.forget(some))
+	}
+	return err
+}
+
+// forget deletes the exits that no later one has replaced. It is quick for neighbours, in the order of their keys.
+func (b *bag) forget(exits []heldExit) error {
+	b.adding.Lock()
+	defer b.adding.Unlock()
+	stored, err := b.db.NewIter(nil)
+	if err != nil {
+		return fmt.Errorf("looking for exits that are done with: %w", err)
+	}
+	exits = slices.DeleteFunc(exits, func(exit heldExit) bool {
+		if !stored.SeekGE(exit.request.From[:]) {
+			return true
+		}
+		found, _ := decodeHeldExit(stored.Key(), stored.Value()) // due reports one that is damaged
+		return found.request != exit.request
+	})
+	if err := stored.Close(); err != nil {
+		return fmt.Errorf("looking for exits that are done with: %w", err)
+	}
+	return b.write(exits, pebble.NoSync)
+}
 
 func (b *bag) write(exits []heldExit, durability *pebble.WriteOptions) (err error) {
 	batch := b.db.NewBatch()
 	defer batch.Close()
 	value := make([]byte, 0, storedSize)
 	for i := 0; i < len(exits) && err == nil; i++ {
-		err = batch.Merge(exits[i].request.From[:], exits[i].append(value), nil)
+		if exit := &exits[i]; exit.due == never {
+			err = batch.Delete(exit.request.From[:], nil)
+		} else {
+			err = batch.Merge(exit.request.From[:], exit.append(value), nil)
+		}
 	}
 	if err == nil {
 		err = batch.Commit(durability)

@@ -281,22 +281,22 @@ func TestARelayKeepsUpWithRidersWhoComeAsFastAsTheLaneTakesThem(t *testing.T) {
 	}
 }
 
-func TestAnExitThatIsDoneWithStaysGoneAndLeavesTheDisk(t *testing.T) {
-	e := newExodus(t, 0, 1)
-	db := e.relay.bag.db
-	compact := func() { e.must(db.Compact(e.Context(), []byte{0}, []byte{0xff}, false)) }
-	e.must(e.handOver(e.exit(e.riders[0], 0))[0])
+func TestExitsKeepTheirStateThroughCompactions(t *testing.T) {
+	e := newExodus(t, 0, 3)
+	compact := func() { e.must(e.relay.bag.db.Compact(e.Context(), []byte{0}, []byte{0xff}, false)) }
+	for _, rider := range e.riders {
+		e.must(e.handOver(e.exit(rider, 0))[0])
+	}
 	compact()
 	posted := e.held()
 	posted[0].due = never
+	posted[1].due = 7
 	e.must(e.relay.bag.update(posted))
-	e.must(db.Flush())
-	if held := e.held(); len(held) != 0 {
-		t.Errorf("it holds %+v", held)
-	}
-	compact()
-	if tables := db.Metrics().Total().TablesCount; tables != 0 {
-		t.Errorf("%d tables are left", tables)
+	for range 2 {
+		if held := e.held(); !slices.Equal(held, posted[1:]) {
+			t.Errorf("it holds %+v", held)
+		}
+		compact()
 	}
 }
 
