@@ -35,12 +35,14 @@ func (f *Fees) Window(balance Amount) int { return f.Widths(false).Plain(balance
 type Widths struct {
 	bond       Amount
 	freeOrders int
+	// declinedFirst has a window of orders forget those that were declined before any that has not been tried.
+	declinedFirst bool
 }
 
 // Widths returns those of version 5, or else of the earlier ones.
 func (f *Fees) Widths(version5 bool) Widths {
 	if version5 {
-		return Widths{bond: f.GapBond, freeOrders: FreeOrderGaps}
+		return Widths{bond: f.GapBond, freeOrders: FreeOrderGaps, declinedFirst: true}
 	}
 	return Widths{bond: f.GapBond, freeOrders: FreeGaps}
 }

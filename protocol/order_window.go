@@ -51,7 +51,7 @@ func (o Orders) Check(try Nonce) Code {
 // paid uses all the order's tries, and one that fails uses that try and those before it. A run
 // that adds a gap forgets the gaps that are older than [OrderLife].
 //
-// Like append, it may write over o.Gaps. The caller narrows the result to the account's width.
+// Like append, it may write over o.Gaps. The caller narrows the result.
 func (o Orders) Use(try Nonce, paid bool, now Height) Orders {
 	used := Gap{Nonce(try.Order()), try + 1}
 	if paid {
@@ -62,6 +62,25 @@ func (o Orders) Use(try Nonce, paid bool, now Height) Orders {
 		after.Gaps = slices.Delete(after.Gaps, 0, after.firstGapBeyond(firstTryAt(now.Minus(OrderLife))))
 	}
 	return Orders(after)
+}
+
+// OnlyDeclined reports whether a gap among orders has nothing but the later tries of one that was declined.
+func (g Gap) OnlyDeclined() bool { return g.To-g.From < Tries }
+
+// Narrow returns the window with no more gaps than an account with this balance keeps. It may write over o.Gaps.
+// It forgets the lowest, and from version 5 those that are only declined before any other (journal/decisions/700).
+func (o Orders) Narrow(widths Widths, balance Amount) Orders {
+	excess := len(o.Gaps) - widths.Orders(balance)
+	for i := 0; widths.declinedFirst && excess > 0 && i < len(o.Gaps); {
+		if o.Gaps[i].OnlyDeclined() {
+			o.Gaps = slices.Delete(o.Gaps, i, i+1)
+			excess--
+		} else {
+			i++
+		}
+	}
+	o.Gaps = slices.Delete(o.Gaps, 0, max(0, excess))
+	return o
 }
 
 // AppendListed appends the window as it is listed after an account's plain gaps: nothing if it

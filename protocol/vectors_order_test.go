@@ -57,11 +57,11 @@ func orderVectors() object {
 	return object{"valid": valid, "invalid": badOrders()}
 }
 
-// orderWindowVectors run tries through one account's window, which has room for the free gaps.
-func orderWindowVectors() (steps []object) {
+// windowRunner runs tries through one account's window, which has room for the free gaps, and adds a step for each.
+func windowRunner(steps *[]object, version5 bool) func(time, height protocol.Height, number uint32, try int, paid bool) {
 	table := account.NewTable([]protocol.Amount{0})
-	fees := &protocol.Fees{GapBond: 1}
-	run := func(time, height protocol.Height, number uint32, try int, paid bool) {
+	widths := (&protocol.Fees{GapBond: 1}).Widths(version5)
+	return func(time, height protocol.Height, number uint32, try int, paid bool) {
 		nonce := protocol.NewOrder(height, number).Try(try)
 		result := table.CheckNonce(0, nonce)
 		switch {
@@ -69,17 +69,44 @@ func orderWindowVectors() (steps []object) {
 			result = protocol.Overflow
 		case result != "":
 		case paid:
-			table.Spend(0, nonce, 0, time, fees.Widths(false))
+			table.Spend(0, nonce, 0, time, widths)
 		default:
-			table.Decline(0, nonce, time, fees.Widths(false))
+			table.Decline(0, nonce, time, widths)
 			result = protocol.InsufficientFunds
 		}
 		gaps := [][2]string{}
 		for _, gap := range table.Nonces(0).Gaps {
 			gaps = append(gaps, [2]string{nonceText(gap.From), nonceText(gap.To)})
 		}
-		steps = append(steps, object{"time": time, "nonce": nonceText(nonce), "funded": paid, "result": result, "listed_gaps": gaps, "gaps_hash": table.GapsHash(0)})
+		*steps = append(*steps, object{"time": time, "nonce": nonceText(nonce), "funded": paid, "result": result, "listed_gaps": gaps, "gaps_hash": table.GapsHash(0)})
 	}
+}
+
+// fullWindowVectors show what a window of version 5 forgets first.
+func fullWindowVectors() (steps []object) {
+	run := windowRunner(&steps, true)
+	for number := range uint32(protocol.FreeOrderGaps - 2) {
+		run(0, 0, 2*number+1, 0, true)
+	}
+	run(0, 0, 124, 0, false)
+	run(0, 0, 125, 0, false)
+	run(0, 0, 126, 0, true)  // the window is full, and two of its gaps have only a declined order
+	run(0, 0, 127, 0, false) // which will share its gap with an untried one
+	run(0, 0, 129, 0, true)
+	run(0, 0, 124, 1, true)
+	run(0, 0, 125, 1, false)
+	run(0, 0, 131, 0, true)
+	run(0, 0, 133, 0, true) // none is left, so the lowest goes
+	run(0, 0, 0, 0, true)
+	run(0, 0, 127, 1, true)
+	for _, step := range steps[:len(steps)-1] {
+		delete(step, "listed_gaps")
+	}
+	return steps
+}
+
+func orderWindowVectors() (steps []object) {
+	run := windowRunner(&steps, false)
 	run(0, 129, 0, 0, true)
 	run(0, 0, 0, 0, true)
 	run(0, 0, 0, 5, true)

@@ -160,5 +160,5 @@ func version5Vectors() object {
 		return firstIdle <= height && height <= lastIdle
 	})
 	late["empty_batches"] = []protocol.Height{firstIdle, lastIdle}
-	return object{"float_key": protocol.FloatKey.Hex(), "undecodable": undecodable, "chain": chainVectors(s), "upgraded_chain": late}
+	return object{"float_key": protocol.FloatKey.Hex(), "undecodable": undecodable, "chain": chainVectors(s), "upgraded_chain": late, "order_window": fullWindowVectors()}
 }

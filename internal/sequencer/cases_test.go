@@ -439,6 +439,26 @@ func TestASenderOfThousandsWhoKeepsRunningDryIsNeverStopped(t *testing.T) {
 	w.run(70)
 }
 
+// Journal 601 saw this on real processes: one gateway's taps came after 64 later ones had been declined.
+func TestATapThatHerOwnDeclinesOvertakeKeepsItsVerdict(t *testing.T) {
+	w := newRunningWorld(t, worldConfig{riders: 1, balance: 1})
+	try := func(number uint32, amount protocol.Amount) protocol.Request {
+		return w.sign(w.riders[0], protocol.Request{Kind: protocol.KindPay, To: kiosk.Key(), Amount: amount, Nonce: protocol.NewOrder(0, number).Try(0)})
+	}
+	late := []uint32{0, 100, 200}
+	for number := range uint32(10 * protocol.FreeOrderGaps) {
+		if !slices.Contains(late, number) {
+			w.want(w.admit(try(number, 2), 1), machine.Refused, protocol.InsufficientFunds)
+		}
+	}
+	w.want(w.admit(try(late[0], 2), 1), machine.Refused, protocol.InsufficientFunds)
+	funded := try(late[1], 1)
+	w.want(w.admit(funded, 1), machine.Confirmed, "")
+	w.want(w.collect(try(late[2], 1)), machine.Refused, protocol.InsufficientFunds)
+	w.run(70)
+	w.wantPaid(funded)
+}
+
 func TestABusySenderWaitsAMinuteForOrdersThatSheHasGivenUp(t *testing.T) {
 	w := newRunningWorld(t, worldConfig{riders: 1, balance: 99})
 	try := func(number int) protocol.Request {

@@ -83,7 +83,7 @@ class Windows:
     def is_fresh(self, account: int, nonce: int) -> bool:
         return nonce >= self.next[account] or self.gap_of(account, nonce) is not None
 
-    def use(self, account: int, start: int, end: int, too_old: int = 0) -> None:
+    def use(self, account: int, start: int, end: int, too_old: int = 0, declined_first: bool = False) -> None:
         """Use the nonces [start, end), of which the last is fresh. A new gap ages out those that end by `too_old`."""
         if start <= self.next[account] < end:
             self.next[account] = end
@@ -98,12 +98,16 @@ class Windows:
             low, high = gaps[place]
             gaps[place:place + 1] = [(a, b) for a, b in ((low, start), (end, high)) if a < b]
         if len(gaps) > before:
-            while gaps and (gaps[0][1] <= too_old or len(gaps) > self.width):
+            while gaps and gaps[0][1] <= too_old:
                 del gaps[0]
+            self.keep(account, self.width, declined_first)
 
-    def keep(self, account: int, width: int) -> None:
-        if account in self.gaps:
-            del self.gaps[account][:-width]
+    def keep(self, account: int, width: int, declined_first: bool = False) -> None:
+        gaps = self.gaps.get(account, [])
+        if declined_first and len(gaps) > width:
+            for gap in [gap for gap in gaps if gap[1] - gap[0] < TRIES][:len(gaps) - width]:
+                gaps.remove(gap)
+        del gaps[:-width]
 
 
 class Accounts:
@@ -138,7 +142,8 @@ class Accounts:
         if self.gap_bond:
             bought = (self.balance[account] or 0) // self.gap_bond
             self.plain.keep(account, FREE_GAPS + bought)
-            self.tries.keep(account, (FREE_GAPS_OF_TRIES if time >= self.version_5_from else FREE_GAPS) + bought)
+            version_5 = time >= self.version_5_from
+            self.tries.keep(account, (FREE_GAPS_OF_TRIES if version_5 else FREE_GAPS) + bought, declined_first=version_5)
 
     def refusal(self, sender: int, is_payment: bool, amount: int, nonce: int, time: int, expiry: float) -> str | None:
         """Check a request's form, and take the first three steps of a debit. None of them reads a balance."""
@@ -157,7 +162,8 @@ class Accounts:
         """Use a plain nonce or a whole order, or else decline a try."""
         if is_try(nonce):
             order = nonce - nonce % TRIES
-            self.tries.use(sender, order, order + TRIES if closes else nonce + 1, first_try_at(time - ORDER_LIFE))
+            self.tries.use(sender, order, order + TRIES if closes else nonce + 1, first_try_at(time - ORDER_LIFE),
+                           declined_first=time >= self.version_5_from)
         elif closes:
             self.plain.use(sender, nonce, nonce + 1)
         self.narrow(sender, time)

@@ -457,11 +457,14 @@ def addresses_agree_with_vectors():
 
 def windows_agree_with_vectors() -> bool:
     """No workload lasts until a gap ages."""
-    accounts = Accounts([10**6], 1, width=8)
-    for case in json.loads(VECTORS.read_text())["order_window"]:
-        outcome, _ = accounts.spend(0, 0, 1 if case["funded"] else 10**7, int(case["nonce"], 16), case["time"])
-        if (outcome.partition(":")[2], accounts.gaps_hash(0).hex()) != (case["result"], case["gaps_hash"]):
-            return False
+    vectors = json.loads(VECTORS.read_text())
+    earlier, current = Accounts([10**6], 1, width=8), Accounts([10**6], 1, width=64)
+    current.version_5_from = 0
+    for accounts, cases in (earlier, vectors["order_window"]), (current, vectors["version_5"]["order_window"]):
+        for case in cases:
+            outcome, _ = accounts.spend(0, 0, 1 if case["funded"] else 10**7, int(case["nonce"], 16), case["time"])
+            if (outcome.partition(":")[2], accounts.gaps_hash(0).hex()) != (case["result"], case["gaps_hash"]):
+                return False
     return True
 
 

@@ -195,6 +195,7 @@ func (p purse) narrowed(room room) purse {
 	freeOrders := 8
 	if room.version5 {
 		freeOrders = 64
+		p.orders = p.orders.GiveUpDeclined(min(1024, freeOrders+bought))
 	}
 	p.window = p.window.Keep(min(1024, 8+bought))
 	p.orders = p.orders.Keep(min(1024, freeOrders+bought))

@@ -69,6 +69,24 @@ func (w OrderWindow) Keep(count int) OrderWindow {
 	return w
 }
 
+// GiveUpDeclined returns the window after it has closed its lowest declined orders that are alone
+// in their gaps, until it has only count gaps or none of those.
+func (w OrderWindow) GiveUpDeclined(count int) OrderWindow {
+	_, gaps := w.summary()
+	excess := len(gaps) - count
+	if excess <= 0 {
+		return w
+	}
+	w.tries = maps.Clone(w.tries)
+	for _, gap := range gaps {
+		if order := gap.To - 32; excess > 0 && order < gap.From {
+			w.tries[order] = 32
+			excess--
+		}
+	}
+	return w
+}
+
 // Listed returns what follows an account's plain gaps in its gaps hash.
 func (w OrderWindow) Listed() []protocol.Gap {
 	next, gaps := w.summary()

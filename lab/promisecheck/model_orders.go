@@ -115,18 +115,25 @@ func (w windows) tried(try protocol.Nonce, now protocol.Height) windows {
 }
 
 func (w windows) narrow(balance, bond protocol.Amount, version5 bool) windows {
-	keep := func(gaps []gap, free protocol.Amount) []gap {
+	keep := func(gaps []gap, free protocol.Amount, declinedFirst bool) []gap {
 		width := 1024
 		if bond > 0 {
 			width = int(min(1024, free+balance/bond))
 		}
+		for declinedFirst && len(gaps) > width {
+			i := slices.IndexFunc(gaps, func(g gap) bool { return g.to-g.from <= lastTryMask })
+			if i < 0 {
+				break
+			}
+			gaps = slices.Concat(gaps[:i], gaps[i+1:])
+		}
 		return gaps[max(0, len(gaps)-width):]
 	}
-	w.plain.gaps = keep(w.plain.gaps, 8)
+	w.plain.gaps = keep(w.plain.gaps, 8, false)
 	if version5 {
-		w.orders.gaps = keep(w.orders.gaps, 64)
+		w.orders.gaps = keep(w.orders.gaps, 64, true)
 	} else {
-		w.orders.gaps = keep(w.orders.gaps, 8)
+		w.orders.gaps = keep(w.orders.gaps, 8, false)
 	}
 	return w
 }

@@ -45,7 +45,7 @@ func (m *mapped) fork() *mapped {
 
 func (m *mapped) set(i protocol.AccountIndex, a plainAccount) {
 	a.plain = a.plain.Narrow(bondedWidths.Plain(a.balance))
-	a.orders.Gaps = a.orders.Gaps[max(0, len(a.orders.Gaps)-bondedWidths.Orders(a.balance)):]
+	a.orders = a.orders.Narrow(bondedWidths, a.balance)
 	m.accounts[i] = a
 	m.changed[int(i)] = true
 }

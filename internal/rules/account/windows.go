@@ -194,7 +194,7 @@ func (t *Table) CheckSpend(i protocol.AccountIndex, nonce protocol.Nonce, amount
 func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, time protocol.Height, widths protocol.Widths) {
 	balance := t.Balance(i) - amount
 	if nonce.IsTry() {
-		t.useTry(i, nonce, true, time, widths.Orders(balance))
+		t.useTry(i, nonce, true, time, widths, balance)
 	} else {
 		t.usePlain(i, nonce, widths.Plain(balance))
 	}
@@ -203,7 +203,7 @@ func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount prot
 
 // Decline uses a try that is unused and in force, and the earlier ones of its order.
 func (t *Table) Decline(i protocol.AccountIndex, try protocol.Nonce, time protocol.Height, widths protocol.Widths) {
-	t.useTry(i, try, false, time, widths.Orders(t.Balance(i)))
+	t.useTry(i, try, false, time, widths, t.Balance(i))
 }
 
 // CloseOrdersBelow starts the window of orders of a new account.
@@ -226,9 +226,9 @@ func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, widths p
 	}
 	if p.orders[slot]&crowded != 0 {
 		var scratch gapScratch
-		if window, width := t.orders(i, &scratch), widths.Orders(balance); len(window.Gaps) > width {
-			window.Gaps = window.Gaps[len(window.Gaps)-width:]
-			t.setOrders(i, window)
+		if window := t.orders(i, &scratch); len(window.Gaps) > widths.Orders(balance) {
+			window.Gaps = slices.Clone(window.Gaps)
+			t.setOrders(i, window.Narrow(widths, balance))
 		}
 	}
 }
@@ -268,7 +268,7 @@ func (p *page) ordersOf(i protocol.AccountIndex, r *row, scratch *gapScratch) pr
 	return window
 }
 
-func (t *Table) useTry(i protocol.AccountIndex, try protocol.Nonce, paid bool, time protocol.Height, width int) {
+func (t *Table) useTry(i protocol.AccountIndex, try protocol.Nonce, paid bool, time protocol.Height, widths protocol.Widths, balance protocol.Amount) {
 	p, slot := t.writable(i)
 	mark := &p.orders[slot]
 	if next := mark.next(); try.Order() == next.Order() { // a wallet that counts changes no gap, so none is read
@@ -279,13 +279,10 @@ func (t *Table) useTry(i protocol.AccountIndex, try protocol.Nonce, paid bool, t
 	}
 	if p.wideOrders.gaps[i] == nil {
 		var scratch gapScratch
-		window := t.orders(i, &scratch).Use(try, paid, time)
-		window.Gaps = narrowInPlace(window.Gaps, width)
-		t.setOrders(i, window)
+		t.setOrders(i, t.orders(i, &scratch).Use(try, paid, time).Narrow(widths, balance))
 		return
 	}
-	window := protocol.Orders{Next: mark.next(), Gaps: p.wideOrders.edit(i)}.Use(try, paid, time)
-	window.Gaps = narrowInPlace(window.Gaps, width)
+	window := protocol.Orders{Next: mark.next(), Gaps: p.wideOrders.edit(i)}.Use(try, paid, time).Narrow(widths, balance)
 	if len(window.Gaps) < wideWindow {
 		t.setOrders(i, window)
 		return

@@ -182,7 +182,7 @@ func (s *State) GapsAround(i protocol.AccountIndex, nonce protocol.Nonce, amount
 }
 
 // LiveGapsAfter says how many gaps among live orders an operation would leave its sender, and how many she could then keep.
-// If there are more, the lowest are forgotten. The operation's try must be unused, and it must be a void or be funded.
+// If there are more, some are forgotten. The operation's try must be unused, and it must be a void or be funded.
 // So that an ordinary tap reads no gap, a count that is far below the width may be too high.
 func (s *State) LiveGapsAfter(op *protocol.Op) (gaps, width int) {
 	paid := op.Mode != protocol.Void

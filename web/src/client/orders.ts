@@ -110,7 +110,7 @@ export function nextTry(window: NonceWindow, order: Order): bigint {
   return next;
 }
 
-/** Whether an order is closed, and not merely forgotten. An account forgets its lowest orders first. */
+/** Whether a drawn order is closed, and not merely forgotten. An account forgets the lowest of those first. */
 export function isUsedUp(window: NonceWindow, order: Order): boolean {
   return isClosed(window, order) && window.gaps.some(({ from }) => isPlain(from) === isPlain(order) && from < order);
 }
