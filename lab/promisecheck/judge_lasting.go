@@ -31,12 +31,13 @@ func (t *tapCourt) judgeBalanceLists() {
 		if read.Kind != "balances" || !t.steady(read.Span) {
 			continue
 		}
-		holdings, unopened := t.final.holdings(read.Key, t.executed.floor(read.Start), t.executed.ceiling(read.End))
-		if unopened {
-			holdings = append(holdings, holding{})
+		isTrueOf := func(o order) bool {
+			holdings, unopened := o.holdings(read.Key, o.from, o.to)
+			if unopened {
+				holdings = append(holdings, holding{})
+			}
+			return slices.ContainsFunc(holdings, func(h holding) bool { return fmt.Sprint("has ", h.balance) == read.Answer })
 		}
-		right := slices.ContainsFunc(holdings, func(h holding) bool { return fmt.Sprint("has ", h.balance) == read.Answer })
-		t.check(balancesAreTrue, right, "a balance that the account did not have during the call",
-			"%v %s said that %v %s, and it had %v", read.Span, read.Node, read.Key, read.Answer, holdings)
+		t.checkOnItsFork(balancesAreTrue, read.Span, isTrueOf, "a balance that the account did not have during the call", "%v", t.tellBalance(read))
 	}
 }

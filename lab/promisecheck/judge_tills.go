@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -65,16 +66,15 @@ func (t *tapCourt) judgeGatewayCalls() {
 
 func (t *tapCourt) judgeBill(read *Read) {
 	signed := t.signed[read.ID]
-	check := func(right bool, way string) bool {
-		return t.check(watchedBillIsTrue, right, way, "%v %s listed %s at %d: %v", read.Span, read.Node, read.Answer, read.Number, t.tell(read.ID))
-	}
+	story := lazy(func() string {
+		return fmt.Sprintf("%v %s listed %s at %d: %v", read.Span, read.Node, read.Answer, read.Number, t.tell(read.ID))
+	})
 	ofBill := signed != nil && signed.Request.To == read.Key && uint64(signed.Request.Nonce&^lastTryMask) == read.Tag && signed.Request.Amount.String() == read.Answer
-	if !check(ofBill, "it lists another bill's payment") {
+	if !t.check(watchedBillIsTrue, ofBill, "it lists another bill's payment", "%v", story) {
 		return
 	}
 	asConfirmed := slices.ContainsFunc(t.tapsOf[read.ID], func(tap *Tap) bool { return tap.Code == "" && uint64(tap.Position) == read.Number })
-	if asConfirmed || t.steady(Span{Start: signed.Made, End: read.End}) {
-		effect := t.final.payment(read.ID)
-		check(asConfirmed || effect != nil && uint64(effect.position) == read.Number, "it lists a payment that is not there")
+	if !asConfirmed && t.steady(Span{Start: signed.Made, End: read.End}) {
+		t.checkOnItsFork(watchedBillIsTrue, read.Span, isAtItsPosition(read), "it lists a payment that is not there", "%v", story)
 	}
 }
