@@ -19,3 +19,12 @@ func (g *Gate) OrderClosed(ctx context.Context, key protocol.Key, order protocol
 	}
 	return account.GetOrderClosed(), err
 }
+
+// Version5From returns the chain's first height of protocol 5, or [protocol.Never], by the operator's word. It takes the key of an open account.
+func (g *Gate) Version5From(ctx context.Context, key protocol.Key) (protocol.Height, error) {
+	account, err := call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetConfirmedAccount, &kestrelv1.GetConfirmedAccountRequest{Key: key.Hex()})
+	if err != nil || account.Version5From == nil {
+		return protocol.Never, err
+	}
+	return protocol.Height(account.GetVersion5From()), nil
+}

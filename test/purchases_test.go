@@ -69,6 +69,19 @@ func TestAPaymentWithNoVerdictStopsTheNextOnceItIsFound(t *testing.T) {
 	s.wantConfirmed(s.alice, startRollup-4_00)
 }
 
+func TestAnOrderThatIsNamedForASecondPayeeStillStopsARepeatToTheFirst(t *testing.T) {
+	s := newWorld(t, oneNodeOfEach()).shell()
+	order := s.newBill()
+	onItsWay := s.payUnanswered("metro", order)
+	s.payUnanswered("bob", order)
+	stop := s.fails(1, wallet.CheckUnanswered, "pay alice metro 2")
+	s.check(stop.Order == order, stop)
+	s.tap(onItsWay)
+	s.final(onItsWay)
+	s.wantDetail(s.fails(1, wallet.CheckUnanswered, "pay alice metro 2"), "has gone through")
+	s.wantConfirmed(s.alice, startRollup-2_00)
+}
+
 func TestATransferThatAReorgDroppedIsPutBackOnce(t *testing.T) {
 	s := newWorld(t, unhurried(), "base").laptop()
 	waiting := s.dropWhileItSleeps("transfer alice metro 7 "+s.baseNodesFlag(), func() {})
@@ -134,12 +147,18 @@ func TestAWaitingTransferThatCannotBePutBackIsNotCalledRefused(t *testing.T) {
 // payBillUnanswered leaves a payment in the wallet that a gateway has neither answered nor passed on.
 func (s shell) payBillUnanswered() (order string, request []byte) {
 	order = s.newBill()
+	return order, s.payUnanswered("metro", order).bytes
+}
+
+func (s shell) payUnanswered(payee, order string) signed {
 	gateway, held := s.holdingGateway()
-	first := s.start("pay alice metro 2 --order %s --dir %s --gateway %s", order, s.net.File().Dir(), gateway)
-	request = (<-held).bytes
+	first := s.start("pay alice %s 2 --order %s --dir %s --gateway %s", payee, order, s.net.File().Dir(), gateway)
+	encoded := (<-held).bytes
 	s.must(first.process.Process.Kill())
 	_ = first.process.Wait()
-	return order, request
+	request, err := protocol.DecodeRequest(s.chain, encoded)
+	s.must(err)
+	return signed{Request: request, id: request.ID(s.chain), bytes: encoded}
 }
 
 // dropWhileItSleeps runs a command that waits for a request on the base chain, and pauses it while a reorg drops that and something else happens.

@@ -97,6 +97,9 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	oldWallet := s.running(oldProgram).with("KESTREL_WALLET=" + t.TempDir())
 	oldGate := s.startExampleGate(filepath.Join(releases, released.Last, "gate"), s.net.File().Gateways...)
 	oldWallet.run("withdraw dave 5")
+	paidInBaseMoney := oldWallet.newBill()
+	unpaid := oldWallet.newBill()
+	oldWallet.run("transfer erin frank 1 --order %s", paidInBaseMoney)
 	load := s.startTraffic()
 	logWait := func(during string) { t.Logf("the longest wait of a tap %s: %v", during, load.longestWait()) }
 	s.waitBlocks(protocol.FinalityDepth)
@@ -148,6 +151,13 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	s.finish(load)
 	t.Logf("%d taps were confirmed", len(load.confirmed))
 	s.check(s.untilHealth(health.Healthy).NextStep == "", "a step that is left")
+
+	// That release gave an order one name on both layers.
+	for _, line := range []string{"pay erin frank 1", "force pay erin frank 1"} {
+		s.with("KESTREL_WALLET="+t.TempDir()).fails(4, protocol.OutcomeUnknown, "%s --order %s", line, paidInBaseMoney)
+	}
+	s.wantConfirmed(namedRider("erin"), startRollup)
+	s.run("pay erin frank 1 --order %s", unpaid)
 
 	ticket := oldWallet.run("pay dave metro 2.75 --sign-only").Ticket
 	oldGate.wantVerdict("the old wallet's ticket", ticket, gateOpens)

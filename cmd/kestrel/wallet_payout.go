@@ -103,7 +103,8 @@ func (r *rider) openPayout(ctx context.Context, from, path string, choice payout
 	if err != nil {
 		return nil, fmt.Errorf("asking for the chain's parameters: %w", err)
 	}
-	return payout.Open(r.Store.Dir, payout.Nodes{Base: r.Base, Sender: r.Sender(), TakeOrders: r.TakeOrders}, terms, signer, list, choice)
+	nodes := payout.Nodes{Base: r.Base, Sender: r.Sender(), CheckOtherLayer: r.Tracker().CheckOtherLayer, TakeOrders: r.TakeOrders}
+	return payout.Open(r.Store.Dir, nodes, terms, signer, list, choice)
 }
 
 func (r *rider) planPayout(ctx context.Context, p *payout.Payout, topUp bool) (*payout.Plan, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/wallet/outbox"
 	"github.com/kestrel-transit/kestrel/internal/wallet/purchase"
 	"github.com/kestrel-transit/kestrel/internal/wallet/send"
+	"github.com/kestrel-transit/kestrel/internal/wallet/track"
 	"github.com/kestrel-transit/kestrel/lab/bubble"
 	"github.com/kestrel-transit/kestrel/lab/wallettest"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -50,6 +51,7 @@ func (m *model) run(untilFinal bool, faults wallettest.Faults) (p *Payout, err e
 		nodes := Nodes{Base: m.device, Sender: sender, TakeOrders: func(context.Context, outbox.Account, protocol.Kind, int) (*protocol.Order, error) {
 			return new(protocol.NewOrder(m.Tip().Height, m.random.Uint32())), nil
 		}}
+		nodes.CheckOtherLayer = track.Tracker{Base: m.device, Orders: m.device}.CheckOtherLayer
 		p, err = Open(m.device.Dir, nodes, &wallet.Terms{Params: m.Params}, payer, list, Choice{Name: "march"})
 		m.must(err)
 		defer p.Close()

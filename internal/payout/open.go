@@ -52,6 +52,8 @@ type Base interface {
 type Nodes struct {
 	Base   Base
 	Sender *send.Sender
+	// CheckOtherLayer is that of a tracker.
+	CheckOtherLayer func(ctx context.Context, records []*outbox.Record) []error
 	// TakeOrders is [wallet.Wallet.TakeOrders].
 	TakeOrders func(ctx context.Context, account outbox.Account, kind protocol.Kind, count int) (*protocol.Order, error)
 }

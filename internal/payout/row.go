@@ -69,7 +69,7 @@ func (r *Row) isUnpaid() bool { return r.failure() != nil }
 
 // isDue reports whether sending it could pay it, or show it paid.
 func (r *Row) isDue() bool {
-	return (r.job.Payment == nil || !r.Kind.OnRollup()) && !r.job.State.IsSettled() && !r.outlivesReceipts()
+	return (r.job.Payment == nil || !r.Kind.OnRollup()) && !r.job.State.IsSettled() && !r.outlivesReceipts() && !r.hasMoved()
 }
 
 // holder returns what its order has gone to, which may have been a payment by hand.
@@ -99,12 +99,14 @@ func (r *Row) failure() error {
 	switch {
 	case isHeld && r.holder().To != r.To:
 		return protocol.NonceUsed.With("its order has gone to another purchase; see `kestrel status %v`", r.id())
-	case isHeld && r.holder() != r.terms():
+	case isHeld && !r.isPaidBy(r.holder()):
 		return wallet.AlreadyPaid.With("its order has paid a %v of %v; see `kestrel status %v`", r.holder().Kind, r.holder().Amount, r.id())
 	case job.Payment != nil && (job.Answer == nil || r.Kind.OnRollup() || job.State.IsSettled()), r.outlivesReceipts():
 		return nil
 	case job.State == purchase.Closed, job.State == purchase.Forgotten, protocol.CodeOf(job.Answer) == protocol.NonceUsed:
 		return errClosed
+	case r.hasMoved() && !job.State.IsAccepted():
+		return r.errMoved()
 	case job.Answer != nil:
 		return job.Answer
 	case !job.State.IsAccepted():

@@ -84,10 +84,13 @@ func (p *Payout) run(ctx context.Context, untilFinal bool, show func(Progress)) 
 		p.refresh(ctx, where(p.rows, func(row *Row) bool {
 			return !row.isNew && !row.isFinal() && (row.Kind.OnRollup() || row.job.Answer != nil || row.holder() != row.terms())
 		}))
+		if err := p.takeBack(ctx); err != nil {
+			return p.cutShort(err)
+		}
 		if err := p.renew(ctx); err != nil {
 			return p.cutShort(err)
 		}
-		due := where(p.rows, (*Row).isDue)
+		due := p.holdBack(ctx, where(p.rows, (*Row).isDue))
 		slices.SortFunc(due, func(a, b *Row) int { return cmp.Compare(a.Order, b.Order) }) // which leaves no gaps in the payer's windows
 		for _, kind := range []protocol.Kind{protocol.KindDeposit, protocol.KindPay} {
 			if err := p.send(ctx, ofKind(due, kind), show); err != nil {

@@ -64,6 +64,9 @@ func (s *service) account(asked *kestrelv1.GetConfirmedAccountRequest) (*kestrel
 		NextNonce: uint64(account.Nonces.Next),
 		Tier:      kestrelv1.Tier_TIER_CONFIRMED,
 	}
+	if account.Version5From != protocol.Never {
+		answer.Version5From = new(uint64(account.Version5From))
+	}
 	if asked.GetOrder() != "" {
 		order, err := protocol.ParseOrder(asked.GetOrder())
 		if err != nil {

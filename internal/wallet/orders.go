@@ -129,3 +129,28 @@ func (p *Purchase) checkName(stored *outbox.Record) error {
 	}
 	return nil
 }
+
+// checkOtherLayer stops a named order that an earlier release can have drawn, unless the other layer shows it unpaid.
+func (w *Wallet) checkOtherLayer(ctx context.Context, given protocol.OrderName, record *outbox.Record) error {
+	if given.BaseMoney || given.Row || !record.Kind.OnRollup() && record.To == record.Payer || record.State.IsAccepted() || !w.terms.HeardAt.IsZero() {
+		return nil
+	}
+	ctx, cancel := halfOfTime(ctx)
+	defer cancel()
+	var version5From protocol.Height
+	if w.terms.fromBase() {
+		version5From = w.terms.state.Mandate.Version5From
+	} else {
+		var err error
+		version5From, err = w.Gate.Version5From(ctx, record.Payer)
+		if protocol.CodeOf(err) == protocol.UnknownAccount && record.Kind.OnRollup() { // so it will be refused
+			return nil
+		} else if err != nil {
+			return Unanswered("the operator", err)
+		}
+	}
+	if record.Order.Height() >= version5From {
+		return nil
+	}
+	return w.Tracker().CheckOtherLayer(ctx, []*outbox.Record{record})[0]
+}

@@ -164,14 +164,16 @@ func (w *Wallet) statusOfPayment(ctx context.Context, signed *Signed) (*Status, 
 	return status.advise(), nil
 }
 
-func (w *Wallet) errCheckEarlier(earlier []*send.Job) error {
+func (w *Wallet) errCheckEarlier(earlier []*send.Job, terms purchase.Terms) error {
 	var text strings.Builder
 	for _, job := range earlier {
 		fate := "has no verdict"
-		if job.State.IsAccepted() {
+		if hasGoneThrough(job, terms) {
 			fate = "had no verdict, and has gone through"
 		}
-		fmt.Fprintf(&text, "%s %s. If this is the same purchase, add --order %v. ", w.summary(job.Terms, job.ID(len(job.Tries)-1)), fate, job.Name())
+		sent := job.NewestTo(terms.Kind, terms.To)
+		terms.Amount = job.Request(sent).Amount
+		fmt.Fprintf(&text, "%s %s. If this is the same purchase, add --order %v. ", w.summary(terms, job.ID(sent)), fate, job.Name())
 	}
 	return &OrderError{Order: earlier[len(earlier)-1].Name(), Err: CheckUnanswered.With("nothing was sent. %sIf it is another, add --new", &text)}
 }

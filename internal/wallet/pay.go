@@ -199,6 +199,11 @@ func (w *Wallet) prepare(ctx context.Context, signer protocol.Signer, p Purchase
 		defer cancel()
 		signed.sender.Refresh(looking, job)
 	}
+	if p.Order != nil && job.Kind.OnRollup() == p.Kind.OnRollup() {
+		if err := w.checkOtherLayer(ctx, *p.Order, job.Record); err != nil {
+			return nil, &OrderError{Order: *p.Order, Err: err}
+		}
+	}
 	if len(job.Tries) > 0 && p.Expiry != nil && *p.Expiry != job.Newest().Expiry {
 		job.Press.Height = protocol.Never // so that the newest try will not do
 	}
@@ -322,7 +327,7 @@ func (w *Wallet) checkEarlier(ctx context.Context, account outbox.Account, terms
 	var earlier []*send.Job
 	_ = w.Outbox().View(func(tx *outbox.Tx) { // drawing an order reports a failure
 		for _, r := range tx.InDoubt(account) {
-			if r.Kind == terms.Kind && r.To == terms.To && r.Newest().Expiry >= w.terms.Height.Minus(protocol.DefaultLifetime) {
+			if sent := r.NewestTo(terms.Kind, terms.To); sent >= 0 && r.Tries[sent].Expiry >= w.terms.Height.Minus(protocol.DefaultLifetime) {
 				earlier = append(earlier, &send.Job{Record: r})
 			}
 		}
@@ -330,9 +335,18 @@ func (w *Wallet) checkEarlier(ctx context.Context, account outbox.Account, terms
 	looking, cancel := halfOfTime(ctx)
 	defer cancel()
 	w.Sender().Refresh(looking, earlier...)
-	earlier = slices.DeleteFunc(earlier, func(job *send.Job) bool { return !job.State.IsInDoubt() && !job.State.IsAccepted() })
+	earlier = slices.DeleteFunc(earlier, func(job *send.Job) bool { return !job.State.IsInDoubt() && !hasGoneThrough(job, terms) })
 	if len(earlier) == 0 {
 		return nil
 	}
-	return w.errCheckEarlier(earlier)
+	return w.errCheckEarlier(earlier, terms)
+}
+
+// hasGoneThrough reports whether a purchase's order has gone to the payee of some terms. She may have named it for another since.
+func hasGoneThrough(job *send.Job, terms purchase.Terms) bool {
+	holder := job.Terms
+	if job.Payment != nil {
+		holder = job.Payment.Terms
+	}
+	return (job.State.IsAccepted() || job.State == purchase.Taken) && holder.Kind == terms.Kind && holder.To == terms.To
 }

@@ -27,7 +27,7 @@ func (o promptOperator) GetTerms(context.Context, *kestrelv1.GetTermsRequest) (*
 }
 
 func (promptOperator) GetConfirmedAccount(context.Context, *kestrelv1.GetConfirmedAccountRequest) (*kestrelv1.GetConfirmedAccountResponse, error) {
-	return &kestrelv1.GetConfirmedAccountResponse{}, nil
+	return &kestrelv1.GetConfirmedAccountResponse{Version5From: new(uint64(0))}, nil
 }
 
 // pipes is a listener with no network, so that a simulated clock can run.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, formatOrder, memoryStore, Signer, Transfers, Wallet } from "../src/client";
+import { addressOf, formatOrder, memoryStore, Network, Signer, Transfers, Wallet } from "../src/client";
 import { failWith, newBill, orderIn } from "./bills";
 import { launch, scan, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
@@ -184,6 +184,28 @@ test("base money is refused for a bill (N562)", async (t) => {
   await rider.see("That is a bill, and base money cannot pay one");
   await rider.check("bill-in-base-money");
   assert.equal(await base(named("erin").key), 1000_00n);
+});
+
+test("a bill from before protocol 5 that base money may have paid is not paid again", async () => {
+  const network = await Network.open(cluster.network.services);
+  const { order } = await newBill(cluster);
+  const { order: unpaid } = await newBill(cluster);
+  await new Transfers(network, named("metro"), memoryStore()).send(kiosk, 2_00n, { order, isBaseOrder: true });
+  await cluster.mineUntil(async () => assert(!(await network.isOpenOnBase(named("metro").key, order))));
+  Object.defineProperty(network, "version5From", { get: () => undefined, set: () => {} });
+  const wallet = new Wallet(network, named("metro"), memoryStore());
+  await assert.rejects(wallet.pay(kiosk, 2_00n, { order }), { code: "closed_on_base" });
+  assert.equal((await wallet.pay(kiosk, 1n, { order: unpaid })).state, "confirmed");
+});
+
+test("an order that is named for a second payee still stops a repeat to the first", async () => {
+  const { services } = cluster.network;
+  const gateway = { ...services.gateway, pay: () => Promise.reject(new Error("the line broke")) };
+  const wallet = new Wallet(await Network.open({ ...services, gateway }), named("alice"), memoryStore());
+  const { order } = await newBill(cluster);
+  await wallet.pay(kiosk, 1n, { order });
+  await wallet.pay(named("ferry").key, 1n, { order });
+  await assert.rejects(wallet.pay(kiosk, 1n), { code: "already_sent" });
 });
 
 test("a transfer whose order was paid is not called declined (W6)", async () => {

@@ -55,7 +55,7 @@ test("money that a move has sent here is shown once the move is called off", asy
   await sayOfPhones(rider, "I still use it", "Done");
   for (const page of ["/", "/exit.html"]) {
     await rider.open(page);
-    await rider.see(/\$100.00 (that )?has been withdrawn/);
+    await rider.see(/\$100.00 (that )?is being withdrawn/);
     const { balance } = await cluster.network.rollupAccount(first.key);
     assert.equal(balance, 100_00n, "it was shown only once a base node had run the burn");
   }

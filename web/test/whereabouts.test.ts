@@ -84,7 +84,7 @@ test("a restore shows a withdrawal that is not yet final, and so does a base nod
   await give(first, 100_00n);
   await new Wallet(cluster.network, first, memoryStore()).withdraw(15_00n);
   await eventually(async () => assert(await isPosted(first), "it is not posted"));
-  await (await listPhones(words)).sees("$15.00 has been withdrawn");
+  await (await listPhones(words)).sees("$15.00 is being withdrawn");
   await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(first.key)).balance, 85_00n));
   assert.match(await (await listPhones(words)).page.innerText("fieldset.phone"), /\$85\.00[^]*\$15\.00/);
   const leaver = await atBaseNode();

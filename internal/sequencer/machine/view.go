@@ -164,6 +164,8 @@ func (m *Machine) Reach(want protocol.Height, count int) protocol.Height {
 type Account struct {
 	Balance protocol.Amount
 	Nonces  protocol.Nonces
+
+	Version5From protocol.Height // the chain's
 }
 
 // IsClosed reports whether the account can no longer be charged for an order.
@@ -183,7 +185,7 @@ func (m *Machine) Account(key *protocol.Key) (Account, error) {
 	if !open {
 		return Account{}, protocol.UnknownAccount.With("%v has no account yet", key)
 	}
-	return Account{Balance: m.state.Balance(i), Nonces: m.state.Nonces(i)}, nil
+	return Account{Balance: m.state.Balance(i), Nonces: m.state.Nonces(i), Version5From: m.state.Version5From()}, nil
 }
 
 // Confirmation is what has become of a request in a batch that is not final. A reorg may yet change it.

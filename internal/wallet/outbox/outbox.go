@@ -99,6 +99,16 @@ func (r *Record) Index(id protocol.Hash) int {
 	return -1
 }
 
+// NewestTo returns which try is the newest of a kind to a payee, or -1. One order can have been named for several.
+func (r *Record) NewestTo(kind protocol.Kind, payee protocol.Key) int {
+	for sent := range slices.Backward(r.Requests) {
+		if request := r.Request(sent); request.Kind == kind && request.To == payee {
+			return sent
+		}
+	}
+	return -1
+}
+
 // key sorts an account's records by their orders. Old wallets gave one plain nonce to both layers, and to several payees.
 func (r *Record) key() []byte {
 	key := binary.BigEndian.AppendUint64(r.Account.key(), uint64(r.Order))

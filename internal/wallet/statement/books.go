@@ -21,6 +21,7 @@ type format interface {
 // books checks what a follower sends, and passes it on.
 type books struct {
 	format
+	holder protocol.Key
 	proved *proved // if it is set, the statement closes on it
 
 	period  *kestrelv1.StatementPeriod
@@ -62,6 +63,7 @@ func (b *books) add(page *kestrelv1.GetStatementResponse) error {
 			continue
 		}
 		b.lines++
+		b.nameOrder(line)
 		b.line(line)
 	}
 	if page.Cursor != "" {
@@ -81,6 +83,16 @@ func (b *books) add(page *kestrelv1.GetStatementResponse) error {
 	}
 	b.close(b.period)
 	return nil
+}
+
+// nameOrder gives a deposit between two keys its order as a wallet shows it. The API has ord1…, which the rollup would take.
+func (b *books) nameOrder(line *kestrelv1.StatementLine) {
+	if line.Kind != "gift" && (line.Kind != "top-up" || line.Counterparty == b.holder.String()) {
+		return
+	}
+	if order, err := protocol.ParseOrder(line.Order); err == nil {
+		line.Order = protocol.OrderName{Order: order, BaseMoney: true}.String()
+	}
 }
 
 func (b *books) begin(period *kestrelv1.StatementPeriod) {

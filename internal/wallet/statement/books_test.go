@@ -97,3 +97,20 @@ func TestALyingFollowerGetsNoFormulaAndNoClosingBalanceWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOrderOfADepositBetweenTwoKeysIsOneThatNoPaymentTakes(t *testing.T) {
+	order := protocol.NewOrder(5, 6)
+	asBaseMoney := protocol.OrderName{Order: order, BaseMoney: true}.String()
+	for counterparty, want := range map[string]int{"kes1a": 2, new(protocol.Key).String(): 1} { // the second is her own top-up
+		got, err := write(atTheEnd, func(p *page) {
+			p.Lines[0].Kind = "top-up"
+			p.Lines[0].Counterparty = counterparty
+			for _, line := range p.Lines {
+				line.Order = order.String()
+			}
+		})
+		if err != nil || strings.Count(got, asBaseMoney) != want || strings.Count(got, order.String()) != 3-want {
+			t.Errorf("%v, after\n%s", err, got)
+		}
+	}
+}

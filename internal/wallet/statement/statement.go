@@ -39,7 +39,7 @@ func (s *Statement) Write(ctx context.Context, out io.Writer) (summary string, e
 		return "", err
 	}
 	buffered := bufio.NewWriterSize(out, 256<<10)
-	books := books{format: &csv{out: buffered, zone: s.Zone}, proved: first.proved}
+	books := books{format: &csv{out: buffered, zone: s.Zone}, holder: s.Key, proved: first.proved}
 	if s.JSON {
 		books.format = &jsonLines{Statement: s, out: buffered, isProved: first.proved != nil}
 	}

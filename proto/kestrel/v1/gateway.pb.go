@@ -728,7 +728,8 @@ type GetConfirmedAccountResponse struct {
 	Tier      Tier                   `protobuf:"varint,3,opt,name=tier,proto3,enum=kestrel.v1.Tier" json:"tier,omitempty"`
 	// Whether the account can no longer be charged for the order: it has paid it, or forgotten it.
 	// Absent if none was named, or the sequencer is too old to say.
-	OrderClosed   *bool `protobuf:"varint,4,opt,name=order_closed,json=orderClosed,proto3,oneof" json:"order_closed,omitempty"`
+	OrderClosed   *bool   `protobuf:"varint,4,opt,name=order_closed,json=orderClosed,proto3,oneof" json:"order_closed,omitempty"`
+	Version5From  *uint64 `protobuf:"varint,5,opt,name=version5_from,json=version5From,proto3,oneof" json:"version5_from,omitempty"` // the chain's first height of protocol 5, once it has one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,6 +790,13 @@ func (x *GetConfirmedAccountResponse) GetOrderClosed() bool {
 		return *x.OrderClosed
 	}
 	return false
+}
+
+func (x *GetConfirmedAccountResponse) GetVersion5From() uint64 {
+	if x != nil && x.Version5From != nil {
+		return *x.Version5From
+	}
+	return 0
 }
 
 type GetConfirmedBalancesRequest struct {
@@ -1226,14 +1234,16 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\x06orders\x18\x04 \x01(\bR\x06orders\"D\n" +
 	"\x1aGetConfirmedAccountRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05order\x18\x02 \x01(\tR\x05order\"\xb5\x01\n" +
+	"\x05order\x18\x02 \x01(\tR\x05order\"\xf1\x01\n" +
 	"\x1bGetConfirmedAccountResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1d\n" +
 	"\n" +
 	"next_nonce\x18\x02 \x01(\x04R\tnextNonce\x12$\n" +
 	"\x04tier\x18\x03 \x01(\x0e2\x10.kestrel.v1.TierR\x04tier\x12&\n" +
-	"\forder_closed\x18\x04 \x01(\bH\x00R\vorderClosed\x88\x01\x01B\x0f\n" +
-	"\r_order_closed\"1\n" +
+	"\forder_closed\x18\x04 \x01(\bH\x00R\vorderClosed\x88\x01\x01\x12(\n" +
+	"\rversion5_from\x18\x05 \x01(\x04H\x01R\fversion5From\x88\x01\x01B\x0f\n" +
+	"\r_order_closedB\x10\n" +
+	"\x0e_version5_from\"1\n" +
 	"\x1bGetConfirmedBalancesRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\":\n" +
 	"\x1cGetConfirmedBalancesResponse\x12\x1a\n" +

@@ -97,6 +97,8 @@ export class Network {
   takesForcedKinds = false;
   /** Whether batches take a refund that names its sale, for good. */
   takesRefundKinds = false;
+  /** The chain's first height of protocol 5, if it had one at the last tip. */
+  version5From?: bigint;
   /** Of the last tip. */
   height = 0n;
   /** How far below the tip `tapHeight` last was. */
@@ -119,6 +121,7 @@ export class Network {
     if (chain !== this.params.chain) throw new KestrelError("wrong_chain", "another chain now answers at this address");
     const header = decodeHeader(tip?.encoded ?? new Uint8Array());
     this.height = header.height;
+    this.version5From = mandate?.version5From;
     this.takesForcedKinds = mandate?.version5From !== undefined;
     this.takesRefundKinds ||= header.settled.clock >= (finalMandate?.version5From ?? 1n << 64n);
     return header;

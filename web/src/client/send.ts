@@ -7,13 +7,13 @@ import { classOfCode, codeOf, KestrelError } from "./errors";
 import { keyOf, type Signer } from "./keys";
 import type { Network } from "./network";
 import { isBeforeOpening } from "./opening";
-import { heightOf, nonceOf, type Order } from "./orders";
+import { heightOf, isPlain, nonceOf, type Order } from "./orders";
 import { type OrderRecord, Outbox } from "./outbox";
 import { type Action, goesToBase, is, isAccepted, isInDoubt, newest, step, type Terms, termsOf } from "./purchase";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
 import { KnownTerms } from "./terms";
-import { isOnBase, largestRefund, lifetime, sign } from "./transactions";
+import { decodeRequest, isOnBase, largestRefund, lifetime, type Request, sign } from "./transactions";
 
 /** A sequencer's failover is over well within these pauses between tries. */
 const retryPausesMs = [200, 500, 1000];
@@ -115,6 +115,7 @@ export class Sender {
         "the order is older than the account, which can never be charged for it",
       );
     }
+    await this.#checkBaseMoney(order, terms);
     if (!earlier) this.terms.endRun(terms.kind); // or its next order would lie in an older gap than this one leaves
     return [await this.press(order, how, pressedMs), tip];
   }
@@ -130,13 +131,23 @@ export class Sender {
     }
   }
 
+  /** An earlier release let base money pay a bill, from any device. Its orders are all below protocol 5's first height. */
+  async #checkBaseMoney(order: Order, { kind }: Terms): Promise<void> {
+    if (isOnBase(kind) || isPlain(order) || heightOf(order) >= (this.network.version5From ?? 1n << 64n)) return;
+    if (!(await this.network.isOpenOnBase(this.signer.key, order))) {
+      throw new KestrelError("closed_on_base", "an earlier release may have paid the order in base money");
+    }
+  }
+
   /** The request to a payee that she has no verdict on, if any. A top-up does not repeat a withdrawal. */
   inDoubt({ kind, to }: Omit<Terms, "amount">, height: bigint): OrderRecord | undefined {
     return this.outbox.list().find((record) => {
       const { purchase, isTicket, isDismissed } = record;
-      const isAlike = purchase.to === to && (purchase.kind === kind || to !== this.signer.key);
+      const isAlike = (tried: Request) => tried.to === to && (tried.kind === kind || to !== this.signer.key);
       const isLive = isInDoubt(purchase) && height <= newest(purchase).expiry + lifetime;
-      return isAlike && isLive && !isTicket && !isDismissed && !(is(purchase, "sending") && this.isWaitingFor(record));
+      if (!isLive || isTicket || isDismissed || (is(purchase, "sending") && this.isWaitingFor(record))) return false;
+      // She may have named its order for another payee since.
+      return record.signed.some(({ encoded }) => isAlike(decodeRequest(this.network.params.chain, fromHex(encoded))));
     });
   }
 

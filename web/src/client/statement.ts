@@ -3,8 +3,9 @@
 import type { Key } from "./bytes";
 import { KestrelError } from "./errors";
 import type { StatementLine } from "./gen/kestrel/v1/follower_pb";
-import { keyOf } from "./keys";
+import { addressOf, keyOf } from "./keys";
 import type { Network } from "./network";
+import { decodeOrder, formatBaseOrder } from "./orders";
 import { withRetries } from "./rpc";
 
 export type { StatementLine };
@@ -75,7 +76,7 @@ export async function readStatement(
     const lines = page.lines.filter((line) => !complete || line.height <= last);
     entries += lines.length;
     closing = lines.at(-1)?.balance ?? closing;
-    take(lines);
+    take(lines.map((line) => withOrderNamed(line, key)));
     if (!following) break;
     page = await following;
   }
@@ -92,4 +93,11 @@ export async function readStatement(
 
 function isPlain({ kind, id, counterparty, order, refundOf, timeMs }: StatementLine): boolean {
   return kinds.includes(kind) && /^[0-9a-z]*$/.test(id + counterparty + order + refundOf) && timeMs < 1n << 47n;
+}
+
+/** A follower writes the order of a deposit between two keys as `ord1…`, which a payment would take. */
+function withOrderNamed(line: StatementLine, holder: Key): StatementLine {
+  const isBaseMoney = line.kind === "gift" || (line.kind === "top-up" && line.counterparty !== addressOf(holder));
+  const order = isBaseMoney ? decodeOrder(line.order) : undefined;
+  return order === undefined ? line : { ...line, order: formatBaseOrder(order) };
 }

@@ -50,7 +50,7 @@ export function ExitPanel({ exit, others, children }: Props) {
           {arriving > 0n && <p class="notice info">This includes a top-up of {money(arriving)} that is on its way.</p>}
           {withdrawn + unclaimed > 0n && (
             <p class="notice info">
-              This also collects {money(withdrawn + unclaimed)} that has been withdrawn and not yet paid out.
+              This also collects {money(withdrawn + unclaimed)} that is being withdrawn, and is not yet paid out.
             </p>
           )}
           <p class="small muted">

@@ -11,7 +11,7 @@ export function UnderWay({ whereabouts }: { whereabouts?: Whereabouts }) {
       {owed > 0n && <p class="small">{money(owed)} in fares has yet to be charged</p>}
       {arriving > 0n && <p class="small">{money(arriving)} more is on its way</p>}
       {withdrawn + unclaimed > 0n && (
-        <p class="small">{money(withdrawn + unclaimed)} has been withdrawn, and has yet to reach the base account</p>
+        <p class="small">{money(withdrawn + unclaimed)} is being withdrawn, and has yet to reach the base account</p>
       )}
       {!isWhole && <p class="small">More may be under way: the base chain cannot be searched just now</p>}
     </>

@@ -15,6 +15,8 @@ const reasons: Record<string, string> = {
   already_sent: "Nothing more was sent, because this has been sent already.",
   forgotten: "Its order is closed, and was never charged. If you still owe it, ask for a new bill, or pay anew.",
   called_off: "It is sent again only if you ask.",
+  closed_on_base:
+    "Nothing was sent. This bill may have been paid from your base account. Ask its payee before you pay anew.",
   before_opening:
     "Nothing was charged. This bill is older than your account, so it cannot be paid from it. " +
     "Ask for a new bill once your first top-up is ready to spend.",
