@@ -99,7 +99,7 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	oldWallet.run("withdraw dave 5")
 	paidInBaseMoney := oldWallet.newBill()
 	unpaid := oldWallet.newBill()
-	oldWallet.run("transfer erin frank 1 --order %s", paidInBaseMoney)
+	oldWallet.run("transfer dave metro 1 --order %s", paidInBaseMoney)
 	load := s.startTraffic()
 	logWait := func(during string) { t.Logf("the longest wait of a tap %s: %v", during, load.longestWait()) }
 	s.waitBlocks(protocol.FinalityDepth)
@@ -153,17 +153,18 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	s.check(s.untilHealth(health.Healthy).NextStep == "", "a step that is left")
 
 	// That release gave an order one name on both layers.
-	for _, line := range []string{"pay erin frank 1", "force pay erin frank 1"} {
+	for _, line := range []string{"pay dave metro 1", "force pay dave metro 1"} {
 		s.with("KESTREL_WALLET="+t.TempDir()).fails(4, protocol.OutcomeUnknown, "%s --order %s", line, paidInBaseMoney)
 	}
-	s.wantConfirmed(namedRider("erin"), startRollup)
-	s.run("pay erin frank 1 --order %s", unpaid)
+	gatewayOnly := s.laptop()
+	gatewayOnly.fails(4, protocol.OutcomeUnknown, "pay dave metro 1 --order %s --gateway %s", paidInBaseMoney, s.net.File().Gateways[0])
+	s.run("pay dave metro 2 --order %s", unpaid)
 
 	ticket := oldWallet.run("pay dave metro 2.75 --sign-only").Ticket
 	oldGate.wantVerdict("the old wallet's ticket", ticket, gateOpens)
 	oldGate.wantVerdict("its copy", ticket, gateUsed)
 	oldWallet.run("exit dave")
-	s.wantBase(namedRider("dave"), startBase+startRollup-gateFare)
+	s.wantBase(namedRider("dave"), startBase+startRollup-gateFare-3_00)
 }
 
 // It follows docs/upgrading.md for a chain with no cold key, with the two parties apart.

@@ -166,6 +166,35 @@ func TestARejoinLosesNoVerdictThroughACrashAfterAnyCommand(t *testing.T) {
 	}
 }
 
+// The first rejoin stops just after its rewind, and the chain then changes again, so the next finds the orphans still unsealed.
+func TestASecondRewindInTheMiddleOfARejoinLosesNoVerdict(t *testing.T) {
+	w := newRunningWorld(t, someRiders)
+	w.mute = true
+	var tickets []protocol.Request
+	for range 2 { // one is sealed, and one is not
+		w.run(1)
+		tickets = append(tickets, w.payment(w.riders[0], agency, fare))
+		w.want(w.admit(tickets[len(tickets)-1], 1), machine.Confirmed, "")
+	}
+	w.appointNext()
+	w.mine(1)
+	w.failIn = 1
+	w.round()
+	if !w.leader.view().Rejoining {
+		t.Fatal("it did not crash in a rejoin")
+	}
+	third := signerOf(1001)
+	w.keys = append(w.keys, third)
+	w.must(w.submit(protocol.NewAppointment(w.genesis.Chain, owner, 3, third.Key(), owner.Key()).Encoded))
+	w.mine(1)
+	w.mute = false
+	w.run(protocol.MaxReorgDepth + 3)
+	for _, ticket := range tickets {
+		w.want(w.admit(ticket, 2), machine.Refused, protocol.AlreadyUsed)
+	}
+	w.wantPaid(tickets...)
+}
+
 // postAsThief sends an empty batch with the sequencer's key, which the sequencer has never held.
 func (w *world) postAsThief() {
 	tip := w.chain.Tip()

@@ -38,8 +38,7 @@ type told struct {
 type model struct {
 	*world
 	purchases []*purchase
-	outages   map[protocol.Height]bool // heights at which the operator could not post
-	reorgs    []protocol.Height
+	mishaps   map[protocol.Height]bool // heights at which disks were lost, or a thief posted
 	backups   [][]byte
 	seen      map[string]int
 }
@@ -86,7 +85,7 @@ func playHistory(t *testing.T, seed uint64, upgraded bool) *model {
 	w.config.StepEntries = 3
 	w.config.CheckpointAfter = []uint64{0, 5}[seed/2%2]
 	w.restart(nil)
-	m := &model{world: w, outages: map[protocol.Height]bool{}, seen: map[string]int{}}
+	m := &model{world: w, mishaps: map[protocol.Height]bool{}, seen: map[string]int{}}
 	m.live(70)
 	if upgraded {
 		m.upgradeInAnOutage(float)
@@ -156,9 +155,6 @@ func (m *model) live(blocks protocol.Height) {
 }
 
 func (m *model) mineOne() {
-	if m.deaf || m.mute {
-		m.outages[m.height()] = true
-	}
 	if m.chance(6) {
 		if fallback := m.fallback(m.height() + 1); fallback != nil {
 			_ = m.submit(fallback.Encoded) // as a rule there is nothing to process
@@ -221,7 +217,6 @@ func (m *model) randomReorg() {
 	if fallback := m.fallback(m.height() + 1 - r.Depth); fallback != nil && m.chance(2) {
 		r.Inject = []*protocol.Tx{fallback}
 	}
-	m.reorgs = append(m.reorgs, m.height())
 	m.reorg(r)
 	m.round()
 }
@@ -249,7 +244,6 @@ func (m *model) raceAFallback() {
 		}
 	}
 	m.resendAll()
-	m.reorgs = append(m.reorgs, m.height())
 	depth := m.blocks(2, 12)
 	m.reorg(chain.Reorg{Depth: depth, Growth: protocol.MaxReorgGrowth, Orphans: chain.Drop, Inject: m.rivalBatches(depth * m.blocks(0, 1))})
 	m.live(100)
@@ -278,7 +272,6 @@ func (m *model) rivalBatches(depth protocol.Height) (line []*protocol.Tx) {
 func (m *model) reviveBatches() {
 	m.resendAll()
 	depth := m.blocks(8, 40)
-	m.reorgs = append(m.reorgs, m.height())
 	m.reorg(chain.Reorg{Depth: depth, Orphans: chain.Drop, Inject: m.rivalBatches(depth)})
 	m.round()
 	m.resendAll()
@@ -304,7 +297,7 @@ func (m *model) loseDisks() {
 			t.lost = t.lost || len(m.receipts[p.ID(m.genesis.Chain)]) == 0 && (t.Kind == machine.Confirmed || !m.isFixed(t.height))
 		}
 	}
-	m.outages[m.height()] = true
+	m.mishaps[m.height()] = true
 	m.restart(backup)
 	m.wentBack = true
 	m.seen["lost disks"]++
@@ -323,7 +316,7 @@ func (m *model) steal() {
 	builder.Add(&protocol.Op{Kind: protocol.KindPay, Mode: protocol.Covered, From: 2, To: 1, Amount: fare, Nonce: m.newOrder().Try(0), Expiry: m.height()})
 	for _, key := range m.keys {
 		if key.Key() == m.chain.Rules.Tip().MandateAfter(parent.Height).Sequencer {
-			m.outages[m.height()] = true
+			m.mishaps[m.height()] = true
 			m.reorg(chain.Reorg{Depth: depth, Inject: []*protocol.Tx{builder.Seal(m.genesis.Chain, key, parent.Inbox.Batch, parent.Queue)}})
 			m.seen["theft"]++
 		}
@@ -458,20 +451,17 @@ func (m *model) count(verdict machine.Verdict, stance machine.Stance, progress *
 	}
 }
 
-// wasCalm reports whether the operator could post, and there was at most one reorg, from a height until its batch was fixed.
-func (m *model) wasCalm(from protocol.Height) bool {
-	reorgs := 0
-	for height := from; height < from+100; height++ {
-		if m.outages[height] {
+// wasCalm reports whether the final chain shows none of P7's causes for a drop of what was said at a height: no batch
+// that was kept out until a fallback could pass it, and no loss of disks or theft. Either can cost the money of later taps too.
+func (m *model) wasCalm(at protocol.Height) bool {
+	params := &m.genesis.Params
+	for _, block := range m.chain.Fixed[at.Minus(protocol.MaxReorgDepth):min(len(m.chain.Fixed), int(at+params.Deadline))] {
+		isLate := block.Inbox.BatchClock < params.Eligible(at)+protocol.MaxReorgGrowth && block.Inbox.BatchClock < params.Overdue(block.Height+1)
+		if isLate || m.mishaps[block.Height] && block.Height < at+protocol.FinalityDepth {
 			return false
 		}
-		for _, at := range m.reorgs {
-			if at == height {
-				reorgs++
-			}
-		}
 	}
-	return reorgs <= 1
+	return true
 }
 
 func (m *model) check() {

@@ -49,8 +49,8 @@ func (l *leader) post(ctx context.Context, tip *protocol.Header) error {
 		if oldest { // later batches do not count, or one a block would keep a lost one from being sent again
 			l.movedAt = l.height()
 		}
-		if now, _ := l.tip.get(); now != nil && now != tip && limit > 0 {
-			return nil // the rest may take many blocks to send, and the new tip has started another round
+		if now, _ := l.tip.get(); now != nil && now != tip && (limit > 0 || now.Inbox.Batch.Number > l.sent.Number) {
+			return nil // the rest may take many blocks to send, or be posted already, and the new tip has started another round
 		}
 	}
 	return nil

@@ -6,7 +6,7 @@ look for a sign that another row had executed it.
 
 from math import inf
 
-from model import FINALITY
+from model import DEEPEST_REORG, FINALITY
 from record import ADMITS, USED
 
 # How a confirmed payment can fail when it is run again, and yet pass later.
@@ -19,6 +19,13 @@ def posted_before(r, row):
     return r.outcome[original] == "applied" and r.chain[r.batch_height[original]].seen_us < r.at[row]
 
 
+def may_be_lost(r, facts, row):
+    """Whether most disks were lost before a fixed block held this row's payment."""
+    original = r.original(row)
+    fixed = r.batch_height[original] + DEEPEST_REORG if r.outcome[original] == "applied" else inf
+    return facts.disks_lost_at > -inf and not (fixed < len(r.chain) and r.chain[fixed].seen_us < facts.disks_first_lost_at)
+
+
 def lost_between(r, facts, first, second):
     """Whether P7's exception may have taken back one confirmation before the other was given."""
     return min(r.at[first], r.at[second]) <= facts.disks_lost_at and r.answered[second] > facts.disks_first_lost_at
@@ -26,14 +33,14 @@ def lost_between(r, facts, first, second):
 
 def check_opened(r, verdict, facts, row):
     """For an admit or readmit that was confirmed."""
-    if posted_before(r, row) and facts.disks_lost_at == -inf:
+    if posted_before(r, row) and not may_be_lost(r, facts, row):
         verdict.broken("P11.copied", "opened a gate with a payment that was already in a block", row)
     for other in r.attempts(row):
         if r.answer[other] != "confirmed" or (r.answered[other], other) >= (r.answered[row], row):
             continue
         # A resend that overlaps the admit may only be repeating the admit's own confirmation.
         rival = r.kind[other] in ADMITS or r.answered[other] < r.at[row]
-        if rival and not lost_between(r, facts, other, row):
+        if rival and not (may_be_lost(r, facts, row) and lost_between(r, facts, other, row)):
             verdict.broken("P11.once", f"opened a gate with a payment that row {other} had used", row)
             return
 

@@ -216,6 +216,13 @@ def open_again_before_the_disks_are_lost(r):
     open_again(r)
 
 
+def open_again_once_a_fixed_block_holds_it(r):
+    row = open_again(r)
+    lost_at = r.chain[r.batch_height[r.sender[row]] + 41].seen_us + 1
+    r.faults += [Fault(lost_at, "wipe", f"sequencer:{n}") for n in range(3)]
+    change(r, row, answered=lost_at + 1)
+
+
 def open_for_a_collected_fare(r):
     row = open_again(r, lambda row: r.answered[r.sender[row]] < r.at[row])
     change(r, r.sender[row], kind="pay")
@@ -301,6 +308,7 @@ RECORD_CASES = [
     ("P11.once", open_again),
     ("P11.once", open_again_after_a_rebase),
     ("P11.once", open_again_before_the_disks_are_lost),
+    ("P11.once", open_again_once_a_fixed_block_holds_it),
     ("P11.once", open_for_a_collected_fare),
     ("P11.copied", open_for_a_fare_from_a_block),
     ("P11.used", lambda r: change(r, find(r, "admit"), answer="refused:already_used")),

@@ -167,10 +167,12 @@ func (w *world) noteTurningAway(f *fare, attempt uint64, code protocol.Code) {
 }
 
 // excuse follows the loss of most of the sequencer's disks, to which P11 makes the exception that P7 does.
-func (book *fares) excuse() {
+func (book *fares) excuse(isLost func(*protocol.Request) bool) {
 	for _, f := range book.all {
-		f.excused = true
-		f.opened = 0
-		f.tooLate = nil
+		if isLost(f.request) {
+			f.excused = true
+			f.opened = 0
+			f.tooLate = nil
+		}
 	}
 }

@@ -37,7 +37,8 @@ type condition struct {
 func (n *replicaNode) watchTap(request *protocol.Request) (check func(*replicaNode, machine.Verdict)) {
 	r := &n.readiness
 	tip := n.inline.Tip()
-	if n.Status().Leading {
+	isProposed := n.Status().Leading
+	if isProposed {
 		r.proposals[request]++
 	}
 	if r.censoring {
@@ -63,6 +64,10 @@ func (n *replicaNode) watchTap(request *protocol.Request) (check func(*replicaNo
 		}
 	}
 	return func(executor *replicaNode, verdict machine.Verdict) {
+		if isProposed && verdict.Kind == machine.Retry && verdict.Failure != protocol.OutcomeUnknown { // so it has not run
+			r.proposals[request]--
+			isProposed = false
+		}
 		if verdict.Kind != machine.Confirmed || verdict.Guaranteed || n.isCopy(request) {
 			return
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
@@ -16,8 +17,9 @@ import (
 //	guaranteed   it is posted as covered, every fork that runs it pays its payee, and it ends in a fixed block
 //	confirmed    it ends in a fixed block, and moves or fails only if an entry or the cap has overtaken a batch
 //
-// One exception is a verdict that lost disks held, or that was given while a lost batch could still be mined. The other is
+// One exception is a verdict that lost disks held and no fixed block did, or that was given while a lost batch could still be mined. The other is
 // a confirmation whose order is used in a checkpoint that follows a thief's batch, for that does not say by which try.
+// Section 14.3 of docs/protocol.md states both.
 type verdicts struct {
 	open     []*promise // confirmations that no fixed block holds yet, oldest first
 	promised map[*protocol.Request]*promise
@@ -53,23 +55,23 @@ type run struct {
 func (r run) paid() bool { return r.outcome.Failure == "" || r.outcome.Covered }
 
 func newVerdicts() verdicts {
-	book := verdicts{fixedRuns: map[*protocol.Request][]run{}}
-	book.forget()
-	return book
+	return verdicts{fixedRuns: map[*protocol.Request][]run{}, promised: map[*protocol.Request]*promise{}, refused: map[*protocol.Request]refusal{}}
 }
 
-func (book *verdicts) forget() {
-	book.open = nil
-	book.refusals = nil
-	book.promised = map[*protocol.Request]*promise{}
-	book.refused = map[*protocol.Request]refusal{}
+// isUnfixed reports whether no fixed block has run a request.
+func (book *verdicts) isUnfixed(request *protocol.Request) bool {
+	return len(book.fixedRuns[request]) == 0
 }
 
-// forgive closes the books when most of the sequencer's disks are lost. That is
-// P7's exception; and a batch from before may yet overtake those made after.
+// forgive forgets the verdicts that no fixed block holds, when most of the sequencer's disks
+// are lost. That is P7's exception; and a batch from before may yet overtake those made after.
 func (w *world) forgive() {
-	w.verdicts.forget()
-	w.fares.excuse()
+	book := &w.verdicts
+	book.open = nil
+	book.refusals = slices.DeleteFunc(book.refusals, func(r refusal) bool { return book.isUnfixed(r.request) })
+	maps.DeleteFunc(book.promised, func(r *protocol.Request, _ *promise) bool { return book.isUnfixed(r) })
+	maps.DeleteFunc(book.refused, func(r *protocol.Request, _ refusal) bool { return book.isUnfixed(r) })
+	w.fares.excuse(book.isUnfixed)
 	w.batches.lose()
 	w.fork.troubled = max(w.fork.troubled, w.fork.height()+w.params.Depths.Reorg+protocol.Height(maxDelay/blockTime))
 }

@@ -326,3 +326,25 @@ func TestAConfirmationThatSheOverdrawsThroughTheQueueIsCovered(t *testing.T) {
 		}
 	})
 }
+
+// A refusal is of one try. No node can know of all that another device has signed, so the bound is one charge.
+func TestAnOrderThatOneDeviceHeardRefusedIsChargedOnceByTheOthersForcedTry(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newModel(t, 1)
+		b := m.newBill(protocol.KindPay, wallettest.Start+1)
+		press := &purchase.Event{Expiry: protocol.DefaultLifetime}
+		m.run(m.devices[0], b, press, wallettest.Faults{LoseRequest: 1})
+		topUp := &bill{order: b.order.Next(), Terms: purchase.Terms{Kind: protocol.KindDeposit, To: alice.Key(), Amount: wallettest.Start}}
+		m.run(m.devices[0], topUp, press, wallettest.Faults{})
+		m.run(m.devices[0], b, &purchase.Event{Forced: true, Expiry: protocol.DefaultLifetime}, wallettest.Faults{})
+		if state := m.run(m.devices[1], b, press, wallettest.Faults{}); state != purchase.Refused {
+			t.Fatalf("the second device hears %s", state)
+		}
+		m.Wait(3 * protocol.FinalityDepth)
+		m.run(m.devices[1], b, press, wallettest.Faults{})
+		m.Wait(3 * protocol.FinalityDepth)
+		if state := m.run(m.devices[1], b, nil, wallettest.Faults{}); state != purchase.Paid || m.wantAtMostOneCharge(m.Runs()) != 1 {
+			t.Errorf("after its repeat the second device shows %s", state)
+		}
+	})
+}

@@ -17,7 +17,8 @@ func (c *answerCheck) admitted(row int) {
 		return
 	}
 	original := h.Original(row)
-	if c.postedBefore(original, h.Rows[row].AtUs) && !c.reordered() {
+	mayBeLost := c.DisksLostUs > 0 && !c.buriedBefore(original, uint32(protocol.MaxReorgDepth), c.DisksFirstLostUs)
+	if c.postedBefore(original, h.Rows[row].AtUs) && !mayBeLost {
 		c.violations.add(OnePassage, "row %d opened a gate with the payment of row %d, which was already in a block", row, original)
 		return
 	}
@@ -25,7 +26,7 @@ func (c *answerCheck) admitted(row int) {
 		return
 	}
 	for _, other := range slices.Concat([]int{original}, h.repeats[original]) {
-		if h.Answers[other].Reply != Confirmed || !c.answeredBefore(other, row) || c.undoneBetween(other, row) {
+		if h.Answers[other].Reply != Confirmed || !c.answeredBefore(other, row) || mayBeLost && c.lostBetween(other, row) {
 			continue
 		}
 		if h.Rows[other].Kind.Admits() {
@@ -50,25 +51,24 @@ func (c *answerCheck) answeredBefore(one, other int) bool {
 }
 
 // postedBefore reports whether the batch that executed a row had been seen before some time.
-func (c *answerCheck) postedBefore(row int, atUs int64) bool {
+func (c *answerCheck) postedBefore(row int, atUs int64) bool { return c.buriedBefore(row, 0, atUs) }
+
+// buriedBefore is postedBefore, for a batch with so many blocks on top.
+func (c *answerCheck) buriedBefore(row int, depth uint32, atUs int64) bool {
 	outcome := &c.history.Outcomes[row]
-	if c.Clock == nil || outcome.Effect != Applied {
+	if c.Clock == nil || outcome.Effect != Applied || int(outcome.BatchHeight+depth) >= len(c.fork) {
 		return false
 	}
-	block := &c.seen[c.fork[outcome.BatchHeight].seen]
+	block := &c.seen[c.fork[outcome.BatchHeight+depth].seen]
 	return c.Clock(block.SeenUs).Microseconds() < atUs
 }
 
-// undoneBetween reports whether one of P7's exceptions may have taken back one row's confirmation,
-// so that a row which was answered later could execute the payment afresh.
-func (c *answerCheck) undoneBetween(first, second int) bool {
+// lostBetween reports whether one row's confirmation may have gone with the disks before a later one was given.
+func (c *answerCheck) lostBetween(first, second int) bool {
 	h := c.history
 	// A gateway that held an answer back may deliver the two in either order.
 	lost := c.lostWithDisks(first, h.Answers[first].AtUs) || c.lostWithDisks(second, h.Answers[second].AtUs)
-	if lost && h.Answers[second].AtUs > c.DisksFirstLostUs {
-		return true
-	}
-	return c.overtaken && c.canFailAgain(h.Original(first))
+	return lost && h.Answers[second].AtUs > c.DisksFirstLostUs
 }
 
 // canFailAgain reports whether a payment that was executed could fail when it is run again in another order.

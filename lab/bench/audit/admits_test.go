@@ -116,10 +116,6 @@ func TestAdmitsThatKeepThePromise(t *testing.T) {
 			s.overtake()
 			s.tell(tooDearAgain, protocol.AlreadyUsed)
 		},
-		"a fallback may have dropped the first passage": func(s *story) {
-			s.overtake()
-			s.tell(riskyRival, nil)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newAdmitStory(t)
@@ -151,6 +147,15 @@ func TestAdmitsThatBreakThePromise(t *testing.T) {
 		"a fallback that cannot have dropped it": {"P11 both opened a gate", func(s *story) {
 			s.overtake()
 			s.tell(soonAfter, nil)
+		}},
+		"a fallback that may have dropped it": {"P11 both opened a gate", func(s *story) {
+			s.overtake()
+			s.tell(riskyRival, nil)
+		}},
+		"disks lost once its block is fixed": {"P11 both opened a gate", func(s *story) {
+			s.loseDisks(finalUs - 2*blockUs)
+			s.Answers[soonAfter] = Answer{}
+			s.Record(soonAfter, finalUs, 0, nil)
 		}},
 		"disks lost before both": {"P11 both opened a gate", func(s *story) {
 			s.loseDisks(1)
