@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/wallet/purchase"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -288,17 +289,31 @@ func (tx *Tx) InDoubt(account Account) (found []*Record) {
 	return found
 }
 
-// Put stores a record. If it has just begun to be sending, this command is the one that waits.
-func (tx *Tx) Put(r *Record) {
-	if r.State != purchase.Sending {
-		r.Sender = ""
-	} else if r.Sender == "" {
-		r.Sender = tx.outbox.name()
+// Put stores some records. If one has just begun to be sending, this command is the one that waits.
+func (tx *Tx) Put(all ...*Record) {
+	for _, r := range all {
+		if r.State != purchase.Sending {
+			r.Sender = ""
+		} else if r.Sender == "" {
+			r.Sender = tx.outbox.name()
+		}
 	}
+	const encodedAtOnce = 256
+	values := make([][]byte, len(all))
+	parallel.EveryCore().Chunks(len(all), encodedAtOnce, func(from, to int) {
+		for i := from; i < to; i++ {
+			value, _ := json.Marshal(all[i]) // it has only numbers, strings and bytes
+			values[i] = binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
+			all[i].storedAs = maphash.Bytes(hashSeed, values[i])
+		}
+	})
+	for i, r := range all {
+		tx.put(r, values[i])
+	}
+}
+
+func (tx *Tx) put(r *Record, value []byte) {
 	key := r.key()
-	value, _ := json.Marshal(r) // it has only numbers, strings and bytes
-	value = binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
-	r.storedAs = maphash.Bytes(hashSeed, value)
 	bucket := tx.bolt.Bucket(records)
 	bucket.FillPercent = 0.8 // orders mostly rise, and records grow a little
 	tx.fail(bucket.Put(key, value))

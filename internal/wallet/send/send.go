@@ -21,6 +21,8 @@ const (
 	// tapsAtOnce keeps a gateway busy, and its queue short for the gates.
 	tapsAtOnce   = 1024
 	signedAtOnce = 256
+	// storedAtOnce go to the disk together, while the ones before are sent (journal/decisions/703).
+	storedAtOnce = 4096
 	// answerTime is how long a tap may take if its caller sets no limit.
 	answerTime = 30 * time.Second
 )
@@ -84,15 +86,36 @@ func whose(jobs []*Job, actions ...purchase.Action) []*Job {
 // Pay presses, and sends. It fails only if the outbox does, and then has sent nothing that the jobs do not show.
 func (s *Sender) Pay(ctx context.Context, jobs ...*Job) error {
 	for len(jobs) > 0 {
-		if err := s.step(jobs, func(i int) []purchase.Event { return []purchase.Event{jobs[i].Press} }); err != nil {
+		if err := s.pressAndSend(ctx, jobs); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		if jobs[0].Press.HandOut {
-			return nil
-		}
-		s.Send(ctx, whose(jobs, purchase.Sign, purchase.Send)...)
 		jobs = whose(jobs, purchase.Retry)
 	}
+	return nil
+}
+
+// pressAndSend sends each page of jobs while it stores the answers to the last, and the presses of the next.
+func (s *Sender) pressAndSend(ctx context.Context, jobs []*Job) error {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	var sent []*Job
+	hasStopped := false
+	for page := range slices.Chunk(jobs, storedAtOnce) {
+		err := s.step(page, func(i int) []purchase.Event { return []purchase.Event{page[i].Press} })
+		sending.Wait()
+		answered := sent
+		sent = nil
+		if due := whose(page, purchase.Sign, purchase.Send); err == nil && !page[0].Press.HandOut {
+			sent = due
+			sending.Go(func() { hasStopped = s.deliver(ctx, due, hasStopped) })
+		}
+		s.takeAnswers(ctx, answered)
+		if err != nil {
+			return err
+		}
+	}
+	sending.Wait()
+	s.takeAnswers(ctx, sent)
 	return nil
 }
 
@@ -125,29 +148,33 @@ func (s *Sender) Refresh(ctx context.Context, jobs ...*Job) {
 
 // Send sends the newest try of each job, in their order.
 func (s *Sender) Send(ctx context.Context, jobs ...*Job) {
-	if len(jobs) == 0 {
-		return
-	}
+	s.deliver(ctx, jobs, false)
+	s.takeAnswers(ctx, jobs)
+}
+
+// deliver gives each job its Answer, and touches no store. It reports whether no more taps should be sent.
+func (s *Sender) deliver(ctx context.Context, jobs []*Job, hasStopped bool) bool {
 	var taps, txs []*Job
-	answers := make([]purchase.Event, len(jobs))
-	for i, job := range jobs {
-		answers[i] = purchase.Event{Type: purchase.Answer, Sent: len(job.Tries) - 1}
+	for _, job := range jobs {
 		job.IsResent = job.Action != purchase.Sign
 		job.Answer = errUnsent
 		if job.GoesToBase() && s.Base != nil {
 			txs = append(txs, job)
-		} else if !job.GoesToBase() && s.Operator != nil {
+		} else if !job.GoesToBase() && s.Operator != nil && !hasStopped {
 			taps = append(taps, job)
 		}
 	}
 	var both sync.WaitGroup
-	both.Go(func() { s.tap(ctx, taps) })
+	both.Go(func() { hasStopped = s.tap(ctx, taps) || hasStopped })
 	s.submit(ctx, txs)
 	both.Wait()
 	s.spareTries(ctx, taps)
+	return hasStopped
+}
+
+func (s *Sender) takeAnswers(ctx context.Context, jobs []*Job) {
 	s.Note(jobs, func(i int) []purchase.Event {
-		answers[i].Code = protocol.CodeOf(jobs[i].Answer)
-		return answers[i : i+1]
+		return []purchase.Event{{Type: purchase.Answer, Sent: len(jobs[i].Tries) - 1, Code: protocol.CodeOf(jobs[i].Answer)}}
 	})
 	// A copy gets its first answer again, though the queue may since have failed it, or its claim have paid its sender.
 	mayBeOld := func(j *Job) bool { return j.IsResent && j.Answer == nil && (j.Newest().Forced || j.Kind.Burns()) }
@@ -173,7 +200,7 @@ func (s *Sender) submit(ctx context.Context, jobs []*Job) {
 }
 
 // tap stops sending once the operator is silent, or the money has run out: each decline costs the account a gap.
-func (s *Sender) tap(ctx context.Context, jobs []*Job) {
+func (s *Sender) tap(ctx context.Context, jobs []*Job) (hasStopped bool) {
 	type answer struct {
 		job  *Job
 		said client.Confirmation
@@ -206,14 +233,16 @@ func (s *Sender) tap(ctx context.Context, jobs []*Job) {
 				a.job.Guaranteed = a.said.Guaranteed
 			case protocol.CodeOf(a.err).Class() != protocol.Refused, errors.Is(a.err, protocol.InsufficientFunds):
 				jobs = nil
+				hasStopped = true
 			}
 		case <-cancelled:
 			if ctx.Err() == context.Canceled {
-				return
+				return true
 			}
 			cancelled = nil // at their deadline the answers come, and say whether the bytes ever left
 		}
 	}
+	return hasStopped
 }
 
 // spareTries says why a try is spent, if the next would only be declined too. An order has few.
@@ -261,11 +290,13 @@ func (s *Sender) step(jobs []*Job, events func(i int) []purchase.Event) error {
 	} else {
 		err = s.Store.Update(func(tx *outbox.Tx) {
 			advance(tx.Get)
-			for _, job := range after {
-				if len(job.Tries) > 0 { // or else the order would keep to a layer on which nothing was signed
-					tx.Put(job.Record)
+			records := make([]*outbox.Record, 0, len(after))
+			for i := range after {
+				if len(after[i].Tries) > 0 { // or else the order would keep to a layer on which nothing was signed
+					records = append(records, after[i].Record)
 				}
 			}
+			tx.Put(records...)
 		})
 	}
 	for i := 0; i < len(jobs) && err == nil; i++ {
