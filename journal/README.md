@@ -298,6 +298,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [600](decisions/600-how-does-the-old-sequencer-go.md) | How does the old sequencer go? |
 | [601](decisions/601-does-a-collect-wait-for-a-gap.md) | Does a collect wait for a gap? |
 | [700](decisions/700-what-does-a-full-window-forget-first.md) | What does a full window forget first? |
+| [702](decisions/702-what-of-an-order-that-a-release-paid-on-the-other-layer.md) | What of an order that a release paid on the other layer? |
 | [610](decisions/610-what-float-does-a-new-chain-get.md) | What float does a new chain get? |
 | [611](decisions/611-which-tests-survive-version-5.md) | Which tests survive version 5? |
 | [620](decisions/620-what-do-the-checkers-excuse-on-version-5.md) | What do the checkers excuse on version 5? |
@@ -354,6 +355,7 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [455](incidents/455-a-test-read-a-balance-before-it-had-loaded.md) | A browser test read a balance before it had loaded |
 | [456](incidents/456-promisecheck-did-not-settle.md) | `promisecheck` did not settle, and a poor rider kept getting `busy` |
 | [670](incidents/670-protocol-5-the-wallets-and-five-members-tried-from-outside.md) | Protocol 5, the wallets and five members, tried from outside |
+| [701](incidents/701-a-balance-was-true-of-a-fork-that-lost.md) | A balance that was 1.00 too high was true of a fork that lost |
 | [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |
 | [693](incidents/693-a-second-reading-of-the-wallets-and-drills-tests.md) | A second reading of the wallets' and drills' tests found two wrong answers |
 | [692](incidents/692-a-second-reading-of-the-sequencers-tests.md) | A second reading of the sequencer's tests restored eight, and found one promise with none |

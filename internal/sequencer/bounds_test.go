@@ -3,6 +3,7 @@ package sequencer
 import (
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/legacy"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -71,6 +72,34 @@ func TestAPlainTicketThatAFallbackDropsOpensAtMostOneMoreGateAndIsChargedAtMostO
 		}
 		if runs := w.receipts[ticket.ID(w.genesis.Chain)]; runs[0].Failure != protocol.InsufficientFunds || len(opened) != wantOpened || len(w.payouts(&ticket)) != wantOpened {
 			t.Errorf("with a top-up after %d blocks it opened more gates in blocks %v, and ran as %+v", topUpAfter, opened, runs)
+		}
+	}
+}
+
+// This one is in section 14.3. Nobody has told the sequencer of its loss, and anyone may hold the batch that it has lost.
+func TestALostBatchCanTakeThePlaceOfLaterVerdictsOnlyUntilTheirBatchIsFixed(t *testing.T) {
+	t.Parallel()
+	for depth, isReplaced := range map[protocol.Height]bool{protocol.MaxReorgDepth - 5: true, protocol.MaxReorgDepth + 5: false} {
+		w := newWorld(t, worldConfig{riders: 1, balance: fare})
+		w.run(70)
+		w.mute = true
+		backup := w.snapshot()
+		lost := w.wantGuaranteed(w.payment(w.riders[0], kiosk, fare), false)
+		w.run(1)
+		lostBatch := w.everSent[w.chain.Tip().Inbox.Batch][0]
+		w.restart(backup)
+		w.mute = false
+		w.round()
+		later := w.wantGuaranteed(w.payment(w.riders[0], kiosk, fare), false)
+		w.run(depth)
+		w.reorg(chain.Reorg{Depth: min(depth, protocol.MaxReorgDepth), Orphans: chain.Drop, Inject: []*protocol.Tx{lostBatch}})
+		w.run(130)
+		if isReplaced {
+			lost, later = later, lost
+		}
+		w.wantPaid(later)
+		if len(w.payouts(&lost)) > 0 {
+			t.Errorf("%d blocks on, she has paid twice with one fare", depth)
 		}
 	}
 }

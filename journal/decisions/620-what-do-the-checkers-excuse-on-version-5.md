@@ -55,4 +55,4 @@ The first and the last could be one, if the oracle kept a ledger for each fork. 
 | `-released`, seeds 6202 and 6207 | No confirmation was lost to the upgrade. In 6207, 11 balances of the float were 1.00 above the final order's, during reorgs that followed a fallback |
 
 The record of 6207 was not kept, so its cause is inferred: the sequencer followed a fork on which a payer paid, and a reorg then had the float pay. The judge took positions that stayed for proof that the order had.
-For a while the judge then left out such answers (cf66ce1e). That made a check ask less after it had failed, on a guess, so it was put back. **The failure is open:** run the seed with `-keep`, and hold those answers to each fork's order.
+For a while the judge then left out such answers (cf66ce1e). That made a check ask less after it had failed, on a guess, so it was put back. [701](../incidents/701-a-balance-was-true-of-a-fork-that-lost.md) then held such answers to each fork's order, and they were right.

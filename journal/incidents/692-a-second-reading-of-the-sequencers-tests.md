@@ -65,3 +65,4 @@ Of the checkers, the judges' changes were read, but not those to their loads, fa
 ## Since then
 
 `cf66ce1e` is undone. `TestAClusterOfTheLastReleaseUpgradesUnderLoad` again has a base node go back, and an old one take a new leader's snapshot.
+[701](701-a-balance-was-true-of-a-fork-that-lost.md) has the three missing tests, and what became of each excuse.

@@ -34,3 +34,7 @@ Most deleted tests were judged by their names, and about fifteen by their bodies
 ## Not read
 
 The pages' client but for `released.ts`, their model's world, the browser tests that were edited and not deleted, most of `1ae31feb`, `status` and `refund`, the transcripts, and the deleted tests of gates, restores and upgrades in `test/`. No bug was planted to try the new tests.
+
+## Since then
+
+The three cases that were read and not run were real, and are [fixed](../decisions/702-what-of-an-order-that-a-release-paid-on-the-other-layer.md).
