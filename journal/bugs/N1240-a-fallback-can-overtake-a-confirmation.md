@@ -1,6 +1,6 @@
 # N1240: a fallback can overtake a confirmation
 
-Open.
+A limit of protocol 5 (section 14.3).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N1522: a doubted order can open a second gate
 
-Open. It is what [N1360](N1360-a-doubted-ticket-rides-at-risk-after-lost-disks.md) and [N1521](N1521-a-new-leader-forgot-the-doubted-orders.md) leave.
+Gone with doubt, but for the exception of P11. It is what [N1360](N1360-a-doubted-ticket-rides-at-risk-after-lost-disks.md) and [N1521](N1521-a-new-leader-forgot-the-doubted-orders.md) leave.
 
 **Found by** an internal review of the fix of N1360.
 

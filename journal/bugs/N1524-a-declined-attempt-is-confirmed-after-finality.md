@@ -1,6 +1,6 @@
 # N1524: a declined attempt's copy is confirmed once another attempt's payment is final
 
-Open.
+Gone with protocol 5.
 
 **Found by** an internal review of a cluster's record, 13 times in 4 runs.
 

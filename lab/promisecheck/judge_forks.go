@@ -44,6 +44,10 @@ func (t *tapCourt) checkOnItsFork(p promise, span Span, isTrueOf func(order) boo
 	}
 	a.least = t.tips.floor(t.lastSurelyHeard(span.Start))
 	a.most = t.tips.ceiling(span.End)
+	if !slices.ContainsFunc(t.upsets, func(upset protocol.Height) bool { return upset+protocol.MaxReorgDepth >= a.least.Height }) {
+		a.conclude(false) // with no fallback, every fork has one order
+		return
+	}
 	a.tried = map[protocol.Inbox]bool{}
 	t.appeals = append(t.appeals, a)
 }
@@ -68,10 +72,14 @@ func (t *tapCourt) judgeAppeals(genesis *protocol.Genesis, winner []protocol.Has
 	}
 	t.walkForks(t.newModel(genesis, new(verdicts)), winner, func(l *ledger, _ int) {
 		tip := tipOf(&l.header)
+		var ahead *outlook
 		for _, a := range t.appeals {
 			if inbox := l.header.Inbox; !a.held && !a.tried[inbox] && a.least.compare(tip) <= 0 && tip.compare(a.most) <= 0 {
 				a.tried[inbox] = true
-				a.held = a.isTrueOf(a.orderOn(l, batches))
+				if ahead == nil {
+					ahead = &outlook{ledger: l.clone(), unposted: batches[min(int(inbox.Batch.Number), len(batches)):]}
+				}
+				a.held = a.isTrueOf(ahead.during(a.final))
 			}
 		}
 	})
@@ -85,31 +93,34 @@ func (t *tapCourt) judgeAppeals(genesis *protocol.Genesis, winner []protocol.Has
 	t.remark(confirmedBalance, "%d of the sequencer's answers were true only of a fork that lost", upheld)
 }
 
-// orderOn runs the batches that a fork lacks, as far as the end of the call. The same requests bracket the call as in the final order.
-func (a *appeal) orderOn(fork *ledger, batches []*protocol.Batch) order {
-	o := order{ledger: fork.clone(), to: math.MaxUint64}
-	find := func(final protocol.Position) *receipt {
-		if final >= protocol.Position(len(a.final.receipts)) {
+// outlook is a fork, with as many of the batches that it lacks as have been needed.
+type outlook struct {
+	*ledger
+	unposted []*protocol.Batch
+}
+
+// during runs batches as far as the end of a call. The same requests bracket the call as in the final order.
+func (o *outlook) during(final order) order {
+	find := func(position protocol.Position) *receipt {
+		if position >= protocol.Position(len(final.receipts)) {
 			return nil
 		}
-		wanted := a.final.receipts[final]
+		wanted := final.receipts[position]
 		runs := o.receiptsOf(wanted.id)
-		if i := slices.Index(a.final.receiptsOf(wanted.id), wanted); i < len(runs) {
+		if i := slices.Index(final.receiptsOf(wanted.id), wanted); i < len(runs) {
 			return runs[i]
 		}
 		return nil
 	}
-	for _, batch := range batches {
-		if batch.Parent.Number >= fork.header.Inbox.Batch.Number && find(a.final.to) == nil {
-			o.runBatch(batch)
-		}
+	for ; len(o.unposted) > 0 && find(final.to) == nil; o.unposted = o.unposted[1:] {
+		o.runBatch(o.unposted[0])
 	}
-	if last := find(a.final.to); last != nil {
-		o.to = last.position
+	call := order{ledger: o.ledger, from: final.from, to: math.MaxUint64}
+	if first := find(final.from - 1); first != nil {
+		call.from = first.position + 1
 	}
-	o.from = a.final.from
-	if first := find(a.final.from - 1); first != nil {
-		o.from = first.position + 1
+	if last := find(final.to); last != nil {
+		call.to = last.position
 	}
-	return o
+	return call
 }
