@@ -11,13 +11,17 @@ A seed fixes the faults and not the timing, so the run was made again with nothi
 | --- | --- |
 | 6207 | 2 balances, each 1.00 too high |
 | 6208 | 6 balances, from 20.00 too low to 5.00 too high, 1 position from `GetConfirmation`, and 2 from `WatchBill` |
+| 6209, four minutes, on the program with 700's rule | 13 balances. Ten were the float's, and four of those were 1.00 too high |
 
 The sequencer answers from the fork that it has heard of, with its unposted batches on top. A fallback on one fork runs an exit ahead of a payment, and on another does not.
 Later confirmations have the same positions either way, so the judge took the order for unchanged. But the payment failed on only one, and its payee, or the float, differs by its amount. The load's riders who leave pay 1.00.
 
 The judge now does what the sequencer does, with its own model (`judge_forks.go`). An answer that the final order does not bear out is put to each fork that was the tip in the 64 block times before the call ended:
-it runs the winning chain's later batches on that fork, and compares between the same two requests. **All 11 matched to the cent or the position.** Nothing is skipped, and a record with no such answer costs nothing more.
+it runs the winning chain's later batches on that fork, and compares between the same two requests. **All 24 matched to the cent or the position.** Nothing is skipped, and a record with no such answer costs nothing more.
 That also replaced an excuse: answers were not judged if the sequencer had confirmed nothing for 500 ms near a fallback. Seed 6207 gained 47 checks of balances by that.
+
+Seed 6209 also broke row 15 three times: a confirmation "moved with no cause". Each was the repeat of one, 4 s after a cut of 10 s had healed and before the sequencer had caught up. Fallbacks had overtaken its batch during the cut, 44 blocks or more before the repeat, and the judge looked back 40.
+Section 14.1 lets a position change until it is final, and 14.3 has a sequencer that is cut off confirm. So the judge now looks back to the start of a recorded cut, if that ended within 64 block times. **This asks less of those taps, and nobody else has checked it.**
 
 ## The other excuses of [692](692-a-second-reading-of-the-sequencers-tests.md)
 
