@@ -217,6 +217,7 @@ func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error)
 		if size > largeSnapshotBytes {
 			c.PostponeSnapshot(snapshot.Index, size)
 		}
+		c.WeighSnapshot(size + out.named)
 		c.Saved(snapshot)
 	})
 	return nil
@@ -229,6 +230,7 @@ type snapshotWriter struct {
 	to    io.Writer
 	bytes int64
 	bulk  int64 // in blobs, which the next snapshot will not write again
+	named int64 // in all the blobs that it names
 }
 
 func (w *snapshotWriter) Write(data []byte) (int, error) {
@@ -245,6 +247,13 @@ func (w *snapshotWriter) WriteBlob(data []byte) (blob.Blob, error) {
 	}
 	w.bulk += int64(len(data))
 	return w.Namer.WriteBlob(data)
+}
+
+func (w *snapshotWriter) NameBlobs(blobs []blob.Blob) error {
+	for _, b := range blobs {
+		w.named += int64(b.Size())
+	}
+	return w.Namer.NameBlobs(blobs)
 }
 
 // logChanges tells the operator who leads, and why this member waits if it does for long.

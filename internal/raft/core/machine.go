@@ -8,6 +8,7 @@ import (
 )
 
 // maxPostponement bounds, in snapshot intervals, how long a follower's transfer can hold up the next snapshot.
+// A larger snapshot's can until the log has grown by its size: to begin again would cost more than to keep that.
 const maxPostponement = 3
 
 // machine tracks the state machine and its snapshots.
@@ -18,6 +19,7 @@ type machine struct {
 	handedOut     []*raftpb.Message // each tells Raft that a run of entries has been applied
 	lastHandedOut wire.Position
 	snapshotAt    int64 // the log's cost at which the next snapshot is due
+	transferBytes int64 // the last snapshot, with all that it names
 	snapshotting  bool
 	pruneDue      bool
 	// The log is kept from one cost on, by every snapshot below another.
@@ -67,6 +69,9 @@ func (c *Core) PostponeSnapshot(after uint64, bytes int64) {
 	c.machine.snapshotAt = max(c.machine.snapshotAt, c.log.costUpTo(after)+bytes)
 }
 
+// WeighSnapshot says how much a follower would be sent.
+func (c *Core) WeighSnapshot(bytes int64) { c.machine.transferBytes = bytes }
+
 // HastenSnapshot asks for a snapshot with the next entry that is handed out.
 func (c *Core) HastenSnapshot() {
 	if !c.machine.snapshotting {
@@ -85,15 +90,17 @@ func (c *Core) snapshotDue(index uint64) bool {
 	case overdue < 0:
 		return false
 	}
-	return overdue/maxPostponement >= c.config.SnapshotAfterBytes ||
+	return overdue/maxPostponement >= c.config.SnapshotAfterBytes && overdue >= c.machine.transferBytes ||
 		!c.anyPeer(func(_ wire.ID, state tracker.StateType) bool { return state == tracker.StateSnapshot })
 }
 
-// spareLog gives a follower that has just received the snapshot one interval in which to fetch the log that follows it.
+// spareLog gives a follower that has just received the snapshot one interval in which to fetch the log that follows it,
+// or if the snapshot is large, until that log has doubled.
 // The next snapshot is overdue after a long transfer, and may be saved at once.
 func (c *Core) spareLog() {
 	c.machine.sparedFrom = c.log.costUpTo(c.log.snapshot.Index)
-	c.machine.sparedUntil = c.log.costUpTo(c.log.last().Index) + c.config.SnapshotAfterBytes
+	end := c.log.costUpTo(c.log.last().Index)
+	c.machine.sparedUntil = end + max(c.config.SnapshotAfterBytes, min(end-c.machine.sparedFrom, c.machine.transferBytes))
 }
 
 // Applied reports that the state machine has reached a task's entry or snapshot.

@@ -57,9 +57,18 @@ func TestAHastenedSnapshotWaitsForNoMoreLog(t *testing.T) {
 }
 
 // The transfer takes two intervals, and the leader saves its next snapshot before it has sent any of the log.
-func TestALongTransferIsFollowedByTheLogAndNotByAnother(t *testing.T) {
+func TestALongTransferIsFollowedByTheLogAndNotByAnother(t *testing.T) { checkLongTransfer(t, 0, 30, 2) }
+
+// The transfer takes a dozen intervals, and the follower three more to ask for the log.
+func TestALargeSnapshotsTransferMayTakeAsLongAsTheLogTakesToOutgrowIt(t *testing.T) {
+	checkLongTransfer(t, 1<<20, 180, 45)
+}
+
+// checkLongTransfer takes how many commands come during the transfer, and after it.
+func checkLongTransfer(t *testing.T, snapshotBytes int64, during, after int) {
 	w := ledByFirst(3)
 	leader := w.nodes[0]
+	leader.WeighSnapshot(snapshotBytes)
 	behind := w.nodes[2]
 	withoutIt := func(p packet) bool { return p.To != behind.id && p.From != behind.id }
 	proceed := func(commands int) (held []packet) {
@@ -84,9 +93,9 @@ func TestALongTransferIsFollowedByTheLogAndNotByAnother(t *testing.T) {
 	if len(transfers) != 1 {
 		t.Fatalf("the scene was not set: %d transfers have begun", len(transfers))
 	}
-	proceed(30)
+	proceed(during)
 	w.deliver(transfers[0], true)
-	w.network = proceed(2)
+	w.network = proceed(after)
 	tick(50)
 	if len(transfers) != 1 || behind.Status().Applied != w.furthest {
 		t.Fatalf("after %d transfers, the follower has applied %d of %d", len(transfers), behind.Status().Applied, w.furthest)

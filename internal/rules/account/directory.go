@@ -189,7 +189,7 @@ func (d *Directory) Read(r *codec.Reader) { d.readEach(r, r.Uint()) }
 const pagesAtOnce = 128
 
 // ReadOn is Read on many cores, for a node's own files and its Raft group only: the pool keeps even what it refuses.
-func (d *Directory) ReadOn(r *codec.Reader, run parallel.Runner) { d.ReadKeys(r, r.Uint(), run) }
+func (d *Directory) ReadOn(r *codec.Reader, run parallel.Runner) { d.readKeys(r, r.Uint(), true, run) }
 
 // Reserve spares the pool's index from growing step by step, if so many keys are about to be added.
 func (d *Directory) Reserve(keys int, run parallel.Runner) {
@@ -198,8 +198,13 @@ func (d *Directory) Reserve(keys int, run parallel.Runner) {
 	}
 }
 
-// ReadKeys is ReadOn for so many that WriteKeys wrote. The directory need not be new.
-func (d *Directory) ReadKeys(r *codec.Reader, left uint64, run parallel.Runner) {
+// ReadKeys is ReadOn for so many that WriteKeys wrote, and the directory need not be new. They were
+// a directory's, so it does not look for one that is listed twice, which would take as long again.
+func (d *Directory) ReadKeys(r *codec.Reader, count uint64, run parallel.Runner) {
+	d.readKeys(r, count, false, run)
+}
+
+func (d *Directory) readKeys(r *codec.Reader, left uint64, mayRepeat bool, run parallel.Runner) {
 	const pageBytes = keypool.PageSize * protocol.KeySize
 	forTail := min(left, uint64(keypool.PageSize-len(d.tail.keys))%keypool.PageSize)
 	d.readEach(r, forTail)
@@ -212,22 +217,33 @@ func (d *Directory) ReadKeys(r *codec.Reader, left uint64, run parallel.Runner) 
 		if !r.OK() {
 			return
 		}
-		twice := make([]*protocol.Key, len(pages))
 		run(len(pages), func(n int) {
 			for i := range &pages[n] {
-				key := &pages[n][i]
-				*key = protocol.Key(encoded[n*pageBytes+i*protocol.KeySize:])
-				if at, found := d.genesis.find(key); found && at < d.fromGenesis {
-					twice[n] = key
-				}
+				pages[n][i] = protocol.Key(encoded[n*pageBytes+i*protocol.KeySize:])
 			}
 		})
 		d.pages = d.pool.Add(d.pages, pages, run)
-		if key := cmp.Or(cmp.Or(twice...), d.pool.Repeated(d.pages, len(pages), run)); key != nil {
-			r.Fail(listedTwice(key))
+		if mayRepeat {
+			r.Fail(d.checkLast(pages, run))
 		}
 	}
 	d.readEach(r, left)
+}
+
+// checkLast fails if the directory has any key of its last pages twice.
+func (d *Directory) checkLast(pages []keypool.Page, run parallel.Runner) error {
+	twice := make([]*protocol.Key, len(pages))
+	run(len(pages), func(n int) {
+		for i := range &pages[n] {
+			if at, found := d.genesis.find(&pages[n][i]); found && at < d.fromGenesis {
+				twice[n] = &pages[n][i]
+			}
+		}
+	})
+	if key := cmp.Or(cmp.Or(twice...), d.pool.Repeated(d.pages, len(pages), run)); key != nil {
+		return listedTwice(key)
+	}
+	return nil
 }
 
 func listedTwice(key *protocol.Key) error { return fmt.Errorf("key %v is listed twice", *key) }
