@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -68,6 +69,7 @@ func (n *imaged) blocks(t *testing.T, random *rand.Rand, count int) {
 	for range count {
 		n.table = *table
 		n.block(t, random.Uint64())
+		n.openOrCloseGap(t, random, protocol.AccountIndex(1020+random.IntN(8)))
 		n.pack(random.IntN(20))
 		*table = n.table
 		for ahead := random.IntN(3); keys.Len() < table.Len()+ahead; {
@@ -78,6 +80,15 @@ func (n *imaged) blocks(t *testing.T, random *rand.Rand, count int) {
 			n.engine.Commit()
 		}
 	}
+}
+
+// openOrCloseGap has an account's list of plain gaps come and go.
+func (m *mapped) openOrCloseGap(t *testing.T, random *rand.Rand, i protocol.AccountIndex) {
+	op := protocol.Op{From: i, Nonce: m.accounts[i].plain.Next + 1}
+	if gaps := m.accounts[i].plain.Gaps; len(gaps) > 0 {
+		op.Nonce = gaps[0].From
+	}
+	m.pay(t, &op, random)
 }
 
 func (m *mapped) expect(t *testing.T, name string, found settlement.Checkpoint) {
@@ -146,9 +157,7 @@ func TestAnImageIsThatOfTheLastSnapshotOrTheNextAfterAPowerCutAtEachWrite(t *tes
 			for step := 0; step < 20 && !t.Failed(); step++ {
 				n.blocks(t, random, random.IntN(6))
 				capture := n.image.Capture()
-				models[index+1] = n.fork()
-				_, table := n.engine.State.Parts()
-				n.table = *table
+				models[index+1] = &mapped{accounts: maps.Clone(n.accounts), changed: map[int]bool{}} // a clone of the table would freeze all its pages
 				n.blocks(t, random, 1)
 				var cuts []*disktest.Disk
 				files.Fault = func() error {
