@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"strconv"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -52,9 +51,7 @@ func (b *filedBlob) Size() int { return int(b.size) }
 func (b *filedBlob) Read(from, to int) ([]byte, error) {
 	file, err := b.files.Open(blobFileName(b.file))
 	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			b.files.note(err)
-		}
+		b.files.note(err)
 		return nil, fmt.Errorf("opening a file of its image: %w", err)
 	}
 	defer file.Close()
@@ -120,6 +117,7 @@ func (f *blobFiles) newWriter(throttle disk.Throttle) (*blobWriter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listing the checkpoint's image: %w", err)
 	}
+	throttle.WritebackOnly = true // each file is synced once, or a first image would take 45,000 syncs before the follower answers
 	w := &blobWriter{Writer: io.Discard, files: f, throttle: throttle}
 	for _, name := range names {
 		number, _ := strconv.ParseUint(name, 10, 63) // any other file is not ours

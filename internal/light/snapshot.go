@@ -46,7 +46,7 @@ func FetchSnapshot(ctx context.Context, base CheckpointSource, genesis *account.
 	var checkpoint settlement.Checkpoint
 	err := base.ReadCheckpoint(ctx, func(in io.Reader) error {
 		checkpoint = settlement.Checkpoint{} // which lets go of an earlier attempt's
-		return codec.Read(in, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, genesis) })
+		return codec.Read(in, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpointOn(r, genesis, run) })
 	})
 	if err != nil {
 		return nil, fmt.Errorf("reading a base node's checkpoint: %w", err)

@@ -114,6 +114,13 @@ func (r *Reader) Uint() uint64 {
 	if r.err != nil {
 		return 0
 	}
+	if r.in.Buffered() >= binary.MaxVarintLen64 { // which is several times quicker
+		ahead, _ := r.in.Peek(binary.MaxVarintLen64)
+		if v, size := binary.Uvarint(ahead); size > 0 {
+			r.in.Discard(size)
+			return v
+		}
+	}
 	v, err := binary.ReadUvarint(r.in)
 	r.Fail(err)
 	return v

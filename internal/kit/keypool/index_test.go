@@ -7,7 +7,7 @@ import (
 )
 
 func TestKeysAreFoundEvenIfCopiesOfOneFillTheirPart(t *testing.T) {
-	pages := make([]Page, 2)
+	pages := []*Page{new(Page), new(Page)}
 	for n := range 2 * PageSize {
 		pages[n/PageSize][n%PageSize][0] = byte(n)
 		pages[n/PageSize][n%PageSize][1] = byte(n >> 8)

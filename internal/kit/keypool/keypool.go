@@ -58,14 +58,13 @@ func (p *Pool) Page(id PageID) *Page { return p.pages.At(int(id)) }
 func (p *Pool) key(n uint32) *protocol.Key { return &p.pages.At(int(n / PageSize))[n%PageSize] }
 
 // Add appends to a list the pages that have some keys, and copies only those that the pool lacks at that place in a list.
-func (p *Pool) Add(list []PageID, pages []Page, run parallel.Runner) []PageID {
+func (p *Pool) Add(list []PageID, pages []*Page, run parallel.Runner) []PageID {
 	p.adding.Lock()
 	defer p.adding.Unlock()
 	numbers := p.pageNumbers()
 	had := len(numbers)
 	var fresh []*Page
-	for i := range pages {
-		keys := &pages[i]
+	for _, keys := range pages {
 		same := func(place Place) bool {
 			return int(place.Position-1) == len(list)*PageSize && *p.Page(place.Page) == *keys
 		}
@@ -90,33 +89,6 @@ func (p *Pool) Reserve(keys int, run parallel.Runner) {
 	p.adding.Lock()
 	defer p.adding.Unlock()
 	p.makeRoom(uint64(keys), run)
-}
-
-// Repeated returns a key that a list has twice, and at least once in its last so many pages, or else nil.
-func (p *Pool) Repeated(list []PageID, last int, run parallel.Runner) *protocol.Key {
-	p.adding.Lock()
-	defer p.adding.Unlock()
-	shape := p.index.shape()
-	var repeated atomic.Pointer[protocol.Key]
-	run(last, func(n int) {
-		number := len(list) - last + n
-		page := p.Page(list[number])
-		var keys [AtOnce]*protocol.Key
-		var hashes [AtOnce]uint64
-		for first := 0; first < PageSize && repeated.Load() == nil; first += AtOnce {
-			for i := range keys {
-				keys[i] = &page[first+i]
-			}
-			p.warm(shape, hashes[:], keys[:])
-			for i, key := range keys {
-				other := func(place Place) bool { return place.In(list) && int(place.Position-1) != number*PageSize+first+i }
-				if p.search(shape, hashes[i], key, other).Position != 0 {
-					repeated.Store(key)
-				}
-			}
-		}
-	})
-	return repeated.Load()
 }
 
 // Find returns the place of a key in a list of pages.

@@ -26,7 +26,7 @@ func pageAt(number int) *keypool.Page {
 }
 
 func add(pool *keypool.Pool, page *keypool.Page, number int) keypool.PageID {
-	return pool.Add(make([]keypool.PageID, number), []keypool.Page{*page}, parallel.Serial)[number]
+	return pool.Add(make([]keypool.PageID, number), []*keypool.Page{page}, parallel.Serial)[number]
 }
 
 func TestNoSplitHidesAKeyFromAReader(t *testing.T) {
@@ -54,9 +54,9 @@ func TestNoSplitHidesAKeyFromAReader(t *testing.T) {
 		})
 	}
 	for len(list) < pages {
-		some := make([]keypool.Page, min(1+len(list)%7, pages-len(list)))
+		some := make([]*keypool.Page, min(1+len(list)%7, pages-len(list)))
 		for i := range some {
-			some[i] = *pageAt(len(list) + i)
+			some[i] = pageAt(len(list) + i)
 		}
 		list = pool.Add(list, some, parallel.Workers(3))
 		published.Store(new(list))

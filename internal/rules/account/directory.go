@@ -151,7 +151,7 @@ func (d *Directory) Add(key *protocol.Key) protocol.AccountIndex {
 	}
 	d.tail.add(key)
 	if len(d.tail.keys) == keypool.PageSize {
-		d.pages = d.pool.Add(d.pages, []keypool.Page{keypool.Page(d.tail.keys)}, inTurn)
+		d.pages = d.pool.Add(d.pages, []*keypool.Page{(*keypool.Page)(d.tail.keys)}, inTurn)
 		clear(d.tail.slots)
 		d.tail.keys = make([]protocol.Key, 0, keypool.PageSize)
 	}
@@ -188,7 +188,7 @@ func (d *Directory) Read(r *codec.Reader) { d.readEach(r, r.Uint()) }
 // pagesAtOnce keep many cores busy, and another directory waiting for no more than some milliseconds.
 const pagesAtOnce = 128
 
-// ReadOn is Read on many cores, for a node's own files and its Raft group only: the pool keeps even what it refuses.
+// ReadOn is Read on many cores. As there, a key that is listed twice never enters the pool, which many copies would make slow.
 func (d *Directory) ReadOn(r *codec.Reader, run parallel.Runner) { d.readKeys(r, r.Uint(), true, run) }
 
 // Reserve spares the pool's index from growing step by step, if so many keys are about to be added.
@@ -198,8 +198,8 @@ func (d *Directory) Reserve(keys int, run parallel.Runner) {
 	}
 }
 
-// ReadKeys is ReadOn for so many that WriteKeys wrote, and the directory need not be new. They were
-// a directory's, so it does not look for one that is listed twice, which would take as long again.
+// ReadKeys is ReadOn for so many that WriteKeys wrote, and the directory need not be new. It is for a node's own files
+// and its Raft group only: it does not look for a key that is listed twice, which would take as long again.
 func (d *Directory) ReadKeys(r *codec.Reader, count uint64, run parallel.Runner) {
 	d.readKeys(r, count, false, run)
 }
@@ -209,38 +209,47 @@ func (d *Directory) readKeys(r *codec.Reader, left uint64, mayRepeat bool, run p
 	forTail := min(left, uint64(keypool.PageSize-len(d.tail.keys))%keypool.PageSize)
 	d.readEach(r, forTail)
 	left -= forTail
-	pages := make([]keypool.Page, min(left/keypool.PageSize, pagesAtOnce))
-	encoded := make([]byte, len(pages)*pageBytes)
-	for ; left >= keypool.PageSize; left -= uint64(len(pages)) * keypool.PageSize {
-		pages = pages[:min(left/keypool.PageSize, pagesAtOnce)]
-		r.Fixed(encoded[:len(pages)*pageBytes])
-		if !r.OK() {
-			return
-		}
+	most := min(left/keypool.PageSize, pagesAtOnce)
+	encoded := make([]byte, most*pageBytes)
+	keys := make([]protocol.Key, most*keypool.PageSize)
+	for ; left >= keypool.PageSize; left -= uint64(len(keys)) {
+		keys = keys[:min(left/keypool.PageSize, pagesAtOnce)*keypool.PageSize]
+		r.Fixed(encoded[:len(keys)*protocol.KeySize])
+		pages := make([]*keypool.Page, len(keys)/keypool.PageSize)
 		run(len(pages), func(n int) {
-			for i := range &pages[n] {
+			pages[n] = (*keypool.Page)(keys[n*keypool.PageSize:])
+			for i := range pages[n] {
 				pages[n][i] = protocol.Key(encoded[n*pageBytes+i*protocol.KeySize:])
 			}
 		})
-		d.pages = d.pool.Add(d.pages, pages, run)
-		if mayRepeat {
-			r.Fail(d.checkLast(pages, run))
+		if mayRepeat && r.OK() {
+			r.Fail(d.checkNew(keys, run))
 		}
+		if !r.OK() {
+			return
+		}
+		d.pages = d.pool.Add(d.pages, pages, run)
 	}
 	d.readEach(r, left)
 }
 
-// checkLast fails if the directory has any key of its last pages twice.
-func (d *Directory) checkLast(pages []keypool.Page, run parallel.Runner) error {
-	twice := make([]*protocol.Key, len(pages))
-	run(len(pages), func(n int) {
-		for i := range &pages[n] {
-			if at, found := d.genesis.find(&pages[n][i]); found && at < d.fromGenesis {
-				twice[n] = &pages[n][i]
+// checkNew fails if the directory has any of some keys, or they have one twice.
+func (d *Directory) checkNew(keys []protocol.Key, run parallel.Runner) error {
+	twice := make([]*protocol.Key, len(keys)/keypool.PageSize+1)
+	run.Chunks(len(keys), keypool.PageSize, func(from, to int) {
+		var some []*protocol.Key
+		for chunk := range slices.Chunk(keys[from:to], WarmAtOnce) {
+			some = some[:0]
+			for i := range chunk {
+				some = append(some, &chunk[i])
+			}
+			Warm(d, nil, some)
+			if i := slices.IndexFunc(some, d.Has); i >= 0 {
+				twice[from/keypool.PageSize] = some[i]
 			}
 		}
 	})
-	if key := cmp.Or(cmp.Or(twice...), d.pool.Repeated(d.pages, len(pages), run)); key != nil {
+	if key := cmp.Or(cmp.Or(twice...), (&index{keys: keys}).rebuild(run)); key != nil {
 		return listedTwice(key)
 	}
 	return nil

@@ -12,6 +12,9 @@ import (
 // A large table is stored in runs of pages. A run is its pages as they once were, and then any number of lists of rows that have
 // changed since. Like WritePacked, these forms are only for a node's own files and its Raft group (journal/decisions/730).
 
+// usualRow is about the size of a packed one.
+const usualRow = 32
+
 // Run is the pages from one up to another. It may reach past the end of a table.
 type Run struct{ From, To int }
 
@@ -35,7 +38,6 @@ func (t *Table) Freeze(run Run) func(*codec.Writer) {
 
 // WriteRows writes some accounts, which must ascend.
 func (t *Table) WriteRows(w *codec.Writer, accounts []int) {
-	const usualRow = 32
 	packed := make([]byte, 0, usualRow*len(accounts))
 	var withLists []protocol.AccountIndex
 	last := 0

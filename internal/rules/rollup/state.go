@@ -318,9 +318,14 @@ func (s *State) WriteRest(w *codec.Writer) {
 
 // Read reads what Write wrote.
 func Read(r *codec.Reader, genesis *account.Genesis) *State {
+	return ReadOn(r, genesis, parallel.Serial)
+}
+
+// ReadOn is Read on many cores.
+func ReadOn(r *codec.Reader, genesis *account.Genesis, run parallel.Runner) *State {
 	s := withoutAccounts(genesis)
-	s.keys.Read(r)
-	s.accounts = account.ReadTable(r)
+	s.keys.ReadOn(r, run)
+	s.accounts = account.ReadTableOn(r, run)
 	s.readRest(r, genesis)
 	return s
 }

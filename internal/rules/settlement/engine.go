@@ -53,7 +53,12 @@ func (c Checkpoint) Write(w *codec.Writer) {
 
 // ReadCheckpoint reads what Write wrote.
 func ReadCheckpoint(r *codec.Reader, genesis *account.Genesis) Checkpoint {
-	return Checkpoint{Height: r.Height(), Batch: r.BatchRef(), State: rollup.Read(r, genesis)}
+	return ReadCheckpointOn(r, genesis, parallel.Serial)
+}
+
+// ReadCheckpointOn is ReadCheckpoint on many cores.
+func ReadCheckpointOn(r *codec.Reader, genesis *account.Genesis, run parallel.Runner) Checkpoint {
+	return Checkpoint{Height: r.Height(), Batch: r.BatchRef(), State: rollup.ReadOn(r, genesis, run)}
 }
 
 // WritePacked is Write in half the room and less time, for a node's own files and its Raft group only.
