@@ -87,7 +87,9 @@ func (l *leader) stagePatch(ctx context.Context, view *machine.View, final *roll
 // checkCheckpoint hashes every account. A base node hashes only those that change, so it may not
 // know that its memory is damaged, and a false state would halt every replica at its next audit.
 func (l *leader) checkCheckpoint(ctx context.Context, offered client.AgreedCheckpoint) (checkpoint settlement.Checkpoint, err error) {
-	err = codec.Read(offered.Body, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpointOn(r, l.Genesis, parallel.Workers(l.Workers)) })
+	err = codec.Read(offered.Body, func(r *codec.Reader) {
+		checkpoint = settlement.ReadCheckpointOn(r, l.Genesis, parallel.Workers(l.Workers))
+	})
 	if err != nil {
 		return checkpoint, fmt.Errorf("decoding it: %w", err)
 	}
