@@ -299,6 +299,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [601](decisions/601-does-a-collect-wait-for-a-gap.md) | Does a collect wait for a gap? |
 | [700](decisions/700-what-does-a-full-window-forget-first.md) | What does a full window forget first? |
 | [702](decisions/702-what-of-an-order-that-a-release-paid-on-the-other-layer.md) | What of an order that a release paid on the other layer? |
+| [703](decisions/703-how-does-a-payout-hide-its-stores.md) | How does a payout hide its stores? |
 | [610](decisions/610-what-float-does-a-new-chain-get.md) | What float does a new chain get? |
 | [611](decisions/611-which-tests-survive-version-5.md) | Which tests survive version 5? |
 | [620](decisions/620-what-do-the-checkers-excuse-on-version-5.md) | What do the checkers excuse on version 5? |
