@@ -3,6 +3,7 @@ package gate
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -28,8 +29,12 @@ const (
 // maxShortAnswer bounds a failure, and a [Received].
 const maxShortAnswer = 4 << 10
 
-// stallTimeout is how long a call may go without a byte of its answer.
-const stallTimeout = 2 * time.Minute
+const (
+	// answerTimeout is how long a call that has been sent may wait for its answer to begin, and so how long a dead connection lasts.
+	answerTimeout = 20 * time.Second
+	// stallTimeout is how long it may go without a byte of that.
+	stallTimeout = 2 * time.Minute
+)
 
 // Office is a gate's way to the agency's office. All that comes by it is signed, and the caller checks that.
 type Office interface {
@@ -143,10 +148,23 @@ func (c *officeClient) transportFor(agency *Agency) *http.Transport {
 	if c.transport != nil {
 		c.transport.CloseIdleConnections()
 	}
-	c.transport = rpc.WithSecondClock(func(*x509.Certificate) time.Time { return c.now() }, rpc.WithRoots(agency.Roots(), rpc.NewTransport(nil)))
+	c.transport = rpc.WithSecondClock(func(*x509.Certificate) time.Time { return c.now() }, rpc.WithRoots(agency.Roots(), newOfficeTransport()))
 	c.undated = nil
 	c.authority = agency.Authority
 	return c.transport
+}
+
+// newOfficeTransport keeps one connection of HTTP/1.1, on which a call costs the office a third of one by HTTP/2, and which
+// needs no pings (journal/decisions/741). A call that meets another opens a second, so that none can hold the rest up.
+func newOfficeTransport() *http.Transport {
+	transport := rpc.NewTransport(nil)
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	transport.TLSClientConfig.NextProtos = []string{"http/1.1"}
+	transport.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	transport.MaxIdleConnsPerHost = 1
+	transport.ResponseHeaderTimeout = answerTimeout
+	return transport
 }
 
 // undatedTransport checks all of a certificate but its dates.
@@ -154,7 +172,7 @@ func (c *officeClient) undatedTransport() *http.Transport {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.undated == nil {
-		c.undated = rpc.WithSecondClock(func(shown *x509.Certificate) time.Time { return shown.NotBefore }, rpc.WithRoots(c.agency().Roots(), rpc.NewTransport(nil)))
+		c.undated = rpc.WithSecondClock(func(shown *x509.Certificate) time.Time { return shown.NotBefore }, rpc.WithRoots(c.agency().Roots(), newOfficeTransport()))
 		c.undated.IdleConnTimeout = time.Minute
 	}
 	return c.undated

@@ -14,7 +14,7 @@ import (
 const MaxUploadSize = 512 << 10
 
 // usualRecordSize is about the mean of a tap's records, in bytes.
-const usualRecordSize = 88
+const usualRecordSize = 128
 
 // Upload is a piece of a gate's journal, on its way to the office.
 type Upload struct {
@@ -29,6 +29,8 @@ type Upload struct {
 	Records []Record
 	File    []byte  // instead of records, one of the agency's files that the gate has gone by
 	Deleted Deleted // with a file
+
+	unchecked []byte // all that was sent, until its signature has been found good
 }
 
 // One of these may be in the place of the first record's event.
@@ -43,7 +45,7 @@ func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 	key := gate.Key()
 	b := appendUint64(appendTime(slices.Concat(chain[:], key[:]), u.Time), u.Segment)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, u.From), u.To)
-	b = slices.Grow(appendUint64(b, u.Completes), 2*usualRecordSize*len(u.Records))
+	b = slices.Grow(appendUint64(b, u.Completes), 3*usualRecordSize/2*len(u.Records))
 	if u.File != nil {
 		if u.Deleted == (Deleted{}) {
 			b = appendUint64(append(b, fileMark), uint64(0))
@@ -63,15 +65,55 @@ func (u *Upload) Sign(chain protocol.Hash, gate protocol.Signer) []byte {
 
 // ParseUpload reverses Sign. It checks that the gate is enrolled, and then its signature.
 func ParseUpload(chain protocol.Hash, signed []byte, isEnrolled func(protocol.Key) bool) (*Upload, error) {
-	return decodeUpload(chain, signed, func(gate protocol.Key) error {
+	u, err := ReadUpload(chain, signed, isEnrolled)
+	if err == nil {
+		err = CheckUploads(u)[0]
+	}
+	if err != nil {
+		return nil, err
+	}
+	return u, nil
+}
+
+// ReadUpload is ParseUpload, but leaves the signature of records to [CheckUploads], which takes far less time for each of many.
+func ReadUpload(chain protocol.Hash, signed []byte, isEnrolled func(protocol.Key) bool) (*Upload, error) {
+	var sender *Upload
+	u, err := decodeUpload(chain, signed, func(gate protocol.Key) error {
 		if !isEnrolled(gate) {
 			return protocol.Forbidden.With("the gate %v is not enrolled", gate)
 		}
-		if _, valid := cutSignature(signed, gate, protocol.TopicJournal); !valid {
-			return protocol.BadSignature.With("the gate did not sign this journal")
-		}
+		sender = &Upload{Gate: gate, unchecked: signed}
 		return nil
 	})
+	if err == nil && u.File == nil {
+		u.unchecked = signed
+	} else if sender != nil {
+		if forged := CheckUploads(sender)[0]; forged != nil {
+			return nil, forged
+		}
+	}
+	return u, err
+}
+
+// CheckUploads returns, for each, whether [ReadUpload] has left it with a signature that is not its gate's.
+func CheckUploads(uploads ...*Upload) []error {
+	var verifier protocol.Verifier
+	var asked []int
+	for i, u := range uploads {
+		if end := len(u.unchecked) - signatureSize; u.unchecked != nil {
+			verifier.AddStatement(u.Gate, protocol.TopicJournal, u.unchecked[:end], protocol.Signature(u.unchecked[end:]))
+			asked = append(asked, i)
+		}
+	}
+	failures := make([]error, len(uploads))
+	for n, isValid := range verifier.VerifyEach() {
+		if u := uploads[asked[n]]; isValid && u.Gate.Usable() {
+			u.unchecked = nil
+		} else {
+			failures[asked[n]] = protocol.BadSignature.With("the gate did not sign this journal")
+		}
+	}
+	return failures
 }
 
 // RereadUpload is only for bytes that [ParseUpload] has accepted before. It does not check who sent them.
@@ -118,7 +160,7 @@ func decodeUpload(chain protocol.Hash, signed []byte, checkSender func(protocol.
 		u.Sealed = protocol.Height(readUint64(&d))
 		d.Require(u.Sealed != 0 && u.Completes != 0)
 	}
-	u.Records = make([]Record, 0, len(signed)/usualRecordSize)
+	u.Records = make([]Record, 0, 1+len(signed)/usualRecordSize)
 	for d.More() {
 		u.Records = append(u.Records, readRecord(&d, chain))
 	}

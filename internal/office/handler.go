@@ -1,6 +1,7 @@
 package office
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"encoding/json"
@@ -104,13 +105,15 @@ func (o *Office) serveStanding(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (o *Office) serveUpload(w http.ResponseWriter, r *http.Request) error {
-	signed, err := io.ReadAll(io.LimitReader(r.Body, gate.MaxUploadSize+1))
+	const trusted = 16 << 10 // of the length that a request claims
+	signed := bytes.NewBuffer(make([]byte, 0, min(max(0, r.ContentLength), trusted)+bytes.MinRead))
+	_, err := signed.ReadFrom(io.LimitReader(r.Body, gate.MaxUploadSize+1))
 	if errors.Is(err, protocol.Busy) {
 		return err // as it is: it is the server's refusal
 	} else if err != nil {
 		return protocol.Malformed.With("the journal did not arrive whole")
 	}
-	received, err := o.Upload(r.Context(), signed)
+	received, err := o.Upload(r.Context(), signed.Bytes())
 	return answer(w, "application/octet-stream", received, err)
 }
 

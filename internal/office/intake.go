@@ -2,6 +2,7 @@ package office
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -20,17 +21,19 @@ type intake struct {
 
 // Upload implements [gate.Office].
 func (o *Office) Upload(ctx context.Context, signed []byte) ([]byte, error) {
-	upload, err := gate.ParseUpload(o.chain, signed, func(key protocol.Key) bool { return o.config.Gates()[key] != "" })
+	upload, err := gate.ReadUpload(o.chain, signed, func(key protocol.Key) bool { return o.config.Gates()[key] != "" })
 	if err != nil {
 		return nil, fmt.Errorf("reading a journal: %w", err)
 	}
-	o.intake.calledAt.Store(new(o.Height()))
 	if upload.File != nil {
 		if err := o.learnTerms(ctx, upload.File); err != nil {
 			return nil, err
 		}
 	}
 	received, err := o.clerk.Upload(ctx, upload, o.Height())
+	if !errors.Is(err, protocol.BadSignature) {
+		o.intake.calledAt.Store(new(o.Height()))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("storing a journal: %w", err)
 	}

@@ -87,8 +87,8 @@ func TestTheBooksSurviveAPowerCutInAFlushOrACompaction(t *testing.T) {
 		w.check(w.office.keepBooks(t.Context()))
 		cutWith(int64(n + 1))
 		w.check(w.office.Close())
-		for _, name := range []string{logDir, cacheDir} {
-			db := must(pebble.Open(filepath.Join(w.dir, name), w.office.store.options())) // which flushes
+		for name, options := range map[string]*pebble.Options{logDir: w.office.store.options(), cacheDir: w.office.store.cacheOptions()} {
+			db := must(pebble.Open(filepath.Join(w.dir, name), options)) // which flushes
 			w.check(db.Compact(t.Context(), []byte{0}, []byte{255}, false))
 			merges[name] += db.Metrics().Compact.DefaultCount
 			w.check(db.Close())

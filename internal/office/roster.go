@@ -23,6 +23,8 @@ type roster struct {
 	gates  map[protocol.Key]clerk.Gate
 	listed map[protocol.Key]string // at the last look
 	sealed protocol.Height         // as last noted in this epoch
+
+	unlisted []string // those that are enrolled and that the list lacked at the last look, each as its line would be
 }
 
 func (o *Office) followGates(ctx context.Context, news *clerk.News) error {
@@ -68,10 +70,14 @@ func (o *Office) enrol(ctx context.Context) error {
 			changes[key] = name
 		}
 	}
+	var unlisted []string
 	for key, g := range r.gates {
-		isStruckOff := listed != nil && r.listed[key] != ""
-		if g.Name != "" && listed[key] == "" && (isStruckOff || o.config.IsRevoked != nil && o.config.IsRevoked(key)) {
+		switch {
+		case g.Name == "" || listed[key] != "":
+		case listed != nil && r.listed[key] != "", o.config.IsRevoked != nil && o.config.IsRevoked(key):
 			changes[key] = ""
+		default:
+			unlisted = append(unlisted, fmt.Sprintf("%s,%v", g.Name, key))
 		}
 	}
 	if len(changes) > 0 {
@@ -87,6 +93,8 @@ func (o *Office) enrol(ctx context.Context) error {
 	if listed != nil && !maps.Equal(listed, r.listed) {
 		r.listed = maps.Clone(listed)
 	}
+	slices.Sort(unlisted)
+	r.unlisted = unlisted
 	return nil
 }
 
@@ -142,15 +150,8 @@ func (o *Office) silentGates() []string {
 
 // unlistedGates describes the first few that are enrolled and that the list lacks, and counts them all.
 func (o *Office) unlistedGates() (some []string, count int) {
-	listed := o.config.Gates()
 	r := &o.roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for key, g := range r.gates {
-		if g.Name != "" && listed[key] == "" && (listed == nil || r.listed[key] == "") {
-			some = append(some, fmt.Sprintf("%s,%v", g.Name, key))
-		}
-	}
-	slices.Sort(some)
-	return some[:min(len(some), 10)], len(some)
+	return r.unlisted[:min(len(r.unlisted), 10)], len(r.unlisted)
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -60,13 +61,23 @@ func openStore(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 	s := &store{files: files, logger: log}
 	s.sound, s.fail = context.WithCancelCause(context.Background())
 	err := s.write(func() (err error) {
-		s.db, err = pebble.Open(filepath.Join(dir, cacheDir), s.options())
+		s.db, err = pebble.Open(filepath.Join(dir, cacheDir), s.cacheOptions())
 		return err // as it is: write says what failed
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s is only a cache, and may be deleted: %w", filepath.Join(dir, cacheDir), err)
 	}
 	return s, nil
+}
+
+func (s *store) cacheOptions() *pebble.Options {
+	options := s.options()
+	options.Comparer = clerk.CacheOrder
+	options.MemTableSize = 128 << 20
+	options.CacheSize = 640 << 20
+	options.L0CompactionThreshold = 12
+	options.LBaseMaxBytes = 2 << 30
+	return options
 }
 
 func (s *store) options() *pebble.Options {
@@ -84,7 +95,7 @@ func (s *store) options() *pebble.Options {
 		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },
 	}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // most bytes are keys, signatures and hashes
 	options.Experimental.ReadSamplingMultiplier = -1
 	// No file has rows of two tables, or one would be copied whenever its neighbours were merged.
 	options.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {

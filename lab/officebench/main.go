@@ -129,7 +129,7 @@ type report struct {
 // awaitReport gives up if the office's figures stand still for long.
 func (f *fleet) awaitReport(ctx context.Context, isDone func(*report) bool) error {
 	var last report
-	for changed := time.Now(); await.Sleep(ctx, 100*time.Millisecond); {
+	for changed := time.Now(); await.Sleep(ctx, 500*time.Millisecond); {
 		body, err := f.office.get(ctx, office.ReportPath)
 		var now report
 		if err == nil {

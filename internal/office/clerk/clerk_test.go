@@ -85,7 +85,7 @@ func newCity(t *testing.T, seed uint64) *city {
 		Chain: new(protocol.Params).Chain(), Key: agency.Key(), Now: time.Now, Log: c, Base: c, Follower: c, Cache: c,
 	}
 	c.boot(vfs.NewCrashableMem())
-	c.cache = must(pebble.Open("cache", &pebble.Options{FS: vfs.NewMem(), Logger: quiet{pebble.DefaultLogger}}))
+	c.cache = must(pebble.Open("cache", &pebble.Options{FS: vfs.NewMem(), Comparer: clerk.CacheOrder, Logger: quiet{pebble.DefaultLogger}}))
 	t.Cleanup(func() { c.check(errors.Join(c.Log.Close(), c.cache.Close())) })
 	for n := range c.stiles {
 		c.stiles[n].key = devkeys.Numbered(uint64(200 + n))

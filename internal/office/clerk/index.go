@@ -19,7 +19,7 @@ import (
 // The index is a copy of the log's pages, sorted by rider. Each office has its own, and whoever reads it first brings it up to the log.
 // It only follows from the pages, so it is never synced, and is made anew if the log lacks one that it has.
 
-// Cache is where a clerk keeps its index, in the keys that begin with a capital letter.
+// Cache is where a clerk keeps its index, in the keys that begin with a capital letter. Its comparer must be [CacheOrder].
 type Cache interface {
 	// Use calls use, unless the cache has been closed.
 	Use(use func(*pebble.DB) error) error
@@ -32,6 +32,19 @@ const (
 	indexRiders  = 'R' // rider ‖ kind ‖ order or ID ‖ spot. The value is the item's kind, its source if it has one, and what the key lacks of it
 	indexTickets = 'T' // ticket, with its owner as the value, unless it has had only plain rides; or ticket ‖ spot, with records that came without their payment
 )
+
+// CacheOrder is the order of bytes, with all of a rider's rows under one prefix. So a file's filter says whether it has any of them.
+var CacheOrder = func() *pebble.Comparer {
+	order := *pebble.DefaultComparer
+	order.Name = "kestrel.riders"
+	order.Split = func(key []byte) int {
+		if len(key) > kindAt && key[0] == indexRiders {
+			return kindAt
+		}
+		return len(key)
+	}
+	return &order
+}()
 
 const (
 	spotSize   = 8
@@ -59,6 +72,7 @@ func slotOf(t time.Time) uint64 { return uint64(max(0, t.UnixMilli())) >> slotBi
 type index struct {
 	*pebble.Iterator
 	horizon *Horizon
+	room    *ticketRecords // for one rider's at a time
 }
 
 // readIndex calls read with an index that has all that the log had when it was called.
@@ -85,7 +99,7 @@ func (c *Clerk) readIndex(ctx context.Context, read func(index) error) error {
 		}
 		if err == nil {
 			horizon.End = had
-			err = read(index{rows, horizon})
+			err = read(index{Iterator: rows, horizon: horizon, room: new(ticketRecords)})
 		}
 		return cmp.Or(err, indexFailure(rows.Close()))
 	})
@@ -101,7 +115,7 @@ func indexFailure(err error) error {
 var errDamagedIndex = indexFailure(protocol.Malformed.With("it is damaged, so delete the office's cache"))
 
 func openIndex(db *pebble.DB) (rows *pebble.Iterator, had booklog.Cursor, err error) {
-	rows, err = db.NewIter(nil)
+	rows, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, had, indexFailure(err)
 	}
@@ -223,7 +237,11 @@ func (c *Clerk) rowsOf(page *booklog.Page) (rows []indexRow, err error) {
 
 // each visits the rows that begin with a prefix, from a key on. Neither slice may be kept.
 func (x index) each(prefix, from []byte, visit func(key, value []byte) (goOn bool)) error {
-	for more := x.SeekGE(from); more && bytes.HasPrefix(x.Key(), prefix); {
+	seek := x.SeekGE
+	if prefix[0] == indexRiders && len(prefix) == kindAt {
+		seek = x.SeekPrefixGE
+	}
+	for more := seek(from); more && bytes.HasPrefix(x.Key(), prefix); {
 		more = visit(x.Key(), x.Value()) && x.Next()
 	}
 	return indexFailure(x.Error())

@@ -1,11 +1,8 @@
 package clerk
 
 import (
-	"context"
 	"encoding/binary"
-	"sync"
 
-	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -17,69 +14,6 @@ type place [8 + 4]byte
 func (p place) plus(records uint32) place {
 	binary.BigEndian.PutUint32(p[8:], binary.BigEndian.Uint32(p[8:])+records)
 	return p
-}
-
-// maxGroup is how many bytes of records a group takes before the next begins.
-const maxGroup = 2 << 20
-
-// intake makes one view and one append serve all the uploads that come while another is under way, since a log commits one at a time.
-type intake struct {
-	mu      sync.Mutex
-	last    *group // which the next must wait for
-	isGoing bool   // it has its turn, so that no more may join it
-}
-
-type group struct {
-	uploads []*arrival
-	size    int
-	done    chan struct{}
-	epoch   booklog.Epoch
-	err     error
-}
-
-type arrival struct {
-	*gate.Upload
-	tip     protocol.Height
-	records items
-	have    uint32 // the answer
-}
-
-// Upload takes what an enrolled gate has sent, at a tip. The run that it answers with is the log's epoch, so after a restore every gate asks what the log lacks.
-func (c *Clerk) Upload(ctx context.Context, upload *gate.Upload, tip protocol.Height) (gate.Received, error) {
-	a := &arrival{Upload: upload, tip: tip, records: recordsOf(upload)}
-	own, before := c.intake.join(a)
-	if before != own {
-		c.intake.awaitTurn(own, before)
-		own.epoch, own.err = c.change(context.WithoutCancel(ctx), func(view booklog.View) ([]booklog.Entry, error) { // no one caller may cut it short
-			return takeUploads(view, own.uploads, false)
-		})
-		close(own.done)
-	}
-	<-own.done
-	return gate.Received{Run: uint64(own.epoch), Have: a.have}, own.err
-}
-
-// join returns an upload's group, and the last group before it joined. If the two differ, the caller must commit its own.
-func (in *intake) join(a *arrival) (own, before *group) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	before = in.last
-	if before == nil || in.isGoing || before.size >= maxGroup {
-		in.last = &group{done: make(chan struct{})}
-		in.isGoing = false
-	}
-	in.last.uploads = append(in.last.uploads, a)
-	in.last.size += len(a.records) + sourceSize
-	return in.last, before
-}
-
-func (in *intake) awaitTurn(own, before *group) {
-	if before != nil {
-		<-before.done
-	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.isGoing = in.isGoing || in.last == own
 }
 
 // journals is what the log has of the segments and the gates that some uploads are about, as those change it.

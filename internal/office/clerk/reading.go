@@ -78,7 +78,8 @@ type gathering struct {
 }
 
 func (c *Clerk) readSheet(x index, part Part) (*Sheet, error) {
-	g := &gathering{chain: c.Chain, part: part, facts: ledger.Facts{Rider: part.Rider}}
+	g := &gathering{chain: c.Chain, part: part, facts: ledger.Facts{Rider: part.Rider}, records: (*x.room)[:0]}
+	defer func() { *x.room = g.records }() // a sheet has copies of those that it keeps
 	from := slices.Concat([]byte{indexRiders}, part.Rider[:], []byte{kindTicket}, number(part.From))
 	isWhole := true
 	err := x.each(from[:kindAt], from, func(key, value []byte) bool {
