@@ -165,6 +165,31 @@ func (f *Follower) AccountsFrom(ctx context.Context, from uint64, visit func(pro
 	return len(page.Balances), protocol.Height(page.FinalHeight), nil
 }
 
+// ChangeCursor is after a block, and so many records of the next.
+type ChangeCursor struct {
+	After   protocol.Height
+	Records uint64
+}
+
+// ChangedAccounts visits one page of the accounts whose money has moved since a cursor, with their final balances. It returns the next
+// cursor and the final block, which that is after at the end. If the follower cannot tell, it fails with [protocol.Pruned].
+func (f *Follower) ChangedAccounts(ctx context.Context, from ChangeCursor, visit func(protocol.AccountIndex, protocol.Amount)) (ChangeCursor, protocol.Height, error) {
+	request := &kestrelv1.ListAccountsRequest{Changed: &kestrelv1.ChangeCursor{AfterHeight: uint64(from.After), Records: from.Records}}
+	page, err := call(ctx, f.nodes, followerTimeout, followerStub.ListAccounts, request)
+	switch {
+	case err != nil:
+		return from, 0, err
+	case page.Next == nil:
+		return from, 0, protocol.Pruned.With("the follower is of a release that lists no changes")
+	case len(page.Indexes) != len(page.Balances):
+		return from, 0, protocol.Malformed.With("the follower sent %d balances of %d accounts", len(page.Balances), len(page.Indexes))
+	}
+	for i, balance := range page.Balances {
+		visit(protocol.AccountIndex(page.Indexes[i]), protocol.Amount(balance))
+	}
+	return ChangeCursor{protocol.Height(page.Next.AfterHeight), page.Next.Records}, protocol.Height(page.FinalHeight), nil
+}
+
 // Status returns a receipt for each of any number of requests, in order. If that
 // takes several calls, Height and PostedPosition are the lowest of them. If PrunedHeight
 // is set, a request that could have run by that block may have, whatever its receipt says.

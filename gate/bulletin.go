@@ -18,7 +18,7 @@ import (
 const (
 	// agencyFileName is a second copy of the newest file, so that damage brings back no older fare.
 	agencyFileName = "agency"
-	// downloadTimeout lets the largest standing come over a link of 16 kbit/s. One that stalls is given up sooner.
+	// downloadTimeout bounds one refresh. What it has fetched of a large standing is kept for the next.
 	downloadTimeout = 4 * time.Hour
 )
 
@@ -178,6 +178,15 @@ func (b *Bulletin) Run(ctx context.Context) {
 func (b *Bulletin) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, downloadTimeout)
 	defer cancel()
+	for {
+		if isBulky, err := b.takeUpdate(ctx); err != nil || !isBulky {
+			return err
+		}
+	}
+}
+
+// takeUpdate reports whether there may be more.
+func (b *Bulletin) takeUpdate(ctx context.Context) (bool, error) {
 	b.mu.RLock()
 	edition := b.edition
 	b.mu.RUnlock()
@@ -186,18 +195,18 @@ func (b *Bulletin) Refresh(ctx context.Context) error {
 	if err != nil {
 		b.isAtOdds.Store(true)
 		_ = b.refreshFile(ctx) // an office that has no standing yet may have new terms. If it is down, err says so
-		return err
+		return false, err
 	}
 	update, err := ParseUpdate(b.Agency(), signed)
 	if err != nil {
-		return err
+		return false, err
 	}
 	b.isAtOdds.Store(update.Serial < b.Agency().Serial)
 	err = b.takeIfNewer(update, asked)
 	if update.Serial > b.Agency().Serial {
 		err = errors.Join(err, b.refreshFile(ctx))
 	}
-	return err
+	return update.isBulky() && update.To != edition, err
 }
 
 // apply takes an update from the disk. One with no serial is the gate's own note of the height.

@@ -32,8 +32,6 @@ func newScriptedOffice(t *testing.T) *scriptedOffice {
 		w.Header().Set("Date", time.Now().Add(time.Duration(o.skew.Load())).UTC().Format(http.TimeFormat))
 		_, _ = w.Write(answer.([]byte))
 	}))
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
 	t.Cleanup(server.Close)
 	o.agency.Office = server.URL

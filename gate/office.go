@@ -61,14 +61,13 @@ type officeClient struct {
 	transport *http.Transport
 	undated   *http.Transport // nil until it is needed
 	authority string          // that both trust
+
+	fetching sync.Mutex
+	download download
 }
 
 func (c *officeClient) File(ctx context.Context) ([]byte, error) {
 	return c.call(ctx, http.MethodGet, FilePath, nil, MaxAgencyFileSize)
-}
-
-func (c *officeClient) Standing(ctx context.Context, from Edition) ([]byte, error) {
-	return c.call(ctx, http.MethodGet, fmt.Sprint(StandingPath, "?from=", from), nil, MaxUpdateSize)
 }
 
 func (c *officeClient) Upload(ctx context.Context, signed []byte) ([]byte, error) {
@@ -79,53 +78,76 @@ func (c *officeClient) Upload(ctx context.Context, signed []byte) ([]byte, error
 func (c *officeClient) Heartbeat(ctx context.Context, signed []byte) ([]byte, error) {
 	answer, err := c.call(ctx, http.MethodPost, HeartbeatPath, signed, maxReplySize)
 	if errors.Is(err, errCertificateDates) {
-		return c.callBy(ctx, c.undatedTransport(), http.MethodPost, HeartbeatPath, signed, maxReplySize)
+		return bodyOf(c.callBy(ctx, c.undatedTransport(), officeCall{method: http.MethodPost, path: HeartbeatPath, body: signed, limit: maxReplySize}))
 	}
 	return answer, err
 }
 
 var errCertificateDates = errors.New("by the gate's clock its certificate is not valid now")
 
-func (c *officeClient) call(ctx context.Context, method, path string, body []byte, limit int) ([]byte, error) {
-	return c.callBy(ctx, c.transportFor(c.agency()), method, path, body, limit)
+type officeCall struct {
+	method, path string
+	body         []byte
+	limit        int    // of the answer
+	byteRange    string // that is wanted of it, if not all
 }
 
-func (c *officeClient) callBy(ctx context.Context, transport *http.Transport, method, path string, body []byte, limit int) ([]byte, error) {
+// officeAnswer has a Response unless the call has broken off.
+type officeAnswer struct {
+	*http.Response
+	body []byte
+}
+
+func bodyOf(answer officeAnswer, err error) ([]byte, error) {
+	if err == nil {
+		err = FailureOf(answer.Response)
+	}
+	return answer.body, err
+}
+
+func (c *officeClient) call(ctx context.Context, method, path string, body []byte, limit int) ([]byte, error) {
+	return bodyOf(c.callBy(ctx, c.transportFor(c.agency()), officeCall{method: method, path: path, body: body, limit: limit}))
+}
+
+func (c *officeClient) callBy(ctx context.Context, transport *http.Transport, call officeCall) (officeAnswer, error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	stall := time.AfterFunc(stallTimeout, giveUp)
 	defer stall.Stop()
 	agency := c.agency()
-	request, err := http.NewRequestWithContext(ctx, method, rpc.URL(agency.Office)+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, call.method, rpc.URL(agency.Office)+call.path, bytes.NewReader(call.body))
 	if err != nil {
-		return nil, protocol.Malformed.With("the office's address: %v", err)
+		return officeAnswer{}, protocol.Malformed.With("the office's address: %v", err)
+	}
+	if call.byteRange != "" {
+		request.Header.Set("Range", call.byteRange)
 	}
 	asked := time.Now()
 	response, err := rpc.WithoutLateRetry(transport).RoundTrip(request)
 	if rpc.OutOfDate(err) != nil {
-		return nil, fmt.Errorf("%w: %w", protocol.Unavailable.With("calling the office"), errCertificateDates)
+		return officeAnswer{}, fmt.Errorf("%w: %w", protocol.Unavailable.With("calling the office"), errCertificateDates)
 	} else if err != nil {
-		return nil, protocol.Unavailable.With("calling the office: %v", err)
+		return officeAnswer{}, protocol.Unavailable.With("calling the office: %v", err)
 	}
 	defer response.Body.Close()
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 		c.lag.Store(int64(max(0, asked.Sub(date)-time.Second))) // a date has whole seconds
 	}
-	if err := FailureOf(response); err != nil {
-		return nil, err
+	if response.StatusCode >= http.StatusBadRequest {
+		return officeAnswer{Response: response}, FailureOf(response)
 	}
-	errTooLarge := protocol.TooLarge.With("the office's answer has over %d bytes", limit)
-	if response.ContentLength > int64(limit) {
-		return nil, errTooLarge
+	errTooLarge := protocol.TooLarge.With("the office's answer has over %d bytes", call.limit)
+	if response.ContentLength > int64(call.limit) {
+		return officeAnswer{}, errTooLarge
 	}
 	answer := bytes.NewBuffer(make([]byte, 0, response.ContentLength+1+bytes.MinRead)) // so that it need not grow
-	if _, err := answer.ReadFrom(io.LimitReader(watchedBody{response.Body, stall}, int64(limit)+1)); err != nil {
-		return nil, protocol.Unavailable.With("reading the office's answer: %v", err)
+	if _, err := answer.ReadFrom(io.LimitReader(watchedBody{response.Body, stall}, int64(call.limit)+1)); err != nil {
+		return officeAnswer{}, protocol.Unavailable.With("reading the office's answer: %v", err)
 	}
-	if answer.Len() > limit {
-		return nil, errTooLarge
+	if answer.Len() > call.limit {
+		return officeAnswer{}, errTooLarge
 	}
-	return answer.Bytes(), nil
+	return officeAnswer{response, answer.Bytes()}, nil
 }
 
 // watchedBody puts a timer off for as long as bytes come.

@@ -7,7 +7,7 @@ type pieceSize uint32
 
 const (
 	leastPiece, firstPiece, largestPiece pieceSize = 512, 8 << 10, 256 << 10
-	// quickUpload is well within the time that a connection gives its ping, which waits behind the piece.
+	// quickUpload is well within the time that a call waits for its answer, once the system has taken the piece to send.
 	quickUpload = 2 * time.Second
 )
 

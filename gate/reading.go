@@ -49,6 +49,8 @@ func (b *Bulletin) reading(update *Update, asked time.Time) (protocol.Height, ti
 	switch {
 	case hasOwn && !update.Time.After(b.stamp.time): // the office has not seen the chain since
 		return b.height, b.heightAt
+	case hasOwn && update.isBulky():
+		return b.height, b.heightAt
 	case seen.After(now.Add(slack)), seen.Before(b.asked.Add(-slack)): // it did so since the last question
 		return update.Height, asked
 	case hasOwn && seen.Before(b.heightAt.Add(-slack)):

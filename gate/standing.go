@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"time"
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// MaxStandingSize is room for 201 million accounts.
-	MaxStandingSize = 24 << 20
+	// MaxStandingSize is room for 268 million accounts.
+	MaxStandingSize = 32 << 20
+	// StandingPiece is how much of the standing, or of its flips, a gate that lacks much fetches at a time.
+	StandingPiece = 64 << 10
 	// MaxUpdateSize bounds a signed [Update].
 	MaxUpdateSize = updateHeadSize + MaxStandingSize + signatureSize
 
@@ -35,7 +38,13 @@ func (s Standing) Flip(account protocol.AccountIndex) { s[account/8] ^= 1 << (ac
 func (s Standing) Since(earlier Standing) []byte {
 	var flips []byte
 	last := -1
-	for i, changed := range s {
+	for i := 0; i < len(s); i++ {
+		const stride = 256
+		if i%stride == 0 && i+stride <= len(earlier) && bytes.Equal(s[i:i+stride], earlier[i:i+stride]) {
+			i += stride - 1
+			continue
+		}
+		changed := s[i]
 		if i < len(earlier) {
 			changed ^= earlier[i]
 		}
@@ -69,7 +78,7 @@ func eachFlip(flips []byte, size uint32, visit func(protocol.AccountIndex)) bool
 // Edition is the office's name for the standing at some time. Zero is none. It is random, since an office from a backup would count the same numbers again.
 type Edition uint64
 
-// Update takes a gate from one edition of the standing to the newest, and tells it the height.
+// Update takes a gate from one edition of the standing to the newest, and tells it the height. One that is bulky may take it only part of the way.
 type Update struct {
 	Chain    protocol.Hash
 	Time     time.Time // at which the chain was at Height
@@ -79,6 +88,9 @@ type Update struct {
 	Size     uint32 // of the standing, in bytes
 	Body     []byte // the standing itself if From is zero, and otherwise flips
 }
+
+// isBulky reports whether it may be long out of date, so that the gate should ask again at once.
+func (u *Update) isBulky() bool { return len(u.Body) >= StandingPiece }
 
 func (u *Update) encode() []byte {
 	b := append(make([]byte, 0, updateHeadSize+len(u.Body)+signatureSize), u.Chain[:]...)

@@ -189,6 +189,15 @@ func TestARiderLeavesWithOnlyAFollower(t *testing.T) {
 	if past := must(n.follower.History(n.ctx, dave, "", 0)); len(past.Receipts) != 2 || !slices.Equal(balances, []protocol.Amount{1000, 500, 180}) {
 		t.Fatalf("the history is %v, and the balances %v", past, balances)
 	}
+	changed := map[protocol.AccountIndex]protocol.Amount{}
+	for cursor, final := (client.ChangeCursor{}), protocol.Never; cursor.After < final; {
+		var err error
+		cursor, final, err = n.follower.ChangedAccounts(n.ctx, cursor, func(index protocol.AccountIndex, balance protocol.Amount) { changed[index] = balance })
+		check(err)
+	}
+	if len(changed) != 1 || changed[2] != 180 {
+		t.Fatalf("the balances that have changed are %v", changed)
+	}
 
 	claim := must(n.follower.ClaimsFor(n.ctx, dave))[0].Claim
 	greedy := claim

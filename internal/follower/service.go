@@ -73,6 +73,9 @@ func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccount
 func (f *follower) ListAccounts(ctx context.Context, request *kestrelv1.ListAccountsRequest) (*kestrelv1.ListAccountsResponse, error) {
 	limit := int(min(cmp.Or(request.Limit, maxAccounts), maxAccounts))
 	return askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.ListAccountsResponse, error) {
+		if request.Changed != nil {
+			return core.ChangedAccounts(request.Changed, node.Caller(ctx).PageLimit(limit, accountSize))
+		}
 		return core.Accounts(request.FromIndex, node.Caller(ctx).PageLimit(limit, accountSize))
 	})
 }

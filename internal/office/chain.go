@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -92,7 +91,7 @@ func (o *Office) followChain(ctx context.Context) error {
 			next.exits = min(last.exits, last.tip.Height.Minus(protocol.MaxReorgDepth))
 		}
 	}
-	swept := o.riders.lastSweep()
+	swept, _, _ := o.riders.lastSweep()
 	if swept.Done {
 		next.exits, err = o.readExits(ctx, max(next.exits, swept.Clock), next.tip.Height)
 		next.hasExits = next.hasExits || err == nil
@@ -118,48 +117,4 @@ func (o *Office) readExits(ctx context.Context, read, tip protocol.Height) (prot
 		read = through
 	}
 	return read, nil
-}
-
-// sweep reads every final balance. After the first time it takes a page every quarter of a block, which is four minutes for 30 million.
-func (o *Office) sweep(ctx context.Context) error {
-	var pause time.Duration
-	if o.riders.lastSweep().Done {
-		pause = o.Agency().BlockTime() / 4
-	}
-	oldest := protocol.Never
-	for from, count := 0, -1; count != 0; from += count {
-		var height protocol.Height
-		var err error
-		count, height, err = o.readBalances(ctx, from)
-		if err != nil || !await.Sleep(ctx, pause) {
-			return err
-		}
-		oldest = min(oldest, height)
-	}
-	header, err := o.readHeader(ctx, oldest)
-	if err != nil {
-		return err
-	}
-	return o.riders.noteSweep(oldest, header.Inbox.Clock)
-}
-
-func (o *Office) readBalances(ctx context.Context, from int) (int, protocol.Height, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var keys []protocol.Key
-	var balances []protocol.Amount
-	count, height, err := o.config.Follower.AccountsFrom(ctx, uint64(from), func(key protocol.Key, balance protocol.Amount) {
-		keys = append(keys, key)
-		balances = append(balances, balance)
-	})
-	if err != nil {
-		return 0, 0, fmt.Errorf("asking a follower for the accounts from %d: %w", from, err)
-	}
-	if height+2*protocol.FinalityDepth < o.Height() {
-		o.config.Follower.Skip() // another may not trail
-	}
-	if last := o.riders.lastSweep().Height; height < last { // it would bring back the balances of those who have exited since
-		return 0, 0, protocol.Unavailable.With("the follower's balances are of block %d, and the office has those of %d", height, last)
-	}
-	return count, height, o.riders.noteBalances(from, keys, balances)
 }

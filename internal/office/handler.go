@@ -22,9 +22,6 @@ const (
 	TapsPath   = "/agency/taps"
 )
 
-// slowestLink is the bytes a second at which a caller must read the standing, which it holds in memory meanwhile.
-const slowestLink = 1 << 10
-
 // Handler serves all that is below /agency/. The books are only for a request that admit does not refuse.
 func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 	mux := http.NewServeMux()
@@ -44,10 +41,9 @@ func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 			}
 		})
 	}
-	handle("GET "+gate.FilePath, false, func(w http.ResponseWriter, _ *http.Request) error {
-		return answer(w, "text/plain; charset=utf-8", o.terms.Load().file, nil)
-	})
+	handle("GET "+gate.FilePath, false, o.serveFile)
 	handle("GET "+gate.StandingPath, false, o.serveStanding)
+	handle("GET "+gate.StandingPath+"/{name}", false, o.serveWhole)
 	handle("POST "+gate.JournalPath, false, o.serveUpload)
 	handle("GET "+RidersPath+"{address}", false, func(w http.ResponseWriter, r *http.Request) error {
 		return o.serveRider(w, r, admit(r) == nil)
@@ -91,17 +87,6 @@ func refuse(w http.ResponseWriter, err error) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(failure) // the caller may have gone
-}
-
-func (o *Office) serveStanding(w http.ResponseWriter, r *http.Request) error {
-	from, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("from"), "0"), 10, 64)
-	if err != nil {
-		return protocol.Malformed.With("from must be the number of an edition")
-	}
-	update, err := o.signedUpdate(gate.Edition(from))
-	limit := time.Minute + time.Duration(len(update)/slowestLink)*time.Second
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(limit)) // it fails only if the caller has gone
-	return answer(w, "application/octet-stream", update, err)
 }
 
 func (o *Office) serveUpload(w http.ResponseWriter, r *http.Request) error {

@@ -58,6 +58,7 @@ type Base interface {
 type Follower interface {
 	clerk.Follower
 	AccountsFrom(ctx context.Context, from uint64, visit func(protocol.Key, protocol.Amount)) (int, protocol.Height, error)
+	ChangedAccounts(ctx context.Context, from client.ChangeCursor, visit func(protocol.AccountIndex, protocol.Amount)) (client.ChangeCursor, protocol.Height, error)
 	FindPayments(context.Context, client.PaymentSearch) (*kestrelv1.FindPaymentsResponse, error)
 }
 
@@ -148,7 +149,7 @@ func Open(config Config) (_ *Office, err error) {
 	o.unanswered = map[protocol.Key]bool{}
 	o.troubles.byDuty = map[string]trouble{}
 	o.intake.opened = config.Now()
-	o.riders = &riders{store: o.store, barred: map[protocol.Key]*bar{}, unplaced: map[protocol.Key]int32{}}
+	o.riders = &riders{store: o.store, exposure: map[protocol.AccountIndex]int32{}, barred: map[protocol.Key]*bar{}, unplaced: map[protocol.Key]int32{}}
 	ctx := context.Background()
 	steps := []func() error{
 		func() error { return o.openLog(ctx) }, o.riders.load, o.loadBooks, func() error { return o.signTerms(ctx) }, o.loadEditions, o.loadSight,

@@ -77,17 +77,19 @@ func TestARepaymentIsFoundThoughBaseNodesShowNoOrders(t *testing.T) {
 // G7.
 func TestSlowReadersShareALargeStanding(t *testing.T) {
 	w := newWorld(t)
-	w.office.riders.covers = append(w.office.riders.covers, make([]uint8, 8*smallStanding)...)
-	w.office.riders.exposure = append(w.office.riders.exposure, make([]int32, 8*smallStanding)...)
+	w.office.riders.covers = append(w.office.riders.covers, make([]uint8, 8*gate.StandingPiece)...)
+	w.office.riders.funded = nil
 	w.terms.BlockTimeMs = 2000
 	w.check(w.office.signTerms(w.Context()))
 	copies := map[*byte]bool{}
 	for n := range 20 {
 		w.balances[rider(n).Key()] = 0
-		w.office.riders.covers[n] = 0
+		w.check(w.office.riders.noteBalances([]balance{{index: protocol.AccountIndex(n)}}))
 		w.height++
 		w.check(w.office.followChain(t.Context()))
-		copies[&must(w.office.signedUpdate(0))[0]] = true
+		signed, _, err := w.office.signedUpdate(0)
+		w.check(err)
+		copies[&signed[0]] = true
 	}
 	w.bulletin = must(gate.OpenBulletin(gate.BulletinConfig{Dir: new(disktest.Disk), File: must(w.File(t.Context())), Now: w.now, Office: w}))
 	w.check(errors.Join(w.bulletin.Refresh(t.Context()), w.bulletin.Refresh(t.Context())))

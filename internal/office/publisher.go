@@ -2,43 +2,30 @@ package office
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// maxEditions is how many editions a gate may be behind, and still be sent only what has changed.
-const maxEditions = 20_000
-
-// A whole standing of over smallStanding bytes is signed once in wholeRounds.
 const (
-	smallStanding = 64 << 10
-	wholeRounds   = 6
+	// A whole standing of over a piece is signed once in wholeLife, and so many are kept for the gates that are still fetching them.
+	wholeLife  = 30 * time.Minute
+	keptWholes = 8
+	// usualSteps is how many editions behind a gate is that calls in every round. The update from each of those is signed once.
+	usualSteps = 16
 )
 
-var standingKey = tableState.key([]byte("standing"))
-
-// publisher keeps the editions of the standing. They are on disk, or each start would have every gate fetch it whole.
+// publisher says what gates are told.
 type publisher struct {
-	mu       sync.Mutex
-	standing gate.Standing
-	edition  gate.Edition
-	steps    []step // oldest first
-	current  atomic.Pointer[publication]
-}
-
-// step leads from one edition to the next.
-type step struct {
-	number uint64
-	from   gate.Edition
-	flips  []byte
+	mu sync.Mutex
+	editions
+	current atomic.Pointer[publication]
 }
 
 // publication is what gates are told until the next.
@@ -46,26 +33,26 @@ type publication struct {
 	update    gate.Update // but for its From and Body
 	isCurrent bool        // this run has read the exits and the log
 	steps     []step
-	whole     func() []byte // signed
-	wholeOf   gate.Update   // what that is, but for its Body
+	usual     []func() []byte // the signed updates, by how many steps they take
+	wholes    []*whole        // the newest last. All the others are large, and have been asked for
 }
 
-func (o *Office) loadEditions() error {
-	p := &o.publisher
-	stored, err := o.store.get(standingKey)
-	if stored != nil {
-		p.edition = gate.Edition(binary.BigEndian.Uint64(stored))
-		p.standing = stored[8:]
-	}
-	return errors.Join(err, o.store.scan(tableEditions, nil, func(key, value []byte) bool {
-		p.steps = append(p.steps, step{
-			number: binary.BigEndian.Uint64(key),
-			from:   gate.Edition(binary.BigEndian.Uint64(value)),
-			flips:  slices.Clone(value[8:]),
-		})
-		return true
-	}))
+// whole is an update from no edition.
+type whole struct {
+	head      gate.Update // but for its Body
+	isCurrent bool
+	isAsked   atomic.Bool
+	sign      func() (signed []byte, name string)
 }
+
+func (w *whole) isLarge() bool { return w.head.Size > gate.StandingPiece }
+
+func nameOf(content []byte) string {
+	digest := sha256.Sum256(content)
+	return hex.EncodeToString(digest[:16])
+}
+
+func (o *Office) loadEditions() error { return o.publisher.load(o.store) }
 
 // publish goes by the last view of the chain, so rides and debts count while no base node answers.
 func (o *Office) publish() error {
@@ -100,84 +87,113 @@ func (o *Office) publish() error {
 		}
 	}
 	if p.edition == 0 || !slices.Equal(standing, p.standing) {
-		if err := p.advance(o.store.begin(), standing); err != nil {
+		if err := p.advance(o.store.begin(), standing, view.sight); err != nil {
 			return err
 		}
 	}
-	update := gate.Update{Chain: o.chain, Time: view.Time, Height: view.Height, Serial: agency.Serial, To: p.edition, Size: uint32(len(standing))}
-	whole := update
-	whole.Body = p.standing
-	next := &publication{update: update, isCurrent: isCurrent, steps: p.steps, wholeOf: update}
-	next.whole = sync.OnceValue(func() []byte { return whole.Sign(o.config.Key) })
-	if last := p.current.Load(); last != nil && next.mayShareWhole(last, agency.Round()) {
-		next.whole = last.whole
-		next.wholeOf = last.wholeOf
+	next := &publication{isCurrent: isCurrent, steps: p.steps}
+	next.update = gate.Update{Chain: o.chain, Time: view.Time, Height: view.Height, Serial: agency.Serial, To: p.edition, Size: uint32(len(standing))}
+	for behind := range min(usualSteps, len(p.steps)) + 1 {
+		next.usual = append(next.usual, sync.OnceValue(func() []byte { return next.flipsFrom(len(next.steps) - behind).Sign(o.config.Key) }))
+	}
+	if last := p.current.Load(); last != nil {
+		next.wholes = slices.DeleteFunc(slices.Clone(last.wholes), func(w *whole) bool {
+			return !w.isLarge() || !w.isAsked.Load() || view.Time.Sub(w.head.Time) > keptWholes*wholeLife
+		})
+	}
+	if len(next.wholes) == 0 || !next.mayShare(next.wholes[len(next.wholes)-1]) {
+		next.wholes = append(next.wholes[max(0, len(next.wholes)-keptWholes+1):], o.newWhole(next, p.standing))
 	}
 	p.current.Store(next)
 	return nil
 }
 
-// mayShareWhole keeps slow readers from holding a large copy of every edition. A gate that gets an older one is next sent the flips.
-func (p *publication) mayShareWhole(last *publication, round time.Duration) bool {
-	old := last.wholeOf
-	leadsOn := old.To == p.update.To || slices.ContainsFunc(p.steps, func(s step) bool { return s.from == old.To })
-	isAsGood := old.Serial == p.update.Serial && last.isCurrent == p.isCurrent
-	return old.Size > smallStanding && leadsOn && isAsGood && p.update.Time.Sub(old.Time) < wholeRounds*round
+func (o *Office) newWhole(p *publication, standing gate.Standing) *whole {
+	update := p.update
+	update.Body = standing
+	return &whole{head: p.update, isCurrent: p.isCurrent, sign: sync.OnceValues(func() ([]byte, string) {
+		signed := update.Sign(o.config.Key)
+		return signed, nameOf(signed)
+	})}
 }
 
-// advance makes a new edition, and forgets those from which the flips would take more bytes than the whole.
-func (p *publisher) advance(c change, standing gate.Standing) error {
-	if p.edition != 0 {
-		next := step{from: p.edition, flips: standing.Since(p.standing)}
-		if len(p.steps) > 0 {
-			next.number = p.steps[len(p.steps)-1].number + 1
+// mayShare keeps slow readers from holding a large copy of every edition. A gate that gets an older one is next sent the flips.
+func (p *publication) mayShare(old *whole) bool {
+	isAsGood := old.head.Serial == p.update.Serial && old.isCurrent == p.isCurrent
+	return p.firstFrom(old.head.To) >= 0 && isAsGood && p.update.Time.Sub(old.head.Time) < wholeLife
+}
+
+// firstFrom returns the first of the steps that lead on from an edition, or -1 if none does and it is not the newest.
+func (p *publication) firstFrom(edition gate.Edition) int {
+	first := len(p.steps)
+	if edition != p.update.To {
+		for first--; first >= 0 && p.steps[first].From != edition; {
+			first--
 		}
-		p.steps = append(p.steps, next)
-		c.set(tableEditions.key(number(next.number)), append(number(next.from), next.flips...))
 	}
-	size := 0
-	for _, s := range p.steps {
-		size += len(s.flips)
+	return first
+}
+
+// flipsFrom stops at an edition on the way once it has a piece, so that a gate which has been away keeps what it has fetched if its link breaks.
+func (p *publication) flipsFrom(first int) *gate.Update {
+	update := p.update
+	update.From = update.To
+	if first < len(p.steps) {
+		update.From = p.steps[first].From
 	}
-	for size > len(standing) || len(p.steps) > maxEditions {
-		size -= len(p.steps[0].flips)
-		c.delete(tableEditions.key(number(p.steps[0].number)))
-		p.steps = p.steps[1:]
+	for i := first; i < len(p.steps); i++ {
+		if len(update.Body) >= gate.StandingPiece {
+			reached := p.steps[i-1].update()
+			update.To = reached.To
+			update.Size = reached.Size
+			update.Time = reached.Time
+			update.Height = reached.Height
+			break
+		}
+		update.Body = append(update.Body, p.steps[i].flips...)
 	}
-	p.standing = standing
-	p.edition = gate.Edition(client.NewAttempt())
-	c.set(standingKey, append(number(p.edition), standing...))
-	return c.commit()
+	return &update
 }
 
 // Standing implements [gate.Office].
 func (o *Office) Standing(_ context.Context, from gate.Edition) ([]byte, error) {
-	shared, err := o.signedUpdate(from)
+	shared, _, err := o.signedUpdate(from)
 	return slices.Clone(shared), err
 }
 
-// signedUpdate returns bytes that the caller must not change.
-func (o *Office) signedUpdate(from gate.Edition) ([]byte, error) {
+// signedUpdate returns bytes that the caller must not change, and their name if they are a large whole.
+func (o *Office) signedUpdate(from gate.Edition) (signed []byte, name string, err error) {
 	current := o.publisher.current.Load()
 	if current == nil {
-		return nil, protocol.Unavailable.With("the office has no standing yet: %s", o.NotReady())
+		return nil, "", protocol.Unavailable.With("the office has no standing yet: %s", o.NotReady())
 	}
-	update := current.update
-	update.From = from
-	first := len(current.steps) // of those that lead on from the gate's edition
-	if from != update.To {
-		for first--; first >= 0 && current.steps[first].from != from; {
-			first--
+	first := current.firstFrom(from)
+	switch behind := len(current.steps) - first; {
+	case first >= 0 && behind < len(current.usual):
+		return current.usual[behind](), "", nil
+	case first >= 0:
+		return current.flipsFrom(first).Sign(o.config.Key), "", nil
+	case from != 0 && !current.isCurrent: // the gate's may be the newer
+		return nil, "", protocol.Unavailable.With("the office has only an old standing: %s", o.NotReady())
+	}
+	newest := current.wholes[len(current.wholes)-1]
+	newest.isAsked.Store(true)
+	signed, name = newest.sign()
+	if !newest.isLarge() {
+		name = ""
+	}
+	return signed, name, nil
+}
+
+// largeWhole returns nil if it keeps none of that name.
+func (p *publisher) largeWhole(name string) []byte {
+	current := p.current.Load()
+	for i := 0; current != nil && i < len(current.wholes); i++ {
+		if w := current.wholes[i]; w.isAsked.Load() {
+			if signed, its := w.sign(); its == name {
+				return signed
+			}
 		}
 	}
-	if first < 0 && from != 0 && !current.isCurrent { // the gate's may be the newer
-		return nil, protocol.Unavailable.With("the office has only an old standing: %s", o.NotReady())
-	}
-	if first < 0 {
-		return current.whole(), nil
-	}
-	for _, later := range current.steps[first:] {
-		update.Body = append(update.Body, later.flips...)
-	}
-	return update.Sign(o.config.Key), nil
+	return nil
 }

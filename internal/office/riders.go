@@ -1,8 +1,7 @@
 package office
 
 import (
-	"errors"
-	"math"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -28,17 +27,17 @@ const (
 	Unknown        Standing = "unknown" // the operator has refused a fare of hers, and the chain has yet to say whether she owes it
 )
 
-// riders holds what standing depends on, in five bytes for each account.
+// riders holds what standing depends on, in nine bits for each account.
 type riders struct {
 	store *store
 
-	mu       sync.Mutex
-	covers   []uint8                // by index: how many fares the final balance does
-	exposure []int32                // by index: rides at risk that are not paid for
-	unplaced map[protocol.Key]int32 // the same, of keys whose accounts have not been read
+	mu sync.Mutex
+	balances
+	exposure map[protocol.AccountIndex]int32 // rides at risk that are not paid for
+	unplaced map[protocol.Key]int32          // the same, of keys whose accounts have not been read
 	barred   map[protocol.Key]*bar
-	swept    swept
-	fare     protocol.Amount // that covers counts in
+	funded   gate.Standing // those whom the funds alone give standing, or nil if that must be worked out again
+	limit    int           // that funded goes by
 }
 
 // bar is why a key has no standing, whatever its balance.
@@ -48,22 +47,6 @@ type bar struct {
 	isInDoubt bool
 	hasPermit bool            // which stands in for a balance
 	exit      protocol.Height // of its latest queued exit or burn, until covers takes that into account
-}
-
-// swept describes the last reading of all the balances.
-type swept struct {
-	Done   bool
-	Clock  protocol.Height // every balance is as of this clock, or a later one
-	Height protocol.Height // and as of this block, or a later one
-}
-
-func (r *riders) load() error {
-	err := r.store.scan(tableBalances, nil, func(_, page []byte) bool {
-		r.covers = append(r.covers, page...)
-		return true
-	})
-	r.exposure = make([]int32, len(r.covers))
-	return errors.Join(err, r.store.getState("swept", &r.swept), r.store.getState("fare", &r.fare))
 }
 
 func (r *riders) accountOf(key protocol.Key) (account, error) {
@@ -88,7 +71,7 @@ func (r *riders) follow(key protocol.Key, before, after *summary) error {
 	defer r.mu.Unlock()
 	a, err := r.accountOf(key)
 	if a != 0 {
-		r.exposure[a.index()] += rides
+		r.expose(a.index(), rides)
 		return nil
 	}
 	r.unplaced[key] += rides
@@ -98,10 +81,47 @@ func (r *riders) follow(key protocol.Key, before, after *summary) error {
 	return err
 }
 
+func (r *riders) expose(index protocol.AccountIndex, rides int32) {
+	if sum := r.exposure[index] + rides; sum != 0 {
+		r.exposure[index] = sum
+	} else {
+		delete(r.exposure, index)
+	}
+	r.judgeAgain(index)
+}
+
+// judgeAgain keeps funded up with a change of an account.
+func (r *riders) judgeAgain(index protocol.AccountIndex) {
+	if r.funded == nil || index >= 8*gate.MaxStandingSize {
+		return
+	}
+	if int(index/8) == len(r.funded) {
+		r.funded = append(r.funded, 0)
+	}
+	if r.funded.Has(index) != (judgeFunds(r.covers[index], r.exposure[index], r.limit) == Good) {
+		r.funded.Flip(index)
+	}
+}
+
+func (r *riders) judgeAll(limit int) {
+	accounts := min(len(r.covers), 8*gate.MaxStandingSize)
+	r.limit = limit
+	r.funded = make(gate.Standing, (accounts+7)/8)
+	for i, covers := range r.covers[:accounts] {
+		if judgeFunds(covers, 0, limit) == Good {
+			r.funded.Flip(protocol.AccountIndex(i))
+		}
+	}
+	for index := range r.exposure {
+		r.judgeAgain(index)
+	}
+}
+
 // forgetSummaries leaves only what the chain has said.
 func (r *riders) forgetSummaries() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.funded = nil
 	clear(r.exposure)
 	clear(r.unplaced)
 	for _, b := range r.barred {
@@ -122,12 +142,6 @@ func (r *riders) changeBar(key protocol.Key, change func(*bar)) {
 		r.barred[key] = new(bar)
 	}
 	change(r.barred[key])
-}
-
-func (r *riders) lastSweep() swept {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.swept
 }
 
 func (r *riders) judgeBar(b *bar) Standing {
@@ -179,13 +193,10 @@ func (r *riders) judgeAccount(b *bar, index protocol.AccountIndex, limit int) St
 func (r *riders) standing(limit int) (gate.Standing, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	accounts := min(len(r.covers), 8*gate.MaxStandingSize)
-	standing := make(gate.Standing, (accounts+7)/8)
-	for i := range accounts {
-		if judgeFunds(r.covers[i], r.exposure[i], limit) == Good {
-			standing.Flip(protocol.AccountIndex(i))
-		}
+	if r.funded == nil || limit != r.limit {
+		r.judgeAll(limit)
 	}
+	standing := slices.Clone(r.funded)
 	for key, b := range r.barred {
 		if r.judgeBar(b) == Good && !b.isInDoubt && !b.hasPermit {
 			delete(r.barred, key)
@@ -207,66 +218,4 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 		}
 	}
 	return standing, nil
-}
-
-// balancesPage is how many accounts share a row of tableBalances.
-const balancesPage = 1 << 16
-
-// noteBalances takes in the accounts from an index on. No account before that may be new.
-func (r *riders) noteBalances(from int, keys []protocol.Key, balances []protocol.Amount) error {
-	c := r.store.begin()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	changed := map[int]bool{}
-	for i, balance := range balances {
-		index := from + i
-		covers := uint8(min(balance/r.fare, math.MaxUint8))
-		if index == len(r.covers) {
-			r.covers = append(r.covers, 0)
-			r.exposure = append(r.exposure, r.unplaced[keys[i]])
-			delete(r.unplaced, keys[i])
-			c.set(tableAccounts.key(keys[i][:]), number(account(index+1)))
-		} else if r.covers[index] == covers {
-			continue
-		}
-		r.covers[index] = covers
-		changed[index/balancesPage] = true
-	}
-	for page := range changed {
-		r.writePage(c, page)
-	}
-	return c.commit()
-}
-
-func (r *riders) writePage(c change, page int) {
-	c.set(tableBalances.key(number(uint64(page))), r.covers[page*balancesPage:min(len(r.covers), (page+1)*balancesPage)])
-}
-
-// reprice counts the least that each balance can be in a new fare, until it is read again.
-func (r *riders) reprice(fare protocol.Amount) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	old := r.fare
-	if fare == old {
-		return nil
-	}
-	r.fare = fare
-	c := r.store.begin()
-	c.setState("fare", fare)
-	for i, covers := range r.covers {
-		r.covers[i] = uint8(min(protocol.Amount(covers)*old/fare, math.MaxUint8))
-	}
-	for page := 0; page*balancesPage < len(r.covers); page++ {
-		r.writePage(c, page)
-	}
-	return c.commit()
-}
-
-func (r *riders) noteSweep(height, clock protocol.Height) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.swept = swept{Done: true, Clock: clock, Height: height}
-	c := r.store.begin()
-	c.setState("swept", r.swept)
-	return c.commit()
 }

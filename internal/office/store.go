@@ -30,6 +30,7 @@ type table byte
 const (
 	tableState    table = 'a' // by name, whatever there is one of
 	tableBalances table = 'b' // by page of accounts, how many fares each covers
+	tableChanges  table = 'c' // by number, the changes of balances that their pages lack
 	tableDue      table = 'd' // by height and key, the riders to look at again
 	tableEditions table = 'e' // by number, the flips since an edition of the standing
 	tableAccounts table = 'k' // by key, its account's index

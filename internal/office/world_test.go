@@ -49,6 +49,7 @@ type world struct {
 	refusal   protocol.Code   // if set, the operator gives it to every collect, and no receipt shows that
 	keys      []protocol.Key
 	balances  map[protocol.Key]protocol.Amount
+	listed    []listedBalance // by index
 	runs      []run
 	ran       map[protocol.Hash]int
 	queue     []protocol.Entry
@@ -435,11 +436,43 @@ func (w *world) AccountsFrom(_ context.Context, from uint64, visit func(protocol
 	if w.alone {
 		return 0, 0, protocol.Unavailable
 	}
+	w.noteChanges()
 	page := w.keys[from:min(len(w.keys), int(from)+min(65_536, len(w.keys)/2+7))]
 	for _, key := range page {
 		visit(key, w.balances[key])
 	}
 	return len(page), w.height - 64, nil
+}
+
+// listedBalance is one that the follower has given, and the final block when it first did.
+type listedBalance struct {
+	amount protocol.Amount
+	since  protocol.Height
+}
+
+func (w *world) noteChanges() {
+	w.listed = append(w.listed, make([]listedBalance, len(w.keys)-len(w.listed))...)
+	for i, key := range w.keys {
+		if w.listed[i].amount != w.balances[key] {
+			w.listed[i] = listedBalance{w.balances[key], w.height - 64}
+		}
+	}
+}
+
+// ChangedAccounts takes in the cursor's own block, since a test may change a balance and let none pass.
+func (w *world) ChangedAccounts(_ context.Context, from client.ChangeCursor, visit func(protocol.AccountIndex, protocol.Amount)) (client.ChangeCursor, protocol.Height, error) {
+	if w.alone {
+		return from, 0, protocol.Unavailable
+	} else if from.After < w.followersFloor() {
+		return from, 0, protocol.Pruned
+	}
+	w.noteChanges()
+	for i, listed := range w.listed {
+		if listed.since >= from.After {
+			visit(protocol.AccountIndex(i), listed.amount)
+		}
+	}
+	return client.ChangeCursor{After: w.height - 64}, w.height - 64, nil
 }
 
 func (w *world) receipt(r run) *kestrelv1.Receipt {

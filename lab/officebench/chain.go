@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
@@ -86,10 +87,21 @@ func (c *chain) run(payments []payment) {
 	}
 }
 
-// ServeHTTP answers with the height, or with a page of the statement.
+// ServeHTTP answers with the height, with the payers of some blocks, or with a page of the statement.
 func (c *chain) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/height" {
 		fmt.Fprint(w, uint64(c.height()))
+		return
+	}
+	if r.URL.Path == "/payers" {
+		after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)     // the office's process wrote it
+		through, _ := strconv.ParseUint(r.FormValue("through"), 10, 64) // likewise
+		all := c.all()
+		var payers []byte
+		for _, p := range all[firstAt(all, after+1):firstAt(all, through+1)] {
+			payers = binary.BigEndian.AppendUint32(payers, p.rider)
+		}
+		_, _ = w.Write(payers) // the office may have gone
 		return
 	}
 	body, _ := io.ReadAll(r.Body) // a part does not decode
@@ -101,19 +113,24 @@ func (c *chain) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (c *chain) statement(request *kestrelv1.GetStatementRequest) *kestrelv1.GetStatementResponse {
+func (c *chain) all() []payment {
 	c.mu.Lock()
-	all := c.payments
-	c.mu.Unlock()
+	defer c.mu.Unlock()
+	return c.payments
+}
+
+func firstAt(payments []payment, height uint64) int {
+	at, _ := slices.BinarySearchFunc(payments, height, func(p payment, height uint64) int { return int(p.height) - int(height) })
+	return at
+}
+
+func (c *chain) statement(request *kestrelv1.GetStatementRequest) *kestrelv1.GetStatementResponse {
+	all := c.all()
 	page := new(kestrelv1.GetStatementResponse)
 	var from, below int
 	if _, err := fmt.Sscanf(request.Cursor, "%d-%d", &from, &below); err != nil {
-		firstAt := func(height uint64) int {
-			at, _ := slices.BinarySearchFunc(all, height, func(p payment, height uint64) int { return int(p.height) - int(height) })
-			return at
-		}
-		from = firstAt(request.FromHeight)
-		below = firstAt(request.GetToHeight() + 1)
+		from = firstAt(all, request.FromHeight)
+		below = firstAt(all, request.GetToHeight()+1)
 		page.Period = &kestrelv1.StatementPeriod{OpeningHeight: request.FromHeight - 1, ClosingHeight: request.GetToHeight()}
 	}
 	if request.Key != payee.String() {
@@ -187,6 +204,20 @@ func (n nodes) AccountsFrom(ctx context.Context, from uint64, visit func(protoco
 		visit(riderKey(uint32(int(from)+i)), 100_00)
 	}
 	return count, height - protocol.FinalityDepth, nil
+}
+
+// ChangedAccounts gives the payers of the blocks since, with balances at random, of which one in 36 is too low.
+func (n nodes) ChangedAccounts(ctx context.Context, from client.ChangeCursor, visit func(protocol.AccountIndex, protocol.Amount)) (client.ChangeCursor, protocol.Height, error) {
+	height, err := n.height(ctx)
+	if err != nil {
+		return from, 0, err
+	}
+	final := height - protocol.FinalityDepth
+	payers, err := call(ctx, http.DefaultClient, fmt.Sprint(n.url, "/payers?after=", uint64(from.After), "&through=", uint64(final)), nil)
+	for ; len(payers) >= 4; payers = payers[4:] {
+		visit(protocol.AccountIndex(binary.BigEndian.Uint32(payers)), protocol.Amount(rand.IntN(100_00)))
+	}
+	return client.ChangeCursor{After: final}, final, err
 }
 
 // Look says that every order is paid, as all are that a gate has opened for here.

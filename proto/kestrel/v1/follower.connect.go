@@ -69,7 +69,7 @@ type FollowerServiceClient interface {
 	GetProgress(context.Context, *GetProgressRequest) (*GetProgressResponse, error)
 	// GetAccount returns an account's posted balance, and its final one with a proof.
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
-	// ListAccounts pages through all final balances.
+	// ListAccounts pages through all final balances, or through those that have changed.
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	// GetStatus says what became of payments, burns, deposits and forced requests. Of several
 	// runs of one ID it gives the one that took effect or used its try; or else the latest in the queue; or else the first.
@@ -279,7 +279,7 @@ type FollowerServiceHandler interface {
 	GetProgress(context.Context, *GetProgressRequest) (*GetProgressResponse, error)
 	// GetAccount returns an account's posted balance, and its final one with a proof.
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
-	// ListAccounts pages through all final balances.
+	// ListAccounts pages through all final balances, or through those that have changed.
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	// GetStatus says what became of payments, burns, deposits and forced requests. Of several
 	// runs of one ID it gives the one that took effect or used its try; or else the latest in the queue; or else the first.

@@ -441,7 +441,8 @@ func (x *AccountState) GetTier() Tier {
 type ListAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromIndex     uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // 0 for the most, which is 65,536
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`    // 0 for the most, which is 65,536
+	Changed       *ChangeCursor          `protobuf:"bytes,3,opt,name=changed,proto3" json:"changed,omitempty"` // instead of from_index: list the accounts whose money has moved since then, some more than once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,18 +491,79 @@ func (x *ListAccountsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListAccountsRequest) GetChanged() *ChangeCursor {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+type ChangeCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterHeight   uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"` // that have been read of the next block
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeCursor) Reset() {
+	*x = ChangeCursor{}
+	mi := &file_kestrel_v1_follower_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeCursor) ProtoMessage() {}
+
+func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_follower_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
+func (*ChangeCursor) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChangeCursor) GetAfterHeight() uint64 {
+	if x != nil {
+		return x.AfterHeight
+	}
+	return 0
+}
+
+func (x *ChangeCursor) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
 type ListAccountsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FinalHeight   uint64                 `protobuf:"varint,1,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`                 // 33 bytes each
 	Balances      []uint64               `protobuf:"varint,3,rep,packed,name=balances,proto3" json:"balances,omitempty"` // none at the end
+	Indexes       []uint32               `protobuf:"varint,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`   // instead of keys, of changed accounts
+	Next          *ChangeCursor          `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                 // with those. It is the end if its height is final_height. An older follower leaves it out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[6]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +575,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[6]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +588,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListAccountsResponse) GetFinalHeight() uint64 {
@@ -546,6 +608,20 @@ func (x *ListAccountsResponse) GetKeys() []byte {
 func (x *ListAccountsResponse) GetBalances() []uint64 {
 	if x != nil {
 		return x.Balances
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetNext() *ChangeCursor {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -592,7 +668,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[7]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +680,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[7]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +693,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetId() string {
@@ -814,7 +890,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[8]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +902,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[8]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +915,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatusRequest) GetIds() []string {
@@ -870,7 +946,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[9]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +958,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[9]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +971,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetStatusResponse) GetReceipts() []*Receipt {
@@ -935,7 +1011,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[10]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1023,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[10]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1036,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetOrderRequest) GetQuestions() []*OrderQuestion {
@@ -983,7 +1059,7 @@ type OrderQuestion struct {
 
 func (x *OrderQuestion) Reset() {
 	*x = OrderQuestion{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[11]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1071,7 @@ func (x *OrderQuestion) String() string {
 func (*OrderQuestion) ProtoMessage() {}
 
 func (x *OrderQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[11]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1084,7 @@ func (x *OrderQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderQuestion.ProtoReflect.Descriptor instead.
 func (*OrderQuestion) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OrderQuestion) GetPayer() string {
@@ -1046,7 +1122,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[12]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1134,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[12]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1147,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetOrderResponse) GetOrders() []*OrderStatus {
@@ -1136,7 +1212,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[13]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1224,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[13]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1237,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OrderStatus) GetPayer() string {
@@ -1253,7 +1329,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[14]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1341,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[14]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1354,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHistoryRequest) GetKey() string {
@@ -1320,7 +1396,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[15]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1408,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[15]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1421,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHistoryResponse) GetReceipts() []*Receipt {
@@ -1386,7 +1462,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[16]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1474,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[16]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1487,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatementRequest) GetKey() string {
@@ -1474,7 +1550,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[17]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1562,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[17]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1575,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatementResponse) GetPeriod() *StatementPeriod {
@@ -1538,7 +1614,7 @@ type StatementPeriod struct {
 
 func (x *StatementPeriod) Reset() {
 	*x = StatementPeriod{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[18]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1626,7 @@ func (x *StatementPeriod) String() string {
 func (*StatementPeriod) ProtoMessage() {}
 
 func (x *StatementPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[18]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1639,7 @@ func (x *StatementPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPeriod.ProtoReflect.Descriptor instead.
 func (*StatementPeriod) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatementPeriod) GetOpeningHeight() uint64 {
@@ -1637,7 +1713,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[19]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1725,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[19]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1738,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatementLine) GetId() string {
@@ -1764,7 +1840,7 @@ type FindPaymentsRequest struct {
 
 func (x *FindPaymentsRequest) Reset() {
 	*x = FindPaymentsRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[20]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1852,7 @@ func (x *FindPaymentsRequest) String() string {
 func (*FindPaymentsRequest) ProtoMessage() {}
 
 func (x *FindPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[20]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1865,7 @@ func (x *FindPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*FindPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindPaymentsRequest) GetPayee() string {
@@ -1852,7 +1928,7 @@ type FindPaymentsResponse struct {
 
 func (x *FindPaymentsResponse) Reset() {
 	*x = FindPaymentsResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[21]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1940,7 @@ func (x *FindPaymentsResponse) String() string {
 func (*FindPaymentsResponse) ProtoMessage() {}
 
 func (x *FindPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[21]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1953,7 @@ func (x *FindPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*FindPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindPaymentsResponse) GetReceipts() []*Receipt {
@@ -1912,7 +1988,7 @@ type GetClaimsRequest struct {
 
 func (x *GetClaimsRequest) Reset() {
 	*x = GetClaimsRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[22]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2000,7 @@ func (x *GetClaimsRequest) String() string {
 func (*GetClaimsRequest) ProtoMessage() {}
 
 func (x *GetClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[22]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2013,7 @@ func (x *GetClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimsRequest.ProtoReflect.Descriptor instead.
 func (*GetClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetClaimsRequest) GetIds() []string {
@@ -1973,7 +2049,7 @@ type GetClaimsResponse struct {
 
 func (x *GetClaimsResponse) Reset() {
 	*x = GetClaimsResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[23]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2061,7 @@ func (x *GetClaimsResponse) String() string {
 func (*GetClaimsResponse) ProtoMessage() {}
 
 func (x *GetClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[23]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2074,7 @@ func (x *GetClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimsResponse.ProtoReflect.Descriptor instead.
 func (*GetClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetClaimsResponse) GetHeight() uint64 {
@@ -2043,7 +2119,7 @@ type ClaimProof struct {
 
 func (x *ClaimProof) Reset() {
 	*x = ClaimProof{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[24]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2131,7 @@ func (x *ClaimProof) String() string {
 func (*ClaimProof) ProtoMessage() {}
 
 func (x *ClaimProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[24]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2144,7 @@ func (x *ClaimProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimProof.ProtoReflect.Descriptor instead.
 func (*ClaimProof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClaimProof) GetId() string {
@@ -2126,7 +2202,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[25]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2214,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[25]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2227,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchRequest) GetCursor() string {
@@ -2195,7 +2271,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_kestrel_v1_follower_proto_msgTypes[26]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2283,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_follower_proto_msgTypes[26]
+	mi := &file_kestrel_v1_follower_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2296,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_follower_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchResponse) GetEvents() []*Receipt {
@@ -2286,15 +2362,21 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\n" +
 	"next_nonce\x18\x02 \x01(\x04R\tnextNonce\x12\x1b\n" +
 	"\tgaps_hash\x18\x03 \x01(\tR\bgapsHash\x12$\n" +
-	"\x04tier\x18\x04 \x01(\x0e2\x10.kestrel.v1.TierR\x04tier\"J\n" +
+	"\x04tier\x18\x04 \x01(\x0e2\x10.kestrel.v1.TierR\x04tier\"~\n" +
 	"\x13ListAccountsRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"i\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x122\n" +
+	"\achanged\x18\x03 \x01(\v2\x18.kestrel.v1.ChangeCursorR\achanged\"K\n" +
+	"\fChangeCursor\x12!\n" +
+	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\x04R\arecords\"\xb1\x01\n" +
 	"\x14ListAccountsResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\xf9\x06\n" +
+	"\bbalances\x18\x03 \x03(\x04R\bbalances\x12\x18\n" +
+	"\aindexes\x18\x04 \x03(\rR\aindexes\x12,\n" +
+	"\x04next\x18\x05 \x01(\v2\x18.kestrel.v1.ChangeCursorR\x04next\"\xf9\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x14\n" +
@@ -2510,7 +2592,7 @@ func file_kestrel_v1_follower_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_follower_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kestrel_v1_follower_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_kestrel_v1_follower_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_kestrel_v1_follower_proto_goTypes = []any{
 	(Stage)(0),                   // 0: kestrel.v1.Stage
 	(OrderState)(0),              // 1: kestrel.v1.OrderState
@@ -2520,82 +2602,85 @@ var file_kestrel_v1_follower_proto_goTypes = []any{
 	(*GetAccountResponse)(nil),   // 5: kestrel.v1.GetAccountResponse
 	(*AccountState)(nil),         // 6: kestrel.v1.AccountState
 	(*ListAccountsRequest)(nil),  // 7: kestrel.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil), // 8: kestrel.v1.ListAccountsResponse
-	(*Receipt)(nil),              // 9: kestrel.v1.Receipt
-	(*GetStatusRequest)(nil),     // 10: kestrel.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 11: kestrel.v1.GetStatusResponse
-	(*GetOrderRequest)(nil),      // 12: kestrel.v1.GetOrderRequest
-	(*OrderQuestion)(nil),        // 13: kestrel.v1.OrderQuestion
-	(*GetOrderResponse)(nil),     // 14: kestrel.v1.GetOrderResponse
-	(*OrderStatus)(nil),          // 15: kestrel.v1.OrderStatus
-	(*GetHistoryRequest)(nil),    // 16: kestrel.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),   // 17: kestrel.v1.GetHistoryResponse
-	(*GetStatementRequest)(nil),  // 18: kestrel.v1.GetStatementRequest
-	(*GetStatementResponse)(nil), // 19: kestrel.v1.GetStatementResponse
-	(*StatementPeriod)(nil),      // 20: kestrel.v1.StatementPeriod
-	(*StatementLine)(nil),        // 21: kestrel.v1.StatementLine
-	(*FindPaymentsRequest)(nil),  // 22: kestrel.v1.FindPaymentsRequest
-	(*FindPaymentsResponse)(nil), // 23: kestrel.v1.FindPaymentsResponse
-	(*GetClaimsRequest)(nil),     // 24: kestrel.v1.GetClaimsRequest
-	(*GetClaimsResponse)(nil),    // 25: kestrel.v1.GetClaimsResponse
-	(*ClaimProof)(nil),           // 26: kestrel.v1.ClaimProof
-	(*WatchRequest)(nil),         // 27: kestrel.v1.WatchRequest
-	(*WatchResponse)(nil),        // 28: kestrel.v1.WatchResponse
-	(*Header)(nil),               // 29: kestrel.v1.Header
-	(*Proof)(nil),                // 30: kestrel.v1.Proof
-	(Tier)(0),                    // 31: kestrel.v1.Tier
-	(*Failure)(nil),              // 32: kestrel.v1.Failure
+	(*ChangeCursor)(nil),         // 8: kestrel.v1.ChangeCursor
+	(*ListAccountsResponse)(nil), // 9: kestrel.v1.ListAccountsResponse
+	(*Receipt)(nil),              // 10: kestrel.v1.Receipt
+	(*GetStatusRequest)(nil),     // 11: kestrel.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),    // 12: kestrel.v1.GetStatusResponse
+	(*GetOrderRequest)(nil),      // 13: kestrel.v1.GetOrderRequest
+	(*OrderQuestion)(nil),        // 14: kestrel.v1.OrderQuestion
+	(*GetOrderResponse)(nil),     // 15: kestrel.v1.GetOrderResponse
+	(*OrderStatus)(nil),          // 16: kestrel.v1.OrderStatus
+	(*GetHistoryRequest)(nil),    // 17: kestrel.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),   // 18: kestrel.v1.GetHistoryResponse
+	(*GetStatementRequest)(nil),  // 19: kestrel.v1.GetStatementRequest
+	(*GetStatementResponse)(nil), // 20: kestrel.v1.GetStatementResponse
+	(*StatementPeriod)(nil),      // 21: kestrel.v1.StatementPeriod
+	(*StatementLine)(nil),        // 22: kestrel.v1.StatementLine
+	(*FindPaymentsRequest)(nil),  // 23: kestrel.v1.FindPaymentsRequest
+	(*FindPaymentsResponse)(nil), // 24: kestrel.v1.FindPaymentsResponse
+	(*GetClaimsRequest)(nil),     // 25: kestrel.v1.GetClaimsRequest
+	(*GetClaimsResponse)(nil),    // 26: kestrel.v1.GetClaimsResponse
+	(*ClaimProof)(nil),           // 27: kestrel.v1.ClaimProof
+	(*WatchRequest)(nil),         // 28: kestrel.v1.WatchRequest
+	(*WatchResponse)(nil),        // 29: kestrel.v1.WatchResponse
+	(*Header)(nil),               // 30: kestrel.v1.Header
+	(*Proof)(nil),                // 31: kestrel.v1.Proof
+	(Tier)(0),                    // 32: kestrel.v1.Tier
+	(*Failure)(nil),              // 33: kestrel.v1.Failure
 }
 var file_kestrel_v1_follower_proto_depIdxs = []int32{
-	29, // 0: kestrel.v1.GetProgressResponse.tip:type_name -> kestrel.v1.Header
+	30, // 0: kestrel.v1.GetProgressResponse.tip:type_name -> kestrel.v1.Header
 	6,  // 1: kestrel.v1.GetAccountResponse.posted:type_name -> kestrel.v1.AccountState
 	6,  // 2: kestrel.v1.GetAccountResponse.final:type_name -> kestrel.v1.AccountState
-	30, // 3: kestrel.v1.GetAccountResponse.proof:type_name -> kestrel.v1.Proof
-	31, // 4: kestrel.v1.AccountState.tier:type_name -> kestrel.v1.Tier
-	0,  // 5: kestrel.v1.Receipt.stage:type_name -> kestrel.v1.Stage
-	0,  // 6: kestrel.v1.Receipt.reverts:type_name -> kestrel.v1.Stage
-	9,  // 7: kestrel.v1.GetStatusResponse.receipts:type_name -> kestrel.v1.Receipt
-	13, // 8: kestrel.v1.GetOrderRequest.questions:type_name -> kestrel.v1.OrderQuestion
-	15, // 9: kestrel.v1.GetOrderResponse.orders:type_name -> kestrel.v1.OrderStatus
-	1,  // 10: kestrel.v1.OrderStatus.state:type_name -> kestrel.v1.OrderState
-	31, // 11: kestrel.v1.OrderStatus.tier:type_name -> kestrel.v1.Tier
-	9,  // 12: kestrel.v1.OrderStatus.paid:type_name -> kestrel.v1.Receipt
-	9,  // 13: kestrel.v1.OrderStatus.covered:type_name -> kestrel.v1.Receipt
-	9,  // 14: kestrel.v1.OrderStatus.declined:type_name -> kestrel.v1.Receipt
-	9,  // 15: kestrel.v1.OrderStatus.renewals:type_name -> kestrel.v1.Receipt
-	9,  // 16: kestrel.v1.OrderStatus.queued:type_name -> kestrel.v1.Receipt
-	9,  // 17: kestrel.v1.GetHistoryResponse.receipts:type_name -> kestrel.v1.Receipt
-	20, // 18: kestrel.v1.GetStatementResponse.period:type_name -> kestrel.v1.StatementPeriod
-	21, // 19: kestrel.v1.GetStatementResponse.lines:type_name -> kestrel.v1.StatementLine
-	9,  // 20: kestrel.v1.FindPaymentsResponse.receipts:type_name -> kestrel.v1.Receipt
-	26, // 21: kestrel.v1.GetClaimsResponse.claims:type_name -> kestrel.v1.ClaimProof
-	32, // 22: kestrel.v1.ClaimProof.failure:type_name -> kestrel.v1.Failure
-	9,  // 23: kestrel.v1.WatchResponse.events:type_name -> kestrel.v1.Receipt
-	2,  // 24: kestrel.v1.FollowerService.GetProgress:input_type -> kestrel.v1.GetProgressRequest
-	4,  // 25: kestrel.v1.FollowerService.GetAccount:input_type -> kestrel.v1.GetAccountRequest
-	7,  // 26: kestrel.v1.FollowerService.ListAccounts:input_type -> kestrel.v1.ListAccountsRequest
-	10, // 27: kestrel.v1.FollowerService.GetStatus:input_type -> kestrel.v1.GetStatusRequest
-	12, // 28: kestrel.v1.FollowerService.GetOrder:input_type -> kestrel.v1.GetOrderRequest
-	16, // 29: kestrel.v1.FollowerService.GetHistory:input_type -> kestrel.v1.GetHistoryRequest
-	18, // 30: kestrel.v1.FollowerService.GetStatement:input_type -> kestrel.v1.GetStatementRequest
-	22, // 31: kestrel.v1.FollowerService.FindPayments:input_type -> kestrel.v1.FindPaymentsRequest
-	24, // 32: kestrel.v1.FollowerService.GetClaims:input_type -> kestrel.v1.GetClaimsRequest
-	27, // 33: kestrel.v1.FollowerService.Watch:input_type -> kestrel.v1.WatchRequest
-	3,  // 34: kestrel.v1.FollowerService.GetProgress:output_type -> kestrel.v1.GetProgressResponse
-	5,  // 35: kestrel.v1.FollowerService.GetAccount:output_type -> kestrel.v1.GetAccountResponse
-	8,  // 36: kestrel.v1.FollowerService.ListAccounts:output_type -> kestrel.v1.ListAccountsResponse
-	11, // 37: kestrel.v1.FollowerService.GetStatus:output_type -> kestrel.v1.GetStatusResponse
-	14, // 38: kestrel.v1.FollowerService.GetOrder:output_type -> kestrel.v1.GetOrderResponse
-	17, // 39: kestrel.v1.FollowerService.GetHistory:output_type -> kestrel.v1.GetHistoryResponse
-	19, // 40: kestrel.v1.FollowerService.GetStatement:output_type -> kestrel.v1.GetStatementResponse
-	23, // 41: kestrel.v1.FollowerService.FindPayments:output_type -> kestrel.v1.FindPaymentsResponse
-	25, // 42: kestrel.v1.FollowerService.GetClaims:output_type -> kestrel.v1.GetClaimsResponse
-	28, // 43: kestrel.v1.FollowerService.Watch:output_type -> kestrel.v1.WatchResponse
-	34, // [34:44] is the sub-list for method output_type
-	24, // [24:34] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	31, // 3: kestrel.v1.GetAccountResponse.proof:type_name -> kestrel.v1.Proof
+	32, // 4: kestrel.v1.AccountState.tier:type_name -> kestrel.v1.Tier
+	8,  // 5: kestrel.v1.ListAccountsRequest.changed:type_name -> kestrel.v1.ChangeCursor
+	8,  // 6: kestrel.v1.ListAccountsResponse.next:type_name -> kestrel.v1.ChangeCursor
+	0,  // 7: kestrel.v1.Receipt.stage:type_name -> kestrel.v1.Stage
+	0,  // 8: kestrel.v1.Receipt.reverts:type_name -> kestrel.v1.Stage
+	10, // 9: kestrel.v1.GetStatusResponse.receipts:type_name -> kestrel.v1.Receipt
+	14, // 10: kestrel.v1.GetOrderRequest.questions:type_name -> kestrel.v1.OrderQuestion
+	16, // 11: kestrel.v1.GetOrderResponse.orders:type_name -> kestrel.v1.OrderStatus
+	1,  // 12: kestrel.v1.OrderStatus.state:type_name -> kestrel.v1.OrderState
+	32, // 13: kestrel.v1.OrderStatus.tier:type_name -> kestrel.v1.Tier
+	10, // 14: kestrel.v1.OrderStatus.paid:type_name -> kestrel.v1.Receipt
+	10, // 15: kestrel.v1.OrderStatus.covered:type_name -> kestrel.v1.Receipt
+	10, // 16: kestrel.v1.OrderStatus.declined:type_name -> kestrel.v1.Receipt
+	10, // 17: kestrel.v1.OrderStatus.renewals:type_name -> kestrel.v1.Receipt
+	10, // 18: kestrel.v1.OrderStatus.queued:type_name -> kestrel.v1.Receipt
+	10, // 19: kestrel.v1.GetHistoryResponse.receipts:type_name -> kestrel.v1.Receipt
+	21, // 20: kestrel.v1.GetStatementResponse.period:type_name -> kestrel.v1.StatementPeriod
+	22, // 21: kestrel.v1.GetStatementResponse.lines:type_name -> kestrel.v1.StatementLine
+	10, // 22: kestrel.v1.FindPaymentsResponse.receipts:type_name -> kestrel.v1.Receipt
+	27, // 23: kestrel.v1.GetClaimsResponse.claims:type_name -> kestrel.v1.ClaimProof
+	33, // 24: kestrel.v1.ClaimProof.failure:type_name -> kestrel.v1.Failure
+	10, // 25: kestrel.v1.WatchResponse.events:type_name -> kestrel.v1.Receipt
+	2,  // 26: kestrel.v1.FollowerService.GetProgress:input_type -> kestrel.v1.GetProgressRequest
+	4,  // 27: kestrel.v1.FollowerService.GetAccount:input_type -> kestrel.v1.GetAccountRequest
+	7,  // 28: kestrel.v1.FollowerService.ListAccounts:input_type -> kestrel.v1.ListAccountsRequest
+	11, // 29: kestrel.v1.FollowerService.GetStatus:input_type -> kestrel.v1.GetStatusRequest
+	13, // 30: kestrel.v1.FollowerService.GetOrder:input_type -> kestrel.v1.GetOrderRequest
+	17, // 31: kestrel.v1.FollowerService.GetHistory:input_type -> kestrel.v1.GetHistoryRequest
+	19, // 32: kestrel.v1.FollowerService.GetStatement:input_type -> kestrel.v1.GetStatementRequest
+	23, // 33: kestrel.v1.FollowerService.FindPayments:input_type -> kestrel.v1.FindPaymentsRequest
+	25, // 34: kestrel.v1.FollowerService.GetClaims:input_type -> kestrel.v1.GetClaimsRequest
+	28, // 35: kestrel.v1.FollowerService.Watch:input_type -> kestrel.v1.WatchRequest
+	3,  // 36: kestrel.v1.FollowerService.GetProgress:output_type -> kestrel.v1.GetProgressResponse
+	5,  // 37: kestrel.v1.FollowerService.GetAccount:output_type -> kestrel.v1.GetAccountResponse
+	9,  // 38: kestrel.v1.FollowerService.ListAccounts:output_type -> kestrel.v1.ListAccountsResponse
+	12, // 39: kestrel.v1.FollowerService.GetStatus:output_type -> kestrel.v1.GetStatusResponse
+	15, // 40: kestrel.v1.FollowerService.GetOrder:output_type -> kestrel.v1.GetOrderResponse
+	18, // 41: kestrel.v1.FollowerService.GetHistory:output_type -> kestrel.v1.GetHistoryResponse
+	20, // 42: kestrel.v1.FollowerService.GetStatement:output_type -> kestrel.v1.GetStatementResponse
+	24, // 43: kestrel.v1.FollowerService.FindPayments:output_type -> kestrel.v1.FindPaymentsResponse
+	26, // 44: kestrel.v1.FollowerService.GetClaims:output_type -> kestrel.v1.GetClaimsResponse
+	29, // 45: kestrel.v1.FollowerService.Watch:output_type -> kestrel.v1.WatchResponse
+	36, // [36:46] is the sub-list for method output_type
+	26, // [26:36] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_follower_proto_init() }
@@ -2604,19 +2689,19 @@ func file_kestrel_v1_follower_proto_init() {
 		return
 	}
 	file_kestrel_v1_common_proto_init()
-	file_kestrel_v1_follower_proto_msgTypes[7].OneofWrappers = []any{}
-	file_kestrel_v1_follower_proto_msgTypes[16].OneofWrappers = []any{}
-	file_kestrel_v1_follower_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kestrel_v1_follower_proto_msgTypes[23].OneofWrappers = []any{}
-	file_kestrel_v1_follower_proto_msgTypes[25].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[8].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[17].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[24].OneofWrappers = []any{}
 	file_kestrel_v1_follower_proto_msgTypes[26].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_follower_proto_rawDesc), len(file_kestrel_v1_follower_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/follower.proto.
  */
 export const file_kestrel_v1_follower: GenFile = /*@__PURE__*/
-  fileDesc("ChlrZXN0cmVsL3YxL2ZvbGxvd2VyLnByb3RvEgprZXN0cmVsLnYxIhQKEkdldFByb2dyZXNzUmVxdWVzdCKOAQoTR2V0UHJvZ3Jlc3NSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchITCgtiYXNlX2hlaWdodBgCIAEoBBIUCgxmaW5hbF9oZWlnaHQYAyABKAQSEgoKc3RhdGVfcm9vdBgEIAEoCRIXCg9wb3N0ZWRfcG9zaXRpb24YBSABKAQiIAoRR2V0QWNjb3VudFJlcXVlc3QSCwoDa2V5GAEgASgJIrQBChJHZXRBY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEigKBnBvc3RlZBgCIAEoCzIYLmtlc3RyZWwudjEuQWNjb3VudFN0YXRlEicKBWZpbmFsGAMgASgLMhgua2VzdHJlbC52MS5BY2NvdW50U3RhdGUSIAoFcHJvb2YYBCABKAsyES5rZXN0cmVsLnYxLlByb29mEhkKEW9ic2VydmVkX2RlcG9zaXRzGAUgASgEImYKDEFjY291bnRTdGF0ZRIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSEQoJZ2Fwc19oYXNoGAMgASgJEh4KBHRpZXIYBCABKA4yEC5rZXN0cmVsLnYxLlRpZXIiOAoTTGlzdEFjY291bnRzUmVxdWVzdBISCgpmcm9tX2luZGV4GAEgASgEEg0KBWxpbWl0GAIgASgNIkwKFExpc3RBY2NvdW50c1Jlc3BvbnNlEhQKDGZpbmFsX2hlaWdodBgBIAEoBBIMCgRrZXlzGAIgASgMEhAKCGJhbGFuY2VzGAMgAygEIpEFCgdSZWNlaXB0EgoKAmlkGAEgASgJEiAKBXN0YWdlGAIgASgOMhEua2VzdHJlbC52MS5TdGFnZRINCgVkZXB0aBgDIAEoBBIMCgRraW5kGAQgASgJEgwKBGZyb20YBSABKAkSCgoCdG8YBiABKAkSDgoGYW1vdW50GAcgASgEEg8KB2ZhaWx1cmUYCCABKAkSFQoIcG9zaXRpb24YCSABKARIAIgBARIZCgxiYXRjaF9oZWlnaHQYCiABKARIAYgBARIOCgZwb3N0ZXIYCyABKAkSGQoMcXVldWVfaGVpZ2h0GAwgASgESAKIAQESGAoLcXVldWVfaW5kZXgYDSABKARIA4gBARIVCghkZWFkbGluZRgOIAEoBEgEiAEBEhcKCmJ1cm5faW5kZXgYDyABKARIBYgBARIZCgxjbGFpbV9oZWlnaHQYECABKARIBogBARIiCgdyZXZlcnRzGBEgASgOMhEua2VzdHJlbC52MS5TdGFnZRIZChFlbmNyeXB0ZWRfYXR0ZW1wdBgSIAEoBhINCgVvcmRlchgTIAEoCRILCgN0cnkYFCABKA0SEQoJcmVxdWVzdGVkGBUgASgEEg8KB3RpbWVfbXMYFiABKAQSFgoJcmVmdW5kX29mGBcgASgJSAeIAQESDwoHY292ZXJlZBgYIAEoCBIOCgZ2b2lkZWQYGSABKAgSDAoEc2FsZRgaIAEoCUILCglfcG9zaXRpb25CDwoNX2JhdGNoX2hlaWdodEIPCg1fcXVldWVfaGVpZ2h0Qg4KDF9xdWV1ZV9pbmRleEILCglfZGVhZGxpbmVCDQoLX2J1cm5faW5kZXhCDwoNX2NsYWltX2hlaWdodEIMCgpfcmVmdW5kX29mIjAKEEdldFN0YXR1c1JlcXVlc3QSCwoDaWRzGAEgAygJEg8KB25vX3dhaXQYAiABKAgiegoRR2V0U3RhdHVzUmVzcG9uc2USJQoIcmVjZWlwdHMYASADKAsyEy5rZXN0cmVsLnYxLlJlY2VpcHQSDgoGaGVpZ2h0GAIgASgEEhcKD3Bvc3RlZF9wb3NpdGlvbhgDIAEoBBIVCg1wcnVuZWRfaGVpZ2h0GAQgASgEIj8KD0dldE9yZGVyUmVxdWVzdBIsCglxdWVzdGlvbnMYASADKAsyGS5rZXN0cmVsLnYxLk9yZGVyUXVlc3Rpb24iRAoNT3JkZXJRdWVzdGlvbhINCgVwYXllchgBIAEoCRINCgVvcmRlchgCIAEoCRIVCg13aXRoX3JlbmV3YWxzGAMgASgIIo8BChBHZXRPcmRlclJlc3BvbnNlEicKBm9yZGVycxgBIAMoCzIXLmtlc3RyZWwudjEuT3JkZXJTdGF0dXMSDgoGaGVpZ2h0GAIgASgEEhkKEWZpbmFsX2JhdGNoX2Nsb2NrGAQgASgEEhMKC2ZpbmFsX2Nsb2NrGAUgASgEEhIKCmluY29tcGxldGUYBiABKAgi3QIKC09yZGVyU3RhdHVzEg0KBXBheWVyGAEgASgJEg0KBW9yZGVyGAIgASgJEiUKBXN0YXRlGAMgASgOMhYua2VzdHJlbC52MS5PcmRlclN0YXRlEh4KBHRpZXIYBCABKA4yEC5rZXN0cmVsLnYxLlRpZXISIQoEcGFpZBgFIAEoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIkCgdjb3ZlcmVkGAYgASgLMhMua2VzdHJlbC52MS5SZWNlaXB0EiUKCGRlY2xpbmVkGAcgASgLMhMua2VzdHJlbC52MS5SZWNlaXB0EhAKCG5leHRfdHJ5GAggASgNEiUKCHJlbmV3YWxzGAkgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0EhsKE3JlbmV3YWxzX2luY29tcGxldGUYCiABKAgSIwoGcXVldWVkGAsgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0IlUKEUdldEhpc3RvcnlSZXF1ZXN0EgsKA2tleRgBIAEoCRIOCgZjdXJzb3IYAiABKAkSDQoFbGltaXQYAyABKA0SFAoMd2l0aF9yZWZ1bmRzGAQgASgIIlsKEkdldEhpc3RvcnlSZXNwb25zZRIlCghyZWNlaXB0cxgBIAMoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIOCgZjdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEIpwBChNHZXRTdGF0ZW1lbnRSZXF1ZXN0EgsKA2tleRgBIAEoCRIPCgdmcm9tX21zGAIgASgEEg0KBXRvX21zGAMgASgEEhMKC2Zyb21faGVpZ2h0GAQgASgEEhYKCXRvX2hlaWdodBgFIAEoBEgAiAEBEg4KBmN1cnNvchgGIAEoCRINCgVsaW1pdBgHIAEoDUIMCgpfdG9faGVpZ2h0In0KFEdldFN0YXRlbWVudFJlc3BvbnNlEisKBnBlcmlvZBgBIAEoCzIbLmtlc3RyZWwudjEuU3RhdGVtZW50UGVyaW9kEigKBWxpbmVzGAIgAygLMhkua2VzdHJlbC52MS5TdGF0ZW1lbnRMaW5lEg4KBmN1cnNvchgDIAEoCSKuAQoPU3RhdGVtZW50UGVyaW9kEhYKDm9wZW5pbmdfaGVpZ2h0GAEgASgEEhcKD29wZW5pbmdfYmFsYW5jZRgCIAEoBBIWCg5jbG9zaW5nX2hlaWdodBgDIAEoBBIXCg9jbG9zaW5nX2JhbGFuY2UYBCABKAQSEAoIY29tcGxldGUYBSABKAgSDwoHcGVuZGluZxgGIAEoDRIWCg5wb3N0ZWRfYmFsYW5jZRgHIAEoBCLTAQoNU3RhdGVtZW50TGluZRIKCgJpZBgBIAEoCRIPCgd0aW1lX21zGAIgASgEEg4KBmhlaWdodBgDIAEoBBIQCghwb3NpdGlvbhgEIAEoBBIMCgRraW5kGAUgASgJEhQKDGNvdW50ZXJwYXJ0eRgGIAEoCRIOCgZhbW91bnQYByABKAQSDgoGY2hhbmdlGAggASgSEg8KB2JhbGFuY2UYCSABKAQSDQoFb3JkZXIYCiABKAkSEQoJcmVmdW5kX29mGAsgASgJEgwKBHNhbGUYDCABKAkimgEKE0ZpbmRQYXltZW50c1JlcXVlc3QSDQoFcGF5ZWUYASABKAkSDQoFb3JkZXIYAiABKAkSEgoKYW55X2hlaWdodBgDIAEoCBIVCg1mcm9tX3Bvc2l0aW9uGAQgASgEEg8KB3dhaXRfbXMYBSABKA0SEwoLZnJvbV9oZWlnaHQYBiABKAQSFAoMd2l0aF9jb3ZlcmVkGAcgASgIInsKFEZpbmRQYXltZW50c1Jlc3BvbnNlEiUKCHJlY2VpcHRzGAEgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgCIAEoBBIaCg1uZXh0X3Bvc2l0aW9uGAMgASgESACIAQFCEAoOX25leHRfcG9zaXRpb24iRgoQR2V0Q2xhaW1zUmVxdWVzdBILCgNpZHMYASADKAkSEQoJcmVjaXBpZW50GAIgASgJEhIKCmZyb21faW5kZXgYAyABKAQiggEKEUdldENsYWltc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBImCgZjbGFpbXMYAiADKAsyFi5rZXN0cmVsLnYxLkNsYWltUHJvb2YSFwoKbmV4dF9pbmRleBgDIAEoBEgAiAEBEg0KBWNoYWluGAQgASgJQg0KC19uZXh0X2luZGV4IogBCgpDbGFpbVByb29mEgoKAmlkGAEgASgJEiQKB2ZhaWx1cmUYAiABKAsyEy5rZXN0cmVsLnYxLkZhaWx1cmUSEwoLdHJhbnNhY3Rpb24YAyABKAwSEgoKYnVybl9pbmRleBgEIAEoBBIOCgZhbW91bnQYBSABKAQSDwoHY2xhaW1lZBgGIAEoCCJOCgxXYXRjaFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEgwKBGtleXMYAiADKAkSFAoHZnJvbV9tcxgDIAEoBEgAiAEBQgoKCF9mcm9tX21zIp4BCg1XYXRjaFJlc3BvbnNlEiMKBmV2ZW50cxgBIAMoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIOCgZoZWlnaHQYAiABKAQSDgoGY3Vyc29yGAMgASgJEhcKCnZvaWRfYWJvdmUYBCABKARIAIgBARIUCgdmcm9tX21zGAUgASgESAGIAQFCDQoLX3ZvaWRfYWJvdmVCCgoIX2Zyb21fbXMqfAoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABISCg5TVEFHRV9PQlNFUlZFRBABEhAKDFNUQUdFX1BPU1RFRBACEg8KC1NUQUdFX0ZJTkFMEAMSEQoNU1RBR0VfQ0xBSU1FRBAEEhIKDlNUQUdFX1JFVkVSVEVEEAUqoQEKCk9yZGVyU3RhdGUSGwoXT1JERVJfU1RBVEVfVU5TUEVDSUZJRUQQABIUChBPUkRFUl9TVEFURV9PUEVOEAESFAoQT1JERVJfU1RBVEVfUEFJRBACEhcKE09SREVSX1NUQVRFX0NPVkVSRUQQAxIZChVPUkRFUl9TVEFURV9GT1JHT1RURU4QBBIWChJPUkRFUl9TVEFURV9QUlVORUQQBTK8BgoPRm9sbG93ZXJTZXJ2aWNlElMKC0dldFByb2dyZXNzEh4ua2VzdHJlbC52MS5HZXRQcm9ncmVzc1JlcXVlc3QaHy5rZXN0cmVsLnYxLkdldFByb2dyZXNzUmVzcG9uc2UiA5ACARJQCgpHZXRBY2NvdW50Eh0ua2VzdHJlbC52MS5HZXRBY2NvdW50UmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0QWNjb3VudFJlc3BvbnNlIgOQAgESVgoMTGlzdEFjY291bnRzEh8ua2VzdHJlbC52MS5MaXN0QWNjb3VudHNSZXF1ZXN0GiAua2VzdHJlbC52MS5MaXN0QWNjb3VudHNSZXNwb25zZSIDkAIBEk0KCUdldFN0YXR1cxIcLmtlc3RyZWwudjEuR2V0U3RhdHVzUmVxdWVzdBodLmtlc3RyZWwudjEuR2V0U3RhdHVzUmVzcG9uc2UiA5ACARJKCghHZXRPcmRlchIbLmtlc3RyZWwudjEuR2V0T3JkZXJSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRPcmRlclJlc3BvbnNlIgOQAgESUAoKR2V0SGlzdG9yeRIdLmtlc3RyZWwudjEuR2V0SGlzdG9yeVJlcXVlc3QaHi5rZXN0cmVsLnYxLkdldEhpc3RvcnlSZXNwb25zZSIDkAIBElYKDEdldFN0YXRlbWVudBIfLmtlc3RyZWwudjEuR2V0U3RhdGVtZW50UmVxdWVzdBogLmtlc3RyZWwudjEuR2V0U3RhdGVtZW50UmVzcG9uc2UiA5ACARJWCgxGaW5kUGF5bWVudHMSHy5rZXN0cmVsLnYxLkZpbmRQYXltZW50c1JlcXVlc3QaIC5rZXN0cmVsLnYxLkZpbmRQYXltZW50c1Jlc3BvbnNlIgOQAgESTQoJR2V0Q2xhaW1zEhwua2VzdHJlbC52MS5HZXRDbGFpbXNSZXF1ZXN0Gh0ua2VzdHJlbC52MS5HZXRDbGFpbXNSZXNwb25zZSIDkAIBEj4KBVdhdGNoEhgua2VzdHJlbC52MS5XYXRjaFJlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoUmVzcG9uc2UwAUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM", [file_kestrel_v1_common]);
+  fileDesc("ChlrZXN0cmVsL3YxL2ZvbGxvd2VyLnByb3RvEgprZXN0cmVsLnYxIhQKEkdldFByb2dyZXNzUmVxdWVzdCKOAQoTR2V0UHJvZ3Jlc3NSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchITCgtiYXNlX2hlaWdodBgCIAEoBBIUCgxmaW5hbF9oZWlnaHQYAyABKAQSEgoKc3RhdGVfcm9vdBgEIAEoCRIXCg9wb3N0ZWRfcG9zaXRpb24YBSABKAQiIAoRR2V0QWNjb3VudFJlcXVlc3QSCwoDa2V5GAEgASgJIrQBChJHZXRBY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEigKBnBvc3RlZBgCIAEoCzIYLmtlc3RyZWwudjEuQWNjb3VudFN0YXRlEicKBWZpbmFsGAMgASgLMhgua2VzdHJlbC52MS5BY2NvdW50U3RhdGUSIAoFcHJvb2YYBCABKAsyES5rZXN0cmVsLnYxLlByb29mEhkKEW9ic2VydmVkX2RlcG9zaXRzGAUgASgEImYKDEFjY291bnRTdGF0ZRIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSEQoJZ2Fwc19oYXNoGAMgASgJEh4KBHRpZXIYBCABKA4yEC5rZXN0cmVsLnYxLlRpZXIiYwoTTGlzdEFjY291bnRzUmVxdWVzdBISCgpmcm9tX2luZGV4GAEgASgEEg0KBWxpbWl0GAIgASgNEikKB2NoYW5nZWQYAyABKAsyGC5rZXN0cmVsLnYxLkNoYW5nZUN1cnNvciI1CgxDaGFuZ2VDdXJzb3ISFAoMYWZ0ZXJfaGVpZ2h0GAEgASgEEg8KB3JlY29yZHMYAiABKAQihQEKFExpc3RBY2NvdW50c1Jlc3BvbnNlEhQKDGZpbmFsX2hlaWdodBgBIAEoBBIMCgRrZXlzGAIgASgMEhAKCGJhbGFuY2VzGAMgAygEEg8KB2luZGV4ZXMYBCADKA0SJgoEbmV4dBgFIAEoCzIYLmtlc3RyZWwudjEuQ2hhbmdlQ3Vyc29yIpEFCgdSZWNlaXB0EgoKAmlkGAEgASgJEiAKBXN0YWdlGAIgASgOMhEua2VzdHJlbC52MS5TdGFnZRINCgVkZXB0aBgDIAEoBBIMCgRraW5kGAQgASgJEgwKBGZyb20YBSABKAkSCgoCdG8YBiABKAkSDgoGYW1vdW50GAcgASgEEg8KB2ZhaWx1cmUYCCABKAkSFQoIcG9zaXRpb24YCSABKARIAIgBARIZCgxiYXRjaF9oZWlnaHQYCiABKARIAYgBARIOCgZwb3N0ZXIYCyABKAkSGQoMcXVldWVfaGVpZ2h0GAwgASgESAKIAQESGAoLcXVldWVfaW5kZXgYDSABKARIA4gBARIVCghkZWFkbGluZRgOIAEoBEgEiAEBEhcKCmJ1cm5faW5kZXgYDyABKARIBYgBARIZCgxjbGFpbV9oZWlnaHQYECABKARIBogBARIiCgdyZXZlcnRzGBEgASgOMhEua2VzdHJlbC52MS5TdGFnZRIZChFlbmNyeXB0ZWRfYXR0ZW1wdBgSIAEoBhINCgVvcmRlchgTIAEoCRILCgN0cnkYFCABKA0SEQoJcmVxdWVzdGVkGBUgASgEEg8KB3RpbWVfbXMYFiABKAQSFgoJcmVmdW5kX29mGBcgASgJSAeIAQESDwoHY292ZXJlZBgYIAEoCBIOCgZ2b2lkZWQYGSABKAgSDAoEc2FsZRgaIAEoCUILCglfcG9zaXRpb25CDwoNX2JhdGNoX2hlaWdodEIPCg1fcXVldWVfaGVpZ2h0Qg4KDF9xdWV1ZV9pbmRleEILCglfZGVhZGxpbmVCDQoLX2J1cm5faW5kZXhCDwoNX2NsYWltX2hlaWdodEIMCgpfcmVmdW5kX29mIjAKEEdldFN0YXR1c1JlcXVlc3QSCwoDaWRzGAEgAygJEg8KB25vX3dhaXQYAiABKAgiegoRR2V0U3RhdHVzUmVzcG9uc2USJQoIcmVjZWlwdHMYASADKAsyEy5rZXN0cmVsLnYxLlJlY2VpcHQSDgoGaGVpZ2h0GAIgASgEEhcKD3Bvc3RlZF9wb3NpdGlvbhgDIAEoBBIVCg1wcnVuZWRfaGVpZ2h0GAQgASgEIj8KD0dldE9yZGVyUmVxdWVzdBIsCglxdWVzdGlvbnMYASADKAsyGS5rZXN0cmVsLnYxLk9yZGVyUXVlc3Rpb24iRAoNT3JkZXJRdWVzdGlvbhINCgVwYXllchgBIAEoCRINCgVvcmRlchgCIAEoCRIVCg13aXRoX3JlbmV3YWxzGAMgASgIIo8BChBHZXRPcmRlclJlc3BvbnNlEicKBm9yZGVycxgBIAMoCzIXLmtlc3RyZWwudjEuT3JkZXJTdGF0dXMSDgoGaGVpZ2h0GAIgASgEEhkKEWZpbmFsX2JhdGNoX2Nsb2NrGAQgASgEEhMKC2ZpbmFsX2Nsb2NrGAUgASgEEhIKCmluY29tcGxldGUYBiABKAgi3QIKC09yZGVyU3RhdHVzEg0KBXBheWVyGAEgASgJEg0KBW9yZGVyGAIgASgJEiUKBXN0YXRlGAMgASgOMhYua2VzdHJlbC52MS5PcmRlclN0YXRlEh4KBHRpZXIYBCABKA4yEC5rZXN0cmVsLnYxLlRpZXISIQoEcGFpZBgFIAEoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIkCgdjb3ZlcmVkGAYgASgLMhMua2VzdHJlbC52MS5SZWNlaXB0EiUKCGRlY2xpbmVkGAcgASgLMhMua2VzdHJlbC52MS5SZWNlaXB0EhAKCG5leHRfdHJ5GAggASgNEiUKCHJlbmV3YWxzGAkgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0EhsKE3JlbmV3YWxzX2luY29tcGxldGUYCiABKAgSIwoGcXVldWVkGAsgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0IlUKEUdldEhpc3RvcnlSZXF1ZXN0EgsKA2tleRgBIAEoCRIOCgZjdXJzb3IYAiABKAkSDQoFbGltaXQYAyABKA0SFAoMd2l0aF9yZWZ1bmRzGAQgASgIIlsKEkdldEhpc3RvcnlSZXNwb25zZRIlCghyZWNlaXB0cxgBIAMoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIOCgZjdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEIpwBChNHZXRTdGF0ZW1lbnRSZXF1ZXN0EgsKA2tleRgBIAEoCRIPCgdmcm9tX21zGAIgASgEEg0KBXRvX21zGAMgASgEEhMKC2Zyb21faGVpZ2h0GAQgASgEEhYKCXRvX2hlaWdodBgFIAEoBEgAiAEBEg4KBmN1cnNvchgGIAEoCRINCgVsaW1pdBgHIAEoDUIMCgpfdG9faGVpZ2h0In0KFEdldFN0YXRlbWVudFJlc3BvbnNlEisKBnBlcmlvZBgBIAEoCzIbLmtlc3RyZWwudjEuU3RhdGVtZW50UGVyaW9kEigKBWxpbmVzGAIgAygLMhkua2VzdHJlbC52MS5TdGF0ZW1lbnRMaW5lEg4KBmN1cnNvchgDIAEoCSKuAQoPU3RhdGVtZW50UGVyaW9kEhYKDm9wZW5pbmdfaGVpZ2h0GAEgASgEEhcKD29wZW5pbmdfYmFsYW5jZRgCIAEoBBIWCg5jbG9zaW5nX2hlaWdodBgDIAEoBBIXCg9jbG9zaW5nX2JhbGFuY2UYBCABKAQSEAoIY29tcGxldGUYBSABKAgSDwoHcGVuZGluZxgGIAEoDRIWCg5wb3N0ZWRfYmFsYW5jZRgHIAEoBCLTAQoNU3RhdGVtZW50TGluZRIKCgJpZBgBIAEoCRIPCgd0aW1lX21zGAIgASgEEg4KBmhlaWdodBgDIAEoBBIQCghwb3NpdGlvbhgEIAEoBBIMCgRraW5kGAUgASgJEhQKDGNvdW50ZXJwYXJ0eRgGIAEoCRIOCgZhbW91bnQYByABKAQSDgoGY2hhbmdlGAggASgSEg8KB2JhbGFuY2UYCSABKAQSDQoFb3JkZXIYCiABKAkSEQoJcmVmdW5kX29mGAsgASgJEgwKBHNhbGUYDCABKAkimgEKE0ZpbmRQYXltZW50c1JlcXVlc3QSDQoFcGF5ZWUYASABKAkSDQoFb3JkZXIYAiABKAkSEgoKYW55X2hlaWdodBgDIAEoCBIVCg1mcm9tX3Bvc2l0aW9uGAQgASgEEg8KB3dhaXRfbXMYBSABKA0SEwoLZnJvbV9oZWlnaHQYBiABKAQSFAoMd2l0aF9jb3ZlcmVkGAcgASgIInsKFEZpbmRQYXltZW50c1Jlc3BvbnNlEiUKCHJlY2VpcHRzGAEgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgCIAEoBBIaCg1uZXh0X3Bvc2l0aW9uGAMgASgESACIAQFCEAoOX25leHRfcG9zaXRpb24iRgoQR2V0Q2xhaW1zUmVxdWVzdBILCgNpZHMYASADKAkSEQoJcmVjaXBpZW50GAIgASgJEhIKCmZyb21faW5kZXgYAyABKAQiggEKEUdldENsYWltc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBImCgZjbGFpbXMYAiADKAsyFi5rZXN0cmVsLnYxLkNsYWltUHJvb2YSFwoKbmV4dF9pbmRleBgDIAEoBEgAiAEBEg0KBWNoYWluGAQgASgJQg0KC19uZXh0X2luZGV4IogBCgpDbGFpbVByb29mEgoKAmlkGAEgASgJEiQKB2ZhaWx1cmUYAiABKAsyEy5rZXN0cmVsLnYxLkZhaWx1cmUSEwoLdHJhbnNhY3Rpb24YAyABKAwSEgoKYnVybl9pbmRleBgEIAEoBBIOCgZhbW91bnQYBSABKAQSDwoHY2xhaW1lZBgGIAEoCCJOCgxXYXRjaFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEgwKBGtleXMYAiADKAkSFAoHZnJvbV9tcxgDIAEoBEgAiAEBQgoKCF9mcm9tX21zIp4BCg1XYXRjaFJlc3BvbnNlEiMKBmV2ZW50cxgBIAMoCzITLmtlc3RyZWwudjEuUmVjZWlwdBIOCgZoZWlnaHQYAiABKAQSDgoGY3Vyc29yGAMgASgJEhcKCnZvaWRfYWJvdmUYBCABKARIAIgBARIUCgdmcm9tX21zGAUgASgESAGIAQFCDQoLX3ZvaWRfYWJvdmVCCgoIX2Zyb21fbXMqfAoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABISCg5TVEFHRV9PQlNFUlZFRBABEhAKDFNUQUdFX1BPU1RFRBACEg8KC1NUQUdFX0ZJTkFMEAMSEQoNU1RBR0VfQ0xBSU1FRBAEEhIKDlNUQUdFX1JFVkVSVEVEEAUqoQEKCk9yZGVyU3RhdGUSGwoXT1JERVJfU1RBVEVfVU5TUEVDSUZJRUQQABIUChBPUkRFUl9TVEFURV9PUEVOEAESFAoQT1JERVJfU1RBVEVfUEFJRBACEhcKE09SREVSX1NUQVRFX0NPVkVSRUQQAxIZChVPUkRFUl9TVEFURV9GT1JHT1RURU4QBBIWChJPUkRFUl9TVEFURV9QUlVORUQQBTK8BgoPRm9sbG93ZXJTZXJ2aWNlElMKC0dldFByb2dyZXNzEh4ua2VzdHJlbC52MS5HZXRQcm9ncmVzc1JlcXVlc3QaHy5rZXN0cmVsLnYxLkdldFByb2dyZXNzUmVzcG9uc2UiA5ACARJQCgpHZXRBY2NvdW50Eh0ua2VzdHJlbC52MS5HZXRBY2NvdW50UmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0QWNjb3VudFJlc3BvbnNlIgOQAgESVgoMTGlzdEFjY291bnRzEh8ua2VzdHJlbC52MS5MaXN0QWNjb3VudHNSZXF1ZXN0GiAua2VzdHJlbC52MS5MaXN0QWNjb3VudHNSZXNwb25zZSIDkAIBEk0KCUdldFN0YXR1cxIcLmtlc3RyZWwudjEuR2V0U3RhdHVzUmVxdWVzdBodLmtlc3RyZWwudjEuR2V0U3RhdHVzUmVzcG9uc2UiA5ACARJKCghHZXRPcmRlchIbLmtlc3RyZWwudjEuR2V0T3JkZXJSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRPcmRlclJlc3BvbnNlIgOQAgESUAoKR2V0SGlzdG9yeRIdLmtlc3RyZWwudjEuR2V0SGlzdG9yeVJlcXVlc3QaHi5rZXN0cmVsLnYxLkdldEhpc3RvcnlSZXNwb25zZSIDkAIBElYKDEdldFN0YXRlbWVudBIfLmtlc3RyZWwudjEuR2V0U3RhdGVtZW50UmVxdWVzdBogLmtlc3RyZWwudjEuR2V0U3RhdGVtZW50UmVzcG9uc2UiA5ACARJWCgxGaW5kUGF5bWVudHMSHy5rZXN0cmVsLnYxLkZpbmRQYXltZW50c1JlcXVlc3QaIC5rZXN0cmVsLnYxLkZpbmRQYXltZW50c1Jlc3BvbnNlIgOQAgESTQoJR2V0Q2xhaW1zEhwua2VzdHJlbC52MS5HZXRDbGFpbXNSZXF1ZXN0Gh0ua2VzdHJlbC52MS5HZXRDbGFpbXNSZXNwb25zZSIDkAIBEj4KBVdhdGNoEhgua2VzdHJlbC52MS5XYXRjaFJlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoUmVzcG9uc2UwAUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.GetProgressRequest
@@ -181,6 +181,13 @@ export type ListAccountsRequest = Message<"kestrel.v1.ListAccountsRequest"> & {
    * @generated from field: uint32 limit = 2;
    */
   limit: number;
+
+  /**
+   * instead of from_index: list the accounts whose money has moved since then, some more than once
+   *
+   * @generated from field: kestrel.v1.ChangeCursor changed = 3;
+   */
+  changed?: ChangeCursor | undefined;
 };
 
 /**
@@ -189,6 +196,30 @@ export type ListAccountsRequest = Message<"kestrel.v1.ListAccountsRequest"> & {
  */
 export const ListAccountsRequestSchema: GenMessage<ListAccountsRequest> = /*@__PURE__*/
   messageDesc(file_kestrel_v1_follower, 5);
+
+/**
+ * @generated from message kestrel.v1.ChangeCursor
+ */
+export type ChangeCursor = Message<"kestrel.v1.ChangeCursor"> & {
+  /**
+   * @generated from field: uint64 after_height = 1;
+   */
+  afterHeight: bigint;
+
+  /**
+   * that have been read of the next block
+   *
+   * @generated from field: uint64 records = 2;
+   */
+  records: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.ChangeCursor.
+ * Use `create(ChangeCursorSchema)` to create a new message.
+ */
+export const ChangeCursorSchema: GenMessage<ChangeCursor> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_follower, 6);
 
 /**
  * @generated from message kestrel.v1.ListAccountsResponse
@@ -212,6 +243,20 @@ export type ListAccountsResponse = Message<"kestrel.v1.ListAccountsResponse"> & 
    * @generated from field: repeated uint64 balances = 3;
    */
   balances: bigint[];
+
+  /**
+   * instead of keys, of changed accounts
+   *
+   * @generated from field: repeated uint32 indexes = 4;
+   */
+  indexes: number[];
+
+  /**
+   * with those. It is the end if its height is final_height. An older follower leaves it out
+   *
+   * @generated from field: kestrel.v1.ChangeCursor next = 5;
+   */
+  next?: ChangeCursor | undefined;
 };
 
 /**
@@ -219,7 +264,7 @@ export type ListAccountsResponse = Message<"kestrel.v1.ListAccountsResponse"> & 
  * Use `create(ListAccountsResponseSchema)` to create a new message.
  */
 export const ListAccountsResponseSchema: GenMessage<ListAccountsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 6);
+  messageDesc(file_kestrel_v1_follower, 7);
 
 /**
  * Receipt is the status of one request.
@@ -397,7 +442,7 @@ export type Receipt = Message<"kestrel.v1.Receipt"> & {
  * Use `create(ReceiptSchema)` to create a new message.
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 7);
+  messageDesc(file_kestrel_v1_follower, 8);
 
 /**
  * @generated from message kestrel.v1.GetStatusRequest
@@ -424,7 +469,7 @@ export type GetStatusRequest = Message<"kestrel.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 8);
+  messageDesc(file_kestrel_v1_follower, 9);
 
 /**
  * @generated from message kestrel.v1.GetStatusResponse
@@ -463,7 +508,7 @@ export type GetStatusResponse = Message<"kestrel.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 9);
+  messageDesc(file_kestrel_v1_follower, 10);
 
 /**
  * @generated from message kestrel.v1.GetOrderRequest
@@ -482,7 +527,7 @@ export type GetOrderRequest = Message<"kestrel.v1.GetOrderRequest"> & {
  * Use `create(GetOrderRequestSchema)` to create a new message.
  */
 export const GetOrderRequestSchema: GenMessage<GetOrderRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 10);
+  messageDesc(file_kestrel_v1_follower, 11);
 
 /**
  * @generated from message kestrel.v1.OrderQuestion
@@ -516,7 +561,7 @@ export type OrderQuestion = Message<"kestrel.v1.OrderQuestion"> & {
  * Use `create(OrderQuestionSchema)` to create a new message.
  */
 export const OrderQuestionSchema: GenMessage<OrderQuestion> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 11);
+  messageDesc(file_kestrel_v1_follower, 12);
 
 /**
  * @generated from message kestrel.v1.GetOrderResponse
@@ -563,7 +608,7 @@ export type GetOrderResponse = Message<"kestrel.v1.GetOrderResponse"> & {
  * Use `create(GetOrderResponseSchema)` to create a new message.
  */
 export const GetOrderResponseSchema: GenMessage<GetOrderResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 12);
+  messageDesc(file_kestrel_v1_follower, 13);
 
 /**
  * @generated from message kestrel.v1.OrderStatus
@@ -652,7 +697,7 @@ export type OrderStatus = Message<"kestrel.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 13);
+  messageDesc(file_kestrel_v1_follower, 14);
 
 /**
  * @generated from message kestrel.v1.GetHistoryRequest
@@ -690,7 +735,7 @@ export type GetHistoryRequest = Message<"kestrel.v1.GetHistoryRequest"> & {
  * Use `create(GetHistoryRequestSchema)` to create a new message.
  */
 export const GetHistoryRequestSchema: GenMessage<GetHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 14);
+  messageDesc(file_kestrel_v1_follower, 15);
 
 /**
  * @generated from message kestrel.v1.GetHistoryResponse
@@ -721,7 +766,7 @@ export type GetHistoryResponse = Message<"kestrel.v1.GetHistoryResponse"> & {
  * Use `create(GetHistoryResponseSchema)` to create a new message.
  */
 export const GetHistoryResponseSchema: GenMessage<GetHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 15);
+  messageDesc(file_kestrel_v1_follower, 16);
 
 /**
  * The period is the blocks that meet every bound. Times are milliseconds since 1970.
@@ -779,7 +824,7 @@ export type GetStatementRequest = Message<"kestrel.v1.GetStatementRequest"> & {
  * Use `create(GetStatementRequestSchema)` to create a new message.
  */
 export const GetStatementRequestSchema: GenMessage<GetStatementRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 16);
+  messageDesc(file_kestrel_v1_follower, 17);
 
 /**
  * @generated from message kestrel.v1.GetStatementResponse
@@ -812,7 +857,7 @@ export type GetStatementResponse = Message<"kestrel.v1.GetStatementResponse"> & 
  * Use `create(GetStatementResponseSchema)` to create a new message.
  */
 export const GetStatementResponseSchema: GenMessage<GetStatementResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 17);
+  messageDesc(file_kestrel_v1_follower, 18);
 
 /**
  * @generated from message kestrel.v1.StatementPeriod
@@ -873,7 +918,7 @@ export type StatementPeriod = Message<"kestrel.v1.StatementPeriod"> & {
  * Use `create(StatementPeriodSchema)` to create a new message.
  */
 export const StatementPeriodSchema: GenMessage<StatementPeriod> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 18);
+  messageDesc(file_kestrel_v1_follower, 19);
 
 /**
  * @generated from message kestrel.v1.StatementLine
@@ -956,7 +1001,7 @@ export type StatementLine = Message<"kestrel.v1.StatementLine"> & {
  * Use `create(StatementLineSchema)` to create a new message.
  */
 export const StatementLineSchema: GenMessage<StatementLine> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 19);
+  messageDesc(file_kestrel_v1_follower, 20);
 
 /**
  * @generated from message kestrel.v1.FindPaymentsRequest
@@ -1013,7 +1058,7 @@ export type FindPaymentsRequest = Message<"kestrel.v1.FindPaymentsRequest"> & {
  * Use `create(FindPaymentsRequestSchema)` to create a new message.
  */
 export const FindPaymentsRequestSchema: GenMessage<FindPaymentsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 20);
+  messageDesc(file_kestrel_v1_follower, 21);
 
 /**
  * @generated from message kestrel.v1.FindPaymentsResponse
@@ -1046,7 +1091,7 @@ export type FindPaymentsResponse = Message<"kestrel.v1.FindPaymentsResponse"> & 
  * Use `create(FindPaymentsResponseSchema)` to create a new message.
  */
 export const FindPaymentsResponseSchema: GenMessage<FindPaymentsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 21);
+  messageDesc(file_kestrel_v1_follower, 22);
 
 /**
  * @generated from message kestrel.v1.GetClaimsRequest
@@ -1079,7 +1124,7 @@ export type GetClaimsRequest = Message<"kestrel.v1.GetClaimsRequest"> & {
  * Use `create(GetClaimsRequestSchema)` to create a new message.
  */
 export const GetClaimsRequestSchema: GenMessage<GetClaimsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 22);
+  messageDesc(file_kestrel_v1_follower, 23);
 
 /**
  * @generated from message kestrel.v1.GetClaimsResponse
@@ -1115,7 +1160,7 @@ export type GetClaimsResponse = Message<"kestrel.v1.GetClaimsResponse"> & {
  * Use `create(GetClaimsResponseSchema)` to create a new message.
  */
 export const GetClaimsResponseSchema: GenMessage<GetClaimsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 23);
+  messageDesc(file_kestrel_v1_follower, 24);
 
 /**
  * @generated from message kestrel.v1.ClaimProof
@@ -1161,7 +1206,7 @@ export type ClaimProof = Message<"kestrel.v1.ClaimProof"> & {
  * Use `create(ClaimProofSchema)` to create a new message.
  */
 export const ClaimProofSchema: GenMessage<ClaimProof> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 24);
+  messageDesc(file_kestrel_v1_follower, 25);
 
 /**
  * @generated from message kestrel.v1.WatchRequest
@@ -1195,7 +1240,7 @@ export type WatchRequest = Message<"kestrel.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 25);
+  messageDesc(file_kestrel_v1_follower, 26);
 
 /**
  * @generated from message kestrel.v1.WatchResponse
@@ -1247,7 +1292,7 @@ export type WatchResponse = Message<"kestrel.v1.WatchResponse"> & {
  * Use `create(WatchResponseSchema)` to create a new message.
  */
 export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_follower, 26);
+  messageDesc(file_kestrel_v1_follower, 27);
 
 /**
  * Stage is where a request stands.
@@ -1384,7 +1429,7 @@ export const FollowerService: GenService<{
     output: typeof GetAccountResponseSchema;
   },
   /**
-   * ListAccounts pages through all final balances.
+   * ListAccounts pages through all final balances, or through those that have changed.
    *
    * @generated from rpc kestrel.v1.FollowerService.ListAccounts
    */
