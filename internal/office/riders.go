@@ -1,6 +1,7 @@
 package office
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -209,7 +210,7 @@ func (r *riders) standing(limit int) (gate.Standing, error) {
 				return nil, err
 			}
 		}
-		if b.account == 0 || int(b.account.index()) >= accounts {
+		if b.account == 0 || int(b.account.index()) >= 8*len(standing) {
 			continue
 		}
 		isGood := r.judgeBar(b) == Good && !b.isInDoubt && r.judgeAccount(b, b.account.index(), limit) == Good
