@@ -34,6 +34,9 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 	if role == deploy.Gateway {
 		limits.PerAddress = 0 // a carrier may have all of a city's buses behind one. A full gateway takes from the address that has most
 	}
+	if role == deploy.Office {
+		limits = listener.FleetLimits(0)
+	}
 	a.given = flags.Changed
 	flags.StringVar(&a.certificate, "tls-cert", "", "a `file` with the certificate to show the public, read again every minute (default: the node's own)")
 	flags.StringVar(&a.key, "tls-key", "", "the `file` with its private key")

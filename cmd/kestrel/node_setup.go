@@ -111,6 +111,9 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 				node.ReserveForAccounts(n.genesis)
 				go node.PaceCollector(command.Context())
 			}
+			if n.role == deploy.Office {
+				n.env.APIListener.Limits.Connections = listener.FleetLimits(memory).Connections
+			}
 			return markHalt(serve(command.Context(), n))
 		},
 	}

@@ -29,7 +29,7 @@ type books struct {
 	dueFrom   protocol.Height       // nobody is due before this, so a scan need not step over those who were
 	reviewed  protocol.Height       // the height of the last review, which may be the operator's word
 	returning map[protocol.Key]bool // the riders to whom something is due
-	watched   map[protocol.Key]bool // those who are due at some height
+	watched   map[protocol.Key]bool // those whose summaries say so
 	awaited   *awaited              // nil until this run has read the pages again that may have such rides
 	repriceAt protocol.Height
 }
@@ -101,7 +101,7 @@ func (o *Office) follow(rider protocol.Key, before, after *summary) error {
 	} else {
 		delete(o.books.returning, rider)
 	}
-	if after.due != 0 {
+	if after.isWatched {
 		o.books.watched[rider] = true
 	} else {
 		delete(o.books.watched, rider)

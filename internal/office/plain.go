@@ -16,7 +16,7 @@ import (
 //
 // The totals are the tally of all plain rides and payments, plus what each summary says that its rider's sheet differs from her own tally.
 // That difference stays as it is while her news comes in such pairs. So she is reckoned at once for any other news, for
-// a ride or a payment that finds no match, and for all news while she is due at some height.
+// a ride or a payment that finds no match, and for all news while she is watched, as she is until each of her fares has come to rest.
 
 // maxAwaited is over five minutes of 100,000 rides a second, in under two gigabytes. Beyond it their riders are reckoned.
 const maxAwaited = 1 << 25
@@ -27,12 +27,15 @@ func (t *totals) addTally(tally *clerk.Tally, sign int64) {
 	t.add(&totals{Figures: Figures{Taps: rides.Count, Unsettled: Sum{rides.Count - payments.Count, rides.Amount - payments.Amount}, Paid: payments}}, sign)
 }
 
-// sumUp is summarize, less her tally. It keeps her due for as long as her next news could be taken for one of a pair.
+// sumUp is summarize, less her tally. It has her watched for as long as her next news could be taken for one of a pair.
 func (o *Office) sumUp(sheet *clerk.Sheet) summary {
 	tip := o.tip()
 	s := summarize(sheet, o.Agency().Fare, tip)
 	s.addTally(&sheet.Tally, -1)
-	watchUntil := func(height protocol.Height) { s.due = min(cmp.Or(s.due, height), height) }
+	watchUntil := func(height protocol.Height) {
+		s.isWatched = true
+		s.due = min(cmp.Or(s.due, height), height)
+	}
 	if sheet.Tally.IsBehind {
 		watchUntil(tip + soonest)
 	}

@@ -44,8 +44,8 @@ func TestALargeStandingReachesAGateOverALinkThatKeepsBreaking(t *testing.T) {
 	defer server.Close()
 	w.terms.Office = server.URL
 	w.terms.BlockTimeMs = 2_000
-	w.alone = true // the balances are the test's
 	w.pass(1)
+	w.alone = true // the balances are the test's
 	r := w.office.riders
 	r.covers = append(r.covers, make([]uint8, accounts-len(r.covers))...)
 	r.funded = nil

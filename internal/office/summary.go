@@ -47,6 +47,7 @@ type summary struct {
 	exposure                   int32 // rides that count against her limit
 	owes, isInDoubt, hasReturn bool
 	hasPermit                  bool
+	isWatched                  bool            // even a plain ride or its payment may change it
 	due                        protocol.Height // 0 for never
 
 	closed closing
@@ -72,6 +73,7 @@ func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) su
 	s.hasPermit = holdsPermit(sheet, fare)
 	permitted := recentlyPermitted(sheet)
 	s.exposure += permitted
+	s.isWatched = due != protocol.Never || s.owes || s.hasPermit
 	if s.owes || s.hasReturn || s.hasPermit || permitted > 0 || awaitsReturn(sheet, fare) {
 		due = min(due, tip+seldom)
 	}
@@ -134,7 +136,9 @@ func isUrgent(f *clerk.Fare, tip protocol.Height, late time.Time) bool {
 	return f.IsOpen() && (since.Before(late) || f.IsDeclined || isLapsing(f, tip))
 }
 
-func (s *summary) flags() []*bool { return []*bool{&s.owes, &s.isInDoubt, &s.hasReturn, &s.hasPermit} }
+func (s *summary) flags() []*bool {
+	return []*bool{&s.owes, &s.isInDoubt, &s.hasReturn, &s.hasPermit, &s.isWatched}
+}
 
 func (s *summary) encode() []byte {
 	row := make([]byte, 1, 64)

@@ -203,7 +203,8 @@ func (w *world) work() error {
 
 // reprice holds the totals that plain rides have left to those of their riders' sheets. Only a rider who is due may change with no news.
 func (w *world) reprice(ctx context.Context) error {
-	watched := sortedKeys(w.office.books.watched)
+	watched, _, err := w.office.dueBy(nil, protocol.Never)
+	w.check(err)
 	ofOthers := func() totals {
 		all := w.office.books.totals()
 		for _, hers := range must(w.office.summaries(watched)) {
@@ -212,7 +213,7 @@ func (w *world) reprice(ctx context.Context) error {
 		return all
 	}
 	before := ofOthers()
-	err := w.office.reprice(ctx)
+	err = w.office.reprice(ctx)
 	if after := ofOthers(); after != before {
 		w.Fatalf("the totals were\n%+v, and the sheets give\n%+v", before, after)
 	}

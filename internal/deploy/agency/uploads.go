@@ -14,7 +14,7 @@ const (
 	// maxUploads bounds the bytes of all requests, from their arrival until they are answered.
 	maxUploads = 128 << 20
 	// freeBytes of each are not counted, which is enough for a gate with no backlog.
-	freeBytes = 4 << 10
+	freeBytes = 8 << 10
 	// uploadGrace is how long an address's only request is safe from eviction by a new one.
 	uploadGrace = 2 * time.Second
 )

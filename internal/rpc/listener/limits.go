@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	maxConnections = 64 << 10
-	maxHalfOpen    = 4 << 10
+	maxConnections      = 64 << 10
+	maxFleetConnections = 256 << 10
+	maxHalfOpen         = 4 << 10
 	// usualFileLimit is assumed if the system will not say.
 	usualFileLimit = 1024
 	// Once calls are full, and no address has more than one, a new address takes the place of the
@@ -78,10 +79,14 @@ func CheckFileLimit() error {
 	return nil
 }
 
+func fileEighth() int {
+	files := fileLimit()
+	return max(1, min(files/8, (files-2*CacheFiles()-ownFiles)/7))
+}
+
 // DefaultLimits returns the limits for an API port. They leave the node the open files that it needs, and at least an eighth.
 func DefaultLimits() Limits {
-	files := fileLimit()
-	eighth := max(1, min(files/8, (files-2*CacheFiles()-ownFiles)/7))
+	eighth := fileEighth()
 	return Limits{
 		Connections:      min(6*eighth, maxConnections),
 		HalfOpen:         min(eighth, maxHalfOpen),
@@ -93,6 +98,18 @@ func DefaultLimits() Limits {
 		StallTimeout:     30 * time.Second,
 		Unread:           1 << 30,
 	}
+}
+
+// FleetLimits returns the limits for an office's port, on a machine with so much memory, or 0 if that is not known. Each gate
+// of an agency keeps a connection to it, and makes a call every four seconds. A carrier may put them all behind one address.
+func FleetLimits(memory uint64) Limits {
+	const bytesEach = 128 << 10 // about three times what a connection takes
+	limits := DefaultLimits()
+	room := int(min(max(memory/bytesEach, maxConnections), maxFleetConnections))
+	limits.Connections = min(6*fileEighth(), room)
+	limits.PerAddress = 0
+	limits.CallRate = maxFleetConnections / 4
+	return limits
 }
 
 // PeerLimits returns the limits for a port that admits only nodes.
