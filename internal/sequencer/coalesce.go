@@ -19,12 +19,15 @@ const (
 	// the time settles in proportion to the rate, as cores grow scarcer than milliseconds (journal/decisions/286).
 	usualCommandTaps    = 64
 	longestCoalesceTime = 4 * time.Millisecond
+	// Between distant sites so many commands in a round trip are enough. A tap waits half the time between two (journal/decisions/714).
+	commandsPerRoundTrip = 8
 )
 
 // coalescer joins the groups of all gateways into commands. A group goes at
 // once unless a command has only just gone, and groups keep their order.
 type coalescer struct {
-	next Order
+	next  Order
+	least time.Duration // between commands
 
 	mu      sync.Mutex
 	taps    []machine.Tap
@@ -41,9 +44,9 @@ type heldGroup struct {
 	watch *phase.Watch
 }
 
-// coalesce returns an Order that calls next less often.
-func coalesce(next Order, phases *phase.Recorder) Order {
-	c := &coalescer{next: next}
+// coalesce returns an Order that calls next less often. The round trip is that between sites, or 0.
+func coalesce(next Order, roundTrip time.Duration, phases *phase.Recorder) Order {
+	c := &coalescer{next: next, least: roundTrip / commandsPerRoundTrip}
 	c.timer = time.AfterFunc(time.Hour, func() { c.pass(func() {}) })
 	c.timer.Stop()
 	return func(taps []machine.Tap, done func(machine.Verdicts, error)) {
@@ -73,7 +76,7 @@ func (c *coalescer) pass(change func()) {
 		c.spare = taps
 		c.groups = nil
 		pause := time.Duration(float64(coalesceTime) * math.Sqrt(max(float64(len(taps))/usualCommandTaps, 1)))
-		c.rested = time.Now().Add(min(pause, longestCoalesceTime))
+		c.rested = time.Now().Add(min(max(pause, c.least), longestCoalesceTime))
 		c.passing = true
 		c.mu.Unlock()
 		for _, group := range groups {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,7 +28,7 @@ func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
 		commands := make(chan func(error), 8)
 		order := coalesce(func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 			commands <- func(err error) { done(echo(taps), err) }
-		}, nil)
+		}, 0, nil)
 		var failures []error
 		send := func() {
 			order(make([]machine.Tap, 2), func(_ machine.Verdicts, err error) { failures = append(failures, err) })
@@ -69,7 +70,7 @@ func TestALargeCommandIsFollowedByALongerTime(t *testing.T) {
 		order := coalesce(func(taps []machine.Tap, done func(machine.Verdicts, error)) {
 			went <- time.Now()
 			done(echo(taps), nil)
-		}, nil)
+		}, 0, nil)
 		send := func(taps int) time.Time {
 			order(make([]machine.Tap, taps), func(machine.Verdicts, error) {})
 			return <-went
@@ -98,7 +99,7 @@ func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 		} else {
 			go done(echo(taps), nil)
 		}
-	}, nil)
+	}, 0, nil)
 	answered.Add(gateways * groups)
 	for gateway := range uint64(gateways) {
 		senders.Go(func() {
@@ -136,3 +137,19 @@ func TestAGroupMayAddToItsVerdicts(t *testing.T) {
 }
 
 func samePosition(a, b machine.Verdict) bool { return a.Position == b.Position }
+
+func TestDistantSitesGetFewerCommands(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]int{0: 100, 16 * time.Millisecond: 50, 200 * time.Millisecond: 25} {
+		bubble.Test(t, func(t *testing.T) {
+			var commands atomic.Int64
+			order := coalesce(func([]machine.Tap, func(machine.Verdicts, error)) { commands.Add(1) }, roundTrip, nil)
+			for range 333 {
+				order(make([]machine.Tap, 1), nil)
+				time.Sleep(300 * time.Microsecond)
+			}
+			if got := commands.Load(); got != int64(want) {
+				t.Errorf("with a round trip of %v, %d commands went in 100 ms, and not %d", roundTrip, got, want)
+			}
+		})
+	}
+}
