@@ -20,6 +20,8 @@ const (
 	MaxPermitNetworks = 16
 	// UnlistedTime is how long an entry on a permit that names no account counts against the gate's limits, since no standing can withdraw that.
 	UnlistedTime = time.Hour
+	// HeedRounds is how long the standing has to take in a new permit, before gates go by it. Any other entry counts for that long.
+	HeedRounds = 12
 
 	permitHeadSize = 8 + 8 + 8 + 4
 	longestPermit  = permitHeadSize + 4*MaxPermitNetworks + signatureSize
@@ -117,7 +119,7 @@ func (t *tap) openOnPermit() (verdict Verdict, err error) {
 	return t.opens(false), g.recordAt(t.now, t.entry, Permitted, "")
 }
 
-// permittedRide counts against the gate's limits until the office has it.
+// permittedRide counts against the gate's limits until the office has it, and the standing has had time to tell.
 type permittedRide struct {
 	payer      fingerprint
 	atMs       int64
@@ -139,7 +141,8 @@ func (g *Gate) noteHandedIn(at time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	maps.DeleteFunc(g.memory.permitted, func(_ protocol.Hash, ride permittedRide) bool {
-		isOver := ride.atMs <= at.UnixMilli() && (!ride.isUnlisted || ride.atMs <= at.Add(-UnlistedTime).UnixMilli())
+		age := at.Sub(time.UnixMilli(ride.atMs))
+		isOver := age >= HeedRounds*g.config.Bulletin.Agency().Round() && (!ride.isUnlisted || age >= UnlistedTime)
 		if isOver {
 			g.memory.count(ride.payer, -1)
 		}

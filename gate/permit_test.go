@@ -118,13 +118,15 @@ func TestEntriesOnAPermitCountAgainstTheLimits(t *testing.T) {
 		}
 		w.with(func() { w.officeDown = false })
 		time.Sleep(time.Minute)
+		g.enter(0, w.permit(0), false)
+		time.Sleep(10 * time.Minute)
 		g.enter(0, w.permit(0), true)
 
 		unlisted := w.permit(7)
 		unlisted.Account = nil
 		for n := range 4 { // no standing can withdraw it, so it is no help that the office has heard
 			g.enter(7, unlisted, n < DefaultLimits.KeyAtGate)
-			time.Sleep(time.Minute)
+			time.Sleep(10 * time.Minute)
 		}
 		time.Sleep(UnlistedTime + 10*time.Minute)
 		g.enter(7, unlisted, true)

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/url"
 	"path/filepath"
 	"strings"
 	"time"
@@ -127,15 +125,24 @@ func (a *app) officeCommand() *cobra.Command {
 func (a *app) booksCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "books", Short: "Show what has become of the agency's taps", GroupID: groupAgency, Args: cobra.NoArgs,
-		Long:    "Books asks the office for its totals, or for each tap of a day. It needs the operator's admin.token in --dir.",
-		Example: "  kestrel books\n  kestrel books --taps 2027-01-08 >taps.csv",
+		Long:    "Books asks the office for its totals, for each tap of a day, or for the accounts of a day or a month. It needs the operator's admin.token in --dir.",
+		Example: "  kestrel books\n  kestrel books --taps 2027-01-08 >taps.csv\n  kestrel books --close 2027-01\n  kestrel books --tides 2027-01 >fare_transactions.csv",
 	}
 	readAgency := a.agencyFlag(command)
-	day := command.Flags().String("taps", "", "print, as CSV, every tap of this `day` in local time, or of all")
+	day := command.Flags().String("taps", "", "print, as CSV, every tap of this `day` in --zone, or of all")
+	toClose := command.Flags().String("close", "", "print the accounts of this `day` or month, and fail if they are not complete")
+	tides := command.Flags().String("tides", "", "print, as TIDES fare_transactions, the journeys of this `day` or month")
+	command.MarkFlagsMutuallyExclusive("taps", "close", "tides")
+	zone := zoneFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		query, err := tapsQuery(*day, time.Local)
+		query, err := tapsQuery(*day, zone.Location)
 		if err != nil {
 			return err
+		}
+		for flag, period := range map[string]string{"close": *toClose, "tides": *tides} {
+			if _, _, err := parsePeriod("--"+flag, period, zone.Location); err != nil && command.Flags().Changed(flag) {
+				return err
+			}
 		}
 		_, terms, err := readAgency()
 		if err != nil {
@@ -155,10 +162,13 @@ func (a *app) booksCommand() *cobra.Command {
 		terms.Authority = file.Parties[deploy.Operator].Authority // so that no other file can say who is shown the token
 		asker := office.Client{Agency: terms, Token: token, Revoked: file.Revoked}
 		if *day != "" {
-			return asker.Get(command.Context(), office.TapsPath+query, func(taps io.Reader) error {
-				_, err := io.Copy(a.Stdout, taps)
-				return err // as it is: Get says what was being done
-			})
+			return asker.Get(command.Context(), office.TapsPath+query, a.copyOut)
+		}
+		if period := cmp.Or(*toClose, *tides); period != "" {
+			if !command.Flags().Changed("zone") {
+				zone.Location = nil
+			}
+			return a.printPeriod(command.Context(), asker, period, zone.Location, *tides != "")
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), answerTimeout)
 		defer cancel()
@@ -179,7 +189,7 @@ func tapsQuery(day string, zone *time.Location) (string, error) {
 	if err != nil || len(day) != len(time.DateOnly) {
 		return "", cli.Usagef("--taps takes a day such as 2027-01-08, or all")
 	}
-	return "?" + url.Values{"from": {from.UTC().Format(time.RFC3339)}, "before": {before.UTC().Format(time.RFC3339)}}.Encode(), nil
+	return timesQuery(from, before), nil
 }
 
 func describeBooks(report *office.Report) string {

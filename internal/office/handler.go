@@ -55,6 +55,8 @@ func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 	handle("GET "+TariffsPath+"{digest}", false, o.serveFeed)
 	handle("GET "+ReportPath, true, func(w http.ResponseWriter, _ *http.Request) error { return answerJSON(w, o.Report(), nil) })
 	handle("GET "+TapsPath, true, o.serveTaps)
+	handle("GET "+PeriodPath, true, o.servePeriod)
+	handle("GET "+TIDESPath, true, o.serveTIDES)
 	return mux
 }
 
@@ -122,15 +124,14 @@ func (o *Office) serveRider(w http.ResponseWriter, r *http.Request, isAdmin bool
 
 // serveTaps writes CSV. No field can be a formula, since names and codes are held to plain letters.
 func (o *Office) serveTaps(w http.ResponseWriter, r *http.Request) error {
-	from, fromErr := time.Parse(time.RFC3339, cmp.Or(r.URL.Query().Get("from"), "1970-01-01T00:00:00Z"))
-	before, beforeErr := time.Parse(time.RFC3339, cmp.Or(r.URL.Query().Get("before"), "9999-01-01T00:00:00Z"))
-	if fromErr != nil || beforeErr != nil {
-		return protocol.Malformed.With("from and before must be times such as 2027-01-08T00:00:00Z")
+	from, before, err := timesOf(r)
+	if err != nil {
+		return err
 	}
 	w.Header().Set("Content-Type", "text/csv")
 	rows := csv.NewWriter(w)
 	_ = rows.Write([]string{"time", "gate", "rider", "amount", "outcome", "at_risk", "reason", "id"}) // a failure lasts
-	err := o.Taps(r.Context(), from, before, func(tap Tap) error {
+	err = o.Taps(r.Context(), from, before, func(tap Tap) error {
 		var rider, amount, id string // an unreadable scan has none
 		if tap.Event.HasPayment() {
 			rider = tap.Payment.From.String()

@@ -24,8 +24,6 @@ const (
 	permitBlocks protocol.Height = 21_600
 	// permitSteps is how many ends a permit can have within one life. So a wallet that keeps asking adds little to the log.
 	permitSteps = 12
-	// heedRounds is how long the standing has to take in a new permit, before gates go by it.
-	heedRounds = 12
 )
 
 // Permit is what a wallet is told. It is empty if she must pay at her next entry.
@@ -69,7 +67,7 @@ func (o *Office) Permit(ctx context.Context, rider protocol.Key) (Permit, error)
 	} else if err := o.note(ctx, &ledger.Facts{Rider: rider, Permits: []ledger.Permit{fact}}); err != nil {
 		return Permit{}, err
 	}
-	permit := gate.Permit{Until: free.Until, Expiry: fact.Expiry, HeededFrom: now.Add(heedRounds * agency.Round()), Networks: free.Networks}
+	permit := gate.Permit{Until: free.Until, Expiry: fact.Expiry, HeededFrom: now.Add(gate.HeedRounds * agency.Round()), Networks: free.Networks}
 	if account != 0 {
 		permit.Account = new(account.index())
 	}

@@ -74,6 +74,7 @@ func (f *Figures) count(row *clerk.Row) {
 type Report struct {
 	Figures
 	Height   protocol.Height `json:"height"`
+	Zone     string          `json:"zone"`            // of the tariff, or Local
 	Entering bool            `json:"entering"`        // journals have arrived that are not in the figures yet
 	Pricing  bool            `json:"pricing"`         // rides have been paid whose riders' accounts have yet to be worked out again
 	Gates    int             `json:"gates"`           // enrolled
@@ -84,7 +85,7 @@ type Report struct {
 // Report does no I/O.
 func (o *Office) Report() Report {
 	isEntering := o.intake.entered.Load() < o.intake.pieces.Load() || !o.books.isCurrent.Load()
-	report := Report{Figures: o.books.totals().Figures, Height: o.Height(), Entering: isEntering, Gates: len(o.config.Gates()), Silent: o.silentGates()}
+	report := Report{Figures: o.books.totals().Figures, Height: o.Height(), Zone: o.schedule().Zone().String(), Entering: isEntering, Gates: len(o.config.Gates()), Silent: o.silentGates()}
 	report.Pricing = o.books.isPricing()
 	for duty, why := range o.stuck() {
 		report.Stuck = append(report.Stuck, duty+": "+why)

@@ -73,8 +73,9 @@ func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) su
 	s.hasPermit = holdsPermit(sheet, fare)
 	permitted := recentlyPermitted(sheet)
 	s.exposure += permitted
-	s.isWatched = due != protocol.Never || s.owes || s.hasPermit
-	if s.owes || s.hasReturn || s.hasPermit || permitted > 0 || awaitsReturn(sheet, fare) {
+	mayUndoSetOff := len(sheet.SetOff) > 0 && !sheet.Horizon.Tariff.IsFlat() // by the change from her next rides
+	s.isWatched = due != protocol.Never || s.owes || s.hasPermit || mayUndoSetOff
+	if s.owes || s.hasReturn || s.hasPermit || permitted > 0 || mayUndoSetOff || awaitsReturn(sheet, fare) {
 		due = min(due, tip+seldom)
 	}
 	if due != protocol.Never {

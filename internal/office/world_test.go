@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -68,6 +69,9 @@ type world struct {
 
 	dir      string
 	terms    gate.Agency
+	feed     *tariff.Feed
+	feedFrom time.Time
+	postgres string
 	gates    map[protocol.Key]string
 	written  map[int]uint32        // of each gate's journal
 	sent     map[int][]gate.Upload // with records
@@ -130,13 +134,15 @@ func (w *world) check(err error) {
 	}
 }
 
-func (w *world) now() time.Time {
-	return time.Unix(1_800_000_000, 0).Add(time.Duration(w.height) * w.blockTime)
+func (w *world) now() time.Time { return w.timeAt(w.height) }
+
+func (w *world) timeAt(height protocol.Height) time.Time {
+	return time.Unix(1_800_000_000, 0).Add(time.Duration(height) * w.blockTime)
 }
 
 func (w *world) open() {
 	w.office = must(Open(Config{
-		Dir: w.dir, Key: agencyKey, Base: w, Follower: w, Orders: w, Operator: w, Now: w.now,
+		Dir: w.dir, Postgres: w.postgres, Key: agencyKey, Base: w, Follower: w, Orders: w, Operator: w, Now: w.now, Feed: w.feed, FeedFrom: w.feedFrom,
 		Terms: func() gate.Agency { return w.terms },
 		Gates: func() map[protocol.Key]string { return w.gates },
 	}))
@@ -184,7 +190,7 @@ func (w *world) work() error {
 		name string
 		turn func(context.Context) error
 	}{
-		{"signing", o.signTerms}, {"sweeping", o.sweep}, {"following", o.followChain}, {"reading", o.clerk.ReadChain},
+		{"signing", o.signTerms}, {"sweeping", w.sweep}, {"following", o.followChain}, {"reading", o.clerk.ReadChain},
 		{"keeping", o.keepBooks}, {"pricing", w.reprice}, {"looking", o.reviewFares}, {"keeping", o.keepBooks}, {"refunding", o.giveRefunds},
 		{"finding", o.explainBaseOrders}, {"following", o.followChain},
 	}
@@ -199,6 +205,14 @@ func (w *world) work() error {
 		w.afterDuty()
 	}
 	return nil
+}
+
+// sweep has a town's office read the balances as it does the first time, with no pause, since its clock is real.
+func (w *world) sweep(ctx context.Context) error {
+	if w.feed != nil {
+		w.office.riders.swept.Done = false
+	}
+	return w.office.sweep(ctx)
 }
 
 // reprice holds the totals that plain rides have left to those of their riders' sheets. Only a rider who is due may change with no news.
@@ -415,7 +429,7 @@ func (w *world) Header(_ context.Context, height protocol.Height) (protocol.Head
 		return header, nil
 	}
 	settled := protocol.Commitment{Clock: w.clockAt(height.Minus(64))}
-	header := protocol.Header{Height: height, Fork: w.forkAt(height), Inbox: protocol.Inbox{Clock: w.clockAt(height), BatchClock: min(w.batchClock, w.clockAt(height))}, Settled: settled}
+	header := protocol.Header{Height: height, TimeMs: uint64(w.timeAt(height).UnixMilli()), Fork: w.forkAt(height), Inbox: protocol.Inbox{Clock: w.clockAt(height), BatchClock: min(w.batchClock, w.clockAt(height))}, Settled: settled}
 	if height+protocol.FinalityDepth <= w.height {
 		w.final[height] = header
 	}

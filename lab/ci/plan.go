@@ -73,6 +73,7 @@ var rules = append(racedRules(), []rule{
 	// The same model with many faults runs under the race detector.
 	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRulesThroughAFaultAtEachPoint`, traits: plain},
 	{pattern: `internal/office TestGatesAndTheOfficeKeepTheRules\w+`, traits: timeless, parts: []string{"0", "1", "2", "3"}},
+	{pattern: `internal/office TestAMonth\w+`, traits: plain},
 	{pattern: `internal/office TestASeedOfTheModelRepeats`, traits: timeless},
 	{pattern: `internal/office TestClosingOldTicketsChangesNoAnswer`, traits: plain | timeless},
 

@@ -79,7 +79,7 @@ func (a *Account) Returnable() Cents { return max(0, a.Credit()-a.Held-a.Prepaid
 
 // Reckon works out an account. It leaves the facts as they are.
 func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
-	r := reckoning{tariff: tariff, horizon: horizon, refused: map[protocol.Hash]Ticket{}, ridden: map[protocol.Hash]bool{}}
+	r := reckoning{rider: facts.Rider, tariff: tariff, horizon: horizon, refused: map[protocol.Hash]Ticket{}, ridden: map[protocol.Hash]bool{}}
 	r.Taps = r.countTaps(facts.Taps)
 	r.Entitlements = standingOf(facts.Entitlements)
 	r.Journeys = tariff.Price(r.Taps, r.Entitlements)
@@ -88,9 +88,12 @@ func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 	r.countRides(facts.Fates(horizon))
 	r.countAdjustments(facts)
 	refunded := r.countPayouts(facts, payments)
-	r.countPayments(facts.Rider, payments, refunded)
+	r.countPayments(payments, refunded)
 	r.Prepaid = r.untapped.left(r.uncharged)
 	r.Backing = max(0, min(r.chosen.left(r.uncharged), r.Spare()-r.doubted))
+	spentUnseen := min(r.chosen.beforeGap, max(0, r.chosen.all-r.uncharged)) // perhaps, on permits whose entries are lost. She can still ride on it
+	r.Held += spentUnseen
+	r.HeldForGood += spentUnseen
 	oldestFirst := func(a, b Sale) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), bytes.Compare(a.ID[:], b.ID[:])) }
 	slices.SortFunc(r.KeptOut, oldestFirst)
 	slices.SortFunc(r.inGaps, oldestFirst)
@@ -111,19 +114,33 @@ type reckoning struct {
 	ridden  map[protocol.Hash]bool   // those that an entry has been given for
 	inGaps  []Sale                   // the charges that gave no ride, unless its passage is lost for good
 	doubted Cents                    // the payments that make up for no debt by themselves
+	inDoubt []Payment                // those of them whose taps the log may lack
 
+	rider protocol.Key
 	asked protocol.Height // when she last asked for all her credit
 	// Credit that came by no gate first makes up for what no ticket has paid. The first is of what the log accounts for, and the second of what she meant for travel.
 	untapped, chosen prepayments
 }
 
-type prepayments struct{ all, sinceAsked Cents }
+type prepayments struct{ all, sinceAsked, beforeGap Cents }
 
 func (p *prepayments) add(amount Cents, isSinceAsked bool) {
 	p.all += amount
 	if isSinceAsked {
 		p.sinceAsked += amount
 	}
+}
+
+// choose counts credit that was meant for travel.
+func (r *reckoning) choose(amount Cents, height protocol.Height) {
+	r.chosen.add(amount, r.isSinceAsked(height))
+	if slices.ContainsFunc(r.horizon.Gaps, func(gap Gap) bool { return height < gap.Through }) {
+		r.chosen.beforeGap += amount
+	}
+}
+
+func (r *reckoning) isSinceAsked(height protocol.Height) bool {
+	return r.asked == 0 || height > r.asked
 }
 
 func (p *prepayments) left(uncharged Cents) Cents { return min(p.sinceAsked, max(0, p.all-uncharged)) }
@@ -141,14 +158,14 @@ func (r *reckoning) countAdjustments(facts *Facts) {
 		r.Adjusted += adjustment.Amount
 		r.uncharged += max(0, -adjustment.Amount)
 		if adjustment.Prepaid && adjustment.Amount > 0 {
-			r.untapped.add(adjustment.Amount, r.asked == 0 || adjustment.Height > r.asked)
-			r.chosen.add(adjustment.Amount, r.asked == 0 || adjustment.Height > r.asked)
+			r.untapped.add(adjustment.Amount, r.isSinceAsked(adjustment.Height))
+			r.choose(adjustment.Amount, adjustment.Height)
 		}
 	}
 	for _, opening := range distinct(facts.Openings, func(o Opening) protocol.Hash { return o.ID }) {
 		r.Brought += opening.Credit
-		r.untapped.add(opening.Prepaid, r.asked == 0)
-		r.chosen.add(opening.Prepaid, r.asked == 0)
+		r.untapped.add(opening.Prepaid, r.isSinceAsked(0))
+		r.choose(opening.Prepaid, 0)
 	}
 }
 
@@ -202,7 +219,7 @@ func (r *reckoning) countRides(fateOf func(Ticket) Fate) {
 
 // countPayments asks of each payment whether the log accounts for it. One that names an unpaid ticket needs no more.
 // One that she has numbered as being for her account is held like any other, and yet counts at once against a debt, and for a permit.
-func (r *reckoning) countPayments(rider protocol.Key, payments []Payment, refunded map[protocol.Hash]Cents) {
+func (r *reckoning) countPayments(payments []Payment, refunded map[protocol.Hash]Cents) {
 	for _, payment := range payments {
 		if payment.Covered {
 			r.Advanced += payment.Amount
@@ -220,9 +237,9 @@ func (r *reckoning) countPayments(rider protocol.Key, payments []Payment, refund
 			continue
 		}
 		kept := max(0, payment.Amount-refunded[payment.ID])
-		isForAccount := !wasRefused && payment.Order.Number() == AccountNumber(rider)
+		isForAccount := !wasRefused && payment.Order.Number() == AccountNumber(r.rider)
 		if isForAccount {
-			r.chosen.add(kept, payment.Height > r.asked)
+			r.choose(kept, payment.Height)
 		}
 		switch {
 		case !r.horizon.hasAll(from, through) && (wasRefused || !slices.ContainsFunc(r.Unpaid, payment.Repays)):
@@ -232,12 +249,13 @@ func (r *reckoning) countPayments(rider protocol.Key, payments []Payment, refund
 			}
 			if !isForAccount {
 				r.doubted += kept
+				r.inDoubt = append(r.inDoubt, Payment{Amount: kept, Height: payment.Height})
 			}
 			if wasRefused && r.horizon.IsInGap(from, through) && kept == payment.Amount {
 				r.inGaps = append(r.inGaps, Sale{ticket, payment.Height})
 			}
 		case !wasRefused:
-			r.untapped.add(kept, payment.Height > r.asked)
+			r.untapped.add(kept, r.isSinceAsked(payment.Height))
 		case r.horizon.MayLackNews(ticket):
 			r.Held += kept
 			r.doubted += kept
@@ -301,7 +319,7 @@ func (r *reckoning) findDebts(payments []Payment) {
 			others = append(others, ticket)
 		}
 	}
-	lacking := r.doubted - r.Spare()
+	lacking := r.doubted - r.returnedOfDoubted() - r.Spare()
 	for _, ticket := range slices.Backward(append(named, others...)) {
 		if lacking > 0 {
 			r.Debts = append(r.Debts, ticket)
@@ -317,6 +335,21 @@ func (r *reckoning) findDebts(payments []Payment) {
 		}
 		return r.setOff(debt, &r.KeptOut)
 	})
+}
+
+// returnedOfDoubted is how much of the payments in doubt may have gone back as change, before a restore took their taps from the log.
+func (r *reckoning) returnedOfDoubted() (returned Cents) {
+	left := slices.SortedFunc(slices.Values(r.inDoubt), func(a, b Payment) int { return cmp.Compare(a.Height, b.Height) })
+	var earlier Cents
+	for _, payout := range r.Returns {
+		for ; len(left) > 0 && left[0].Height < payout.Height; left = left[1:] {
+			earlier += left[0].Amount
+		}
+		if isReturn(r.rider, payout.Order) {
+			returned = min(earlier, returned+payout.Amount)
+		}
+	}
+	return returned
 }
 
 // setOff takes the first charge that matches a debt from a list, and reports whether there was one.
