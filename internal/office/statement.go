@@ -31,7 +31,7 @@ const (
 	longestRide = 3 * time.Hour
 )
 
-// Statement is one rider's account. Its sums are of all time, and its journeys and adjustments of one period. docs/fares.md describes each field.
+// Statement is one rider's account. Its sums are of all time, and its journeys and adjustments of one period.
 type Statement struct {
 	Chain         protocol.Hash   `json:"chain"`
 	Rider         protocol.Key    `json:"rider"`
@@ -43,17 +43,17 @@ type Statement struct {
 	EntryCharge   protocol.Amount `json:"entryCharge"`
 	AccountNumber uint32          `json:"accountNumber"`
 
-	Brought    ledger.Cents `json:"brought"`
+	Brought    ledger.Cents `json:"brought"` // forward, from journeys that are no longer kept
 	Paid       ledger.Cents `json:"paid"`
-	Pending    ledger.Cents `json:"pending"`
+	Pending    ledger.Cents `json:"pending"` // tickets that she has ridden on, and that may yet be paid
 	Returned   ledger.Cents `json:"returned"`
 	Adjusted   ledger.Cents `json:"adjusted"`
 	Price      ledger.Cents `json:"price"`
 	Credit     ledger.Cents `json:"credit"` // Brought + Paid + Pending − Returned + Adjusted − Price
 	Owed       ledger.Cents `json:"owed"`   // beyond her debts
-	Held       ledger.Cents `json:"held"`
+	Held       ledger.Cents `json:"held"`   // until the gates have reported
 	Prepaid    ledger.Cents `json:"prepaid"`
-	Returnable ledger.Cents `json:"returnable"`
+	Returnable ledger.Cents `json:"returnable"` // if she asked now
 	IsAsking   bool         `json:"isAsking"`
 
 	Journeys     []Journey     `json:"journeys"`
@@ -78,7 +78,7 @@ type Journey struct {
 	Category    string        `json:"category,omitempty"`
 	Pass        string        `json:"pass,omitempty"`
 	Charge      ledger.Cents  `json:"charge"`
-	PaidBy      string        `json:"paidBy"`
+	PaidBy      string        `json:"paidBy"` // ticket, pending, unpaid or permit
 	Price       ledger.Cents  `json:"price"`
 	Rule        ledger.Rule   `json:"rule"`
 	MissingExit bool          `json:"missingExit,omitempty"`

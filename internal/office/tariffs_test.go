@@ -194,7 +194,8 @@ func TestAPassNeedsNoBalanceAndEndsWhenItIsEnded(t *testing.T) {
 		if verdict, _ := her.show(north, 0); verdict.Open != (number == 300) { // only staff can revoke hers
 			t.Errorf("rider %d now gets %+v", number, verdict)
 		}
-		if her.sync(); her.permit.Permit != nil {
+		her.sync()
+		if her.permit.Permit != nil {
 			t.Errorf("she is given %+v", her.permit)
 		}
 	}
@@ -224,7 +225,8 @@ func TestPrepaidCreditThatLostRidesMayHaveSpentStaysForTravel(t *testing.T) {
 	n.dir = backup
 	n.restart()
 	n.round(n.height)
-	if her.sync(); her.permit.Kind != "prepaid" {
+	her.sync()
+	if her.permit.Kind != "prepaid" {
 		t.Errorf("she is given %+v", her.permit)
 	}
 	n.check(n.office.AskReturn(t.Context(), her.key.Key(), n.height))
