@@ -64,6 +64,7 @@ func (a *app) officeCommand() *cobra.Command {
 	terms := gate.Agency{Limits: gate.DefaultLimits}
 	var gates, postgres, feedPath, feedDay string
 	var overlap time.Duration
+	var keepDays uint16
 	command := a.roleCommand(deploy.Office, "Run the agency's office, which keeps its books", func(ctx context.Context, n *nodeSetup) error {
 		if terms.Name == "" || terms.Fare == 0 && feedPath == "" {
 			return cli.Usagef("give the agency's --name, and its --fare or --tariff")
@@ -88,7 +89,8 @@ func (a *app) officeCommand() *cobra.Command {
 		service, err := agency.Open(n.env, agency.Config{
 			File: n.file, Params: n.params, Dir: n.data, Postgres: postgres, Key: key, Terms: terms, Gates: enrolment.Gates, GatesFault: enrolment.Fault,
 			Feed: feed, FeedFrom: feedFrom,
-			Overlap: cmp.Or(overlap, -1), // to the office, 0 is the default
+			Overlap:   cmp.Or(overlap, -1),                              // to the office, 0 is the default
+			Retention: cmp.Or(time.Duration(keepDays)*24*time.Hour, -1), // likewise
 		})
 		if err != nil {
 			return err // as it is: it says that it was opening the office
@@ -103,6 +105,9 @@ func (a *app) officeCommand() *cobra.Command {
 		if _, err := time.Parse(time.DateOnly, feedDay); feedDay != "" && (err != nil || feedPath == "") {
 			return errors.New("--tariff-from takes a day such as 2027-02-01, and needs a --tariff")
 		}
+		if least := uint16(office.LeastRetention.Hours() / 24); keepDays != 0 && keepDays < least {
+			return fmt.Errorf("--keep-days is at least %d, or 0 to keep taps for ever", least)
+		}
 		return terms.CheckSettings()
 	}
 	flags := command.Flags()
@@ -115,6 +120,7 @@ func (a *app) officeCommand() *cobra.Command {
 	flags.StringVar(&gates, "gates", "", "the `file` with a line name,address for each gate (default: "+office.GatesFileName+" beside the cluster file)")
 	flags.StringVar(&postgres, "postgres", "", "keep the books in the PostgreSQL database of this `connection` string, and not in the data directory")
 	flags.DurationVar(&overlap, "overlap", gate.DefaultOverlap, "how long gates still take a fare or a payee that has been replaced")
+	flags.Uint16Var(&keepDays, "keep-days", uint16(office.DefaultRetention.Hours()/24), "how many `days` taps are kept before they are deleted; 0 for ever")
 	flags.IntVar(&limits.Key, "key-limit", limits.Key, "the most unsettled `fares` of one key, at all gates")
 	flags.IntVar(&limits.KeyAtGate, "key-limit-at-gate", limits.KeyAtGate, "the most unsettled `fares` of one key at one gate")
 	flags.IntVar(&limits.Gate, "gate-limit", limits.Gate, "the most unsettled `fares` at one gate")

@@ -5,55 +5,83 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/office/clerk"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// A rider's next tap must not cost more for each that she has made. So the cache closes her old tickets once they come to nothing, and keeps
-// only their totals. News of any of them opens them all again. A tariff with caps or transfers would have to close at the end of a period.
+// A rider's next tap must not cost more for each that she has made. So the cache closes her old tickets once they have come
+// to rest, and keeps only their totals and what they leave her. News of any of them opens them all again.
 
-// closeAfter is how many rows of expired tickets are worth closing.
+// closeAfter is how many rows of old tickets are worth closing.
 const closeAfter = 8
 
-// closing is the totals of a rider's tickets below an order, which leave her no credit and nothing to wait for.
+// closing stands for a rider's tickets below an order.
 type closing struct {
 	totals
-	below protocol.Order
+	below   protocol.Order
+	brought ledger.Opening // whose ID is zero
+}
+
+func (c *closing) part(rider protocol.Key, counted uint64) clerk.Part {
+	return clerk.Part{Rider: rider, From: c.below, Counted: counted, Brought: c.brought}
+}
+
+func (c *closing) sums() []*int64 {
+	return []*int64{(*int64)(&c.brought.Credit), (*int64)(&c.brought.Prepaid), (*int64)(&c.brought.Uncharged)}
+}
+
+// closable returns the order below which a sheet's tickets are worth trying to close, or 0. With a tariff it leaves those that a new tap's price can depend on.
+func (o *Office) closable(sheet *clerk.Sheet) protocol.Order {
+	age := protocol.MaxTapLifetime
+	if !sheet.Horizon.Tariff.IsFlat() {
+		age += protocol.Height(ledger.Reach / o.Agency().BlockTime())
+	}
+	cut := protocol.NewOrder(sheet.Horizon.Clock.Minus(age), 0)
+	old := 0
+	for i := range sheet.Rows {
+		if sheet.Rows[i].Payment.Nonce.Order() < cut {
+			old++
+		}
+	}
+	isOldSetOff := func(sale ledger.Sale) bool { return sale.Order < cut } // which her next payment may undo
+	if old < closeAfter || slices.ContainsFunc(sheet.SetOff, isOldSetOff) || slices.ContainsFunc(sheet.Fares, func(f clerk.Fare) bool { return f.Order < cut && !f.IsAtRest(sheet.Horizon) }) {
+		return 0
+	}
+	return cut
 }
 
 // closeOld returns how far the closings can now reach, given the sheets of all that is above them, and the other sheets that it has read for that.
-func (o *Office) closeOld(ctx context.Context, sheets []*clerk.Sheet, closings []closing, counted uint64) (further []closing, halves []*clerk.Sheet, err error) {
+func (o *Office) closeOld(ctx context.Context, sheets []*clerk.Sheet, closings []closing, counted uint64) (further []closing, others []*clerk.Sheet, err error) {
 	further = slices.Clone(closings)
 	var tried []int
 	var parts []clerk.Part
 	for i, sheet := range sheets {
-		cut := protocol.NewOrder(sheet.Horizon.Clock.Minus(protocol.MaxTapLifetime), 0)
-		old := 0
-		for _, row := range sheet.Rows {
-			if row.Payment.Nonce.Order() < cut {
-				old++
-			}
-		}
-		if old >= closeAfter && sheet.Horizon.Tariff.IsFlat() {
+		if cut := o.closable(sheet); cut != 0 {
 			tried = append(tried, i)
-			rider := sheet.Facts.Rider
-			parts = append(parts, clerk.Part{Rider: rider, From: closings[i].below, Below: cut, Counted: counted}, clerk.Part{Rider: rider, From: cut, Counted: counted})
+			parts = append(parts, clerk.Part{Rider: sheet.Facts.Rider, From: cut, Counted: counted})
 		}
 	}
-	halves, err = o.readParts(ctx, parts)
+	bare, err := o.readParts(ctx, parts)
 	if err != nil {
 		return nil, nil, err
 	}
 	for n, i := range tried {
-		old := halves[2*n]
-		rest := halves[2*n+1]
-		its := o.sumUp(old)
-		both := o.sumUp(rest).totals
-		both.add(&its.totals, 1)
-		isAtRest := its.due == 0 && its.Untold == 0 && old.Credit() == 0 && old.Held == 0
-		if isAtRest && rest.Credit() == sheets[i].Credit() && both == o.sumUp(sheets[i]).totals {
-			further[i].add(&its.totals, 1)
-			further[i].below = parts[2*n].Below
+		parts[n].Brought = sheets[i].Beyond(&bare[n].Account, protocol.Hash{})
+	}
+	rests, err := o.readParts(ctx, parts)
+	if err != nil {
+		return nil, nil, err
+	}
+	for n, i := range tried {
+		whole := sheets[i]
+		rest := rests[n]
+		isOfOneMoment := !whole.Tally.IsBehind && !rest.Tally.IsBehind
+		if isOfOneMoment && whole.GoesOnAs(rest) {
+			further[i].add(new(o.sumUp(whole).totals), 1)
+			further[i].add(new(o.sumUp(rest).totals), -1)
+			further[i].below = parts[n].From
+			further[i].brought = parts[n].Brought
 		}
 	}
-	return further, halves, nil
+	return further, append(bare, rests...), nil
 }

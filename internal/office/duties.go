@@ -34,6 +34,7 @@ func (o *Office) Run(ctx context.Context) error {
 		"reading the final payments":    o.clerk.ReadChain,
 		"keeping the books":             o.keepBooks,
 		"pricing the rides":             o.reprice,
+		"deleting old taps":             o.deleteOld,
 		"looking up the fares":          o.reviewFares,
 		"finding refunds in base money": o.explainBaseOrders,
 		"refunding riders":              o.giveRefunds,

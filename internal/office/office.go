@@ -80,6 +80,8 @@ type Config struct {
 	FeedFrom time.Time
 	// Overlap is how long gates go on taking a fare or a payee that has been replaced; 0 for the default, and below 0 for no time.
 	Overlap time.Duration
+	// Retention is how long taps are kept; 0 for the default, and below 0 for ever. It is at least LeastRetention.
+	Retention time.Duration
 	// Gates returns the name of each gate that may hand in its journal now, or nil if there is no list. It is called for every upload.
 	Gates func() map[protocol.Key]string
 	// IsRevoked reports whether staff have given a gate up. It may be nil.

@@ -32,6 +32,7 @@ func (o *Office) sumUp(sheet *clerk.Sheet) summary {
 	tip := o.tip()
 	s := summarize(sheet, o.Agency().Fare, tip)
 	s.addTally(&sheet.Tally, -1)
+	s.add(deletedOf(sheet), 1)
 	watchUntil := func(height protocol.Height) {
 		s.isWatched = true
 		s.due = min(cmp.Or(s.due, height), height)

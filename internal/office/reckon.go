@@ -85,13 +85,13 @@ func (o *Office) reckon(ctx context.Context, into *reckoning, riders []protocol.
 		if lowest, hasNews := news[rider]; !hasNews || lowest >= before[i].closed.below {
 			closings[i] = before[i].closed
 		}
-		parts[i] = clerk.Part{Rider: rider, From: closings[i].below, Counted: counted}
+		parts[i] = closings[i].part(rider, counted)
 	}
 	sheets, err := o.readParts(ctx, parts)
 	if err != nil {
 		return nil, err
 	}
-	further, halves, err := o.closeOld(ctx, sheets, closings, counted)
+	further, others, err := o.closeOld(ctx, sheets, closings, counted)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func (o *Office) reckon(ctx context.Context, into *reckoning, riders []protocol.
 	into.riders = append(into.riders, riders...)
 	into.before = append(into.before, before...)
 	into.see(sheets)
-	into.see(halves)
+	into.see(others)
 	return sheets, nil
 }
 

@@ -150,7 +150,7 @@ func (s *summary) encode() []byte {
 	}
 	row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(s.exposure)), uint64(s.due))
 	row = binary.AppendUvarint(row, uint64(s.closed.below))
-	for _, n := range append(s.numbers(), s.closed.numbers()...) {
+	for _, n := range slices.Concat(s.numbers(), s.closed.numbers(), s.closed.sums()) {
 		row = binary.AppendUvarint(row, uint64(*n))
 	}
 	return row
@@ -165,7 +165,7 @@ func (s *summary) decode(row []byte) error {
 	s.exposure = int32(d.Varint())
 	s.due = protocol.Height(d.Varint())
 	s.closed.below = protocol.Order(d.Varint())
-	for _, n := range append(s.numbers(), s.closed.numbers()...) {
+	for _, n := range slices.Concat(s.numbers(), s.closed.numbers(), s.closed.sums()) {
 		*n = int64(d.Varint())
 	}
 	if d.Failed() || d.More() {

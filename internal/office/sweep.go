@@ -34,7 +34,7 @@ func (o *Office) sweep(ctx context.Context) error {
 		var height protocol.Height
 		var err error
 		count, height, err = o.readBalances(ctx, from, last.Height)
-		if err != nil || !await.Sleep(ctx, pause) {
+		if err != nil || !await.Sleep(ctx, pause*time.Duration(count)/balancesPage) {
 			return err
 		}
 		oldest = min(oldest, height)

@@ -192,14 +192,14 @@ func (w *world) work() error {
 	}{
 		{"signing", o.signTerms}, {"sweeping", w.sweep}, {"following", o.followChain}, {"reading", o.clerk.ReadChain},
 		{"keeping", o.keepBooks}, {"pricing", w.reprice}, {"looking", o.reviewFares}, {"keeping", o.keepBooks}, {"refunding", o.giveRefunds},
-		{"finding", o.explainBaseOrders}, {"following", o.followChain},
+		{"finding", o.explainBaseOrders}, {"deleting", o.deleteOld}, {"following", o.followChain},
 	}
 	for _, duty := range duties {
 		err := duty.turn(w.Context())
 		if errors.Is(err, errStore) || errors.Is(err, ErrFinalityLost) {
 			return err
 		}
-		if duty.name == "refunding" || duty.name == "finding" || duty.name == "keeping" {
+		if duty.name == "refunding" || duty.name == "finding" || duty.name == "keeping" || duty.name == "deleting" {
 			o.noteOutcome(duty.name, err)
 		}
 		w.afterDuty()

@@ -37,6 +37,7 @@ type Config struct {
 	Overlap    time.Duration // as in [office.Config]
 	Feed       *tariff.Feed  // likewise
 	FeedFrom   time.Time
+	Retention  time.Duration // as in [office.Config]
 	GatesFault func() string // why Gates is out of date, if it is; may be nil
 }
 
@@ -81,6 +82,7 @@ func Open(env *node.Env, config Config) (*Service, error) {
 		Feed:        config.Feed,
 		FeedFrom:    config.FeedFrom,
 		Overlap:     config.Overlap,
+		Retention:   config.Retention,
 		Base:        base,
 		Follower:    follower,
 		Orders:      client.Orders{Followers: follower, Trusted: true},

@@ -75,7 +75,7 @@ func (e *Embedded) Append(_ context.Context, epoch Epoch, entries ...Entry) erro
 	if epoch != e.epoch {
 		return ErrNewEpoch
 	}
-	named, bodies := sortOut(entries)
+	named, bodies, after := sortOut(entries)
 	e.appending.Lock()
 	defer e.appending.Unlock()
 	batch := e.db.NewBatch()
@@ -85,7 +85,7 @@ func (e *Embedded) Append(_ context.Context, epoch Epoch, entries ...Entry) erro
 	}
 	last := e.last
 	for _, body := range bodies {
-		last = Cursor{last.Number + 1, newTag()}
+		last = Cursor{max(last.Number, after) + 1, newTag()}
 		setRow(batch, pageName(last.Number), last.Tag, body)
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {

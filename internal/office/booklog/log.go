@@ -22,6 +22,9 @@ type Entry struct {
 // NewPage returns an entry that the log numbers itself. A view that has a page has every lower one that has not been dropped.
 func NewPage(body []byte) Entry { return Entry{Body: body} }
 
+// NewPageFrom is NewPage for the first of an append. Its number is at least the one given, as a copy of a log that has dropped pages needs.
+func NewPageFrom(number uint64, body []byte) Entry { return Entry{Body: body, Version: number} }
+
 // Cursor names a page. A log that has it has had all that came before it too. The zero value is before the first, which has the number 1.
 type Cursor struct {
 	Number uint64
@@ -124,16 +127,17 @@ func bounds(prefix, after []byte) (from, before []byte) {
 	return slices.MinFunc([][]byte{from, before}, slices.Compare), before
 }
 
-// sortOut returns the entries that have names, by those, and the bodies of the pages.
-func sortOut(entries []Entry) (named []Entry, bodies [][]byte) {
+// sortOut returns the entries that have names, by those, the bodies of the pages, and a number that those must come after.
+func sortOut(entries []Entry) (named []Entry, bodies [][]byte, after uint64) {
 	named = make([]Entry, 0, len(entries))
 	for _, entry := range entries {
 		if entry.Name == nil {
 			bodies = append(bodies, entry.Body)
+			after = max(after, max(1, entry.Version)-1)
 		} else {
 			named = append(named, entry)
 		}
 	}
 	slices.SortStableFunc(named, func(a, b Entry) int { return bytes.Compare(a.Name, b.Name) })
-	return named, bodies
+	return named, bodies, after
 }

@@ -51,7 +51,7 @@ const (
 			insert into kestrel_log select * from (
 				select name, body, version from named
 				union all
-				select '#'::bytea || int8send(coalesce((select ('x' || encode(substr(name, 2), 'hex'))::bit(64)::bigint ` + lastPage + `), 0) + n), body, tag
+				select '#'::bytea || int8send(greatest((select ('x' || encode(substr(name, 2), 'hex'))::bit(64)::bigint ` + lastPage + `), $8::bigint) + n), body, tag
 				from unnest($6::bytea[], $7::bigint[]) with ordinality as pages (body, tag, n)
 			) as entries where (select is_same_epoch and follows from checks)
 			on conflict (name) do update set body = excluded.body, version = excluded.version where excluded.version <> 0
@@ -127,7 +127,7 @@ func (p *Postgres) Renew(ctx context.Context) error {
 
 // Append implements [Log].
 func (p *Postgres) Append(ctx context.Context, epoch Epoch, entries ...Entry) error {
-	entries, newPages := sortOut(entries)
+	entries, newPages, after := sortOut(entries)
 	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Name, b.Name) })
 	var names, bodies [][]byte
 	var versions, replaced, tags []int64
@@ -150,7 +150,7 @@ func (p *Postgres) Append(ctx context.Context, epoch Epoch, entries ...Entry) er
 	var isSameEpoch, follows bool
 	var transaction pgx.Batch // which is sent whole, so an office that hangs holds nobody up
 	transaction.Queue(takeTurn)
-	transaction.Queue(insertEntries, int64(epoch), names, bodies, versions, replaced, newPages, tags).QueryRow(func(row pgx.Row) error {
+	transaction.Queue(insertEntries, int64(epoch), names, bodies, versions, replaced, newPages, tags, int64(after)).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&isSameEpoch, &follows, nil, nil)
 	})
 	if err := connection.SendBatch(ctx, &transaction).Close(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // CopyLog adds all of another log, and may be repeated. What vouches for the rest goes last, so that nothing says that more is here than is.
@@ -67,23 +68,37 @@ func (c *Clerk) copyPages(ctx context.Context, epoch booklog.Epoch, from booklog
 	if len(pages) == 0 {
 		return err // as it is: the log says what failed
 	}
-	var copied booklog.Entry
 	name := shelfCopied.name(number(pages[0].Tag))
-	err = c.readIn(ctx, epoch, func(view booklog.View) (err error) {
-		copied, _, err = first(view, name)
-		return err
-	})
-	for err == nil {
-		pages, err = from.Pages(copied.Version, pagesAtOnce)
-		if len(pages) == 0 || err != nil {
-			break
+	deleted, err := readDeletion(from)
+	for isDone := false; err == nil && !isDone; {
+		var copied booklog.Entry
+		var last booklog.Cursor
+		err = c.readIn(ctx, epoch, func(view booklog.View) (err error) {
+			if copied, _, err = first(view, name); err == nil {
+				last, err = view.Last()
+			}
+			return err // as it is: the log says what failed
+		})
+		if err == nil {
+			pages, err = from.Pages(copied.Version, pagesAtOnce)
 		}
-		copied = booklog.Entry{Name: name, Version: pages[len(pages)-1].Number, Replaces: copied.Version}
-		entries := []booklog.Entry{copied}
-		for _, page := range pages {
-			entries = append(entries, booklog.NewPage(page.Body))
+		isDone = len(pages) == 0
+		if err == nil && !isDone && deleted.Through > 0 && last.Number != copied.Version { // a cut names pages by their numbers
+			err = errNotAlone
 		}
-		err = c.append(ctx, epoch, entries...)
+		if err == nil && !isDone {
+			err = c.append(ctx, epoch, copiesOf(pages, name, copied.Version)...)
+		}
 	}
 	return err // as it is: the log says what failed
 }
+
+func copiesOf(pages []booklog.Page, name []byte, had uint64) []booklog.Entry {
+	entries := []booklog.Entry{{Name: name, Version: pages[len(pages)-1].Number, Replaces: had}, booklog.NewPageFrom(pages[0].Number, pages[0].Body)}
+	for _, page := range pages[1:] {
+		entries = append(entries, booklog.NewPage(page.Body))
+	}
+	return entries
+}
+
+var errNotAlone = protocol.Malformed.With("these books have deleted old taps, so they can move only into a database that no other office has used")

@@ -11,9 +11,10 @@ import (
 
 // This file is the format of the facts about a rider, but for the gates' records.
 
-// The kinds of a rider's entries. The body of a record is the gate's key and then the record. That of any other is JSON.
+// The kinds of a rider's entries. Each body is JSON.
 const (
-	kindTicket      = 'T' // order ‖ ID, of a payment; or order ‖ ID ‖ place, of a record. These come first, so that a scan can pass over the oldest
+	kindCut         = 'A' // mark: the last page that it stands for
+	kindTicket      = 'T' // order ‖ ID, of a payment. These come before the rest, so that a scan can pass over the oldest
 	kindAdjustment  = 'a'
 	kindOpening     = 'b'
 	kindEntitlement = 'e'

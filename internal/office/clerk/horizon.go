@@ -21,6 +21,7 @@ type Horizon struct {
 	Now    time.Time
 	Read   protocol.Height // the final block up to which the log has every account of the agency's
 
+	deletion       deletion
 	purse          protocol.Key                     // the account that returns come from
 	unreadOf       map[protocol.Key]protocol.Height // as Unread, by account
 	unbroken       protocol.Height                  // the clock up to which no block has been skipped
@@ -118,6 +119,10 @@ func (c *Clerk) readHorizon(view booklog.View) (*Horizon, error) {
 			h.unreadOf[account] = max(h.unreadOf[account], hole.through)
 			h.unbroken = min(h.unbroken, hole.clock)
 		}
+	}
+	h.deletion, err = readDeletion(view)
+	if err != nil {
+		return nil, err
 	}
 	sealed, _, err := highest(view, shelfSealed.name())
 	if err != nil {

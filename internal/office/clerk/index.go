@@ -29,8 +29,9 @@ type Cache interface {
 const (
 	indexCursor  = 'C' // the last page that the index has
 	indexTimes   = 'D' // slot ‖ page, that has a record of that time which may be a row of the list of taps
+	indexPurged  = 'P' // the page up to which it has deleted its rows
 	indexRiders  = 'R' // rider ‖ kind ‖ order or ID ‖ spot. The value is the item's kind, its source if it has one, and what the key lacks of it
-	indexTickets = 'T' // ticket, with its owner as the value, unless it has had only plain rides; or ticket ‖ spot, with records that came without their payment
+	indexTickets = 'T' // ticket, with its owner and a spot as the value, unless it has had only plain rides; or ticket ‖ spot, with records that came without their payment
 )
 
 // CacheOrder is the order of bytes, with all of a rider's rows under one prefix. So a file's filter says whether it has any of them.
@@ -60,7 +61,11 @@ func appendSpot(b []byte, page uint64, item int) []byte {
 	return binary.BigEndian.AppendUint64(b, page<<itemBits|uint64(item))
 }
 
-func pageOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-spotSize:]) >> itemBits }
+type spot uint64
+
+func spotOf(key []byte) spot { return spot(binary.BigEndian.Uint64(key[len(key)-spotSize:])) }
+
+func pageOf(key []byte) uint64 { return uint64(spotOf(key)) >> itemBits }
 
 func ticketKey(r *Record) []byte {
 	return slices.Concat([]byte{indexTickets}, number(r.Payment.Expiry), r.ID[:])
@@ -225,7 +230,7 @@ func (c *Clerk) rowsOf(page *booklog.Page) (rows []indexRow, err error) {
 			add(appendSpot(key, page.Number, it.number), []byte{it.kind}, it.source, it.body)
 			it.records.eachListed(func(r *Record) { slots[slotOf(r.Time)] = true })
 			if shown := it.records.first(isOfFare); shown != nil && !it.records.isPlainRide() {
-				add(ticketKey(shown), it.owner.rider[:], number(it.owner.order))
+				add(ticketKey(shown), it.owner.rider[:], number(it.owner.order), appendSpot(nil, page.Number, it.number))
 			}
 		}
 	})
@@ -249,7 +254,7 @@ func (x index) each(prefix, from []byte, visit func(key, value []byte) (goOn boo
 
 // ownerOf returns that of a ticket whose records came without their payment, if any has come with it.
 func (x index) ownerOf(ticket []byte) (owner ownedTicket, isKnown bool, err error) {
-	if isKnown = x.SeekPrefixGE(ticket) && len(x.Value()) == protocol.KeySize+8; isKnown {
+	if isKnown = x.SeekPrefixGE(ticket) && len(x.Value()) == protocol.KeySize+8+spotSize; isKnown {
 		owner = ownedTicket{protocol.Key(x.Value()), protocol.Order(binary.BigEndian.Uint64(x.Value()[protocol.KeySize:]))}
 	}
 	return owner, isKnown, indexFailure(x.Error())

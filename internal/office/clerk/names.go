@@ -20,6 +20,7 @@ const (
 	shelfFiles    shelf = 'a' // mark: the serial of one of the agency's files, which is the body
 	shelfCarried  shelf = 'b' // mark: older books are in the log, and a refund that they signed can run until this height
 	shelfChain    shelf = 'c' // account. The body is its chainProgress, and the version counts the changes
+	shelfDays     shelf = 'd' // the number of a day of blocks. The body is a height of that day, and the last page then
 	shelfEnrolled shelf = 'e' // gate. The body is its name, or empty once it is retired, and the version counts the changes
 	shelfFeeds    shelf = 'f' // the digest of a feed, whose zip file is the body
 	shelfGaps     shelf = 'g' // the first and the last expiry
@@ -27,6 +28,7 @@ const (
 	shelfCopied   shelf = 'i' // the tag of the first page of a log that has been copied into this one. The version is the last page copied
 	shelfPieces   shelf = 'j' // segment. The version is how many of its bytes the log has, and the body how many records
 	shelfCommands shelf = 'k' // register: what staff have commanded
+	shelfDeletion shelf = 'n' // alone. The body is the deletion that is under way or was the last, and the version counts the changes
 	shelfPrices   shelf = 'p' // payee ‖ fare, that a file has named
 	shelfRiders   shelf = 'r' // rider ‖ kind ‖ what tells it from others of its kind. These are kept in pages
 	shelfReports  shelf = 's' // gate. The body is its last Report, and the version counts them
@@ -35,7 +37,7 @@ const (
 )
 
 // vouching has the shelves that say what the log has of the others and of the pages.
-var vouching = []shelf{shelfFilled, shelfPieces, shelfReports, shelfChain, shelfSealed}
+var vouching = []shelf{shelfFilled, shelfPieces, shelfReports, shelfChain, shelfSealed, shelfDays, shelfDeletion}
 
 func (s shelf) name(parts ...[]byte) []byte {
 	return slices.Concat(append([][]byte{{byte(s)}}, parts...)...)

@@ -2,7 +2,9 @@ package clerk
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -22,7 +24,12 @@ func (s *Sum) add(amount ledger.Cents) {
 // Tally counts the steps of some pages that are plain rides, and those that are payments, whatever else is known of their tickets.
 type Tally struct {
 	Rides, Payments Sum
-	IsBehind        bool // the sheet has facts of later pages
+	IsBehind        bool `json:"-"` // the sheet has facts of later pages
+}
+
+func (t *Tally) join(other *Tally) {
+	t.Rides = Sum{t.Rides.Count + other.Rides.Count, t.Rides.Amount + other.Rides.Amount}
+	t.Payments = Sum{t.Payments.Count + other.Payments.Count, t.Payments.Amount + other.Payments.Amount}
 }
 
 // Add counts one more.
@@ -50,7 +57,7 @@ const (
 type Step struct {
 	Kind  StepKind
 	Rider protocol.Key
-	Order protocol.Order // 0 if it may bear on any of her tickets
+	Order protocol.Order // 0 if it may bear on any of her tickets, and the highest if on none
 	Page  uint64
 
 	ID     protocol.Hash // of a plain ride or a payment
@@ -152,6 +159,8 @@ func (p *pagesRead) take(it *item, page uint64, prices Prices) {
 	case it.kind == itemFact && it.fact.Name[kindAt] == kindTicket:
 		step.Kind = NotedPayment
 		step.ID = protocol.Hash(it.fact.Name[kindAt+1+8:])
+	case it.kind == itemFact && isOfNoTicket(it.fact, step.Rider):
+		step.Order = math.MaxUint64
 	case it.kind == itemRecords && it.records.isPlainRide():
 		payment := &it.records[0].Payment
 		step.Kind = PlainRide
@@ -165,6 +174,13 @@ func (p *pagesRead) take(it *item, page uint64, prices Prices) {
 		step.Kind = Sighting
 	}
 	p.steps = append(p.steps, step)
+}
+
+// isOfNoTicket is true of the facts that a rider has day after day: permits and returns.
+func isOfNoTicket(fact booklog.Entry, rider protocol.Key) bool {
+	var payout ledger.Payout
+	kind := fact.Name[kindAt]
+	return kind == kindPermit || kind == kindPayout && json.Unmarshal(fact.Body, &payout) == nil && payout.IsReturnTo(rider)
 }
 
 // Steps reads those of the first pages that are above a number, up to another. It returns the last page that it has read, or else the other.

@@ -16,7 +16,8 @@ import (
 type Part struct {
 	Rider       protocol.Key
 	From, Below protocol.Order
-	Counted     uint64 // the last page that the sheet's Tally is of
+	Counted     uint64         // the last page that the sheet's Tally is of
+	Brought     ledger.Opening // which stands for her tickets below From, unless it is zero
 }
 
 func (p Part) has(order protocol.Order) bool {
@@ -70,6 +71,7 @@ const paymentNameSize = kindAt + 1 + 8 + len(protocol.Hash{})
 type gathering struct {
 	chain    protocol.Hash
 	part     Part
+	cut      *cut // nil if she has had none
 	facts    ledger.Facts
 	records  ticketRecords
 	carried  []Carried
@@ -78,12 +80,21 @@ type gathering struct {
 }
 
 func (c *Clerk) readSheet(x index, part Part) (*Sheet, error) {
-	g := &gathering{chain: c.Chain, part: part, facts: ledger.Facts{Rider: part.Rider}, records: (*x.room)[:0]}
+	last, _, err := x.cutOf(part.Rider)
+	if err != nil {
+		return nil, err
+	}
+	return c.readSheetAfter(x, part, last, nil)
+}
+
+// readSheetAfter goes by a cut, which may be nil, and passes over the rows of some spots as well.
+func (c *Clerk) readSheetAfter(x index, part Part, last *cut, without map[spot]bool) (*Sheet, error) {
+	g := &gathering{chain: c.Chain, part: part, cut: last, facts: ledger.Facts{Rider: part.Rider}, records: (*x.room)[:0]}
 	defer func() { *x.room = g.records }() // a sheet has copies of those that it keeps
 	from := slices.Concat([]byte{indexRiders}, part.Rider[:], []byte{kindTicket}, number(part.From))
 	isWhole := true
 	err := x.each(from[:kindAt], from, func(key, value []byte) bool {
-		isWhole = g.take(key, value)
+		isWhole = without[spotOf(key)] || g.take(key, value)
 		return isWhole
 	})
 	if !isWhole {
@@ -94,14 +105,24 @@ func (c *Clerk) readSheet(x index, part Part) (*Sheet, error) {
 	fateOf := g.facts.Fates(&x.horizon.Horizon)
 	for i := 0; i < len(tickets) && err == nil; i++ {
 		if !tickets[i].isPlainRide() && tickets[i].mayBeIncomplete(fateOf) {
-			tickets[i], err = c.complete(x, tickets[i])
+			tickets[i], err = c.complete(x, tickets[i], last)
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the facts of %v: %w", part.Rider, err)
 	}
+	if part.Brought != (ledger.Opening{}) {
+		g.facts.Openings = append(g.facts.Openings, part.Brought)
+	}
+	if last != nil {
+		g.facts.Openings = append(g.facts.Openings, last.Opening)
+	}
 	sheet := c.newSheet(x.horizon, &g.facts, tickets, slices.DeleteFunc(g.carried, func(t Carried) bool { return !part.has(t.Sale.Order) }))
 	sheet.Tally = g.tally
+	if last != nil && part.From == 0 {
+		sheet.Tally.join(&last.Tally)
+		sheet.Deleted = last.Totals
+	}
 	return sheet, nil
 }
 
@@ -113,22 +134,33 @@ func (g *gathering) take(key, value []byte) (isWhole bool) {
 	if kind == kindTicket && !g.part.has(protocol.Order(binary.BigEndian.Uint64(key[kindAt+1:]))) {
 		return true
 	}
-	isCounted := pageOf(key) <= g.part.Counted
+	page := pageOf(key)
+	if g.cut.hasPage(page) {
+		return true
+	}
+	isCounted := page <= g.part.Counted
 	g.tally.IsBehind = g.tally.IsBehind || !isCounted
 	switch name := key[:len(key)-spotSize]; {
 	case value[0] == itemRecords && len(value) > 1+sourceSize:
 		before := len(g.records)
 		g.records, isWhole = readRecords(g.chain, g.records, value[1:1+sourceSize], value[1+sourceSize:])
-		if its := g.records[before:]; isCounted && its.isPlainRide() {
+		if its := g.records[before:]; isWhole && g.cut.hasTicket(page, its[0].ID) {
+			g.records = g.records[:before]
+		} else if isCounted && its.isPlainRide() {
 			g.tally.Rides.add(ledger.Cents(its[0].Payment.Amount))
 		}
 	case value[0] == itemPayment:
 		var payment ledger.Payment
 		payment, isWhole = readPayment(value[1:])
+		if g.cut.hasTicket(page, payment.ID) {
+			break
+		}
 		g.facts.Payments = append(g.facts.Payments, payment)
 		if isCounted {
 			g.tally.Payments.add(payment.Amount)
 		}
+	case value[0] == itemFact && len(name) == paymentNameSize && g.cut.hasTicket(page, protocol.Hash(name[kindAt+1+8:])):
+		isWhole = true
 	case value[0] == itemFact:
 		isWhole = bytes.Equal(name, g.lastName) || kind == kindCarried && addDecoded(&g.carried, value[1:]) || addFact(&g.facts, kind, value[1:])
 		g.lastName = append(g.lastName[:0], name...)
@@ -175,12 +207,12 @@ func (t ticketRecords) once() ticketRecords {
 }
 
 // complete adds the records of a ticket that came without its payment.
-func (c *Clerk) complete(x index, records ticketRecords) (ticketRecords, error) {
+func (c *Clerk) complete(x index, records ticketRecords, last *cut) (ticketRecords, error) {
 	ticket := ticketKey(&records[0])
 	records = slices.Clip(records)
 	isWhole := true
-	err := x.each(ticket, append(ticket, 0), func(_, value []byte) bool {
-		if isWhole = len(value) > 1+sourceSize; isWhole {
+	err := x.each(ticket, append(ticket, 0), func(key, value []byte) bool {
+		if isWhole = len(value) > 1+sourceSize; isWhole && !last.hasPage(pageOf(key)) {
 			records, isWhole = readRecords(c.Chain, records, value[1:1+sourceSize], value[1+sourceSize:])
 		}
 		return isWhole

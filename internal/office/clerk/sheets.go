@@ -1,6 +1,8 @@
 package clerk
 
 import (
+	"encoding/json"
+
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -11,6 +13,7 @@ type Sheet struct {
 	Facts   *ledger.Facts
 	Horizon *Horizon
 	Tally   Tally
+	Deleted json.RawMessage // the totals of her taps that are gone, as the office gave them. Only a part from the first order has them
 
 	Fares   []Fare // her tickets that a gate has sent or opened for
 	Rows    []Row  // one for each scan but those that take no fare

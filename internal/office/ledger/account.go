@@ -43,8 +43,9 @@ type Account struct {
 	HeldForGood Cents // of what is held, the part whose rides may be lost
 	Backing     Cents // of what she has chosen to prepay, so much is left for a permit
 
-	forgiven  Cents // of what is held, the charges that have been set off all the same
-	uncharged Cents // the rides and penalties that no ticket has paid for
+	forgiven     Cents // of what is held, the charges that have been set off all the same
+	prepaidInAll Cents // before it has made up for anything
+	uncharged    Cents // the rides and penalties that no ticket has paid for
 }
 
 // Returned is a payout that counts.
@@ -89,6 +90,7 @@ func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 	r.countAdjustments(facts)
 	refunded := r.countPayouts(facts, payments)
 	r.countPayments(payments, refunded)
+	r.prepaidInAll = r.untapped.all
 	r.Prepaid = r.untapped.left(r.uncharged)
 	r.Backing = max(0, min(r.chosen.left(r.uncharged), r.Spare()-r.doubted))
 	spentUnseen := min(r.chosen.beforeGap, max(0, r.chosen.all-r.uncharged)) // perhaps, on permits whose entries are lost. She can still ride on it
@@ -166,6 +168,7 @@ func (r *reckoning) countAdjustments(facts *Facts) {
 		r.Brought += opening.Credit
 		r.untapped.add(opening.Prepaid, r.isSinceAsked(0))
 		r.choose(opening.Prepaid, 0)
+		r.uncharged += opening.Uncharged
 	}
 }
 

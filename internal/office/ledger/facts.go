@@ -137,6 +137,7 @@ func (e *Entitlement) HoldsAt(t time.Time) bool { return !t.Before(e.From) && t.
 type Opening struct {
 	ID              protocol.Hash
 	Credit, Prepaid Cents
+	Uncharged       Cents // their rides and penalties that no ticket paid for, which what she prepays first makes up for
 }
 
 // Permit is the office's word that she may enter without paying.

@@ -71,6 +71,9 @@ func AccountNumber(rider protocol.Key) uint32 {
 	return protocol.NewOrder(0, binary.BigEndian.Uint32(digest[:])).Number()
 }
 
+// IsReturnTo reports whether a payout is a return of a rider's credit.
+func (p Payout) IsReturnTo(rider protocol.Key) bool { return isReturn(rider, p.Order) }
+
 func isReturn(rider protocol.Key, order protocol.Order) bool {
 	return order == returnOrder(rider, turnOf(order.Height()))
 }
