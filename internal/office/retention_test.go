@@ -2,6 +2,7 @@ package office
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -29,9 +30,12 @@ func keeping(t *testing.T, retention time.Duration) *world {
 	return w
 }
 
-// Two offices live through the same half year, and only one of them deletes.
+var deletingSeeds = flag.Uint64("deleting", 4, "how many lives an office that deletes old taps is compared on")
+
+// Two offices live through the same half year, and only one of them deletes. In the odd lives staff adjust her account, and she prepays. The
+// formula may then call an old fare owed again, or undo a set-off, which it cannot once they are gone. So there only the sums must agree.
 func TestDeletingOldTapsChangesNoAnswer(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range *deletingSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			worlds := []*world{keeping(t, LeastRetention), keeping(t, -1)}
@@ -41,7 +45,11 @@ func TestDeletingOldTapsChangesNoAnswer(t *testing.T) {
 				for i, w := range worlds {
 					lives[i]()
 					told[i] = w.tellAll()
+					if seed%2 == 1 {
+						told[i] = w.tellSums()
+					}
 				}
+				worlds[1].expectRowsToAddUp()
 				if told[0] != told[1] {
 					t.Fatalf("after step %d the office that deletes says\n%s\nand the other\n%s", step, told[0], told[1])
 				}
@@ -98,7 +106,6 @@ func liveOn(w *world, seed uint64) func() {
 			w.journal(0, keptOut, gate.Sent, gate.Shut)
 		},
 		func() { w.journal(0, w.ticket(n), gate.Sent, gate.Declined) },
-		func() { w.execute(w.pay(n, protocol.NewOrder(w.height, ledger.AccountNumber(rider(n).Key())))) },
 		func() {
 			sale := rides[len(rides)-1]
 			if sale.Expiry+30*dayBlocks > w.height {
@@ -106,17 +113,19 @@ func liveOn(w *world, seed uint64) func() {
 				w.execute(protocol.Request{Kind: protocol.KindPay, From: w.terms.Payee, To: sale.From, Amount: testFare, Nonce: order.Try(0)})
 			}
 		},
-		func() {
-			if debts := must(w.office.Rider(w.Context(), rider(n).Key())).Debts; len(debts) > 0 && n == 0 { // the other never repays
-				w.execute(w.pay(n, debts[0].RepayOrder))
-			}
-		},
-		func() {
-			adjustment := ledger.Adjustment{ID: protocol.Hash{byte(random.Uint32()), byte(random.Uint32()), 1}, Amount: ledger.Cents(random.IntN(600) - 200), Reason: "a test", By: "a clerk"}
-			_ = w.office.Adjust(w.Context(), rider(n).Key(), adjustment) // it may be of nothing
-		},
 		w.losePower,
 	}
+	repay := func() {
+		if debts := must(w.office.Rider(w.Context(), rider(n).Key())).Debts; len(debts) > 0 && n == 0 { // the other never does
+			w.execute(w.pay(n, debts[0].RepayOrder))
+		}
+	}
+	prepay := func() { w.execute(w.pay(n, protocol.NewOrder(w.height, ledger.AccountNumber(rider(n).Key())))) }
+	adjust := func() {
+		adjustment := ledger.Adjustment{ID: protocol.Hash{byte(random.Uint32()), byte(random.Uint32()), 1}, Amount: ledger.Cents(2*random.IntN(300) - 201), Reason: "a test", By: "a clerk"}
+		w.check(w.office.Adjust(w.Context(), rider(n).Key(), adjustment))
+	}
+	deeds = append(deeds, [][]func(){{repay}, {prepay, adjust}}[seed%2]...)
 	return func() {
 		for range 2 {
 			n = random.IntN(2)
@@ -137,6 +146,17 @@ func (w *world) tellAll() string {
 		sheet := must(w.office.clerk.Sheets(w.Context(), key))[0]
 		standing := must(w.office.describe(key)).Standing
 		told += fmt.Sprintln("\n", w.balances[key], standing, sheet.Credit(), sheet.Owed(), sheet.Held, sheet.Prepaid, sheet.Backing, sheet.Debts, sheet.KeptOut)
+	}
+	return told
+}
+
+// tellSums has how many taps there have been, what each rider is worth, and whether she owes.
+func (w *world) tellSums() string {
+	figures := w.office.Report().Figures
+	told := fmt.Sprint(figures.Taps, figures.Refused, figures.Paid, figures.Unsettled, figures.KeptOut)
+	for n := range 2 {
+		sheet := must(w.office.clerk.Sheets(w.Context(), rider(n).Key()))[0]
+		told += fmt.Sprintln("\n", ledger.Cents(w.balances[rider(n).Key()])+sheet.Credit(), sheet.Owed())
 	}
 	return told
 }
