@@ -47,6 +47,7 @@ func TestARideKeepsItsPassAndTheNewestFareWhileTheOfficeIsDown(t *testing.T) {
 	terms.Office = "http://" + server.Listener.Addr().String()
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Config.Protocols.SetHTTP1(true)
 	server.Start()
 	given := terms
 	given.Key = metro.Key()

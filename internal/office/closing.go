@@ -30,13 +30,17 @@ func (c *closing) sums() []*int64 {
 	return []*int64{(*int64)(&c.brought.Credit), (*int64)(&c.brought.Prepaid), (*int64)(&c.brought.Uncharged)}
 }
 
-// closable returns the order below which a sheet's tickets are worth trying to close, or 0. With a tariff it leaves those that a new tap's price can depend on.
-func (o *Office) closable(sheet *clerk.Sheet) protocol.Order {
-	age := protocol.MaxTapLifetime
-	if !sheet.Horizon.Tariff.IsFlat() {
-		age += protocol.Height(ledger.Reach / o.Agency().BlockTime())
+// reach returns how many blocks back the tickets go that a new tap or its price can depend on.
+func (o *Office) reach(horizon *clerk.Horizon) protocol.Height {
+	if horizon.Tariff.IsFlat() {
+		return protocol.MaxTapLifetime
 	}
-	cut := protocol.NewOrder(sheet.Horizon.Clock.Minus(age), 0)
+	return protocol.MaxTapLifetime + protocol.Height(ledger.Reach/o.Agency().BlockTime())
+}
+
+// closable returns the order below which a sheet's tickets are worth trying to close, or 0.
+func (o *Office) closable(sheet *clerk.Sheet) protocol.Order {
+	cut := protocol.NewOrder(sheet.Horizon.Clock.Minus(o.reach(sheet.Horizon)), 0)
 	old := 0
 	for i := range sheet.Rows {
 		if sheet.Rows[i].Payment.Nonce.Order() < cut {

@@ -124,6 +124,7 @@ func (o *Office) beginPeriod(ctx context.Context, from, before time.Time) (*Peri
 	lack(len(p.LackingGates) > 0, fmt.Sprintf("%d gates have not handed in all of it", len(p.LackingGates)))
 	lack(horizon.Unread >= max(1, p.FirstBlock), "no follower keeps some of its blocks")
 	lack(horizon.IsInGap(p.FirstBlock, p.NextBlock+protocol.MaxTapLifetime), "a restore may have lost some of its taps for good")
+	lack(horizon.Deleted != 0 && p.FirstBlock <= horizon.Deleted+o.reach(horizon), "taps of it have been deleted, or ones that its prices depend on")
 	lack(o.lackingTariff() != "", "the log has lost a tariff")
 	return p, horizon, nil
 }

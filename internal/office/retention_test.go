@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -209,6 +210,9 @@ func TestADeletedTapIsInNeitherTheLogNorTheCacheAndTheBooksStillMove(t *testing.
 	}
 	if inLog, inCache := isStored(recent); !inLog || !inCache {
 		t.Error("the new tap has gone")
+	}
+	if period := must(w.office.Period(t.Context(), time.Unix(0, 0), time.Unix(1, 0))); !strings.Contains(fmt.Sprint(period.Lacks), "deleted") {
+		t.Errorf("a period whose taps are gone lacks only %q", period.Lacks)
 	}
 
 	config := w.office.config

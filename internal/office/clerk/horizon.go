@@ -14,12 +14,13 @@ import (
 // Horizon is what one view of the log says of all riders alike.
 type Horizon struct {
 	ledger.Horizon
-	Epoch  booklog.Epoch
-	End    booklog.Cursor // the last page that the facts are of
-	Prices Prices
-	Tariff pricing.Schedule
-	Now    time.Time
-	Read   protocol.Height // the final block up to which the log has every account of the agency's
+	Epoch   booklog.Epoch
+	End     booklog.Cursor // the last page that the facts are of
+	Prices  Prices
+	Tariff  pricing.Schedule
+	Now     time.Time
+	Deleted protocol.Height // the taps that the log had by then are gone or going, or 0
+	Read    protocol.Height // the final block up to which the log has every account of the agency's
 
 	deletion       deletion
 	purse          protocol.Key                     // the account that returns come from
@@ -124,6 +125,7 @@ func (c *Clerk) readHorizon(view booklog.View) (*Horizon, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.Deleted = h.deletion.Before
 	sealed, _, err := highest(view, shelfSealed.name())
 	if err != nil {
 		return nil, err
