@@ -24,14 +24,15 @@ type books struct {
 	state     atomic.Pointer[booksState]
 	isCurrent atomic.Bool // this run has read the pages to their end, and the cache has not been emptied since
 
-	mu        sync.Mutex            // held from reading a sheet until its summary is stored
-	epoch     booklog.Epoch         // in which the log is known to have all that the cache has seen
-	dueFrom   protocol.Height       // nobody is due before this, so a scan need not step over those who were
-	reviewed  protocol.Height       // the height of the last review, which may be the operator's word
-	returning map[protocol.Key]bool // the riders to whom something is due
-	watched   map[protocol.Key]bool // those whose summaries say so
-	awaited   *awaited              // nil until this run has read the pages again that may have such rides
-	repriceAt protocol.Height
+	mu          sync.Mutex            // held from reading a sheet until its summary is stored
+	epoch       booklog.Epoch         // in which the log is known to have all that the cache has seen
+	dueFrom     protocol.Height       // nobody is due before this, so a scan need not step over those who were
+	reviewed    protocol.Height       // the height of the last review, which may be the operator's word
+	returning   map[protocol.Key]bool // the riders to whom something is due
+	watched     map[protocol.Key]bool // those whose summaries say so
+	awaited     *awaited              // nil until this run has read the pages again that may have such rides
+	repricedFor time.Time             // the night before the last repricing
+	repriceAt   protocol.Height
 }
 
 // booksState is stored with every change of a summary.

@@ -28,7 +28,8 @@ func (o *Office) reprice(ctx context.Context) error {
 	state := *b.state.Load()
 	epoch := b.epoch
 	b.mu.Unlock()
-	if !b.isCurrent.Load() || o.Height() < b.repriceAt {
+	night := o.schedule().Night(o.config.Now()) // when change goes back, so it waits no longer
+	if !b.isCurrent.Load() || o.Height() < b.repriceAt && !night.After(b.repricedFor) {
 		return nil
 	}
 	count := 0
@@ -51,6 +52,7 @@ func (o *Office) reprice(ctx context.Context) error {
 		}
 		count += len(news)
 	}
+	b.repricedFor = night
 	b.repriceAt = o.Height() + min(protocol.Height(count/repricedPerBlock), protocol.DefaultLifetime)
 	return nil
 }

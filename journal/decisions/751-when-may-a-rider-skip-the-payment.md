@@ -9,6 +9,7 @@ A season ticket, free travel, a reached cap, an open transfer and prepaid credit
 | **A permit only where and while any journey would cost her nothing, or her credit covers it** | A transfer that is free only for some legs gets none. She pays, and is credited |
 
 The office finds that by asking the pricer, so it has no rule of its own for any product. The permit lists networks, and a gate compares them with its place.
+The end of a transfer was first found by bisection. Random travel showed that a senior, who rides free after the peak, then had a permit through the peak.
 
 **A permit never shuts a gate.** The ticket beside it is always for the entry charge, so one that is late, revoked, forged, over a limit or for another network just costs her that until the night.
 

@@ -3,7 +3,6 @@ package pricing
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -16,6 +15,8 @@ const (
 	freeStep = 5 * time.Minute
 	// transferLegs is how many of her last rides are tried for an open transfer.
 	transferLegs = 8
+	// longestTransfer is how far ahead that is tried.
+	longestTransfer = 3 * time.Hour
 )
 
 // Free says where and until when any journey that she could begin would cost her nothing. A permit for that can make her no debt.
@@ -130,10 +131,14 @@ func (p *pricer) transfer(s Schedule, network string, now, limit time.Time) (Rea
 	if !p.mayTransfer(s, network, now) {
 		return "", now
 	}
-	stepEnd := func(n int) time.Time { return now.Truncate(freeStep).Add(time.Duration(n) * freeStep) }
-	steps := sort.Search(int(limit.Sub(now)/freeStep), func(n int) bool { return !p.mayTransfer(s, network, stepEnd(n+1)) })
-	if steps == 0 {
+	until := now
+	for _, step := range []time.Duration{3 * freeStep, freeStep} { // it cannot bisect, since a later hour may be free for another reason
+		for next := until.Truncate(step).Add(step); next.Sub(now) <= longestTransfer && !next.After(limit) && p.mayTransfer(s, network, next); next = next.Add(step) {
+			until = next
+		}
+	}
+	if until.Equal(now) {
 		return "", now
 	}
-	return MayTransfer, stepEnd(steps)
+	return MayTransfer, until
 }
