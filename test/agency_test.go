@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/console"
 	"github.com/kestrel-transit/kestrel/internal/office"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -191,8 +192,10 @@ func TestAnAgencyFromATopologyRidesOutAnOutage(t *testing.T) {
 }
 
 // localAgency is the one that `kestrel up` runs.
-func (w *world) localAgency() agency {
-	running, err := console.StartAgency(w.ctx, w.net, 2_75, nil)
+func (w *world) localAgency() agency { return w.localAgencyOn(nil) }
+
+func (w *world) localAgencyOn(feed *tariff.Feed) agency {
+	running, err := console.StartAgency(w.ctx, w.net, 2_75, feed)
 	w.must(err)
 	w.Cleanup(func() { w.must(running.Close()) })
 	path := filepath.Join(w.net.File().DataDir(deploy.Office, 0), office.FileName)

@@ -202,37 +202,44 @@ func TestAPassNeedsNoBalanceAndEndsWhenItIsEnded(t *testing.T) {
 }
 
 func TestPrepaidCreditThatLostRidesMayHaveSpentStaysForTravel(t *testing.T) {
-	n := newTown(t, 0, "")
-	her := n.newWallet(0)
-	her.payIntoAccount(20_00)
-	days := func(count int) {
-		for range count {
-			for i := range stations {
-				n.reboot(i, false)
+	for isLost, want := range map[bool]protocol.Amount{false: 4_00, true: 20_00} {
+		n := newTown(t, 0, "")
+		her := n.newWallet(0)
+		her.payIntoAccount(20_00)
+		days := func(count int) {
+			for range count {
+				for i := range stations {
+					n.reboot(i, false)
+				}
+				n.round(n.height - n.height%ledger.Turn + 46*ledger.Turn + ledger.Turn/2)
+				n.round(n.height + untilFinal)
 			}
-			n.round(n.height + aDay + 2*anHour)
-			n.round(n.height + ledger.Turn/2)
 		}
-	}
-	days(4)
-	backup := n.restart()
-	n.round(n.height)
-	her.sync()
-	if !her.journey(north, southExit) {
-		t.Fatal("she has paid")
-	}
-	days(4)
-	n.dir = backup
-	n.restart()
-	n.round(n.height)
-	her.sync()
-	if her.permit.Kind != "prepaid" {
-		t.Errorf("she is given %+v", her.permit)
-	}
-	n.check(n.office.AskReturn(t.Context(), her.key.Key(), n.height))
-	days(4)
-	if spent := 5_000_00 - n.balances[her.key.Key()]; spent < 4_00 {
-		t.Errorf("for a ride of 4.00 she has paid %v", spent)
+		days(4)
+		backup := n.restart()
+		n.round(n.height)
+		her.sync()
+		if !her.journey(north, southExit) {
+			t.Fatal("she has paid")
+		}
+		days(5)
+		if isLost {
+			n.dir = backup
+			n.restart()
+		}
+		n.round(n.height)
+		if s := her.statement(); (len(s.Journeys) == 0) != isLost {
+			t.Fatalf("lost: %t; her statement is %+v", isLost, s)
+		}
+		n.check(n.office.AskReturn(t.Context(), her.key.Key(), n.height))
+		days(2)
+		if spent := 5_000_00 - n.balances[her.key.Key()]; spent != want {
+			t.Errorf("lost: %t; for a ride of 4.00 she has paid %v", isLost, spent)
+		}
+		her.sync()
+		if (her.permit.Kind == "prepaid") != isLost {
+			t.Errorf("lost: %t; she is given %+v", isLost, her.permit)
+		}
 	}
 }
 

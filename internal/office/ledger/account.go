@@ -92,10 +92,10 @@ func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 	r.countPayments(payments, refunded)
 	r.prepaidInAll = r.untapped.all
 	r.Prepaid = r.untapped.left(r.uncharged)
-	r.Backing = max(0, min(r.chosen.left(r.uncharged), r.Spare()-r.doubted))
 	spentUnseen := min(r.chosen.beforeGap, max(0, r.chosen.all-r.uncharged)) // perhaps, on permits whose entries are lost. She can still ride on it
 	r.Held += spentUnseen
 	r.HeldForGood += spentUnseen
+	r.Backing = max(0, min(max(r.chosen.left(r.uncharged), spentUnseen), r.Spare()-r.doubted))
 	oldestFirst := func(a, b Sale) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), bytes.Compare(a.ID[:], b.ID[:])) }
 	slices.SortFunc(r.KeptOut, oldestFirst)
 	slices.SortFunc(r.inGaps, oldestFirst)
