@@ -1,0 +1,174 @@
+package topup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// turn is how many blocks lie between a top-up's orders. Each height within it begins the turn of one lane.
+	turn protocol.Height = 64
+	// life is how many blocks of its turn can take a deposit.
+	life = turn - protocol.MaxReorgDepth
+	// entriesAtOnce bounds one read of the base chain's queue.
+	entriesAtOnce = 16_384
+	// payTimeout bounds one round. What it has read by then is kept.
+	payTimeout = time.Minute
+	// markEvery is how many blocks with no deposit are read before the log is told so.
+	markEvery protocol.Height = 1_024
+)
+
+// progress is how far this office has read the chain. It holds only while the log has lost nothing.
+type progress struct {
+	epoch           booklog.Epoch
+	through, marked protocol.Height
+}
+
+// Pay sends the deposits whose turn it is. Call it every few blocks, from one goroutine.
+func (t *Teller) Pay(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, payTimeout)
+	defer cancel()
+	_, tip, err := t.Base.Chain(ctx)
+	if err != nil {
+		return fmt.Errorf("asking for the tip: %w", err)
+	}
+	if err := t.readDeposits(ctx, tip.Height.Minus(protocol.MaxReorgDepth)); err != nil {
+		return err
+	}
+	var due []protocol.Request
+	for start := (tip.Height + 2).Minus(life); start <= tip.Height; start++ { // the next block can take these
+		unpaid, err := t.settleLane(ctx, byte(start%turn))
+		if err != nil {
+			return err
+		}
+		for _, topUp := range unpaid {
+			due = append(due, topUp.depositAt(start))
+		}
+	}
+	return t.send(ctx, due)
+}
+
+func (t *TopUp) depositAt(start protocol.Height) protocol.Request {
+	order := protocol.NewOrder(start, t.stamp().number)
+	return protocol.Request{Kind: protocol.KindDeposit, To: t.Rider, Amount: t.Amount - t.Kept, Nonce: order.Try(0), Expiry: start + life - 1}
+}
+
+// readDeposits puts in the log the top-ups' deposits up to a block that no reorg can reach.
+func (t *Teller) readDeposits(ctx context.Context, fixed protocol.Height) error {
+	err := t.Log.View(ctx, func(view booklog.View) error {
+		marked, err := highest(view, name(kindRead))
+		if err == nil && (view.Epoch() != t.read.epoch || protocol.Height(marked) > t.read.through) {
+			t.read = progress{epoch: view.Epoch(), through: protocol.Height(marked), marked: protocol.Height(marked)}
+		}
+		return err
+	})
+	if err != nil {
+		return err // as it is: the log says what failed
+	}
+	for t.read.through < fixed {
+		entries, through, err := t.Base.Queue(ctx, t.read.through+1, fixed, entriesAtOnce)
+		if err != nil {
+			return fmt.Errorf("reading the deposits from block %d: %w", t.read.through+1, err)
+		}
+		if through <= t.read.through {
+			return protocol.Unavailable.With("the base node has yet to reach block %d", fixed)
+		}
+		if found := t.depositsAmong(entries); len(found) > 0 || through >= t.read.marked+markEvery {
+			if err := t.Log.Append(ctx, t.read.epoch, append(found, booklog.Entry{Name: name(kindRead, mark(through))})...); err != nil {
+				return fmt.Errorf("storing the deposits up to block %d: %w", through, err)
+			}
+			t.read.marked = through
+		}
+		t.read.through = through
+	}
+	return nil
+}
+
+func (t *Teller) depositsAmong(entries []protocol.Entry) (found []booklog.Entry) {
+	agency := t.Key.Key()
+	for i := range entries {
+		deposit := &entries[i].Request
+		order := deposit.Nonce.Order()
+		if deposit.Kind == protocol.KindDeposit && deposit.From == agency && deposit.Expiry == order.Height()+life-1 {
+			topUp := stamp{lane: byte(order.Height() % turn), number: order.Number()}.nameFor(deposit.To)
+			found = append(found, booklog.Entry{Name: append(topUp, number(order)...), Body: number(deposit.Amount)})
+		}
+	}
+	return found
+}
+
+// settleLane takes the paid top-ups at the head of a lane out of its line, and returns the unpaid.
+func (t *Teller) settleLane(ctx context.Context, lane byte) (unpaid []*TopUp, err error) {
+	var waiting line
+	var topUps []*TopUp
+	err = t.Log.View(ctx, func(view booklog.View) (err error) {
+		if view.Epoch() != t.read.epoch { // it may have lost deposits that were read
+			return booklog.ErrNewEpoch
+		}
+		waiting, err = lineOf(view, lane)
+		if err != nil {
+			return err
+		}
+		for _, topUpName := range waiting.names {
+			topUp, err := topUpAt(view, topUpName)
+			if err != nil {
+				return err
+			}
+			topUps = append(topUps, topUp)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err // as it is: the log says what failed
+	}
+	settled := booklog.Entry{Name: name(kindSettled, []byte{lane}), Version: waiting.settled, Replaces: waiting.settled}
+	var credits []booklog.Entry
+	for _, topUp := range topUps {
+		if !topUp.IsPaid() {
+			unpaid = append(unpaid, topUp)
+		} else if len(unpaid) == 0 {
+			settled.Version++
+			if rest := int64(topUp.Amount) - int64(topUp.Kept) - int64(topUp.deposited); rest != 0 { // a log that was lost kept back another sum
+				id := topUp.ID()
+				credits = append(credits, t.Books.Prepayment(topUp.Rider, sha256.Sum256(id[:]), rest))
+			}
+		}
+	}
+	if settled.Version > settled.Replaces {
+		if err := t.Log.Append(ctx, t.read.epoch, append(credits, settled)...); err != nil && !errors.Is(err, booklog.ErrOvertaken) {
+			return nil, fmt.Errorf("storing that top-ups are paid: %w", err)
+		}
+	}
+	return unpaid, nil
+}
+
+// send posts deposits in the order of their nonces, since the agency's account keeps only some gaps between them.
+func (t *Teller) send(ctx context.Context, due []protocol.Request) (failure error) {
+	if len(due) == 0 {
+		return nil
+	}
+	slices.SortFunc(due, func(a, b protocol.Request) int { return cmp.Compare(a.Nonce, b.Nonce) })
+	txs := make([][]byte, len(due))
+	for i := range due {
+		due[i].Sign(t.Chain, t.Key)
+		txs[i] = due[i].Encode(t.Chain)
+	}
+	for i, result := range t.Base.Post(ctx, txs...) {
+		switch {
+		case result.Err == nil, errors.Is(result.Err, protocol.NonceUsed), errors.Is(result.Err, protocol.Expired): // it has another turn
+		case errors.Is(result.Err, protocol.InsufficientFunds):
+			failure = protocol.InsufficientFunds.With("the agency's base account has too little: transfer more to %v", t.Key.Key())
+		case failure == nil:
+			failure = fmt.Errorf("depositing %v: %w", due[i].Amount, result.Err)
+		}
+	}
+	return failure
+}

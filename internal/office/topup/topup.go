@@ -1,0 +1,170 @@
+// Package topup turns money that a payment provider or a kiosk has taken into a deposit from the agency's base account.
+//
+// A top-up is deposited once, however many offices send it and whatever their logs have lost. Nothing is stored before it is sent:
+//
+//   - Its provider and key give it a [stamp], which every deposit for it carries onto the chain.
+//   - It has one order in each turn of 64 blocks, which the chain charges once. That expires so early
+//     that no reorg can reach its last block when the next turn begins.
+//   - An office signs in a turn only when it has read the chain through the expiry of the last, and found no deposit with the stamp.
+//
+// journal/decisions/760 has the rivals.
+package topup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/office/booklog"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// MaxAmount is the largest top-up.
+const MaxAmount protocol.Amount = 10_000_00
+
+// KeyReused refuses a call whose key names another top-up.
+const KeyReused protocol.Code = "key_reused"
+
+var validKey = regexp.MustCompile(`^[!-~]{1,128}$`)
+
+// Base is what top-ups need of a [client.Base].
+type Base interface {
+	Chain(ctx context.Context) (protocol.Params, protocol.Header, error)
+	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
+	Post(ctx context.Context, txs ...[]byte) []client.Result
+}
+
+// Books is where what is kept back from a deposit goes.
+type Books interface {
+	// EntryCharge returns what a rider's credit must cover for her to get a permit.
+	EntryCharge() protocol.Amount
+	// Prepayment returns an entry of the log that adds to a rider's credit, or takes from it.
+	Prepayment(rider protocol.Key, id protocol.Hash, cents int64) booklog.Entry
+}
+
+// Teller takes top-ups in, and pays them. It is safe for concurrent use, but for [Teller.Pay].
+type Teller struct {
+	Chain protocol.Hash
+	Key   protocol.Signer // the agency's
+	Log   booklog.Log
+	Base  Base
+	Books Books
+	Now   func() time.Time
+
+	joining [turn]sync.Mutex // of each lane, so that this office's calls do not race for one place
+	read    progress
+}
+
+// Call is a provider's word that it has taken money.
+type Call struct {
+	Provider string          `json:"provider"`
+	Key      string          `json:"key"` // the provider's own name for the top-up
+	Rider    protocol.Key    `json:"address"`
+	Amount   protocol.Amount `json:"amount"`
+}
+
+// TopUp is a call that the office has accepted.
+type TopUp struct {
+	Call
+	TimeMs int64           `json:"timeMs"`
+	Kept   protocol.Amount `json:"kept"` // as her credit, so that she can ride before the deposit has arrived
+
+	deposited protocol.Amount // beyond the reach of a reorg, or 0
+}
+
+// IsPaid reports whether no reorg can undo its deposit.
+func (t *TopUp) IsPaid() bool { return t.deposited > 0 }
+
+// ID is the same for every repeat of a call.
+func (c *Call) ID() protocol.Hash {
+	return sha256.Sum256([]byte("kestrel top-up " + c.Provider + "\n" + c.Key))
+}
+
+// Number returns that of its deposit's order.
+func (c *Call) Number() uint32 { return c.stamp().number }
+
+// stamp tells a top-up from the others of its rider, on the chain. It is the height of its orders within a turn, and their number.
+type stamp struct {
+	lane   byte
+	number uint32
+}
+
+func (c *Call) stamp() stamp {
+	id := c.ID()
+	return stamp{lane: id[4] % byte(turn), number: binary.BigEndian.Uint32(id[:]) % protocol.OrderNumbers}
+}
+
+func (c *Call) check() error {
+	switch {
+	case !validKey.MatchString(c.Key):
+		return protocol.Malformed.With("key must have 1 to 128 ASCII characters, and no space")
+	case !c.Rider.Usable():
+		return protocol.BadKey.With("anyone could spend what is sent to that address")
+	case c.Amount == 0:
+		return protocol.ZeroAmount.With("amount must be at least 1 cent")
+	case c.Amount > MaxAmount:
+		return protocol.TooLarge.With("a top-up is at most %v", MaxAmount)
+	}
+	return nil
+}
+
+// Accept returns once the log has a top-up, and her credit has what is kept back. It needs no node of the chain.
+func (t *Teller) Accept(ctx context.Context, call Call) (*TopUp, error) {
+	if err := call.check(); err != nil {
+		return nil, err
+	}
+	wanted := &TopUp{Call: call, TimeMs: t.Now().UnixMilli()}
+	if charge := t.Books.EntryCharge(); call.Amount > charge {
+		wanted.Kept = charge
+	}
+	joining := &t.joining[call.stamp().lane]
+	joining.Lock()
+	defer joining.Unlock()
+	for {
+		accepted, err := t.enter(ctx, wanted)
+		if !errors.Is(err, booklog.ErrOvertaken) {
+			return accepted, err
+		}
+	}
+}
+
+// enter adds a top-up with its place in its lane and its credit, all or none, unless the log has it.
+func (t *Teller) enter(ctx context.Context, wanted *TopUp) (accepted *TopUp, err error) {
+	var entries []booklog.Entry
+	var epoch booklog.Epoch
+	err = t.Log.View(ctx, func(view booklog.View) (err error) {
+		epoch = view.Epoch()
+		accepted, err = earlier(view, &wanted.Call)
+		if accepted == nil && err == nil {
+			entries, err = entriesOf(view, wanted)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err // as it is: it has a code, for the caller
+	}
+	if accepted == nil && wanted.Kept > 0 {
+		entries = append(entries, t.Books.Prepayment(wanted.Rider, wanted.ID(), int64(wanted.Kept)))
+	}
+	// With no entries, this makes durable what the view has shown.
+	if err := t.Log.Append(ctx, epoch, entries...); err != nil {
+		return nil, fmt.Errorf("storing the top-up: %w", err)
+	}
+	return cmp.Or(accepted, wanted), nil
+}
+
+// Of returns a rider's top-ups, newest first.
+func (t *Teller) Of(ctx context.Context, rider protocol.Key) (all []*TopUp, err error) {
+	err = t.Log.View(ctx, func(view booklog.View) (err error) {
+		all, err = topUpsBelow(view, name(kindRider, rider[:]))
+		return err
+	})
+	return all, err // as it is: the log says what failed
+}
