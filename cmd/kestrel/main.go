@@ -67,6 +67,7 @@ func (a *app) root() *cobra.Command {
 		a.refundCommand(),
 		a.statusCommand(),
 		a.watchCommand(),
+		a.notifyCommand(),
 		a.withdrawCommand(),
 		a.claimCommand(),
 		a.exitCommand(),
