@@ -106,11 +106,15 @@ func (a *app) controlAction(action control.Action, target, short string) *cobra.
 	if action == control.HoldOpen || action == control.HoldShut {
 		command.Flags().DurationVar(&span, "for", span, "how long, unless they are resumed sooner")
 	}
+	var role control.Role
+	if action == control.AddStaff {
+		command.Flags().StringVar((*string)(&role), "role", string(control.Controller), "what the token is good for: control, clerk, inspector or provider")
+	}
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if span < time.Second {
 			return cli.Usagef("--for must be at least 1s")
 		}
-		body, _ := json.Marshal(control.Command{Action: action, Target: args[0], ForMs: span.Milliseconds()}) // it is plain data
+		body, _ := json.Marshal(control.Command{Action: action, Target: args[0], ForMs: span.Milliseconds(), Role: role}) // it is plain data
 		var outcome control.Outcome
 		if err := room.call(command.Context(), http.MethodPost, control.CommandPath, body, &outcome); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"time"
@@ -62,7 +63,7 @@ func openTariff(path, day string) (feed *tariff.Feed, from time.Time, err error)
 
 func (a *app) officeCommand() *cobra.Command {
 	terms := gate.Agency{Limits: gate.DefaultLimits}
-	var gates, postgres, feedPath, feedDay string
+	var gates, postgres, feedPath, feedDay, checkout string
 	var overlap time.Duration
 	var keepDays uint16
 	command := a.roleCommand(deploy.Office, "Run the agency's office, which keeps its books", func(ctx context.Context, n *nodeSetup) error {
@@ -88,7 +89,7 @@ func (a *app) officeCommand() *cobra.Command {
 		}
 		service, err := agency.Open(n.env, agency.Config{
 			File: n.file, Params: n.params, Dir: n.data, Postgres: postgres, Key: key, Terms: terms, Gates: enrolment.Gates, GatesFault: enrolment.Fault,
-			Feed: feed, FeedFrom: feedFrom,
+			Feed: feed, FeedFrom: feedFrom, Checkout: checkout,
 			Overlap:   cmp.Or(overlap, -1),                              // to the office, 0 is the default
 			Retention: cmp.Or(time.Duration(keepDays)*24*time.Hour, -1), // likewise
 		})
@@ -108,6 +109,9 @@ func (a *app) officeCommand() *cobra.Command {
 		if least := uint16(office.LeastRetention.Hours() / 24); keepDays != 0 && keepDays < least {
 			return fmt.Errorf("--keep-days is at least %d, or 0 to keep taps for ever", least)
 		}
+		if page, err := url.Parse(checkout); checkout != "" && (err != nil || !strings.HasPrefix(checkout, "https://") || page.Host == "") {
+			return errors.New("the checkout's URL must begin with https://")
+		}
 		return terms.CheckSettings()
 	}
 	flags := command.Flags()
@@ -119,6 +123,7 @@ func (a *app) officeCommand() *cobra.Command {
 	flags.Var(&parsedFlag[protocol.Key]{value: &terms.Payee, parse: parsePayee}, "payee", "the `address` that fares are paid to (default: the agency's key, which is on this machine)")
 	flags.StringVar(&gates, "gates", "", "the `file` with a line name,address for each gate (default: "+office.GatesFileName+" beside the cluster file)")
 	flags.StringVar(&postgres, "postgres", "", "keep the books in the PostgreSQL database of this `connection` string, and not in the data directory")
+	flags.StringVar(&checkout, "checkout", "", "the `URL` of the payment provider's page, at which riders add money by card")
 	flags.DurationVar(&overlap, "overlap", gate.DefaultOverlap, "how long gates still take a fare or a payee that has been replaced")
 	flags.Uint16Var(&keepDays, "keep-days", uint16(office.DefaultRetention.Hours()/24), "how many `days` taps are kept before they are deleted; 0 for ever")
 	flags.IntVar(&limits.Key, "key-limit", limits.Key, "the most unsettled `fares` of one key, at all gates")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,6 +79,7 @@ censor a rider and kill the operator.`,
 			ctx, stop := context.WithCancel(command.Context())
 			defer stop()
 			if u.demo {
+				u.feed = cmp.Or(u.feed, console.DemoFeed())
 				if err := a.findRoomForDemo(); err != nil {
 					return err
 				}

@@ -39,7 +39,7 @@ func (o *Office) Run(ctx context.Context) error {
 		"finding refunds in base money": o.explainBaseOrders,
 		"refunding riders":              o.giveRefunds,
 	} {
-		tasks.Go(func() error { return o.repeat(ctx, name, duty) })
+		tasks.Go(func() error { return o.Repeat(ctx, name, duty) })
 	}
 	tasks.Go(func() error {
 		select {
@@ -51,7 +51,8 @@ func (o *Office) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (o *Office) repeat(ctx context.Context, name string, duty func(context.Context) error) error {
+// Repeat does a duty twice a round until ctx ends, and has [Office.Fault] name it while it keeps failing.
+func (o *Office) Repeat(ctx context.Context, name string, duty func(context.Context) error) error {
 	for {
 		err := duty(ctx)
 		if errors.Is(err, errStore) || errors.Is(err, ErrFinalityLost) {

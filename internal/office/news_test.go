@@ -16,7 +16,7 @@ func TestATaskWaitsAtMostFiveSecondsForItsTurn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var turns []time.Time
-		err := w.office.repeat(ctx, "counting", func(context.Context) error {
+		err := w.office.Repeat(ctx, "counting", func(context.Context) error {
 			turns = append(turns, time.Now())
 			if len(turns) == 2 {
 				stop()

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/internal/office/control"
+	"github.com/kestrel-transit/kestrel/internal/office/desk"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/tariff"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -38,6 +39,7 @@ type Config struct {
 	Feed       *tariff.Feed  // likewise
 	FeedFrom   time.Time
 	Retention  time.Duration // as in [office.Config]
+	Checkout   string        // as in [desk.Desk]
 	GatesFault func() string // why Gates is out of date, if it is; may be nil
 }
 
@@ -45,6 +47,7 @@ type Config struct {
 type Service struct {
 	*office.Office
 	Control    *control.Room
+	desk       *desk.Desk
 	env        *node.Env
 	hangUps    []func()
 	gatesFault func() string
@@ -101,6 +104,7 @@ func Open(env *node.Env, config Config) (*Service, error) {
 		s.hangUp()
 		return nil, errors.Join(fmt.Errorf("opening the control room: %w", err), s.Close())
 	}
+	s.desk = &desk.Desk{Office: s.Office, Room: s.Control, Teller: s.Teller(base), Follower: follower, Checkout: config.Checkout, Now: time.Now, Log: env.Log}
 	env.Metrics.MustRegister(s.Control)
 	return s, nil
 }
@@ -110,11 +114,12 @@ func (s *Service) Heartbeat(ctx context.Context, signed []byte) ([]byte, error) 
 	return s.Control.Heartbeat(ctx, signed)
 }
 
-// Handler serves all that is below /agency/, for the office and its control room. admit refuses a request that is not the administrator's.
+// Handler serves all that is below /agency/, for the office, its control room and its desk. admit refuses a request that is not the administrator's.
 func (s *Service) Handler(admit func(*http.Request) error) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", s.Office.Handler(admit))
 	s.Control.Mount(mux, admit)
+	s.desk.Mount(mux)
 	return mux
 }
 
@@ -140,6 +145,7 @@ func (s *Service) Serve(ctx context.Context) error {
 	s.env.Log.Info("refunds come from the agency's account", "address", s.Agency().Key)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.Run(ctx) })
+	tasks.Go(func() error { return s.Repeat(ctx, "paying top-ups", s.desk.Teller.Pay) })
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error {
 		s.Control.Run(ctx)

@@ -104,6 +104,7 @@ func (a *Agency) startOffice(ctx context.Context, local *devnet.Net, fare protoc
 		Feed:     feed,
 		FeedFrom: time.Unix(0, 0), // at once, whatever the feed says
 		Terms:    gate.Agency{Name: "Metro", Payee: metro.Key(), Fare: fare, Limits: gate.DefaultLimits, Office: addresses[0]},
+		Checkout: checkoutPath,
 		Gates:    withOwn(own, others.Gates),
 	})
 	if err != nil {

@@ -114,6 +114,7 @@ func (c *Console) routes(settings webproxy.Settings) (http.Handler, error) {
 	}
 	if c.Agency != nil {
 		c.Agency.Mount(mux)
+		mux.Handle(checkoutPath, &provider{console: c})
 	}
 	mux.Handle(kestrelv1.NewConsoleServiceHandler(c, node.Options(maxRequestSize)))
 	mux.Handle("GET "+webproxy.ConfigPath, settings)

@@ -34,7 +34,7 @@ func relayOffice(mux *http.ServeMux, offices Nodes) {
 			ctx, cancel := context.WithTimeout(ctx, officeTimeout)
 			defer cancel()
 			var response *http.Response
-			request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(serving[0])+r.URL.RequestURI(), nil)
+			request, err := http.NewRequestWithContext(ctx, r.Method, rpc.URL(serving[0])+r.URL.RequestURI(), nil)
 			if err == nil {
 				response, err = transport.RoundTrip(request)
 			}
@@ -51,8 +51,10 @@ func relayOffice(mux *http.ServeMux, offices Nodes) {
 			_ = json.NewEncoder(w).Encode(map[string]string{"code": string(protocol.CodeOf(err)), "message": "the office cannot be reached"})
 		}
 	}
-	mux.HandleFunc("GET /agency/fares/{address}", relay)
+	for _, about := range []string{"fares", "permits", "riders", "statements", "topups"} {
+		mux.HandleFunc("GET /agency/"+about+"/{address}", relay)
+	}
+	mux.HandleFunc("POST /agency/returns/{address}", relay) // it has no body
 	mux.HandleFunc("GET /agency/file", relay)
-	mux.HandleFunc("GET /agency/riders/{address}", relay)
 	mux.HandleFunc("GET /agency/time", relay)
 }

@@ -110,6 +110,15 @@ func (c *Clerk) Note(ctx context.Context, facts ...*ledger.Facts) error {
 	return c.add(ctx, entries...)
 }
 
+// PageOf returns what [Clerk.Note] would add, for a caller that must append it with entries of its own.
+func PageOf(facts *ledger.Facts) booklog.Entry {
+	var page items
+	for _, entry := range entriesOf(facts) {
+		page.addFact(entry)
+	}
+	return page.entry()
+}
+
 // add is for entries that follow from nothing in the log.
 func (c *Clerk) add(ctx context.Context, entries ...booklog.Entry) error {
 	if len(entries) == 0 {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -46,11 +47,22 @@ const (
 	RemoveStaff  Action = "remove-staff"
 )
 
+// Role is what a token is good for. The administrator has every role but [Provider].
+type Role string
+
+const (
+	Controller Role = "control"   // the control room
+	Clerk      Role = "clerk"     // the desk, and inspections
+	Inspector  Role = "inspector" // inspections
+	Provider   Role = "provider"  // top-ups
+)
+
 // Command is one act of staff. Giving it twice does no more than giving it once, except that a hold begins again and a token is replaced.
 type Command struct {
 	Action Action `json:"action"`
 	Target string `json:"target"`
 	ForMs  int64  `json:"forMs,omitempty"` // of a hold; 0 for DefaultHold
+	Role   Role   `json:"role,omitempty"`  // of new staff; empty for Controller
 }
 
 // Outcome is what a command has done.
@@ -81,6 +93,7 @@ type Commanded struct {
 	Phones  map[protocol.Key]string  `json:"phones"`            // that are revoked, and by whom
 	Permits map[protocol.Key]string  `json:"permits,omitempty"` // likewise, by their riders
 	Staff   map[string]protocol.Hash `json:"staff"`             // the digest of each one's token
+	Roles   map[string]Role          `json:"roles"`
 
 	changes     uint64 // that the store has had
 	revocations uint64
@@ -91,6 +104,8 @@ func (c *Commanded) clone() *Commanded {
 	next := &Commanded{Holds: map[string]Hold{}, Gates: map[protocol.Key]string{}, Phones: map[protocol.Key]string{}, Staff: map[string]protocol.Hash{}}
 	next.Permits = map[protocol.Key]string{}
 	maps.Copy(next.Permits, c.Permits)
+	next.Roles = map[string]Role{}
+	maps.Copy(next.Roles, c.Roles)
 	maps.Copy(next.Holds, c.Holds)
 	maps.Copy(next.Gates, c.Gates)
 	maps.Copy(next.Phones, c.Phones)
@@ -217,6 +232,10 @@ func (c *Commanded) apply(command Command, by string, now time.Time, rows []Row)
 			return Outcome{}, protocol.NotFound.With("no gate, phone or permit called %.80q is revoked", target)
 		}
 	case AddStaff:
+		c.Roles[target] = cmp.Or(command.Role, Controller)
+		if !slices.Contains([]Role{Controller, Clerk, Inspector, Provider}, c.Roles[target]) {
+			return Outcome{}, protocol.Malformed.With("a role is %s, %s, %s or %s", Controller, Clerk, Inspector, Provider)
+		}
 		token := TokenPrefix + rand.Text()
 		c.Staff[target] = sha256.Sum256([]byte(token))
 		if !staffName.MatchString(target) || target == administrator || len(c.Staff) > maxStaff {
@@ -228,6 +247,7 @@ func (c *Commanded) apply(command Command, by string, now time.Time, rows []Row)
 			return Outcome{}, protocol.NotFound.With("nobody called %.80q has a token", target)
 		}
 		delete(c.Staff, target)
+		delete(c.Roles, target)
 	default:
 		return Outcome{}, protocol.Malformed.With("there is no action %.80q", command.Action)
 	}
@@ -284,6 +304,9 @@ func (r *Room) BarsPermits(key protocol.Key) bool {
 	commanded := r.commanded.Load()
 	return commanded.Phones[key] != "" || commanded.Permits[key] != ""
 }
+
+// IsPhoneRevoked reports whether staff have stopped a key from riding.
+func (r *Room) IsPhoneRevoked(key protocol.Key) bool { return r.commanded.Load().Phones[key] != "" }
 
 // trustedGates is the last answer of [Room.Trusted], and what it was made from.
 type trustedGates struct {

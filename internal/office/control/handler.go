@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-transit/kestrel/gate"
@@ -26,16 +27,21 @@ const (
 	administrator = "the administrator"
 )
 
-// staff returns who has made a request.
-func (r *Room) staff(request *http.Request, admit func(*http.Request) error) (string, error) {
+// Staff returns who has made a request, if she has one of some roles. admit refuses a request that is not the administrator's.
+func (r *Room) Staff(request *http.Request, admit func(*http.Request) error, roles ...Role) (string, error) {
 	token := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
 	if !strings.HasPrefix(token, TokenPrefix) {
 		return administrator, admit(request)
 	}
-	if name := r.commanded.Load().staffWith(token); name != "" {
-		return name, nil
+	commanded := r.commanded.Load()
+	name := commanded.staffWith(token)
+	if name == "" {
+		return "", protocol.Forbidden.With("that token is nobody's")
 	}
-	return "", protocol.Forbidden.With("that token is nobody's")
+	if role := commanded.Roles[name]; !slices.Contains(roles, role) {
+		return "", protocol.Forbidden.With("that token has the role %s, and this takes %s", role, roles[0])
+	}
+	return name, nil
 }
 
 func (r *Room) serveCommand(request *http.Request, by string) (any, error) {
@@ -56,7 +62,7 @@ func (r *Room) Mount(mux *http.ServeMux, admit func(*http.Request) error) {
 	handle := func(pattern string, serve func(*http.Request) (any, error)) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
 			answer, err := serve(request)
-			respond(w, answer, err)
+			Respond(w, answer, err)
 		})
 	}
 	handle("POST "+gate.HeartbeatPath, func(request *http.Request) (any, error) {
@@ -70,14 +76,14 @@ func (r *Room) Mount(mux *http.ServeMux, admit func(*http.Request) error) {
 		return map[string]int64{"timeMs": r.config.Now().UnixMilli()}, nil
 	})
 	handle("GET "+SummaryPath, func(request *http.Request) (any, error) {
-		if _, err := r.staff(request, admit); err != nil {
+		if _, err := r.Staff(request, admit, Controller); err != nil {
 			return r.Summary().Public(), nil
 		}
 		return r.Summary(), nil
 	})
 	forStaff := func(pattern string, serve func(request *http.Request, by string) (any, error)) {
 		handle(pattern, func(request *http.Request) (any, error) {
-			by, err := r.staff(request, admit)
+			by, err := r.Staff(request, admit, Controller)
 			if err != nil {
 				return nil, err
 			}
@@ -95,8 +101,8 @@ func (r *Room) Mount(mux *http.ServeMux, admit func(*http.Request) error) {
 	forStaff("POST "+CommandPath, r.serveCommand)
 }
 
-// respond writes bytes as they are, and anything else as JSON.
-func respond(w http.ResponseWriter, answer any, err error) {
+// Respond writes bytes as they are, and anything else as JSON.
+func Respond(w http.ResponseWriter, answer any, err error) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if signed, isBytes := answer.([]byte); isBytes && err == nil {
