@@ -285,6 +285,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [631](decisions/631-what-the-wallets-kept-of-version-4.md) | What do the wallets keep of version 4? |
 | [632](decisions/632-why-a-payout-got-slower.md) | Why did a payout get slower, and why is the wallet not a third smaller? |
 | [540](decisions/540-what-the-pages-stopped-guessing.md) | What do the pages do in place of guessing which payments are one purchase? |
+| [760](decisions/760-paying-a-top-up-once.md) | How is a top-up paid once, when the books can be lost? |
+| [761](decisions/761-a-wallet-in-a-riders-words.md) | What does a rider see, and what is one press away? |
 | [541](decisions/541-one-copy-of-the-pages-state.md) | Where do the pages keep their state? |
 | [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
 | [570](decisions/570-joining-on-a-fresh-entry.md) | How does a member rejoin while another is dead, with no trust in any disk or clock? |

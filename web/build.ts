@@ -18,6 +18,8 @@ const pages = [
   { name: "explorer", file: "explorer.html", title: "Explorer" },
   { name: "gate", file: "gate.html", title: "Gate" },
   { name: "control", file: "control.html", title: "Control room" },
+  { name: "desk", file: "desk.html", title: "Desk" },
+  { name: "inspect", file: "inspect.html", title: "Inspection" },
   { name: "demo", file: "demo.html", title: "Demo" },
 ];
 
@@ -89,8 +91,8 @@ async function standalonePage(): Promise<string> {
 
 /** It names every file by its hash, so that a change to any of them makes browsers fetch the new build. */
 async function serviceWorker(files: Map<string, Buffer>): Promise<string> {
-  // The explorer, the control room and the demo are of no use without their site.
-  const kept = [...files].filter(([name]) => !/^(explorer|control|demo)\./.test(name));
+  // The explorer, the staff's pages and the demo are of no use without their site.
+  const kept = [...files].filter(([name]) => !/^(explorer|control|desk|inspect|demo)\./.test(name));
   const hashes = Object.fromEntries(kept.map(([name, content]) => [name, digest(content)]));
   const { outputFiles } = await build({
     ...common,

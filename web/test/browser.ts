@@ -76,6 +76,11 @@ export class Visitor {
   }
 
   static async at(browser: Browser, origin: string, more: BrowserContextOptions = {}): Promise<Visitor> {
+    return (await Visitor.newcomer(browser, origin, more)).#withDetails();
+  }
+
+  /** One who has not asked for the details. Any other visitor has, since most tests follow a request from tier to tier. */
+  static async newcomer(browser: Browser, origin: string, more: BrowserContextOptions = {}): Promise<Visitor> {
     // A service worker would hide a page's requests from tests that answer them with lies.
     return new Visitor(
       await browser.newContext({ ...contextOptions(origin), serviceWorkers: "block", ...more }),
@@ -83,10 +88,15 @@ export class Visitor {
     );
   }
 
+  async #withDetails(): Promise<Visitor> {
+    await this.context.addInitScript('try { sessionStorage.details ??= "shown"; } catch {}');
+    return this;
+  }
+
   /** Starts a browser of its own, whose profile is a folder and outlasts it. Closing the context ends the browser. */
   static async withProfile(folder: string, origin: string): Promise<Visitor> {
     const options = { ...(await launchOptions()), ...contextOptions(origin) };
-    return new Visitor(await chromium.launchPersistentContext(folder, options), origin);
+    return new Visitor(await chromium.launchPersistentContext(folder, options), origin).#withDetails();
   }
 
   /** Closes the tab, if there is one, and opens another. */
@@ -198,6 +208,8 @@ export class Visitor {
     await this.open("/");
     await this.press("Create my wallet");
     const words = this.page.getByRole("list", { name: "Your words" }).getByRole("listitem");
+    await this.see("First, your backup");
+    if ((await words.count()) === 0) await this.press("Write down twelve words"); // the releases offer no other way
     await words.first().waitFor();
     return (await words.allTextContents()).join(" ");
   }
@@ -284,12 +296,13 @@ export class Visitor {
   }
 }
 
-export async function plugInPasskey(rider: Visitor): Promise<void> {
+export async function plugInPasskey(rider: Visitor, { isSynced = false } = {}): Promise<void> {
   const devtools = await rider.context.newCDPSession(rider.page);
   await devtools.send("WebAuthn.enable");
   const options = { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal" } as const;
   const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true, hasPrf: true };
-  await devtools.send("WebAuthn.addVirtualAuthenticator", { options: { ...options, ...abilities } });
+  const backup = { defaultBackupEligibility: isSynced, defaultBackupState: isSynced };
+  await devtools.send("WebAuthn.addVirtualAuthenticator", { options: { ...options, ...abilities, ...backup } });
 }
 
 /** Reads a QR code from pictures of the screen, as a camera would. A page that is loading may move it out of one. */

@@ -1,18 +1,30 @@
 // A gate page in a browser of its own, whose camera is Chromium's fake one. That plays a file of one frame, over and
 // over, and the tests write pictures of a phone's screen into it.
 
+import { base32nopad } from "@scure/base";
+import assert from "node:assert/strict";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Browser, Page } from "playwright-core";
 import { launch, Visitor } from "./browser";
+import { eventually } from "./harness";
 
 const size = { width: 1280, height: 720 };
 const heading = Buffer.from(`YUV4MPEG2 W${size.width} H${size.height} F10:1 Ip A1:1 C420jpeg\nFRAME\n`);
 const grey = Buffer.alloc(size.width * size.height, 128);
 const noColour = grey.subarray(0, grey.length / 2);
 
+const maxCodeAgeMs = 30_000;
+const ticketSize = 251;
+
+function timeOf(code: string): number {
+  return Number(Buffer.from(base32nopad.decode(code.slice(4))).readBigUInt64BE(ticketSize));
+}
+
 export class CameraGate {
+  #lastRead = "";
+
   private constructor(
     readonly visitor: Visitor,
     private readonly browser: Browser,
@@ -30,6 +42,9 @@ export class CameraGate {
     );
     const gate = new CameraGate(await Visitor.at(browser, site), browser, folder);
     await gate.visitor.open(`/gate.html#${name}`);
+    gate.visitor.page.on("request", (request) => {
+      if (request.url().includes("/scan?")) gate.#lastRead = request.postData()!;
+    });
     return gate;
   }
 
@@ -38,13 +53,23 @@ export class CameraGate {
     rmSync(this.folder, { recursive: true });
   }
 
-  /** Waits for the gate to be free, holds a phone up to it, and returns "open", "open at risk" or the refusal's code. */
-  async tap(phone: Visitor): Promise<string> {
-    this.clear();
-    await this.visitor.see("Show your code");
-    await phone.page.getByRole("img", { name: "Your ride code" }).scrollIntoViewIfNeeded();
-    this.#film(await photograph(phone.page));
-    return this.verdict();
+  /**
+   * Waits for the gate to be free, holds a phone up to it, and returns "open", "open at risk" or the refusal's code.
+   *
+   * A phone renews its code in front of a real camera, and a picture does not. It may grow old on a busy machine, or catch the turn in
+   * which a wallet with no signal tries its own wrong clock. So she holds the phone up again if its time really was out.
+   */
+  tap(phone: Visitor): Promise<string> {
+    return eventually(async () => {
+      this.clear();
+      await this.visitor.see("Show your code");
+      await phone.page.getByRole("img", { name: "Your ride code" }).scrollIntoViewIfNeeded();
+      this.#film(await photograph(phone.page));
+      const verdict = await this.verdict();
+      const offMs = Math.abs(Date.now() - timeOf(this.#lastRead));
+      assert(verdict !== "stale_code" || offMs < maxCodeAgeMs, `the code's time is ${offMs} ms out`);
+      return verdict;
+    });
   }
 
   /** Takes the phone away. */

@@ -41,6 +41,9 @@ test("in the demo she rides, kills the operator, rides again, brings it back, an
   await visitor.see("Fare taken");
   await visitor.seeAmount("paid", "2 · $5.50");
   await visitor.seeAmount("Final", "$94.50");
+  await visitor.press("Leave at central");
+  await visitor.page.locator(".journeys li", { hasText: /North to Central−\$2\.00/ }).waitFor();
+  await visitor.seeAmount("Balance", "$95.25");
 });
 
 test("a gate page says so if it has no camera, or no gate", async () => {

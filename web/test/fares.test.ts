@@ -35,7 +35,7 @@ test("a new rider is told that her top-up has not arrived, and not that the netw
   const rider = await walletOf(signer);
   assert.match((await showAt("north", await code(rider))).message, /top-up/);
   await rider.amount("Spendable"); // her code does not wait for her balance
-  assert.match(await card(rider), /\$20\.00 to come[^]*Your top-up has not arrived/);
+  assert.match(await card(rider), /\$20\.00 of it is on its way[^]*Your top-up has not arrived/);
 });
 
 test("a paid fare is shown as that, though she asked for its next try with no signal", async () => {
@@ -44,7 +44,7 @@ test("a paid fare is shown as that, though she asked for its next try with no si
   await rider.context.setOffline(true);
   assert.equal((await showAt("north", first)).open, true);
   await rider.press("It did not open");
-  await pressForNewTicket(rider, "I have topped up");
+  await pressForNewTicket(rider, "I have added money");
   await rider.context.setOffline(false);
   await rider.see("Fare taken");
   await rider.press("It did not open");

@@ -129,6 +129,16 @@ export class Cluster {
     return JSON.parse(stdout.slice(Math.max(0, stdout.lastIndexOf("\n{"))));
   }
 
+  /** Starts a program that goes on running, and finds this cluster and `kestrel` as a command would. */
+  spawn(program: string, ...args: string[]): ChildProcess {
+    const env = {
+      ...process.env,
+      KESTREL_WALLET: join(this.scratch, "wallet"),
+      PATH: `${this.scratch}:${process.env.PATH}`,
+    };
+    return spawn(program, args, { cwd: this.scratch, env });
+  }
+
   /** Kills every sequencer replica, gateway and follower, and erases their disks and their secrets. */
   async destroyOperator(): Promise<void> {
     await this.console.setOperator({ running: false, followers: true });

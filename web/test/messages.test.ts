@@ -54,8 +54,8 @@ test("a first top-up that was reverted is told of on the first screen", async ()
   await reorgSince(before, true);
   await rider.see("Reverted");
   await rider.see("Your ride code will be here");
-  await rider.see("A reorg took back your top-up");
-  await assertOnFirstScreen(rider, "A reorg took back your top-up");
+  await rider.see("Your top-up of $10.00 was undone");
+  await assertOnFirstScreen(rider, "Your top-up of $10.00 was undone");
 });
 
 test("her balance and a waiting bill are on a phone's first screen, with her ride code", async () => {

@@ -3,13 +3,15 @@
 import { build } from "esbuild";
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
 import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
 import pages from "../package.json";
-import { addressOf, memoryStore, Wallet } from "../src/client";
+import { addressOf, formatOrder, memoryStore, Wallet } from "../src/client";
 import { orderIn } from "./bills";
 import { Cluster, eventually, named, repository } from "./harness";
 
@@ -65,6 +67,48 @@ test("a till of thirty lines passes its types, and follows one sale though its f
   await cluster.console.setOperator({ running: true, followers: true });
   await cluster.mineUntil(async () => assert.notEqual(till.exitCode, null, `it runs on after: ${printed}`));
   assert.deepEqual([till.exitCode, printed], [0, "POSTED\nFINAL\n"]);
+});
+
+test("a shop of thirty lines in Python is paid, and hears of it though it was down and the chain was reorganized", async (t) => {
+  const source = join(repository, "examples/shop/shop.py");
+  assert(readFileSync(source, "utf8").trim().split("\n").length <= 30, "the shop has grown");
+  const free = createServer().listen(0, "127.0.0.1");
+  await once(free, "listening");
+  const { port } = free.address() as AddressInfo;
+  await once(free.close(), "close");
+  const url = `http://127.0.0.1:${port}/`;
+  const { key } = named("dave");
+  let printed = "";
+  function start(program: string, ...args: string[]) {
+    const child = cluster.spawn(program, ...args);
+    for (const stream of [child.stdout!, child.stderr!]) stream.on("data", (chunk) => (printed += chunk));
+    t.after(() => child.kill());
+    return child;
+  }
+  const notify = () => start("kestrel", "notify", addressOf(key), url, "hooks");
+  const first = notify();
+  await eventually(async () => assert.match(printed, /watching from block/));
+  await new Wallet(cluster.network, named("alice"), memoryStore()).pay(key, 1n);
+  await eventually(async () => assert.match(printed, /calling the shop.*trying again/));
+  first.kill("SIGKILL");
+  await once(first, "exit");
+
+  start("python3", source, `${port}`, `${cluster.report.web}/`, addressOf(key), "hooks/secret");
+  const link = await eventually(async () => (await fetch(url, { redirect: "manual" })).headers.get("location")!);
+  const forged = {
+    "webhook-id": "msg_1",
+    "webhook-timestamp": `${Math.floor(Date.now() / 1000)}`,
+    "webhook-signature": "v1,",
+  };
+  assert.equal((await fetch(url, { method: "POST", body: "{}", headers: forged })).status, 401);
+  const order = orderIn(link);
+  await new Wallet(cluster.network, named("bob"), memoryStore()).pay(key, 3_19n, { order });
+  await new Wallet(cluster.network, named("carol"), memoryStore()).pay(key, 3_20n, { order });
+  notify();
+  await cluster.mine(4n);
+  await cluster.console.reorg({ depth: 8n, drop: true });
+  await cluster.mineUntil(async () => assert.match(printed, /^paid /m));
+  assert.deepEqual(printed.match(/^paid .*/gm), [`paid ${formatOrder(order)} 320`]);
 });
 
 test("it bundles for a browser", async () => {

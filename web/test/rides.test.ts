@@ -21,6 +21,7 @@ import { isSameTicket, parseAgency, parseRider, rideCode } from "../src/client/a
 import { fromHex, Reader, toHex } from "../src/client/bytes";
 import { Tier } from "../src/client/gen/kestrel/v1/common_pb";
 import { OrderState } from "../src/client/gen/kestrel/v1/follower_pb";
+import { parseRiderStatement } from "../src/client/journeys";
 import { statement } from "../src/client/keys";
 import { heightOf, newOrder, type NonceWindow, orderAfter } from "../src/client/orders";
 import { KnownTerms } from "../src/client/terms";
@@ -70,6 +71,7 @@ test("ride codes, passes and agencies' files are those of the vectors", () => {
   assert.equal(rideCode(alice, ticket, vectors.time, vectors.pass), vectors.code_with_pass);
   const { notice } = parseAgency(chain, vectors.changed_agency_file);
   assert.equal(rideCode(alice, ticket, vectors.time, vectors.pass, notice), vectors.code_with_notice);
+  assert.equal(rideCode(alice, ticket, vectors.time, vectors.pass, notice, vectors.permit), vectors.code_with_permit);
   const metro = { key: agency.key, serial: 1, name: "Metro", payee: bob.key, fare: 275n };
   assert.deepEqual(parseAgency(chain, vectors.agency_file), metro);
   for (const { text, result } of vectors.invalid_agency_files)
@@ -258,4 +260,57 @@ test("an office that cannot tell has not said that she owes nothing", () => {
   assert.deepEqual(read({ standing: "unknown" }), { standing: "unknown" });
   assert.deepEqual(read({ standing: "low_balance" }), { standing: "low_balance" });
   assert.deepEqual(read({ standing: "good", debts: [] }), { standing: "good", debts: [] });
+});
+
+test("a permit gives a code before any account, is shown for its entries only, and keeps its ride through her first deposit", async (t) => {
+  const world = { nowMs: vectors.time as number, opened: false };
+  t.mock.method(Date, "now", () => world.nowMs);
+  const exitStatus = async () => ({ opened: world.opened, turn: 1010n, exitHeight: 0n });
+  const network = { params, exitStatus, tapHeight: async ({ height }: Header) => height } as unknown as Network;
+  const store = memoryStore();
+  const hear = (height: bigint) => new KnownTerms(network, alice.key, store).hear({ height } as Header);
+  const permit = Buffer.from(vectors.permit, "hex").toString("base64");
+  const answer = JSON.stringify({ permit, kind: "prepaid", untilMs: vectors.time + 60_000, entries: 1 });
+  const office = { file: async () => vectors.agency_file, rider: async () => "", ask: async () => answer };
+  const rides = new Rides(network, alice, store, office);
+  await Promise.all([hear(1000n), rides.hearAgency()]);
+  await assert.rejects(rides.show(), { code: "no_account_seen" });
+  await rides.hearPermit(agency.key);
+  const first = await rides.show();
+  assert.match(first.code, /^KR2:/);
+  world.opened = true;
+  await hear(1100n);
+  assert.equal((await rides.show()).ride.id, first.ride.id);
+  const second = await rides.show({ for: "next ride", after: first.ride.id });
+  assert(second.permit === undefined && heightOf(second.ride.nonce) >= 1074n, "the next ride cannot be paid");
+  await rides.hearPermit(agency.key); // the first was only glanced at
+  assert.match((await rides.show()).code, /^KR2:/);
+  world.nowMs += 60_000;
+  assert.match((await rides.show()).code, /^KR1:/);
+});
+
+test("a statement counts only if the agency signed it, as it is, for this rider and chain", () => {
+  function signed(changes: object, signer = agency): string {
+    const body = JSON.stringify({
+      chain,
+      rider: addressOf(alice.key),
+      height: 1,
+      credit: -5,
+      accountNumber: 1,
+      ...changes,
+    });
+    return `kestrel statement 1 ${addressOf(signer.key)} ${toHex(signer.sign(statement("statement", Buffer.from(body))))}\n${body}`;
+  }
+  const read = (file: string) => parseRiderStatement(chain, agency.key, alice.key, file);
+  assert.equal(read(signed({})).credit, -5n);
+  const forged = [
+    signed({}, bob),
+    signed({ rider: addressOf(bob.key) }),
+    signed({ chain: "00" }),
+    signed({}).replace(":-5", ":5"),
+  ];
+  for (const file of forged) assert.throws(() => read(file), { code: "bad_signature" });
+  for (const file of [vectors.agency_file, signed({ journeys: [null] }), signed({ credit: 0.5 })]) {
+    assert.throws(() => read(file), { code: "malformed" });
+  }
 });

@@ -62,7 +62,7 @@ test("a rider pays by the vendor's QR code, and the vendor sees it arrive", asyn
   await new Wallet(cluster.network, shop, memoryStore()).topUp(1_00n);
   await vendor.restore(shop);
   await vendor.open("/vendor.html");
-  await vendor.see("cannot be paid until");
+  await vendor.see("Your till is being opened");
   // Mining until the page's next poll could make the top-up final.
   await cluster.mineUntil(() => cluster.network.services.gateway.getConfirmedAccount({ key: shop.key }));
   await vendor.seeAmount("Posted", "$1.00");

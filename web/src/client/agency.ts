@@ -1,17 +1,19 @@
 // The ride code, and what an agency's office tells a wallet: docs/fares.md. Nothing from an office is taken unread.
 
 import { base32nopad, base64 } from "@scure/base";
+import { parseObject, parseSigned, text, unreadable, whole } from "./answers";
 import { concat, fromHex, type Hash, type Key, toHex, u64 } from "./bytes";
 import { KestrelError } from "./errors";
-import { addressOf, decodeAddress, parseAddress, type Signer, statement, verify } from "./keys";
+import { addressOf, parseAddress, type Signer, statement, verify } from "./keys";
 import { lastTry, nonceOf, type Order, parseOrder } from "./orders";
 import { callTimeoutMs, plain } from "./rpc";
 
 const codePrefix = "KR1:";
+const prefixWithPermit = "KR2:";
 /** The characters at the start of a code that depend on its ticket alone. */
 const ticketLength = codePrefix.length + Math.floor((251 * 8) / 5);
 const passInBase64 = /^[A-Za-z0-9+/]{91}=$/;
-const largestAnswer = 64 << 10;
+const largestAnswer = 1 << 20;
 const longestName = 64;
 const standings = ["good", "unknown_account", "owing", "exiting", "low_balance", "at_limit", "unknown"] as const;
 
@@ -21,7 +23,9 @@ export interface Agency {
   serial: number;
   name: string;
   payee: Key;
+  /** What an entry takes. With a tariff, what the journey does not cost becomes her credit. */
   fare: bigint;
+  hasTariff?: boolean;
   /** In hexadecimal, for a while after the fare has changed. A code carries it to gates that have not heard. */
   notice?: string;
 }
@@ -38,7 +42,7 @@ export interface Debt {
   repaying: boolean;
 }
 
-const fareStates = ["waiting", "paid", "failed", "kept_out", "refunded"] as const;
+const fareStates = ["waiting", "paid", "failed", "kept_out", "refunded", "permitted"] as const;
 
 /** What the office's books say of a ticket that a gate has seen. */
 export interface FareNews {
@@ -56,33 +60,43 @@ export interface Rider {
   debts?: Debt[];
 }
 
-export function rideCode(payer: Signer, ticket: Uint8Array, timeMs: number, pass = "", notice = ""): string {
+/** The pass, the notice and the permit are in hexadecimal. */
+export function rideCode(
+  payer: Signer,
+  ticket: Uint8Array,
+  timeMs: number,
+  pass = "",
+  notice = "",
+  permit = "",
+): string {
   const dated = concat(ticket, u64(BigInt(timeMs)));
-  return codePrefix + base32nopad.encode(concat(dated, payer.sign(statement("ride", dated)), fromHex(pass + notice)));
+  const companions = 0;
+  const parts = Uint8Array.from(permit ? [companions, (pass ? 1 : 0) | (notice ? 2 : 0) | 4] : []);
+  const code = concat(dated, payer.sign(statement("ride", dated)), parts, fromHex(pass + notice + permit));
+  return (permit ? prefixWithPermit : codePrefix) + base32nopad.encode(code);
 }
 
-/** The query with which an agency's office shows a rider her debts. */
-export function proveRider(chain: Hash, agency: Key, rider: Signer, timeMs: number): URLSearchParams {
+/** The query with which an agency's office shows a rider her debts, or her account. */
+export function proveRider(
+  chain: Hash,
+  agency: Key,
+  rider: Signer,
+  timeMs: number,
+  topic: "debts" | "account" = "debts",
+): URLSearchParams {
   const time = BigInt(Math.round(timeMs));
-  const signature = rider.sign(statement("debts", concat(fromHex(chain), fromHex(agency), u64(time))));
+  const signature = rider.sign(statement(topic, concat(fromHex(chain), fromHex(agency), u64(time))));
   return new URLSearchParams({ time: String(time), signature: toHex(signature) });
 }
 
 /** Whether one code is a renewal of the other. */
 export function isSameTicket(code: string, other: string): boolean {
-  return code.slice(0, ticketLength) === other.slice(0, ticketLength);
+  return code.slice(codePrefix.length, ticketLength) === other.slice(codePrefix.length, ticketLength);
 }
 
 /** Reads an agency's file, and checks its signature. Whether to trust its key is for the caller to say. */
 export function parseAgency(chain: Hash, file: string): Agency {
-  const [, address = "", signature = "", body = ""] =
-    /^kestrel agency 1 (\S+) ([0-9a-f]{128})\n(.*)$/s.exec(file) ?? [];
-  const key = decodeAddress(address);
-  if (!key) throw new KestrelError("malformed", "this is not an agency's file");
-  if (!verify(key, statement("agency", new TextEncoder().encode(body)), fromHex(signature))) {
-    throw new KestrelError("bad_signature", "the agency's file has been changed since it was signed");
-  }
-  const fields = parseObject(body);
+  const { signer: key, fields } = parseSigned("agency", file);
   if (fields.chain !== chain) throw new KestrelError("wrong_chain", "the agency is on another chain");
   return {
     key,
@@ -90,6 +104,7 @@ export function parseAgency(chain: Hash, file: string): Agency {
     name: plain(text(fields.name)).slice(0, longestName),
     payee: parseAddress(text(fields.payee)),
     fare: BigInt(whole(fields.fare)),
+    ...(fields.tariffs ? { hasTariff: true } : {}),
     ...(fields.notice ? { notice: toHex(base64.decode(text(fields.notice))) } : {}),
   };
 }
@@ -144,28 +159,6 @@ function parseDebt(fields: Record<string, unknown> | null): Debt {
   };
 }
 
-function parseObject(json: string): Record<string, unknown> {
-  try {
-    return { ...JSON.parse(json) };
-  } catch {
-    throw unreadable();
-  }
-}
-
-function text(value: unknown): string {
-  if (typeof value !== "string") throw unreadable();
-  return value;
-}
-
-function whole(value: unknown): number {
-  if (typeof value !== "number" || !Number.isSafeInteger(value) || value < 0) throw unreadable();
-  return value;
-}
-
-function unreadable(): KestrelError {
-  return new KestrelError("malformed", "the office's answer cannot be read");
-}
-
 /** An agency's office. Its calls throw `not_found` at a site that has none. */
 export interface Office {
   file(): Promise<string>;
@@ -174,12 +167,17 @@ export interface Office {
   rider(key: Key, proof?: URLSearchParams): Promise<string>;
   /** The query is such a proof, with the tickets that she asks about. */
   fares?(key: Key, query: URLSearchParams): Promise<string>;
+  /** About her account, with a query that she has signed. */
+  ask?(what: "permits" | "statements" | "topups" | "returns", key: Key, query: URLSearchParams): Promise<string>;
 }
 
 /** `site` is the URL of an office, or of a follower that passes its calls on. */
 export function dialOffice(site: string): Office {
-  async function get(path: string): Promise<string> {
-    const response = await fetch(new URL(`/agency/${path}`, site), { signal: AbortSignal.timeout(callTimeoutMs) });
+  async function get(path: string, method = "GET"): Promise<string> {
+    const response = await fetch(new URL(`/agency/${path}`, site), {
+      method,
+      signal: AbortSignal.timeout(callTimeoutMs),
+    });
     if (!response.ok) throw new KestrelError(response.status === 404 ? "not_found" : "unavailable");
     let size = 0;
     const bounded = new TransformStream<Uint8Array, Uint8Array>({
@@ -195,6 +193,8 @@ export function dialOffice(site: string): Office {
     file: () => get("file"),
     time: () => get("time"),
     fares: (key, query) => get(`fares/${addressOf(key)}?${query.toString()}`),
+    ask: (what, key, query) =>
+      get(`${what}/${addressOf(key)}?${query.toString()}`, what === "returns" ? "POST" : "GET"),
     rider: (key, proof) => get(`riders/${addressOf(key)}?${proof?.toString() ?? ""}`),
   };
 }

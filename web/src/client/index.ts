@@ -13,6 +13,7 @@ export { Exit, type ExitProgress, exitStages } from "./exit";
 export { type Fate, fateOfOrder, paymentsOf } from "./fate";
 export { watch } from "./feed";
 export { type Receipt, Stage } from "./gen/kestrel/v1/follower_pb";
+export { AgencyAccount, type Journey, type RiderStatement, type TopUp } from "./journeys";
 export { addressOf, isUsableKey, parseAddress, Signer } from "./keys";
 export { decimal, parseMoney } from "./money";
 export { Move } from "./move";

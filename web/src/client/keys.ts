@@ -87,6 +87,8 @@ export function verify(key: Key, message: Uint8Array, signature: Uint8Array): bo
 }
 
 /** What is signed for a statement that is no transaction: docs/fares.md. */
-export function statement(topic: "ride" | "debts" | "pass" | "agency", content: Uint8Array): Uint8Array {
+export function statement(topic: Topic, content: Uint8Array): Uint8Array {
   return concat(new TextEncoder().encode(`kestrel ${topic} `), sha256(content));
 }
+
+type Topic = "ride" | "debts" | "pass" | "agency" | "account" | "statement" | "return";

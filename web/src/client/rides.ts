@@ -23,6 +23,7 @@ import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { heightOf, isPlain, lastTry, nonceOf, orderOf, tryOf } from "./orders";
 import { Outbox } from "./outbox";
+import { type Permit, Permits } from "./permits";
 import { isProcessed } from "./receipts";
 import { forgiving, Saved, storageFailed, type Store } from "./store";
 import { type ChainTerms, KnownTerms } from "./terms";
@@ -40,7 +41,7 @@ const rideEndsMs = 120_000;
 const noteShownMs = 10_000;
 
 /** What the operator or a follower says of a ride's ticket. It is news for the screen, and decides nothing. */
-export type RideNews = { paid: true } | { paid: false; failure: string };
+export type RideNews = { paid: true; byPermit?: true } | { paid: false; failure: string };
 
 /** What she says of the ride that she was looking at. */
 export interface Wish {
@@ -51,6 +52,7 @@ export interface Wish {
 export class Rides {
   readonly clock: AgencyClock;
   readonly tickets: ShownTickets;
+  readonly #permits: Permits;
   readonly #outbox: Outbox;
   readonly #terms: KnownTerms;
   readonly #agency: Saved<Agency | undefined>;
@@ -69,6 +71,7 @@ export class Rides {
     const account = `${chain}.${signer.key}`;
     this.clock = new AgencyClock(chain, store);
     this.tickets = new ShownTickets(store, account);
+    this.#permits = new Permits(store, account);
     this.#outbox = new Outbox(store, chain, signer.key);
     this.#terms = new KnownTerms(network, signer.key, store);
     this.#agency = new Saved(forgiving(store), `kestrel.agency.${chain}`, undefined);
@@ -105,6 +108,12 @@ export class Rides {
     return rider;
   }
 
+  /** Asks the office whether she may enter without paying. Call it when the wallet opens, and after each ride. It says if that is news. */
+  async hearPermit(agency: Key): Promise<boolean> {
+    const proof = proveRider(this.network.params.chain, agency, this.signer, this.clock.nowMs(), "account");
+    return this.#permits.hear((await this.office.ask?.("permits", this.signer.key, proof)) ?? "{}");
+  }
+
   /** Asks the office what became of the tickets that she has shown. */
   hearFares(agency: Key): Promise<void> {
     const proof = () => proveRider(this.network.params.chain, agency, this.signer, this.clock.nowMs());
@@ -112,7 +121,7 @@ export class Rides {
   }
 
   /** The code to show now, and its ticket's payment. Call it every few seconds while that is on the screen. */
-  async show(wish?: Wish): Promise<{ code: string; ride: StoredRequest }> {
+  async show(wish?: Wish): Promise<{ code: string; ride: StoredRequest; permit?: Permit }> {
     let ride = this.#ride.get();
     if (!ride || this.#need(ride, wish)) ride = await this.#outbox.inTurn(() => this.#sign(wish));
     if (wish?.for === "next ride") this.leaveEarlier();
@@ -122,9 +131,12 @@ export class Rides {
       .catch(() => Promise.reject(storageFailed("a crash could make her pay twice for this ride")));
     if (Math.abs(Date.now() - this.#shownMs.get()) >= noteShownMs) this.#shownMs.set(Date.now());
     const ticket = ticketOf(this.signer, fromHex(ride.encoded));
+    const timeMs = this.clock.codeTimeMs();
+    const permit = this.#permits.takeFor(orderOf(ride.nonce), this.clock.nowMs());
     return {
-      code: rideCode(this.signer, ticket, this.clock.codeTimeMs(), this.#pass.get(), this.agency?.notice),
+      code: rideCode(this.signer, ticket, timeMs, this.#pass.get(), this.agency?.notice, permit?.bytes),
       ride,
+      permit,
     };
   }
 
@@ -184,6 +196,8 @@ export class Rides {
     const earlier = shown.filter(
       (other) => nonce !== undefined && orderOf(other.nonce) === orderOf(nonce) && other.id !== id,
     );
+    const tries = shown.filter((ticket) => ticket.id === id || earlier.includes(ticket));
+    if (tries.some(({ news }) => news?.state === "permitted")) return { paid: true, byPermit: true };
     const news = await Promise.all([{ id }, ...earlier].map((ticket) => this.#newsOfTry(ticket.id)));
     return news.find((one) => one?.paid) ?? news[0];
   }
@@ -205,15 +219,18 @@ export class Rides {
     const { agency } = this;
     const terms = this.#terms.guess(trail);
     if (!agency) throw new KestrelError("not_found", "no agency's file has been seen");
-    if (terms?.opening === undefined) throw new KestrelError("no_account_seen");
-    return { agency, terms: { ...terms, opening: terms.opening } };
+    const opening = terms?.opening ?? (this.#permits.hasHadOne ? 0n : undefined); // a permit's ticket is not sent
+    if (!terms || opening === undefined) throw new KestrelError("no_account_seen");
+    return { agency, terms: { ...terms, opening } };
   }
 
   /** What must be signed before a stored ride's successor can be shown, if the ride itself will not do. */
   #need(ride: StoredRequest, wish: Wish | undefined): Wish["for"] | undefined {
     const { agency, terms } = this.#facts();
     const wished = wish?.after === ride.id ? wish.for : undefined;
-    const canRun = !isPlain(ride.nonce) && heightOf(ride.nonce) >= terms.opening;
+    // Her first deposit closes the order of a ride that began on a permit. That ride goes on, or she would never hear how it went.
+    const canRun =
+      !isPlain(ride.nonce) && (heightOf(ride.nonce) >= terms.opening || this.#permits.isOn(orderOf(ride.nonce)));
     if (wished === "next ride" || (this.isOver() && !wished) || !canRun) return "next ride";
     const signedAt = ride.expiry - lifetime;
     const isInDate = signedAt <= terms.height + deepestReorg && this.#terms.guess(0n)!.height < signedAt + resignAfter;

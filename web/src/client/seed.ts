@@ -2,7 +2,7 @@
 
 import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { generateMnemonic, mnemonicToSeed, validateMnemonic } from "@scure/bip39";
+import { entropyToMnemonic, generateMnemonic, mnemonicToSeed, validateMnemonic } from "@scure/bip39";
 import { wordlist } from "@scure/bip39/wordlists/english.js";
 import { type Key, randomU64, sum, toHex } from "./bytes";
 import { KestrelError } from "./errors";
@@ -22,6 +22,11 @@ const maxPhones = 2000;
 /** Twelve new words. */
 export function newWords(): string {
   return generateMnemonic(wordlist);
+}
+
+/** The twelve words that follow from a secret, such as a passkey's. */
+export function wordsFrom(secret: Uint8Array): string {
+  return entropyToMnemonic(hkdf(sha256, secret, undefined, new TextEncoder().encode("kestrel words"), 16), wordlist);
 }
 
 /** The words in a text, whatever its case, spacing, commas and numbering. It checks nothing. */

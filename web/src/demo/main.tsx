@@ -10,19 +10,20 @@ import { settings } from "../explorer/settings";
 import { Display } from "../gate/display";
 import { fetchJson, gates, type GateStatus, LiveGate, watchGates } from "../gate/live";
 import "../ui/account.css";
-import { ActivityCard } from "../ui/activity";
 import { QrCode, useAction } from "../ui/controls";
 import { money } from "../ui/format";
 import { LiveAccount } from "../ui/live";
 import { Poll, start } from "../ui/session";
 import { storage } from "../ui/storage";
 import { Balance } from "../wallet/balance";
+import { History } from "../wallet/history";
 import { LiveRide } from "../wallet/liveride";
 import { Ride } from "../wallet/ride";
 import "./demo.css";
 
 const controls = dial(ConsoleService, location.origin);
 const switchTimeoutMs = 60_000;
+const isDrawn = ({ name }: GateStatus) => name === "north" || name === "south";
 const bookRows = { paid: "Paid, and final", unsettled: "Not yet final", shownTwice: "Shown twice", owed: "Owed" };
 
 const isOperatorRunning = signal(true);
@@ -61,17 +62,20 @@ function Demo({ ride }: { ride: LiveRide }) {
       <Operator />
       <div class="scene">
         <Ride ride={ride} />
-        {gates.value?.map((status) => (
+        {gates.value?.filter(isDrawn).map((status) => (
           <Gate key={status.name} status={status} ride={ride} />
         ))}
       </div>
       <div class="scene">
+        <History ride={ride} empty="No rides yet." />
+        <div class="stack">
+          <OtherGates ride={ride} />
+          <RealPhone />
+        </div>
         <div class="stack">
           <Balance account={ride.account} />
-          <ActivityCard account={ride.account} title="Carol’s activity" empty="No rides yet." />
+          <Books />
         </div>
-        <Books />
-        <RealPhone />
       </div>
     </>
   );
@@ -109,18 +113,51 @@ function Operator() {
   );
 }
 
+/** A phone stops renewing a code that has been paid, and the second gate should refuse it as used, not as stale. */
+async function showCode(ride: LiveRide, gate: LiveGate): Promise<void> {
+  ride.rides.resume();
+  const { code } = await ride.rides.show();
+  if (!gate.isOpenFor(code)) await gate.scan(code);
+}
+
+function OtherGates({ ride }: { ride: LiveRide }) {
+  const others = gates.value?.filter((status) => !isDrawn(status)) ?? [];
+  return others.length === 0 ? null : (
+    <section class="card stack tight">
+      <h2>The rest of the network</h2>
+      <p class="small muted">Leave by an exit, and her journey gets its price.</p>
+      {others.map((status) => (
+        <OtherGate key={status.name} status={status} ride={ride} />
+      ))}
+    </section>
+  );
+}
+
+function OtherGate({ status: { name, role }, ride }: { status: GateStatus; ride: LiveRide }) {
+  const gate = useMemo(() => new LiveGate(name), []);
+  const { fault, run } = useAction();
+  const verdict = gate.verdict.value;
+  return (
+    <div class="row spread">
+      <button disabled={!ride.shown.value} onClick={() => run(() => showCode(ride, gate))}>
+        {role === "exit" ? `Leave at ${name.replace("-exit", "")}` : `Enter at ${name}`}
+      </button>
+      <span role="status">
+        {verdict && (
+          <span class={`badge ${verdict.open ? "good" : "bad"}`}>{verdict.open ? "Open" : verdict.message}</span>
+        )}
+      </span>
+      {fault}
+    </div>
+  );
+}
+
 function Gate({ status, ride }: { status: GateStatus; ride: LiveRide }) {
   const gate = useMemo(() => new LiveGate(status.name), []);
   const { fault, run } = useAction();
-  /** A phone stops renewing a code that has been paid, and the second gate should refuse it as used, not as stale. */
-  async function show() {
-    ride.rides.resume();
-    const { code } = await ride.rides.show();
-    if (!gate.isOpenFor(code)) await gate.scan(code);
-  }
   return (
     <Display gate={gate} status={status}>
-      <button class="primary large" disabled={!ride.shown.value} onClick={() => run(show)}>
+      <button class="primary large" disabled={!ride.shown.value} onClick={() => run(() => showCode(ride, gate))}>
         Show the code at {status.name}
       </button>
       {fault}

@@ -6,7 +6,7 @@ import { codeOf, KestrelError, saysRecordsLost } from "@kestrel-transit/client/e
 import { type Receipt, Stage } from "@kestrel-transit/client/gen/kestrel/v1/follower_pb";
 import { addressOf, decodeAddress } from "@kestrel-transit/client/keys";
 import { briefly, type Network } from "@kestrel-transit/client/network";
-import { decodeOrder, formatOrder } from "@kestrel-transit/client/orders";
+import { decodeOrder, formatBaseOrder, formatOrder } from "@kestrel-transit/client/orders";
 import {
   checkReceipts,
   describeExecution,
@@ -279,7 +279,8 @@ async function request(network: Network, id: string): Promise<ComponentChildren>
 function Details({ outcome, receipt, isLinked }: { outcome?: Outcome; receipt?: Receipt; isLinked?: boolean }) {
   const { word, tone, next } = outcome ? standing(outcome) : waiting(receipt!);
   const { id, kind, from, to, amount, covered, batchHeight } = outcome ?? receipt!;
-  const order = outcome?.order === undefined ? receipt?.order : formatOrder(outcome.order);
+  const format = kind === "deposit" && from !== to ? formatBaseOrder : formatOrder;
+  const order = outcome?.order === undefined ? receipt?.order : format(outcome.order);
   const block = (height?: bigint) => height !== undefined && `block ${count(height)}`;
   const facts: [string, ComponentChildren][] = [
     [`${kinds[kind] ?? kind}${outcome?.failure ? " asked for" : ""}`, amount > 0n ? money(amount) : "everything"],

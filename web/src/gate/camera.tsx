@@ -10,11 +10,18 @@ const restMs = 40;
 /** A ride code is some 80 squares wide, and each needs about three pixels. */
 const wanted = { width: { ideal: 1280 }, height: { ideal: 720 } };
 
-export function Camera({ read }: { read: (text: string | undefined) => Promise<void> }) {
+/** A rider must see a gate's screen, so it begins with the camera on that side unless told otherwise. */
+export function Camera({
+  read,
+  facing = "user",
+}: {
+  read: (text: string | undefined) => Promise<void>;
+  facing?: string;
+}) {
   const video = useRef<HTMLVideoElement>(null);
   const fault = useSignal("");
-  /** A new object starts the camera again. A rider must see the screen, so it begins with the camera on that side. */
-  const choice = useSignal({ facingMode: "user" });
+  /** A new object starts the camera again. */
+  const choice = useSignal({ facingMode: facing });
   useEffect(() => {
     const stopped = new AbortController();
     fault.value = "";
@@ -81,7 +88,7 @@ function readFrame(video: HTMLVideoElement, context: CanvasRenderingContext2D): 
 function explain(error: unknown): string {
   if (!isSecureContext) return "A browser gives a page the camera only over HTTPS.";
   const name = error instanceof Error ? error.name : "";
-  if (name === "NotAllowedError") return "This gate cannot read codes until you allow this site to use the camera.";
+  if (name === "NotAllowedError") return "This page cannot read codes until you allow this site to use the camera.";
   if (name === "NotFoundError") return "This device has no camera.";
   return "The camera has stopped, or another program is using it.";
 }

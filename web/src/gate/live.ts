@@ -15,6 +15,7 @@ const goneMs = 1000;
 
 export interface GateStatus {
   name: string;
+  role?: string;
   agency: string;
   fare: number;
   online: boolean;

@@ -6,6 +6,7 @@ import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import { useAction } from "./controls";
+import { showsDetails } from "./details";
 import { money } from "./format";
 import { Icon, type IconName } from "./icons";
 import { nameOf } from "./links";
@@ -27,6 +28,7 @@ const dismissable: Activity["state"][] = [
   "covered",
 ];
 const forceable: Activity["state"][] = ["unsent", "sending", "reverted", "unknown"];
+const unreadable = "This account’s history cannot be read just now.";
 const day = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
 const clock = new Intl.DateTimeFormat(undefined, { hour: "numeric", minute: "2-digit" });
 
@@ -57,11 +59,10 @@ export function ActivityCard({ account, title, empty, more }: ListProps & { titl
 
 export function ActivityList({ account, empty, more }: ListProps) {
   const items = account.activity.value ?? [];
-  const unreadable = "This account’s history cannot be read just now.";
   const whyEmpty = account.historyFailed.value ? unreadable : empty;
   return (
     <>
-      {items.length > 0 && account.historyFailed.value && <p class="small muted">{unreadable} Rows may be missing.</p>}
+      {items.length > 0 && <Unreadable account={account} />}
       {items.length > 0 ? (
         <ul>
           {items.map((item) => (
@@ -76,12 +77,16 @@ export function ActivityList({ account, empty, more }: ListProps) {
   );
 }
 
+export function Unreadable({ account }: { account: LiveAccount }) {
+  return account.historyFailed.value ? <p class="small muted">{unreadable} Rows may be missing.</p> : null;
+}
+
 /** A purchase keeps its row from try to try, or the buttons that she pressed would be gone when their answer came. */
-function rowKey(item: Activity): string {
+export function rowKey(item: Activity): string {
   return isInOutbox(item) ? `${item.kind} ${item.to} ${item.order}` : item.id;
 }
 
-function Row({ item, account, more }: { item: Activity; account: LiveAccount; more: ComponentChildren }) {
+export function Row({ item, account, more }: { item: Activity; account: LiveAccount; more: ComponentChildren }) {
   const [title, icon] = titleOf(item, account.key);
   const status = account.statusOf(item.covered && item.from === account.key ? { ...item, state: "covered" } : item);
   // A count from an earlier visit has long since run out.
@@ -91,6 +96,7 @@ function Row({ item, account, more }: { item: Activity; account: LiveAccount; mo
   const showing = useSignal(false);
   const moved = change(account.key, item);
   const today = new Date(item.timeMs).toDateString() === new Date().toDateString();
+  const time = today ? clock.format(item.timeMs) : day.format(item.timeMs);
   return (
     <li data-id={item.id}>
       <span class="disc">
@@ -108,15 +114,19 @@ function Row({ item, account, more }: { item: Activity; account: LiveAccount; mo
         <div class="line small muted">
           <span class="row">
             <span class={`badge ${tone}`}>{label}</span>
-            {count !== undefined && <span class="number">{`${count} of ${finalityDepth}`}</span>}
+            {count !== undefined && showsDetails.value && <span class="number">{`${count} of ${finalityDepth}`}</span>}
           </span>
-          <a href={`explorer.html#${item.id}`} title="See it in the explorer">
-            {today ? clock.format(item.timeMs) : day.format(item.timeMs)}
-          </a>
+          {showsDetails.value ? (
+            <a href={`explorer.html#${item.id}`} title="See it in the explorer">
+              {time}
+            </a>
+          ) : (
+            <span class="number">{time}</span>
+          )}
         </div>
         {count !== undefined && <progress max={Number(finalityDepth)} value={Number(count)} aria-hidden="true" />}
         {next && <p class="small muted">{next}</p>}
-        {item.order !== undefined && <code class="order muted">{formatOrder(item.order)}</code>}
+        {item.order !== undefined && showsDetails.value && <code class="order muted">{formatOrder(item.order)}</code>}
         {more}
         {showing.value && <TicketCode account={account} item={item} />}
         <Remedies item={item} account={account} dismissable>
@@ -197,7 +207,7 @@ export function Remedies({ item, account, dismissable: mayDismiss, retried, chil
 }
 
 /** Tells a screen reader of the newest change of state, and spares it the counting. */
-function Announcer({ account }: { account: LiveAccount }) {
+export function Announcer({ account }: { account: LiveAccount }) {
   const last = useRef({ states: new Map<string, string>(), text: "" }).current;
   const items = account.activity.value ?? [];
   const news = last.states.size > 0 && items.find((item) => last.states.get(item.id) !== item.state);

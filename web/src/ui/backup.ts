@@ -3,14 +3,14 @@
 import { KestrelError } from "@kestrel-transit/client";
 import { type Backup, backupElementId, readBackup } from "./backupfile";
 import { savedConnection } from "./connection";
-import { Mistake, textOf } from "./controls";
+import { download, Mistake, textOf } from "./controls";
 
-export const backupFileName = "kestrel-backup.html";
+const backupFileName = "kestrel-backup.html";
 const largestBackup = 4 << 20;
 /** The backup goes right after this line, which web/build.ts writes into that page alone. */
 const anchor = '<meta name="kestrel-page" content="recover">\n';
 
-export async function backupFile(words: string): Promise<Blob> {
+export async function saveBackupFile(words: string): Promise<void> {
   const page = await fetch("recover.html")
     .then((response) => response.text())
     .catch(() => "");
@@ -19,7 +19,11 @@ export async function backupFile(words: string): Promise<Blob> {
   // No text in it may end the element.
   const json = JSON.stringify(backup).replaceAll("<", "\\u003c");
   const element = `<script type="application/json" id="${backupElementId}">${json}</script>\n`;
-  return new Blob([page.replace(anchor, () => anchor + element)], { type: "text/html" });
+  download(
+    backupFileName,
+    "text/html",
+    page.replace(anchor, () => anchor + element),
+  );
 }
 
 /** What was typed into a form's field "words", or else what its "file" holds. */

@@ -12,6 +12,7 @@ import { max } from "@kestrel-transit/client/bytes";
 import type { Store } from "@kestrel-transit/client/store";
 import { type Transfer, Transfers } from "@kestrel-transit/client/transfers";
 import { signal, useSignal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import { clearAddress, formInAddress, putInAddress } from "./address";
 import { Dialog, Done, Form, Mistake, textOf, useAction } from "./controls";
@@ -50,7 +51,8 @@ export class LiveBase {
   }
 }
 
-export function BaseAccount({ base, title, note }: { base: LiveBase; title: string; note: string }) {
+export function BaseAccount(props: { base: LiveBase; title: string; note: string; children?: ComponentChildren }) {
+  const { base, title, note } = props;
   const kept = useSignal(formInAddress("transfer", base.signer.key));
   const sending = useSignal(kept.value !== undefined);
   function close() {
@@ -72,6 +74,7 @@ export function BaseAccount({ base, title, note }: { base: LiveBase; title: stri
       {shown.map((transfer) => (
         <TransferRow key={transfer.id} transfer={transfer} base={base} dismissable />
       ))}
+      {props.children}
       {Boolean(balance) && <button onClick={() => (sending.value = true)}>Send base money</button>}
       {sending.value && (
         <Dialog title="Send base money" close={close}>

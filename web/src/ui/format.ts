@@ -29,6 +29,11 @@ export function moment(timeMs: number): string {
   return time.toLocaleString(undefined, { ...date, hour: "numeric", minute: "2-digit" });
 }
 
+/** A date, with its year. */
+export function day(timeMs: number): string {
+  return new Date(timeMs).toLocaleDateString(undefined, { dateStyle: "medium" });
+}
+
 /** How long some blocks take. */
 export function wait(blocks: bigint | number, blockMs: number): string {
   return duration(Number(blocks) * blockMs);

@@ -18,9 +18,10 @@ import { debitsAmong, readSpending } from "@kestrel-transit/client/spending";
 import { TransitReader } from "@kestrel-transit/client/transit";
 import { queuedActivity } from "@kestrel-transit/client/whereabouts";
 import { batch, computed, signal } from "@preact/signals";
+import { showsDetails } from "./details";
 import { LastSeen, type Sight } from "./lastseen";
 import { Poll } from "./session";
-import { type Status, statusOf } from "./words";
+import { isRoutine, type Status, statusOf } from "./words";
 
 const rowsAtOnce = 10;
 const maxRows = 1000;
@@ -84,7 +85,9 @@ export class LiveAccount {
   }
 
   statusOf(item: Activity): Status {
-    return statusOf(item, this.network.params, this.isOperatorAway);
+    const status = statusOf(item, this.network.params, this.isOperatorAway);
+    if (showsDetails.value || !isRoutine(item, this.isOperatorAway)) return status;
+    return { label: item.kind === "pay" && item.from === this.key ? "Paid" : "Received", tone: "good", next: "" };
   }
 
   /** What is listed of a purchase, whose latest try may have another ID. */

@@ -2,6 +2,7 @@
 
 import { connect } from "@kestrel-transit/client/rpc";
 import { type ComponentChildren, render } from "preact";
+import { showsDetails } from "./details";
 import { guardButtons } from "./guard";
 import { Icon } from "./icons";
 import { isBrowserTooOld, TooOld } from "./tooold";
@@ -12,12 +13,30 @@ export const services = connect({ base: location.origin, gateway: location.origi
 const pages = [
   { name: "wallet", href: "./", label: "Wallet" },
   { name: "exit", href: "exit.html", label: "Get money out" },
-  { name: "vendor", href: "vendor.html", label: "Vendor" },
+  { name: "vendor", href: "vendor.html", label: "Take payments" },
   { name: "explorer", href: "explorer.html", label: "Explorer" },
 ] as const;
 
+type PageName = (typeof pages)[number]["name"] | "demo";
+
+function Navigation({ current }: { current: PageName }) {
+  const hasExplorer = showsDetails.value || current === "explorer" || current === "demo";
+  return (
+    <nav aria-label="Pages">
+      {pages
+        .filter(({ name }) => hasExplorer || name !== "explorer")
+        .map(({ name, href, label }) => (
+          <a key={name} href={href} aria-current={name === current ? "page" : undefined}>
+            <Icon name={name} />
+            {label}
+          </a>
+        ))}
+    </nav>
+  );
+}
+
 /** Shows a page's content under the navigation. */
-export function mount(current: (typeof pages)[number]["name"] | "demo", content: ComponentChildren) {
+export function mount(current: PageName, content: ComponentChildren) {
   guardButtons();
   document.body.replaceChildren();
   render(
@@ -27,14 +46,7 @@ export function mount(current: (typeof pages)[number]["name"] | "demo", content:
           <img src="icon.svg" alt="" width={28} height={28} />
           Kestrel
         </a>
-        <nav aria-label="Pages">
-          {pages.map(({ name, href, label }) => (
-            <a href={href} aria-current={name === current ? "page" : undefined}>
-              <Icon name={name} />
-              {label}
-            </a>
-          ))}
-        </nav>
+        <Navigation current={current} />
       </header>
       <main class={current}>{isBrowserTooOld ? <TooOld /> : content}</main>
     </>,

@@ -6,12 +6,19 @@
 // measured (journal/decisions/081).
 
 import { concat, fromHex, toHex } from "@kestrel-transit/client/bytes";
+import { wordsFrom } from "@kestrel-transit/client/seed";
 import { Mistake } from "./controls";
 
 const nonceSize = 12;
 const es256 = -7;
 const ed25519 = -8;
 const rs256 = -257;
+/** Where the authenticator's data has its flags, and the one that WebAuthn calls "backup state". */
+const [flagsAt, backedUp] = [32, 1 << 4];
+/** It is fixed, since a new phone has nothing but the passkey. */
+const backupSalt = new TextEncoder().encode("kestrel backup 1");
+
+type Bytes = Uint8Array<ArrayBuffer>;
 
 /** What is needed to ask a passkey for the same key again, in hexadecimal. Neither is a secret. */
 export interface Passkey {
@@ -26,6 +33,28 @@ export function canUsePasskeys(): boolean {
 
 export async function createPasskey(name: string): Promise<{ passkey: Passkey; cipher: Cipher }> {
   const salt = random(32);
+  const { id, secret } = await create(name, salt, "preferred");
+  return { passkey: { credential: toHex(id), salt: toHex(salt) }, cipher: await Cipher.from(secret) };
+}
+
+export async function askPasskey({ credential, salt }: Passkey): Promise<Cipher> {
+  return Cipher.from(await ask(bytes(salt), bytes(credential)));
+}
+
+/** Makes a passkey that is a wallet's backup, and returns the words that it stands for. */
+export async function createBackupPasskey(): Promise<string> {
+  const { secret, isSynced } = await create(`Backup of ${new Date().toLocaleString()}`, backupSalt, "required");
+  if (!isSynced) {
+    throw new Mistake("That passkey stays on this device, so it would be lost with it. Save a backup file instead.");
+  }
+  return wordsFrom(secret);
+}
+
+export async function askBackupPasskey(): Promise<string> {
+  return wordsFrom(await ask(backupSalt));
+}
+
+async function create(name: string, salt: Bytes, residentKey: ResidentKeyRequirement) {
   const credential = await prompt(
     navigator.credentials.create({
       publicKey: {
@@ -33,43 +62,51 @@ export async function createPasskey(name: string): Promise<{ passkey: Passkey; c
         user: { id: random(16), name, displayName: name },
         challenge: random(32),
         pubKeyCredParams: [ed25519, es256, rs256].map((alg) => ({ type: "public-key", alg })),
-        authenticatorSelection: { residentKey: "preferred", userVerification: "required" },
+        authenticatorSelection: { residentKey, userVerification: "required" },
         extensions: { prf: { eval: { first: salt } } },
       },
     }),
   );
   const { prf } = credential.getClientExtensionResults();
-  if (!prf?.enabled) throw new Mistake("That kind of passkey cannot lock a wallet, so nothing has changed.");
-  const passkey = { credential: toHex(new Uint8Array(credential.rawId)), salt: toHex(salt) };
+  if (!prf?.enabled)
+    throw new Mistake("That kind of passkey cannot lock a wallet or back one up, so nothing has changed.");
+  const id = new Uint8Array(credential.rawId);
+  const flags = new Uint8Array((credential.response as AuthenticatorAttestationResponse).getAuthenticatorData())[
+    flagsAt
+  ]!;
   // Some authenticators give the secret only when the passkey is used, and not when it is made.
-  const cipher = prf.results ? await Cipher.from(prf.results.first) : await askPasskey(passkey);
-  return { passkey, cipher };
+  const secret = prf.results ? secretOf(prf.results.first) : await ask(salt, id);
+  return { id, secret, isSynced: (flags & backedUp) !== 0 };
 }
 
-export async function askPasskey({ credential, salt }: Passkey): Promise<Cipher> {
+/** With no `id` she chooses among this site's passkeys. */
+async function ask(salt: Bytes, id?: Bytes): Promise<Bytes> {
   const answer = await prompt(
     navigator.credentials.get({
       publicKey: {
         challenge: random(32),
-        allowCredentials: [{ type: "public-key", id: bytes(credential) }],
+        allowCredentials: id ? [{ type: "public-key", id }] : [],
         userVerification: "required",
-        extensions: { prf: { eval: { first: bytes(salt) } } },
+        extensions: { prf: { eval: { first: salt } } },
       },
     }),
   );
   const results = answer.getClientExtensionResults().prf?.results;
   if (!results) throw new Mistake("This browser cannot unlock a wallet with that passkey.");
-  return Cipher.from(results.first);
+  return secretOf(results.first);
+}
+
+/** Some password managers give the secret as a plain array. */
+function secretOf(given: BufferSource | number[]): Bytes {
+  return new Uint8Array(given as ArrayBuffer);
 }
 
 /** Turns hexadecimal secrets into hexadecimal ciphertexts, and back. */
 export class Cipher {
   private constructor(private readonly key: CryptoKey) {}
 
-  /** Some password managers give the secret as a plain array. */
-  static async from(secret: BufferSource | number[]): Promise<Cipher> {
-    const raw = Array.isArray(secret) ? Uint8Array.from(secret) : secret;
-    const material = await crypto.subtle.importKey("raw", raw, "HKDF", false, ["deriveKey"]);
+  static async from(secret: Bytes): Promise<Cipher> {
+    const material = await crypto.subtle.importKey("raw", secret, "HKDF", false, ["deriveKey"]);
     const info = new TextEncoder().encode("kestrel wallet lock");
     const hkdf = { name: "HKDF", hash: "SHA-256", salt: new Uint8Array(), info };
     const aes = { name: "AES-GCM", length: 256 };
@@ -99,10 +136,10 @@ async function prompt(request: Promise<Credential | null>): Promise<PublicKeyCre
   return credential as PublicKeyCredential;
 }
 
-function random(size: number): Uint8Array<ArrayBuffer> {
+function random(size: number): Bytes {
   return crypto.getRandomValues(new Uint8Array(size));
 }
 
-function bytes(hex: string): Uint8Array<ArrayBuffer> {
+function bytes(hex: string): Bytes {
   return Uint8Array.from(fromHex(hex));
 }

@@ -21,11 +21,11 @@ import { withRetries } from "@kestrel-transit/client/rpc";
 import { addressesThrough } from "@kestrel-transit/client/seed";
 import { useSignal } from "@preact/signals";
 import { useRef } from "preact/hooks";
-import { backupFile, backupFileName, readFields } from "./backup";
+import { readFields, saveBackupFile } from "./backup";
 import { savedConnection } from "./connection";
-import { download, Form, Mistake, useAction, useFocus } from "./controls";
+import { Form, Mistake, useAction, useFocus } from "./controls";
 import { money, shortAddress, wait } from "./format";
-import { canUsePasskeys } from "./passkey";
+import { askBackupPasskey, canUsePasskeys } from "./passkey";
 import { ownTopUps, phoneBookOf } from "./phonebook";
 import { flushAndReload, storage } from "./storage";
 import { UnderWay } from "./underway";
@@ -44,8 +44,15 @@ import {
 const firstStepMs = 10_000;
 
 /** The two ways to give a backup. Using one empties the other, so what she sees is what `readFields` reads. */
-export function BackupFields() {
+export function BackupFields({ withPasskey = false }) {
   const [words, file] = [useFocus<HTMLTextAreaElement>(), useRef<HTMLInputElement>(null)];
+  const { fault, run } = useAction();
+  async function usePasskey() {
+    const field = words.current!;
+    field.value = await askBackupPasskey();
+    field.form!.requestSubmit(); // which reads the form at once
+    field.value = "";
+  }
   return (
     <>
       <label class="stack tight">
@@ -65,6 +72,12 @@ export function BackupFields() {
         Or choose your backup file
         <input type="file" name="file" ref={file} onChange={() => (words.current!.value = "")} />
       </label>
+      {withPasskey && canUsePasskeys() && (
+        <button type="button" onClick={() => run(usePasskey)}>
+          My backup is a passkey
+        </button>
+      )}
+      {fault}
     </>
   );
 }
@@ -73,8 +86,7 @@ export function SaveBackupFile({ words, label }: { words: string; label: string 
   const saved = useSignal(false);
   const { busy, fault, run } = useAction();
   async function save() {
-    const file = await backupFile(words);
-    download(backupFileName, file.type, await file.text());
+    await saveBackupFile(words);
     saved.value = true;
   }
   return (
@@ -163,7 +175,7 @@ export function Restore({ network, ownOnly = false, lost, renew }: RestoreProps)
           This phone cannot {renew ? "make another key" : "see your other phones"} without your backup.
         </p>
       )}
-      <BackupFields />
+      <BackupFields withPasskey />
     </Form>
   );
 }
@@ -373,7 +385,7 @@ export function LockChoice() {
   return (
     <label class="consent">
       <input type="checkbox" name="lock" />
-      Lock it with a passkey from the start, so that its key is never stored unencrypted
+      Lock it with a passkey, so that only I can open it
     </label>
   );
 }

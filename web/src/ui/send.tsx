@@ -16,6 +16,7 @@ import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import { Remedies, titleOf } from "./activity";
 import { Done, Form, Mistake, useFocus } from "./controls";
+import { showsDetails } from "./details";
 import { decimal, money, parseMoney, wait } from "./format";
 import { Icon } from "./icons";
 import type { Bill } from "./links";
@@ -179,7 +180,9 @@ function Standing({ account, item, retried }: { item: Activity } & Pick<ReceiptP
       {/* Any link can give any name. */}
       {item.kind === "pay" && <code class="small muted">{addressOf(item.to)}</code>}
       <p class="small muted">{next}</p>
-      {item.order !== undefined && <code class="order muted">Order {formatOrder(item.order)}</code>}
+      {item.order !== undefined && showsDetails.value && (
+        <code class="order muted">Order {formatOrder(item.order)}</code>
+      )}
       <Remedies {...{ item, account, retried }} />
     </>
   );

@@ -6,6 +6,7 @@ import type { ComponentChildren } from "preact";
 import { keepOffline, Update } from "../offline/install";
 import { BaseNodes } from "./basenodes";
 import { loadConnection, networkOf, savedConnection } from "./connection";
+import { showsDetails } from "./details";
 import { awaitGlance } from "./guard";
 import { mount } from "./page";
 import { isBrowserTooOld } from "./tooold";
@@ -59,7 +60,8 @@ export async function start(
     });
   }
   awaitGlance();
-  content.value = [page(network), baseNodes];
+  const Foot = () => (showsDetails.value || name === "exit" ? baseNodes : null);
+  content.value = [page(network), <Foot />];
 }
 
 function StorageBlocked() {

@@ -75,6 +75,12 @@ export function isHeldUp({ state, depth }: Activity, isOperatorAway: boolean): b
   return state === "confirmed" && (isOperatorAway || depth > postedWithin);
 }
 
+/** Whether a payment or a top-up has been made, and nothing shows that anything is wrong with it. */
+export function isRoutine(item: Activity, isOperatorAway: boolean): boolean {
+  const isMade = ["confirmed", "posted", "final"].includes(item.state) && !isHeldUp(item, isOperatorAway);
+  return isMade && !burns(item.kind);
+}
+
 /** Whether the list has later news of a request than its first answer, while which it may have been read. */
 export function isLaterNews(listed: Activity): boolean {
   return listed.state !== "sending" || Boolean(listed.paused);

@@ -9,7 +9,7 @@ export function Balance({ account }: { account: LiveAccount }) {
     return (
       <section class="card hero">
         <div>
-          <h1>Ready to spend, as of {moment(remembered.atMs)}</h1>
+          <h2>Ready to spend, as of {moment(remembered.atMs)}</h2>
           <p class="figure" data-tier="Last">
             {money(remembered.spendable)}
           </p>
@@ -21,7 +21,7 @@ export function Balance({ account }: { account: LiveAccount }) {
   return (
     <section class="card hero">
       <div>
-        <h1>Ready to spend</h1>
+        <h2>Ready to spend</h2>
         <p class="figure" data-tier="Spendable">
           {account.spendable === undefined ? "–" : money(account.spendable)}
         </p>

@@ -1,184 +1,62 @@
-// Making a wallet, and looking after its key.
+// Looking after a wallet's key, and its backup.
 
-import {
-  type Activity,
-  addressOf,
-  type Network,
-  newWords,
-  parseWords,
-  Saved,
-  Seed,
-  type Signer,
-} from "@kestrel-transit/client";
-import { toHex } from "@kestrel-transit/client/bytes";
-import { addressesThrough, splitWords } from "@kestrel-transit/client/seed";
+import { type Activity, addressOf, type Key, type Network, Saved, type Signer } from "@kestrel-transit/client";
 import { forgiving } from "@kestrel-transit/client/store";
-import { sha256 } from "@noble/hashes/sha2.js";
 import { useSignal } from "@preact/signals";
-import { useMemo } from "preact/hooks";
-import { InstallFirst, mustInstallFirst } from "../offline/install";
-import { readFields } from "../ui/backup";
-import { Dialog, download, Form, Mistake, useAction, useFocus } from "../ui/controls";
-import { Icon } from "../ui/icons";
+import { Dialog, download, useAction } from "../ui/controls";
 import type { LiveAccount } from "../ui/live";
 import { canUsePasskeys } from "../ui/passkey";
-import { ownTopUps, phoneBookOf } from "../ui/phonebook";
-import { BackupFields, LockChoice, Restore, SaveBackupFile } from "../ui/restore";
-import { flushAndReload, storage } from "../ui/storage";
+import { ownTopUps } from "../ui/phonebook";
+import { Restore } from "../ui/restore";
+import { storage } from "../ui/storage";
 import * as vault from "../ui/vault";
 
-/** The hashes of the words that earlier loads of this page have shown, with no wallet made. The words are never stored. */
-const shownBefore = new Saved<string[]>(forgiving(storage), "kestrel.shownWords", []);
-const maxShownBefore = 8;
+export type Backup = "file" | "passkey";
 
-function fingerprint(words: string): string {
-  return toHex(sha256(new TextEncoder().encode(`kestrel shown words ${words}`)));
+/** A backup that took one press, until she has said that it is safe. */
+export function backupToMind(key: Key): Saved<Backup | null> {
+  return new Saved<Backup | null>(forgiving(storage), `kestrel.backupToMind.${key}`, null);
 }
 
-export function Welcome({ network }: { network: Network }) {
-  const dialog = useSignal<"create" | "resume" | "restore" | undefined>(undefined);
-  // They outlast the dialog, so that closing it by mistake does not void what she has written down.
-  const words = useMemo(newWords, []);
-  const earlier = useMemo(() => shownBefore.get(), []);
-  const close = () => (dialog.value = undefined);
-  function create() {
-    shownBefore.update((all) => [...new Set([fingerprint(words), ...all])].slice(0, maxShownBefore));
-    dialog.value = "create";
-  }
+function saveKey(signer: Signer): void {
+  download(`kestrel-key-${addressOf(signer.key).slice(0, 12)}.txt`, "text/plain", `${signer.secret()}\n`);
+}
+
+/** No page can tell that a file was saved, or has left the phone. The words are gone, but this phone's key is all its money. */
+export function MindBackup({ network, signer }: { network: Network; signer: Signer }) {
+  const backup = useSignal(backupToMind(signer.key).get());
+  const isHelping = useSignal(false);
+  if (!backup.value) return null;
+  const isFile = backup.value === "file";
   return (
-    <div class="narrow welcome stack">
-      <h1>Your fare money, and nobody else’s</h1>
-      <ul>
-        <li>
-          <span class="disc good">
-            <Icon name="ride" />
-          </span>
-          <p>
-            <b>Ride with no signal.</b> Show your code at a gate, or scan a vendor’s to pay.
-          </p>
-        </li>
-        <li>
-          <span class="disc good">
-            <Icon name="key" />
-          </span>
-          <p>
-            <b>No sign-up.</b> Your key is made on this device, and is never sent anywhere.
-          </p>
-        </li>
-        <li>
-          <span class="disc good">
-            <Icon name="exit" />
-          </span>
-          <p>
-            <b>Leave when you like.</b> One button gets your money out, even if the operator is gone.
-          </p>
-        </li>
-      </ul>
-      {mustInstallFirst && <InstallFirst />}
-      {earlier.length > 0 && (
-        <div class="notice info stack tight">
-          You were shown twelve words, and did not finish. Creating a wallet now gives you new ones.
-          <button onClick={() => (dialog.value = "resume")}>Go on with the words I have</button>
-        </div>
-      )}
-      <button class={mustInstallFirst ? "large" : "primary large"} onClick={create}>
-        Create my wallet
-      </button>
-      <button class="large" onClick={() => (dialog.value = "restore")}>
-        Restore from a backup
-      </button>
-      {dialog.value === "create" && (
-        <Dialog title="First, your backup" close={close}>
-          <Create words={words} />
-        </Dialog>
-      )}
-      {dialog.value === "resume" && (
-        <Dialog title="Check your backup" close={close}>
-          <Resume earlier={earlier} />
-        </Dialog>
-      )}
-      {dialog.value === "restore" && (
-        <Dialog title="Restore from a backup" close={close}>
-          <Restore network={network} />
+    <div class="notice info stack tight" role="status">
+      {isFile
+        ? "Your backup is in your downloads. Move it somewhere safe, off this phone."
+        : "Your passkey works only at this site. A backup file works even if the site is gone."}
+      <div class="row even">
+        <button onClick={() => backupToMind(signer.key).set((backup.value = null))}>
+          {isFile ? "I have moved it" : "OK"}
+        </button>
+        <button onClick={() => (isHelping.value = true)}>{isFile ? "I cannot find it" : "Save a file too"}</button>
+      </div>
+      {isHelping.value && (
+        <Dialog title="Your backup" close={() => (isHelping.value = false)}>
+          {isFile ? (
+            <>
+              <p>
+                It is called kestrel-backup.html. If it was not saved, save a copy of this wallet now. “Restore from a
+                backup” takes that too.
+              </p>
+              <button class="primary large" onClick={() => saveKey(signer)}>
+                Save a copy
+              </button>
+            </>
+          ) : (
+            <Restore network={network} ownOnly />
+          )}
         </Dialog>
       )}
     </div>
-  );
-}
-
-/** There is no key, and so no address and no top-up, until she has given back the whole of her backup. */
-function Create({ words }: { words: string }) {
-  const checking = useSignal(false);
-  async function check(fields: FormData) {
-    const { text, typed } = await readFields(fields);
-    if (!typed && text !== words) throw new Mistake("That file is the backup of another wallet.");
-    const given = splitWords(text);
-    const wrong = words.split(" ").findIndex((word, i) => word !== given[i]);
-    if (wrong >= 0) {
-      const fault = wrong < given.length ? "wrong" : "missing";
-      throw new Mistake(`Word ${wrong + 1} is ${fault}. Look at the words again, and correct your copy.`);
-    }
-    await makeWallet(parseWords(text), fields);
-  }
-  if (!checking.value) return <ShowWords words={words} done={() => (checking.value = true)} />;
-  return (
-    <>
-      <Form verb="Open my wallet" act={check}>
-        <p>Show that your backup works. This phone then forgets the words, and cannot show them again.</p>
-        <BackupFields />
-        <LockChoice />
-      </Form>
-      <button onClick={() => (checking.value = false)}>See the words again</button>
-    </>
-  );
-}
-
-function Resume({ earlier }: { earlier: string[] }) {
-  async function check(fields: FormData) {
-    const words = parseWords((await readFields(fields)).text);
-    if (!earlier.includes(fingerprint(words))) {
-      throw new Mistake("Those are not the words that you were shown. Check each of them, or create a new wallet.");
-    }
-    await makeWallet(words, fields);
-  }
-  return (
-    <Form verb="Open my wallet" act={check}>
-      <BackupFields />
-      <LockChoice />
-    </Form>
-  );
-}
-
-async function makeWallet(words: string, fields: FormData): Promise<void> {
-  const seed = await Seed.fromWords(words);
-  const [signer, addresses] = await Promise.all([seed.phone(0), addressesThrough(seed, 0)]);
-  if (vault.hasWallet()) throw new Mistake("Another tab has just made a wallet. Reload this page.");
-  await vault.adopt(signer, 0, fields.has("lock"));
-  phoneBookOf(signer.key).set({ addresses, used: [], kept: [] });
-  shownBefore.set([]);
-  await flushAndReload();
-}
-
-function ShowWords({ words, done }: { words: string; done: () => void }) {
-  return (
-    <>
-      <p tabIndex={-1} autofocus ref={useFocus<HTMLParagraphElement>()}>
-        If this phone is lost or its browser is cleared, only these words bring your money back. Write them down, in
-        order.
-      </p>
-      <ol class="words" aria-label="Your words" translate={false}>
-        {words.split(" ").map((word) => (
-          <li>{word}</li>
-        ))}
-      </ol>
-      <p class="notice warn">
-        Whoever has them can spend your money. Keep them away from this phone, and give them to nobody.
-      </p>
-      <SaveBackupFile words={words} label="Save a backup file" />
-      <button class="primary large" onClick={done}>
-        I have my backup
-      </button>
-    </>
   );
 }
 
@@ -193,9 +71,6 @@ export function KeyCard({ network, signer }: { network: Network; signer: Signer 
   const dialog = useSignal<keyof typeof keyDialogs | undefined>(undefined);
   const close = () => (dialog.value = undefined);
   const hasSeed = vault.savedPhone() !== undefined;
-  function saveKey() {
-    download(`kestrel-key-${addressOf(signer.key).slice(0, 12)}.txt`, "text/plain", `${signer.secret()}\n`);
-  }
   return (
     <section class="card stack">
       <div class="stack tight">
@@ -210,7 +85,7 @@ export function KeyCard({ network, signer }: { network: Network; signer: Signer 
         {hasSeed ? (
           <button onClick={() => (dialog.value = "phones")}>Other phones</button>
         ) : (
-          <button onClick={saveKey}>Save a copy</button>
+          <button onClick={() => saveKey(signer)}>Save a copy</button>
         )}
         <button onClick={() => (dialog.value = "restore")}>Restore</button>
       </div>
@@ -243,14 +118,25 @@ function Lock({ lock }: { lock: () => void }) {
           ? "The wallet asks for your passkey each time it opens. Your backup works without it."
           : "Anyone who can open this browser can spend from it. A lock moves your money to a new key, which only your passkey opens."}
       </p>
-      {vault.isLockLate() && (
-        <div class="notice warn stack tight">
-          The browser’s files may keep your key from before the lock. Move your money to one that they never had.
-          <button onClick={lock}>Finish locking</button>
-        </div>
-      )}
       {fault}
     </>
+  );
+}
+
+/** A release could lock a key that it had stored in the clear. */
+export function LateLock({ network }: { network: Network }) {
+  const isAsking = useSignal(false);
+  if (!vault.isLockLate() || vault.savedPhone() === undefined || !canUsePasskeys()) return null;
+  return (
+    <div class="notice warn stack tight">
+      The browser’s files may keep your key from before the lock. Move your money to one that they never had.
+      <button onClick={() => (isAsking.value = true)}>Finish locking</button>
+      {isAsking.value && (
+        <Dialog title={keyDialogs.lock} close={() => (isAsking.value = false)}>
+          <Restore network={network} ownOnly renew="lock" />
+        </Dialog>
+      )}
+    </div>
   );
 }
 

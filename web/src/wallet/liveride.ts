@@ -20,12 +20,14 @@ import { sum } from "@kestrel-transit/client/bytes";
 import { unless } from "@kestrel-transit/client/errors";
 import type { ShownTicket } from "@kestrel-transit/client/fares";
 import { orderOf } from "@kestrel-transit/client/orders";
+import type { Permit } from "@kestrel-transit/client/permits";
 import { forgiving, toText } from "@kestrel-transit/client/store";
 import { signal } from "@preact/signals";
 import { nameAgency } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
 import { Poll } from "../ui/session";
 import { storage } from "../ui/storage";
+import { LiveCredit } from "./livecredit";
 
 const renewMs = 5000;
 /** The office's answers change with finality, so it is asked this many times less often than nodes are. */
@@ -35,15 +37,18 @@ const agencyFileMs = 30_000;
 
 export class LiveRide {
   readonly rides: Rides;
+  readonly credit: LiveCredit;
   readonly agency = signal<Agency | undefined>(undefined);
   /** Until it is, nothing is signed. */
   readonly isWanted = signal(false);
-  readonly shown = signal<{ code: string; id: Hash; order: Order } | undefined>(undefined);
+  readonly shown = signal<{ code: string; id: Hash; order: Order; permit?: Permit } | undefined>(undefined);
   /** The code of the failure, if no ticket could be made. */
   readonly failure = signal("");
   readonly news = signal<RideNews | undefined>(undefined);
   /** She has said of this ticket that the gate did not open. */
   readonly isStuck = signal(false);
+  /** She wants the code of a paid ride again, for the gate at its end. */
+  readonly isLeaving = signal(false);
   readonly standing = signal<Rider["standing"] | undefined>(undefined);
   readonly debts = signal<Debt[]>([]);
   readonly tickets = signal<ShownTicket[]>([]);
@@ -64,6 +69,7 @@ export class LiveRide {
   ) {
     const { network } = account;
     this.rides = new Rides(network, signer, storage, dialOffice(location.origin));
+    this.credit = new LiveCredit(account, signer, this.rides);
     this.#savedDebts = new Saved(forgiving(storage), `kestrel.debts.${network.params.chain}.${signer.key}`, []);
     this.debts.value = this.#savedDebts.get();
     this.#readTickets();
@@ -79,7 +85,7 @@ export class LiveRide {
 
   /** Whether the screen says that the ride is paid, in place of its code. */
   get isDone(): boolean {
-    return this.news.value?.paid === true && !this.isStuck.value;
+    return this.news.value?.paid === true && !this.isStuck.value && !this.isLeaving.value;
   }
 
   /** What she has yet to repay. */
@@ -94,11 +100,18 @@ export class LiveRide {
 
   ask(wish: Wish["for"]): void {
     this.#renew({ for: wish, after: this.shown.value!.id });
+    void this.#renewed.then(() => this.#faresPoll.now()); // the last ride may have used a permit, or earned one
   }
 
   didNotOpen(): void {
     this.isStuck.value = true;
     this.rides.tickets.say("stuck", ({ id }) => id === this.shown.value?.id);
+    this.rides.resume();
+    this.#renew();
+  }
+
+  showToLeave(): void {
+    this.isLeaving.value = true;
     this.rides.resume();
     this.#renew();
   }
@@ -129,8 +142,15 @@ export class LiveRide {
 
   async #askAboutFares(): Promise<void> {
     if (document.hidden || !this.agency.value) return;
-    await this.rides.hearFares(this.agency.value.key);
-    this.#readTickets();
+    const agency = this.agency.value;
+    const heard = await Promise.allSettled([
+      this.rides.hearFares(agency.key).then(() => this.#readTickets()),
+      unless("not_found", this.rides.hearPermit(agency.key)).then((isNews) => isNews && this.#renew()),
+    ]);
+    await this.credit.hear(agency);
+    for (const answer of heard) {
+      if (answer.status === "rejected") throw answer.reason;
+    }
   }
 
   #readTickets(): void {
@@ -155,13 +175,14 @@ export class LiveRide {
     this.#renewed = this.#renewed.then(async () => {
       if (document.hidden || !this.isWanted.value || !this.agency.value || (this.isDone && !wish)) return;
       try {
-        const { code, ride } = await this.rides.show(wish);
+        const { code, ride, permit } = await this.rides.show(wish);
         if (wish || ride.id !== this.shown.value?.id) {
           this.news.value = undefined;
           this.isStuck.value = isStuck;
+          this.isLeaving.value = false;
         }
         this.unfinished.value = this.rides.unfinished();
-        this.shown.value = { code, id: ride.id, order: orderOf(ride.nonce) };
+        this.shown.value = { code, id: ride.id, order: orderOf(ride.nonce), permit };
         this.failure.value = "";
       } catch (error) {
         this.shown.value = undefined;
@@ -191,6 +212,7 @@ export class LiveRide {
       await Promise.all([unless("not_found", this.rides.hearAgency()), timed]);
       this.#agencyHeardMs = Date.now();
       this.#readAgency();
+      this.#faresPoll.now(); // its proofs may have needed the time
     }
     if (!this.agency.value) return;
     const { standing, debts } = await this.rides.hearStanding(this.agency.value.key);

@@ -4,10 +4,13 @@ import type { Activity, Agency, Debt, Rider } from "@kestrel-transit/client";
 import type { ShownTicket } from "@kestrel-transit/client/fares";
 import type { ComponentChildren } from "preact";
 import { QrCode } from "../ui/controls";
+import { showsDetails } from "../ui/details";
 import { duration, moment, money } from "../ui/format";
 import { Icon, type IconName } from "../ui/icons";
 import { linkOf } from "../ui/links";
 import { reason } from "../ui/words";
+import { UsualAmounts } from "./addmoney";
+import { Shortfall } from "./history";
 import type { LiveRide } from "./liveride";
 import "./ride.css";
 
@@ -25,41 +28,62 @@ const standingNotes: Record<Rider["standing"], string> = {
   unknown: "It needs no signal.",
 };
 
-export function Ride({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
+const permitNotes: Record<string, string> = {
+  pass: "Your pass is in this code.",
+  free: "You ride free.",
+  cap: "You have reached your fare cap.",
+};
+
+export function Ride({ ride, addMoney }: { ride: LiveRide; addMoney?: () => void }) {
   const agency = ride.agency.value;
-  if (!agency) return null;
   const unfinished = ride.shown.value && !ride.news.value?.paid ? ride.unfinished.value : undefined;
   return (
-    <section class="card ride" aria-labelledby="ride">
-      <div class="line">
-        <h2 id="ride">Ride {agency.name}</h2>
-        <b class="number">{money(agency.fare)}</b>
-      </div>
-      <Funds ride={ride} />
+    <section class="card ride" aria-label={agency ? `Ride ${agency.name}` : "Your balance"}>
+      <Funds ride={ride} addMoney={addMoney} />
       <RevertedTopUp ride={ride} />
-      {unfinished ? <Unfinished ride={ride} ticket={unfinished} /> : <Stage ride={ride} topUp={topUp} />}
-      {ride.shown.value && !unfinished && <Choices ride={ride} fare={agency.fare} topUp={topUp} />}
-      {ride.tickets.value.map((ticket) => (
-        <FareNotice key={ticket.id} ticket={ticket} />
-      ))}
-      <FailedFares ride={ride} />
-      {ride.debts.value.map((debt) => (
-        <Owed key={debt.id} debt={debt} agency={agency} activity={ride.account.activity.value ?? []} />
-      ))}
+      {agency && (
+        <>
+          <Shortfall ride={ride} />
+          {unfinished ? <Unfinished ride={ride} ticket={unfinished} /> : <Stage ride={ride} addMoney={addMoney} />}
+          {ride.shown.value && !unfinished && <Choices ride={ride} agency={agency} addMoney={addMoney} />}
+          {ride.tickets.value.map((ticket) => (
+            <FareNotice key={ticket.id} ticket={ticket} />
+          ))}
+          <FailedFares ride={ride} />
+          {ride.debts.value.map((debt) => (
+            <Owed key={debt.id} debt={debt} agency={agency} activity={ride.account.activity.value ?? []} />
+          ))}
+        </>
+      )}
     </section>
   );
 }
 
-/** On a phone the code pushes the balance's own card off the screen. */
-function Funds({ ride }: { ride: LiveRide }) {
-  const { spendable, arriving = 0n, owed = 0n } = ride.account.whereabouts ?? {};
+function Funds({ ride, addMoney }: { ride: LiveRide; addMoney?: () => void }) {
+  const { balance, onItsWay } = ride.credit;
+  const { whereabouts, remembered } = ride.account;
+  const notes = [
+    !whereabouts && remembered.value && `As of ${moment(remembered.value.atMs)}`,
+    onItsWay > 0n && `${money(onItsWay)} of it is on its way`,
+    whereabouts?.owed && `After ${money(whereabouts.owed)} in fares to pay`,
+    ride.debt > 0n && `${money(ride.debt)} owed`,
+  ].filter(Boolean);
   return (
-    <p class="funds small muted">
-      {spendable !== undefined && `Balance ${money(spendable)}`}
-      {arriving > 0n && ` · ${money(arriving)} to come`}
-      {owed > 0n && ` · ${money(owed)} to pay`}
-      {ride.debt > 0n && ` · ${money(ride.debt)} owed`}
-    </p>
+    <div class="funds hero">
+      <div>
+        <h1>Balance</h1>
+        <p class="figure" data-tier="Balance">
+          {balance === undefined ? "–" : money(balance)}
+        </p>
+      </div>
+      {addMoney && (
+        <button onClick={addMoney}>
+          <Icon name="plus" />
+          Add money
+        </button>
+      )}
+      {notes.length > 0 && <p class="small">{notes.join(" · ")}</p>}
+    </div>
   );
 }
 
@@ -72,15 +96,15 @@ function RevertedTopUp({ ride: { account } }: { ride: LiveRide }) {
   const isStillThere = (account.balances.value?.base ?? 0n) >= lost.amount;
   return (
     <p class="notice warn" role="status">
-      A reorg took back your top-up of {money(lost.amount)}.{" "}
+      Your top-up of {money(lost.amount)} was undone.{" "}
       {isStillThere
-        ? "The money is in your base account: send it again under Activity."
+        ? "The money is in your base account: send it again from the list below."
         : "Your base account no longer has the money for it."}
     </p>
   );
 }
 
-function Stage({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
+function Stage({ ride, addMoney }: { ride: LiveRide; addMoney?: () => void }) {
   const shown = ride.shown.value;
   if (!ride.isWanted.value) {
     return (
@@ -90,14 +114,14 @@ function Stage({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
     );
   }
   if (ride.failure.value === "no_account_seen" && ride.account.balances.value?.open !== true) {
+    const checkout = ride.credit.funding.value?.checkout;
+    const isComing = ride.credit.onItsWay > 0n;
     return (
       <Message icon="ride" tone="info" title="Your ride code will be here">
-        <p class="small muted">It takes a first top-up, made while you have a signal.</p>
-        {topUp && (
-          <button class="primary" onClick={topUp}>
-            Add money to ride
-          </button>
-        )}
+        <p class="small muted">
+          {isComing ? "Your money is on its way." : "First add some money, and then you can ride."}
+        </p>
+        {addMoney && !isComing && checkout && <UsualAmounts checkout={checkout} rider={ride.account.key} />}
       </Message>
     );
   }
@@ -115,7 +139,21 @@ function Stage({ ride, topUp }: { ride: LiveRide; topUp?: () => void }) {
   if (!shown) return <div class="stage" />;
   const isKeptOut = ride.tickets.value.some(({ id, news }) => id === shown.id && news?.state === "kept_out");
   if (ride.isDone && isKeptOut) return <Message icon="close" tone="warn" title="Charged, and not let through" />;
-  if (ride.isDone) return <Message icon="check" tone="good" title="Fare taken" />;
+  if (ride.isDone) {
+    return (
+      <Message
+        icon="check"
+        tone="good"
+        title={ride.news.value?.paid && ride.news.value.byPermit ? "You are through" : "Fare taken"}
+      >
+        {ride.agency.value?.hasTariff && (
+          <button class="primary" onClick={() => ride.showToLeave()}>
+            Show my code to leave
+          </button>
+        )}
+      </Message>
+    );
+  }
   return (
     <div class="stage code">
       <QrCode text={shown.code} label="Your ride code" ecc="L" />
@@ -154,7 +192,7 @@ function Message(props: { icon: IconName; tone: string; title: string; children?
   );
 }
 
-function Choices({ ride, fare, topUp }: { ride: LiveRide; fare: bigint; topUp?: () => void }) {
+function Choices({ ride, agency, addMoney }: { ride: LiveRide; agency: Agency; addMoney?: () => void }) {
   const news = ride.news.value;
   const failure = news?.paid === false ? news.failure : undefined;
   const isShort = failure === "insufficient_funds";
@@ -168,17 +206,19 @@ function Choices({ ride, fare, topUp }: { ride: LiveRide; fare: bigint; topUp?: 
       ) : ride.isStuck.value ? (
         <Help ride={ride} />
       ) : (
-        <p class="caption small muted">{caption(ride, fare)}</p>
+        <p class="caption small muted">{caption(ride, agency)}</p>
       )}
       <div class="row even">
         {!needsHelp && <button onClick={() => ride.didNotOpen()}>It did not open</button>}
-        {isShort && topUp && (
-          <button class="primary" onClick={topUp}>
+        {isShort && addMoney && (
+          <button class="primary" onClick={addMoney}>
             Add money
           </button>
         )}
-        {needsHelp && !isShort && !news?.paid && <button onClick={() => ride.ask("next try")}>I have topped up</button>}
-        <button class={ride.isDone ? "primary" : ""} onClick={() => ride.ask("next ride")}>
+        {needsHelp && !isShort && !news?.paid && (
+          <button onClick={() => ride.ask("next try")}>I have added money</button>
+        )}
+        <button class={ride.isDone && !agency.hasTariff ? "primary" : ""} onClick={() => ride.ask("next ride")}>
           Next ride
         </button>
       </div>
@@ -186,15 +226,30 @@ function Choices({ ride, fare, topUp }: { ride: LiveRide; fare: bigint; topUp?: 
   );
 }
 
-function caption({ account, standing, isDone }: LiveRide, fare: bigint): string {
-  if (isDone) return "Each code opens one gate.";
-  const { spendable = fare, arriving = 0n } = account.whereabouts ?? {};
-  if (spendable < fare && arriving > 0n) return "Your top-up has not arrived yet, so a gate may refuse this.";
-  if (spendable < fare) return "You have less than the fare to spend, so a gate may refuse this.";
+function caption(ride: LiveRide, { name, fare, hasTariff }: Agency): string {
+  const { account, standing, shown, credit } = ride;
+  if (ride.isDone) return "Each code is for one ride.";
+  if (ride.isLeaving.value) return "Hold it to the reader as you leave. That takes nothing more.";
+  const permit = shown.value?.permit;
+  const { spendable = fare } = account.whereabouts ?? {};
+  if (!permit && spendable < fare) {
+    return credit.onItsWay > 0n
+      ? "Your top-up has not arrived yet, so a gate may refuse this."
+      : "You have less than the fare to spend, so a gate may refuse this.";
+  }
+  const price = hasTariff
+    ? `${name} takes ${money(fare)}, and credits you what your journey does not cost.`
+    : `A ride on ${name} costs ${money(fare)}.`;
   // With no word from the operator, the screen stays as it is when a gate takes the code.
   const isUnheard = account.balances.value?.confirmed === undefined || account.poll.trouble.value !== "";
-  const next = isUnheard ? " It is for one ride: press Next ride before another." : "";
-  return `Hold it to the gate’s reader.${next} ${standingNotes[standing.value ?? "unknown"]}`;
+  return [
+    "Hold it to the gate’s reader.",
+    isUnheard && !permit ? "It is for one ride: press Next ride before another." : "",
+    showsDetails.value ? standingNotes[standing.value ?? "unknown"] : "",
+    permit?.kind === "transfer"
+      ? `Unless this is a transfer, ${name} takes ${money(fare)}.`
+      : (permitNotes[permit?.kind ?? ""] ?? price),
+  ].join(" ");
 }
 
 function Help({ ride }: { ride: LiveRide }) {
@@ -279,7 +334,7 @@ function Owed({ debt, agency, activity }: { debt: Debt; agency: Agency; activity
   });
   return (
     <div class="notice warn line" role="status">
-      <span>You owe {ride}. Its ticket was not charged, and now cannot be.</span>
+      <span>You owe {ride}. It could not be charged at the time.</span>
       <button onClick={() => location.assign(link)}>Repay</button>
     </div>
   );

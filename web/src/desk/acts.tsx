@@ -1,0 +1,120 @@
+// A clerk's forms. Each has its ID from when it is opened, so sending it again after no answer acts once.
+
+import { type Hash, toHex } from "@kestrel-transit/client/bytes";
+import { correctionOf, type Journey } from "@kestrel-transit/client/journeys";
+import { useMemo } from "preact/hooks";
+import { Form, Mistake, textOf } from "../ui/controls";
+import { moment, money, parseMoney } from "../ui/format";
+import { titleOfJourney } from "../ui/journeys";
+import { me } from "./office";
+
+const yearMs = 365 * 24 * 3600_000;
+const freeTravel = "free travel";
+const longestReason = 200;
+
+export interface ActProps {
+  act: (fields: { action: string; id: Hash } & Record<string, unknown>, done: string) => Promise<void>;
+}
+
+export function newId(): Hash {
+  return toHex(crypto.getRandomValues(new Uint8Array(32)));
+}
+
+function Amount({ label }: { label: string }) {
+  return (
+    <div class="stack tight">
+      <label for="amount">{label}</label>
+      <div class="amount">
+        <input id="amount" name="amount" inputMode="decimal" autocomplete="off" placeholder="0.00" />
+      </div>
+    </div>
+  );
+}
+
+function Reason({ usual = "" }) {
+  return (
+    <label class="stack tight">
+      Reason, which the rider sees
+      <input name="reason" required maxLength={longestReason} autocomplete="off" defaultValue={usual} />
+    </label>
+  );
+}
+
+/** A journey has one ID for its correction, so two clerks cannot both make it. */
+export function Correct({ journey, act }: ActProps & { journey: Journey }) {
+  const when = new Date(journey.enteredMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+  async function correct(fields: FormData) {
+    const price = parseMoney(textOf(fields, "amount"));
+    if (price === undefined || price >= journey.price)
+      throw new Mistake(`Enter a price below ${money(journey.price)}.`);
+    const amount = journey.price - price;
+    const adjustment = { id: correctionOf(journey), amount: Number(amount), reason: textOf(fields, "reason") };
+    await act({ action: "adjust", ...adjustment }, `${money(amount)} is back in the rider’s balance.`);
+  }
+  return (
+    <Form verb="Correct it" act={correct}>
+      <p>
+        {titleOfJourney(journey)}, at {moment(journey.enteredMs)}, cost {money(journey.price)}.
+      </p>
+      <Amount label="What it should have cost" />
+      <Reason usual={`${journey.missingExit ? "Missing exit" : "Journey"} of ${when}`} />
+    </Form>
+  );
+}
+
+export function Adjust({ act }: ActProps) {
+  const id = useMemo(newId, []);
+  async function adjust(fields: FormData) {
+    const size = parseMoney(textOf(fields, "amount"));
+    if (!size) throw new Mistake("Enter an amount, such as 2.75.");
+    const gives = fields.get("way") === "give";
+    const adjustment = { id, amount: Number(gives ? size : -size), reason: textOf(fields, "reason") };
+    await act({ action: "adjust", ...adjustment }, `The rider has been ${gives ? "given" : "charged"} ${money(size)}.`);
+  }
+  return (
+    <Form verb="Make the adjustment" act={adjust}>
+      <Amount label="Amount" />
+      <label class="consent">
+        <input type="radio" name="way" value="give" defaultChecked /> Give it to the rider
+      </label>
+      <label class="consent">
+        <input type="radio" name="way" value="charge" /> Charge it to the rider
+      </label>
+      <Reason />
+    </Form>
+  );
+}
+
+export function Grant({ act }: ActProps) {
+  const id = useMemo(newId, []);
+  async function grant(fields: FormData) {
+    const category = textOf(fields, "category");
+    const untilMs = new Date(`${textOf(fields, "until")}T23:59:59`).getTime();
+    if (!(untilMs > Date.now())) throw new Mistake("Choose today, or a later day.");
+    const product = category === freeTravel ? { pass: freeTravel } : { category };
+    await act({ action: "grant", id, untilMs, ...product }, "It counts from now.");
+  }
+  return (
+    <Form verb="Grant it" act={grant}>
+      <label class="stack tight">
+        Concession
+        <select name="category" required>
+          <option value="">Choose one</option>
+          {me.value?.products.categories?.map((category) => (
+            <option value={category.id}>{category.name || category.id}</option>
+          ))}
+          <option value={freeTravel}>Free travel</option>
+        </select>
+      </label>
+      <label class="stack tight">
+        Its last day
+        <input
+          name="until"
+          type="date"
+          required
+          defaultValue={new Date(Date.now() + yearMs).toISOString().slice(0, 10)}
+        />
+      </label>
+    </Form>
+  );
+}

@@ -1,0 +1,161 @@
+// Her journeys, from the agency's signed statement, among whatever else has changed her balance.
+
+import { type Activity, addressOf, type Agency, type RiderStatement, type TopUp } from "@kestrel-transit/client";
+import { newOrder, numberOf } from "@kestrel-transit/client/orders";
+import { useSignal } from "@preact/signals";
+import { Announcer, Row, rowKey, Unreadable } from "../ui/activity";
+import { Dialog, Done, download, Form, useAction } from "../ui/controls";
+import { showsDetails } from "../ui/details";
+import { money } from "../ui/format";
+import { type DatedRow, describeEntitlement, newestFirst, statementRows } from "../ui/journeys";
+import { linkOf } from "../ui/links";
+import { isRoutine } from "../ui/words";
+import type { LiveRide } from "./liveride";
+import { RowNote } from "./notes";
+
+const rowsAtOnce = 10;
+
+/** With details shown the chain's rows have a card of their own, and this has only the agency's. */
+export function History({ ride, empty }: { ride: LiveRide; empty: string }) {
+  const { account, credit } = ride;
+  const shown = useSignal(rowsAtOnce);
+  const isAlone = !showsDetails.value;
+  const rows = newestFirst([...agencyRows(ride), ...(isAlone ? chainRows(ride) : [])]);
+  const statement = credit.statement.value;
+  if (!isAlone && rows.length === 0 && !statement?.entitlements.length) return null;
+  function showOlder() {
+    shown.value *= 2;
+    account.showMore();
+  }
+  return (
+    <section class="card journeys" aria-labelledby="journeys">
+      <h2 id="journeys">{isAlone ? "Journeys and payments" : "Journeys"}</h2>
+      {statement?.entitlements
+        .filter(({ untilMs }) => untilMs > Date.now())
+        .map((entitlement) => (
+          <p class="notice good">{describeEntitlement(entitlement)}</p>
+        ))}
+      {isAlone && <Unreadable account={account} />}
+      {rows.length > 0 && <ul>{rows.slice(0, shown.value)}</ul>}
+      {rows.length === 0 && isAlone && !account.historyFailed.value && (
+        <p class="muted">{account.activity.value ? empty : "Loading…"}</p>
+      )}
+      {(rows.length > shown.value || (isAlone && account.hasMore.value)) && (
+        <button onClick={showOlder}>Show older</button>
+      )}
+      {isAlone && <Announcer account={account} />}
+      {statement && ride.agency.value && <Credit ride={ride} agency={ride.agency.value} statement={statement} />}
+    </section>
+  );
+}
+
+function agencyRows({ credit }: LiveRide): DatedRow[] {
+  function hasArrived(topUp: TopUp): boolean {
+    const deposit = credit.depositOf(topUp);
+    return deposit ? deposit.state !== "queued" : topUp.isPaid;
+  }
+  return statementRows(credit.statement.value, credit.funding.value?.topUps ?? [], { hasArrived });
+}
+
+/** It leaves out what the agency's rows stand for, unless something has gone wrong with it. */
+function chainRows({ account, credit }: LiveRide): DatedRow[] {
+  const { journeys = [], counted = [] } = credit.statement.value ?? {};
+  const deposits = credit.funding.value?.topUps.map((topUp) => credit.depositOf(topUp)?.id) ?? [];
+  const returns = credit.statement.value?.credit ? credit.returning : [];
+  const explained = new Set([...[...journeys, ...returns].map(({ id }) => id), ...counted, ...deposits]);
+  const isExplained = (item: Activity) =>
+    explained.has(item.id) && (item.state === "queued" || isRoutine(item, account.isOperatorAway));
+  return (account.activity.value ?? [])
+    .filter((item) => !isExplained(item))
+    .map((item) => [
+      item.timeMs,
+      <Row key={rowKey(item)} item={item} account={account} more={<RowNote item={item} account={account} />} />,
+    ]);
+}
+
+interface CreditProps {
+  ride: LiveRide;
+  agency: Agency;
+  statement: RiderStatement;
+}
+
+function Credit({ ride: { credit, account }, agency, statement }: CreditProps) {
+  const isAsking = useSignal(false);
+  const { fault, run } = useAction();
+  async function ask() {
+    await credit.books.askForCredit(agency.key);
+    credit.read();
+  }
+  async function save() {
+    const name = `kestrel-journeys-${addressOf(account.key).slice(0, 12)}.txt`;
+    download(name, "text/plain", await credit.books.hearStatement(agency.key));
+  }
+  return (
+    <>
+      {credit.credit > 0n && (
+        <div class="credit line small">
+          <span class="muted">
+            {money(credit.credit)} of your balance is credit with {agency.name}.
+            {statement.isAsking
+              ? " You have asked for it back."
+              : statement.returnable === 0n && " You can ask for it back in a day or two."}
+          </span>
+          {statement.returnable > 0n && !statement.isAsking && (
+            <button onClick={() => (isAsking.value = true)}>Ask for it back</button>
+          )}
+        </div>
+      )}
+      {showsDetails.value && <button onClick={() => run(save)}>Save the signed statement</button>}
+      {fault}
+      {isAsking.value && (
+        <Dialog title="Ask for your credit back" close={() => (isAsking.value = false)}>
+          {statement.isAsking ? (
+            <>
+              <p role="status">{agency.name} has your request. The money comes to your wallet within the hour.</p>
+              <Done />
+            </>
+          ) : (
+            <Form verb={`Ask for ${money(statement.returnable)}`} act={ask}>
+              <p>
+                {agency.name} pays it into your wallet, where you can spend it anywhere or get it out. Your balance
+                stays the same.
+              </p>
+              {statement.returnable < credit.credit && (
+                <p>The rest is held for your latest rides. Ask for that in a day or two.</p>
+              )}
+              <p class="notice warn">
+                Payments are public. From this one, anyone who knows your address can work out the exact total of your
+                fares.
+              </p>
+            </Form>
+          )}
+        </Dialog>
+      )}
+    </>
+  );
+}
+
+/** What her journeys have cost beyond all that she has paid. More than that would only become her credit. */
+export function Shortfall({ ride: { account, credit, agency } }: { ride: LiveRide }) {
+  const statement = credit.statement.value;
+  if (!statement || !agency.value || statement.owed <= 0n) return null;
+  const { name, payee } = agency.value;
+  const isPaying = ({ id, to, order, state }: Activity) =>
+    to === payee &&
+    order !== undefined &&
+    numberOf(order) === statement.accountNumber &&
+    ["confirmed", "posted", "final"].includes(state) &&
+    !statement.counted.includes(id);
+  if (account.activity.value?.some(isPaying)) return null;
+  const order = newOrder(account.tip.value?.height ?? statement.height, statement.accountNumber);
+  return (
+    <div class="notice warn line" role="status">
+      <span>
+        You owe {name} {money(statement.owed)} for your journeys.
+      </span>
+      <button onClick={() => location.assign(linkOf({ to: payee, amount: statement.owed, name, order }))}>
+        Pay it
+      </button>
+    </div>
+  );
+}
