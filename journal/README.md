@@ -279,6 +279,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [712](decisions/712-busy-is-not-slow.md) | How is a leader that is busy told from one that is slow? |
 | [713](decisions/713-deposited-accounts-in-the-log.md) | Can the log name an account that a deposit opened by its index? |
 | [714](decisions/714-fewer-rounds-between-distant-sites.md) | How many rounds a second do distant sites need? |
+| [770](decisions/770-signatures-without-ifma.md) | How cheaply can a machine without IFMA verify a signature? |
+| [771](decisions/771-what-does-a-deposit-cost.md) | What does a deposit cost a base node? |
+| [772](decisions/772-how-fast-does-a-relay-get-everyone-out.md) | How fast does one relay get everyone out? |
 | [720](decisions/720-how-do-riders-pass-in-an-overload.md) | How do riders pass in an overload, and which gateway does a gate use? |
 | [721](decisions/721-whose-clock-tells-that-a-tap-is-too-old.md) | Whose clock tells that a tap is too old? |
 | [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? |

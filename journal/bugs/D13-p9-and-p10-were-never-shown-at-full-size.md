@@ -35,6 +35,9 @@ N380 to N383. The botnet reads the burn log from its 16 addresses at once, which
 With `--scale 0.1 --seed 4453` at `dfbdb448` it **failed**: 1 header of 377 came after 2,570 ms, where 2,500 are allowed. All else was met, and all 1,000 riders were paid.
 Its three cores also ran a compiler and tests, at a low priority. By their own times no two blocks were over 2,046 ms apart. The cause was not traced, and the run was not repeated.
 
+With `--scale 0.15 --seed 7701`, after [771](../decisions/771-what-does-a-deposit-cost.md), it passed on a crowded machine: all 1,500 riders were paid, the longest of 376 waits for a header was 2,343 ms, and the base node took 3.1 GiB.
+A mass exit through a relay has [a drill of its own](../decisions/772-how-fast-does-a-relay-get-everyone-out.md) now, which has run with 4 of its 20 million riders.
+
 Left to try:
 
 - `lockout` and `soak-honest` at full size, on 32 quiet cores with 150 GB free. They have not been run so since these fixes.

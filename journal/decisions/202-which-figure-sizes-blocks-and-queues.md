@@ -35,3 +35,4 @@ Entry 192 has the throttle. Twice the peak in the last row too would let a hosti
 Workers follow the machine, and not the peak. A gateway took a quarter of its cores, which stopped one of eight cores at about 50,000 taps a second. It now takes all but one.
 
 **Later:** this counted 84 bytes a fare, and one with an order takes 93. The backlog is now 1.7 GB. A block's room is in the genesis and stays, so it holds 3.6 times the peak.
+The rules now allow a block 512 MiB of batches, which is a peak of 800,000, since only a new rule can raise it. No cluster has been run at such a rate.

@@ -1,0 +1,25 @@
+# 772: How fast does one relay get everyone out?
+
+## The problem
+
+[663](663-how-does-a-whole-country-exit.md) timed the relay's stages alone, and never with a base node. To pay 200 million within three hours, both lanes must take 22,500 a second.
+So `kestrel-lab drill exodus-relay` now runs it on a production chain with no operator, kills it half way, and reads every balance. Its first run paid all of 2.5 million riders once, at **11,000 a second,** which would take five and a half hours.
+
+## Three causes
+
+| | Remedy |
+| --- | --- |
+| Each exit is posted again once it should be 40 deep, and that counted against the block's share. While riders keep coming, half of the lane was empty | A round posts again for the places that were not used, up to six times. In a test on the real rules, with riders who come at the lane's pace, one call queued 2,624 of 4,000, and four 3,538 |
+| Each of an exit's three writes first read the store, at a random key and under one lock | Writes are blind. A stored exit is its expiry, when it is due, and its signature, and of two for one key the greater counts. That is also 113 bytes where it was 196 |
+| Each signature was verified alone, which was a third of the relay's time | The calls that share a sync are verified together |
+
+**What failed.** Pebble lets a merger drop a key, which would have needed no lock at all. The unit tests passed, and the drill's relay panicked in a compaction after a minute: "compaction iterator has skip=true".
+In v2.1.7 that path seems not to clear its flag when the oldest value is a plain one. So an exit that is done with is read once, in the order of the keys, and deleted under the lock that adding takes.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+The drill has not run with 20 million riders, which takes 34 GB of disk and 20 minutes. Its riders share a connection and hand over 16 exits a call, so it says nothing of 29,000 TLS handshakes a second. A country would put several relays behind one name.
