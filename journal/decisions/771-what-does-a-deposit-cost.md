@@ -21,8 +21,6 @@ No block, result or stored byte changed. The changes were timed only together.
 | The slowest block of them, ms | 318 | 138 |
 | Top-ups a second | 129,000 | 161,000 |
 
-WHOLE
-
 **Full lanes gained next to nothing.** `BenchmarkFullLanes -lane-scale 16`, three runs each in turn on a quiet machine: submitting a block's worth took 37, 35 and 43 ms before, and 36, 34 and 32 after. Making it took 40, 37 and 46, and then 39, 34 and 34.
 So most of what [660](660-what-does-the-bridge-keep-of-an-account.md) lost there is still lost. The prefetches themselves wait, for the page tables.
 

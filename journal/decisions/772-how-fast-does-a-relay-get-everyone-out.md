@@ -18,7 +18,16 @@ In v2.1.7 that path seems not to clear its flag when the oldest value is a plain
 
 ## Figures
 
-FIGURES
+One base node, on eleven cores of which eight were shared, at a load of 40 to 180. Each is one run, and in each every rider was paid exactly once.
+
+| | Riders | Exits a second | Claims | 200 million take | The base node, at most |
+| --- | --- | --- | --- | --- | --- |
+| Before, `--scale 0.125 --block-time 250ms`, at a load of 70 | 2.5 million | 11,146 | 11,113 | 5 h 32 | 1.2 GiB |
+| After, the same, beside tests and at a load of 140 to 180 | 2.5 million | 7,722 | 7,722 | 7 h 44 | 1.2 GiB |
+| After, with a country's shares and 2 s blocks, `--count 4000000` | 4 million | 25,641 | 20,975 | **3 h 11** | 2.7 GiB |
+
+The second run was starved, and compares with nothing. In the third, most blocks of exits were full, and the lanes allow 28,672 a second. Benchmarks had its own cores during its last claims, and 4 of 356 headers were late.
+Its exits had all been queued before its claims began, where a country's would overlap.
 
 ## What is left
 
