@@ -42,7 +42,7 @@ func (t *Table) WriteRows(w *codec.Writer, accounts []int) {
 	var withLists []protocol.AccountIndex
 	last := 0
 	for some := range slices.Chunk(accounts, WarmAtOnce) {
-		t.warmRows(some)
+		t.warmRows(some, false)
 		for _, account := range some {
 			i := protocol.AccountIndex(account)
 			p := t.pages[i/PageSize]

@@ -1,8 +1,11 @@
 package account
 
 import (
+	"slices"
+
 	"github.com/kestrel-transit/kestrel/internal/kit/mailbox"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // flatPages are never packed: a flat page is quicker, and a few million accounts take little room even twice. Only tests change it.
@@ -54,6 +57,31 @@ func (t *Table) Pack(run parallel.Runner) {
 			t.flags[n] &^= packDue | packNow
 			if t.repacked != nil {
 				t.repacked.Put(n, news)
+			}
+		}
+	})
+}
+
+// Unpack changes no account. It unpacks now, on many cores, the rows of the senders of some operations that one core is about to run.
+// They count as written.
+func (t *Table) Unpack(lists [][]protocol.Op, run parallel.Runner) {
+	const shards = 8
+	if len(t.pages) <= flatPages {
+		return
+	}
+	run(shards, func(shard int) {
+		var senders []int
+		for _, ops := range lists {
+			for i := range ops {
+				if from := ops[i].From; int(from/PageSize%shards) == shard && t.Has(from) {
+					senders = append(senders, int(from))
+				}
+			}
+		}
+		for some := range slices.Chunk(senders, WarmAtOnce) {
+			t.warmRows(some, true)
+			for _, i := range some {
+				t.writable(protocol.AccountIndex(i))
 			}
 		}
 	})

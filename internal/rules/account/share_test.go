@@ -70,6 +70,12 @@ func (m *mapped) block(t *testing.T, seed uint64) {
 			ops[n].Nonce = protocol.Nonce(random.IntN(300))
 		}
 	}
+	if seed%3 == 0 {
+		m.table.Unpack([][]protocol.Op{ops}, parallel.Workers(2))
+		for n := range ops {
+			m.changed[int(ops[n].From)] = true
+		}
+	}
 	for n := range ops {
 		m.table.Prefetch(ops, n)
 		m.pay(t, &ops[n], random)

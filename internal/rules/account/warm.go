@@ -137,12 +137,12 @@ func (t *Table) prefetchLeaves(accounts []int, now int, d *Directory) {
 }
 
 // warmRows asks for the rows of a few accounts, a step at a time.
-func (t *Table) warmRows(accounts []int) {
+func (t *Table) warmRows(accounts []int, forWriting bool) {
 	for _, i := range accounts {
 		warm.Object(t.pages[i/PageSize])
 	}
 	for _, i := range accounts {
-		t.pages[i/PageSize].prefetchWay(uint(i%PageSize), false)
+		t.pages[i/PageSize].prefetchWay(uint(i%PageSize), forWriting)
 	}
 	for _, i := range accounts {
 		t.pages[i/PageSize].prefetchRow(uint(i % PageSize))

@@ -247,6 +247,9 @@ func (s *State) Clone() *State {
 // Unshare does now the copying that a Clone left to later changes.
 func (s *State) Unshare(run parallel.Runner) { s.accounts.Unshare(run) }
 
+// Unpack is that of account.Table.
+func (s *State) Unpack(ops [][]protocol.Op, run parallel.Runner) { s.accounts.Unpack(ops, run) }
+
 // Pack is that of account.Table. It is for the state that is furthest behind.
 func (s *State) Pack(run parallel.Runner) { s.accounts.Pack(run) }
 

@@ -64,7 +64,5 @@ func (m *Machine) Inherit(e *Estate) error {
 	}
 	m.openBatch(0)
 	m.finalized.replace(e.Final, nil)
-	err := m.recompute()
-	m.finalized.hash()
-	return err
+	return m.recompute()
 }

@@ -133,7 +133,6 @@ func newStored(key protocol.Key) stored {
 // start comes before each entry. New leaves its work undone, for a restore would waste that.
 func (m *Machine) start() error {
 	if m.halted == nil && m.state == nil {
-		m.finalized.hash()
 		return m.recompute()
 	}
 	return m.halted

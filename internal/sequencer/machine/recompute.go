@@ -17,6 +17,7 @@ func (m *Machine) recompute() error {
 	if err != nil {
 		return m.failToRead(err)
 	}
+	m.finalized.hash() // of a new one, beside all that follows
 	m.state = final
 	m.records.clear(final.Position())
 	m.hold = nil
@@ -123,6 +124,11 @@ func (m *Machine) readEach(batches []batch, visit func(place int, read *decoded)
 			}
 		}
 		ready, loading = loading, ready
+		lists := make([][]protocol.Op, len(ready))
+		for i := range ready {
+			lists[i] = ready[i].ops
+		}
+		m.state.Unpack(lists, m.cores)
 	}
 	return nil
 }

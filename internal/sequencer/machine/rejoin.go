@@ -141,7 +141,6 @@ func (m *Machine) skipTo(checkpoint settlement.Checkpoint) {
 	m.finalHeight = checkpoint.Height
 	m.known = Cursor{Through: state.Clock(), Next: state.Processed().Length}
 	m.finalized.replace(checkpoint, nil)
-	m.finalized.hash()
 }
 
 // Adopt is the command that takes a batch from the base chain. The batch bears the

@@ -69,9 +69,7 @@ func (m *Machine) Restore(in io.Reader) (err error) {
 		return err // as it is: it says what is wrong with the snapshot
 	}
 	m.signer = nil
-	err = m.recompute()
-	m.finalized.hash()
-	return err
+	return m.recompute()
 }
 
 func (m *Machine) restore(r *namedReader) {
