@@ -28,24 +28,22 @@ type stagedCheckpoint struct {
 }
 
 // stageCheckpoint returns nil if the base nodes have none that is newer than the final state, and has the batches up to a number.
-// A country's takes longer than a round may last. The round then fails, and the next finds the checkpoint staged.
+// A country's takes longer than a round may last, and another command may come meanwhile. The round then fails, and the next finds the checkpoint staged.
 func (l *leader) stageCheckpoint(ctx context.Context, view *machine.View, leastBatch uint64) (*stagedCheckpoint, error) {
 	if staged := l.staged; staged != nil && staged.revision == view.Revision && staged.batch.Number >= leastBatch {
 		return staged, nil
 	}
 	leading := cmp.Or(l.leading, ctx)
-	l.mu.Lock()
-	awaitFinal := l.machine.Final()
-	l.mu.Unlock()
-	final, err := awaitFinal()
-	if err != nil {
-		return nil, fmt.Errorf("copying the final state: %w", err)
-	}
+	planned := view.Revision
+	var final *rollup.State
 	var checkpoint settlement.Checkpoint
 	isOfUse := func() bool { return checkpoint.Height > view.FinalHeight && checkpoint.Batch.Number >= leastBatch }
-	err = l.base.CheckpointWithoutQueue(leading, func(offered client.AgreedCheckpoint) (err error) {
+	err := l.base.CheckpointWithoutQueue(leading, func(offered client.AgreedCheckpoint) (err error) {
 		checkpoint = settlement.Checkpoint{} // which lets go of one that was refused
 		checkpoint, err = l.checkCheckpoint(leading, offered)
+		if err == nil {
+			final, err = l.copyFinal(view)
+		}
 		if err == nil && isOfUse() {
 			err = image.CheckPatch(final, checkpoint)
 		}
@@ -57,14 +55,27 @@ func (l *leader) stageCheckpoint(ctx context.Context, view *machine.View, leastB
 	if err != nil {
 		return nil, fmt.Errorf("fetching a checkpoint: %w", err)
 	}
+	var overtaken error
+	if view.Revision != planned {
+		overtaken = machine.ErrOvertaken
+	}
 	if !isOfUse() {
-		return nil, nil
+		return nil, overtaken
 	}
 	if err := l.stagePatch(leading, view, final, checkpoint); err != nil {
 		return nil, fmt.Errorf("staging a checkpoint: %w", err)
 	}
 	l.staged = &stagedCheckpoint{revision: view.Revision, height: checkpoint.Height, batch: checkpoint.Batch}
-	return l.staged, ctx.Err()
+	return l.staged, cmp.Or(overtaken, ctx.Err())
+}
+
+// copyFinal also brings a view up to date.
+func (l *leader) copyFinal(view *machine.View) (*rollup.State, error) {
+	l.mu.Lock()
+	*view = l.machine.View()
+	await := l.machine.Final()
+	l.mu.Unlock()
+	return await()
 }
 
 // stagePatch fails at its first command unless the final state is still that of the view.
