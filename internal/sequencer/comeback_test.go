@@ -149,3 +149,27 @@ func TestAnOldCheckpointDoesNotKeepTheSequencerFromComingBack(t *testing.T) {
 		}
 	}
 }
+
+// N730. The old disks have the fare in their open batch, and the chain has it in a batch that they never sealed.
+func TestACheckpointThatPassesAnAdoptedBatchDoesNotGetItsFarePaidTwice(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, someRiders)
+	w.config.CheckpointAfter = 10
+	w.run(100)
+	paid := w.wantGuaranteed(w.payment(w.riders[0], agency, fare), true)
+	old := w.snapshot()
+	w.run(2)
+
+	w.restart(old)
+	view := w.leader.view()
+	w.must(w.leader.rejoin(t.Context(), w.leader.forkOf(new(w.chain.Tip())), &view, view.Key))
+	for range 60 {
+		w.deposit(w.riders[1], 1)
+	}
+	w.mine(protocol.MinDeadline + 70)
+	w.restart(w.snapshot())
+	w.run(140)
+	if payouts := w.payouts(&paid); len(payouts) != 1 {
+		t.Errorf("the fare is paid %d times", len(payouts))
+	}
+}

@@ -26,6 +26,7 @@ const maxAbandoned = 1 << 16
 // No tap is judged meanwhile. All of it is replicated, and a further Rewind may come at any point.
 type rejoin struct {
 	orphans []batch // that will not be posted, oldest first. Its elements never change
+	passed  []batch // that were pending while those waited, until a checkpoint made them final. Likewise
 	blind   bool    // a checkpoint hides which requests the chain has already
 	fence   bool    // one is due
 }
@@ -97,6 +98,7 @@ func (m *Machine) orphanAfter(keep uint64) {
 	}
 	if earlier := m.rejoin; earlier != nil {
 		next.orphans = append(next.orphans, earlier.orphans...)
+		next.passed = earlier.passed
 		next.blind = earlier.blind
 		next.fence = next.fence || earlier.fence
 	}
@@ -129,7 +131,11 @@ func (m *Machine) readStaged() (checkpoint settlement.Checkpoint, err error) {
 func (m *Machine) skipTo(checkpoint settlement.Checkpoint) {
 	state := checkpoint.State
 	if m.holds(checkpoint.Batch) {
-		m.finalClock = m.opening(int(checkpoint.Batch.Number - m.final.Number))
+		count := int(checkpoint.Batch.Number - m.final.Number)
+		if len(m.rejoin.orphans) > 0 { // an adopted batch may have their requests, and no record will say so (journal/bugs/N730)
+			m.rejoin.passed = slices.Concat(m.rejoin.passed, m.pending[:count])
+		}
+		m.finalClock = m.opening(count)
 		m.pending = slices.Clone(m.after(checkpoint.Batch.Number))
 	} else {
 		m.finalClock = state.BatchClock()
@@ -197,6 +203,10 @@ func (m *Machine) resume(survey *Survey) error {
 	if err != nil {
 		return err
 	}
+	passed, err := m.requestsOf(r.passed)
+	if err != nil {
+		return err
+	}
 	return m.readEach(r.orphans, func(place int, read *decoded) {
 		for i := range read.ops {
 			op := &read.ops[i]
@@ -204,10 +214,23 @@ func (m *Machine) resume(survey *Survey) error {
 			case op.Kind == protocol.KindAdvance && op.Clock > m.clock:
 				m.advance(op.Clock)
 			case op.Kind != protocol.KindAdvance && !read.forged[i] && !posted[read.ids[i]]:
-				m.includeAgain(op, read.ids[i], r.orphans[place].foreign, r.blind)
+				m.includeAgain(op, read.ids[i], r.orphans[place].foreign, r.blind || passed[read.ids[i]])
 			}
 		}
 	})
+}
+
+// requestsOf leaves out the forged ones.
+func (m *Machine) requestsOf(batches []batch) (map[protocol.Hash]bool, error) {
+	ids := map[protocol.Hash]bool{}
+	err := m.readEach(batches, func(_ int, read *decoded) {
+		for i, id := range read.ids {
+			if !read.forged[i] {
+				ids[id] = true
+			}
+		}
+	})
+	return ids, err
 }
 
 // unrecordedAmongAdopted returns the voids and draws of the batches that were abandoned, and that a reorg has mined after all.

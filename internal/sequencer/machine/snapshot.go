@@ -103,7 +103,7 @@ func (s stored) capture() (blobs []blob.Blob, write func(*codec.Writer)) {
 	if s.rejoin != nil {
 		underWay = *s.rejoin
 	}
-	for _, b := range slices.Concat(pending, underWay.orphans) {
+	for _, b := range slices.Concat(pending, underWay.orphans, underWay.passed) {
 		blobs = append(blobs, b.ops)
 	}
 	blobs = append(blobs, s.staged...)
@@ -115,6 +115,7 @@ func (s stored) capture() (blobs []blob.Blob, write func(*codec.Writer)) {
 		writeBatches(w, pending)
 		writeBool(w, s.rejoin != nil)
 		writeBatches(w, underWay.orphans)
+		writeBatches(w, underWay.passed)
 		writeBool(w, underWay.blind)
 		writeBool(w, underWay.fence)
 		s.terms.write(w)
@@ -140,7 +141,7 @@ func readStored(r *namedReader) stored {
 	s := readPlaces(r.Reader)
 	s.pending = readBatches(r)
 	rejoining := readBool(r.Reader)
-	underWay := &rejoin{orphans: readBatches(r), blind: readBool(r.Reader), fence: readBool(r.Reader)}
+	underWay := &rejoin{orphans: readBatches(r), passed: readBatches(r), blind: readBool(r.Reader), fence: readBool(r.Reader)}
 	if rejoining {
 		s.rejoin = underWay
 	}
