@@ -2,6 +2,7 @@ package gate
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,13 +11,18 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
-// A bulletin keeps one signed file for each payee and fare that it has gone by. Its gates show those to every
+// A bulletin keeps one signed file for each payee, fare and list of tariffs that it has gone by. Its gates show those to every
 // run of the office, whose books may be a backup's, and which enters only fares that it knows to have named.
 
 const termsPrefix = "terms-"
 
 func termsName(agency *Agency) string {
-	return fmt.Sprintf("%s%v-%d", termsPrefix, agency.Payee, uint64(agency.Fare))
+	name := fmt.Sprintf("%s%v-%d", termsPrefix, agency.Payee, uint64(agency.Fare))
+	if len(agency.Tariffs) == 0 {
+		return name
+	}
+	listed, _ := json.Marshal(agency.Tariffs) // it is plain data
+	return fmt.Sprintf("%s-%016x", name, uint64(fingerprintOf(listed)))
 }
 
 // loadTerms passes over a file that cannot be read, since other gates have it too.
@@ -60,7 +66,7 @@ func (b *Bulletin) goBy(agency *Agency, file []byte) error {
 	return nil
 }
 
-// files returns the last file of each payee and fare. The caller must not change them.
+// files returns the last file of each. The caller must not change them.
 func (b *Bulletin) files() (files [][]byte) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()

@@ -70,11 +70,11 @@ func (o *Office) listsTariffsOf(other *gate.Agency) bool {
 
 // lostTariffs returns those of a gate's file, if a restore has lost that file and the present one does not tell of them.
 // A gate shows its files before its records, so none of its taps is priced by the tariff before.
-func (o *Office) lostTariffs(ctx context.Context, shown *gate.Agency) ([]gate.DatedTariff, error) {
+func (o *Office) lostTariffs(ctx context.Context, file []byte, shown *gate.Agency) ([]gate.DatedTariff, error) {
 	if o.listsTariffsOf(shown) {
 		return nil, nil
 	}
-	switch isLogged, err := o.clerk.HasFile(ctx, shown.Serial); {
+	switch isLogged, err := o.clerk.HasFile(ctx, file, shown.Serial); {
 	case err != nil:
 		return nil, fmt.Errorf("looking for a file that a gate has shown: %w", err)
 	case isLogged: // so they were withdrawn

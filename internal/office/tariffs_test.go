@@ -143,6 +143,24 @@ func TestRidesOfATariffThatIsLostGiveNothingBack(t *testing.T) {
 	}
 }
 
+func TestGatesTellARestoredOfficeWhenItsTariffBegan(t *testing.T) {
+	n := newTown(t, 0, "")
+	backup := n.restart()
+	n.feed = secondPrices.feed()
+	n.height++
+	n.restart()
+	n.round(n.height)
+	her := n.newWallet(0)
+	her.journey(north, centralExit)
+	n.height += 100
+	n.dir = backup
+	n.restart()
+	for i := range n.stations {
+		_ = n.stations[i].bulletin.Refresh(t.Context()) // it has no standing yet, but they get its new file before they show theirs
+	}
+	her.expectPrices("2.40 fare")
+}
+
 // She prepays one entry charge, keeps her permit, and rides until it is refused.
 func TestACheatWithAPermitGetsNoMoreThanTheLimits(t *testing.T) {
 	for _, isHeard := range []bool{true, false} {

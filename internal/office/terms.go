@@ -112,7 +112,7 @@ func (o *Office) learnTerms(ctx context.Context, file []byte) error {
 	if err := o.shareTerms(ctx); err != nil {
 		return err
 	}
-	lost, err := o.lostTariffs(ctx, shown)
+	lost, err := o.lostTariffs(ctx, file, shown)
 	if err != nil || !keepsOut() && lost == nil {
 		return err
 	}

@@ -45,7 +45,11 @@ So only the change from entries since the last 03:00 is left out of a return. Th
 
 - **A rider was billed again for rides that she had repaid,** after a restore had lost days. The change from those days had gone back, their payments were now in doubt, and the difference fell on her old unpaid tickets. Payments in doubt now count as far as later returns could have come from them.
 - A charge that had been set against a debt came free again with the change from her next rides, and the cache did not look. She now stays due.
+- A gate kept one file for each fare, so the new file of a restored office could replace the one with the true date before it was shown. It now keeps one for each list of tariffs.
 - From reading: an entry at a gate that staff held open was priced, and became a debt a day later. No release had that.
 - From reading: prepaid credit could be asked back after a restore had lost the rides that spent it. It is now held, and still buys rides.
+
+Seven faults were planted, one at a time. Each was caught, once the test of prepaid credit had been given a control.
+Pricing alone takes 2.3 to 2.7 µs a journey (`BenchmarkAMonth`, three runs on a busy machine).
 
 In the week with no operator the default limits keep most riders out after a day or two. No fare is lost, but the limits are not sized for that week.

@@ -122,9 +122,10 @@ func (c *Clerk) lackingFeeds(view booklog.View, file []byte) (entries []booklog.
 }
 
 // HasFile reports whether the log has one of the agency's files.
-func (c *Clerk) HasFile(ctx context.Context, serial uint64) (isThere bool, err error) {
-	err = c.read(ctx, func(view booklog.View) (err error) {
-		_, isThere, err = first(view, shelfFiles.name(mark(serial)))
+func (c *Clerk) HasFile(ctx context.Context, file []byte, serial uint64) (isThere bool, err error) {
+	err = c.read(ctx, func(view booklog.View) error {
+		entry, _, err := first(view, shelfFiles.name(mark(serial)))
+		isThere = bytes.Equal(entry.Body, file)
 		return err
 	})
 	return isThere, err
