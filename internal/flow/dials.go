@@ -88,11 +88,14 @@ func (m *Machine) dialOne(now Time) {
 	var opened, dials, useful int
 	var newest *Line
 	isQuick := false
+	isPaused := false
 	for _, l := range m.live {
 		if l.isOpen() {
 			opened++
+			// An overload is likely to be everywhere, and a handshake costs a gateway as much as ten taps.
+			isPaused = isPaused || l.othersPause.length > 0 && now < l.othersPause.until+deadTime && l.lastFault-l.firstFault < spareTime
 			// A late verdict does not make a line useless, for the sequencer may be failing over, which no other gateway would mend.
-			if (l.health(now) <= faulty || l.isOverloaded(now)) && l.lastFault-l.firstFault < deadTime {
+			if l.health(now) <= faulty && l.lastFault-l.firstFault < deadTime {
 				useful++
 				isQuick = l.lastFault == 0 && l.cost(now) < l.distance+slowBy/2
 			}
@@ -104,7 +107,7 @@ func (m *Machine) dialOne(now Time) {
 		}
 	}
 	// One that is slow, with no other to compare it to, may be starved. If two are, the trouble is likely to be everywhere.
-	isServed := useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
+	isServed := isPaused || useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
 	if isServed {
 		m.failed = 0
 	}

@@ -109,6 +109,8 @@ func (l *Line) silentAt() Time {
 
 func (l *Line) hasServedSince(then Time) bool { return l.servedAt >= then && l.lastFault == 0 }
 
+func (l *Line) isLate(now Time) bool { return l.owes && now >= l.quietSince+l.roundTrip.timeout() }
+
 func (l *Line) isOpen() bool { return l.state == open }
 func (l *Line) isIdle() bool { return !l.owes && len(l.copies) == 0 && !l.isPinged }
 
@@ -117,7 +119,8 @@ func (l *Line) isOverloaded(now Time) bool { return l.othersPause.isRecent(now) 
 
 // hasRoomFor holds a rider to the window only just after a pause. Or a gateway that is slow even to refuse would be sent many in that time.
 func (l *Line) hasRoomFor(t *Tap, now Time) bool {
-	return len(l.copies) < l.window || !t.canWait && !l.ridersPause.isRecent(now)
+	isPressed := l.ridersPause.isRecent(now)
+	return len(l.copies) < l.window && !(isPressed && l.isLate(now)) || !t.canWait && !isPressed
 }
 
 func (l *Line) pauseFor(t *Tap) pause {
@@ -152,7 +155,7 @@ func (l *Line) cost(now Time) time.Duration {
 
 // failedAt is when a line last failed, or 0 if it is well. If it is late with an answer it is failing still: one that has died has no new fault.
 func (l *Line) failedAt(now Time) Time {
-	if l.lastFault > 0 && l.owes && now >= l.quietSince+l.roundTrip.timeout() {
+	if l.lastFault > 0 && l.isLate(now) {
 		return Never
 	}
 	return l.lastFault
@@ -227,7 +230,7 @@ func (m *Machine) probe(l *Line, now Time) {
 		}
 	case l.isIdle():
 		return
-	case l.lastFault > 0 && l.answeredAt < l.pingedAt: // it passes pings and answers no tap, which is no news
+	case l.lastFault > 0 && l.answeredAt < l.pingedAt, l.isOverloaded(now): // that it is late is no news
 	case l.lastFault > 0 || l == m.inUse || m.inUse == nil || m.inUse.health(now) > well:
 		at = min(at, max(l.quietSince+2*l.roundTrip.timeout(), l.pingedAt+mostSlack))
 	}

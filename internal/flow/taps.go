@@ -167,7 +167,7 @@ func (m *Machine) putAside(t *Tap, now Time) bool {
 	case shortest.length > 0:
 		t.putOff(errKeptBack, now)
 		// A rider hears at once, even near the end of a long pause. Or all who had come in it would be sent together.
-		if t.canWait || shortest.length <= (t.Deadline-t.added)/2 {
+		if t.canWait || shortest.length <= (t.Deadline-t.added)/4 {
 			return false
 		}
 		m.giveUp(t, now)
@@ -311,7 +311,7 @@ func (m *Machine) judge(l *Line, t *Tap, a Answer, now Time) {
 	isPutOff := protocol.PutOffWith(a.Err) != "" // no rider's tickets must add up to a lost line, or an overload
 	if a.Err != nil && code.Class() != protocol.Refused && !isPutOff {
 		l.suspect(now)
-		if t != nil && code.Class() == protocol.TryAgain {
+		if t != nil && code.Class() == protocol.TryAgain || a.Pause > 0 {
 			l.window = max(min(l.window, len(l.copies))/2, 1)
 		}
 		if code == protocol.Busy {

@@ -11,7 +11,7 @@ const (
 	briefWait = 20 * time.Millisecond
 	// A pause is at least as long as a gate would wait anyway. The longest bounds how long an overload is felt after its end.
 	shortestPause = 25 * time.Millisecond
-	longestPause  = time.Second
+	longestPause  = 1500 * time.Millisecond
 	// memory is for about how long a gateway remembers its refusals and its lag.
 	memory = time.Second
 	// leastServed keeps a few refusals at a quiet gateway from counting as an overload.

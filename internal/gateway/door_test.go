@@ -88,10 +88,10 @@ func TestInAnOverloadAGatewayRefusesFewTapsAndThoseOnArrival(t *testing.T) {
 				if c.served < 2000*capacity*9/10 || c.refused > c.served/2 || c.refusedAtOnce < c.refused*95/100 || c.longest > 150*time.Millisecond {
 					t.Errorf("at %d times, with addresses of their own %v: %d served within %v, %d refused, and %d of those at once", times, ownAddresses, c.served, c.longest, c.refused, c.refusedAtOnce)
 				}
-				play(1100, capacity/2)
+				play(1600, capacity/2)
 				play(500, capacity/2)
 				if c.refused+c.keptBack > 0 {
-					t.Errorf("1.1 s after %d times, %d riders are still kept out", times, c.refused+c.keptBack)
+					t.Errorf("1.6 s after %d times, %d riders are still kept out", times, c.refused+c.keptBack)
 				}
 			})
 		}

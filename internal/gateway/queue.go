@@ -61,15 +61,20 @@ func (q *tapQueue) len() int { return int(q.size.Load()) }
 
 func (t *tap) lane() lane { return lane{source: t.from.Source(), purpose: t.Purpose, class: t.class} }
 
-// isBackedUp reports whether t would wait too long: for one round of the lanes, or behind those of its own. So a
-// flood keeps out only its own address. A queue of half a group has only been stalled.
-func (q *tapQueue) isBackedUp(t *tap) bool {
-	if q.len() <= protocol.VerifyGroupSize/2 {
+// isBackedUp reports whether t would wait too long: for one round of the lanes, or behind those of its own, so that a flood keeps
+// out only its own address. A queue of half a group has only been stalled. Or it has been too long unread, as every tap then is.
+func (q *tapQueue) isBackedUp(t *tap, unread time.Duration) bool {
+	isShort := q.len() <= protocol.VerifyGroupSize/2
+	if isShort && unread < briefWait {
 		return false
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	tooOld := t.arrived.Add(-q.pressure[t.class].tolerance())
+	tolerance := q.pressure[t.class].tolerance()
+	if isShort || unread > max(tolerance/4, briefWait) {
+		return unread > max(tolerance/4, briefWait)
+	}
+	tooOld := t.arrived.Add(-tolerance)
 	own := q.waiting[t.lane()]
 	turns := q.turns[t.class]
 	return len(own) > 0 && own[0].arrived.Before(tooOld) || len(turns) > 0 && turns[0].since.Before(tooOld)

@@ -30,6 +30,9 @@ import (
 // fallen behind, and alone it would stay so: the longer it takes, the more the next one finds.
 const socketsPerJob = 160
 
+// leastCrowd is how many sockets a poll must find for its time to be their doing, and not a stall's.
+const leastCrowd = 32
+
 // noLimit is -1 in milliseconds, as the kernel has it.
 const noLimit = -time.Millisecond
 
@@ -45,15 +48,16 @@ const (
 
 // Poller watches sockets. One goroutine calls Poll, and any may call the rest.
 type Poller struct {
-	stallTime time.Duration
-	run       parallel.Runner
-	kernel    *kernel
-	wakePipe  [2]int // a byte in it ends a Poll that waits
-	woken     atomic.Bool
-	ready     []int
-	found     []*Socket
-	unsent    atomic.Int64 // the bytes that all sockets keep
-	maxUnsent int64
+	stallTime        time.Duration
+	run              parallel.Runner
+	kernel           *kernel
+	wakePipe         [2]int // a byte in it ends a Poll that waits
+	woken            atomic.Bool
+	ready            []int
+	found            []*Socket
+	unsent           atomic.Int64 // the bytes that all sockets keep
+	maxUnsent        int64
+	took, tookBefore time.Duration // the last two polls, to serve a crowd; or 0
 
 	mu      sync.Mutex
 	sockets []*Socket // by descriptor, with gaps; nil once closed
@@ -116,14 +120,24 @@ func (p *Poller) PollWithin(limit time.Duration) (err error) {
 		return nil
 	}
 	p.findReady()
+	began := time.Now()
 	jobs := (len(p.found) + socketsPerJob - 1) / socketsPerJob
 	p.run(jobs, func(job int) {
 		share := p.found[job*len(p.found)/jobs : (job+1)*len(p.found)/jobs]
 		warm.Each(share, func(s *Socket) *warm.Footprint { return s.Footprint.Load() }, serve)
 	})
+	p.tookBefore = p.took
+	p.took = 0
+	if len(p.found) >= leastCrowd {
+		p.took = time.Since(began)
+	}
 	clear(p.found)
 	return err
 }
+
+// Behind returns for how long input is now waiting in the sockets: the lesser time of the last two polls, since one may only have been stalled.
+// Only the goroutine that polls may call it.
+func (p *Poller) Behind() time.Duration { return min(p.took, p.tookBefore) }
 
 func (p *Poller) findReady() {
 	p.mu.Lock()
