@@ -159,6 +159,7 @@ func TestACheckpointThatPassesAnAdoptedBatchDoesNotGetItsFarePaidTwice(t *testin
 	paid := w.wantGuaranteed(w.payment(w.riders[0], agency, fare), true)
 	old := w.snapshot()
 	w.run(2)
+	w.mine(1)
 
 	w.restart(old)
 	view := w.leader.view()

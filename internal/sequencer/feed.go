@@ -31,6 +31,8 @@ type feed struct {
 	end   machine.Cursor
 	moves uint64 // how often end has been moved other than by a page
 	ended error  // why the subscription has ended, if no page has come since
+	// drop ends the subscription, which may be waiting for old blocks that no node can give. It is nil before the first.
+	drop context.CancelCauseFunc
 	// starts comes with the pages, and so from a fixed block. It is nil before the first.
 	starts *machine.Starts
 
@@ -57,6 +59,9 @@ func (f *feed) follow(known machine.Cursor) {
 		f.held = 0
 		f.end = known
 		f.moves++
+		if f.drop != nil {
+			f.drop(errFeedMoved)
+		}
 		if errors.Is(f.ended, protocol.Pruned) {
 			f.ended = nil
 		}
@@ -182,8 +187,13 @@ func (s *replica) watchQueue(ctx context.Context) {
 // readQueue fills the feed from one subscription. While the feed is full it reads
 // nothing, and so the base node sends nothing.
 func (s *replica) readQueue(ctx context.Context) error {
+	ctx, drop := context.WithCancelCause(ctx)
+	defer drop(nil)
+	s.feed.mu.Lock()
+	s.feed.drop = drop
+	s.feed.mu.Unlock()
 	from, moves := s.feed.place()
-	return s.base.SubscribeQueuePages(ctx, from.Through+1, from.Next, func(page client.QueuePage) error {
+	err := s.base.SubscribeQueuePages(ctx, from.Through+1, from.Next, func(page client.QueuePage) error {
 		for ctx.Err() == nil {
 			_, changed := s.feed.changes.get()
 			taken, err := s.feed.add(moves, page)
@@ -194,4 +204,5 @@ func (s *replica) readQueue(ctx context.Context) error {
 		}
 		return ctx.Err()
 	})
+	return cmp.Or(context.Cause(ctx), err)
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -80,5 +81,24 @@ func TestTheFeedCopiesNoPageAndAnswersAcrossThem(t *testing.T) {
 		if entries, through := f.peek(at, c.upTo, c.limit); !slices.Equal(entries, queue[c.from:c.to]) || through != c.through {
 			t.Errorf("%+v gives %d entries, through block %d", c, len(entries), through)
 		}
+	}
+}
+
+// lackingQueue is base nodes that are still fetching their oldest blocks, for which the client waits.
+type lackingQueue struct {
+	Base
+	meanwhile func()
+}
+
+func (q lackingQueue) SubscribeQueuePages(ctx context.Context, _ protocol.Height, _ protocol.QueueIndex, _ func(client.QueuePage) error) error {
+	q.meanwhile()
+	return cmp.Or(ctx.Err(), errors.New("it goes on waiting"))
+}
+
+func TestASkipToACheckpointEndsTheWaitForOlderEntries(t *testing.T) {
+	s := new(replica)
+	s.base = lackingQueue{meanwhile: func() { s.feed.follow(machine.Cursor{Through: 1000}) }}
+	if err := s.readQueue(t.Context()); err != errFeedMoved {
+		t.Fatal(err)
 	}
 }
