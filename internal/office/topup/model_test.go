@@ -220,6 +220,28 @@ func TestMoreTopUpsThanTheAgencysAccountKeepsGapsForAreAllPaid(t *testing.T) {
 	})
 }
 
+func TestATopUpWaitsWhileTheAgencyHasTooLittleAndEveryRoundSaysSo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newModel(t, 0)
+		office := m.offices[0]
+		m.calls = []Call{{Provider: "bank", Key: "a", Rider: devkeys.Numbered(1).Key(), Amount: wallettest.Start + 20}}
+		if _, err := office.Accept(t.Context(), m.calls[0]); err != nil {
+			t.Fatal(err)
+		}
+		for round := range 2 * turn / 8 {
+			m.Wait(8)
+			if err := office.Pay(t.Context()); round >= turn/8 && !errors.Is(err, protocol.InsufficientFunds) {
+				t.Errorf("round %d ends with %v", round, err)
+			}
+		}
+		bank, _ := devkeys.Named("bob")
+		transfer := protocol.Request{Kind: protocol.KindTransfer, To: agency.Key(), Amount: 20, Nonce: 1, Expiry: protocol.DefaultLifetime}
+		transfer.Sign(m.ID, bank)
+		m.device.Submit(t.Context(), transfer.Encode(m.ID))
+		m.finish()
+	})
+}
+
 func TestABadCallIsRefusedAndLeavesNothingToPay(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newModel(t, 0)

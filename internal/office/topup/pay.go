@@ -53,7 +53,10 @@ func (t *Teller) Pay(ctx context.Context) error {
 			due = append(due, topUp.depositAt(start))
 		}
 	}
-	return t.send(ctx, due)
+	if len(due) > 0 {
+		t.unsent = t.send(ctx, due)
+	}
+	return t.unsent
 }
 
 func (t *TopUp) depositAt(start protocol.Height) protocol.Request {
@@ -152,9 +155,6 @@ func (t *Teller) settleLane(ctx context.Context, lane byte) (unpaid []*TopUp, er
 
 // send posts deposits in the order of their nonces, since the agency's account keeps only some gaps between them.
 func (t *Teller) send(ctx context.Context, due []protocol.Request) (failure error) {
-	if len(due) == 0 {
-		return nil
-	}
 	slices.SortFunc(due, func(a, b protocol.Request) int { return cmp.Compare(a.Nonce, b.Nonce) })
 	txs := make([][]byte, len(due))
 	for i := range due {

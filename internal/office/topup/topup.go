@@ -60,6 +60,7 @@ type Teller struct {
 
 	joining [turn]sync.Mutex // of each lane, so that this office's calls do not race for one place
 	read    progress
+	unsent  error // why the last deposits were refused. It lasts between their turns, so that staff hear of it
 }
 
 // Call is a provider's word that it has taken money.
