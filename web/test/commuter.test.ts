@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, type Key, Seed, Signer } from "../src/client";
+import { addressOf, finalityDepth, formatOrder, type Key, readHistory, Seed, Signer } from "../src/client";
 import type { Verdict } from "../src/gate/live";
 import { readBackup } from "../src/ui/backupfile";
 import { launch, plugInPasskey, scan, Visitor } from "./browser";
@@ -187,6 +187,9 @@ test("a clerk finds her by her code and corrects a missing exit once, though the
   await clerk.see("has been given $5.00");
   await rider.open("/");
   await rider.see("A late train <9 min>");
+  await rider.page.getByRole("link", { name: "Get money out" }).click();
+  await rider.see("This leaves out your credit with the agency, which was $6.50");
+  await rider.open("/");
   await rider.press("Ask for it back");
   await rider.check("plain-credit");
   await rider.press(/^Ask for \$/);
@@ -205,6 +208,33 @@ test("with free travel from the desk, her code opens a gate for nothing", async 
   await rider.page.locator(".journeys li", { hasText: "Free" }).waitFor();
   await rider.seeAmount("Balance", "$21.00");
   await checkPlain(rider, "plain-journeys");
+  await clerk.press("End it");
+  await clerk.page.getByText("Pass: free travel").waitFor({ state: "detached" });
+});
+
+test("a clerk finds her by a fare's order and charges her, and she pays what she then owes", async () => {
+  const { activity } = await readHistory(cluster.network, key, 10, await cluster.network.tip());
+  await clerk.page.getByLabel("The rider’s code").fill(formatOrder(activity.find(({ from }) => from === key)!.order!));
+  await clerk.press("Find");
+  await clerk.see(addressOf(key));
+  await clerk.press("Adjust credit");
+  await clerk.page.getByLabel("Amount").fill("200.01");
+  await clerk.page.getByLabel("Charge it").check();
+  await clerk.page.getByLabel("Reason").fill("A penalty fare");
+  await clerk.press("Make the adjustment");
+  await clerk.see("at most 200.00");
+  await clerk.page.getByLabel("Amount").fill("10");
+  await clerk.press("Make the adjustment");
+  await clerk.see("The rider owes");
+  await cluster.mine(finalityDepth + 8n); // so that any credit which she asked for is counted
+  await rider.open("/");
+  await rider.see("You owe Metro");
+  await checkPlain(rider, "plain-owing");
+  await rider.press("Pay it");
+  await rider.press(/^Pay \$/);
+  await rider.see("To Metro · Paid");
+  await rider.press("Done");
+  await rider.page.getByText("You owe Metro").waitFor({ state: "detached" });
   await rider.context.close();
 });
 

@@ -41,6 +41,9 @@ test("the page takes only a token of the staff, and the office serves no wallet"
   await signIn("staff1-GUESS");
   await page.getByText("The office does not know that token").waitFor();
   assert.equal((await fetch(`${office}/control/index.html`)).status, 404);
+  for (const name of ["desk", "inspect"]) {
+    assert.match(await (await fetch(`${office}/control/${name}`)).text(), new RegExp(`src="${name}.js"`));
+  }
 });
 
 test("staff open, shut and revoke a gate, until their token is taken away", async () => {

@@ -172,6 +172,15 @@ export function parseFunding(answer: string): Funding {
   };
 }
 
+function savedStatement(chain: Hash, rider: Key, store: Store): Saved<RiderStatement | undefined> {
+  return new Saved<RiderStatement | undefined>(forgiving(store), `kestrel.statement.${chain}.${rider}`, undefined);
+}
+
+/** Her credit as it was last heard, which no exit reaches. It asks nobody. */
+export function heldByAgency(chain: Hash, rider: Key, store: Store): bigint {
+  return savedStatement(chain, rider, store).get()?.credit ?? 0n;
+}
+
 /** It keeps the last of what it has heard, for when there is no signal. */
 export class AgencyAccount {
   readonly #statement: Saved<RiderStatement | undefined>;
@@ -186,7 +195,7 @@ export class AgencyAccount {
     private readonly office: Office,
     private readonly nowMs: () => number,
   ) {
-    this.#statement = new Saved(forgiving(store), `kestrel.statement.${chain}.${signer.key}`, undefined);
+    this.#statement = savedStatement(chain, signer.key, store);
     this.#funding = new Saved(forgiving(store), `kestrel.funding.${chain}.${signer.key}`, undefined);
   }
 

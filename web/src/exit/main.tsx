@@ -1,7 +1,9 @@
 // "Get my money out", for the key that is in this browser.
 
+import { heldByAgency } from "@kestrel-transit/client/journeys";
 import { BaseAccount, LiveBase } from "../ui/base";
 import { MoneyElsewhere } from "../ui/elsewhere";
+import { money } from "../ui/format";
 import { OtherPhones } from "../ui/otherphones";
 import { savedSigner, start } from "../ui/session";
 import { exitStorage } from "../ui/storage";
@@ -23,11 +25,18 @@ void start("exit", (network) => {
 });
 
 function Page({ exit, others, base }: { exit: LiveExit; others: OtherPhones; base: LiveBase }) {
+  const held = heldByAgency(base.network.params.chain, base.signer.key, exitStorage);
   return (
     <div class="narrow stack">
       <ExitPanel exit={exit} others={others}>
         <MoneyElsewhere others={others} withKept />
       </ExitPanel>
+      {held > 0n && (
+        <p class="notice info">
+          This leaves out your credit with the agency, which was {money(held)}.{" "}
+          <a href="./">Ask for it in the wallet</a>.
+        </p>
+      )}
       <BaseAccount base={base} title="Base account" note="Your money arrives here, and you can send it on." />
       {exit.progress?.stage === "done" && (
         <a class="button large" href="./" onClick={() => exit.dismiss()}>
