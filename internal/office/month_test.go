@@ -312,11 +312,11 @@ func (m *month) live(befall func(day int) bool) {
 
 func (m *month) close() {
 	m.Helper()
-	for day := 30; day < 38; day++ {
+	for day := 30; day < 36; day++ {
 		m.night(day)
 		for _, p := range m.people {
 			p.repay()
-			if day == 32 || day == 35 { // the first may be answered while a permit still holds some
+			if day == 32 {
 				p.hasAsked = true
 				m.check(m.office.AskReturn(m.Context(), p.key.Key(), m.height))
 			}

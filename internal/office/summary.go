@@ -99,11 +99,7 @@ func recentlyPermitted(sheet *clerk.Sheet) (entries int32) {
 
 // awaitsReturn reports whether she has credit that will go back with no news of her: at night, or once the gates have sealed what holds it.
 func awaitsReturn(sheet *clerk.Sheet, fare protocol.Amount) bool {
-	least := ledger.Cents(fare)
-	if sheet.Facts.IsAsking(sheet.Horizon.Clock) {
-		least = 1
-	}
-	return sheet.Credit()-sheet.Prepaid-sheet.HeldForGood >= least
+	return sheet.Asked > sheet.HeldForGood || sheet.Credit()-sheet.Prepaid-sheet.HeldForGood >= ledger.Cents(fare)
 }
 
 // nextChange returns a height after the tip at which a fare may need an errand, or have changed with no news of its rider.

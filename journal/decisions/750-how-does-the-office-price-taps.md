@@ -39,6 +39,8 @@ A pass is a fact about a rider: a name, its networks and its dates. In a file be
 The formula had whole entry charges go back in any turn. With a tariff that is minutes after the exit that completed one, which publishes the time of that exit. A fixed window at night would be missed by an office that is down then.
 So only the change from entries since the last 03:00 is left out of a return. That needs no state, and a late office pays late.
 
+A request for the rest stayed open until a later turn had paid her. If the turn in which she asked did, the change from her next journey went back too, and showed its price. A request now covers only the credit that she had when she made it.
+
 ## What the month found
 
 `month_test.go` has six real gates, two tariffs and a calculator of its own, for 30 days.

@@ -41,6 +41,7 @@ type Account struct {
 	Fresh   Cents // it is the change from today's entries, and a return now would show when she had earned it
 
 	HeldForGood Cents // of what is held, the part whose rides may be lost
+	Asked       Cents // of her credit, what she has lately asked for. A later gain is no part of that, or its return would show the price of her next journey
 	Backing     Cents // of what she has chosen to prepay, so much is left for a permit
 
 	forgiven     Cents // of what is held, the charges that have been set off all the same
@@ -105,6 +106,9 @@ func Reckon(facts *Facts, tariff Tariff, horizon *Horizon) Account {
 			r.Held += permit.Behind
 		}
 	}
+	if r.asked != 0 && horizon.Clock <= r.asked+requestLife {
+		r.Asked = max(0, r.Credit()-r.Prepaid-r.gained-r.changeSinceAsked(payments))
+	}
 	return r.Account
 }
 
@@ -118,8 +122,9 @@ type reckoning struct {
 	doubted Cents                    // the payments that make up for no debt by themselves
 	inDoubt []Payment                // those of them whose taps the log may lack
 
-	rider protocol.Key
-	asked protocol.Height // when she last asked for all her credit
+	rider  protocol.Key
+	asked  protocol.Height // when she last asked for all her credit
+	gained Cents           // by adjustments since then, but for prepaid ones
 	// Credit that came by no gate first makes up for what no ticket has paid. The first is of what the log accounts for, and the second of what she meant for travel.
 	untapped, chosen prepayments
 }
@@ -162,6 +167,8 @@ func (r *reckoning) countAdjustments(facts *Facts) {
 		if adjustment.Prepaid && adjustment.Amount > 0 {
 			r.untapped.add(adjustment.Amount, r.isSinceAsked(adjustment.Height))
 			r.choose(adjustment.Amount, adjustment.Height)
+		} else if adjustment.Height > r.asked {
+			r.gained += max(0, adjustment.Amount)
 		}
 	}
 	for _, opening := range distinct(facts.Openings, func(o Opening) protocol.Hash { return o.ID }) {
@@ -218,6 +225,19 @@ func (r *reckoning) countRides(fateOf func(Ticket) Fate) {
 			r.Pending = append(r.Pending, ticket)
 		}
 	}
+}
+
+func (r *reckoning) changeSinceAsked(payments []Payment) (change Cents) {
+	isLater := map[protocol.Hash]bool{}
+	for _, payment := range payments {
+		isLater[payment.ID] = payment.Height > r.asked && !payment.Covered
+	}
+	for _, journey := range r.Journeys {
+		if !journey.Entry.Permitted && isLater[journey.Entry.Ticket.ID] {
+			change += journey.Entry.Ticket.Amount - journey.Price
+		}
+	}
+	return change
 }
 
 // countPayments asks of each payment whether the log accounts for it. One that names an unpaid ticket needs no more.

@@ -58,6 +58,19 @@ func TestTheRestGoesBackOnlyOnceAndOnlyWhenSheAsks(t *testing.T) {
 	facts.Requests = []protocol.Height{Turn + 1}
 	expect(Turn+2, 0) // that turn's order is used
 	expect(2*Turn, 1)
-	facts.Adjustments = append(facts.Adjustments, Adjustment{ID: protocol.Hash{1}, Amount: 1})
+	facts.Adjustments = append(facts.Adjustments, Adjustment{ID: protocol.Hash{1}, Amount: 1, Height: 2*Turn + 1})
 	expect(3*Turn, 0)
+}
+
+func TestARequestDoesNotShowThePriceOfHerNextJourney(t *testing.T) {
+	ticket := Ticket{ID: protocol.Hash{1}, Amount: charge, Expiry: day}
+	facts := &Facts{
+		Adjustments: []Adjustment{{Amount: 1}}, Requests: []protocol.Height{Turn + 1},
+		Payouts:  []Payout{{Order: returnOrder(protocol.Key{}, Turn), Amount: 1, Height: Turn + 2}},
+		Payments: []Payment{{ID: ticket.ID, Amount: charge, Height: Turn + 9}},
+		Taps:     []Tap{{Ticket: ticket, Place: "1", Passed: true}, {Time: time.Unix(1, 0), Role: Exit, Place: "2", Passed: true}},
+	}
+	if due, isDue := ReturnDue(facts, zones{}, &Horizon{Clock: 2 * Turn}, charge); isDue {
+		t.Errorf("%d goes back", due.Amount)
+	}
 }

@@ -42,20 +42,11 @@ func ReturnDue(facts *Facts, tariff Tariff, horizon *Horizon, entryCharge Cents)
 
 func returnOf(facts *Facts, account *Account, horizon *Horizon, entryCharge Cents) (due Return, isDue bool) {
 	start := turnOf(horizon.Clock)
-	due = Return{To: facts.Rider, Amount: account.Returnable(), Order: returnOrder(facts.Rider, start), Expiry: start + Turn - 1}
-	if !facts.IsAsking(horizon.Clock) && entryCharge > 0 {
-		due.Amount = max(0, due.Amount-account.Fresh)
-		due.Amount -= due.Amount % entryCharge
-	}
+	nightly := max(0, account.Returnable()-account.Fresh)
+	nightly -= nightly % max(1, entryCharge)
+	due = Return{To: facts.Rider, Amount: max(nightly, account.Asked-account.Held), Order: returnOrder(facts.Rider, start), Expiry: start + Turn - 1}
 	isPaid := slices.ContainsFunc(facts.Payouts, func(p Payout) bool { return p.Order == due.Order })
 	return due, due.Amount > 0 && !isPaid
-}
-
-// IsAsking reports whether her last request is recent, and no turn that began after it has paid her.
-func (f *Facts) IsAsking(clock protocol.Height) bool {
-	asked := f.lastRequest()
-	answers := func(p Payout) bool { return isReturn(f.Rider, p.Order) && turnOf(p.Order.Height()) >= asked }
-	return asked != 0 && clock <= asked+requestLife && !slices.ContainsFunc(f.Payouts, answers)
 }
 
 func turnOf(clock protocol.Height) (start protocol.Height) { return clock - clock%Turn }
