@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/office/booklog/pgtest"
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -23,8 +24,9 @@ import (
 //  4. In the end she has paid exactly her price, and her statement has each journey at that.
 //  5. The month and its days close to the cent, against the chain and the true fares of each operator.
 //  6. No ride is billed twice.
+//  7. With limits that have room for a week of her rides, nobody who owes nothing is kept out.
 //
-// If the log loses days for good, only the first and the last are asked, and the month must say that it is not complete.
+// If the log loses days for good, only the first and the sixth are asked, and the month must say that it is not complete.
 
 var months = flag.Uint64("months", 1, "how many seeds each kind of month has")
 
@@ -176,6 +178,9 @@ func (m *month) travel(p *traveller) {
 		m.reboot(t.from, true)
 	}
 	if !verdict.Open {
+		if m.terms.Limits.KeyAtGate > gate.DefaultLimits.KeyAtGate && verdict.Code != gate.NoPass && !p.owes() {
+			m.Fatalf("promise 7: at %v rider %d gets %+v", m.now(), p.number, verdict)
+		}
 		m.counts[string(verdict.Code)]++
 		return
 	}
@@ -189,6 +194,10 @@ func (m *month) travel(p *traveller) {
 		}
 	}
 	p.trips = append(p.trips, t)
+}
+
+func (p *traveller) owes() bool {
+	return must(p.office.Rider(p.Context(), p.key.Key())).Standing == Owing
 }
 
 // checkReturns is promises 1 to 3, but for the night.
@@ -420,6 +429,10 @@ func TestAMonthClosesToTheCentAfterALostPrimaryAndARestore(t *testing.T) {
 		backup := primary.Backup()
 		standby := primary.StartStandby()
 		m := newMonth(t, seed, pgtest.Connection(primary, standby))
+		if seed%2 == 0 {
+			m.terms.Limits.Key = 7 * 5 * 3 // days, rides and travellers
+			m.terms.Limits.KeyAtGate = m.terms.Limits.Key
+		}
 		lost := 1 + m.random.IntN(10)
 		restored := lost + 1 + m.random.IntN(10)
 		m.live(func(day int) bool {

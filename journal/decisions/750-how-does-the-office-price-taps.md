@@ -54,4 +54,5 @@ A request for the rest stayed open until a later turn had paid her. If the turn 
 Seven faults were planted, one at a time. Each was caught, once the test of prepaid credit had been given a control.
 Pricing alone takes 2.3 to 2.7 µs a journey (`BenchmarkAMonth`, three runs on a busy machine).
 
-In the week with no operator the default limits keep most riders out after a day or two. No fare is lost, but the limits are not sized for that week.
+In the week with no operator the default limits keep most riders out after a day or two. No fare is lost. With both key limits at a week of her rides nobody is kept out, which half the seeds check.
+The defaults stay, since what one shared key can get at gates that reach nobody grows with them.
