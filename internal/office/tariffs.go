@@ -43,9 +43,13 @@ func (o *Office) listTariffs(next, last *gate.Agency, recovered []gate.DatedTari
 		wanted.FromMs = max(wanted.FromMs, inForce.FromMs+1)
 	}
 	next.Tariffs = slices.CompactFunc(append(listed, wanted), isSameTariff)
-	next.Fare = wanted.Fare
-	if wanted.FromMs > now {
-		next.Fare = max(wanted.Fare, inForce.Fare) // a rise comes ahead, so that every phone has it in time
+	switch wait := wanted.FromMs - now; {
+	case wait <= 0:
+		next.Fare = wanted.Fare
+	case wait <= o.overlap().Milliseconds(): // a rise comes just so far ahead that gates take the old charge until the tariff begins
+		next.Fare = max(wanted.Fare, inForce.Fare)
+	default:
+		next.Fare = inForce.Fare
 	}
 }
 

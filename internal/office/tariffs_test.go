@@ -117,6 +117,13 @@ func TestATariffThatIsPublishedAheadCanBeWithdrawn(t *testing.T) {
 	expect(4_00, 3)
 	w.pass(2 * aDay)
 	expect(3_00, 3)
+
+	w.feed = secondPrices.feed()
+	w.feedFrom = w.timeAt(w.height + 8*aDay)
+	w.restart()
+	expect(3_00, 4)
+	w.pass(aDay)
+	expect(5_00, 4)
 }
 
 func TestRidesOfATariffThatIsLostGiveNothingBack(t *testing.T) {

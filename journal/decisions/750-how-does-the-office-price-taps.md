@@ -28,7 +28,7 @@ Every gate keeps the files that it has gone by, and shows them before its record
 A file that the log still has teaches nothing, which is how a withdrawn tariff stays withdrawn when a bus comes back with it. If the feed itself is lost, its entries cost their entry charges, and `status` says so.
 A clerk reads the list in the same view as the taps, so no office prices by its own settings.
 
-The entry charge is the higher of the tariff in force and the one to come. No leg costs more than its own ticket, so a phone that is behind is never in debt, and the agency bears that for a week at most.
+The entry charge is the higher of the tariff in force and one that begins within the overlap. As first built it rose on publication, and an agency at 2.75 that announced a large feed asked 17.60 for three weeks. No leg costs more than its own ticket, so a phone that is behind is never in debt, and the agency bears that for a week at most.
 
 ## Passes have no file
 
