@@ -22,8 +22,9 @@ const (
 
 // dialler paces a gate's dials. It searches while no line is any use, and otherwise calmly opens the lines that it would keep.
 type dialler struct {
-	keep   int  // how many lines stay open while all is well
-	opened Time // when a line last opened, or 0
+	lot    float64 // from 0 to 1
+	keep   int     // how many lines stay open while all is well
+	opened Time    // when a line last opened, or 0
 
 	searchAt Time // no search dials before this
 	failed   int  // the dials of this search that have come to nothing
@@ -36,6 +37,9 @@ func (m *Machine) isStranded() bool {
 	return m.opened > 0 && !slices.ContainsFunc(m.live, (*Line).isOpen)
 }
 
+// spread is the time over which the gates that have a good line share out their dials for another. The more gateways, the more gates.
+func (m *Machine) spread() time.Duration { return min(Time(len(m.lines))*deadTime/2, 2*spareTime) }
+
 // deadAt is when a line is hung up, unless it is heard from first. That is late, since a
 // gateway that is only slow would not survive a second handshake from every gate.
 func (m *Machine) deadAt(l *Line) Time {
@@ -45,7 +49,11 @@ func (m *Machine) deadAt(l *Line) Time {
 	case l.state == dialling:
 		return l.quietSince + doubled(helloTime, l.failures, 2*deadTime)
 	case l.isPinged:
-		return l.quietSince + deadTime*Time(min(m.keep, len(m.lines)))
+		at := l.quietSince + deadTime*Time(min(m.keep, len(m.lines)))
+		if slices.ContainsFunc(m.live, func(other *Line) bool { return other.servedAt > l.quietSince && other.lastFault == 0 }) {
+			at += time.Duration(m.lot * float64(m.spread())) // it may come back, and need no handshake
+		}
+		return at
 	}
 	return Never
 }
@@ -75,7 +83,7 @@ func (m *Machine) hangUpSome(now Time) {
 		}
 	}
 	slices.SortFunc(spares, func(a, b *Line) int { return cmp.Compare(max(b.servedAt, b.openedAt), max(a.servedAt, a.openedAt)) })
-	isServed := slices.ContainsFunc(kept, func(l *Line) bool { return l.health(now) == well })
+	isServed := slices.ContainsFunc(kept, func(l *Line) bool { return l.health(now) == well }) && !slices.ContainsFunc(kept, (*Line).isNew)
 	for i, l := range spares {
 		if len(kept)+i >= m.keep+spareLines || isServed && len(kept) == m.keep && len(l.copies) == 0 && (l.usedAt == 0 || m.due(l.usedAt+spareTime, now)) {
 			m.hangUp(l, now)
@@ -112,7 +120,7 @@ func (m *Machine) dialOne(now Time) {
 		m.failed = 0
 	}
 	if isServed || opened > 0 && len(m.timers) == 0 {
-		if l := m.missing(now); l != nil && dials == 0 && m.due(m.calmAt, now) {
+		if l := m.missing(now); l != nil && dials == 0 && !slices.ContainsFunc(m.live, (*Line).isNew) && m.due(m.calmAt, now) {
 			m.dial(l, now)
 		}
 		return
@@ -190,7 +198,7 @@ func (m *Machine) dial(l *Line, now Time) {
 func (m *Machine) hangUp(l *Line, now Time) {
 	m.out.HangUps = append(m.out.HangUps, l)
 	m.out.Messages = slices.DeleteFunc(m.out.Messages, func(message Message) bool { return message.Line == l })
-	m.close(l, now)
+	m.close(l, l.health(now) == silent, now)
 }
 
 // Reached says that a dial has a connection, on which the handshake begins.
@@ -217,7 +225,7 @@ func (m *Machine) Opened(l *Line, distance time.Duration, now Time) {
 // Closed says that a dial has failed, or that the gateway or the network has ended a connection.
 func (m *Machine) Closed(l *Line, now Time) {
 	wasOpen := l.isOpen()
-	m.close(l, now)
+	m.close(l, true, now)
 	if wasOpen && m.isStranded() {
 		m.calmAt = now + m.jitter(deadTime)
 	} else if wasOpen { // it may have had no room for a spare
@@ -227,7 +235,7 @@ func (m *Machine) Closed(l *Line, now Time) {
 }
 
 // close sends afresh any tap that it leaves with no copy.
-func (m *Machine) close(l *Line, now Time) {
+func (m *Machine) close(l *Line, isLoss bool, now Time) {
 	for len(l.copies) > 0 {
 		t := l.copies[0].tap
 		m.dropCopy(t, l)
@@ -247,6 +255,9 @@ func (m *Machine) close(l *Line, now Time) {
 		m.failed++
 	}
 	l.connection = connection{}
+	if slices.ContainsFunc(m.live, (*Line).isOpen) && isLoss {
+		m.calmAt = max(m.calmAt, now+time.Duration(m.random()*float64(m.spread())))
+	}
 	l.closedAt = now
 	l.restUntil = now + m.jitter(doubled(deadTime, l.failures, 2*deadTime))
 	l.failures++
@@ -263,4 +274,7 @@ func (m *Machine) Starting() bool {
 	return m.opened == 0 && slices.ContainsFunc(m.lines, func(l *Line) bool { return l.closedAt == 0 })
 }
 
-func (l *Line) isUntried() bool { return l.state == dialling && l.closedAt == 0 }
+func (l *Line) isUntried() bool { return (l.state == dialling || l.isNew()) && l.closedAt == 0 }
+
+// isNew reports whether a line awaits its first answer, which brings the list of gateways and shows that there is room for it.
+func (l *Line) isNew() bool { return l.isOpen() && l.Secure() && l.heardAt == 0 }

@@ -14,7 +14,7 @@ func TestAGateFindsItsOwnSiteAndKeepsAStandbyAtAnother(t *testing.T) {
 	w.isTimed = true
 	w.standAtSites = true
 	w.addGates(gates, len(threeSites), 2)
-	if sent := w.takeTraffic(); sent.handshakes > 4*gates {
+	if sent := w.takeTraffic(); sent.handshakes > 3*gates {
 		t.Errorf("to find them the gates sent %+v", sent)
 	}
 	fares := w.ride(3*time.Second, time.Second, ridersPatience, nil)
@@ -38,11 +38,11 @@ func TestAGateFindsItsOwnSiteAndKeepsAStandbyAtAnother(t *testing.T) {
 	}
 
 	w.afflict(killed, 0)
-	w.ride(10*time.Second, time.Second, ridersPatience, nil)
+	w.ride(spareTime, time.Second, ridersPatience, nil)
 	fares = w.ride(3*time.Second, time.Second, ridersPatience, nil)
 	w.run(time.Second)
 	if longest := slices.Max(waits(fares)); longest >= siteTrip {
-		t.Errorf("ten seconds after one gateway died, a rider waited %v", longest)
+		t.Errorf("half a minute after one gateway died, a rider waited %v", longest)
 	}
 
 	w.afflict(dark, 0, 3, 6)
@@ -95,5 +95,34 @@ func TestAfterEveryGatewayRestartsMostGatesNeedOneHandshake(t *testing.T) {
 	w.run(2 * spareTime)
 	if slices.ContainsFunc(w.gates, func(g *simGate) bool { return g.countOpen() != 2 }) {
 		t.Error("a gate has no standby again")
+	}
+}
+
+// On 53 machines, a third of all gates shook hands within two seconds of a site's return.
+func TestGatesComeBackToASiteByDegrees(t *testing.T) {
+	const gates = 900
+	for _, away := range []time.Duration{12 * time.Second, time.Minute} {
+		w := newWorld(t, 1, slices.Repeat([]string{"a", "b", "c"}, 7)...)
+		w.isTimed = true
+		w.standAtSites = true
+		w.addGates(gates, 3, 2)
+		w.takeTraffic()
+		var site []int
+		for i := range 7 {
+			site = append(site, 3*i)
+		}
+		w.afflict(dark, site...)
+		for at := time.Duration(0); at < away+90*time.Second; at += time.Second {
+			if at == away {
+				w.afflict(sound, site...)
+			}
+			w.ride(time.Second, 3*time.Second, ridersPatience, nil)
+			if sent := w.takeTraffic(); sent.handshakes > gates/15 {
+				t.Fatalf("%v after a site was lost for %v, the gates sent %+v in a second", at, away, sent)
+			}
+		}
+		if away := count(w.gates, func(g *simGate) bool { return g.machine.live[0].Site != g.site }); away > gates/50 {
+			t.Errorf("%d gates have not come back", away)
+		}
 	}
 }

@@ -77,12 +77,14 @@ type Machine struct {
 	ready        indexed.Heap[*turn] // those of them that are to be sent as soon as may be
 	serial       uint64
 	lastTag      uint64
-	budgetFullAt Time // of the token bucket for copies that may well be needless
+	hedgesFullAt Time // of the token bucket for copies that may well be needless
+	budgetFullAt Time // of that for retries and trials
 }
 
 // New returns a machine that keeps lines to so many gateways. It prefers them in the order given, and with a standby by distance first.
 func New(urls []string, keep int, random func() float64) *Machine {
 	m := &Machine{random: random, dialler: dialler{keep: keep}}
+	m.lot = random()
 	m.margin = m.jitter(leastSlack / 2) // so that the gates of a gateway that lags leave it by degrees
 	for i, url := range urls {
 		m.lines = append(m.lines, &Line{Gateway: Gateway{URL: url}, place: float64(i) / float64(len(urls))})

@@ -9,9 +9,9 @@ import (
 
 const ridersPatience = 400 * ms
 
-func count(fares []*fare, matches func(*fare) bool) (count int) {
-	for _, f := range fares {
-		if matches(f) {
+func count[T any](all []T, matches func(T) bool) (count int) {
+	for _, each := range all {
+		if matches(each) {
 			count++
 		}
 	}

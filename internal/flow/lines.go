@@ -145,12 +145,13 @@ func (l *Line) hear(a Answer, now Time) {
 }
 
 // cost is what a line adds to a tap's wait. A gateway sees thousands of taps for each of the gate's, so it is believed about its lag.
+// That counts twice, since distance delays every tap alike, and a lag delays some by several times as much.
 func (l *Line) cost(now Time) time.Duration {
 	lag := l.lag
 	if now > l.heardAt+spareTime {
 		lag = 0
 	}
-	return max(l.toSite+lag, l.roundTrip.smoothed-slowBy)
+	return max(l.toSite+2*lag, l.roundTrip.smoothed-slowBy)
 }
 
 // failedAt is when a line last failed, or 0 if it is well. If it is late with an answer it is failing still: one that has died has no new fault.

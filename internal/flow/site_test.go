@@ -46,6 +46,7 @@ func TestALostSiteAddsLittleAtTheSitesThatAreLeft(t *testing.T) {
 func TestATapThatWasShedFollowsThePromptVerdictOnAnother(t *testing.T) {
 	s := newScript("only")
 	s.budgetFullAt = s.now + 2*burst*answerTime
+	s.hedgesFullAt = Never / 2
 	shed := s.offer(1)
 	s.answer(protocol.Busy, shed...)
 	s.wait(100 * ms)
@@ -60,6 +61,7 @@ func TestATapLeavesALostLineWithoutAToken(t *testing.T) {
 	s := newScript("dead", "ill")
 	s.lines[1].suspect(s.now)
 	s.budgetFullAt = s.now + (burst+1)*answerTime
+	s.hedgesFullAt = Never / 2
 	s.offer(1)
 	s.wait(120 * ms)
 	if again := s.take(); len(again) != 1 {
@@ -71,6 +73,7 @@ func TestATapLeavesALostLineWithoutAToken(t *testing.T) {
 func TestATapLeavesASilentLineThatHasGivenAVerdictSince(t *testing.T) {
 	s := newScript("dead", "standby")
 	s.budgetFullAt = s.now + 2*burst*answerTime
+	s.hedgesFullAt = Never / 2
 	sent := s.offer(2)
 	s.wait(ms)
 	s.answer(nil, sent[0])
@@ -154,6 +157,7 @@ func TestAGateDoesNotReturnToAGatewayThatHasNotAnsweredSinceItFailed(t *testing.
 	s.wait(30 * ms)
 	s.answer(nil, s.take()...)
 	s.budgetFullAt = s.now + 2*burst*answerTime
+	s.hedgesFullAt = Never / 2
 	s.wait(300 * ms)
 	s.answer(protocol.OutcomeUnknown, s.offer(1)...)
 	if sent := s.offer(1); len(sent) != 1 || sent[0].Line != s.lines[1] {
@@ -168,6 +172,7 @@ func TestATapWithNoVerdictDoesNotHoldTheWindowFromADeadGateway(t *testing.T) {
 	s.wait(30 * ms)
 	s.answer(protocol.OutcomeUnknown, s.take()...)
 	s.budgetFullAt = s.now + 2*burst*answerTime
+	s.hedgesFullAt = Never / 2
 	for range 700 {
 		s.wait(ms)
 		if s.lines[1].isPinged {

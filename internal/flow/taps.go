@@ -14,7 +14,7 @@ const (
 	MaxPending = 1 << 20
 	// riderTime is the longest that anybody stands at a gate. An admit that has longer can wait, as any collect can.
 	riderTime = 3 * time.Second
-	// The budget holds burst tokens, and earns one in each answerTime.
+	// A bucket holds burst tokens.
 	burst = 3
 	// promptCopies is how often a tap is sent before each further copy waits as a retry does. On a link that loses much, each line seems lost in its turn.
 	promptCopies = 3
@@ -200,7 +200,7 @@ type seconded struct {
 }
 
 // second sends the taps that a line is late with to the next best. That is free if this one is lost, or the other has served while it has not.
-// Otherwise the delay may be the sequencer's, which no copy would mend, so it draws on the budget.
+// Otherwise the delay may be the sequencer's, which no copy would mend, so it takes a token, which it gets back if it wins.
 func (m *Machine) second(l *Line, now Time) {
 	if len(l.copies) == 0 || !m.due(Time(l.copies[0].tag)+l.roundTrip.timeout(), now) {
 		return
@@ -231,7 +231,7 @@ func (m *Machine) second(l *Line, now Time) {
 			case t.sent >= promptCopies:
 				t.retries = max(t.retries, t.sent+1)
 				m.postpone(t, now)
-			case isFree || !l.isOverloaded(now) && !to.isOverloaded(now) && m.spend(now):
+			case isFree || !l.isOverloaded(now) && !to.isOverloaded(now) && m.take(&m.hedgesFullAt, deadTime, now):
 				m.send(to, t, now)
 			default:
 				return
@@ -241,12 +241,14 @@ func (m *Machine) second(l *Line, now Time) {
 	}
 }
 
-// spend takes a token, if there is one. If not, the machine will be woken when there is.
-func (m *Machine) spend(now Time) bool {
-	if !m.due(m.budgetFullAt-(burst-1)*answerTime, now) {
+func (m *Machine) spend(now Time) bool { return m.take(&m.budgetFullAt, answerTime, now) }
+
+// take takes a token from a bucket that earns one in each interval, if it has one. If not, the machine will be woken when it has.
+func (m *Machine) take(fullAt *Time, interval time.Duration, now Time) bool {
+	if !m.due(*fullAt-(burst-1)*interval, now) {
 		return false
 	}
-	m.budgetFullAt = max(m.budgetFullAt, now) + answerTime
+	*fullAt = max(*fullAt, now) + interval
 	return true
 }
 
@@ -329,7 +331,7 @@ func (m *Machine) judge(l *Line, t *Tap, a Answer, now Time) {
 	if t != nil && !isPutOff {
 		t.blame(a.Tag, now)
 		if t.copies[0].tag < a.Tag { // the copy was not needless
-			m.budgetFullAt -= answerTime
+			m.hedgesFullAt -= deadTime
 		}
 	}
 	if prompt || t != nil || l.lastFault == 0 {

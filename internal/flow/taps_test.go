@@ -86,6 +86,7 @@ func (s *script) answer(err error, copies ...Message) {
 func TestATapThatAnEarlierCopySettledIsNotSentAgain(t *testing.T) {
 	s := newScript("first", "second")
 	s.budgetFullAt = s.now + burst*answerTime
+	s.hedgesFullAt = s.budgetFullAt + (burst-1)*(deadTime-answerTime)
 	sent := s.offer(3)
 	for range answerTime / 2 / ms { // its pings pass, or the copies would need no token
 		s.wait(ms)
@@ -158,6 +159,7 @@ func TestATapOnASilentLineFollowsAVerdictThatCameBeforeItWasLate(t *testing.T) {
 	s.wait(30 * ms)
 	s.take()
 	s.budgetFullAt = s.now + 2*burst*answerTime
+	s.hedgesFullAt = s.budgetFullAt + (burst-1)*(deadTime-answerTime)
 	s.lines[0].suspect(s.now)
 	second := s.offer(1)
 	if len(second) != 1 || second[0].Line.URL != "dead" {

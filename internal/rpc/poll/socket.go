@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/warm"
+	"github.com/kestrel-transit/kestrel/internal/rpc/layers"
 )
 
 const (
@@ -80,7 +81,11 @@ func (s *Socket) NetConn() net.Conn { return s.Conn }
 func (s *Socket) join(p *Poller, handler Handler) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
+	tcp, found := layers.Find[*net.TCPConn](s.Conn)
+	if !found {
+		return errors.New("the connection is not one of TCP")
+	}
+	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return fmt.Errorf("reaching the socket's descriptor: %w", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ import (
 
 // stallTime is long, since it is for the machine to say when a line is dead.
 const stallTime = time.Hour
+
+// coresPerHandshake leaves the others to the taps.
+const coresPerHandshake = 3
 
 // Config describes a fleet.
 type Config struct {
@@ -43,11 +47,13 @@ type Fleet struct {
 	running sync.WaitGroup
 	lines   atomic.Int64
 	gates   []*Gate
+	slots   chan struct{} // an element for each handshake that is computing
 }
 
 // NewFleet returns a fleet with no gates yet.
 func NewFleet(config Config) (*Fleet, error) {
 	f := &Fleet{config: config, epoch: time.Now().Add(-time.Second)}
+	f.slots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))
 	f.life, f.stop = context.WithCancel(context.Background())
 	for range config.Loops {
 		poller, err := poll.New(stallTime)
@@ -95,6 +101,8 @@ func (f *Fleet) dial(ctx context.Context, to flow.Gateway, reached func()) (*rpc
 	if int(lines) > f.config.MaxLines {
 		return nil, nil, 0, fmt.Errorf("there is room for only %d lines", f.config.MaxLines)
 	}
+	dialling, dialled := context.WithCancel(ctx)
+	defer dialled()
 	var socket atomic.Pointer[poll.Socket]
 	transport := rpc.WithRoots(f.config.Roots, rpc.NewFramedTransport(nil))
 	transport.TLSClientConfig.VerifyConnection = pki.Require(deploy.Gateway, nil)
@@ -104,7 +112,10 @@ func (f *Fleet) dial(ctx context.Context, to flow.Gateway, reached func()) (*rpc
 		if err != nil {
 			return nil, err // as it is: DialFramed names the gateway
 		}
-		socket.Store(&poll.Socket{Conn: conn, Dialled: true})
+		shaking := &handshake{Conn: conn, slots: f.slots}
+		context.AfterFunc(dialling, func() { shaking.release(true) })
+		shaking.acquire()
+		socket.Store(&poll.Socket{Conn: shaking, Dialled: true})
 		return socket.Load(), nil
 	}
 	conn, distance, err := wire.Dial(ctx, transport, to, reached)
