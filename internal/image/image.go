@@ -13,10 +13,10 @@ import (
 	"io"
 	"math/bits"
 	"slices"
-	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/mailbox"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 )
@@ -55,15 +55,15 @@ type Image struct {
 	engine  *settlement.Engine
 	shape   Shape
 	changed []uint64 // a bit for each account, since the last Capture
-	// last is where that leaves what it has stored. It holds nil until then, and the next has to write everything.
-	last *atomic.Pointer[Stored]
+	// last is where that leaves what it has stored. It is empty until then, and the next has to write everything.
+	last *mailbox.Box[Stored]
 }
 
 // New takes what the engine's state was read from, or nil, before that has changed.
 func New(engine *settlement.Engine, from *Stored, shape Shape) *Image {
-	m := &Image{engine: engine, shape: shape, last: new(atomic.Pointer[Stored])}
+	m := &Image{engine: engine, shape: shape, last: new(mailbox.Box[Stored])}
 	if from != nil && from.pagesPerRun == shape.PagesPerRun {
-		m.last.Store(from)
+		m.last.Put(0, from)
 	}
 	engine.OnCommit = m.note
 	return m
@@ -101,12 +101,12 @@ type Capture struct {
 	pages    []func(*codec.Writer) // for each run that is written anew
 	changes  [][]byte              // for each of the others that has any
 	writing  func() (done func())  // nil unless every run is
-	publish  *atomic.Pointer[Stored]
+	publish  *mailbox.Box[Stored]
 }
 
 // Whole is Capture for a snapshot that is to name nothing.
 func (m *Image) Whole() *Capture {
-	m.last = new(atomic.Pointer[Stored])
+	m.last = new(mailbox.Box[Stored])
 	whole := m.engine.Clone()
 	return &Capture{Checkpoint: whole, Keys: whole.State.Directory()}
 }
@@ -128,10 +128,10 @@ func (m *Image) Capture() *Capture {
 		stored:     &Stored{pagesPerRun: m.shape.PagesPerRun},
 		pages:      make([]func(*codec.Writer), len(runs)),
 		changes:    make([][]byte, len(runs)),
-		publish:    new(atomic.Pointer[Stored]),
+		publish:    new(mailbox.Box[Stored]),
 	}
-	if last := m.last.Load(); last != nil {
-		*c.stored = *last
+	if last := m.last.Take(1); len(last) > 0 {
+		*c.stored = *last[0]
 	} else {
 		c.writing = table.Writer()
 	}
@@ -200,7 +200,7 @@ func (c *Capture) Attach(out io.Writer, others []blob.Blob) error {
 		return fmt.Errorf("attaching what the snapshot names: %w", err)
 	}
 	if names {
-		c.publish.Store(c.stored)
+		c.publish.Put(0, c.stored)
 	}
 	return nil
 }

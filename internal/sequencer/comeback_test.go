@@ -174,3 +174,19 @@ func TestACheckpointThatPassesAnAdoptedBatchDoesNotGetItsFarePaidTwice(t *testin
 		t.Errorf("the fare is paid %d times", len(payouts))
 	}
 }
+
+// N731. A base node's checkpoint is of a block that is fixed, and not yet final.
+func TestARequestThatACheckpointHidesIsNotDeniedBeforeItIsFinal(t *testing.T) {
+	w := newRunningWorld(t, someRiders)
+	w.wantGuaranteed(w.payment(w.riders[0], kiosk, 1), false)
+	w.run(70)
+	paid := w.wantGuaranteed(w.payment(w.riders[0], kiosk, 10), false)
+	w.run(45)
+	w.restart(nil)
+	for _, want := range []protocol.Code{protocol.Unavailable, protocol.NotFound} {
+		w.run(15)
+		if _, err := w.leader.machine.Confirmation(paid.ID(w.genesis.Chain)); protocol.CodeOf(err) != want {
+			t.Errorf("at height %d it says %v", w.height(), err)
+		}
+	}
+}

@@ -17,7 +17,7 @@ const module = "github.com/kestrel-transit/kestrel/"
 var pure = []string{
 	"protocol", "internal/rules/account", "internal/kit/bounded", "internal/rules/bridge", "internal/rules/chain", "internal/kit/codec", "internal/kit/fields", "internal/kit/probe",
 	"internal/rules/merkle", "internal/rules/rollup", "internal/rules/settlement", "internal/raft/recovery",
-	"internal/flow", "internal/kit/indexed", "internal/kit/blob", "internal/sequencer/machine", "internal/sequencer/tapwire",
+	"internal/flow", "internal/kit/indexed", "internal/kit/blob", "internal/image", "internal/sequencer/machine", "internal/sequencer/tapwire",
 }
 
 // harmless lists all else that they may import. Cores come only through package parallel.

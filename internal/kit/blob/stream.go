@@ -24,7 +24,9 @@ type Reader struct {
 }
 
 // NewReader does not change blobs.
-func NewReader(blobs []Blob) *Reader { return &Reader{blobs: blobs, run: parallel.Serial, atOnce: 1} }
+func NewReader(blobs []Blob) *Reader {
+	return &Reader{blobs: blobs, atOnce: 1, run: func(_ int, only func(int)) { only(0) }}
+}
 
 // On has r fetch several blobs at the same time. It returns r.
 func (r *Reader) On(run parallel.Runner) *Reader {

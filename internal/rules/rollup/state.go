@@ -321,7 +321,11 @@ func (s *State) WriteRest(w *codec.Writer) {
 
 // Read reads what Write wrote.
 func Read(r *codec.Reader, genesis *account.Genesis) *State {
-	return ReadOn(r, genesis, parallel.Serial)
+	s := withoutAccounts(genesis)
+	s.keys.Read(r)
+	s.accounts = account.ReadTable(r)
+	s.readRest(r, genesis)
+	return s
 }
 
 // ReadOn is Read on many cores.

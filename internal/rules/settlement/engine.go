@@ -53,7 +53,7 @@ func (c Checkpoint) Write(w *codec.Writer) {
 
 // ReadCheckpoint reads what Write wrote.
 func ReadCheckpoint(r *codec.Reader, genesis *account.Genesis) Checkpoint {
-	return ReadCheckpointOn(r, genesis, parallel.Serial)
+	return Checkpoint{Height: r.Height(), Batch: r.BatchRef(), State: rollup.Read(r, genesis)}
 }
 
 // ReadCheckpointOn is ReadCheckpoint on many cores.

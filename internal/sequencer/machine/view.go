@@ -201,6 +201,9 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 		return Confirmation{}, err
 	}
 	found, recorded := m.records.find(id)
+	if !recorded && m.finalHeight > m.params.Eligible(m.seen.Height) {
+		return Confirmation{}, protocol.Unavailable.With("the sequencer has skipped to block %d, and cannot tell until that is final", m.finalHeight)
+	}
 	if !recorded {
 		return Confirmation{}, protocol.NotFound.With("the sequencer keeps no record of what is final or forced: ask what became of its order")
 	}
