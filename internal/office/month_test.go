@@ -24,7 +24,7 @@ import (
 //  4. In the end she has paid exactly her price, and her statement has each journey at that.
 //  5. The month and its days close to the cent, against the chain and the true fares of each operator.
 //  6. No ride is billed twice.
-//  7. With limits that have room for a week of her rides, nobody who owes nothing is kept out.
+//  7. With limits that have room for a week of her rides, nobody is kept out unless her gate last heard that she owed.
 //
 // If the log loses days for good, only the first and the sixth are asked, and the month must say that it is not complete.
 
@@ -48,14 +48,15 @@ type trip struct {
 
 type traveller struct {
 	*townWallet
-	trips          []trip
-	isHalf         bool
-	hasBusPass     bool
-	passUntil      time.Time // of one for all networks
-	prepays        bool
-	repaid         map[protocol.Hash]bool
-	hasAsked       bool
-	adjusted, seen ledger.Cents // the second is what she had had back at the last look
+	trips             []trip
+	isHalf            bool
+	hasBusPass        bool
+	passUntil         time.Time // of one for all networks
+	prepays           bool
+	repaid            map[protocol.Hash]bool
+	owedBeforeSilence bool
+	hasAsked          bool
+	adjusted, seen    ledger.Cents // the second is what she had had back at the last look
 }
 
 type month struct {
@@ -178,7 +179,11 @@ func (m *month) travel(p *traveller) {
 		m.reboot(t.from, true)
 	}
 	if !verdict.Open {
-		if m.terms.Limits.KeyAtGate > gate.DefaultLimits.KeyAtGate && verdict.Code != gate.NoPass && !p.owes() {
+		isHeardToOwe := p.owes()
+		if m.stations[t.from].isSilent {
+			isHeardToOwe = p.owedBeforeSilence
+		}
+		if m.terms.Limits.KeyAtGate > gate.DefaultLimits.KeyAtGate && verdict.Code != gate.NoPass && !isHeardToOwe {
 			m.Fatalf("promise 7: at %v rider %d gets %+v", m.now(), p.number, verdict)
 		}
 		m.counts[string(verdict.Code)]++
@@ -300,6 +305,11 @@ func (m *month) live(befall func(day int) bool) {
 	silence := 1 + m.random.IntN(14)
 	for day := range 30 {
 		m.stations[bus].isSilent = silence <= day && day < silence+7
+		for _, p := range m.people {
+			if day == silence {
+				p.owedBeforeSilence = p.owes()
+			}
+		}
 		if day == outage {
 			m.down = m.height
 		} else if day == outage+7 {
