@@ -93,20 +93,48 @@ func (m *Machine) hangUpSome(now Time) {
 
 // dialOne begins a dial, if one is due. A gate has one handshake under way at a time, unless that seems to lead nowhere.
 func (m *Machine) dialOne(now Time) {
-	var opened, dials, useful int
-	var newest *Line
+	isServed := m.isServed(now)
+	if isServed {
+		m.failed = 0
+	}
+	if !isServed && (len(m.timers) > 0 || !slices.ContainsFunc(m.live, (*Line).isOpen)) {
+		if l := m.longestClosed(); l != nil && m.due(m.nextSearch(now), now) {
+			m.dial(l, now)
+		}
+		return
+	}
+	isUnderWay := func(l *Line) bool { return l.state == dialling || l.isNew() }
+	if l := m.missing(now); l != nil && !slices.ContainsFunc(m.live, isUnderWay) && m.due(m.calmAt, now) {
+		m.dial(l, now)
+	}
+}
+
+// isServed reports whether another line would do no better than those that are open. A late verdict
+// does not make a line useless, for the sequencer may be failing over, which no other gateway would mend.
+func (m *Machine) isServed(now Time) bool {
+	useful := 0
 	isQuick := false
-	isPaused := false
+	for _, l := range m.live {
+		failing := l.lastFault - l.firstFault
+		if l.othersPause.length > 0 && now < l.othersPause.until+deadTime && failing < spareTime {
+			return true // an overload is likely to be everywhere, and a handshake costs a gateway as much as ten taps
+		}
+		if l.health(now) <= faulty && failing < deadTime {
+			useful++
+			isQuick = l.lastFault == 0 && l.cost(now) < l.distance+slowBy/2
+		}
+	}
+	// One that is slow, with no other to compare it to, may be starved. If two are, the trouble is likely to be everywhere.
+	return useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
+}
+
+// nextSearch is when a gate that has no useful line may dial again.
+func (m *Machine) nextSearch(now Time) Time {
+	var opened, dials int
+	var newest *Line
 	for _, l := range m.live {
 		if l.isOpen() {
 			opened++
-			// An overload is likely to be everywhere, and a handshake costs a gateway as much as ten taps.
-			isPaused = isPaused || l.othersPause.length > 0 && now < l.othersPause.until+deadTime && l.lastFault-l.firstFault < spareTime
-			// A late verdict does not make a line useless, for the sequencer may be failing over, which no other gateway would mend.
-			if l.health(now) <= faulty && l.lastFault-l.firstFault < deadTime {
-				useful++
-				isQuick = l.lastFault == 0 && l.cost(now) < l.distance+slowBy/2
-			}
 			continue
 		}
 		dials++
@@ -114,35 +142,22 @@ func (m *Machine) dialOne(now Time) {
 			newest = l
 		}
 	}
-	// One that is slow, with no other to compare it to, may be starved. If two are, the trouble is likely to be everywhere.
-	isServed := isPaused || useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
-	if isServed {
-		m.failed = 0
-	}
-	if isServed || opened > 0 && len(m.timers) == 0 {
-		if l := m.missing(now); l != nil && dials == 0 && !slices.ContainsFunc(m.live, (*Line).isNew) && m.due(m.calmAt, now) {
-			m.dial(l, now)
-		}
-		return
-	}
 	at := m.searchAt
 	if len(m.timers) == 0 && (m.opened > 0 || m.failed >= len(m.lines)) {
 		at = m.calmAt
 	}
-	if opened >= m.keep+spareLines { // it will take the place of a spare
+	isFull := opened >= m.keep+spareLines // so it will take the place of a spare
+	switch {
+	case isFull && dials > 0:
+		return Never
+	case isFull:
 		at = max(at, m.opened+2*deadTime)
-		if dials > 0 {
-			return
-		}
-	}
-	if newest != nil && newest.reached && (m.isStranded() || len(m.timers) == 0) {
+	case dials > 0 && newest.reached && (m.isStranded() || len(m.timers) == 0):
 		at = max(at, newest.quietSince+doubled(helloTime, dials-1, 2*deadTime))
-	} else if newest != nil {
+	case dials > 0:
 		at = max(at, newest.quietSince+doubled(searchPause, dials-1, deadTime))
 	}
-	if l := m.longestClosed(); l != nil && m.due(max(at, m.patienceWithSites(now)), now) {
-		m.dial(l, now)
-	}
+	return max(at, m.patienceWithSites(now))
 }
 
 // patienceWithSites returns when a gate whose lines are silent may search. Two sites seldom fall
@@ -269,9 +284,9 @@ func (m *Machine) Connected() bool {
 	return slices.ContainsFunc(m.live, (*Line).isOpen) && !slices.ContainsFunc(m.live, (*Line).isUntried)
 }
 
-// Starting reports whether the gate has had no line yet, and has not tried every gateway.
+// Starting reports whether the gate has had no line yet, and its first dials are under way.
 func (m *Machine) Starting() bool {
-	return m.opened == 0 && slices.ContainsFunc(m.lines, func(l *Line) bool { return l.closedAt == 0 })
+	return m.opened == 0 && m.failed <= hastyDials && slices.ContainsFunc(m.live, (*Line).isUntried)
 }
 
 func (l *Line) isUntried() bool { return (l.state == dialling || l.isNew()) && l.closedAt == 0 }

@@ -67,6 +67,13 @@ func TestGatesSettleWithTooLittleRoomForTheirStandbys(t *testing.T) {
 		w.takeTraffic()
 		fares = append(fares, w.ride(time.Minute, 3*time.Second, ridersPatience, nil)...)
 		w.run(time.Second)
+		for _, gateway := range w.gateways {
+			lines := count(w.gates, func(g *simGate) bool { return g.conns[gateway.URL] != nil })
+			firsts := count(w.gates, func(g *simGate) bool { return g.machine.live[0].URL == gateway.URL })
+			if lines > max(room, firsts)+1 { // one may be dialling
+				t.Errorf("a gateway with room for %d has %d lines, of which %d are first", room, lines, firsts)
+			}
+		}
 		lacking := 2*gates - room*len(threeSites)
 		if sent := w.takeTraffic(); sent.handshakes > gates/3 || slices.Contains(waits(fares), Never) {
 			t.Errorf("with room for %d too few, the longest wait is %v, and in their fifth minute the gates sent %+v", lacking, slices.Max(waits(fares)), sent)
