@@ -27,3 +27,41 @@ Each was found by the seeded model, whose limits were kept.
 - **That lines can be compared by their own least round trips.** Those are of different moments, and a gate stayed on its standby for good. Only sites are compared.
 - **That a new line is silent after 25 ms.** In a storm that made 1.4 handshakes a gate, against 1.2 when its first timeout follows its handshake.
 - **That the door could stand at one group of taps.** The queue then hovered there, and 251 old admits lay under the newest until their time was up.
+
+## What real processes showed, which the model had not
+
+**A gateway that is too starved to read has a short queue.** Its taps were 0.5 to 1 s old in its sockets, were dropped as too old with no pause, and the silence drew a handshake from every gate.
+So the door now also goes by how long the last two polls took, a pause halves the window though its tap has ended, and a gate dials nothing for 4 s after a pause.
+
+`lab/stress -members 3 -accounts 200000 -gates 4000 -node-cores 2 -capacity 12000 overload`, with four runs abreast on an otherwise idle EPYC without IFMA, seeds 1 to 3. The ramp showed that those two hardware threads carry only 3,000 to 6,000 a second, so these are about 8 and 25 times capacity.
+
+| Offered a second | | Served a second | Of the rest, `busy` in 50 ms, % | Charged late, % |
+| --- | --- | --- | --- | --- |
+| 36,000 | `e3cfe67a` | 220; 4,160; 690 | 3; 38; 18 | 0.05; 0.25; 0.01 |
+| | with the polls counted | 3,410; 5,740; 5,130 | 80; 80; 76 | 0.01; 0.00; 0.00 |
+| 120,000 | `e3cfe67a` | 190; 310; 250 | 29; 26; 28 | 0.01; 0.06; 0.02 |
+| | with the polls counted | 2,300; 2,410; 3,400 | 81; 87; 80 | 0.01; 0.00; 0.00 |
+
+Those runs had pauses of up to 1 s that grew twice as steeply as now. Halving the gateway's window to 50 ms, or doubling that steepness again with half the least queue, changed nothing beyond the noise.
+Gateways still took 20 to 450 handshakes a second, which led to the rule on dials. The longest pause then became 1.5 s. In the gateway's own test, at twice capacity, the steeper rule served 86% of capacity with that, and today's serves 91%.
+
+**On 53 machines** (`e3cfe67a`, 100,000 gates at three sites, 100,000 taps a second, one run):
+
+- Every gate of a lost site hung up after 8 s and dialled again within seconds. The load generators' handshakes then held up their taps for 6 s. Now both are spread by lot, over 2 s for each gateway. The price is that a gate may cross to another site for most of a minute.
+- A gateway whose host took 60% of its cores kept half of its taps, so lag now counts twice.
+- Needless copies were 5% of taps, and 20 to 30% while the sequencer was slow: one token a second is no limit at one tap a second. It is now one in 4 s.
+- For 30 s after two replicas were lost, taps waited up to 3.7 s. That looked like herding, but gateways at two sites saw the sequencer take 106 to 166 ms, and at the third 43.
+  The gateway's window takes a wait of over 130 ms for congestion, so a queue forms and the door pauses gates. That is not mended.
+
+The model then found one more fault: a gate closed a standby that had room for one that it preferred and that had none, and so dialled for ever.
+
+## Not built
+
+- **Resumed sessions.** In three pairs of 1,000 handshakes, a server spent 331, 379 and 300 µs on a whole one, and 299, 316 and 294 on a resumed one, since the key exchange remains. That is not worth a ticket key that outlives a restart.
+- **A line that a station's gates share,** and **datagrams or QUIC.** Neither was tried.
+- **Fewer lines of code.** `internal/flow` has 1,322 without its tests, against 1,254. What went is about what distance, clocks, pauses and spares took.
+- **The strain of [147](147-gates-on-a-full-link.md)** has only one successor: a silent line is sent nothing. A narrow link that gates share has not been measured again.
+
+## Planted faults
+
+The model catches each of these: no `answer_by_ms`, no spare, no distance, no pause, no spread, and `unavailable` for a tap that has a copy out.
