@@ -21,6 +21,9 @@ No block, result or stored byte changed. The changes were timed only together.
 | The slowest block of them, ms | 318 | 138 |
 | Top-ups a second | 129,000 | 161,000 |
 
+A whole cluster gained less. On 32 quiet cores without IFMA, `bench --by-deposit --accounts 1500000` had its accounts open and final after 31.3, 23.7 and 22.6 s at e79a9956, and 21.3, 21.2 and 20.6 s at 7c315388, in turn.
+That is about 71,000 a second, with the 128 blocks that the last ones wait. Where the rest of that time goes was not traced.
+
 **Full lanes gained next to nothing.** `BenchmarkFullLanes -lane-scale 16`, three runs each in turn on a quiet machine: submitting a block's worth took 37, 35 and 43 ms before, and 36, 34 and 32 after. Making it took 40, 37 and 46, and then 39, 34 and 34.
 So most of what [660](660-what-does-the-bridge-keep-of-an-account.md) lost there is still lost. The prefetches themselves wait, for the page tables.
 

@@ -18,7 +18,14 @@ In v2.1.7 that path seems not to clear its flag when the oldest value is a plain
 
 ## Figures
 
-One base node, on eleven cores of which eight were shared, at a load of 40 to 180. Each is one run, and in each every rider was paid exactly once.
+On 32 quiet cores without IFMA, old and new ran in turn: `--scale 0.0625 --block-time 125ms --count 600000 --replicas 1`, whose lanes take as many a second as a country's. Every rider was paid once. The remedies were timed only together.
+
+| | Exits a second, and as many claims | 200 million take |
+| --- | --- | --- |
+| e79a9956 | 17,785, 17,590, 17,526 | 3 h 40 to 3 h 42 |
+| 7c315388 | **26,234, 25,147, 24,873** | **2 h 39 to 2 h 46** |
+
+That is a small store and a small state, so it is the best case. The larger runs had one base node, on eleven cores of which eight were shared, at a load of 40 to 180. Each is one run, and in each every rider was paid exactly once.
 
 | | Riders | Exits a second | Claims | 200 million take | The base node, at most |
 | --- | --- | --- | --- | --- | --- |
