@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/webproxy"
+	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
@@ -134,7 +135,11 @@ func (c *Console) phoneRoutes(phones *Phones, settings webproxy.Settings, routes
 	mux.Handle(kestrelv1.ConsoleServiceFaucetProcedure, routes)
 	mux.Handle("/", routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Header.Del("Authorization") // a node would take the console's connection for its own administrator's
+		token := r.Header.Get("Authorization")
+		r.Header.Del("Authorization")                                // a node would take the console's connection for its own administrator's
+		if strings.HasPrefix(token, "Bearer "+control.TokenPrefix) { // as from an inspector's phone
+			r.Header.Set("Authorization", token)
+		}
 		mux.ServeHTTP(w, r)
 	})
 }

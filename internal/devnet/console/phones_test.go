@@ -3,11 +3,14 @@ package console
 import (
 	"bytes"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
+	"github.com/kestrel-transit/kestrel/internal/follower/webproxy"
 )
 
 func TestAPhoneTrustsOneAuthorityUntilTheAddressChanges(t *testing.T) {
@@ -37,6 +40,20 @@ func TestPhonesNeedAnAddressToGoTo(t *testing.T) {
 	for _, address := range []string{"", ":7343", "0.0.0.0", "[::]:7343", "127.0.0.1:70000"} {
 		if _, err := ListenForPhones(address, t.TempDir()); !errors.Is(err, cli.CodeUsage) {
 			t.Errorf("%q gives %v", address, err)
+		}
+	}
+}
+
+func TestAPhonePassesOnOnlyATokenOfTheStaff(t *testing.T) {
+	var passed string
+	next := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { passed = r.Header.Get("Authorization") })
+	routes := new(Console).phoneRoutes(&Phones{}, webproxy.Settings{}, next)
+	for token, want := range map[string]string{"Bearer staff1-A": "Bearer staff1-A", "Bearer 0123abcd": ""} {
+		request := httptest.NewRequest(http.MethodGet, "/agency/desk/me", nil)
+		request.Header.Set("Authorization", token)
+		routes.ServeHTTP(httptest.NewRecorder(), request)
+		if passed != want {
+			t.Errorf("%q is passed on as %q", token, passed)
 		}
 	}
 }
