@@ -44,12 +44,17 @@ export class LiveCredit {
   }
 
   /** Both are shown together, or a top-up would count in part. An office of an earlier release has neither. */
-  async hear({ key }: Agency): Promise<void> {
+  async hear({ key }: Agency, isExpectingNews: boolean): Promise<void> {
     await unless("not_found", this.books.hearTopUps(key));
     const states = this.account.activity.value?.map(({ state }) => state);
     const news = toText([this.books.funding, this.rides.tickets.list().map((ticket) => ticket.news), states]);
     try {
-      if (news === this.#lastAsked.news && Math.abs(Date.now() - this.#lastAsked.atMs) < statementMs) return;
+      if (
+        !isExpectingNews &&
+        news === this.#lastAsked.news &&
+        Math.abs(Date.now() - this.#lastAsked.atMs) < statementMs
+      )
+        return;
       await unless("not_found", this.books.hearStatement(key));
       this.#lastAsked = { atMs: Date.now(), news };
     } finally {

@@ -147,7 +147,7 @@ export class LiveRide {
       this.rides.hearFares(agency.key).then(() => this.#readTickets()),
       unless("not_found", this.rides.hearPermit(agency.key)).then((isNews) => isNews && this.#renew()),
     ]);
-    await this.credit.hear(agency);
+    await this.credit.hear(agency, this.isLeaving.value); // only the statement tells of an exit
     for (const answer of heard) {
       if (answer.status === "rejected") throw answer.reason;
     }
