@@ -2,13 +2,7 @@ package office
 
 import (
 	"context"
-	"crypto/rand"
-	mathrand "math/rand/v2"
-	"os"
-	"path/filepath"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/gate"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -56,73 +50,7 @@ func BenchmarkACommuter(b *testing.B) {
 	for b.Loop() {
 		ride()
 		w.check(w.office.keepBooks(b.Context()))
+		w.check(w.office.reprice(b.Context()))
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(w.keys)), "µs/tap")
-}
-
-// BenchmarkAnOutage takes so many taps at risk through the books, 30 to an upload: -benchtime 3000000x.
-func BenchmarkAnOutage(b *testing.B) {
-	const gates, perUpload = 1000, 30
-	w := newWorld(b)
-	for range 1_000_000 {
-		key := protocol.Key{1}
-		rand.Read(key[1:])
-		w.keys = append(w.keys, key)
-	}
-	for n := range gates {
-		w.gates[gateKey(10+n).Key()] = "gate"
-	}
-	w.pass(0)
-	follower := &allPaid{world: w}
-	w.office.clerk.Follower = follower
-	rounds := 1 + b.N/(gates*perUpload)
-	report := func(name string, took time.Duration) {
-		b.ReportMetric(float64(rounds*gates*perUpload)/took.Seconds(), name)
-	}
-	for _, event := range []gate.Event{gate.OpenedAtRisk, gate.Settled} {
-		random := mathrand.New(mathrand.NewPCG(1, 2))
-		var took time.Duration
-		for round := range rounds { // each is a second of the rush
-			uploads := make([][]byte, gates)
-			for n := range uploads {
-				var records []gate.Record
-				for range perUpload {
-					payer := w.keys[random.IntN(1+random.IntN(len(w.keys)))]
-					payment := protocol.Request{Kind: protocol.KindPay, From: payer, To: w.terms.Payee, Amount: testFare, Nonce: protocol.Nonce(random.Uint64()), Expiry: protocol.Height(44_000 + round/2)}
-					records = append(records, w.record(event, payment, ""))
-					if event == gate.OpenedAtRisk {
-						records = append(records, w.record(gate.Passed, payment, ""))
-						follower.lines = append(follower.lines, &kestrelv1.StatementLine{
-							Id: payment.ID(w.terms.Chain).String(), Kind: "payment", Counterparty: payer.String(), Amount: testFare, Change: testFare,
-						})
-					}
-				}
-				uploads[n] = w.sign(10+n, records...)
-			}
-			began := time.Now()
-			var calls sync.WaitGroup
-			for _, upload := range uploads {
-				calls.Go(func() { must(w.Upload(b.Context(), upload)) })
-			}
-			calls.Wait()
-			w.check(w.office.keepBooks(b.Context()))
-			took += time.Since(began)
-		}
-		report(map[gate.Event]string{gate.OpenedAtRisk: "opened/s", gate.Settled: "settled/s"}[event], took)
-	}
-	began := time.Now()
-	w.pass(100)
-	report("judged/s", time.Since(began))
-	if paid := w.office.Report().Paid; paid != fares(int64(rounds*gates*perUpload)) {
-		b.Fatalf("the books have %+v as paid", paid)
-	}
-	w.restart() // which flushes
-	var size int64
-	w.check(filepath.Walk(filepath.Join(w.dir, logDir), func(_ string, info os.FileInfo, err error) error {
-		if err == nil && filepath.Ext(info.Name()) == ".sst" {
-			size += info.Size()
-		}
-		return nil // a compaction may have taken it
-	}))
-	b.ReportMetric(float64(size)/float64(rounds*gates*perUpload), "disk-bytes/tap")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,8 +182,13 @@ func (o *Office) takeNews(ctx context.Context, t *turn) error {
 	if news.Next == state.Read && payees == state.Payees {
 		return nil
 	}
-	tally, riders := o.sortOut(news.Steps, t, news.Unread)
-	reckoned, err := o.reckonAll(ctx, riders, news.Next.Number)
+	var tally clerk.Tally
+	riders := newsOf{}
+	news, err = o.gatherNews(ctx, news, t, &tally, riders)
+	var reckoned *reckoning
+	if err == nil {
+		reckoned, err = o.reckonAll(ctx, riders, news.Next.Number)
+	}
 	if err != nil {
 		b.awaited = nil // it is ahead of the totals
 		return err
@@ -194,6 +200,28 @@ func (o *Office) takeNews(ctx context.Context, t *turn) error {
 		state.Payees = payees
 		state.see(news.End)
 	})
+}
+
+// gatherNews sorts out some news and what follows it in the turn, so that a busy rider is reckoned once for all of it. It returns the last.
+func (o *Office) gatherNews(ctx context.Context, news *clerk.News, t *turn, tally *clerk.Tally, riders newsOf) (*clerk.News, error) {
+	const enough = 1 << 16
+	for {
+		o.sortOut(news, t, tally, riders)
+		if news.Next.Number >= t.horizon.End.Number || len(riders) >= enough {
+			return news, nil
+		}
+		next, err := o.clerk.News(ctx, news.Next, news.End)
+		if err != nil {
+			return nil, fmt.Errorf("reading the log: %w", err)
+		}
+		if next.WentBack || next.Epoch != news.Epoch || next.Unread != news.Unread || !slices.Equal(next.Prices, news.Prices) {
+			return news, nil // takeNews must look at that
+		}
+		if err := o.followGates(ctx, next); err != nil {
+			return nil, err
+		}
+		news = next
+	}
 }
 
 func (s *booksState) see(cursor booklog.Cursor) {

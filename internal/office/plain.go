@@ -16,7 +16,7 @@ import (
 //
 // The totals are the tally of all plain rides and payments, plus what each summary says that its rider's sheet differs from her own tally.
 // That difference stays as it is while her news comes in such pairs. So she is reckoned at once for any other news, for
-// a ride or a payment that finds no match, and for all news while she is watched, as she is until each of her fares has come to rest.
+// a ride or a payment that finds no match, and for all news while she is watched, as she is until each of her other fares has come to rest.
 
 // maxAwaited is over five minutes of 100,000 rides a second, in under two gigabytes. Beyond it their riders are reckoned.
 const maxAwaited = 1 << 25
@@ -40,8 +40,15 @@ func (o *Office) sumUp(sheet *clerk.Sheet) summary {
 	if sheet.Tally.IsBehind {
 		watchUntil(tip + soonest)
 	}
+	var isShown map[protocol.Hash]bool
 	for _, payment := range sheet.Facts.Payments {
-		if until := payment.Height + seldom; until > tip && !slices.ContainsFunc(sheet.Fares, func(f clerk.Fare) bool { return f.ID == payment.ID }) {
+		if payment.Height+seldom > tip && isShown == nil {
+			isShown = make(map[protocol.Hash]bool, len(sheet.Fares))
+			for i := range sheet.Fares {
+				isShown[sheet.Fares[i].ID] = true
+			}
+		}
+		if until := payment.Height + seldom; until > tip && !isShown[payment.ID] {
 			watchUntil(until)
 		}
 	}
@@ -117,28 +124,26 @@ func (a *awaited) matchedThrough(page uint64) uint64 {
 	return page
 }
 
-// sortOut returns the tally of some steps, and the riders to reckon for them.
-func (o *Office) sortOut(steps []clerk.Step, t *turn, unread protocol.Height) (tally clerk.Tally, news newsOf) {
+// sortOut adds some news to a tally, and to the riders who are to be reckoned.
+func (o *Office) sortOut(news *clerk.News, t *turn, tally *clerk.Tally, riders newsOf) {
 	b := &o.books
 	tip := o.tip()
-	news = newsOf{}
-	for i := range steps {
-		step := &steps[i]
+	for i := range news.Steps {
+		step := &news.Steps[i]
 		tally.Add(step)
 		var mayWait bool
 		switch step.Kind {
 		case clerk.PlainRide:
-			mayWait = b.awaited.add(step, t, tip, unread)
+			mayWait = b.awaited.add(step, t, tip, news.Unread)
 		case clerk.Payment, clerk.NotedPayment:
 			mayWait = b.awaited.remove(&step.ID) && step.Kind == clerk.Payment
 		case clerk.Sighting:
 			mayWait = true
 		}
 		if !mayWait || b.watched[step.Rider] {
-			news.add(step)
+			riders.add(step)
 		}
 	}
-	return tally, news
 }
 
 // awaitAgain finds the rides that the last run was awaiting. It reckons the riders of any that it cannot await.

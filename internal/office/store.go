@@ -100,7 +100,7 @@ func (s *store) options() *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1
 	// No file has rows of two tables, or one would be copied whenever its neighbours were merged.
 	options.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, (table(first[0]) + 1).key(), nil
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, (table(first[0]) + 1).key(), nil
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

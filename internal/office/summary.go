@@ -68,13 +68,16 @@ func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) su
 		if f.Fate == ledger.Untold || awaitsRefund && sheet.Horizon.MayLackNews(f.Ticket) {
 			s.Untold++
 		}
-		due = min(due, nextChange(f, sheet.Horizon, tip))
+		next := nextChange(f, sheet.Horizon, tip)
+		due = min(due, next)
+		isPlain := f.IsOpen() && f.IsConfirmed && f.Openings == 1 && f.Passages == 1 && f.AtRisk == 0 && !f.IsRefused
+		s.isWatched = s.isWatched || next != protocol.Never && !isPlain
 	}
 	s.hasPermit = holdsPermit(sheet, fare)
 	permitted := recentlyPermitted(sheet)
 	s.exposure += permitted
 	mayUndoSetOff := len(sheet.SetOff) > 0 && !sheet.Horizon.Tariff.IsFlat() // by the change from her next rides
-	s.isWatched = due != protocol.Never || s.owes || s.hasPermit || mayUndoSetOff
+	s.isWatched = s.isWatched || s.owes || s.hasPermit || mayUndoSetOff
 	if s.owes || s.hasReturn || s.hasPermit || permitted > 0 || mayUndoSetOff || awaitsReturn(sheet, fare) {
 		due = min(due, tip+seldom)
 	}

@@ -206,7 +206,7 @@ func (n nodes) AccountsFrom(ctx context.Context, from uint64, visit func(protoco
 	return count, height - protocol.FinalityDepth, nil
 }
 
-// ChangedAccounts gives the payers of the blocks since, with balances at random, of which one in 36 is too low.
+// ChangedAccounts gives the payers of the blocks since, with balances at random. One in 200 is too low, so about a hundredth of the taps flip a bit.
 func (n nodes) ChangedAccounts(ctx context.Context, from client.ChangeCursor, visit func(protocol.AccountIndex, protocol.Amount)) (client.ChangeCursor, protocol.Height, error) {
 	height, err := n.height(ctx)
 	if err != nil {
@@ -215,7 +215,7 @@ func (n nodes) ChangedAccounts(ctx context.Context, from client.ChangeCursor, vi
 	final := height - protocol.FinalityDepth
 	payers, err := call(ctx, http.DefaultClient, fmt.Sprint(n.url, "/payers?after=", uint64(from.After), "&through=", uint64(final)), nil)
 	for ; len(payers) >= 4; payers = payers[4:] {
-		visit(protocol.AccountIndex(binary.BigEndian.Uint32(payers)), protocol.Amount(rand.IntN(100_00)))
+		visit(protocol.AccountIndex(binary.BigEndian.Uint32(payers)), protocol.Amount(rand.IntN(200*fare)))
 	}
 	return client.ChangeCursor{After: final}, final, err
 }

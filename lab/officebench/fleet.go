@@ -119,7 +119,11 @@ func (f *fleet) ride(ctx context.Context, taps, rate int) error {
 					await.Sleep(ctx, time.Until(began.Add(time.Duration(before)*time.Second/time.Duration(rate))))
 				}
 				s := l.gates[turn%len(l.gates)]
-				if err := cmp.Or(f.report(ctx, l, s, min(count, taps-before)), f.askForStanding(ctx, l, s)); err != nil {
+				err := f.report(ctx, l, s, min(count, taps-before))
+				if err == nil && !*isCached {
+					err = f.askForStanding(ctx, l, s)
+				}
+				if err != nil {
 					return err
 				}
 			}

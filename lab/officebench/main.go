@@ -27,6 +27,7 @@ var (
 	past        = flag.Int("past", 1_000_000, "taps of two days ago, which are not timed")
 	taps        = flag.Int("taps", 3_000_000, "taps that are timed")
 	rate        = flag.Int("rate", 0, "taps a second that are offered; 0 for as many as the office takes")
+	isCached    = flag.Bool("cached", false, "leave out the gates' questions for the standing, as if a cache answered them")
 	perUpload   = flag.Int("per-upload", 10, "the mean taps of an upload, with which a gate also asks for the standing")
 	unusual     = flag.Float64("unusual", 0.02, "the share of taps that are declined, at risk, or passed in the next upload")
 	finalAfter  = flag.Uint64("final-after", 4, "the blocks after which a payment is final. On a real chain it is 65, which adds four minutes")
@@ -56,6 +57,8 @@ func measure(ctx context.Context) error {
 		return fmt.Errorf("making a directory: %w", err)
 	}
 	defer os.RemoveAll(dir)
+	cpuinfo, _ := os.ReadFile("/proc/cpuinfo") // there may be none
+	fmt.Printf("seed %d, avx512ifma %t\n", *seed, strings.Contains(string(cpuinfo), "avx512ifma"))
 	c := newChain()
 	child, err := startOffice(ctx, dir, c)
 	if err != nil {
@@ -82,11 +85,15 @@ func measure(ctx context.Context) error {
 		return err
 	}
 	taken := time.Since(began)
+	count := float64(*taps)
+	fmt.Printf("taken in: %.0f taps/s, with uploads answered in %s\n", count/taken.Seconds(), f.waits())
 	if err := f.awaitBooks(ctx); err != nil {
 		return err
 	}
 	booked := time.Since(began)
 	booking := child.usage(ctx, *profile+".reprice")
+	fmt.Printf("booked: %.0f taps/s, %.1f µs of CPU each; the last was paid in the books %.1f s after it was final\n",
+		count/(booked-finality()).Seconds(), (booking.CPU-before.CPU).Seconds()*1e6/count, (booked - taken - finality()).Seconds())
 	repriced, err := f.reprice(ctx)
 	if err != nil {
 		return err
@@ -95,15 +102,10 @@ func measure(ctx context.Context) error {
 	if err := errors.Join(f.awaitBooks(ctx), f.checkRows(ctx)); err != nil {
 		return err
 	}
-	count := float64(*taps)
-	cpuinfo, _ := os.ReadFile("/proc/cpuinfo") // there may be none
-	fmt.Printf("seed %d, avx512ifma %t; the books are right\n", *seed, strings.Contains(string(cpuinfo), "avx512ifma"))
-	fmt.Printf("taken in: %.0f taps/s, with uploads answered in %s\n", count/taken.Seconds(), f.waits())
 	fmt.Printf("repriced: %.1f s, %.1f µs of CPU a tap\n", repriced.Seconds(), (repricing.CPU-booking.CPU).Seconds()*1e6/count)
 	all := float64(*taps + *past)
 	fmt.Printf("bytes a tap: log %.0f, cache %.0f; peak memory %d MB\n", sizeOf(dir, "log")/all, sizeOf(dir, "cache")/all, repricing.PeakKB>>10)
-	fmt.Printf("booked: %.0f taps/s, %.1f µs of CPU each; the last was paid in the books %.1f s after it was final\n",
-		count/(booked-finality()).Seconds(), (booking.CPU-before.CPU).Seconds()*1e6/count, (booked - taken - finality()).Seconds())
+	fmt.Println("the books are right")
 	return nil
 }
 
@@ -129,7 +131,7 @@ type report struct {
 // awaitReport gives up if the office's figures stand still for long.
 func (f *fleet) awaitReport(ctx context.Context, isDone func(*report) bool) error {
 	var last report
-	for changed := time.Now(); await.Sleep(ctx, 500*time.Millisecond); {
+	for changed := time.Now(); await.Sleep(ctx, time.Second); {
 		body, err := f.office.get(ctx, office.ReportPath)
 		var now report
 		if err == nil {

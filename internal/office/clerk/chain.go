@@ -228,12 +228,19 @@ func (c *Clerk) copyStatement(ctx context.Context, r *reading, request *kestrelv
 }
 
 func (c *Clerk) readLines(r *reading, lines []*kestrelv1.StatementLine) (entries []booklog.Entry, hasFares bool, err error) {
-	payments := make(items, 0, 88*len(lines))
-	for _, line := range lines {
-		facts, err := c.factsOf(r, line)
-		if err != nil {
-			return nil, false, err
+	const linesPerJob = 256
+	read := make([]*ledger.Facts, len(lines))
+	err = inParallel((len(lines)+linesPerJob-1)/linesPerJob, func(job int) (err error) {
+		for i := job * linesPerJob; i < min(len(lines), (job+1)*linesPerJob) && err == nil; i++ {
+			read[i], err = c.factsOf(r, lines[i])
 		}
+		return err
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	payments := make(items, 0, 88*len(lines))
+	for _, facts := range read {
 		if len(facts.Payments) > 0 {
 			payments.addPayment(&facts.Rider, &facts.Payments[0])
 		} else {

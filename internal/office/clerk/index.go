@@ -34,13 +34,16 @@ const (
 	indexTickets = 'T' // ticket, with its owner and a spot as the value, unless it has had only plain rides; or ticket ‖ spot, with records that came without their payment
 )
 
-// CacheOrder is the order of bytes, with all of a rider's rows under one prefix. So a file's filter says whether it has any of them.
+// CacheOrder is the order of bytes, with all of a rider's rows under one prefix, and a ticket's. So a file's filter says whether it has any of them.
 var CacheOrder = func() *pebble.Comparer {
 	order := *pebble.DefaultComparer
-	order.Name = "kestrel.riders"
+	order.Name = "kestrel.index"
 	order.Split = func(key []byte) int {
-		if len(key) > kindAt && key[0] == indexRiders {
+		switch {
+		case len(key) > kindAt && key[0] == indexRiders:
 			return kindAt
+		case len(key) > 1+ticketSize && key[0] == indexTickets:
+			return 1 + ticketSize
 		}
 		return len(key)
 	}
@@ -243,7 +246,7 @@ func (c *Clerk) rowsOf(page *booklog.Page) (rows []indexRow, err error) {
 // each visits the rows that begin with a prefix, from a key on. Neither slice may be kept.
 func (x index) each(prefix, from []byte, visit func(key, value []byte) (goOn bool)) error {
 	seek := x.SeekGE
-	if prefix[0] == indexRiders && len(prefix) == kindAt {
+	if len(prefix) > 1 { // it is a rider's or a ticket's
 		seek = x.SeekPrefixGE
 	}
 	for more := seek(from); more && bytes.HasPrefix(x.Key(), prefix); {
@@ -254,7 +257,7 @@ func (x index) each(prefix, from []byte, visit func(key, value []byte) (goOn boo
 
 // ownerOf returns that of a ticket whose records came without their payment, if any has come with it.
 func (x index) ownerOf(ticket []byte) (owner ownedTicket, isKnown bool, err error) {
-	if isKnown = x.SeekPrefixGE(ticket) && len(x.Value()) == protocol.KeySize+8+spotSize; isKnown {
+	if isKnown = x.SeekPrefixGE(ticket) && len(x.Key()) == len(ticket) && len(x.Value()) == protocol.KeySize+8+spotSize; isKnown {
 		owner = ownedTicket{protocol.Key(x.Value()), protocol.Order(binary.BigEndian.Uint64(x.Value()[protocol.KeySize:]))}
 	}
 	return owner, isKnown, indexFailure(x.Error())
