@@ -316,6 +316,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [661](decisions/661-how-are-init-and-a-node-sized-for-a-country.md) | How are `init` and a node sized for a country? |
 | [662](decisions/662-when-is-a-refilled-base-node-ready.md) | When is a refilled base node ready? |
 | [663](decisions/663-how-does-a-whole-country-exit.md) | How does a whole country exit? |
+| [740](decisions/740-how-does-an-office-book-a-countrys-taps.md) | How does an office book a country's taps? |
+| [741](decisions/741-how-does-the-standing-reach-100000-gates.md) | How does the standing reach 100,000 gates? |
+| [742](decisions/742-how-are-old-taps-deleted.md) | How are old taps deleted? |
 | [750](decisions/750-how-does-the-office-price-taps.md) | How does the office price taps? |
 | [751](decisions/751-when-may-a-rider-skip-the-payment.md) | When may a rider skip the payment? |
 | [752](decisions/752-how-is-a-month-closed.md) | How is a month closed? |

@@ -2,6 +2,7 @@ package office
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,8 +21,14 @@ func (w *world) keepOnly(blocks protocol.Height) {
 	w.check(w.office.keepBooks(w.Context()))
 }
 
+// ridePlainly reports a ride of the block in which the ticket was made, since the operator confirms none later than it runs the payment.
 func (w *world) ridePlainly(n int, ticket protocol.Request) {
-	w.upload(n, w.record(gate.Sent, ticket, ""), w.record(gate.Opened, ticket, ""), w.record(gate.Passed, ticket, ""))
+	var records []gate.Record
+	for _, event := range []gate.Event{gate.Sent, gate.Opened, gate.Passed} {
+		records = append(records, w.record(event, ticket, ""))
+		records[len(records)-1].Time = w.now().Add(-time.Duration(w.height-ticket.Nonce.Order().Height()) * w.blockTime)
+	}
+	w.upload(n, records...)
 }
 
 func TestAPlainRideAndItsPaymentReckonNobodyEvenAcrossARestart(t *testing.T) {
@@ -58,7 +65,7 @@ func TestPlainRidesInAnyOrderGiveTheTotalsOfTheirRows(t *testing.T) {
 		func(w *world, ticket protocol.Request) { w.ridePlainly(0, ticket) },
 		func(w *world, ticket protocol.Request) {
 			w.execute(ticket)
-			w.keepOnly(protocol.FinalityDepth)
+			w.keepOnly(untilFinal + 1)
 		},
 		func(w *world, ticket protocol.Request) { w.journal(1, ticket, gate.OpenedAtRisk, gate.Passed) },
 		func(w *world, ticket protocol.Request) { w.journal(1, ticket, gate.Sent, gate.Shut) },

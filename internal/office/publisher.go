@@ -146,7 +146,9 @@ func (p *publication) flipsFrom(first int) *gate.Update {
 			reached := p.steps[i-1].update()
 			update.To = reached.To
 			update.Size = reached.Size
-			update.Time = reached.Time
+			for _, later := range p.steps[i-1:] { // an earlier run's clock may have been ahead, and a gate takes nothing that is dated before what it has
+				update.Time = time.UnixMilli(min(update.Time.UnixMilli(), later.TimeMs))
+			}
 			update.Height = reached.Height
 			break
 		}

@@ -2,6 +2,7 @@ package office
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -26,9 +27,28 @@ const dayBlocks = protocol.DefaultLifetime
 func keeping(t *testing.T, retention time.Duration) *world {
 	w := newWorldOf(t, 2*time.Second)
 	w.office.config.Retention = retention
+	luck := rand.New(rand.NewPCG(742, 1))
+	w.office.config.wrap = func(log booklog.Log) booklog.Log { return fitful{log, luck} }
 	w.reopenOn(vfs.NewCrashableMem())
 	w.pass(0)
 	return w
+}
+
+// fitful loses some of the appends of a deletion, and the answers to others.
+type fitful struct {
+	booklog.Log
+	luck *rand.Rand
+}
+
+func (f fitful) Append(ctx context.Context, epoch booklog.Epoch, entries ...booklog.Entry) error {
+	isOfDeletion := slices.ContainsFunc(entries, func(e booklog.Entry) bool { return string(e.Name) == "n" })
+	if !isOfDeletion || f.luck.IntN(4) > 0 {
+		return f.Log.Append(ctx, epoch, entries...)
+	}
+	if f.luck.IntN(2) == 0 {
+		_ = f.Log.Append(ctx, epoch, entries...) // nobody hears
+	}
+	return protocol.Unavailable
 }
 
 var deletingSeeds = flag.Uint64("deleting", 4, "how many lives an office that deletes old taps is compared on")
@@ -133,7 +153,12 @@ func liveOn(w *world, seed uint64) func() {
 			deeds[random.IntN(len(deeds))]()
 			w.pass(1)
 		}
+		backup := w.office.config.files.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 		w.pass(protocol.Height(random.IntN(int(6 * dayBlocks))))
+		if random.IntN(5) == 0 {
+			w.reopenOn(backup)
+			w.pass(1)
+		}
 		w.pass(2 * refundLife)
 	}
 }
@@ -204,7 +229,9 @@ func TestADeletedTapIsInNeitherTheLogNorTheCacheAndTheBooksStillMove(t *testing.
 	}
 	w.silent[1] = false
 	recent := ride()
-	w.pass(dayBlocks)
+	for range 8 {
+		w.pass(dayBlocks)
+	}
 	if inLog, inCache := isStored(old); inLog || inCache {
 		t.Errorf("the old tap is in the log: %t, and in the cache: %t", inLog, inCache)
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,9 +87,11 @@ func TestALargeStandingReachesAGateOverALinkThatKeepsBreaking(t *testing.T) {
 	}
 	catchUp(3 * pieces / 2)
 
-	for range 40 { // while it is away
+	w.office.config.Now = func() time.Time { return w.now().Add(24 * time.Hour) }
+	for range 40 { // while it is away, and the office's clock is wrong
 		change(4_000)
 	}
+	w.office.config.Now = w.now
 	w.check(w.office.store.db.LogData(nil, pebble.Sync))
 	w.losePower()
 	w.check(w.work())

@@ -209,6 +209,14 @@ var edits = []edit{
 		file: "internal/office/clerk/journals.go", from: "upload.From != bytes", to: "upload.From > bytes",
 	},
 	{
+		promise: 113, bug: "a watched rider's plain news waits", test: "internal/office TestPlainRidesInAnyOrderGiveTheTotalsOfTheirRows",
+		file: "internal/office/plain.go", from: "!mayWait || b.watched[step.Rider]", to: "!mayWait",
+	},
+	{
+		promise: 113, bug: "a debt goes with its tap", test: "internal/office TestADeletedTapIsInNeitherTheLogNorTheCacheAndTheBooksStillMove",
+		file: "internal/office/clerk/cut.go", from: "isOld(row) && !wasGone && !isGoing", to: "false",
+	},
+	{
 		promise: 113, bug: "a follower that is far behind is believed", test: "internal/office TestAStalledFollowerMakesNobodyOwe",
 		file: "internal/office/clerk/chain.go", from: "closing != request.GetToHeight() {", to: "closing > request.GetToHeight() {",
 	},

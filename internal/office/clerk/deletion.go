@@ -159,36 +159,36 @@ func (c *Clerk) cutSome(ctx context.Context, epoch booklog.Epoch, d *deletion, t
 
 // purge drops the pages up to one from the log, and their rows from the index, unless that says it has been done.
 func (c *Clerk) purge(ctx context.Context, epoch booklog.Epoch, through uint64) error {
-	const atOnce = 1 << 16
-	for from := []byte{indexTimes}; from != nil && through > 0; {
-		isFirst := len(from) == 1
-		err := c.Cache.Use(func(db *pebble.DB) error {
+	if through == 0 {
+		return nil
+	}
+	var isDone bool
+	err := c.readIndex(ctx, func(x index) error {
+		isDone = x.SeekPrefixGE([]byte{indexPurged}) && binary.BigEndian.Uint64(x.Value()) >= through
+		return nil
+	})
+	if err != nil || isDone {
+		return err
+	}
+	err = c.Log.Drop(ctx, epoch, through+1)
+	for from := []byte{indexTimes}; from != nil && err == nil; {
+		err = c.Cache.Use(func(db *pebble.DB) error {
+			const atOnce = 1 << 16
 			c.indexing.Lock()
 			defer c.indexing.Unlock()
-			rows, had, err := openIndex(db)
+			rows, _, err := openIndex(db)
 			if err != nil {
 				return err
 			}
-			defer rows.Close() // each reports any failure
-			x := index{Iterator: rows}
-			if had.Number <= through || x.SeekPrefixGE([]byte{indexPurged}) && binary.BigEndian.Uint64(x.Value()) >= through {
-				from = nil
-				return nil
-			}
+			defer rows.Close()                                                  // purgeSome reports any failure
 			err = c.readIn(ctx, epoch, func(booklog.View) error { return nil }) // or the index may be of a restored log
-			if err == nil && isFirst {
-				err = c.Log.Drop(ctx, epoch, through+1)
-			}
 			if err == nil {
-				from, err = x.purgeSome(db, from, through, atOnce)
+				from, err = index{Iterator: rows}.purgeSome(db, from, through, atOnce)
 			}
-			return err // as it is: the log says what failed
+			return err
 		})
-		if err != nil {
-			return err // as it is: the cache says what failed
-		}
 	}
-	return nil
+	return err // as it is: the log or the cache says what failed
 }
 
 // purgeSome looks at so many rows from a key on. It returns the next, or nil once it has noted that the purge is done.
