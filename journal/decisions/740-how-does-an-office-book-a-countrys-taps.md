@@ -29,8 +29,6 @@ which waits a block for each thousand riders of the last, so it follows at once 
 The totals are a tally of all plain rides and payments, plus each summary's difference from its rider's own tally. So the table need not be stored: a start reads the last minutes' pages again.
 The test world now checks after every turn that repricing changes no total. One error is left, and mends itself in 70 blocks: a second passage on a ticket whose payment is already final shows as unsettled, if its gate's clock is over two minutes fast.
 
-FIGURES
-
 ## What stands in the way
 
 - **Calls.** Go's server, TLS and the kernel take about 65 µs for each here. A cache in front takes half of them. Fewer uploads would delay what a phone is told of its ride.

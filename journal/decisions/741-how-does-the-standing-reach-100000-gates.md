@@ -13,6 +13,7 @@ Balances were read by a sweep of all of them, which took 25 minutes. An office t
 
 The signed format is as it was, so earlier gates go on working. Flips are stored as they come, so they outlast a gate's power cut. A part of the whole is only in memory, and outlasts only the link.
 In the test a link breaks in every third answer, and a standing of 12 pieces takes under 18.
+As first built, a part of the way had the date of its edition. After an office's clock had been a day ahead, a gate that took one refused all that followed. It is now dated no later than those.
 
 Updates from the last 16 editions are signed once for all gates. The office keeps the bits up as balances change, and stores an edition's flips, and the whole only when the oldest flips that it needs are dropped. Balances are stored in the same way.
 A follower lists the accounts that are parties to the records of final blocks, so it keeps nothing new. None of this was timed at 200 million accounts.
