@@ -48,3 +48,20 @@ The seeded histories of `internal/raft/core` run at sites too: lost, repeated an
 Each clause above has a scripted history, and a planted bug that it catches (`go run ./lab/planted 'far member|early commit|standby answers'`).
 Two seeds in three of `lab/sim` stand at sites, and their gateways take whichever verdict comes first.
 The exhaustive model of `lab/recoverymodel` was not extended: it has no second counter.
+
+## What it gained
+
+**On 53 virtual machines,** at 100,000 taps a second (e3cfe67a, one run), the p50 from a gateway to its verdict was 27 ms, against the 38 of 690. Gateways whose hosts took under 8% of their cores had 24.5 to 27.3, and those that lost over 35% had 29 to 43.
+Of 24.5 ms, replicating is 19.2, gathering 1.0 and executing 0.7. The other 3.6 are the two hops to the leader and from the neighbour, at the same 2 ms each by which replicating exceeds the 15 of distance.
+
+**On one machine,** `lab/stress -accounts 200000 -gates 2000 -rate 15000 -duration 14s -site-trip 15ms quiet`, three times in turn, on 16 virtual cores of an EPYC without IFMA, beside another such cluster.
+It compares 50e47730 with itself plus this change and those of 711 to 713.
+
+| | p50, ms | p99 | Replicas, µs a tap | Load generator late by, ms |
+| --- | --- | --- | --- | --- |
+| Three members, before | 36.4, 37.5, 36.1 | 73, 80, 84 | 180, 168, 178 | 53, 63, 71 |
+| after | 24.5, 22.3, 21.1 | 61, 67, 48 | 179, 197, 201 | 48, 65, 42 |
+| Five members, before | 59, 52, 42 | 295, 191, 209 | 248, 230, 252 | 281, 166, 196 |
+| after | 60, 84, 52 | 326, 506, 263 | 273, 275, 287 | 338, 491, 255 |
+
+**With five the cores were full, and it made things worse:** the copied acknowledgements and second answers cost the replicas 14%, and the lab's router delays each packet on the same cores. That led to [714](714-fewer-rounds-between-distant-sites.md).

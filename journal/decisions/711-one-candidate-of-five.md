@@ -33,3 +33,21 @@ The two changes were not measured apart. By reading, the turns are the 90th perc
 Not built: a shorter wait after a split vote. A candidate cannot tell that from voters with slow disks, whose election it would then keep spoiling.
 
 It is not known that the loss of 690 was a split vote. Its order to cut took 0.6 s to carry out, and its hosts were crowded.
+
+## On real processes
+
+`lab/stress -accounts 50000 -gates 100 -rate 1000 -duration 162s -site-trip 15ms site-cuts`, and `two-cuts`: twenty losses each, of 3 s, with both leaders brought to each member in turn.
+One run each, on eleven cores of a machine with a load of 40 to 170, so the rate is low. Every audit was `ok`. The old program's run had the busiest machine, so its row shows no gain by itself.
+
+| Longest wait of a tap, ms | At a loss: least, median, most | At a return, most | Whole run's p50 |
+| --- | --- | --- | --- |
+| The leaders' site, 50e47730 | 294, 336, 473 | 232 | 37 |
+| The leaders' site, 3b4426f8 | 264, 276, 299 | 125 | 21 |
+| The leader and another replica, 3b4426f8 | 281, 304, 359 | 152 | 26 |
+
+## At 100,000 taps a second it still misses 500 ms
+
+On 53 crowded virtual machines, e3cfe67a, which has this change, lost three sites and one pair of replicas for 677, 597, 722 and 535 ms. Each election took one term, and 35 to 60 ms from the first pre-vote.
+So the rest is not the election, and was not traced. Each cut took 0.3 to 0.5 s to reach all its machines, so a tap could lose its gateway and then the leader, and quiet seconds had waits of 120 to 400 ms.
+
+A shorter timeout is the largest term left that is the sequencer's own. 120 ms would save 40, and turn more of a crowded host's stalls into elections. It was not tried.

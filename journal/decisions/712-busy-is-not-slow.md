@@ -17,6 +17,9 @@ Each member had a backoff of its own, so five members made five tries. [710](710
 
 That test now has no election. Those of a slow or hung disk, a machine that stalls and a starved process pass as they were. A starved process is found by its late heartbeats, as before ([155](155-when-a-leader-gives-way.md)).
 
+On real processes, `lab/stress leader-starved` at 10,000 a second moved the lead once by that rule, before and after. The machine was too busy for its waits to count, and after the change its load generator fell 7 s behind.
+At 1,000 a second the starved leader kept the lead, with a p99 of 95 ms.
+
 ## What is given up
 
 A leader whose processor is evenly slower than its peers', and which still sends its heartbeats on time, keeps the lead until it is six election timeouts behind one. Short of that, only an election could tell it from a busy one. `kestrel members lead` moves it.
