@@ -18,6 +18,8 @@ const (
 	ownerTimeouts = faultTimeouts + 2
 	// transitTimeouts is for entries on a sound connection. They may be huge, and would be under any leader.
 	transitTimeouts = 22
+	// A machine has a queue if it has yet to apply what was committed so many heartbeats ago.
+	queueHeartbeats = 2
 
 	// Where the lateness follows the lead, giving way does not help. So each time makes a member more patient,
 	// up to maxGiveWays times, until it has not given way for forgetTimeouts, or has led on time for transitTimeouts.
@@ -39,6 +41,8 @@ type judge struct {
 
 	giveWays, recentGiveWays int
 	gaveWayAt                uint64
+	// handedIn is the term in which this member was handed the lead, until it has led on time for transitTimeouts.
+	handedIn uint64
 }
 
 // mark is how far this member's log had got at one heartbeat, and the furthest machine among the peers that it heard.
@@ -89,6 +93,9 @@ func (c *Core) tickJudge() {
 	if c.now-j.gaveWayAt > forgetTimeouts*uint64(c.config.ElectionTicks) || j.calmTicks >= transitTimeouts*c.config.ElectionTicks {
 		j.recentGiveWays = 0
 	}
+	if j.calmTicks >= transitTimeouts*c.config.ElectionTicks {
+		j.handedIn = 0
+	}
 	late := j.delay(c.machine.applied.Index) > c.timeoutHeartbeats() || c.most(c.isUnserved)
 	j.lateTicks = min(tally(j.lateTicks, late), 2*faultTimeouts*c.config.ElectionTicks)
 	if c.role != raft.StateLeader || c.givingWay() {
@@ -97,6 +104,7 @@ func (c *Core) tickJudge() {
 		for _, member := range c.membership.Members {
 			c.peer(member.ID).outdoneTicks = 0
 			c.peer(member.ID).marginTicks = 0
+			c.peer(member.ID).quickerTicks = 0
 		}
 		return
 	}
@@ -104,6 +112,8 @@ func (c *Core) tickJudge() {
 	match := map[wire.ID]uint64{}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { match[wire.ID(id)] = progress.Match })
 	j.calmTicks += TicksPerHeartbeat
+	queued := j.ago(queueHeartbeats).commit
+	hasQueue := c.machine.applied.Index < queued
 	var successors []wire.ID
 	for _, member := range c.membership.Members {
 		other := c.peer(member.ID)
@@ -111,10 +121,13 @@ func (c *Core) tickJudge() {
 		other.marginTicks = max(0, other.marginTicks-1, (2*j.delay(other.applied)-1)*TicksPerHeartbeat)
 		why, timeouts := c.whyOutdoneBy(other, match[member.ID])
 		other.outdoneTicks = tally(other.outdoneTicks, why != "")
-		if late || why != "" {
+		other.quickerTicks = tally(other.quickerTicks, hasQueue && other.applied >= queued && c.couldLead(other))
+		// Only another leader can show whether this one is slow or busy. If the queue follows the lead, one trial has shown it.
+		worthATrial := j.handedIn != c.hard.Term && other.quickerTicks >= transitTimeouts*c.config.ElectionTicks<<j.recentGiveWays
+		if late || why != "" || hasQueue {
 			j.calmTicks = 0
 		}
-		if member.ID != c.config.ID && why != "" && other.outdoneTicks >= timeouts*c.config.ElectionTicks<<j.recentGiveWays {
+		if member.ID != c.config.ID && (worthATrial || why != "" && other.outdoneTicks >= timeouts*c.config.ElectionTicks<<j.recentGiveWays) {
 			successors = append(successors, member.ID)
 		}
 	}
@@ -124,7 +137,7 @@ func (c *Core) tickJudge() {
 			return cmp.Or(cmp.Compare(match[b], match[a]), cmp.Compare(a-c.config.ID, b-c.config.ID))
 		})
 		why, _ := c.whyOutdoneBy(c.peer(to), match[to])
-		c.giveWay(to, why)
+		c.giveWay(to, cmp.Or(why, "its machine has long had a queue, and a peer's has none"))
 	}
 }
 

@@ -213,24 +213,37 @@ func TestTheLeadComesToRestIfWhoeverLeadsIsSlow(t *testing.T) {
 	}
 }
 
-// Whoever leads has the gateways to serve as well, and falls behind in a burst that its peers keep up with.
-func TestALeaderThatIsOnlyBusyKeepsTheLead(t *testing.T) {
-	w := halting(5, func(*node, part) int { return 0 })
+// burst offers more than a slow machine can apply, and returns by how much the term rose. Gateways hold back what exceeds a queue of one timeout.
+func (w *haltingWorld) burst(timeouts int, isSlow func(*node) bool) (elections int) {
 	w.pace = func(n *node) int {
-		if n.Status().Leader == n.id {
+		if isSlow(n) {
 			return 1
 		}
 		return 4
 	}
-	elections := 0
-	for range 40 * electionTicks {
-		if leader := w.leader(); leader != nil && len(leader.tasks) < electionTicks { // gateways hold back the rest
+	for range timeouts * electionTicks {
+		if leader := w.leader(); leader != nil && len(leader.tasks) < electionTicks {
 			w.propose(leader)
 		}
 		elections += w.run(1, 1)
 	}
-	if elections > 0 || w.longest < 4*core.TicksPerHeartbeat {
-		t.Errorf("there were %d elections, and a command waited %d ticks at most", elections, w.longest)
+	return elections
+}
+
+// Whoever leads has the gateways to serve as well, and falls behind in a burst that its peers keep up with.
+func TestABurstMovesTheLeadOnlyIfItLastsAndOnlyOnce(t *testing.T) {
+	w := halting(5, func(*node, part) int { return 0 })
+	leads := func(n *node) bool { return n.Status().Leader == n.id }
+	if short, long := w.burst(20, leads), w.burst(200, leads); short != 0 || long != 1 || w.longest < 4*core.TicksPerHeartbeat {
+		t.Errorf("there were %d elections and then %d, and a command waited %d ticks at most", short, long, w.longest)
+	}
+}
+
+func TestALeaderThatIsEvenlySlowIsReplacedOnce(t *testing.T) {
+	w := halting(5, func(*node, part) int { return 0 })
+	first := func(n *node) bool { return n.id == 1 }
+	if soon, later := w.burst(25, first), w.burst(50, first); soon != 1 || later != 0 {
+		t.Errorf("there were %d elections, and then %d", soon, later)
 	}
 }
 

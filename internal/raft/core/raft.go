@@ -118,6 +118,9 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		return
 	}
 	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored
+	if kind == raftpb.MsgTimeoutNow && c.role == raft.StateCandidate {
+		c.judge.handedIn = c.hard.Term
+	}
 	if kind == raftpb.MsgPreVote {
 		c.meetRival(m.From, wire.Position{Term: fields.LogTerm, Index: fields.Index})
 	}
