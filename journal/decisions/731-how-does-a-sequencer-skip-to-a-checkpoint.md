@@ -24,4 +24,16 @@ Only the last was built.
 - A patch has only the keys of open accounts. The others are numbered as their entries are read from the queue.
 - Fetching and staging last for as long as the leader leads. If the round has run out meanwhile, the next finds the checkpoint staged, and plans from a fresh tip.
 
+## Figures
+
+An empty replica, alone in its group, skipped to 200 million accounts in **16.3 GB** at most, on the host of 730. It took 172 s to fetch and check the checkpoint, 37 s to stage 11.0 GB, and 45 s to apply that and be ready.
+Its disk holds the patch until its first image is whole, and so twice the state. A replica that had 200 million already was not run: by arithmetic it takes 23 GB and the collector's room.
+
+That run showed two faults that no small chain had.
+
+- **The first download was thrown away.** `kestrel members restored` commits a fence just as it begins, and the plan was then out of date. The patch is now planned from the machine as it is after the download.
+- **The replica then confirmed nothing.** It was still waiting for the queue of block 1, which that base node lacked, and noticed a skip only at the next page. A skip now ends that wait.
+
+Reshuffled seeds of the simulation also found [N730](../bugs/N730-a-checkpoint-hid-an-adopted-batch.md).
+
 Not built: a download that goes on from another node where one has failed, and a leader that goes on with what the last one had staged.
