@@ -57,7 +57,7 @@ func lossyGates(percent int) func(*script) {
 
 func gap(s *script) {
 	const from, length = 5 * second, 3 * second
-	s.measure(from, from+length)
+	s.measure(from-inFlight, from+length)
 	s.addShare("charged%", isLateCharge, anyTap)
 	s.addFigure("slow_for", func() float64 { return s.unservedFor(from+length, s.end).Seconds() })
 	s.at(from)
