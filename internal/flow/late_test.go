@@ -92,6 +92,9 @@ func TestAPauseKeepsBackWhatItNamesAndARiderHearsOfALongOneAtOnce(t *testing.T) 
 		if protocol.CodeOf(rider.Err) == protocol.Busy && c.want == "" && len(sent) == 0 || c.want == "" && sent[0].Tap != rider || c.want != "" && (len(sent) > 0 || len(s.timers) != 20) {
 			t.Fatalf("after %s the rider has %v, and the gate sent %+v", name, rider.Err, sent)
 		}
+		if rider.BusyAt == began != c.RidersToo {
+			t.Errorf("after %s the rider first heard busy at %v, and came at %v", name, rider.BusyAt, began)
+		}
 		s.answer(nil, sent...)
 		s.wait(began + c.Pause - s.now)
 		var order []*Tap

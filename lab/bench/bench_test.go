@@ -83,7 +83,8 @@ func (s script) play(t *testing.T) (*bench.Result, string) {
 	}
 	for i, row := range s.rows {
 		_, want, _ := strings.Cut(row, " ")
-		if want = strings.TrimSpace(want); !regexp.MustCompile(fmt.Sprintf(`^%d,\d*,(%s)`, i, want)).MatchString(history[i]) {
+		line := history[i][:strings.LastIndex(history[i], ",")] // busy_us depends on the machine's load
+		if want = strings.TrimSpace(want); !regexp.MustCompile(fmt.Sprintf(`^%d,\d*,(%s)`, i, want)).MatchString(line) {
 			t.Errorf("row %s\ngave %s", row, history[i])
 		}
 	}
