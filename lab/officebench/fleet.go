@@ -28,6 +28,7 @@ type fleet struct {
 	chain  *chain
 	lines  []*line
 	run    uint64 // the office's
+	isAway bool   // so uploads are kept
 
 	mu       sync.Mutex
 	figures  office.Figures // that the books must come to
@@ -40,6 +41,12 @@ type line struct {
 	gate.Office
 	random *rand.Rand
 	gates  []*stile
+	kept   []keptUpload
+}
+
+type keptUpload struct {
+	signed []byte
+	to     uint32
 }
 
 type stile struct {
@@ -56,7 +63,7 @@ func newFleet(ctx context.Context, o *child, c *chain) (*fleet, error) {
 		f.lines = append(f.lines, &line{Office: gate.NewOfficeClient(func() *gate.Agency { return o.agency }), random: rand.New(rand.NewPCG(*seed, uint64(n)))})
 	}
 	first := &stile{key: gateKeys()[0]}
-	received, err := f.send(ctx, f.lines[0], first, new(gate.Upload))
+	received, err := f.send(ctx, f.lines[0], new(gate.Upload).Sign(params.Chain(), first.key))
 	if err == nil {
 		err = f.askForStanding(ctx, f.lines[0], first)
 	}
@@ -73,8 +80,7 @@ func newFleet(ctx context.Context, o *child, c *chain) (*fleet, error) {
 	return f, cmp.Or(err, calls.Wait())
 }
 
-func (f *fleet) send(ctx context.Context, l *line, s *stile, upload *gate.Upload) (gate.Received, error) {
-	signed := upload.Sign(params.Chain(), s.key)
+func (f *fleet) send(ctx context.Context, l *line, signed []byte) (gate.Received, error) {
 	began := time.Now()
 	answer, err := l.Upload(ctx, signed)
 	if err != nil {
@@ -120,7 +126,7 @@ func (f *fleet) ride(ctx context.Context, taps, rate int) error {
 				}
 				s := l.gates[turn%len(l.gates)]
 				err := f.report(ctx, l, s, min(count, taps-before))
-				if err == nil && !*isCached {
+				if err == nil && !*isCached && !f.isAway {
 					err = f.askForStanding(ctx, l, s)
 				}
 				if err != nil {
@@ -169,11 +175,35 @@ func (f *fleet) report(ctx context.Context, l *line, s *stile, taps int) error {
 	f.figures.Paid.Amount += int64(len(paid)) * fare
 	maps.Copy(f.outcomes, outcomes)
 	f.mu.Unlock()
-	received, err := f.send(ctx, l, s, upload)
-	if err == nil && received != (gate.Received{Run: f.run, Have: s.written}) {
-		return fmt.Errorf("after %d bytes of a journal the office says %+v", s.written, received)
+	l.kept = append(l.kept, keptUpload{upload.Sign(params.Chain(), s.key), s.written})
+	if f.isAway {
+		return nil
 	}
-	return err
+	return f.handIn(ctx, l)
+}
+
+func (f *fleet) handIn(ctx context.Context, l *line) error {
+	for _, upload := range l.kept {
+		received, err := f.send(ctx, l, upload.signed)
+		if err != nil {
+			return err
+		}
+		if received != (gate.Received{Run: f.run, Have: upload.to}) {
+			return fmt.Errorf("after %d bytes of a journal the office says %+v", upload.to, received)
+		}
+	}
+	l.kept = nil
+	return nil
+}
+
+// comeBack has every line connect at once, and hand in all that it has kept.
+func (f *fleet) comeBack(ctx context.Context) error {
+	lines, ctx := errgroup.WithContext(ctx)
+	for _, l := range f.lines {
+		l.Office = gate.NewOfficeClient(func() *gate.Agency { return f.office.agency })
+		lines.Go(func() error { return f.handIn(ctx, l) })
+	}
+	return lines.Wait() // as it is: it says which call failed
 }
 
 // tap adds the records that a gate makes of one.

@@ -28,6 +28,7 @@ var (
 	taps        = flag.Int("taps", 3_000_000, "taps that are timed")
 	rate        = flag.Int("rate", 0, "taps a second that are offered; 0 for as many as the office takes")
 	isCached    = flag.Bool("cached", false, "leave out the gates' questions for the standing, as if a cache answered them")
+	isBacklog   = flag.Bool("backlog", false, "keep the timed taps at the gates until their payments are final, and then have all connect anew and hand them in")
 	perUpload   = flag.Int("per-upload", 10, "the mean taps of an upload, with which a gate also asks for the standing")
 	unusual     = flag.Float64("unusual", 0.02, "the share of taps that are declined, at risk, or passed in the next upload")
 	finalAfter  = flag.Uint64("final-after", 4, "the blocks after which a payment is final. On a real chain it is 65, which adds four minutes")
@@ -81,7 +82,16 @@ func measure(ctx context.Context) error {
 
 	before := child.usage(ctx, *profile)
 	began := time.Now()
-	if err := f.ride(ctx, *taps, *rate); err != nil {
+	f.isAway = *isBacklog
+	err = f.ride(ctx, *taps, *rate)
+	lag := finality()
+	if err == nil && f.isAway {
+		await.Sleep(ctx, lag+10*time.Second) // in which the office reads the payments
+		began = time.Now()
+		lag = 0
+		err = f.comeBack(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	taken := time.Since(began)
@@ -93,7 +103,7 @@ func measure(ctx context.Context) error {
 	booked := time.Since(began)
 	booking := child.usage(ctx, *profile+".reprice")
 	fmt.Printf("booked: %.0f taps/s, %.1f µs of CPU each; the last was paid in the books %.1f s after it was final\n",
-		count/(booked-finality()).Seconds(), (booking.CPU-before.CPU).Seconds()*1e6/count, (booked - taken - finality()).Seconds())
+		count/(booked-lag).Seconds(), (booking.CPU-before.CPU).Seconds()*1e6/count, (booked - taken - lag).Seconds())
 	repriced, err := f.reprice(ctx)
 	if err != nil {
 		return err
