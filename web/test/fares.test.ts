@@ -7,7 +7,7 @@ import { dialOffice, isSameTicket, parseAgency, proveRider } from "../src/client
 import { scan, type Visitor } from "./browser";
 import { browser, cluster, give } from "./exits";
 import { eventually, named } from "./harness";
-import { inGoodStanding, office, paymentIn, rideAtRisk, setOperator, showAt, walletOf } from "./riders";
+import { admitOf, inGoodStanding, office, paymentIn, rideAtRisk, setOperator, showAt, walletOf } from "./riders";
 
 afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
 
@@ -73,10 +73,8 @@ test("a rider who was charged and kept out is told that a refund is due", async 
   const signal = (name: string) => gateways.forEach(([, pid]) => process.kill(pid, name));
   signal("SIGSTOP");
   assert.equal((await showAt("south", shown).finally(() => signal("SIGCONT"))).open, false);
-  // A gateway may instead drop a tap that late. Then this charges it.
-  await eventually(() =>
-    cluster.network.services.gateway.pay({ request: paymentIn(shown).encoded, attempt: 1n, protocol: 5 }),
-  );
+  // A gateway drops a tap that late, so this delivers the gate's own attempt.
+  await eventually(() => cluster.network.services.gateway.pay(admitOf(shown, "south")));
   await cluster.mineUntil(() => rider.sees(/You were charged \$2\.75 .* no gate opened.* refunded/));
   assert.doesNotMatch(await card(rider), /Fare taken|good ride/);
   await rider.check("ride-kept-out");
@@ -112,8 +110,10 @@ test("with no word from anyone she can go back to the code from before her pocke
 
 test("a fare that waits for money is shown, and a ride has the time at which she took it", async () => {
   const signer = new Signer();
-  await give(signer, 3_00n);
+  await give(signer, 5_75n);
   const rider = await inGoodStanding(signer);
+  // Her standing goes by her final balance, and so lasts for both rides.
+  await new Wallet(cluster.network, signer, memoryStore()).pay(named("erin").key, 2_75n);
   await setOperator(false);
   await rider.see("The operator is not answering");
   const told = await card(rider);

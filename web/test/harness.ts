@@ -52,7 +52,7 @@ export class Cluster {
 
   private constructor(
     private readonly up: ChildProcess,
-    private readonly scratch: string,
+    readonly scratch: string,
     /** That runs the nodes. */
     readonly program: string,
     readonly report: Report,

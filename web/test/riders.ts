@@ -2,7 +2,10 @@
 
 import { base32nopad } from "@scure/base";
 import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
 import { type Signer, sleep } from "../src/client";
+import { Purpose } from "../src/client/gen/kestrel/v1/gateway_pb";
 import { decodeRequest, idOf } from "../src/client/transactions";
 import type { GateStatus, Verdict } from "../src/gate/live";
 import { scan, Visitor, zoneAtNoon } from "./browser";
@@ -43,6 +46,17 @@ export async function rideAtRisk(rider: Visitor, gate: string): Promise<void> {
 export function paymentIn(code: string) {
   const encoded = base32nopad.decode(code.slice(4)).subarray(0, 187);
   return { ...decodeRequest(cluster.network.params.chain, encoded), id: idOf(encoded), encoded };
+}
+
+/** What a gate has sent the operator for a code. In its journal the attempt follows the payment and an empty reason. */
+export function admitOf(code: string, gate: "north" | "south") {
+  const dir = join(cluster.scratch, ".kestrel/data", gate === "north" ? "gate-0" : "gate-1");
+  const files = readdirSync(dir).filter((name) => name.endsWith(".journal"));
+  const journal = Buffer.concat(files.map((name) => readFileSync(join(dir, name))));
+  const signature = paymentIn(code).encoded.subarray(-64);
+  assert(journal.includes(Buffer.from(signature)), "the gate has not sent it");
+  const attempt = journal.readBigUInt64BE(journal.indexOf(signature) + signature.length + 1);
+  return { request: base32nopad.decode(code.slice(4)).subarray(0, 251), attempt, purpose: Purpose.ADMIT };
 }
 
 export async function setOperator(running: boolean): Promise<void> {
