@@ -43,8 +43,8 @@ func (n *Node) checkForm() error {
 		return fmt.Errorf("%q cannot name a site: use up to 32 small letters, digits and dashes", n.Site)
 	case !deploy.Replicated(n.Name.Role) && n.PeerPort != 0:
 		return fmt.Errorf("a %s has no peers, and so no peer-port", n.Name.Role)
-	case n.Name.Role == deploy.Office && !n.Retired && (n.Settings["name"] == nil || n.Settings["fare"] == nil):
-		return errors.New("an office needs the agency's name and fare in its settings")
+	case n.Name.Role == deploy.Office && !n.Retired && (n.Settings["name"] == nil || n.Settings["fare"] == nil && n.Settings["tariff"] == nil):
+		return errors.New("an office needs the agency's name, and its fare or tariff, in its settings")
 	case n.Settings["node"] != nil:
 		return errors.New("a node's number is its place in the list, and cannot be set")
 	}

@@ -197,6 +197,15 @@ func TestAnUpdateOnlyAppendsAndRetires(t *testing.T) {
 	}
 }
 
+func TestAnOfficeNeedsAFareOrATariff(t *testing.T) {
+	for setting, isEnough := range map[string]bool{"fare = '2.75'": true, "tariff = 'gtfs.zip'": true, "key-limit = 8": false} {
+		office := "[[office]]\nhost = 'office.example.org'\nsite = 'middle'\nsettings = { name = 'Metro', " + setting + " }\n"
+		if err := create(t, t.TempDir(), "# [[office]]\n", office); (err == nil) != isEnough {
+			t.Errorf("an office with %s gives %v", setting, err)
+		}
+	}
+}
+
 func TestSeveralOfficesMustShareALog(t *testing.T) {
 	office := func(host, postgres string) string {
 		return "[[office]]\nhost = '" + host + "'\nsite = 'middle'\nsettings = { name = 'Metro', fare = '2.75', postgres = '" + postgres + "' }\n"
