@@ -29,6 +29,20 @@ which waits a block for each thousand riders of the last, so it follows at once 
 The totals are a tally of all plain rides and payments, plus each summary's difference from its rider's own tally. So the table need not be stored: a start reads the last minutes' pages again.
 The test world now checks after every turn that repricing changes no total. One error is left, and mends itself in 70 blocks: a second passage on a ticket whose payment is already final shows as unsettled, if its gate's clock is over two minutes fast.
 
+## What it costs
+
+`lab/officebench` has 100,000 gates on 2,000 connections, and 2% of taps that are not plain. **These are single runs on a machine with a load of 290 to 390 on 32 cores,** so only the office's CPU means much. Every run's books were right.
+
+| | µs a tap | Bytes a tap, in the log and the cache |
+| --- | --- | --- |
+| The named entries, 500,000 taps | 387 | 676 and 72 |
+| Pages, side by side with that | 77, and 28 to reprice | 186 and 356 |
+| Pages in PostgreSQL, a million taps | 83, and 28 | 278 and 472 |
+| A backlog of 600,000 whose payments came first | 184, and 58 | 159 and 575 |
+
+By itself, HTTP/1.1 took 144 to 99. Filters by rider, signatures by the group and signing updates once were made together, with reading only changed balances, and gave 120 to 109 in runs of 1.5 million.
+Reckoning a busy rider once a turn, and not watching her for a plain ride, took sheets from 26 µs a tap to 6. **The target of 20 µs is missed.**
+
 ## What stands in the way
 
 - **Calls.** Go's server, TLS and the kernel take about 65 µs for each here. A cache in front takes half of them. Fewer uploads would delay what a phone is told of its ride.
