@@ -94,6 +94,10 @@ func TestPrices(t *testing.T) {
 		"fare_rules.txt":            "fare_id,route_id,origin_id,destination_id near,bus,1,1 near,tram,1,1 far,,1,2 far,,2,1 far,,,3 boat,ferry,,",
 		"fare_rider_categories.txt": "fare_id,rider_category_id,price far,child,1.65",
 	}
+	stations := old.with(files{
+		"fare_attributes.txt": "fare_id,price,currency_type,transfers near,2,CAD, far,5,CAD, farthest,9,CAD,",
+		"fare_rules.txt":      "fare_id,origin_id,destination_id near,1,1 far,1,2 far,2,3 far,3,2 farthest,1,3 farthest,3,1",
+	})
 	child := Rider{Category: "child"}
 	for _, c := range []struct {
 		name string
@@ -159,6 +163,10 @@ func TestPrices(t *testing.T) {
 		{"a month's", caps, Rider{}, fourRides + " rail,hub,port,0111T08:00,0111T08:10 rail,hub,port,0131T23:00,0131T23:10 bus,hub,park,0201T08:00,0201T08:10", "13.00"},
 		{"a transfer passes midnight under a cap", caps.with(transfers("street,street,-1,3600,1,0,")), Rider{}, "bus,hub,park,23:50,23:59 bus,park,hub,0105T00:10,0105T00:20", "2.00"},
 
+		{"a journey out and back is two, though its ends have a cheap fare", stations, Rider{}, "rail,hub,air,08:00,08:20 rail,air,park,08:30,08:50", "18.00"},
+		{"one that goes on is one", stations, Rider{}, "rail,hub,port,08:00,08:20 rail,port,air,08:30,08:50", "9.00"},
+		{"going part of the way back takes nothing off", stations, Rider{}, "rail,hub,port,08:00,08:20 rail,port,air,08:30,08:50 rail,air,port,09:00,09:20", "14.00"},
+		{"a ticket for an hour costs what its dearest leg does", old, Rider{}, "bus,hub,port,08:00,08:20 bus,port,park,08:30,08:50", "5.00"},
 		{"version 1", old, Rider{}, "rail,hub1,port,08:00,08:20", "5.00"},
 		{"its concession", old, child, "rail,hub1,port,08:00,08:20", "1.65"},
 		{"the usual price where there is none", old, child, bus, "2.00"},

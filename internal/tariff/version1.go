@@ -113,6 +113,7 @@ type run struct {
 	transfers   int
 	routes      []*route // each once
 	unbroken    bool     // they are one journey
+	least       cents    // the most that one of them costs alone, or that the first few cost together
 }
 
 func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
@@ -124,6 +125,10 @@ func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
 	}
 	best := make([]way, len(legs)+1)
 	best[0].found = true
+	alone := make([]cents, len(legs))
+	for i := range legs {
+		alone[i], _ = v.lowestFare(&run{first: &legs[i], last: &legs[i], routes: []*route{legs[i].route}, unbroken: true}, who)
+	}
 	for first := range legs {
 		r := run{first: &legs[first], unbroken: true}
 		for last := first; last < len(legs) && best[first].found; last++ {
@@ -136,7 +141,9 @@ func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
 			if !slices.Contains(r.routes, r.last.route) {
 				r.routes = append(r.routes, r.last.route)
 			}
+			r.least = max(r.least, alone[last])
 			price, found := v.lowestFare(&r, who)
+			r.least = max(r.least, price)
 			if total := best[first].total + price; found && (!best[last+1].found || total < best[last+1].total) {
 				best[last+1] = way{found: true, total: total, price: price, from: first}
 			}
@@ -152,13 +159,19 @@ func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
 	return added, true
 }
 
+// lowestFare goes by a run's two ends, which are close if she has turned back. So a fare below the run's least
+// is for no such journey, and one that lasts for a time is raised to it (journal/decisions/795).
 func (v *version1) lowestFare(r *run, who *rider) (lowest cents, found bool) {
 	origin := r.first.from.fareZone
 	destination := r.last.to.fareZone
 	matching := [...]ends{{origin, destination}, {origin, ""}, {"", destination}, {"", ""}}
 	for _, e := range matching {
 		for _, c := range v.byEnds[e] {
-			if price := c.priceFor(who); (!found || price < lowest) && c.covers(r, matching[:]) {
+			price := c.priceFor(who)
+			if c.duration > 0 {
+				price = max(price, r.least)
+			}
+			if price >= r.least && (!found || price < lowest) && c.covers(r, matching[:]) {
 				lowest = price
 				found = true
 			}

@@ -189,9 +189,15 @@ class Calculator:
         if not legs:
             yield []
         for count in range(1, len(legs) + 1):
-            prices = [cents(fare["price"]) for fare in self.rows("fare_attributes") if self.covers(fare, legs[:count])]
-            if prices:
-                yield from ([min(prices)] + [0] * (count - 1) + rest for rest in self.ways_v1(legs[count:]))
+            if (price := self.fare_v1(legs[:count])) is not None:
+                yield from ([price] + [0] * (count - 1) + rest for rest in self.ways_v1(legs[count:]))
+
+    def fare_v1(self, legs: list[Leg]) -> int | None:
+        """Return the lowest price of one fare for all the legs, which is never below that of one of them, or of the first few."""
+        parts = [part for n in range(1, len(legs)) for part in (legs[:n], [legs[n]])]
+        least = max((self.fare_v1(part) or 0 for part in parts), default=0)
+        fares = [fare for fare in self.rows("fare_attributes") if self.covers(fare, legs)]
+        return min((max(least, cents(f["price"])) for f in fares if f["transfer_duration"] or cents(f["price"]) >= least), default=None)
 
     def covers(self, fare: Row, legs: list[Leg]) -> bool:
         if fare["transfers"] and len(legs) - 1 > int(fare["transfers"]):
