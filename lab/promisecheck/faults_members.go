@@ -54,13 +54,13 @@ func (in *injection) awaitNode(m *machine, ready bool) {
 	}
 }
 
-func (in *injection) editClusterFile(edit func(*deploy.File)) {
-	file, err := deploy.Load(in.dir)
+func (c *cluster) editClusterFile(edit func(*deploy.File)) {
+	file, err := deploy.Load(c.dir)
 	must(err)
 	edit(file)
 	encoded, err := json.Marshal(file)
 	must(err)
-	path := filepath.Join(in.dir, deploy.FileName)
+	path := filepath.Join(c.dir, deploy.FileName)
 	must(os.WriteFile(path+".new", encoded, 0o644))
 	must(os.Rename(path+".new", path))
 }
@@ -74,6 +74,9 @@ func (in *injection) appendMember(old *machine) *machine {
 			group = &file.Base
 		}
 		m.number = len(*group)
+		if site, named := file.Sites[old.member()]; named {
+			file.Sites[m.member()] = site
+		}
 		m.api = fmt.Sprintf("%s:%d", m.host.Address, 8000+m.number)
 		*group = append(*group, deploy.WithPeerPorts([]string{m.api})...)
 		m.data = file.DataDir(m.role, m.number)

@@ -31,6 +31,18 @@ func (c *cluster) site(number int) (machines []*machine) {
 
 func siteName(number int) string { return fmt.Sprint("site-", number) }
 
+// nameSites comes before the nodes start, so that standbys answer the gateways beside them.
+func (c *cluster) nameSites() {
+	c.editClusterFile(func(file *deploy.File) {
+		file.Sites = map[string]string{}
+		for number := range siteCount {
+			for _, m := range c.site(number) {
+				file.Sites[m.member()] = siteName(number)
+			}
+		}
+	})
+}
+
 func signalAll(machines []*machine, signal syscall.Signal) {
 	for _, m := range machines {
 		m.signal(signal)
@@ -85,15 +97,6 @@ func (in *injection) siteAndCrash() {
 	number := in.random.IntN(2)
 	lost := in.site(number)
 	crashed := pick(in.random, others(slices.Concat(in.base, in.sequencers), lost...))
-	in.editClusterFile(func(file *deploy.File) {
-		file.Sites = map[string]string{}
-		for other := range siteCount {
-			for _, m := range in.site(other) {
-				file.Sites[m.member()] = siteName(other)
-			}
-		}
-	})
-	defer in.editClusterFile(func(file *deploy.File) { file.Sites = nil })
 	end := in.begin("%s is dead, and %s crashes", siteName(number), crashed.name)
 	in.killAll(lost...)
 	defer in.startAll(lost...)
