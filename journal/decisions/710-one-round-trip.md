@@ -65,3 +65,17 @@ It compares 50e47730 with itself plus this change and those of 711 to 713.
 | after | 60, 84, 52 | 326, 506, 263 | 273, 275, 287 | 338, 491, 255 |
 
 **With five the cores were full, and it made things worse:** the copied acknowledgements and second answers cost the replicas 14%, and the lab's router delays each packet on the same cores. That led to [714](714-fewer-rounds-between-distant-sites.md).
+
+**With cores to spare,** on all 32 and at `-accounts 100000 -gates 1000 -rate 10000 -duration 8s`, three times in turn. This compares 50e47730 with f81ff043, which also has 714, quicker signatures and gates that measure their gateways.
+So the CPU columns show no one change. Every audit was `ok`.
+
+| | p50, ms | p99 | Replicas, µs a tap | Gateways | All nodes |
+| --- | --- | --- | --- | --- | --- |
+| Five members, before | 34.6, 34.5, 34.9 | 44.9, 39.3, 51.9 | 435, 411, 420 | 259, 246, 269 | 850, 784, 833 |
+| after | **20.3, 20.2, 20.5** | **24.2, 23.7, 24.8** | 396, 398, 418 | 317, 317, 335 | 832, 831, 877 |
+| Three members, after | 20.0, 20.0, 20.5 | 23.4, 23.4, 26.4 | 230, 230, 247 | 298, 298, 324 | 607, 602, 656 |
+
+So five members cost 0.3 ms of wait at most, and 37% more CPU in all, against three. Gateways take a quarter more than before, though their signatures got cheaper. They now read up to three answers to a group, which we take for the cause, and did not profile.
+In the same runs, nine losses of the leaders' site (`-duration 25s site-cuts`) cost the longest tap 307 to 336 ms, against 326 to 345 before, and a return 81 at most.
+
+`lab/promisecheck` names the sites whenever it may lose one, so its gateways hear from standbys too.
