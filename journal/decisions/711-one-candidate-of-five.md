@@ -50,4 +50,6 @@ One run each, on eleven cores of a machine with a load of 40 to 170, so the rate
 On 53 crowded virtual machines, e3cfe67a, which has this change, lost three sites and one pair of replicas for 677, 597, 722 and 535 ms. Each election took one term, and 35 to 60 ms from the first pre-vote.
 So the rest is not the election, and was not traced. Each cut took 0.3 to 0.5 s to reach all its machines, so a tap could lose its gateway and then the leader, and quiet seconds had waits of 120 to 400 ms.
 
+On 71 machines, 026bc8b7 lost five for 581, 570, 558, 438 and 471 ms, and no return cost over 435.
+
 A shorter timeout is the largest term left that is the sequencer's own. 120 ms would save 40, and turn more of a crowded host's stalls into elections. It was not tried.

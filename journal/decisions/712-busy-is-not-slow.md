@@ -30,4 +30,7 @@ a leader that has been two heartbeats behind for 22 election timeouts (3.5 s), w
 A burst that lasts thus moves the lead once, and a shorter one not at all, unless the machine also stands still. `TestABurstMovesTheLeadOnlyIfItLastsAndOnlyOnce` takes the place of the test above.
 It has a tally of its own: on the shared one, members that were equally slow held an election.
 
+A later run on 71 machines (026bc8b7, which lacks this rule) was worse. A burst met a leader whose machine fell 570 ms behind, and taps waited up to 10 s, mostly at the leader's own site.
+Its neighbour does not answer the gateways there, since it would learn of a commit no sooner than the leader. That it would answer sooner than a *slow* leader was overlooked, and is the next thing to build.
+
 If the successor is evenly slow too, it stays until it is six timeouts behind, or `kestrel members lead` moves it. This last rule has run only on a virtual clock.
