@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/lab/bubble"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -13,6 +14,10 @@ import (
 // One stream, with no account, holds all that an overloaded gateway admits, in copies of one posted
 // payment. It is that stream which should hear busy, and not a gate that has nothing waiting.
 func TestAFloodOfCopiesDoesNotTurnAnotherGateAway(t *testing.T) {
+	bubble.Test(t, aFloodOfCopiesDoesNotTurnAnotherGateAway) // no verifier runs, so on a real clock the queue would stand, and the door shut
+}
+
+func aFloodOfCopiesDoesNotTurnAnotherGateAway(t *testing.T) {
 	g := &gateway{uplink: new(uplink)}
 	g.registerMetrics(prometheus.NewRegistry())
 	g.uplink.heard(new(link), &kestrelv1.OrderResponse{Term: 1, Accepting: true})

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
+	"github.com/kestrel-transit/kestrel/lab/bubble"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -61,6 +62,10 @@ func (g sharedGateway) flood(ctx context.Context, addresses byte) {
 }
 
 func TestFloodsLeaveRoomAndTurnsForAnotherAddress(t *testing.T) {
+	bubble.Test(t, floodsLeaveRoomAndTurnsForAnotherAddress) // no verifier runs, so on a real clock the queue would stand, and the door shut
+}
+
+func floodsLeaveRoomAndTurnsForAnotherAddress(t *testing.T) {
 	for _, flooders := range []byte{1, 20} {
 		g := newSharedGateway()
 		g.flood(t.Context(), flooders)

@@ -55,6 +55,17 @@ Gateways still took 20 to 450 handshakes a second, which led to the rule on dial
 
 The model then found one more fault: a gate closed a standby that had room for one that it preferred and that had none, and so dialled for ever.
 
+A later run on 71 machines (`026bc8b7`) had no storm: no wait at a site's return was over 435 ms. The five losses cost at most 581, 570, 558, 438 and 471 ms, so three still miss 500.
+
+## Not measured
+
+Today's code has not been timed on a quiet machine at two to ten times a measured capacity, in a backlog, on a lossy link, or with all the gateways of 100,000 gates restarting. `lab/stress table` has a row for each, the last with 20,000 gates.
+These are single runs on a crowded machine, with seed 1:
+
+- `-gates 300 -rate 600 -gate-trip 80ms gate-gap`: none of the 1,771 taps that began in the gap was charged, and 27 that were on their way were. That is 1.5%, against a target of 1%, and is the way back over the gap's length.
+- `-gates 600 -workers 2 -rate 600 storm`: every tap was served again 0.8 s after the start, and the gateways held 601 lines until the standbys followed.
+- The gate of `5b284847`, which knows none of the new fields, lost no tap in `gateway-kill` against today's gateways.
+
 ## Not built
 
 - **Resumed sessions.** In three pairs of 1,000 handshakes, a server spent 331, 379 and 300 µs on a whole one, and 299, 316 and 294 on a resumed one, since the key exchange remains. That is not worth a ticket key that outlives a restart.

@@ -24,4 +24,4 @@ An answer that is on its way when the link fails is lost, and no rule can mend t
 It costs her nothing. A gate that lets her ride at risk settles that very payment. If it stays shut, the charge has no ride, so the office's formula makes it her credit and refunds it.
 `TestAChargeThatGaveNoRideMakesUpForADebtOrWaitsUntilThatIsRepaid` and `TestARiderWhoWasChargedAndKeptOutGetsThroughLater` already check both.
 
-[720](720-how-do-riders-pass-in-an-overload.md) has the figures.
+[720](720-how-do-riders-pass-in-an-overload.md) has the figures, under "Not measured".
