@@ -29,7 +29,9 @@ Only the last was built.
 An empty replica, alone in its group, skipped to 200 million accounts in **16.3 GB** at most, on the host of 730. It took 172 s to fetch and check the checkpoint, 37 s to stage 11.0 GB, and 45 s to apply that and be ready.
 Its disk holds the patch until its first image is whole, and so twice the state. A replica that had 200 million already was not run: by arithmetic it takes 23 GB and the collector's room.
 
-That run showed two faults that no small chain had.
+At 20 million, a replica that had the state skipped past 290,000 fares in foreign batches. **The patch was 7.2 MB,** against 1,099 from empty disks. It went from 2.7 GB resident to 3.7 at most, and then confirmed every tap.
+
+The run at 200 million showed two faults that no small chain had.
 
 - **The first download was thrown away.** `kestrel members restored` commits a fence just as it begins, and the plan was then out of date. The patch is now planned from the machine as it is after the download.
 - **The replica then confirmed nothing.** It was still waiting for the queue of block 1, which that base node lacked, and noticed a skip only at the next page. A skip now ends that wait.

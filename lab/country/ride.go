@@ -83,8 +83,15 @@ func (c *country) post(file *deploy.File, rate int, duration time.Duration) erro
 		time.Sleep(c.genesis.Params.BlockTime / 4)
 		_, tip, err = base.Chain(ctx)
 	}
+	for err == nil && tip.Inbox.Batch != parent { // the pool takes batches that a block may yet refuse
+		time.Sleep(c.genesis.Params.BlockTime / 4)
+		_, tip, err = base.Chain(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("waiting for a block to hold batch %d: %w", parent.Number, err)
+	}
 	fmt.Printf("posted %d fares in %v\n", sent, duration)
-	return err // as it is: it names the call
+	return nil
 }
 
 // tap prints, every five seconds, how the taps went that were answered meanwhile. A wait counts from when its tap was sent.
