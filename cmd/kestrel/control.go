@@ -108,7 +108,7 @@ func (a *app) controlAction(action control.Action, target, short string) *cobra.
 	}
 	var role control.Role
 	if action == control.AddStaff {
-		command.Flags().StringVar((*string)(&role), "role", string(control.Controller), "what the token is good for: control, clerk, inspector or provider")
+		command.Flags().StringVar((*string)(&role), "role", "", "what the token is good for: control, clerk, inspector or provider (default: what the last of that name was, or else control)")
 	}
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if span < time.Second {

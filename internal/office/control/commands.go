@@ -62,7 +62,7 @@ type Command struct {
 	Action Action `json:"action"`
 	Target string `json:"target"`
 	ForMs  int64  `json:"forMs,omitempty"` // of a hold; 0 for DefaultHold
-	Role   Role   `json:"role,omitempty"`  // of new staff; empty for Controller
+	Role   Role   `json:"role,omitempty"`  // of a new token; empty for that of the one it replaces, or else Controller
 }
 
 // Outcome is what a command has done.
@@ -232,7 +232,7 @@ func (c *Commanded) apply(command Command, by string, now time.Time, rows []Row)
 			return Outcome{}, protocol.NotFound.With("no gate, phone or permit called %.80q is revoked", target)
 		}
 	case AddStaff:
-		c.Roles[target] = cmp.Or(command.Role, Controller)
+		c.Roles[target] = cmp.Or(command.Role, c.Roles[target], Controller)
 		if !slices.Contains([]Role{Controller, Clerk, Inspector, Provider}, c.Roles[target]) {
 			return Outcome{}, protocol.Malformed.With("a role is %s, %s, %s or %s", Controller, Clerk, Inspector, Provider)
 		}

@@ -237,6 +237,21 @@ func TestOnlyStaffSeeNamesOrCommandAndOnlyTheAdministratorMakesStaff(t *testing.
 	})
 }
 
+func TestAReplacedTokenKeepsItsRole(t *testing.T) {
+	inWorld(t, threeGates, func(w *world) {
+		for _, step := range []struct {
+			role string
+			want error
+		}{{"provider", protocol.Forbidden}, {"", protocol.Forbidden}, {"control", nil}} {
+			var kiosk control.Outcome
+			must(0, w.call("admin", http.MethodPost, control.CommandPath, `{"action": "add-staff", "target": "kiosk", "role": "`+step.role+`"}`, &kiosk))
+			if err := w.call(kiosk.Token, http.MethodPost, control.CommandPath, `{"action": "open", "target": "east"}`, new(any)); !errors.Is(err, step.want) {
+				t.Errorf("with the role %q, opening a gate gives %v", step.role, err)
+			}
+		}
+	})
+}
+
 func TestOnlyAnEnrolledGateCanSpeakForItself(t *testing.T) {
 	inWorld(t, threeGates, func(w *world) {
 		sound := gate.Heartbeat{Run: 1, Beat: 1}
