@@ -370,6 +370,8 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [456](incidents/456-promisecheck-did-not-settle.md) | `promisecheck` did not settle, and a poor rider kept getting `busy` |
 | [670](incidents/670-protocol-5-the-wallets-and-five-members-tried-from-outside.md) | Protocol 5, the wallets and five members, tried from outside |
 | [701](incidents/701-a-balance-was-true-of-a-fork-that-lost.md) | A balance that was 1.00 too high was true of a fork that lost |
+| [790](incidents/790-one-round-trip-and-images-tried-from-outside.md) | One round trip and incremental images, tried from outside |
+| [791](incidents/791-a-second-reading-of-two-excuses.md) | A second reading of two of `promisecheck`'s excuses found both too wide |
 | [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |
 | [693](incidents/693-a-second-reading-of-the-wallets-and-drills-tests.md) | A second reading of the wallets' and drills' tests found two wrong answers |
 | [692](incidents/692-a-second-reading-of-the-sequencers-tests.md) | A second reading of the sequencer's tests restored eight, and found one promise with none |

@@ -21,7 +21,7 @@ it runs the winning chain's later batches on that fork, and compares between the
 That also replaced an excuse: answers were not judged if the sequencer had confirmed nothing for 500 ms near a fallback. Seed 6207 gained 47 checks of balances by that.
 
 Seed 6209 also broke row 15 three times: a confirmation "moved with no cause". Each was the repeat of one, 4 s after a cut of 10 s had healed and before the sequencer had caught up. Fallbacks had overtaken its batch during the cut, 44 blocks or more before the repeat, and the judge looked back 40.
-Section 14.1 lets a position change until it is final, and 14.3 has a sequencer that is cut off confirm. So the judge now looks back to the start of a recorded cut, if that ended within 64 block times. **This asks less of those taps, and nobody else has checked it.**
+Section 14.1 lets a position change until it is final, and 14.3 has a sequencer that is cut off confirm. So the judge now looks back to the start of a recorded cut, if that ended within 64 block times. This asks less of those taps. [791](791-a-second-reading-of-two-excuses.md) is a second reading of both changes.
 
 ## The other excuses of [692](692-a-second-reading-of-the-sequencers-tests.md)
 

@@ -22,7 +22,7 @@ func (n *Network) Delay(from *Host, to []*Host, delay time.Duration) error {
 	n.delays++
 	device := fmt.Sprint("delay", n.delays)
 	table := 1000 + n.delays
-	script := fmt.Sprintf("ip link set %[1]s txqueuelen 10000 up; ip route add default dev %[1]s table %d", device, table)
+	script := fmt.Sprintf("ip link set %[1]s txqueuelen 10000 mtu 9000 up; ip route add default dev %[1]s table %d", device, table)
 	for _, h := range to {
 		script += fmt.Sprintf("; ip rule add iif %s to %s table %d", from.Link, h.Address, table)
 	}

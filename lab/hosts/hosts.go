@@ -33,13 +33,17 @@ func init() { runtime.LockOSThread() }
 // Enter returns only in a copy of the program that has a network and mounts of its own.
 // The original waits for that copy, and exits as it did.
 func Enter() {
-	switch os.Getenv(partVariable) {
-	case insidePart:
-		return
-	case delayPart:
+	Relay()
+	if !Inside() {
+		os.Exit(RunInside(os.Args[1:]...))
+	}
+}
+
+// Relay never returns in a copy that [Network.Delay] has started. A program that does not call Enter must call it first.
+func Relay() {
+	if os.Getenv(partVariable) == delayPart {
 		log.Fatal(relay())
 	}
-	os.Exit(RunInside(os.Args[1:]...))
 }
 
 // Inside reports whether this is the copy of the program that has a network of its own.

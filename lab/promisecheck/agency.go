@@ -162,7 +162,7 @@ func (w *world) startTurnstile(t *turnstile) {
 	barrier, err := process.StdoutPipe()
 	must(err)
 	must(t.host.Start(process))
-	w.onStart()
+	w.onStart(false)
 	verdicts := make(chan gate.Verdict, 1)
 	t.process = process
 	t.verdicts = verdicts

@@ -74,11 +74,9 @@ func (in *injection) appendMember(old *machine) *machine {
 			group = &file.Base
 		}
 		m.number = len(*group)
-		if site, named := file.Sites[old.member()]; named {
-			file.Sites[m.member()] = site
-		}
 		m.api = fmt.Sprintf("%s:%d", m.host.Address, 8000+m.number)
 		*group = append(*group, deploy.WithPeerPorts([]string{m.api})...)
+		file.Sites[m.member()] = file.Sites[old.member()]
 		m.data = file.DataDir(m.role, m.number)
 	})
 	in.giveDisk(m)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/lab/hosts"
 )
 
 const (
@@ -31,16 +32,26 @@ func (c *cluster) site(number int) (machines []*machine) {
 
 func siteName(number int) string { return fmt.Sprint("site-", number) }
 
-// nameSites comes before the nodes start, so that standbys answer the gateways beside them.
-func (c *cluster) nameSites() {
-	c.editClusterFile(func(file *deploy.File) {
+// setUpSites names them in the cluster file, and parts them. Clients are near every site.
+func (w *world) setUpSites() {
+	w.editClusterFile(func(file *deploy.File) {
+		file.RoundTripMs = uint16(w.siteTrip.Milliseconds())
 		file.Sites = map[string]string{}
 		for number := range siteCount {
-			for _, m := range c.site(number) {
+			for _, m := range w.site(number) {
 				file.Sites[m.member()] = siteName(number)
 			}
 		}
 	})
+	for number := 0; number < siteCount && w.siteTrip > 0; number++ {
+		var far []*hosts.Host
+		for _, m := range others(slices.Concat(w.base, w.sequencers, w.gateways, w.followers), w.site(number)...) {
+			far = append(far, m.host)
+		}
+		for _, m := range w.site(number) {
+			must(w.network.Delay(m.host, far, w.siteTrip/2))
+		}
+	}
 }
 
 func signalAll(machines []*machine, signal syscall.Signal) {

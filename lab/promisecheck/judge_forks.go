@@ -3,8 +3,8 @@
 package main
 
 import (
-	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -26,9 +26,7 @@ type appeal struct {
 	least, most Tip
 	isTrueOf    func(order) bool
 	conclude    func(held bool)
-
-	tried map[protocol.Inbox]bool
-	held  bool
+	held        bool
 }
 
 // checkOnItsFork is check, for an answer that must have been true of a fork that the sequencer can have been on.
@@ -48,7 +46,6 @@ func (t *tapCourt) checkOnItsFork(p promise, span Span, isTrueOf func(order) boo
 		a.conclude(false) // with no fallback, every fork has one order
 		return
 	}
-	a.tried = map[protocol.Inbox]bool{}
 	t.appeals = append(t.appeals, a)
 }
 
@@ -72,14 +69,11 @@ func (t *tapCourt) judgeAppeals(genesis *protocol.Genesis, winner []protocol.Has
 	}
 	t.walkForks(t.newModel(genesis, new(verdicts)), winner, func(l *ledger, _ int) {
 		tip := tipOf(&l.header)
-		var ahead *outlook
+		ahead := sync.OnceValue(func() *ledger { return outlook(l, batches) })
 		for _, a := range t.appeals {
-			if inbox := l.header.Inbox; !a.held && !a.tried[inbox] && a.least.compare(tip) <= 0 && tip.compare(a.most) <= 0 {
-				a.tried[inbox] = true
-				if ahead == nil {
-					ahead = &outlook{ledger: l.clone(), unposted: batches[min(int(inbox.Batch.Number), len(batches)):]}
-				}
-				a.held = a.isTrueOf(ahead.during(a.final))
+			if !a.held && a.least.compare(tip) <= 0 && tip.compare(a.most) <= 0 {
+				call, possible := a.final.on(ahead())
+				a.held = possible && a.isTrueOf(call)
 			}
 		}
 	})
@@ -93,34 +87,45 @@ func (t *tapCourt) judgeAppeals(genesis *protocol.Genesis, winner []protocol.Has
 	t.remark(confirmedBalance, "%d of the sequencer's answers were true only of a fork that lost", upheld)
 }
 
-// outlook is a fork, with as many of the batches that it lacks as have been needed.
-type outlook struct {
-	*ledger
-	unposted []*protocol.Batch
+// outlook returns a fork with the batches that it lacks, up to where they need an entry that it has not fixed.
+// A sequencer that has got so far has heard of a later tip. And forks number their accounts alike only by fixed entries.
+func outlook(l *ledger, batches []*protocol.Batch) *ledger {
+	ahead := l.clone()
+	fixed := l.header.Height.Minus(protocol.MaxReorgDepth)
+	for _, batch := range batches[min(int(l.header.Inbox.Batch.Number), len(batches)):] {
+		for _, op := range batch.Ops.All() {
+			if op.Kind == protocol.KindAdvance && op.Clock > fixed {
+				return ahead
+			}
+			ahead.runOp(op)
+		}
+	}
+	return ahead
 }
 
-// during runs batches as far as the end of a call. The same requests bracket the call as in the final order.
-func (o *outlook) during(final order) order {
+// on brackets a call by the same requests in another ledger. It fails if that lacks what was confirmed before the call.
+func (final order) on(other *ledger) (call order, possible bool) {
 	find := func(position protocol.Position) *receipt {
 		if position >= protocol.Position(len(final.receipts)) {
 			return nil
 		}
 		wanted := final.receipts[position]
-		runs := o.receiptsOf(wanted.id)
+		runs := other.receiptsOf(wanted.id)
 		if i := slices.Index(final.receiptsOf(wanted.id), wanted); i < len(runs) {
 			return runs[i]
 		}
 		return nil
 	}
-	for ; len(o.unposted) > 0 && find(final.to) == nil; o.unposted = o.unposted[1:] {
-		o.runBatch(o.unposted[0])
-	}
-	call := order{ledger: o.ledger, from: final.from, to: math.MaxUint64}
-	if first := find(final.from - 1); first != nil {
+	call = order{ledger: other, to: protocol.Position(len(other.receipts))}
+	if final.from > 0 {
+		first := find(final.from - 1)
+		if first == nil {
+			return call, false
+		}
 		call.from = first.position + 1
 	}
 	if last := find(final.to); last != nil {
 		call.to = last.position
 	}
-	return call
+	return call, true
 }

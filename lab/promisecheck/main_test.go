@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 // check runs promisecheck, which must find every promise kept, and returns what it printed.
 func check(t *testing.T, flags ...string) string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "/proc/self/exe", append([]string{"-members", "3", "-rate", "200", "-kestrel", devnettest.ShippedBinary(t)}, flags...)...)
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", append([]string{"-members", "3", "-rate", "200", "-accounts", "0", "-site-trip", "0", "-kestrel", devnettest.ShippedBinary(t)}, flags...)...)
 	command.Env = append(os.Environ(), programVariable+"=1")
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
@@ -66,7 +66,9 @@ func TestASequencerThatIsKilledPausedAndPassedOverBreaksNoPromise(t *testing.T) 
 }
 
 func TestTwoOfFiveMembersAndASiteAndACrashBreakNoPromise(t *testing.T) {
-	output := check(t, "-members", "5", "-duration", "1s", "-faults", "dead-and-crash,site-and-crash,impostor", "-agency=false")
+	output := check(t, "-members", "5", "-duration", "1s", "-faults", "dead-and-crash,site-and-crash,impostor", "-agency=false",
+		"-accounts", "70000", "-site-trip", "15ms", "-snapshot-after-bytes", "200000")
+	wantEvents(t, output, `[1-9]\d* taps answered by a standby, [1-9]\d* starts from an image`)
 	wantEvents(t, output, `over: dead-and-crash`, `over: site-and-crash site-\d is excused`, `over: impostor`)
 }
 
