@@ -66,6 +66,22 @@ These are single runs on a crowded machine, with seed 1:
 - `-gates 600 -workers 2 -rate 600 storm`: every tap was served again 0.8 s after the start, and the gateways held 601 lines until the standbys followed.
 - The gate of `5b284847`, which knows none of the new fields, lost no tap in `gateway-kill` against today's gateways.
 
+These are seeds 1 to 3, with `-members 3`, on a machine whose load was 80 to 190 for 32 cores. The load generator was up to 0.4 s late, and in the last run at ten times 1.1 s. They miss most targets, and the crowding is only part of the reason.
+
+| | | Target |
+| --- | --- | --- |
+| `-gates 500 -node-cores 1 -capacity 3000 -times 3 overload`: served, `busy` in 50 ms, charged late, % | 104, 146, 128; 55, 70, 63; **7.0, 2.9, 3.2** | 90; 95; 0.1 |
+| `-times 10` | 86, 97, 72; 63, 70, 24; 0.28, 0.42, 0.27 | |
+| `-gates 300 -rate 600 -gate-trip 80ms -patience 400ms gate-loss-1`: p99, ms | 263, 266, 354 | 200 |
+| `gate-loss-5`: unserved, % | 1.9, 1.6, 4.2 | 0.1 |
+| `gate-gap`: charged late, with those on their way, % | 1.9, 1.3, 1.1 | 1 |
+
+That capacity is nominal, and the one core was slow at half of it too, so the time until taps were normal could not be told.
+We infer that the late charges are of commits that took longer than the quarter of a tap's time that is kept for them. That margin should follow the commits that the gateway sees.
+
+**At 5% loss the new gate is worse than the old.** In one pair, side by side, it left 79 of 7,196 taps unserved against 29, and 26 and 29 were charged late.
+The cause was not traced. The suspects are the fewer tokens for copies, taps that are held back from silent lines, and a clock that is read from answers which were held up.
+
 ## Not built
 
 - **Resumed sessions.** In three pairs of 1,000 handshakes, a server spent 331, 379 and 300 µs on a whole one, and 299, 316 and 294 on a resumed one, since the key exchange remains. That is not worth a ticket key that outlives a restart.
