@@ -43,6 +43,16 @@ The test world now checks after every turn that repricing changes no total. One 
 By itself, HTTP/1.1 took 144 to 99. Filters by rider, signatures by the group and signing updates once were made together, with reading only changed balances, and gave 120 to 109 in runs of 1.5 million.
 Reckoning a busy rider once a turn, and not watching her for a plain ride, took sheets from 26 µs a tap to 6. **The target of 20 µs is missed.**
 
+Old and new were then run in turn on a machine of their own, with 32 cores and no IFMA, and 400,000 taps. Booking counts until the last is paid in the books, so in so short a run it is mostly the wait for turns.
+
+| | Taken in a second | Booked a second | µs a tap |
+| --- | --- | --- | --- |
+| The named entries | 39,200, 18,200 and 42,300 | 11,000 in the last; two had not ended in 55 s | 491 |
+| Pages | 132,400 and 123,500 | 55,900 and 45,800 | 79 and 86 |
+
+A third run of pages, of two million taps on a crowded host, took in 111,200 a second, and had not booked them when it was stopped after 45 s. Three runs of three million, before a busy rider was reckoned only once a turn, had not ended in 130 s.
+**So a lasting 100,000 a second has not been shown,** and neither has the repricing of 30 million.
+
 ## What stands in the way
 
 - **Calls.** Go's server, TLS and the kernel take about 65 µs for each here. A cache in front takes half of them. Fewer uploads would delay what a phone is told of its ride.
