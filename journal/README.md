@@ -370,6 +370,7 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [456](incidents/456-promisecheck-did-not-settle.md) | `promisecheck` did not settle, and a poor rider kept getting `busy` |
 | [670](incidents/670-protocol-5-the-wallets-and-five-members-tried-from-outside.md) | Protocol 5, the wallets and five members, tried from outside |
 | [701](incidents/701-a-balance-was-true-of-a-fork-that-lost.md) | A balance that was 1.00 too high was true of a fork that lost |
+| [789](incidents/789-a-second-reading-of-the-changed-fault-tests.md) | A second reading of the changed fault tests found two regressions in the gate |
 | [790](incidents/790-one-round-trip-and-images-tried-from-outside.md) | One round trip and incremental images, tried from outside |
 | [791](incidents/791-a-second-reading-of-two-excuses.md) | A second reading of two of `promisecheck`'s excuses found both too wide |
 | [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |
