@@ -3,6 +3,7 @@ package tariff
 import (
 	"cmp"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -78,6 +79,7 @@ func readNetwork(feed fs.FS) (*network, error) {
 		return nil, protocol.Malformed.With("this is no GTFS feed: it needs an agency.txt with an agency_timezone")
 	}
 	n.inherit()
+	n.placeStations()
 	return n, nil
 }
 
@@ -93,6 +95,34 @@ func (n *network) inherit() {
 		}
 		s.fareZone = cmp.Or(s.fareZone, station.fareZone)
 		s.zone = cmp.Or(station.zone, n.zone)
+	}
+}
+
+// placeStations gives each station the zone and the areas that only its platforms state, if they agree.
+// A feed needs none for a station, since no trip stops at one, but that is where a gate stands.
+func (n *network) placeStations() {
+	zones := map[*stop][][]string{}
+	areas := map[*stop][][]string{}
+	for _, s := range n.stops {
+		if station := n.stops[s.station]; station != nil && station != s && station.station == station.id {
+			if s.fareZone != "" {
+				zones[station] = append(zones[station], []string{s.fareZone})
+			}
+			if len(s.areas) > 0 {
+				areas[station] = append(areas[station], slices.Sorted(slices.Values(s.areas)))
+			}
+		}
+	}
+	agree := func(stated [][]string) bool { return len(slices.CompactFunc(stated, slices.Equal)) == 1 }
+	for station, stated := range zones {
+		if station.fareZone == "" && agree(stated) {
+			station.fareZone = stated[0][0]
+		}
+	}
+	for station, stated := range areas {
+		if len(station.areas) == 0 && agree(stated) {
+			station.areas = stated[0]
+		}
 	}
 }
 

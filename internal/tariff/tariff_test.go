@@ -98,6 +98,10 @@ func TestPrices(t *testing.T) {
 		"fare_attributes.txt": "fare_id,price,currency_type,transfers near,2,CAD, far,5,CAD, farthest,9,CAD,",
 		"fare_rules.txt":      "fare_id,origin_id,destination_id near,1,1 far,1,2 far,2,3 far,3,2 farthest,1,3 farthest,3,1",
 	})
+	platforms := files{
+		"stops.txt":      "stop_id,parent_station,zone_id hub,, hub1,hub,1 hub2,hub,1 stairs,hub, park,,1 port,,2 air,, air1,air,1 air2,air,3",
+		"stop_areas.txt": "area_id,stop_id in,hub1 old,hub1 old,hub2 in,hub2 in,park in,air1 airport,air2",
+	}
 	child := Rider{Category: "child"}
 	for _, c := range []struct {
 		name string
@@ -167,6 +171,10 @@ func TestPrices(t *testing.T) {
 		{"one that goes on is one", stations, Rider{}, "rail,hub,port,08:00,08:20 rail,port,air,08:30,08:50", "9.00"},
 		{"going part of the way back takes nothing off", stations, Rider{}, "rail,hub,port,08:00,08:20 rail,port,air,08:30,08:50 rail,air,port,09:00,09:20", "14.00"},
 		{"a ticket for an hour costs what its dearest leg does", old, Rider{}, "bus,hub,port,08:00,08:20 bus,port,park,08:30,08:50", "5.00"},
+		{"a station is in its platforms' zone", old.with(platforms), Rider{}, "rail,hub,port,08:00,08:20", "5.00"},
+		{"and in their areas", areas.with(platforms), Rider{}, "bus,hub,park,08:00,08:20", "2.00"},
+		{"unless their zones differ", old.with(platforms), Rider{}, "rail,air,port,08:00,08:20", "unknown"},
+		{"or their areas", areas.with(platforms), Rider{}, "bus,park,air,08:00,08:20", "3.50"},
 		{"version 1", old, Rider{}, "rail,hub1,port,08:00,08:20", "5.00"},
 		{"its concession", old, child, "rail,hub1,port,08:00,08:20", "1.65"},
 		{"the usual price where there is none", old, child, bus, "2.00"},
