@@ -26,6 +26,8 @@ The first two had passed every test, since the demo's feed has no stations and n
 | 70,000 blocks later | The held prepayment went back, once. An unpaid ticket became a debt, which a top-up ended |
 | Books and journals of `27ebbd79` with three debts, one repaid, opened with a tariff | The same rows and repayment orders. Two adjoining periods added up and met |
 | Four roles' tokens at five calls | Each was refused at all but its own |
+| A statement, a permit and top-ups asked for with another rider's proof, an old one, one for debts, or a provider's token | All refused |
+| A pass, with a companion, and its permit shown after the desk had ended it | Only her own rides were free, and only until then |
 | Webhooks through a reorg, two kills and a shop that was down | Each of four payments was final once |
 
 ## Limits that it met
@@ -54,5 +56,4 @@ The first ride took four presses, and every balance was right. No word of the ch
 
 ## Not tried
 
-The return at 03:00, a period that ends at a real midnight, PostgreSQL and several offices, the deletion of old taps, refunds under a tariff, the desk's and the inspector's pages, passes, and a phone with no signal.
-That one rider cannot read another's statement was only read in the code.
+The return at 03:00, a period that ends at a real midnight, PostgreSQL and several offices, the deletion of old taps, refunds under a tariff, the desk's and the inspector's pages, and a phone with no signal.
