@@ -112,20 +112,21 @@ func (m *Machine) dialOne(now Time) {
 // isServed reports whether another line would do no better than those that are open. A late verdict
 // does not make a line useless, for the sequencer may be failing over, which no other gateway would mend.
 func (m *Machine) isServed(now Time) bool {
-	useful := 0
+	var useful, paused int
 	isQuick := false
 	for _, l := range m.live {
 		failing := l.lastFault - l.firstFault
 		if l.othersPause.length > 0 && now < l.othersPause.until+deadTime && failing < spareTime {
-			return true // an overload is likely to be everywhere, and a handshake costs a gateway as much as ten taps
+			paused++
 		}
 		if l.health(now) <= faulty && failing < deadTime {
 			useful++
 			isQuick = l.lastFault == 0 && l.cost(now) < l.distance+slowBy/2
 		}
 	}
-	// One that is slow, with no other to compare it to, may be starved. If two are, the trouble is likely to be everywhere.
-	return useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
+	// One that is slow or names pauses, with no other to compare it to, may be starved. If two are, the trouble
+	// is likely to be everywhere, and a handshake costs a gateway as much as ten taps.
+	return paused > 1 || useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
 }
 
 // nextSearch is when a gate that has no useful line may dial again.

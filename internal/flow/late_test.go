@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -43,8 +44,15 @@ func TestAGapChargesOnlyTheTapsThatWereOnTheirWay(t *testing.T) {
 	}
 }
 
-// J3. These gateways have the cores for two thirds of the taps, and a refusal costs them as much as a verdict.
-func TestAnOverloadChargesFewTapsThatGetNoVerdict(t *testing.T) {
+func TestAnOverloadChargesFewTapsThatGetNoVerdict(t *testing.T) { overloadAndCharge(t, 40*ms) }
+
+func TestAnOverloadOfGatewaysThatAreSlowToRefuseChargesFewTapsLate(t *testing.T) {
+	knownbug.Open(t, "J3")
+	overloadAndCharge(t, 200*ms)
+}
+
+// overloadAndCharge has gateways with the cores for two thirds of the taps. A refusal costs them as much as a verdict.
+func overloadAndCharge(t *testing.T, shedsAfter time.Duration) {
 	const gates, every = 100, 50 * ms
 	for seed := range uint64(3) {
 		w := newWorld(t, seed, "a", "b", "c", "a")
@@ -52,7 +60,7 @@ func TestAnOverloadChargesFewTapsThatGetNoVerdict(t *testing.T) {
 		w.addGates(gates, len(w.gateways), 1)
 		w.starved = map[string]*host{}
 		for _, gateway := range w.gateways {
-			w.starved[gateway.URL] = &host{slice: 2 * ms, cost: ms / 2, shedsAfter: 40 * ms}
+			w.starved[gateway.URL] = &host{slice: 2 * ms, cost: ms / 2, shedsAfter: shedsAfter}
 		}
 		fares := w.ride(10*time.Second, every, ridersPatience, nil)
 		w.run(time.Minute)

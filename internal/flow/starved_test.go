@@ -40,11 +40,12 @@ func (w *world) compute(url string, work func()) {
 }
 
 // starve gives a third of its cores to a gateway that needs half. After ten seconds another site is lost, with the leader.
-func starve(t *testing.T, seed uint64, keep int, h host) (alone, withLoss []*fare, sent traffic) {
+func starve(t *testing.T, seed uint64, keep int, h host, isTimed bool) (alone, withLoss []*fare, sent traffic) {
 	const gates, election, every, patience = 300, 240 * ms, 180 * ms, 30 * time.Second
 	w := newWorld(t, seed, "a", "b", "c", "a", "b", "c")
 	w.lead("a")
 	w.jitter = ms
+	w.isTimed = isTimed
 	w.addGates(gates, 6, keep)
 	w.ride(2*time.Second, every, patience, nil)
 	w.takeTraffic()
@@ -69,7 +70,11 @@ func starve(t *testing.T, seed uint64, keep int, h host) (alone, withLoss []*far
 }
 
 // N960.
-func TestGatesLeaveAStarvedGateway(t *testing.T) {
+func TestGatesLeaveAStarvedGateway(t *testing.T) { leaveAStarvedGateway(t, false) }
+
+func TestGatesLeaveAStarvedGatewayThatNamesPauses(t *testing.T) { leaveAStarvedGateway(t, true) }
+
+func leaveAStarvedGateway(t *testing.T, isTimed bool) {
 	for _, c := range []struct {
 		keep int
 		host
@@ -79,7 +84,7 @@ func TestGatesLeaveAStarvedGateway(t *testing.T) {
 		{2, host{slice: 20 * ms, shedsAfter: Never}, 100 * ms, 500 * ms},
 		{1, host{slice: 2 * ms, shedsAfter: 200 * ms}, 200 * ms, time.Second},
 	} {
-		alone, withLoss, sent := starve(t, 1, c.keep, c.host)
+		alone, withLoss, sent := starve(t, 1, c.keep, c.host, isTimed)
 		if p99, longest := waits(alone)[len(alone)*99/100], slices.Max(waits(alone)); p99 > c.p99 || longest > c.longest {
 			t.Errorf("with %v, the p99 is %v and the longest wait %v", c, p99, longest)
 		}

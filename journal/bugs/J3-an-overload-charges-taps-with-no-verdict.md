@@ -1,6 +1,7 @@
 # J3, J20, J23 and J24: what an overload does to taps
 
-[293](../decisions/293-who-should-shed-an-overload.md) and [147](../decisions/147-gates-on-a-full-link.md) admitted these. J3 is closed by [721](../decisions/721-whose-clock-tells-that-a-tap-is-too-old.md), and what is left of it is a stated limit. J20 is open.
+[293](../decisions/293-who-should-shed-an-overload.md) and [147](../decisions/147-gates-on-a-full-link.md) admitted these. [721](../decisions/721-whose-clock-tells-that-a-tap-is-too-old.md) ended J3 in a link's gap. **In an overload it is open,** and so is J20.
+It was marked closed for a while, on a model whose gateways shed at 40 ms. [A second reading](../incidents/789-a-second-reading-of-the-changed-fault-tests.md) undid that: real processes at three times capacity charged 2.9 to 7.0% late.
 
 ## How it showed
 
@@ -39,4 +40,4 @@ One run had a further spell of 5 s waits with no fault, which was falling when t
 
 ## Tests
 
-`TestAGapChargesOnlyTheTapsThatWereOnTheirWay` and `TestAnOverloadChargesFewTapsThatGetNoVerdict` in `internal/flow`. They replace a marked test that asked for no late charge at all.
+`TestAGapChargesOnlyTheTapsThatWereOnTheirWay` and `TestAnOverloadChargesFewTapsThatGetNoVerdict` in `internal/flow`. `TestAnOverloadOfGatewaysThatAreSlowToRefuseChargesFewTapsLate` is marked. It asks for at most 0.1%, where the first marked test asked for none.

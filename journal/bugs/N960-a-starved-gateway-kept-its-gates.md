@@ -18,3 +18,17 @@ See [288](../decisions/288-when-a-gate-leaves-a-slow-gateway.md).
 ## Test
 
 `TestGatesLeaveAStarvedGateway` in `internal/flow`.
+
+## It came back with pauses
+
+Once gateways named pauses, one pause told a gate that the overload was everywhere, so a gate whose other site was lost never looked for a third gateway. The test missed that, since its gateways named none.
+It now takes pauses from two gateways, as it takes two slow ones. So in a real overload a gate with no standby makes one more handshake.
+
+| The model, with a starved gateway and a lost site: three seeds, with and without a standby | Longest wait, s |
+| --- | --- |
+| One pause is enough | 2.5 to 9.0 |
+| No pause stops a search | 0.8 to 1.0, but an overload would have gates go on dialling |
+| One pause, unless a line is silent | 0.8 to 1.0, and 1.3 before the site is lost |
+| **Two pauses** | 0.8 to 1.0 |
+
+`TestGatesLeaveAStarvedGatewayThatNamesPauses` has it.
