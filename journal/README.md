@@ -271,6 +271,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [640](decisions/640-how-does-the-office-answer-from-the-log.md) | How does the office answer from the log? |
 | [641](decisions/641-how-does-credit-go-back-on-a-flat-fare.md) | How does credit go back on a flat fare? |
 | [690](decisions/690-where-does-a-taps-time-go.md) | Where does a tap's time go? |
+| [780](decisions/780-where-does-a-taps-time-go-after-one-round-trip.md) | Where does a tap's time go, after one round trip? |
 | [730](decisions/730-what-should-a-snapshot-write.md) | What should a snapshot of a large state write? |
 | [731](decisions/731-how-does-a-sequencer-skip-to-a-checkpoint.md) | How does a sequencer skip to a checkpoint that is as large as its memory? |
 | [691](decisions/691-how-does-the-bench-open-accounts-by-deposit.md) | How does the bench open its accounts by deposit? |
