@@ -324,6 +324,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [751](decisions/751-when-may-a-rider-skip-the-payment.md) | When may a rider skip the payment? |
 | [752](decisions/752-how-is-a-month-closed.md) | How is a month closed? |
 | [795](decisions/795-what-does-a-journey-out-and-back-cost.md) | What does a journey out and back cost, in Fares v1? |
+| [798](decisions/798-what-does-a-correction-give.md) | What does a clerk's correction give, if the exit is reported later? And can the default limits carry a week? |
 
 ## Incidents
 

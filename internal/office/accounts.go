@@ -67,6 +67,9 @@ func (o *Office) Adjust(ctx context.Context, rider protocol.Key, adjustment ledg
 	case adjustment.Amount == 0 || adjustment.Amount > ledger.Cents(protocol.MaxFee) || adjustment.Amount < -ledger.Cents(protocol.MaxFee):
 		return protocol.Malformed.With("an adjustment is of 0.01 to %v, either way", protocol.MaxFee)
 	}
+	if err := o.checkCorrection(ctx, rider, &adjustment); err != nil {
+		return err
+	}
 	adjustment.Time = o.config.Now().UTC().Truncate(time.Millisecond)
 	adjustment.Height = o.Height()
 	if err := o.note(ctx, &ledger.Facts{Rider: rider, Adjustments: []ledger.Adjustment{adjustment}}); err != nil {
@@ -79,6 +82,28 @@ func (o *Office) Adjust(ctx context.Context, rider protocol.Key, adjustment ledg
 	isOther := func(a ledger.Adjustment) bool { return a.ID == adjustment.ID && a.Amount != adjustment.Amount }
 	if slices.ContainsFunc(sheet.Facts.Adjustments, isOther) {
 		return protocol.Malformed.With("she has had an adjustment of another amount with that ID")
+	}
+	return nil
+}
+
+// checkCorrection refuses a new one unless its journey still costs what the clerk saw.
+func (o *Office) checkCorrection(ctx context.Context, rider protocol.Key, a *ledger.Adjustment) error {
+	if a.Corrects == nil {
+		return nil
+	}
+	if a.Amount < 0 || a.Corrects.Price < 0 {
+		return protocol.Malformed.With("a correction lowers a price, to 0.00 at the least")
+	}
+	sheet, err := o.sheetOf(ctx, rider)
+	if err != nil || slices.ContainsFunc(sheet.Adjustments, func(made ledger.Adjustment) bool { return made.ID == a.ID }) {
+		return err
+	}
+	at := slices.IndexFunc(sheet.Journeys, a.Corrects.Names)
+	if at < 0 {
+		return protocol.NotFound.With("she has no such journey")
+	}
+	if price := sheet.Journeys[at].Price; price-a.Amount != a.Corrects.Price {
+		return protocol.Malformed.With("that journey now costs %s: find the rider again", price.Text())
 	}
 	return nil
 }

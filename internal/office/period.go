@@ -198,7 +198,7 @@ func (p *Period) add(sheet *clerk.Sheet) {
 			enter(r.Height < p.FirstBlock, r.Height >= p.NextBlock, &p.Adjusted, r.Gift, 1)
 		}
 	}
-	for _, a := range sheet.Facts.Adjustments {
+	for _, a := range sheet.Adjustments {
 		enter(a.Time.Before(p.From), !a.Time.Before(p.Before), &p.Adjusted, a.Amount, 1)
 	}
 	for _, j := range sheet.Journeys {

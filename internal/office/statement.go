@@ -142,12 +142,11 @@ func (o *Office) Statement(ctx context.Context, rider protocol.Key, from, before
 		s.Owed = max(0, s.Owed-debt.Amount)
 	}
 	s.Entitlements = entitlementsOf(sheet, from)
-	for _, a := range sheet.Facts.Adjustments {
+	for _, a := range sheet.Adjustments {
 		if !a.Time.Before(from) && a.Time.Before(before) {
 			s.Adjustments = append(s.Adjustments, Adjustment{ID: a.ID, TimeMs: a.Time.UnixMilli(), Amount: a.Amount, Reason: a.Reason, By: a.By, Prepaid: a.Prepaid})
 		}
 	}
-	slices.SortFunc(s.Adjustments, func(a, b Adjustment) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
 	s.addMovements(sheet, s.Height.Minus(protocol.Height(max(0, now.Sub(from))/o.Agency().BlockTime())))
 	return s, nil
 }

@@ -87,7 +87,7 @@ func (w *tidesWriter) writeRider(hers *clerk.Sheet) error {
 			write(id, j.Entry.Time, j.Exit.Time, w.cellsOf(&j, j.Exit, "Exit", 0))
 		}
 	}
-	for _, a := range hers.Facts.Adjustments {
+	for _, a := range hers.Adjustments {
 		action := "Adjust"
 		if a.Prepaid && a.Amount > 0 {
 			action = "Add"

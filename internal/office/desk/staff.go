@@ -81,8 +81,9 @@ type act struct {
 	Address protocol.Key  `json:"address"`
 	ID      protocol.Hash `json:"id"` // of the adjustment or the entitlement
 
-	Amount ledger.Cents `json:"amount"`
-	Reason string       `json:"reason"`
+	Amount   ledger.Cents       `json:"amount"`
+	Reason   string             `json:"reason"`
+	Corrects *ledger.Correction `json:"corrects"`
 
 	Category string `json:"category"`
 	Pass     string `json:"pass"`
@@ -110,7 +111,7 @@ func (d *Desk) do(ctx context.Context, a *act, by string) (err error) {
 		if a.Amount == 0 || a.Amount > MaxAdjustment || a.Amount < -MaxAdjustment || strings.TrimSpace(a.Reason) == "" {
 			return protocol.Malformed.With("an adjustment needs a reason, and an amount of at most %v either way", protocol.Amount(MaxAdjustment))
 		}
-		err = d.Office.Adjust(ctx, a.Address, ledger.Adjustment{ID: a.ID, Amount: a.Amount, Reason: strings.TrimSpace(a.Reason), By: by})
+		err = d.Office.Adjust(ctx, a.Address, ledger.Adjustment{ID: a.ID, Amount: a.Amount, Reason: strings.TrimSpace(a.Reason), By: by, Corrects: a.Corrects})
 	case "grant":
 		err = d.Office.Grant(ctx, a.Address, ledger.Entitlement{ID: a.ID, Category: a.Category, Pass: a.Pass, From: d.Now(), Until: time.UnixMilli(a.UntilMs), By: by})
 	case "end":

@@ -25,6 +25,7 @@ type Account struct {
 	Taps         []Tap // those that count, in order
 	Journeys     []Journey
 	Entitlements []Entitlement // each once, as it stands
+	Adjustments  []Adjustment  // likewise
 	Returns      []Returned
 
 	Pending  []Ticket // the tickets that she has ridden on, and that may yet be paid
@@ -161,7 +162,8 @@ func standingOf(entitlements []Entitlement) []Entitlement {
 }
 
 func (r *reckoning) countAdjustments(facts *Facts) {
-	for _, adjustment := range distinct(facts.Adjustments, func(a Adjustment) protocol.Hash { return a.ID }) {
+	r.Adjustments = standingAdjustments(facts.Adjustments, r.Journeys)
+	for _, adjustment := range r.Adjustments {
 		r.Adjusted += adjustment.Amount
 		r.uncharged += max(0, -adjustment.Amount)
 		if adjustment.Prepaid && adjustment.Amount > 0 {

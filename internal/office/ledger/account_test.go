@@ -74,3 +74,27 @@ func TestARequestDoesNotShowThePriceOfHerNextJourney(t *testing.T) {
 		t.Errorf("%d goes back", due.Amount)
 	}
 }
+
+func TestCorrectionsGiveNoMoreThanTheirJourneysCost(t *testing.T) {
+	ticket := Ticket{ID: protocol.Hash{1}, Amount: charge, Expiry: day}
+	entry := func(second int64, isPermitted bool) Tap {
+		return Tap{Ticket: ticket, Time: time.Unix(second, 0), Passed: true, Permitted: isPermitted}
+	}
+	free := func(second int64) Adjustment {
+		return Adjustment{ID: protocol.Hash{byte(second)}, Amount: charge, Corrects: &Correction{Ticket: ticket.ID, EnteredMs: second * 1000}}
+	}
+	for _, test := range []struct {
+		name     string
+		facts    Facts
+		adjusted Cents
+	}{
+		{"one for each copy of a ticket", Facts{Taps: []Tap{entry(200, false), entry(0, false)}, Adjustments: []Adjustment{free(200), free(0)}}, charge},
+		{"one for each copy on a permit", Facts{Taps: []Tap{entry(60, true), entry(0, true)}, Adjustments: []Adjustment{free(60), free(0)}}, charge},
+		{"two rides on a permit", Facts{Taps: []Tap{entry(61, true), entry(0, true)}, Adjustments: []Adjustment{free(61), free(0)}}, 2 * charge},
+		{"a journey that is no longer kept", Facts{Adjustments: []Adjustment{free(0), free(0)}}, charge},
+	} {
+		if account := Reckon(&test.facts, Flat{}, &Horizon{}); account.Adjusted != test.adjusted {
+			t.Errorf("%s: %d is given, want %d", test.name, account.Adjusted, test.adjusted)
+		}
+	}
+}

@@ -156,6 +156,8 @@ type Adjustment struct {
 	Prepaid bool // it is for travel, and so goes back only if she asks
 	Time    time.Time
 	Height  protocol.Height
+
+	Corrects *Correction `json:",omitempty"` // if so, the amount is only the most that it gives
 }
 
 // Payment is a final payment to the agency that she signed. A deposit is none.

@@ -49,7 +49,8 @@ export function Correct({ journey, act }: ActProps & { journey: Journey }) {
       throw new Mistake(`Enter a price below ${money(journey.price)}.`);
     const amount = journey.price - price;
     const adjustment = { id: correctionOf(journey), amount: Number(amount), reason: textOf(fields, "reason") };
-    await act({ action: "adjust", ...adjustment }, `${money(amount)} is back in the rider’s balance.`);
+    const corrects = { ticket: journey.id, enteredMs: journey.enteredMs, price: Number(price) };
+    await act({ action: "adjust", ...adjustment, corrects }, `${money(amount)} is back in the rider’s balance.`);
   }
   return (
     <Form verb="Correct it" act={correct}>

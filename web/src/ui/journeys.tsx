@@ -134,6 +134,7 @@ export function statementRows(statement: RiderStatement | undefined, topUps: Top
     ]),
     ...adjustments
       .filter(({ prepaid }) => !prepaid) // those are parts of top-ups
+      .filter(({ amount }) => amount !== 0n) // a correction that a late exit has made needless
       .map((adjustment): DatedRow => [
         adjustment.timeMs,
         <AdjustmentRow key={adjustment.id} adjustment={adjustment} withClerk={withClerks} />,
