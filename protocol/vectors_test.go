@@ -297,11 +297,12 @@ func TestVectors(t *testing.T) {
 
 func TestTheDocumentShowsTrueVectorsAndEveryCode(t *testing.T) {
 	document := string(must(os.ReadFile(documentPath)))
+	example := string(must(os.ReadFile("README.md")))
 	known := string(vectors())
 	for _, encoding := range torsionEncodings() {
 		known += hex.EncodeToString(encoding[:])
 	}
-	for _, shown := range regexp.MustCompile(`\b([0-9a-f]{64,}|(kes|ord)1\w+)\b`).FindAllString(document, -1) {
+	for _, shown := range regexp.MustCompile(`\b([0-9a-f]{64,}|(kes|ord)1\w+)\b`).FindAllString(document+example, -1) {
 		if !strings.Contains(known, shown) {
 			t.Errorf("%s is in no vector", shown)
 		}

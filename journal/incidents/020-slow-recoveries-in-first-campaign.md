@@ -3,7 +3,7 @@
 ## The problem
 
 Entries 005 and 009 ended with weak spots that their authors knew of. We wrote tests on real processes for every case of recovery,
-and then ran [a campaign](../../docs/reliability.md) on 11 separate machines. No promise broke. All that we found was a
+and then ran [a campaign](../../docs/promises.md) on 11 separate machines. No promise broke. All that we found was a
 system that stayed right and took too long, or never finished.
 
 ## A leader that is alive and useless

@@ -11,7 +11,7 @@ from chain import HEADER, Header
 from model import FINALITY, follow_path, tagged_hash
 from record import EMPTY
 
-MAY_TRAIL = 4  # blocks, before a follower must say that it is behind (docs/reliability.md)
+MAY_TRAIL = 4  # blocks, before a follower must say that it is behind (docs/promises.md)
 NEWS_US = 2_000_000  # how long a follower is given to hear of a block
 
 
