@@ -78,8 +78,8 @@ Raft counts from 1: in the nodes' logs and messages, base:0 is "member 1".`,
 		Use:   "restored",
 		Short: "Say that most of the sequencer's disks were lost, or put back from copies",
 		Long: `Run this once the replicas have started, and before the gateways do. Empty replicas
-wait for it. Payments that only the lost disks had are given up, tickets that were
-signed before now open no gate, and nothing is confirmed for about 41 blocks.
+wait for it. Payments that only the lost disks had are given up, each of their tickets
+can open one more gate, and nothing is confirmed for about 41 blocks.
 So if the replicas are empty only because their volumes are not mounted, mount
 those and restart instead. One lost disk among sound ones needs no command.`,
 		Args: cobra.NoArgs,

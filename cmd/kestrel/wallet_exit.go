@@ -19,9 +19,7 @@ import (
 func (a *app) exitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "exit KEY", Short: "Get all your money out, with no help from the operator", GroupID: groupWallet,
-		Long: "Move everything that a key has on the rollup to its account on the base chain. This needs\n" +
-			"only the key (a name, or the path of a key file) and the address of a base node.\n\n" +
-			"It is safe to stop at any point. Run it again, on any machine, and it carries on.",
+		Long:    exitHelp,
 		Example: "  kestrel exit --base 127.0.0.1:7400 alice",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
 	}
@@ -142,7 +140,7 @@ func (a *app) printExit(result exit.Result, openingFee protocol.Amount) error {
 func (a *app) claimCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "claim ID|WHO", Short: "Collect a final burn, or all that pay an account, on the base chain", GroupID: groupWallet,
-		Long: "Claiming needs no key: it can only pay the recipient that the burn names.",
+		Long: claimHelp,
 		Args: cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
 	}
 	wait := waitFlag(command, wallet.TierPosted)

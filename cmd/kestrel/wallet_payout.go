@@ -19,15 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const payoutHelp = `Pay every row of a CSV file that has the columns account and amount.
-
-An open account is paid on the rollup. A new one is opened by a deposit from the
-base account. It checks every row and shows the total and the fees first, and at
-a terminal it asks before it sends.
-
-Run it again after a crash or a reorg, with the same wallet: no row is paid twice.
-To pay the same list once more, as next month, add --new or another --name.`
-
 func (a *app) payoutCommand() *cobra.Command {
 	command := &cobra.Command{Use: "payout FROM FILE.csv", Short: "Pay or top up a list of accounts", Long: payoutHelp, GroupID: groupWallet, Args: cobra.ExactArgs(2)}
 	flags := command.Flags()

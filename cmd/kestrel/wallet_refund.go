@@ -13,12 +13,6 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const refundHelp = `Pay a sale back in full, once it is final. The refund is tied to the sale on the chain,
-so this is safe to run again, on any device: it then shows the first refund.
-A sale that is over a day old can take a quarter of an hour, since an office may be refunding it.
-If one refunds for the payee, --agency tells its refunds from a stranger's payments.
-KEY is the payee's, and is needed only if the wallet does not hold it under a name.`
-
 func (a *app) refundCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "refund ID [KEY]", Short: "Pay a sale back, at most once", Long: refundHelp, GroupID: groupWallet,

@@ -136,7 +136,7 @@ func (a *app) purchaseCommand(group, use, short string, purchase wallet.Purchase
 func (a *app) orderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "order", Short: "Print a new order, which names one purchase", GroupID: groupWallet,
-		Long: "Print a new order. Give it to --order, on any device and as often as you like:\none key is charged for it at most once. Use it within a day.",
+		Long: orderHelp,
 		Args: cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	// It lets a transfer, or a deposit for another key, be repeated safely. It is off because nothing on the rollup then takes the

@@ -10,10 +10,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/wallet/statement"
 )
 
-const statementHelp = `Print all that moved an account's money for good, oldest first, between its opening and
-closing balances. It is CSV, or under --json one object a line. A statement that does
-not end with its closing balance has failed.`
-
 func (a *app) statementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "statement WHO", Short: "Print an account's books for a period", Long: statementHelp, GroupID: groupWallet,

@@ -53,7 +53,7 @@ var padding = regexp.MustCompile(` +\n`)
 
 func (a *app) balanceCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "balance WHO", Short: "Show an account's money at each tier", GroupID: groupWallet,
+		Use: "balance WHO", Short: "Show an account's money at each tier", Long: balanceHelp, GroupID: groupWallet,
 		Args: cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
 	}
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
@@ -111,7 +111,7 @@ func describeFinal(b *wallet.Balance) string {
 
 func (a *app) historyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "history WHO", Short: "List what an account sent and received, newest first", GroupID: groupWallet,
+		Use: "history WHO", Short: "List what an account sent and received, newest first", Long: historyHelp, GroupID: groupWallet,
 		Args: cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
 	}
 	limit := command.Flags().Int("limit", 20, "how many to list, up to 1000")
@@ -141,7 +141,7 @@ func (a *app) historyCommand() *cobra.Command {
 
 func (a *app) statusCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "status [ID]", Short: "Show what became of a request, or the whole cluster at a glance", GroupID: groupWallet,
+		Use: "status [ID]", Short: "Show what became of a request, or the whole cluster at a glance", Long: statusHelp, GroupID: groupWallet,
 		Args: cobra.MaximumNArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	wait := waitFlag(command, "")

@@ -21,7 +21,7 @@ const cursorBlocks = 32
 func (a *app) watchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "watch [WHO...]", Short: "Print events as they happen, and take back what a reorg undoes", GroupID: groupWallet,
-		Long:              "Print the events of some accounts, or else everyone's deposits, forced requests, burns and\nclaims. It runs until it is interrupted, or for --timeout.",
+		Long:              watchHelp,
 		ValidArgsFunction: completeName,
 	}
 	cursor := command.Flags().String("cursor", "", "resume after a message that --json printed")

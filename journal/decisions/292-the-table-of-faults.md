@@ -57,3 +57,19 @@ Both goals are missed. `raft` has 7,757 lines against 6,618 ([253](253-what-the-
 ## The time that is not the case
 
 At 10,000 a second on 8 cores, a run took 13 to 16 s to set up, and takes 11 to 13 now that its parts overlap. The audit takes 7 more.
+
+## The ranges over all these runs
+
+They are for `go run ./lab/stress table`, at 10,000 taps a second, with nodes and gates on 8 or 16 cores of one server, some without IFMA.
+
+| Fault | p99, ms | Longest wait |
+| --- | --- | --- |
+| A gateway fails | 19 to 105 | 0.19 s |
+| The leader fails | 86 to 125 | 0.30 s |
+| The leader is starved | 87 to 252 | 0.96 s |
+| A site fails, with both leaders and two gateways | 9 to 29 | 0.21 s |
+| The same at 30,000 a second, with 15 ms between sites | 83 to 171 | 0.49 s |
+| Gates lose 5% of their packets | 43 | 0.14 s |
+| The same from 40 ms away | 220 to 549 | 0.91 s |
+
+After every node restarts, taps are quick again in 5 to 9 s. Sent 90,000 a second, four cores serve 14,000 to 27,000 in time, and only half of the other taps hear `busy` within 400 ms.
