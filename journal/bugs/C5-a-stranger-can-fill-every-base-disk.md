@@ -20,7 +20,7 @@ the nonce, or the operator could hold up a rider's request with a forgery. It is
 **An allowance.** An account may force 4,096 payments at full speed and then one every 16 blocks, and as many burns. They are apart, so that payments which the operator has withheld cannot use up her burns.
 The buckets are in the bridge, beside the turns, so they unwind with a reorg and are in a snapshot.
 
-**A reserve.** No fee can stop the operator, so each node keeps free what it would take for every account to exit and every burn to be claimed; [bounds.md](../../docs/bounds.md#its-disk) has the formula, and what a gigabyte costs.
+**A reserve.** No fee can stop the operator, so each node keeps free what it would take for every account to exit and every burn to be claimed; [bounds.md](../../docs/bounds.md#a-base-nodes-disk) has the formula, and what a gigabyte costs.
 Unpaid burns count because a claim is ten times the size of a burn in a batch, and cannot be turned away. Each member puts in its `Attest` command how near it is to its reserve. The producer
 goes by the best majority, since its own disk may be the largest, and since one full disk should shut no gate. Its `Mine` command carries the decision, so every node makes the same block.
 Near the reserve a block takes no batch and few requests, and in it only exits, fallbacks and claims. Empty accounts then exit again only [at a ration](N290-a-shortage-kept-a-rider-from-her-withdrawal.md), or they could use up any reserve.

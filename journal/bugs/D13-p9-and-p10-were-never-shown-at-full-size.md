@@ -19,12 +19,12 @@ An internal review ran the drills with traces, heap profiles and the timing of e
 - Forged batches took the cores from the next block: [N382](N382-forged-batches-took-the-cores-from-the-next-block.md).
 - A heartbeat held up a block that had been announced: [N383](N383-a-heartbeat-held-up-an-announced-block.md).
 - The botnet read the burn log a page at a time, and had no claims at all for many blocks.
-- Since [the reserve](../../docs/bounds.md#its-disk) was added, the drill needs far more disk than it writes. The reserve reached 60 GB by block 126. With 72 GB free, blocks took only 128 of each request from block 28.
+- Since [the reserve](../../docs/bounds.md#a-base-nodes-disk) was added, the drill needs far more disk than it writes. The reserve reached 60 GB by block 126. With 72 GB free, blocks took only 128 of each request from block 28.
 
 **`soak-honest`** was level when its load was steady from the start. Its earlier misses were in runs that shared the machine, and a base node's memory follows the size of its recent blocks.
 
 **`soak-lanes`** compares with five minutes in which the load is not yet whole. Claims fill their lane only after 140 s, and the botnet's second round of exits begins at about 280 s.
-After that its nonce gaps go on growing, and so do the claims' proofs, by a hash each time the burn log doubles. [The formula](../../docs/bounds.md#its-state) has all of these.
+After that its nonce gaps go on growing, and so do the claims' proofs, by a hash each time the burn log doubles. [The formula](../../docs/bounds.md#how-much-memory-to-give) has all of these.
 At 0.4 of the full size, from the fifth minute to the fourteenth, gaps added 80 to 90 MB to the base node, the sequencer and the follower alike, and the bytes of transactions 189 MB to the base node. The profiles showed no leak.
 
 ## Fix

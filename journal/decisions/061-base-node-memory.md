@@ -48,7 +48,7 @@ Three fifths of the heap is the 40 recent blocks, and over half of those is clai
 
 ## The decision
 
-More memory: 24 GiB for the default shares. [docs/bounds.md](../../docs/bounds.md#its-state) has the formula, so that a smaller chain can choose smaller shares and smaller machines.
+More memory: 24 GiB for the default shares. [docs/bounds.md](../../docs/bounds.md#how-much-memory-to-give) has the formula, so that a smaller chain can choose smaller shares and smaller machines.
 
 ## A wrong guess
 

@@ -32,7 +32,7 @@ and in `outage-fallback` 1.8 million got no verdict. The other drills have not b
 ### On a shared machine
 
 These are all the runs of [an inquiry into the misses](../bugs/D13-p9-and-p10-were-never-shown-at-full-size.md), in order, each with `--replicas 1 --cores 20`. The machine was a 32-core EPYC with heavy other work,
-which left a drill some 11 to 15 cores. **So the full size did not fit.** All but the first used a program linked to ignore [the reserve](../../docs/bounds.md#its-disk), as the tests do, since the disk had too little room for it.
+which left a drill some 11 to 15 cores. **So the full size did not fit.** All but the first used a program linked to ignore [the reserve](../../docs/bounds.md#a-base-nodes-disk), as the tests do, since the disk had too little room for it.
 The lockouts after the first, and the first soak, had prints added for timing. "The fixes" are the five commits that end with `b9389e1f`, before they were rebased.
 
 | Run | Code | Load average | Result |
