@@ -75,11 +75,7 @@ func machineFor(t *testing.T, path string) *Machine {
 		options = append(options, scenario.WithOwner)
 	}
 	keys := func() []protocol.Signer { return []protocol.Signer{scenario.Operator, scenario.Successor} }
-	atOnce := func(job func()) (wait func()) {
-		job()
-		return func() {}
-	}
-	m := New(scenario.Genesis(options...), keys, parallel.Serial, Audit{Later: atOnce, Run: parallel.Serial, Report: func(_ protocol.Commitment, err error) { must(t, err) }})
+	m := New(scenario.Genesis(options...), keys, parallel.Serial, inlineAudit(t))
 	if strings.Contains(path, "shrunk") { // it forgets after a few of each thing, so that a short history reaches its limits
 		for _, p := range m.attempts.both() {
 			p.keep = 6
@@ -90,6 +86,14 @@ func machineFor(t *testing.T, path string) *Machine {
 		m.declined = newDeclines(3, 2, 1)
 	}
 	return m
+}
+
+func inlineAudit(t *testing.T) Audit {
+	atOnce := func(job func()) (wait func()) {
+		job()
+		return func() {}
+	}
+	return Audit{Later: atOnce, Run: parallel.Serial, Report: func(_ protocol.Commitment, err error) { must(t, err) }}
 }
 
 func readLines(t *testing.T, path string) (all []string) {
