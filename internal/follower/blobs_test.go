@@ -55,6 +55,11 @@ func (f *imagedFollower) expectSound(t *testing.T, c *Checkpoint) {
 	if !bytes.Equal(codec.Encode(c.final.Write), codec.Encode(want.Write)) {
 		t.Fatalf("the state after block %d is not the chain's", c.finalHeader.Height)
 	}
+	posted := c.final.State.Clone()
+	redo(posted, c.recent, parallel.Serial)
+	if !bytes.Equal(codec.Encode(posted.Write), codec.Encode(f.world.Fork[c.tip.Height].Engine.State.Write)) {
+		t.Fatalf("its %d blocks do not lead to the state after block %d", len(c.recent), c.tip.Height)
+	}
 }
 
 func (f *imagedFollower) saveImage() error {

@@ -3,10 +3,12 @@ package follower
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -25,7 +27,8 @@ import (
 const (
 	// checkpointVersion changes with the layout of anything in the file (see followerpb.CheckpointHead).
 	checkpointVersion = 2
-	// imageVersion names the blobs of an image where that has the whole state. Only a large chain on version 5 is saved so.
+	// imageVersion names blobs where that has the whole state: an image, and then each block that is not final.
+	// Only a large chain on version 5 is saved so.
 	imageVersion   = 3
 	readBufferSize = 256 << 10
 )
@@ -34,8 +37,8 @@ const (
 // does not know. That is not damage, so the follower stops and leaves the files alone.
 var ErrVersion = errors.New("the checkpoint has an unknown format")
 
-// Checkpoint is what a Core needs to start again from its final block. It holds
-// no unfinal state: a restart is a reorg of everything above that block.
+// Checkpoint is what a Core needs to start again: its final state and, beside an image, the blocks
+// above that. Without those a restart is a reorg of them all (journal/decisions/820).
 type Checkpoint struct {
 	History *history.Snapshot
 
@@ -43,6 +46,7 @@ type Checkpoint struct {
 	stored      *image.Stored  // what that was read from, or nil
 	capture     *image.Capture // in its place, if it is to be saved as an image
 	named       []blob.Blob    // once that has been attached
+	recent      []*keptBlock
 	finalHeader protocol.Header
 	tip         protocol.Header // as in Progress
 	position    protocol.Position
@@ -76,6 +80,7 @@ func (c *Core) checkpoint(capture func(*image.Image) *image.Capture) *Checkpoint
 		taken.final = captured.Checkpoint
 	} else {
 		taken.capture = captured
+		taken.recent = slices.Clone(c.recent)
 	}
 	return taken
 }
@@ -93,7 +98,11 @@ func (c *Checkpoint) saveIn(dir disk.FS, throttle disk.Throttle) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(c.capture.Attach(blobs, nil), blobs.Separate())
+	recent, err := c.saveRecent(blobs)
+	if err == nil {
+		err = c.capture.Attach(blobs, recent)
+	}
+	err = errors.Join(err, blobs.Separate())
 	c.named = blobs.named
 	if err == nil {
 		err = disk.Replace(dir, checkpointFile, throttle, c.Write)
@@ -101,7 +110,36 @@ func (c *Checkpoint) saveIn(dir disk.FS, throttle disk.Throttle) error {
 	if err != nil {
 		return err // as it is: it names the block or the checkpoint
 	}
+	for i, block := range c.recent {
+		block.saved = recent[i]
+	}
 	return files.keepOnly(c.named)
+}
+
+// saveRecent returns a blob for each block, and writes those that the last checkpoint lacked.
+func (c *Checkpoint) saveRecent(namer blob.Namer) (saved []blob.Blob, err error) {
+	saved = make([]blob.Blob, len(c.recent))
+	for i, block := range c.recent {
+		saved[i] = block.saved
+		if saved[i] == nil {
+			saved[i], err = namer.WriteBlob(codec.Encode(block.write))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("storing block %d: %w", block.batches.Height, err)
+		}
+	}
+	return saved, namer.Separate() // as it is: it names the file
+}
+
+// readRecent reverses saveRecent.
+func (c *Checkpoint) readRecent(saved []blob.Blob, chain protocol.Hash) error {
+	c.recent = make([]*keptBlock, len(saved))
+	failures := make([]error, len(saved))
+	parallel.EveryCore()(len(saved), func(i int) {
+		c.recent[i] = &keptBlock{saved: saved[i]}
+		failures[i] = codec.Read(blob.NewReader(saved[i:i+1]), func(r *codec.Reader) { c.recent[i].read(r, chain) })
+	})
+	return cmp.Or(failures...)
 }
 
 // Write writes the checkpoint, followed by its checksum.
@@ -211,6 +249,9 @@ func (c *Checkpoint) readImage(r *codec.Reader, dir disk.FS, genesis *account.Ge
 	}
 	blobs := files.readNames(r)
 	c.final, c.stored = image.Read(r, &blobs, genesis, parallel.EveryCore())
+	if r.OK() {
+		r.Fail(c.readRecent(blobs, genesis.Chain))
+	}
 	return files.failure()
 }
 

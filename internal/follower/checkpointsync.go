@@ -161,6 +161,7 @@ func newProvisionalCore(ctx context.Context, genesis *account.Genesis, from sync
 	c := emptyCore(genesis, past, run)
 	c.useFinal(from.snapshot.Engine, nil)
 	c.settled = settled
+	c.posted = c.final.State.Clone()
 	c.finalHeader = from.header
 	c.syncedFrom = &origin{Height: settled.Height, Position: settled.Position, Accounts: settled.Accounts}
 	awaited := protocol.Header{Height: settled.Height + genesis.Params.Depths.Finality, Settled: settled}

@@ -99,8 +99,12 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 	}
 	if from != nil {
 		c.useFinal(settlement.NewEngine(from.final, run), from.stored)
-		c.settled = c.final.Commit()
 		c.finalHeader = from.finalHeader
+		// The last block has to come from the base chain again, which shows that the others are still on it.
+		c.recent = from.recent[:max(0, len(from.recent)-1)]
+		c.posted = c.final.State.Clone()
+		jobs := [...]func(){func() { redo(c.posted, c.recent, run) }, func() { c.settled = c.final.Commit() }}
+		run(len(jobs), func(i int) { jobs[i]() })
 		if from.tip.Settled != c.settled {
 			return nil, fmt.Errorf("%w: the checkpoint's state does not have its header's roots", history.ErrDamaged)
 		}
@@ -115,6 +119,7 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 	}
 	c.useFinal(settlement.NewEngine(settlement.Genesis(genesis), run), nil)
 	c.settled = c.final.Commit()
+	c.posted = c.final.State.Clone()
 	c.finalHeader = bridge.New(genesis, c.settled, &bridge.Bits{}).Head()
 	draft, err := past.Begin(&c.finalHeader)
 	if err == nil {
@@ -135,17 +140,30 @@ func (c *Core) useFinal(engine *settlement.Engine, from *image.Stored) {
 	c.image = image.New(engine, from, image.Usual)
 }
 
-// start puts the Core at its final block, replaying until it is as high as tip.
+// start puts the Core after its recent blocks, replaying until it is as high as tip.
 func (c *Core) start(tip protocol.Header, position protocol.Position) error {
 	c.progress.Store(&Progress{Tip: tip, Position: position, Outdated: make(chan struct{})})
-	// This is the only pass over all the waiting entries. Blocks and reorgs adjust its sums.
-	c.posted = c.final.State.Clone()
-	c.tip = c.finalHeader
-	for entry := range c.posted.Waiting() {
+	// These are the only passes over all the waiting entries. Blocks and reorgs adjust their sums.
+	for entry := range c.final.State.Waiting() {
 		c.queue.Add(entry)
+	}
+	for _, block := range c.recent {
+		for i := range block.entries {
+			c.queue.Add(&block.entries[i])
+		}
+	}
+	for entry := range c.posted.Waiting() {
 		c.incoming.add(&entry.Request)
 	}
-	return c.change(func() error { return c.history.Rewind(c.finalHeader.Height) })
+	c.tip = c.lastHeader()
+	return c.change(func() error { return c.history.Rewind(c.tip.Height) })
+}
+
+func (c *Core) lastHeader() protocol.Header {
+	if len(c.recent) == 0 {
+		return c.finalHeader
+	}
+	return c.recent[len(c.recent)-1].batches.Header
 }
 
 // Progress answers at once, whatever the Core is busy with.
@@ -204,12 +222,8 @@ func (c *Core) Rewind(height protocol.Height) error {
 	c.mu.Lock()
 	posted := c.final.State.Clone()
 	c.mu.Unlock()
-	tip := c.finalHeader
-	for _, block := range c.recent {
-		posted.Enqueue(block.entries)
-		settlement.ExecuteBlock(posted, block.restore(&c.room), block.verdict, nil)
-		tip = block.batches.Header
-	}
+	redo(posted, c.recent, c.run)
+	tip := c.lastHeader()
 	return c.change(func() error {
 		c.rewindIncoming(posted, orphans)
 		c.queue = c.queue.UpTo(tip.Height)

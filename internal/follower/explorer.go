@@ -52,7 +52,7 @@ func (c *Core) extendAndTrack(block *protocol.Block, tracker *overview.Tracker) 
 	if err := c.Extend(block); err != nil {
 		return err
 	}
-	tracker.Add(block, before, c.books())
+	c.recent[len(c.recent)-1].summary = tracker.Add(block, before, c.books())
 	return nil
 }
 

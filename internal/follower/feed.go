@@ -53,6 +53,9 @@ func (f *feeder) lag() protocol.Height { return f.freshness.baseTip().Height.Min
 // block is received while the one before is checked and the one before that
 // executed, so the steps that cannot use many cores leave none idle.
 func (f *feeder) run(ctx context.Context, between func() error) error {
+	for _, block := range f.core.recent {
+		f.overview.Recall(&block.batches.Header, block.summary)
+	}
 	next, known := f.core.Resume()
 	stages, running := errgroup.WithContext(ctx)
 	received := make(chan client.Event)

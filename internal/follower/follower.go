@@ -193,6 +193,9 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 	if err != nil {
 		return err
 	}
+	if err := f.dropLostBlocks(ctx, store.core); err != nil {
+		return err
+	}
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -229,6 +232,17 @@ func (f *follower) checkMark(ctx context.Context) error {
 		return nil
 	}
 	return f.mark.advance(idOf(&header))
+}
+
+// dropLostBlocks takes a Core back to its final block unless the base chain may still have the later ones that it had saved.
+// A chain that was restored can have lost more of them than a reorg would.
+func (f *follower) dropLostBlocks(ctx context.Context, core *Core) error {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	if len(core.recent) == 0 || !f.isLost(ctx, &core.tip) {
+		return nil
+	}
+	return core.Rewind(core.finalHeader.Height)
 }
 
 // isLost reports whether the base chain is known to lack a block. If it has lost only later ones, a restart is enough.

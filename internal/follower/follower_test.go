@@ -80,6 +80,7 @@ type network struct {
 	ctx context.Context
 	cfg Config
 
+	baseCfg                base.Config
 	baseNode, followerNode process
 	base                   *client.Base
 	follower               *client.Follower
@@ -96,12 +97,18 @@ func newNetwork(t *testing.T, blockTime time.Duration, changes ...func(*protocol
 	n.follower = client.NewFollower([]string{n.followerNode.address}, client.WithDial(n.followerNode.dial))
 	baseNode.Followers = n.follower
 	check(base.Create(baseNode.Dir, genesis.Chain, baseNode.ID, baseNode.Members))
-	n.baseNode.start(t, &n.baseNode, func(ctx context.Context, env *node.Env) error { return base.Run(ctx, env, baseNode) })
+	n.baseCfg = baseNode
+	n.startBase()
 	n.startFollower()
 	n.base = client.NewBase(n.cfg.Base, client.WithDial(n.baseNode.dial), client.WithToken(adminToken))
 	t.Cleanup(n.base.Close)
 	t.Cleanup(n.follower.Close)
 	return n
+}
+
+func (n *network) startBase() {
+	cfg := n.baseCfg
+	n.baseNode.start(n.t, &n.baseNode, func(ctx context.Context, env *node.Env) error { return base.Run(ctx, env, cfg) })
 }
 
 func (n *network) startFollower() {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -43,6 +44,7 @@ type machine struct {
 	genesis    *account.Genesis
 	disk       *disktest.Disk
 	past       *history.History
+	files      disktest.Disk // of its checkpoint
 	checkpoint []byte
 }
 
@@ -57,7 +59,7 @@ func (m *machine) boot(disk *disktest.Disk) {
 	var from *Checkpoint
 	var snapshot *history.Snapshot
 	if m.checkpoint != nil {
-		from = must(DecodeCheckpoint(m.checkpoint, m.genesis))
+		from = must(readCheckpointIn(&m.files, bytes.NewReader(m.checkpoint), int64(len(m.checkpoint)), m.genesis))
 		snapshot = from.History
 	}
 	m.disk = disk
@@ -74,11 +76,10 @@ func (m *machine) stop() {
 }
 
 func (m *machine) save() {
-	checkpoint := m.Checkpoint()
+	checkpoint := m.nextCheckpoint()
 	check(m.past.Sync())
-	var encoded bytes.Buffer
-	check(checkpoint.Write(&encoded))
-	m.checkpoint = encoded.Bytes()
+	check(checkpoint.saveIn(&m.files, disk.Throttle{}))
+	m.checkpoint = must(disk.ReadFile(&m.files, checkpointFile))
 }
 
 // feed plays a base node: it finds the fork, and sends up to limit events.

@@ -3,7 +3,15 @@ package follower
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/blob"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -14,6 +22,9 @@ type keptBlock struct {
 	ops     [][]byte                 // of each of its transactions, as shrink has them
 	entries []protocol.Entry         // both states wait on this one slice
 	forged  map[protocol.Hash][]bool // for the batches that have a forgery
+	summary *kestrelv1.BlockSummary  // for the explorer; may be nil
+
+	saved blob.Blob // once a durable checkpoint names it. Only whoever saves those uses this
 }
 
 // batchesOf returns a block with no transactions but the batches and the appointment.
@@ -33,9 +44,11 @@ func (b *keptBlock) keep(batches *protocol.Block) {
 	var scratch []byte
 	for _, tx := range batches.Txs {
 		bare := *tx
-		bare.Encoded = nil
 		var ops []byte
-		if tx.Batch != nil {
+		if tx.Batch == nil {
+			bare.Encoded = slices.Clone(tx.Encoded)
+		} else {
+			bare.Encoded = nil
 			bare.Batch = new(*tx.Batch)
 			bare.Batch.Ops = nil
 			scratch = shrink(scratch[:0], tx.Batch.Ops)
@@ -72,6 +85,89 @@ func (b *keptBlock) restore(room *[]byte) *protocol.Block {
 
 // verdict is the settlement.SignatureVerifier for what restore returns.
 func (b *keptBlock) verdict(_ *rollup.State, batch *protocol.Tx) []bool { return b.forged[batch.ID] }
+
+// redo executes some blocks again. Other cores restore the next while one executes.
+func redo(state *rollup.State, blocks []*keptBlock, run parallel.Runner) {
+	var rooms [2][]byte
+	var ready, next *protocol.Block
+	var ops []protocol.Op
+	for n := 0; n <= len(blocks); n++ {
+		run(2, func(job int) {
+			if job == 0 && n > 0 {
+				state.Enqueue(blocks[n-1].entries)
+				settlement.ExecuteBlock(state, ready, blocks[n-1].verdict, nil)
+			} else if job == 1 && n < len(blocks) {
+				next = blocks[n].restore(&rooms[n%2])
+				ops = appendOps(ops[:0], next)
+			}
+		})
+		if n < len(blocks) {
+			state.Unpack([][]protocol.Op{ops}, run)
+		}
+		ready = next
+	}
+}
+
+func appendOps(ops []protocol.Op, block *protocol.Block) []protocol.Op {
+	for _, tx := range block.Txs {
+		if tx.Batch != nil {
+			for _, op := range tx.Batch.Ops.All() {
+				ops = append(ops, *op)
+			}
+		}
+	}
+	return ops
+}
+
+// write leaves out what executing a batch does not need.
+func (b *keptBlock) write(w *codec.Writer) {
+	w.Header(&b.batches.Header)
+	w.Bytes(versioned.Marshal(b.summary))
+	w.Entries(b.entries)
+	w.Len(len(b.ops))
+	for i, tx := range b.batches.Txs {
+		w.Bytes(tx.Encoded)
+		if tx.Batch == nil {
+			continue
+		}
+		w.Fixed(tx.ID[:])
+		w.BatchRef(tx.Batch.Parent)
+		w.Len(tx.Batch.Shape.Requests)
+		w.Bytes(b.ops[i])
+		w.Len(len(b.forged[tx.ID]))
+		for _, forged := range b.forged[tx.ID] {
+			if forged {
+				w.Uint(1)
+			} else {
+				w.Uint(0)
+			}
+		}
+	}
+}
+
+func (b *keptBlock) read(r *codec.Reader, chain protocol.Hash) {
+	b.batches = &protocol.Block{Header: r.Header()}
+	b.summary = new(kestrelv1.BlockSummary)
+	r.Fail(proto.Unmarshal(r.Bytes(), b.summary))
+	b.entries = r.Entries()
+	b.forged = map[protocol.Hash][]bool{}
+	for range r.Each {
+		if encoded := r.Bytes(); len(encoded) > 0 {
+			tx, err := protocol.DecodeTx(chain, encoded)
+			r.Fail(err)
+			b.batches.Txs = append(b.batches.Txs, tx)
+			b.ops = append(b.ops, nil)
+			continue
+		}
+		tx := &protocol.Tx{Kind: protocol.KindBatch, ID: r.Hash(), Batch: &protocol.Batch{Parent: r.BatchRef()}}
+		tx.Batch.Shape.Requests = int(r.Uint())
+		b.batches.Txs = append(b.batches.Txs, tx)
+		b.ops = append(b.ops, r.Bytes())
+		for range r.Each {
+			b.forged[tx.ID] = append(b.forged[tx.ID], r.Uint() != 0)
+		}
+	}
+}
 
 const signatureSize = len(protocol.Signature{})
 

@@ -60,21 +60,28 @@ func New(params protocol.Params) *Tracker { return &Tracker{params: params} }
 
 // Add takes a block that the follower has executed, with its books before and
 // after. A block at a height that it has had already replaces the ones from there up.
-func (t *Tracker) Add(next *protocol.Block, before, after Books) {
-	if at := slices.IndexFunc(t.blocks, func(b block) bool { return b.summary.Height >= uint64(next.Height) }); at >= 0 {
-		t.abandon(t.blocks[at:], next.Fork)
-		t.blocks = t.blocks[:at]
-	}
-	t.blocks = appendKeeping(t.blocks, block{hash: next.Hash().String(), fork: next.Fork, summary: summarize(next, before.Waiting, after)}, keptBlocks)
+func (t *Tracker) Add(next *protocol.Block, before, after Books) *kestrelv1.BlockSummary {
+	summary := summarize(next, before.Waiting, after)
+	t.Recall(&next.Header, summary)
 
 	// The follower takes a reorg's blocks one by one, but the chain was never shorter.
 	if shown := t.shown.Load(); shown != nil && next.Height < shown.tip.Height {
-		return
+		return summary
 	}
 	tip := next.Header // a copy, so that the view does not keep the block's body alive
 	t.shown.Store(&view{tip: tip, blocks: t.blocks, forks: t.forks, totals: sync.OnceValues(func() (*kestrelv1.QueueSummary, *kestrelv1.Money) {
 		return summarizeQueue(after.Waiting, t.params.Deadline), countMoney(&tip, after)
 	})})
+	return summary
+}
+
+// Recall takes what Add returned before a restart. It is shown after the next Add.
+func (t *Tracker) Recall(next *protocol.Header, summary *kestrelv1.BlockSummary) {
+	if at := slices.IndexFunc(t.blocks, func(b block) bool { return b.summary.Height >= uint64(next.Height) }); at >= 0 {
+		t.abandon(t.blocks[at:], next.Fork)
+		t.blocks = t.blocks[:at]
+	}
+	t.blocks = appendKeeping(t.blocks, block{hash: next.Hash().String(), fork: next.Fork, summary: summary}, keptBlocks)
 }
 
 func (t *Tracker) abandon(orphans []block, reorgs uint64) {
