@@ -108,16 +108,16 @@ func (in *Inline) Round(ctx context.Context, term uint64) error { return in.lead
 
 // Order takes a group of taps as a gateway sends it.
 func (in *Inline) Order(encoded []byte, done func(machine.Verdicts, error)) {
-	in.OrderFromAfar(0, 0, encoded, done)
+	in.OrderFrom(0, 0, encoded, done)
 }
 
-// AddNeighbour has this replica answer the groups that a gateway sends to a leader with OrderFromAfar.
-func (in *Inline) AddNeighbour(gateway uint64, answer func(group uint64, verdicts machine.Verdicts)) (remove func()) {
-	return in.neighbours.add(gateway, answer)
+// AddNeighbour lets this replica answer the groups that a gateway, at its site or another, sends to a leader with OrderFrom.
+func (in *Inline) AddNeighbour(gateway uint64, isNear bool, answer func(group uint64, verdicts machine.Verdicts)) (remove func()) {
+	return in.neighbours.add(gateway, neighbour{isNear: isNear, answer: answer})
 }
 
-// OrderFromAfar is Order for a gateway at another site, unless its ID is 0.
-func (in *Inline) OrderFromAfar(gateway, group uint64, encoded []byte, done func(machine.Verdicts, error)) {
+// OrderFrom is Order for a gateway that standbys may answer, unless its ID is 0.
+func (in *Inline) OrderFrom(gateway, group uint64, encoded []byte, done func(machine.Verdicts, error)) {
 	taps, err := tapwire.DecodeTaps(nil, encoded)
 	if err != nil {
 		done(machine.Verdicts{}, err)

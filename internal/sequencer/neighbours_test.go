@@ -17,19 +17,43 @@ import (
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
-// One replica plays both parts: it is far from the gateway on one connection, and near it on another.
+// twoFaced leads when it is asked to propose, and has some other status when it applies.
+type twoFaced struct {
+	Group
+	applying   raft.Status
+	isApplying bool
+}
+
+func (g *twoFaced) Status() raft.Status {
+	if g.isApplying {
+		return g.applying
+	}
+	return g.Group.Status()
+}
+
+func (g *twoFaced) Propose(command []byte, done func(any, error)) {
+	g.isApplying = true
+	g.Group.Propose(command, func(result any, err error) {
+		g.isApplying = false
+		done(result, err)
+	})
+}
+
+// One replica plays both parts: the leader and a standby.
 func TestANeighbourGetsTheVerdictsThatTheLeaderGives(t *testing.T) {
 	w := newRunningWorld(t, someRiders)
-	w.leader.Sites = func() map[raft.ID]string { return map[raft.ID]string{w.leader.ID: "here"} }
+	w.leader.Sites = func() map[raft.ID]string { return map[raft.ID]string{w.leader.ID: "here", 2: "there"} }
+	roles := &twoFaced{Group: w}
+	w.leader.group = roles
 	s := &service{replica: w.leader.replica, order: w.leader.order}
 	var group uint64
 	type connection struct {
 		send  func(deadlines ...int64) *kestrelv1.Verdicts
-		early chan *kestrelv1.Verdicts
+		early chan judged
 	}
 	connect := func(gateway uint64, site string) connection {
-		answers := make(chan *kestrelv1.Verdicts, 1)
-		early := make(chan *kestrelv1.Verdicts, 8)
+		answers := make(chan judged, 1)
+		early := make(chan judged, 8)
 		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
 			if conn, err := rpc.AcceptFramed(response, r, maxGroupBytes); err == nil {
 				defer conn.Close()
@@ -49,24 +73,37 @@ func TestANeighbourGetsTheVerdictsThatTheLeaderGives(t *testing.T) {
 			}
 			w.must(line.Send(&request))
 			w.must(line.Flush())
-			return <-answers
+			return (<-answers).describe()
 		}}
 	}
 	near := connect(7, "here")
 	other := connect(8, "here")
-	far := connect(7, "there")
-	near.send()
-	other.send()
-	far.send(0) // its first tap is out of time
-	if len(near.early)+len(other.early) > 0 {
-		t.Fatal("a group from the leader's own site, or a part of one, was answered twice")
+	far := connect(9, "there")
+	near.send(0) // its first tap is out of time
+	if len(near.early) > 0 {
+		t.Fatal("a part of a group was answered by a standby")
 	}
-	leaders := far.send()
-	if len(near.early) != 1 || len(other.early) > 0 {
-		t.Fatalf("its own gateway has %d early answers, and another has %d", len(near.early), len(other.early))
-	}
-	if early := <-near.early; !proto.Equal(early, leaders) || len(early.Each) != 2 {
-		t.Fatalf("the leader says %v, and the neighbour %v", leaders, early)
+	for _, c := range []struct {
+		from     connection
+		status   raft.Status
+		answered bool
+	}{
+		{near, raft.Status{}, true},
+		{far, raft.Status{}, false},
+		{far, raft.Status{Outrun: true}, true},
+		{near, raft.Status{Leading: true, Outrun: true}, false},
+	} {
+		roles.applying = c.status
+		leaders := c.from.send()
+		if c.answered != (len(c.from.early) == 1) || len(other.early) > 0 {
+			t.Fatalf("at %+v the gateway has %d early answers, and another has %d", c.status, len(c.from.early), len(other.early))
+		}
+		if !c.answered {
+			continue
+		}
+		if early := (<-c.from.early).describe(); !proto.Equal(early, leaders) || len(early.Each) != 2 {
+			t.Fatalf("the leader says %v, and the neighbour %v", leaders, early)
+		}
 	}
 }
 
@@ -80,7 +117,8 @@ func TestEachGroupOfACommandGetsItsOwnVerdicts(t *testing.T) {
 	tapwire.SetOrigin(taps[3:5], 8, 1)
 	tapwire.SetOrigin(taps[5:], 7, 2)
 	heard := map[uint64][]machine.Verdict{}
-	w.leader.neighbours.add(7, func(group uint64, verdicts machine.Verdicts) { heard[group] = verdicts.Each })
+	w.leader.group = &twoFaced{Group: w}
+	w.leader.neighbours.add(7, neighbour{isNear: true, answer: func(group uint64, verdicts machine.Verdicts) { heard[group] = verdicts.Each }})
 	var all []machine.Verdict
 	w.leader.order(taps, func(verdicts machine.Verdicts, err error) {
 		w.must(err)

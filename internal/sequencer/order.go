@@ -42,7 +42,8 @@ func (s *replica) order(taps []machine.Tap, done func(machine.Verdicts, error)) 
 		done(machine.Verdicts{}, decided.closed)
 		return
 	}
-	if s.unanswered.Load() >= s.peak().Unanswered() {
+	// What a standby has answered waits for nobody. A leader that goes on falling behind it gives way.
+	if s.unanswered.Load() >= s.peak().Unanswered() && !(s.group.Status().Outrun && slices.ContainsFunc(taps, isNamed)) {
 		done(machine.Verdicts{}, protocol.Busy)
 		return
 	}
@@ -64,3 +65,5 @@ func (s *replica) order(taps []machine.Tap, done func(machine.Verdicts, error)) 
 		done(verdicts, cmp.Or(membership.Err(err), refused))
 	})
 }
+
+func isNamed(tap machine.Tap) bool { return tap.Origin != nil }

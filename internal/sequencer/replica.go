@@ -383,7 +383,7 @@ func (s *replica) applyWith(apply func() any) any {
 		result := s.applyNow(apply)
 		missing, lacksKey := result.(machine.MissingKeyError)
 		if !lacksKey {
-			s.neighbours.answer(result)
+			s.neighbours.answer(result, s.group)
 			return result
 		}
 		if !s.awaitKey(missing.Key) {

@@ -48,8 +48,8 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	open := make(chan struct{}, maxOpenGroups)
-	answers := make(chan *kestrelv1.Verdicts, maxOpenGroups) // so that the apply goroutine never waits here
-	early := make(chan *kestrelv1.Verdicts, maxOpenGroups)   // to groups that it sent to the leader
+	answers := make(chan judged, maxOpenGroups) // so that the apply goroutine never waits here
+	early := make(chan judged, maxOpenGroups)   // to groups that it sent to the leader
 	heard := &lastHeard{opened: time.Now()}
 	go func() {
 		defer stop()
@@ -83,10 +83,10 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 		response.Verdicts = response.Verdicts[:0]
 		select {
 		case answer := <-answers:
-			response.Verdicts = withWaiting(append(response.Verdicts, answer), answers)
+			response.Verdicts = withWaiting(append(response.Verdicts, answer.describe()), answers)
 			answered = len(response.Verdicts)
 		case answer := <-early:
-			response.Verdicts = withWaiting(append(response.Verdicts, answer), early)
+			response.Verdicts = withWaiting(append(response.Verdicts, answer.describe()), early)
 		case <-leadershipChanged:
 		case <-readyChanged:
 		case <-ticker.C:
@@ -96,9 +96,9 @@ func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func withWaiting(answers []*kestrelv1.Verdicts, waiting <-chan *kestrelv1.Verdicts) []*kestrelv1.Verdicts {
+func withWaiting(answers []*kestrelv1.Verdicts, waiting <-chan judged) []*kestrelv1.Verdicts {
 	for range len(waiting) {
-		answers = append(answers, <-waiting)
+		answers = append(answers, (<-waiting).describe())
 	}
 	return answers
 }
@@ -114,9 +114,9 @@ func (h *lastHeard) since() time.Duration {
 	return time.Since(h.opened.Add(time.Duration(h.after.Load())))
 }
 
-func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers, early chan<- *kestrelv1.Verdicts) error {
+func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers, early chan<- judged) error {
 	var taps []machine.Tap
-	var farGateway uint64 // its ID, if it is at another site
+	var gateway uint64 // its ID, if standbys may answer it
 	request := new(kestrelv1.OrderRequest)
 	for first := true; ; first = false {
 		if err := conn.Receive(request); err != nil {
@@ -124,17 +124,14 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 		}
 		heard.mark()
 		s.gatewayHeard.mark()
-		switch {
-		case !first || request.GetSite() == "" || request.GetGateway() == 0:
-		case request.GetSite() != s.sites()[s.ID]:
-			farGateway = request.GetGateway()
-		default:
-			defer s.neighbours.add(request.GetGateway(), func(group uint64, verdicts machine.Verdicts) {
+		if first && request.GetGateway() != 0 && spansSites(s.sites(), s.ID) {
+			gateway = request.GetGateway()
+			defer s.neighbours.add(gateway, neighbour{isNear: request.GetSite() == s.sites()[s.ID], answer: func(group uint64, verdicts machine.Verdicts) {
 				select {
-				case early <- describeVerdicts(group, verdicts, nil):
+				case early <- judged{group: group, verdicts: verdicts}:
 				default:
 				}
-			})()
+			}})()
 		}
 		if len(request.GetRequests()) == 0 {
 			continue
@@ -150,22 +147,30 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 			return ctx.Err()
 		}
 		group := request.GetGroup()
-		if farGateway != 0 {
-			tapwire.SetOrigin(taps, farGateway, group)
+		if gateway != 0 {
+			tapwire.SetOrigin(taps, gateway, group)
 		}
 		clock := time.Since(heard.opened).Milliseconds()
 		deadlines := request.GetDeadlinesMs()
 		late := func(place int) bool { return place < len(deadlines) && deadlines[place] < clock }
 		s.order.Except(late, machine.Verdict{Kind: machine.Retry, Shed: true, Failure: protocol.Busy}, taps, func(verdicts machine.Verdicts, err error) {
-			answers <- describeVerdicts(group, verdicts, err)
+			answers <- judged{group, verdicts, err}
 		})
 	}
 }
 
-func describeVerdicts(group uint64, verdicts machine.Verdicts, err error) *kestrelv1.Verdicts {
+// judged is a group's outcome as the apply goroutine leaves it. The connection's own goroutine does the rest.
+type judged struct {
+	group    uint64
+	verdicts machine.Verdicts
+	err      error
+}
+
+func (j judged) describe() *kestrelv1.Verdicts {
+	verdicts := j.verdicts
 	described := &kestrelv1.Verdicts{
-		Group:          group,
-		Failure:        string(protocol.CodeOf(err)),
+		Group:          j.group,
+		Failure:        string(protocol.CodeOf(j.err)),
 		Each:           make([]kestrelv1.Verdict, len(verdicts.Each)),
 		Positions:      make([]uint64, len(verdicts.Each)),
 		ForgottenBelow: uint64(verdicts.ForgottenBelow),

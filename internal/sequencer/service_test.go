@@ -18,7 +18,7 @@ import (
 func TestATapThatIsOutOfTimeIsNotLogged(t *testing.T) {
 	w := newRunningWorld(t, someRiders)
 	s := &service{replica: w.leader.replica, order: func(taps []machine.Tap, done func(machine.Verdicts, error)) { done(echo(taps), nil) }}
-	answers := make(chan *kestrelv1.Verdicts, 1)
+	answers := make(chan judged, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
 		if conn, err := rpc.AcceptFramed(response, r, maxGroupBytes); err == nil {
 			defer conn.Close()
@@ -46,7 +46,7 @@ func TestATapThatIsOutOfTimeIsNotLogged(t *testing.T) {
 		request.DeadlinesMs = c.deadlines
 		w.must(line.Send(&request))
 		w.must(line.Flush())
-		if got := <-answers; !slices.Equal(got.Positions, c.positions) || !maps.Equal(got.Failures, c.failures) || (got.Each[0] == kestrelv1.Verdict_VERDICT_SHED) != (c.failures != nil) {
+		if got := (<-answers).describe(); !slices.Equal(got.Positions, c.positions) || !maps.Equal(got.Failures, c.failures) || (got.Each[0] == kestrelv1.Verdict_VERDICT_SHED) != (c.failures != nil) {
 			t.Errorf("with the deadlines %v, the verdicts are %v", c.deadlines, got)
 		}
 	}

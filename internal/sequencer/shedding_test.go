@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/machine"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -12,9 +13,12 @@ import (
 type stuckGroup struct {
 	Group
 	waiting []func(any, error)
+	outrun  bool
 }
 
-func (*stuckGroup) Status() raft.Status { return raft.Status{Leading: true, Term: 1} }
+func (g *stuckGroup) Status() raft.Status {
+	return raft.Status{Leading: true, Term: 1, Outrun: g.outrun}
+}
 
 func (g *stuckGroup) Propose(_ []byte, done func(any, error)) { g.waiting = append(g.waiting, done) }
 
@@ -39,5 +43,17 @@ func TestALeaderThatIsBehindTakesOnNoMore(t *testing.T) {
 	group.waiting[0](machine.Verdicts{}, nil)
 	if err := offer(); err != nil {
 		t.Errorf("with room again, a group is answered with %v", err)
+	}
+	group.outrun = true
+	if err := offer(); err != protocol.Busy {
+		t.Errorf("a group that no standby may answer is answered with %v", err)
+	}
+	tapwire.SetOrigin(taps, 7, 1)
+	if err := offer(); err != nil {
+		t.Errorf("though a standby keeps up, a group is answered with %v", err)
+	}
+	group.outrun = false
+	if err := offer(); err != protocol.Busy {
+		t.Errorf("though no standby keeps up, a group is answered with %v", err)
 	}
 }

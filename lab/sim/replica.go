@@ -191,22 +191,25 @@ func (n *replicaNode) order(tap *tapwire.Tap, request *protocol.Request, done fu
 	}
 	var gateway uint64
 	sites := n.group.sites
-	if site := sites[n.replicas[n.random.IntN(len(n.replicas))].id]; site != sites[n.id] && n.Status().Leading {
+	if site := sites[n.replicas[n.random.IntN(len(n.replicas))].id]; sites != nil && n.Status().Leading {
 		n.groups++
 		gateway = n.groups
 		until := n.now + callTimeout
 		for _, near := range n.replicas {
-			if near.up && sites[near.id] == site {
-				near.inline.AddNeighbour(gateway, func(_ uint64, verdicts machine.Verdicts) {
+			if near.up {
+				near.inline.AddNeighbour(gateway, sites[near.id] == site, func(_ uint64, verdicts machine.Verdicts) {
 					if !judged && n.now < until {
 						n.reach("verdict from a standby")
+						if site == sites[n.id] {
+							n.reach("verdict from a standby to the leader's site")
+						}
 						hear(near, verdicts)
 					}
 				})
 			}
 		}
 	}
-	n.inline.OrderFromAfar(gateway, 1, tap.Append(nil), func(verdicts machine.Verdicts, err error) {
+	n.inline.OrderFrom(gateway, 1, tap.Append(nil), func(verdicts machine.Verdicts, err error) {
 		if err != nil {
 			done(nil, err)
 			return

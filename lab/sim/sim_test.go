@@ -29,7 +29,7 @@ var (
 var rare = []string{
 	"run at the real depths", "run with both groups at five", "run from version 3", "run from version 4", "run with fees", "run with a crowd",
 	"confirmed", "confirmed again", "confirmed by a look-up", "confirmation held to its position", "verdict after the faults",
-	"verdict from a standby", "entry applied before its leader has committed it",
+	"verdict from a standby", "verdict from a standby to the leader's site", "entry applied before its leader has committed it",
 	"guaranteed", "covered after insufficient_funds", "unguaranteed payment failed", "void mined", "draw mined", "batch sealed again",
 	"entry applied while fenced", "entry applied while holding", "entry applied while rejoining",
 	"ambush", "checkpoint fetched", "all sequencer disks lost",

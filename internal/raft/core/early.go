@@ -9,6 +9,7 @@ import (
 
 // A follower at another site than the leader's would hear of a commit a whole round trip after it got the entry. So
 // members copy their acknowledgements to it, and it counts them as the leader will (journal/decisions/710).
+// So does a follower beside the leader, which then needs nothing more of a slow leader than the entry (journal/decisions/800).
 //
 // Invariant: a follower commits only what its leader would, given the same acknowledgements. They are of the present
 // term and of running incarnations (see peers), the entry is of that term, and the members are the leader's: both have
@@ -29,11 +30,12 @@ func (c *Core) shareAcknowledgement(acknowledged wire.Position) {
 		return
 	}
 	self.acknowledged = acknowledged
-	// By way of a third site it would come no sooner than the leader's own word.
+	// It goes between the leader's site and another, or within another. By way of a third site it would come late.
 	ours := c.sites[c.config.ID]
 	leaders := c.sites[c.leader]
 	for _, member := range c.membership.Members {
-		if theirs := c.sites[member.ID]; member.ID != c.config.ID && theirs != leaders && (ours == leaders || ours == theirs) {
+		theirs := c.sites[member.ID]
+		if member.ID != c.config.ID && member.ID != c.leader && ((ours == leaders) != (theirs == leaders) || ours == theirs && ours != leaders) {
 			c.send(member.ID, &wire.Message{Kind: wire.KindPing, Raft: wire.Raft{Term: acknowledged.Term, Index: acknowledged.Index}})
 		}
 	}

@@ -45,9 +45,10 @@ func TestFarMembersCommitBeforeAnythingHasGoneBackToTheLeader(t *testing.T) {
 		sent, applied []wire.ID
 	}{
 		{3, []wire.ID{2, 3}, []wire.ID{2, 3}},
-		{5, []wire.ID{2, 3, 4, 5}, []wire.ID{2, 3, 5}},
+		{5, []wire.ID{2, 3, 4, 5}, []wire.ID{2, 3, 4, 5}},
 		{5, []wire.ID{2, 3, 5}, []wire.ID{2, 5}},
 		{5, []wire.ID{3, 4}, []wire.ID{3}},
+		{5, []wire.ID{2, 4, 5}, []wire.ID{2, 4, 5}},
 		{5, []wire.ID{3}, nil},
 		{5, []wire.ID{4}, nil},
 	} {

@@ -36,8 +36,9 @@ type judge struct {
 	marks []mark // one for each recent heartbeat, the newest last
 	// lostEntries says that a connection has failed under the entries that are overdue.
 	lostEntries bool
-	lateTicks   int // spent with overdue commands, less those spent with none
-	calmTicks   int // for which this member has led with nothing overdue
+	outrun      bool // as in Status
+	lateTicks   int  // spent with overdue commands, less those spent with none
+	calmTicks   int  // for which this member has led with nothing overdue
 
 	giveWays, recentGiveWays int
 	gaveWayAt                uint64
@@ -85,10 +86,20 @@ func (c *Core) addMark() {
 	c.judge.marks = append(c.judge.marks[max(0, len(c.judge.marks)-kept):], now)
 }
 
+// leaderIsOutrun goes by what the last heartbeat, or its answers, said of the others' machines.
+func (c *Core) leaderIsOutrun() bool {
+	j := &c.judge
+	if c.role == raft.StateLeader {
+		return c.machine.applied.Index < j.ago(queueHeartbeats).peersApplied && j.ago(0).peersApplied >= j.ago(c.timeoutHeartbeats()).commit
+	}
+	return c.leader != 0 && c.peer(c.leader).applied < j.ago(queueHeartbeats).applied
+}
+
 // tickJudge runs once in a heartbeat.
 func (c *Core) tickJudge() {
 	c.addMark()
 	j := &c.judge
+	j.outrun = c.leaderIsOutrun()
 	j.lostEntries = j.lostEntries && c.commitOverdue()
 	if c.now-j.gaveWayAt > forgetTimeouts*uint64(c.config.ElectionTicks) || j.calmTicks >= transitTimeouts*c.config.ElectionTicks {
 		j.recentGiveWays = 0

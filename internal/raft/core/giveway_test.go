@@ -364,3 +364,31 @@ func TestJitterCausesNoElection(t *testing.T) {
 		}
 	}
 }
+
+func TestAllKnowWhenALeadersMachineIsOutrun(t *testing.T) {
+	for name, c := range map[string]struct {
+		slowUpTo wire.ID
+		outrun   []bool
+	}{
+		"nobody is slow":     {0, []bool{false, false, false}},
+		"the leader is slow": {1, []bool{true, true, true}},
+		"so is a follower":   {2, []bool{true, false, true}},
+		"all are slow":       {3, []bool{false, false, false}},
+	} {
+		w := halting(3, func(*node, part) int { return 0 })
+		outrun := func() (all []bool) {
+			for _, n := range w.nodes {
+				all = append(all, n.Status().Outrun)
+			}
+			return all
+		}
+		w.burst(3, func(n *node) bool { return n.id <= c.slowUpTo })
+		if !slices.Equal(outrun(), c.outrun) {
+			t.Errorf("%s: the members say %v", name, outrun())
+		}
+		w.pace = nil
+		if w.run(electionTicks, 1); slices.Contains(outrun(), true) {
+			t.Errorf("%s: afterwards the members say %v", name, outrun())
+		}
+	}
+}

@@ -173,7 +173,7 @@ type OrderRequest struct {
 	Requests []byte                 `protobuf:"bytes,2,opt,name=requests,proto3" json:"requests,omitempty"` // checked requests, each after its attempt and purpose, and without the chain's identity
 	// For each request, the clock_ms after which it is to be answered busy, and not logged. Empty if the replica gives no clock.
 	DeadlinesMs []int64 `protobuf:"varint,3,rep,packed,name=deadlines_ms,json=deadlinesMs,proto3" json:"deadlines_ms,omitempty"`
-	// These two are in a connection's first request. A replica at the same site also answers the groups that go to a leader elsewhere.
+	// These two are in a connection's first request. A standby at the same site also answers the groups that go to the leader, and so does any while the leader lags.
 	Gateway       uint64 `protobuf:"fixed64,4,opt,name=gateway,proto3" json:"gateway,omitempty"` // a secret, drawn at each start. No two of its groups have one number
 	Site          string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`         // empty if the cluster names none
 	unknownFields protoimpl.UnknownFields
