@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-var recomputedAccounts = flag.Int("accounts", 20_000_000, "how many accounts BenchmarkRecompute has")
+var benchAccounts = flag.Int("accounts", 20_000_000, "how many accounts the benchmarks have")
 
 // What a restart does once it has read its files. As many fares of each page's are not final as at a country's peak.
 func BenchmarkRecompute(b *testing.B) {
@@ -24,7 +24,7 @@ func BenchmarkRecompute(b *testing.B) {
 	keys, table := final.State.Parts()
 	first := table.Len()
 	draw := func(height protocol.Height) protocol.Nonce { return protocol.NewOrder(height, rand.Uint32()>>6).Try(0) }
-	for i := range *recomputedAccounts {
+	for i := range *benchAccounts {
 		keys.Add((*protocol.Key)(binary.BigEndian.AppendUint64(make([]byte, protocol.KeySize-8), uint64(i))))
 		opened := table.Open()
 		table.Credit(opened, 100_00)
@@ -38,9 +38,9 @@ func BenchmarkRecompute(b *testing.B) {
 	m.finalized.hash()
 	m.signer = &scenario.Operator
 	m.state = final.State
-	fares := *recomputedAccounts / 16
+	fares := *benchAccounts / 16
 	for range fares {
-		from := protocol.AccountIndex(first + rand.IntN(*recomputedAccounts))
+		from := protocol.AccountIndex(first + rand.IntN(*benchAccounts))
 		m.add(&protocol.Op{Kind: protocol.KindPay, From: from, Amount: 1, Nonce: draw(1), Expiry: protocol.DefaultLifetime, Attempt: 1})
 	}
 	for b.Loop() {
