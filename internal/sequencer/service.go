@@ -154,7 +154,7 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 		deadlines := request.GetDeadlinesMs()
 		late := func(place int) bool { return place < len(deadlines) && deadlines[place] < clock }
 		s.order.Except(late, machine.Verdict{Kind: machine.Retry, Shed: true, Failure: protocol.Busy}, taps, func(verdicts machine.Verdicts, err error) {
-			answers <- judged{group, verdicts, err}
+			answers <- judged{group: group, verdicts: verdicts, err: err}
 		})
 	}
 }

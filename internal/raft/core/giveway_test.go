@@ -387,7 +387,8 @@ func TestAllKnowWhenALeadersMachineIsOutrun(t *testing.T) {
 			t.Errorf("%s: the members say %v", name, outrun())
 		}
 		w.pace = nil
-		if w.run(electionTicks, 1); slices.Contains(outrun(), true) {
+		w.run(electionTicks, 1)
+		if slices.Contains(outrun(), true) {
 			t.Errorf("%s: afterwards the members say %v", name, outrun())
 		}
 	}
