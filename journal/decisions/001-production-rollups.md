@@ -1,5 +1,7 @@
 # 001: What should we take from production rollups?
 
+**This still holds.**
+
 ## The problem
 
 Three things decide whether a rider's money depends on the operator: what happens

@@ -1,5 +1,7 @@
 # 002: Re-execution, fraud proofs or validity proofs for settlement?
 
+**This still holds.**
+
 ## The problem
 
 The bridge pays claims against a burn root. If it takes that root from the

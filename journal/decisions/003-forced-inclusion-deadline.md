@@ -1,5 +1,7 @@
 # 003: How is the deadline for forced inclusion kept?
 
+**This still holds.**
+
 ## The problem
 
 The promise (P3) is that a request queued in block h is processed by block h+D.

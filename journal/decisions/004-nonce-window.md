@@ -1,5 +1,7 @@
 # 004: A strict nonce count, or a window with gaps?
 
+**This holds in part.** The window holds. Wallets now sign orders, which have a window of their own ([102](102-packing-the-window-of-orders.md), [700](700-what-does-a-full-window-forget-first.md)).
+
 ## The problem
 
 A nonce stops a signed payment from being charged twice. A strict count does not

@@ -1,5 +1,7 @@
 # 005: Which Raft library, and which write-ahead log?
 
+**This still holds.**
+
 ## The problem
 
 Two very different users need the same guarantee. The sequencer makes thousands of small

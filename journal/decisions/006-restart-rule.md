@@ -1,5 +1,7 @@
 # 006: When may a restarted Raft member trust its disk?
 
+**This holds in part.** The poll holds. A member may also join on a fresh entry ([570](570-joining-on-a-fresh-entry.md)).
+
 ## The problem
 
 Raft assumes that a disk remembers. Say members 1 and 2 commit an entry that 3 lacks, 1 goes

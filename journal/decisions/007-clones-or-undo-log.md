@@ -1,5 +1,7 @@
 # 007: Clones or an undo log for reorgs and rebases?
 
+**This still holds.**
+
 ## The problem
 
 Three things have to go back in time. A reorg unwinds the bridge: funds, queue,

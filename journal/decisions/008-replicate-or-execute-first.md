@@ -1,5 +1,7 @@
 # 008: Should the sequencer replicate first, or execute first?
 
+**This holds in part.** It still replicates first. The rebase is gone ([510](510-what-does-the-sequencer-do-after-an-outage.md)).
+
 ## Replicate first, or execute first?
 
 A leader can execute a request and replicate the result, or replicate the request

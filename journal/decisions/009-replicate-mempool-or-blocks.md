@@ -1,5 +1,7 @@
 # 009: Should base nodes replicate their mempool, or their blocks?
 
+**This still holds.**
+
 ## The problem
 
 A base node has to make a block every 2 s whatever is in it. An ordinary block holds some 5 MB of batches, a burst 64 MB,

@@ -1,5 +1,7 @@
 # 010: How does a follower store receipts that a reorg may orphan?
 
+**This holds in part.** The one log of all forks holds. Its format has changed ([197](197-what-a-follower-keeps-of-a-payment.md)).
+
 ## The problem
 
 A follower has to say what became of any request, list any account's history, and

@@ -1,5 +1,7 @@
 # 011: How does an exit resume after an interruption?
 
+**This holds in part.** An exit still keeps no state. It has no nonce ([047](047-exit-replay-protection.md)), and takes its proofs from base nodes ([059](059-base-node-index.md)).
+
 ## The problem
 
 `kestrel exit` runs on the worst day. The operator is dead or hostile, there may be

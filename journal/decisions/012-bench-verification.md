@@ -1,5 +1,7 @@
 # 012: How does bench verify outcomes without disturbing latency?
 
+**This still holds.**
+
 ## The problem
 
 `kestrel bench` has two jobs that pull against each other. It has to find out what became

@@ -1,5 +1,7 @@
 # 013: How are the bridge's rules tested at their boundaries?
 
+**This still holds.**
+
 ## The problem
 
 The bridge's rules meet at boundaries: eligible, overdue, last call, final, fixed. A reorg can land on either side of each. Scripts

@@ -1,5 +1,7 @@
 # 014: Is the restart rule safe and live in every interleaving?
 
+**This still holds.**
+
 ## The problem
 
 The restart rule ([006](006-restart-rule.md)) had scripted tests and random histories. Those show

@@ -1,5 +1,7 @@
 # 015: How is the whole system tested deterministically?
 
+**This still holds.**
+
 ## The problem
 
 Real processes give a few faults a minute and never the same run twice. The bugs that worry us need two or

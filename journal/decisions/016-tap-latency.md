@@ -1,5 +1,7 @@
 # 016: Which transport and batching give a tap low latency?
 
+**This holds in part.** Framed connections and groups hold. A poll loop reads them ([031](031-gateway-poll-loop.md)).
+
 The first complete system ([the baseline](../../docs/performance.md)) did the obvious thing
 at each step: a Connect stream for each gate, every tap sent on the moment it arrived, one
 batch a block, and all cores for any big job. It kept every promise at 30,000 payments a

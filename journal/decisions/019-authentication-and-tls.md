@@ -1,5 +1,7 @@
 # 019: How are peers and clients authenticated?
 
+**This still holds.**
+
 ## The problem
 
 The system first ran in plaintext, with two tokens. Reading it as an attacker would turned up four things.

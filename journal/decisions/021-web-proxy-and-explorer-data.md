@@ -1,5 +1,7 @@
 # 021: How do pages reach the nodes, and what is the explorer sent?
 
+**This holds in part.** The relay and the overview hold. A page with a key calls base nodes directly ([082](082-key-access-without-the-operator.md)).
+
 ## The problem
 
 A wallet page needs three parties: a follower for proofs, the base chain for deposits and exits, and a gateway for payments. An

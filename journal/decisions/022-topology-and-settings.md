@@ -1,5 +1,7 @@
 # 022: How are a deployment and its settings declared?
 
+**This still holds.**
+
 ## The problem
 
 `kestrel init` wrote every secret of both parties into one directory, and its help listed which files to copy where. The

@@ -1,5 +1,7 @@
 # 023: How does a browser exit without a copy of the state?
 
+**This has been replaced.** Base nodes now serve an exit's proofs ([059](059-base-node-index.md)), and the page calls them directly ([082](082-key-access-without-the-operator.md)).
+
 ## The problem
 
 `kestrel exit` believes nobody, and pays for that with a copy of the state: a 196 MB genesis and 930 MiB of

@@ -1,5 +1,7 @@
 # 024: Pebble or sorted runs for a follower's history index?
 
+**This still holds.**
+
 ## The problem
 
 A follower has to find a receipt by its ID, and an account's receipts newest first. [The first

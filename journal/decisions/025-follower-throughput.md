@@ -1,5 +1,7 @@
 # 025: How does a follower keep up with 300,000 payments a second?
 
+**This still holds.**
+
 ## The problem
 
 At 300,000 payments a second, eight cores have 27 µs for each. A follower took about 34, of which some 20 were the signature. And it

@@ -1,5 +1,7 @@
 # 026: How does a new follower answer before it has replayed the chain?
 
+**This still holds.**
+
 ## The problem
 
 A follower with an empty disk replayed the chain from its genesis before it answered anything, and that is just when a rider may need one: the operator

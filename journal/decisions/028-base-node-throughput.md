@@ -1,5 +1,7 @@
 # 028: Can one base node verify 300,000 payments a second?
 
+**This holds in part.** Every node still checks each signature, in large groups. The verifier is now our own ([181](181-signatures-in-lanes.md)).
+
 Every base node verifies every signature. At 28 µs a payment, 300,000 a second would take 8.4 cores, and the
 aim was a machine with 8. The question was whether a node needs more machines to check signatures for it. It does not.
 

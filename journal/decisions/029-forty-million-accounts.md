@@ -1,5 +1,7 @@
 # 029: How do forty million accounts fit in memory?
 
+**This holds in part.** Keys and rows are now pooled and packed ([650](650-where-do-deposited-keys-live.md), [651](651-how-do-two-states-share-their-accounts.md)).
+
 With 40 million accounts a base node took 20 s to start, and at 300,000 payments a second grew to 13.2 GiB even with the collector already
 held back. The figures are from the same busy machine and lone node as [entry 028](028-base-node-throughput.md).
 

@@ -1,5 +1,7 @@
 # 030: Can one sequencer order 300,000 payments a second?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The problem
 
 300,000 payments a second over 40 million accounts, on machines of eight cores. The first try, at 200,000/s through 16 gateways,

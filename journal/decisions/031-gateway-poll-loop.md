@@ -1,5 +1,7 @@
 # 031: Goroutines or a poll loop for a gateway's connections?
 
+**This still holds.**
+
 ## The problem
 
 A gateway spent about 130 µs on a tap at 30,000/s, of which the signature was under a third. A profile put 29% in Go's scheduler: every tap woke a

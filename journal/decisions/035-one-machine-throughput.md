@@ -1,5 +1,7 @@
 # 035: How does one machine serve 120,000 payments a second?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The problem
 
 At 120,000 payments a second one machine had a p99 of 74 ms with `--taps-first`, and the aim is 50. The best run made for this entry had 52.6 ms, and [a later one](#later) 21.6.

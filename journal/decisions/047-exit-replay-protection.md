@@ -1,5 +1,7 @@
 # 047: What protects an exit from replay, if not a nonce?
 
+**This still holds.**
+
 ## The problem
 
 An exit was a forced burn of everything. Like any request it had a nonce, which the wallet drew at random from far above any in use.

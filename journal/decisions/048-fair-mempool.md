@@ -1,5 +1,7 @@
 # 048: How does the mempool share a block fairly?
 
+**This still holds.**
+
 ## The problem
 
 The pool was first come, first served, and refused newcomers when full. Accounts were free, so 368,640 of them could keep the forced lane full for ever, and a rider

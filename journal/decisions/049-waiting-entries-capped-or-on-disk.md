@@ -1,5 +1,7 @@
 # 049: Should waiting entries be capped, or kept on disk?
 
+**This holds in part.** The cap holds. Entries beyond two million wait on disk ([663](663-how-does-a-whole-country-exit.md)).
+
 ## The problem
 
 An entry waits in every node's memory until a batch processes it, and with no operator that takes D − 48 blocks. Full lanes for 852 blocks are 63 million deposits and forced requests,

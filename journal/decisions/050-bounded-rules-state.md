@@ -1,5 +1,7 @@
 # 050: Which state can the rules forget?
 
+**This still holds.**
+
 ## The problem
 
 One cent, sent round in full lanes, ran a base node out of memory in 8 minutes, and honest top-ups would have in a month. The rules held five things that only ever grew.

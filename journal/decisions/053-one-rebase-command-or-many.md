@@ -1,5 +1,7 @@
 # 053: One replicated command for a rebase, or many?
 
+**This has been replaced.** A batch never goes stale, so there is no rebase ([510](510-what-does-the-sequencer-do-after-an-outage.md)).
+
 ## The problem
 
 A rebase was one replicated command that held every entry, every adopted batch and perhaps a checkpoint. A command has at most 1 GiB, so after 6.7 million

@@ -1,5 +1,7 @@
 # 054: When is a tap safe to confirm after an outage?
 
+**This has been replaced.** The sequencer posts the same batches again ([510](510-what-does-the-sequencer-do-after-an-outage.md)), and only contested taps wait ([514](514-which-taps-wait-after-an-outage.md)).
+
 ## The problem
 
 Back from an outage, the sequencer confirmed taps while it worked through the queue, and a reorg let fallbacks overtake its first batches. 164 taps were dropped.

@@ -1,5 +1,7 @@
 # 055: Where does the sequencer get the queue's entries?
 
+**This still holds.**
+
 ## The problem
 
 The leader called `GetQueue` at each block, in one line with every stranger, and sealed and posted nothing until it had the answer. 33 small reads a second stopped all batches while

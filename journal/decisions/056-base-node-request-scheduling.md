@@ -1,5 +1,7 @@
 # 056: How does a base node schedule its clients' requests?
 
+**This still holds.**
+
 ## The problem
 
 All heavy reads waited in one line of eight, and a `GetQueue` loaded and decoded whole blocks for a few entries. So 33 small reads a second stopped every

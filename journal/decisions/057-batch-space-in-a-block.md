@@ -1,5 +1,7 @@
 # 057: How much room should a block give to batches?
 
+**This still holds.**
+
 ## The problem
 
 A batch's signatures were checked 40 blocks after it was posted, and its roots are due after 64. A hostile operator could post 40 blocks of forgeries before any node had looked at one.

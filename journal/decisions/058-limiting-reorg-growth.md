@@ -1,5 +1,7 @@
 # 058: How is a reorg kept from speeding up the chain?
 
+**This still holds.**
+
 ## The problem
 
 Riders count on deadlines taking time, so a production chain refuses `Hurry`. But a reorg may add 8 blocks, and nothing limited reorgs: the administrator passed 900 blocks in 220 ms.

@@ -1,5 +1,7 @@
 # 059: Pebble or sorted runs for a base node's index?
 
+**This still holds.**
+
 ## The problem
 
 A base node kept every request ID and payout in memory. They now go to disk, with a list of each key's unpaid burns, so that base nodes can serve an exit's proofs.

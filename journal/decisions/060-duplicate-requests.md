@@ -1,5 +1,7 @@
 # 060: How does a base node detect a duplicate request?
 
+**This still holds.**
+
 ## The problem
 
 The rules no longer hold request IDs ([050](050-bounded-rules-state.md)). A forced payment that failed for want of money has not used its nonce, so

@@ -1,5 +1,7 @@
 # 061: How much memory does a base node need?
 
+**This holds in part.** Crowded recent blocks are now kept on disk ([301](301-recent-blocks-on-disk.md)).
+
 ## The problem
 
 The advice was 8 GiB, from an honest peak that uses 1.2. With the IDs, payouts and burns on disk, memory no longer grows with age. The question was whether it

@@ -1,5 +1,7 @@
 # 062: How is the burn log kept on disk?
 
+**This still holds.**
+
 ## The problem
 
 Base nodes and followers held every burn and the whole tree over them in memory, about 140 bytes a burn for ever. Five million top-ups and

@@ -1,5 +1,7 @@
 # 063: How is a follower's memory bounded?
 
+**This still holds.**
+
 ## The problem
 
 P10 says that neither age nor traffic raises a node's memory. We listed all that a follower keeps beyond a block, and wrote a test that compares its live heap after

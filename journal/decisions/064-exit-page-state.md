@@ -1,5 +1,7 @@
 # 064: What may an exit page remember, and whom may it ask?
 
+**This still holds.**
+
 ## The problem
 
 The page's exit was a forced burn with a nonce. A queued request is public, so a gateway could name that nonce as the rider's next, and one fare took it.

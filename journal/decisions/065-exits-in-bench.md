@@ -1,5 +1,7 @@
 # 065: How does bench send an exit?
 
+**This still holds.**
+
 Every other row's bytes follow from the workload, so bench signs them before the clock starts, and the audit finds a request's row from its
 sender and nonce. An exit has no nonce and signs a height. Three things had to be decided.
 

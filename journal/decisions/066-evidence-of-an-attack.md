@@ -1,5 +1,7 @@
 # 066: How does a drill show that its attack was real?
 
+**This still holds.**
+
 ## The problem
 
 `drill lockout` passes if 10,000 riders get out in time. They would also get out if the attackers had crashed, been throttled or been too slow,

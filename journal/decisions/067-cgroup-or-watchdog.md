@@ -1,5 +1,7 @@
 # 067: A cgroup or a watchdog to limit a node's memory in drills?
 
+**This still holds.**
+
 ## The problem
 
 A node that needs more memory than we advise must fail a drill, as it would fail on a machine of that size. Until now the drills only reported the peak.

@@ -1,5 +1,7 @@
 # 068: How does the exhaustive search find starvation?
 
+**This still holds.**
+
 ## The problem
 
 P1 to P5 fail in one block, so the search of [013](013-exhaustive-search.md) finds a fault within three moves. P9 fails only after

@@ -1,5 +1,7 @@
 # 069: Which faults excuse a delay in the simulation's checks?
 
+**This still holds.**
+
 ## The problem
 
 P9 is for a rider who can reach a base node, and the stricter P7 is about what the sequencer knows. In the simulation of [015](015-deterministic-simulation.md) she

@@ -1,5 +1,7 @@
 # 071: How large may one response be?
 
+**This still holds.**
+
 ## The problem
 
 In the lockout drill at full size, 48 addresses left large answers unread and kept a base node's 1 GiB of room for them full. The node then hangs up on the address that holds most.

@@ -1,5 +1,7 @@
 # 072: How does a batch get into a crowded base node?
 
+**This still holds.**
+
 **The problem.** At full size, `drill lockout`'s operator could not post. A node that is short of room for uploads turns away the address that holds most,
 and among some hundreds of addresses that is the one with a batch of 8 MiB. We first made the drill post batches of 1 MiB. A review pointed out that this
 mended the attack and not the system: a node cannot tell that operator from an honest one, so a stranger could stop every gate's confirmations from becoming final.

@@ -1,5 +1,7 @@
 # 073: When is a block announced?
 
+**This still holds.**
+
 ## The problem
 
 In the lockout drill at full size, two blocks of 361 came more than 2.5 s after the one before. The worst took 1.03 s to make, after a light one, and a block is begun at most 0.4 s early.

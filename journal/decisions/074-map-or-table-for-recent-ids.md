@@ -1,5 +1,7 @@
 # 074: A Go map or a table of our own for the recent IDs?
 
+**This still holds.**
+
 ## The problem
 
 With every lane full, a base node's memory went on growing after its fifth minute. Heap profiles of `soak-lanes --scale 0.4`, taken each minute, put 218 MB of the growth in three minutes

@@ -1,5 +1,7 @@
 # 075: How does the sequencer know which gate a fare has opened?
 
+**This holds in part.** The attempt holds. It is now kept in the batch, and looked up once that is final ([511](511-where-is-a-verdict-made.md)).
+
 ## The problem
 
 A confirmation said only that a payment had taken effect, and was given to whoever sent its bytes. Those are in every block. One copied fare opened five gates (S9).

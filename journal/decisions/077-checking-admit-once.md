@@ -1,5 +1,7 @@
 # 077: How does bench check that a fare opens one gate?
 
+**This still holds.**
+
 **The problem.** P11 says that only the attempt that executed a payment is told to open. The chain does not record attempts, and bench believes only the chain
 and what its gates were told. Counting confirmations is not enough. It misses a gate that opens for a payment which a collect executed, or whose own answer was lost,
 and it is wrong after P7's exceptions, when a payment can really be executed a second time.

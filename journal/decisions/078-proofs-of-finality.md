@@ -1,5 +1,7 @@
 # 078: How is a payment proved final, and a declined one kept from being charged?
 
+**This holds in part.** Receipts by position hold. A refusal is now posted ([511](511-where-is-a-verdict-made.md)).
+
 **The problem.** An internal review (S8, S10) put lying servers in front of the command line. A follower made an invented payment of a million `final`, and denied
 a real burn. A gateway that declined twice, and raised the nonce that it reported, had one fare of 2.75 charged three times. `test/liars_test.go` has these and eleven more.
 

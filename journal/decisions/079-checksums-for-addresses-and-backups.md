@@ -1,5 +1,7 @@
 # 079: How are typos in addresses and backups caught?
 
+**This still holds.**
+
 **The problem (S13).** Addresses and backups were bare hexadecimal. `TestATypoInAnAddressMovesNoMoney`, run on the old code, sent 500.00 to an address with
 one wrong digit and got `posted`. Bech32m and BIP-39 were given. Three things were left to decide.
 

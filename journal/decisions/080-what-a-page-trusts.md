@@ -1,5 +1,7 @@
 # 080: What may a page believe, and which nonce does a replacement take?
 
+**This holds in part.** What a page may believe holds. A purchase is now its order ([540](540-what-the-pages-stopped-guessing.md)).
+
 ## The problem
 
 Findings S8, S10 and S14 all held for the pages. `web/test/lies.test.ts` was written first, and all 11 tests that it then had failed on the old code.

@@ -1,5 +1,7 @@
 # 081: Should a phone keep the seed?
 
+**This still holds.**
+
 **The problem.** A backup was one private key in hexadecimal. A typo in it opened an empty wallet, and pressing "I have kept it" counted as having one (S13).
 It is now twelve words, from which each phone's key is derived. A phone's balance is meant to be the most that its thief can take, and a phone that keeps the words gives away every other phone.
 

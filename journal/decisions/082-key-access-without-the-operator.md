@@ -1,5 +1,7 @@
 # 082: How does a rider reach her key when the operator is gone?
 
+**This still holds.**
+
 ## The problem
 
 The exit needed only the base chain, but the page that ran it needed the operator three times over (S12). A follower served its code, the key

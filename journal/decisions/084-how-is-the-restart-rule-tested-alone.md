@@ -1,5 +1,7 @@
 # 084: How is the restart rule tested alone?
 
+**This still holds.**
+
 **The problem.** The restart rule ([006](006-restart-rule.md)) was spread over Raft's core, and ran only with the library, a store and a network around it.
 Its model ([014](014-restart-rule-model.md)) was a second copy of the rule, and nothing showed that the two agreed.
 

@@ -1,5 +1,7 @@
 # 086: Pebble's file-system interface, or our own?
 
+**This still holds.**
+
 ## The problem
 
 A node reached its files in four ways. The Raft log had a small interface, with a disk in memory for power cuts. The follower's history and the burn log

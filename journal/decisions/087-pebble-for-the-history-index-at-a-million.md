@@ -1,5 +1,7 @@
 # 087: Could Pebble replace the follower's history index, at a million payments a second?
 
+**This still holds.**
+
 ## The problem
 
 The index from request IDs to receipts is a log-structured merge tree of our own, some 630 lines, in a program that links Pebble anyway. [024](024-follower-history-index.md) chose it

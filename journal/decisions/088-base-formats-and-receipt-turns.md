@@ -1,5 +1,7 @@
 # 088: Protobuf or flat encodings for a base node's commands and snapshots?
 
+**This still holds.**
+
 **The problem.** A base node's three commands and the small parts of its snapshot were lists of fields, written and read by hand in the same order.
 Nothing named the fields, and a command had a kind but no version. But `Submit` carries every transaction, and the next block waits while it is decoded.
 

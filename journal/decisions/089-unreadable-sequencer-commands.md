@@ -1,5 +1,7 @@
 # 089: What does a sequencer replica do with a command that it cannot read?
 
+**This still holds.**
+
 ## The problem
 
 The sequencer's commands were written by hand, with no version. A replica answered one that it did not know with an error, and went on to the next.

@@ -1,5 +1,7 @@
 # 090: Where should the tests of a rule live, and how do we know that they work?
 
+**This still holds.**
+
 The rules were tested from `lab/scenario`, by scripts, random walks and exhaustive searches. Someone who changed the bridge and ran
 the bridge's tests learned little: it had four, and they all passed with the check against a second claim removed.
 

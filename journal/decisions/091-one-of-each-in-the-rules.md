@@ -1,5 +1,7 @@
 # 091: Which of the decoders, chains, fallback searches and models are really the same?
 
+**This still holds.**
+
 A review counted three decoders, three chains in memory, three ways to find which fallback is due, and four models of a payment.
 Two copies of one thing drift apart. But a check that shares code with what it checks shares its bugs too. Each case was decided by itself.
 

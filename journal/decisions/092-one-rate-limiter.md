@@ -1,5 +1,7 @@
 # 092: How should a node share a rate among addresses?
 
+**This still holds.**
+
 Four places bounded a total rate and shared it by address: the listener's charge for reading connections, the
 web proxy's calls, and the base node's answers and its proposals. Each had paired a scheduler of one slot with a
 token bucket by hand. They now share `fair.Limiter`, whose bucket is `golang.org/x/time/rate`.

@@ -1,5 +1,7 @@
 # 093: gonum/plot or our own SVG for a drill's plots?
 
+**This still holds.**
+
 ## The problem
 
 A drill's report has three or four plots of lines over time, with faults marked on them. `lab/drill/report` writes their SVG by hand, and `gonum/plot` is the usual library for that.

@@ -1,5 +1,7 @@
 # 094: Which checks of the promises can be shared?
 
+**This still holds.**
+
 ## The problem
 
 The promises were checked in six places in Go. A check that is written several times can be weak in one of them without anybody noticing. But the places see different things, and a checker can only check what it sees.

@@ -1,5 +1,7 @@
 # 095: Which signature scheme, and which rule for verifying it?
 
+**This still holds.**
+
 *Written afterwards.* The choice was made before there was any code. The first table was measured then, on 2027-01-04, with small programs that were not kept.
 No rival was built into Kestrel.
 

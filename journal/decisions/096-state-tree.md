@@ -1,5 +1,7 @@
 # 096: Which tree commits to the accounts?
 
+**This still holds.**
+
 *Written afterwards.* The choice was made before there was any code. The figures were measured then, on 2027-01-04, with small programs that were not kept.
 Only the chosen tree was ever built, so the case against the others is arithmetic.
 

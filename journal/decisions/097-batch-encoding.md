@@ -1,5 +1,7 @@
 # 097: How is a payment encoded in a batch?
 
+**This still holds.**
+
 *Written afterwards.* Only the chosen encoding was ever built. Its 76 bytes are [measured](../../docs/performance.md), and the other rows are counted from their fields. Compression was never tried.
 
 ## The problem

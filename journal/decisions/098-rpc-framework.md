@@ -1,5 +1,7 @@
 # 098: Connect, gRPC or a protocol of our own?
 
+**This still holds.**
+
 *Written afterwards.* The first table was measured before there was any code, on 2027-01-04, with echo servers that were not kept. Kestrel was never built on `grpc-go`.
 
 ## The problem

@@ -1,5 +1,7 @@
 # 099: Why do gates talk to gateways, and not to the sequencer?
 
+**This still holds.**
+
 *Written afterwards.* Gateways were in the design from the start. A sequencer that serves gates itself was never built, so the case against it is made from the costs of its parts, which were measured at different times.
 
 ## The problem

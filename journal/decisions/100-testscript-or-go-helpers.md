@@ -1,5 +1,7 @@
 # 100: testscript or Go helpers for the command line's tests?
 
+**This still holds.**
+
 ## The problem
 
 Some 30 tests in `test/` run the real `kestrel` against a cluster, through about 200 lines of our own helpers: 91 to run a command and read its JSON, 54 to follow one that is still

@@ -1,5 +1,7 @@
 # 102: How is the window of orders stored?
 
+**This still holds.**
+
 ## The problem
 
 Few accounts have gaps among their plain nonces, so those live in a map. Every rider has gaps among her orders: a wallet draws twice a day, each draw leaves one,

@@ -1,5 +1,7 @@
 # 103: Who checks a batch's signature, now that the key can change?
 
+**This still holds.**
+
 ## The problem
 
 Base nodes verified every signature before a transaction reached the replicated machine, against the one key in the genesis. With appointments the right key depends on the fork and the block.

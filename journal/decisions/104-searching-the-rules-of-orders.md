@@ -1,5 +1,7 @@
 # 104: How are the rules of orders searched?
 
+**This still holds.**
+
 ## The problem
 
 The rules were designed on an abstract model, which had no expiry, ageing, amounts, guessed heights or appointments. The project's search runs the real code, but on chains of ten blocks with scaled depths,

@@ -1,5 +1,7 @@
 # 107: What does the base group's level have to guard?
 
+**This has been replaced.** Levels are gone ([572](572-which-releases-run-together.md)).
+
 ## The problem
 
 During a rolling upgrade, old and new programs apply the same log. Every member proposes, and each compares its blocks and roots with the others'.

@@ -1,5 +1,7 @@
 # 108: Where are an appointment and a batch checked?
 
+**This still holds.**
+
 ## The problem
 
 A batch's signature was checked once, by the node that took it, against the genesis. With appointments the right key depends on the fork and the block.

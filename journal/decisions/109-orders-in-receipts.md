@@ -1,5 +1,7 @@
 # 109: Where does a follower keep a receipt's order?
 
+**This has been replaced.** The history has another format, which holds the order ([197](197-what-a-follower-keeps-of-a-payment.md)).
+
 ## The problem
 
 A till and a wallet both look for an order in the history, and a follower's record had no nonce. The log is one file of 165-byte slots, found by arithmetic and linked by their numbers.

@@ -1,5 +1,7 @@
 # 111: How does the sequencer make a decline, or a drop, last?
 
+**This has been replaced.** A refusal is posted as a void ([511](511-where-is-a-verdict-made.md)).
+
 ## The problem
 
 A refusal was only the sequencer's memory. A flood pushed it out (N314), lost disks erased it, and it never bound the queue or another attempt (N365). So was a drop, which made a backup

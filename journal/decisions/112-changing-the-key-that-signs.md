@@ -1,5 +1,7 @@
 # 112: How does a replicated sequencer change its key, and its level?
 
+**This holds in part.** The change of key holds. Levels are gone ([572](572-which-releases-run-together.md)).
+
 ## The problem
 
 An appointment names a new key (C16). But every replica seals batches as it applies the log, and a batch's ID covers its signature. So all must change keys at the same entry, though each gets the key file at its own time.

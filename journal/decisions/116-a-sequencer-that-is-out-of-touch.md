@@ -1,5 +1,7 @@
 # 116: What may a sequencer say when a fallback may have run unseen?
 
+**This has been replaced.** A refusal is true whatever has run unseen ([511](511-where-is-a-verdict-made.md)), and the float backs confirmations ([512](512-how-much-may-the-float-promise.md)).
+
 ## The problem
 
 A leader that hears nothing cannot tell a stopped base chain from one that is out of its reach. We had chosen to go on confirming ([054](054-confirming-after-an-outage.md)), and then patched the answers that this made wrong.

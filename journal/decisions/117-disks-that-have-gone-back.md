@@ -1,5 +1,7 @@
 # 117: How does the sequencer learn that its disks have gone back in time?
 
+**This holds in part.** The wait, the declaration and the sign of a copy hold. Tickets are no longer doubted afterwards ([510](510-what-does-the-sequencer-do-after-an-outage.md)).
+
 ## The problem
 
 Empty replicas formed a group unasked. An internal review started them once before their volumes were mounted, and then put that right. No disk was lost, and yet a fare that had opened a gate was never charged, in 3 runs of 3.

@@ -1,5 +1,7 @@
 # How does a running cluster take a new release?
 
+**This holds in part.** Upgrading in place holds. Levels are gone ([572](572-which-releases-run-together.md)).
+
 ## The problem
 
 Every format was tested for equality, and every writer wrote the newest. So a release that changed the sequencer's format had to empty its replicas, and the runbook

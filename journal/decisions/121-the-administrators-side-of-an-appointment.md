@@ -1,5 +1,7 @@
 # How does an administrator make an appointment safely?
 
+**This still holds.**
+
 ## The problem
 
 The rule is one transaction, but the command around it can do lasting harm. An appointment that names a key which was never stored ends all batches, or all appointments.

@@ -1,6 +1,6 @@
 # 124: How does a wallet choose what to sign?
 
-How a new order is drawn still holds. The rest is replaced by [decision 530](530-a-purchase-is-its-order.md).
+**This holds in part.** How a new order is drawn holds. The rest is replaced ([530](530-a-purchase-is-its-order.md)).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 128: Where does a page keep a purchase's order?
 
+**This holds in part.** The order is still in the page's address. The guessing is gone ([540](540-what-the-pages-stopped-guessing.md)).
+
 **The problem.** The pages asked a gateway for a nonce, and then guessed whether a press repeated an earlier one. They had nine ways to stop her, and N94, N401, N471, N432 and B8 were still open.
 Tried as a new user would, a retry after a decline, a top-up and one other payment was refused for 40 blocks. [Decision 124](124-what-a-wallet-signs.md) says what a wallet signs now, and `choose.ts` is that function.
 But a page has no `--order`. It is reloaded, closed, opened twice and sent to another phone, and the order must survive all that. The options below were argued, and only the chosen ones were built.

@@ -1,6 +1,6 @@
 # 129: How is a bill kept from being paid on both layers?
 
-Replaced by [decision 530](530-a-purchase-is-its-order.md): a bill is paid on one layer only, and for any other order a wallet asks once.
+**This has been replaced.** A purchase is its order ([530](530-a-purchase-is-its-order.md)), and an order names its layer ([630](630-an-order-names-its-layer.md)).
 
 **The problem.** Tried as a new user would: with the operator dead she paid a link, which stayed at "Sending", and then paid it with "Send base money". The operator came back, and both were charged.
 Orders do not end this by themselves, since each layer has its own window. The options were argued, and only the last was built.

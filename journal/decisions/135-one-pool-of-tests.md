@@ -1,5 +1,7 @@
 # 135: How do all the tests run in 15 minutes?
 
+**This holds in part.** The pool holds. Most clusters now run without the race detector ([581](581-where-does-the-race-detector-pay.md)).
+
 CI took 40 minutes on 32 cores, and used 30% of them. Its steps ran one after another, each waited for its slowest package, and each package built the program again.
 
 `lab/ci` now builds each program once, and makes a job of every test. One pool starts the longest first, and charges each job the cores that it was last seen to use, up to 80% of the machine.

@@ -1,5 +1,7 @@
 # 136: How much does the CSV reader forgive?
 
+**This still holds.**
+
 `init` took 15 of 60 ordinary ways to save its accounts file, and named only the first bad row. It misread none, and that had to stay true, since `payout` now sends money by the same reader.
 
 **The header decides.** The reader takes the first line that, split at commas, semicolons or tabs, names every column that it needs. So the separator is never guessed from counts, and a title needs no rule.

@@ -1,5 +1,7 @@
 # 137: What names a payout, so that it is safe to run again?
 
+**This still holds.**
+
 A payroll of 50,000 took 27 hours by `deposit --to`, and could not be run again after a crash.
 
 Each row gets an order, counted from one draw on each layer, and the terms of all rows are synced before any is sent. A later run keeps no account of what was answered. It sends the same bytes, and the chain repeats its answers.

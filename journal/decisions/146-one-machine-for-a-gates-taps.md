@@ -1,5 +1,7 @@
 # 146: When does a gate send a tap again, and to which gateway?
 
+**This has been replaced.** The gate's flow control was written afresh ([720](720-how-do-riders-pass-in-an-overload.md)).
+
 ## The problem
 
 The gate of `a67a205` had six controllers, of which two corrected others, and read the clock in 15 places. It used one line at a time, so each doubt about a gateway was a choice between

@@ -1,5 +1,7 @@
 # 147: Is a budget for copies enough on a link that is full?
 
+**This has been replaced.** The gate's flow control was written afresh ([720](720-how-do-riders-pass-in-an-overload.md)).
+
 ## The problem
 
 The released gate holds taps for 300 ms after slow verdicts, so that they share packets ([037](../incidents/037-congested-shared-link.md)). That also slowed the two seconds after many a fault, and was half of N171.

@@ -1,5 +1,7 @@
 # 150: Where does a gateway keep an overload?
 
+**This holds in part.** The one queue holds. The gateway now also refuses on arrival, and names a pause ([720](720-how-do-riders-pass-in-an-overload.md)).
+
 ## The problem
 
 At three times capacity an internal review found that under a tenth of capacity was served within 500 ms. A tap could wait in its socket, for a check of its own, before the verifiers and behind the sequencer.

@@ -1,5 +1,7 @@
 # 151: How may a busy sender's payments be reordered without voiding any?
 
+**This has been replaced.** The sequencer reads the sender's own window ([513](513-who-waits-for-a-gap.md)).
+
 ## The problem
 
 A payment that overtakes others of its sender leaves them in a gap of the account's window. The window holds a fixed number of gaps, and forgets the lowest to make another ([004](004-nonce-window.md)).

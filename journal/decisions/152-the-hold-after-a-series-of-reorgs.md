@@ -1,5 +1,7 @@
 # 152: Can the hold after a series of reorgs be cut to 30 s?
 
+**This has been replaced.** Only contested taps wait ([514](514-which-taps-wait-after-an-outage.md)).
+
 ## The problem
 
 Once reorgs have made its batches stale, the sequencer rebases and confirms nothing for up to 40 blocks, which is 80 s ([N112](../bugs/N112-a-series-of-reorgs-stops-taps-for-80-s.md)). The target was 30 s.

@@ -1,5 +1,7 @@
 # 153: When should a replica take a snapshot?
 
+**This still holds.**
+
 ## The problem
 
 A snapshot came after each 256 MiB of log. When an internal review killed every node after 120 s at 10,000 payments a second, the replicas had none yet and replayed for 10 s. Taps were quick again after 16.5 s.

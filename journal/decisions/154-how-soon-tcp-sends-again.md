@@ -1,5 +1,7 @@
 # 154: How soon should TCP send a lost packet again?
 
+**This still holds.**
+
 ## The problem
 
 With 2% of the leader's packets lost, an internal review measured a p99 of 384 and 451 ms. A tap crosses several connections, each mostly too quiet for fast retransmission,

@@ -1,5 +1,7 @@
 # 155: When does a leader give way?
 
+**This holds in part.** One judge holds. It now compares only what a role does not change ([712](712-busy-is-not-slow.md)).
+
 ## The problem
 
 Raft replaces only a leader that falls silent. Ours gave way by seven rules with three backoffs, one for each symptom that had been met, and a slow uplink ([N327](../bugs/N327-a-leader-on-a-slow-link-keeps-the-lead.md)) or a starved process matched none.

@@ -1,5 +1,7 @@
 # 156: How does a base node know that it trails?
 
+**This still holds.**
+
 ## The problem
 
 A node whose link carried 70% of the log kept announcing ever older blocks, and every replica and follower trailed with it ([K1](../bugs/K1-one-slow-base-node-held-everybody-back.md)).

@@ -1,6 +1,6 @@
 # How can a member restart while another is dead?
 
-Replaced by [570](570-joining-on-a-fresh-entry.md), which deleted the farewell.
+**This has been replaced.** A restarted member joins on a fresh entry ([570](570-joining-on-a-fresh-entry.md)).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 161: How does a cluster know where its nodes are?
 
+**This still holds.**
+
 ## The problem
 
 The target became three sites, any one of which may be lost. The topology knew only hosts, so two of three replicas could share a building unnoticed.

@@ -1,5 +1,7 @@
 # 162: How long may a dial take?
 
+**This still holds.**
+
 ## The problem
 
 A dial had one second, its name's lookup included, and each attempt began afresh ([N640](../bugs/N640-slow-names-kept-every-connection-out.md)).

@@ -1,5 +1,7 @@
 # 163: How does a backlog cross a long distance?
 
+**This still holds.**
+
 Go's HTTP/2 server lets in 1 MiB for each round trip on a connection. The sequencer means to have 16 MiB on its way, in eight calls at once, but they shared one connection.
 At 80 ms that caps posting at 13 MB/s, and 100,000 fares a second need 9.3 before any catching up.
 

@@ -1,5 +1,7 @@
 # 164: What does `status` go by?
 
+**This still holds.**
+
 ## The problem
 
 It asked each node whether it was ready, and compared heights. So it said `healthy` in four kinds of trouble ([N642](../bugs/N642-status-said-healthy-in-trouble.md)), and a node that was `waiting` sent its reader to a table in the manual.

@@ -1,5 +1,7 @@
 # 165: What does a fault cost a rider now?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 The gate's machine ([146](146-one-machine-for-a-gates-taps.md)), the gateway's queue ([150](150-where-an-overload-waits.md)), the judge ([155](155-when-a-leader-gives-way.md)) and the farewell ([158](158-a-restart-while-a-member-is-dead.md))
 were built against a table of targets. This is that table measured. **No run lost a payment or gave a wrong answer, and most targets for the longest wait are missed.**
 

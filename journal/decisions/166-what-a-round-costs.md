@@ -1,5 +1,7 @@
 # 166: How is a Raft round made cheaper?
 
+**This holds in part.** The cheaper round holds. Distant sites make fewer rounds ([714](714-fewer-rounds-between-distant-sites.md)).
+
 ## The problem
 
 An internal review put a round of the sequencer's three replicas at 1,470 µs of processor time, against a floor near 400: three syncs and six wake-ups.

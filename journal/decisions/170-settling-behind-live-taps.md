@@ -1,5 +1,7 @@
 # 170: How do 9,000 gates settle an outage without causing another?
 
+**This still holds.**
+
 **The problem.** Ten minutes at 30,000 taps a second leave 18 million fares, 2,000 at each gate, and the outage ends for all gates at once.
 They must drain as fast as they grew, which is 3.3 a second at each gate, while live taps keep a p99 of 50 ms. A fare that is declined is dead, though a top-up could have paid it.
 

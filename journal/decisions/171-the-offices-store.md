@@ -1,5 +1,7 @@
 # 171: What holds the office's books?
 
+**This has been replaced.** The books are a log ([551](551-what-does-the-log-need-to-be.md)) and a cache ([640](640-how-does-the-office-answer-from-the-log.md)), though both can still be Pebble.
+
 **The problem.** At the peak the office takes 30,000 taps a second. Each is a row that is written when it opens a gate, again when it is settled, and again when it is final.
 An upload must be durable before it is acknowledged, since the gate may then delete it. The totals must never disagree with the rows.
 

@@ -1,5 +1,7 @@
 # 176: When does one ride end and the next begin, on a phone that hears nothing?
 
+**This still holds.**
+
 **The problem.** A QR code carries no answer. With no signal the phone cannot tell "opened", "refused" and "only glanced at" apart. Even with one, `not_found` may mean that a bus holds the fare.
 The wallet must show a code as it opens, one ride must be one order, and two rides must never share one. These options were argued, and only the last was built.
 

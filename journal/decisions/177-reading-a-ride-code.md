@@ -1,5 +1,7 @@
 # 177: Which library reads a ride code in the gate page?
 
+**This still holds.**
+
 **The problem.** A ride code has 630 characters, which is a dense QR code for a laptop's camera. A browser's own `BarcodeDetector` is missing from too many to rely on.
 
 Three readers got the same made-up frames, in Node.js 20: 1280 × 720, turned by up to 23°, tilted, blurred and noisy, with a new code in each. No real camera was used.

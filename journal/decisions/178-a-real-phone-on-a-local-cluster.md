@@ -1,5 +1,7 @@
 # 178: How does a real phone join `kestrel up`?
 
+**This still holds.**
+
 **The problem.** Off loopback, a browser gives a page no camera, service worker or lock without HTTPS, and a wallet calls base nodes directly. The options were argued, and only the last of each pair was built.
 
 | | For | Against |

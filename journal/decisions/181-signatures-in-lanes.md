@@ -1,5 +1,7 @@
 # 181: How cheaply can a signature be verified?
 
+**This holds in part.** The lanes hold. The kernels have changed ([284](284-a-whole-batch-at-once.md), [770](770-signatures-without-ifma.md)).
+
 **The problem.** A profile at 30,000 payments a second put signatures at 148 of the servers' 285 µs. The library works on one point at a time, for 16 µs a signature
 in the largest groups. Go's `simd` package has no IFMA, and the one Go library that we found with it has no ZIP-215 rule. So `internal/lanes` has kernels of its own, for AVX-512 IFMA and for AVX2.
 

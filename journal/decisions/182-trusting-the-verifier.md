@@ -1,5 +1,7 @@
 # 182: Why trust a verifier of our own?
 
+**This still holds.**
+
 A verifier that accepts a forgery creates money, and one that differs from another node's splits the chain. Random tests cannot
 find a lost carry that one input in 2^60 meets, so the arithmetic is proved from the assembly's text, and the rest is compared with the library.
 

@@ -1,5 +1,7 @@
 # 183: How is one forgery found in a large group?
 
+**This still holds.**
+
 **The problem.** When a group's equation failed, every signature was verified alone. One forgery among 2,048 made the group cost about four times as much.
 
 **The options.** Halving finds one forgery for about one more pass, but a forger who spoils every half makes it pay a pass at each of five to eight levels, and then verify each all the same.

@@ -1,5 +1,7 @@
 # How can a snapshot name a file, and not copy it?
 
+**This still holds.**
+
 ## The problem
 
 A replica's snapshot held every batch that was not final, and the last 22 Mi attempts. So each payment was written again with every snapshot for the next two minutes,

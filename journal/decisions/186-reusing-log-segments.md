@@ -1,5 +1,7 @@
 # Can the log's segments be reused, and not zeroed?
 
+**This still holds.**
+
 ## The problem
 
 A sync is quick only if it changes no metadata, so each segment was filled with zeros before it was used. That wrote the whole log twice, on six nodes.

@@ -1,5 +1,7 @@
 # What does a replica keep of a payment, and where?
 
+**This holds in part.** Batches as files hold. The stored attempts are gone ([511](511-where-is-a-verdict-made.md)).
+
 ## The problem
 
 A payment that was not final took 178 bytes of a replica's memory: its batch, 56 in the table of IDs, and 32 as a passage. Every snapshot copied the first and the last.

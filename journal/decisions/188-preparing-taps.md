@@ -1,5 +1,7 @@
 # What must the one goroutine that executes do itself?
 
+**This holds in part.** Packed taps hold, and now name deposited accounts by index too ([713](713-deposited-accounts-in-the-log.md)). The rest went with the old machine ([600](600-how-does-the-old-sequencer-go.md)).
+
 ## The problem
 
 It decoded each tap, looked up its sender twice and its payee once, hashed four times, and then moved the money. That bounds the rate of the whole system, and how long a log takes to replay.

@@ -1,5 +1,7 @@
 # How is a base node divided, and who repairs its stores?
 
+**This still holds.**
+
 ## The problem
 
 `internal/base` was one package of 49 files. Seven types embedded the machine, so a handler could change the chain, and a fetcher could reach settlement.

@@ -1,5 +1,7 @@
 # How does a base node write each block once?
 
+**This still holds.**
+
 ## The problem
 
 A base node wrote 283 to 408 bytes for a payment of 84. The floor is 188: the log, the archive, and a receipt of 20. The rest was the zeros of new log segments, and snapshots.

@@ -1,5 +1,7 @@
 # How does an emptied base node serve before it has the old blocks?
 
+**This still holds.**
+
 ## The problem
 
 With a snapshot alone a node voted, and took batches, exits and claims. But it would not *list* a rider's burn, so no exit could be finished through it.

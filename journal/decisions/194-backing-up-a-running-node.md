@@ -1,5 +1,7 @@
 # How is a running base node backed up?
 
+**This still holds.**
+
 ## The problem
 
 The runbook stopped a node for as long as `tar` took, which is hours for an old chain, and the group had no spare member meanwhile. A plain copy of a running node is wrong in two ways.

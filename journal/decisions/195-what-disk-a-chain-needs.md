@@ -1,5 +1,7 @@
 # How much disk does a chain need, and who says so?
 
+**This still holds.**
+
 ## The problem
 
 A chain of 4 million accounts on disks of 20 GB confirmed 259,529 fares that it could not post, since the reserve for exits was larger than the disk. One of 40 million would have shut its gates with 180 GB free.

@@ -1,5 +1,7 @@
 # How do old blocks leave a base node?
 
+**This still holds.**
+
 ## The problem
 
 A base node kept 104 bytes of each fare for ever, which is 11 TB a year at 300 million fares a day.

@@ -1,5 +1,7 @@
 # What does a follower keep of a payment?
 
+**This still holds.**
+
 ## The problem
 
 It kept a slot of 165 bytes and an index pair of 18, in one file for ever: 20 TB a year for a national network. A history ran only from the newest receipt, so one old day cost all that came after it.

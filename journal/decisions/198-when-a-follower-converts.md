@@ -1,5 +1,7 @@
 # When does a follower convert its history?
 
+**This holds in part.** It still converts at the first start. A node can no longer go back to that release ([572](572-which-releases-run-together.md)).
+
 ## The problem
 
 [The new history](197-what-a-follower-keeps-of-a-payment.md) shares no format with that of `a67a205`, and until `upgrade finalize` any node must be able to go back.

@@ -1,5 +1,7 @@
 # How does a follower keep up with a national rush hour?
 
+**This still holds.**
+
 ## The problem
 
 One goroutine executed a block, waited for its records to be hashed, and then linked and wrote them, while readers waited. An internal study put its ceiling at 430,000 to 600,000 fares a second.

@@ -1,5 +1,7 @@
 # How does a million-line statement reach its reader?
 
+**This still holds.**
+
 ## The problem
 
 A million payments took 13 minutes by the command and 57 s by the API, and the page stopped at 200,000. Each read `GetHistory` from the newest receipt, and the page asked a base node for each block's time.

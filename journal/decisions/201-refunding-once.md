@@ -1,6 +1,6 @@
 # How is a sale refunded once, from any device?
 
-[Decision 218](218-refunding-with-no-follower.md) has replaced this choice of order.
+**This has been replaced.** Each sale has one order for its refund ([218](218-refunding-with-no-follower.md)).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 202: Which figure sizes blocks and queues?
 
+**This still holds.**
+
 ## The problem
 
 Several constants each assumed 30,000 payments a second, in their own units. A profile at higher rates listed them.

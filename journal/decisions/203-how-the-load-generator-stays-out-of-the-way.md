@@ -1,5 +1,7 @@
 # 203: How does the load generator stay out of what it measures?
 
+**This still holds.**
+
 ## The problem
 
 A profile at 30,000 payments a second gave the load generator 68 µs a payment, a quarter of what all the servers took. At 250,000 that is 17 of 32 cores.

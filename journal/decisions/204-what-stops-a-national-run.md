@@ -1,5 +1,7 @@
 # 204: What stops a run of 30 million accounts on one machine?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The first run
 
 Before the fast verifier, on 32 quiet cores without IFMA: 30M accounts, 18,000 gates, 50,000/s for 165 s with 10 s of 100,000, a tenth declined.

@@ -1,5 +1,7 @@
 # 205: How near is the national rush hour?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 All runs are from one sitting, in this order, on a quiet 32-core AMD EPYC **without IFMA**. Each was `ok`, and no lag grew by more than 0.2 blocks.
 No machine with IFMA was to be had, so those targets are untested, and 250,000/s was never run. Nor were PostgreSQL and `be1db1b`.
 

@@ -1,5 +1,7 @@
 # 207: Does one machine with IFMA carry the national rush hour?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 Not within 50 ms. It carries 100,000 a second with a third of its cores idle, and falls behind in the burst.
 
 ```sh

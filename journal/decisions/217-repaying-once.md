@@ -1,5 +1,7 @@
 # Which order repays a debt?
 
+**This still holds.**
+
 ## The problem
 
 A debt's order changed every hour, so two devices could hold two that were both open ([N770](../bugs/N770-two-devices-repaid-a-debt-twice.md)). It cannot stay for ever, since her account forgets unpaid orders.

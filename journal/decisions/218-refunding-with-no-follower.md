@@ -1,5 +1,7 @@
 # What can a refund rest on, if no follower is believed?
 
+**This holds in part.** One order for each sale holds. A refund now names its sale ([502](502-where-does-a-refund-name-its-sale.md)), and an expired one goes by turns ([416](416-a-payee-and-her-office-take-turns.md)).
+
 ## The problem
 
 [Decision 201](201-refunding-once.md) took a follower's word that a closed order had gone unpaid, and that no office had paid. Either could have a sale refunded twice ([N771](../bugs/N771-a-refund-could-be-paid-twice.md)).

@@ -1,5 +1,7 @@
 # How does a till hear of a confirmation?
 
+**This still holds.**
+
 ## The problem
 
 A till knows its payee and its order, and not the payer or the ID. Only a follower could look a payment up by those, a block or two late ([N772](../bugs/N772-a-till-was-slow-and-took-any-amount.md)). The target is one second.

@@ -1,5 +1,7 @@
 # 221: Where does a failover's time go?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The problem
 
 [165](165-what-a-fault-costs-a-rider.md) found a leader's failure slower than at `a67a205`, with no cause, and a lost site far over 500 ms.

@@ -1,5 +1,7 @@
 # 226: Where does a tap's wait go?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The problem
 
 At 30,000 a second the p50 was 1.5 ms worse than a67a205's, and the p99 was 12 ms against a target of 7 ([205](205-how-near-is-the-national-rush-hour.md)).

@@ -1,5 +1,7 @@
 # 227: What does settling cost among 30 million accounts?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 Eight nodes and the load generator each settle every fare. A throwaway copy of `BenchmarkBlocksOfFares` had 30M riders, 10M earlier fares, and 12 blocks of 200,000, on one core of a busy EPYC with IFMA.
 A fare took 2.9 µs, of which SHA-256 was 0.4. Nearly all the rest was waiting for memory.
 

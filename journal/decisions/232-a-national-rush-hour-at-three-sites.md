@@ -1,5 +1,7 @@
 # 232: Does a national rush hour survive the loss of a site?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The question
 
 Over three sites 15 ms apart, at 100,000 taps a second on 30 million accounts: does losing the site with both leaders, a power cut or a reorg of 40 blocks lose a confirmation, or cost a tap 500 ms?

@@ -1,5 +1,7 @@
 # What belongs in the manual?
 
+**This has been replaced.** The manual was cut again, by reader ([860](860-how-does-the-manual-become-readable.md)).
+
 ## The problem
 
 The manual was to have at most 35,000 words, and had 42,603 (`cat README.md SECURITY.md CONTRIBUTING.md docs/*.md | wc -w`, which counts a table's bars too).

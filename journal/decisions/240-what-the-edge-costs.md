@@ -1,5 +1,7 @@
 # 240: What must a tap cost between a gate and its gateway?
 
+**This still holds.**
+
 ## The problem
 
 At 200,000 taps a second a 32-core machine has 160 µs a tap. In a profile of the burst of [207](207-the-rush-hour-with-ifma.md), on 3ea9b2c2, the load generator took 43 µs

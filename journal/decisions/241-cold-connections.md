@@ -1,5 +1,7 @@
 # 241: What can be done about connections that are never in the cache?
 
+**This still holds.**
+
 ## The problem
 
 In the profile of [240](240-what-the-edge-costs.md), some thirty functions took 0.3-0.5 µs a tap each, among them `xorNonceAEAD.Overhead`, which returns a constant. That is one miss on this machine.

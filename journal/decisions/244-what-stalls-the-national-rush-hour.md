@@ -1,5 +1,7 @@
 # 244: What stalls one machine in the national rush hour?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The problem
 
 Outside its burst, one second in six had a p99 over 50 ms ([207](207-the-rush-hour-with-ifma.md)). So that run was made again at 3ea9b2c2, for 270 s with seed 3, under `perf record -a -g`.

@@ -1,5 +1,7 @@
 # 245: When in a block's time should a node do that block's work?
 
+**This still holds.**
+
 ## The problem
 
 Every node began as soon as the block came. In the profile of [244](244-what-stalls-the-national-rush-hour.md), base nodes, followers and the replicas' audits took 12 cores for a third of each block, and next to none for another third.

@@ -1,5 +1,7 @@
 # 248: What does the loss of a site add, and how much of it is needed?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The question for separate machines
 
 At 100,000 taps a second, losing the site with both leaders cost some taps 4 s, and packets were dropped ([232](232-a-national-rush-hour-at-three-sites.md)).

@@ -1,5 +1,7 @@
 # 252: Where does a replica's restart go, and its memory?
 
+**This holds in part.** The redo now only reads earlier releases' snapshots ([730](730-what-should-a-snapshot-write.md)).
+
 ## The problem
 
 A restart took 3.5 s at 30,000 a second, against a goal of 3 ([187](187-what-a-replica-keeps-of-a-payment.md)), and 22 s at 30 million accounts ([232](232-a-national-rush-hour-at-three-sites.md)).

@@ -1,5 +1,7 @@
 # 253: Can `raft` be smaller than it was at a67a205?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 **Not with what it now does.** The goal was fewer lines and constants, and it is missed.
 
 | Go under `internal/raft`, less tests and generated code | a67a205 | 3ea9b2c2 | 5085d2bf |

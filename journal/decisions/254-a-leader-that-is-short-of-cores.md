@@ -1,5 +1,7 @@
 # 254: Can the judge catch a leader that is short of cores?
 
+**This holds in part.** The judge now compares only what a role does not change ([712](712-busy-is-not-slow.md)).
+
 ## The problem
 
 `leader-starved` had a p99 over 100 ms and no election ([165](165-what-a-fault-costs-a-rider.md)), and at three sites a starved replica led for 70 s ([232](232-a-national-rush-hour-at-three-sites.md)).

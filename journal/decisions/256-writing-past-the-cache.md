@@ -1,5 +1,7 @@
 # 256: Should bulk writes go through the kernel's cache?
 
+**This still holds.**
+
 ## The problem
 
 Nearly all that a node writes is never read again, or only once. Yet each page of it took a page of free memory, which a virtual machine may first have to get from its host.

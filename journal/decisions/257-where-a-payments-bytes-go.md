@@ -1,5 +1,7 @@
 # 257: Where do a payment's bytes go, and how few could they be?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 The target is 1,500 for all ten nodes. With 30 million accounts at 100,000 taps a second, 3ea9b2c2 wrote 2,700: replicas 1,236, base nodes 990 and followers 474.
 The bench divides by the payments that took effect. A tenth of the taps were declined, and are logged and posted all the same. So that is 2,430 a tap, and the target is 1,350. **It is missed.**
 

@@ -1,5 +1,7 @@
 # How is a cluster aged by a million blocks in half an hour?
 
+**This still holds.**
+
 ## The problem
 
 Retention had been tried on one segment ([196](196-moving-old-blocks-away.md)). Nothing had run pruning, new keys, new machines and reorgs together, or for long enough to show a slow leak.

@@ -1,5 +1,7 @@
 # How does an archive live in an S3 bucket?
 
+**This still holds.**
+
 ## The problem
 
 A national chain sheds 11 TB a year into each archive ([196](196-moving-old-blocks-away.md)), and only directories could take them.

@@ -1,5 +1,7 @@
 # Would smaller nonce gaps let `soak-lanes` pass?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The problem
 
 `soak-lanes` allows a node 10% more memory than in its first five minutes, and three roles missed that ([D13](../bugs/D13-p9-and-p10-were-never-shown-at-full-size.md)).

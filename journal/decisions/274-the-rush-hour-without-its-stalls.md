@@ -1,5 +1,7 @@
 # 274: Does one machine carry the national rush hour, now that its stalls are gone?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 Once in two runs its p99 was within 50 ms. Its worst 5 s missed 100 ms in both.
 The changes are in [240](240-what-the-edge-costs.md), [241](241-cold-connections.md), [244](244-what-stalls-the-national-rush-hour.md), [245](245-taking-turns-at-each-block.md),
 [248](248-what-a-lost-site-adds.md) and [256](256-writing-past-the-cache.md), with what each gains alone.

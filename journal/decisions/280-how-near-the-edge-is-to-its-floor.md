@@ -1,5 +1,7 @@
 # 280: Can a tap cost the gateways and the generator half as much?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 No. It costs them a fifth and a quarter less. Half of what is left is the kernel's TCP, which a program in bare C does hardly more cheaply on a busy machine.
 
 ## The problem

@@ -1,5 +1,7 @@
 # 284: How does a node verify a whole batch more cheaply?
 
+**This still holds.**
+
 ## The problem
 
 At 200,000 payments a second, signatures were 16 of the 58 µs that replicas, base nodes and followers spent on a payment ([286](286-what-stops-the-rush-hours-rows.md)). Each of six nodes took 2.4 µs in the verifier:

@@ -1,5 +1,7 @@
 # 285: What in executing and hashing a block is not the work itself?
 
+**This still holds.**
+
 ## The problem
 
 Eight nodes hash each block into their trees, and among them execute each payment 13 times. At 200,000 a second that was 19 µs a payment ([286](286-what-stops-the-rush-hours-rows.md)).

@@ -1,5 +1,7 @@
 # 286: What stops replicas, base nodes and followers short of the rush hour's targets?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The problem
 
 The burst of [274](274-the-rush-hour-without-its-stalls.md) had no core to spare. So 1e115ef7 was profiled whole, on a virtual 32-core EPYC with IFMA, with 4M accounts and 60 s of load.

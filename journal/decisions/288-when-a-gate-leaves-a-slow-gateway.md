@@ -1,5 +1,7 @@
 # 288: When should a gate leave a gateway that is slow, and not dead?
 
+**This has been replaced.** The gateway reports its lag ([720](720-how-do-riders-pass-in-an-overload.md)).
+
 ## The problem
 
 A gateway that its host starved kept its gates, and beside a lost site that cost up to 17 s ([248](248-what-a-lost-site-adds.md), [N960](../bugs/N960-a-starved-gateway-kept-its-gates.md)).

@@ -1,5 +1,7 @@
 # 289: Where does the time go between an election and the last late answer?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The question for separate machines
 
 When a site is lost, the first answers come up to 150 ms after the election, where the way explains 60, and the backlog takes 150 more ([248](248-what-a-lost-site-adds.md)).

@@ -1,5 +1,7 @@
 # 290: Does a lost site now cost no tap 500 ms?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The question for separate machines
 
 With the changes of [288](288-when-a-gate-leaves-a-slow-gateway.md) and [289](289-from-an-election-to-the-last-answer.md), at 100,000 taps a second on 30 million accounts and 15 ms between sites:

@@ -1,5 +1,7 @@
 # 292: Which of the targets for faults are met?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 `go run ./lab/stress table` now runs every row of [165](165-what-a-fault-costs-a-rider.md) three times, and judges it. A round has 19 minutes of load.
 **There was machine time for one to three runs of a row, so a row with under three is not yet shown to be met.** These are all the runs of the full cases on committed code.
 

@@ -1,5 +1,7 @@
 # 293: Who should shed an overload, the gateway or the gate?
 
+**This has been replaced.** The gateway names a pause ([720](720-how-do-riders-pass-in-an-overload.md)).
+
 ## The problem
 
 In `overload`, over half of the taps that were not served ended as unknown, and not `busy`. Taps were slow for 2.25 s afterwards.

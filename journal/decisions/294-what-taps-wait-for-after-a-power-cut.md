@@ -1,5 +1,7 @@
 # 294: What do taps wait for when every node starts at once?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## A base node is on the way too
 
 A power cut at 30 million accounts stopped confirmations for 30 s ([248](248-what-a-lost-site-adds.md)). [252](252-where-a-restart-goes.md) looked only at the replica, but that confirms nothing until it has a tip.

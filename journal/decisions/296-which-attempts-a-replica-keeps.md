@@ -1,5 +1,7 @@
 # 296: Which attempts should a replica keep, once their payments are final?
 
+**This has been replaced.** A replica keeps no attempt of a final payment ([511](511-where-is-a-verdict-made.md)).
+
 ## The problem
 
 It kept the last 22 Mi, at 20 bytes of disk each, written once, and about 19 of memory for each payment that was not final ([252](252-where-a-restart-goes.md)).

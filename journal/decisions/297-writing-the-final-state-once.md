@@ -1,5 +1,7 @@
 # 297: Must each of a replica's snapshots hold every account?
 
+**This has been replaced.** A snapshot writes the rows that have changed ([730](730-what-should-a-snapshot-write.md)).
+
 ## The problem
 
 At 30 million accounts, snapshots were 104 of the 380 bytes that a replica wrote for a tap ([257](257-where-a-payments-bytes-go.md)). Each also made the final state copy its pages.

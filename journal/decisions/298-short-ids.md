@@ -1,5 +1,7 @@
 # 298: How little of an ID must a replica hold?
 
+**This still holds.**
+
 ## The problem
 
 After [296](296-which-attempts-a-replica-keeps.md), a payment that was not final took 75 bytes of memory, against a goal of 60. The table of IDs had 56 of those.

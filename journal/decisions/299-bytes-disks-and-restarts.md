@@ -1,5 +1,7 @@
 # 299: Which of the targets for bytes, disks and restarts are met?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 | | At `a67a205` | Target | Now | |
 | --- | --- | --- | --- | --- |
 | Bytes written for a payment by all ten nodes, at a high rate | 2,500-3,400 | 1,500 | 2,125 | **Missed.** Six nodes still write both a log and a batch |

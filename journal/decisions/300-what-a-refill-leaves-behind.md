@@ -1,5 +1,7 @@
 # Why did refilled nodes grow with the chain's age?
 
+**This still holds.**
+
 ## The problem
 
 [The first million blocks](260-ageing-a-cluster.md#the-million) missed four of twelve limits on growth. One was a replica's table of attempts, which [296](296-which-attempts-a-replica-keeps.md) removed.

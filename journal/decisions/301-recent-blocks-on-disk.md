@@ -1,5 +1,7 @@
 # Would `soak-lanes` pass with the recent blocks on disk?
 
+**This still holds.**
+
 **No.** A base node needs two fifths less memory under a flood, but at a tenth of the size it still grows by more than the 10% allowed, and so does the sequencer's resident memory.
 
 ## The problem

@@ -1,5 +1,7 @@
 # 304: What does a fare cost the office?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 **The problem.** In the drain of [264](../incidents/264-the-offline-drill-in-districts.md) the office took 3 to 5 cores, on a machine that had none to spare. A fare at risk was seven writes: three of a row that held its whole payment, and four in the schedule.
 
 | Change | Why | What it costs |

@@ -1,5 +1,7 @@
 # 305: Why were live taps slow in the drain?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 **The problem.** [264](../incidents/264-the-offline-drill-in-districts.md) missed the drain and the p99, and blamed the machine's cores. Profiles at half size showed three causes.
 The suspicion that gates' syncs were one was wrong: their disks are in memory.
 

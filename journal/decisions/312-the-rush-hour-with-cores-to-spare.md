@@ -1,5 +1,7 @@
 # 312: What is left in the rush hour's tail, once it has cores to spare?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 **The disk.** The burst that [274](274-the-rush-hour-without-its-stalls.md) missed now passes, and the whole run misses in spells when this machine's one virtual disk is slow.
 The changes are in [280](280-how-near-the-edge-is-to-its-floor.md), [286](286-what-stops-the-rush-hours-rows.md) and [299](299-bytes-disks-and-restarts.md), with what each gains alone.
 

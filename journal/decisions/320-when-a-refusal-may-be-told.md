@@ -1,5 +1,7 @@
 # When may a refusal be told?
 
+**This has been replaced.** Taps and forced requests are different bytes, so a refusal is always true ([511](511-where-is-a-verdict-made.md)).
+
 A request that the sequencer refused as `expired` could still be paid by the queue ([S1](../bugs/S1-a-payment-was-refused-as-expired-and-charged.md)).
 
 | Option | |

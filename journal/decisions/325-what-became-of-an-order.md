@@ -1,5 +1,7 @@
 # 325: How does a caller learn what became of an order?
 
+**This has been replaced.** Followers answer `GetOrder`, and base nodes prove it ([520](520-who-is-believed-about-an-order.md)).
+
 Each caller searched for itself, and took what it did not find for what did not happen (W2, R1, R2).
 
 In `internal/fate` each node gives evidence: payments, a range of blocks with none, or nothing. An order is unpaid only if those ranges cover every block in which it could have run.

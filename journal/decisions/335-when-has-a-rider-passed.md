@@ -1,5 +1,7 @@
 # 335. When has a rider passed a gate whose barrier is a page?
 
+**This still holds.**
+
 One lost answer cost a rider two fares (G2). The gate cannot see whether an answer that it wrote has arrived. These options were reasoned about, and only the last was built.
 
 | Option | |

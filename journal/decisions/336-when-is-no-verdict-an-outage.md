@@ -1,5 +1,7 @@
 # 336. When is the lack of a verdict an outage?
 
+**This holds in part.** The mark and the interim answer hold. Doubt is gone ([510](510-what-does-the-sequencer-do-after-an-outage.md)).
+
 A gate opens at risk when it gets no verdict, and a rider can choose tickets that get none (G3): one that is older than a loss of the sequencer's disks, one whose decline a rebase has undone,
 and a used one that only a follower could judge. These options were reasoned about, and only the chosen ones were built.
 

@@ -1,5 +1,7 @@
 # 337. How does a gateway notice that the sequencer has gone back?
 
+**This has been replaced.** A gateway no longer watches for this ([521](521-how-does-a-gateway-look-a-tap-up.md)), and an administrator declares a restore.
+
 After a restore that nobody declares, a fare opens a second gate (B10). A gateway that stayed up has heard the lost history. These options were reasoned about, and only the last was built.
 
 | Option | |

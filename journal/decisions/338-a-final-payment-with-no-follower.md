@@ -1,5 +1,7 @@
 # 338. Who confirms a final payment while no follower answers?
 
+**This has been replaced.** Only followers are asked ([521](521-how-does-a-gateway-look-a-tap-up.md)).
+
 The sequencer has forgotten it, and base nodes find a receipt only by its position (S7). These options were reasoned about, and only the last was built.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 340. How does an office know that it was restored?
 
+**This has been replaced.** A restored log is only behind ([640](640-how-does-the-office-answer-from-the-log.md)).
+
 A restored office gave a debtor standing again ([G1](../bugs/G1-a-restored-office-loses-taps.md)). Books cannot tell that they are a backup's, and a plain restart in an outage must go on counting rides.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 350: By whose clock does a nonce gap age?
 
+**This has been replaced.** The sequencer reads the sender's own window ([513](513-who-waits-for-a-gap.md)).
+
 The sequencer holds back a payment that would push a live gap out of its sender's window ([151](151-gaps-that-are-still-being-filled.md)). A gap was live for so many base blocks, and an outage used those up ([S6](../bugs/S6-an-outage-voids-a-busy-senders-fares.md)).
 
 | Clock | |

@@ -1,5 +1,7 @@
 # 351: What may be said of a refusal that no batch records?
 
+**This has been replaced.** Every such refusal is posted as a void ([511](511-where-is-a-verdict-made.md)).
+
 `unknown_payee`, `too_old` and the declines of a plain nonce bind only their attempt, so the queue could pay a request that had just been refused ([N1100](../bugs/N1100-a-refusal-of-one-attempt-does-not-bind-the-queue.md)).
 
 | Option | |

@@ -1,5 +1,7 @@
 # How does a page know where her money is?
 
+**This holds in part.** What is ready to spend is now worked out otherwise ([380](380-what-is-spendable-with-no-operator.md)).
+
 Each screen added up a balance and this browser's outbox, so a restored phone hid what was under way ([V2](../bugs/V2-a-restore-hides-money-under-way.md), [V3](../bugs/V3-nothing-left-is-said-of-money-under-another-key.md)).
 Now `locate` in `client/whereabouts.ts` is the one sum. Its facts must come from base nodes, since the bugs are worst with no operator.
 

@@ -1,5 +1,7 @@
 # How does a phone learn what a gate did with its code?
 
+**This still holds.**
+
 The chain has no fare that a gate still holds, no time of a ride, and no word of whether a gate opened. So the wallet hid a debt, and wished a good ride to a rider who was kept out (V6, V8).
 
 | Option | |

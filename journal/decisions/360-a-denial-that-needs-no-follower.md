@@ -1,5 +1,7 @@
 # 360: What shows that a closed order was never paid?
 
+**This has been replaced.** A base node vouches for its own follower ([520](520-who-is-believed-about-an-order.md)).
+
 A payout's row (J10) and a refund (N771) can be paid under a new order only if the old one never was. A window does not say why an order is closed, and a follower that hid the payment would have it made twice.
 Only the last option was built.
 

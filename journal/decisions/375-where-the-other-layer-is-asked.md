@@ -1,6 +1,6 @@
 # 375: Where does a wallet ask the other layer?
 
-Replaced by [decision 530](530-a-purchase-is-its-order.md): a bill is paid on one layer only, and for any other order a wallet asks once.
+**This has been replaced.** A purchase is its order ([530](530-a-purchase-is-its-order.md)), and an order names its layer ([630](630-an-order-names-its-layer.md)).
 
 [Decision 129](129-one-bill-on-two-layers.md) had it ask before it signs a bill. Five ways round that were found (N1242, N1245), since signed bytes leave again and again.
 

@@ -1,5 +1,7 @@
 # 376: Which order does a forgotten row of a payout get?
 
+**This still holds.**
+
 A random one is tied to its row only by the record, so a restored record paid the row again (N1243).
 
 | | What goes wrong |

@@ -1,5 +1,7 @@
 # 377: What does the repeat of a payout that signed nothing mean?
 
+**This still holds.**
+
 April's list has March's rows. Its run fails before it signs, and she repeats it without the flag, as the manual says. That passed for March, and paid nobody with status 0 (W3, N1245).
 
 | | What goes wrong |

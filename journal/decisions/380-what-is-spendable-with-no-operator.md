@@ -1,5 +1,7 @@
 # What is ready to spend while the operator is silent?
 
+**This still holds.**
+
 The chain's balance lacks what the operator has confirmed and will post. The page kept its last word until the balance changed, and subtracted its own payments.
 That was wrong in three ways ([N1246](../bugs/N1246-more-false-figures-and-second-charges-in-the-pages.md)): an amount shows neither that an account has changed, nor in which direction the chain has moved.
 

@@ -1,5 +1,7 @@
 # Is a new price a new bill?
 
+**This has been replaced.** A sale now keeps its bill when its price changes, and the till still watches unpaid ones ([540](540-what-the-pages-stopped-guessing.md)).
+
 A till cannot tell a corrected price from the next customer's.
 
 | Option | |

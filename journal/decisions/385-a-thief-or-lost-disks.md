@@ -1,5 +1,7 @@
 # 385: Is an unknown batch a thief's, or from lost disks?
 
+**This has been replaced.** The sequencer no longer doubts tickets after an unknown batch ([510](510-what-does-the-sequencer-do-after-an-outage.md)).
+
 Any posted batch that the machine never held made it doubt every ticket for a day ([S11](../bugs/S11-records-lost-with-nothing-lost.md)). So a thief's harm outlasted the appointment that ended it.
 
 | Option | |

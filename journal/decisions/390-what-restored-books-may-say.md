@@ -1,5 +1,7 @@
 # 390. What may books say before they have heard every gate?
 
+**This has been replaced.** A restored log is only behind ([640](640-how-does-the-office-answer-from-the-log.md)).
+
 Restored books told a debtor that she owed nothing ([N1241](../bugs/N1241-wallets-are-told-a-backups-standing.md)), and refunded a ride ([N1158](../bugs/N1158-an-empty-office-refunds-a-ride-that-was-made.md)).
 Both took the lack of a record for the lack of an event. Only the chosen options were built.
 

@@ -1,5 +1,7 @@
 # 395: How are gates, books and pruning judged while nodes fail?
 
+**This still holds.**
+
 **The problem.** Internal reviews found many bugs in gates, the office, payouts, refunds and pruned nodes, while `promisecheck` passed. It ran none of them ([Q4](../bugs/Q4-checks-that-could-not-fail.md)).
 
 **The choice.** They run as the shipped programs, in the same cluster and record as the rest. Their checks go by the final chain of the independent replay, and by what each barrier was told.

@@ -1,5 +1,7 @@
 # 400. How does a seed of the office's model repeat?
 
+**This still holds.**
+
 The model strikes the nth write or answer. One write more moved every later fault, so each run of a seed was another day, and CI met a real bug by chance ([N1370](../bugs/N1370-restored-books-called-a-debtor-good.md)).
 
 | What differed | Now |

@@ -1,5 +1,7 @@
 # 401. How do restored books know that their list of gates is short?
 
+**This has been replaced.** A restored log is only behind ([640](640-how-does-the-office-answer-from-the-log.md)).
+
 A gate that is missing from a restored `gates.csv` may hold a debt ([N1327](../bugs/N1327-a-short-list-of-gates-gives-debtors-standing.md)). Only the other gates have outlived the loss. Only the last option was built.
 
 | Option | |

@@ -1,5 +1,7 @@
 # How does a page find another device's transfer?
 
+**This has been replaced.** Base money never pays a bill, so the pages search for none ([540](540-what-the-pages-stopped-guessing.md)).
+
 A printed code has no order, so only a search shows that she has paid it in base money ([N1365](../bugs/N1365-a-paid-code-that-still-waits.md)). No node has an index of transfers.
 
 | Option | |

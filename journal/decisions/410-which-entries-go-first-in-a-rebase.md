@@ -1,5 +1,7 @@
 # 410: Which entries go first in a rebase?
 
+**This has been replaced.** A batch never goes stale, so there is no rebase ([510](510-what-does-the-sequencer-do-after-an-outage.md)).
+
 A rebase advanced 68 blocks or more past what was overdue, so that its batches would outlive a reorg ([054](054-confirming-after-an-outage.md)). In a drill that alone dropped 19 confirmed taps ([N1358](../bugs/N1358-a-starved-drill-lost-six-confirmed-taps.md)).
 The inbox asks for less. A batch must begin at the last fallback's clock, and only close at what is overdue.
 

@@ -1,5 +1,7 @@
 # 411: Who must wait in a hold?
 
+**This has been replaced.** One pass finds the contested taps ([514](514-which-taps-wait-after-an-outage.md)).
+
 A hold stopped every gate for up to 80 s ([N112](../bugs/N112-a-series-of-reorgs-stops-taps-for-80-s.md)). In [152](152-the-hold-after-a-series-of-reorgs.md) we guessed that to let some taps through would take a state for each order that a reorg could bring about. It takes one list.
 
 Those orders run the same requests, and differ only in where the entries come, and so in what has expired. Take an account that no unfinal entry names, that no unfinal payment pays,

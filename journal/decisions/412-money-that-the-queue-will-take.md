@@ -1,5 +1,7 @@
 # 412: May a tap spend money that the queue will take?
 
+**This holds in part.** It is still confirmed. The float now pays if it was guaranteed ([512](512-how-much-may-the-float-promise.md)).
+
 A rider could queue an exit, and pay with the same money for 64 more blocks. If those batches were then kept off the chain, a fallback ran the exit first ([N1358](../bugs/N1358-a-starved-drill-lost-six-confirmed-taps.md)).
 Each replica already read the queue up to the tip ([351](351-refusals-that-no-batch-records.md)).
 

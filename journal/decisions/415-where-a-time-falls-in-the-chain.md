@@ -1,5 +1,7 @@
 # 415: Where does a time fall in a chain whose times go back?
 
+**This still holds.**
+
 Books need two things of a period's bound: it never moves once a statement is complete, and later times have later bounds, so that no sale is in two periods ([N1351](../bugs/N1351-statements-change-if-most-clocks-are-wrong.md)).
 Only the first and the last were built.
 

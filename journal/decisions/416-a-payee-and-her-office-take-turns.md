@@ -1,5 +1,7 @@
 # 416: Who refunds a sale that has expired?
 
+**This still holds.**
+
 A payee and her office have different keys, so no window keeps both from paying ([N771](../bugs/N771-a-refund-could-be-paid-twice.md)). Nothing on the chain says that she has an office.
 
 | | What goes wrong |

@@ -1,5 +1,7 @@
 # 440. How do restored books know that a gate was replaced?
 
+**This has been replaced.** A restored log is only behind ([640](640-how-does-the-office-answer-from-the-log.md)).
+
 The count of [401](401-how-do-restored-books-know-that-their-list-is-short.md) does not change when one gate takes another's place ([N1543](../bugs/N1543-restored-books-miss-a-replaced-gate.md)). Only the last option was built.
 
 | Option | |

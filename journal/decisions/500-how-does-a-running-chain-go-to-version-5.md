@@ -1,5 +1,7 @@
 # 500: How does a running chain go to version 5?
 
+**This still holds.**
+
 An internal review traced a third of the open issues to two rules. The same bytes ran at a gate and in the queue, so a refusal was only the operator's opinion. And a sealed batch could go stale.
 Version 5 gives each signature one door, adds the void and the float, and widens the window of orders. Chains of versions 3 and 4 must reach it while they run, and their old blocks must replay.
 

@@ -1,5 +1,7 @@
 # 501: What happens at the cap on late batches?
 
+**This still holds.**
+
 From version 5 taps expire by the batch clock, which only the sequencer moves. Without a cap, an operator could serve for ever with that clock held back, and no ticket would ever die.
 
 | | What goes wrong |

@@ -1,5 +1,7 @@
 # 502: Where does a refund name its sale?
 
+**This still holds.**
+
 A refund was an ordinary payment whose order was derived from its sale's ID. Only the sale showed that it was one, so a follower that had pruned the sale called it a payment ([N1121](../bugs/N1121-a-late-refund-of-a-pruned-sale-is-called-a-payment.md)).
 
 | | Cost |

@@ -1,5 +1,7 @@
 # 503: How is version 5 searched?
 
+**This still holds.**
+
 An internal review first tried its rules in a throwaway model. That left out gaps, an empty float and the cap on late batches, and ran none of the real code.
 
 ## Two searches

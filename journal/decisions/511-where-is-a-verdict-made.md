@@ -1,5 +1,7 @@
 # 511: Where is a verdict made?
 
+**This still holds.**
+
 A tap's verdict was made in one place and revised in four, because a refusal was only the sequencer's opinion. Three bounded lists and Bloom filters had to remember it (N314, N1100, N1524, N1525, J2).
 
 Now `gather` reads the state and changes nothing, `judge` is a pure function of what it found, and the caller does what that says. Each refusal has one of three grounds, none of which is memory:

@@ -1,5 +1,7 @@
 # 512: How much may the float promise?
 
+**This still holds.**
+
 The rules pay a covered payment from the float while that lasts. The sequencer must decide which payments to cover, and it tells the gate.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 513: Who waits for a gap?
 
+**This holds in part.** Reading her own window holds. A collect no longer waits ([601](601-does-a-collect-wait-for-a-gap.md)), and declined orders are forgotten first ([700](700-what-does-a-full-window-forget-first.md)).
+
 A full window forgets its lowest gap, and any ticket in it (J4). So a tap that would do that should wait. But every void leaves a gap, and a sender with no money has only 64.
 One who sends thousands a second and runs dry fills them in a moment, and would then wait for 36 hours. A load test of the earlier sequencer left 2.9 million taps with no verdict, probably for a like reason.
 

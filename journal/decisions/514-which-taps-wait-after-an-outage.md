@@ -1,5 +1,7 @@
 # 514: Which taps wait after an outage?
 
+**This still holds.**
+
 When a batch is posted late, one reorg can decide whether a fallback goes ahead of it. The earlier sequencer then made every account wait that any unfinal entry or payment named (decision 411).
 In an outage drill that was 2,175 riders, of whom 22 had an unposted payment.
 

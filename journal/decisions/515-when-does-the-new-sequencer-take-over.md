@@ -1,5 +1,7 @@
 # 515: When does the new sequencer take over?
 
+**This has been replaced.** The new sequencer serves from the first moment, and the old one only replays ([600](600-how-does-the-old-sequencer-go.md)).
+
 A Raft log replays only under the machine that wrote it. And the earlier machine must not run past U, since it does not know the wider windows.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 520. Who is believed about an order?
 
+**This still holds.**
+
 Each client searched for a payment's fate in its own way, and four of the searches read whole blocks. Even so, an office and a follower that lied together could have a rider repay a fare that she had paid (J5).
 One call, `GetOrder`, now answers from an index. The question was whose word it takes for "unpaid". These options were reasoned about, and only the last was built.
 

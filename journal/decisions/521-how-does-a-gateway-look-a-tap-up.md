@@ -1,5 +1,7 @@
 # 521. How does a gateway look a tap up?
 
+**This still holds.**
+
 The gateway decoded a sequencer's answer in 12 cases, and then decided again in its lookup, with five fields on each tap to remember why. The sequencer of version 5 gives one of four verdicts, and only *look up* leaves work to do.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 522. How does the bench play version 5?
 
+**This still holds.**
+
 A workload with a `float` starts on version 5. Three things in the bench assumed otherwise.
 
 **An account that a deposit opens** had plain nonces, because rows are signed before the clock starts, and the opening closes every order below a height that is not known then. Version 5 takes no plain nonce at a gate.

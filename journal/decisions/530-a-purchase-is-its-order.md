@@ -1,5 +1,7 @@
 # 530: How does a wallet know which payments are one purchase?
 
+**This holds in part.** A purchase is still its order. `bill1…` is gone, and base money has its own orders ([630](630-an-order-names-its-layer.md)).
+
 ## The problem
 
 It guessed. A command with no order took that of an earlier unpaid payment to the same payee, looked for payments that might have replaced a bill, and asked the other layer before each sending.

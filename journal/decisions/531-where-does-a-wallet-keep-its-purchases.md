@@ -1,5 +1,7 @@
 # 531: Where does a wallet keep its purchases?
 
+**This still holds.**
+
 The outbox was one JSON file, rewritten at each change, so it had to forget, and a payout of a million rows needed records of its own. A callback tied the two, and each had its own idea of a verdict.
 
 | | What goes wrong |

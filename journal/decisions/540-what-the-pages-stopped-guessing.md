@@ -1,5 +1,7 @@
 # 540: What do the pages do in place of guessing which payments are one purchase?
 
+**This still holds.**
+
 **The problem.** The client took a new payment for the next try of an unpaid one to the same payee, looked through blocks and histories for a payment that had replaced a bill, and asked the other layer before each sending.
 A record had 13 flags. Each guess had a counterexample: [N562](../bugs/N562-a-bill-was-paid-on-both-layers.md), [N1671](../bugs/N1671-a-press-outlasts-a-link-that-hangs.md), [N432](../bugs/N432-two-machines-took-one-payment-for-their-own.md), and a debt that was repaid twice because a ride paused its repayment.
 

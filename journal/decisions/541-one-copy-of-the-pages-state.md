@@ -1,5 +1,7 @@
 # 541: Where do the pages keep their state?
 
+**This still holds.**
+
 **The problem.** Each item was written to `localStorage`, stamped with the time, and copied to IndexedDB ([N94](../bugs/N94-a-browser-that-died-forgot-a-payment.md)). Every start and every turn reconciled the two by those stamps, with tombstones for removals. A clock that was set back took part in that.
 
 | Option | For | Against |

@@ -1,5 +1,7 @@
 # 550: Can the books be one formula?
 
+**This still holds.**
+
 The office keeps a state for each fare, with timers for being kept out, refunded, owed and repaid, and guesses from the gates whether its books are old (N1361, N1543, N1603, N1693). A tariff with
 transfers and caps has no price for a single fare, so those states could not carry it. The proposal was:
 

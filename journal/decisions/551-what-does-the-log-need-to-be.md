@@ -1,5 +1,7 @@
 # 551: What does the agency's log need to be?
 
+**This holds in part.** The narrow interface and its epochs hold. The log is now pages in order ([740](740-how-does-an-office-book-a-countrys-taps.md)).
+
 Any number of offices must serve one log and keep nothing, and a log that has been restored must be only behind. [The formula](550-can-the-books-be-one-formula.md) ignores repeats and the order of its facts.
 
 | Option | For | Against |

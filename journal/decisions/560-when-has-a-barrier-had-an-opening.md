@@ -1,5 +1,7 @@
 # When has a barrier had an opening?
 
+**This still holds.**
+
 ## The problem
 
 The gate noted a passage once its line was in the pipe. With the barrier's program frozen, three riders were charged, none moved the barrier, and all were then told `already_used`.

@@ -1,5 +1,7 @@
 # Whose clock does a ride code go by?
 
+**This still holds.**
+
 ## The problem
 
 The wallet dated codes by the base chain, and gates judged them by their own clocks. Base nodes that were 90 s fast shut every gate, and a gate that was 45 s slow refused ten riders of ten. `status` said `healthy` both times.

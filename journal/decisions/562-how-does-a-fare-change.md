@@ -1,5 +1,7 @@
 # How does a fare change, if phones and gates hear at different times?
 
+**This still holds.**
+
 ## The problem
 
 When the fare rose, a phone with no signal got `wrong_fare` at every gate, and an updated phone got it on a bus with no signal.

@@ -1,5 +1,7 @@
 # What does healthy mean?
 
+**This still holds.**
+
 ## The problem
 
 It meant that the nodes answered. `status` said so with 8,998 of 9,000 gates silent, with a payee that could not be paid, and with a gate that refused everybody.

@@ -1,5 +1,7 @@
 # How does a member rejoin while another is dead, with no trust in any disk or clock?
 
+**This still holds.**
+
 ## The problem
 
 A restarted member cannot tell whether its disk is old, so it waited for every peer ([006](006-restart-rule.md)). One death and one crash then stopped a group of three ([D3](../bugs/D3-one-dead-member-and-one-restart-stop-a-group.md)).

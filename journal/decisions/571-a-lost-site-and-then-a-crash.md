@@ -1,5 +1,7 @@
 # Can a lost site and then a crash be survived with no person?
 
+**This still holds.**
+
 ## The problem
 
 Five members stand at three sites, as 2, 2 and 1. With a site of two lost, the other three are a bare majority. If one of them crashes,

@@ -1,5 +1,7 @@
 # Which releases may run together, and what is left of levels?
 
+**This still holds.**
+
 ## The problem
 
 A base node could run beside two earlier releases. For the first of them it wrote a second kind of snapshot, refused appointments in three places,

@@ -1,5 +1,7 @@
 # 580: How are old releases' files kept for tests?
 
+**This still holds.**
+
 What a release stored must open in every later one. Only `a67a205`'s files were kept. Those of `8ffac259` were written afresh in each run, by starting that release from this tree's
 `devnet` and driving it with this tree's client. That ties the test to code that runs beside old programs, which protocol 5 deletes.
 

@@ -1,5 +1,7 @@
 # 581: Where does the race detector pay?
 
+**This still holds.**
+
 CI took 26 minutes on 32 cores. The recorded costs added up to 21,400 core-seconds, of which the 366 clusters in `test` took 8,650, and the bench and the drills 1,860. All their nodes ran under the race detector.
 An internal review had timed three of them at 264 core-seconds with it and 94 without.
 

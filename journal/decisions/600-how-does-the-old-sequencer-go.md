@@ -1,5 +1,7 @@
 # 600: How does the old sequencer go?
 
+**This still holds.**
+
 Decision 515 let the earlier sequencer lead until an upgrade was fixed. So the program had two processes, two machines and two gateways' worth of answers, and 14 known bugs stayed open on every chain that had not upgraded.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 601: Does a collect wait for a gap?
 
+**This still holds.**
+
 Decision 513 had every tap wait that would make a window forget a wide gap, for up to 36 hours. Tried as a new user would, a shop that refunded 90 sales got `busy` from the 78th on, and then for a payment of one cent too.
 Each refund and each bill has a random order, and so leaves a wide gap. The same stopped an office at its 65th refund, and anyone who emptied an account with many gaps.
 

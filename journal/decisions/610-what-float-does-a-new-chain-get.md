@@ -1,5 +1,7 @@
 # 610: What float does a new chain get?
 
+**This still holds.**
+
 Every new chain now begins on version 5, so `init` must open a float even when nobody names its size. All of a chain's money is in its genesis, and the operator can draw the float, so a default makes money for the operator.
 These options were weighed on paper.
 

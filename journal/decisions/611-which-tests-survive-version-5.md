@@ -1,5 +1,7 @@
 # 611: Which tests survive version 5?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 Some 300 tests of real clusters and 15 drills had only ever met the earlier sequencer. They were the new one's first independent check, so each failure was traced before its test was touched. None was a wrong verdict.
 
 | The test asked for | What replaced it |

@@ -1,5 +1,7 @@
 # 620: What do the checkers excuse on version 5?
 
+**This still holds.**
+
 The simulation, `promisecheck` and the Python checker drove the earlier sequencer, and excused what it could not help: doubt, stale batches, refusals that a rebase undid, and levels.
 Somebody who wrote neither version 5 nor its sequencer moved them over, from docs/protocol.md.
 

@@ -1,5 +1,7 @@
 # 630: How is an order kept to one layer?
 
+**This still holds.**
+
 The two layers share no window, so the chain charges one order once on each. [Decision 530](530-a-purchase-is-its-order.md) gave payees a `bill1…` that only the rollup takes, and left `ord1…` good on both, behind one question to the other layer.
 No node knows of a request that is on its way, so two devices that named one `ord1…` could still pay twice. So could a payout's row that another device paid by hand. The default of `kestrel order` was the unsafe one.
 

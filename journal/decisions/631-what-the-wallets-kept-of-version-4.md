@@ -1,5 +1,7 @@
 # 631: What do the wallets keep of version 4?
 
+**This still holds.**
+
 Every new chain is on version 5, and the sequencer of version 4 is gone. But a chain stays below version 5 until its administrator upgrades it, and stores and histories keep what was signed before.
 
 | | Kept? | Why |

@@ -1,5 +1,7 @@
 # 632: Why did a payout get slower, and why is the wallet not a third smaller?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 **Speed.** With [one outbox for all purchases](531-where-does-a-wallet-keep-its-purchases.md), 50,000 rows took 5 s where they had taken 2 to 3. Each row is now stored twice, before it is sent and with its answer, all on one goroutine.
 A profile of `BenchmarkOwnWork` gave these seconds of processor time for one run, on a machine at a load of over 300.
 

@@ -1,5 +1,7 @@
 # 641: How does credit go back on a flat fare?
 
+**This still holds.**
+
 [The formula's return](550-can-the-books-be-one-formula.md) has one order for each rider in each turn, and names no sale. The plan was to use it for everything, and to delete the turns that a payee takes with her office.
 
 | Option | Against |

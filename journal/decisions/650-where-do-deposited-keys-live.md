@@ -1,5 +1,7 @@
 # 650: Where do the keys that deposits bring live?
 
+**This still holds.**
+
 ## The problem
 
 Every figure had its accounts in the genesis. A real chain opens them by deposit. Each state then had its own list of those keys and its own index,

@@ -1,5 +1,7 @@
 # 651: How do two states share their accounts?
 
+**This still holds.**
+
 ## The problem
 
 A replica and a follower each have a final and a newest state. Their pages were shared only until written, and at the peak every page is written within seconds.

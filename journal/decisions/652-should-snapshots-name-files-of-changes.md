@@ -1,5 +1,7 @@
 # 652: Should snapshots and checkpoints name files of changes?
 
+**This has been replaced.** This design was built in another form ([730](730-what-should-a-snapshot-write.md), [731](731-how-does-a-sequencer-skip-to-a-checkpoint.md)).
+
 **Yes.** [730](730-what-should-a-snapshot-write.md) and [731](731-how-does-a-sequencer-skip-to-a-checkpoint.md) say what was built in the end. This is the design, and what its lack costs at 200 million accounts. Sizes and times are arithmetic from [651](651-how-do-two-states-share-their-accounts.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # 660: What does the bridge keep of an account?
 
+**This still holds.**
+
 A study of scale found that an account which a deposit had opened cost a base node 415 bytes, against a floor of 97. The bridge had 290 of them: the key in two directories,
 a row of funds and 56 bytes of turns, all at the tip and again at the fixed block. A reorg or a snapshot cloned all that, and the next deposit copied every key.
 

@@ -1,5 +1,7 @@
 # 661: How are `init` and a node sized for a country?
 
+**This still holds.**
+
 ## Reading the first accounts
 
 `init` took about 330 bytes of memory for each row of its CSV, so 62 GB at 200 million: a Go map to find repeats, columns that grew by doubling, an index, and the whole file in one buffer.

@@ -1,5 +1,7 @@
 # 662: When is a refilled base node ready?
 
+**This still holds.**
+
 Ready meant that the node had every block, receipt and index entry since the genesis. At a country's rate a year of those takes 46 hours to copy, and no fetcher can make that two minutes (D14).
 Meanwhile the node served fares and exits, while its health check told load balancers and people that it could not.
 

@@ -1,5 +1,7 @@
 # 663: How does a whole country exit?
 
+**This still holds.**
+
 With no operator, an exit waits some 850 blocks. For 200 million riders a study of scale found two things that would overwhelm a node of 32 GB, both by arithmetic.
 Up to 49 million entries would wait at once, in 9 GB. And each rider's wallet looks up to 350 times, which is 6 million calls a second.
 

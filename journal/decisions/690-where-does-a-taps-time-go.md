@@ -1,5 +1,7 @@
 # 690: Where does a tap's time go?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The question for separate machines
 
 With five members, protocol 5, 100,000 gates and 100,000 taps a second at three sites, which steps make the typical wait and the slowest 1%, how far is each from its limit, and what gives way first as the rate rises?

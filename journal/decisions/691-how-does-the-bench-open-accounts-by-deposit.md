@@ -1,5 +1,7 @@
 # 691: How does the bench open its accounts by deposit?
 
+**This still holds.**
+
 Every figure had its accounts in the genesis, which hid what an opening costs: stalls of seconds, and over twice the memory.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 700: What does a full window forget first?
 
+**This still holds.**
+
 A sender who ran dry at 3,000 taps a second heard `nonce_used` for 4 of 59,997 ([601](601-does-a-collect-wait-for-a-gap.md)). Each void leaves a gap with the later tries of its order.
 Her window had 64, and forgot the lowest, which was sometimes an order on its way through another gateway. `TestATapThatHerOwnDeclinesOvertakeKeepsItsVerdict` shows it with no race.
 

@@ -1,5 +1,7 @@
 # 702: What of an order that a release paid on the other layer?
 
+**This still holds.**
+
 [630](630-an-order-names-its-layer.md) kept an order to one layer by its name, and deleted the question to the other layer. But `27ebbd79` had named every order `ord1…`, and paid it on either.
 [693](../incidents/693-a-second-reading-of-the-wallets-and-drills-tests.md) read three faults there. Each now has a test.
 

@@ -1,5 +1,7 @@
 # 703: How does a payout hide its stores?
 
+**This still holds.**
+
 A payout of 50,000 rows took three quarters longer than at `27ebbd79` ([632](632-why-a-payout-got-slower.md)), since each row is now stored twice. In a profile of `BenchmarkOwnWork` those stores were 1.0 s on one goroutine:
 0.3 s of JSON, 0.25 s of commits and 0.2 s of other work on each record. None of it overlapped the sending.
 

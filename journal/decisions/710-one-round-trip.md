@@ -1,5 +1,7 @@
 # 710: How does a tap make one round trip between sites, and not two?
 
+**This still holds.**
+
 ## The problem
 
 At three sites 15 ms apart, [690](690-where-does-a-taps-time-go.md) found 38 ms between a gateway and its verdict, against a floor of 18. Two gateways in three cross to the leader, the leader

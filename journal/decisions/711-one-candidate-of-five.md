@@ -1,5 +1,7 @@
 # 711: Why does a lost site cost five members a second, when it cost three 400 ms?
 
+**This still holds.**
+
 ## The problem
 
 With three members, ten lost sites in twelve cost no tap 500 ms ([290](290-a-lost-site-at-full-size-again.md)). The first loss with five cost 853 to 1,086 ([690](690-where-does-a-taps-time-go.md)).

@@ -1,5 +1,7 @@
 # 712: How is a leader that is busy told from one that is slow?
 
+**This still holds.**
+
 ## The problem
 
 In a burst of 200,000 taps a second the lead moved four times in six seconds, each time for "its disk or its processor is slower than a peer's" ([690](690-where-does-a-taps-time-go.md)).

@@ -1,5 +1,7 @@
 # 713: Can the log name an account that a deposit opened by its index?
 
+**This still holds.**
+
 ## The problem
 
 At 100,000 taps a second the leader sent 80 MB a second with deposited accounts, and 54 with those of the genesis ([690](690-where-does-a-taps-time-go.md)). A real chain has only the first kind.

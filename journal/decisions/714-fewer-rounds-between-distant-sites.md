@@ -1,5 +1,7 @@
 # 714: How many rounds a second do distant sites need?
 
+**This still holds.**
+
 ## The problem
 
 A round costs five replicas five syncs and eight messages, and since [710](710-one-round-trip.md) eight more, however few taps it holds. One went each millisecond,

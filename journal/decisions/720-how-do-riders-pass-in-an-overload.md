@@ -1,5 +1,7 @@
 # 720: How do riders pass in an overload, and which gateway does a gate use?
 
+**This still holds.**
+
 ## The problem
 
 At `27ebbd79` a cluster served 70% of its capacity at three times that, and a quarter at ten times. Nobody heard `busy` before 400 ms, since a gateway shed only what was 200 ms old and a gate then tried again.

@@ -1,5 +1,7 @@
 # 721: Whose clock tells that a tap is too old?
 
+**This still holds.**
+
 ## The problem
 
 [J3](../bugs/J3-an-overload-charges-taps-with-no-verdict.md) needed no overload. TCP delivers old taps after a gap, and `time_left_ms` is relative, so they looked fresh.

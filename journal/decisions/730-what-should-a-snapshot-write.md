@@ -1,5 +1,7 @@
 # 730: What should a snapshot of a large state write?
 
+**This still holds.**
+
 ## The problem
 
 At 200 million accounts a state is 12 GB, of which 6.6 are keys that never change. A base node and a follower wrote all of it in each snapshot, and a follower began the next 30 s later.

@@ -1,5 +1,7 @@
 # 731: How does a sequencer skip to a checkpoint that is as large as its memory?
 
+**This still holds.**
+
 ## The problem
 
 After a long outage, or with empty disks, the leader fetched a base node's checkpoint and sent its bytes through the log. It held those twice, a decoded state with a tree, and its own two states. Every replica held the pieces, and copied them into each snapshot.

@@ -1,5 +1,7 @@
 # 742: How are old taps deleted?
 
+**This still holds.**
+
 The books say where everybody has been, and grow by tens of terabytes a year. [Pages](740-how-does-an-office-book-a-countrys-taps.md) are in the order of arrival, so the oldest can be dropped whole.
 But an account is a formula over all of a rider's facts, and a debt may outlive its tap.
 

@@ -1,5 +1,7 @@
 # 750: How does the office price taps?
 
+**This still holds.**
+
 `internal/tariff` prices legs, and [the formula](550-can-the-books-be-one-formula.md) wants the price of one rider's taps. A tap is less than a leg: a bus knows no stop, a station no route, and she may not tap out.
 The options below were weighed on paper, and only those in bold were built.
 

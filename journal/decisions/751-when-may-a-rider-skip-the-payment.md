@@ -1,5 +1,7 @@
 # 751: When may a rider skip the payment?
 
+**This still holds.**
+
 A season ticket, free travel, a reached cap, an open transfer and prepaid credit should open a gate with no payment. Gates have no tariff, and may be out of reach. The options were weighed on paper, and only those in bold were built.
 
 | Option | Against |

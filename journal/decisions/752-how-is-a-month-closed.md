@@ -1,5 +1,7 @@
 # 752: How is a month closed?
 
+**This still holds.**
+
 | Option | Against |
 | --- | --- |
 | Store each closed period, and book late taps in the open one | It is a state that two offices race to write, and a restore loses |

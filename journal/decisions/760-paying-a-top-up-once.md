@@ -1,5 +1,7 @@
 # How is a top-up paid once, when the books can be lost?
 
+**This still holds.**
+
 ## The problem
 
 Nothing said how real money gets in. Tried as a new user would, the first ride took 136 s, of which 128 s was the wait for a deposit from a "base account" that she had never opened.

@@ -1,5 +1,7 @@
 # What does a rider see, and what is one press away?
 
+**This still holds.**
+
 ## The problem
 
 Tried as a new user would, the first ride took seven presses, twelve typed words and 136 s on 2 s blocks. The first screen had three balances, and words such as "base account", "posted" and "reorg".

@@ -1,5 +1,7 @@
 # 770: How cheaply can a machine without IFMA verify a signature?
 
+**This still holds.**
+
 ## The problem
 
 At 100,000 taps a second on an EPYC with no AVX-512, the servers took 215 µs a tap. A gateway checks two signatures of each, and the leader, every base node and every follower one.

@@ -1,5 +1,7 @@
 # 771: What does a deposit cost a base node?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The problem
 
 A cluster opened 37,000 accounts a second with its machines mostly idle, and a block of deposits held the goroutine that applies the log for 0.2 to 1 s ([690](690-where-does-a-taps-time-go.md)).

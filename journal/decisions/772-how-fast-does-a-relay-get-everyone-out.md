@@ -1,5 +1,7 @@
 # 772: How fast does one relay get everyone out?
 
+**This still holds.**
+
 ## The problem
 
 [663](663-how-does-a-whole-country-exit.md) timed the relay's stages alone, and never with a base node. To pay 200 million within three hours, both lanes must take 22,500 a second.

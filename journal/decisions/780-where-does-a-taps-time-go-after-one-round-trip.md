@@ -1,5 +1,7 @@
 # 780: Where does a tap's time go, after one round trip?
 
+**This is a record of its time.** Its figures are not those of today's code.
+
 ## The question for separate machines
 
 [690](690-where-does-a-taps-time-go.md) found a needless round trip, taps that stayed at starved gateways, and a lost site that cost a second. Since then a gateway's own site answers it, gates choose the nearest site and leave a slow gateway, and snapshots are incremental.

@@ -1,5 +1,7 @@
 # 795: What does a journey out and back cost, in Fares v1?
 
+**This still holds.**
+
 **The problem.** On BART's published feed, Antioch to the airport costs 14.35, and the airport to Pittsburg Center 13.65. Taken within two hours of each other they cost 2.15 together, by `kestrel price` and so at the gates,
 and the 14.35 that she had paid went back as credit. The feed allows any number of transfers with no duration, and a v1 fare looks only at the first origin and the last destination.
 [582](582-what-does-a-month-of-travel-cost-where-gtfs-is-silent.md) had cut a month into journeys for that reason, and had left the same fault inside two hours. Both calculators agreed, since both follow the reference.

@@ -1,5 +1,7 @@
 # 821: How is a release's large snapshot kept, in a small fixture?
 
+**This still holds.**
+
 ## The problem
 
 From 65,536 accounts on, a replica of `8ffac259` or `27ebbd79` wrote its final state now and then, and in between only the changes, which a restore does again.
