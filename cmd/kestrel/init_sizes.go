@@ -29,7 +29,7 @@ func describeSizes(genesis *protocol.Genesis, expected int) string {
 		return fmt.Sprintf("%.0f GB", math.Ceil((float64(fixed)+snapshotBytes*float64(accounts))/1e9))
 	}
 	rows := table{{"EACH", "MEMORY", "FREE DISK", "AND THEN"}}
-	rows.add(deploy.Base, memory(21.5), disk(base.RoomToBegin(params, accounts)+gib), "104 bytes a fare, and 512 a block")
+	rows.add(deploy.Base, memory(21.5), disk(base.RoomToBegin(params, accounts)+gib), "113 bytes a fare, and 512 a block")
 	rows.add(deploy.Sequencer, memory(13.5), disk(16*gib), "nothing")
 	rows.add(deploy.Gateway, "2 GiB", "none", "nothing")
 	rows.add(deploy.Follower, memory(5.5), disk(gib), "88 bytes a fare")

@@ -81,7 +81,7 @@ func (a *app) baseCommand() *cobra.Command {
 	command.Flags().BoolVar(&regroup, "regroup", false, "once most members are retired, make this node the only one, and end; any block that it lacks is lost")
 	command.Flags().StringVar(&backup, "backup", "", "copy the node's data, even while it runs, to this new `directory`, and end")
 	command.MarkFlagsMutuallyExclusive("regroup", "backup")
-	// It keeps a node's disk from growing with the fares, by 104 bytes each. It is off because it needs two more file
+	// It keeps a node's disk from growing with the fares, by 113 bytes each. It is off because it needs two more file
 	// systems. Turn it on before the disk runs short (journal/decisions/196).
 	command.Flags().DurationVar(&keep, "keep", 0, "move blocks that are older than this to the archives, and give up their receipts (default: keep all)")
 	command.Flags().StringSliceVar(&archives, "archive", nil, "two or more independent `places` for old blocks: directories, or S3 buckets as https://HOST/BUCKET/FOLDER?keys=FILE&region=REGION")
