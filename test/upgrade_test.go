@@ -54,7 +54,7 @@ func (w *world) wantVoid() {
 	w.shell().check(w.finalReceipt(refused).Voided, "the refusal is no void")
 }
 
-// replaceProgram is step 3 of docs/upgrading.md.
+// replaceProgram is step 3 of CHANGELOG.md.
 func (s *site) replaceProgram(program string, load *traffic, names ...string) {
 	s.Helper()
 	for _, name := range names {
@@ -84,7 +84,7 @@ func (s *site) handOverBase() shell {
 	return s.with("KESTREL_DIR=" + theirs)
 }
 
-// It follows docs/upgrading.md. Three riders tap from the first step to the last.
+// It follows CHANGELOG.md. Three riders tap from the first step to the last.
 func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	s := planSite(t)
 	releases := s.releases()
@@ -167,7 +167,7 @@ func TestAClusterOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	s.wantBase(namedRider("dave"), startBase+startRollup-gateFare-3_00)
 }
 
-// It follows docs/upgrading.md for a chain with no cold key, with the two parties apart.
+// It follows CHANGELOG.md for a chain with no cold key, with the two parties apart.
 func TestTheTwoPartiesUpgradeTheFirstReleasesChainUnderLoad(t *testing.T) {
 	s := planSite(t)
 	firstProgram := filepath.Join(s.releases(), "kestrel")

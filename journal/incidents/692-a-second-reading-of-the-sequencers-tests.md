@@ -24,7 +24,7 @@ The seventh first passed with its fault planted, because its chain had also lost
 
 | Where | What |
 | --- | --- |
-| `test/upgrade_test.go` | **[The manual](../../docs/upgrading.md#from-27ebbd79) still says that a base node can go back to `27ebbd79`, and nothing tests that.** Nor does an old base node take a new leader's snapshot. [660](../decisions/660-what-does-the-bridge-keep-of-an-account.md) has since changed how that snapshot is written |
+| `test/upgrade_test.go` | **[The manual](../../CHANGELOG.md#from-27ebbd79) still says that a base node can go back to `27ebbd79`, and nothing tests that.** Nor does an old base node take a new leader's snapshot. [660](../decisions/660-what-does-the-bridge-keep-of-an-account.md) has since changed how that snapshot is written |
 | The sequencer | No test in process was found for a leader that posts before it has heard a header (N870), for the gauge of the backlog's age, or for a second rewind in the middle of a rejoin. The last was planted, and the third test above misses it |
 | The model's `wasCalm` | It excuses an unguaranteed drop after an outage of one block, or two reorgs, where P7 needs D − 112 blocks. It checks neither positions nor reasons. The simulation and `promisecheck` check both |
 | `56388c51` | A collect can make a full window forget an order. That is less than "no live order is forgotten". Section 14.1 says so, and a test has the bound. The model lost an excuse |

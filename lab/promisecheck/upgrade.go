@@ -22,7 +22,7 @@ func (in *injection) restart(m *machine) {
 	time.Sleep(in.between(0, 1500*time.Millisecond))
 }
 
-// upgrade takes a cluster from the last release to version 5 under load, by the steps of docs/upgrading.md.
+// upgrade takes a cluster from the last release to version 5 under load, by the steps of CHANGELOG.md.
 func (in *injection) upgrade() {
 	defer in.begin("")()
 	leader := in.awaitLeaderAmong(in.sequencers)
