@@ -49,6 +49,15 @@ func (in *injection) leaderPaused() {
 	in.unseat(func(m *machine) { m.signal(syscall.SIGSTOP) }, func(m *machine) { m.signal(syscall.SIGCONT) })
 }
 
+// leaderSplit leaves the sequencer's leader with the gateways and one replica of another site. The two must commit nothing.
+func (in *injection) leaderSplit() {
+	var heal func()
+	in.unseat(func(m *machine) {
+		few := []*machine{m, in.sequencers[(slices.Index(in.sequencers, m)+1)%siteCount]}
+		heal = in.cut(bothWays(hostsOf(few...), hostsOf(others(in.sequencers, few...)...))...)
+	}, func(*machine) { heal() })
+}
+
 // fallback keeps every replica dead until the queue is overdue, however slowly the blocks come.
 func (in *injection) fallback() {
 	in.fault.SequencerDown = true
@@ -113,9 +122,4 @@ func (in *injection) unposted() {
 	defer in.begin("")()
 	defer in.cut(hosts.From(hostsOf(in.sequencers...), hostsOf(in.base...)) + " ip length > 1000")()
 	time.Sleep(in.blocks(2 * int(protocol.FinalityDepth)))
-}
-
-// inTurn reports whether the faults are all lone, and so each gets a round.
-func (m *mix) inTurn() bool {
-	return !slices.ContainsFunc(m.kinds, func(kind faultKind) bool { return !kind.lone })
 }

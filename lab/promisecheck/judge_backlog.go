@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -28,7 +29,23 @@ func (t *tapCourt) judgeOverloads() {
 				t.checkSurvives(overloadIsShed, "a confirmation went with the overload", tap)
 			}
 		}
+		t.remarkOnOverload(fault.Span)
 	}
+}
+
+// remarkOnOverload says what became of the fares that were first sent during one.
+func (t *tapCourt) remarkOnOverload(span Span) {
+	answers := map[protocol.Code]int{}
+	chargedUnheard := 0
+	for id, taps := range t.tapsOf {
+		if first := taps[0]; first.Patience == surgePatience && first.overlaps(span) {
+			answers[cmp.Or(first.Code, "confirmed")]++
+			if !isVerdict(first.Code) && len(taps) == 1 && t.final.payment(id) != nil {
+				chargedUnheard++
+			}
+		}
+	}
+	t.remark(overloadIsShed, "in the last, %v, and %d who left with no verdict were charged", answers, chargedUnheard)
 }
 
 // judgeUnposted requires that an honest sequencer does not confirm on and on, with no guarantee, while no fork takes a batch of its own.

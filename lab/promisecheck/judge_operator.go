@@ -52,7 +52,29 @@ func (t *tapCourt) judgeUpgrade() {
 	}
 	if t.Upgraded > 0 {
 		t.check(upgradeLosesNothing, t.final.mandate.Version5From != protocol.Never, "version 5 never came on", "the mandate is %+v", t.final.mandate)
+		pause := t.longestPause(Span{Start: t.Recoveries[0].End, End: t.Upgraded})
+		t.check(upgradeLosesNothing, t.waited(pause) <= upgradePause, "confirmations paused for too long", "%v", pause)
+		t.remark(upgradeLosesNothing, "confirmations paused for at most %.2f s", (pause.End - pause.Start).Seconds())
 	}
+}
+
+// upgradePause is the longest that an upgrade may leave every gate without a confirmation.
+const upgradePause = 10 * time.Second
+
+// longestPause returns the longest stretch that begins within a span and has no new confirmation.
+func (t *tapCourt) longestPause(within Span) (longest Span) {
+	last := within.Start
+	consider := func(next time.Duration) {
+		if last < within.End && next-last > longest.End-longest.Start {
+			longest = Span{Start: last, End: next}
+		}
+		last = max(last, next)
+	}
+	for _, tap := range t.firsts {
+		consider(tap.End)
+	}
+	consider(within.End)
+	return longest
 }
 
 // checkSurvives checks a confirmation that came before some danger. A fallback may move a fare, but nothing makes one fail.

@@ -3,6 +3,8 @@
 package main
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,5 +62,45 @@ func TestAForkExcusesNoAnswerThatFollowsAnEntryWhichItHasNotFixed(t *testing.T) 
 		if _, possible := afterDeposit.on(outlook(l, batches)); possible != want {
 			t.Errorf("on a tip of %d the call is possible: %v, want %v", tip, possible, want)
 		}
+	}
+}
+
+func TestAPauseCountsFromItsStartToTheNextConfirmation(t *testing.T) {
+	for _, c := range []struct {
+		confirmed []time.Duration
+		want      Span
+	}{
+		{[]time.Duration{1, 11, 12, 16, 17, 19, 21, 40}, Span{Start: 12, End: 16}},
+		{[]time.Duration{11, 13, 40}, Span{Start: 13, End: 40}},
+		{[]time.Duration{11, 13}, Span{Start: 13, End: 20}},
+		{nil, Span{Start: 10, End: 20}},
+	} {
+		court := new(tapCourt)
+		for _, at := range c.confirmed {
+			court.firsts = append(court.firsts, &Tap{Span: Span{End: at}})
+		}
+		if got := court.longestPause(Span{Start: 10, End: 20}); got != c.want {
+			t.Errorf("with confirmations at %d the pause is %d, want %d", c.confirmed, got, c.want)
+		}
+	}
+}
+
+func TestEachFaultBeginsARoundUntilItHasCome(t *testing.T) {
+	m, err := parseMix("all")
+	if err != nil {
+		t.Fatal(err)
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	var came []Fault
+	for round := 0; len(m.owed(came)) > 0; round++ {
+		for _, kind := range m.draw(random, round, m.owed(came)) {
+			if kind.name != "two-disks" { // which stands for one that does nothing
+				came = append(came, Fault{Name: kind.name})
+			}
+		}
+	}
+	absent := slices.DeleteFunc(namesOf(m.kinds), func(name string) bool { return hasCome(came, name) })
+	if !slices.Equal(absent, []string{"two-disks"}) || m.opened["two-disks"] != mostOpenings {
+		t.Errorf("%v never came, and the rounds began with %v", absent, m.opened)
 	}
 }

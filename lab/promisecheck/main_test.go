@@ -66,10 +66,10 @@ func TestASequencerThatIsKilledPausedAndPassedOverBreaksNoPromise(t *testing.T) 
 }
 
 func TestTwoOfFiveMembersAndASiteAndACrashBreakNoPromise(t *testing.T) {
-	output := check(t, "-members", "5", "-duration", "1s", "-faults", "dead-and-crash,site-and-crash,impostor", "-agency=false",
+	output := check(t, "-members", "5", "-duration", "1s", "-faults", "dead-and-crash,site-and-crash,impostor,leader-split", "-agency=false",
 		"-accounts", "70000", "-site-trip", "15ms", "-snapshot-after-bytes", "200000")
 	wantEvents(t, output, `[1-9]\d* taps answered by a standby, [1-9]\d* starts from an image`)
-	wantEvents(t, output, `over: dead-and-crash`, `over: site-and-crash site-\d is excused`, `over: impostor`)
+	wantEvents(t, output, `over: dead-and-crash`, `over: site-and-crash site-\d is excused`, `over: impostor`, `leader-split: \S+ has taken over`)
 }
 
 func TestAnAgencyAndNodesThatPruneBreakNoPromise(t *testing.T) {
