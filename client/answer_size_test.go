@@ -173,4 +173,11 @@ func TestTheLongestHonestAnswersAreTaken(t *testing.T) {
 	if visited != accounts {
 		t.Errorf("%d accounts were listed: %v", visited, err)
 	}
+
+	changes := &kestrelv1.ListAccountsResponse{Indexes: slices.Repeat([]uint32{math.MaxUint32}, accounts), Balances: page.Balances, Next: &kestrelv1.ChangeCursor{AfterHeight: 1}}
+	visited = 0
+	_, _, err = answering(changes).ChangedAccounts(t.Context(), client.ChangeCursor{}, func(protocol.AccountIndex, protocol.Amount) { visited++ })
+	if visited != accounts {
+		t.Errorf("%d changed accounts were listed: %v", visited, err)
+	}
 }

@@ -25,9 +25,11 @@ const (
 	maxPageSize = 16 << 20
 	// maxRefusalSize is for the JSON of an error, whose fields nothing counts.
 	maxRefusalSize = 64 << 10
-	// maxFields is above the balances of those accounts, and the fields of those receipts. An empty
+	// maxFields is above the fields of those receipts, and the indexes and balances of those accounts. An empty
 	// message in a list is two bytes on the wire, and some 200 once it is decoded.
 	maxFields = 80 << 10
+	// numbersPerField in a packed list count as one field, since each takes only eight bytes.
+	numbersPerField = 4
 )
 
 // untrusted makes stubs that take no answer longer than size. No node compresses an answer, so they take none that is compressed.
@@ -125,7 +127,7 @@ func (countingCodec) Unmarshal(encoded []byte, into any) error {
 
 var errTooManyFields = fmt.Errorf("an answer has at most %d fields", maxFields)
 
-// countFields takes from left one for each field of a message at any depth, and for each number in a packed list.
+// countFields takes from left one for each field of a message at any depth, and more for a packed list.
 func countFields(encoded []byte, kind protoreflect.MessageDescriptor, left *int) error {
 	for len(encoded) > 0 {
 		number, wireType, size := protowire.ConsumeTag(encoded)
@@ -146,7 +148,7 @@ func countFields(encoded []byte, kind protoreflect.MessageDescriptor, left *int)
 					return err
 				}
 			} else if field.IsPacked() {
-				*left -= countVarints(content)
+				*left -= countVarints(content) / numbersPerField
 			}
 		}
 		if *left < 0 {
