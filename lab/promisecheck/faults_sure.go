@@ -53,7 +53,10 @@ func (in *injection) leaderPaused() {
 func (in *injection) leaderSplit() {
 	var heal func()
 	in.unseat(func(m *machine) {
-		few := []*machine{m, in.sequencers[(slices.Index(in.sequencers, m)+1)%siteCount]}
+		few := []*machine{m, in.sequencers[0]} // the first two sites have the gateways
+		if slices.Contains(in.site(0), m) {
+			few[1] = in.sequencers[1]
+		}
 		heal = in.cut(bothWays(hostsOf(few...), hostsOf(others(in.sequencers, few...)...))...)
 	}, func(*machine) { heal() })
 }
