@@ -37,7 +37,7 @@ func (t *tapCourt) judgeSilence(p promise, span Span) {
 		}
 	}
 	for _, read := range t.Reads {
-		if read.Kind == "confirmed balance" && read.Start > span.Start && read.End < span.End {
+		if (read.Kind == "confirmed balance" || read.Kind == "balances") && read.Start > span.Start && read.End < span.End {
 			t.check(p, false, "a balance was given", "within %v: %v %s said %q", span, read.Span, read.Node, read.Answer)
 		}
 	}
@@ -52,30 +52,14 @@ func (t *tapCourt) judgeUpgrade() {
 	}
 	if t.Upgraded > 0 {
 		t.check(upgradeLosesNothing, t.final.mandate.Version5From != protocol.Never, "version 5 never came on", "the mandate is %+v", t.final.mandate)
-		pause := t.longestPause(Span{Start: t.Recoveries[0].End, End: t.Upgraded})
-		t.check(upgradeLosesNothing, t.waited(pause) <= upgradePause, "confirmations paused for too long", "%v", pause)
-		t.remark(upgradeLosesNothing, "confirmations paused for at most %.2f s", (pause.End - pause.Start).Seconds())
+		pause := longestGap(t.progress()["fares"], Span{Start: t.Recoveries[0].End, End: t.Recoveries[1].End}) // from health to health
+		t.check(upgradeLosesNothing, pause <= upgradePause, "confirmations paused for too long", "%v", pause)
+		t.remark(upgradeLosesNothing, "they paused for %.2f s", pause.Seconds())
 	}
 }
 
 // upgradePause is the longest that an upgrade may leave every gate without a confirmation.
 const upgradePause = 10 * time.Second
-
-// longestPause returns the longest stretch that begins within a span and has no new confirmation.
-func (t *tapCourt) longestPause(within Span) (longest Span) {
-	last := within.Start
-	consider := func(next time.Duration) {
-		if last < within.End && next-last > longest.End-longest.Start {
-			longest = Span{Start: last, End: next}
-		}
-		last = max(last, next)
-	}
-	for _, tap := range t.firsts {
-		consider(tap.End)
-	}
-	consider(within.End)
-	return longest
-}
 
 // checkSurvives checks a confirmation that came before some danger. A fallback may move a fare, but nothing makes one fail.
 func (t *tapCourt) checkSurvives(p promise, way string, tap *Tap) {

@@ -65,26 +65,6 @@ func TestAForkExcusesNoAnswerThatFollowsAnEntryWhichItHasNotFixed(t *testing.T) 
 	}
 }
 
-func TestAPauseCountsFromItsStartToTheNextConfirmation(t *testing.T) {
-	for _, c := range []struct {
-		confirmed []time.Duration
-		want      Span
-	}{
-		{[]time.Duration{1, 11, 12, 16, 17, 19, 21, 40}, Span{Start: 12, End: 16}},
-		{[]time.Duration{11, 13, 40}, Span{Start: 13, End: 40}},
-		{[]time.Duration{11, 13}, Span{Start: 13, End: 20}},
-		{nil, Span{Start: 10, End: 20}},
-	} {
-		court := new(tapCourt)
-		for _, at := range c.confirmed {
-			court.firsts = append(court.firsts, &Tap{Span: Span{End: at}})
-		}
-		if got := court.longestPause(Span{Start: 10, End: 20}); got != c.want {
-			t.Errorf("with confirmations at %d the pause is %d, want %d", c.confirmed, got, c.want)
-		}
-	}
-}
-
 func TestEachFaultBeginsARoundUntilItHasCome(t *testing.T) {
 	m, err := parseMix("all")
 	if err != nil {
