@@ -42,6 +42,7 @@ type Bulletin struct {
 	isAtOdds atomic.Bool
 
 	clock     *clock
+	badges    badges
 	unbriefed atomic.Bool // the last refresh failed
 
 	changing sync.Mutex // held, before mu, by whoever changes what follows
@@ -174,7 +175,7 @@ func (b *Bulletin) Run(ctx context.Context) {
 	}
 }
 
-// Refresh asks the office what has changed. An answer that it refuses changes nothing.
+// Refresh asks the office what has changed, which tells only a bulletin on which an enrolled gate has been opened. An answer that it refuses changes nothing.
 func (b *Bulletin) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, downloadTimeout)
 	defer cancel()
@@ -191,7 +192,7 @@ func (b *Bulletin) takeUpdate(ctx context.Context) (bool, error) {
 	edition := b.edition
 	b.mu.RUnlock()
 	asked := b.config.Now()
-	signed, err := b.config.Office.Standing(ctx, edition)
+	signed, err := b.badges.askForStanding(ctx, b.config.Office, edition)
 	if err != nil {
 		b.isAtOdds.Store(true)
 		_ = b.refreshFile(ctx) // an office that has no standing yet may have new terms. If it is down, err says so

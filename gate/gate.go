@@ -84,6 +84,7 @@ func Open(config Config) (*Gate, error) {
 		config.Office = config.Bulletin.config.Office
 	}
 	agency := config.Bulletin.Agency()
+	config.Bulletin.badges.add(NewBadge(agency, config.Key))
 	g := &Gate{config: config, started: time.Now(), doubt: make(chan struct{}, 1), memory: newMemory(), connected: agency}
 	g.showing = map[fingerprint]protocol.Height{}
 	g.awaited = map[fingerprint]awaitedScan{}

@@ -122,6 +122,9 @@ func (c *officeClient) callBy(ctx context.Context, transport *http.Transport, ca
 	if call.byteRange != "" {
 		request.Header.Set("Range", call.byteRange)
 	}
+	if badge, isShown := ctx.Value(badgeKey{}).(Badge); isShown {
+		request.Header.Set("Authorization", badge.Header())
+	}
 	asked := time.Now()
 	response, err := rpc.WithoutLateRetry(transport).RoundTrip(request)
 	if rpc.OutOfDate(err) != nil {

@@ -19,6 +19,7 @@ const (
 	TopicNotice    Topic = "kestrel notice "    // an agency has changed its fare
 	TopicHeartbeat Topic = "kestrel heartbeat " // how a gate is doing
 	TopicReply     Topic = "kestrel reply "     // the agency's time, in answer to that
+	TopicBadge     Topic = "kestrel badge "     // a gate asks for the standing
 
 	TopicPermit    Topic = "kestrel permit "    // a rider may enter without paying
 	TopicAccount   Topic = "kestrel account "   // she asks for her statement, or a permit

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// This file serves what is the same for every gate. All of it is signed, so any cache of HTTP may stand between the two.
+// This file serves what is the same for every gate. All of it is signed. Any cache of HTTP may serve the file, but none the standing, which says who owes.
 
 // slowestLink is the bytes a second at which a caller must read the standing, which it holds in memory meanwhile.
 const slowestLink = 1 << 10
@@ -36,7 +36,6 @@ func (o *Office) serveStanding(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Cache-Control", "public, max-age=1")
 	if name != "" && query.Has("pieces") {
 		w.Header().Set("Location", gate.StandingPath+"/"+name)
 		w.WriteHeader(http.StatusSeeOther)
@@ -51,7 +50,6 @@ func (o *Office) serveWhole(w http.ResponseWriter, r *http.Request) error {
 	if update == nil {
 		return protocol.Superseded.With("the office no longer has that copy of the standing")
 	}
-	w.Header().Set("Cache-Control", "public, max-age=14400, immutable")
 	w.Header().Set("Content-Type", "application/octet-stream")
 	allowTime(w, len(update))
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(update))

@@ -23,14 +23,13 @@ const (
 // Handler serves all that is below /agency/. The books are only for a request that admit does not refuse.
 func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 	mux := http.NewServeMux()
-	handle := func(pattern string, private bool, serve func(http.ResponseWriter, *http.Request) error) {
+	anyone := func(*http.Request) error { return nil }
+	gates := func(r *http.Request) error { return o.admitReader(r, admit) }
+	handle := func(pattern string, admit func(*http.Request) error, serve func(http.ResponseWriter, *http.Request) error) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Cache-Control", "no-store")
 			w.Header().Set("X-Content-Type-Options", "nosniff")
-			var err error
-			if private {
-				err = admit(r)
-			}
+			err := admit(r)
 			if err == nil {
 				err = serve(w, r)
 			}
@@ -39,22 +38,22 @@ func (o *Office) Handler(admit func(*http.Request) error) http.Handler {
 			}
 		})
 	}
-	handle("GET "+gate.FilePath, false, o.serveFile)
-	handle("GET "+gate.StandingPath, false, o.serveStanding)
-	handle("GET "+gate.StandingPath+"/{name}", false, o.serveWhole)
-	handle("POST "+gate.JournalPath, false, o.serveUpload)
-	handle("GET "+RidersPath+"{address}", false, func(w http.ResponseWriter, r *http.Request) error {
+	handle("GET "+gate.FilePath, anyone, o.serveFile)
+	handle("GET "+gate.StandingPath, gates, o.serveStanding)
+	handle("GET "+gate.StandingPath+"/{name}", gates, o.serveWhole)
+	handle("POST "+gate.JournalPath, anyone, o.serveUpload)
+	handle("GET "+RidersPath+"{address}", anyone, func(w http.ResponseWriter, r *http.Request) error {
 		return o.serveRider(w, r, admit(r) == nil)
 	})
-	handle("GET "+FaresPath+"{address}", false, o.serveFares)
-	handle("GET "+StatementsPath+"{address}", false, o.serveStatement)
-	handle("GET "+PermitsPath+"{address}", false, o.servePermit)
-	handle("POST "+ReturnsPath+"{address}", false, o.serveReturn)
-	handle("GET "+TariffsPath+"{digest}", false, o.serveFeed)
-	handle("GET "+ReportPath, true, func(w http.ResponseWriter, _ *http.Request) error { return answerJSON(w, o.Report(), nil) })
-	handle("GET "+TapsPath, true, o.serveTaps)
-	handle("GET "+PeriodPath, true, o.servePeriod)
-	handle("GET "+TIDESPath, true, o.serveTIDES)
+	handle("GET "+FaresPath+"{address}", anyone, o.serveFares)
+	handle("GET "+StatementsPath+"{address}", anyone, o.serveStatement)
+	handle("GET "+PermitsPath+"{address}", anyone, o.servePermit)
+	handle("POST "+ReturnsPath+"{address}", anyone, o.serveReturn)
+	handle("GET "+TariffsPath+"{digest}", anyone, o.serveFeed)
+	handle("GET "+ReportPath, admit, func(w http.ResponseWriter, _ *http.Request) error { return answerJSON(w, o.Report(), nil) })
+	handle("GET "+TapsPath, admit, o.serveTaps)
+	handle("GET "+PeriodPath, admit, o.servePeriod)
+	handle("GET "+TIDESPath, admit, o.serveTIDES)
 	return mux
 }
 
@@ -102,21 +101,23 @@ func (o *Office) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	return answer(w, "application/octet-stream", received, err)
 }
 
-// serveRider shows her debts only to her, and to the administrator.
+// serveRider shows her standing and debts only to her, and to the administrator. Her pass says no more than the chain does.
 func (o *Office) serveRider(w http.ResponseWriter, r *http.Request, isAdmin bool) error {
 	key, err := protocol.ParseKey(r.PathValue("address"))
 	if err != nil {
 		return err
 	}
 	query := r.URL.Query()
-	rider, err := o.describe(key)
-	if rider.Standing != Owing || !isAdmin && !query.Has("signature") {
-		return answerJSON(w, rider, err)
+	if !isAdmin && !query.Has("signature") {
+		rider, err := o.describe(key)
+		return answerJSON(w, Rider{Pass: rider.Pass, Standing: Unknown}, err)
 	}
-	if err := o.checkProof(protocol.TopicDebts, key, query); err != nil && !isAdmin {
-		return err
+	if !isAdmin {
+		if err := o.checkProof(protocol.TopicDebts, key, query); err != nil {
+			return err
+		}
 	}
-	rider, err = o.Rider(r.Context(), key)
+	rider, err := o.Rider(r.Context(), key)
 	return answerJSON(w, rider, err)
 }
 

@@ -82,7 +82,7 @@ type Config struct {
 	Overlap time.Duration
 	// Retention is how long taps are kept; 0 for the default, and below 0 for ever. It is at least LeastRetention.
 	Retention time.Duration
-	// Gates returns the name of each gate that may hand in its journal now, or nil if there is no list. It is called for every upload.
+	// Gates returns the name of each gate that may hand in its journal and read the standing now, or nil if there is no list. It is called each time.
 	Gates func() map[protocol.Key]string
 	// IsRevoked reports whether staff have given a gate up. It may be nil.
 	IsRevoked func(protocol.Key) bool
@@ -117,6 +117,7 @@ type Office struct {
 	intake    intake
 	books     books
 	roster    roster
+	readers   readers
 	riders    *riders
 	publisher publisher
 	baseMoney baseMoney

@@ -1,7 +1,6 @@
 package office
 
 import (
-	"context"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -27,9 +26,13 @@ func TestALargeStandingReachesAGateOverALinkThatKeepsBreaking(t *testing.T) {
 	var sent, answers atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		answer := httptest.NewRecorder()
-		w.office.Handler(nil).ServeHTTP(answer, r)
-		if !strings.HasPrefix(answer.Header().Get("Cache-Control"), "public") && answer.Code < http.StatusBadRequest {
-			t.Errorf("no cache may keep %v", r.URL)
+		w.office.Handler(nobody).ServeHTTP(answer, r)
+		if strings.HasPrefix(r.URL.Path, gate.StandingPath) {
+			stranger := httptest.NewRecorder()
+			w.office.Handler(nobody).ServeHTTP(stranger, httptest.NewRequest(r.Method, r.URL.String(), nil))
+			if stranger.Code != http.StatusForbidden || answer.Code < http.StatusBadRequest && answer.Header().Get("Cache-Control") != "no-store" {
+				t.Errorf("a stranger or a cache may have %v", r.URL)
+			}
 		}
 		for name, values := range answer.Header() {
 			out.Header()[name] = values
@@ -73,7 +76,7 @@ func TestALargeStandingReachesAGateOverALinkThatKeepsBreaking(t *testing.T) {
 		t.Helper()
 		sent.Store(0)
 		breaks := 0
-		for ; bulletin.Refresh(context.Background()) != nil && breaks < 100; breaks++ {
+		for ; bulletin.Refresh(gate.WithBadge(t.Context(), gate.NewBadge(w.office.Agency(), gateKey(0)))) != nil && breaks < 100; breaks++ {
 			change(10)
 		}
 		for index, want := range isGood {

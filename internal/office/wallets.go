@@ -65,7 +65,7 @@ func (o *Office) accountOf(key protocol.Key) (account, error) {
 	return o.riders.accountOf(key)
 }
 
-// describe returns what anyone may know of a key. It reads only the cache.
+// describe returns all but the list of a key's debts. It reads only the cache.
 func (o *Office) describe(key protocol.Key) (Rider, error) {
 	if err := o.checkWallets(); err != nil {
 		return Rider{}, err

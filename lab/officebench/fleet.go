@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/office"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -51,6 +52,7 @@ type keptUpload struct {
 
 type stile struct {
 	key     protocol.Signer
+	badge   gate.Badge
 	segment uint64
 	written uint32
 	edition gate.Edition
@@ -62,15 +64,18 @@ func newFleet(ctx context.Context, o *child, c *chain) (*fleet, error) {
 	for n := range *connections {
 		f.lines = append(f.lines, &line{Office: gate.NewOfficeClient(func() *gate.Agency { return o.agency }), random: rand.New(rand.NewPCG(*seed, uint64(n)))})
 	}
-	first := &stile{key: gateKeys()[0]}
+	keys := gateKeys()
+	badges := make([]gate.Badge, len(keys))
+	parallel.EveryCore()(len(keys), func(n int) { badges[n] = gate.NewBadge(o.agency, keys[n]) })
+	first := &stile{key: keys[0], badge: badges[0]}
 	received, err := f.send(ctx, f.lines[0], new(gate.Upload).Sign(params.Chain(), first.key))
 	if err == nil {
 		err = f.askForStanding(ctx, f.lines[0], first)
 	}
 	f.run = received.Run
-	for n, key := range gateKeys() {
+	for n, key := range keys {
 		l := f.lines[n%len(f.lines)]
-		l.gates = append(l.gates, &stile{key: key, segment: l.random.Uint64(), edition: first.edition})
+		l.gates = append(l.gates, &stile{key: key, badge: badges[n], segment: l.random.Uint64(), edition: first.edition})
 	}
 	var calls errgroup.Group
 	calls.SetLimit(64)
@@ -93,7 +98,7 @@ func (f *fleet) send(ctx context.Context, l *line, signed []byte) (gate.Received
 }
 
 func (f *fleet) askForStanding(ctx context.Context, l *line, s *stile) error {
-	signed, err := l.Standing(ctx, s.edition)
+	signed, err := l.Standing(gate.WithBadge(ctx, s.badge), s.edition)
 	if err != nil {
 		return fmt.Errorf("asking for the standing: %w", err)
 	}
@@ -126,7 +131,7 @@ func (f *fleet) ride(ctx context.Context, taps, rate int) error {
 				}
 				s := l.gates[turn%len(l.gates)]
 				err := f.report(ctx, l, s, min(count, taps-before))
-				if err == nil && !*isCached && !f.isAway {
+				if err == nil && !f.isAway {
 					err = f.askForStanding(ctx, l, s)
 				}
 				if err != nil {

@@ -27,7 +27,6 @@ var (
 	past        = flag.Int("past", 1_000_000, "taps of two days ago, which are not timed")
 	taps        = flag.Int("taps", 3_000_000, "taps that are timed")
 	rate        = flag.Int("rate", 0, "taps a second that are offered; 0 for as many as the office takes")
-	isCached    = flag.Bool("cached", false, "leave out the gates' questions for the standing, as if a cache answered them")
 	isBacklog   = flag.Bool("backlog", false, "keep the timed taps at the gates until their payments are final, and then have all connect anew and hand them in")
 	perUpload   = flag.Int("per-upload", 10, "the mean taps of an upload, with which a gate also asks for the standing")
 	unusual     = flag.Float64("unusual", 0.02, "the share of taps that are declined, at risk, or passed in the next upload")

@@ -167,12 +167,12 @@ func (a *Agency) run(task func(context.Context) error) {
 	})
 }
 
-// Mount adds the gates and the office to the console's routes. The books are open to all, like the console's buttons.
+// Mount adds the gates and the office to the console's routes. The books are open to all on this machine, like the console's buttons.
 func (a *Agency) Mount(mux *http.ServeMux) {
 	gates := gate.Handler(a.gates)
 	mux.Handle("/gates", gates)
 	mux.Handle("/gates/", gates)
-	mux.Handle("/agency/", a.office.Handler(func(*http.Request) error { return nil }))
+	mux.Handle("/agency/", a.office.Handler(refusePhones))
 }
 
 // Close stops the gates and the office.

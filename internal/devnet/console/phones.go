@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -140,6 +142,16 @@ func (c *Console) phoneRoutes(phones *Phones, settings webproxy.Settings, routes
 		if strings.HasPrefix(token, "Bearer "+control.TokenPrefix) { // as from an inspector's phone
 			r.Header.Set("Authorization", token)
 		}
-		mux.ServeHTTP(w, r)
+		mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), fromPhoneKey{}, true)))
 	})
+}
+
+type fromPhoneKey struct{}
+
+// refusePhones takes any other caller for the office's administrator.
+func refusePhones(r *http.Request) error {
+	if r.Context().Value(fromPhoneKey{}) != nil {
+		return protocol.Forbidden.With("that works only on the machine that runs the cluster")
+	}
+	return nil
 }

@@ -46,7 +46,12 @@ func TestPhonesNeedAnAddressToGoTo(t *testing.T) {
 
 func TestAPhonePassesOnOnlyATokenOfTheStaff(t *testing.T) {
 	var passed string
-	next := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { passed = r.Header.Get("Authorization") })
+	next := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		passed = r.Header.Get("Authorization")
+		if refusePhones(r) == nil {
+			t.Error("a phone is taken for the office's administrator")
+		}
+	})
 	routes := new(Console).phoneRoutes(&Phones{}, webproxy.Settings{}, next)
 	for token, want := range map[string]string{"Bearer staff1-A": "Bearer staff1-A", "Bearer 0123abcd": ""} {
 		request := httptest.NewRequest(http.MethodGet, "/agency/desk/me", nil)

@@ -113,12 +113,11 @@ func (d *District) Open(opening Opening, _ *struct{}) (err error) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for !d.bulletin.InGoodStanding(0) {
-		err := d.bulletin.Refresh(waiting)
+		err := d.bulletin.Refresh(gate.WithBadge(waiting, gate.NewBadge(d.bulletin.Agency(), gateKey(0))))
 		if !await.Sleep(waiting, 100*time.Millisecond) {
 			return fmt.Errorf("the office has published no standing: %v", err)
 		}
 	}
-	go d.bulletin.Run(ctx)
 
 	var starting errgroup.Group
 	starting.SetLimit(dialsAtOnce)
@@ -130,7 +129,9 @@ func (d *District) Open(opening Opening, _ *struct{}) (err error) {
 			return p.life.Load().line.Connect(waiting)
 		})
 	}
-	return starting.Wait()
+	err = starting.Wait()
+	go d.bulletin.Run(ctx) // now that it has their badges
+	return err
 }
 
 func (d *District) passOf(key protocol.Key, account int) gate.Pass {
