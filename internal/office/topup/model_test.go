@@ -77,11 +77,15 @@ func (m *model) step() {
 	m.busy[office] = true
 	defer delete(m.busy, office)
 	switch draw := m.random.IntN(100); {
-	case draw < 6 && len(m.calls) < 12: // a top-up is told from the others by its rider
+	case draw < 6 && len(m.calls) < 12: // each has a rider of its own, and some the key of an earlier one
 		rider := protocol.NewSigner([32]byte{7, byte(len(m.calls))}).Key()
-		m.calls = append(m.calls, Call{Provider: "kiosk", Key: fmt.Sprint(m.random.Uint64()), Rider: rider, Amount: protocol.Amount(1 + m.random.IntN(20))})
+		key := fmt.Sprint(m.random.Uint64())
+		if len(m.calls) > 0 && m.random.IntN(3) == 0 {
+			key = m.calls[m.random.IntN(len(m.calls))].Key
+		}
+		m.calls = append(m.calls, Call{Provider: "kiosk", Key: key, Rider: rider, Amount: protocol.Amount(1 + m.random.IntN(20))})
 	case draw < 35 && len(m.calls) > 0:
-		if _, err := office.Accept(m.Context(), m.calls[m.random.IntN(len(m.calls))]); err != nil && !errors.Is(err, protocol.Unavailable) {
+		if err := m.accept(office, m.calls[m.random.IntN(len(m.calls))]); err != nil && !errors.Is(err, protocol.Unavailable) {
 			m.Fatalf("a call was refused: %v", err)
 		}
 	case draw < 65:
@@ -105,6 +109,19 @@ func (m *model) step() {
 	default:
 		m.charge = protocol.Amount(m.random.IntN(6))
 	}
+}
+
+func (m *model) withKeyOf(call Call) []Call {
+	return slices.DeleteFunc(slices.Clone(m.calls), func(other Call) bool { return other.ID() != call.ID() })
+}
+
+// accept allows for the refusal of a key that another call has too.
+func (m *model) accept(office *Teller, call Call) error {
+	_, err := office.Accept(m.Context(), call)
+	if errors.Is(err, KeyReused) && len(m.withKeyOf(call)) > 1 {
+		return nil
+	}
+	return err
 }
 
 func (m *model) restore(backup *memoryLog) {
@@ -133,28 +150,55 @@ func (m *model) depositsTo(rider protocol.Key) (amounts []protocol.Amount) {
 	return amounts
 }
 
-// finish has every call repeated once, as after a restore, and then leaves the offices to it.
+// finish has every call repeated, as after a restore, and then leaves the offices to it. One whose key another has taken meanwhile needs a second repeat.
 func (m *model) finish() {
 	m.isFaulty = false
 	office := m.newOffice()
-	for _, call := range m.calls {
-		if _, err := office.Accept(m.Context(), call); err != nil {
-			m.Fatal(err)
+	for repeat := range 2 {
+		for _, call := range m.calls {
+			if repeat > 0 && len(m.withKeyOf(call)) == 1 {
+				continue
+			}
+			if err := m.accept(office, call); err != nil {
+				m.Fatal(err)
+			}
+		}
+		for range (4 - 3*protocol.Height(repeat)) * turn / 8 {
+			m.Wait(8)
+			if err := office.Pay(m.Context()); err != nil {
+				m.Fatal(err)
+			}
+		}
+		if repeat == 0 {
+			m.checkPaid(office, false)
 		}
 	}
-	for range 4 * turn / 8 {
-		m.Wait(8)
-		if err := office.Pay(m.Context()); err != nil {
-			m.Fatal(err)
-		}
-	}
+	m.checkPaid(office, true)
+}
+
+// checkPaid checks the calls whose key is shared, or the others.
+func (m *model) checkPaid(office *Teller, isShared bool) {
 	for _, call := range m.calls {
-		deposits := m.depositsTo(call.Rider)
-		if credit := m.log.creditOf(call.Rider); len(deposits) != 1 || int64(deposits[0])+credit != int64(call.Amount) {
-			m.Errorf("a top-up of %v brought the deposits %v, and %d cents of credit", call.Amount, deposits, credit)
+		sharing := m.withKeyOf(call)
+		if len(sharing) > 1 != isShared {
+			continue
 		}
-		if listed, err := office.Of(m.Context(), call.Rider); len(listed) != 1 || !listed[0].IsPaid() {
-			m.Errorf("a top-up is listed as %+v, with %v", listed, err)
+		var ofKey []protocol.Amount
+		for _, other := range sharing {
+			ofKey = append(ofKey, m.depositsTo(other.Rider)...)
+		}
+		credit := m.log.creditOf(call.Rider)
+		listed, err := office.Of(m.Context(), call.Rider)
+		_, refusal := office.Accept(m.Context(), call)
+		switch isHers := len(m.depositsTo(call.Rider)) > 0; {
+		case len(ofKey) != 1:
+			m.Errorf("one key brought the deposits %v", ofKey)
+		case !isHers && (credit != 0 || len(listed) > 0 || !errors.Is(refusal, KeyReused)):
+			m.Errorf("a key that paid another brought %d cents of credit, is listed as %+v, and gets %v", credit, listed, refusal)
+		case isHers && int64(ofKey[0])+credit != int64(call.Amount):
+			m.Errorf("a top-up of %v brought the deposits %v, and %d cents of credit", call.Amount, ofKey, credit)
+		case isHers && (len(listed) != 1 || !listed[0].IsPaid() || refusal != nil):
+			m.Errorf("a top-up is listed as %+v, with %v, and gets %v", listed, err, refusal)
 		}
 	}
 }
@@ -208,6 +252,37 @@ func TestALogThatGoesBackAtAnyStepOfACallPaysAndCreditsNothingTwice(t *testing.T
 			m.finish()
 		})
 	}
+}
+
+func TestAfterTheLogIsLostAPaidKeyIsRefusedAtOnceForAnotherAddress(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newModel(t, 0)
+		office := m.offices[0]
+		m.calls = []Call{{Provider: "bank", Key: "a", Rider: devkeys.Numbered(1).Key(), Amount: 20}}
+		m.finish()
+		_ = office.Pay(t.Context()) // it has then read the chain, into a log that is lost
+		m.restore(m.logWith(nil))
+		m.calls = slices.Insert(m.calls, 0, Call{Provider: "bank", Key: "a", Rider: devkeys.Numbered(2).Key(), Amount: 20})
+		if _, err := office.Accept(t.Context(), m.calls[0]); !errors.Is(err, KeyReused) {
+			t.Errorf("another address gets %v", err)
+		}
+		m.finish()
+	})
+}
+
+func TestTwoKeysWithOneStampAreBothPaid(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newModel(t, 0)
+		for i, key := range []string{"397128", "749654"} {
+			m.calls = append(m.calls, Call{Provider: "bank", Key: key, Rider: devkeys.Numbered(uint64(i)).Key(), Amount: 20})
+			m.finish()
+		}
+		if m.calls[0].stamp() != m.calls[1].stamp() {
+			t.Fatal("the stamps differ")
+		}
+		m.restore(m.logWith(nil))
+		m.finish()
+	})
 }
 
 func TestMoreTopUpsThanTheAgencysAccountKeepsGapsForAreAllPaid(t *testing.T) {

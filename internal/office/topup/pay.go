@@ -32,19 +32,18 @@ type progress struct {
 	through, marked protocol.Height
 }
 
-// Pay sends the deposits whose turn it is. Call it every few blocks, from one goroutine.
+// Pay sends the deposits whose turn it is. Call it every few blocks.
 func (t *Teller) Pay(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, payTimeout)
 	defer cancel()
-	_, tip, err := t.Base.Chain(ctx)
+	t.paying.Lock()
+	defer t.paying.Unlock()
+	tip, err := t.readChain(ctx)
 	if err != nil {
-		return fmt.Errorf("asking for the tip: %w", err)
-	}
-	if err := t.readDeposits(ctx, tip.Height.Minus(protocol.MaxReorgDepth)); err != nil {
 		return err
 	}
 	var due []protocol.Request
-	for start := (tip.Height + 2).Minus(life); start <= tip.Height; start++ { // the next block can take these
+	for start := (tip + 2).Minus(life); start <= tip; start++ { // the next block can take these
 		unpaid, err := t.settleLane(ctx, byte(start%turn))
 		if err != nil {
 			return err
@@ -61,7 +60,29 @@ func (t *Teller) Pay(ctx context.Context) error {
 
 func (t *TopUp) depositAt(start protocol.Height) protocol.Request {
 	order := protocol.NewOrder(start, t.stamp().number)
-	return protocol.Request{Kind: protocol.KindDeposit, To: t.Rider, Amount: t.Amount - t.Kept, Nonce: order.Try(0), Expiry: start + life - 1}
+	return protocol.Request{Kind: protocol.KindDeposit, To: t.Rider, Amount: t.Amount - t.Kept, Nonce: order.Try(int(t.stamp().try)), Expiry: start + life - 1}
+}
+
+func (t *Teller) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, payTimeout)
+	defer cancel()
+	t.paying.Lock()
+	defer t.paying.Unlock()
+	_, err := t.readChain(ctx)
+	return err
+}
+
+// readChain returns the tip.
+func (t *Teller) readChain(ctx context.Context) (protocol.Height, error) {
+	_, tip, err := t.Base.Chain(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("asking for the tip: %w", err)
+	}
+	if err := t.readDeposits(ctx, tip.Height.Minus(protocol.MaxReorgDepth)); err != nil {
+		return 0, err
+	}
+	t.caughtUp.Store(uint64(t.read.epoch))
+	return tip.Height, nil
 }
 
 // readDeposits puts in the log the top-ups' deposits up to a block that no reorg can reach.
@@ -101,14 +122,17 @@ func (t *Teller) depositsAmong(entries []protocol.Entry) (found []booklog.Entry)
 		deposit := &entries[i].Request
 		order := deposit.Nonce.Order()
 		if deposit.Kind == protocol.KindDeposit && deposit.From == agency && deposit.Expiry == order.Height()+life-1 {
-			topUp := stamp{lane: byte(order.Height() % turn), number: order.Number()}.nameFor(deposit.To)
-			found = append(found, booklog.Entry{Name: append(topUp, number(order)...), Body: number(deposit.Amount)})
+			its := stamp{lane: byte(order.Height() % turn), try: byte(deposit.Nonce.Try()), number: order.Number()}
+			found = append(found,
+				booklog.Entry{Name: append(its.nameFor(deposit.To), number(order)...), Body: number(deposit.Amount)},
+				booklog.Entry{Name: name(kindStamp, its.encode(), deposit.To[:]), Body: its.nameFor(deposit.To)},
+			)
 		}
 	}
 	return found
 }
 
-// settleLane takes the paid top-ups at the head of a lane out of its line, and returns the unpaid.
+// settleLane takes the paid and refused top-ups at the head of a lane out of its line, and returns those to be paid.
 func (t *Teller) settleLane(ctx context.Context, lane byte) (unpaid []*TopUp, err error) {
 	var waiting line
 	var topUps []*TopUp
@@ -122,6 +146,9 @@ func (t *Teller) settleLane(ctx context.Context, lane byte) (unpaid []*TopUp, er
 		}
 		for _, topUpName := range waiting.names {
 			topUp, err := topUpAt(view, topUpName)
+			if err == nil && !topUp.IsPaid() {
+				_, topUp.isRefused, err = depositsLike(view, &topUp.Call)
+			}
 			if err != nil {
 				return err
 			}
@@ -135,14 +162,20 @@ func (t *Teller) settleLane(ctx context.Context, lane byte) (unpaid []*TopUp, er
 	settled := booklog.Entry{Name: name(kindSettled, []byte{lane}), Version: waiting.settled, Replaces: waiting.settled}
 	var credits []booklog.Entry
 	for _, topUp := range topUps {
-		if !topUp.IsPaid() {
+		if !topUp.IsPaid() && !topUp.isRefused {
 			unpaid = append(unpaid, topUp)
-		} else if len(unpaid) == 0 {
-			settled.Version++
-			if rest := int64(topUp.Amount) - int64(topUp.Kept) - int64(topUp.deposited); rest != 0 { // a log that was lost kept back another sum
-				id := topUp.ID()
-				credits = append(credits, t.Books.Prepayment(topUp.Rider, sha256.Sum256(id[:]), rest))
-			}
+		}
+		if len(unpaid) > 0 {
+			continue
+		}
+		settled.Version++
+		rest := int64(topUp.Amount) - int64(topUp.Kept) - int64(topUp.deposited) // a log that was lost may have kept back another sum
+		if topUp.isRefused {
+			rest = -int64(topUp.Kept)
+			credits = append(credits, booklog.Entry{Name: append(topUp.stamp().nameFor(topUp.Rider), refusedMark), Body: []byte{refusedMark}})
+		}
+		if id := topUp.ID(); rest != 0 {
+			credits = append(credits, t.Books.Prepayment(topUp.Rider, sha256.Sum256(id[:]), rest))
 		}
 	}
 	if settled.Version > settled.Replaces {

@@ -6,8 +6,9 @@
 //   - It has one order in each turn of 64 blocks, which the chain charges once. That expires so early
 //     that no reorg can reach its last block when the next turn begins.
 //   - An office signs in a turn only when it has read the chain through the expiry of the last, and found no deposit with the stamp.
+//   - A deposit to another address counts too, unless the log shows that it was for another key. The top-up is then refused.
 //
-// journal/decisions/760 has the rivals.
+// journal/decisions/760 and 841 have the rivals.
 package topup
 
 import (
@@ -18,7 +19,9 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -49,7 +52,7 @@ type Books interface {
 	Prepayment(rider protocol.Key, id protocol.Hash, cents int64) booklog.Entry
 }
 
-// Teller takes top-ups in, and pays them. It is safe for concurrent use, but for [Teller.Pay].
+// Teller takes top-ups in, and pays them. It is safe for concurrent use.
 type Teller struct {
 	Chain protocol.Hash
 	Key   protocol.Signer // the agency's
@@ -58,9 +61,12 @@ type Teller struct {
 	Books Books
 	Now   func() time.Time
 
-	joining [turn]sync.Mutex // of each lane, so that this office's calls do not race for one place
-	read    progress
-	unsent  error // why the last deposits were refused. It lasts between their turns, so that staff hear of it
+	joining  [turn]sync.Mutex // of each lane, so that this office's calls do not race for one place
+	caughtUp atomic.Uint64    // the last epoch in which this office has read the chain to its end
+
+	paying sync.Mutex // held to use what follows
+	read   progress
+	unsent error // why the last deposits were refused. It lasts between their turns, so that staff hear of it
 }
 
 // Call is a provider's word that it has taken money.
@@ -78,6 +84,7 @@ type TopUp struct {
 	Kept   protocol.Amount `json:"kept"` // as her credit, so that she can ride before the deposit has arrived
 
 	deposited protocol.Amount // beyond the reach of a reorg, or 0
+	isRefused bool            // after it was accepted, since its key had paid another address. What was kept is taken back
 }
 
 // IsPaid reports whether no reorg can undo its deposit.
@@ -91,15 +98,15 @@ func (c *Call) ID() protocol.Hash {
 // Number returns that of its deposit's order.
 func (c *Call) Number() uint32 { return c.stamp().number }
 
-// stamp tells a top-up from the others of its rider, on the chain. It is the height of its orders within a turn, and their number.
+// stamp tells a top-up from others, on the chain. It is the height of its orders within a turn, their number, and the try that it signs.
 type stamp struct {
-	lane   byte
-	number uint32
+	lane, try byte
+	number    uint32
 }
 
 func (c *Call) stamp() stamp {
 	id := c.ID()
-	return stamp{lane: id[4] % byte(turn), number: binary.BigEndian.Uint32(id[:]) % protocol.OrderNumbers}
+	return stamp{lane: id[4] % byte(turn), try: id[5] % protocol.Tries, number: binary.BigEndian.Uint32(id[:]) % protocol.OrderNumbers}
 }
 
 func (c *Call) check() error {
@@ -116,7 +123,8 @@ func (c *Call) check() error {
 	return nil
 }
 
-// Accept returns once the log has a top-up, and her credit has what is kept back. It needs no node of the chain.
+// Accept returns once the log has a top-up, and her credit has what is kept back.
+// It needs a base node only for the first since the office or the log started, as the log may then lack a deposit of that key.
 func (t *Teller) Accept(ctx context.Context, call Call) (*TopUp, error) {
 	if err := call.check(); err != nil {
 		return nil, err
@@ -130,20 +138,31 @@ func (t *Teller) Accept(ctx context.Context, call Call) (*TopUp, error) {
 	defer joining.Unlock()
 	for {
 		accepted, err := t.enter(ctx, wanted)
-		if !errors.Is(err, booklog.ErrOvertaken) {
+		if errors.Is(err, errBehind) {
+			if err := t.catchUp(ctx); err != nil {
+				return nil, protocol.Unavailable.With("the office cannot yet tell whether that key has been paid: %v", err)
+			}
+		} else if !errors.Is(err, booklog.ErrOvertaken) {
 			return accepted, err
 		}
 	}
 }
 
+var errBehind = errors.New("the log may lack deposits")
+
 // enter adds a top-up with its place in its lane and its credit, all or none, unless the log has it.
 func (t *Teller) enter(ctx context.Context, wanted *TopUp) (accepted *TopUp, err error) {
 	var entries []booklog.Entry
 	var epoch booklog.Epoch
+	caughtUp := booklog.Epoch(t.caughtUp.Load()) // before the view, which then has what was read
 	err = t.Log.View(ctx, func(view booklog.View) (err error) {
 		epoch = view.Epoch()
 		accepted, err = earlier(view, &wanted.Call)
-		if accepted == nil && err == nil {
+		switch {
+		case accepted != nil || err != nil:
+		case epoch != caughtUp:
+			err = errBehind
+		default:
 			entries, err = entriesOf(view, wanted)
 		}
 		return err
@@ -167,5 +186,5 @@ func (t *Teller) Of(ctx context.Context, rider protocol.Key) (all []*TopUp, err 
 		all, err = topUpsBelow(view, name(kindRider, rider[:]))
 		return err
 	})
-	return all, err // as it is: the log says what failed
+	return slices.DeleteFunc(all, func(topUp *TopUp) bool { return topUp.isRefused }), err // as it is: the log says what failed
 }
