@@ -26,7 +26,7 @@ A third of the calls now take the key of an earlier one. In the end each key mus
 | --- | --- |
 | A top-up that was accepted is never refused | 5 seeds of 40 |
 | Its credit is not taken back | 1 seed |
-| The log's address wins over the chain's | 0 seeds |
+| The log's address wins over the chain's | No seed, so it has a test of its own |
 | No reading before the first call | a test of its own |
 | Any deposit with the stamp refuses | a test with two keys of one stamp |
 

@@ -270,6 +270,25 @@ func TestAfterTheLogIsLostAPaidKeyIsRefusedAtOnceForAnotherAddress(t *testing.T)
 	})
 }
 
+func TestAKeyStaysWithTheAddressThatWasPaidAsTheLogWasLost(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newModel(t, 0)
+		office := m.offices[0]
+		for i := range uint64(2) {
+			m.calls = append(m.calls, Call{Provider: "bank", Key: "a", Rider: devkeys.Numbered(i).Key(), Amount: 20})
+			m.restore(m.logWith(nil))
+			if _, err := office.Accept(t.Context(), m.calls[i]); err != nil {
+				t.Fatal(err)
+			}
+			for len(m.depositsTo(m.calls[0].Rider)) == 0 {
+				_ = office.Pay(t.Context()) // the end of the run shows whether it was right to fail
+				m.Wait(8)
+			}
+		}
+		m.finish()
+	})
+}
+
 func TestTwoKeysWithOneStampAreBothPaid(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newModel(t, 0)
