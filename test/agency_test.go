@@ -210,15 +210,19 @@ func TestTheOfficeGuidesExamplesWork(t *testing.T) {
 	newWorld(t, devnet.Config{}).localAgency().pasteAll(t.TempDir(), "../docs/office.md")
 }
 
-// The gate is not enrolled, so the office cannot collect in its place.
+// The gate is taken off the list once it has the standing, so the office cannot collect in its place.
 func TestAGateCollectsAfterLostDisksAndTheOfficeRefunds(t *testing.T) {
 	a := newWorld(t, devnet.Config{}).localAgency()
-	g := a.startGate(t.TempDir())
-	keptOut := a.sign(protocol.KindPay, a.bob, a.metro, 2_75, func(r *protocol.Request) { r.Expiry = a.tip().Height + 200 })
-	_, err := a.gate.Admit(a.ctx, keptOut.ticket(), client.NewAttempt())
+	home := t.TempDir()
+	address, err := a.command("gate --address --agency %s --data %s", a.file, home).Output()
 	a.must(err)
-	other, reportAgain := a.reportKeptOut(keptOut)
+	a.must(os.WriteFile(filepath.Join(a.net.File().Dir(), office.GatesFileName), append([]byte("own,"), address...), 0o644))
+	g := a.startGate(home)
+	keptOut := a.sign(protocol.KindPay, a.bob, a.metro, 2_75, func(r *protocol.Request) { r.Expiry = a.tip().Height + 200 })
+	_, err = a.gate.Admit(a.ctx, keptOut.ticket(), client.NewAttempt())
+	a.must(err)
 	a.final(keptOut)
+	other, reportAgain := a.reportKeptOut(keptOut)
 
 	a.do("kill", "operator")
 	fare := a.fare(a.alice)
