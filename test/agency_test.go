@@ -40,6 +40,18 @@ type barrier struct {
 	verdicts *json.Decoder
 }
 
+// enrolledHome returns the directory of a new gate, which may read the standing.
+func (a agency) enrolledHome() string {
+	home := a.TempDir()
+	address, err := a.command("gate --address --agency %s --data %s", a.file, home).Output()
+	a.must(err)
+	path := filepath.Join(a.net.File().Dir(), office.GatesFileName)
+	listed, _ := os.ReadFile(path) // there may be none yet
+	a.must(os.WriteFile(path+".new", fmt.Appendf(listed, "gate %d,%s", len(listed), address), 0o644))
+	a.must(os.Rename(path+".new", path))
+	return home
+}
+
 func (a agency) startGate(data string) *barrier { return a.startGateWith("5s", data) }
 
 func (a agency) startGateWith(patience, data string) *barrier {
@@ -213,13 +225,9 @@ func TestTheOfficeGuidesExamplesWork(t *testing.T) {
 // The gate is taken off the list once it has the standing, so the office cannot collect in its place.
 func TestAGateCollectsAfterLostDisksAndTheOfficeRefunds(t *testing.T) {
 	a := newWorld(t, devnet.Config{}).localAgency()
-	home := t.TempDir()
-	address, err := a.command("gate --address --agency %s --data %s", a.file, home).Output()
-	a.must(err)
-	a.must(os.WriteFile(filepath.Join(a.net.File().Dir(), office.GatesFileName), append([]byte("own,"), address...), 0o644))
-	g := a.startGate(home)
+	g := a.startGate(a.enrolledHome())
 	keptOut := a.sign(protocol.KindPay, a.bob, a.metro, 2_75, func(r *protocol.Request) { r.Expiry = a.tip().Height + 200 })
-	_, err = a.gate.Admit(a.ctx, keptOut.ticket(), client.NewAttempt())
+	_, err := a.gate.Admit(a.ctx, keptOut.ticket(), client.NewAttempt())
 	a.must(err)
 	a.final(keptOut)
 	other, reportAgain := a.reportKeptOut(keptOut)

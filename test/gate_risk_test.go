@@ -19,8 +19,8 @@ import (
 // G3, N1360.
 func TestAfterLostDisksAUsedTicketOpensNoGateAndAnUnusedOneOpensOne(t *testing.T) {
 	a := newWorld(t, devnet.Config{}).localAgency()
-	north := a.startGateWith("1m", t.TempDir()) // so that neither opens at risk for a busy machine
-	south := a.startGateWith("1m", t.TempDir())
+	north := a.startGateWith("1m", a.enrolledHome()) // so that neither opens at risk for a busy machine
+	south := a.startGateWith("1m", a.enrolledHome())
 	used := a.fare(a.alice)
 	attempt := client.NewAttempt()
 	_, err := a.gate.Admit(a.ctx, used.ticket(), attempt)
@@ -42,7 +42,7 @@ func TestAfterLostDisksAUsedTicketOpensNoGateAndAnUnusedOneOpensOne(t *testing.T
 	wantShut(north, used)
 
 	a.do("pause", deploy.Follower)
-	hasty := a.startGateWith("2s", t.TempDir()) // a gateway waits for longer than that for followers
+	hasty := a.startGateWith("2s", a.enrolledHome()) // a gateway waits for longer than that for followers
 	south.want(a.fare(a.bob), false, "")
 	wantShut(hasty, used)
 	south.want(a.fare(a.bob), false, "")

@@ -129,9 +129,11 @@ func (d *District) Open(opening Opening, _ *struct{}) (err error) {
 			return p.life.Load().line.Connect(waiting)
 		})
 	}
-	err = starting.Wait()
+	if err := starting.Wait(); err != nil {
+		return fmt.Errorf("connecting the gates: %w", err)
+	}
 	go d.bulletin.Run(ctx) // now that it has their badges
-	return err
+	return nil
 }
 
 func (d *District) passOf(key protocol.Key, account int) gate.Pass {
