@@ -18,12 +18,6 @@ const (
 
 	agencyMagic   = "kestrel agency 1 "
 	maxNameLength = 64
-	// maxGateLimit keeps a gate within 128 MiB.
-	maxGateLimit  = 100_000
-	maxKeyLimit   = 250
-	maxSettleRate = 10_000
-	// drainSeconds is how long a full gate may take to settle. After an outage of 12 hours, its oldest fare may have only two left.
-	drainSeconds = 90 * 60
 )
 
 // Agency is what an agency's signed file tells its gates and its riders' wallets.
@@ -54,17 +48,6 @@ type DatedTariff struct {
 	Digest protocol.Hash   `json:"digest,omitzero"` // none if that is a flat fare
 	Rules  int             `json:"rules,omitempty"` // the version of the rules by which the feed is priced
 }
-
-// Limits bound the fares that gates have let through at the agency's risk, and that are not yet settled.
-type Limits struct {
-	Key        int `json:"key"`        // of one key at all gates, as far as the office has heard
-	KeyAtGate  int `json:"keyAtGate"`  // of one key at one gate
-	Gate       int `json:"gate"`       // of all keys at one gate
-	SettleRate int `json:"settleRate"` // how many of them a gate settles in a second
-}
-
-// DefaultLimits carry a gate that opens every two seconds through an outage of 12 hours.
-var DefaultLimits = Limits{Key: 8, KeyAtGate: 3, Gate: 25_000, SettleRate: 5}
 
 // BlockTime returns the chain's.
 func (a *Agency) BlockTime() time.Duration { return time.Duration(a.BlockTimeMs) * time.Millisecond }
@@ -171,18 +154,4 @@ func (a *Agency) CheckSettings() error {
 		return protocol.Malformed.With("the fare must be from 0.01 to %v", protocol.MaxFee)
 	}
 	return a.Limits.validate()
-}
-
-func (l Limits) validate() error {
-	switch {
-	case l.KeyAtGate < 0 || l.KeyAtGate > l.Key || l.Key > maxKeyLimit:
-		return protocol.Malformed.With("a key's limit is from 0 to %d fares, and no higher at one gate than at all", maxKeyLimit)
-	case l.Gate < 0 || l.Gate > maxGateLimit:
-		return protocol.Malformed.With("a gate's limit is from 0 to %d fares", maxGateLimit)
-	case l.SettleRate < 1 || l.SettleRate > maxSettleRate:
-		return protocol.Malformed.With("a gate settles from 1 to %d fares a second", maxSettleRate)
-	case l.Gate > l.SettleRate*drainSeconds:
-		return protocol.Malformed.With("at %d a second, some of a gate's %d fares could expire before they were settled", l.SettleRate, l.Gate)
-	}
-	return nil
 }

@@ -110,8 +110,7 @@ type risk struct {
 	standing    bool            // of that pass's account
 	orderClosed bool            // the operator has told this gate that the order is used
 	declined    bool            // it has refused this ticket here
-	ofKey       int             // the payer's fares that this gate has yet to settle, and those of her companions now
-	ofGate      int             // everyone's
+	load                        // with her companions, and not herself
 }
 
 // refusal returns why the gate may not open at the agency's risk, or nothing if it may.
@@ -129,7 +128,7 @@ func (r risk) refusal(limits Limits, payment *protocol.Request) protocol.Code {
 		return badDates
 	case r.ofKey >= limits.KeyAtGate:
 		return KeyLimit
-	case r.ofGate >= limits.Gate:
+	case r.ofGate >= limits.Gate, r.isFull:
 		return GateLimit
 	}
 	return ""

@@ -96,6 +96,7 @@ func Open(config Config) (*Gate, error) {
 	g.journal, err = openJournal(config.Dir, agency.Chain, config.Log, func(e *entry, at place) {
 		if at.offset == 0 { // with no office to take it, a journal may go back for months
 			g.memory.forget(g.horizon(), config.Bulletin.heardHeight())
+			g.memory.age(config.Bulletin.clock.now())
 		}
 		g.memory.apply(e, at)
 		g.vitals.note(&e.Record)

@@ -50,6 +50,7 @@ type Heartbeat struct {
 	Unbriefed    bool `json:"unbriefed,omitempty"`    // or did not send it the standing
 
 	Unsettled   int             `json:"unsettled,omitempty"`
+	Counted     int             `json:"counted,omitempty"`     // against its limit
 	FirstExpiry protocol.Height `json:"firstExpiry,omitempty"` // of those that it is not holding for a top-up
 
 	Total  Tally  `json:"total"`            // of the run
@@ -115,7 +116,7 @@ func ParseHeartbeat(chain protocol.Hash, signed []byte, isEnrolled func(protocol
 	if !valid {
 		return nil, protocol.BadSignature.With("the gate did not sign this heartbeat")
 	}
-	if json.Unmarshal(content[headSize:], h) != nil || h.Unsettled < 0 || h.Unsettled > maxGateLimit || !slices.Contains([]Mode{Normal, HeldOpen, HeldShut}, h.Mode) ||
+	if json.Unmarshal(content[headSize:], h) != nil || h.Unsettled < 0 || h.Unsettled > MaxUnsettled || h.Counted < 0 || !slices.Contains([]Mode{Normal, HeldOpen, HeldShut}, h.Mode) ||
 		!h.Total.isValid() || !h.Recent.isValid() {
 		return nil, protocol.Malformed.With("the heartbeat cannot be read")
 	}

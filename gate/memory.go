@@ -24,8 +24,7 @@ type memory struct {
 	refused   map[fingerprint]lifetime      // the payments that the operator has refused, and the orders that it has called used
 	unsettled map[protocol.Hash]unsettledFare
 	permitted map[protocol.Hash]permittedRide
-	ofKey     map[fingerprint]int // counts the travellers of those two by payer
-	ofGate    int                 // and all of them
+	counts    // of those two
 }
 
 // lifetime says until when a record matters.
@@ -55,12 +54,14 @@ type unsettledFare struct {
 	at         place
 	payer      fingerprint
 	expiry     protocol.Height
+	since      minute // from which it counts against the limits
 	heldIn     uint32 // one more than the last segment in which it was held, so that turns go round from run to run
 	companions uint8
 
 	// These are not replayed: after a restart the gate just looks again.
 	uncovered bool
-	heldUntil protocol.Height
+	isAged    bool   // it no longer counts against the limits
+	heldUntil uint32 // a height
 }
 
 // fingerprint stands for something longer. Two that collide never add a passage.
@@ -83,7 +84,7 @@ func newMemory() *memory {
 		used:      map[fingerprint]lifetime{},
 		unsettled: map[protocol.Hash]unsettledFare{},
 		permitted: map[protocol.Hash]permittedRide{},
-		ofKey:     map[fingerprint]int{},
+		counts:    counts{ofKey: map[fingerprint]int{}},
 	}
 }
 
@@ -106,10 +107,9 @@ func (m *memory) apply(e *entry, at place) {
 		}
 		m.used[orderOf(&e.Payment)] = life
 		if e.Event == OpenedAtRisk {
-			payer := fingerprintOf(e.Payment.From[:])
 			m.release(e.ID)
-			m.unsettled[e.ID] = unsettledFare{at: at, payer: payer, expiry: e.Payment.Expiry, companions: e.Companions}
-			m.count(payer, 1+int(e.Companions))
+			payer, since := m.begin(e)
+			m.unsettled[e.ID] = unsettledFare{at: at, payer: payer, since: since, expiry: e.Payment.Expiry, companions: e.Companions}
 		} else if e.Event == Permitted {
 			m.notePermitted(e)
 		}
@@ -140,22 +140,12 @@ func (m *memory) notePassage(id protocol.Hash, life lifetime) {
 	delete(m.unpassed, id)
 }
 
-// release stops counting a fare against the limits.
+// release forgets that a fare is unsettled.
 func (m *memory) release(id protocol.Hash) {
-	fare, found := m.unsettled[id]
-	if !found {
-		return
+	if fare, found := m.unsettled[id]; found && !fare.isAged {
+		m.add(fare.payer, -1-int(fare.companions))
 	}
 	delete(m.unsettled, id)
-	m.count(fare.payer, -1-int(fare.companions))
-}
-
-func (m *memory) count(payer fingerprint, travellers int) {
-	m.ofGate += travellers
-	m.ofKey[payer] += travellers
-	if m.ofKey[payer] == 0 {
-		delete(m.ofKey, payer)
-	}
 }
 
 func (m *memory) pastOf(id protocol.Hash, payment *protocol.Request) past {
@@ -190,7 +180,7 @@ func (m *memory) forget(before time.Time, heard protocol.Height) {
 func (m *memory) hold(id protocol.Hash, until protocol.Height, uncovered bool) (news bool) {
 	if fare, found := m.unsettled[id]; found {
 		news = uncovered && !fare.uncovered
-		fare.heldUntil = until
+		fare.heldUntil = uint32(until)
 		fare.uncovered = uncovered
 		m.unsettled[id] = fare
 	}
@@ -206,7 +196,7 @@ type dueFare struct {
 // have had no turn, and then those that have waited longest. So no run of fares that cannot be settled keeps back the rest.
 func (m *memory) due(height protocol.Height, most int) []dueFare {
 	var first []dueFare
-	turn := func(fare dueFare) (protocol.Height, uint32) {
+	turn := func(fare dueFare) (until, in uint32) {
 		if height <= fare.expiry && fare.expiry <= height+LastChance {
 			return 0, 0
 		}
@@ -222,7 +212,8 @@ func (m *memory) due(height protocol.Height, most int) []dueFare {
 	}
 	for id, fare := range m.unsettled {
 		candidate := dueFare{id, fare}
-		isHeld := height < fare.heldUntil && fare.heldUntil <= height+2*holdBlocks // or else the count of blocks has fallen back
+		until := protocol.Height(fare.heldUntil)
+		isHeld := height < until && until <= height+2*holdBlocks // or else the count of blocks has fallen back
 		if isHeld || len(first) == most && byUrgency(candidate, first[most-1]) > 0 {
 			continue
 		}

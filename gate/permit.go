@@ -2,7 +2,6 @@ package gate
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -109,9 +108,10 @@ func (b *Bulletin) hasWithdrawn(account protocol.AccountIndex, since time.Time) 
 // openOnPermit does nothing if that would pass a limit on rides at risk.
 func (t *tap) openOnPermit() (verdict Verdict, err error) {
 	g := t.gate
+	now := g.config.Bulletin.clock.now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if limits := t.agency.Limits; g.memory.ofKey[fingerprintOf(t.Payment.From[:])] >= limits.KeyAtGate || g.memory.ofGate >= limits.Gate {
+	if had := g.memory.loadAt(now, t.Payment.From); had.ofKey >= t.agency.Limits.KeyAtGate || had.ofGate >= t.agency.Limits.Gate {
 		return verdict, nil
 	}
 	t.Opening = OpeningID(client.NewAttempt())
@@ -119,9 +119,10 @@ func (t *tap) openOnPermit() (verdict Verdict, err error) {
 	return t.opens(false), g.recordAt(t.now, t.entry, Permitted, "")
 }
 
-// permittedRide counts against the gate's limits until the office has it, and the standing has had time to tell.
+// permittedRide counts against the gate's limits until the office has it, and the standing has had time to tell, or else for [LimitSpan].
 type permittedRide struct {
 	payer      fingerprint
+	since      minute
 	atMs       int64
 	isUnlisted bool
 }
@@ -131,21 +132,16 @@ func (m *memory) notePermitted(e *entry) {
 		return
 	}
 	permit, _ := readPermit([]byte(e.Permit))
-	ride := permittedRide{payer: fingerprintOf(e.Payment.From[:]), atMs: e.Time.UnixMilli(), isUnlisted: permit.Account == nil}
-	m.permitted[e.ID] = ride
-	m.count(ride.payer, 1)
+	payer, since := m.begin(e)
+	m.permitted[e.ID] = permittedRide{payer: payer, since: since, atMs: e.Time.UnixMilli(), isUnlisted: permit.Account == nil}
 }
 
 // noteHandedIn is told a time up to which the office has the whole journal.
 func (g *Gate) noteHandedIn(at time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	maps.DeleteFunc(g.memory.permitted, func(_ protocol.Hash, ride permittedRide) bool {
+	g.memory.releasePermitted(func(ride permittedRide) bool {
 		age := at.Sub(time.UnixMilli(ride.atMs))
-		isOver := age >= HeedRounds*g.config.Bulletin.Agency().Round() && (!ride.isUnlisted || age >= UnlistedTime)
-		if isOver {
-			g.memory.count(ride.payer, -1)
-		}
-		return isOver
+		return age >= HeedRounds*g.config.Bulletin.Agency().Round() && (!ride.isUnlisted || age >= UnlistedTime)
 	})
 }

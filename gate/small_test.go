@@ -33,7 +33,7 @@ func TestTheFullestGateFitsIn128MiB(t *testing.T) {
 	bulletin := must(OpenBulletin(BulletinConfig{Dir: dir, File: must(agency.Sign(named("agency")))}))
 	bulletin.apply(&Update{Time: time.Now(), To: 1, Size: MaxStandingSize, Body: make([]byte, MaxStandingSize)})
 	m := newMemory()
-	for i := range uint64(maxGateLimit) {
+	for i := range uint64(MaxUnsettled) {
 		e := entry{Record: Record{Event: OpenedAtRisk}}
 		appendUint64(e.ID[:0], i)
 		appendUint64(e.Payment.From[:0], i)

@@ -297,12 +297,14 @@ func (t *tap) judgeAtRisk() (Verdict, error) {
 		known.hasPass = true
 		known.standing = g.config.Bulletin.InGoodStanding(t.pass.Account)
 	}
+	now := g.config.Bulletin.clock.now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	_, known.orderClosed = g.memory.refused[orderOf(&t.Payment)]
 	_, known.declined = g.memory.refused[fingerprintOf(t.ID[:])]
-	known.ofKey = g.memory.ofKey[fingerprintOf(t.Payment.From[:])] + int(t.Companions)
-	known.ofGate = g.memory.ofGate + int(t.Companions)
+	known.load = g.memory.loadAt(now, t.Payment.From)
+	known.ofKey += int(t.Companions)
+	known.ofGate += int(t.Companions)
 	if refusal := known.refusal(t.agency.Limits, &t.Payment); refusal != "" {
 		return staysShut(t.ID, refusal), g.recordAt(t.now, t.entry, Shut, refusal)
 	}

@@ -73,7 +73,7 @@ func advice(code protocol.Code) string {
 	case NoStanding:
 		return "The network is down, and this account cannot pay later. The wallet says why."
 	case KeyLimit:
-		return "The network is down, and this account has had all the rides that can be paid later."
+		return "The network is down, and this account has had all of today's rides that can be paid later."
 	case NoCompanions:
 		return "This gate cannot let so many through on one code. Use a wide gate, or show a code for each."
 	case Closed:

@@ -71,9 +71,9 @@ func (g *Gate) heartbeat(stopping bool) *Heartbeat {
 		Revocations: g.directives.present.Load().Revocations, Mode: g.mode(),
 		Stopping: stopping, Offline: g.outage || !g.operator.InService(), BarrierStuck: g.barrierStuck,
 		Unreported: g.unreported.Load(), Unbriefed: bulletin.unbriefed.Load(),
-		Unsettled: len(g.memory.unsettled),
-		Total:     Tally{Opened: g.vitals.total.Opened, Refused: maps.Clone(g.vitals.total.Refused)},
-		WaitMs:    uint64(g.vitals.waited.Milliseconds()),
+		Unsettled: len(g.memory.unsettled), Counted: g.memory.loadAt(now, protocol.Key{}).ofGate,
+		Total:  Tally{Opened: g.vitals.total.Opened, Refused: maps.Clone(g.vitals.total.Refused)},
+		WaitMs: uint64(g.vitals.waited.Milliseconds()),
 	}
 	for _, fare := range g.memory.unsettled {
 		if !fare.uncovered {

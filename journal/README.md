@@ -327,6 +327,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [752](decisions/752-how-is-a-month-closed.md) | How is a month closed? |
 | [795](decisions/795-what-does-a-journey-out-and-back-cost.md) | What does a journey out and back cost, in Fares v1? |
 | [798](decisions/798-what-does-a-correction-give.md) | What does a clerk's correction give, if the exit is reported later? And can the default limits carry a week? |
+| [830](decisions/830-how-do-the-default-limits-carry-a-week.md) | How do the default limits carry a week? |
 | [821](decisions/821-how-is-a-releases-large-snapshot-kept.md) | How is a release's large snapshot kept, in a small fixture? |
 
 ## Incidents

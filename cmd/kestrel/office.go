@@ -126,9 +126,9 @@ func (a *app) officeCommand() *cobra.Command {
 	flags.StringVar(&checkout, "checkout", "", "the `URL` of the payment provider's page, at which riders add money by card")
 	flags.DurationVar(&overlap, "overlap", gate.DefaultOverlap, "how long gates still take a fare or a payee that has been replaced")
 	flags.Uint16Var(&keepDays, "keep-days", uint16(office.DefaultRetention.Hours()/24), "how many `days` taps are kept before they are deleted; 0 for ever")
-	flags.IntVar(&limits.Key, "key-limit", limits.Key, "the most unsettled `fares` of one key, at all gates")
-	flags.IntVar(&limits.KeyAtGate, "key-limit-at-gate", limits.KeyAtGate, "the most unsettled `fares` of one key at one gate")
-	flags.IntVar(&limits.Gate, "gate-limit", limits.Gate, "the most unsettled `fares` at one gate")
+	flags.IntVar(&limits.Key, "key-limit", limits.Key, "the most unsettled `fares` a day of one key, at all gates")
+	flags.IntVar(&limits.KeyAtGate, "key-limit-at-gate", limits.KeyAtGate, "the most unsettled `fares` a day of one key at one gate")
+	flags.IntVar(&limits.Gate, "gate-limit", limits.Gate, "the most unsettled `fares` a day at one gate")
 	flags.IntVar(&limits.SettleRate, "settle-rate", limits.SettleRate, "how many `fares` each gate settles in a second, after an outage")
 	return command
 }

@@ -17,9 +17,10 @@ const (
 
 // balances are the final ones of all accounts. Changes are stored as they come, and the pages written again once those take as many bytes.
 type balances struct {
-	covers []uint8         // by index: how many fares the balance does
-	fare   protocol.Amount // that covers counts in
-	swept  swept
+	covers  []uint8         // by index: how many fares the balance does
+	fare    protocol.Amount // that covers counts in
+	swept   swept
+	isFresh bool // that reading was this run's, so they are no backup's
 
 	changeRows, changeBytes int
 }
@@ -57,6 +58,12 @@ func (r *riders) lastSweep() (swept, int, protocol.Amount) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.swept, len(r.covers), r.fare
+}
+
+func (r *riders) areFresh() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.isFresh
 }
 
 // balance is one that a follower has given.
@@ -135,6 +142,7 @@ func (r *riders) noteSweep(done swept) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.swept = done
+	r.isFresh = true
 	c := r.store.begin()
 	c.setState("swept", r.swept)
 	return c.commit()

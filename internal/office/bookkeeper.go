@@ -66,7 +66,7 @@ func (o *Office) loadBooks() error {
 		from = append(last, 0)
 		summaries, err := o.summaries(riders)
 		for i := 0; i < len(riders) && err == nil; i++ {
-			if summaries[i].exposure > 0 && len(o.unanswered) < maxUnanswered { // the last run may have ended as it asked
+			if summaries[i].exposure.rides > 0 && len(o.unanswered) < maxUnanswered { // the last run may have ended as it asked
 				o.unanswered[riders[i]] = true
 			}
 			err = o.follow(riders[i], new(summary), &summaries[i])

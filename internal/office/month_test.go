@@ -24,7 +24,7 @@ import (
 //  4. In the end she has paid exactly her price, and her statement has each journey at that.
 //  5. The month and its days close to the cent, against the chain and the true fares of each operator.
 //  6. No ride is billed twice.
-//  7. With limits that have room for a week of her rides, nobody is kept out unless her gate last heard that she owed.
+//  7. Under the default limits she is kept out only for the day's rides at that gate, or if it last heard that she owed or had had the day's rides.
 //
 // If the log loses days for good, only the first and the sixth are asked, and the month must say that it is not complete.
 
@@ -43,20 +43,21 @@ type trip struct {
 	companions uint8
 	ticket     protocol.Request
 	onPermit   bool
+	isAtRisk   bool
 	price      ledger.Cents
 }
 
 type traveller struct {
 	*townWallet
-	trips             []trip
-	isHalf            bool
-	hasBusPass        bool
-	passUntil         time.Time // of one for all networks
-	prepays           bool
-	repaid            map[protocol.Hash]bool
-	owedBeforeSilence bool
-	hasAsked          bool
-	adjusted, seen    ledger.Cents // the second is what she had had back at the last look
+	trips          []trip
+	isHalf         bool
+	hasBusPass     bool
+	passUntil      time.Time // of one for all networks
+	prepays        bool
+	repaid         map[protocol.Hash]bool
+	heardOf        [stations]string // why she had no standing when each gate last heard, if she had none
+	hasAsked       bool
+	adjusted, seen ledger.Cents // the second is what she had had back at the last look
 }
 
 type month struct {
@@ -153,6 +154,7 @@ func newMonth(t *testing.T, seed uint64, postgres string) *month {
 	m.people[3].passUntil = m.timeAt(midnight + 25*aDay)
 	grant(m.people[3], ledger.Entitlement{Pass: "season", Until: m.people[3].passUntil})
 	m.people[4].prepays = true
+	m.stations[bus].losesOperatorToo = seed%2 == 1
 	return m
 }
 
@@ -169,25 +171,27 @@ func (m *month) travel(p *traveller) {
 	if m.losesReply && m.random.IntN(2) == 0 {
 		p.pass = nil // so she is charged and kept out
 	}
+	hadPass := p.pass != nil
 	verdict, ticket := p.show(t.from, t.companions)
 	p.pass = pass
 	t.at = m.now()
 	t.ticket = ticket
 	t.onPermit = verdict.Permitted
+	t.isAtRisk = verdict.AtRisk
 	if m.losesReply {
 		m.losesReply = false
 		m.reboot(t.from, true)
 	}
 	if !verdict.Open {
-		isHeardToOwe := p.owes()
-		if m.stations[t.from].isSilent {
-			isHeardToOwe = p.owedBeforeSilence
+		excuse := p.excuse(t, verdict.Code, hadPass)
+		if excuse == "" {
+			m.Fatalf("promise 7: at %v rider %d gets %+v at gate %d", m.now(), p.number, verdict, t.from)
 		}
-		if m.terms.Limits.KeyAtGate > gate.DefaultLimits.KeyAtGate && verdict.Code != gate.NoPass && !isHeardToOwe {
-			m.Fatalf("promise 7: at %v rider %d gets %+v", m.now(), p.number, verdict)
-		}
-		m.counts[string(verdict.Code)]++
+		m.counts["kept out for "+excuse]++
 		return
+	}
+	if m.down != 0 && m.height > m.down+6*aDay && t.isAtRisk {
+		m.counts["on the seventh day"]++
 	}
 	if t.onPermit {
 		m.counts["permit: "+string(p.permit.Kind)]++
@@ -201,8 +205,47 @@ func (m *month) travel(p *traveller) {
 	p.trips = append(p.trips, t)
 }
 
-func (p *traveller) owes() bool {
-	return must(p.office.Rider(p.Context(), p.key.Key())).Standing == Owing
+// excuse is promise 7. It returns why a gate may refuse her with a code, or nothing.
+func (p *traveller) excuse(t trip, code protocol.Code, hadPass bool) string {
+	isHere := func(earlier trip) bool { return earlier.from == t.from }
+	switch {
+	case code == gate.NoPass && !hadPass:
+		return "no pass"
+	case code == gate.KeyLimit && p.lately(22*time.Hour+time.Minute, isHere)+int(t.companions) >= gate.DefaultLimits.KeyAtGate:
+		return "the day's rides here"
+	case code == gate.NoStanding:
+		return p.heardOf[t.from]
+	}
+	return ""
+}
+
+// lately counts the travellers on some of her last trips that were not paid at the gate.
+func (p *traveller) lately(span time.Duration, counts func(trip) bool) (travellers int) {
+	for _, t := range p.trips {
+		if (t.isAtRisk || t.onPermit) && p.now().Sub(t.at) < span && counts(t) {
+			travellers += 1 + int(t.companions)
+		}
+	}
+	return travellers
+}
+
+// round notes what the gates may have heard against each rider.
+func (m *month) round(height protocol.Height) {
+	m.Helper()
+	m.town.round(height)
+	for _, p := range m.people {
+		var against string
+		if described, _ := m.office.Rider(m.Context(), p.key.Key()); described.Standing == Owing { // if it cannot tell, there is no excuse
+			against = "a debt"
+		} else if p.lately(23*time.Hour, func(t trip) bool { return t.isAtRisk || m.now().Sub(t.at) < 2*time.Hour }) >= gate.DefaultLimits.Key {
+			against = "the day's rides"
+		}
+		for i := range m.stations {
+			if !m.stations[i].isSilent {
+				p.heardOf[i] = against
+			}
+		}
+	}
 }
 
 // checkReturns is promises 1 to 3, but for the night.
@@ -305,11 +348,6 @@ func (m *month) live(befall func(day int) bool) {
 	silence := 1 + m.random.IntN(14)
 	for day := range 30 {
 		m.stations[bus].isSilent = silence <= day && day < silence+7
-		for _, p := range m.people {
-			if day == silence {
-				p.owedBeforeSilence = p.owes()
-			}
-		}
 		if day == outage {
 			m.down = m.height
 		} else if day == outage+7 {
@@ -342,6 +380,9 @@ func (m *month) close() {
 		}
 	}
 	m.Logf("%v", m.counts)
+	if m.counts["on the seventh day"] == 0 {
+		m.Error("promise 7: nobody rode on the last day with no operator")
+	}
 	whole := m.period(0, 30)
 	if m.hasLost {
 		if len(whole.Lacks) == 0 {
@@ -439,10 +480,6 @@ func TestAMonthClosesToTheCentAfterALostPrimaryAndARestore(t *testing.T) {
 		backup := primary.Backup()
 		standby := primary.StartStandby()
 		m := newMonth(t, seed, pgtest.Connection(primary, standby))
-		if seed%2 == 0 {
-			m.terms.Limits.Key = 7 * 5 * 3 // days, rides and travellers
-			m.terms.Limits.KeyAtGate = m.terms.Limits.Key
-		}
 		lost := 1 + m.random.IntN(10)
 		restored := lost + 1 + m.random.IntN(10)
 		m.live(func(day int) bool {

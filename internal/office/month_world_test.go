@@ -67,7 +67,9 @@ type station struct {
 	*gate.Gate
 	disk     *disktest.Disk
 	bulletin *gate.Bulletin
-	isSilent bool // it reaches the operator, and not the office
+	isSilent bool // it does not reach the office
+
+	losesOperatorToo bool // while it is silent
 }
 
 type town struct {
@@ -107,7 +109,7 @@ func (n *town) boot(i int) {
 	link := townLink{n, s}
 	s.bulletin = must(gate.OpenBulletin(gate.BulletinConfig{Dir: s.disk, File: must(n.File(n.Context())), Now: n.now, Office: link}))
 	config := gate.Config{Dir: s.disk, Key: gateKey(20 + i), Bulletin: s.bulletin, Place: placeOf[i], Companions: 2, Now: n.now}
-	config.Connect = func(*gate.Agency) gate.Operator { return townOperator{n} }
+	config.Connect = func(*gate.Agency) gate.Operator { return townOperator{n, s} }
 	if i >= northExit {
 		config.Role = gate.Exit
 	}
@@ -167,7 +169,19 @@ func (l townLink) Upload(ctx context.Context, signed []byte) ([]byte, error) {
 	return l.office.Upload(ctx, signed)
 }
 
-type townOperator struct{ *town }
+type townOperator struct {
+	*town
+	from *station
+}
+
+func (o townOperator) isOutOfReach() bool { return o.from.isSilent && o.from.losesOperatorToo }
+
+func (o townOperator) Balances(ctx context.Context, keys ...protocol.Key) ([]protocol.Amount, error) {
+	if o.isOutOfReach() {
+		return nil, protocol.Unavailable
+	}
+	return o.town.Balances(ctx, keys...)
+}
 
 func (townOperator) Close() {}
 
@@ -183,24 +197,24 @@ func (o townOperator) SendAdmit(ticket []byte, attempt client.Attempt, _ time.Ti
 	done(0, o.judge(must(protocol.DecodeTicket(o.terms.Chain, ticket)).Request, attempt))
 }
 
-func (n *town) judge(payment protocol.Request, attempt client.Attempt) error {
-	n.operator.Lock()
-	defer n.operator.Unlock()
-	id := payment.ID(n.terms.Chain)
-	switch _, hasRun := n.ran[id]; {
-	case n.down != 0:
+func (o townOperator) judge(payment protocol.Request, attempt client.Attempt) error {
+	o.operator.Lock()
+	defer o.operator.Unlock()
+	id := payment.ID(o.terms.Chain)
+	switch _, hasRun := o.ran[id]; {
+	case o.down != 0, o.isOutOfReach():
 		return protocol.Unavailable
-	case !hasRun && payment.Expiry < n.height:
+	case !hasRun && payment.Expiry < o.height:
 		return protocol.Expired
 	case !hasRun:
-		n.attempts[id] = attempt
+		o.attempts[id] = attempt
 	}
-	switch failure := n.execute(payment); {
-	case n.losesReply:
+	switch failure := o.execute(payment); {
+	case o.losesReply:
 		return protocol.OutcomeUnknown
 	case failure != "":
 		return failure
-	case attempt != 0 && attempt != n.attempts[id]:
+	case attempt != 0 && attempt != o.attempts[id]:
 		return protocol.AlreadyUsed
 	}
 	return nil

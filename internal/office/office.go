@@ -152,7 +152,7 @@ func Open(config Config) (_ *Office, err error) {
 	o.unanswered = map[protocol.Key]bool{}
 	o.troubles.byDuty = map[string]trouble{}
 	o.intake.opened = config.Now()
-	o.riders = &riders{store: o.store, exposure: map[protocol.AccountIndex]int32{}, barred: map[protocol.Key]*bar{}, unplaced: map[protocol.Key]int32{}}
+	o.riders = &riders{store: o.store, exposure: map[protocol.AccountIndex]exposure{}, barred: map[protocol.Key]*bar{}, unplaced: map[protocol.Key]exposure{}}
 	ctx := context.Background()
 	steps := []func() error{
 		func() error { return o.openLog(ctx) }, o.riders.load, o.loadBooks, func() error { return o.signTerms(ctx) }, o.loadEditions, o.loadSight,

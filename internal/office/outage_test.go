@@ -61,6 +61,26 @@ func TestRidesCountWithNoBaseChain(t *testing.T) {
 	}
 }
 
+func TestWithNoOperatorAKeyHasItsLimitEachDayWhileItsBalanceLasts(t *testing.T) {
+	w := newWorld(t)
+	w.balances[rider(0).Key()] = 20 * testFare
+	w.pass(1)
+	w.down = w.height
+	for day, rides := range []int{8, 8, 4} {
+		for range rides {
+			w.expectStanding(0, Good)
+			w.journal(0, w.ticket(0), gate.OpenedAtRisk, gate.Passed)
+			w.pass(1)
+		}
+		w.pass(21 * anHour)
+		w.restart()
+		w.pass(1)
+		w.expectStanding(0, []Standing{AtLimit, AtLimit, LowBalance}[day])
+		w.pass(2 * anHour)
+	}
+	w.expectStanding(0, LowBalance)
+}
+
 type noWindows struct{ *world }
 
 func (noWindows) NoncesAndHeight(context.Context, protocol.Key) (protocol.Nonces, protocol.Height, error) {

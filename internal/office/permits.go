@@ -50,7 +50,7 @@ func (o *Office) Permit(ctx context.Context, rider protocol.Key) (Permit, error)
 	}
 	agency := o.Agency()
 	tip := o.Height()
-	if summary := summarize(sheet, agency.Fare, tip); summary.owes || summary.isInDoubt || int(summary.exposure) >= agency.Limits.Key {
+	if summary := summarize(sheet, agency.Fare, tip); summary.owes || summary.isInDoubt || int(summary.exposure.recent) >= agency.Limits.Key {
 		return Permit{}, nil
 	}
 	free, behind := permitFor(sheet, agency, account != 0)

@@ -40,6 +40,9 @@ func (o *Office) sumUp(sheet *clerk.Sheet) summary {
 	if sheet.Tally.IsBehind {
 		watchUntil(tip + soonest)
 	}
+	if sheet.Held > sheet.HeldForGood { // a ride that she has paid for may yet be reported
+		watchUntil(tip + seldom)
+	}
 	var isShown map[protocol.Hash]bool
 	for _, payment := range sheet.Facts.Payments {
 		if payment.Height+seldom > tip && isShown == nil {
@@ -134,7 +137,7 @@ func (o *Office) sortOut(news *clerk.News, t *turn, tally *clerk.Tally, riders n
 		var mayWait bool
 		switch step.Kind {
 		case clerk.PlainRide:
-			mayWait = b.awaited.add(step, t, tip, news.Unread)
+			mayWait = !step.WasShown && b.awaited.add(step, t, tip, news.Unread)
 		case clerk.Payment, clerk.NotedPayment:
 			mayWait = b.awaited.remove(&step.ID) && step.Kind == clerk.Payment
 		case clerk.Sighting:

@@ -58,6 +58,28 @@ func TestAPlainRideAndItsPaymentReckonNobodyEvenAcrossARestart(t *testing.T) {
 	}
 }
 
+func TestALateRideIsNotUnsettledWhateverItsGatesClockSays(t *testing.T) {
+	for _, want := range []Figures{{Taps: 1, Paid: fares(1)}, {Taps: 2, Paid: fares(1), ShownTwice: fares(1)}} {
+		w := newWorld(t)
+		w.terms.BlockTimeMs = 2_000
+		w.reopenOn(vfs.NewMem())
+		w.pass(0)
+		ticket := w.ticket(0)
+		w.execute(ticket)
+		if want.Taps == 2 {
+			w.journal(0, ticket, gate.OpenedAtRisk, gate.Passed, gate.Settled)
+		}
+		w.silent[1] = true
+		w.pass(2 * untilFinal)
+		w.pass(2 * seldom)
+		w.upload(1, w.record(gate.Sent, ticket, ""), w.record(gate.Opened, ticket, ""), w.record(gate.Passed, ticket, "")) // dated now
+		w.keepOnly(0)
+		if got := w.office.Report().Figures; got != want {
+			t.Errorf("the books have %+v, want %+v", got, want)
+		}
+	}
+}
+
 // Every order of a ticket's news must give the totals that its rows do, after each piece of it.
 func TestPlainRidesInAnyOrderGiveTheTotalsOfTheirRows(t *testing.T) {
 	type piece func(w *world, ticket protocol.Request)

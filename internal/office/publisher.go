@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -19,6 +20,8 @@ const (
 	keptWholes = 8
 	// usualSteps is how many editions behind a gate is that calls in every round. The update from each of those is signed once.
 	usualSteps = 16
+
+	noBalances = "it has not read the balances from a follower since it started"
 )
 
 // publisher says what gates are told.
@@ -32,6 +35,7 @@ type publisher struct {
 type publication struct {
 	update    gate.Update // but for its From and Body
 	isCurrent bool        // this run has read the exits and the log
+	isNewest  bool        // and the balances, so no gate has a standing that a restore has lost
 	steps     []step
 	usual     []func() []byte // the signed updates, by how many steps they take
 	wholes    []*whole        // the newest last. All the others are large, and have been asked for
@@ -39,10 +43,10 @@ type publication struct {
 
 // whole is an update from no edition.
 type whole struct {
-	head      gate.Update // but for its Body
-	isCurrent bool
-	isAsked   atomic.Bool
-	sign      func() (signed []byte, name string)
+	head     gate.Update // but for its Body
+	isNewest bool
+	isAsked  atomic.Bool
+	sign     func() (signed []byte, name string)
 }
 
 func (w *whole) isLarge() bool { return w.head.Size > gate.StandingPiece }
@@ -72,6 +76,7 @@ func (o *Office) publish() error {
 	if !view.Orders { // a debt could not be repaid
 		limit = 0
 	}
+	isFresh := o.riders.areFresh() // first, so that the standing has those balances
 	standing, err := o.riders.standing(limit)
 	if err != nil {
 		return err
@@ -91,7 +96,7 @@ func (o *Office) publish() error {
 			return err
 		}
 	}
-	next := &publication{isCurrent: isCurrent, steps: p.steps}
+	next := &publication{isCurrent: isCurrent, isNewest: isCurrent && isFresh, steps: p.steps}
 	next.update = gate.Update{Chain: o.chain, Time: view.Time, Height: view.Height, Serial: agency.Serial, To: p.edition, Size: uint32(len(standing))}
 	for behind := range min(usualSteps, len(p.steps)) + 1 {
 		next.usual = append(next.usual, sync.OnceValue(func() []byte { return next.flipsFrom(len(next.steps) - behind).Sign(o.config.Key) }))
@@ -111,7 +116,7 @@ func (o *Office) publish() error {
 func (o *Office) newWhole(p *publication, standing gate.Standing) *whole {
 	update := p.update
 	update.Body = standing
-	return &whole{head: p.update, isCurrent: p.isCurrent, sign: sync.OnceValues(func() ([]byte, string) {
+	return &whole{head: p.update, isNewest: p.isNewest, sign: sync.OnceValues(func() ([]byte, string) {
 		signed := update.Sign(o.config.Key)
 		return signed, nameOf(signed)
 	})}
@@ -119,7 +124,7 @@ func (o *Office) newWhole(p *publication, standing gate.Standing) *whole {
 
 // mayShare keeps slow readers from holding a large copy of every edition. A gate that gets an older one is next sent the flips.
 func (p *publication) mayShare(old *whole) bool {
-	isAsGood := old.head.Serial == p.update.Serial && old.isCurrent == p.isCurrent
+	isAsGood := old.head.Serial == p.update.Serial && old.isNewest == p.isNewest
 	return p.firstFrom(old.head.To) >= 0 && isAsGood && p.update.Time.Sub(old.head.Time) < wholeLife
 }
 
@@ -175,8 +180,8 @@ func (o *Office) signedUpdate(from gate.Edition) (signed []byte, name string, er
 		return current.usual[behind](), "", nil
 	case first >= 0:
 		return current.flipsFrom(first).Sign(o.config.Key), "", nil
-	case from != 0 && !current.isCurrent: // the gate's may be the newer
-		return nil, "", protocol.Unavailable.With("the office has only an old standing: %s", o.NotReady())
+	case from != 0 && !current.isNewest: // the gate's may be the newer
+		return nil, "", protocol.Unavailable.With("the office has only an old standing: %s", cmp.Or(o.NotReady(), noBalances))
 	}
 	newest := current.wholes[len(current.wholes)-1]
 	newest.isAsked.Store(true)

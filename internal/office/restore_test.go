@@ -255,12 +255,42 @@ func TestAnOldCacheGivesAGateNoStandingBeforeItHasReadTheExits(t *testing.T) {
 	if err := w.bulletin.Refresh(t.Context()); err == nil || w.bulletin.InGoodStanding(7) {
 		t.Error("one who is exiting has the standing of the backup")
 	}
-	w.pass(1)
-	w.expectStanding(7, Exiting)
-	w.expectStanding(8, Good)
+	for _, w.alone = range []bool{true, false} { // a gate keeps its own until a follower has answered
+		if err := w.tryToPass(1); (err != nil) != w.alone {
+			t.Errorf("a gate is told %v", err)
+		}
+		w.expectStanding(7, Exiting)
+		w.expectStanding(8, Good)
+	}
 }
 
 // N1543. She was kept out at one gate, and rode at the other, which an old list lacks.
+func TestABackupsBalancesReplaceNoGatesStanding(t *testing.T) {
+	w := newWorld(t)
+	backup := w.restart()
+	newcomer := len(w.keys)
+	w.keys = append(w.keys, rider(newcomer).Key())
+	w.balances[rider(newcomer).Key()] = 100_00
+	w.balances[rider(0).Key()] = 0
+	w.pass(1)
+	w.pass(1)
+	w.dir = backup
+	w.alone = true
+	w.restart()
+	refreshErr := w.tryToPass(1)
+	_, riderErr := w.office.Rider(t.Context(), rider(newcomer).Key())
+	if !w.bulletin.InGoodStanding(protocol.AccountIndex(newcomer)) || w.bulletin.InGoodStanding(0) {
+		t.Error("a gate has taken the standing of the backup")
+	}
+	if !errors.Is(refreshErr, protocol.Unavailable) || !errors.Is(riderErr, protocol.Unavailable) {
+		t.Errorf("a gate is told %v, and the newcomer %v", refreshErr, riderErr)
+	}
+	w.alone = false
+	w.pass(1)
+	w.expectStanding(newcomer, Good)
+	w.expectStanding(0, LowBalance)
+}
+
 func TestAnOldListOfGatesGivesNoneUp(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		w := newWorld(t)

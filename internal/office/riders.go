@@ -34,11 +34,29 @@ type riders struct {
 
 	mu sync.Mutex
 	balances
-	exposure map[protocol.AccountIndex]int32 // rides at risk that are not paid for
-	unplaced map[protocol.Key]int32          // the same, of keys whose accounts have not been read
+	exposure map[protocol.AccountIndex]exposure
+	unplaced map[protocol.Key]exposure // the same, of keys whose accounts have not been read
 	barred   map[protocol.Key]*bar
 	funded   gate.Standing // those whom the funds alone give standing, or nil if that must be worked out again
 	limit    int           // that funded goes by
+}
+
+// exposure is a rider's rides at risk that are not paid for. Her balance must cover them all, and the recent ones count against her limit.
+type exposure struct{ rides, recent int32 }
+
+// add takes them out again with a sign of -1.
+func (e *exposure) add(other exposure, sign int32) {
+	e.rides += sign * other.rides
+	e.recent += sign * other.recent
+}
+
+func addExposure[K comparable](all map[K]exposure, of K, more exposure) {
+	more.add(all[of], 1)
+	if more == (exposure{}) {
+		delete(all, of)
+	} else {
+		all[of] = more
+	}
 }
 
 // bar is why a key has no standing, whatever its balance.
@@ -64,8 +82,9 @@ func (r *riders) follow(key protocol.Key, before, after *summary) error {
 			b.hasPermit = after.hasPermit
 		})
 	}
-	rides := after.exposure - before.exposure
-	if rides == 0 {
+	rides := after.exposure
+	rides.add(before.exposure, -1)
+	if rides == (exposure{}) {
 		return nil
 	}
 	r.mu.Lock()
@@ -75,19 +94,12 @@ func (r *riders) follow(key protocol.Key, before, after *summary) error {
 		r.expose(a.index(), rides)
 		return nil
 	}
-	r.unplaced[key] += rides
-	if r.unplaced[key] == 0 {
-		delete(r.unplaced, key)
-	}
+	addExposure(r.unplaced, key, rides)
 	return err
 }
 
-func (r *riders) expose(index protocol.AccountIndex, rides int32) {
-	if sum := r.exposure[index] + rides; sum != 0 {
-		r.exposure[index] = sum
-	} else {
-		delete(r.exposure, index)
-	}
+func (r *riders) expose(index protocol.AccountIndex, rides exposure) {
+	addExposure(r.exposure, index, rides)
 	r.judgeAgain(index)
 }
 
@@ -109,7 +121,7 @@ func (r *riders) judgeAll(limit int) {
 	r.limit = limit
 	r.funded = make(gate.Standing, (accounts+7)/8)
 	for i, covers := range r.covers[:accounts] {
-		if judgeFunds(covers, 0, limit) == Good {
+		if judgeFunds(covers, exposure{}, limit) == Good {
 			r.funded.Flip(protocol.AccountIndex(i))
 		}
 	}
@@ -161,11 +173,11 @@ func (r *riders) isInDoubt(key protocol.Key) bool {
 	return r.barred[key] != nil && r.barred[key].isInDoubt
 }
 
-func judgeFunds(covers uint8, exposure int32, limit int) Standing {
+func judgeFunds(covers uint8, unpaid exposure, limit int) Standing {
 	switch {
-	case int(exposure) >= limit:
+	case int(unpaid.recent) >= limit:
 		return AtLimit
-	case int32(covers) <= exposure:
+	case int32(covers) <= unpaid.rides:
 		return LowBalance
 	}
 	return Good

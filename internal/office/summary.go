@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/kit/fields"
 	"github.com/kestrel-transit/kestrel/internal/office/clerk"
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
@@ -44,7 +45,7 @@ func (t *totals) add(other *totals, sign int64) {
 // summary is what the totals, the standing and the duties need of a sheet. Unless it is due some time, it has no exposure or flag.
 type summary struct {
 	totals
-	exposure                   int32 // rides that count against her limit
+	exposure                   exposure
 	owes, isInDoubt, hasReturn bool
 	hasPermit                  bool
 	isWatched                  bool            // even a plain ride or its payment may change it
@@ -62,7 +63,7 @@ func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) su
 	due := protocol.Never
 	for i := range sheet.Fares {
 		f := &sheet.Fares[i]
-		s.exposure += int32(f.Exposure(sheet.Horizon.Clock))
+		s.exposure.add(exposureOf(f, sheet.Horizon), 1)
 		s.isInDoubt = s.isInDoubt || f.IsOpen() && f.IsRefused && f.Passages > 0
 		awaitsRefund := f.Outcome == clerk.KeptOut && !sheet.Horizon.IsInGap(f.Expiry, f.Expiry)
 		if f.Fate == ledger.Untold || awaitsRefund && sheet.Horizon.MayLackNews(f.Ticket) {
@@ -75,7 +76,7 @@ func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) su
 	}
 	s.hasPermit = holdsPermit(sheet, fare)
 	permitted := recentlyPermitted(sheet)
-	s.exposure += permitted
+	s.exposure.add(exposure{permitted, permitted}, 1)
 	mayUndoSetOff := len(sheet.SetOff) > 0 && !sheet.Horizon.Tariff.IsFlat() // by the change from her next rides
 	s.isWatched = s.isWatched || s.owes || s.hasPermit || mayUndoSetOff
 	if s.owes || s.hasReturn || s.hasPermit || permitted > 0 || mayUndoSetOff || awaitsReturn(sheet, fare) {
@@ -85,6 +86,15 @@ func summarize(sheet *clerk.Sheet, fare protocol.Amount, tip protocol.Height) su
 		s.due = due
 	}
 	return s
+}
+
+// exposureOf changes with time only for a fare that is open, whose rider is looked at within the hour. One that was shown twice counts until it expires.
+func exposureOf(f *clerk.Fare, horizon *clerk.Horizon) exposure {
+	rides := int32(f.Exposure(horizon.Clock))
+	if f.IsOpen() && horizon.Now.Sub(f.Tapped) >= gate.LimitSpan {
+		return exposure{rides: rides}
+	}
+	return exposure{rides, rides}
 }
 
 // recentlyPermitted counts her entries on a permit that count against her limit.
@@ -147,8 +157,8 @@ func (s *summary) encode() []byte {
 			row[0] |= 1 << i
 		}
 	}
-	row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(s.exposure)), uint64(s.due))
-	row = binary.AppendUvarint(row, uint64(s.closed.below))
+	row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(s.exposure.rides)), uint64(s.exposure.recent))
+	row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(s.due)), uint64(s.closed.below))
 	for _, n := range slices.Concat(s.numbers(), s.closed.numbers(), s.closed.sums()) {
 		row = binary.AppendUvarint(row, uint64(*n))
 	}
@@ -161,7 +171,7 @@ func (s *summary) decode(row []byte) error {
 	for i, flag := range s.flags() {
 		*flag = packed&(1<<i) != 0
 	}
-	s.exposure = int32(d.Varint())
+	s.exposure = exposure{rides: int32(d.Varint()), recent: int32(d.Varint())}
 	s.due = protocol.Height(d.Varint())
 	s.closed.below = protocol.Order(d.Varint())
 	for _, n := range slices.Concat(s.numbers(), s.closed.numbers(), s.closed.sums()) {

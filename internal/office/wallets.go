@@ -75,9 +75,13 @@ func (o *Office) describe(key protocol.Key) (Rider, error) {
 	}
 	defer o.store.leave()
 	knowsAllDebts := !o.riders.isInDoubt(key) // before her standing, which then has them
+	isFresh := o.riders.areFresh()
 	account, err := o.riders.accountOf(key)
 	if err != nil {
 		return Rider{}, err
+	}
+	if account == 0 && !isFresh { // she may have opened it since a backup
+		return Rider{}, protocol.Unavailable.With("the office cannot tell whether she has an account: %s", noBalances)
 	}
 	rider := Rider{Standing: o.riders.standingOf(key, account, o.Agency().Limits.Key)}
 	if account != 0 {

@@ -123,6 +123,26 @@ var edits = []edit{
 		promise: 108, bug: "a gate opens once more", test: "gate TestWhoMayRideAtRisk",
 		file: "gate/decide.go", from: "r.ofGate >= limits.Gate", to: "r.ofGate > limits.Gate",
 	},
+	{
+		promise: 108, bug: "a ride counts for an hour", test: "gate TestACheatGetsThreeRidesADayAtAGateThatReachesNobody",
+		file: "gate/limits.go", from: "now.Add(-LimitSpan)", to: "now.Add(-time.Hour)",
+	},
+	{
+		promise: 108, bug: "a ride counts from the time that riders agree on", test: "gate TestRidersWhoAgreeOnAFalseTimeGetNoMoreRides",
+		file: "gate/limits.go", from: "cmp.Or(c.agedAt, minuteOf(e.Time))", to: "cmp.Or(minuteOf(e.Time), c.agedAt)",
+	},
+	{
+		promise: 108, bug: "a ride counts until it is settled", test: "internal/office TestAMonthWhoseLogLosesDaysGivesNoRevenueBack",
+		file: "gate/limits.go", from: "!fare.isAged && fare.since <= last", to: "false",
+	},
+	{
+		promise: 111, bug: "a ride counts in the standing until it is paid", test: "internal/office TestAMonthWhoseLogLosesDaysGivesNoRevenueBack",
+		file: "internal/office/summary.go", from: "return exposure{rides: rides}", to: "return exposure{rides, rides}",
+	},
+	{
+		promise: 111, bug: "her balance need cover only the day's rides", test: "internal/office TestWithNoOperatorAKeyHasItsLimitEachDayWhileItsBalanceLasts",
+		file: "internal/office/riders.go", from: "<= unpaid.rides", to: "<= unpaid.recent",
+	},
 
 	{
 		promise: 109, bug: "a fare with no verdict is given up", test: "gate TestAFareIsKeptUntilItHasAVerdict",
@@ -176,7 +196,7 @@ var edits = []edit{
 	},
 	{
 		promise: 111, bug: "a key is barred a ride late", test: "internal/office TestRidesAtRiskCountAgainstTheBalanceAndTheLimit",
-		file: "internal/office/riders.go", from: "int(exposure) >= limit", to: "int(exposure) > limit",
+		file: "internal/office/riders.go", from: "int(unpaid.recent) >= limit", to: "int(unpaid.recent) > limit",
 	},
 	{
 		promise: 111, bug: "a debtor keeps her standing", test: "internal/office TestRepayingADebtRestoresStanding",

@@ -262,3 +262,15 @@ func (x index) ownerOf(ticket []byte) (owner ownedTicket, isKnown bool, err erro
 	}
 	return owner, isKnown, indexFailure(x.Error())
 }
+
+// markShown finds the plain rides whose tickets have other records. Such a payment may be in the log already, whatever a gate's clock says.
+func (x index) markShown(steps []Step) (err error) {
+	var ticket []byte
+	for i := 0; i < len(steps) && err == nil; i++ {
+		if step := &steps[i]; step.Kind == PlainRide {
+			ticket = append(binary.BigEndian.AppendUint64(append(ticket[:0], indexTickets), uint64(step.Expiry)), step.ID[:]...)
+			_, step.WasShown, err = x.ownerOf(ticket)
+		}
+	}
+	return err
+}

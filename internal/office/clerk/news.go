@@ -68,6 +68,7 @@ type Step struct {
 	Expiry       protocol.Height
 	Since        protocol.Height // the first block that could have paid it
 	IsOfAnyPayee bool            // of the agency's
+	WasShown     bool            // its ticket has other records. Only [Clerk.News] tells
 }
 
 // News is what has changed since a cursor.
@@ -105,6 +106,9 @@ func (c *Clerk) News(ctx context.Context, since, seen booklog.Cursor) (*News, er
 			return err
 		}
 		news.Steps = read.steps
+		if err := x.markShown(news.Steps); err != nil {
+			return err
+		}
 		for _, ticket := range read.orphans {
 			owner, isKnown, err := x.ownerOf(ticket)
 			if err != nil {

@@ -119,8 +119,10 @@ func (m moment) faultsOf(p *post) (faults []Fault) {
 	} else if state == Lost {
 		add(Silent, "for %v", quiet.Round(time.Second))
 	}
-	if limit := m.agency.Limits.Gate; last.Unsettled > 0 && last.Unsettled >= limit-limit/5 {
-		add(NearLimit, "%d of %d", last.Unsettled, limit)
+	if limit := m.agency.Limits.Gate; isNear(last.Counted, limit) {
+		add(NearLimit, "%d of %d", last.Counted, limit)
+	} else if isNear(last.Unsettled, gate.MaxUnsettled) {
+		add(NearLimit, "%d of the %d that it can hold", last.Unsettled, gate.MaxUnsettled)
 	}
 	if hasLasted(p.offlineAt) {
 		add(Offline, "%d unsettled", last.Unsettled)
@@ -139,6 +141,8 @@ func (m moment) faultsOf(p *post) (faults []Fault) {
 	}
 	return faults
 }
+
+func isNear(count, limit int) bool { return count > 0 && count >= limit-limit/5 }
 
 func isRefusing(recent gate.Tally) bool {
 	refusals := recent.Refusals() - recent.Refused[gate.Closed]
