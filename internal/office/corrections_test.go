@@ -59,3 +59,24 @@ func TestACorrectionMustBeOfAJourneyAsItStands(t *testing.T) {
 		t.Errorf("she has %+v", s.Adjustments)
 	}
 }
+
+func TestACorrectionThatHasShrunkStaysSoOnceItsJourneyIsDeleted(t *testing.T) {
+	t.Parallel()
+	her, correction, report := lateExit(t, 1_50)
+	her.office.config.Retention = LeastRetention
+	her.check(her.office.Adjust(t.Context(), her.key.Key(), correction))
+	report()
+	worth := func() ledger.Cents {
+		return must(her.office.sheetOf(t.Context(), her.key.Key())).Credit() + ledger.Cents(her.balances[her.key.Key()])
+	}
+	her.round(her.height + untilFinal)
+	before := worth()
+	for range 36 { // so that a second deletion takes the place of the first
+		her.round(her.height + 4*dayBlocks)
+		her.round(her.height + untilFinal)
+	}
+	sheet := must(her.office.sheetOf(t.Context(), her.key.Key()))
+	if len(sheet.Journeys) != 0 || len(sheet.Adjustments) != 1 || sheet.Adjusted != 50 || worth() != before {
+		t.Errorf("she has %d journeys and %+v, and is worth %d and not %d", len(sheet.Journeys), sheet.Adjustments, worth(), before)
+	}
+}

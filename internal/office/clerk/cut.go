@@ -2,6 +2,7 @@ package clerk
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"slices"
 
@@ -17,6 +18,8 @@ type cut struct {
 	// Gone are the tickets that it stands for which have facts in later pages too, up to the page AsOf.
 	Gone []protocol.Hash `json:",omitempty"`
 	AsOf uint64
+	// Corrected is what each correction gave when its journey went, which can no longer be worked out.
+	Corrected map[protocol.Hash]ledger.Cents `json:",omitempty"`
 
 	Opening ledger.Opening
 	Tally   Tally           // of all that it hides, including the first copies of what has stayed
@@ -30,6 +33,16 @@ func (c *cut) hasPage(page uint64) bool { return c != nil && page <= c.Through }
 
 func (c *cut) hasTicket(page uint64, id protocol.Hash) bool {
 	return c != nil && page <= c.AsOf && slices.Contains(c.Gone, id)
+}
+
+// bringForward adds what it stands for to the facts that come after it.
+func (c *cut) bringForward(facts *ledger.Facts) {
+	facts.Openings = append(facts.Openings, c.Opening)
+	for i := range facts.Adjustments {
+		if given, isFixed := c.Corrected[facts.Adjustments[i].ID]; isFixed {
+			facts.Adjustments[i].Amount = given
+		}
+	}
 }
 
 // cutOf returns a rider's last, or nil, and the page that it is in.
@@ -127,7 +140,7 @@ func (c *Clerk) cutRider(x index, rider protocol.Key, through uint64, total Tota
 		return err
 	}
 	going := whole.going(rows, through)
-	isCarried, err := c.carry(x, whole, going, next, total)
+	isCarried, err := c.carry(x, whole, rows, going, next, total)
 	if err != nil {
 		return err
 	}
@@ -158,10 +171,17 @@ func (c *Clerk) cutRider(x index, rider protocol.Key, through uint64, total Tota
 }
 
 // carry has a cut stand for some more rows, if that leaves her account as it is. It reports whether it has.
-func (c *Clerk) carry(x index, whole *Sheet, going map[spot]bool, next *cut, total Totaller) (bool, error) {
+func (c *Clerk) carry(x index, whole *Sheet, rows []*storedRow, going map[spot]bool, next *cut, total Totaller) (bool, error) {
 	part := Part{Rider: whole.Facts.Rider}
 	trial := *next
 	trial.Opening = ledger.Opening{ID: cutID}
+	trial.Corrected = map[protocol.Hash]ledger.Cents{}
+	maps.Copy(trial.Corrected, next.Corrected)
+	for _, a := range whole.Adjustments {
+		if a.Corrects != nil && slices.ContainsFunc(rows, func(r *storedRow) bool { return going[spotOf(r.key)] && r.ticket() == a.Corrects.Ticket }) {
+			trial.Corrected[a.ID] = a.Amount
+		}
+	}
 	rest, err := c.readSheetAfter(x, part, &trial, going)
 	if err != nil {
 		return false, err
@@ -172,6 +192,7 @@ func (c *Clerk) carry(x index, whole *Sheet, going map[spot]bool, next *cut, tot
 		return false, err
 	}
 	next.Opening = trial.Opening
+	next.Corrected = trial.Corrected
 	next.Totals = total(whole, rest)
 	return true, nil
 }

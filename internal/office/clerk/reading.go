@@ -115,7 +115,7 @@ func (c *Clerk) readSheetAfter(x index, part Part, last *cut, without map[spot]b
 		g.facts.Openings = append(g.facts.Openings, part.Brought)
 	}
 	if last != nil {
-		g.facts.Openings = append(g.facts.Openings, last.Opening)
+		last.bringForward(&g.facts)
 	}
 	sheet := c.newSheet(x.horizon, &g.facts, tickets, slices.DeleteFunc(g.carried, func(t Carried) bool { return !part.has(t.Sale.Order) }))
 	sheet.Tally = g.tally

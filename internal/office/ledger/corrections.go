@@ -23,7 +23,7 @@ func (c *Correction) Names(j Journey) bool {
 }
 
 // standingAdjustments returns each once, oldest first, with the amount that it gives now.
-// A correction whose journey is gone gives all of it, and the opening which stands for that journey allows for this.
+// A correction whose journey is gone gives all of its amount. A deletion has fixed that, and the opening which stands for the journey allows for it.
 func standingAdjustments(all []Adjustment, journeys []Journey) []Adjustment {
 	standing := distinct(all, func(a Adjustment) protocol.Hash { return a.ID })
 	slices.SortFunc(standing, func(a, b Adjustment) int { return cmp.Or(a.Time.Compare(b.Time), bytes.Compare(a.ID[:], b.ID[:])) })
