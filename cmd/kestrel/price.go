@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/sheet"
 	"github.com/kestrel-transit/kestrel/internal/tariff"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -23,7 +24,8 @@ type pricedJourney struct {
 }
 
 func (a *app) priceCommand() *cobra.Command {
-	return &cobra.Command{
+	var atGates bool
+	command := &cobra.Command{
 		Use: "price FEED JOURNEYS.csv", Short: "Price journeys by a GTFS feed's fares", GroupID: groupAgency, Args: cobra.ExactArgs(2),
 		Long: "FEED is a directory or a zip file. JOURNEYS.csv has the columns id, rider_category, fare_media and legs.\n" +
 			"A leg is route|from stop|to stop|departure|arrival, with times such as 2027-01-10T08:00:00-08:00, and ; between legs.",
@@ -33,7 +35,7 @@ func (a *app) priceCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			priced, err := priceJourneys(fares.Tariff, args[1])
+			priced, err := priceJourneys(fares.Tariff, args[1], atGates)
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[1], err)
 			}
@@ -43,9 +45,11 @@ func (a *app) priceCommand() *cobra.Command {
 			return writePrices(a.Stdout, priced)
 		},
 	}
+	command.Flags().BoolVar(&atGates, "at-gates", false, "price each leg as a passage between two gates, as the office does, and not as a trip planner would")
+	return command
 }
 
-func priceJourneys(fares *tariff.Tariff, path string) ([]pricedJourney, error) {
+func priceJourneys(fares *tariff.Tariff, path string, atGates bool) ([]pricedJourney, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("opening the journeys: %w", err)
@@ -53,18 +57,21 @@ func priceJourneys(fares *tariff.Tariff, path string) ([]pricedJourney, error) {
 	defer file.Close()
 	priced := []pricedJourney{}
 	columns := []sheet.Column{{Name: "id"}, {Name: "rider_category"}, {Name: "fare_media"}, {Name: "legs"}}
-	err = sheet.Read(file, columns, func(_ int, cells []string) error {
+	price := func(cells []string) (pricedJourney, error) {
+		journey := pricedJourney{ID: strings.Clone(cells[0]), Currency: fares.Currency} // or it would keep its whole row
 		legs, err := parseLegs(cells[3])
 		if err != nil {
-			return err
+			return journey, err
 		}
-		price, err := fares.Price(tariff.Rider{Category: cells[1], Media: strings.Fields(cells[2])}, legs)
-		journey := pricedJourney{ID: cells[0], Currency: fares.Currency}
+		price, err := fares.Price(tariff.Rider{Category: cells[1], Media: strings.Fields(cells[2]), AtGates: atGates}, legs)
 		if price.Known {
-			journey.Total = &price.Total
+			journey.Total = new(price.Total)
 		}
+		return journey, err // as it is: the reader adds the line
+	}
+	err = sheet.Parse(file, columns, parallel.EveryCore(), price, func(_ int, journey pricedJourney) error {
 		priced = append(priced, journey)
-		return err // as it is: the reader adds the line
+		return nil
 	})
 	return priced, err // as it is: it names each bad line
 }
@@ -77,7 +84,7 @@ func parseLegs(text string) (legs []tariff.Leg, err error) {
 		}
 		var times [2]time.Time
 		for i := range times {
-			times[i], err = time.Parse(time.RFC3339, strings.TrimSpace(parts[3+i]))
+			times[i], err = time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(strings.TrimSpace(parts[3+i])), " ", "T", 1)) // RFC 3339 allows both
 			if err != nil {
 				return nil, protocol.Malformed.With("%q is not a time such as 2027-01-10T08:00:00-08:00", parts[3+i])
 			}
@@ -91,15 +98,17 @@ func parseLegs(text string) (legs []tariff.Leg, err error) {
 }
 
 func writePrices(out io.Writer, priced []pricedJourney) error {
-	rows := [][]string{{"id", "total", "currency"}}
+	rows := csv.NewWriter(out)
+	_ = rows.Write([]string{"id", "total", "currency"}) // it keeps any failure
 	for _, journey := range priced {
 		total := "unknown"
 		if journey.Total != nil {
 			total = journey.Total.String()
 		}
-		rows = append(rows, []string{sheet.AsText(journey.ID), total, journey.Currency})
+		_ = rows.Write([]string{sheet.AsText(journey.ID), total, journey.Currency}) // likewise
 	}
-	if err := csv.NewWriter(out).WriteAll(rows); err != nil {
+	rows.Flush()
+	if err := rows.Error(); err != nil {
 		return fmt.Errorf("printing the prices: %w", err)
 	}
 	return nil

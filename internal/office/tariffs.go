@@ -92,11 +92,11 @@ func (o *Office) schedule() pricing.Schedule { return o.terms.Load().schedule }
 // Feed returns the one that is in force, or nil if the fare is flat.
 func (o *Office) Feed() *tariff.Feed { return o.schedule().At(o.config.Now()).Feed }
 
-// KnowsPlace reports whether the tariff that is in force has all that a gate's place names.
+// KnowsPlace reports whether the tariff that is in force has all that a gate's place names, and can tell its zone.
 func (o *Office) KnowsPlace(place string) bool {
 	feed := o.Feed()
 	stop, line := gate.SplitPlace(place)
-	return feed == nil || (stop == "" || feed.StopName(stop) != "") && (line == "" || feed.LineName(line) != "")
+	return feed == nil || (stop == "" || feed.IsOnePlace(stop)) && (line == "" || feed.LineName(line) != "")
 }
 
 // lackingTariff says which feed the log lacks, if any.

@@ -1,16 +1,11 @@
 package tariff
 
-import (
-	"io/fs"
-	"slices"
-	"time"
-)
+import "time"
 
-// spendingCap is the most that a category of rider pays on a network in a period. An empty name stands for all.
+// spendingCap is the most that a rider pays in a period.
 type spendingCap struct {
-	category, network string
-	period            int // among the periods
-	amount            cents
+	charge
+	period int // among the periods
 }
 
 type period struct {
@@ -22,26 +17,6 @@ var periods = [...]period{
 	{"day", dateOf},
 	{"week", func(t time.Time) date { return dateOf(t.AddDate(0, 0, -(int(t.Weekday())+6)%7)) }},
 	{"month", func(t time.Time) date { return dateOf(t) / 100 }},
-}
-
-func (t *Tariff) readCaps(feed fs.FS) error {
-	networks := set{}
-	for _, r := range t.network.routes {
-		networks[r.network] = true
-	}
-	return table{file: "caps.csv", required: "period amount currency", optional: "rider_category_id network_id"}.read(feed, func(r *row) {
-		t.takeCurrency(r, "currency")
-		period := slices.IndexFunc(periods[:], func(p period) bool { return p.name == r.text("period") })
-		if period < 0 {
-			r.refuse("period is %q, and must be day, week or month", r.text("period"))
-		}
-		t.caps = append(t.caps, spendingCap{
-			category: among(r, "rider_category_id", t.categories),
-			network:  among(r, "network_id", networks),
-			period:   period,
-			amount:   r.price("amount"),
-		})
-	})
 }
 
 // Spending counts what one rider has paid towards caps. It is given her legs in order, and outlasts a change of her category or of the tariff.
@@ -56,7 +31,7 @@ func (s *Spending) room(t *Tariff, who *rider, network string, at time.Time) cen
 	room := cents(maxPrice)
 	for i := range t.caps {
 		c := &t.caps[i]
-		if !who.isIn(c.category) || c.network != "" && c.network != network {
+		if !c.isFor(who, network) {
 			continue
 		}
 		var paid cents

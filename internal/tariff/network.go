@@ -27,6 +27,9 @@ type stop struct {
 	fareZone string
 	areas    []string
 	zone     *time.Location
+
+	isPlatform bool    // vehicles stop at it
+	platforms  []*stop // of a station: itself as each kind of platform that it has
 }
 
 type route struct{ id, name, agency, network string }
@@ -53,6 +56,7 @@ func readNetwork(feed fs.FS) (*network, error) {
 		reading{table{file: "stops.txt", required: "stop_id", optional: anyColumn}, func(r *row) {
 			id := r.id("stop_id")
 			n.stops[id] = &stop{id: id, name: r.text("stop_name"), station: cmp.Or(r.text("parent_station"), id), fareZone: r.text("zone_id"), zone: zoneIn(r, "stop_timezone")}
+			n.stops[id].isPlatform = cmp.Or(r.text("location_type"), "0") == "0"
 		}},
 		reading{table{file: "stop_areas.txt", required: "area_id stop_id", optional: anyColumn}, func(r *row) {
 			if s := n.stops[r.id("stop_id")]; s != nil {
@@ -104,7 +108,7 @@ func (n *network) placeStations() {
 	zones := map[*stop][][]string{}
 	areas := map[*stop][][]string{}
 	for _, s := range n.stops {
-		if station := n.stops[s.station]; station != nil && station != s && station.station == station.id {
+		if station := n.stops[s.station]; s.isPlatform && station != nil && station != s && station.station == station.id {
 			if s.fareZone != "" {
 				zones[station] = append(zones[station], []string{s.fareZone})
 			}
@@ -115,7 +119,7 @@ func (n *network) placeStations() {
 	}
 	agree := func(stated [][]string) bool { return len(slices.CompactFunc(stated, slices.Equal)) == 1 }
 	for station, stated := range zones {
-		if station.fareZone == "" && agree(stated) {
+		if agree(stated) { // GTFS ignores a station's own
 			station.fareZone = stated[0][0]
 		}
 	}

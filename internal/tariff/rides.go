@@ -31,7 +31,10 @@ type Sighting struct {
 type Ride struct {
 	leg
 	Alone     protocol.Amount // what it costs with no transfer or cap
-	NeedsExit bool            // it has none, and one could have made it cheaper
+	NeedsExit bool            // it has none, and one could have changed her price
+
+	// With no exit she might gain a transfer that the true one would not give. So such a ride has none, and nor has one at a published price.
+	isApart bool
 }
 
 // Network returns the ID of the ride's, which may be empty.
@@ -63,7 +66,11 @@ type guess struct {
 	route       *route
 	from, to    *stop
 	least, most cents
+	links       string
+	linksDiffer bool // from one exit to another
 }
+
+func (g *guess) dependsOnExit() bool { return g.least < g.most || g.linksDiffer }
 
 func (t *Tariff) findKinds() {
 	k := &t.kinds
@@ -77,8 +84,11 @@ func (t *Tariff) findKinds() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.network.stops)) {
 		s := t.network.stops[id]
-		if isNew("stop", s.fareZone, s.areas, s.zone.String()) {
+		if isNew("stop", t.fares.placeOf(s), s.zone.String()) {
 			k.stops = append(k.stops, &stop{fareZone: s.fareZone, areas: s.areas, zone: s.zone})
+		}
+		if station := t.network.stops[s.station]; s.isPlatform && station != nil && station != s && isNew("platform", station.id, t.fares.placeOf(s)) {
+			station.platforms = append(station.platforms, &stop{id: station.id, station: station.station, fareZone: s.fareZone, areas: s.areas, zone: station.zone})
 		}
 		if isNew("clock", s.zone.String()) {
 			k.clocks = append(k.clocks, s)
@@ -96,17 +106,21 @@ func (t *Tariff) findKinds() {
 	}
 }
 
-// EntryCharge is at least the dearest fare of one leg, and at least a cent.
+// EntryCharge is at least the dearest fare of one leg, the price of a missing exit, and a cent.
 func (t *Tariff) EntryCharge() protocol.Amount {
-	return protocol.Amount(max(1, t.fares.dearest(t.riderOf(""))))
+	most := max(1, t.fares.dearest(t.riderOf("")))
+	for _, c := range t.missingExits {
+		most = max(most, c.amount)
+	}
+	return protocol.Amount(most)
 }
 
 // riderOf may also pay what a rider with no concession does. A category that the feed lacks gets nothing more.
 func (t *Tariff) riderOf(category string) *rider {
 	if category == "" {
-		return &rider{categories: t.usual}
+		return &rider{categories: t.usual, isAtGates: true}
 	}
-	return &rider{categories: append([]string{category}, t.usual...)}
+	return &rider{categories: append([]string{category}, t.usual...), isAtGates: true}
 }
 
 // Ride returns the dearest that a sighting can have been, and false if nothing like it has a fare.
@@ -115,7 +129,12 @@ func (t *Tariff) Ride(category string, seen Sighting) (Ride, bool) {
 	if q.route == nil && len(t.kinds.ofNetwork[seen.Line]) > 0 {
 		q.network = seen.Line
 	}
-	ride := Ride{leg: leg{departure: seen.Departure, arrival: seen.Arrival}}
+	ride := t.rideOf(q, seen.Departure, seen.Arrival)
+	return ride, ride.route != nil
+}
+
+func (t *Tariff) rideOf(q question, departure, arrival time.Time) Ride {
+	ride := Ride{leg: leg{departure: departure, arrival: arrival}}
 	if ride.arrival.Before(ride.departure) {
 		ride.arrival = ride.departure
 	}
@@ -129,8 +148,15 @@ func (t *Tariff) Ride(category string, seen Sighting) (Ride, bool) {
 	ride.from = g.from
 	ride.to = g.to
 	ride.Alone = protocol.Amount(max(0, g.most))
-	ride.NeedsExit = q.to == nil && g.least < g.most
-	return ride, g.route != nil
+	ride.NeedsExit = q.to == nil && g.route != nil && g.dependsOnExit()
+	ride.isApart = ride.NeedsExit && g.linksDiffer
+	if ride.NeedsExit && ride.Alone > 0 && len(t.missingExits) > 0 {
+		if published := t.missingExit(t.riderOf(q.category), g.route.network); published > 0 {
+			ride.Alone = protocol.Amount(published)
+			ride.isApart = true
+		}
+	}
+	return ride
 }
 
 func (t *Tariff) timeframesAt(times ...time.Time) string {
@@ -182,6 +208,11 @@ func (t *Tariff) guessExit(l leg, who *rider, exits []*stop) guess {
 			continue
 		}
 		g.least = min(g.least, added[0])
+		if len(exits) > 1 && !g.linksDiffer {
+			links := t.fares.linksOf(&l, who)
+			g.linksDiffer = g.route != nil && links != g.links
+			g.links = links
+		}
 		if g.route == nil || added[0] > g.most {
 			g.route = l.route
 			g.to = l.to
@@ -202,14 +233,35 @@ func (k *kinds) routesFor(q question) []*route {
 }
 
 func (k *kinds) stopsFor(known *stop) []*stop {
-	if known != nil {
-		return []*stop{known}
+	switch {
+	case known == nil:
+		return k.stops
+	case len(known.platforms) > 0:
+		return known.platforms
 	}
-	return k.stops
+	return []*stop{known}
+}
+
+// IsOnePlace reports whether the feed has a stop, and it is not a station whose platforms are in different zones or areas.
+func (t *Tariff) IsOnePlace(id string) bool {
+	s := t.network.stops[id]
+	return s != nil && len(s.platforms) <= 1
 }
 
 // Fares returns what each of one rider's rides, in order, adds to the lowest total. No cap applies.
 func (t *Tariff) Fares(category string, rides []Ride) []protocol.Amount {
+	fares := make([]protocol.Amount, 0, len(rides))
+	for {
+		apart := slices.IndexFunc(rides, func(r Ride) bool { return r.isApart })
+		if apart < 0 {
+			return append(fares, t.faresTogether(category, rides)...)
+		}
+		fares = append(append(fares, t.faresTogether(category, rides[:apart])...), rides[apart].Alone)
+		rides = rides[apart+1:]
+	}
+}
+
+func (t *Tariff) faresTogether(category string, rides []Ride) []protocol.Amount {
 	legs := make([]leg, len(rides))
 	for i := range rides {
 		legs[i] = rides[i].leg
@@ -236,7 +288,7 @@ func (t *Tariff) faresApart(category string, rides []Ride) []protocol.Amount {
 			cut = i
 		}
 	}
-	return append(t.Fares(category, rides[:cut]), t.Fares(category, rides[cut:])...)
+	return append(t.faresTogether(category, rides[:cut]), t.faresTogether(category, rides[cut:])...)
 }
 
 // Cap returns as much of a ride's fare as every cap leaves room for, and counts it.
@@ -252,9 +304,12 @@ func (t *Tariff) IsCapped(spent *Spending, category, network string, at time.Tim
 // IsFreeTransfer reports whether, after some rides, any one more on a network would cost her nothing, however long it took.
 func (t *Tariff) IsFreeTransfer(category string, before []Ride, network string, at time.Time) bool {
 	who := t.riderOf(category)
-	legs := make([]leg, len(before), len(before)+1)
+	legs := make([]leg, 0, len(before)+1)
 	for i := range before {
-		legs[i] = before[i].leg
+		legs = append(legs, before[i].leg)
+		if before[i].isApart {
+			legs = legs[:0]
+		}
 	}
 	total := func(legs []leg) (sum cents, hasFare bool) {
 		added, hasFare := t.fares.cheapest(legs, who)
@@ -264,17 +319,23 @@ func (t *Tariff) IsFreeTransfer(category string, before []Ride, network string, 
 		return sum, hasFare
 	}
 	paid, _ := total(legs)
-	next := leg{departure: at, arrival: at.Add(longestChange)}
 	hasAny := false
-	for _, next.route = range t.kinds.ofNetwork[network] {
-		for _, next.from = range t.kinds.stops {
-			for _, next.to = range t.kinds.stops {
-				sum, hasFare := total(append(legs, next))
-				if sum > paid {
-					return false
-				}
-				hasAny = hasAny || hasFare
+	for _, route := range t.kinds.ofNetwork[network] {
+		for _, from := range t.kinds.stops {
+			// The dearest exit stands for all, unless the ride is apart, as it then is until her exit is reported.
+			q := question{category: category, route: route, from: from}
+			next := t.rideOf(q, at, at.Add(longestChange))
+			if next.isApart || t.rideOf(q, at, at).isApart {
+				return false
 			}
+			if next.route == nil {
+				continue
+			}
+			sum, hasFare := total(append(legs, next.leg))
+			if sum > paid {
+				return false
+			}
+			hasAny = hasAny || hasFare
 		}
 	}
 	return hasAny

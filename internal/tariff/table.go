@@ -1,6 +1,7 @@
 package tariff
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -36,9 +37,10 @@ const anyColumn = "*"
 
 // row is one line of a table. It keeps the first fault that its methods find, so that a reader checks none.
 type row struct {
-	columns map[string]int
-	cells   []string
-	fault   error
+	headings []string
+	columns  map[string]int
+	cells    []string
+	fault    error
 }
 
 // read calls visit for each row that is not blank. A file that is missing has none.
@@ -52,9 +54,12 @@ func (t table) read(feed fs.FS, visit func(*row)) error {
 	}
 	defer file.Close()
 	limited := &io.LimitedReader{R: file, N: maxTableBytes + 1}
-	err = t.scan(csv.NewReader(textfile.Reader(limited)), visit)
+	text, err := io.ReadAll(textfile.Reader(limited))
 	if limited.N == 0 {
 		err = protocol.TooLarge.With("it has over %d MiB", maxTableBytes>>20)
+	}
+	if err == nil {
+		err = t.scan(csv.NewReader(bytes.NewReader(textfile.Tidy(text))), visit)
 	}
 	if broken, ok := errors.AsType[*csv.ParseError](err); ok {
 		err = protocol.Malformed.With("%v", broken)
@@ -72,6 +77,9 @@ func (t table) scan(lines *csv.Reader, visit func(*row)) error {
 	var strange []string
 	for {
 		cells, err := lines.Read()
+		if errors.Is(err, io.EOF) && r.columns == nil && t.file == termsFile {
+			return protocol.Malformed.With("it is empty: delete it, or give it a header")
+		}
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -100,11 +108,15 @@ func (t table) scan(lines *csv.Reader, visit func(*row)) error {
 // takeHeader makes the row's cells its columns, and returns those that are not understood.
 func (t table) takeHeader(r *row) (strange []string) {
 	r.columns = map[string]int{}
+	r.headings = r.cells
 	known := strings.Fields(t.required + " " + t.optional)
 	for place, name := range r.cells {
+		name = strings.ToLower(name)
 		switch {
 		case name == "":
 			continue
+		case strings.Contains(name, "\r"):
+			r.refuse("its lines end in a carriage return alone: save it as plain CSV, and not as Macintosh CSV")
 		case r.has(name):
 			r.refuse("there are two columns %q", name)
 		case t.optional != anyColumn && !slices.Contains(known, name):
@@ -126,14 +138,10 @@ func (r *row) refuseStrays(strange []string) {
 			r.refuse("the column %q is not understood, and could change a price", name)
 		}
 	}
-	named := 0
-	for _, place := range r.columns {
-		if place < len(r.cells) && isSet(r.cells[place]) {
-			named++
+	for place, cell := range r.cells {
+		if isSet(cell) && (place >= len(r.headings) || !isSet(r.headings[place])) {
+			r.refuse("a value is under no heading: put quotes round any that has a comma")
 		}
-	}
-	if named != len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return !isSet(cell) })) {
-		r.refuse("a value is under no heading: put quotes round any that has a comma")
 	}
 }
 
@@ -179,7 +187,7 @@ func (r *row) number(column string, least, most, ifEmpty int) int {
 	if r.text(column) == "" {
 		return ifEmpty
 	}
-	n, err := strconv.Atoi(r.text(column))
+	n, err := strconv.Atoi(strings.TrimSuffix(r.text(column), ".0")) // as data frames save a column that has an empty cell
 	if err != nil || n < least || n > most {
 		r.refuse("%s is %q, and must be a whole number from %d to %d", column, r.text(column), least, most)
 	}

@@ -4,7 +4,6 @@ package tariff
 
 import (
 	"cmp"
-	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -31,7 +30,10 @@ type Tariff struct {
 	categories set      // each that a rider may have
 	usual      []string // those of a rider who has none
 	media      set
-	caps       []spendingCap
+
+	caps         []spendingCap
+	missingExits []charge
+	passes       []Pass
 
 	categoryNames map[string]string
 	kinds         kinds
@@ -45,6 +47,10 @@ type fares interface {
 	dearest(usual *rider) cents
 	// tellsApart reports whether some fare names a route.
 	tellsApart(route string) bool
+	// placeOf is the same for two stops if no fare can tell them apart.
+	placeOf(*stop) string
+	// linksOf is the same for two legs that differ only in their exits, if no transfer or through fare can tell them apart.
+	linksOf(*leg, *rider) string
 	timeframes() []timeframes
 }
 
@@ -52,10 +58,14 @@ type fares interface {
 type Rider struct {
 	Category string   // empty for the feed's default
 	Media    []string // that she may use; empty for any
+	AtGates  bool     // each leg is a passage between two gates, and no trip planner has made a journey of them
 }
 
 // rider is a [Rider] whose default has been filled in.
-type rider struct{ categories, media []string }
+type rider struct {
+	categories, media []string
+	isAtGates         bool
+}
 
 func (r *rider) isIn(category string) bool {
 	return category == "" || slices.Contains(r.categories, category)
@@ -91,15 +101,11 @@ var fareFiles = strings.Fields(`fare_attributes.txt fare_rules.txt fare_rider_ca
 
 // Read reads a feed, from a directory or a zip file. It refuses whatever could change a price and is not understood.
 func Read(feed fs.FS) (*Tariff, error) {
-	if nested, _ := fs.Glob(feed, "*/agency.txt"); len(nested) == 1 && !exists(feed, "agency.txt") {
-		inner, err := fs.Sub(feed, strings.TrimSuffix(nested[0], "/agency.txt")) // someone has zipped the folder
-		if err != nil {
-			return nil, fmt.Errorf("reading the feed: %w", err)
-		}
-		feed = inner
+	feed, err := findFolder(feed)
+	if err != nil {
+		return nil, err
 	}
 	t := &Tariff{categories: set{}, media: set{}, categoryNames: map[string]string{}}
-	var err error
 	t.network, err = readNetwork(feed)
 	if err != nil {
 		return nil, err
@@ -138,15 +144,10 @@ func Read(feed fs.FS) (*Tariff, error) {
 		}
 		if t.fares != nil {
 			t.findKinds()
-			return t, t.readCaps(feed)
+			return t, t.readTerms(feed)
 		}
 	}
 	return nil, protocol.Malformed.With("the feed has no fares: it needs a fare_leg_rules.txt or a fare_attributes.txt")
-}
-
-func exists(feed fs.FS, file string) bool {
-	_, err := fs.Stat(feed, file)
-	return err == nil
 }
 
 // takeCurrency holds a feed to one currency, since the chain has one.
@@ -202,10 +203,12 @@ func (t *Tariff) findRider(who Rider) (*rider, error) {
 		}
 	}
 	switch {
+	case who.Category != "" && !t.categories[who.Category]:
+		return nil, unlisted("rider category", who.Category)
+	case who.AtGates:
+		return t.riderOf(who.Category), nil
 	case who.Category == "":
 		return &rider{categories: t.usual, media: who.Media}, nil
-	case !t.categories[who.Category]:
-		return nil, unlisted("rider category", who.Category)
 	}
 	return &rider{categories: []string{who.Category}, media: who.Media}, nil
 }

@@ -2,6 +2,7 @@ package tariff
 
 import (
 	"maps"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -103,6 +104,7 @@ func TestPrices(t *testing.T) {
 		"stop_areas.txt": "area_id,stop_id in,hub1 old,hub1 old,hub2 in,hub2 in,park in,air1 airport,air2",
 	}
 	child := Rider{Category: "child"}
+	atGates := Rider{AtGates: true}
 	for _, c := range []struct {
 		name string
 		feed files
@@ -114,12 +116,15 @@ func TestPrices(t *testing.T) {
 		{"the default category, by the cheapest medium", nil, Rider{}, bus, "2.00"},
 		{"her own medium", nil, Rider{Media: []string{"cash"}}, bus, "2.50"},
 		{"a concession", nil, child, bus, "1.00"},
+		{"capitals in a header, and a tab after a quote", files{"routes.txt": "route_id,Network_ID \"bus\",\"rail\"\t"}, Rider{}, bus, "3.50"},
+		{"a whole number with a point", files{"fare_leg_rules.txt": "fare_product_id,rule_priority one, two,1.0"}, Rider{}, bus, "3.50"},
 		{"no rule", nil, Rider{}, bus + "ferry,port,air,09:00,10:00", "unknown"},
 		{"a pass prices no leg", files{"fare_products.txt": "fare_product_id,amount,currency,duration_amount one,2,CAD,1 two,3,CAD,"}, Rider{}, bus, "unknown"},
 
 		{"a platform is in its station's area", areas, Rider{}, bus, "2.00"},
 		{"unless it has its own", areas, Rider{}, "bus,park,hub2,08:00,08:20", "3.50"},
 		{"an empty area leaves out those that are named", areas, Rider{}, "bus,air,park,08:00,08:20", "unknown"},
+		{"but has a stop's other area", files{"fare_leg_rules.txt": "from_area_id,to_area_id,fare_product_id airport,out,dear ,,two"}, Rider{}, "bus,air,park,08:00,08:20", "3.50"},
 		{"with priorities it does not", priorities, Rider{}, bus, "3.50"},
 		{"the highest priority wins, though it is dearer", priorities, Rider{}, "bus,air,park,08:00,08:20", "9.00"},
 
@@ -155,6 +160,7 @@ func TestPrices(t *testing.T) {
 		{"the way home is no join", joins, Rider{}, "rail,park,hub1,08:00,08:20 rail,hub1,park,17:00,17:20", "7.00"},
 
 		{"transfer_only prices no first leg", drafts, Rider{}, bus, "2.00"},
+		{"and hides no fare", files{"fare_leg_rules.txt": "fare_product_id,transfer_only,rule_priority one,, free,1,1"}, Rider{}, bus, "2.00"},
 		{"a transfer that needs the dearer product", drafts, Rider{}, twoBuses, "3.50"},
 		{"one medium on both legs", files{"fare_transfer_rules.txt": "fare_transfer_type,fare_media_behavior 0,"}, Rider{}, busRail, "5.50"},
 		{"or any", files{"fare_transfer_rules.txt": "fare_transfer_type,fare_media_behavior 0,1"}, Rider{}, busRail, "2.00"},
@@ -167,12 +173,14 @@ func TestPrices(t *testing.T) {
 		{"a month's", caps, Rider{}, fourRides + " rail,hub,port,0111T08:00,0111T08:10 rail,hub,port,0131T23:00,0131T23:10 bus,hub,park,0201T08:00,0201T08:10", "13.00"},
 		{"a transfer passes midnight under a cap", caps.with(transfers("street,street,-1,3600,1,0,")), Rider{}, "bus,hub,park,23:50,23:59 bus,park,hub,0105T00:10,0105T00:20", "2.00"},
 
-		{"a journey out and back is two, though its ends have a cheap fare", stations, Rider{}, "rail,hub,air,08:00,08:20 rail,air,park,08:30,08:50", "18.00"},
-		{"one that goes on is one", stations, Rider{}, "rail,hub,port,08:00,08:20 rail,port,air,08:30,08:50", "9.00"},
-		{"going part of the way back takes nothing off", stations, Rider{}, "rail,hub,port,08:00,08:20 rail,port,air,08:30,08:50 rail,air,port,09:00,09:20", "14.00"},
-		{"a ticket for an hour costs what its dearest leg does", old, Rider{}, "bus,hub,port,08:00,08:20 bus,port,park,08:30,08:50", "5.00"},
+		{"a planner's journey goes by its ends alone", stations, Rider{}, "rail,hub,air,08:00,08:20 rail,air,port,08:30,08:50", "5.00"},
+		{"at gates one out and back is two", stations, atGates, "rail,hub,air,08:00,08:20 rail,air,park,08:30,08:50", "18.00"},
+		{"one that goes on is one", stations, atGates, "rail,hub,port,08:00,08:20 rail,port,air,08:30,08:50", "9.00"},
+		{"going part of the way back takes nothing off", stations, atGates, "rail,hub,port,08:00,08:20 rail,port,air,08:30,08:50 rail,air,port,09:00,09:20", "14.00"},
+		{"a ticket for an hour costs what its dearest leg does", old, atGates, "bus,hub,port,08:00,08:20 bus,port,park,08:30,08:50", "5.00"},
 		{"a station is in its platforms' zone", old.with(platforms), Rider{}, "rail,hub,port,08:00,08:20", "5.00"},
 		{"and in their areas", areas.with(platforms), Rider{}, "bus,hub,park,08:00,08:20", "2.00"},
+		{"whatever its own", old.with(files{"stops.txt": "stop_id,parent_station,zone_id hub,,3 hub1,hub,1 port,,2"}), Rider{}, "rail,hub,port,08:00,08:20", "5.00"},
 		{"unless their zones differ", old.with(platforms), Rider{}, "rail,air,port,08:00,08:20", "unknown"},
 		{"or their areas", areas.with(platforms), Rider{}, "bus,park,air,08:00,08:20", "3.50"},
 		{"version 1", old, Rider{}, "rail,hub1,port,08:00,08:20", "5.00"},
@@ -215,7 +223,18 @@ func TestWhatCouldChangeAPriceIsRefusedByName(t *testing.T) {
 		"one currency":                                                     {"caps.csv": "period,amount,currency day,5,USD"},
 		`network_id is "Street"`:                                           {"caps.csv": "period,amount,currency,network_id day,5,CAD,Street"},
 		`period is "year"`:                                                 {"caps.csv": "period,amount,currency year,5,CAD"},
-		"must have the column period":                                      {"caps.csv": "period;amount;currency day;5;CAD"},
+		`kind is "ticket"`:                                                 {"caps.csv": "kind,amount,currency ticket,5,CAD"},
+		`"Caps.csv.txt" would not be read`:                                 {"Caps.csv.txt": "period,amount,currency day,5,CAD"},
+		"caps.csv: malformed: it is empty":                                 {"caps.csv": " "},
+		"carriage return alone":                                            {"routes.txt": "route_id,network_id\rbus,street"},
+		"more than one feed":                                               {"agency.txt": "", "a/agency.txt": "x", "b/agency.txt": "x"},
+		"caps.csv must be beside a/b/agency.txt":                           {"agency.txt": "", "a/b/agency.txt": "x", "caps.csv": "x"},
+		"must have a kind":                                                 {"caps.csv": "name,period,amount,currency Monthly,month,5,CAD"},
+		"name is empty":                                                    {"caps.csv": "kind,period,amount,currency pass,month,5,CAD"},
+		"differ in nothing else":                                           {"caps.csv": "kind,name,network_id,period,amount,currency pass,A,rail,month,5,CAD pass,A,sea,month,6,CAD"},
+		"a pass has no rider_category_id":                                  {"caps.csv": "kind,name,rider_category_id,period,amount,currency pass,A,child,month,5,CAD"},
+		"a missing exit has no period":                                     {"caps.csv": "kind,amount,currency missing_exit,0,CAD"},
+		"must have the column amount":                                      {"caps.csv": "period;amount;currency day;5;CAD"},
 		"duration_limit_type is empty":                                     transfers("street,rail,,600,,0,"),
 		`agency_timezone is "Local"`:                                       {"agency.txt": "agency_timezone Local"},
 		"has no fares":                                                     {"fare_leg_rules.txt": "fare_product_id"},
@@ -225,6 +244,13 @@ func TestWhatCouldChangeAPriceIsRefusedByName(t *testing.T) {
 		if protocol.CodeOf(err) != protocol.Malformed || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want malformed, with %q", err, want)
 		}
+	}
+}
+
+func TestOneFareOfVersion1IsForAHundredLegs(t *testing.T) {
+	tariff := mustRead(t, files{"fare_leg_rules.txt": "", "fare_attributes.txt": "fare_id,price,currency_type,transfer_duration all,1,CAD,99999999"})
+	if price, err := tariff.Price(Rider{}, randomLegs(rand.New(rand.NewPCG(1, 0)), 201)); err != nil || price.Total != 3_00 {
+		t.Errorf("got %v and %v", price.Total, err)
 	}
 }
 

@@ -13,6 +13,7 @@ type version1 struct {
 	longest time.Duration     // of the fares' durations
 
 	namedRoutes set
+	goThrough   set // the routes of the fares that name a destination and allow a transfer. An empty one stands for all
 }
 
 // ends are the fare zones where a run of legs starts and ends.
@@ -35,11 +36,14 @@ type classRule struct {
 
 // readVersion1 returns nil if the feed has no such fares.
 func (t *Tariff) readVersion1(feed fs.FS) (fares, error) {
-	v := &version1{byEnds: map[ends][]*class{}, namedRoutes: set{}}
+	v := &version1{byEnds: map[ends][]*class{}, namedRoutes: set{}, goThrough: set{}}
 	classes := map[string]*class{}
 	allow := func(c *class, rule classRule) {
 		c.rules[rule] = true
 		v.namedRoutes[rule.route] = true
+		if rule.destination != "" && c.transfers > 0 {
+			v.goThrough[rule.route] = true
+		}
 		if !slices.Contains(v.byEnds[rule.ends], c) {
 			v.byEnds[rule.ends] = append(v.byEnds[rule.ends], c)
 		}
@@ -105,7 +109,19 @@ func (v *version1) dearest(*rider) (most cents) {
 
 func (v *version1) tellsApart(route string) bool { return v.namedRoutes[route] }
 
+func (v *version1) placeOf(s *stop) string { return s.fareZone }
+
+func (v *version1) linksOf(l *leg, _ *rider) string {
+	if v.goThrough[""] || v.goThrough[l.route.id] {
+		return l.to.fareZone
+	}
+	return ""
+}
+
 func (v *version1) timeframes() []timeframes { return nil }
+
+// longestRun is the most legs that one fare pays for. It keeps the search linear in her legs.
+const longestRun = 100
 
 // run is some consecutive legs that one fare might pay for.
 type run struct {
@@ -113,7 +129,7 @@ type run struct {
 	transfers   int
 	routes      []*route // each once
 	unbroken    bool     // they are one journey
-	least       cents    // the most that one of them costs alone, or that the first few cost together
+	least       cents    // that one fare for them can be
 }
 
 func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
@@ -126,25 +142,28 @@ func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
 	best := make([]way, len(legs)+1)
 	best[0].found = true
 	alone := make([]cents, len(legs))
-	for i := range legs {
+	for i := 0; i < len(legs) && who.isAtGates && len(legs) > 1; i++ {
 		alone[i], _ = v.lowestFare(&run{first: &legs[i], last: &legs[i], routes: []*route{legs[i].route}, unbroken: true}, who)
 	}
-	for first := range legs {
-		r := run{first: &legs[first], unbroken: true}
-		for last := first; last < len(legs) && best[first].found; last++ {
-			r.last = &legs[last]
+	for last := range legs {
+		r := run{last: &legs[last], unbroken: true}
+		var dearestLeg cents
+		for first := last; first >= 0 && last-first < longestRun; first-- {
+			r.first = &legs[first]
 			r.transfers = last - first
-			r.unbroken = r.unbroken && (last == first || continues(&legs[last-1], r.last))
+			r.unbroken = r.unbroken && (first == last || continues(r.first, &legs[first+1]))
 			if !r.unbroken && r.last.departure.Sub(r.first.departure) > v.longest {
 				break
 			}
-			if !slices.Contains(r.routes, r.last.route) {
-				r.routes = append(r.routes, r.last.route)
+			if !slices.Contains(r.routes, r.first.route) {
+				r.routes = append(r.routes, r.first.route)
 			}
-			r.least = max(r.least, alone[last])
+			dearestLeg = max(dearestLeg, alone[first])
+			if who.isAtGates {
+				r.least = max(dearestLeg, best[last].total-best[first].total)
+			}
 			price, found := v.lowestFare(&r, who)
-			r.least = max(r.least, price)
-			if total := best[first].total + price; found && (!best[last+1].found || total < best[last+1].total) {
+			if total := best[first].total + price; found && best[first].found && (!best[last+1].found || total <= best[last+1].total) {
 				best[last+1] = way{found: true, total: total, price: price, from: first}
 			}
 		}
@@ -159,8 +178,8 @@ func (v *version1) cheapest(legs []leg, who *rider) ([]cents, bool) {
 	return added, true
 }
 
-// lowestFare goes by a run's two ends, which are close if she has turned back. So a fare below the run's least
-// is for no such journey, and one that lasts for a time is raised to it (journal/decisions/795).
+// lowestFare goes by a run's two ends, which are close if she has turned back. No trip planner sends her so, but gates see it. There a
+// fare below one of the legs, or below what she has paid already, is for no such journey, and one that lasts for a time is raised (journal/decisions/850).
 func (v *version1) lowestFare(r *run, who *rider) (lowest cents, found bool) {
 	origin := r.first.from.fareZone
 	destination := r.last.to.fareZone

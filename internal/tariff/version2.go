@@ -19,7 +19,8 @@ type version2 struct {
 
 	joins                    map[join]bool
 	transfers                map[groups][]*transferRule
-	namedBefore, namedBeyond set // the groups that transfer rules name on each side
+	namedBefore, namedBeyond set  // the groups that transfer rules name on each side
+	asksProducts             bool // some transfer rule does
 }
 
 // scope is where a leg's rule applies.
@@ -34,7 +35,10 @@ type legRule struct {
 }
 
 // product is all the rows of one fare_product_id. A pass has none, since it prices no leg.
-type product struct{ offers []offer }
+type product struct {
+	id     string
+	offers []offer
+}
 
 type offer struct {
 	category, medium string
@@ -124,7 +128,7 @@ func (t *Tariff) readProducts(feed fs.FS) (map[string]*product, error) {
 		t.takeCurrency(r, "currency")
 		id := r.id("fare_product_id")
 		if products[id] == nil {
-			products[id] = new(product)
+			products[id] = &product{id: id}
 		}
 		o := offer{category: among(r, "rider_category_id", t.categories), medium: among(r, "fare_media_id", t.media), amount: r.discount("amount")}
 		if isPass := r.text("duration_amount") != ""; !isPass {
@@ -176,5 +180,6 @@ func (v *version2) takeTransferRule(r *row, products map[string]*product, define
 		rule.fromArrival = limitType == 2 || limitType == 3
 		rule.toArrival = limitType == 0 || limitType == 3
 	}
+	v.asksProducts = v.asksProducts || rule.needs != nil || rule.sameProduct
 	v.transfers[between] = append(v.transfers[between], rule)
 }

@@ -2,6 +2,7 @@ package tariff
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -95,6 +96,33 @@ func (v *version2) dearest(usual *rider) (most cents) {
 
 func (v *version2) tellsApart(string) bool { return false }
 
+func (v *version2) placeOf(s *stop) string {
+	return fmt.Sprintf("%q", slices.Sorted(slices.Values(s.areas)))
+}
+
+func (v *version2) linksOf(l *leg, who *rider) string {
+	var links []string
+	for _, t := range v.tickets(&fareLeg{leg: *l, network: l.route.network}, who) {
+		if !v.isLinked(t.rule.group) {
+			continue
+		}
+		link := fmt.Sprintf("%q %q %t", t.rule.group, t.medium, t.rule.transferOnly)
+		if v.asksProducts {
+			link += t.rule.product.id
+		}
+		links = append(links, link)
+	}
+	slices.Sort(links)
+	return fmt.Sprintf("%q", slices.Compact(links))
+}
+
+// isLinked reports whether some transfer rule may be from a group, or to it.
+func (v *version2) isLinked(group string) bool {
+	_, isFromAny := v.namedBefore[""]
+	_, isToAny := v.namedBeyond[""]
+	return group != "" && (isFromAny || isToAny || v.namedBefore[group] || v.namedBeyond[group])
+}
+
 func (v *version2) timeframes() []timeframes { return v.frames }
 
 // compare orders two ways over the same legs by their totals, and then by what they had cost before each leg, from the last back.
@@ -135,23 +163,19 @@ func (v *version2) isJoin(before, after *leg) bool {
 
 // tickets returns what she may buy under the leg's matching rules of the highest priority.
 func (v *version2) tickets(l *fareLeg, who *rider) (tickets []ticket) {
-	var matched []*legRule
+	matched := v.match(l, v.prioritized)
+	if len(matched) == 0 && !v.prioritized {
+		matched = v.match(l, true)
+	}
 	highest := 0
-	for _, network := range v.fieldsFor(v.namedNetworks, l.network) {
-		for _, from := range v.fieldsFor(v.namedFrom, l.from.areas...) {
-			for _, to := range v.fieldsFor(v.namedInto, l.to.areas...) {
-				for _, rule := range v.legRules[scope{network: network, fromArea: from, toArea: to}] {
-					if rule.departing.admit(l.departure, l.from) && rule.arriving.admit(l.arrival, l.to) {
-						matched = append(matched, rule)
-						highest = max(highest, rule.priority)
-					}
-				}
-			}
+	for _, rule := range matched {
+		if !rule.transferOnly { // which hides no fare from a rider who has no transfer
+			highest = max(highest, rule.priority)
 		}
 	}
 	for _, rule := range matched {
 		for _, o := range rule.product.offers {
-			if rule.priority == highest && who.isIn(o.category) && who.mayUse(o.medium) {
+			if rule.priority >= highest && who.isIn(o.category) && who.mayUse(o.medium) {
 				tickets = append(tickets, ticket{rule: rule, medium: o.medium, amount: o.amount})
 			}
 		}
@@ -159,14 +183,33 @@ func (v *version2) tickets(l *fareLeg, who *rider) (tickets []ticket) {
 	return tickets
 }
 
-// fieldsFor returns what a field of a leg's rule may hold, if it is to match one of these IDs.
-func (v *version2) fieldsFor(named set, ids ...string) (fields []string) {
+// match returns a leg's rules. Only if it is loose does an empty field stand for one of a stop's areas while some rule names another.
+func (v *version2) match(l *fareLeg, isLoose bool) (matched []*legRule) {
+	var room [3][4]string
+	origins := v.fieldsFor(room[0][:0], v.namedFrom, isLoose, l.from.areas...)
+	destinations := v.fieldsFor(room[1][:0], v.namedInto, isLoose, l.to.areas...)
+	for _, network := range v.fieldsFor(room[2][:0], v.namedNetworks, isLoose, l.network) {
+		for _, from := range origins {
+			for _, to := range destinations {
+				for _, rule := range v.legRules[scope{network: network, fromArea: from, toArea: to}] {
+					if rule.departing.admit(l.departure, l.from) && rule.arriving.admit(l.arrival, l.to) {
+						matched = append(matched, rule)
+					}
+				}
+			}
+		}
+	}
+	return matched
+}
+
+// fieldsFor appends what a field of a leg's rule may hold, if it is to match one of these IDs.
+func (v *version2) fieldsFor(fields []string, named set, isLoose bool, ids ...string) []string {
 	for _, id := range ids {
 		if named[id] {
 			fields = append(fields, id)
 		}
 	}
-	if v.prioritized || len(fields) == 0 {
+	if v.prioritized || len(fields) == 0 || isLoose && len(fields) < len(ids) {
 		fields = append(fields, "")
 	}
 	return fields

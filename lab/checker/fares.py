@@ -32,7 +32,8 @@ def cents(amount: str) -> int:
 
 
 class Calculator:
-    def __init__(self, feed: Feed):
+    def __init__(self, feed: Feed, at_gates: bool = False):
+        self.at_gates = at_gates
         self.feed = feed
         self.zone = ZoneInfo(feed["agency"][0]["agency_timezone"])
         self.stops = {row["stop_id"]: row for row in feed["stops"]}
@@ -130,9 +131,11 @@ class Calculator:
             highest = max((int(rule["rule_priority"] or 0) for rule in rules), default=0)
             rules = [rule for rule in rules if int(rule["rule_priority"] or 0) == highest]
         else:
-            for column, values in has.items():
-                matches = values & {rule[column] for rule in every} - {""} or {""}
-                rules = [rule for rule in rules if rule[column] in matches]
+            listed = {column: {rule[column] for rule in every} - {""} for column in has}
+            exact = {column: values & listed[column] or {""} for column, values in has.items()}
+            loose = {column: exact[column] | {"" for _ in values - listed[column]} for column, values in has.items()}
+            found = ([rule for rule in rules if all(rule[column] in matches[column] for column in has)] for matches in (exact, loose))
+            rules = next(filter(None, found), [])
         prices = [(rule["leg_group_id"], self.product(rider, rule["fare_product_id"])) for rule in rules]
         return {(group, price) for group, price in prices if price is not None}
 
@@ -185,17 +188,21 @@ class Calculator:
                     cost -= paid[-1]
                 yield from self.ways(rider, legs, fares, paid + [cost], next_group, count if next_group == group else 0, True)
 
-    def ways_v1(self, legs: list[Leg]) -> Iterator[list[int]]:
+    def ways_v1(self, legs: list[Leg]) -> list[list[int]]:
         if not legs:
-            yield []
-        for count in range(1, len(legs) + 1):
-            if (price := self.fare_v1(legs[:count])) is not None:
-                yield from ([price] + [0] * (count - 1) + rest for rest in self.ways_v1(legs[count:]))
+            return [[]]
+        paid = min(map(sum, self.ways_v1(legs[:-1])), default=0)
+        ways = []
+        for first in range(len(legs)):
+            run = legs[first:]
+            for before in self.ways_v1(legs[:first]):
+                least = max(paid - sum(before), *(self.fare_v1([leg], 0) or 0 for leg in run)) if self.at_gates else 0
+                if (price := self.fare_v1(run, least)) is not None:
+                    ways.append(before + [price] + [0] * (len(run) - 1))
+        return [way for way in ways if sum(way) == min(map(sum, ways))]
 
-    def fare_v1(self, legs: list[Leg]) -> int | None:
-        """Return the lowest price of one fare for all the legs, which is never below that of one of them, or of the first few."""
-        parts = [part for n in range(1, len(legs)) for part in (legs[:n], [legs[n]])]
-        least = max((self.fare_v1(part) or 0 for part in parts), default=0)
+    def fare_v1(self, legs: list[Leg], least: int) -> int | None:
+        """Return the lowest price of one fare for all the legs. One below the least is raised to it if it lasts for a time."""
         fares = [fare for fare in self.rows("fare_attributes") if self.covers(fare, legs)]
         return min((max(least, cents(f["price"])) for f in fares if f["transfer_duration"] or cents(f["price"]) >= least), default=None)
 

@@ -179,9 +179,11 @@ def compare(kestrel: str, seed: int) -> tuple[int, int]:
     for name, rows in feed.items():
         write(directory / (name + (".csv" if name == "caps" else ".txt")), rows)
     write(directory / "journeys.csv", [as_row(number, *each) for number, each in enumerate(journeys)])
-    printed = subprocess.run([kestrel, "price", directory, directory / "journeys.csv"], stdout=subprocess.PIPE, text=True, check=True)
+    at_gates = "fare_attributes" in feed and seed % 2 == 1
+    command = [kestrel, "price", str(directory), str(directory / "journeys.csv")] + ["--at-gates"] * at_gates
+    printed = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True)
 
-    calculator = Calculator(feed)
+    calculator = Calculator(feed, at_gates)
     priced = wrong = 0
     for answer, each in zip(csv.DictReader(printed.stdout.splitlines()), journeys, strict=True):
         right = sorted(f"{total / 100:.2f}" for total in calculator.totals(*each))
