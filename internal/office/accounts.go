@@ -129,6 +129,27 @@ func (o *Office) Grant(ctx context.Context, rider protocol.Key, grant ledger.Ent
 	return o.note(ctx, &ledger.Facts{Rider: rider, Entitlements: []ledger.Entitlement{grant}})
 }
 
+// SellPass grants one of the tariff's, whose price the seller has taken. It begins now, or when the one that she has of that name ends.
+func (o *Office) SellPass(ctx context.Context, rider protocol.Key, id protocol.Hash, name, by string) error {
+	passes := o.Products().Passes
+	at := slices.IndexFunc(passes, func(p tariff.Pass) bool { return p.Name == name })
+	if at < 0 {
+		return protocol.NotFound.With("the tariff has no pass %.80q", name)
+	}
+	sheet, err := o.sheetOf(ctx, rider)
+	if err != nil {
+		return err
+	}
+	from := o.config.Now()
+	for _, had := range sheet.Entitlements {
+		if had.Pass == name && had.Until.After(from) && had.Until.After(had.From) {
+			from = had.Until
+		}
+	}
+	pass := &passes[at]
+	return o.Grant(ctx, rider, ledger.Entitlement{ID: id, Pass: name, Networks: pass.Networks, From: from, Until: pass.End(from.In(o.schedule().Zone())), By: by})
+}
+
 func (o *Office) checkGrant(grant *ledger.Entitlement) error {
 	products := o.Products()
 	has := func(all []tariff.Named, id string) bool {
@@ -180,8 +201,9 @@ type Named = tariff.Named
 
 // Products is what an entitlement can name.
 type Products struct {
-	Categories []Named `json:"categories"`
-	Networks   []Named `json:"networks"`
+	Categories []Named       `json:"categories"`
+	Networks   []Named       `json:"networks"`
+	Passes     []tariff.Pass `json:"passes"` // that are on sale now
 }
 
 // Products returns those of the tariff that is in force, and of any that is to come.
@@ -193,6 +215,10 @@ func (o *Office) Products() Products {
 				*all = append(*all, named)
 			}
 		}
+	}
+	products.Passes = []tariff.Pass{}
+	if feed := o.Feed(); feed != nil {
+		products.Passes = append(products.Passes, feed.Passes()...)
 	}
 	schedule := o.schedule()
 	since := schedule.At(o.config.Now()).FromMs

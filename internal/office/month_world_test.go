@@ -43,7 +43,7 @@ func (p prices) feed() *tariff.Feed {
 		"fare_products.txt":       products,
 		"fare_leg_rules.txt":      "leg_group_id,network_id,from_area_id,to_area_id,fare_product_id,rule_priority\nbus,bus,,,bus,0\nrail,rail,,,near,0\nrail,rail,1,3,far,1\nrail,rail,3,1,far,1\n",
 		"fare_transfer_rules.txt": "from_leg_group_id,to_leg_group_id,duration_limit,duration_limit_type,fare_transfer_type\nrail,bus,5400,1,0\n",
-		"caps.csv":                "period,amount,currency\nday," + p.cap.Text() + ",USD\n",
+		"caps.csv":                "kind,name,network_id,period,amount,currency\ncap,,,day," + p.cap.Text() + ",USD\npass,Rail week,rail,week,30.00,USD\n",
 	} {
 		files[name] = &fstest.MapFile{Data: []byte(content)}
 	}

@@ -209,7 +209,7 @@ export class Visitor {
     await this.press("Create my wallet");
     const words = this.page.getByRole("list", { name: "Your words" }).getByRole("listitem");
     await this.see("First, your backup");
-    if ((await words.count()) === 0) await this.press("Write down twelve words"); // the releases offer no other way
+    if ((await words.count()) === 0) await this.press("Write a backup on paper"); // the releases offer no other way
     await words.first().waitFor();
     return (await words.allTextContents()).join(" ");
   }

@@ -22,6 +22,18 @@ function timeOf(code: string): number {
   return Number(Buffer.from(base32nopad.decode(code.slice(4))).readBigUInt64BE(ticketSize));
 }
 
+/**
+ * Whether a gate was right to call a code stale, and yet the wallet was not at fault. Either the code was new when it was read off the screen,
+ * and grew old on a busy machine, or it has the phone's own wrong time, which gets every second turn with no signal: rides.test.ts counts those.
+ */
+export async function isStaleByChance(code: string, readMs: number, phone: Page): Promise<boolean> {
+  const [timeMs, nowMs] = [timeOf(code), Date.now()];
+  const phoneOffsetMs = (await phone.evaluate(() => Date.now())) - nowMs;
+  const wasNewBy = (offsetMs: number) =>
+    timeMs > readMs + offsetMs - 2 * maxCodeAgeMs && timeMs < nowMs + offsetMs + maxCodeAgeMs;
+  return Math.abs(nowMs - timeMs) >= maxCodeAgeMs && (wasNewBy(0) || wasNewBy(phoneOffsetMs));
+}
+
 export class CameraGate {
   #lastRead = "";
 
@@ -56,18 +68,17 @@ export class CameraGate {
   /**
    * Waits for the gate to be free, holds a phone up to it, and returns "open", "open at risk" or the refusal's code.
    *
-   * A phone renews its code in front of a real camera, and a picture does not. It may grow old on a busy machine, or catch the turn in
-   * which a wallet with no signal tries its own wrong clock. So she holds the phone up again if its time really was out.
+   * A phone renews its code in front of a real camera, and a picture does not. So she holds it up again if one was stale by chance.
    */
   tap(phone: Visitor): Promise<string> {
     return eventually(async () => {
       this.clear();
       await this.visitor.see("Show your code");
       await phone.page.getByRole("img", { name: "Your ride code" }).scrollIntoViewIfNeeded();
+      const readMs = Date.now();
       this.#film(await photograph(phone.page));
       const verdict = await this.verdict();
-      const offMs = Math.abs(Date.now() - timeOf(this.#lastRead));
-      assert(verdict !== "stale_code" || offMs < maxCodeAgeMs, `the code's time is ${offMs} ms out`);
+      assert(verdict !== "stale_code" || !(await isStaleByChance(this.#lastRead, readMs, phone.page)), verdict);
       return verdict;
     });
   }

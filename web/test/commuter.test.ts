@@ -8,11 +8,12 @@ import { addressOf, finalityDepth, formatOrder, type Key, readHistory, Seed, Sig
 import type { Verdict } from "../src/gate/live";
 import { readBackup } from "../src/ui/backupfile";
 import { launch, plugInPasskey, scan, Visitor } from "./browser";
+import { isStaleByChance } from "./camera";
 import { Cluster, eventually, repository } from "./harness";
 
 /** What a commuter would have to ask about. */
 const jargon =
-  /\b(base|chain|blocks?|reorg\w*|posted|confirmed|final|operator|keys?|orders?|payee|proof|nodes?|of 64)\b|ord1|kes1/i;
+  /\b(base|chain|blocks?|reorg\w*|posted|confirmed|final|operator|keys?|orders?|payee|proof|nodes?|of 64|twelve words|standard price|credits you|credit with)\b|ord1|kes1/i;
 
 let cluster: Cluster;
 let browser: Browser;
@@ -47,9 +48,10 @@ async function pressByKeyboard({ page }: Visitor, name: string): Promise<void> {
 /** A picture of a code can grow old on a busy machine. */
 function showCode(gate: string) {
   return eventually(async () => {
+    const readMs = Date.now();
     const request = { method: "POST", body: await scan(rider, "Your ride code") };
     const verdict: Verdict = await (await fetch(`${cluster.report.web}/gates/${gate}/scan`, request)).json();
-    assert.notEqual(verdict.code, "stale_code");
+    assert(verdict.code !== "stale_code" || !(await isStaleByChance(request.body, readMs, rider.page)), verdict.code);
     return verdict;
   });
 }
@@ -105,13 +107,15 @@ test("a newcomer has a backup and is through a gate after four presses, on a per
   await checkPlain(rider, "plain-first-code");
   const verdict = await showCode("north");
   assert(verdict.open && "permitted" in verdict, verdict.message);
-  await rider.see("You are through");
+  await rider.see("Code accepted");
   await rider.seeAmount("Balance", "$17.25");
   await rider.see("Move it somewhere safe");
   await checkPlain(rider, "plain-first-ride");
   await rider.press("Show my code to leave");
   assert.equal((await showCode("central-exit")).open, true);
   await rider.see("North to Central");
+  await rider.see("Code accepted");
+  assert.equal(await rider.page.getByText(/as you leave|code to leave/).count(), 0);
   await rider.seeAmount("Balance", "$18.00");
 });
 
@@ -121,7 +125,10 @@ test("the rest arrives in her own account, with no fee, and her next ride is pai
   await rider.polled();
   assert.equal(await rider.amount("Balance"), "$18.00");
   await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(key)).balance, 17_25n));
-  await rider.page.getByText("on its way").first().waitFor({ state: "detached" });
+  await rider.page
+    .getByText(/on its way|takes a few minutes/i)
+    .first()
+    .waitFor({ state: "detached" });
   await rider.press("Next ride");
   await rider.see("Hold it to the gate");
   await checkPlain(rider, "plain-code");
@@ -188,11 +195,11 @@ test("a clerk finds her by her code and corrects a missing exit once, though the
   await rider.open("/");
   await rider.see("A late train <9 min>");
   await rider.page.getByRole("link", { name: "Get money out" }).click();
-  await rider.see("This leaves out your credit with the agency, which was $6.50");
+  await rider.see("This leaves out what the agency keeps for you, which was $6.50");
   await rider.open("/");
-  await rider.press("Ask for it back");
+  await rider.press("Move it to my wallet");
   await rider.check("plain-credit");
-  await rider.press(/^Ask for \$/);
+  await rider.press(/^Move \$/);
   await rider.see("has your request");
   await rider.press("Done");
 });
@@ -204,12 +211,22 @@ test("with free travel from the desk, her code opens a gate for nothing", async 
   await clerk.see("Pass: free travel");
   await rider.see("Your pass is in this code");
   assert.equal((await showCode("north")).open, true);
-  await rider.see("You are through");
+  await rider.see("Code accepted");
   await rider.page.locator(".journeys li", { hasText: "Free" }).waitFor();
   await rider.seeAmount("Balance", "$21.00");
   await checkPlain(rider, "plain-journeys");
   await clerk.press("End it");
   await clerk.page.getByText("Pass: free travel").waitFor({ state: "detached" });
+});
+
+test("the desk sells a pass of the tariff's", async () => {
+  await clerk.press("Sell a pass");
+  await clerk.page.getByRole("combobox").selectOption("Weekly: $30.00 for a week");
+  await clerk.check("desk-pass");
+  await clerk.press("It is paid for");
+  await clerk.see("Pass: Weekly");
+  await clerk.press("End it");
+  await clerk.page.getByText("Pass: Weekly").waitFor({ state: "detached" });
 });
 
 test("a clerk finds her by a fare's order and charges her, and she pays what she then owes", async () => {
@@ -256,7 +273,7 @@ test("a kiosk's call counts once under its key, and the desk opens a till that h
   await clerk.page.getByLabel("The rider’s code").fill(await scan(till, "Your address"));
   await clerk.press("Find");
   await clerk.see(addressOf(shop));
-  await clerk.press("Open it for a till");
+  await clerk.press("Open it for a shop");
   await clerk.see("It is opened in a few minutes");
   await mineUntilDeposited(shop);
   await cluster.mineUntil(() => till.sees("Let the customer scan this code"));

@@ -28,7 +28,7 @@ test("in the demo she rides, kills the operator, rides again, brings it back, an
   await visitor.open("/demo.html");
   await visitor.see("Works with no signal, and when the operator is down");
   assert.equal(await showAt("north"), "open");
-  await visitor.see("Fare taken");
+  await visitor.see("Code accepted");
   assert.equal(await showAt("south"), "shut");
   await visitor.press("Next ride");
   await visitor.page.getByRole("img", { name: "Your ride code" }).waitFor();
@@ -38,7 +38,7 @@ test("in the demo she rides, kills the operator, rides again, brings it back, an
   await visitor.see("1 to settle");
   await visitor.check("demo");
   await visitor.press("Restart the operator");
-  await visitor.see("Fare taken");
+  await visitor.see("Code accepted");
   await visitor.seeAmount("paid", "2 · $5.50");
   await visitor.seeAmount("Final", "$94.50");
   await visitor.press("Leave at central");

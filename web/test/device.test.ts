@@ -111,7 +111,7 @@ test("a build that takes over does not delete the next one, which is still arriv
   await sleep(3000);
 
   await rider.open("/");
-  await rider.see("This wallet starts even if its site is gone");
+  await rider.see("This wallet opens with no signal");
   files = new Map();
   await rider.open("/");
   await rider.see(/Ready to spend|This domain is for sale/);
@@ -157,15 +157,15 @@ test("a copy of the pages that the browser has deleted is fetched again, and not
   const deleteCopy = () =>
     rider.page.evaluate("caches.keys().then((all) => Promise.all(all.map((it) => caches.delete(it))))");
   await rider.create();
-  await rider.see("This wallet starts even if its site is gone");
+  await rider.see("This wallet opens with no signal");
   await deleteCopy();
   files = new Map([...built].filter(([name]) => name !== "recover.html"));
   await rider.page.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
-  await rider.see("has not kept a copy of the wallet");
+  await rider.see("the wallet needs the internet to open");
 
   files = built;
   await rider.open("/");
-  await rider.see("This wallet starts even if its site is gone");
+  await rider.see("This wallet opens with no signal");
   files = new Map();
   await rider.open("/");
   await rider.see(/Ready to spend|This domain is for sale/);

@@ -35,7 +35,7 @@ test("a new rider is told that her top-up has not arrived, and not that the netw
   const rider = await walletOf(signer);
   assert.match((await showAt("north", await code(rider))).message, /top-up/);
   await rider.amount("Spendable"); // her code does not wait for her balance
-  assert.match(await card(rider), /\$20\.00 of it is on its way[^]*Your top-up has not arrived/);
+  assert.match(await card(rider), /\$20\.00[^]*takes a few minutes to arrive[^]*you added has not arrived/);
 });
 
 test("a paid fare is shown as that, though she asked for its next try with no signal", async () => {
@@ -46,7 +46,7 @@ test("a paid fare is shown as that, though she asked for its next try with no si
   await rider.press("It did not open");
   await pressForNewTicket(rider, "I have added money");
   await rider.context.setOffline(false);
-  await rider.see("Fare taken");
+  await rider.see("Code accepted");
   await rider.press("It did not open");
   await rider.see("If that gate calls it used, show this screen to the staff");
 });
@@ -76,7 +76,7 @@ test("a rider who was charged and kept out is told that a refund is due", async 
   // A gateway drops a tap that late, so this delivers the gate's own attempt.
   await eventually(() => cluster.network.services.gateway.pay(admitOf(shown, "south")));
   await cluster.mineUntil(() => rider.sees(/You were charged \$2\.75 .* no gate opened.* refunded/));
-  assert.doesNotMatch(await card(rider), /Fare taken|good ride/);
+  assert.doesNotMatch(await card(rider), /Code accepted|good ride/);
   await rider.check("ride-kept-out");
 
   await t.test("and pays no second fare after her phone has been in her pocket (J6)", async () => {

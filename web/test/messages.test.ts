@@ -133,7 +133,7 @@ test("a double tap in the demo leaves the gate open", async () => {
     if (opened) observer.disconnect(), setTimeout(() => opened.click(), 200);
   }).observe(document.body, { subtree: true, attributes: true })`);
   await visitor.press("Show the code at north");
-  await visitor.see("Fare taken");
+  await visitor.see("Code accepted");
   await sleep(1000);
   assert.equal(scans, 1);
 });

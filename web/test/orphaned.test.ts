@@ -77,7 +77,7 @@ before(async () => {
   ann = await Visitor.withProfile(profile, site);
   annKey = (await phoneOf(await ann.create(), 0)).key;
   await topUpInPage(ann, annKey, "40.00");
-  await ann.see("This wallet starts even if its site is gone");
+  await ann.see("This wallet opens with no signal");
 
   const lostPhone = await Visitor.at(browser, site);
   const file = await lostPhone.createWithFile();

@@ -59,7 +59,7 @@ async function setOperator(running: boolean): Promise<void> {
 
 test("a wallet with its network off opens one gate and not a second, and the fare becomes final", async () => {
   signer = await (await Seed.fromWords(await rider.create())).phone(0);
-  await rider.see("This wallet starts even if its site is gone");
+  await rider.see("This wallet opens with no signal");
   await rider.see("Your ride code will be here");
   await rider.check("ride-new");
   await rider.topUpWithTestMoney("40.00");
@@ -87,7 +87,7 @@ test("a wallet with its network off opens one gate and not a second, and the far
 
   await rider.context.setOffline(false);
   await rider.open("/");
-  await rider.see("Fare taken");
+  await rider.see("Code accepted");
   await rider.check("ride-paid");
   await cluster.mineUntil(async () => assert.deepEqual(await fares(), ["Final"]));
   await rider.seeAmount("Final", "$37.25");
@@ -117,7 +117,7 @@ test("with the operator dead both gates open, she pays once, and the office repo
 });
 
 test("a ride whose order she had closed is owed, and repaying it restores her standing", async () => {
-  await rider.see("Fare taken");
+  await rider.see("Code accepted");
   await rider.press("Next ride");
   const order = await nonceShown();
   const otherDevice = new Wallet(cluster.network, signer, memoryStore());

@@ -165,9 +165,9 @@ test("a clock that was put right while the wallet was shut gets its turn, with n
   const { world, rides, reopen } = await phone(t);
   let steadyMs = 0;
   t.mock.method(performance, "now", () => steadyMs);
-  async function offsetsShownBy(wallet: Rides): Promise<number[]> {
+  async function offsetsShownBy(wallet: Rides, count: number): Promise<number[]> {
     const offsets = [];
-    for (let renewals = 0; renewals < 5; renewals++) {
+    for (let renewals = 0; renewals < count; renewals++) {
       offsets.push(timeIn((await wallet.show()).code) - world.nowMs);
       world.nowMs += 5000;
       steadyMs += 5000;
@@ -175,8 +175,8 @@ test("a clock that was put right while the wallet was shut gets its turn, with n
     return offsets;
   }
   rides.clock.hearOffice(world.nowMs + hourMs, world.nowMs);
-  assert.deepEqual(await offsetsShownBy(rides), Array(5).fill(hourMs));
-  assert.deepEqual(await offsetsShownBy(reopen()), [hourMs, hourMs, 0, hourMs, 0]);
+  assert.deepEqual(await offsetsShownBy(rides, 5), Array(5).fill(hourMs));
+  assert.deepEqual(await offsetsShownBy(reopen(), 24), [hourMs, hourMs, ...Array(11).fill([0, hourMs]).flat()]);
 });
 
 test("a wrong clock is allowed for with no signal, and a chain that stands still is not taken for one", async (t) => {

@@ -46,7 +46,7 @@ test("a ticket that the page signed with its network off opens the example gate 
   const show = await startGate(t);
   const rider = await Visitor.at(browser, cluster.report.web, { serviceWorkers: "allow" });
   await rider.create();
-  await rider.see("This wallet starts even if its site is gone");
+  await rider.see("This wallet opens with no signal");
   await rider.open(fareLink);
   await rider.press("Show a ticket at a gate");
   await rider.see("this phone has not seen a top-up");

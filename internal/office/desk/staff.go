@@ -77,7 +77,7 @@ func (d *Desk) find(ctx context.Context, text string) (protocol.Key, error) {
 
 // act is one act of a clerk's. It counts once, however often it is sent.
 type act struct {
-	Action  string        `json:"action"` // "adjust", "grant", "end" or "open"
+	Action  string        `json:"action"` // "adjust", "grant", "sell", "end" or "open"
 	Address protocol.Key  `json:"address"`
 	ID      protocol.Hash `json:"id"` // of the adjustment or the entitlement
 
@@ -114,6 +114,8 @@ func (d *Desk) do(ctx context.Context, a *act, by string) (err error) {
 		err = d.Office.Adjust(ctx, a.Address, ledger.Adjustment{ID: a.ID, Amount: a.Amount, Reason: strings.TrimSpace(a.Reason), By: by, Corrects: a.Corrects})
 	case "grant":
 		err = d.Office.Grant(ctx, a.Address, ledger.Entitlement{ID: a.ID, Category: a.Category, Pass: a.Pass, From: d.Now(), Until: time.UnixMilli(a.UntilMs), By: by})
+	case "sell":
+		err = d.Office.SellPass(ctx, a.Address, a.ID, a.Pass, by)
 	case "end":
 		err = d.Office.EndGrant(ctx, a.Address, a.ID, by)
 	case "open":

@@ -119,3 +119,25 @@ export function Grant({ act }: ActProps) {
     </Form>
   );
 }
+
+export function Sell({ act }: ActProps) {
+  const id = useMemo(newId, []);
+  const sell = (fields: FormData) =>
+    act({ action: "sell", id, pass: textOf(fields, "pass") }, "The pass is in the rider’s wallet.");
+  return (
+    <Form verb="It is paid for" act={sell}>
+      <label class="stack tight">
+        Pass
+        <select name="pass" required>
+          <option value="">Choose one</option>
+          {me.value?.products.passes?.map(({ name, period, cents }) => (
+            <option value={name}>
+              {name}: {money(BigInt(cents))} for a {period}
+            </option>
+          ))}
+        </select>
+      </label>
+      <p>Take its price first. It counts from now, or from the end of the one that the rider has.</p>
+    </Form>
+  );
+}

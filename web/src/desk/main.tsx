@@ -13,9 +13,9 @@ import { useSignal } from "@preact/signals";
 import { Dialog, Form, textOf, useAction, useFocus } from "../ui/controls";
 import { money } from "../ui/format";
 import { describeEntitlement, newestFirst, statementRows } from "../ui/journeys";
-import { type ActProps, Adjust, Correct, Grant, newId } from "./acts";
+import { type ActProps, Adjust, Correct, Grant, newId, Sell } from "./acts";
 import { mountForStaff } from "./frame";
-import { call } from "./office";
+import { call, me } from "./office";
 
 interface Rider {
   address: string;
@@ -51,7 +51,7 @@ function Desk() {
       <div class="card finder">
         <Form verb="Find" act={find}>
           <label class="stack tight">
-            The rider’s code, address or order
+            The rider’s code or address
             <input name="rider" ref={field} required autocomplete="off" autocapitalize="none" spellcheck={false} />
           </label>
         </Form>
@@ -63,7 +63,7 @@ function Desk() {
 
 function Account({ rider, refresh }: { rider: Rider; refresh: (rider: Rider) => Promise<void> }) {
   const { address, statement, topUps } = rider;
-  const form = useSignal<"adjust" | "grant" | Journey | undefined>(undefined);
+  const form = useSignal<"adjust" | "grant" | "sell" | Journey | undefined>(undefined);
   const outcome = useSignal("");
   const { fault, run } = useAction();
   const close = () => (form.value = undefined);
@@ -92,7 +92,7 @@ function Account({ rider, refresh }: { rider: Rider; refresh: (rider: Rider) => 
             <p class="figure" data-tier="Credit">
               {money(statement.credit < 0n ? -statement.credit : statement.credit)}
             </p>
-            <p class="small">The wallet’s balance has this, and the rider’s own money too.</p>
+            <p class="small">The balance that the rider sees allows for this.</p>
           </div>
           <code>{address}</code>
         </section>
@@ -113,10 +113,13 @@ function Account({ rider, refresh }: { rider: Rider; refresh: (rider: Rider) => 
               </div>
             ))}
           <button onClick={() => (form.value = "grant")}>Grant a concession</button>
+          {Boolean(me.value?.products.passes?.length) && (
+            <button onClick={() => (form.value = "sell")}>Sell a pass</button>
+          )}
         </section>
         <div class="actions wide">
           <button onClick={() => (form.value = "adjust")}>Adjust credit</button>
-          <button onClick={() => run(() => act({ action: "open", id: newId() }, opening))}>Open it for a till</button>
+          <button onClick={() => run(() => act({ action: "open", id: newId() }, opening))}>Open it for a shop</button>
         </div>
       </div>
       <section class="card journeys lists">
@@ -131,6 +134,11 @@ function Account({ rider, refresh }: { rider: Rider; refresh: (rider: Rider) => 
       {form.value === "grant" && (
         <Dialog title="Grant a concession" close={close}>
           <Grant act={act} />
+        </Dialog>
+      )}
+      {form.value === "sell" && (
+        <Dialog title="Sell a pass" close={close}>
+          <Sell act={act} />
         </Dialog>
       )}
       {typeof form.value === "object" && (

@@ -9,7 +9,10 @@ import { Mistake } from "../ui/controls";
 export interface Me {
   name: string;
   agency: string;
-  products: { categories?: { id: string; name: string }[] };
+  products: {
+    categories?: { id: string; name: string }[];
+    passes?: { name: string; period: string; cents: number }[];
+  };
 }
 
 export class Refusal extends Mistake {

@@ -33,8 +33,8 @@ function Page({ exit, others, base }: { exit: LiveExit; others: OtherPhones; bas
       </ExitPanel>
       {held > 0n && (
         <p class="notice info">
-          This leaves out your credit with the agency, which was {money(held)}.{" "}
-          <a href="./">Ask for it in the wallet</a>.
+          This leaves out what the agency keeps for you, which was {money(held)}.{" "}
+          <a href="./">Move it to your wallet first</a>.
         </p>
       )}
       <BaseAccount base={base} title="Base account" note="Your money arrives here, and you can send it on." />

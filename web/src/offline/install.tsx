@@ -92,8 +92,8 @@ export function Install() {
       </div>
       <p class="small muted">
         {keptOffline.value
-          ? "This wallet starts even if its site is gone."
-          : "This browser has not kept a copy of the wallet, so it starts only while its site is up. Keep your backup file."}
+          ? "This wallet opens with no signal, and even if its website closes."
+          : "In this browser the wallet needs the internet to open. Keep your backup file."}
       </p>
       {mayBeErased.value && (
         <p class="notice warn">

@@ -207,10 +207,11 @@ export function Remedies({ item, account, dismissable: mayDismiss, retried, chil
 }
 
 /** Tells a screen reader of the newest change of state, and spares it the counting. */
-export function Announcer({ account }: { account: LiveAccount }) {
+export function Announcer({ account, leavesOut }: { account: LiveAccount; leavesOut?: (item: Activity) => boolean }) {
   const last = useRef({ states: new Map<string, string>(), text: "" }).current;
   const items = account.activity.value ?? [];
-  const news = last.states.size > 0 && items.find((item) => last.states.get(item.id) !== item.state);
+  const news =
+    last.states.size > 0 && items.find((item) => last.states.get(item.id) !== item.state && !leavesOut?.(item));
   last.states = new Map(items.map((item) => [item.id, item.state]));
   if (news) {
     const { label } = account.statusOf(news);

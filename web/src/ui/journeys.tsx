@@ -87,7 +87,7 @@ function JourneyRow({
         <p class="small muted">
           {isUnderWay
             ? "Show your code as you leave, and this may cost less."
-            : "No gate saw you leave, so the standard price was charged. The staff can correct it."}
+            : "No gate saw you leave, so this may have cost more than your journey. The staff can correct it."}
         </p>
       )}
       {children}
@@ -151,5 +151,5 @@ export function newestFirst(rows: DatedRow[]): VNode[] {
 }
 
 export function describeEntitlement({ category, pass, untilMs }: Entitlement): string {
-  return `${pass ? `Pass: ${pass}` : `Concession: ${category}`}, until ${day(untilMs)}`;
+  return `${pass ? `Pass: ${pass}` : `Concession: ${category}`}, until ${day(untilMs - 1)}`;
 }

@@ -13,7 +13,7 @@ export const services = connect({ base: location.origin, gateway: location.origi
 const pages = [
   { name: "wallet", href: "./", label: "Wallet" },
   { name: "exit", href: "exit.html", label: "Get money out" },
-  { name: "vendor", href: "vendor.html", label: "Take payments" },
+  { name: "vendor", href: "vendor.html", label: "For shops" },
   { name: "explorer", href: "explorer.html", label: "Explorer" },
 ] as const;
 

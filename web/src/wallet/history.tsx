@@ -43,10 +43,17 @@ export function History({ ride, empty }: { ride: LiveRide; empty: string }) {
       {(rows.length > shown.value || (isAlone && account.hasMore.value)) && (
         <button onClick={showOlder}>Show older</button>
       )}
-      {isAlone && <Announcer account={account} />}
+      {isAlone && <Announcer account={account} leavesOut={(item) => isAgencysToTell(ride, item)} />}
       {statement && ride.agency.value && <Credit ride={ride} agency={ride.agency.value} statement={statement} />}
     </section>
   );
+}
+
+/** Its rows have what she paid in and what a journey cost, which are not the amounts that moved. */
+function isAgencysToTell({ agency: { value: agency }, account }: LiveRide, item: Activity): boolean {
+  const isTopUp = item.kind === "deposit" && item.from === agency?.key;
+  const isFare = Boolean(agency?.hasTariff) && item.to === agency?.payee;
+  return (isTopUp || isFare) && (item.state === "queued" || isRoutine(item, account.isOperatorAway));
 }
 
 function agencyRows({ credit }: LiveRide): DatedRow[] {
@@ -95,33 +102,33 @@ function Credit({ ride: { credit, account }, agency, statement }: CreditProps) {
       {credit.credit > 0n && (
         <div class="credit line small">
           <span class="muted">
-            {money(credit.credit)} of your balance is credit with {agency.name}.
+            {money(credit.credit)} of your balance is kept by {agency.name}, and cannot be spent in shops yet.
             {statement.isAsking
-              ? " You have asked for it back."
-              : statement.returnable === 0n && " You can ask for it back in a day or two."}
+              ? " You have asked to move it."
+              : statement.returnable === 0n && " You can move it in a day or two."}
           </span>
           {statement.returnable > 0n && !statement.isAsking && (
-            <button onClick={() => (isAsking.value = true)}>Ask for it back</button>
+            <button onClick={() => (isAsking.value = true)}>Move it to my wallet</button>
           )}
         </div>
       )}
       {showsDetails.value && <button onClick={() => run(save)}>Save the signed statement</button>}
       {fault}
       {isAsking.value && (
-        <Dialog title="Ask for your credit back" close={() => (isAsking.value = false)}>
+        <Dialog title="Move it to your wallet" close={() => (isAsking.value = false)}>
           {statement.isAsking ? (
             <>
               <p role="status">{agency.name} has your request. The money comes to your wallet within the hour.</p>
               <Done />
             </>
           ) : (
-            <Form verb={`Ask for ${money(statement.returnable)}`} act={ask}>
+            <Form verb={`Move ${money(statement.returnable)}`} act={ask}>
               <p>
                 {agency.name} pays it into your wallet, where you can spend it anywhere or get it out. Your balance
                 stays the same.
               </p>
               {statement.returnable < credit.credit && (
-                <p>The rest is held for your latest rides. Ask for that in a day or two.</p>
+                <p>The rest is held for your latest rides. Move that in a day or two.</p>
               )}
               <p class="notice warn">
                 Payments are public. From this one, anyone who knows your address can work out the exact total of your

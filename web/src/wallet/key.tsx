@@ -32,7 +32,7 @@ export function MindBackup({ network, signer }: { network: Network; signer: Sign
     <div class="notice info stack tight" role="status">
       {isFile
         ? "Your backup is in your downloads. Move it somewhere safe, off this phone."
-        : "Your passkey works only at this site. A backup file works even if the site is gone."}
+        : "Your passkey works only at this site. A backup file works even if this site closes."}
       <div class="row even">
         <button onClick={() => backupToMind(signer.key).set((backup.value = null))}>
           {isFile ? "I have moved it" : "OK"}

@@ -19,6 +19,7 @@ import {
 import { sum } from "@kestrel-transit/client/bytes";
 import { unless } from "@kestrel-transit/client/errors";
 import type { ShownTicket } from "@kestrel-transit/client/fares";
+import type { Journey } from "@kestrel-transit/client/journeys";
 import { orderOf } from "@kestrel-transit/client/orders";
 import type { Permit } from "@kestrel-transit/client/permits";
 import { forgiving, toText } from "@kestrel-transit/client/store";
@@ -88,6 +89,11 @@ export class LiveRide {
     return this.news.value?.paid === true && !this.isStuck.value && !this.isLeaving.value;
   }
 
+  /** What the agency says of the ride on the screen. */
+  get journey(): Journey | undefined {
+    return this.credit.statement.value?.journeys.findLast(({ id }) => id === this.shown.value?.id);
+  }
+
   /** What she has yet to repay. */
   get debt(): bigint {
     return sum(this.debts.value.filter(({ repaying }) => !repaying).map(({ amount }) => amount));
@@ -148,6 +154,7 @@ export class LiveRide {
       unless("not_found", this.rides.hearPermit(agency.key)).then((isNews) => isNews && this.#renew()),
     ]);
     await this.credit.hear(agency, this.isLeaving.value); // only the statement tells of an exit
+    if (this.journey?.to) this.isLeaving.value = false;
     for (const answer of heard) {
       if (answer.status === "rejected") throw answer.reason;
     }

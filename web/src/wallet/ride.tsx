@@ -64,7 +64,7 @@ function Funds({ ride, addMoney }: { ride: LiveRide; addMoney?: () => void }) {
   const { whereabouts, remembered } = ride.account;
   const notes = [
     !whereabouts && remembered.value && `As of ${moment(remembered.value.atMs)}`,
-    onItsWay > 0n && `${money(onItsWay)} of it is on its way`,
+    onItsWay > 0n && "The money that you added takes a few minutes to arrive in full",
     whereabouts?.owed && `After ${money(whereabouts.owed)} in fares to pay`,
     ride.debt > 0n && `${money(ride.debt)} owed`,
   ].filter(Boolean);
@@ -141,12 +141,8 @@ function Stage({ ride, addMoney }: { ride: LiveRide; addMoney?: () => void }) {
   if (ride.isDone && isKeptOut) return <Message icon="close" tone="warn" title="Charged, and not let through" />;
   if (ride.isDone) {
     return (
-      <Message
-        icon="check"
-        tone="good"
-        title={ride.news.value?.paid && ride.news.value.byPermit ? "You are through" : "Fare taken"}
-      >
-        {ride.agency.value?.hasTariff && (
+      <Message icon="check" tone="good" title="Code accepted">
+        {ride.agency.value?.hasTariff && !needsNoExit(ride) && (
           <button class="primary" onClick={() => ride.showToLeave()}>
             Show my code to leave
           </button>
@@ -160,6 +156,11 @@ function Stage({ ride, addMoney }: { ride: LiveRide; addMoney?: () => void }) {
       <div key={shown.code} class="renewal" />
     </div>
   );
+}
+
+/** Whether the agency says that the journey of the code on the screen has ended, or is a ride at one fare from no station, as on a bus. */
+function needsNoExit({ journey }: LiveRide): boolean {
+  return journey !== undefined && !journey.missingExit && (journey.to !== "" || journey.from === "");
 }
 
 /** Only she knows which gate she is at. */
@@ -234,11 +235,11 @@ function caption(ride: LiveRide, { name, fare, hasTariff }: Agency): string {
   const { spendable = fare } = account.whereabouts ?? {};
   if (!permit && spendable < fare) {
     return credit.onItsWay > 0n
-      ? "Your top-up has not arrived yet, so a gate may refuse this."
+      ? "The money that you added has not arrived yet, so a gate may refuse this."
       : "You have less than the fare to spend, so a gate may refuse this.";
   }
   const price = hasTariff
-    ? `${name} takes ${money(fare)}, and credits you what your journey does not cost.`
+    ? `It takes ${money(fare)}. If your journey costs less, the rest goes back into your balance.`
     : `A ride on ${name} costs ${money(fare)}.`;
   // With no word from the operator, the screen stays as it is when a gate takes the code.
   const isUnheard = account.balances.value?.confirmed === undefined || account.poll.trouble.value !== "";
@@ -247,7 +248,7 @@ function caption(ride: LiveRide, { name, fare, hasTariff }: Agency): string {
     isUnheard && !permit ? "It is for one ride: press Next ride before another." : "",
     showsDetails.value ? standingNotes[standing.value ?? "unknown"] : "",
     permit?.kind === "transfer"
-      ? `Unless this is a transfer, ${name} takes ${money(fare)}.`
+      ? `If your last ride gives you a free change here, it takes nothing, and otherwise ${money(fare)}.`
       : (permitNotes[permit?.kind ?? ""] ?? price),
   ].join(" ");
 }

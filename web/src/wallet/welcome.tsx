@@ -114,7 +114,7 @@ function ChooseBackup(props: { words: string; made: (signer: Signer) => void; sh
         </button>
       )}
       <button type="button" onClick={props.showWords}>
-        Write down twelve words
+        Write a backup on paper
       </button>
     </div>
   );
