@@ -31,7 +31,7 @@ func (n *Node) newMetrics() *metrics {
 	gauge("applied_index", "The last entry applied.", func() float64 { return float64(n.Status().Applied) })
 	gauge("recovering", "1 while the restart rule holds this member back.", func() float64 { return oneIf[n.Status().Recovering != ""] })
 	gauge("round_trip_seconds", "To the farthest peer that is connected; 0 except on Linux.", n.roundTripSeconds)
-	gauge("election_timeout_seconds", "How long a silent leader is waited for. The topology's round-trip lengthens it.", n.config.ElectionTimeout.Seconds)
+	gauge("election_timeout_seconds", "The longest that a silent leader, or an election, is waited for. The topology's round-trip lengthens it.", n.config.ElectionTimeout.Seconds)
 	writes := &writeTimes{Histogram: histogram("write_seconds", "Time to write and sync one batch of the log.", 0.000125)}
 	gauge("recent_write_seconds", "The median of the last few of those times; 0 if there have been too few lately.", writes.median)
 	return &metrics{

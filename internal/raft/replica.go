@@ -142,7 +142,9 @@ type Config struct {
 	Sites func() map[ID]string
 	// Heartbeat and ElectionTimeout default to 50 ms and ten heartbeats.
 	Heartbeat, ElectionTimeout time.Duration
-	// RoundTrip is the longest between two members, if it is known. A long one stretches both in proportion.
+	// Lease is how long a follower trusts a silent leader: from two heartbeats up to the ElectionTimeout, which is the default.
+	Lease time.Duration
+	// RoundTrip is the longest between two members, if it is known. A long one stretches all three in proportion.
 	RoundTrip time.Duration
 	// SnapshotAfterBytes is how much log lies between snapshots, by default 256 MiB.
 	// As much again is kept on disk for slow followers. After a snapshot larger than
@@ -193,11 +195,13 @@ func (c Config) complete() (_ Config, err error) {
 	}
 	c.Heartbeat = cmp.Or(c.Heartbeat, defaultHeartbeat)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 10*c.Heartbeat)
+	c.Lease = cmp.Or(c.Lease, c.ElectionTimeout)
 	if c.measure == nil {
 		c.measure = rpc.RoundTrip
 	}
 	if needed := heartbeatFor(c.RoundTrip); needed > c.Heartbeat {
 		c.ElectionTimeout = c.ElectionTimeout / c.Heartbeat * needed
+		c.Lease = c.Lease / c.Heartbeat * needed
 		c.Heartbeat = needed
 	}
 	c.SnapshotAfterBytes = cmp.Or(c.SnapshotAfterBytes, DefaultSnapshotAfterBytes)
@@ -210,8 +214,8 @@ func (c Config) complete() (_ Config, err error) {
 	switch {
 	case c.Listener == nil:
 		return c, errors.New("a listener for peers is required")
-	case c.Heartbeat < time.Millisecond || c.ElectionTimeout < 2*c.Heartbeat:
-		return c, errors.New("the heartbeat must be at least 1 ms, and the election timeout at least two heartbeats")
+	case c.Heartbeat < time.Millisecond || c.Lease < 2*c.Heartbeat || c.ElectionTimeout < c.Lease:
+		return c, errors.New("the heartbeat must be at least 1 ms, the lease at least two heartbeats, and the election timeout no less than that")
 	case c.SnapshotAfterBytes < 0 || c.SnapshotAfterBytes > wire.MaxNumber:
 		return c, errors.New("the bytes between snapshots are out of range")
 	}

@@ -37,9 +37,11 @@ import (
 )
 
 const (
-	// A failover takes one to two election timeouts, and has to fit in a tap's 500 ms.
+	// A failover has to fit in a tap's 500 ms. Distance adds four round trips to it, so a silent
+	// leader is then given less time, at the price of an election after a shorter stall (journal/decisions/802).
 	heartbeat       = 20 * time.Millisecond
 	electionTimeout = 160 * time.Millisecond
+	distantLease    = 100 * time.Millisecond
 
 	// snapshotAfterWork is about the most that a restart spends on its log, unless snapshots are slow to save.
 	snapshotAfterWork = time.Second
@@ -313,6 +315,10 @@ func (s *replica) openReplica() (*raft.Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listening for the other replicas: %w", err)
 	}
+	lease := electionTimeout
+	if s.env.RoundTrip > 0 {
+		lease = distantLease
+	}
 	return raft.Open(raft.Config{
 		ID:       s.ID,
 		Members:  s.Members,
@@ -327,6 +333,7 @@ func (s *replica) openReplica() (*raft.Node, error) {
 		Copied:                copied,
 		Heartbeat:             heartbeat,
 		ElectionTimeout:       electionTimeout,
+		Lease:                 lease,
 		Sites:                 s.sites,
 		RoundTrip:             s.env.RoundTrip,
 		SnapshotAfterBytes:    s.SnapshotAfterBytes,

@@ -52,7 +52,7 @@ var edits = []edit{
 	},
 	{
 		promise: 103, bug: "an early commit renews the leader's lease", test: "internal/raft/core TestALateAcknowledgementPutsOffNoElection",
-		file: "internal/raft/core/early.go", from: "c.raft.TickQuiesced()", to: "",
+		file: "internal/raft/core/early.go", from: "commit = index", to: "commit = index; c.resetElection()",
 	},
 	{
 		promise: 103, bug: "a standby answers a part of a group", test: "internal/sequencer TestANeighbourGetsTheVerdictsThatTheLeaderGives",

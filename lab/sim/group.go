@@ -45,6 +45,7 @@ func (w *world) newGroup(name string, size int) *group {
 
 // spreadOverSites deals the members out to three sites, so five are 2, 2 and 1.
 func (g *group) spreadOverSites() {
+	g.config.LeaseTicks = 3 * core.TicksPerHeartbeat
 	g.sites = map[wire.ID]string{}
 	for i, m := range g.members {
 		g.sites[m.id] = string(rune('a' + i%3))

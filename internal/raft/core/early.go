@@ -70,14 +70,11 @@ func (c *Core) commitEarly() {
 	if commit == c.hard.Commit {
 		return
 	}
-	// The library takes a commit only from its leader. That also renews its trust in the leader, which we take back.
+	// The library takes a commit only from its leader.
 	c.raft.Step(&raftpb.Message{
 		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(c.leader)), To: new(uint64(c.config.ID)),
 		Term: new(c.hard.Term), Commit: &commit, Context: []byte(earlyContext),
 	})
-	for range min(c.now-c.election.since, uint64(c.config.ElectionTicks)) {
-		c.raft.TickQuiesced()
-	}
 }
 
 // readFloor returns how far a read that reaches this leader now must wait, beyond what it knows to be committed.

@@ -6,11 +6,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-transit/kestrel/internal/raft/core"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
 // atSites puts members 1 and 4 at one site, 2 and 5 at another, and 3 alone.
-func atSites(w *world) { w.sites = map[wire.ID]string{1: "a", 2: "b", 3: "c", 4: "a", 5: "b"} }
+func atSites(w *world) {
+	w.sites = map[wire.ID]string{1: "a", 2: "b", 3: "c", 4: "a", 5: "b"}
+	w.leaseTicks = 4 * core.TicksPerHeartbeat
+}
 
 func ledByFirstAtSites(size int) *world {
 	w := newWorld(0, size, atSites)

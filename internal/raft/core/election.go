@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
@@ -19,11 +21,30 @@ type election struct {
 	yielded   bool // since we last asked for pre-votes, which then count for nothing
 }
 
-// resetElection waits a whole timeout from now. The extra half heartbeat lets the
-// others' trust in the leader run out first, or they would ignore us.
+// trustEnds returns when this member stops waiting for its leader, or for an election. That may take longer, as it has to sync the votes.
+func (c *Core) trustEnds() uint64 {
+	if c.leader == 0 {
+		return c.election.since + uint64(c.config.ElectionTicks)
+	}
+	return c.election.since + uint64(cmp.Or(c.config.LeaseTicks, c.config.ElectionTicks))
+}
+
+// firstTurn is half a heartbeat later, so that the others' trust has run out too, or they would ignore us.
+func (c *Core) firstTurn() uint64 { return c.trustEnds() + TicksPerHeartbeat/2 }
+
+// endTrustIfDue comes before a request for a vote. The library refuses until it has counted a timeout since the leader spoke,
+// and a follower gives it no ticks but these. No safety rests on that wait.
+func (c *Core) endTrustIfDue() {
+	if c.role == raft.StateFollower && c.now >= c.trustEnds() {
+		for range c.config.ElectionTicks {
+			c.raft.TickQuiesced() // counts time, and never campaigns
+		}
+	}
+}
+
 func (c *Core) resetElection() {
 	c.election.since = c.now
-	c.election.due = c.now + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2 + c.stagger()
+	c.election.due = c.firstTurn() + c.stagger()
 	if c.role == raft.StateCandidate { // two that differ on who the members are can have the same turn, and split every vote
 		c.election.due += c.random.Uint64N(uint64(c.config.ElectionTicks) / 2)
 	}
@@ -51,8 +72,8 @@ func (c *Core) takeTurn() {
 	if c.hard.Vote == c.config.ID && c.leader == 0 && c.role != raft.StatePreCandidate {
 		return
 	}
-	if first := c.election.since + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2; c.role != raft.StateCandidate && c.fitToLead() {
-		c.election.due = min(c.election.due, first)
+	if c.role != raft.StateCandidate && c.fitToLead() {
+		c.election.due = min(c.election.due, c.firstTurn())
 	}
 }
 
@@ -78,7 +99,6 @@ func (c *Core) tickElection() {
 		c.drain()
 		return
 	}
-	c.raft.TickQuiesced() // counts time, and never campaigns
 	if c.now < max(c.election.due, c.election.notBefore) {
 		c.pingLeader()
 		return

@@ -117,6 +117,9 @@ func (c *Core) receiveRaft(m *wire.Message) {
 	if !c.countsTowardsQuorum(converted) || kind == raftpb.MsgPreVoteResp && !fields.Reject && c.election.yielded {
 		return
 	}
+	if kind == raftpb.MsgPreVote || kind == raftpb.MsgVote {
+		c.endTrustIfDue()
+	}
 	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored
 	if kind == raftpb.MsgTimeoutNow && c.role == raft.StateCandidate {
 		c.judge.handedIn = c.hard.Term

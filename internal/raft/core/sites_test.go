@@ -15,6 +15,7 @@ const (
 	instant     = 500 * time.Microsecond
 	tickTime    = 5 * time.Millisecond
 	timeoutTime = 160 * time.Millisecond
+	leaseTime   = 100 * time.Millisecond
 	crossing    = 7500 * time.Microsecond
 )
 
@@ -22,6 +23,7 @@ const (
 type distantWorld struct {
 	*world
 	now      time.Duration
+	stalled  *node // it does nothing, and what is sent to it waits
 	phase    map[*node]time.Duration
 	syncedAt map[*node]time.Duration
 	arrives  map[*wire.Message]time.Duration
@@ -35,6 +37,7 @@ func distant(seed uint64, layout string) *distantWorld {
 	}
 	w.world = newWorld(seed, len(layout), func(w *world) {
 		w.electionTicks = int(timeoutTime / tickTime)
+		w.leaseTicks = int(leaseTime / tickTime)
 		w.sites = map[wire.ID]string{}
 		for i, site := range layout {
 			w.sites[wire.ID(i+1)] = string(site)
@@ -68,14 +71,14 @@ func (w *distantWorld) hasArrived(p packet) bool {
 
 func (w *distantWorld) pass(duration time.Duration) {
 	for until := w.now + duration; w.now < until; w.now += instant {
-		if leader := w.leader(); leader != nil && w.now%time.Millisecond == 0 {
+		if leader := w.leader(); leader != nil && leader != w.stalled && w.now%time.Millisecond == 0 {
 			w.propose(leader)
 		}
 		packets := w.network
 		w.network = nil
 		var travelling []packet
 		for _, p := range packets {
-			if w.hasArrived(p) {
+			if w.hasArrived(p) && w.nodes[p.To-1] != w.stalled {
 				w.deliver(p, true)
 			} else {
 				travelling = append(travelling, p)
@@ -83,6 +86,9 @@ func (w *distantWorld) pass(duration time.Duration) {
 		}
 		w.network = append(travelling, w.network...)
 		for _, n := range w.up() {
+			if n == w.stalled {
+				continue
+			}
 			if w.now%tickTime == w.phase[n] {
 				n.Tick()
 				w.collect(n)
@@ -117,9 +123,9 @@ func loss(seed uint64, layout string, leader, other int) time.Duration {
 	return w.now - lost
 }
 
-// The floor is the timeout, and three round trips: for pre-votes, for votes and for the first commit.
+// The floor is the lease, and three round trips: for pre-votes, for votes and for the first commit.
 func TestAnyTwoMembersAreLostAtTheCostOfOneElection(t *testing.T) {
-	const limit = timeoutTime + 8*2*crossing
+	const limit = leaseTime + 8*2*crossing
 	for _, layout := range []string{"abc", "abcab", "aabbc"} {
 		waits := map[string][]time.Duration{}
 		for leader := range layout {
@@ -145,6 +151,49 @@ func TestAnyTwoMembersAreLostAtTheCostOfOneElection(t *testing.T) {
 			if all[len(all)-1] > limit {
 				t.Errorf("%s, %s: that is over %v", layout, kind, limit)
 			}
+		}
+	}
+}
+
+// stall returns the longest time in which no member applies a new entry, when the leader stops for a while, and whether it then still leads.
+func stall(seed uint64, length time.Duration) (longest time.Duration, keptLead bool) {
+	w := distant(seed, "abcab")
+	w.run(50, everything)
+	w.nodes[0].TransferLeadership(wire.ID(seed%5 + 1))
+	w.run(3*core.TicksPerHeartbeat, everything)
+	w.pass(40*time.Millisecond + w.upTo(20*time.Millisecond))
+	leader := w.leader()
+	term := leader.Status().Term
+	w.stalled = leader
+	for began, moved := w.now, w.now; w.now < began+length+timeoutTime; {
+		if w.now >= began+length {
+			w.stalled = nil
+		}
+		before := w.furthest
+		w.pass(instant)
+		if w.furthest > before {
+			moved = w.now
+		}
+		longest = max(longest, w.now-moved)
+	}
+	return longest, leader.Status().Leading && leader.Status().Term == term
+}
+
+// An election that a stall brings on must cost little more than the stall would have.
+func TestALeaderKeepsTheLeadThroughAStallAsLongAsTheLease(t *testing.T) {
+	for _, length := range []time.Duration{leaseTime, leaseTime * 3 / 2} {
+		var longest time.Duration
+		elections := 0
+		for seed := range *seeds / 6 {
+			gap, keptLead := stall(seed, length)
+			longest = max(longest, gap)
+			if !keptLead {
+				elections++
+			}
+		}
+		t.Logf("a stall of %v: %d elections in %d, and nothing applied for %v at most", length, elections, *seeds/6, longest)
+		if length <= leaseTime && elections > 0 || longest > min(length, leaseTime)+8*2*crossing {
+			t.Error("that is too much")
 		}
 	}
 }
