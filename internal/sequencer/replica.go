@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
+	"github.com/kestrel-transit/kestrel/internal/kit/huge"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
@@ -231,6 +232,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { s.gather(ctx); return nil })
 	tasks.Go(func() error { s.probePosting(ctx); return nil })
 	tasks.Go(func() error { s.watchRestore(ctx); return nil })
+	tasks.Go(func() error { huge.FollowHeap(ctx); return nil })
 	tasks.Go(func() error { return s.awaitReplay(ctx) })
 	tasks.Go(func() error { return (&leader{replica: s}).run(ctx) })
 	err = tasks.Wait()

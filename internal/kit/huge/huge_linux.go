@@ -24,3 +24,9 @@ func back(address, size uintptr) {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, min(step, address+size-at), unix.MADV_POPULATE_WRITE)
 	}
 }
+
+// collapse changes no byte. Linux before 6.1 refuses the second call, and does the same by itself, slowly.
+func collapse(address, size uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, size, unix.MADV_HUGEPAGE)
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, size, unix.MADV_COLLAPSE)
+}

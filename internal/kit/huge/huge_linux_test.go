@@ -71,3 +71,16 @@ func TestReservedMemoryIsUsedAdvisedAndBacked(t *testing.T) {
 		t.Errorf("an untouched page has the flags %b (%v), and a 7 has become %d", resident, failure, next[len(next)/4])
 	}
 }
+
+func TestAHeapThatHasGrownIsAdvisedAndUnchanged(t *testing.T) {
+	if !onRequest() {
+		t.Skip("this kernel takes no such advice")
+	}
+	grown := make([]byte, heapSize()+pieceSize) // more than is free
+	middle := &grown[len(grown)/2]
+	*middle = 7
+	follow(0, heapSize())
+	if !isAdvised(t, middle) || *middle != 7 {
+		t.Errorf("it is not advised, or a 7 has become %d", *middle)
+	}
+}

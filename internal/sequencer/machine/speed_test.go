@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/blob"
+	"github.com/kestrel-transit/kestrel/internal/kit/huge"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/tapwire"
@@ -72,6 +73,7 @@ func threadTime() time.Duration {
 func BenchmarkStages(b *testing.B) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	go huge.FollowHeap(b.Context())
 	m := withDeposits(*benchAccounts)
 	terms := Terms{PerPayment: 1000, PerPayer: 10_000}
 	for i := range benchPayees {
