@@ -209,3 +209,12 @@ func TestRandomHistoriesAtSites(t *testing.T) {
 		})
 	}
 }
+
+func TestMembersThatHearTheLeaderRefuseOneThatDoesNot(t *testing.T) {
+	w := ledByFirstAtSites(5)
+	term := w.nodes[0].Status().Term
+	w.run(5*electionTicks, func(p packet) bool { return p.From != 1 || p.To != 3 })
+	if status := w.nodes[0].Status(); !status.Leading || status.Term != term {
+		t.Fatal("there was an election:", w.statuses())
+	}
+}
