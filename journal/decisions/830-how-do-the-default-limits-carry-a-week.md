@@ -1,5 +1,7 @@
 # 830: How do the default limits carry a week?
 
+**This still holds.**
+
 **The problem.** A key could have 8 unsettled rides, 3 of them at one gate, and a gate 25,000. With no operator nothing settles, so a commuter was kept out on the fourth morning at the latest.
 The month's model asked that nobody be kept out only with both key limits at 105, on even seeds ([798](798-what-does-a-correction-give.md)).
 

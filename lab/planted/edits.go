@@ -65,7 +65,7 @@ var edits = []edit{
 	},
 	{
 		promise: 104, bug: "more than the fare will do", test: "gate TestAGateChecksACodeBeforeItCharges",
-		file: "gate/overlap.go", from: "payment.Amount == a.Fare,", to: "payment.Amount >= a.Fare,",
+		file: "gate/overlap.go", from: "fare == a.Fare,", to: "fare >= a.Fare,",
 	},
 	{
 		promise: 104, bug: "the time needs no signature", test: "gate TestAGateChecksACodeBeforeItCharges",
@@ -264,7 +264,7 @@ var edits = []edit{
 
 	{
 		promise: 115, bug: "anyone may read the taps", test: "test TestAnAgencyFromATopologyRidesOutAnOutage",
-		file: "internal/office/handler.go", from: "TapsPath, true", to: "TapsPath, false",
+		file: "internal/office/handler.go", from: "TapsPath, admit", to: "TapsPath, anyone",
 	},
 
 	{
