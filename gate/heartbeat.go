@@ -40,7 +40,7 @@ type Heartbeat struct {
 	Role    Role         `json:"role"`
 	Serial  uint64       `json:"serial"` // of the agency's file
 
-	Revocations uint64 `json:"revocations,omitempty"` // of its last [Directive]
+	Revocations []byte `json:"revocations,omitempty"` // see [Revocations.Digests]
 	Mode        Mode   `json:"mode,omitempty"`        // that it is in
 
 	Stopping     bool `json:"stopping,omitempty"`     // it has been told to, and this is its last
@@ -116,7 +116,8 @@ func ParseHeartbeat(chain protocol.Hash, signed []byte, isEnrolled func(protocol
 	if !valid {
 		return nil, protocol.BadSignature.With("the gate did not sign this heartbeat")
 	}
-	if json.Unmarshal(content[headSize:], h) != nil || h.Unsettled < 0 || h.Unsettled > MaxUnsettled || h.Counted < 0 || !slices.Contains([]Mode{Normal, HeldOpen, HeldShut}, h.Mode) ||
+	if json.Unmarshal(content[headSize:], h) != nil || h.Unsettled < 0 || h.Unsettled > MaxUnsettled || h.Counted < 0 || len(h.Revocations) > shelfCount*shelfDigestSize ||
+		!slices.Contains([]Mode{Normal, HeldOpen, HeldShut}, h.Mode) ||
 		!h.Total.isValid() || !h.Recent.isValid() {
 		return nil, protocol.Malformed.With("the heartbeat cannot be read")
 	}
@@ -171,29 +172,33 @@ func (g *Gate) keepBeating(ctx context.Context, waits jitter) error {
 	}
 }
 
-// beat sends one heartbeat, and takes the answer.
-func (g *Gate) beat(ctx context.Context, timeout time.Duration, stopping bool) error {
+// beat sends a heartbeat, and more for as long as the answers have more to tell.
+func (g *Gate) beat(ctx context.Context, timeout time.Duration, stopping bool) (err error) {
 	monitor, isMonitor := g.config.Office.(Monitor)
-	if !isMonitor {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	for hasMore := isMonitor; hasMore; {
+		hasMore, err = g.beatOnce(ctx, monitor, stopping)
+	}
+	return err
+}
+
+func (g *Gate) beatOnce(ctx context.Context, monitor Monitor, stopping bool) (hasMore bool, err error) {
 	agency := g.config.Bulletin.Agency()
 	heartbeat := g.heartbeat(stopping)
 	signed := heartbeat.Sign(agency.Chain, g.config.Key)
 	asked := time.Now()
 	answer, err := monitor.Heartbeat(ctx, signed)
 	if err != nil {
-		return fmt.Errorf("sending a heartbeat: %w", err)
+		return false, fmt.Errorf("sending a heartbeat: %w", err)
 	}
 	reply, err := ParseReply(agency.Key, signed, answer)
 	if err != nil {
-		return err
+		return false, err
 	}
 	g.config.Bulletin.clock.hear(time.UnixMilli(reply.TimeMs), time.Since(asked))
 	g.takeDirective(heartbeat, reply.Directive)
-	return nil
+	return reply.HasMore && ctx.Err() == nil, nil
 }
 
 // checkTime returns the time by whichever clock a genuine code is fresh. Before it calls one

@@ -74,8 +74,8 @@ func TestAPermitThatDoesNotHoldCostsOnlyTheEntryCharge(t *testing.T) {
 		}
 
 		var directive Directive
-		directive.Revocations, directive.Revoked = RevocationsOf(nil, []protocol.Key{riders()[3].Key()})
-		g.directives.present.Store(&directive)
+		directive.Revoked, _ = RevocationsOf(nil, []protocol.Key{riders()[3].Key()}).For(nil)
+		g.directives.present.Store(new(directed).with(directive))
 		g.enter(3, w.permit(3), false)
 		g.enter(4, w.permit(4), true)
 	})

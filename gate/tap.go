@@ -113,7 +113,7 @@ func (g *Gate) read(text string) (*tap, protocol.Code) {
 	t.Shown = code.Time
 	t.Companions = code.Companions
 	t.permit = code.Permit
-	if t.Role != Exit && g.directives.present.Load().revokes(t.Payment.From) { // whoever is inside must get out
+	if t.Role != Exit && g.directives.present.Load().Revokes(t.Payment.From) { // whoever is inside must get out
 		return t, Revoked
 	}
 	if refusal := t.agency.checkFare(&code); refusal == WrongPayee || refusal != "" && t.Role == Entry {

@@ -68,7 +68,7 @@ func (g *Gate) heartbeat(stopping bool) *Heartbeat {
 	h := &Heartbeat{
 		Run: g.vitals.run, Beat: g.vitals.beats, ClockMs: g.config.Now().UnixMilli(),
 		Place: g.config.Place, Role: g.config.Role, Serial: bulletin.Agency().Serial,
-		Revocations: g.directives.present.Load().Revocations, Mode: g.mode(),
+		Revocations: g.directives.present.Load().digests, Mode: g.mode(),
 		Stopping: stopping, Offline: g.outage || !g.operator.InService(), BarrierStuck: g.barrierStuck,
 		Unreported: g.unreported.Load(), Unbriefed: bulletin.unbriefed.Load(),
 		Unsettled: len(g.memory.unsettled), Counted: g.memory.loadAt(now, protocol.Key{}).ofGate,

@@ -96,8 +96,7 @@ type Commanded struct {
 	Roles   map[string]Role          `json:"roles"`
 
 	changes     uint64 // that the store has had
-	revocations uint64
-	revoked     []uint64
+	revocations gate.Revocations
 }
 
 func (c *Commanded) clone() *Commanded {
@@ -128,11 +127,9 @@ func (c *Commanded) holdOf(key protocol.Key, name, place string, now time.Time) 
 
 func (c *Commanded) directiveFor(beat *gate.Heartbeat, name string, now time.Time) gate.Directive {
 	hold := c.holdOf(beat.Gate, name, beat.Place, now)
-	directive := gate.Directive{Mode: hold.Mode, UntilMs: hold.UntilMs, Revocations: c.revocations}
-	if c.Gates[beat.Gate] != "" { // a thief is not sent the list, and the gate must ask for it once it is restored
-		directive.Revocations = beat.Revocations
-	} else if beat.Revocations != c.revocations {
-		directive.Revoked = c.revoked
+	directive := gate.Directive{Mode: hold.Mode, UntilMs: hold.UntilMs}
+	if c.Gates[beat.Gate] == "" { // a thief is not sent the list
+		directive.Revoked, directive.HasMore = c.revocations.For(beat.Revocations)
 	}
 	return directive
 }
@@ -163,7 +160,7 @@ func (r *Room) refreshCommands(ctx context.Context) error {
 }
 
 func (r *Room) share(next *Commanded) {
-	next.revocations, next.revoked = gate.RevocationsOf(slices.Collect(maps.Keys(next.Phones)), slices.Collect(maps.Keys(next.Permits)))
+	next.revocations = gate.RevocationsOf(slices.Collect(maps.Keys(next.Phones)), slices.Collect(maps.Keys(next.Permits)))
 	r.commanded.Store(next)
 }
 

@@ -3,6 +3,7 @@ package control_test
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/office/control"
 	"github.com/kestrel-transit/kestrel/lab/bubble"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -115,8 +117,11 @@ func (w *world) status() *health.Report {
 }
 
 func (w *world) code(rider int, fare protocol.Amount) string {
+	return w.codeOf(signer('r', rider), rider, fare)
+}
+
+func (w *world) codeOf(payer protocol.Signer, rider int, fare protocol.Amount) string {
 	chain := w.agency.Chain
-	payer := signer('r', rider)
 	payment := protocol.Request{
 		Kind: protocol.KindPay, From: payer.Key(), To: w.agency.Payee, Amount: fare,
 		Nonce: protocol.NewOrder(w.height(), w.orders.Add(1)).Try(0), Expiry: w.height() + protocol.RideLifetime,
@@ -138,6 +143,7 @@ type post struct {
 
 	noOperator, noJournal, noStanding, noHeartbeat atomic.Bool
 	ahead                                          atomic.Int64 // its clock is
+	bitsPerSecond                                  atomic.Int64 // of its heartbeats; 0 for no limit
 }
 
 func (w *world) start(name, place string) *post {
@@ -194,7 +200,11 @@ func (p *post) Heartbeat(ctx context.Context, signed []byte) ([]byte, error) {
 	if err := unless(&p.noHeartbeat); err != nil {
 		return nil, err
 	}
-	return p.w.room.Load().Heartbeat(ctx, signed)
+	reply, err := p.w.room.Load().Heartbeat(ctx, signed)
+	if rate := p.bitsPerSecond.Load(); rate != 0 && !await.Sleep(ctx, time.Duration(8*len(signed)+8*len(reply))*time.Second/time.Duration(rate)) {
+		return nil, protocol.Unavailable
+	}
+	return reply, err
 }
 
 type operator struct{ *post }
@@ -236,6 +246,15 @@ type store struct {
 	mu       sync.Mutex
 	commands []byte
 	changes  uint64
+}
+
+// fullStore has as many phones revoked as leave room for one more.
+func fullStore() *store {
+	commanded := control.Commanded{Phones: map[protocol.Key]string{}}
+	for number := range gate.MaxRevoked - 1 {
+		commanded.Phones[signer('t', number).Key()] = "ann"
+	}
+	return &store{commands: must(json.Marshal(commanded)), changes: 1}
 }
 
 func (s *store) Commands(context.Context) ([]byte, uint64, error) {
