@@ -1,5 +1,6 @@
 // Command country shows one node at a time at a country's size. `country settle` makes up the accounts in a new
-// development chain's only base node, as if deposits had opened them, and `country ride` has them pay fares.
+// development chain's only base node, as if deposits had opened them, `country ride` has them pay fares,
+// and `country open` adds more by real deposits.
 package main
 
 import (
@@ -7,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -42,11 +44,11 @@ func run(args []string) error {
 	dir := flags.String("dir", "", "what kestrel init --development has written, with one base node and a rich first account")
 	flags.IntVar(&c.accounts, "accounts", 1_000_000, "how many are made up")
 	flags.IntVar(&c.stride, "stride", 16, "one account in so many rides")
-	rate := flags.Int("rate", 10_000, "fares a second")
+	rate := flags.Int("rate", 10_000, "fares or deposits a second")
 	duration := flags.Duration("for", time.Minute, "how long they go on")
 	alone := flags.Bool("alone", false, "post batches to the base node, with no gateway or sequencer")
-	if len(args) == 0 || args[0] != "settle" && args[0] != "ride" {
-		return errors.New("usage: country settle|ride -dir DIR -accounts N; see lab/README.md")
+	if len(args) == 0 || !slices.Contains([]string{"settle", "ride", "open"}, args[0]) {
+		return errors.New("usage: country settle|ride|open -dir DIR -accounts N; see lab/README.md")
 	}
 	_ = flags.Parse(args[1:]) // it exits at an error
 	if c.accounts < 1 || c.stride < 1 || *rate < 1 {
@@ -64,6 +66,8 @@ func run(args []string) error {
 		return errors.New("it takes a development chain with one base node")
 	case args[0] == "settle":
 		return c.settleIn(file.DataDir(deploy.Base, 0))
+	case args[0] == "open":
+		return c.keepOpening(file, *rate, *duration)
 	case *alone:
 		return c.post(file, *rate, *duration)
 	}
