@@ -79,7 +79,6 @@ func (s *Stored) load(keys *account.Directory, table *account.Table, run paralle
 	failures := make([]error, 1+len(runs))
 	run(len(failures), func(job int) {
 		if job == 0 {
-			keys.Reserve(s.keyCount, run)
 			failures[job] = codec.Read(blob.NewReader(s.keys).On(run), func(r *codec.Reader) { keys.ReadKeys(r, uint64(s.keyCount), run) })
 			return
 		}

@@ -69,13 +69,19 @@ func probeIn(in *part, level int, hash uint64) probe {
 }
 
 func (x *index) probe(s shape, hash uint64) probe {
-	level := s.level()
-	n := int(hash & (1<<level - 1))
+	n, level := s.partOf(hash)
+	return probeIn(x.parts.At(n), level, hash)
+}
+
+// partOf also says how many bits of the hash have chosen that part.
+func (s shape) partOf(hash uint64) (n, level int) {
+	level = s.level()
+	n = int(hash & (1<<level - 1))
 	if n < s.parts()-1<<level {
 		level++
 		n = int(hash & (1<<level - 1))
 	}
-	return probeIn(x.parts.At(n), level, hash)
+	return n, level
 }
 
 // next returns the number of the next key that has the tag. In a part that is being split it may be that of no key.

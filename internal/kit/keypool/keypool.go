@@ -5,6 +5,8 @@
 package keypool
 
 import (
+	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -59,8 +61,29 @@ func (p *Pool) key(n uint32) *protocol.Key { return &p.pages.At(int(n / PageSize
 
 // Add appends to a list the pages that have some keys, and copies only those that the pool lacks at that place in a list.
 func (p *Pool) Add(list []PageID, pages []*Page, run parallel.Runner) []PageID {
+	return p.AddAll(list, slices.Values([][]*Page{pages}), run)
+}
+
+// AddAll is Add for each of a series, whose memory may be reused. It indexes them together, which is quicker for
+// millions of keys. Nobody else can add any meanwhile.
+func (p *Pool) AddAll(list []PageID, series iter.Seq[[]*Page], run parallel.Runner) []PageID {
 	p.adding.Lock()
 	defer p.adding.Unlock()
+	indexed := len(p.pageNumbers())
+	for pages := range series {
+		list = p.copyIn(list, pages, run)
+	}
+	end := len(p.pageNumbers())
+	p.makeRoom(uint64(end)*PageSize, run)
+	if end-indexed >= leastSorted {
+		p.insertSorted(indexed, end, run)
+	} else {
+		run(end-indexed, func(i int) { p.insert(PageID(indexed + i)) })
+	}
+	return list
+}
+
+func (p *Pool) copyIn(list []PageID, pages []*Page, run parallel.Runner) []PageID {
 	numbers := p.pageNumbers()
 	had := len(numbers)
 	var fresh []*Page
@@ -79,8 +102,6 @@ func (p *Pool) Add(list []PageID, pages []*Page, run parallel.Runner) []PageID {
 	p.pages.Grow(len(numbers))
 	run(len(fresh), func(i int) { *p.pages.At(had + i) = *fresh[i] })
 	p.numbers.Store(&numbers)
-	p.makeRoom(uint64(len(numbers))*PageSize, run)
-	run(len(fresh), func(i int) { p.insert(PageID(had + i)) })
 	return list
 }
 

@@ -7,6 +7,7 @@ package account
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -205,32 +206,45 @@ func (d *Directory) ReadKeys(r *codec.Reader, count uint64, run parallel.Runner)
 }
 
 func (d *Directory) readKeys(r *codec.Reader, left uint64, mayRepeat bool, run parallel.Runner) {
-	const pageBytes = keypool.PageSize * protocol.KeySize
 	forTail := min(left, uint64(keypool.PageSize-len(d.tail.keys))%keypool.PageSize)
 	d.readEach(r, forTail)
 	left -= forTail
-	most := min(left/keypool.PageSize, pagesAtOnce)
-	encoded := make([]byte, most*pageBytes)
-	keys := make([]protocol.Key, most*keypool.PageSize)
-	for ; left >= keypool.PageSize; left -= uint64(len(keys)) {
-		keys = keys[:min(left/keypool.PageSize, pagesAtOnce)*keypool.PageSize]
-		r.Fixed(encoded[:len(keys)*protocol.KeySize])
-		pages := make([]*keypool.Page, len(keys)/keypool.PageSize)
-		run(len(pages), func(n int) {
-			pages[n] = (*keypool.Page)(keys[n*keypool.PageSize:])
-			for i := range pages[n] {
-				pages[n][i] = protocol.Key(encoded[n*pageBytes+i*protocol.KeySize:])
-			}
-		})
-		if mayRepeat && r.OK() {
+	if series := readPages(r, left/keypool.PageSize, run); mayRepeat {
+		for keys, pages := range series {
 			r.Fail(d.checkNew(keys, run))
+			if r.OK() {
+				d.pages = d.pool.Add(d.pages, pages, run)
+			}
 		}
-		if !r.OK() {
-			return
-		}
-		d.pages = d.pool.Add(d.pages, pages, run)
+	} else if left >= keypool.PageSize {
+		d.pages = d.pool.AddAll(d.pages, func(yield func([]*keypool.Page) bool) {
+			series(func(_ []protocol.Key, pages []*keypool.Page) bool { return yield(pages) })
+		}, run)
 	}
-	d.readEach(r, left)
+	d.readEach(r, left%keypool.PageSize)
+}
+
+// readPages yields some keys at a time, and the same as pages, until it has read so many of those or failed. It reuses their memory.
+func readPages(r *codec.Reader, left uint64, run parallel.Runner) iter.Seq2[[]protocol.Key, []*keypool.Page] {
+	const pageBytes = keypool.PageSize * protocol.KeySize
+	return func(yield func([]protocol.Key, []*keypool.Page) bool) {
+		pages := make([]*keypool.Page, min(left, pagesAtOnce))
+		encoded := make([]byte, len(pages)*pageBytes)
+		keys := make([]protocol.Key, len(pages)*keypool.PageSize)
+		for ; left > 0; left -= uint64(len(pages)) {
+			pages = pages[:min(left, pagesAtOnce)]
+			r.Fixed(encoded[:len(pages)*pageBytes])
+			run(len(pages), func(n int) {
+				pages[n] = (*keypool.Page)(keys[n*keypool.PageSize:])
+				for i := range pages[n] {
+					pages[n][i] = protocol.Key(encoded[n*pageBytes+i*protocol.KeySize:])
+				}
+			})
+			if !r.OK() || !yield(keys[:len(pages)*keypool.PageSize], pages) {
+				return
+			}
+		}
+	}
 }
 
 // checkNew fails if the directory has any of some keys, or they have one twice.
