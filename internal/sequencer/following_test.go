@@ -70,6 +70,22 @@ func TestALeaderReturnsInSmallCommandsAndTakesEveryEligibleEntryBeforeATap(t *te
 	}
 }
 
+func TestTapsWaitBehindFewOfABlocksEntriesAtATime(t *testing.T) {
+	w := newRunningWorld(t, someRiders)
+	for nonce := range protocol.Nonce(stepEntriesAmongTaps * 5 / 4) {
+		w.queue(w.sign(w.riders[1], protocol.Request{Kind: protocol.KindDeposit, To: w.riders[1].Key(), Amount: 1, Nonce: 1 + nonce}))
+	}
+	group := &measuredGroup{world: w}
+	w.leader.group = group
+	w.run(70)
+	if entries := group.largest / protocol.EntrySize; entries < stepEntriesAmongTaps || entries > stepEntriesAmongTaps+10 {
+		t.Errorf("the largest command has room for %d entries", entries)
+	}
+	if known := w.leader.view().Known.Next; known < stepEntriesAmongTaps*5/4 {
+		t.Errorf("it knows %d entries", known)
+	}
+}
+
 // A standby has heard all that its leader has, so it confirms though it is elected in an outage of the base chain.
 func TestAFailoverAsksTheBaseChainNothing(t *testing.T) {
 	w := newRunningWorld(t, someRiders)

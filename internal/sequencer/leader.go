@@ -225,11 +225,15 @@ func (l *leader) step(ctx context.Context, chain *fork, view *machine.View) (mor
 
 // planStep returns the next Step towards knowing the queue up to one height, and processing it up to another.
 func (l *leader) planStep(view *machine.View, know, process protocol.Height) (step machine.Step) {
-	step.Entries, step.Through = l.feed.peek(view.Known, know, l.stepEntries())
+	most := l.stepEntries()
+	if _, accepting := l.accepting(); accepting {
+		most = min(most, stepEntriesAmongTaps)
+	}
+	step.Entries, step.Through = l.feed.peek(view.Known, know, most)
 	step.Starts = l.feed.startsBy(step.Through)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	step.Clock = l.machine.Reach(min(process, step.Through), l.stepEntries())
+	step.Clock = l.machine.Reach(min(process, step.Through), most)
 	return step
 }
 

@@ -48,6 +48,8 @@ const (
 	snapshotAfterWork = time.Second
 	// defaultStepEntries is the most queue entries in one command, which makes it 2.6 MiB.
 	defaultStepEntries = 16 << 10
+	// stepEntriesAmongTaps is the most once taps are being judged, which wait a microsecond for each opening (journal/decisions/822).
+	stepEntriesAmongTaps = 4 << 10
 	// defaultCheckpointAfter entries take about as long to process as a checkpoint takes to load.
 	defaultCheckpointAfter = 1 << 20
 	// maxAuditJobs is how far the audit may fall behind before it holds up taps.
