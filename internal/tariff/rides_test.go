@@ -192,3 +192,21 @@ func TestNoPermitIsGivenForATransferThatNeedsItsExit(t *testing.T) {
 		}
 	}
 }
+
+// These are the limits that docs/office.md states. A guessed exit is never that of a join, which here would cost 2.00.
+func TestASkippedExitSavesAtMostAnEntryChargeALeg(t *testing.T) {
+	for want, feed := range map[string]files{
+		"7.00 3.50": transfers("rail,rail,-1,3600,0,0,"),
+		"9.00 5.50": {
+			"fare_leg_rules.txt":      "from_area_id,to_area_id,fare_product_id,rule_priority ,,one, in,airport,dear,1 out,in,two,1",
+			"fare_leg_join_rules.txt": "from_network_id,to_network_id rail,rail",
+		},
+	} {
+		tariff := mustRead(t, feed)
+		whole := totalAtGates(t, tariff, "", legsOf(t, "rail,hub1,port,08:00,08:20 rail,port,air,08:30,09:30"))
+		skipped := totalAtGates(t, tariff, "", legsOf(t, "rail,hub1,port,08:00,08:20 rail,port,,08:30,08:30"))
+		if got := fmt.Sprint(whole, skipped); got != want || whole-skipped > tariff.EntryCharge() {
+			t.Errorf("with her exit and without it costs %s, want %s", got, want)
+		}
+	}
+}

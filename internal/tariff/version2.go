@@ -16,6 +16,8 @@ type version2 struct {
 	namedNetworks, namedFrom, namedInto set
 
 	frames []timeframes
+	// The networks that some leg's rule with a destination is for, and those that a leg may be joined into.
+	byDestination, joinedInto set
 
 	joins                    map[join]bool
 	transfers                map[groups][]*transferRule
@@ -95,6 +97,7 @@ func (t *Tariff) readVersion2(feed fs.FS) (fares, error) {
 	v := &version2{
 		legRules: map[scope][]*legRule{}, namedNetworks: set{}, namedFrom: set{}, namedInto: set{},
 		joins: map[join]bool{}, transfers: map[groups][]*transferRule{}, namedBefore: set{}, namedBeyond: set{},
+		byDestination: set{}, joinedInto: set{},
 	}
 	v.frames = slices.Collect(maps.Values(frames))
 	defined := set{}
@@ -107,6 +110,7 @@ func (t *Tariff) readVersion2(feed fs.FS) (fares, error) {
 			if isSet(r.text("from_stop_id")) != isSet(r.text("to_stop_id")) {
 				r.refuse("from_stop_id and to_stop_id must both be set, or neither")
 			}
+			v.joinedInto[r.id("to_network_id")] = true
 			v.joins[join{fromNetwork: r.id("from_network_id"), toNetwork: r.id("to_network_id"), fromStop: r.text("from_stop_id"), toStop: r.text("to_stop_id")}] = true
 		}},
 		reading{table{
@@ -143,6 +147,7 @@ func (v *version2) takeLegRule(r *row, products map[string]*product, frames map[
 	v.namedNetworks[where.network] = isSet(where.network)
 	v.namedFrom[where.fromArea] = isSet(where.fromArea)
 	v.namedInto[where.toArea] = isSet(where.toArea)
+	v.byDestination[where.network] = v.byDestination[where.network] || isSet(where.toArea)
 	r.id("fare_product_id")
 	v.legRules[where] = append(v.legRules[where], &legRule{
 		group:        r.text("leg_group_id"),

@@ -101,6 +101,9 @@ func (v *version2) placeOf(s *stop) string {
 }
 
 func (v *version2) linksOf(l *leg, who *rider) string {
+	if network := l.route.network; v.joinedInto[network] && (v.byDestination[network] || v.byDestination[""]) {
+		return v.placeOf(l.to)
+	}
 	var links []string
 	for _, t := range v.tickets(&fareLeg{leg: *l, network: l.route.network}, who) {
 		if !v.isLinked(t.rule.group) {

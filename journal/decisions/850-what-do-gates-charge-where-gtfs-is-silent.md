@@ -31,6 +31,7 @@ The guess was the dearest exit for that leg alone, and it kept its transfers. A 
 
 She may always start afresh, so the true total is at most that of the rides before, the dearest leg, and the rides after. Two things escape that argument: the exit's time, which is not guessed, and a join of version 2,
 which she cannot decline. Each costs the agency at most an entry charge a leg.
+The test of that bound found one more cause: a guessed exit could end a joined leg, which then cost 2.00 for 9.00. Such a ride now stands alone too.
 
 [750](750-how-does-the-office-price-taps.md) had rejected a setting for the price, since a bus has no exits. But the guess already knows whether an exit could have mattered, so `caps.csv` now has one that applies only then.
 That file also declares passes, which only a library call could limit to a network. A pass that is sold is still a fact about its rider, and outlasts the tariff. Its price is taken at the desk, and is not in the books.
@@ -49,5 +50,5 @@ She gains at most the correction, and loses that gain if the exit is reported.
 
 ## Checks
 
-`rides_test.go` asks questions that need no expected price, on 2,000 random tariffs of both versions. Planted in turn, a guess that keeps its transfers and a cut that forgets its corrections each failed a test.
+`rides_test.go` asks questions that need no expected price, on 2,000 random tariffs of both versions. Planted in turn, a guess that keeps its transfers, a floor without what she has paid, and a cut that forgets its corrections each failed a test.
 `lab/checker/fares.py` has the specification's rule again for version 1. It was given the floor, and the rule for a stop in two areas, by the author of the code, so it is no second opinion on those.
