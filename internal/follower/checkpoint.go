@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/followerpb"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
@@ -27,7 +29,7 @@ import (
 const (
 	// checkpointVersion changes with the layout of anything in the file (see followerpb.CheckpointHead).
 	checkpointVersion = 2
-	// imageVersion names blobs where that has the whole state: an image, and then each block that is not final.
+	// imageVersion names blobs where that has the whole state: an image, each block that is not final, and the history's snapshot.
 	// Only a large chain on version 5 is saved so.
 	imageVersion   = 3
 	readBufferSize = 256 << 10
@@ -42,14 +44,15 @@ var ErrVersion = errors.New("the checkpoint has an unknown format")
 type Checkpoint struct {
 	History *history.Snapshot
 
-	final       settlement.Checkpoint
-	stored      *image.Stored  // what that was read from, or nil
-	capture     *image.Capture // in its place, if it is to be saved as an image
-	named       []blob.Blob    // once that has been attached
-	recent      []*keptBlock
-	finalHeader protocol.Header
-	tip         protocol.Header // as in Progress
-	position    protocol.Position
+	final        settlement.Checkpoint
+	stored       *image.Stored  // what that was read from, or nil
+	capture      *image.Capture // in its place, if it is to be saved as an image
+	named        []blob.Blob    // once that has been attached
+	historyBlobs int            // the last of those
+	recent       []*keptBlock
+	finalHeader  protocol.Header
+	tip          protocol.Header // as in Progress
+	position     protocol.Position
 	// syncedFrom is as in Core. Without it a provisional Core's history would pass for a whole one.
 	syncedFrom *origin
 }
@@ -99,8 +102,13 @@ func (c *Checkpoint) saveIn(dir disk.FS, throttle disk.Throttle) error {
 		return err
 	}
 	recent, err := c.saveRecent(blobs)
+	var past []blob.Blob
 	if err == nil {
-		err = c.capture.Attach(blobs, recent)
+		past, err = image.AppendBlobs(nil, blobs, c.History.Write)
+	}
+	if err == nil {
+		c.historyBlobs = len(past)
+		err = cmp.Or(blobs.Separate(), c.capture.Attach(blobs, slices.Concat(recent, past)))
 	}
 	err = errors.Join(err, blobs.Separate())
 	c.named = blobs.named
@@ -147,12 +155,14 @@ func (c *Checkpoint) Write(out io.Writer) error {
 	sum := sha256.New()
 	err := codec.Write(io.MultiWriter(out, sum), func(w *codec.Writer) {
 		w.Bytes(versioned.Marshal(c.head()))
-		c.History.Write(w)
 		if c.capture == nil {
+			c.History.Write(w)
 			c.final.WritePacked(w)
 			return
 		}
-		writeBlobNames(w, c.named)
+		split := len(c.named) - c.historyBlobs
+		writeBlobNames(w, c.named[:split])
+		writeBlobNames(w, c.named[split:])
 		c.capture.Write(w)
 	})
 	if err != nil {
@@ -219,11 +229,11 @@ func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, er
 func readCheckpointIn(dir disk.FS, file io.ReaderAt, size int64, genesis *account.Genesis) (*Checkpoint, error) {
 	var unread error
 	c, err := readCheckpoint(file, size, []uint32{checkpointVersion, imageVersion}, func(c *Checkpoint, version uint32, r *codec.Reader) {
-		c.History = history.ReadSnapshot(r)
 		if version == imageVersion && dir != nil {
 			unread = c.readImage(r, dir, genesis)
 			r.Fail(unread)
 		} else {
+			c.History = history.ReadSnapshot(r)
 			c.final = settlement.ReadPackedCheckpoint(r, genesis, parallel.EveryCore())
 		}
 		var first protocol.Height // of the history
@@ -231,7 +241,7 @@ func readCheckpointIn(dir disk.FS, file io.ReaderAt, size int64, genesis *accoun
 			first = c.syncedFrom.Height
 		}
 		final := c.finalHeader.Height
-		if final != c.final.Height || final < first || !c.History.CanRewindTo(uint64(final-first)) {
+		if r.OK() && (final != c.final.Height || final < first || !c.History.CanRewindTo(uint64(final-first))) {
 			r.Fail(errors.New("its parts are of different heights"))
 		}
 	})
@@ -248,7 +258,11 @@ func (c *Checkpoint) readImage(r *codec.Reader, dir disk.FS, genesis *account.Ge
 		return err
 	}
 	blobs := files.readNames(r)
+	past := blob.NewReader(files.readNames(r))
+	var reading errgroup.Group // it has a number for each account, and takes one core for seconds
+	reading.Go(func() error { return codec.Read(past, func(r *codec.Reader) { c.History = history.ReadSnapshot(r) }) })
 	c.final, c.stored = image.Read(r, &blobs, genesis, parallel.EveryCore())
+	r.Fail(reading.Wait())
 	if r.OK() {
 		r.Fail(c.readRecent(blobs, genesis.Chain))
 	}

@@ -213,7 +213,7 @@ func (c *Capture) store(namer blob.Namer) (err error) {
 	if piece := c.shape.KeysPerPiece; c.Keys.Later()-s.keyCount >= piece {
 		from := s.keyCount
 		s.keyCount += (c.Keys.Later() - from) / piece * piece
-		s.keys, err = appendBlobs(s.keys, namer, func(w *codec.Writer) { c.Keys.WriteKeys(w, from, s.keyCount) })
+		s.keys, err = AppendBlobs(s.keys, namer, func(w *codec.Writer) { c.Keys.WriteKeys(w, from, s.keyCount) })
 		if err == nil {
 			err = namer.Separate()
 		}
@@ -221,9 +221,9 @@ func (c *Capture) store(namer blob.Namer) (err error) {
 	for n := 0; n < len(s.runs) && err == nil; n++ {
 		switch {
 		case c.pages[n] != nil:
-			s.runs[n], err = appendBlobs(nil, namer, c.pages[n])
+			s.runs[n], err = AppendBlobs(nil, namer, c.pages[n])
 		case c.changes[n] != nil:
-			s.runs[n], err = appendBlobs(s.runs[n], namer, func(w *codec.Writer) { w.Fixed(c.changes[n]) })
+			s.runs[n], err = AppendBlobs(s.runs[n], namer, func(w *codec.Writer) { w.Fixed(c.changes[n]) })
 		}
 		c.pages[n] = nil // which lets go of the old ones
 		c.changes[n] = nil
@@ -231,8 +231,8 @@ func (c *Capture) store(namer blob.Namer) (err error) {
 	return err
 }
 
-// appendBlobs returns a new list.
-func appendBlobs(list []blob.Blob, namer blob.Namer, write func(*codec.Writer)) ([]blob.Blob, error) {
+// AppendBlobs stores a stream in pieces, and returns a new list.
+func AppendBlobs(list []blob.Blob, namer blob.Namer, write func(*codec.Writer)) ([]blob.Blob, error) {
 	list = slices.Clip(list)
 	err := blob.Cut(blobBytes, func(piece []byte) error {
 		written, err := namer.WriteBlob(piece)
