@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// wrappingSize is the most that Protocol Buffers and a TLS record add to a request.
-	wrappingSize = 54
+	// wrappingSize is the most that a TLS record adds to a message: 22 bytes, or 29 before TLS 1.3.
+	wrappingSize = 29
 	// A flush is a system call, so a crowd of them is shared among the cores. Waking one costs as much as
 	// several flushes. Whoever has the answers does only a few itself, since the next answers wait for it.
 	flushesPerCore = 64
@@ -100,6 +100,7 @@ func (l *line) Readable() {
 		}
 		l.take(&l.message)
 	}
+	l.gateway.setAside.Add(1)
 	l.socket.Mute(true)
 	go l.readAside()
 }
@@ -156,7 +157,7 @@ func (l *line) receive() error {
 	err := l.wire.Receive(&l.message)
 	l.unexplained += l.socket.TakeCount()
 	if err == nil {
-		l.unexplained = max(0, l.unexplained-len(l.message.GetRequest())-wrappingSize)
+		l.unexplained = max(0, l.unexplained-l.wire.LastSize()-wrappingSize)
 	}
 	return err // as it is: poll.ErrNoInput ends every turn, on the hot path
 }

@@ -6,13 +6,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
@@ -98,6 +101,41 @@ func TestBytesThatCarryNoTapsDoNotHoldUpTheSweep(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// For a while every tap was, since its message had outgrown a constant. That cost half as much again (journal/decisions/810).
+func TestAnHonestGatesLineIsNeverLeftToAGoroutine(t *testing.T) {
+	g := &gateway{uplink: new(uplink), poller: must(poll.New(time.Minute))(t), started: time.Now()}
+	g.registerMetrics(prometheus.NewRegistry())
+	life, stop := context.WithCancel(t.Context())
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.tapLine(life, stranger(1), w, r) }))
+	server.Listener = poll.Listener{Listener: server.Listener}
+	server.StartTLS()
+	defer server.Close()
+	swept := make(chan error)
+	go func() { swept <- g.sweep(life) }()
+	defer func() { stop(); <-swept; g.poller.Close() }()
+
+	line := must(rpc.DialFramed(life, server.Client().Transport, server.URL+rpc.FramedTapPath, maxMessageSize))(t)
+	largest := &kestrelv1.TapRequest{Request: make([]byte, 200)} // it is malformed, and so answered at once
+	fields := largest.ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		values := map[protoreflect.Kind]any{
+			protoreflect.BoolKind: true, protoreflect.Uint32Kind: uint32(math.MaxUint32),
+			protoreflect.Uint64Kind: uint64(math.MaxUint64), protoreflect.Fixed64Kind: uint64(math.MaxUint64),
+		}
+		if value, isKnown := values[fields.Get(i).Kind()]; isKnown {
+			largest.ProtoReflect().Set(fields.Get(i), protoreflect.ValueOf(value))
+		}
+	}
+	for range invalidBurst - 1 {
+		if err := errors.Join(line.Send(largest), line.Flush(), line.Receive(new(kestrelv1.TapResponse))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if times := g.setAside.Load(); times > 0 {
+		t.Errorf("it was, %d times", times)
 	}
 }
 

@@ -24,6 +24,8 @@ type rig struct {
 	gate             caller
 	checks, verdicts int // in a millisecond
 	groups           []*kestrelv1.Verdicts
+	commit           func() time.Duration // the least that a group's verdicts take, if it is set
+	dueAt            map[uint64]time.Time // by group
 	earned           int
 	executed         []uint64 // attempts
 }
@@ -40,8 +42,8 @@ func (r *rig) send(message *kestrelv1.TapRequest) *outcome {
 func (r *rig) step() {
 	time.Sleep(time.Millisecond)
 	u := r.uplink
-	if u.groupSize() > 0 {
-		u.send(r.unchecked.take(nil, r.checks))
+	if size := u.groupSize(); size > 0 {
+		u.send(r.unchecked.take(nil, min(size, r.checks)))
 		u.send(r.dropForgeries(new(protocol.Verifier), r.untrusted.take(nil, r.checks)))
 	}
 	for request := new(kestrelv1.OrderRequest); u.nextGroup(u.leader, request); {
@@ -50,13 +52,16 @@ func (r *rig) step() {
 			r.executed = append(r.executed, each.Attempt)
 		}
 		r.groups = append(r.groups, confirming(request.Group, len(taps)))
+		if r.commit != nil {
+			r.dueAt[request.Group] = time.Now().Add(r.commit())
+		}
 	}
 	response := &kestrelv1.OrderResponse{Term: 1, Accepting: true}
-	for r.earned += r.verdicts; len(r.groups) > 0 && len(r.groups[0].Positions) <= r.earned; r.groups = r.groups[1:] {
+	for r.earned += r.verdicts; len(r.groups) > 0 && len(r.groups[0].Positions) <= r.earned && !time.Now().Before(r.dueAt[r.groups[0].Group]); r.groups = r.groups[1:] {
 		r.earned -= len(r.groups[0].Positions)
 		response.Verdicts = append(response.Verdicts, r.groups[0])
 	}
-	if len(r.groups) == 0 {
+	if len(r.groups) == 0 || time.Now().Before(r.dueAt[r.groups[0].Group]) {
 		r.earned = 0
 	}
 	if r.verdicts > 0 {
@@ -181,7 +186,7 @@ func TestASilentLeaderDoesNotLetAFloodPastTheQueue(t *testing.T) {
 		r.run(time.Second, 10, collect)
 		r.verdicts = 0
 		r.run(400*time.Millisecond, 10, collect)
-		if r.uplink.held > leastHeld+r.checks {
+		if r.uplink.held > protocol.VerifyGroupSize+r.checks {
 			t.Errorf("%d taps are past the queue", r.uplink.held)
 		}
 	})

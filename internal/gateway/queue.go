@@ -62,16 +62,15 @@ func (q *tapQueue) len() int { return int(q.size.Load()) }
 func (t *tap) lane() lane { return lane{source: t.from.Source(), purpose: t.Purpose, class: t.class} }
 
 // isBackedUp reports whether t would wait too long: for one round of the lanes, or behind those of its own, so that a flood keeps
-// out only its own address. A queue of half a group has only been stalled. Or it has been too long unread, as every tap then is.
+// out only its own address. Or it has been too long unread, as every tap then is.
 func (q *tapQueue) isBackedUp(t *tap, unread time.Duration) bool {
-	isShort := q.len() <= protocol.VerifyGroupSize/2
-	if isShort && unread < briefWait {
+	if q.len() <= fewWaiting && unread < briefWait {
 		return false
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	tolerance := q.pressure[t.class].tolerance()
-	if isShort || unread > max(tolerance/4, briefWait) {
+	if q.len() <= q.pressure[t.class].shortQueue() || unread > max(tolerance/4, briefWait) {
 		return unread > max(tolerance/4, briefWait)
 	}
 	tooOld := t.arrived.Add(-tolerance)

@@ -47,8 +47,13 @@ func (g *gateway) nextGroup(group []*tap) []*tap {
 	}
 	group = g.unchecked.take(group, size)
 	group = g.untrusted.take(group, size/trustedPerUntrusted)
-	group, hopeless := sortOut(group, hopelessAt(time.Now()))
-	g.uplink.turnAway(hopeless)
+	now := time.Now()
+	isTooLate, isOverloaded := g.uplink.tooLateAt(now)
+	group, late := sortOut(group, isTooLate)
+	if isOverloaded { // or their gates would send them again, older still
+		g.unchecked.namePauses(late, g.clock(now))
+	}
+	g.uplink.turnAway(late)
 	return group
 }
 

@@ -42,6 +42,7 @@ type FramedConn struct {
 	conn    io.ReadWriteCloser
 	in      []byte // what has been read, of which taken bytes have been received
 	taken   int
+	last    int // the size of the last message that was received, with its length
 	out     []byte
 	maxSize int
 	forget  func() bool // makes its context let go of a FramedConn that was dialled
@@ -122,7 +123,8 @@ func (c *FramedConn) Receive(into proto.Message) error {
 		case size > uint64(c.maxSize):
 			return protocol.TooLarge.With("a message has %d bytes, and may have %d", size, c.maxSize)
 		case prefix > 0 && len(unread) >= prefix+int(size):
-			c.taken += prefix + int(size)
+			c.last = prefix + int(size)
+			c.taken += c.last
 			if err := proto.Unmarshal(unread[prefix:][:size], into); err != nil {
 				return protocol.Malformed.With("%v", err)
 			}
@@ -137,6 +139,9 @@ func (c *FramedConn) Receive(into proto.Message) error {
 		}
 	}
 }
+
+// LastSize returns how many bytes of the stream the last message that was received took.
+func (c *FramedConn) LastSize() int { return c.last }
 
 // Send queues a message for the next Flush.
 func (c *FramedConn) Send(message proto.Message) (err error) {
