@@ -11,7 +11,6 @@ var threeSites = []string{"a", "b", "c", "a", "b", "c", "a", "b", "c"}
 func TestAGateFindsItsOwnSiteAndKeepsAStandbyAtAnother(t *testing.T) {
 	const gates = 900
 	w := newWorld(t, 1, threeSites...)
-	w.isTimed = true
 	w.standAtSites = true
 	w.addGates(gates, len(threeSites), 2)
 	if sent := w.takeTraffic(); sent.handshakes > 3*gates {
@@ -59,7 +58,6 @@ func TestGatesSettleWithTooLittleRoomForTheirStandbys(t *testing.T) {
 	const gates = 450
 	for _, room := range []int{90, 60} {
 		w := newWorld(t, 1, threeSites...)
-		w.isTimed = true
 		w.standAtSites = true
 		w.room = room
 		w.addGates(gates, len(threeSites), 2)
@@ -85,7 +83,6 @@ func TestGatesSettleWithTooLittleRoomForTheirStandbys(t *testing.T) {
 func TestAfterEveryGatewayRestartsMostGatesNeedOneHandshake(t *testing.T) {
 	const gates = 1500
 	w := newWorld(t, 1, "a", "b", "c")
-	w.isTimed = true
 	w.addGates(gates, 3, 2)
 	w.afflict(killed, 0, 1, 2)
 	w.ride(time.Second, time.Second, ridersPatience, nil)
@@ -110,7 +107,6 @@ func TestGatesComeBackToASiteByDegrees(t *testing.T) {
 	const gates = 900
 	for _, away := range []time.Duration{12 * time.Second, time.Minute} {
 		w := newWorld(t, 1, slices.Repeat([]string{"a", "b", "c"}, 7)...)
-		w.isTimed = true
 		w.standAtSites = true
 		w.addGates(gates, 3, 2)
 		w.takeTraffic()

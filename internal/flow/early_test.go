@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +60,43 @@ func TestATapThatIsTooEarlyKeepsNoFareFromTheStandby(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// N820.
+func TestTapsThatWereTooEarlyFollowTheFirstThatSucceeds(t *testing.T) {
+	s := newScript("only")
+	s.answer(protocol.TooEarly, s.offer(100)...)
+	s.wait(100 * ms)
+	for _, want := range []int{1, 2, 4, 8} {
+		sent := s.take()
+		if len(sent) < want || want == 1 && len(sent) > 1 {
+			t.Fatalf("it sent %d again, and not %d", len(sent), want)
+		}
+		s.answer(nil, sent...)
+	}
+}
+
+func TestTapsThatStayTooEarlyTakeTurnsAtOneASecondAndHoldUpNoOther(t *testing.T) {
+	s := newScript("only")
+	s.answer(protocol.TooEarly, s.offer(100)...)
+	again := map[*Tap]int{}
+	for range 100 {
+		fare := s.add(time.Hour)
+		s.wait(100 * ms)
+		for _, sent := range s.take() {
+			if sent.Tap == fare {
+				s.answer(nil, sent)
+			} else {
+				again[sent.Tap]++
+				s.answer(protocol.TooEarly, sent)
+			}
+		}
+		if fare.sent != 1 {
+			t.Fatalf("a fare was sent %d times", fare.sent)
+		}
+	}
+	if len(again) != 10 || slices.Max(slices.Collect(maps.Values(again))) > 1 {
+		t.Errorf("in 10 s these were sent again: %v", again)
 	}
 }

@@ -1,7 +1,9 @@
 package flow
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -12,11 +14,11 @@ import (
 func oneOf[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
 
 // P8. No outcome is wrong, what a gate adds is bounded, and once the faults have healed each is as it began.
-func TestRandomHistories(t *testing.T) { playRandomHistories(t, true) }
+func TestRandomHistories(t *testing.T) { playRandomHistories(t, false) }
 
-func TestRandomHistoriesWithGatewaysOfAnEarlierRelease(t *testing.T) { playRandomHistories(t, false) }
+func TestRandomHistoriesWithGatewaysOfAnEarlierRelease(t *testing.T) { playRandomHistories(t, true) }
 
-func playRandomHistories(t *testing.T, isTimed bool) {
+func playRandomHistories(t *testing.T, isEarlierRelease bool) {
 	onceFailed := []uint64{1262, 1923} // Q2
 	for seed := range max(*seeds, slices.Max(onceFailed)+1) {
 		if seed >= *seeds && !slices.Contains(onceFailed, seed) {
@@ -26,7 +28,7 @@ func playRandomHistories(t *testing.T, isTimed bool) {
 			t.Parallel()
 			sites := [][]string{{""}, {"", ""}, {"", "", "", ""}, {"a", "a", "b", "b", "c", "c"}, make([]string, 9)}[seed%5]
 			w := newWorld(t, seed, sites...)
-			w.isTimed = isTimed
+			w.isEarlierRelease = isEarlierRelease
 			keep := oneOf(w, 1, 2)
 			w.addGates(3, 1+w.random.IntN(len(sites)), keep)
 			every := oneOf(w, 30*ms, 300*ms, 3*time.Second)
@@ -74,9 +76,7 @@ func (w *world) wantRecovery(every time.Duration, lines int) {
 		w.Error("long after the faults, a rider is kept out")
 	}
 	for _, g := range w.gates {
-		if g.machine.lines[0].toSite > 0 { // it has measured the sites, each at another time of its history
-			g.home = g.machine.lines[0].URL
-		}
+		g.wantNearestFirst()
 		for _, f := range later {
 			if g.fares[&f.Tap] != nil && (f.copies != 1 || f.firstTo != g.home) {
 				w.Fatalf("a gate whose first gateway is %s still sends %d copies, beginning with %s", g.home, f.copies, f.firstTo)
@@ -86,6 +86,25 @@ func (w *world) wantRecovery(every time.Duration, lines int) {
 		if len(g.conns) != lines || g.out.Wake != Never || len(m.timers)+len(m.ready) != 0 {
 			w.Errorf("an idle gate has %d lines and %d taps, and wakes at %v", len(g.conns), len(m.timers), g.out.Wake)
 		}
+	}
+}
+
+// wantNearestFirst lets a gate with a standby have a new first gateway only at the site that it has measured as the nearest.
+// It measured each at another time of its history, so that need not be the one that it began with.
+func (g *simGate) wantNearestFirst() {
+	toSite := map[string]time.Duration{}
+	var homeSite string
+	for _, gateway := range g.gateways {
+		if distance, isKnown := g.measured[gateway.URL]; isKnown {
+			toSite[gateway.Site] = min(cmp.Or(toSite[gateway.Site], Never), distance)
+		}
+		if gateway.URL == g.home {
+			homeSite = gateway.Site
+		}
+	}
+	nearest := slices.Min(slices.Collect(maps.Values(toSite)))
+	if first := g.machine.lines[0]; g.machine.keep > 1 && toSite[homeSite] > nearest && toSite[first.Site] == nearest {
+		g.home = first.URL
 	}
 }
 

@@ -25,7 +25,6 @@ func isChargedLate(f *fare) bool { return f.charged && f.Err != nil }
 func TestAGapChargesOnlyTheTapsThatWereOnTheirWay(t *testing.T) {
 	for seed := range uint64(3) {
 		w := newWorld(t, seed, "a", "b", "c")
-		w.isTimed = true
 		w.oneWay = 40 * ms
 		w.addGates(300, 3, 2)
 		fares := w.ride(3*time.Second, 300*ms, ridersPatience, nil)
@@ -56,7 +55,6 @@ func overloadAndCharge(t *testing.T, shedsAfter time.Duration) {
 	const gates, every = 100, 50 * ms
 	for seed := range uint64(3) {
 		w := newWorld(t, seed, "a", "b", "c", "a")
-		w.isTimed = true
 		w.addGates(gates, len(w.gateways), 1)
 		w.starved = map[string]*host{}
 		for _, gateway := range w.gateways {

@@ -41,7 +41,8 @@ type connection struct {
 	copies    copies        // of pending taps
 	window    int           // bounds those. It halves at each "try again", and grows with each verdict
 	seconded  seconded
-	isSpare   bool // as the gateway was last told
+	copiedTag uint64 // of the last copy that it was sent for a token
+	isSpare   bool   // as the gateway was last told
 
 	openedAt   Time
 	usedAt     Time // when it was last sent a tap, or 0
@@ -55,6 +56,7 @@ type connection struct {
 	isPinged   bool // and has not answered
 
 	busyAt                   Time // when it last said "busy", unless it has said "unavailable" since
+	unavailableAt            Time // when it last said that of a tap, unless it has since served a later one or passed a ping
 	ridersPause, othersPause pause
 	record
 }
@@ -260,6 +262,7 @@ func (m *Machine) Echoed(l *Line, a Answer, now Time) {
 	l.hear(a, now)
 	if a.Err == nil {
 		l.cutOffAt = 0
+		l.unavailableAt = 0
 	} else {
 		l.cutOffAt = cmp.Or(l.cutOffAt, now)
 	}
@@ -277,9 +280,11 @@ func (m *Machine) AskAfter() {
 
 // InService reports whether some line is open, and has neither failed a ping nor left one long unanswered.
 func (m *Machine) InService(now Time) bool {
-	return slices.ContainsFunc(m.live, func(l *Line) bool {
-		return l.state == open && l.cutOffAt == 0 && (!l.isPinged || now < l.quietSince+l.roundTrip.smoothed+mostSlack)
-	})
+	return slices.ContainsFunc(m.live, func(l *Line) bool { return l.isInService(now) })
+}
+
+func (l *Line) isInService(now Time) bool {
+	return l.state == open && l.cutOffAt == 0 && (!l.isPinged || now < l.quietSince+l.roundTrip.smoothed+mostSlack)
 }
 
 // tryOthers gives the lines that are faulty, or come before the one that has confirmed a tap, a chance to show that they are well

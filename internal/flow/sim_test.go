@@ -49,14 +49,15 @@ type world struct {
 	oneWay, jitter time.Duration
 	toLeader       map[string]time.Duration // what a gateway's way to the sequencer adds to a verdict
 	loss           float64
-	stalledUntil   Time // the sequencer is failing over
-	gapUntil       Time // no packet arrives before this
+	stalledUntil   Time        // the sequencer is failing over
+	gapUntil       Time        // no packet arrives before this
+	shared         *sharedLink // that all gates' packets cross, or nil
 
-	// With isTimed the gateways tell their clocks, drop what is too old, and name pauses. Without, they are those of an earlier release.
-	isTimed      bool
-	standAtSites bool
-	room         int // for lines at each gateway, or 0 for any number
-	spares       map[string][]*simConn
+	// Gateways tell their clocks, drop what is too old, and name pauses, unless they are of an earlier release, as amid an upgrade.
+	isEarlierRelease bool
+	standAtSites     bool
+	room             int // for lines at each gateway, or 0 for any number
+	spares           map[string][]*simConn
 }
 
 type event struct {
@@ -136,12 +137,13 @@ type fare struct {
 
 type simGate struct {
 	*world
-	machine *Machine
-	out     Output
-	home    string
-	site    string // it is siteTrip from the gateways of any other; empty if it is at none
-	conns   map[string]*simConn
-	fares   map[*Tap]*fare
+	machine  *Machine
+	out      Output
+	home     string
+	site     string // it is siteTrip from the gateways of any other; empty if it is at none
+	conns    map[string]*simConn
+	measured map[string]time.Duration // the round trip to each gateway, when a line to it last opened
+	fares    map[*Tap]*fare
 
 	traffic
 }
@@ -154,6 +156,7 @@ func (w *world) addGates(count, given, keep int) {
 			gateways = append(gateways, w.gateways[(i+j)%len(w.gateways)].URL)
 		}
 		g := &simGate{world: w, machine: New(gateways, keep, w.random.Float64), home: gateways[0], conns: map[string]*simConn{}, fares: map[*Tap]*fare{}}
+		g.measured = map[string]time.Duration{}
 		if w.standAtSites {
 			g.site = w.gateways[w.random.IntN(len(w.gateways))].Site
 		}
@@ -233,7 +236,7 @@ func (c *simConn) way() time.Duration {
 
 // clock is each gateway's, which is far from the gates' and runs a little fast.
 func (w *world) clock() time.Duration {
-	if !w.isTimed {
+	if w.isEarlierRelease {
 		return 0
 	}
 	return time.Hour + w.now + w.now/10_000
@@ -271,6 +274,10 @@ func (c *simConn) keepsItsRoom(isSpare bool) bool {
 }
 
 func (c *simConn) carry(last *Time, arrive func()) {
+	if c.shared != nil {
+		c.shared.carry(c.world, last, c.way(), arrive)
+		return
+	}
 	at := max(c.now, c.gapUntil) + c.way() + time.Duration(c.random.Int64N(int64(c.jitter)+1))
 	for again := 200 * ms; c.random.Float64() < c.loss; again = min(2*again, time.Second) {
 		at += again
@@ -340,7 +347,10 @@ func (g *simGate) dial(l *Line) {
 			return
 		}
 		g.handshakes++
-		c.toGate(func() { g.machine.Opened(l, distance, g.now) })
+		c.toGate(func() {
+			g.measured[l.URL] = distance
+			g.machine.Opened(l, distance, g.now)
+		})
 	})
 }
 
@@ -398,7 +408,7 @@ func (c *simConn) send(message Message) {
 			c.at(c.now+2*time.Second, func() { reply(Answer{Err: protocol.OutcomeUnknown}) })
 		case full:
 			refusal := Answer{Err: protocol.Busy}
-			if c.isTimed {
+			if !c.isEarlierRelease {
 				refusal.Pause = time.Second/2 + time.Duration(c.random.Int64N(int64(time.Second/2)))
 				refusal.RidersToo = !f.canWait
 			}

@@ -40,12 +40,12 @@ func (w *world) compute(url string, work func()) {
 }
 
 // starve gives a third of its cores to a gateway that needs half. After ten seconds another site is lost, with the leader.
-func starve(t *testing.T, seed uint64, keep int, h host, isTimed bool) (alone, withLoss []*fare, sent traffic) {
+func starve(t *testing.T, seed uint64, keep int, h host, isEarlierRelease bool) (alone, withLoss []*fare, sent traffic) {
 	const gates, election, every, patience = 300, 240 * ms, 180 * ms, 30 * time.Second
 	w := newWorld(t, seed, "a", "b", "c", "a", "b", "c")
 	w.lead("a")
 	w.jitter = ms
-	w.isTimed = isTimed
+	w.isEarlierRelease = isEarlierRelease
 	w.addGates(gates, 6, keep)
 	w.ride(2*time.Second, every, patience, nil)
 	w.takeTraffic()
@@ -70,11 +70,11 @@ func starve(t *testing.T, seed uint64, keep int, h host, isTimed bool) (alone, w
 }
 
 // N960.
-func TestGatesLeaveAStarvedGateway(t *testing.T) { leaveAStarvedGateway(t, false) }
+func TestGatesLeaveAStarvedGatewayOfAnEarlierRelease(t *testing.T) { leaveAStarvedGateway(t, true) }
 
-func TestGatesLeaveAStarvedGatewayThatNamesPauses(t *testing.T) { leaveAStarvedGateway(t, true) }
+func TestGatesLeaveAStarvedGatewayThatNamesPauses(t *testing.T) { leaveAStarvedGateway(t, false) }
 
-func leaveAStarvedGateway(t *testing.T, isTimed bool) {
+func leaveAStarvedGateway(t *testing.T, isEarlierRelease bool) {
 	for _, c := range []struct {
 		keep int
 		host
@@ -84,7 +84,7 @@ func leaveAStarvedGateway(t *testing.T, isTimed bool) {
 		{2, host{slice: 20 * ms, shedsAfter: Never}, 100 * ms, 500 * ms},
 		{1, host{slice: 2 * ms, shedsAfter: 200 * ms}, 200 * ms, time.Second},
 	} {
-		alone, withLoss, sent := starve(t, 1, c.keep, c.host, isTimed)
+		alone, withLoss, sent := starve(t, 1, c.keep, c.host, isEarlierRelease)
 		if p99, longest := waits(alone)[len(alone)*99/100], slices.Max(waits(alone)); p99 > c.p99 || longest > c.longest {
 			t.Errorf("with %v, the p99 is %v and the longest wait %v", c, p99, longest)
 		}

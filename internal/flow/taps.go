@@ -49,6 +49,7 @@ type Tap struct {
 	room          [1]tapCopy // for those, while there is only one
 	sent, retries int
 	isRetry       bool // while it is ready: it has had to wait, and no gateway has said for how long
+	isEarly       bool // its last answer was "too early"
 	// heldBack is the last answer in which a working sequencer had this tap wait, for a reason of the tap's own.
 	heldBack error
 
@@ -63,13 +64,16 @@ func (t *Tap) CanWait() bool { return t.canWait }
 func (t *Tap) Before(other *Tap) bool { return t.wake < other.wake }
 func (t *Tap) Index() *int            { return &t.index }
 
-// turn is a tap among the ready. Riders go first, and of each kind the retries last. Otherwise taps keep their order, since a payer's may depend on each other.
+// turn is a tap among the ready. Riders go first, of each kind the retries last, and last of all those that were too early.
+// Otherwise taps keep their order, since a payer's may depend on each other.
 type turn Tap
 
 func (t *turn) Index() *int { return &t.place }
 
 func (t *turn) Before(other *turn) bool {
 	switch {
+	case t.isEarly != other.isEarly:
+		return other.isEarly
 	case t.canWait != other.canWait:
 		return other.canWait
 	case t.isRetry != other.isRetry:
@@ -129,18 +133,30 @@ func (m *Machine) postpone(t *Tap, now Time) {
 }
 
 // dispatch sends the taps that are ready, as far as there are lines for them.
-// A retry draws on the budget, unless its line has shown that it has room.
 func (m *Machine) dispatch(now Time) {
 	for len(m.ready) > 0 {
 		t := (*Tap)(m.ready[0])
 		switch l := m.Choose(t, now); {
 		case l == nil && m.putAside(t, now):
-		case l != nil && (!t.isRetry || l.hasServedSince(t.added) && len(t.copies) < promptCopies || m.spend(now)):
+		case l != nil && m.mayLeave(t, l, now):
 			m.send(l, t, now)
 		default:
 			return
 		}
 	}
+}
+
+// mayLeave has a retry draw on the budget, unless its line has shown that it has room. No room helps a tap that was too early.
+// That waits for a full budget, which leaves the rest to fares, or for another's success, which may mean that its time has come (journal/bugs/N820).
+func (m *Machine) mayLeave(t *Tap, l *Line, now Time) bool {
+	switch {
+	case t.isEarly && m.followers > 0:
+		m.followers--
+		return true
+	case t.isEarly:
+		return m.due(m.budgetFullAt, now) && m.spend(now)
+	}
+	return !t.isRetry || l.hasServedSince(t.added) && len(t.copies) < promptCopies || m.spend(now)
 }
 
 // putAside deals with a tap that no line can take now. It returns false if the tap is to wait for one, as those behind it must then too.
@@ -200,7 +216,7 @@ type seconded struct {
 }
 
 // second sends the taps that a line is late with to the next best. That is free if this one is lost, or the other has served while it has not.
-// Otherwise the delay may be the sequencer's, which no copy would mend, so it takes a token, which it gets back if it wins.
+// Otherwise the delay may be the sequencer's, which no copy would mend, so it takes a token, which it gets back if it wins or is answered promptly.
 func (m *Machine) second(l *Line, now Time) {
 	if len(l.copies) == 0 || !m.due(Time(l.copies[0].tag)+l.roundTrip.timeout(), now) {
 		return
@@ -231,8 +247,11 @@ func (m *Machine) second(l *Line, now Time) {
 			case t.sent >= promptCopies:
 				t.retries = max(t.retries, t.sent+1)
 				m.postpone(t, now)
-			case isFree || !l.isOverloaded(now) && !to.isOverloaded(now) && m.take(&m.hedgesFullAt, deadTime, now):
+			case isFree:
 				m.send(to, t, now)
+			case !l.isOverloaded(now) && !to.isOverloaded(now) && m.take(&m.hedgesFullAt, deadTime, now):
+				m.send(to, t, now)
+				to.copiedTag = m.lastTag
 			default:
 				return
 			}
@@ -285,6 +304,12 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 	switch code := protocol.CodeOf(a.Err); {
 	case a.Err != nil && code.Class() != protocol.Refused:
 		t.putOff(a.Err, now)
+		m.setTimer(t, Never) // its place among the ready may change
+		t.isEarly = code == protocol.TooEarly
+		if t.isEarly { // they take turns
+			m.serial++
+			t.serial = m.serial
+		}
 		if a.Pause > 0 {
 			m.enqueue(t, false) // the pause keeps it from this line
 		} else {
@@ -297,6 +322,9 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 		t.Guaranteed = a.Guaranteed
 		m.end(t, a.Err)
 		if a.Err == nil {
+			if t.isEarly {
+				m.followers = min(m.followers+2, len(m.timers))
+			}
 			m.tryOthers(l, t, now)
 		}
 	}
@@ -320,19 +348,23 @@ func (m *Machine) judge(l *Line, t *Tap, a Answer, now Time) {
 			l.busyAt = now
 		} else if code == protocol.Unavailable {
 			l.busyAt = 0
+			l.unavailableAt = now
 		}
 		if a.Pause > 0 {
 			m.pause(l, a, now)
 		}
 		return
 	}
+	if Time(a.Tag) >= l.unavailableAt {
+		l.unavailableAt = 0
+	}
 	l.window = min(l.window+1, MaxPending)
 	prompt := !a.LookedUp && !isPutOff && l.roundTrip.sample(Time(min(a.Tag, uint64(now))), now)
 	if t != nil && !isPutOff {
 		t.blame(a.Tag, now)
-		if t.copies[0].tag < a.Tag { // the copy was not needless
-			m.hedgesFullAt -= deadTime
-		}
+	}
+	if t != nil && !isPutOff && t.copies[0].tag < a.Tag || prompt && a.Tag == l.copiedTag && a.Lag < leastSlack { // the delay was not the sequencer's
+		m.hedgesFullAt -= deadTime
 	}
 	if prompt || t != nil || l.lastFault == 0 {
 		l.record = record{servedAt: now}
@@ -369,14 +401,18 @@ func (m *Machine) end(t *Tap, err error) {
 // giveUp ends a tap with no verdict. Its outcome is "try again" only if no copy can have taken effect.
 func (m *Machine) giveUp(t *Tap, now Time) {
 	err := t.Err
-	switch wasBusy := slices.ContainsFunc(m.live, func(l *Line) bool { return l.busyAt > 0 && now < l.busyAt+deadTime }); {
+	isOutage := !slices.ContainsFunc(m.live, func(l *Line) bool { return l.isInService(now) && l.unavailableAt < t.added })
+	isAtWork := func(l *Line) bool {
+		return l.busyAt > 0 && now < l.busyAt+deadTime || l.window < MaxPending && l.hasServedSince(now-deadTime)
+	}
+	switch wasBusy := slices.ContainsFunc(m.live, isAtWork); {
 	case len(t.copies) > 0:
 		err = errNoAnswer
-	case (err == nil || err == errTooFar) && wasBusy && m.InService(now):
+	case (err == nil || err == errTooFar) && wasBusy && !isOutage:
 		err = errKeptBack
 	case err == nil:
 		err = errNoService
-	case protocol.CodeOf(err) == protocol.Busy && !m.InService(now):
+	case protocol.CodeOf(err) == protocol.Busy && isOutage:
 		err = errOutage
 	}
 	if t.heldBack != nil && protocol.PutOffWith(err) == "" { // so that PutOffWith sees it, whatever became of the later copies

@@ -88,6 +88,17 @@ func (u *uplink) beginsPause(now time.Time) bool {
 // isOverloaded is for a caller who holds the lock.
 func (u *uplink) isOverloaded(now time.Time) bool { return now.Sub(u.pausedAt) < memory }
 
+// leastMargin is the time that is enough for a tap that has come late. It is short only while commits are known to be quick and even.
+func (u *uplink) leastMargin(now time.Time) time.Duration {
+	settled := u.settled(now)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !settled || u.isOverloaded(now) || u.window.slowest == 0 {
+		return holdTime
+	}
+	return 2*max(u.window.slowest, u.commitTime(now)) + briefWait/2
+}
+
 // lastToLeave returns the last moment at which each tap can be sent, as commits now go. In an overload they vary most, and
 // for each tap that is dropped a fresher one waits. So then it needs time for several, or three margins. The caller holds the lock.
 func (u *uplink) lastToLeave(now time.Time) func(*tap) time.Time {

@@ -96,3 +96,20 @@ func TestALeaderThatStallsIsNotTakenForAnOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestATapThatALostPacketHasHeldUpIsServedIfCommitsAreQuick(t *testing.T) {
+	for commit, want := range map[time.Duration]protocol.Code{5 * ms: "", 40 * ms: protocol.Busy} {
+		bubble.Test(t, func(t *testing.T) {
+			r := newSlowRig(t, 100, func() time.Duration { return commit })
+			r.ride(time.Second, 1, ridersPatience)
+			const left = 60 * ms
+			r.honest.TimeLeftMs = uint32(ridersPatience / ms)
+			r.honest.AnswerByMs = uint64((r.clock(time.Now()) + left) / ms)
+			late := r.send(r.honest)
+			r.ride(left, 1, ridersPatience)
+			if late.answers != 1 || late.code != want {
+				t.Errorf("with commits of %v it has had %+v", commit, *late)
+			}
+		})
+	}
+}

@@ -17,7 +17,7 @@ See [288](../decisions/288-when-a-gate-leaves-a-slow-gateway.md).
 
 ## Test
 
-`TestGatesLeaveAStarvedGateway` in `internal/flow`.
+`TestGatesLeaveAStarvedGatewayOfAnEarlierRelease` in `internal/flow`.
 
 ## It came back with pauses
 

@@ -54,7 +54,7 @@ var cases = []stressCase{
 	{name: "all-restart", about: "every node is killed 40 s before the end, and started 4 s later", duration: 70 * second, run: allRestart},
 	{name: "gate-gap", about: "for 3 s the gates lose all of their packets", duration: 16 * second, patience: gate.DefaultPatience, run: gap},
 	{name: "storm", about: "every gateway is killed, and started 1 s later", duration: 50 * second, patience: gate.DefaultPatience, run: storm},
-	{name: "capacity", about: "the nodes share -node-cores, and every 6 s the rate rises by a part of -capacity", steps: ramp, patience: gate.DefaultPatience, isCrowded: true, run: crowded},
+	{name: "capacity", about: "the nodes share -node-cores, and every 6 s the rate rises by a part of -capacity", steps: ramp, patience: gate.DefaultPatience, isCrowded: true, run: capacity},
 	{name: "overload", about: "the same cores get half of -capacity, -times it for 15 s, and half again", steps: surge, patience: gate.DefaultPatience, isCrowded: true, run: overload},
 	{name: "backlog", about: "they get half of -capacity, and within one second the collects of -times seconds", steps: flood, patience: gate.DefaultPatience, isCrowded: true, run: backlog},
 }

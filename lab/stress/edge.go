@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"math"
 	"syscall"
 	"time"
 
@@ -126,11 +127,26 @@ func crowded(s *script) {
 	}
 }
 
+// capacity is the most taps that were served in a second, over any one step of the load.
+func capacity(s *script) {
+	s.addFigure("capacity", func() (most float64) {
+		var at time.Duration
+		for _, step := range s.steps {
+			f := s.figures(at, at+step.duration)
+			most = max(most, math.Round(float64(f.taps-f.tooLong)/step.duration.Seconds()))
+			at += step.duration
+		}
+		return most
+	})
+	crowded(s)
+}
+
 func overload(s *script) {
 	from := s.steps[0].duration
 	s.measure(from, from+s.steps[1].duration)
 	s.addFigure("served%", func() float64 { return 100 * s.count(isServed) / (s.capacity * s.steps[1].duration.Seconds()) })
 	s.addShare("busy%", func(t tap) bool { return t.failure == string(protocol.Busy) && t.took <= soon }, isUnserved)
+	s.addShare("heard%", func(t tap) bool { return t.heardBusy > 0 && t.heardBusy <= soon }, isUnserved)
 	s.addShare("charged%", isLateCharge, anyTap)
 	s.addFigure("slow_for", func() float64 { return s.slowFor(s.to, s.end).Seconds() })
 	crowded(s)

@@ -27,6 +27,7 @@ const (
 type tap struct {
 	due, wait            time.Duration
 	took                 time.Duration // until it ended, however that was
+	heardBusy            time.Duration // until its gate first heard that, or 0
 	isCollect, isCharged bool
 	failure              string // what the gate heard, if it was not a confirmation
 }
@@ -38,6 +39,7 @@ func tapsOf(h *audit.History) []tap {
 		t := tap{due: h.Rows[i].At(), isCollect: !h.Rows[i].Kind.Admits(), isCharged: h.Outcomes[i].Effect == audit.Applied}
 		t.wait = time.Duration(answer.AtUs)*time.Microsecond - t.due
 		t.took = t.wait
+		t.heardBusy = time.Duration(answer.BusyUs) * time.Microsecond
 		if answer.Reply != audit.Confirmed {
 			t.failure = "unknown"
 			if answer.Reply == audit.Refused {

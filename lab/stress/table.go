@@ -20,6 +20,7 @@ import (
 
 // table runs rows, each run as a program of its own with its own network.
 type table struct {
+	program       string
 	runs, abreast int
 	rows          []row
 	flags         []string // for every run
@@ -39,6 +40,10 @@ func runTable(ctx context.Context, arguments []string) (ok bool, err error) {
 	only := flags.String("only", "", "a regular expression that picks rows")
 	_ = flags.Parse(arguments) // it exits if it fails
 	t.flags = flags.Args()
+	t.program, err = os.Executable()
+	if err != nil {
+		return false, fmt.Errorf("finding this program: %w", err)
+	}
 	picked, err := regexp.Compile(*only)
 	if err != nil {
 		return false, fmt.Errorf("reading -only: %w", err)
@@ -83,26 +88,49 @@ func (t *table) fill(ctx context.Context) error {
 		}
 	}
 	close(due)
-	var lanes errgroup.Group
 	share := len(cores) / t.abreast
+	if len(due) > 0 {
+		if err := t.findCapacity(cores[:share]); err != nil {
+			return err
+		}
+	}
+	var lanes errgroup.Group
 	for own := range slices.Chunk(cores[:share*t.abreast], share) {
 		lanes.Go(func() error { return t.runEach(ctx, due, own) })
 	}
 	return lanes.Wait()
 }
 
-func (t *table) runEach(ctx context.Context, due <-chan row, cores []string) error {
-	program, err := os.Executable()
-	if err != nil {
-		return fmt.Errorf("finding this program: %w", err)
+// findCapacity measures what the rows with -times are multiples of, unless that is given.
+func (t *table) findCapacity(cores []string) error {
+	needsIt := func(r row) bool { return strings.Contains(r.command, "-times") }
+	isGiven := func(flag string) bool { return strings.HasPrefix(flag, "-capacity") }
+	if !slices.ContainsFunc(t.rows, needsIt) || slices.ContainsFunc(t.flags, isGiven) {
+		return nil
 	}
+	output := t.run(cores, "capacity")
+	log.Printf("stress capacity\n%s\n\n", output)
+	found := figureOf(output, "capacity")
+	if found == "?" {
+		return errors.New("the case capacity has failed")
+	}
+	t.flags = append(t.flags, "-capacity", found)
+	return nil
+}
+
+// run returns what a run prints. One that fails says why, and is judged by its last line like any other.
+func (t *table) run(cores []string, command string) string {
+	output, _ := onCores(cores, slices.Concat([]string{t.program}, t.flags, strings.Fields(command))...).CombinedOutput()
+	return strings.TrimSpace(string(output))
+}
+
+func (t *table) runEach(ctx context.Context, due <-chan row, cores []string) error {
 	for r := range due {
-		// A run that fails says why, and is judged by its last line like any other.
-		output, _ := onCores(cores, slices.Concat([]string{program}, t.flags, strings.Fields(r.command))...).CombinedOutput()
+		output := t.run(cores, r.command)
 		if ctx.Err() != nil {
 			break
 		}
-		if err := t.add(r, strings.TrimSpace(string(output))); err != nil {
+		if err := t.add(r, output); err != nil {
 			return err
 		}
 	}
