@@ -103,6 +103,9 @@ lab/bench/README.md describes the input and the results.`,
 	// allow. Turn it on from 90,000 a second, on a machine that does nothing else (journal/decisions/035,
 	// journal/incidents/032).
 	flags.BoolVar(&f.Local.TapsFirst, "taps-first", false, "base nodes and followers get only the processor time that is left over; for the highest rates")
+	// It saves two minutes a run. It is off because the times in blocks.csv are then not a real chain's after the
+	// last tap. Turn it on when only the waits and costs matter (journal/decisions/880).
+	flags.BoolVar(&f.MineToFinality, "mine-to-finality", false, "make blocks early once every tap has its answer")
 	// It leaves a good run's disks and logs to look at. It is off because they are large. Turn it on to study a run
 	// that was ok. Nothing was measured, and there is no journal entry.
 	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")

@@ -152,7 +152,10 @@ func (r *run) awaitRest(ctx context.Context, height protocol.Height) (audit.Stat
 				return status, nil
 			}
 		}
-		r.hurry(ctx)
+		// Blocks that came early before the last taps were posted would count as the sequencer's lag.
+		if status.Tip.Height >= lastAnswer.height+levelPostLag {
+			r.hurry(ctx)
+		}
 		silence := beat.silence(status.Tip.Height)
 		if err := r.checkPulse(ctx, silence); err != nil {
 			return status, err

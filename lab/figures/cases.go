@@ -8,6 +8,9 @@ import (
 // cityAccounts is the size at which Kestrel and PostgreSQL are compared, at each of cityRates.
 const cityAccounts = "--accounts 4000000 --gates 9000"
 
+// asRun is how each of Kestrel's rows is played.
+const asRun = " --by-deposit --mine-to-finality"
+
 var cityRates = []int{30_000, 100_000, 150_000, 200_000, 250_000}
 
 // The parts of a case's name that the documents go by.
@@ -33,7 +36,7 @@ func cases() (all []benchmark) {
 			name:  fmt.Sprint("national-", rate),
 			label: fmt.Sprintf("30M at %d,000, with a burst", rate/1000),
 			rate:  rate,
-			flags: "--accounts 30000000 --gates 18000 --duration 300s --shape surge --declined 0.1",
+			flags: "--accounts 30000000 --gates 18000 --duration 300s --shape surge --declined 0.1" + asRun,
 			play:  (*sitting).playKestrel,
 		})
 	}
@@ -42,7 +45,7 @@ func cases() (all []benchmark) {
 			name:  fmt.Sprint(cityPrefix, rate),
 			label: fmt.Sprintf("4M at %d,000", rate/1000),
 			rate:  rate,
-			flags: cityAccounts + " --duration 180s",
+			flags: cityAccounts + " --duration 150s" + asRun,
 			play:  (*sitting).playKestrel,
 		})
 	}

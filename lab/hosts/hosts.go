@@ -18,7 +18,7 @@ import (
 )
 
 // Own is the address of the program that made the network.
-const Own = "10.77.0.2"
+const Own = "10.200.0.2"
 
 // partVariable tells a copy of the program what it is for.
 const (
@@ -157,7 +157,7 @@ func (n *Network) Add() (*Host, error) {
 }
 
 func (n *Network) connect(h *Host) error {
-	subnet := fmt.Sprintf("10.77.%d.", n.cables)
+	subnet := fmt.Sprintf("10.200.%d.", n.cables)
 	h.Address = subnet + "2"
 	h.Link = fmt.Sprint("v", n.cables)
 	n.cables++
