@@ -66,6 +66,7 @@ func TestWithNoOperatorAKeyHasItsLimitEachDayWhileItsBalanceLasts(t *testing.T) 
 	w.balances[rider(0).Key()] = 20 * testFare
 	w.pass(1)
 	w.down = w.height
+	w.alone = true
 	for day, rides := range []int{8, 8, 4} {
 		for range rides {
 			w.expectStanding(0, Good)

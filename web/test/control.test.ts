@@ -65,6 +65,16 @@ test("staff open, shut and revoke a gate, until their token is taken away", asyn
   await press("Restore south");
   await eventually(async () => assert.equal((await verdictAt("south")).code, "malformed"));
 
+  const { key } = (await cluster.kestrel("key show alice")) as { key?: string };
+  await page.getByLabel("A rider’s address").fill(key!);
+  await press("Revoke permit");
+  await page.getByText("Done. Each gate").waitFor();
+  await page.getByText("phones revoked: 0").waitFor();
+  await press("Revoke phone");
+  await page.getByText("phones revoked: 1").waitFor();
+  await press("Restore");
+  await page.getByText("phones revoked: 0").waitFor();
+
   await cluster.kestrel("control remove-staff ann");
   await page.getByText("The office does not know that token").waitFor();
 });

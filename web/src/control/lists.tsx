@@ -15,6 +15,7 @@ const faultWords: Record<string, string> = {
   journal_unreported: "Journal not handed in",
   standing_stale: "Standing out of date",
   gate_clock_wrong: "Clock wrong",
+  gate_place_unknown: "Place not in the tariff",
 };
 
 export const describeFault = (kind: string) => faultWords[kind] ?? kind;

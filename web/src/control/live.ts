@@ -65,7 +65,7 @@ export interface Board {
   revokedPhones: number;
 }
 
-export type Action = "open" | "shut" | "resume" | "revoke-gate" | "revoke-phone" | "restore";
+export type Action = "open" | "shut" | "resume" | "revoke-gate" | "revoke-phone" | "revoke-permit" | "restore";
 
 class Refusal extends Error {
   constructor(

@@ -3,7 +3,7 @@
 import { render, type TargetedSubmitEvent } from "preact";
 import { moment } from "../ui/format";
 import { Act, describeFault, Gates, Places } from "./lists";
-import { type Board, LiveRoom } from "./live";
+import { type Action, type Board, LiveRoom } from "./live";
 import { cents, count, Plots } from "./plots";
 import "./control.css";
 
@@ -74,17 +74,13 @@ function Room({ board }: { board: Board }) {
             </button>
           )}
         </form>
-        <form
-          class="row"
-          onSubmit={submitted((address, button) =>
-            room.command(button === "restore" ? "restore" : "revoke-phone", address),
-          )}
-        >
+        <form class="row" onSubmit={submitted((address, button) => room.command(button as Action, address))}>
           <label>
-            A stolen phone’s address ({count(board.revokedPhones)} revoked) <input required />
+            A rider’s address (phones revoked: {count(board.revokedPhones)}) <input required />
           </label>
-          <button>Revoke phone</button>
-          <button value="restore">Restore phone</button>
+          <button value="revoke-phone">Revoke phone</button>
+          <button value="revoke-permit">Revoke permit</button>
+          <button value="restore">Restore</button>
         </form>
       </div>
       <div class="outcome" role="status">

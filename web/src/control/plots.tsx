@@ -38,7 +38,7 @@ export function Plots({ day, timeMs }: { day: Period[]; timeMs: number }) {
                 return <rect x={placeOf(period)} y={height - bar} width={1} height={bar} />;
               })}
             </svg>
-            <span class="small muted">24 hours; at most {show(most)}</span>
+            <span class="small muted">These 5 minutes; at most {show(most)} in 24 hours</span>
           </figure>
         );
       })}
