@@ -3,8 +3,6 @@ package protocol
 import (
 	"encoding/hex"
 	"strings"
-
-	"github.com/btcsuite/btcd/btcutil/bech32"
 )
 
 // An address is the text form of a key: bech32m (BIP-350) of its 32 Ed25519 bytes.
@@ -19,14 +17,11 @@ func (k Key) Hex() string { return hex.EncodeToString(k[:]) }
 
 // String returns the key's address, such as kes1…. A key of an unknown scheme has
 // none, and can hold no money; it is shown in hexadecimal.
-// Encoding takes about a microsecond, so hot paths should keep the bytes.
 func (k Key) String() string {
 	if k[0] != schemeEd25519 {
 		return k.Hex()
 	}
-	groups, _ := bech32.ConvertBits(k[1:], 8, 5, true)  // fails only for other group sizes
-	address, _ := bech32.EncodeM(addressPrefix, groups) // fails only for a group of over 5 bits
-	return address
+	return encodeBech32m(addressPrefix, k[1:])
 }
 
 // ParseKey reads an address, in lower or upper case, and fails with [BadAddress].
@@ -39,17 +34,13 @@ func ParseKey(text string) (Key, error) {
 	if len(text) != addressLength {
 		return Key{}, BadAddress.With("an address has %d characters, and this has %d", addressLength, len(text))
 	}
-	// The library's error is left out: it names the checksum that would make the typo pass.
-	prefix, groups, version, err := bech32.DecodeGeneric(text)
-	if err != nil || prefix != addressPrefix || version != bech32.VersionM {
+	key := Key{schemeEd25519}
+	switch isIntact, hasSpareBits := decodeBech32m(addressPrefix, text, key[1:]); {
+	case !isIntact:
 		return Key{}, BadAddress.With("the address has a typo: its checksum does not match")
-	}
-	public, err := bech32.ConvertBits(groups, 5, 8, false)
-	if err != nil {
+	case hasSpareBits:
 		return Key{}, BadAddress.With("the address has bits set beyond its key")
 	}
-	key := Key{schemeEd25519}
-	copy(key[1:], public)
 	return key, nil
 }
 

@@ -25,7 +25,7 @@ var harmless = []string{
 	"bufio", "bytes", "cmp", "container/heap", "container/list", "crypto/sha256",
 	"encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
-	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
 	"github.com/RaduBerinde/btreemap",
 	module + "internal/kit/keypool", // what others add to a pool changes no result
 	module + "internal/kit/mailbox", // it carries only what changes no result
