@@ -20,6 +20,8 @@ type Embedded struct {
 
 	appending sync.RWMutex // held until the sync, so that no view shows what a power cut could take
 	last      Cursor
+	appends   uint64 // since it was opened
+	registers registers
 }
 
 // OpenEmbedded opens the log in a directory, or begins it.
@@ -92,6 +94,8 @@ func (e *Embedded) Append(_ context.Context, epoch Epoch, entries ...Entry) erro
 		return fmt.Errorf("writing the agency's log: %w", err)
 	}
 	e.last = last
+	e.appends++
+	e.registers.note(named, e.appends)
 	return nil
 }
 
@@ -102,13 +106,13 @@ func (e *Embedded) setNamed(batch *pebble.Batch, named []Entry) (refusal error) 
 	}
 	for i := 0; i < len(named) && had.Error() == nil; i++ { // the next seek would forget it
 		entry := &named[i]
-		isThere := had.SeekPrefixGE(entry.Name)
-		var version uint64
-		if isThere {
-			version = versionAt(had)
+		last, isThere := e.registers.get(entry.Name, e.appends)
+		if !isThere && had.SeekPrefixGE(entry.Name) {
+			last.Version = versionAt(had)
+			isThere = true
 		}
 		isRepeat := isThere || i > 0 && bytes.Equal(entry.Name, named[i-1].Name)
-		if entry.Version != 0 && entry.Replaces != version {
+		if entry.Version != 0 && entry.Replaces != last.Version {
 			refusal = ErrOvertaken
 		} else if entry.Version != 0 || !isRepeat {
 			setRow(batch, entry.Name, entry.Version, entry.Body)
@@ -135,19 +139,22 @@ func (e *Embedded) Drop(_ context.Context, epoch Epoch, below uint64) error {
 func (e *Embedded) View(_ context.Context, read func(View) error) error {
 	e.appending.RLock()
 	rows, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true}) // which sees nothing later
-	last := e.last
+	view := embeddedView{rows: rows, epoch: e.epoch, last: e.last, appends: e.appends, registers: &e.registers}
 	e.appending.RUnlock()
 	if err != nil {
 		return fmt.Errorf("reading the agency's log: %w", err)
 	}
 	defer rows.Close() // the view has reported any failure
-	return read(embeddedView{rows: rows, epoch: e.epoch, last: last})
+	return read(view)
 }
 
 type embeddedView struct {
 	rows  *pebble.Iterator
 	epoch Epoch
 	last  Cursor
+
+	appends   uint64
+	registers *registers
 }
 
 func (v embeddedView) failure() error {
@@ -174,7 +181,9 @@ func (v embeddedView) Get(names ...[]byte) ([]Entry, error) {
 	entries := make([]Entry, len(names))
 	v.rows.SetBounds(nil, nil)
 	for i := 0; i < len(names) && v.rows.Error() == nil; i++ {
-		if v.rows.SeekPrefixGE(names[i]) {
+		if entry, isKnown := v.registers.get(names[i], v.appends); isKnown {
+			entries[i] = entry
+		} else if v.rows.SeekPrefixGE(names[i]) {
 			entries[i] = entryAt(v.rows)
 		}
 	}
