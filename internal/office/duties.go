@@ -32,6 +32,7 @@ func (o *Office) Run(ctx context.Context) error {
 		"publishing the standing":       func(context.Context) error { return o.publish() },
 		"reading the balances":          o.sweep,
 		"reading the final payments":    o.clerk.ReadChain,
+		"indexing the log":              o.clerk.KeepIndex,
 		"keeping the books":             o.keepBooks,
 		"pricing the rides":             o.reprice,
 		"deleting old taps":             o.deleteOld,

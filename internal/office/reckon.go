@@ -98,19 +98,25 @@ func (o *Office) reckon(ctx context.Context, into *reckoning, riders []protocol.
 	isReview := news == nil
 	tip := o.tip()
 	late := o.lateBefore()
-	for i, sheet := range sheets {
-		after := o.sumUp(sheet)
-		after.add(&closings[i].totals, 1)
-		after.closed = further[i]
-		if !isReview && after.due != 0 && before[i].due != 0 {
-			after.due = min(after.due, before[i].due)
+	summaries := make([]summary, len(sheets))
+	_ = inRuns(len(sheets), func(from, to int) error { // none fails
+		for i := from; i < to; i++ {
+			after := &summaries[i]
+			*after = o.sumUp(sheets[i])
+			after.add(&closings[i].totals, 1)
+			after.closed = further[i]
+			if !isReview && after.due != 0 && before[i].due != 0 {
+				after.due = min(after.due, before[i].due)
+			}
+			lowest := news[riders[i]]
+			isUrgentNews := func(f clerk.Fare) bool { return f.Order >= lowest && isUrgent(&f, tip, late) }
+			if !isReview && slices.ContainsFunc(sheets[i].Fares, isUrgentNews) {
+				after.due = max(1, tip)
+			}
 		}
-		isUrgentNews := func(f clerk.Fare) bool { return f.Order >= news[riders[i]] && isUrgent(&f, tip, late) }
-		if !isReview && slices.ContainsFunc(sheet.Fares, isUrgentNews) {
-			after.due = max(1, tip)
-		}
-		into.after = append(into.after, after)
-	}
+		return nil
+	})
+	into.after = append(into.after, summaries...)
 	into.riders = append(into.riders, riders...)
 	into.before = append(into.before, before...)
 	into.see(sheets)

@@ -31,15 +31,6 @@ type Figures struct {
 	Foreign    int64 `json:"foreign"` // records of payments to others than the agency's payees, which are left out
 }
 
-// numbers lists them in the order in which they are stored.
-func (f *Figures) numbers() []*int64 {
-	all := []*int64{&f.Taps, &f.Refused, &f.Foreign, &f.Permitted}
-	for _, sum := range []*Sum{&f.Paid, &f.Unsettled, &f.Owed, &f.Repaid, &f.ShownTwice, &f.KeptOut, &f.Refunded} {
-		all = append(all, &sum.Count, &sum.Amount)
-	}
-	return all
-}
-
 func (f *Figures) count(row *clerk.Row) {
 	add := func(sum *Sum) {
 		sum.Count++

@@ -233,14 +233,12 @@ func (c change) commit() error {
 	return c.store.write(func() error { return errors.Join(c.store.db.Apply(c.batch, pebble.NoSync), c.batch.Close()) })
 }
 
-// maxWorkers leaves a large machine's other cores free to answer gates.
-const maxWorkers = 6
-
-// inRuns gives each core a run of n jobs.
+// inRuns gives each core a run of n jobs, but leaves half of a large machine's free to answer gates.
 func inRuns(n int, jobs func(from, to int) error) error {
 	const least = 64
 	var workers errgroup.Group
-	run := max(least, 1+n/min(maxWorkers, runtime.GOMAXPROCS(0)))
+	cores := runtime.GOMAXPROCS(0)
+	run := max(least, 1+n/max(min(cores, 6), cores/2))
 	for first := 0; first < n; first += run {
 		workers.Go(func() error { return jobs(first, min(n, first+run)) })
 	}

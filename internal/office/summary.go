@@ -32,7 +32,13 @@ type totals struct {
 	Untold int64 // fares that are unsettled or unrefunded for want of old blocks
 }
 
-func (t *totals) numbers() []*int64 { return append(t.Figures.numbers(), &t.Untold) }
+// numbers lists them in the order in which they are stored.
+func (t *totals) numbers() [19]*int64 {
+	return [...]*int64{
+		&t.Taps, &t.Refused, &t.Foreign, &t.Permitted, &t.Paid.Count, &t.Paid.Amount, &t.Unsettled.Count, &t.Unsettled.Amount, &t.Owed.Count, &t.Owed.Amount,
+		&t.Repaid.Count, &t.Repaid.Amount, &t.ShownTwice.Count, &t.ShownTwice.Amount, &t.KeptOut.Count, &t.KeptOut.Amount, &t.Refunded.Count, &t.Refunded.Amount, &t.Untold,
+	}
+}
 
 // add takes them out again with a sign of -1.
 func (t *totals) add(other *totals, sign int64) {
@@ -150,6 +156,13 @@ func (s *summary) flags() []*bool {
 	return []*bool{&s.owes, &s.isInDoubt, &s.hasReturn, &s.hasPermit, &s.isWatched}
 }
 
+func (s *summary) stored() (all [19 + 19 + 3]*int64) {
+	*(*[19]*int64)(all[:]) = s.numbers()
+	*(*[19]*int64)(all[19:]) = s.closed.numbers()
+	copy(all[2*19:], s.closed.sums())
+	return all
+}
+
 func (s *summary) encode() []byte {
 	row := make([]byte, 1, 64)
 	for i, flag := range s.flags() {
@@ -159,7 +172,7 @@ func (s *summary) encode() []byte {
 	}
 	row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(s.exposure.rides)), uint64(s.exposure.recent))
 	row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(s.due)), uint64(s.closed.below))
-	for _, n := range slices.Concat(s.numbers(), s.closed.numbers(), s.closed.sums()) {
+	for _, n := range s.stored() {
 		row = binary.AppendUvarint(row, uint64(*n))
 	}
 	return row
@@ -174,7 +187,7 @@ func (s *summary) decode(row []byte) error {
 	s.exposure = exposure{rides: int32(d.Varint()), recent: int32(d.Varint())}
 	s.due = protocol.Height(d.Varint())
 	s.closed.below = protocol.Order(d.Varint())
-	for _, n := range slices.Concat(s.numbers(), s.closed.numbers(), s.closed.sums()) {
+	for _, n := range s.stored() {
 		*n = int64(d.Varint())
 	}
 	if d.Failed() || d.More() {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/office/booklog"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -58,6 +59,8 @@ const (
 	slotBits = 13
 	// pagesAtOnce is about how many bytes of pages are read at a time.
 	pagesAtOnce = 4 << 20
+	// indexPause lets a few groups of uploads gather.
+	indexPause = 3 * groupInterval
 )
 
 func appendSpot(b []byte, page uint64, item int) []byte {
@@ -111,6 +114,21 @@ func (c *Clerk) readIndex(ctx context.Context, read func(index) error) error {
 		}
 		return cmp.Or(err, indexFailure(rows.Close()))
 	})
+}
+
+// KeepIndex indexes pages for as long as new ones keep coming, so that whoever reads the index has little of that to wait for.
+func (c *Clerk) KeepIndex(ctx context.Context) error {
+	for last := (booklog.Cursor{}); ; {
+		var end booklog.Cursor
+		err := c.readIndex(ctx, func(x index) error {
+			end = x.horizon.End
+			return nil
+		})
+		if err != nil || end == last || !await.Sleep(ctx, indexPause) {
+			return err
+		}
+		last = end
+	}
 }
 
 func indexFailure(err error) error {
@@ -209,7 +227,8 @@ func (c *Clerk) addToIndex(db *pebble.DB, pages []booklog.Page) error {
 }
 
 func (c *Clerk) rowsOf(page *booklog.Page) (rows []indexRow, err error) {
-	buffer := make([]byte, 0, 3*len(page.Body))
+	buffer := make([]byte, 0, 2*len(page.Body))
+	rows = make([]indexRow, 0, len(page.Body)/72)
 	add := func(key []byte, value ...[]byte) {
 		at := len(buffer)
 		buffer = append(buffer, key...)
