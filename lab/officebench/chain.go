@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,13 +21,17 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/office"
+	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
-	fare      = 2_75
-	blockTime = 2 * time.Second
+	fare         = 2_75
+	blockTime    = 2 * time.Second
+	firstHeight  = 100*ledger.Turn + 200 // early in a turn of returns
+	twoDays      = 85 * ledger.Turn
+	linesPerPage = 4_096
 )
 
 var (
@@ -59,7 +64,7 @@ type payment struct {
 	rider  uint32
 }
 
-func newChain() *chain { return &chain{began: time.Now(), skipped: 100_000} }
+func newChain() *chain { return &chain{began: time.Now(), skipped: firstHeight} }
 
 func (c *chain) height() protocol.Height {
 	c.mu.Lock()
@@ -70,6 +75,14 @@ func (c *chain) height() protocol.Height {
 func (c *chain) tip() protocol.Height {
 	return c.skipped + protocol.Height(time.Since(c.began)/blockTime)
 }
+
+// timeAt is the agency's time, given a recent height. Each day's rides begin at about noon, two days after the last.
+func timeAt(began time.Time, height protocol.Height) time.Time {
+	skipped := time.Duration((height-firstHeight)/twoDays) * 48 * time.Hour
+	return began.Truncate(24 * time.Hour).Add(12*time.Hour + skipped + time.Since(began))
+}
+
+func (c *chain) now() time.Time { return timeAt(c.began, c.height()) }
 
 func (c *chain) skip(blocks protocol.Height) {
 	c.mu.Lock()
@@ -133,10 +146,7 @@ func (c *chain) statement(request *kestrelv1.GetStatementRequest) *kestrelv1.Get
 		below = firstAt(all, request.GetToHeight()+1)
 		page.Period = &kestrelv1.StatementPeriod{OpeningHeight: request.FromHeight - 1, ClosingHeight: request.GetToHeight()}
 	}
-	if request.Key != payee.String() {
-		return page
-	}
-	page.Lines = make([]*kestrelv1.StatementLine, min(4_096, below-from))
+	page.Lines = make([]*kestrelv1.StatementLine, min(linesPerPage, below-from))
 	parallel.Workers(4).Chunks(len(page.Lines), 256, func(first, end int) {
 		for i := first; i < end; i++ {
 			p := &all[from+i]
@@ -157,12 +167,17 @@ type nodes struct {
 	office.Base
 	office.Follower
 	gate.Operator
-	url string
+	url   string
+	tip   *atomic.Uint64 // as last heard
+	purse *purse
 }
 
 func (n nodes) height(ctx context.Context) (protocol.Height, error) {
 	body, err := call(ctx, http.DefaultClient, n.url+"/height", nil)
 	height, _ := strconv.ParseUint(string(body), 10, 64) // it is 0 after a failure
+	for last := n.tip.Load(); last < height && !n.tip.CompareAndSwap(last, height); {
+		last = n.tip.Load()
+	}
 	return protocol.Height(height), err
 }
 
@@ -185,6 +200,9 @@ func (nodes) Queue(_ context.Context, _, to protocol.Height, _ int) ([]protocol.
 }
 
 func (n nodes) Statement(ctx context.Context, request *kestrelv1.GetStatementRequest) (*kestrelv1.GetStatementResponse, error) {
+	if request.Key != payee.String() {
+		return n.purse.statement(request), nil
+	}
 	body, _ := proto.Marshal(request) // it is well formed
 	body, err := call(ctx, http.DefaultClient, n.url+"/statement", body)
 	page := new(kestrelv1.GetStatementResponse)

@@ -33,6 +33,8 @@ type fleet struct {
 
 	mu       sync.Mutex
 	figures  office.Figures // that the books must come to
+	rides    []uint32       // that each rider has paid for today
+	due      returned
 	answered []time.Duration
 	outcomes map[string]string // by ID, of the taps in the window
 	window   [2]time.Time      // a tenth of a second whose rows are checked
@@ -60,7 +62,7 @@ type stile struct {
 }
 
 func newFleet(ctx context.Context, o *child, c *chain) (*fleet, error) {
-	f := &fleet{office: o, chain: c}
+	f := &fleet{office: o, chain: c, rides: make([]uint32, *riders)}
 	for n := range *connections {
 		f.lines = append(f.lines, &line{Office: gate.NewOfficeClient(func() *gate.Agency { return o.agency }), random: rand.New(rand.NewPCG(*seed, uint64(n)))})
 	}
@@ -115,7 +117,8 @@ func (f *fleet) ride(ctx context.Context, taps, rate int) error {
 	began := time.Now()
 	f.answered = nil
 	f.outcomes = map[string]string{}
-	f.window = [2]time.Time{began.Add(time.Second).Truncate(time.Second), began.Add(time.Second).Truncate(time.Second).Add(100 * time.Millisecond)}
+	second := f.chain.now().Add(time.Second).Truncate(time.Second)
+	f.window = [2]time.Time{second, second.Add(100 * time.Millisecond)}
 	var made atomic.Int64
 	lines, ctx := errgroup.WithContext(ctx)
 	for _, l := range f.lines {
@@ -154,7 +157,7 @@ func (f *fleet) ride(ctx context.Context, taps, rate int) error {
 
 func (f *fleet) report(ctx context.Context, l *line, s *stile, taps int) error {
 	height := f.chain.height()
-	upload := &gate.Upload{Time: time.Now(), Segment: s.segment, From: s.written, Completes: f.run, Sealed: height - protocol.MaxReorgDepth, Records: s.later}
+	upload := &gate.Upload{Time: f.chain.now(), Segment: s.segment, From: s.written, Completes: f.run, Sealed: height - protocol.MaxReorgDepth, Records: s.later}
 	s.later = nil
 	var paid []payment
 	outcomes := map[string]string{}
@@ -178,6 +181,9 @@ func (f *fleet) report(ctx context.Context, l *line, s *stile, taps int) error {
 	f.figures.Refused += int64(taps - len(paid))
 	f.figures.Paid.Count += int64(len(paid))
 	f.figures.Paid.Amount += int64(len(paid)) * fare
+	for _, p := range paid {
+		f.rides[p.rider]++
+	}
 	maps.Copy(f.outcomes, outcomes)
 	f.mu.Unlock()
 	l.kept = append(l.kept, keptUpload{upload.Sign(params.Chain(), s.key), s.written})
@@ -226,6 +232,9 @@ func (l *line) tap(s *stile, upload *gate.Upload, height protocol.Height) (p pay
 	}
 	opening := gate.OpeningID(l.random.Uint64() | 1)
 	details := gate.Details{Opening: opening, Place: fmt.Sprint("stop", s.segment%10_000), Shown: upload.Time.Add(-time.Duration(l.random.IntN(5_000)) * time.Millisecond), Serial: 1_800_000_000}
+	if *isCapped {
+		details.Place = "|7"
+	}
 	sent := record(gate.Sent, "", gate.Details{})
 	passed := record(gate.Passed, "", gate.Details{Opening: opening})
 	switch luck := l.random.Float64() / *unusual; {

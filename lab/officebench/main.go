@@ -17,7 +17,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/office"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 var (
@@ -27,12 +26,13 @@ var (
 	past        = flag.Int("past", 1_000_000, "taps of two days ago, which are not timed")
 	taps        = flag.Int("taps", 3_000_000, "taps that are timed")
 	rate        = flag.Int("rate", 0, "taps a second that are offered; 0 for as many as the office takes")
+	isCapped    = flag.Bool("capped", false, "price by a tariff with a daily cap, and time the night's returns")
 	isBacklog   = flag.Bool("backlog", false, "keep the timed taps at the gates until their payments are final, and then have all connect anew and hand them in")
 	perUpload   = flag.Int("per-upload", 10, "the mean taps of an upload, with which a gate also asks for the standing")
 	unusual     = flag.Float64("unusual", 0.02, "the share of taps that are declined, at risk, or passed in the next upload")
 	finalAfter  = flag.Uint64("final-after", 4, "the blocks after which a payment is final. On a real chain it is 65, which adds four minutes")
 	postgres    = flag.String("postgres", "", "the connection string of an empty database for the log")
-	profile     = flag.String("profile", "", "a file for the office's CPU profile while it books; that of its repricing has the same name and .reprice")
+	profile     = flag.String("profile", "", "a file for the office's CPU profile while it books; later ones add .reprice and .returns to the name")
 	seed        = flag.Uint64("seed", uint64(time.Now().UnixNano()), "of the traffic")
 	officeOf    = flag.String("office-of", "", "be the office of the benchmark that has this directory")
 )
@@ -75,8 +75,15 @@ func measure(ctx context.Context) error {
 	if err := f.awaitBooks(ctx); err != nil {
 		return err
 	}
+	f.endDay()
 	if _, err := f.reprice(ctx); err != nil {
 		return err
+	}
+	if err := f.awaitReturns(ctx); err != nil {
+		return err
+	}
+	if *isCapped {
+		await.Sleep(ctx, finality()+15*time.Second) // in which the office books those
 	}
 
 	before := child.usage(ctx, *profile)
@@ -103,11 +110,19 @@ func measure(ctx context.Context) error {
 	booking := child.usage(ctx, *profile+".reprice")
 	fmt.Printf("booked: %.0f taps/s, %.1f µs of CPU each; the last was paid in the books %.1f s after it was final\n",
 		count/(booked-lag).Seconds(), (booking.CPU-before.CPU).Seconds()*1e6/count, (booked - taken - lag).Seconds())
+	night := time.Now()
+	returns := f.endDay()
 	repriced, err := f.reprice(ctx)
 	if err != nil {
 		return err
 	}
-	repricing := child.usage(ctx, "")
+	repricing := child.usage(ctx, *profile+".returns")
+	if err := f.awaitReturns(ctx); err != nil {
+		return err
+	}
+	if returning := child.usage(ctx, ""); returns > 0 {
+		fmt.Printf("returned: %d riders, %.1f s after the night began, with %.1f s of CPU since the repricing\n", returns, time.Since(night).Seconds(), (returning.CPU - repricing.CPU).Seconds())
+	}
 	if err := errors.Join(f.awaitBooks(ctx), f.checkRows(ctx)); err != nil {
 		return err
 	}
@@ -166,7 +181,7 @@ func (f *fleet) awaitBooks(ctx context.Context) error {
 // reprice lets two days pass, and returns how long the office then takes to have priced every ride. That includes its wait for a turn.
 func (f *fleet) reprice(ctx context.Context) (time.Duration, error) {
 	began := time.Now()
-	f.chain.skip(2 * protocol.DefaultLifetime)
+	f.chain.skip(twoDays)
 	height := f.chain.height()
 	err := f.awaitReport(ctx, func(r *report) bool { return r.Height >= height && !r.Pricing })
 	return time.Since(began), err

@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,11 +32,12 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/office"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const chainVariable = "OFFICEBENCH_CHAIN"
+const chainVariable, beganVariable = "OFFICEBENCH_CHAIN", "OFFICEBENCH_BEGAN"
 
 func gateKeys() []protocol.Signer {
 	keys := make([]protocol.Signer, *gates)
@@ -75,9 +77,19 @@ func serveOffice(ctx context.Context) error {
 		Authority: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})),
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	chain := nodes{url: os.Getenv(chainVariable)}
+	chain := nodes{url: os.Getenv(chainVariable), tip: new(atomic.Uint64), purse: &purse{isPaid: map[paidOrder]bool{}}}
+	chain.tip.Store(uint64(firstHeight))
+	began, err := time.Parse(time.RFC3339Nano, os.Getenv(beganVariable))
+	var feed *tariff.Feed
+	if err == nil && *isCapped {
+		feed, err = newFeed()
+	}
+	if err != nil {
+		return fmt.Errorf("setting the office up: %w", err)
+	}
 	o, err := office.Open(office.Config{
 		Dir: filepath.Join(*officeOf, "office"), Postgres: *postgres, Key: agencyKey, Base: chain, Follower: chain, Orders: chain, Operator: chain, Log: log,
+		Feed: feed, Now: func() time.Time { return timeAt(began, protocol.Height(chain.tip.Load())) },
 		Terms: func() gate.Agency { return terms },
 		Gates: func() map[protocol.Key]string { return names },
 	})
@@ -90,6 +102,11 @@ func serveOffice(ctx context.Context) error {
 	server := node.NewServer(env, func() *kestrelv1.GetNodeResponse { return &kestrelv1.GetNodeResponse{NotReady: o.NotReady()} })
 	server.HandlePublic("/agency/", o.Handler(func(*http.Request) error { return nil }))
 	server.HandleFunc("/usage", serveUsage)
+	server.HandleFunc("/returned", func(w http.ResponseWriter, _ *http.Request) {
+		chain.purse.mu.Lock()
+		defer chain.purse.mu.Unlock()
+		_ = json.NewEncoder(w).Encode(chain.purse.total) // the caller may have gone
+	})
 	go server.Run(ctx)
 	return errors.Join(o.Run(ctx), o.Close())
 }
@@ -129,7 +146,7 @@ func startOffice(ctx context.Context, dir string, c *chain) (*child, error) {
 	}
 	go http.Serve(socket, c)
 	command := exec.Command(os.Args[0], append(os.Args[1:], "-office-of", dir)...)
-	command.Env = append(os.Environ(), chainVariable+"=http://"+socket.Addr().String())
+	command.Env = append(os.Environ(), chainVariable+"=http://"+socket.Addr().String(), beganVariable+"="+c.began.Format(time.RFC3339Nano))
 	command.Stderr = os.Stderr
 	input, _ := command.StdinPipe() // if that fails, so does Start
 	if err := command.Start(); err != nil {
@@ -163,6 +180,12 @@ func (o *child) usage(ctx context.Context, nextProfile string) (used usage) {
 	body, _ := o.get(ctx, "/usage?profile="+url.QueryEscape(nextProfile)) // the next call fails too
 	_ = json.Unmarshal(body, &used)                                       // likewise
 	return used
+}
+
+func (o *child) returned(ctx context.Context) (total returned) {
+	body, _ := o.get(ctx, "/returned") // the returns then stand still
+	_ = json.Unmarshal(body, &total)   // likewise
+	return total
 }
 
 func call(ctx context.Context, client *http.Client, address string, body []byte) ([]byte, error) {
