@@ -42,8 +42,8 @@ func (o *Office) giveRefunds(ctx context.Context) (failure error) {
 	}
 	// The agency's account keeps only some gaps between its orders, so they should rise.
 	slices.SortFunc(due, func(a, b ledger.Return) int { return cmp.Compare(a.Order, b.Order) })
-	for batch := range slices.Chunk(due, collectBatch) {
-		err := o.sendReturns(ctx, batch, view)
+	for batch := range slices.Chunk(due, ridersAtOnce) {
+		err := o.sendReturns(ctx, batch, o.view.Load()) // a country's may outlast their turn
 		if err != nil && !errors.Is(err, protocol.InsufficientFunds) {
 			return err
 		}
@@ -123,12 +123,26 @@ func (o *Office) sendReturns(ctx context.Context, due []ledger.Return, view *vie
 			request.Refund = true
 			request.Sale = r.Sale.Order
 		}
-		request.Sign(o.chain, o.config.Key)
 		requests = append(requests, request)
 	}
+	_ = inRuns(len(requests), func(from, to int) error { // none fails
+		for i := from; i < to; i++ {
+			requests[i].Sign(o.chain, o.config.Key)
+		}
+		return nil
+	})
+	for batch := range slices.Chunk(requests, collectBatch) {
+		if err := o.sendSigned(batch, view.Height); err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+func (o *Office) sendSigned(requests []protocol.Request, tip protocol.Height) (failure error) {
 	for i, err := range o.send(len(requests), func(i int) *protocol.Request { return &requests[i] }) {
 		if isVerdict(err) { // one that is refused is due again, with another order, in its next turn
-			o.resendAt[requests[i].Nonce.Order()] = view.Height + untilFinal
+			o.resendAt[requests[i].Nonce.Order()] = tip + untilFinal
 		} else {
 			failure = fmt.Errorf("refunding %v to %v: %w", requests[i].Amount, requests[i].To, err)
 		}
