@@ -27,7 +27,12 @@ func (o *Office) giveRefunds(ctx context.Context) (failure error) {
 	o.books.mu.Unlock()
 	var due []ledger.Return
 	for some := range slices.Chunk(riders, ridersAtOnce) {
-		sheets, err := o.clerk.Sheets(ctx, some...)
+		sheets := make([]*clerk.Sheet, len(some))
+		err := inRuns(len(some), func(from, to int) error {
+			run, err := o.clerk.Sheets(ctx, some[from:to]...)
+			copy(sheets[from:], run)
+			return err // as it is: it is wrapped below
+		})
 		if err != nil {
 			return fmt.Errorf("reading riders' accounts: %w", err)
 		}

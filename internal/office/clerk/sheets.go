@@ -2,6 +2,7 @@ package clerk
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/office/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -36,6 +37,9 @@ func (h *Horizon) MayReturn() bool { return h.Clock > h.carriedRefunds }
 // newSheet works a rider's account out. It is given her facts but for the taps, and the gates' records of each of her tickets. It has no I/O.
 func (c *Clerk) newSheet(horizon *Horizon, facts *ledger.Facts, tickets []ticketRecords, carried []Carried) *Sheet {
 	s := &Sheet{Facts: facts, Horizon: horizon}
+	s.Fares = slices.Grow(s.Fares, len(tickets))
+	s.Rows = slices.Grow(s.Rows, len(tickets))
+	facts.Taps = slices.Grow(facts.Taps, len(tickets))
 	searched := map[protocol.Hash]protocol.Height{}
 	for i := range carried {
 		carried[i].addAmends(s.Facts)
