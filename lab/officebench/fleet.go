@@ -82,7 +82,12 @@ func newFleet(ctx context.Context, o *child, c *chain) (*fleet, error) {
 	var calls errgroup.Group
 	calls.SetLimit(64)
 	for _, l := range f.lines {
-		calls.Go(func() error { return f.askForStanding(ctx, l, l.gates[0]) }) // which connects
+		calls.Go(func() (err error) { // which connects, and has the office check each badge
+			for i := 0; i < len(l.gates) && err == nil; i++ {
+				err = f.askForStanding(ctx, l, l.gates[i])
+			}
+			return err
+		})
 	}
 	return f, cmp.Or(err, calls.Wait())
 }
