@@ -277,3 +277,28 @@ func TestAnAppendThatIsOvertakenAddsNothing(t *testing.T) {
 		})
 	}
 }
+
+// The embedded log has small entries in memory too, and not large ones or long names.
+func TestAViewKeepsTheVersionsThatItBeganWith(t *testing.T) {
+	log := embedded(t, vfs.NewMem())
+	_, epoch := read(t, log, "a")
+	long := strings.Repeat("a", 39)
+	for _, name := range []string{"a", long, long + "a"} {
+		var last booklog.Entry
+		for _, body := range []string{"one", "", long + "b", long, "five"} {
+			next := booklog.Entry{Name: []byte(name), Body: []byte(body), Version: last.Version + 1, Replaces: last.Version}
+			check(t, log.View(t.Context(), func(view booklog.View) error {
+				for range 2 {
+					found, err := view.Get(next.Name)
+					check(t, err)
+					if found[0].Version != last.Version || string(found[0].Body) != string(last.Body) {
+						t.Errorf("%s is %+v, want %+v", name, found[0], last)
+					}
+					_ = log.Append(t.Context(), epoch, next) // the next view shows whether it was taken
+				}
+				return nil
+			}))
+			last = next
+		}
+	}
+}

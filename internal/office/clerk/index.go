@@ -283,13 +283,25 @@ func (x index) ownerOf(ticket []byte) (owner ownedTicket, isKnown bool, err erro
 }
 
 // markShown finds the plain rides whose tickets have other records. Such a payment may be in the log already, whatever a gate's clock says.
-func (x index) markShown(steps []Step) (err error) {
-	var ticket []byte
-	for i := 0; i < len(steps) && err == nil; i++ {
-		if step := &steps[i]; step.Kind == PlainRide {
-			ticket = append(binary.BigEndian.AppendUint64(append(ticket[:0], indexTickets), uint64(step.Expiry)), step.ID[:]...)
-			_, step.WasShown, err = x.ownerOf(ticket)
+func (x index) markShown(steps []Step) error {
+	runs := slices.Collect(slices.Chunk(steps, 4_096))
+	clones := make([]index, len(runs))
+	for i := range clones {
+		rows, err := x.Clone(pebble.CloneOptions{})
+		if err != nil {
+			return indexFailure(err)
 		}
+		defer rows.Close() // ownerOf has reported any failure
+		clones[i].Iterator = rows
 	}
-	return err
+	return inParallel(len(runs), func(run int) (err error) {
+		var ticket []byte
+		for i := 0; i < len(runs[run]) && err == nil; i++ {
+			if step := &runs[run][i]; step.Kind == PlainRide {
+				ticket = append(binary.BigEndian.AppendUint64(append(ticket[:0], indexTickets), uint64(step.Expiry)), step.ID[:]...)
+				_, step.WasShown, err = clones[run].ownerOf(ticket)
+			}
+		}
+		return err
+	})
 }
