@@ -1,5 +1,7 @@
 # 840: Who may read the standing?
 
+**This still holds.**
+
 The standing has a bit for each account, and the chain shows whose each is and what it holds. So whoever could fetch it could list the riders who owe, or who travel on a permit with no balance.
 It was served to anyone, for caches' sake ([741](741-how-does-the-standing-reach-100000-gates.md)), and `/agency/riders/ADDRESS` told anyone the reason in a word. With `kestrel up --listen`, any phone was also taken for the administrator.
 

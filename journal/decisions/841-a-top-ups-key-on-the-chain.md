@@ -1,5 +1,7 @@
 # 841: How does the chain refuse a top-up's key for a second address?
 
+**This still holds.**
+
 A deposit's [stamp](760-paying-a-top-up-once.md) was looked for only among those to the same rider. Only the log tied a key to its address, so once that was lost the key paid another address too ([796](../incidents/796-tariffs-top-ups-and-the-desk-tried-from-outside.md)).
 
 ## The options
