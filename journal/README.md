@@ -322,6 +322,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [742](decisions/742-how-are-old-taps-deleted.md) | How are old taps deleted? |
 | [840](decisions/840-who-may-read-the-standing.md) | Who may read the standing? |
 | [841](decisions/841-a-top-ups-key-on-the-chain.md) | How does the chain refuse a top-up's key for a second address? |
+| [842](decisions/842-where-an-offices-time-goes.md) | Where does an office's time go? |
 | [750](decisions/750-how-does-the-office-price-taps.md) | How does the office price taps? |
 | [751](decisions/751-when-may-a-rider-skip-the-payment.md) | When may a rider skip the payment? |
 | [752](decisions/752-how-is-a-month-closed.md) | How is a month closed? |
