@@ -68,6 +68,7 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 	if err != nil {
 		return nil, errors.Join(err, s.history.Close())
 	}
+	s.saved = time.Now() // a large state takes an interval to load, and another checkpoint would only slow its catching up
 	return s, nil
 }
 

@@ -216,6 +216,9 @@ func (p *Pool) makeRoom(keys uint64, run parallel.Runner) {
 // split shares the keys of the nth part between it and a new one.
 func (p *Pool) split(n, level int) {
 	old := p.index.parts.At(n)
+	if *old == (part{}) { // as all are while a state is being loaded
+		return
+	}
 	mask := probeIn(old, level, 0).mask
 	var halves [2]part
 	var taken [AtOnce]uint32
