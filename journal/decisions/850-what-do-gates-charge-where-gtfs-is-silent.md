@@ -34,6 +34,7 @@ which she cannot decline. Each costs the agency at most an entry charge a leg.
 The test of that bound found one more cause: a guessed exit could end a joined leg, which then cost 2.00 for 9.00. Such a ride now stands alone too.
 
 [750](750-how-does-the-office-price-taps.md) had rejected a setting for the price, since a bus has no exits. But the guess already knows whether an exit could have mattered, so `caps.csv` now has one that applies only then.
+By reading: if that is below the true fare and the exit gate is silent overnight, the difference may go back to her. It then comes off her later change, and is no debt.
 That file also declares passes, which only a library call could limit to a network. A pass that is sold is still a fact about its rider, and outlasts the tariff. Its price is taken at the desk, and is not in the books.
 
 ## A station in two zones
