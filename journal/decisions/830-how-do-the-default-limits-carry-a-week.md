@@ -25,7 +25,7 @@ Her tickets do not become debts during the outage, because they expire by the ba
 ## Whose day
 
 A record has the time by which its code was fresh, and three riders can agree on a false one at a gate that is out of touch ([561](561-whose-clock-does-a-ride-code-go-by.md)). Counted from that, a code dated two days back would never count.
-So a running gate counts from its own time. A replay has only the record's, so each restart can give such a key one more day's rides. A gate that starts in 1970 and hears nobody has no days, and keeps the old bound.
+So a running gate counts from its own time. A replay has only the record's, so each restart can give such a key one more day's rides. A gate that starts in 1970 and hears nobody has no days, and keeps the old bound. One whose clock stops each night has longer days.
 
 ## A busy gate
 
@@ -37,5 +37,7 @@ A time in seconds took the fullest gate to 49,548 KiB, and failed its test. With
 The month now runs on the defaults, and on odd seeds its silent bus loses the operator too. Its seventh promise names each cause, and takes only that cause's code:
 no pass, the day's rides at that gate by the model's own count, or a debt or the day's rides when that gate last heard the office. The old excuse took any refusal from a rider who had owed ([789](../incidents/789-a-second-reading-of-the-changed-fault-tests.md)).
 In eight months, 8 to 15 rides opened at risk on the seventh day. Each had 7 to 12 refusals for a fourth traveller in a day at one gate, counting companions and entries on a permit.
+
+Twelve more seeds of the month whose log loses days passed. Five planted faults were each caught, two of them by the month.
 
 The week is on a virtual clock everywhere. No real process has waited 22 hours.
