@@ -26,10 +26,11 @@ type dialler struct {
 	keep   int     // how many lines stay open while all is well
 	opened Time    // when a line last opened, or 0
 
-	searchAt Time // no search dials before this
-	failed   int  // the dials of this search that have come to nothing
-	calmAt   Time // no other dial begins before this
-	dropped  int  // the lines that gateways have closed since a new one was answered
+	searchAt     Time // no search dials before this
+	failed       int  // the dials of this search that have come to nothing
+	calmAt       Time // no other dial begins before this
+	crowdedUntil Time // a gateway has closed a new line, for want of room. Until then one pause stops a search
+	dropped      int  // the lines that gateways have closed since a new one was answered
 }
 
 // isStranded reports whether the gate has had a line, and has none now. The same may be true of every gate.
@@ -126,7 +127,7 @@ func (m *Machine) isServed(now Time) bool {
 	}
 	// One that is slow or names pauses, with no other to compare it to, may be starved. If two are, the trouble
 	// is likely to be everywhere, and a handshake costs a gateway as much as ten taps.
-	return paused > 1 || useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
+	return paused > 1 || paused == 1 && now < m.crowdedUntil || useful > 1 || useful == 1 && (isQuick || len(m.timers) == 0 || now < m.calmAt)
 }
 
 // nextSearch is when a gate that has no useful line may dial again.
@@ -241,6 +242,9 @@ func (m *Machine) Opened(l *Line, distance time.Duration, now Time) {
 // Closed says that a dial has failed, or that the gateway or the network has ended a connection.
 func (m *Machine) Closed(l *Line, now Time) {
 	wasOpen := l.isOpen()
+	if l.isNew() {
+		m.crowdedUntil = now + m.jitter(2*spareTime)
+	}
 	m.close(l, true, now)
 	if wasOpen && m.isStranded() {
 		m.calmAt = now + m.jitter(deadTime)

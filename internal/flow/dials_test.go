@@ -129,3 +129,21 @@ func TestGatesComeBackToASiteByDegrees(t *testing.T) {
 		}
 	}
 }
+
+// N960. One gateway's pause is no proof that the overload is everywhere, so each gate tries another, or two if it taps seldom.
+func TestInAnOverloadAGateWithNoStandbyMakesFewHandshakes(t *testing.T) {
+	const gates = 80
+	for _, room := range []int{0, gates/4 + 2} {
+		for _, every := range []time.Duration{100 * ms, time.Second, 5 * time.Second} {
+			w := newWorld(t, 1, "a", "b", "c", "a")
+			w.room = room
+			w.addGates(gates, 4, 1)
+			w.takeTraffic()
+			w.afflict(full, 0, 1, 2, 3)
+			w.ride(25*time.Second, every, ridersPatience, nil)
+			if sent := w.takeTraffic(); sent.handshakes > 2*gates {
+				t.Errorf("with room for %d lines and a tap each %v, the gates sent %+v", room, every, sent)
+			}
+		}
+	}
+}
