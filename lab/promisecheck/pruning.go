@@ -93,8 +93,10 @@ func (w *world) readFromEachArchive() {
 	for i, away := range w.archiveDirs() {
 		must(os.Rename(away, away+".away"))
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		start := w.now()
 		hashes := w.downloadChain(ctx, w.base[i], min(w.tip(), segmentBlocks-1))
 		cancel()
+		w.say("one archive gave %d blocks in %.1fs", len(hashes), (w.now() - start).Seconds())
 		w.record.Copies = append(w.record.Copies, hashes)
 		must(os.Rename(away+".away", away))
 	}
