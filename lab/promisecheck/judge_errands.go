@@ -34,6 +34,7 @@ func (c *court) judgeErrands() {
 		times := c.timesPaid(errand.Payer)
 		succeeded := slices.ContainsFunc(errand.Runs, func(run Command) bool { return run.Status == 0 })
 		runs := lazy(func() string { return c.tellCommands(errand.Runs) })
+		isSaleLost := errand.Kind == "refund" && c.final.effect(errand.Sale) == nil // which promises 15 and 16 judge
 		for _, due := range errand.Dues {
 			paid := times[due]
 			check := func(p promise, right bool, way string) {
@@ -46,6 +47,7 @@ func (c *court) judgeErrands() {
 				check(payoutPaysOnce, paid <= 1, "a row was paid twice")
 				check(payoutPaysAll, paid > 0 || !succeeded, "it ended well with a row unpaid")
 			case "refund":
+				check(refundedOnce, paid == 0 || !isSaleLost, "a sale that was never charged was refunded")
 				check(refundedOnce, paid <= 1, "a sale was refunded twice")
 				check(refundedOnce, paid > 0 || !succeeded, "it ended well, and refunded nothing")
 			case "bill":
@@ -57,7 +59,7 @@ func (c *court) judgeErrands() {
 		case "payout":
 			c.check(payoutPaysAll, succeeded, "it never ended well"+lastCode(errand), "%v", runs)
 		case "refund":
-			c.check(refundedOnce, succeeded, "it never ended well"+lastCode(errand), "%v", runs)
+			c.check(refundedOnce, succeeded || isSaleLost, "it never ended well"+lastCode(errand), "%v", runs)
 		}
 	}
 }

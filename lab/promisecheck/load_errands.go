@@ -89,7 +89,9 @@ func (w *world) refundSale(random *rand.Rand, clerk *person) {
 		return
 	}
 	errand := w.newErrand("refund", clerk, Due{buyer.Key(), price})
-	arguments := []string{"refund", w.request(sale).ID.String(), w.keyFile(clerk), "--wait=final"}
+	id := w.request(sale).ID
+	w.note(func(*Record) { errand.Sale = id })
+	arguments := []string{"refund", id.String(), w.keyFile(clerk), "--wait=final"}
 	other := split(random)
 	together(func() { w.finishErrand(random, errand, 0, arguments...) }, func() { w.finishErrand(other, errand, 1, arguments...) })
 	w.awaitBlocks(w.loading, random.IntN(1500))

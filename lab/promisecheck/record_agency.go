@@ -58,6 +58,7 @@ type Errand struct {
 	Payer protocol.Key
 	Dues  []Due
 	Runs  []Command
+	Sale  protocol.Hash // of a refund
 }
 
 // Due is one payment of an errand. Its payer makes no other of that amount to that key, on either layer.

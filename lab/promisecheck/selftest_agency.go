@@ -54,6 +54,7 @@ var agencyCorruptions = []corruption{
 	{name: "a dry run paid", breaks: payoutChecksFirst, corrupt: changeErrand("payout", func(e *Errand) { e.Kind = "idle payout" })},
 	{name: "a payout left a row out", breaks: payoutPaysAll, corrupt: changeErrand("payout", func(e *Errand) { e.Dues[0].Amount++ })},
 	{name: "a refund paid another amount", breaks: refundedOnce, corrupt: changeErrand("refund", func(e *Errand) { e.Dues[0].Amount++ })},
+	{name: "a sale that was lost was refunded", breaks: refundedOnce, corrupt: changeErrand("refund", func(e *Errand) { e.Sale[0]++ })},
 }
 
 var pruningCorruptions = []corruption{
