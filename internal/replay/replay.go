@@ -26,8 +26,13 @@ import (
 // Mismatch is the code of a chain that does not check out.
 const Mismatch protocol.Code = "mismatch"
 
-// blocksAhead bounds the blocks that wait between two stages.
-const blocksAhead = 8
+const (
+	// loadsAhead bounds the blocks that are being fetched, or wait to be checked. A base node asks its group before
+	// it gives each, so over three sites this sets the pace (journal/bugs/N871).
+	loadsAhead = 32
+	// checksAhead bounds those that are being checked, or wait to be executed.
+	checksAhead = 8
+)
 
 // Load produces one block. Several may run at once.
 type Load func(context.Context) (*protocol.Block, error)
@@ -91,8 +96,8 @@ type verified struct {
 // Run checks the blocks that follow Head, and calls visit after each.
 func (r *Replayer) Run(ctx context.Context, blocks iter.Seq[Load], visit func(*protocol.Block) error) error {
 	stages, ctx := errgroup.WithContext(ctx)
-	loaded := newPipeline[*protocol.Block]()
-	checked := newPipeline[verified]()
+	loaded := make(pipeline[*protocol.Block], loadsAhead)
+	checked := make(pipeline[verified], checksAhead)
 	stages.Go(func() error {
 		defer close(loaded)
 		for load := range blocks {
@@ -203,8 +208,6 @@ func describe(c *protocol.Commitment) string {
 
 // pipeline holds jobs that run at once and are collected in the order they started.
 type pipeline[T any] chan func() (T, error)
-
-func newPipeline[T any]() pipeline[T] { return make(pipeline[T], blocksAhead) }
 
 // start waits for room in the pipeline, and runs job in the background.
 func (l pipeline[T]) start(ctx context.Context, job func() (T, error)) error {
