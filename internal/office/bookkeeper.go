@@ -43,6 +43,7 @@ type booksState struct {
 	Seen    booklog.Cursor // and no summary has any from beyond here
 	Matched uint64         // no ride is awaited up to this page
 	Priced  uint64         // the summaries have even the plain news up to this page
+	Waiting uint64         // the last page with such news
 	Payees  int
 	Unread  protocol.Height
 	IsBuilt bool
@@ -115,6 +116,7 @@ func (o *Office) follow(rider protocol.Key, before, after *summary) error {
 type turn struct {
 	late    time.Time      // a ride before this should have been paid by then
 	horizon *clerk.Horizon // when it began. It ends at that page, however busy the gates are
+	waiting uint64         // as in booksState, so far
 }
 
 // keepBooks brings the cache up to the log.
@@ -196,6 +198,7 @@ func (o *Office) takeNews(ctx context.Context, t *turn) error {
 	return o.enter(reckoned, func(state *booksState) {
 		state.Totals.addTally(&tally, 1)
 		state.Read = news.Next
+		state.Waiting = max(state.Waiting, min(t.waiting, news.Next.Number))
 		state.Matched = b.awaited.matchedThrough(news.Next.Number)
 		state.Payees = payees
 		state.see(news.End)

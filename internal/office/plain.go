@@ -134,6 +134,9 @@ func (o *Office) sortOut(news *clerk.News, t *turn, tally *clerk.Tally, riders n
 	for i := range news.Steps {
 		step := &news.Steps[i]
 		tally.Add(step)
+		if isRepriced(step) {
+			t.waiting = step.Page
+		}
 		var mayWait bool
 		switch step.Kind {
 		case clerk.PlainRide:

@@ -18,7 +18,11 @@ const (
 
 func (b *books) isPricing() bool {
 	state := b.state.Load()
-	return state.Priced < state.Read.Number
+	return state.Priced < state.Waiting
+}
+
+func isRepriced(step *clerk.Step) bool {
+	return step.Kind == clerk.Payment || step.Kind == clerk.Sighting
 }
 
 // reprice reckons the riders whose plain news has waited, since a tariff may leave them change.
@@ -41,7 +45,7 @@ func (o *Office) reprice(ctx context.Context) error {
 				return fmt.Errorf("reading the log: %w", err)
 			}
 			for i := range steps {
-				if step := &steps[i]; step.Kind == clerk.Payment || step.Kind == clerk.Sighting {
+				if step := &steps[i]; isRepriced(step) {
 					news.add(step)
 				}
 			}
