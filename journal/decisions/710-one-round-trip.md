@@ -1,6 +1,6 @@
 # 710: How does a tap make one round trip between sites, and not two?
 
-**This still holds.**
+**This still holds,** but standbys now answer the leader's site too ([800](800-who-answers-for-a-slow-leader.md)), and no ticks are given back ([802](802-how-long-to-wait-for-a-silent-leader.md)).
 
 ## The problem
 
