@@ -130,3 +130,42 @@ func TestEntriesOnAPermitCountForADayAtAGateThatReachesNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestAfterAWeekLiveFaresAreSettledFirstAndExpiredOnesYield(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := new(disktest.Disk)
+		g := w.adrift(dir)
+		var lastDay []ride
+		for range 7 {
+			time.Sleep(25 * time.Hour) // or the day before would be at its last chance
+			lastDay = nil
+			for rider := range 30 {
+				lastDay = append(lastDay, w.ride(rider))
+				g.expect(lastDay[rider], atRisk)
+			}
+		}
+		w.with(func() { w.down = false })
+		g = w.start(dir.Synced())
+		timeUntil := func(unsettled int) time.Duration {
+			began := time.Now()
+			for g.Status().Unsettled > unsettled {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return time.Since(began)
+		}
+		timeUntil(6 * 30)
+		w.with(func() {
+			w.delay = 400 * time.Millisecond
+			for _, r := range lastDay {
+				if _, isCharged := w.charged[r.ticket.Request.ID(r.chain)]; !isCharged {
+					w.Error("a fare that could still be paid waits behind those that have expired")
+					break
+				}
+			}
+		})
+		timeUntil(3 * 30)
+		if took := timeUntil(0); took < 45*time.Second {
+			w.Errorf("with a slow operator, 90 expired fares took only %v", took)
+		}
+	})
+}

@@ -206,7 +206,7 @@ func (m *memory) due(height protocol.Height, most int) []dueFare {
 		aUntil, aIn := turn(a)
 		bUntil, bIn := turn(b)
 		return cmp.Or(
-			cmp.Compare(aUntil, bUntil), cmp.Compare(aIn, bIn), cmp.Compare(a.expiry, b.expiry),
+			cmp.Compare(aUntil, bUntil), cmp.Compare(aIn, bIn), cmp.Compare(a.expiry-height, b.expiry-height), // which wraps, so that the expired come last
 			cmp.Compare(a.at.segment, b.at.segment), cmp.Compare(a.at.offset, b.at.offset),
 		)
 	}

@@ -61,10 +61,10 @@ func (g *Gate) keepSettling(ctx context.Context, waits jitter) error {
 	return nil
 }
 
-// yield returns how long to leave the operator alone after some fares. Those with little time left yield to nobody.
+// yield returns how long to leave the operator alone after some fares. Those with little time left yield to nobody, but those with none do.
 func (g *Gate) yield(sent []dueFare, waited time.Duration) time.Duration {
-	soon := g.config.Bulletin.Height(g.config.Now()) + 2*LastChance
-	if waited == 0 || slices.ContainsFunc(sent, func(fare dueFare) bool { return fare.expiry <= soon }) {
+	height := g.config.Bulletin.Height(g.config.Now())
+	if waited == 0 || slices.ContainsFunc(sent, func(fare dueFare) bool { return height <= fare.expiry && fare.expiry <= height+2*LastChance }) {
 		return 0
 	}
 	return min(yieldFactor*time.Duration(len(sent))*(waited-g.noteWait(waited)), maxYield)

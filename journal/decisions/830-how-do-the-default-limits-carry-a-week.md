@@ -30,7 +30,10 @@ So a running gate counts from its own time. A replay has only the record's, so e
 ## A busy gate
 
 Seven times 25,000 fares would double a gate's memory, and 100,000 with the largest standing already take 47 of the 48 MiB that may be live. So 100,000 stays as a cap of any age: 14,000 a day, where 500 million rides at 100,000 gates are 5,000.
-A time in seconds took the fullest gate to 49,548 KiB, and failed its test. With minutes, and a shorter height beside them, it takes 47,923. Settling them all takes 5.6 hours, and those about to expire go first.
+A time in seconds took the fullest gate to 49,548 KiB, and failed its test. With minutes, and a shorter height beside them, it takes 47,923. Settling them all takes 5.6 hours.
+
+**The week's end had a fault, found by reading.** Fares were sent oldest first, and those near their expiry yielded to no live tap, which included all that had expired.
+So 100,000 gates would have sent 500,000 dead tickets a second for hours, however slow the operator, with the fares that could still be paid behind them. Expired ones now come last, and yield. One gate's test failed on both counts before; no fleet was run.
 
 ## Tests
 
