@@ -332,7 +332,9 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [798](decisions/798-what-does-a-correction-give.md) | What does a clerk's correction give, if the exit is reported later? And can the default limits carry a week? |
 | [830](decisions/830-how-do-the-default-limits-carry-a-week.md) | How do the default limits carry a week? |
 | [833](decisions/833-how-does-a-revocation-reach-100000-gates.md) | How does a revocation reach 100,000 gates? |
+| [820](decisions/820-how-does-a-follower-restart.md) | How does a follower restart without its last 64 blocks' work? |
 | [821](decisions/821-how-is-a-releases-large-snapshot-kept.md) | How is a release's large snapshot kept, in a small fixture? |
+| [822](decisions/822-what-does-a-replica-do-at-200-million.md) | What does a replica do with taps at 200 million accounts? |
 | [800](decisions/800-who-answers-for-a-slow-leader.md) | Who answers for a leader whose machine is slow? |
 | [801](decisions/801-what-bounds-the-executing-goroutine.md) | What bounds the executing goroutine among 20 million accounts? |
 | [802](decisions/802-how-long-to-wait-for-a-silent-leader.md) | How long should a follower wait for a silent leader? |

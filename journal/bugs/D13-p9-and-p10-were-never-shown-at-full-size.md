@@ -36,10 +36,13 @@ With `--scale 0.1 --seed 4453` at `dfbdb448` it **failed**: 1 header of 377 came
 Its three cores also ran a compiler and tests, at a low priority. By their own times no two blocks were over 2,046 ms apart. The cause was not traced, and the run was not repeated.
 
 With `--scale 0.15 --seed 7701`, after [771](../decisions/771-what-does-a-deposit-cost.md), it passed on a crowded machine: all 1,500 riders were paid, the longest of 376 waits for a header was 2,343 ms, and the base node took 3.1 GiB.
-A mass exit through a relay has [a drill of its own](../decisions/772-how-fast-does-a-relay-get-everyone-out.md) now, which has run with 4 of its 20 million riders.
+A mass exit through a relay has [a drill of its own](../decisions/772-how-fast-does-a-relay-get-everyone-out.md) now, which has passed with 10 of its 20 million riders:
+`exodus-relay --scale 0.25 --block-time 500ms --count 10000000 --replicas 1 --cores 11 --seed 8231`, at `5a6dd19d`, once, in 14 minutes. Each was paid exactly once, though the relay was killed half way, and the base node took at most 3.1 GiB.
+Its files were in memory, so that says nothing of a disk, and eight of its cores were shared at a load of 120 to 260. Both lanes took 14,700 a second, which would pay 200 million in **4 h 18,** against 3 h. Five of 1,623 headers were late, by 80 ms at most.
 
 Left to try:
 
+- `exodus-relay --replicas 1` as it is, with 20 million riders and its pace judged: 25 minutes on 32 quiet cores, and 34 GB of disk beside the reserve.
 - `lockout` and `soak-honest` at full size, on 32 quiet cores with 150 GB free. They have not been run so since these fixes.
 - For `soak-lanes`: a run at a quarter or more. With [gaps packed](../decisions/262-packing-plain-gaps.md) and [recent blocks on disk](../decisions/301-recent-blocks-on-disk.md), it still misses three of eight limits at a tenth, by 17 to 20% growth.
   Wide windows could be packed too, and a base node could allocate less for each call.
