@@ -76,6 +76,18 @@ func (c *counts) add(payer fingerprint, travellers int) {
 	}
 }
 
+// countFrom is given the time of a ride's passage. Unlike its opening's, that is by the clock which ages it, also in a replay.
+func (m *memory) countFrom(id protocol.Hash, passed minute) {
+	if fare, found := m.unsettled[id]; found {
+		fare.since = max(fare.since, passed)
+		m.unsettled[id] = fare
+	}
+	if ride, found := m.permitted[id]; found {
+		ride.since = max(ride.since, passed)
+		m.permitted[id] = ride
+	}
+}
+
 // load is what stands against a gate's limits.
 type load struct {
 	ofKey, ofGate int  // travellers

@@ -169,3 +169,31 @@ func TestAfterAWeekLiveFaresAreSettledFirstAndExpiredOnesYield(t *testing.T) {
 		}
 	})
 }
+
+// Its records then have the codes' times, which are days before its own.
+func TestAGateWhoseClockHasJumpedKeepsItsLimitsFromRunToRun(t *testing.T) {
+	for _, hasPermit := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			dir := new(disktest.Disk)
+			w.gateAhead.Store(int64(-72 * time.Hour))
+			w.adrift(dir)
+			w.gateAhead.Store(0)
+			var opened int
+			for range 6 {
+				dir = dir.Synced()
+				r := w.ride(0)
+				verdict := w.adrift(dir).showWith(r, func(code *RideCode) {
+					if hasPermit {
+						code.Permit = w.permit(0).Sign(r.chain, named("agency"), r.payer.Key())
+					}
+				})
+				if verdict.Open {
+					opened++
+				}
+			}
+			if opened != DefaultLimits.KeyAtGate {
+				w.Errorf("one key gets %d rides; on a permit: %t", opened, hasPermit)
+			}
+		})
+	}
+}

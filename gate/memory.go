@@ -115,6 +115,7 @@ func (m *memory) apply(e *entry, at place) {
 		}
 	case Passed:
 		m.notePassage(e.ID, life)
+		m.countFrom(e.ID, minuteOf(e.Time))
 	case Held:
 		if fare, found := m.unsettled[e.ID]; found {
 			fare.heldIn = at.segment + 1

@@ -25,7 +25,9 @@ Her tickets do not become debts during the outage, because they expire by the ba
 ## Whose day
 
 A record has the time by which its code was fresh, and three riders can agree on a false one at a gate that is out of touch ([561](561-whose-clock-does-a-ride-code-go-by.md)). Counted from that, a code dated two days back would never count.
-So a running gate counts from its own time. A replay has only the record's, so each restart can give such a key one more day's rides. A gate that starts in 1970 and hears nobody has no days, and keeps the old bound. One whose clock stops each night has longer days.
+So a running gate counts from its own time. As first built, a replay went by the opening's record, which seemed to cost only a day's rides for each restart of a cheated gate.
+An internal review ran a gate once for each scan, after its clock had been three days slow and was put right. Its stored difference made every ride old at once, and one key got six of six. A replay now also takes the time of the passage, which is the gate's own.
+A gate that starts in 1970 and hears nobody has no days, and keeps the old bound. One whose clock stops each night has longer days.
 
 ## A busy gate
 
