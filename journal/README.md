@@ -329,6 +329,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [795](decisions/795-what-does-a-journey-out-and-back-cost.md) | What does a journey out and back cost, in Fares v1? |
 | [851](incidents/851-other-feeds-and-the-pages-tried-as-users-would.md) | Other feeds, files as people save them, large tariffs and the pages' words, tried as users would |
 | [850](decisions/850-what-do-gates-charge-where-gtfs-is-silent.md) | What do gates charge where GTFS is silent: a turn back, a missing exit, a station in two zones, a pass? |
+| [870](decisions/870-what-does-the-last-check-find.md) | What does the last check find? |
 | [798](decisions/798-what-does-a-correction-give.md) | What does a clerk's correction give, if the exit is reported later? And can the default limits carry a week? |
 | [830](decisions/830-how-do-the-default-limits-carry-a-week.md) | How do the default limits carry a week? |
 | [833](decisions/833-how-does-a-revocation-reach-100000-gates.md) | How does a revocation reach 100,000 gates? |
