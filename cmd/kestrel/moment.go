@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
+	"github.com/kestrel-transit/kestrel/internal/tariff"
 )
 
 // zone is a flag that names a time zone.
@@ -34,7 +35,7 @@ func (z *zone) Set(name string) error {
 // parseMoment returns when a date begins and ends. For a time of day, the two are the same.
 func parseMoment(flag, text string, zone *time.Location) (begins, ends time.Time, err error) {
 	if date, err := time.Parse(time.DateOnly, text); err == nil {
-		return startOfDay(date, zone), startOfDay(date.AddDate(0, 0, 1), zone), nil
+		return tariff.StartOfDay(date, zone), tariff.StartOfDay(date.AddDate(0, 0, 1), zone), nil
 	}
 	for _, layout := range []string{"2006-01-02T15:04", "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", time.RFC3339} {
 		if moment, err := time.ParseInLocation(layout, strings.Replace(text, " ", "T", 1), zone); err == nil {
@@ -47,19 +48,10 @@ func parseMoment(flag, text string, zone *time.Location) (begins, ends time.Time
 // parsePeriod returns when a day or a month begins and ends.
 func parsePeriod(flag, text string, zone *time.Location) (begins, ends time.Time, err error) {
 	if month, err := time.Parse("2006-01", text); err == nil && month.Year() > 1970 {
-		return startOfDay(month, zone), startOfDay(month.AddDate(0, 1, 0), zone), nil
+		return tariff.StartOfDay(month, zone), tariff.StartOfDay(month.AddDate(0, 1, 0), zone), nil
 	}
 	if day, err := time.Parse(time.DateOnly, text); err == nil && day.Year() > 1970 {
 		return parseMoment(flag, text, zone)
 	}
 	return begins, ends, cli.Usagef("%s takes a day such as 2027-01-08, or a month such as 2027-01, and not %q", flag, text)
-}
-
-// startOfDay allows for zones whose clocks change at midnight, where a day has none or two, and [time.Date] may choose either side.
-func startOfDay(date time.Time, zone *time.Location) time.Time {
-	start := time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, zone).Add(-3 * time.Hour)
-	for start.Format(time.DateOnly) < date.Format(time.DateOnly) && start.Year() <= date.Year() {
-		start = start.Add(15 * time.Minute)
-	}
-	return start
 }

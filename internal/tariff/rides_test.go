@@ -210,3 +210,20 @@ func TestASkippedExitSavesAtMostAnEntryChargeALeg(t *testing.T) {
 		}
 	}
 }
+
+func TestAPassEndsWithItsLastDayWhereClocksChangeAtMidnight(t *testing.T) {
+	for _, name := range []string{"America/Santiago", "America/Havana", "Atlantic/Azores", "Africa/Cairo"} {
+		zone, err := time.LoadLocation(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		pass := Pass{Period: "day"}
+		from := time.Date(2027, 1, 1, 0, 0, 0, 0, zone)
+		for day := 1; day < 365; day++ { // each is sold to follow the last
+			from = pass.End(from)
+			if from.YearDay() != day+1 || from.Add(-time.Second).YearDay() != day {
+				t.Fatalf("in %s the pass of day %d ends at %v", name, day, from)
+			}
+		}
+	}
+}

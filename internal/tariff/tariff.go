@@ -121,7 +121,7 @@ func Read(feed fs.FS) (*Tariff, error) {
 		{table{file: "feed_info.txt", optional: anyColumn}, func(r *row) {
 			if r.text("feed_start_date") != "" {
 				day := int(r.date("feed_start_date"))
-				t.Start = time.Date(day/1_00_00, time.Month(day/1_00%100), day%100, 0, 0, 0, 0, t.network.zone)
+				t.Start = StartOfDay(time.Date(day/1_00_00, time.Month(day/1_00%100), day%100, 0, 0, 0, 0, time.UTC), t.network.zone)
 			}
 		}},
 		{table{file: "fare_media.txt", required: "fare_media_id", optional: anyColumn}, func(r *row) { t.media[r.id("fare_media_id")] = true }},

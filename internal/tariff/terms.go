@@ -41,7 +41,7 @@ func (p *Pass) End(start time.Time) time.Time {
 	year, month, day := start.Date()
 	month += time.Month(length[0])
 	lastDay := time.Date(year, month+1, 0, 12, 0, 0, 0, time.UTC).Day()
-	return time.Date(year, month, min(day, lastDay+1)+length[1], 0, 0, 0, 0, start.Location())
+	return StartOfDay(time.Date(year, month, min(day, lastDay+1)+length[1], 0, 0, 0, 0, time.UTC), start.Location())
 }
 
 func (t *Tariff) readTerms(feed fs.FS) error {

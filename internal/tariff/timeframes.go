@@ -109,3 +109,12 @@ func (r *row) clock(column string, ifEmpty int) int {
 	}
 	return seconds
 }
+
+// StartOfDay allows for zones whose clocks change at midnight, where a day has none or two, and [time.Date] may choose either side.
+func StartOfDay(date time.Time, zone *time.Location) time.Time {
+	start := time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, zone).Add(-3 * time.Hour)
+	for start.Format(time.DateOnly) < date.Format(time.DateOnly) && start.Year() <= date.Year() {
+		start = start.Add(15 * time.Minute)
+	}
+	return start
+}

@@ -224,7 +224,13 @@ test("the desk sells a pass of the tariff's", async () => {
   await clerk.page.getByRole("combobox").selectOption("Weekly: $30.00 for a week");
   await clerk.check("desk-pass");
   await clerk.press("It is paid for");
-  await clerk.see("Pass: Weekly");
+  await clerk.see("Pass: Weekly, until");
+  await clerk.press("Sell a pass");
+  await clerk.page.getByRole("combobox").selectOption("Weekly: $30.00 for a week");
+  await clerk.press("It is paid for");
+  await clerk.see("Pass: Weekly, from");
+  await clerk.page.getByRole("button", { name: "End it" }).first().click();
+  await clerk.page.getByText("Pass: Weekly, until").waitFor({ state: "detached" });
   await clerk.press("End it");
   await clerk.page.getByText("Pass: Weekly").waitFor({ state: "detached" });
 });

@@ -150,6 +150,7 @@ export function newestFirst(rows: DatedRow[]): VNode[] {
   return rows.toSorted(([a], [b]) => b - a).map(([, row]) => row);
 }
 
-export function describeEntitlement({ category, pass, untilMs }: Entitlement): string {
-  return `${pass ? `Pass: ${pass}` : `Concession: ${category}`}, until ${day(untilMs - 1)}`;
+export function describeEntitlement({ category, pass, fromMs, untilMs }: Entitlement): string {
+  const start = fromMs > Date.now() ? `from ${day(fromMs)} ` : "";
+  return `${pass ? `Pass: ${pass}` : `Concession: ${category}`}, ${start}until ${day(untilMs - 1)}`;
 }
