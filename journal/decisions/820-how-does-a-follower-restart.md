@@ -46,4 +46,4 @@ The rest is catching up: a checkpoint is up to 50 s old, and those blocks are re
 ## Checks
 
 The random walks on version 5 now restart from such checkpoints, and the test of power cuts at each write also runs the blocks that are left. They and two tests of a whole follower caught all three planted faults: forgeries that were forgotten, entries that the explorer did not count, and lost blocks that were kept.
-`promisecheck -members 3 -accounts 70000 -seed 8201 -duration 90s -faults followers-down,reorg,reorg-series,power-cut,rolling`, with no agency or distance, broke no promise.
+`promisecheck -members 3 -accounts 70000 -seed 8201 -duration 90s -faults followers-down,reorg,reorg-series,power-cut,rolling`, with no agency or distance, broke no promise in 52 faults. None was a `reorg-series`.
