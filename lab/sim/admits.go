@@ -155,7 +155,7 @@ func (w *world) mayStartAfresh(f *fare) bool {
 // noteTurningAway takes a refusal that says only that the payment opens no gate.
 func (w *world) noteTurningAway(f *fare, attempt uint64, code protocol.Code) {
 	id := f.request.ID(w.genesis.Chain)
-	hasFailed := code == protocol.Spent && (w.hasFailedForGood(f.request) || w.wasPaidFromQueue(f.request))
+	hasFailed := code == protocol.Spent && (w.hasFailedForGood(f.request) || w.wasPaidFromQueue(f.request) || w.wasLeftOut(f.request))
 	w.require(f.opened != attempt || hasFailed || w.mayStartAfresh(f), "P11: %v is %s, says the sequencer to the attempt that it confirmed", id, string(code))
 	w.require(code == protocol.Spent || f.presentations > 1 || f.excused, "P11: %v is already used, says the sequencer to its only attempt", id)
 	if f.opened != 0 {

@@ -19,7 +19,7 @@ import (
 //
 // One exception is a verdict that lost disks held and no fixed block did, or that was given while a lost batch could still be mined. The other is
 // a confirmation whose order is used in a checkpoint that follows a thief's batch, for that does not say by which try.
-// Section 14.3 of docs/protocol.md states both.
+// The limits of P7 in docs/promises.md cover both.
 type verdicts struct {
 	open     []*promise // confirmations that no fixed block holds yet, oldest first
 	promised map[*protocol.Request]*promise
@@ -33,6 +33,7 @@ type verdicts struct {
 type promise struct {
 	request    *protocol.Request
 	guaranteed bool
+	leftOut    bool // by the second exception, or because the queue had paid it
 	position   protocol.Position
 	height     protocol.Height // of the base chain when it was given
 }
@@ -90,6 +91,12 @@ func (w *world) requirePosition(p *promise, position protocol.Position) {
 
 func (w *world) hasFailedForGood(request *protocol.Request) bool {
 	return slices.ContainsFunc(w.verdicts.fixedRuns[request], func(r run) bool { return !r.paid() })
+}
+
+// wasLeftOut reports whether a confirmation has met an exception, and no batch of this fork runs it.
+func (w *world) wasLeftOut(request *protocol.Request) bool {
+	p := w.verdicts.promised[request]
+	return p != nil && p.leftOut && len(w.runsOf(request)) == 0
 }
 
 // runsOf returns a request's runs in the batches of the current fork.
@@ -297,6 +304,7 @@ func (w *world) checkPromises(m *machine.Machine) {
 		}
 		if err != nil && (w.wasPaidFromQueue(p.request) || w.fork.robbed && isUsed(m, p.request)) {
 			w.reach("confirmation that no batch holds")
+			p.leftOut = true
 			w.verdicts.open = slices.DeleteFunc(w.verdicts.open, func(other *promise) bool { return other == p })
 			continue
 		}
