@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -216,6 +217,15 @@ func (w *world) localAgencyOn(feed *tariff.Feed) agency {
 	a := agency{shell: w.shell(), file: path, wallets: "http://" + terms.Office}
 	a.untilStanding(w.alice, office.Good)
 	return a
+}
+
+func TestTheLocalAgencyStartsAgainWithOneOfItsGatesRevoked(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	for _, command := range []string{"revoke-gate", "restore"} {
+		running, err := console.StartAgency(w.ctx, w.net, 2_75, nil)
+		w.must(err)
+		w.must(errors.Join(w.shell().command("control %s north", command).Run(), running.Close()))
+	}
 }
 
 func TestTheOfficeGuidesExamplesWork(t *testing.T) {

@@ -151,7 +151,7 @@ func (a *Agency) startGate(ctx context.Context, local localGate, home *gate.Home
 	}
 	a.gates[local.name] = g
 	a.closers = append(a.closers, g.Close)
-	if err := g.Report(ctx); err != nil {
+	if err := g.Report(ctx); err != nil && !errors.Is(err, protocol.Forbidden) { // staff may have revoked it
 		return nil, fmt.Errorf("handing in its journal: %w", err)
 	}
 	a.run(g.Run)
