@@ -285,6 +285,7 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [772](decisions/772-how-fast-does-a-relay-get-everyone-out.md) | How fast does one relay get everyone out? |
 | [720](decisions/720-how-do-riders-pass-in-an-overload.md) | How do riders pass in an overload, and which gateway does a gate use? |
 | [721](decisions/721-whose-clock-tells-that-a-tap-is-too-old.md) | Whose clock tells that a tap is too old? |
+| [811](decisions/811-how-much-time-must-a-tap-have-left.md) | How much time must a tap have left, to be sent to the sequencer? |
 | [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? |
 | [631](decisions/631-what-the-wallets-kept-of-version-4.md) | What do the wallets keep of version 4? |
 | [632](decisions/632-why-a-payout-got-slower.md) | Why did a payout get slower, and why is the wallet not a third smaller? |
@@ -387,6 +388,8 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [670](incidents/670-protocol-5-the-wallets-and-five-members-tried-from-outside.md) | Protocol 5, the wallets and five members, tried from outside |
 | [701](incidents/701-a-balance-was-true-of-a-fork-that-lost.md) | A balance that was 1.00 too high was true of a fork that lost |
 | [789](incidents/789-a-second-reading-of-the-changed-fault-tests.md) | A second reading of the changed fault tests found two regressions in the gate |
+| [810](incidents/810-every-tap-left-the-sweep.md) | Every tap left the sweep, and gateways cost half as much again |
+| [812](incidents/812-the-gates-test-debts.md) | The gate's test debts, and what paying them found |
 | [790](incidents/790-one-round-trip-and-images-tried-from-outside.md) | One round trip and incremental images, tried from outside |
 | [791](incidents/791-a-second-reading-of-two-excuses.md) | A second reading of two of `promisecheck`'s excuses found both too wide |
 | [834](incidents/834-the-control-room-at-full-size.md) | The field's faults and the control room, at full size |

@@ -3,6 +3,8 @@
 [293](../decisions/293-who-should-shed-an-overload.md) and [147](../decisions/147-gates-on-a-full-link.md) admitted these. [721](../decisions/721-whose-clock-tells-that-a-tap-is-too-old.md) ended J3 in a link's gap. **In an overload it is open,** and so is J20.
 It was marked closed for a while, on a model whose gateways shed at 40 ms. [A second reading](../incidents/789-a-second-reading-of-the-changed-fault-tests.md) undid that: real processes at three times capacity charged 2.9 to 7.0% late.
 
+[811](../decisions/811-how-much-time-must-a-tap-have-left.md) then found the cause in the gateway's window, and real processes now charge at most 0.044% late, in fifteen runs. **J3 stays open, since its marked test still fails:** that plays a stand-in gateway, which the fix does not reach.
+
 ## How it showed
 
 `lab/stress -accounts 200000 -capacity 20000 -duration 40s overload`, alone on an EPYC without IFMA, the two commits in turn. Each surge had about 895,000 taps, and every audit passed.
@@ -41,3 +43,4 @@ One run had a further spell of 5 s waits with no fault, which was falling when t
 ## Tests
 
 `TestAGapChargesOnlyTheTapsThatWereOnTheirWay` and `TestAnOverloadChargesFewTapsThatGetNoVerdict` in `internal/flow`. `TestAnOverloadOfGatewaysThatAreSlowToRefuseChargesFewTapsLate` is marked. It asks for at most 0.1%, where the first marked test asked for none.
+`internal/gateway/window_test.go` has the real gateway with slow commits, and `TestALinkThatGatesShareClearsAfterAFault` has J23.
