@@ -393,6 +393,7 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [790](incidents/790-one-round-trip-and-images-tried-from-outside.md) | One round trip and incremental images, tried from outside |
 | [791](incidents/791-a-second-reading-of-two-excuses.md) | A second reading of two of `promisecheck`'s excuses found both too wide |
 | [834](incidents/834-the-control-room-at-full-size.md) | The field's faults and the control room, at full size |
+| [865](incidents/865-limits-badges-passes-and-restarts-tried-from-outside.md) | Limits, badges, top-ups, passes and a follower's restart, tried from outside |
 | [796](incidents/796-tariffs-top-ups-and-the-desk-tried-from-outside.md) | Tariffs, top-ups and the desk, tried from outside, had five faults |
 | [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |
 | [693](incidents/693-a-second-reading-of-the-wallets-and-drills-tests.md) | A second reading of the wallets' and drills' tests found two wrong answers |
