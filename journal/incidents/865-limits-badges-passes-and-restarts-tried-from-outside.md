@@ -23,7 +23,7 @@ A `missing_exit` above the dearest leg raises the entry charge, which the manual
 | Limits | One key at 21, 23, 44 and 46 hours, with a restart each time. Eight rides at three gates, and the office at 21 and 23 hours. A journal that `27ebbd79` wrote. A gate that always starts in 1970 keeps the old bound, as stated |
 | The standing | A gate that is enrolled late, revoked and restored; an office from a backup; new gates a day and a year out, both ways; an office two days ahead and then right. A gate and a rider of `27ebbd79` beside the new office, and `up` on that release's directory. No honest gate or rider was shut out, and a stranger was refused |
 | Top-ups | A paid key for another address after a restore, and twice while the first deposit could still be undone. Each key had one deposit, and the other address lost its credit |
-| A follower with 70,000 accounts | 82 restarts, 77 of them after kills, most in its first second, with reorgs of up to 40 while it was down. A damaged, a short and a missing file, and an old directory. Five backups of the base chain, 12 to 60 blocks old. Six accounts' balances and whole histories always came to equal those of a follower that had run on, or replayed from the genesis. Until a restored chain regained its height it answered `unavailable` |
+| A follower with 70,000 accounts | 82 restarts, 77 of them after kills, most in its first second, with reorgs of up to 40 while it was down. A damaged, a short and a missing file, and an old directory. Seven backups of the base chain, 12 to 60 blocks old. Six accounts' balances and whole histories always came to equal those of a follower that had run on, or replayed from the genesis. Until a restored chain regained its height it answered `unavailable` |
 | Passes and missing exits | A sale that is repeated, two at once, one for a network, and each at gates. Eleven `caps.csv`, good and bad |
 | Addresses and orders | 900 texts, with wrong checksums, spare bits, mixed case and look-alike letters, through this program and `ff64694b`. Every verdict and message was the same |
 
