@@ -57,6 +57,7 @@ The overloads have `-gates 500 -node-cores 1`. **Capacity was not measured.** Th
 | | after | 0, under 0.001, 0.004 | 2.5, 3.2, 3.1 | 95, 93, 88 |
 
 **Late charges meet the target in all fifteen runs, and the collapse at the highest rate is gone. Below that rate fewer are served:** 2,500 a second on average, against 3,200, though the old runs vary twofold. We infer that the smaller window makes smaller groups, which a starved core pays for. That was not traced.
+On a crowded machine, once, a ramp that began in an overload charged 0.4% late in its first 6 s, and 0.02% in all. At twice the 4,795 that it found, 87% of that were served, and 0.07% charged late.
 The time until taps were normal could not be told, since that core's p99 is over 100 ms before the surge too.
 
 | | Before | After | Target |
