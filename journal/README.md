@@ -398,3 +398,4 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |
 | [693](incidents/693-a-second-reading-of-the-wallets-and-drills-tests.md) | A second reading of the wallets' and drills' tests found two wrong answers |
 | [692](incidents/692-a-second-reading-of-the-sequencers-tests.md) | A second reading of the sequencer's tests restored eight, and found one promise with none |
+| [803](incidents/803-new-seeds-of-the-simulation.md) | 3,400 new seeds of the simulation found one gap in its judge |

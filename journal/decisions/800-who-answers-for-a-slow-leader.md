@@ -8,7 +8,7 @@ On 71 machines the slowest taps waited for one leader's executing goroutine, and
 Three things made that, by reading the code beside those runs:
 
 1. **Only the leader answered its own site.** Its neighbour had executed the same taps, and kept silent.
-2. **[710](710-one-round-trip.md) had taken away what bounded the leader's queue.** A gateway's window is what was answered in the last 130 ms. Standbys went on answering the far gateways, so those went on sending.
+2. **[710](710-one-round-trip.md) had taken away what bounded the leader's queue.** A gateway's window was what had been answered in the last 130 ms ([811](811-how-much-time-must-a-tap-have-left.md) has today's). Standbys went on answering the far gateways, so those went on sending.
    The gateways at the leader's site saw a lag that they had not made, and shrank their windows by 130/570 at each turn, down to 256 taps. That is 450 a second, of 9,500 offered. They refused the rest, and named pauses.
    So the guess that they took it for an overload was right, but the pauses came last.
 3. **Executing did throttle proposing.** At 65,536 taps that its own machine had not reached, which is 330 ms of a burst, the leader refused everyone's as `busy`, though standbys would have answered at once.
